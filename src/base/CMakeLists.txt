@@ -1,0 +1,5 @@
+find_package(fmt REQUIRED)
+find_package(Threads REQUIRED)
+find_library(XXHASH_LIBRARY libxxhash.a REQUIRED)
+farpipe_add_library(base fmt::fmt-header-only Threads::Threads ${XXHASH_LIBRARY})
+target_compile_definitions(farpipe_base PUBLIC MSGPACK_NO_BOOST)

@@ -1,0 +1,72 @@
+#include "base/microbatch_set.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "base/error.h"
+
+namespace farpipe {
+namespace {
+
+size_t GetByteIndex(Microbatch microbatch) { return static_cast<size_t>(microbatch.value()) / 8; }
+uint8_t GetBitMask(Microbatch microbatch) {
+  return static_cast<uint8_t>(1U << (static_cast<unsigned>(microbatch.value()) % 8));
+}
+
+}  // namespace
+
+MicrobatchSet MicrobatchSet::CreateFull(int count) {
+  MicrobatchSet set;
+  set.bitmap_.assign(count / 8, 0xff);
+  if (count % 8 != 0) set.bitmap_.push_back(GetBitMask(Microbatch(count)) - 1);
+  return set;
+}
+
+int MicrobatchSet::size() const {
+  int count = 0;
+  for (const uint8_t byte : bitmap_) count += std::popcount(byte);
+  return count;
+}
+
+bool MicrobatchSet::Contains(Microbatch microbatch) const {
+  const size_t index = GetByteIndex(microbatch);
+  return index < bitmap_.size() && (bitmap_[index] & GetBitMask(microbatch)) != 0;
+}
+
+bool MicrobatchSet::Intersects(const MicrobatchSet& other) const {
+  for (size_t index = 0; index < std::min(bitmap_.size(), other.bitmap_.size()); ++index) {
+    if ((bitmap_[index] & other.bitmap_[index]) != 0) return true;
+  }
+  return false;
+}
+
+std::vector<Microbatch> MicrobatchSet::ListMembers() const {
+  std::vector<Microbatch> members;
+  for (size_t index = 0; index < bitmap_.size(); ++index) {
+    for (unsigned bits = bitmap_[index]; bits != 0; bits &= bits - 1) {
+      members.emplace_back(static_cast<int>(index) * 8 + std::countr_zero(bits));
+    }
+  }
+  return members;
+}
+
+void MicrobatchSet::Insert(Microbatch microbatch) {
+  FARPIPE_CHECK(microbatch.value() >= 0);
+  bitmap_.resize(std::max(bitmap_.size(), GetByteIndex(microbatch) + 1));
+  bitmap_[GetByteIndex(microbatch)] |= GetBitMask(microbatch);
+}
+
+void MicrobatchSet::Erase(Microbatch microbatch) {
+  if (!Contains(microbatch)) return;
+  bitmap_[GetByteIndex(microbatch)] ^= GetBitMask(microbatch);
+  while (!bitmap_.empty() && bitmap_.back() == 0) bitmap_.pop_back();
+}
+
+void MicrobatchSet::InsertAll(const MicrobatchSet& other) {
+  bitmap_.resize(std::max(bitmap_.size(), other.bitmap_.size()));
+  for (size_t index = 0; index < other.bitmap_.size(); ++index) {
+    bitmap_[index] |= other.bitmap_[index];
+  }
+}
+
+}  // namespace farpipe

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <vector>
+
+#include "base/fields.h"
+#include "base/ids.h"
+
+namespace farpipe {
+
+// A set of microbatch indices, stored as a bitmap without trailing zero bytes, so that equal sets
+// have equal encodings.
+class MicrobatchSet {
+ public:
+  // Returns {0, ..., count - 1}.
+  static MicrobatchSet CreateFull(int count);
+
+  bool empty() const { return bitmap_.empty(); }
+  int size() const;
+  bool Contains(Microbatch microbatch) const;
+  bool Intersects(const MicrobatchSet& other) const;
+  // Returns the members in ascending order.
+  std::vector<Microbatch> ListMembers() const;
+
+  void Insert(Microbatch microbatch);
+  void Erase(Microbatch microbatch);
+  void InsertAll(const MicrobatchSet& other);
+
+  bool operator==(const MicrobatchSet&) const = default;
+  std::strong_ordering operator<=>(const MicrobatchSet& other) const {
+    return bitmap_ <=> other.bitmap_;
+  }
+
+ private:
+  std::vector<uint8_t> bitmap_;
+
+ public:
+  FARPIPE_FIELDS(bitmap_)
+};
+
+}  // namespace farpipe

@@ -1,0 +1,5 @@
+file(GLOB sources CONFIGURE_DEPENDS *.cc)
+add_executable(farpipe ${sources})
+set_target_properties(farpipe PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
+target_compile_definitions(farpipe PRIVATE FARPIPE_VERSION="${PROJECT_VERSION}")
+target_link_libraries(farpipe PRIVATE farpipe_base)

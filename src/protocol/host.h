@@ -1,0 +1,66 @@
+#pragma once
+
+#include <chrono>
+#include <functional>
+#include <string>
+
+#include "base/bytes.h"
+#include "base/ids.h"
+#include "store/event.h"
+
+namespace farpipe {
+
+class Store;
+class ThreadPool;
+
+using WorkerName = std::string;
+using Duration = std::chrono::microseconds;
+// Monotonic time since an arbitrary origin. Never compared between workers.
+using Time = Duration;
+
+// The unit that a session carries.
+struct Frame {
+  SharedBytes header;
+  SharedBytes payload;
+};
+inline constexpr size_t kMaxFrameHeaderBytes = size_t{1} << 20;
+inline constexpr size_t kMaxFramePayloadBytes = size_t{128} << 10;
+
+// Frames of one priority arrive in order. A frame never waits for one of a later priority that has
+// not started to be sent.
+enum class Priority : uint8_t { kControl, kData, kBackground };
+
+// Runs on the node's thread after its job has finished, before the next Node::Advance.
+using Completion = std::function<void()>;
+
+// Describes a compute job for traces and for the simulator's cost model.
+struct JobLabel {
+  // "forward", "backward", "weight_gradient", "validation", "sum", "update" or "load".
+  const char* name = "";
+  Step step;
+  Microbatch microbatch;
+};
+
+// Everything that a Node asks of the outside world; implemented by the worker and by the simulator.
+// No method blocks or calls back into the node.
+class Host {
+ public:
+  virtual ~Host() = default;
+
+  // Opens a session, unless one to `address` is open or opening. The outcome is
+  // Node::OnSessionOpened or Node::OnConnectFailed.
+  virtual void Connect(const std::string& address) = 0;
+  // Closes the session; Node::OnSessionClosed follows on both sides.
+  virtual void Disconnect(const WorkerName& peer) = 0;
+  // A frame is delivered unless its session closes.
+  virtual void Send(const WorkerName& peer, Priority priority, Frame frame) = 0;
+
+  // Compute jobs run one at a time, in order; so do disk jobs. A job touches only what it captured
+  // and handles Error itself. A disk job may never return.
+  virtual void SubmitCompute(JobLabel label, std::function<Completion(ThreadPool&)> job) = 0;
+  virtual void SubmitDisk(std::function<Completion(Store&)> job) = 0;
+
+  virtual void RecordEvent(const Event& event) = 0;
+};
+
+}  // namespace farpipe

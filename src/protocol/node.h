@@ -1,0 +1,71 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "protocol/host.h"
+#include "protocol/status.h"
+#include "stage/runtime_settings.h"
+
+namespace farpipe {
+
+class Dataset;
+struct RunDefinition;
+
+struct NodeOptions {
+  WorkerName name;
+  Stage stage;
+  std::string site;
+  std::string address;  // Where other workers can connect to this one.
+  std::vector<std::string> join_addresses;
+  uint64_t incarnation = 0;  // Random; distinguishes this process from earlier ones of its name.
+  std::shared_ptr<const RunDefinition> definition;
+  std::shared_ptr<const Dataset> dataset;  // Required on stage 0 only.
+  Digest run_id;
+  RuntimeSettings settings;
+};
+
+// Why a node has ended. The host flushes its sessions and exits.
+struct NodeOutcome {
+  enum class Kind : uint8_t { kFinished, kStopped, kFailed };
+  Kind kind = Kind::kFinished;
+  std::string message;
+};
+
+// One worker's whole protocol: a state machine with no I/O, threads or clock. The host delivers
+// inputs and completions, then calls Advance. Not thread-safe.
+class Node {
+ public:
+  // The node opens its store with its first disk job.
+  Node(NodeOptions options, Host& host);
+  ~Node();
+
+  // A session is a two-way channel. Per peer, opened and closed alternate.
+  void OnSessionOpened(const WorkerName& peer);
+  void OnSessionClosed(const WorkerName& peer);
+  void OnConnectFailed(const std::string& address, const std::string& reason);
+  // A malformed frame closes the session.
+  void OnFrame(const WorkerName& peer, const Frame& frame);
+
+  // Acts on all inputs so far. Returns the time of the next call if no input comes first.
+  Time Advance(Time now);
+
+  // Ends the run, on every reachable worker, at its last commit.
+  void RequestStop();
+
+  // The status of other stages is requested on demand, so it is complete from about one round trip
+  // after the first call, and stays current while calls are at most 10 s apart.
+  RunStatus GetStatus();
+  const TrafficCounters& GetSentBytes() const;
+  // The newest commit records that this node knows to be durable on some worker, in order.
+  std::vector<CommitRecord> GetCommitsAfter(Step step) const;
+  std::optional<NodeOutcome> GetOutcome() const;
+
+ private:
+  struct Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace farpipe

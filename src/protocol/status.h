@@ -1,0 +1,56 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "protocol/host.h"
+#include "stage/state_info.h"
+
+namespace farpipe {
+
+// Bytes of frame headers and payloads, keyed by destination site and then by kind: "activation",
+// "gradient", "validation", "codec", "feedback", "sum", "state" or "control".
+using TrafficCounters = std::map<std::string, std::map<std::string, uint64_t>>;
+
+struct WorkerStatus {
+  WorkerName name;
+  Stage stage;
+  std::string site;
+  std::string address;
+  // "computing", "standby", "catching_up", "unreachable" or "excluded".
+  std::string state;
+  std::string error;  // Why the worker is unreachable or its disk has failed; otherwise empty.
+  std::optional<Step> state_step;  // Its newest state in memory.
+  // Measured time of one microbatch's three tasks; 0 until measured.
+  double microbatch_seconds = 0;
+  int assigned_microbatches = 0;  // In its stage's oldest unfinished step.
+  int finished_microbatches = 0;
+  TrafficCounters sent_bytes;  // Since the worker started.
+  FARPIPE_FIELDS(name, stage, site, address, state, error, state_step, microbatch_seconds,
+                 assigned_microbatches, finished_microbatches, sent_bytes)
+};
+
+struct StageStatus {
+  Stage stage;
+  WorkerName leader;                      // Empty if no replica is reachable.
+  std::string waiting_for;                // What the next commit needs from this stage, or empty.
+  std::map<std::string, double> metrics;  // StateInfo::metrics of its newest state.
+  std::map<Step, std::vector<WorkerName>> checkpoint_holders;
+  FARPIPE_FIELDS(stage, leader, waiting_for, metrics, checkpoint_holders)
+};
+
+// The whole run, as one worker sees it.
+struct RunStatus {
+  WorkerName reporter;
+  Digest run_id;
+  Step final_step;
+  std::optional<CommitRecord> last_commit;
+  std::string phase;        // "training", "stalled", "replaying" or "finished".
+  std::string waiting_for;  // One sentence: what the next commit is waiting for.
+  std::vector<StageStatus> stages;
+  std::vector<WorkerStatus> workers;
+};
+
+}  // namespace farpipe

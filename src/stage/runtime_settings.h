@@ -1,0 +1,30 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+namespace farpipe {
+
+// Settings that are not part of the run's definition: changing them never changes a digest.
+struct RuntimeSettings {
+  // [checkpoint]
+  int keep_last = 2;         // Committed steps whose checkpoints are kept.
+  int snapshot_every = 100;  // Steps between snapshots, which are mirrored to a second site.
+  int keep_snapshots = 4;    // Snapshots that are kept.
+
+  // [runtime]
+  int activation_memory_mib = 512;  // Stored activations per worker; beyond it they are recomputed.
+  int peer_timeout_ms = 1500;       // A connection that delivers no byte for this long is closed.
+  int disk_timeout_ms = 10000;      // A disk operation that takes longer marks the disk as failed.
+  int replay_delay_ms = 10000;      // How long the last commit must be unreachable before replay.
+  // Steps between audits, in which each replica has one microbatch recomputed by another before the
+  // step commits. 0 turns audits off.
+  int audit_every = 1;
+  // "dynamic" moves queued microbatches between replicas during a step; "planned" keeps the routes
+  // that were planned before the step, unless a replica is lost.
+  std::string routing = "dynamic";
+  int socket_buffer_bytes = 0;  // 0 leaves the size to the kernel.
+  int event_log_mib = 64;       // Disk space of each worker's event log.
+};
+
+}  // namespace farpipe

@@ -1,0 +1,130 @@
+#pragma once
+
+#include <memory>
+#include <span>
+
+#include "base/bytes.h"
+#include "base/digest.h"
+#include "base/error.h"
+#include "base/ids.h"
+#include "base/microbatch_set.h"
+#include "stage/state_info.h"
+
+namespace farpipe {
+
+class Activations;   // What one microbatch's forward pass keeps. Pins the state and codec it used.
+class CodecVersion;  // One immutable version of a boundary's codec.
+class Dataset;
+class GradientSum;  // The integer sums of a set of microbatches of one step.
+class StageState;   // One stage's immutable state after one step.
+class ThreadPool;
+struct RunDefinition;
+
+using StatePtr = std::shared_ptr<const StageState>;
+using CodecPtr = std::shared_ptr<const CodecVersion>;
+
+const StateInfo& GetStateInfo(const StageState& state);
+// The canonical encoding, which is what a checkpoint stores. Does not copy.
+SharedBytes GetStateBytes(const StatePtr& state);
+// The codec version that the next stage needs for the messages of `step`, where `step` is one that
+// `state` can compute. Validation of state n uses the codec of step n + 1 + update_delay.
+SharedBytes GetCodecBytes(const StatePtr& state, Step step);
+// This stage's term of the projector gradient and its codebook statistics from the state's step.
+// The previous stage needs it for its next update. Never empty, except on stage 0.
+SharedBytes GetFeedbackBytes(const StatePtr& state);
+
+// A message, codec, feedback or sum was not decoded: its checksum, run, step, microbatch, boundary,
+// direction or codec digest is not the expected one. Nothing was modified.
+class RefusalError : public Error {
+ public:
+  using Error::Error;
+};
+
+// A task produced NaN or infinity, or a value too large to sum. The message names the stage, the
+// step and the microbatch. No GradientSum was modified.
+class NonFiniteError : public Error {
+ public:
+  using Error::Error;
+};
+
+// What enters a stage in the forward direction. Both are empty on stage 0, which reads the data.
+struct StageInput {
+  CodecPtr codec;
+  SharedBytes message;
+};
+
+struct ForwardResult {
+  std::shared_ptr<Activations> activations;
+  SharedBytes message;  // For the next stage; empty on the last.
+};
+
+struct ValidationResult {
+  SharedBytes message;   // For the next stage; empty on the last.
+  int64_t loss_sum = 0;  // In fixed point, on the last stage.
+};
+
+// Returns the codec digest in the header of a boundary message, without decoding the message.
+Digest GetMessageCodecDigest(ByteSpan message);
+Digest GetCodecDigest(const CodecVersion& codec);
+
+// Converts the total of ValidationResult::loss_sum over all validation microbatches to a mean.
+double ComputeValidationLoss(const RunDefinition& definition, int64_t loss_sum);
+
+// The pure functions that make up one stage's part of a step. All methods are thread-safe for
+// distinct Activations and GradientSum objects, and results do not depend on `pool`.
+//
+// State n can compute the tasks of steps n + 1 to n + 1 + update_delay, with identical results
+// whichever state is used.
+class StageEngine {
+ public:
+  // `dataset` may be null except on stage 0.
+  StageEngine(std::shared_ptr<const RunDefinition> definition, Digest run_id, Stage stage,
+              std::shared_ptr<const Dataset> dataset);
+  ~StageEngine();
+
+  StatePtr CreateInitialState(ThreadPool& pool) const;
+  // Throws Error if `bytes` is damaged, belongs to another run or stage, or has a projector that
+  // is not orthonormal.
+  StatePtr DecodeState(SharedBytes bytes, ThreadPool& pool) const;
+  // Decodes the previous stage's GetCodecBytes for `step`. Throws RefusalError.
+  CodecPtr DecodeCodec(Step step, SharedBytes bytes) const;
+
+  ForwardResult RunForward(const StatePtr& state, Step step, Microbatch microbatch,
+                           const StageInput& input, ThreadPool& pool) const;
+  // The input-gradient task. `gradient_message` is empty on the last stage. Returns the message for
+  // the previous stage, empty on stage 0. After a RefusalError, `activations` is still usable.
+  SharedBytes RunBackward(Activations& activations, const SharedBytes& gradient_message,
+                          ThreadPool& pool) const;
+  // The weight-gradient task, after RunBackward. Adds the microbatch to `sum` (sign 1), subtracts
+  // it exactly (sign -1), or only hashes it (`sum` null). Adding a member or subtracting a
+  // non-member is an invariant violation. Returns a digest of the microbatch's output messages and
+  // rounded gradients.
+  Digest RunWeightGradient(Activations& activations, GradientSum* sum, int sign,
+                           ThreadPool& pool) const;
+  // The forward pass of one validation microbatch, with the weights after the step of `state`.
+  ValidationResult RunValidation(const StatePtr& state, Microbatch microbatch,
+                                 const StageInput& input, ThreadPool& pool) const;
+
+  std::shared_ptr<GradientSum> CreateSum(Step step) const;
+  // A lossless encoding that names its step and its set of microbatches. `compact` spends CPU time
+  // on entropy coding, for sums that cross a slow link; decoders accept both forms.
+  SharedBytes EncodeSum(const GradientSum& sum, bool compact, ThreadPool& pool) const;
+  // Adds encoded sums. Throws RefusalError if one is damaged or their sets overlap.
+  SharedBytes MergeSums(Step step, std::span<const SharedBytes> sums, bool compact,
+                        ThreadPool& pool) const;
+  // Returns the state after the next step. `sums` must partition that step's microbatches, and
+  // `feedback` is GetFeedbackBytes of the next stage's state at the step of `parent` (empty on the
+  // last stage); otherwise throws RefusalError.
+  StatePtr ApplyUpdate(const StatePtr& parent, std::span<const SharedBytes> sums,
+                       const SharedBytes& feedback, ThreadPool& pool) const;
+
+  // Upper bounds, for memory budgets and for refusing oversized objects.
+  size_t GetActivationSizeBytes() const;
+  size_t GetStateSizeBytes() const;
+
+ private:
+  struct Implementation;
+  std::unique_ptr<const Implementation> implementation_;
+};
+
+}  // namespace farpipe
