@@ -1,0 +1,34 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/fields.h"
+#include "protocol/status.h"
+#include "stage/state_info.h"
+
+namespace farpipe {
+
+// The exit status of `farpipe worker` for NodeOutcome::Kind::kStopped. kFinished exits with 0; an
+// Error or kFailed exits with 1, which a restart would only repeat.
+inline constexpr int kWorkerStoppedExitStatus = 3;
+
+struct JobTotals {
+  uint64_t count = 0;
+  double cpu_seconds = 0;  // CLOCK_THREAD_CPUTIME_ID of the thread that ran the jobs.
+  FARPIPE_FIELDS(count, cpu_seconds)
+};
+
+// What `farpipe worker --report-fd N` writes to descriptor N, as consecutive Serialize() encodings:
+// one report whenever the node learns of new commits, and one before the worker exits. Counters are
+// totals since the process started.
+struct WorkerReport {
+  std::vector<CommitRecord> commits;  // Node::GetCommitsAfter the last reported step.
+  TrafficCounters sent_bytes;
+  std::map<std::string, JobTotals> jobs;  // Keyed by JobLabel::name.
+  double max_orthogonality_error = 0;     // Over the states that this worker has saved.
+  FARPIPE_FIELDS(commits, sent_bytes, jobs, max_orthogonality_error)
+};
+
+}  // namespace farpipe
