@@ -8,12 +8,13 @@
 #include "base/error.h"
 #include "base/ids.h"
 #include "base/microbatch_set.h"
+#include "codec/boundary_codec.h"
+#include "codec/errors.h"
 #include "stage/state_info.h"
 
 namespace farpipe {
 
-class Activations;   // What one microbatch's forward pass keeps. Pins the state and codec it used.
-class CodecVersion;  // One immutable version of a boundary's codec.
+class Activations;  // What one microbatch's forward pass keeps. Pins the state and codec it used.
 class Dataset;
 class GradientSum;  // The integer sums of a set of microbatches of one step.
 class StageState;   // One stage's immutable state after one step.
@@ -21,7 +22,6 @@ class ThreadPool;
 struct RunDefinition;
 
 using StatePtr = std::shared_ptr<const StageState>;
-using CodecPtr = std::shared_ptr<const CodecVersion>;
 
 const StateInfo& GetStateInfo(const StageState& state);
 // The canonical encoding, which is what a checkpoint stores. Does not copy.
@@ -32,20 +32,6 @@ SharedBytes GetCodecBytes(const StatePtr& state, Step step);
 // This stage's term of the projector gradient and its codebook statistics from the state's step.
 // The previous stage needs it for its next update. Never empty, except on stage 0.
 SharedBytes GetFeedbackBytes(const StatePtr& state);
-
-// A message, codec, feedback or sum was not decoded: its checksum, run, step, microbatch, boundary,
-// direction or codec digest is not the expected one. Nothing was modified.
-class RefusalError : public Error {
- public:
-  using Error::Error;
-};
-
-// A task produced NaN or infinity, or a value too large to sum. The message names the stage, the
-// step and the microbatch. No GradientSum was modified.
-class NonFiniteError : public Error {
- public:
-  using Error::Error;
-};
 
 // What enters a stage in the forward direction. Both are empty on stage 0, which reads the data.
 struct StageInput {
@@ -62,10 +48,6 @@ struct ValidationResult {
   SharedBytes message;   // For the next stage; empty on the last.
   int64_t loss_sum = 0;  // In fixed point, on the last stage.
 };
-
-// Returns the codec digest in the header of a boundary message, without decoding the message.
-Digest GetMessageCodecDigest(ByteSpan message);
-Digest GetCodecDigest(const CodecVersion& codec);
 
 // Converts the total of ValidationResult::loss_sum over all validation microbatches to a mean.
 double ComputeValidationLoss(const RunDefinition& definition, int64_t loss_sum);

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "base/ids.h"
+#include "codec/layout.h"
+
+namespace farpipe {
+
+class ThreadPool;
+
+// The offsets E[ids] P of one microbatch, stored once per distinct token.
+struct AnchorOffsets {
+  std::vector<int32_t> distinct_tokens;  // Ascending.
+  std::vector<int32_t> row_to_distinct;  // For each row, an index into `distinct_tokens`.
+  std::vector<float> values;             // distinct_tokens.size() x hidden_size.
+
+  // hidden += sign * offsets. A stage adds them (+1) to what it decodes and subtracts them (-1)
+  // from what it encodes, on each boundary with BoundaryLayout::uses_anchors.
+  void AddTo(std::span<float> hidden, float sign) const;
+};
+
+// A stage's token-dependent offsets. The table E (vocab_size x anchor_rank) is an ordinary
+// parameter of the stage; this class holds the fixed orthonormal matrix P. Thread-safe.
+class Anchors {
+ public:
+  static constexpr float kInitialDeviation = 0.02F;  // Of the table's elements.
+
+  Anchors(const PipelineShape& shape, int anchor_rank, uint64_t seed, Stage stage);
+
+  // `tokens` holds sequence_length + 1 IDs per sequence.
+  AnchorOffsets ComputeOffsets(std::span<const float> table, std::span<const int32_t> tokens,
+                               ThreadPool& pool) const;
+
+  // Returns the table's gradient for the rows `offsets.distinct_tokens`; other rows are zero.
+  // `input_gradient` is the gradient of the stage's input and `output_gradient` that of its output.
+  // Each is empty if that side does not use the anchors.
+  std::vector<float> ComputeTableGradient(const AnchorOffsets& offsets,
+                                          std::span<const float> input_gradient,
+                                          std::span<const float> output_gradient,
+                                          ThreadPool& pool) const;
+
+ private:
+  PipelineShape shape_;
+  int anchor_rank_;
+  std::vector<float> expansion_;  // P transposed: hidden_size x anchor_rank.
+};
+
+}  // namespace farpipe

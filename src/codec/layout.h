@@ -1,0 +1,56 @@
+#pragma once
+
+#include <cstddef>
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "codec/settings.h"
+
+namespace farpipe {
+
+// What the codec needs to know about the run.
+struct PipelineShape {
+  int stage_count = 0;
+  int hidden_size = 0;
+  int vocab_size = 0;
+  int microbatch_count = 0;
+  int microbatch_size = 0;  // Sequences.
+  int sequence_length = 0;
+  int update_delay = 0;
+
+  int GetRowCount() const { return microbatch_size * sequence_length; }
+  // Each sequence has one more token than rows: the last row's target.
+  int GetTokenCount() const { return microbatch_size * (sequence_length + 1); }
+};
+
+struct DirectionLayout {
+  std::string quantizer;
+  double bits = 0;                // Per projected value.
+  size_t message_size_bytes = 0;  // Upper bound on a whole message.
+  size_t sync_size_bytes = 0;     // Upper bound on a version (forward) or on feedback (backward).
+  double ratio = 0;  // Lower bound on the compression ratio, with synchronization and framing.
+};
+
+struct BoundaryLayout {
+  int rank = 0;       // 0 on an uncompressed boundary.
+  int sync_bits = 0;  // Bits per matrix element in versions and feedback.
+  bool learn_projector = false;
+  bool uses_anchors = false;
+  DirectionLayout forward;
+  DirectionLayout backward;
+
+  bool IsCompressed() const { return rank > 0; }
+};
+
+struct CompressionLayout {
+  std::vector<BoundaryLayout> boundaries;  // stage_count - 1 entries.
+  std::vector<int> anchor_ranks;           // Per stage; 0 where the stage has no anchor table.
+};
+
+// Derives every boundary's layout. Throws Error, naming the setting, if a value is out of range or
+// a ratio cannot be met.
+CompressionLayout ResolveCompression(const CompressionSettings& settings,
+                                     const PipelineShape& shape);
+
+}  // namespace farpipe

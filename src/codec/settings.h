@@ -1,0 +1,38 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "base/fields.h"
+
+namespace farpipe {
+
+// The size and coding of one boundary's messages. Zero or empty means "not set": the value comes
+// from [compression] or is derived from the ratio. If both `rank` and `bits` are set, they decide
+// the message size and `ratio` is not enforced.
+struct BoundarySettings {
+  double ratio = 0;                // 1 sends plain bf16, with no projector and no anchors.
+  std::string quantizer;           // A name from the table in codec/quantizer.cc.
+  int rank = 0;                    // Columns of the projector.
+  double bits = 0;                 // Per projected value.
+  std::string backward_quantizer;  // For gradients, if it differs from `quantizer`.
+  double backward_bits = 0;        // For gradients, if it differs from `bits`.
+  FARPIPE_FIELDS(ratio, quantizer, rank, bits, backward_quantizer, backward_bits)
+};
+
+// The [compression] table.
+struct CompressionSettings {
+  BoundarySettings defaults{.ratio = 8};       // The keys directly under [compression].
+  std::map<int, BoundarySettings> boundaries;  // [compression.boundary.N], by boundary index.
+
+  int anchor_rank = 0;                 // 0 follows the projector's rank.
+  double anchor_learning_rate = 0.05;  // AdamW's peak rate for the anchor tables.
+  double projector_step = 0.05;        // As a multiple of the optimizer's scheduled learning rate.
+  // Ablations (journal/codec-recipe.md): false removes the anchors, or keeps the initial projector.
+  bool anchors = true;
+  bool learn_projector = true;
+  FARPIPE_FIELDS(defaults, boundaries, anchor_rank, anchor_learning_rate, projector_step, anchors,
+                 learn_projector)
+};
+
+}  // namespace farpipe
