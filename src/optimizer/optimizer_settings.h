@@ -15,7 +15,6 @@ struct OptimizerSettings {
   // Multiples of `learning_rate` for the tensors that AdamW updates beside Muon. With "adamw",
   // every tensor uses `learning_rate` itself.
   double embedding_rate_scale = 5;
-  double anchor_rate_scale = 5;
   double head_rate_scale = 0.2;
   double gain_rate_scale = 0.5;
 

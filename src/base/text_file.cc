@@ -1,0 +1,60 @@
+#include "base/text_file.h"
+
+#include <unistd.h>
+
+#include <array>
+#include <cerrno>
+#include <cstdio>
+#include <cstring>
+#include <memory>
+
+#include "base/error.h"
+
+namespace farpipe {
+namespace {
+
+using File = std::unique_ptr<std::FILE, int (*)(std::FILE*)>;
+
+[[noreturn]] void ThrowFileError(const char* operation, const std::filesystem::path& path) {
+  throw Error("cannot {} {}: {}", operation, path.string(), std::strerror(errno));
+}
+
+File WriteToFile(const std::filesystem::path& path, const char* mode, std::string_view text) {
+  File file(std::fopen(path.c_str(), mode), std::fclose);
+  if (!file || std::fwrite(text.data(), 1, text.size(), file.get()) != text.size() ||
+      std::fflush(file.get()) != 0) {
+    ThrowFileError("write", path);
+  }
+  return file;
+}
+
+}  // namespace
+
+std::string ReadTextFile(const std::filesystem::path& path, size_t max_size_bytes) {
+  const File file(std::fopen(path.c_str(), "rbe"), std::fclose);
+  if (!file) ThrowFileError("read", path);
+  std::string text;
+  std::array<char, 1 << 16> buffer;
+  while (const size_t size = std::fread(buffer.data(), 1, buffer.size(), file.get())) {
+    text.append(buffer.data(), size);
+    if (text.size() > max_size_bytes) {
+      throw Error("{} is larger than the limit of {} bytes", path.string(), max_size_bytes);
+    }
+  }
+  if (std::ferror(file.get()) != 0) ThrowFileError("read", path);
+  return text;
+}
+
+void WriteTextFile(const std::filesystem::path& path, std::string_view text) {
+  const std::filesystem::path temporary_path = path.string() + ".tmp";
+  const File file = WriteToFile(temporary_path, "wbe", text);
+  if (fsync(fileno(file.get())) != 0 || std::rename(temporary_path.c_str(), path.c_str()) != 0) {
+    ThrowFileError("write", path);
+  }
+}
+
+void AppendTextFile(const std::filesystem::path& path, std::string_view text) {
+  WriteToFile(path, "abe", text);
+}
+
+}  // namespace farpipe

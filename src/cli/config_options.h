@@ -1,0 +1,28 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "stage/config.h"
+
+namespace CLI {
+class App;
+}
+
+namespace farpipe {
+
+// The arguments of every subcommand that reads a configuration: CONFIG, --set and --threads.
+struct ConfigOptions {
+  std::string path;
+  std::vector<std::string> overrides;
+  int thread_count = 1;
+
+  Config Load() const { return LoadConfig(path, overrides); }
+};
+
+// Each function registers options that write to its last argument, which must outlive `command`.
+void AddConfigOptions(CLI::App& command, ConfigOptions& options);
+// Adds --threads, whose default is the number of cores that this process may use.
+void AddThreadsOption(CLI::App& command, int& thread_count);
+
+}  // namespace farpipe

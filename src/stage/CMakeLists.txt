@@ -1,0 +1,1 @@
+farpipe_add_library(stage farpipe_base farpipe_data farpipe_optimizer)

@@ -1,0 +1,218 @@
+#include "stage/config.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cctype>
+#include <charconv>
+#include <set>
+
+#include "base/error.h"
+#include "base/text_file.h"
+#include "stage/settings_table.h"
+
+namespace farpipe {
+namespace {
+
+constexpr size_t kMaxConfigBytes = size_t{16} << 20;
+constexpr size_t kMaxNameLength = 64;
+
+template <typename Entry>
+std::vector<Entry> ReadEntries(std::string_view name, const toml::node& node) {
+  if (!node.is_array()) throw Error("{} must be an array of tables", name);
+  std::vector<Entry> entries;
+  for (const toml::node& element : *node.as_array()) {
+    const std::string path = fmt::format("{}[{}]", name, entries.size());
+    if (!element.is_table()) throw Error("{} must be a table", path);
+    const std::vector<Setting> settings = ListSettings(entries.emplace_back());
+    for (const auto& [key, value] : *element.as_table()) {
+      AssignSetting(settings, path + ".", key.str(), value);
+    }
+  }
+  return entries;
+}
+
+// A boundary has settings of its own from the first mention of its index.
+void CreateBoundarySettings(Config& config, std::string_view name) {
+  if (!name.starts_with(kBoundaryPrefix)) return;
+  name.remove_prefix(std::string_view(kBoundaryPrefix).size());
+  int index = 0;
+  if (std::from_chars(name.begin(), name.end(), index).ec == std::errc()) {
+    config.definition.compression.boundaries.try_emplace(index);
+  }
+}
+
+void AssignValue(Config& config, const std::string& name, const toml::node& value) {
+  if (name == "cluster.workers") {
+    config.cluster.workers = ReadEntries<WorkerConfig>(name, value);
+  } else if (name == "cluster.links") {
+    config.cluster.links = ReadEntries<LinkConfig>(name, value);
+  } else if (value.is_table()) {
+    for (const auto& [key, element] : *value.as_table()) {
+      AssignValue(config, fmt::format("{}{}{}", name, name.empty() ? "" : ".", key.str()), element);
+    }
+  } else {
+    CreateBoundarySettings(config, name);
+    AssignSetting(ListSettings(config), "", name, value);
+  }
+}
+
+std::string TrimSpaces(std::string_view text) {
+  text.remove_prefix(std::min(text.find_first_not_of(" \t\r\n"), text.size()));
+  return std::string(text.substr(0, text.find_last_not_of(" \t\r\n") + 1));
+}
+
+void ApplyOverride(Config& config, std::string_view assignment) {
+  const size_t separator = assignment.find('=');
+  if (separator == std::string_view::npos) {
+    throw Error("--set expects table.key=value, but received \"{}\"", assignment);
+  }
+  const std::string value = TrimSpaces(assignment.substr(separator + 1));
+  toml::table document;
+  try {
+    document = toml::parse("value = " + value);
+  } catch (const toml::parse_error&) {
+    document.insert("value", value);  // A shell removes the quotes of a string.
+  }
+  if (document.size() != 1) throw Error("--set \"{}\" has more than one value", assignment);
+  AssignValue(config, TrimSpaces(assignment.substr(0, separator)), *document.get("value"));
+}
+
+std::string EscapeGlob(const std::string& text) {
+  std::string escaped;
+  for (const char character : text) {
+    if (std::string_view("*?[\\").find(character) != std::string_view::npos) escaped += '\\';
+    escaped += character;
+  }
+  return escaped;
+}
+
+void ResolvePaths(Config& config, const std::filesystem::path& base_directory) {
+  const std::filesystem::path base = std::filesystem::absolute(base_directory / ".").parent_path();
+  for (auto* patterns : {&config.data.train, &config.data.validation}) {
+    for (std::string& pattern : *patterns) {
+      pattern = std::filesystem::path(EscapeGlob(base)) / pattern;
+    }
+  }
+}
+
+// Names become directory names, so they exclude separators and a leading dot.
+void ValidateName(const std::string& setting, const std::string& name) {
+  const bool has_valid_characters = std::all_of(name.begin(), name.end(), [](unsigned char c) {
+    return std::isalnum(c) || c == '-' || c == '_' || c == '.';
+  });
+  if (name.empty() || name.size() > kMaxNameLength || !has_valid_characters || name[0] == '.' ||
+      name[0] == '-') {
+    throw Error(
+        "{} must be 1 to {} letters, digits, '_', '-' or '.', not starting with '-' or '.', but "
+        "is \"{}\"",
+        setting, kMaxNameLength, name);
+  }
+}
+
+void ValidateClusterEntries(const ClusterConfig& cluster) {
+  std::set<std::string> names;
+  for (const WorkerConfig& worker : cluster.workers) {
+    const std::string path = fmt::format("cluster.workers[{}]", names.size());
+    ValidateName(path + ".name", worker.name);
+    if (worker.site.empty()) throw Error("{}.site must not be empty", path);
+    if (!names.insert(worker.name).second) {
+      throw Error("{}.name \"{}\" is used twice", path, worker.name);
+    }
+  }
+  std::set<std::set<std::string>> site_pairs;
+  for (const LinkConfig& link : cluster.links) {
+    const std::string path = fmt::format("cluster.links[{}]", site_pairs.size());
+    const std::set<std::string> sites(link.sites.begin(), link.sites.end());
+    if (link.sites.size() != 2 || sites.size() != 2) {
+      throw Error("{}.sites must name two different sites", path);
+    }
+    if (link.mbit_per_second == 0) throw Error("{}.mbit_per_second is required", path);
+    if (!site_pairs.insert(sites).second) {
+      throw Error("{} repeats the link between {}", path, fmt::join(sites, " and "));
+    }
+  }
+}
+
+template <typename Entry>
+std::string FormatEntries(std::string_view key, std::vector<Entry>& entries) {
+  std::string text = fmt::format("{} = [\n", key);
+  for (Entry& entry : entries) {
+    std::vector<std::string> fields;
+    for (const Setting& setting : ListSettings(entry)) {
+      fields.push_back(fmt::format("{} = {}", setting.name, FormatSettingValue(setting)));
+    }
+    text += fmt::format("  {{ {} }},\n", fmt::join(fields, ", "));
+  }
+  return text + "]\n";
+}
+
+}  // namespace
+
+Config ParseConfig(std::string_view text, const std::filesystem::path& base_directory,
+                   const std::vector<std::string>& overrides) {
+  Config config;
+  try {
+    AssignValue(config, "", toml::parse(text));
+  } catch (const toml::parse_error& error) {
+    throw Error("invalid TOML at line {}, column {}: {}", error.source().begin.line,
+                error.source().begin.column, error.description());
+  }
+  ResolvePaths(config, base_directory);
+  for (const std::string& assignment : overrides) ApplyOverride(config, assignment);
+  ResolvePaths(config, ".");
+
+  if (config.data.validation.empty()) config.definition.training.validation_microbatches = 0;
+  ValidateDefinition(config.definition);
+  ValidateClusterEntries(config.cluster);
+  return config;
+}
+
+Config LoadConfig(const std::filesystem::path& path, const std::vector<std::string>& overrides) {
+  const std::string text = ReadTextFile(path, kMaxConfigBytes);
+  try {
+    return ParseConfig(text, path.has_parent_path() ? path.parent_path() : ".", overrides);
+  } catch (const Error& error) {
+    throw Error("{}: {}", path.string(), error.what());
+  }
+}
+
+std::string FormatConfig(Config config) {
+  std::string text;
+  std::string current_table;
+  for (const Setting& setting : ListSettings(config)) {
+    const size_t separator = setting.name.find('.');
+    if (const std::string table = setting.name.substr(0, separator); table != current_table) {
+      text += fmt::format("{}[{}]\n", text.empty() ? "" : "\n", table);
+      current_table = table;
+    }
+    text +=
+        fmt::format("{} = {}\n", setting.name.substr(separator + 1), FormatSettingValue(setting));
+  }
+  return text + "\n[cluster]\n" + FormatEntries("workers", config.cluster.workers) +
+         FormatEntries("links", config.cluster.links);
+}
+
+void ValidateCluster(const Config& config) {
+  const int stage_count = config.definition.GetStageCount();
+  std::set<int> stages;
+  std::set<std::string> sites;
+  for (const WorkerConfig& worker : config.cluster.workers) {
+    if (worker.stage >= stage_count) {
+      throw Error("cluster.workers: {} has stage {}, but model.layers_per_stage has stages 0 to {}",
+                  worker.name, worker.stage, stage_count - 1);
+    }
+    stages.insert(worker.stage);
+    sites.insert(worker.site);
+  }
+  for (int stage = 0; stage < stage_count; ++stage) {
+    if (!stages.contains(stage)) throw Error("cluster.workers has no worker for stage {}", stage);
+  }
+  for (const LinkConfig& link : config.cluster.links) {
+    for (const std::string& site : link.sites) {
+      if (!sites.contains(site)) throw Error("cluster.links: no worker is in site \"{}\"", site);
+    }
+  }
+}
+
+}  // namespace farpipe

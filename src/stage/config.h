@@ -1,0 +1,62 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "stage/run_definition.h"
+#include "stage/runtime_settings.h"
+
+namespace farpipe {
+
+// The [data] table: glob patterns, resolved against the configuration file's directory.
+struct DataConfig {
+  std::vector<std::string> train;
+  std::vector<std::string> validation;
+};
+
+struct WorkerConfig {
+  std::string name;  // Letters, digits, '-', '_' and '.'; unique in the cluster.
+  int stage = 0;
+  std::string site = "local";
+  double speed = 1;  // The share of each core that `launch` allows.
+  int threads = 1;
+  std::string isa;  // The worker's FARPIPE_ISA; empty inherits the launcher's.
+};
+
+struct LinkConfig {
+  std::vector<std::string> sites;  // Exactly two.
+  double mbit_per_second = 0;
+  double round_trip_ms = 0;
+};
+
+// The [cluster] table.
+struct ClusterConfig {
+  std::vector<WorkerConfig> workers;
+  std::vector<LinkConfig> links;
+};
+
+struct Config {
+  RunDefinition definition;
+  DataConfig data;
+  ClusterConfig cluster;
+  RuntimeSettings runtime;
+};
+
+// Reads a TOML file and applies `overrides`, each of the form "table.key=value". The value is TOML,
+// or else a bare string. Relative paths in overrides are resolved against the working directory.
+// Throws Error, naming the setting, for an unknown key or a bad value.
+Config LoadConfig(const std::filesystem::path& path, const std::vector<std::string>& overrides);
+
+// The same for TOML text, with relative paths resolved against `base_directory`.
+Config ParseConfig(std::string_view text, const std::filesystem::path& base_directory,
+                   const std::vector<std::string>& overrides);
+
+// Returns TOML that states every setting and parses to an equal configuration.
+std::string FormatConfig(Config config);
+
+// Throws Error unless the workers cover exactly the stages of the model and every link joins two
+// of their sites. LoadConfig does not require this: only `launch` and `plan` read the cluster.
+void ValidateCluster(const Config& config);
+
+}  // namespace farpipe

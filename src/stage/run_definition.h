@@ -1,0 +1,69 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/digest.h"
+#include "base/ids.h"
+#include "codec/layout.h"
+#include "codec/settings.h"
+#include "optimizer/optimizer_settings.h"
+
+namespace farpipe {
+
+// The [model] table.
+struct ModelShape {
+  int vocab_size = 4096;
+  int hidden_size = 512;
+  int intermediate_size = 640;
+  int num_attention_heads = 8;
+  std::vector<int> layers_per_stage = {1};
+};
+
+// The [training] table.
+struct TrainingSettings {
+  uint64_t seed = 1;
+  int64_t steps = 400;
+  int microbatches = 64;
+  int microbatch_size = 1;  // Sequences.
+  int sequence_length = 2048;
+  int validate_every = 100;  // And after the last step. 0 validates after the last step only.
+  // Reading wraps around short validation data. LoadConfig sets 0 if there is none.
+  int validation_microbatches = 64;
+  // 1 computes step n with the weights and codecs after step n - 2, so consecutive steps overlap
+  // and pipeline fill, drain and replica sums are hidden. It is off because it costs loss per
+  // step; turn it on where those dominate the step time. See journal/update-delay.md.
+  int update_delay = 0;
+};
+
+// With the data's content, this determines every state of a run, bit for bit.
+struct RunDefinition {
+  ModelShape model;
+  TrainingSettings training;
+  OptimizerSettings optimizer;
+  CompressionSettings compression;
+
+  int GetStageCount() const { return static_cast<int>(model.layers_per_stage.size()); }
+  int GetTokensPerMicrobatch() const { return training.microbatch_size * training.sequence_length; }
+  int64_t GetTokensPerStep() const {
+    return int64_t{training.microbatches} * GetTokensPerMicrobatch();
+  }
+  bool IsValidationStep(Step step) const;
+  PipelineShape GetPipelineShape() const;
+};
+
+// Throws Error, naming the settings, if their values are inconsistent.
+void ValidateDefinition(const RunDefinition& definition);
+
+// Returns one canonical "table.key = value" line per setting, and one for the numerics version.
+std::vector<std::string> ListDefinition(const RunDefinition& definition);
+// Says how two runs with different IDs differ, given their ListDefinition: by the lines that
+// differ, or else by their data.
+std::string DescribeRunMismatch(const std::vector<std::string>& other_definition,
+                                const std::vector<std::string>& own_definition);
+
+Digest ComputeDefinitionDigest(const RunDefinition& definition);
+Digest ComputeRunId(Digest definition_digest, Digest data_digest);
+
+}  // namespace farpipe

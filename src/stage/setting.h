@@ -1,0 +1,35 @@
+#pragma once
+
+#include <toml++/toml.h>
+
+#include <cstdint>
+#include <limits>
+#include <string>
+#include <string_view>
+#include <variant>
+#include <vector>
+
+namespace farpipe {
+
+// Binds a key of the configuration to a field. One declaration drives parsing, overrides,
+// validation, formatting and the digest. The default is the field's initializer.
+struct Setting {
+  std::string name;
+  std::variant<bool*, int*, int64_t*, uint64_t*, double*, std::string*, std::vector<int>*,
+               std::vector<double>*, std::vector<std::string>*>
+      field;
+  // Inclusive limits of a number, or of each number in an array.
+  double minimum = 0;
+  double maximum = std::numeric_limits<int>::max();
+  std::vector<std::string_view> choices;  // The allowed strings; empty allows all.
+};
+
+// Stores `value` in the setting called `name`. Throws Error, naming `prefix` + `name`, if there is
+// no such setting or the value has the wrong type or range.
+void AssignSetting(const std::vector<Setting>& settings, std::string_view prefix,
+                   std::string_view name, const toml::node& value);
+
+// Returns the field's value as TOML. Equal values have equal text, which parses to the same bits.
+std::string FormatSettingValue(const Setting& setting);
+
+}  // namespace farpipe

@@ -1,0 +1,115 @@
+#include "stage/settings_table.h"
+
+namespace farpipe {
+namespace {
+
+void AppendBoundarySettings(const std::string& prefix, BoundarySettings& boundary,
+                            std::vector<Setting>& settings) {
+  settings.insert(settings.end(), {
+                                      {prefix + "ratio", &boundary.ratio, 0, 1024},
+                                      {prefix + "quantizer", &boundary.quantizer},
+                                      {prefix + "rank", &boundary.rank},
+                                      {prefix + "bits", &boundary.bits, 0, 16},
+                                      {prefix + "backward_quantizer", &boundary.backward_quantizer},
+                                      {prefix + "backward_bits", &boundary.backward_bits, 0, 16},
+                                  });
+}
+
+}  // namespace
+
+std::vector<Setting> ListSettings(RunDefinition& definition) {
+  auto& model = definition.model;
+  auto& training = definition.training;
+  auto& optimizer = definition.optimizer;
+  auto& compression = definition.compression;
+  std::vector<Setting> settings = {
+      {"model.vocab_size", &model.vocab_size, 2, 1 << 20},
+      {"model.hidden_size", &model.hidden_size, 2, 1 << 15},
+      {"model.intermediate_size", &model.intermediate_size, 1, 1 << 17},
+      {"model.num_attention_heads", &model.num_attention_heads, 1, 1 << 10},
+      {"model.layers_per_stage", &model.layers_per_stage, 0, 1 << 10},
+
+      {"training.seed", &training.seed, 0, 1e19},
+      {"training.steps", &training.steps, 1, 1e9},
+      {"training.microbatches", &training.microbatches, 1, 1 << 14},
+      {"training.microbatch_size", &training.microbatch_size, 1, 1 << 20},
+      {"training.sequence_length", &training.sequence_length, 1, 1 << 20},
+      {"training.validate_every", &training.validate_every},
+      {"training.validation_microbatches", &training.validation_microbatches, 0, 1 << 14},
+      {"training.update_delay", &training.update_delay, 0, 1},
+
+      {.name = "optimizer.name", .field = &optimizer.name, .choices = {"muon", "adamw"}},
+      {"optimizer.learning_rate", &optimizer.learning_rate, 0, 1e30},
+      {"optimizer.embedding_rate_scale", &optimizer.embedding_rate_scale, 0, 1e6},
+      {"optimizer.head_rate_scale", &optimizer.head_rate_scale, 0, 1e6},
+      {"optimizer.gain_rate_scale", &optimizer.gain_rate_scale, 0, 1e6},
+      {"optimizer.warmup_steps", &optimizer.warmup_steps},
+      {.name = "optimizer.decay", .field = &optimizer.decay, .choices = {"linear", "cosine"}},
+      {"optimizer.decay_fraction", &optimizer.decay_fraction, 0, 1},
+      {"optimizer.final_rate_scale", &optimizer.final_rate_scale, 0, 1},
+      {"optimizer.momentum", &optimizer.momentum, 0, 0.999999},
+      {"optimizer.beta1", &optimizer.beta1, 0, 0.999999},
+      {"optimizer.beta2", &optimizer.beta2, 0, 0.999999},
+      {"optimizer.epsilon", &optimizer.epsilon, 1e-30, 1},
+      {"optimizer.weight_decay", &optimizer.weight_decay, 0, 100},
+      {"optimizer.clip_norm", &optimizer.clip_norm, 0, 1e30},
+      {"optimizer.gradient_bits", &optimizer.gradient_bits, 2, 24},
+
+      {"compression.anchor_rank", &compression.anchor_rank},
+      {"compression.anchor_learning_rate", &compression.anchor_learning_rate, 0, 1e6},
+      {"compression.projector_step", &compression.projector_step, 0, 1e6},
+      {"compression.anchors", &compression.anchors},
+      {"compression.learn_projector", &compression.learn_projector},
+  };
+  AppendBoundarySettings("compression.", compression.defaults, settings);
+  for (auto& [index, boundary] : compression.boundaries) {
+    AppendBoundarySettings(kBoundaryPrefix + std::to_string(index) + ".", boundary, settings);
+  }
+  return settings;
+}
+
+std::vector<Setting> ListSettings(Config& config) {
+  auto& runtime = config.runtime;
+  std::vector<Setting> settings = ListSettings(config.definition);
+  settings.insert(
+      settings.end(),
+      {
+          {"data.train", &config.data.train},
+          {"data.validation", &config.data.validation},
+
+          {"checkpoint.keep_last", &runtime.keep_last, 1, 1000},
+          {"checkpoint.snapshot_every", &runtime.snapshot_every, 1},
+          {"checkpoint.keep_snapshots", &runtime.keep_snapshots, 1, 100000},
+
+          {"runtime.activation_memory_mib", &runtime.activation_memory_mib},
+          {"runtime.peer_timeout_ms", &runtime.peer_timeout_ms, 1},
+          {"runtime.disk_timeout_ms", &runtime.disk_timeout_ms, 1},
+          {"runtime.replay_delay_ms", &runtime.replay_delay_ms},
+          {"runtime.audit_every", &runtime.audit_every},
+          {.name = "runtime.routing", .field = &runtime.routing, .choices = {"dynamic", "planned"}},
+          {"runtime.socket_buffer_bytes", &runtime.socket_buffer_bytes},
+          {"runtime.event_log_mib", &runtime.event_log_mib, 1},
+      });
+  return settings;
+}
+
+std::vector<Setting> ListSettings(WorkerConfig& worker) {
+  return {
+      {"name", &worker.name},
+      {"stage", &worker.stage},
+      {"site", &worker.site},
+      {"speed", &worker.speed, 0.01, 1},
+      {"threads", &worker.threads, 1, 1024},
+      {.name = "isa", .field = &worker.isa, .choices = {"", "avx2", "avx512", "avx512_bf16"}},
+  };
+}
+
+std::vector<Setting> ListSettings(LinkConfig& link) {
+  return {
+      {"sites", &link.sites},
+      {"mbit_per_second", &link.mbit_per_second, 0.001, 1e6},
+      {"round_trip_ms", &link.round_trip_ms, 0, 60000},
+  };
+}
+
+}  // namespace farpipe

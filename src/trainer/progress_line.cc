@@ -1,0 +1,44 @@
+#include "trainer/progress_line.h"
+
+#include <fmt/core.h>
+
+#include <cstdio>
+#include <string>
+
+namespace farpipe {
+namespace {
+
+constexpr size_t kRateWindowSteps = 10;
+
+std::string FormatDuration(double seconds) {
+  const auto total = static_cast<int64_t>(seconds + 0.5);
+  return fmt::format("{}:{:02}:{:02}", total / 3600, total / 60 % 60, total % 60);
+}
+
+}  // namespace
+
+ProgressLine::ProgressLine(const RunDefinition& definition)
+    : step_count_(definition.training.steps),
+      tokens_per_step_(definition.GetTokensPerStep()),
+      recent_times_{Clock::now()} {}
+
+void ProgressLine::PrintCommit(const CommitRecord& record,
+                               std::optional<double> compression_ratio) {
+  recent_times_.push_back(Clock::now());
+  if (recent_times_.size() > kRateWindowSteps + 1) recent_times_.pop_front();
+  const std::chrono::duration<double> window = recent_times_.back() - recent_times_.front();
+  const double step_seconds = window.count() / static_cast<double>(recent_times_.size() - 1);
+
+  std::string line =
+      fmt::format("step {}/{}  loss {:.4f}  {:.0f} tokens/s", record.step, step_count_, record.loss,
+                  static_cast<double>(tokens_per_step_) / step_seconds);
+  if (compression_ratio) line += fmt::format("  ratio {:.2f}x", *compression_ratio);
+  const auto remaining_steps = static_cast<double>(step_count_ - record.step.value());
+  line += fmt::format("  {} left", FormatDuration(remaining_steps * step_seconds));
+  if (record.validation_loss)
+    line += fmt::format("  validation loss {:.4f}", *record.validation_loss);
+  std::puts(line.c_str());
+  std::fflush(stdout);
+}
+
+}  // namespace farpipe

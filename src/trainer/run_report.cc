@@ -1,0 +1,155 @@
+#include "trainer/run_report.h"
+
+#include <algorithm>
+#include <fstream>
+#include <nlohmann/json.hpp>
+#include <numeric>
+
+#include "base/error.h"
+#include "base/text_file.h"
+
+namespace farpipe {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+constexpr int kFormatVersion = 1;
+constexpr const char* kRunName = "run.json";
+constexpr const char* kCommitsName = "commits.jsonl";
+constexpr const char* kSummaryName = "summary.json";
+
+Json ConvertToJson(std::optional<double> value) { return value ? Json(*value) : Json(); }
+
+double ComputeMedian(std::vector<double> values) {
+  std::sort(values.begin(), values.end());
+  return (values[(values.size() - 1) / 2] + values[values.size() / 2]) / 2;
+}
+
+}  // namespace
+
+RunReport::RunReport(std::filesystem::path output_directory, Config config, Digest run_id)
+    : directory_(std::move(output_directory)),
+      config_(std::move(config)),
+      run_id_(run_id),
+      progress_line_(config_.definition) {
+  if (std::filesystem::exists(directory_ / kRunName)) {
+    CheckRunId();
+  } else if (std::filesystem::exists(directory_ / kCommitsName)) {
+    throw Error("{} has a {} but no {}; choose another output directory", directory_.string(),
+                kCommitsName, kRunName);
+  }
+  ReadCommits();
+}
+
+void RunReport::CheckRunId() const {
+  const std::filesystem::path path = directory_ / kRunName;
+  try {
+    const Json run = Json::parse(ReadTextFile(path));
+    if (run.at("format_version") != kFormatVersion) {
+      throw Error("{} has format version {}, but this program reads version {}", path.string(),
+                  run.at("format_version").dump(), kFormatVersion);
+    }
+    if (run.at("run_id") == run_id_.ToHex()) return;
+    throw Error(
+        "{} belongs to another run: {}. Restore that run's inputs to resume it, or choose "
+        "another output directory",
+        directory_.string(),
+        DescribeRunMismatch(run.at("definition"), ListDefinition(config_.definition)));
+  } catch (const Json::exception& error) {
+    throw Error("{} is damaged: {}", path.string(), error.what());
+  }
+}
+
+// A crash can leave an incomplete line, or zeros, at the end. The commit log restores what follows
+// the last intact line.
+void RunReport::ReadCommits() {
+  std::ifstream file(directory_ / kCommitsName, std::ios::binary);
+  for (std::string line; std::getline(file, line) && !file.eof();) {
+    const Json commit = Json::parse(line, nullptr, /*allow_exceptions=*/false);
+    if (!commit.contains("digest") || commit.value("step", Json()) != last_step_.value() + 1)
+      return;
+    ++last_step_;
+    last_digest_ = Digest::ParseHex(commit.at("digest").get<std::string>());
+    loss_ = commit.at("loss");
+    if (commit.contains("validation_loss")) validation_loss_ = commit.at("validation_loss");
+    intact_size_bytes_ += line.size() + 1;
+  }
+}
+
+void RunReport::Start() {
+  std::filesystem::create_directories(directory_);
+  const Json run = {{"format_version", kFormatVersion},
+                    {"run_id", run_id_.ToHex()},
+                    {"definition", ListDefinition(config_.definition)}};
+  WriteTextFile(directory_ / kRunName, run.dump(2) + "\n");
+  WriteTextFile(directory_ / kResolvedConfigName, FormatConfig(config_));
+  AppendTextFile(directory_ / kCommitsName, "");
+  std::filesystem::resize_file(directory_ / kCommitsName, intact_size_bytes_);
+  progress_line_ = ProgressLine(config_.definition);
+  last_commit_time_ = std::chrono::steady_clock::now();
+}
+
+bool RunReport::AppendCommit(const CommitRecord& record) {
+  const Digest digest = ComputeCommitDigest(record);
+  if (record.step == last_step_ && digest != last_digest_) {
+    throw Error("step {} diverged: {} has digest {}, but {} was committed", record.step,
+                kCommitsName, last_digest_.ToHex(), digest.ToHex());
+  }
+  if (record.step <= last_step_) return false;
+  FARPIPE_CHECK(record.step == last_step_ + 1);
+
+  const std::chrono::duration<double> time = std::chrono::system_clock::now().time_since_epoch();
+  Json line = {{"step", record.step.value()},
+               {"digest", digest.ToHex()},
+               {"loss", record.loss},
+               {"time", time.count()}};
+  if (record.validation_loss) line["validation_loss"] = *record.validation_loss;
+  AppendTextFile(directory_ / kCommitsName, line.dump() + "\n");
+  last_step_ = record.step;
+  last_digest_ = digest;
+  loss_ = record.loss;
+  if (record.validation_loss) validation_loss_ = record.validation_loss;
+  return true;
+}
+
+void RunReport::AddCommit(const CommitRecord& record) {
+  if (!AppendCommit(record)) return;
+  const auto now = std::chrono::steady_clock::now();
+  step_seconds_.push_back(std::chrono::duration<double>(now - last_commit_time_).count());
+  last_commit_time_ = now;
+  progress_line_.PrintCommit(record, compression_ratio_);
+}
+
+void RunReport::AddRecoveredCommit(const CommitRecord& record) { AppendCommit(record); }
+
+void RunReport::AddOrthogonalityError(double error) {
+  max_orthogonality_error_ = std::max(max_orthogonality_error_, error);
+}
+
+void RunReport::WriteSummary(const nlohmann::json& extra_fields) const {
+  if (step_seconds_.empty() && std::filesystem::exists(directory_ / kSummaryName)) return;
+  Json summary = {{"run_id", run_id_.ToHex()},
+                  {"step", last_step_.value()},
+                  {"digest", last_digest_.ToHex()},
+                  {"loss", ConvertToJson(loss_)},
+                  {"validation_loss", ConvertToJson(validation_loss_)},
+                  {"tokens_per_second", nullptr},
+                  {"median_step_seconds", nullptr},
+                  {"max_commit_gap_seconds", nullptr},
+                  {"min_compression_ratio", ConvertToJson(compression_ratio_)},
+                  {"max_orthogonality_error", max_orthogonality_error_}};
+  if (!step_seconds_.empty()) {
+    const double total_seconds = std::accumulate(step_seconds_.begin(), step_seconds_.end(), 0.0);
+    const auto step_count = static_cast<int64_t>(step_seconds_.size());
+    summary["tokens_per_second"] =
+        static_cast<double>(step_count * config_.definition.GetTokensPerStep()) / total_seconds;
+    summary["median_step_seconds"] = ComputeMedian(step_seconds_);
+    // The first interval includes start-up, and is not a gap between two commits.
+    summary["max_commit_gap_seconds"] =
+        *std::max_element(step_seconds_.begin() + (step_count > 1 ? 1 : 0), step_seconds_.end());
+  }
+  summary.update(Json(extra_fields));
+  WriteTextFile(directory_ / kSummaryName, summary.dump(2) + "\n");
+}
+
+}  // namespace farpipe

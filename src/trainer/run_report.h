@@ -1,0 +1,67 @@
+#pragma once
+
+#include <chrono>
+#include <filesystem>
+#include <nlohmann/json_fwd.hpp>
+#include <optional>
+#include <vector>
+
+#include "stage/config.h"
+#include "stage/state_info.h"
+#include "trainer/progress_line.h"
+
+namespace farpipe {
+
+// The resolved configuration of the run in an output directory, in the format of LoadConfig.
+inline constexpr const char* kResolvedConfigName = "resolved_config.toml";
+
+// Writes what `train` and `launch` report: the progress line and, in the output directory,
+// run.json, resolved_config.toml, commits.jsonl and summary.json. Not thread-safe.
+class RunReport {
+ public:
+  // Reads what an earlier invocation left, and writes nothing. Throws Error, naming the settings
+  // that differ, if the directory belongs to another run.
+  RunReport(std::filesystem::path output_directory, Config config, Digest run_id);
+
+  // Creates the files, drops a torn last line of commits.jsonl, and starts the clock.
+  void Start();
+
+  // The last step in commits.jsonl, or 0.
+  Step GetLastStep() const { return last_step_; }
+
+  // Appends the record of step GetLastStep() + 1 and prints the progress line. Earlier steps are
+  // ignored, but a second digest for the last step throws Error.
+  void AddCommit(const CommitRecord& record);
+  // The same for a step that an earlier invocation committed but did not report: it is not timed.
+  void AddRecoveredCommit(const CommitRecord& record);
+
+  // The smallest ratio over boundaries and directions, from all bytes sent so far.
+  void SetCompressionRatio(double ratio) { compression_ratio_ = ratio; }
+  void AddOrthogonalityError(double error);
+
+  // Rates cover this invocation, from Start to its last commit. `extra_fields` is an object whose
+  // fields are added. An invocation without a commit keeps an existing summary.
+  void WriteSummary(const nlohmann::json& extra_fields) const;
+
+ private:
+  void CheckRunId() const;
+  void ReadCommits();
+  bool AppendCommit(const CommitRecord& record);
+
+  std::filesystem::path directory_;
+  Config config_;
+  Digest run_id_;
+  ProgressLine progress_line_;
+
+  Step last_step_;
+  Digest last_digest_;
+  size_t intact_size_bytes_ = 0;  // Of commits.jsonl, when it was read.
+  std::optional<double> loss_;
+  std::optional<double> validation_loss_;
+  std::optional<double> compression_ratio_;
+  double max_orthogonality_error_ = 0;
+  std::chrono::steady_clock::time_point last_commit_time_;
+  std::vector<double> step_seconds_;
+};
+
+}  // namespace farpipe
