@@ -7,20 +7,13 @@
 #include "base/bytes.h"
 #include "base/digest.h"
 #include "stage/state_info.h"
+#include "store/checkpoint_file.h"
+#include "store/commit_log.h"
+#include "store/envelope.h"
+#include "store/file_system.h"
+#include "store/store_reader.h"
 
 namespace farpipe {
-
-class FileSystem;
-
-// A checkpoint on this disk. A store can hold any stage's states, and several digests of one step.
-struct CheckpointEntry {
-  StateInfo info;
-  // Identifies the set of excluded workers when the state was computed. An uncommitted state of
-  // another epoch may contain the work of a faulty worker.
-  Digest epoch;
-  FARPIPE_FIELDS(info, epoch)
-  bool operator==(const CheckpointEntry&) const = default;
-};
 
 struct StoreContents {
   std::vector<CheckpointEntry> checkpoints;
@@ -35,12 +28,13 @@ struct StoreContents {
 class Store {
  public:
   // Touches no file.
-  Store(FileSystem& file_system, std::filesystem::path directory, Digest run_id);
+  Store(FileSystem& file_system, const std::filesystem::path& directory, Digest run_id);
 
   // Creates the directory if necessary, removes temporary files, verifies every checkpoint's digest
   // and the log's hash chain, and drops what is damaged. Everything returned is durable, even if
-  // the process that wrote it died before its fsync. Throws Error, with the disk unchanged, if the
-  // directory belongs to another run or a newer format.
+  // the process that wrote it died before its fsync. Throws IncompatibilityError, with the disk
+  // unchanged, if the directory belongs to another run or a newer format. Locks the directory
+  // against other processes. May be called again, for example after a disk failure.
   StoreContents Open(size_t max_recent_commits);
 
   // Saving the same state again only replaces its epoch.
@@ -55,6 +49,21 @@ class Store {
   std::vector<CommitRecord> ReadCommits(Step first_step, size_t count);
 
   void SaveMetadata(ByteSpan metadata);
+
+ private:
+  // Fills `contents.checkpoints` and the damage reports. Returns the paths of damaged files.
+  std::vector<std::filesystem::path> VerifyCheckpoints(StoreContents& contents) const;
+  // Fills `contents.metadata` and the damage reports. Returns whether the file is intact.
+  bool VerifyMetadata(StoreContents& contents) const;
+  void RemoveTemporaryFiles(const std::filesystem::path& directory);
+  void CheckIsOpen() const;
+
+  FileSystem& file_system_;
+  Digest run_id_;
+  StoreReader reader_;
+  CommitLog commit_log_;
+  std::unique_ptr<DirectoryLock> lock_;
+  bool is_open_ = false;
 };
 
 }  // namespace farpipe

@@ -1,0 +1,44 @@
+#pragma once
+
+// The framing of every binary record in a state directory. Its layout is the same in all format
+// versions, so that damage is never mistaken for a newer version. See docs/formats.md.
+
+#include <string_view>
+
+#include "base/bytes.h"
+#include "base/digest.h"
+
+namespace farpipe {
+
+inline constexpr uint32_t kStoreFormatVersion = 1;
+
+// Stored bytes failed verification. In contrast to an I/O error, reading again cannot succeed.
+class DamageError : public Error {
+ public:
+  using Error::Error;
+};
+
+// Stored bytes are intact, but belong to another run or to a newer format version.
+class IncompatibilityError : public Error {
+ public:
+  using Error::Error;
+};
+
+// Each value is the record's first four bytes, in little-endian order.
+enum class EnvelopeKind : uint32_t {
+  kMetadata = 0x444d5046,    // "FPMD"
+  kCheckpoint = 0x4b435046,  // "FPCK"
+  kCommit = 0x4d435046,      // "FPCM"
+};
+
+void AppendEnvelope(EnvelopeKind kind, ByteSpan payload, Bytes& output,
+                    uint32_t version = kStoreFormatVersion);
+
+// Returns the payload of the envelope at the start of `input`, and advances `input` past it.
+// Throws DamageError or IncompatibilityError, naming `path`, with `input` unchanged.
+ByteSpan ConsumeEnvelope(EnvelopeKind kind, ByteSpan& input, std::string_view path);
+
+// Throws IncompatibilityError, naming `path`, unless the run IDs are equal.
+void CheckRunId(Digest actual, Digest expected, std::string_view path);
+
+}  // namespace farpipe

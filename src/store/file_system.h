@@ -1,0 +1,68 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/bytes.h"
+
+namespace farpipe {
+
+// An open file. Every method throws Error, naming the path and the cause, on failure.
+class File {
+ public:
+  virtual ~File() = default;
+
+  virtual uint64_t GetSize() = 0;
+  // Returns the number of bytes read, which is less than `output.size()` only at the end of file.
+  virtual size_t Read(uint64_t offset, std::span<uint8_t> output) = 0;
+  // After a failure, any prefix of `bytes` may have been written.
+  virtual void Write(uint64_t offset, ByteSpan bytes) = 0;
+  virtual void Truncate(uint64_t size_bytes) = 0;
+  // Makes the content durable, but not the directory entry. After a failure, the writes since the
+  // last Sync may stay readable and yet never become durable, unless they are repeated.
+  virtual void Sync() = 0;
+};
+
+// Releases the lock on destruction.
+class DirectoryLock {
+ public:
+  virtual ~DirectoryLock() = default;
+};
+
+enum class OpenMode : uint8_t {
+  kRead,
+  kWrite,  // Also permits reading. Creates a missing file, and keeps an existing one's content.
+};
+
+// The file operations of a state directory, with POSIX durability: a change to a directory may be
+// lost until SyncDirectory returns. Every method throws Error on failure.
+class FileSystem {
+ public:
+  using Path = std::filesystem::path;
+
+  virtual ~FileSystem() = default;
+
+  virtual bool Exists(const Path& path) = 0;
+  virtual std::unique_ptr<File> OpenFile(const Path& path, OpenMode mode) = 0;
+  // Atomically replaces `target`.
+  virtual void RenameFile(const Path& source, const Path& target) = 0;
+  // A missing file is not an error.
+  virtual void RemoveFile(const Path& path) = 0;
+
+  // An existing directory is not an error. The parent must exist.
+  virtual void CreateDirectory(const Path& path) = 0;
+  // Returns the sorted names of the entries; none if the directory is missing.
+  virtual std::vector<std::string> ListDirectory(const Path& path) = 0;
+  virtual void SyncDirectory(const Path& path) = 0;
+  // Throws Error at once if another process holds the lock. Writes nothing.
+  virtual std::unique_ptr<DirectoryLock> LockDirectory(const Path& path) = 0;
+  virtual uint64_t GetAvailableBytes(const Path& path) = 0;
+};
+
+// The operating system's file system. Thread-safe.
+FileSystem& GetPosixFileSystem();
+
+}  // namespace farpipe

@@ -1,0 +1,37 @@
+#include "store/files.h"
+
+#include <algorithm>
+
+namespace farpipe {
+
+Bytes ReadFilePrefix(File& file, size_t max_size_bytes) {
+  Bytes bytes(std::min<uint64_t>(file.GetSize(), max_size_bytes));
+  bytes.resize(file.Read(0, bytes));
+  return bytes;
+}
+
+void ReplaceFile(FileSystem& file_system, const std::filesystem::path& path,
+                 const std::function<void(File&)>& write_content) {
+  const std::filesystem::path temporary_path = path.string() + std::string(kTemporaryExtension);
+  file_system.RemoveFile(temporary_path);
+  try {
+    const std::unique_ptr<File> file = file_system.OpenFile(temporary_path, OpenMode::kWrite);
+    write_content(*file);
+    file->Sync();
+    file_system.RenameFile(temporary_path, path);
+  } catch (const Error&) {
+    // On a full disk, the partial file would take the space that the commit log needs.
+    file_system.RemoveFile(temporary_path);
+    throw;
+  }
+  file_system.SyncDirectory(path.parent_path());
+}
+
+void CreateDurableDirectory(FileSystem& file_system, const std::filesystem::path& path) {
+  const std::filesystem::path parent = path.parent_path();
+  if (!file_system.Exists(parent)) CreateDurableDirectory(file_system, parent);
+  file_system.CreateDirectory(path);
+  file_system.SyncDirectory(parent);
+}
+
+}  // namespace farpipe

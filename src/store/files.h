@@ -1,0 +1,25 @@
+#pragma once
+
+// File operations that the parts of the store share.
+
+#include <functional>
+
+#include "store/file_system.h"
+
+namespace farpipe {
+
+// The extension of files that ReplaceFile has not finished.
+inline constexpr std::string_view kTemporaryExtension = ".tmp";
+
+// Returns the first `max_size_bytes` of the file, or all of a shorter one.
+Bytes ReadFilePrefix(File& file, size_t max_size_bytes);
+
+// Atomically and durably gives `path` the content that `write_content` writes to an empty file.
+// After a failure, `path` has its old content or the new one.
+void ReplaceFile(FileSystem& file_system, const std::filesystem::path& path,
+                 const std::function<void(File&)>& write_content);
+
+// Creates the absolute `path` and its missing ancestors, and makes their entries durable.
+void CreateDurableDirectory(FileSystem& file_system, const std::filesystem::path& path);
+
+}  // namespace farpipe

@@ -1,0 +1,39 @@
+#include "store/free_space.h"
+
+#include <algorithm>
+
+#include "store/store_reader.h"
+
+namespace farpipe {
+
+uint64_t EstimateStoreSizeBytes(const RuntimeSettings& settings, Step final_step,
+                                uint64_t state_size_bytes) {
+  // Two states ahead of the last commit, and one that waits for its deletion.
+  constexpr int64_t kTransientCount = 3;
+  const int64_t snapshot_count = std::min<int64_t>(
+      settings.keep_snapshots, final_step.value() / std::max(settings.snapshot_every, 1));
+  const int64_t checkpoint_count =
+      std::min(settings.keep_last + kTransientCount + snapshot_count, final_step.value() + 1);
+  return checkpoint_count * state_size_bytes +
+         (static_cast<uint64_t>(settings.event_log_mib) << 20);
+}
+
+void CheckFreeSpace(FileSystem& file_system, const std::filesystem::path& directory,
+                    uint64_t required_bytes) {
+  const StoreReader reader(file_system, directory);
+  std::filesystem::path ancestor = reader.GetDirectory();
+  while (!file_system.Exists(ancestor)) ancestor = ancestor.parent_path();
+  uint64_t available_bytes = file_system.GetAvailableBytes(ancestor);
+  const std::filesystem::path checkpoint_directory = reader.GetCheckpointDirectory();
+  for (const std::string& name : file_system.ListDirectory(checkpoint_directory)) {
+    available_bytes +=
+        file_system.OpenFile(checkpoint_directory / name, OpenMode::kRead)->GetSize();
+  }
+  if (available_bytes >= required_bytes) return;
+  throw Error(
+      "{} needs {} MiB of disk space, but {} MiB are available; free some, or lower "
+      "checkpoint.keep_last or checkpoint.keep_snapshots",
+      directory.string(), (required_bytes >> 20) + 1, available_bytes >> 20);
+}
+
+}  // namespace farpipe

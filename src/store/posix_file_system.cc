@@ -1,0 +1,144 @@
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <sys/statvfs.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <system_error>
+
+#include "store/file_system.h"
+
+namespace farpipe {
+namespace {
+
+using Path = FileSystem::Path;
+
+template <typename Result>
+Result CheckResult(Result result, std::string_view operation, const Path& path) {
+  if (result >= 0) return result;
+  throw Error("cannot {} {}: {}", operation, path.string(), std::generic_category().message(errno));
+}
+
+class PosixFile final : public File, public DirectoryLock {
+ public:
+  PosixFile(Path path, int flags)
+      : path_(std::move(path)),
+        descriptor_(CheckResult(open(path_.c_str(), flags | O_CLOEXEC, 0666), "open", path_)) {}
+  PosixFile(const PosixFile&) = delete;
+  PosixFile& operator=(const PosixFile&) = delete;
+  ~PosixFile() override { close(descriptor_); }
+
+  uint64_t GetSize() override {
+    struct stat status {};
+    CheckResult(fstat(descriptor_, &status), "stat", path_);
+    return status.st_size;
+  }
+
+  size_t Read(uint64_t offset, std::span<uint8_t> output) override {
+    size_t total_bytes = 0;
+    while (total_bytes < output.size()) {
+      const ssize_t count = CheckResult(
+          TEMP_FAILURE_RETRY(pread(descriptor_, &output[total_bytes], output.size() - total_bytes,
+                                   static_cast<off_t>(offset + total_bytes))),
+          "read", path_);
+      if (count == 0) break;
+      total_bytes += count;
+    }
+    return total_bytes;
+  }
+
+  void Write(uint64_t offset, ByteSpan bytes) override {
+    while (!bytes.empty()) {
+      const ssize_t count =
+          CheckResult(TEMP_FAILURE_RETRY(pwrite(descriptor_, bytes.data(), bytes.size(),
+                                                static_cast<off_t>(offset))),
+                      "write", path_);
+      offset += count;
+      bytes = bytes.subspan(count);
+    }
+  }
+
+  void Truncate(uint64_t size_bytes) override {
+    CheckResult(ftruncate(descriptor_, static_cast<off_t>(size_bytes)), "truncate", path_);
+  }
+
+  void Sync() override { CheckResult(fsync(descriptor_), "fsync", path_); }
+
+  void Lock() {
+    const int result = flock(descriptor_, LOCK_EX | LOCK_NB);
+    if (result < 0 && errno == EWOULDBLOCK) {
+      throw Error("state directory {} is in use by another process", path_.string());
+    }
+    CheckResult(result, "lock", path_);
+  }
+
+ private:
+  Path path_;
+  int descriptor_;
+};
+
+class PosixFileSystem final : public FileSystem {
+ public:
+  bool Exists(const Path& path) override {
+    const int result = access(path.c_str(), F_OK);
+    if (result < 0 && errno == ENOENT) return false;
+    return CheckResult(result, "access", path) == 0;
+  }
+
+  std::unique_ptr<File> OpenFile(const Path& path, OpenMode mode) override {
+    return std::make_unique<PosixFile>(path, mode == OpenMode::kRead ? O_RDONLY : O_RDWR | O_CREAT);
+  }
+
+  void RenameFile(const Path& source, const Path& target) override {
+    CheckResult(rename(source.c_str(), target.c_str()), "rename", source);
+  }
+
+  void RemoveFile(const Path& path) override {
+    const int result = unlink(path.c_str());
+    if (result < 0 && errno != ENOENT) CheckResult(result, "remove", path);
+  }
+
+  void CreateDirectory(const Path& path) override {
+    const int result = mkdir(path.c_str(), 0777);
+    if (result < 0 && errno != EEXIST) CheckResult(result, "create directory", path);
+  }
+
+  std::vector<std::string> ListDirectory(const Path& path) override {
+    std::vector<std::string> names;
+    std::error_code error;
+    for (std::filesystem::directory_iterator entry(path, error), end; !error && entry != end;
+         entry.increment(error)) {
+      names.push_back(entry->path().filename());
+    }
+    if (error && error != std::errc::no_such_file_or_directory) {
+      throw Error("cannot list {}: {}", path.string(), error.message());
+    }
+    std::sort(names.begin(), names.end());
+    return names;
+  }
+
+  void SyncDirectory(const Path& path) override { PosixFile(path, O_RDONLY | O_DIRECTORY).Sync(); }
+
+  std::unique_ptr<DirectoryLock> LockDirectory(const Path& path) override {
+    auto directory = std::make_unique<PosixFile>(path, O_RDONLY | O_DIRECTORY);
+    directory->Lock();
+    return directory;
+  }
+
+  uint64_t GetAvailableBytes(const Path& path) override {
+    struct statvfs status {};
+    CheckResult(statvfs(path.c_str(), &status), "get the free space of", path);
+    return status.f_bavail * status.f_frsize;
+  }
+};
+
+}  // namespace
+
+FileSystem& GetPosixFileSystem() {
+  static PosixFileSystem file_system;
+  return file_system;
+}
+
+}  // namespace farpipe

@@ -1,0 +1,126 @@
+#include "store/store.h"
+
+#include <algorithm>
+#include <deque>
+
+#include "base/serialize.h"
+#include "store/files.h"
+
+namespace farpipe {
+
+Store::Store(FileSystem& file_system, const std::filesystem::path& directory, Digest run_id)
+    : file_system_(file_system),
+      run_id_(run_id),
+      reader_(file_system, directory),
+      commit_log_(file_system, reader_.GetCommitDirectory()) {}
+
+StoreContents Store::Open(size_t max_recent_commits) {
+  is_open_ = false;
+  lock_.reset();
+  CreateDurableDirectory(file_system_, reader_.GetDirectory());
+  lock_ = file_system_.LockDirectory(reader_.GetDirectory());
+
+  // Everything is read before anything is changed, so that a refused directory stays as it was.
+  StoreContents contents;
+  const bool has_metadata = VerifyMetadata(contents);
+  std::deque<CommitRecord> recent_commits;
+  const CommitLogScan scan = commit_log_.Scan(run_id_, [&](CommitRecord record) {
+    recent_commits.push_back(std::move(record));
+    if (recent_commits.size() > max_recent_commits) recent_commits.pop_front();
+  });
+  contents.recent_commits.assign(recent_commits.begin(), recent_commits.end());
+  if (!scan.damage_report.empty()) contents.damage_reports.push_back(scan.damage_report);
+  const std::vector<std::filesystem::path> damaged_paths = VerifyCheckpoints(contents);
+
+  for (const std::filesystem::path& path : damaged_paths) file_system_.RemoveFile(path);
+  RemoveTemporaryFiles(reader_.GetCheckpointDirectory());
+  file_system_.CreateDirectory(reader_.GetCheckpointDirectory());
+  file_system_.CreateDirectory(reader_.GetCommitDirectory());
+  // A file's content is synced before it gets its final name, so only the names can be volatile.
+  file_system_.SyncDirectory(reader_.GetCheckpointDirectory());
+  file_system_.SyncDirectory(reader_.GetDirectory());
+  commit_log_.Recover(scan.end);
+  is_open_ = true;
+  if (!has_metadata) SaveMetadata({});
+  return contents;
+}
+
+bool Store::VerifyMetadata(StoreContents& contents) const {
+  try {
+    std::optional<StoreMetadata> metadata = reader_.ReadMetadata();
+    if (!metadata) return false;
+    CheckRunId(metadata->run_id, run_id_, reader_.GetDirectory().native());
+    contents.metadata = std::move(metadata->content);
+    return true;
+  } catch (const DamageError& error) {
+    contents.damage_reports.emplace_back(error.what());
+    return false;
+  }
+}
+
+std::vector<std::filesystem::path> Store::VerifyCheckpoints(StoreContents& contents) const {
+  std::vector<std::filesystem::path> damaged_paths;
+  for (const std::filesystem::path& path : reader_.ListCheckpointPaths()) {
+    try {
+      CheckpointEntry entry = ReadCheckpointFile(file_system_, path).entry;
+      CheckRunId(entry.info.run_id, run_id_, path.native());
+      contents.checkpoints.push_back(std::move(entry));
+    } catch (const IncompatibilityError&) {
+      throw;
+    } catch (const DamageError& error) {
+      contents.damage_reports.emplace_back(error.what());
+      damaged_paths.push_back(path);
+    } catch (const Error& error) {
+      // An I/O error may be transient, so the file is kept.
+      contents.damage_reports.emplace_back(error.what());
+    }
+  }
+  return damaged_paths;
+}
+
+void Store::RemoveTemporaryFiles(const std::filesystem::path& directory) {
+  for (const std::string& name : file_system_.ListDirectory(directory)) {
+    if (name.ends_with(kTemporaryExtension)) file_system_.RemoveFile(directory / name);
+  }
+}
+
+void Store::SaveCheckpoint(const CheckpointEntry& entry, const SharedBytes& state_bytes) {
+  CheckIsOpen();
+  FARPIPE_CHECK(entry.info.run_id == run_id_);
+  ReplaceFile(file_system_, reader_.GetCheckpointPath(entry.info),
+              [&](File& file) { WriteCheckpointFile(file, entry, state_bytes.span()); });
+}
+
+SharedBytes Store::LoadCheckpoint(const StateInfo& info) { return reader_.LoadCheckpoint(info); }
+
+void Store::DeleteCheckpoint(const StateInfo& info) {
+  CheckIsOpen();
+  file_system_.RemoveFile(reader_.GetCheckpointPath(info));
+  file_system_.SyncDirectory(reader_.GetCheckpointDirectory());
+}
+
+void Store::AppendCommits(const std::vector<CommitRecord>& records) {
+  CheckIsOpen();
+  commit_log_.Append(records);
+}
+
+std::vector<CommitRecord> Store::ReadCommits(Step first_step, size_t count) {
+  CheckIsOpen();
+  // A failed append may have left records that are readable but not durable.
+  const int64_t durable_count = std::max<int64_t>(commit_log_.GetLastStep() - first_step + 1, 0);
+  return commit_log_.Read(first_step, std::min<size_t>(count, durable_count));
+}
+
+void Store::SaveMetadata(ByteSpan metadata) {
+  CheckIsOpen();
+  Bytes bytes;
+  AppendEnvelope(EnvelopeKind::kMetadata,
+                 Serialize(StoreMetadata{run_id_, Bytes(metadata.begin(), metadata.end())}), bytes);
+  ReplaceFile(file_system_, reader_.GetMetadataPath(), [&](File& file) { file.Write(0, bytes); });
+}
+
+void Store::CheckIsOpen() const {
+  if (!is_open_) throw Error("state directory {} is not open", reader_.GetDirectory().string());
+}
+
+}  // namespace farpipe

@@ -1,0 +1,63 @@
+#include "store/store_reader.h"
+
+#include "base/serialize.h"
+#include "store/envelope.h"
+#include "store/files.h"
+
+namespace farpipe {
+namespace {
+
+constexpr size_t kMaxMetadataBytes = size_t{16} << 20;
+
+}  // namespace
+
+// Appending "" and taking the parent removes a trailing separator.
+StoreReader::StoreReader(FileSystem& file_system, const std::filesystem::path& directory)
+    : file_system_(file_system),
+      directory_((std::filesystem::absolute(directory) / "").parent_path()) {}
+
+std::optional<StoreMetadata> StoreReader::ReadMetadata() const {
+  const std::string path = GetMetadataPath();
+  if (!file_system_.Exists(path)) return std::nullopt;
+  const Bytes bytes =
+      ReadFilePrefix(*file_system_.OpenFile(path, OpenMode::kRead), kMaxMetadataBytes);
+  ByteSpan input = bytes;
+  return Deserialize<StoreMetadata>(ConsumeEnvelope(EnvelopeKind::kMetadata, input, path), path);
+}
+
+std::vector<CheckpointEntry> StoreReader::ListCheckpoints() const {
+  std::vector<CheckpointEntry> entries;
+  for (const std::filesystem::path& path : ListCheckpointPaths()) {
+    try {
+      entries.push_back(ReadCheckpointHeader(file_system_, path));
+    } catch (const DamageError&) {
+      continue;
+    } catch (const Error&) {
+      if (file_system_.Exists(path)) throw;  // Otherwise the worker has deleted it meanwhile.
+    }
+  }
+  return entries;
+}
+
+SharedBytes StoreReader::LoadCheckpoint(const StateInfo& info) const {
+  return ReadCheckpointFile(file_system_, GetCheckpointPath(info)).state_bytes;
+}
+
+std::vector<CommitRecord> StoreReader::ReadCommits(Step first_step, size_t count) const {
+  return CommitLog(file_system_, GetCommitDirectory()).Read(first_step, count);
+}
+
+std::filesystem::path StoreReader::GetCheckpointPath(const StateInfo& info) const {
+  return GetCheckpointDirectory() / GetCheckpointFileName(info);
+}
+
+std::vector<std::filesystem::path> StoreReader::ListCheckpointPaths() const {
+  std::vector<std::filesystem::path> paths;
+  const std::filesystem::path directory = GetCheckpointDirectory();
+  for (const std::string& name : file_system_.ListDirectory(directory)) {
+    if (name.ends_with(kCheckpointExtension)) paths.push_back(directory / name);
+  }
+  return paths;
+}
+
+}  // namespace farpipe
