@@ -1,0 +1,121 @@
+#include "kernels/buffer.h"
+
+#include <sanitizer/asan_interface.h>
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <bit>
+#include <cstdint>
+#include <cstdlib>
+#include <deque>
+#include <mutex>
+#include <new>
+
+#include "kernels/matrix.h"
+
+namespace farpipe {
+namespace {
+
+constexpr size_t kAlignmentBytes = 64;
+constexpr size_t kHugePageBytes = size_t{2} << 20;
+// malloc serves smaller blocks from its own caches, without system calls.
+constexpr size_t kMinCachedBytes = size_t{32} << 10;
+// The cache may always hold this much; beyond it, half of the peak bytes in use.
+constexpr size_t kMinCacheLimitBytes = size_t{128} << 20;
+
+// Four size classes per power of two, in whole huge pages from 1 MiB up.
+size_t RoundToSizeClass(size_t size_bytes) {
+  if (size_bytes >= kHugePageBytes / 2) return RoundUp(size_bytes, kHugePageBytes);
+  return RoundUp(size_bytes, std::bit_floor(size_bytes) / 4);
+}
+
+void* MapBlock(size_t size_bytes) {
+  const size_t padding = size_bytes >= kHugePageBytes ? kHugePageBytes : 0;
+  void* mapping = mmap(nullptr, size_bytes + padding, PROT_READ | PROT_WRITE,
+                       MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (mapping == MAP_FAILED) throw std::bad_alloc();
+  if (padding == 0) return mapping;
+  const size_t offset = -reinterpret_cast<uintptr_t>(mapping) % kHugePageBytes;
+  char* block = static_cast<char*>(mapping) + offset;
+  if (offset != 0) munmap(mapping, offset);
+  munmap(block + size_bytes, padding - offset);
+  madvise(block, size_bytes, MADV_HUGEPAGE);
+  return block;
+}
+
+// Released blocks, reused most recent first (still in cache) and unmapped oldest first.
+class BlockCache {
+ public:
+  void* Acquire(size_t size_bytes) {
+    const std::lock_guard lock(mutex_);
+    used_bytes_ += size_bytes;
+    limit_bytes_ = std::max(limit_bytes_, used_bytes_ / 2);
+    const auto match = std::find_if(blocks_.begin(), blocks_.end(), [&](const Block& block) {
+      return block.size_bytes == size_bytes;
+    });
+    if (match == blocks_.end()) return MapBlock(size_bytes);
+    void* address = match->address;
+    blocks_.erase(match);
+    cached_bytes_ -= size_bytes;
+    return address;
+  }
+
+  void Release(void* address, size_t size_bytes) {
+    const std::lock_guard lock(mutex_);
+    blocks_.push_front({address, size_bytes});
+    used_bytes_ -= size_bytes;
+    cached_bytes_ += size_bytes;
+    for (; cached_bytes_ > limit_bytes_; blocks_.pop_back()) {
+      ASAN_UNPOISON_MEMORY_REGION(blocks_.back().address, blocks_.back().size_bytes);
+      munmap(blocks_.back().address, blocks_.back().size_bytes);
+      cached_bytes_ -= blocks_.back().size_bytes;
+    }
+  }
+
+ private:
+  struct Block {
+    void* address;
+    size_t size_bytes;
+  };
+
+  std::mutex mutex_;
+  std::deque<Block> blocks_;
+  size_t used_bytes_ = 0;
+  size_t cached_bytes_ = 0;
+  size_t limit_bytes_ = kMinCacheLimitBytes;
+};
+
+BlockCache& GetBlockCache() {
+  static auto* cache = new BlockCache;  // Never destroyed: static objects may own buffers.
+  return *cache;
+}
+
+// Over-allocates from malloc, which is several times faster than aligned_alloc. The byte before the
+// block holds its offset.
+void* AllocateSmallBlock(size_t size_bytes) {
+  auto* allocation = new uint8_t[size_bytes + kAlignmentBytes];
+  const size_t offset = kAlignmentBytes - reinterpret_cast<uintptr_t>(allocation) % kAlignmentBytes;
+  allocation[offset - 1] = static_cast<uint8_t>(offset);
+  return allocation + offset;
+}
+
+}  // namespace
+
+void* AcquireBlock(size_t size_bytes) {
+  if (size_bytes < kMinCachedBytes) return AllocateSmallBlock(size_bytes);
+  void* block = GetBlockCache().Acquire(RoundToSizeClass(size_bytes));
+  ASAN_UNPOISON_MEMORY_REGION(block, size_bytes);
+  return block;
+}
+
+void ReleaseBlock(void* block, size_t size_bytes) {
+  if (size_bytes < kMinCachedBytes) {
+    auto* bytes = static_cast<uint8_t*>(block);
+    delete[](bytes - bytes[-1]);
+    return;
+  }
+  ASAN_POISON_MEMORY_REGION(block, RoundToSizeClass(size_bytes));
+  GetBlockCache().Release(block, RoundToSizeClass(size_bytes));
+}
+
+}  // namespace farpipe

@@ -1,0 +1,36 @@
+#include "kernels/convert.h"
+
+#include "base/error.h"
+
+#define HWY_TARGET_INCLUDE "kernels/convert.cc"
+#include "kernels/simd.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace farpipe::HWY_NAMESPACE {
+
+template <typename Source, typename Destination>
+void Convert(std::span<const Source> source, std::span<Destination> destination) {
+  FARPIPE_CHECK(source.size() == destination.size());
+  for (size_t i = 0; i < source.size(); i += kLaneCount) {
+    StoreFloats(LoadFloats(&source[i], source.size() - i), &destination[i], source.size() - i);
+  }
+}
+constexpr auto kRoundToBf16 = Convert<float, Bf16>;
+constexpr auto kConvertToFloat = Convert<Bf16, float>;
+
+}  // namespace farpipe::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace farpipe {
+
+void RoundToBf16(std::span<const float> source, std::span<Bf16> destination) {
+  FARPIPE_DISPATCH(kRoundToBf16)(source, destination);
+}
+
+void ConvertToFloat(std::span<const Bf16> source, std::span<float> destination) {
+  FARPIPE_DISPATCH(kConvertToFloat)(source, destination);
+}
+
+}  // namespace farpipe
+#endif

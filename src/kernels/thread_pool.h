@@ -1,0 +1,48 @@
+#pragma once
+
+#include <cstddef>
+#include <memory>
+
+#include "kernels/function_ref.h"
+
+namespace farpipe {
+
+// Sets flush-to-zero and denormals-are-zero on this thread until destroyed. Every ParallelFor task
+// runs under one; floating-point code outside tasks that reaches the state needs its own.
+class ScopedFlushToZero {
+ public:
+  ScopedFlushToZero();
+  ~ScopedFlushToZero();
+  ScopedFlushToZero(const ScopedFlushToZero&) = delete;
+  ScopedFlushToZero& operator=(const ScopedFlushToZero&) = delete;
+
+ private:
+  unsigned previous_mode_;
+};
+
+// Fork-join parallelism. The caller is one of the `thread_count` threads, so a pool of 1 starts no
+// thread, allocates nothing and may be shared freely.
+class ThreadPool {
+ public:
+  explicit ThreadPool(int thread_count = 1);
+  ~ThreadPool();
+
+  int thread_count() const { return thread_count_; }
+
+  // Calls task(index) once for each index in [0, task_count), starting them in ascending order, and
+  // returns when all have finished. Rethrows the exception of the lowest index that threw; later
+  // tasks may then be skipped. A call made while the pool is busy (from a task, or from another
+  // thread) runs inline.
+  void ParallelFor(size_t task_count, FunctionRef<void(size_t)> task);
+
+  // Calls task(begin, end) for consecutive ranges of `range_size` that cover [0, count). The ranges
+  // do not depend on the thread count.
+  void ParallelForRanges(size_t count, size_t range_size, FunctionRef<void(size_t, size_t)> task);
+
+ private:
+  class Workers;
+  int thread_count_;
+  std::unique_ptr<Workers> workers_;
+};
+
+}  // namespace farpipe

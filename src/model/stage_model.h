@@ -1,0 +1,82 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+
+#include "kernels/matrix.h"
+#include "kernels/thread_pool.h"
+#include "model/gradient_sink.h"
+#include "model/shape.h"
+
+namespace farpipe {
+
+// Whole sequences of equal length, concatenated. A token outside the vocabulary is an Error.
+struct TokenBatch {
+  size_t sequence_length = 0;         // At most StageShape::sequence_length.
+  std::span<const uint32_t> inputs;   // Read only if the stage has the embedding.
+  std::span<const uint32_t> targets;  // Read only if the stage has the head.
+};
+
+// What one microbatch keeps between its three passes. Move-only.
+class ModelActivations {
+ public:
+  ModelActivations();
+  ModelActivations(ModelActivations&&) noexcept;
+  ModelActivations& operator=(ModelActivations&&) noexcept;
+  ~ModelActivations();
+
+ private:
+  friend class StageModel;
+  struct Contents;
+  std::unique_ptr<Contents> contents_;
+};
+
+// One stage's layers with one version of their weights, copied into the kernels' layouts. Immutable
+// and thread-safe. Results depend on neither the pool nor the instruction set. Nothing here checks
+// for NaN or infinity: they propagate to the outputs.
+//
+// `hidden` and `gradient` are the residual stream and its gradient, [tokens, hidden_size], and are
+// updated in place.
+class StageModel {
+ public:
+  // `parameters` holds the fp32 values of ListTensors(shape), which are not referenced afterwards.
+  StageModel(const StageShape& shape, std::span<const std::span<const float>> parameters,
+             ThreadPool& pool);
+  ~StageModel();
+
+  // On entry `hidden` is the stage's input (ignored with the embedding); on return it is the last
+  // layer's output. Returns the sum of the tokens' cross-entropies, or 0 without the head. With
+  // null `activations`, nothing is kept for a backward pass.
+  double RunForward(const TokenBatch& batch, MatrixView<float> hidden,
+                    ModelActivations* activations, ThreadPool& pool) const;
+
+  // Runs once per forward pass, and frees what the weight gradient does not need. On entry
+  // `gradient` is that of the stage's output; with the head it is ignored, and the gradient is that
+  // of loss_scale * (the sum returned by RunForward). On return it is that of the stage's input.
+  void RunInputGradient(ModelActivations& activations, float loss_scale, MatrixView<float> gradient,
+                        ThreadPool& pool) const;
+
+  // Emits every tensor's gradient, after RunInputGradient. May be repeated.
+  void RunWeightGradient(const ModelActivations& activations, GradientSink sink,
+                         ThreadPool& pool) const;
+
+  // For inference: RunForward without the loss, so `batch.targets` is not read.
+  void RunLayers(const TokenBatch& batch, MatrixView<float> hidden, ThreadPool& pool) const;
+  // Applies the head to any rows of the last layer's output. `logits` is [rows, vocab_size].
+  void ComputeLogits(MatrixView<const float> hidden, MatrixView<float> logits,
+                     ThreadPool& pool) const;
+
+ private:
+  struct Weights;
+  std::unique_ptr<const Weights> weights_;
+};
+
+// The size of the ModelActivations of `token_count` tokens.
+struct ActivationSizes {
+  size_t after_forward_bytes = 0;
+  size_t after_input_gradient_bytes = 0;
+};
+ActivationSizes ComputeActivationSizes(const StageShape& shape, size_t token_count);
+
+}  // namespace farpipe
