@@ -36,6 +36,9 @@ using Stage = TypedIndex<struct StageTag, int>;
 // The index of a microbatch in its step, from 0.
 using Microbatch = TypedIndex<struct MicrobatchTag, int>;
 
+// What a message between neighbouring stages carries.
+enum class MessageKind : uint8_t { kActivation, kGradient, kValidation };
+
 }  // namespace farpipe
 
 template <typename Tag, typename Integer>

@@ -15,10 +15,11 @@
 #include "base/ids.h"
 #include "codec/errors.h"
 #include "codec/layout.h"
+#include "kernels/matrix.h"
+#include "kernels/thread_pool.h"
 
 namespace farpipe {
 
-class ThreadPool;
 class CodecVersion;   // One immutable version, named by its content digest.
 class CodecState;     // The owner's immutable state after one step.
 struct OwnerPass;     // What the owner keeps of one microbatch. Pins the version.
@@ -27,8 +28,6 @@ struct CodecContext;
 
 using CodecPtr = std::shared_ptr<const CodecVersion>;
 using CodecStatePtr = std::shared_ptr<const CodecState>;
-
-enum class MessageKind : uint8_t { kForward, kBackward, kValidation };
 
 // A term is a tensor that each microbatch contributes and the stage sums over the step's
 // microbatches, like a parameter gradient but without clipping, scaling or an optimizer.
@@ -62,7 +61,7 @@ struct EncodedActivations {
 
 struct DecodedActivations {
   std::vector<int32_t> tokens;  // sequence_length + 1 IDs per sequence, all below vocab_size.
-  std::vector<float> hidden;
+  Matrix<float> hidden;
   std::shared_ptr<ReceiverPass> pass;  // Null for validation.
 };
 
@@ -75,11 +74,11 @@ class BoundaryCodec {
 
   const BoundaryLayout& layout() const;
 
-  // Owner, per microbatch. `kind` is kForward (`step` is the version's) or kValidation.
+  // Owner, per microbatch. `kind` is kActivation (`step` is the version's) or kValidation.
   EncodedActivations EncodeActivations(const CodecPtr& version, MessageKind kind, Step step,
                                        Microbatch microbatch, std::span<const int32_t> tokens,
                                        std::span<const float> hidden, ThreadPool& pool) const;
-  std::vector<float> DecodeGradient(OwnerPass& pass, ByteSpan message, ThreadPool& pool) const;
+  Matrix<float> DecodeGradient(OwnerPass& pass, ByteSpan message, ThreadPool& pool) const;
   // After DecodeGradient. Repeatable.
   Terms ComputeOwnerTerms(const OwnerPass& pass, ThreadPool& pool) const;
 

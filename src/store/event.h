@@ -25,8 +25,6 @@ enum class EventKind : uint8_t {
   kWarning,   // `detail` describes a failure that the worker continues after.
 };
 
-enum class MessageKind : uint8_t { kActivation, kGradient, kValidation };
-
 // One entry of a worker's audit log.
 struct Event {
   EventKind kind = EventKind::kWarning;
