@@ -1,2 +1,2 @@
 find_package(nlohmann_json REQUIRED)
-farpipe_add_library(store farpipe_base farpipe_stage nlohmann_json::nlohmann_json)
+farpipe_add_library(store farpipe_stage nlohmann_json::nlohmann_json)

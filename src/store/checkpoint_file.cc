@@ -37,7 +37,7 @@ CheckpointHeader ReadHeader(File& file, const std::filesystem::path& path) {
 
 // The memory is not initialized, which saves one pass over a state.
 std::shared_ptr<uint8_t> AllocatePages(size_t size_bytes) {
-  constexpr std::align_val_t kAlignment{4096};
+  constexpr std::align_val_t kAlignment{kPageBytes};
   return {static_cast<uint8_t*>(::operator new(size_bytes, kAlignment)),
           [](uint8_t* data) { ::operator delete(data, kAlignment); }};
 }
@@ -54,6 +54,11 @@ void WriteCheckpointFile(File& file, const CheckpointEntry& entry, ByteSpan stat
   AppendEnvelope(EnvelopeKind::kCheckpoint, Serialize(CheckpointHeader{entry, state_bytes.size()}),
                  header);
   FARPIPE_CHECK(header.size() <= kMaxHeaderBytes);
+  if (state_bytes.size() >= kMinDirectWriteBytes) {
+    // Zero padding gives the state the same offset in a page on disk as in memory.
+    const auto address = reinterpret_cast<uintptr_t>(state_bytes.data());
+    header.resize(header.size() + (address - header.size()) % kPageBytes);
+  }
   file.Write(0, header);
   file.Write(header.size(), state_bytes);
 }

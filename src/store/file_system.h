@@ -10,6 +10,11 @@
 
 namespace farpipe {
 
+inline constexpr size_t kPageBytes = 4096;
+// A write of at least this size, from an address that equals its file offset modulo kPageBytes,
+// bypasses the page cache. That takes a tenth of the CPU time (journal/store.md).
+inline constexpr size_t kMinDirectWriteBytes = size_t{1} << 20;
+
 // An open file. Every method throws Error, naming the path and the cause, on failure.
 class File {
  public:

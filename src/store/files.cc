@@ -29,7 +29,10 @@ void ReplaceFile(FileSystem& file_system, const std::filesystem::path& path,
 
 void CreateDurableDirectory(FileSystem& file_system, const std::filesystem::path& path) {
   const std::filesystem::path parent = path.parent_path();
-  if (!file_system.Exists(parent)) CreateDurableDirectory(file_system, parent);
+  // An empty parent may stem from an earlier attempt that failed before it synced that entry.
+  if (parent != path && file_system.ListDirectory(parent).empty()) {
+    CreateDurableDirectory(file_system, parent);
+  }
   file_system.CreateDirectory(path);
   file_system.SyncDirectory(parent);
 }

@@ -50,14 +50,19 @@ class PosixFile final : public File, public DirectoryLock {
   }
 
   void Write(uint64_t offset, ByteSpan bytes) override {
-    while (!bytes.empty()) {
-      const ssize_t count =
-          CheckResult(TEMP_FAILURE_RETRY(pwrite(descriptor_, bytes.data(), bytes.size(),
-                                                static_cast<off_t>(offset))),
-                      "write", path_);
-      offset += count;
-      bytes = bytes.subspan(count);
+    const auto address = reinterpret_cast<uintptr_t>(bytes.data());
+    if (bytes.size() < kMinDirectWriteBytes || (address - offset) % kPageBytes != 0) {
+      WriteAll(offset, bytes);
+      return;
     }
+    const size_t pages_begin = -offset % kPageBytes;
+    const size_t pages_end = bytes.size() - (offset + bytes.size()) % kPageBytes;
+    WriteAll(offset, bytes.first(pages_begin));
+    // A file system without direct I/O refuses the flag, and the write is buffered.
+    fcntl(descriptor_, F_SETFL, O_DIRECT);
+    WriteAll(offset + pages_begin, bytes.subspan(pages_begin, pages_end - pages_begin));
+    fcntl(descriptor_, F_SETFL, 0);
+    WriteAll(offset + pages_end, bytes.subspan(pages_end));
   }
 
   void Truncate(uint64_t size_bytes) override {
@@ -75,6 +80,17 @@ class PosixFile final : public File, public DirectoryLock {
   }
 
  private:
+  void WriteAll(uint64_t offset, ByteSpan bytes) {
+    while (!bytes.empty()) {
+      const ssize_t count =
+          CheckResult(TEMP_FAILURE_RETRY(pwrite(descriptor_, bytes.data(), bytes.size(),
+                                                static_cast<off_t>(offset))),
+                      "write", path_);
+      offset += count;
+      bytes = bytes.subspan(count);
+    }
+  }
+
   Path path_;
   int descriptor_;
 };

@@ -1,0 +1,194 @@
+#include "store/store.h"
+
+#include <gmock/gmock.h>
+
+#include "base/serialize.h"
+#include "store/free_space.h"
+#include "support/fake_file_system.h"
+#include "support/sample_history.h"
+
+namespace farpipe {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::SizeIs;
+using testing::ThrowsMessage;
+
+class StoreTest : public testing::Test {
+ protected:
+  StoreTest() {
+    Reopen();
+    store_->SaveCheckpoint(checkpoint_.entry, checkpoint_.state_bytes);
+    store_->AppendCommits(commits_);
+    store_->SaveMetadata(AsBytes("peers"));
+  }
+
+  StoreContents Reopen(Digest run_id = kSampleRunId) {
+    store_.reset();
+    store_.emplace(file_system_, "/runs/worker/", run_id);
+    return store_->Open(3);
+  }
+
+  // Calls `check` once per truncation and once per damaged byte of the file at `path`.
+  void VisitDamagedVersions(const std::string& path, const std::function<void()>& check) {
+    const FakeFileSystem::Image image = file_system_.GetImage();
+    for (size_t index = 0; index < 2 * image.at(path).size(); ++index) {
+      Bytes content = image.at(path);
+      content[index / 2] ^= 0x10;
+      if (index % 2 == 0) content.resize(index / 2);
+      file_system_.RestoreImage(image);
+      file_system_.SetFileContent(path, content);
+      SCOPED_TRACE(index);
+      check();
+    }
+  }
+
+  FakeFileSystem file_system_;
+  StoreReader reader_{file_system_, "/runs/worker"};
+  std::optional<Store> store_;
+  const Checkpoint checkpoint_ = CreateSampleCheckpoint(Stage(1), Step(4));
+  const std::vector<CommitRecord> commits_ = CreateSampleCommits(4);
+};
+
+TEST_F(StoreTest, KeepsEverythingAcrossPowerLoss) {
+  file_system_.LosePower();
+  const StoreContents contents = Reopen();
+  EXPECT_THAT(contents.checkpoints, ElementsAre(checkpoint_.entry));
+  EXPECT_THAT(contents.recent_commits, ElementsAre(commits_[1], commits_[2], commits_[3]));
+  EXPECT_EQ(AsText(contents.metadata), "peers");
+  EXPECT_THAT(contents.damage_reports, IsEmpty());
+  EXPECT_EQ(AsText(store_->LoadCheckpoint(checkpoint_.entry.info).span()),
+            AsText(checkpoint_.state_bytes.span()));
+}
+
+TEST_F(StoreTest, SavingAgainReplacesTheEpoch) {
+  const CheckpointEntry entry{checkpoint_.entry.info, Digest{7, 7}};
+  store_->SaveCheckpoint(entry, checkpoint_.state_bytes);
+  EXPECT_THAT(Reopen().checkpoints, ElementsAre(entry));
+}
+
+TEST_F(StoreTest, HoldsSeveralDigestsOfOneStep) {
+  const Checkpoint other = CreateSampleCheckpoint(Stage(1), Step(4), 100);
+  store_->SaveCheckpoint(other.entry, other.state_bytes);
+  EXPECT_THAT(Reopen().checkpoints, SizeIs(2));
+  store_->DeleteCheckpoint(checkpoint_.entry.info);
+  EXPECT_THAT(Reopen().checkpoints, ElementsAre(other.entry));
+  EXPECT_THAT([&] { store_->LoadCheckpoint(checkpoint_.entry.info); },
+              ThrowsMessage<Error>(HasSubstr("No such file")));
+}
+
+TEST_F(StoreTest, NeverLoadsADamagedCheckpoint) {
+  VisitDamagedVersions(reader_.GetCheckpointPath(checkpoint_.entry.info), [&] {
+    EXPECT_THROW(store_->LoadCheckpoint(checkpoint_.entry.info), DamageError);
+    const StoreContents contents = Reopen();
+    EXPECT_THAT(contents.checkpoints, IsEmpty());
+    EXPECT_THAT(contents.damage_reports, ElementsAre(HasSubstr("step000000004-stage1")));
+    EXPECT_THAT(reader_.ListCheckpointPaths(), IsEmpty());
+  });
+}
+
+TEST_F(StoreTest, CutsTheLogAtDamageAndContinuesIt) {
+  VisitDamagedVersions("/runs/worker/commits/000000000001.log", [&] {
+    Reopen();
+    const std::vector<CommitRecord> records = store_->ReadCommits(Step(1), 10);
+    ASSERT_LT(records.size(), commits_.size());
+    EXPECT_TRUE(std::equal(records.begin(), records.end(), commits_.begin()));
+    store_->AppendCommits(commits_);
+    EXPECT_THAT(Reopen().damage_reports, IsEmpty());
+    EXPECT_EQ(store_->ReadCommits(Step(1), 10), commits_);
+  });
+}
+
+TEST_F(StoreTest, DamagedMetadataCostsNothingElse) {
+  VisitDamagedVersions(reader_.GetMetadataPath(), [&] {
+    EXPECT_THROW(Reopen(Digest{1, 2}), IncompatibilityError);
+    const StoreContents contents = Reopen();
+    EXPECT_THAT(contents.metadata, IsEmpty());
+    EXPECT_THAT(contents.damage_reports, SizeIs(1));
+    EXPECT_THAT(contents.checkpoints, SizeIs(1));
+  });
+}
+
+TEST_F(StoreTest, KeepsAFileThatIsUnreadableOnce) {
+  file_system_.SetFaultHook([](FileOperation operation, const std::filesystem::path& path) {
+    if (operation == FileOperation::kRead && path.extension() == kCheckpointExtension) {
+      throw Error("Input/output error");
+    }
+  });
+  EXPECT_THAT(Reopen().checkpoints, IsEmpty());
+  file_system_.SetFaultHook(nullptr);
+  EXPECT_THAT(Reopen().checkpoints, SizeIs(1));
+}
+
+TEST_F(StoreTest, RefusesAnotherRunWithTheDiskUnchanged) {
+  file_system_.SetFileContent("/runs/worker/checkpoints/unfinished.tmp", {1});
+  const FakeFileSystem::Image image = file_system_.GetImage();
+  EXPECT_THAT(
+      [&] {
+        Reopen(Digest{1, 2});
+      },
+      ThrowsMessage<IncompatibilityError>(HasSubstr(kSampleRunId.ToHex())));
+  EXPECT_THROW(store_->SaveMetadata({}), Error);
+  EXPECT_EQ(file_system_.GetImage(), image);
+}
+
+TEST_F(StoreTest, RefusesANewerFormatWithTheDiskUnchanged) {
+  Bytes content;
+  AppendEnvelope(EnvelopeKind::kMetadata, AsBytes("unknown"), content, kStoreFormatVersion + 1);
+  file_system_.SetFileContent(reader_.GetMetadataPath(), content);
+  const FakeFileSystem::Image image = file_system_.GetImage();
+  EXPECT_THAT([&] { Reopen(); }, ThrowsMessage<IncompatibilityError>(HasSubstr("version 2")));
+  EXPECT_EQ(file_system_.GetImage(), image);
+}
+
+TEST_F(StoreTest, AFullDiskLeavesTheLastCommitAndNoPartialFile) {
+  const FakeFileSystem::Image image = file_system_.GetImage();
+  file_system_.SetCapacity(file_system_.GetUsedBytes() + 200);
+  const Checkpoint next = CreateSampleCheckpoint(Stage(1), Step(5));
+  EXPECT_THAT([&] { store_->SaveCheckpoint(next.entry, next.state_bytes); },
+              ThrowsMessage<Error>(HasSubstr("No space left")));
+  EXPECT_EQ(file_system_.GetImage(), image);
+  file_system_.SetCapacity(0);
+  EXPECT_THAT(Reopen().checkpoints, ElementsAre(checkpoint_.entry));
+}
+
+TEST_F(StoreTest, FreeSpaceCountsExistingCheckpoints) {
+  file_system_.SetCapacity(file_system_.GetUsedBytes() + 1000);
+  CheckFreeSpace(file_system_, "/runs/worker", 1300);
+  EXPECT_THAT([&] { CheckFreeSpace(file_system_, "/runs/new/worker", 1300); },
+              ThrowsMessage<Error>(HasSubstr("/runs/new/worker needs")));
+}
+
+TEST_F(StoreTest, ReaderWorksBesideTheWriter) {
+  EXPECT_EQ(reader_.ReadMetadata().value().run_id, kSampleRunId);
+  EXPECT_THAT(reader_.ListCheckpoints(), ElementsAre(checkpoint_.entry));
+  EXPECT_THAT(reader_.ReadCommits(Step(2), 2), ElementsAre(commits_[1], commits_[2]));
+  const StoreReader missing(file_system_, "/missing");
+  EXPECT_FALSE(missing.ReadMetadata());
+  EXPECT_THAT(missing.ListCheckpoints(), IsEmpty());
+  EXPECT_THAT(missing.ReadCommits(Step(1)), IsEmpty());
+}
+
+TEST_F(StoreTest, ALongLogIsReadAndAppendedOneSegmentAtATime) {
+  const std::vector<CommitRecord> commits = CreateSampleCommits(100'001, 1);
+  file_system_.RestoreImage({});
+  Reopen();
+  store_->AppendCommits({commits.begin(), commits.end() - 1});
+  EXPECT_EQ(Reopen().recent_commits.back(), commits[99'999]);
+
+  std::set<std::string> paths;
+  file_system_.SetFaultHook([&](FileOperation, const std::string& path) { paths.insert(path); });
+  store_->AppendCommits({commits.back()});
+  EXPECT_THAT(store_->ReadCommits(Step(256), 2), ElementsAre(commits[255], commits[256]));
+  EXPECT_THAT(store_->ReadCommits(Step(100'001), 9), ElementsAre(commits.back()));
+  EXPECT_THAT(paths, SizeIs(3));
+
+  file_system_.SetFaultHook(nullptr);
+  file_system_.RemoveFile("/runs/worker/commits/000000000257.log");
+  EXPECT_THAT(Reopen().damage_reports, ElementsAre(HasSubstr("lacks step 257")));
+}
+
+}  // namespace
+}  // namespace farpipe
