@@ -17,3 +17,10 @@ if(FARPIPE_SANITIZERS)
   add_compile_options(-fsanitize=${FARPIPE_SANITIZERS} -fno-sanitize-recover=all -g1)
   add_link_options(-fsanitize=${FARPIPE_SANITIZERS})
 endif()
+
+# Executables find libfarpipe_tokenizer.so relative to their own path. DT_RPATH, unlike DT_RUNPATH,
+# also applies to that module's dependencies and to the sanitizers' dlopen.
+set(CMAKE_BUILD_RPATH ${PROJECT_BINARY_DIR})
+set(CMAKE_BUILD_RPATH_USE_ORIGIN ON)
+set(CMAKE_INSTALL_RPATH "$ORIGIN/../lib/farpipe")
+add_link_options(LINKER:--disable-new-dtags)

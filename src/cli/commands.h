@@ -7,5 +7,6 @@ class App;
 namespace farpipe {
 
 // Each function registers one subcommand, whose callback throws Error on failure.
+void AddPrepareCommand(CLI::App& app);
 
 }  // namespace farpipe

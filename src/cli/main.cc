@@ -11,6 +11,7 @@ int main(int argc, char** argv) {
                  "farpipe");
     app.set_version_flag("--version", FARPIPE_VERSION);
     app.require_subcommand(1);
+    farpipe::AddPrepareCommand(app);
     CLI11_PARSE(app, argc, argv);
     return 0;
   } catch (const std::exception& error) {

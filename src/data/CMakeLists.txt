@@ -1,1 +1,14 @@
-farpipe_add_library(data farpipe_base)
+find_package(fmt REQUIRED)
+find_package(nlohmann_json REQUIRED)
+find_package(utf8cpp REQUIRED)
+farpipe_add_library(data farpipe_base ${CMAKE_DL_LIBS})
+target_link_libraries(farpipe_data PRIVATE nlohmann_json::nlohmann_json utf8cpp)
+
+# See tokenizer_module.h.
+add_library(farpipe_tokenizer MODULE sentencepiece/sentencepiece_tokenizer.cc)
+target_include_directories(farpipe_tokenizer PRIVATE ${PROJECT_SOURCE_DIR}/src)
+target_link_libraries(farpipe_tokenizer PRIVATE fmt::fmt-header-only sentencepiece
+                                                sentencepiece_train)
+set_target_properties(farpipe_tokenizer PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}
+                                                   CXX_VISIBILITY_PRESET hidden)
+add_dependencies(farpipe_data farpipe_tokenizer)

@@ -1,0 +1,161 @@
+#include "data/passage_reader.h"
+
+#include <utf8.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <cstring>
+#include <fstream>
+#include <nlohmann/json.hpp>
+
+#include "base/error.h"
+#include "data/characters.h"
+
+namespace farpipe {
+namespace {
+
+// Passages start short and grow with the text read so far, so that a small input still has enough
+// of them for a validation split.
+constexpr size_t kMinPassageBytes = 64;
+constexpr size_t kMaxPassageBytes = 32 << 10;
+constexpr size_t kPassageGrowthDivisor = 16;
+
+constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
+
+// Cuts documents into passages. The cuts do not depend on how the text is divided among calls.
+class PassageSplitter {
+ public:
+  explicit PassageSplitter(const std::function<void(Passage)>& visit) : visit_(visit) {}
+
+  // `text` is valid UTF-8, and does not end between the CR and the LF of a line end.
+  void AppendText(std::string_view text) {
+    for (size_t end = text.find("\r\n"); end != std::string_view::npos; end = text.find("\r\n")) {
+      pending_.append(text.substr(0, end));
+      text.remove_prefix(end + 1);
+    }
+    pending_.append(text);
+    std::string_view rest = pending_;
+    while (rest.size() > GetMaxPassageBytes()) {
+      const size_t size = FindCut(rest);
+      EmitPassage(rest.substr(0, size), false);
+      rest.remove_prefix(size);
+    }
+    pending_.erase(0, pending_.size() - rest.size());
+  }
+
+  void EndDocument() {
+    if (!pending_.empty()) EmitPassage(pending_, true);
+    pending_.clear();
+  }
+
+ private:
+  size_t GetMaxPassageBytes() const {
+    return std::clamp(emitted_bytes_ / kPassageGrowthDivisor, kMinPassageBytes, kMaxPassageBytes);
+  }
+
+  // Prefers a line end, then a space, because tokens seldom span them.
+  size_t FindCut(std::string_view text) const {
+    size_t limit = GetMaxPassageBytes();
+    const size_t line_end = text.substr(0, limit).rfind('\n');
+    if (line_end != std::string_view::npos && line_end >= limit / 2) return line_end + 1;
+    const size_t space = text.substr(0, limit).rfind(' ');
+    if (space != std::string_view::npos && space >= limit / 2) return space;
+    while (IsUtf8ContinuationByte(text[limit])) --limit;
+    return limit;
+  }
+
+  void EmitPassage(std::string_view text, bool ends_document) {
+    visit_({std::string(text), starts_document_, ends_document});
+    starts_document_ = ends_document;
+    emitted_bytes_ += text.size();
+  }
+
+  const std::function<void(Passage)>& visit_;
+  std::string pending_;
+  bool starts_document_ = true;
+  size_t emitted_bytes_ = 0;
+};
+
+// Reads in blocks, so that memory does not grow with the length of a line.
+void ReadPlainText(std::istream& input, const std::string& name, PassageSplitter& splitter) {
+  constexpr size_t kBlockBytes = 1 << 16;
+  constexpr size_t kMaxCharacterBytes = 4;
+  std::string text;
+  int64_t line_number = 1;
+  while (input) {
+    const size_t carried_size = text.size();
+    text.resize(carried_size + kBlockBytes);
+    text.resize(carried_size + input.read(&text[carried_size], kBlockBytes).gcount());
+    size_t size = utf8::find_invalid(text.begin(), text.end()) - text.begin();
+    size = std::min(size, text.find('\0'));
+    line_number += std::count(text.data(), text.data() + size, '\n');
+    // A character or a CRLF that the block's end divides is carried over to the next block.
+    if (text.size() - size >= (input ? kMaxCharacterBytes : 1)) {
+      throw Error(
+          "{}:{}: byte 0x{:02x} is not UTF-8 text; decompress the file or convert it to UTF-8",
+          name, line_number, static_cast<uint8_t>(text[size]));
+    }
+    if (input && text[size - 1] == '\r') --size;
+    splitter.AppendText(std::string_view(text).substr(0, size));
+    text.erase(0, size);
+  }
+  splitter.EndDocument();
+}
+
+void ReadJsonLines(std::istream& input, const std::string& name, const std::string& text_field,
+                   PassageSplitter& splitter) {
+  std::string line;
+  for (int64_t line_number = 1; std::getline(input, line); ++line_number) {
+    if (line.find_first_not_of(" \t\r") == std::string::npos) continue;
+    nlohmann::json record;
+    try {
+      record = nlohmann::json::parse(line);
+    } catch (const nlohmann::json::exception& error) {
+      throw Error("{}:{}: invalid JSON: {:.200}", name, line_number, error.what());
+    }
+    const auto field = record.find(text_field);
+    if (field == record.end() || !field->is_string()) {
+      throw Error("{}:{}: expected a JSON object with the string field \"{}\" (see --text-field)",
+                  name, line_number, text_field);
+    }
+    splitter.AppendText(field->get_ref<const std::string&>());
+    splitter.EndDocument();
+  }
+}
+
+std::ifstream OpenAfterByteOrderMark(const std::filesystem::path& path) {
+  std::ifstream input(path, std::ios::binary);
+  if (!input) throw Error("cannot open {}: {}", path.string(), std::strerror(errno));
+  if (!std::filesystem::is_regular_file(path)) {
+    throw Error("{} is not a regular file; each input is read twice", path.string());
+  }
+  std::string start(kByteOrderMark.size(), '\0');
+  input.read(start.data(), std::ssize(start));
+  input.clear();
+  if (start != kByteOrderMark) input.seekg(0);
+  return input;
+}
+
+bool IsJsonLines(const std::filesystem::path& path) {
+  const std::string extension = path.extension();
+  return strcasecmp(extension.c_str(), ".jsonl") == 0 ||
+         strcasecmp(extension.c_str(), ".ndjson") == 0;
+}
+
+}  // namespace
+
+void VisitPassages(const std::vector<std::filesystem::path>& paths, const std::string& text_field,
+                   const std::function<void(Passage)>& visit) {
+  PassageSplitter splitter(visit);
+  for (const std::filesystem::path& path : paths) {
+    std::ifstream input = OpenAfterByteOrderMark(path);
+    if (IsJsonLines(path)) {
+      ReadJsonLines(input, path, text_field, splitter);
+    } else {
+      ReadPlainText(input, path, splitter);
+    }
+    if (input.bad()) throw Error("cannot read {}: {}", path.string(), std::strerror(errno));
+  }
+}
+
+}  // namespace farpipe

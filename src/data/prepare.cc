@@ -1,0 +1,239 @@
+#include "data/prepare.h"
+
+#include <fnmatch.h>
+
+#include <cerrno>
+#include <cstring>
+#include <fstream>
+#include <future>
+
+#include "base/error.h"
+#include "data/parallel_for.h"
+#include "data/passage_reader.h"
+#include "data/shard_writer.h"
+#include "data/tokenizer.h"
+
+namespace farpipe {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr size_t kMaxSampleBytes = 16 << 20;
+constexpr size_t kBatchBytesPerThread = 1 << 20;
+constexpr const char* kTokenizerFileName = "tokenizer.model";
+
+// Holds out a passage whenever validation has less than its share of the bytes so far, which
+// spreads the validation text evenly over the input.
+class ValidationSplitter {
+ public:
+  explicit ValidationSplitter(double fraction) : fraction_(fraction) {}
+
+  int64_t total_bytes() const { return total_bytes_; }
+  int64_t validation_bytes() const { return validation_bytes_; }
+
+  // Returns whether the next passage is validation text.
+  bool AssignPassage(const Passage& passage) {
+    const bool is_validation =
+        static_cast<double>(validation_bytes_) < fraction_ * static_cast<double>(total_bytes_);
+    total_bytes_ += std::ssize(passage.text);
+    if (is_validation) validation_bytes_ += std::ssize(passage.text);
+    return is_validation;
+  }
+
+ private:
+  double fraction_;
+  int64_t total_bytes_ = 0;
+  int64_t validation_bytes_ = 0;
+};
+
+// Keeps every stride-th text, and doubles the stride whenever the texts exceed kMaxSampleBytes.
+class TextSampler {
+ public:
+  const std::vector<std::string>& samples() const { return samples_; }
+
+  void OfferText(std::string text) {
+    if (offered_count_++ % stride_ != 0) return;
+    size_bytes_ += text.size();
+    samples_.push_back(std::move(text));
+    if (size_bytes_ <= kMaxSampleBytes) return;
+    std::vector<std::string> previous = std::exchange(samples_, {});
+    size_bytes_ = 0;
+    stride_ *= 2;
+    for (size_t i = 0; i < previous.size(); i += 2) {
+      size_bytes_ += previous[i].size();
+      samples_.push_back(std::move(previous[i]));
+    }
+  }
+
+ private:
+  std::vector<std::string> samples_;
+  size_t size_bytes_ = 0;
+  size_t offered_count_ = 0;
+  size_t stride_ = 1;
+};
+
+// Encodes one batch of passages on several threads while the caller reads the next.
+class CorpusEncoder {
+ public:
+  CorpusEncoder(const PrepareOptions& options, const Tokenizer& tokenizer,
+                const fs::path& directory)
+      : tokenizer_(tokenizer),
+        thread_count_(options.thread_count),
+        splitter_(options.validation_fraction),
+        train_writer_(directory / "train", tokenizer.GetVocabSize(), options.max_shard_tokens),
+        validation_writer_(directory / "val", tokenizer.GetVocabSize(), options.max_shard_tokens) {}
+
+  void AddPassage(Passage passage) {
+    batch_bytes_ += passage.text.size() + sizeof(passage);
+    batch_.push_back(std::move(passage));
+    if (batch_bytes_ >= kBatchBytesPerThread * thread_count_) StartBatch();
+  }
+
+  PrepareResult FinishShards() {
+    StartBatch();
+    running_batch_.get();
+    train_writer_.CloseShard();
+    validation_writer_.CloseShard();
+    return {tokenizer_.GetVocabSize(), splitter_.total_bytes(), train_writer_.token_count(),
+            validation_writer_.token_count()};
+  }
+
+ private:
+  void StartBatch() {
+    if (running_batch_.valid()) running_batch_.get();
+    running_batch_ = std::async(std::launch::async,
+                                [this, batch = std::exchange(batch_, {})] { WriteBatch(batch); });
+    batch_bytes_ = 0;
+  }
+
+  void WriteBatch(const std::vector<Passage>& batch) {
+    std::vector<std::vector<int32_t>> tokens(batch.size());
+    RunInParallel(batch.size(), thread_count_,
+                  [&](size_t i) { tokens[i] = EncodePassage(batch[i]); });
+    for (size_t i = 0; i < batch.size(); ++i) {
+      (splitter_.AssignPassage(batch[i]) ? validation_writer_ : train_writer_)
+          .AppendTokens(tokens[i]);
+    }
+  }
+
+  std::vector<int32_t> EncodePassage(const Passage& passage) const {
+    std::vector<int32_t> tokens = passage.starts_document
+                                      ? tokenizer_.Encode(passage.text)
+                                      : tokenizer_.EncodeContinuation(passage.text);
+    const int32_t end_of_document = tokenizer_.GetEndOfDocumentId();
+    if (passage.ends_document && end_of_document >= 0) tokens.push_back(end_of_document);
+    return tokens;
+  }
+
+  const Tokenizer& tokenizer_;
+  int thread_count_;
+  ValidationSplitter splitter_;
+  ShardWriter train_writer_;
+  ShardWriter validation_writer_;
+  std::vector<Passage> batch_;
+  size_t batch_bytes_ = 0;
+  std::future<void> running_batch_;  // last, so that destruction waits for it first
+};
+
+// A directory for incomplete output, which is removed at the end of the scope.
+class StagingDirectory {
+ public:
+  explicit StagingDirectory(fs::path path) : path_(std::move(path)) {
+    fs::remove_all(path_);
+    fs::create_directories(path_);
+  }
+  StagingDirectory(const StagingDirectory&) = delete;
+  StagingDirectory& operator=(const StagingDirectory&) = delete;
+  ~StagingDirectory() {
+    std::error_code ignored;
+    fs::remove_all(path_, ignored);
+  }
+
+  const fs::path& path() const { return path_; }
+
+ private:
+  fs::path path_;
+};
+
+std::vector<fs::path> ListCorpusFiles(const fs::path& directory) {
+  std::vector<fs::path> paths;
+  if (!fs::exists(directory)) return paths;
+  for (const fs::directory_entry& entry : fs::directory_iterator(directory)) {
+    for (const char* pattern : {kTokenizerFileName, "train_*.bin", "val_*.bin"}) {
+      if (fnmatch(pattern, entry.path().filename().c_str(), 0) == 0) paths.push_back(entry);
+    }
+  }
+  return paths;
+}
+
+void CheckOutputDirectory(const PrepareOptions& options) {
+  if (options.overwrite) return;
+  for (const fs::path& path : ListCorpusFiles(options.output_directory)) {
+    if (!options.tokenizer_path.empty() && fs::equivalent(path, options.tokenizer_path)) continue;
+    throw Error("{} already exists; choose another --output, or pass --overwrite", path.string());
+  }
+}
+
+std::unique_ptr<Tokenizer> LoadExistingTokenizer(const PrepareOptions& options) {
+  auto tokenizer = LoadTokenizer(options.tokenizer_path);
+  if (options.vocab_size != 0 && tokenizer->GetVocabSize() > options.vocab_size) {
+    throw Error("{} has {} tokens, more than --vocab-size ({})", options.tokenizer_path.string(),
+                tokenizer->GetVocabSize(), options.vocab_size);
+  }
+  return tokenizer;
+}
+
+// Checks the whole input, offers the training text to `sampler`, and returns the size of the text.
+int64_t ScanInput(const PrepareOptions& options, TextSampler& sampler,
+                  const ProgressCallback& report_progress) {
+  ValidationSplitter splitter(options.validation_fraction);
+  VisitPassages(options.input_paths, options.text_field, [&](Passage passage) {
+    if (!splitter.AssignPassage(passage)) sampler.OfferText(std::move(passage.text));
+    report_progress("checking the input", splitter.total_bytes(), 0);
+  });
+  if (splitter.validation_bytes() == 0) {
+    throw Error("the input has {} bytes of text, too few for both training and validation",
+                splitter.total_bytes());
+  }
+  return splitter.total_bytes();
+}
+
+void WriteTokenizer(const Tokenizer& tokenizer, const fs::path& path) {
+  std::ofstream file(path, std::ios::binary);
+  file << tokenizer.SerializeModel() << std::flush;
+  if (!file) throw Error("cannot write {}: {}", path.string(), std::strerror(errno));
+}
+
+}  // namespace
+
+PrepareResult PrepareCorpus(const PrepareOptions& options,
+                            const ProgressCallback& report_progress) {
+  std::unique_ptr<Tokenizer> tokenizer;
+  if (!options.tokenizer_path.empty()) tokenizer = LoadExistingTokenizer(options);
+  CheckOutputDirectory(options);
+  TextSampler sampler;
+  const int64_t total_bytes = ScanInput(options, sampler, report_progress);
+  if (!tokenizer) {
+    report_progress("training the tokenizer", 0, 0);
+    tokenizer = TrainTokenizer(sampler.samples(), options.vocab_size);
+  }
+
+  const StagingDirectory staging(options.output_directory / ".prepare-incomplete");
+  WriteTokenizer(*tokenizer, staging.path() / kTokenizerFileName);
+  CorpusEncoder encoder(options, *tokenizer, staging.path());
+  int64_t processed_bytes = 0;
+  VisitPassages(options.input_paths, options.text_field, [&](Passage passage) {
+    processed_bytes += std::ssize(passage.text);
+    encoder.AddPassage(std::move(passage));
+    report_progress("encoding", processed_bytes, total_bytes);
+  });
+  const PrepareResult result = encoder.FinishShards();
+
+  for (const fs::path& path : ListCorpusFiles(options.output_directory)) fs::remove(path);
+  for (const fs::path& path : ListCorpusFiles(staging.path())) {
+    fs::rename(path, options.output_directory / path.filename());
+  }
+  return result;
+}
+
+}  // namespace farpipe

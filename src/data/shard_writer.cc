@@ -1,0 +1,59 @@
+#include "data/shard_writer.h"
+
+#include <cerrno>
+#include <cstring>
+#include <vector>
+
+#include "data/shard.h"
+
+namespace farpipe {
+
+ShardWriter::ShardWriter(std::filesystem::path prefix, int vocab_size, int32_t max_shard_tokens)
+    : prefix_(std::move(prefix)),
+      token_size_bytes_(vocab_size <= 1 << 16 ? 2 : 4),
+      max_shard_tokens_(max_shard_tokens) {}
+
+void ShardWriter::AppendTokens(std::span<const int32_t> tokens) {
+  while (!tokens.empty()) {
+    if (!file_.is_open()) OpenNextShard();
+    const auto part =
+        tokens.first(std::min<size_t>(tokens.size(), max_shard_tokens_ - shard_token_count_));
+    if (token_size_bytes_ == 2) {
+      const std::vector<uint16_t> narrowed(part.begin(), part.end());
+      file_ << AsText(AsBytes(std::span(narrowed)));
+    } else {
+      file_ << AsText(AsBytes(part));
+    }
+    ThrowIfFailed();
+    shard_token_count_ += static_cast<int32_t>(part.size());
+    token_count_ += std::ssize(part);
+    tokens = tokens.subspan(part.size());
+    if (shard_token_count_ == max_shard_tokens_) CloseShard();
+  }
+}
+
+void ShardWriter::CloseShard() {
+  if (!file_.is_open()) return;
+  file_.seekp(0);
+  WriteHeader();
+  file_.close();
+  ThrowIfFailed();
+}
+
+void ShardWriter::OpenNextShard() {
+  path_ = fmt::format("{}_{:06}.bin", prefix_.string(), shard_count_++);
+  file_.open(path_, std::ios::binary);
+  shard_token_count_ = 0;
+  WriteHeader();
+}
+
+void ShardWriter::WriteHeader() {
+  const LlmcHeader header = CreateLlmcHeader(token_size_bytes_, shard_token_count_);
+  file_ << AsText(AsBytes(std::span(header)));
+}
+
+void ShardWriter::ThrowIfFailed() const {
+  if (!file_) throw Error("cannot write {}: {}", path_, std::strerror(errno));
+}
+
+}  // namespace farpipe

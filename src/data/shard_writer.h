@@ -1,0 +1,39 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <fstream>
+#include <span>
+#include <string>
+
+namespace farpipe {
+
+// Writes a token sequence as the llm.c shards <prefix>_000000.bin, <prefix>_000001.bin and so on.
+// Methods throw Error if a write fails.
+class ShardWriter {
+ public:
+  // Tokens take 16 bits if `vocab_size` allows it, and otherwise 32.
+  ShardWriter(std::filesystem::path prefix, int vocab_size, int32_t max_shard_tokens);
+
+  int64_t token_count() const { return token_count_; }
+
+  void AppendTokens(std::span<const int32_t> tokens);
+  // Completes the current shard, if there is one. Call it after the last token.
+  void CloseShard();
+
+ private:
+  void OpenNextShard();
+  void WriteHeader();
+  void ThrowIfFailed() const;
+
+  std::filesystem::path prefix_;
+  int token_size_bytes_;
+  int32_t max_shard_tokens_;
+  std::string path_;
+  std::ofstream file_;
+  int shard_count_ = 0;
+  int32_t shard_token_count_ = 0;
+  int64_t token_count_ = 0;
+};
+
+}  // namespace farpipe

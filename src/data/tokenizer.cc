@@ -1,0 +1,32 @@
+#include "data/tokenizer.h"
+
+#include <dlfcn.h>
+
+#include "base/error.h"
+#include "data/tokenizer_module.h"
+
+namespace farpipe {
+namespace {
+
+const TokenizerModule& LoadModule() {
+  void* handle = dlopen("libfarpipe_tokenizer.so", RTLD_NOW);
+  const void* module = handle == nullptr ? nullptr : dlsym(handle, "kFarpipeTokenizerModule");
+  if (module == nullptr) {
+    throw Error(
+        "cannot load the tokenizer ({}); this command needs a complete farpipe installation",
+        dlerror());
+  }
+  return *static_cast<const TokenizerModule*>(module);
+}
+
+}  // namespace
+
+std::unique_ptr<Tokenizer> LoadTokenizer(const std::filesystem::path& path) {
+  return LoadModule().load_tokenizer(path);
+}
+
+std::unique_ptr<Tokenizer> TrainTokenizer(const std::vector<std::string>& samples, int vocab_size) {
+  return LoadModule().train_tokenizer(samples, vocab_size);
+}
+
+}  // namespace farpipe

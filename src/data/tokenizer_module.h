@@ -1,0 +1,17 @@
+#pragma once
+
+#include "data/tokenizer.h"
+
+namespace farpipe {
+
+// Debian ships SentencePiece only as a shared library. The code that calls it is a module that is
+// loaded on first use, so that the executable alone suffices for every command that reads no text.
+struct TokenizerModule {
+  decltype(&LoadTokenizer) load_tokenizer;
+  decltype(&TrainTokenizer) train_tokenizer;
+};
+
+// The module's only exported symbol.
+extern "C" __attribute__((visibility("default"))) const TokenizerModule kFarpipeTokenizerModule;
+
+}  // namespace farpipe
