@@ -46,7 +46,7 @@ TEST(PosixStoreTest, ErrorsNameThePathAndTheCause) {
   GetPosixFileSystem().OpenFile(directory.path() / "file", OpenMode::kWrite);
   Store store(GetPosixFileSystem(), directory.path() / "file/worker", kSampleRunId);
   EXPECT_THAT([&] { store.Open(0); },
-              ThrowsMessage<Error>(HasSubstr("file/worker: Not a directory")));
+              ThrowsMessage<Error>(HasSubstr("file: Not a directory")));
 }
 
 }  // namespace

@@ -38,6 +38,7 @@ class Workload {
     for (int step = kFirstStep; step <= kLastStep; ++step) {
       const Checkpoint checkpoint = CreateSampleCheckpoint(Stage(0), Step(step));
       RunCall([&] { store_->SaveCheckpoint(checkpoint.entry, checkpoint.state_bytes); });
+      std::erase(confirmed_.checkpoints, checkpoint.entry);  // Open may have confirmed it.
       confirmed_.checkpoints.push_back(checkpoint.entry);
       RunCall([&] { store_->AppendCommits({commits.begin(), commits.begin() + step}); });
       confirmed_.recent_commits = {commits[step - 1]};
