@@ -194,6 +194,7 @@ std::string FormatConfig(Config config) {
 }
 
 void ValidateCluster(const Config& config) {
+  ValidateClusterEntries(config.cluster);
   const int stage_count = config.definition.GetStageCount();
   std::set<int> stages;
   std::set<std::string> sites;

@@ -1,0 +1,45 @@
+#include <CLI/CLI.hpp>
+#include <memory>
+
+#include "cli/commands.h"
+#include "cli/config_options.h"
+#include "launcher/launch.h"
+
+namespace farpipe {
+
+void AddLaunchCommand(CLI::App& app) {
+  CLI::App& command = *app.add_subcommand(
+      "launch",
+      "Runs one worker process per [cluster] entry on this machine, behind emulated links");
+  command.footer(
+      "Running the same command again resumes the run. See docs/launch.md.\n\n"
+      "Example:\n  farpipe launch configs/fenmark.toml --output runs/fenmark --set "
+      "training.steps=20");
+  const auto config_options = std::make_shared<ConfigOptions>();
+  const auto options = std::make_shared<LaunchOptions>();
+  AddConfigOptions(command, *config_options);
+  command.get_option("--threads")
+      ->description("Compute threads of each worker, multiplied by its own `threads` setting")
+      ->default_val(1);
+  command.add_option("--output", options->output_directory, "The run's directory")
+      ->type_name("DIR")
+      ->required();
+  command.add_option("--faults", options->faults_path, "A TOML schedule of faults to inject")
+      ->type_name("FILE");
+  command.add_flag_callback(
+      "--no-restart", [options] { options->restarts_workers = false; },
+      "Does not restart workers that exit");
+  command.add_flag_callback(
+      "--no-pin", [options] { options->pins_cores = false; },
+      "Does not pin workers to cores, even if there are enough");
+  command.add_flag("--trace", options->writes_trace,
+                   "Writes all tasks and transfers to DIR/trace.json, for Perfetto");
+  command.callback([config_options, options] {
+    options->config = config_options->Load();
+    options->thread_multiplier = config_options->thread_count;
+    options->program_path = std::filesystem::read_symlink("/proc/self/exe");
+    if (const int signal_number = LaunchRun(*options)) throw CLI::RuntimeError(128 + signal_number);
+  });
+}
+
+}  // namespace farpipe

@@ -1,0 +1,49 @@
+#include <CLI/CLI.hpp>
+#include <memory>
+
+#include "cli/commands.h"
+#include "launcher/child_process.h"
+#include "launcher/core_reservation.h"
+#include "launcher/speed_limiter.h"
+
+namespace farpipe {
+namespace {
+
+struct ThrottleOptions {
+  double speed = 1;
+  int core_count = 1;
+  std::vector<std::string> arguments;
+};
+
+// Returns the exit code that a shell would report.
+int RunThrottled(const ThrottleOptions& options) {
+  const CoreReservation reservation(options.core_count);
+  const ChildProcess child({.arguments = options.arguments, .cores = reservation.cores()});
+  const SpeedLimiter limiter(child.pid(), options.speed);
+  const ExitStatus status = child.WaitForExit();
+  return status.signal_number == 0 ? status.exit_code : 128 + status.signal_number;
+}
+
+}  // namespace
+
+void AddThrottleCommand(CLI::App& app) {
+  CLI::App& command = *app.add_subcommand(
+      "throttle", "Runs any program at the speed that `launch` would impose on a worker");
+  command.footer("Example:\n  farpipe throttle --speed 0.5 -- python3 train.py --steps 10");
+  const auto options = std::make_shared<ThrottleOptions>();
+  command.add_option("--speed", options->speed, "The fraction of the time that the program runs")
+      ->check(CLI::Range(0.01, 1.0))
+      ->capture_default_str();
+  command
+      .add_option("--cores", options->core_count,
+                  "Cores to pin the program to, if that many are free; 0 does not pin")
+      ->check(CLI::NonNegativeNumber)
+      ->capture_default_str();
+  command.add_option("PROGRAM", options->arguments, "The program and its arguments, after --")
+      ->required();
+  command.callback([options] {
+    if (const int exit_code = RunThrottled(*options)) throw CLI::RuntimeError(exit_code);
+  });
+}
+
+}  // namespace farpipe

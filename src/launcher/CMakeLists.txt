@@ -1,0 +1,1 @@
+farpipe_add_library(launcher farpipe_trainer farpipe_store)

@@ -1,0 +1,34 @@
+#include "launcher/core_reservation.h"
+
+#include <fcntl.h>
+#include <sched.h>
+
+#include <filesystem>
+#include <utility>
+
+namespace farpipe {
+
+// A lock on byte n of an empty file stands for core n.
+CoreReservation::CoreReservation(int core_count) {
+  const std::filesystem::path path =
+      std::filesystem::temp_directory_path() / fmt::format("farpipe-cores-{}.lock", geteuid());
+  FileDescriptor lock_file(
+      CheckSystemCall(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC | O_NOFOLLOW, 0600),
+                      "open " + path.string()));
+  cpu_set_t allowed_cores;
+  CheckSystemCall(sched_getaffinity(0, sizeof allowed_cores, &allowed_cores), "get CPU affinity");
+
+  // The highest cores come first, because core 0 tends to serve the interrupts.
+  std::vector<int> cores;
+  for (int core = CPU_SETSIZE - 1; core >= 0 && std::cmp_less(cores.size(), core_count); --core) {
+    struct flock range = {.l_type = F_WRLCK, .l_whence = SEEK_SET, .l_start = core, .l_len = 1};
+    if (CPU_ISSET(core, &allowed_cores) && fcntl(lock_file.get(), F_OFD_SETLK, &range) == 0) {
+      cores.push_back(core);
+    }
+  }
+  if (std::cmp_less(cores.size(), core_count)) return;
+  lock_file_ = std::move(lock_file);
+  cores_ = std::move(cores);
+}
+
+}  // namespace farpipe

@@ -1,0 +1,78 @@
+#include "launcher/launch.h"
+
+#include <sys/resource.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/text_file.h"
+#include "launcher/local_cluster.h"
+#include "launcher/trace_merge.h"
+#include "stage/open_dataset.h"
+
+namespace farpipe {
+namespace {
+
+constexpr size_t kMaxFaultFileBytes = size_t{16} << 20;
+
+FaultSchedule LoadFaultSchedule(const std::filesystem::path& path, const Config& config) {
+  const std::string text = path.empty() ? "" : ReadTextFile(path, kMaxFaultFileBytes);
+  try {
+    return ParseFaultSchedule(text, config);
+  } catch (const Error& error) {
+    throw Error("{}: {}", path.string(), error.what());
+  }
+}
+
+// The proxy holds two descriptors per connection between sites.
+void RaiseDescriptorLimit() {
+  rlimit limit{};
+  CheckSystemCall(getrlimit(RLIMIT_NOFILE, &limit), "read RLIMIT_NOFILE");
+  limit.rlim_cur = limit.rlim_max;
+  CheckSystemCall(setrlimit(RLIMIT_NOFILE, &limit), "raise RLIMIT_NOFILE");
+}
+
+}  // namespace
+
+int LaunchRun(LaunchOptions options) {
+  ValidateCluster(options.config);
+  FaultSchedule schedule = LoadFaultSchedule(options.faults_path, options.config);
+  for (auto* workers : {&options.config.cluster.workers, &schedule.workers}) {
+    for (WorkerConfig& worker : *workers) worker.threads *= options.thread_multiplier;
+  }
+  const Digest run_id = ComputeRunId(ComputeDefinitionDigest(options.config.definition),
+                                     OpenDataset(options.config).digest());
+
+  OutputDirectory output(options.output_directory, options.config, run_id);
+  RunReport& report = output.report();
+  if (output.IsRunFinished()) {
+    report.WriteSummary(nlohmann::json::object());
+    fmt::print("The run is already finished, at step {}.\n", report.GetLastStep());
+    return 0;
+  }
+  if (options.writes_trace) {
+    std::filesystem::remove_all(output.GetTraceDirectory());
+    std::filesystem::create_directory(output.GetTraceDirectory());
+  }
+
+  RaiseDescriptorLimit();
+  LocalCluster cluster(options, schedule, output);
+  fmt::print("Starting {} workers after step {}; their logs are in {}\n",
+             options.config.cluster.workers.size(), report.GetLastStep(),
+             output.GetWorkerDirectory("").string());
+  std::fflush(stdout);
+  cluster.RunWorkers();
+
+  output.RecoverCommits();
+  report.WriteSummary(cluster.BuildSummary());
+  if (options.writes_trace) {
+    MergeTraces(output.GetTraceDirectory(), output.path() / "trace.json");
+    std::filesystem::remove_all(output.GetTraceDirectory());
+  }
+  if (output.IsRunFinished()) return 0;
+  if (!cluster.failure().empty()) throw Error("{}", cluster.failure());
+  fmt::print("Stopped after step {}. Run the same command again to resume.\n",
+             report.GetLastStep());
+  return cluster.interrupt_signal();
+}
+
+}  // namespace farpipe

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <asio/io_context.hpp>
+#include <asio/signal_set.hpp>
+#include <asio/steady_timer.hpp>
+#include <deque>
+#include <filesystem>
+#include <map>
+#include <nlohmann/json_fwd.hpp>
+#include <optional>
+#include <string>
+
+#include "launcher/cluster_statistics.h"
+#include "launcher/fault_injector.h"
+#include "launcher/launch.h"
+#include "launcher/local_network.h"
+#include "launcher/local_worker.h"
+#include "launcher/output_directory.h"
+
+namespace farpipe {
+
+// Runs the worker processes of one launch, and reports their commits.
+class LocalCluster : private LocalWorker::Delegate {
+ public:
+  // Must be called while this process has only one thread. The arguments must outlive the cluster.
+  LocalCluster(const LaunchOptions& options, const FaultSchedule& schedule,
+               OutputDirectory& output);
+
+  // Returns when the run has ended, has failed or was interrupted; no worker is left.
+  void RunWorkers();
+
+  // The launcher's fields of summary.json.
+  nlohmann::json BuildSummary();
+  // The signal that interrupted RunWorkers, or 0.
+  int interrupt_signal() const { return interrupt_signal_; }
+  // Why the run cannot continue; empty if it is finished or was stopped or interrupted.
+  const std::string& failure() const { return failure_; }
+
+ private:
+  std::vector<std::string> BuildCommandLine(const LocalWorker& worker) override;
+  void OnReport(const LocalWorker& worker, const WorkerReport& previous,
+                const WorkerReport& report) override;
+  void OnExit(const LocalWorker& worker) override;
+
+  std::vector<std::string> ListJoinAddresses(int worker_index) const;
+  void WaitForSignal();
+  void PollPeriodically();
+  void CheckForEnd();
+
+  const LaunchOptions& options_;
+  OutputDirectory& output_;
+  const Step initial_step_;
+  LocalNetwork network_;
+  asio::io_context io_context_{1};
+  asio::signal_set signals_;
+  asio::steady_timer poll_timer_;
+  std::deque<LocalWorker> workers_;
+  std::map<std::string, int> worker_index_by_name_;
+  FaultInjector injector_;
+  ClusterStatistics statistics_;
+  // Set when the first worker has ended: the others are killed if they run beyond it.
+  std::optional<std::chrono::steady_clock::time_point> exit_deadline_;
+  int interrupt_signal_ = 0;
+  std::string failure_;
+};
+
+}  // namespace farpipe

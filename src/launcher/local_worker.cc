@@ -1,0 +1,191 @@
+#include "launcher/local_worker.h"
+
+#include <fcntl.h>
+
+#include <array>
+#include <asio/posix/stream_descriptor.hpp>
+#include <csignal>
+#include <fstream>
+
+#include "base/serialize.h"
+#include "base/text_file.h"
+#include "launcher/core_reservation.h"
+#include "launcher/speed_limiter.h"
+
+namespace farpipe {
+namespace {
+
+constexpr std::chrono::milliseconds kRestartDelay{100};  // Doubles with each consecutive crash.
+constexpr int kMaxCrashCount = 5;
+constexpr size_t kReadBytes = 16 << 10;
+constexpr const char* kPidName = "pid";
+
+// Other signals come from outside the worker.
+bool IsCrashSignal(int signal_number) {
+  return signal_number == SIGSEGV || signal_number == SIGABRT || signal_number == SIGBUS ||
+         signal_number == SIGILL || signal_number == SIGFPE || signal_number == SIGXFSZ;
+}
+
+std::string ReadLastLine(const std::filesystem::path& path) {
+  std::ifstream file(path);
+  std::string last_line;
+  for (std::string line; std::getline(file, line);) {
+    if (!line.empty()) last_line = line;
+  }
+  constexpr std::string_view kErrorPrefix = "farpipe: error: ";
+  return last_line.substr(last_line.starts_with(kErrorPrefix) ? kErrorPrefix.size() : 0);
+}
+
+}  // namespace
+
+// Members are destroyed in reverse order: the limiter before the child is reaped.
+struct LocalWorker::Process {
+  CoreReservation cores;
+  asio::posix::stream_descriptor report_pipe;
+  std::optional<ChildProcess> child;
+  std::optional<SpeedLimiter> limiter;
+  msgpack::unpacker unpacker;
+  WorkerReport last_report;
+  int report_count = 0;
+  bool is_paused = false;
+
+  Process(asio::io_context& io_context, int core_count)
+      : cores(core_count), report_pipe(io_context) {}
+};
+
+LocalWorker::LocalWorker(asio::io_context& io_context, Options options, Delegate& delegate)
+    : io_context_(io_context),
+      options_(std::move(options)),
+      delegate_(delegate),
+      restart_timer_(io_context) {}
+
+LocalWorker::~LocalWorker() = default;
+
+void LocalWorker::Start() {
+  if (process_) return;
+  std::filesystem::create_directories(directory());
+  const std::filesystem::path output_path = directory() / kWorkerOutputName;
+  const FileDescriptor output(
+      CheckSystemCall(open(output_path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644),
+                      "open " + output_path.string()));
+  auto process = std::make_unique<Process>(io_context_, options_.pins_cores ? config().threads : 0);
+  std::array<int, 2> pipe_ends{};
+  CheckSystemCall(pipe2(pipe_ends.data(), O_CLOEXEC), "create a pipe");
+  const FileDescriptor write_end(pipe_ends[1]);
+  process->report_pipe.assign(pipe_ends[0]);
+  process->report_pipe.non_blocking(true);
+
+  ProcessOptions process_options{.arguments = delegate_.BuildCommandLine(*this),
+                                 .cores = process->cores.cores(),
+                                 .output_descriptor = output.get(),
+                                 .inherited_descriptors = {write_end.get()}};
+  process_options.arguments.push_back(fmt::format("--report-fd={}", write_end.get()));
+  if (!config().isa.empty()) process_options.environment = {"FARPIPE_ISA=" + config().isa};
+  const pid_t pid = process->child.emplace(process_options).pid();
+  process->limiter.emplace(pid, config().speed);
+
+  is_pinned_ = !process_options.cores.empty();
+  process_ = std::move(process);
+  state_ = State::kRunning;
+  ++start_count_;
+  WriteTextFile(directory() / kPidName, fmt::format("{}\n", pid));
+  WaitForReports();
+}
+
+void LocalWorker::Kill() const {
+  if (process_) process_->child->Kill();
+}
+
+void LocalWorker::Stop() {
+  if (IsActive()) state_ = State::kDown;
+  if (!process_) return;
+  Kill();
+  process_->child->WaitForExit();
+  ReadReports();
+  process_.reset();
+}
+
+void LocalWorker::WaitForReports() {
+  process_->report_pipe.async_wait(
+      asio::posix::descriptor_base::wait_read,
+      [this, start_count = start_count_](const asio::error_code& error) {
+        // The wait may have completed just before its process was replaced.
+        if (!error && process_ && start_count == start_count_ && ReadReports()) WaitForReports();
+      });
+}
+
+bool LocalWorker::ReadReports() {
+  msgpack::unpacker& unpacker = process_->unpacker;
+  asio::error_code error;
+  while (!error) {
+    unpacker.reserve_buffer(kReadBytes);
+    unpacker.buffer_consumed(
+        process_->report_pipe.read_some(asio::buffer(unpacker.buffer(), kReadBytes), error));
+    for (msgpack::object_handle handle; unpacker.next(handle);) {
+      auto report = handle.get().as<WorkerReport>();
+      delegate_.OnReport(*this, process_->last_report, report);
+      process_->last_report = std::move(report);
+      ++process_->report_count;
+    }
+  }
+  return error == asio::error::would_block;
+}
+
+void LocalWorker::PollExit() {
+  const std::optional<ExitStatus> status =
+      process_ ? process_->child->PollExitStatus() : std::nullopt;
+  if (!status) return;
+  ReadReports();
+  // The first report only repeats the commits that were on the disk.
+  const bool has_progressed = process_->report_count > 1;
+  process_.reset();
+  HandleExit(*status, has_progressed);
+  delegate_.OnExit(*this);
+}
+
+void LocalWorker::HandleExit(ExitStatus status, bool has_progressed) {
+  if (status.signal_number == 0) {
+    const bool has_ended = status.exit_code == 0 || status.exit_code == kWorkerStoppedExitStatus;
+    state_ = has_ended ? State::kEnded : State::kFailed;
+    exit_description_ = has_ended ? "" : ReadLastLine(directory() / kWorkerOutputName);
+    return;
+  }
+  exit_description_ = fmt::format("died of SIG{}", sigabbrev_np(status.signal_number));
+  if (has_progressed) crash_count_ = 0;
+  if (IsCrashSignal(status.signal_number) && ++crash_count_ >= kMaxCrashCount) {
+    state_ = State::kFailed;
+    exit_description_ += fmt::format(" {} times without a commit", crash_count_);
+    return;
+  }
+  state_ = options_.restarts ? State::kRestarting : State::kDown;
+  restart_timer_.expires_after(kRestartDelay * (1 << crash_count_));
+  restart_timer_.async_wait([this](const asio::error_code& error) {
+    if (!error && state_ == State::kRestarting) Start();
+  });
+}
+
+void LocalWorker::SetPaused(bool is_paused) {
+  if (process_) process_->is_paused = is_paused;
+  ApplySpeed();
+}
+
+void LocalWorker::SetSpeed(double speed) {
+  options_.config.speed = speed;
+  ApplySpeed();
+}
+
+void LocalWorker::ApplySpeed() {
+  if (process_) process_->limiter->SetRunningFraction(process_->is_paused ? 0 : config().speed);
+}
+
+void LocalWorker::RunWhileStopped(const std::function<void()>& function) {
+  if (process_) {
+    process_->limiter.reset();  // No SIGCONT is pending after this.
+    process_->limiter.emplace(process_->child->pid(), 0);
+    process_->child->WaitUntilStopped();
+  }
+  function();
+  ApplySpeed();
+}
+
+}  // namespace farpipe

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "store/file_system.h"
+#include "trainer/run_report.h"
+
+namespace farpipe {
+
+// The directory of a launch, locked against other launches.
+class OutputDirectory {
+ public:
+  // Throws Error, with the contents unchanged, if the directory is in use or holds another run.
+  // Otherwise creates the secret, and completes commits.jsonl from the workers' commit logs.
+  OutputDirectory(const std::filesystem::path& path, const Config& config, Digest run_id);
+
+  // Reports `record` if it is new, after any earlier commits that no worker reported.
+  void AddCommit(const CommitRecord& record);
+  // Reports the commits that are only in the workers' commit logs.
+  void RecoverCommits();
+  bool IsRunFinished() const { return report_.GetLastStep() >= final_step_; }
+
+  RunReport& report() { return report_; }
+  const std::filesystem::path& path() const { return path_; }
+  std::filesystem::path GetConfigPath() const { return path_ / kResolvedConfigName; }
+  std::filesystem::path GetSecretPath() const { return path_ / "secret"; }
+  std::filesystem::path GetTraceDirectory() const { return path_ / "worker_traces.tmp"; }
+  std::filesystem::path GetWorkerDirectory(const std::string& name) const {
+    return path_ / "workers" / name;
+  }
+
+ private:
+  std::vector<std::filesystem::path> ListWorkerDirectories() const;
+
+  const std::filesystem::path path_;
+  const Step final_step_;
+  const std::unique_ptr<DirectoryLock> lock_;
+  RunReport report_;
+};
+
+}  // namespace farpipe

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "launcher/network_topology.h"
+#include "stage/config.h"
+
+namespace farpipe {
+
+// The time of a stage's tasks on a worker of speed 1.
+struct StageCost {
+  double forward_seconds = 0;  // Of one microbatch, as are the next two.
+  double backward_seconds = 0;
+  double weight_gradient_seconds = 0;
+  double update_seconds = 0;
+};
+
+// Lower bounds on the time of a step, for any schedule.
+struct StepLimit {
+  std::vector<double> stage_seconds;  // Each stage's work over the sum of its replicas' speeds.
+  std::map<SitePair, double> link_seconds;  // Each link direction's bytes over its rate.
+  double seconds = 0;                       // The largest of these.
+  std::string bottleneck;
+  // One microbatch's way to the last stage and back, on the fastest replicas and links.
+  double round_trip_seconds = 0;
+  // Also counts that a synchronous step cannot use a stage before the first microbatch reaches it,
+  // or after the last gradient leaves it, except for weight gradients.
+  double seconds_with_fill_and_drain = 0;
+};
+
+StepLimit ComputeStepLimit(const Config& config, const std::vector<StageCost>& costs,
+                           const std::map<SitePair, double>& link_bytes_per_step);
+
+// The multiplications and additions of one microbatch's forward and backward pass in the matrix
+// products of a stage's layers and head. Attention counts its causal half; the codec is excluded.
+double CountStageFlops(const RunDefinition& definition, int stage);
+
+// Formats a link direction as "source->destination".
+std::string FormatSitePair(const SitePair& sites);
+
+}  // namespace farpipe
