@@ -2,7 +2,7 @@
 """Builds a benchmark corpus from the text in Debian packages, with `farpipe prepare`.
 
 The "english" corpus is the GCIDE dictionary and the Linux and Python documentation, followed by as
-much of the Linux C source as --min-tokens requires. The "manpages" corpus is manual pages in seven
+much of the Linux C source as --min-tokens requires. The "manpages" corpus is manual pages in 13
 other languages. Documents with identical content are included once. The packages are downloaded
 with apt-get and not installed, so root is not needed.
 """
@@ -23,7 +23,8 @@ from pathlib import Path
 REPOSITORY = Path(__file__).resolve().parent.parent
 # A first estimate at vocabulary size 4096. The corpus is rebuilt if it turns out too small.
 BYTES_PER_TOKEN = 2.6
-MANPAGE_LANGUAGES = ["de", "es", "fr", "ja", "pl", "ru", "uk"]
+MANPAGE_SUFFIXES = ["de", "de-dev", "es", "es-dev", "fr", "fr-dev", "ja", "ja-dev", "pl", "pl-dev",
+                    "ru", "ru-dev", "uk", "uk-dev", "cs", "it", "nl", "pt-br", "tr", "zh"]
 
 # Returns the directory that holds the extracted files of the named package.
 PackageExtractor = Callable[[str], Path]
@@ -71,8 +72,8 @@ def read_english_documents(extract: PackageExtractor) -> Iterator[bytes]:
 
 
 def read_manpage_documents(extract: PackageExtractor) -> Iterator[bytes]:
-    for language in MANPAGE_LANGUAGES:
-        yield from read_files(extract(f"manpages-{language}") / "usr/share/man", "*.gz")
+    for suffix in MANPAGE_SUFFIXES:
+        yield from read_files(extract(f"manpages-{suffix}") / "usr/share/man", "*.gz")
 
 
 CORPORA = {"english": read_english_documents, "manpages": read_manpage_documents}

@@ -4,6 +4,8 @@
 
 #include <CLI/CLI.hpp>
 
+#include "base/cpu_count.h"
+
 namespace farpipe {
 
 void AddConfigOptions(CLI::App& command, ConfigOptions& options) {
@@ -15,8 +17,7 @@ void AddConfigOptions(CLI::App& command, ConfigOptions& options) {
 }
 
 void AddThreadsOption(CLI::App& command, int& thread_count) {
-  cpu_set_t cores;
-  thread_count = sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores) : 1;
+  thread_count = CountAvailableCpus();
   command.add_option("--threads", thread_count, "Compute threads; results do not depend on it")
       ->check(CLI::Range(1, CPU_SETSIZE))
       ->capture_default_str();

@@ -6,7 +6,7 @@
 
 #include "base/error.h"
 #include "cli/commands.h"
-#include "data/parallel_for.h"
+#include "cli/config_options.h"
 #include "data/prepare.h"
 
 namespace farpipe {
@@ -58,7 +58,6 @@ void RunPrepare(const PrepareOptions& options) {
 void AddPrepareCommand(CLI::App& app) {
   constexpr int kMaxInt = std::numeric_limits<int>::max();
   const auto options = std::make_shared<PrepareOptions>();
-  options->thread_count = CountAvailableCpus();
   CLI::App* command = app.add_subcommand("prepare", "Convert text to a tokenizer and token shards");
   command->footer(
       "Example:\n  farpipe prepare books.txt web.jsonl --vocab-size 4096 --output data/corpus");
@@ -86,8 +85,7 @@ void AddPrepareCommand(CLI::App& app) {
   command->add_option("--shard-tokens", options->max_shard_tokens, "Maximum tokens per shard")
       ->check(CLI::Range(1, kMaxInt))
       ->capture_default_str();
-  command->add_option("--threads", options->thread_count, "Encoding threads; default: every CPU")
-      ->check(CLI::Range(1, 1024));
+  AddThreadsOption(*command, options->thread_count);
   command->add_flag("--overwrite", options->overwrite,
                     "Replace the corpus in the output directory");
   command->callback([options] { RunPrepare(*options); });

@@ -1,8 +1,9 @@
 find_package(fmt REQUIRED)
 find_package(nlohmann_json REQUIRED)
-find_package(utf8cpp REQUIRED)
-farpipe_add_library(data farpipe_base ${CMAKE_DL_LIBS})
-target_link_libraries(farpipe_data PRIVATE nlohmann_json::nlohmann_json utf8cpp)
+find_path(UTF8CPP_INCLUDE_DIRECTORY utf8.h PATH_SUFFIXES utf8cpp REQUIRED)
+farpipe_add_library(data farpipe_kernels ${CMAKE_DL_LIBS})
+target_link_libraries(farpipe_data PRIVATE nlohmann_json::nlohmann_json)
+target_include_directories(farpipe_data SYSTEM PRIVATE ${UTF8CPP_INCLUDE_DIRECTORY})
 
 # See tokenizer_module.h.
 add_library(farpipe_tokenizer MODULE sentencepiece/sentencepiece_tokenizer.cc)

@@ -96,7 +96,7 @@ void ReadPlainText(std::istream& input, const std::string& name, PassageSplitter
           name, line_number, static_cast<uint8_t>(text[size]));
     }
     if (input && text[size - 1] == '\r') --size;
-    splitter.AppendText(std::string_view(text).substr(0, size));
+    splitter.AppendText({text.data(), size});
     text.erase(0, size);
   }
   splitter.EndDocument();

@@ -2,16 +2,15 @@
 
 #include <fnmatch.h>
 
-#include <cerrno>
-#include <cstring>
-#include <fstream>
 #include <future>
+#include <utility>
 
 #include "base/error.h"
-#include "data/parallel_for.h"
+#include "base/text_file.h"
 #include "data/passage_reader.h"
 #include "data/shard_writer.h"
 #include "data/tokenizer.h"
+#include "kernels/thread_pool.h"
 
 namespace farpipe {
 namespace {
@@ -78,7 +77,7 @@ class CorpusEncoder {
   CorpusEncoder(const PrepareOptions& options, const Tokenizer& tokenizer,
                 const fs::path& directory)
       : tokenizer_(tokenizer),
-        thread_count_(options.thread_count),
+        pool_(options.thread_count),
         splitter_(options.validation_fraction),
         train_writer_(directory / "train", tokenizer.GetVocabSize(), options.max_shard_tokens),
         validation_writer_(directory / "val", tokenizer.GetVocabSize(), options.max_shard_tokens) {}
@@ -86,7 +85,7 @@ class CorpusEncoder {
   void AddPassage(Passage passage) {
     batch_bytes_ += passage.text.size() + sizeof(passage);
     batch_.push_back(std::move(passage));
-    if (batch_bytes_ >= kBatchBytesPerThread * thread_count_) StartBatch();
+    if (batch_bytes_ >= kBatchBytesPerThread * pool_.thread_count()) StartBatch();
   }
 
   PrepareResult FinishShards() {
@@ -108,8 +107,7 @@ class CorpusEncoder {
 
   void WriteBatch(const std::vector<Passage>& batch) {
     std::vector<std::vector<int32_t>> tokens(batch.size());
-    RunInParallel(batch.size(), thread_count_,
-                  [&](size_t i) { tokens[i] = EncodePassage(batch[i]); });
+    pool_.ParallelFor(batch.size(), [&](size_t i) { tokens[i] = EncodePassage(batch[i]); });
     for (size_t i = 0; i < batch.size(); ++i) {
       (splitter_.AssignPassage(batch[i]) ? validation_writer_ : train_writer_)
           .AppendTokens(tokens[i]);
@@ -126,7 +124,7 @@ class CorpusEncoder {
   }
 
   const Tokenizer& tokenizer_;
-  int thread_count_;
+  ThreadPool pool_;
   ValidationSplitter splitter_;
   ShardWriter train_writer_;
   ShardWriter validation_writer_;
@@ -198,12 +196,6 @@ int64_t ScanInput(const PrepareOptions& options, TextSampler& sampler,
   return splitter.total_bytes();
 }
 
-void WriteTokenizer(const Tokenizer& tokenizer, const fs::path& path) {
-  std::ofstream file(path, std::ios::binary);
-  file << tokenizer.SerializeModel() << std::flush;
-  if (!file) throw Error("cannot write {}: {}", path.string(), std::strerror(errno));
-}
-
 }  // namespace
 
 PrepareResult PrepareCorpus(const PrepareOptions& options,
@@ -219,7 +211,7 @@ PrepareResult PrepareCorpus(const PrepareOptions& options,
   }
 
   const StagingDirectory staging(options.output_directory / ".prepare-incomplete");
-  WriteTokenizer(*tokenizer, staging.path() / kTokenizerFileName);
+  WriteTextFile(staging.path() / kTokenizerFileName, tokenizer->SerializeModel());
   CorpusEncoder encoder(options, *tokenizer, staging.path());
   int64_t processed_bytes = 0;
   VisitPassages(options.input_paths, options.text_field, [&](Passage passage) {

@@ -6,7 +6,8 @@
 #include <filesystem>
 #include <memory>
 
-#include "data/parallel_for.h"
+#include "base/cpu_count.h"
+#include "kernels/thread_pool.h"
 
 namespace farpipe {
 namespace {
@@ -14,6 +15,7 @@ namespace {
 // Part of the digest's definition: changing it changes every run ID.
 constexpr int64_t kDigestBlockTokens = 1 << 16;
 constexpr int kMaxVerifyThreads = 8;
+constexpr size_t kBlocksPerThread = 64;
 
 std::vector<std::string> ExpandPattern(const std::string& pattern) {
   if (std::filesystem::is_regular_file(pattern)) return {pattern};
@@ -58,7 +60,9 @@ void TokenStream::ReadTokens(int64_t position, std::span<int32_t> output) const 
 
 Digest TokenStream::VerifyTokens(int vocab_size) const {
   std::vector<Digest> digests((token_count() + kDigestBlockTokens - 1) / kDigestBlockTokens);
-  RunInParallel(digests.size(), std::min(CountAvailableCpus(), kMaxVerifyThreads), [&](size_t i) {
+  ThreadPool pool(std::min({CountAvailableCpus(), kMaxVerifyThreads,
+                            1 + static_cast<int>(digests.size() / kBlocksPerThread)}));
+  pool.ParallelFor(digests.size(), [&](size_t i) {
     const auto start = static_cast<int64_t>(i) * kDigestBlockTokens;
     std::vector<int32_t> block(std::min(kDigestBlockTokens, token_count() - start));
     ReadTokens(start, block);

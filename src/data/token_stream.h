@@ -25,7 +25,7 @@ class TokenStream {
   void ReadTokens(int64_t position, std::span<int32_t> output) const;
 
   // Reads every token, in parallel, and returns the digest of the sequence. Throws Error, naming
-  // the shard and the position, for a token outside [0, vocab_size).
+  // the shard and the position, for the first token outside [0, vocab_size).
   Digest VerifyTokens(int vocab_size) const;
 
  private:

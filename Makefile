@@ -1,0 +1,46 @@
+# Each target first installs the Debian packages that it needs and that are missing.
+
+# Debian's interpreter, which sees the python3-* packages.
+PYTHON ?= /usr/bin/python3
+JOBS ?= $(shell nproc)
+
+CXX_FILES = $(shell git ls-files '*.cc' '*.h')
+PYTHON_FILES = $(shell git ls-files '*.py')
+
+.PHONY: all test test-asan test-tsan lint format clean
+.NOTPARALLEL:
+
+all:
+	@scripts/install_packages.sh build
+	test -f build/build.ninja || cmake --preset release -DFARPIPE_BUILD_TESTS=OFF
+	cmake --build build --parallel $(JOBS) --target farpipe
+
+# $(call run_cxx_tests,preset,build directory)
+define run_cxx_tests
+	@scripts/install_packages.sh build test
+	cmake --preset $(1) -DFARPIPE_BUILD_TESTS=ON
+	cmake --build $(2) --parallel $(JOBS)
+	ctest --test-dir $(2) --parallel $(JOBS) --output-on-failure --no-tests=error
+endef
+
+test:
+	$(call run_cxx_tests,release,build)
+	$(PYTHON) -m pytest
+
+test-asan test-tsan: test-%:
+	$(call run_cxx_tests,$*,build-$*)
+
+lint:
+	@scripts/install_packages.sh build test lint
+	cmake --preset release -DFARPIPE_BUILD_TESTS=ON
+	@clang-format --dry-run --Werror $(CXX_FILES)
+	$(PYTHON) -m flake8
+	$(PYTHON) -m mypy $(filter-out tests/%,$(PYTHON_FILES))
+	git ls-files '*.cc' | xargs -P $(JOBS) -n 1 clang-tidy -p build --quiet
+
+format:
+	@scripts/install_packages.sh lint
+	@clang-format -i $(CXX_FILES)
+
+clean:
+	rm -rf build build-asan build-tsan dist
