@@ -3,66 +3,23 @@
 #include "kernels/bf16.h"
 #include "kernels/buffer.h"
 #include "kernels/matrix.h"
+#include "kernels/operand.h"
 #include "kernels/thread_pool.h"
 
 namespace farpipe {
-
-// A factor of a matrix product: a view of fp32 or bf16 elements, optionally transposed.
-class Operand {
- public:
-  // NOLINTBEGIN(google-explicit-constructor)
-  template <typename T>
-  Operand(MatrixView<T> view) {
-    SetView(view);
-  }
-  template <typename T>
-  Operand(const Matrix<T>& matrix) : Operand(matrix.view()) {}
-  // NOLINTEND(google-explicit-constructor)
-
-  // The dimensions after transposition.
-  size_t GetRowCount() const { return transposed_ ? column_count_ : row_count_; }
-  size_t GetColumnCount() const { return transposed_ ? row_count_ : column_count_; }
-  bool is_transposed() const { return transposed_; }
-  bool is_bf16() const { return is_bf16_; }
-
-  // Returns the view before transposition. T must match is_bf16().
-  template <typename T>
-  MatrixView<const T> GetStorage() const {
-    return {static_cast<const T*>(data_), row_count_, column_count_, stride_};
-  }
-
-  friend Operand Transpose(Operand operand);
-
- private:
-  void SetView(MatrixView<const float> view) { SetStorage(view, false); }
-  void SetView(MatrixView<const Bf16> view) { SetStorage(view, true); }
-  template <typename T>
-  void SetStorage(MatrixView<const T> view, bool is_bf16) {
-    data_ = view.data;
-    row_count_ = view.row_count;
-    column_count_ = view.column_count;
-    stride_ = view.stride;
-    is_bf16_ = is_bf16;
-  }
-
-  const void* data_ = nullptr;
-  size_t row_count_ = 0;
-  size_t column_count_ = 0;
-  size_t stride_ = 0;
-  bool is_bf16_ = false;
-  bool transposed_ = false;
-};
-
-inline Operand Transpose(Operand operand) {
-  operand.transposed_ = !operand.transposed_;
-  return operand;
-}
 
 // A right-hand factor in the microkernel's layout, rounded to bf16, for use in many products.
 class PackedMatrix {
  public:
   PackedMatrix() = default;
   PackedMatrix(const Operand& source, ThreadPool& pool);
+  // Uninitialized until PackRows has covered every row.
+  PackedMatrix(size_t row_count, size_t column_count);
+
+  // Sets the rows from `first_row`, which must be even. Thread-safe for disjoint rows.
+  void PackRows(size_t first_row, const Operand& rows);
+
+  static size_t ComputeSizeBytes(size_t row_count, size_t column_count);
 
   size_t row_count() const { return row_count_; }
   size_t column_count() const { return column_count_; }
@@ -88,7 +45,12 @@ void MultiplyBf16(const Operand& left, const Operand& right, MatrixView<float> o
 void MultiplyBf16(const Operand& left, const PackedMatrix& right, MatrixView<float> output,
                   ThreadPool& pool, OutputMode mode = OutputMode::kOverwrite);
 
-// The same product of fp32 operands without rounding: one fused multiply-add per k, in ascending
+// Rows [first_row, first_row + output.row_count) of transpose(left) * right, on the calling thread,
+// which must have flush-to-zero set. `first_row` must be a multiple of 64.
+void MultiplyTransposedRows(const PackedMatrix& left, const PackedMatrix& right, size_t first_row,
+                            MatrixView<float> output);
+
+// The product of fp32 operands without rounding: one fused multiply-add per k, in ascending
 // order. Half as fast as MultiplyBf16 on AVX-512 BF16.
 void MultiplyFp32(const Operand& left, const Operand& right, MatrixView<float> output,
                   ThreadPool& pool, OutputMode mode = OutputMode::kOverwrite);

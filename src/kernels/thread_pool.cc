@@ -51,6 +51,8 @@ class ThreadPool::Workers {
     generation_.notify_all();
   }
 
+  bool is_busy() const { return busy_; }
+
   // Returns false, without running anything, if another job is in progress.
   bool TryRun(size_t task_count, FunctionRef<void(size_t)> task) {
     if (busy_.exchange(true)) return false;
@@ -114,6 +116,10 @@ ThreadPool::ThreadPool(int thread_count) : thread_count_(thread_count) {
 }
 
 ThreadPool::~ThreadPool() = default;
+
+int ThreadPool::GetAvailableThreadCount() const {
+  return workers_ && workers_->is_busy() ? 1 : thread_count_;
+}
 
 void ThreadPool::ParallelFor(size_t task_count, FunctionRef<void(size_t)> task) {
   const ScopedFlushToZero flush_to_zero;

@@ -28,6 +28,8 @@ class ThreadPool {
   ~ThreadPool();
 
   int thread_count() const { return thread_count_; }
+  // The threads that ParallelFor would use now: 1 while the pool is busy.
+  int GetAvailableThreadCount() const;
 
   // Calls task(index) once for each index in [0, task_count), starting them in ascending order, and
   // returns when all have finished. Rethrows the exception of the lowest index that threw; later

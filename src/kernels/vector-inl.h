@@ -12,6 +12,7 @@
 #include <algorithm>
 #include <array>
 #include <cstring>
+#include <numbers>
 
 #include "kernels/bf16.h"
 
@@ -78,6 +79,32 @@ HWY_INLINE void StoreFloats(FloatVector values, T* destination, size_t count) {
   std::memcpy(destination, lanes.data(), count * sizeof(T));
 }
 
+// Stores 2 * kLaneCount values: `first`, then `second`.
+HWY_INLINE void StoreTwoVectors(FloatVector first, FloatVector second, Bf16* destination) {
+#if HWY_TARGET == HWY_AVX3_DL
+  FloatVector packed;
+  asm("vcvtne2ps2bf16 %1, %2, %0" : "=v"(packed.raw) : "v"(first.raw), "v"(second.raw));
+  StoreFloats(packed, reinterpret_cast<float*>(destination));
+#else
+  StoreFloats(first, destination);
+  StoreFloats(second, destination + kLaneCount);
+#endif
+}
+
+// Rounds to bf16, and returns words with `even` in the lower half and `odd` in the upper.
+HWY_INLINE Uint32Vector RoundToPairs(FloatVector even, FloatVector odd) {
+#if HWY_TARGET == HWY_AVX3_DL
+  const Uint32Vector indices =
+      hn::Iota(kUint32Tag, 0) * hn::Set(kUint32Tag, 0x10001) + hn::Set(kUint32Tag, 16 << 16);
+  Uint32Vector packed;
+  asm("vcvtne2ps2bf16 %1, %2, %0" : "=v"(packed.raw) : "v"(even.raw), "v"(odd.raw));
+  return Uint32Vector{_mm512_permutexvar_epi16(indices.raw, packed.raw)};
+#else
+  return hn::ShiftRight<16>(RoundToUpperBf16(even)) |
+         (RoundToUpperBf16(odd) & hn::Set(kUint32Tag, 0xffff0000));
+#endif
+}
+
 // A sum over 16 logical lanes, whatever the vector length: element i goes to lane i % 16. Add the
 // vectors of an array in ascending order, with zeros past its end.
 class LaneSum {
@@ -114,19 +141,49 @@ class LaneSum {
   FloatVector other_;
 };
 
-// Returns 2^x with a relative error below 3e-7, and 0 for x <= -127. Requires x < 127.5 and
-// flush-to-zero. NaN propagates.
+// Returns 2^x with a relative error below 3e-7, or below 1.1e-4 if kCoarse. Requires flush-to-zero.
+// NaN propagates. For x > 127 the result is at least 2^126 but depends on the instruction set.
+template <bool kCoarse = false>
 HWY_INLINE FloatVector ComputeExp2(FloatVector x) {
-  x = hn::Max(Broadcast(-127.0F), x);  // MAXPS returns its second operand if that is NaN.
-  const FloatVector integer = hn::Round(x);
-  const FloatVector fraction = x - integer;
-  FloatVector power = hn::MulAdd(Broadcast(1.3264727e-3F), fraction, Broadcast(9.6715129e-3F));
-  power = hn::MulAdd(power, fraction, Broadcast(5.5507336e-2F));
-  power = hn::MulAdd(power, fraction, Broadcast(2.4022242e-1F));
-  power = hn::MulAdd(power, fraction, Broadcast(6.9314698e-1F));
+#if HWY_TARGET == HWY_AVX2
+  // MINPS and MAXPS return their second operand if it is NaN.
+  x = hn::Min(Broadcast(127.0F), hn::Max(Broadcast(-127.0F), x));
+  const FloatVector fraction = x - hn::Round(x);
+#else
+  const FloatVector fraction{_mm512_reduce_ps(x.raw, _MM_FROUND_NO_EXC)};
+#endif
+  FloatVector power;
+  if constexpr (kCoarse) {
+    power = hn::MulAdd(Broadcast(5.5008931e-2F), fraction, Broadcast(2.4221096e-1F));
+    power = hn::MulAdd(power, fraction, Broadcast(6.9328293e-1F));
+  } else {
+    power = hn::MulAdd(Broadcast(1.3264727e-3F), fraction, Broadcast(9.6715129e-3F));
+    power = hn::MulAdd(power, fraction, Broadcast(5.5507336e-2F));
+    power = hn::MulAdd(power, fraction, Broadcast(2.4022242e-1F));
+    power = hn::MulAdd(power, fraction, Broadcast(6.9314698e-1F));
+  }
   power = hn::MulAdd(power, fraction, Broadcast(1.0F));
+  const FloatVector integer = x - fraction;
+#if HWY_TARGET == HWY_AVX2
   const auto exponent = hn::BitCast(kUint32Tag, integer + Broadcast(0x1p23F + 127.0F));
   return power * hn::BitCast(kFloatTag, hn::ShiftLeft<23>(exponent));
+#else
+  return FloatVector{_mm512_maskz_scalef_ps(0xffff, power.raw, integer.raw)};
+#endif
+}
+
+// Returns log2(x) for a positive, normal, finite x, within 2 units in the last place or 2e-7.
+HWY_INLINE FloatVector ComputeLog2(FloatVector x) {
+  const auto bits = hn::BitCast(kInt32Tag, x);
+  const auto exponent = hn::ShiftRight<23>(bits - hn::BitCast(kInt32Tag, Broadcast(0.70710678F)));
+  const FloatVector mantissa = hn::BitCast(kFloatTag, bits - hn::ShiftLeft<23>(exponent));
+  // log(mantissa) = 2 atanh(ratio).
+  const FloatVector ratio = (mantissa - Broadcast(1)) / (mantissa + Broadcast(1));
+  const FloatVector square = ratio * ratio;
+  FloatVector series = hn::MulAdd(Broadcast(1.0F / 7), square, Broadcast(1.0F / 5));
+  series = hn::MulAdd(hn::MulAdd(series, square, Broadcast(1.0F / 3)), square, Broadcast(1));
+  return hn::MulAdd(series * ratio, Broadcast(2 * std::numbers::log2e_v<float>),
+                    hn::ConvertTo(kFloatTag, exponent));
 }
 
 }  // namespace farpipe::HWY_NAMESPACE
