@@ -3,22 +3,9 @@
 #include <algorithm>
 #include <numbers>
 
+#include "kernels/math.h"
+
 namespace farpipe {
-namespace {
-
-// cos(pi x) for x in [0, 1], by its Taylor series: libm's result may differ between machines.
-double ComputeCosPi(double x) {
-  const double angle = std::numbers::pi * x;
-  double term = 1;
-  double sum = 1;
-  for (int order = 2; order <= 30; order += 2) {
-    term *= -angle * angle / (order * (order - 1));
-    sum += term;
-  }
-  return sum;
-}
-
-}  // namespace
 
 double ComputeScheduleFactor(const OptimizerSettings& settings, Step step, int64_t step_count) {
   const auto step_number = static_cast<double>(step.value());
@@ -27,7 +14,7 @@ double ComputeScheduleFactor(const OptimizerSettings& settings, Step step, int64
   const double remaining_steps = static_cast<double>(step_count) - step_number + 1;
   if (remaining_steps >= decay_steps) return warmup;
   const double remaining = remaining_steps / decay_steps;
-  const double decay = settings.decay == "cosine" ? 0.5 - 0.5 * ComputeCosPi(remaining) : remaining;
+  const double decay = settings.decay == "cosine" ? 0.5 - 0.5 * ComputeSinCos(std::numbers::pi * remaining).cos : remaining;
   return warmup * (settings.final_rate_scale + (1 - settings.final_rate_scale) * decay);
 }
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <numeric>
 
 #include "base/serialize.h"
 #include "stage/settings_table.h"
@@ -12,6 +13,7 @@ namespace {
 
 // Increment with every change that alters the bits of a state.
 constexpr int kNumericsVersion = 1;
+constexpr size_t kMaxStageCount = 1024;
 constexpr int64_t kMaxTokensPerMicrobatch = 1 << 20;
 
 std::vector<std::string> ListMissingLines(const std::vector<std::string>& lines,
@@ -21,6 +23,29 @@ std::vector<std::string> ListMissingLines(const std::vector<std::string>& lines,
     if (!std::count(reference.begin(), reference.end(), line)) missing.push_back(line);
   }
   return missing;
+}
+
+void ValidateModel(const ModelSettings& model) {
+  if (model.hidden_size % model.num_attention_heads != 0) {
+    throw Error("model.hidden_size ({}) must be divisible by model.num_attention_heads ({})",
+                model.hidden_size, model.num_attention_heads);
+  }
+  if (model.hidden_size / model.num_attention_heads % 2 != 0) {
+    throw Error("model.hidden_size ({}) / model.num_attention_heads ({}) must be even, because "
+                "rotary positions pair the elements of a head",
+                model.hidden_size, model.num_attention_heads);
+  }
+  const std::vector<int>& layers = model.layers_per_stage;
+  if (layers.empty() || layers.size() > kMaxStageCount) {
+    throw Error("model.layers_per_stage must list 1 to {} stages, but lists {}", kMaxStageCount,
+                layers.size());
+  }
+  for (size_t stage = 1; stage + 1 < layers.size(); ++stage) {
+    if (layers[stage] == 0) {
+      throw Error("model.layers_per_stage[{}] is 0, but only the first and the last stage may "
+                  "have no layer", stage);
+    }
+  }
 }
 
 }  // namespace
@@ -41,12 +66,30 @@ PipelineShape RunDefinition::GetPipelineShape() const {
           .update_delay = training.update_delay};
 }
 
+StageShape RunDefinition::GetStageShape(Stage stage) const {
+  FARPIPE_CHECK(stage.value() >= 0 && stage.value() < GetStageCount());
+  const auto layer_count = model.layers_per_stage.begin() + stage.value();
+  return {.vocab_size = static_cast<size_t>(model.vocab_size),
+          .hidden_size = static_cast<size_t>(model.hidden_size),
+          .intermediate_size = static_cast<size_t>(model.intermediate_size),
+          .head_count = static_cast<size_t>(model.num_attention_heads),
+          .rope_theta = model.rope_theta,
+          .norm_epsilon = model.rms_norm_eps,
+          .sequence_length = static_cast<size_t>(training.sequence_length),
+          .first_layer = std::accumulate(model.layers_per_stage.begin(), layer_count, size_t{0}),
+          .layer_count = static_cast<size_t>(*layer_count),
+          .has_embedding = stage.value() == 0,
+          .has_head = stage.value() == GetStageCount() - 1};
+}
+
 void ValidateDefinition(const RunDefinition& definition) {
+  ValidateModel(definition.model);
   const TrainingSettings& training = definition.training;
   if (int64_t{training.microbatch_size} * training.sequence_length > kMaxTokensPerMicrobatch) {
     throw Error("training.microbatch_size ({}) x training.sequence_length ({}) must be at most {}",
                 training.microbatch_size, training.sequence_length, kMaxTokensPerMicrobatch);
   }
+  ResolveCompression(definition.compression, definition.GetPipelineShape());
 }
 
 std::vector<std::string> ListDefinition(const RunDefinition& definition) {

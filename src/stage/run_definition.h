@@ -8,17 +8,20 @@
 #include "base/ids.h"
 #include "codec/layout.h"
 #include "codec/settings.h"
+#include "model/shape.h"
 #include "optimizer/optimizer_settings.h"
 
 namespace farpipe {
 
 // The [model] table.
-struct ModelShape {
+struct ModelSettings {
   int vocab_size = 4096;
   int hidden_size = 512;
   int intermediate_size = 640;
   int num_attention_heads = 8;
-  std::vector<int> layers_per_stage = {1};
+  std::vector<int> layers_per_stage = {1};  // The first stage adds the embedding, the last the head.
+  double rope_theta = 10000;
+  double rms_norm_eps = 1e-5;
 };
 
 // The [training] table.
@@ -39,7 +42,7 @@ struct TrainingSettings {
 
 // With the data's content, this determines every state of a run, bit for bit.
 struct RunDefinition {
-  ModelShape model;
+  ModelSettings model;
   TrainingSettings training;
   OptimizerSettings optimizer;
   CompressionSettings compression;
@@ -51,6 +54,7 @@ struct RunDefinition {
   }
   bool IsValidationStep(Step step) const;
   PipelineShape GetPipelineShape() const;
+  StageShape GetStageShape(Stage stage) const;
 };
 
 // Throws Error, naming the settings, if their values are inconsistent.

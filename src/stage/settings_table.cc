@@ -28,6 +28,8 @@ std::vector<Setting> ListSettings(RunDefinition& definition) {
       {"model.intermediate_size", &model.intermediate_size, 1, 1 << 17},
       {"model.num_attention_heads", &model.num_attention_heads, 1, 1 << 10},
       {"model.layers_per_stage", &model.layers_per_stage, 0, 1 << 10},
+      {"model.rope_theta", &model.rope_theta, 1, 1e12},
+      {"model.rms_norm_eps", &model.rms_norm_eps, 1e-30, 1},
 
       {"training.seed", &training.seed, 0, 1e19},
       {"training.steps", &training.steps, 1, 1e9},
@@ -53,7 +55,7 @@ std::vector<Setting> ListSettings(RunDefinition& definition) {
       {"optimizer.epsilon", &optimizer.epsilon, 1e-30, 1},
       {"optimizer.weight_decay", &optimizer.weight_decay, 0, 100},
       {"optimizer.clip_norm", &optimizer.clip_norm, 0, 1e30},
-      {"optimizer.gradient_bits", &optimizer.gradient_bits, 2, 24},
+      {"optimizer.gradient_bits", &optimizer.gradient_bits, 2, 15},
 
       {"compression.anchor_rank", &compression.anchor_rank},
       {"compression.anchor_learning_rate", &compression.anchor_learning_rate, 0, 1e6},

@@ -20,6 +20,7 @@ class GradientSum;  // The integer sums of a set of microbatches of one step.
 class StageState;   // One stage's immutable state after one step.
 class ThreadPool;
 struct RunDefinition;
+struct StageContext;
 
 using StatePtr = std::shared_ptr<const StageState>;
 
@@ -53,7 +54,8 @@ struct ValidationResult {
 double ComputeValidationLoss(const RunDefinition& definition, int64_t loss_sum);
 
 // The pure functions that make up one stage's part of a step. All methods are thread-safe for
-// distinct Activations and GradientSum objects, and results do not depend on `pool`.
+// distinct Activations objects, except that a GradientSum must not change while it is encoded.
+// Results do not depend on `pool`.
 //
 // State n can compute the tasks of steps n + 1 to n + 1 + update_delay, with identical results
 // whichever state is used.
@@ -62,7 +64,9 @@ class StageEngine {
   // `dataset` may be null except on stage 0.
   StageEngine(std::shared_ptr<const RunDefinition> definition, Digest run_id, Stage stage,
               std::shared_ptr<const Dataset> dataset);
-  ~StageEngine();
+
+  // The stage's parameters and layouts (stage/stage_context.h).
+  const StageContext& context() const { return *context_; }
 
   StatePtr CreateInitialState(ThreadPool& pool) const;
   // Throws Error if `bytes` is damaged, belongs to another run or stage, or has a projector that
@@ -105,8 +109,8 @@ class StageEngine {
   size_t GetStateSizeBytes() const;
 
  private:
-  struct Implementation;
-  std::unique_ptr<const Implementation> implementation_;
+  std::shared_ptr<const StageContext> context_;
+  std::shared_ptr<const Dataset> dataset_;
 };
 
 }  // namespace farpipe

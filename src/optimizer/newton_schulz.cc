@@ -1,0 +1,53 @@
+#include "optimizer/newton_schulz.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "kernels/gemm.h"
+#include "optimizer/element_updates.h"
+
+namespace farpipe {
+namespace {
+
+// Each iteration maps a singular value s to a s + b s^3 + c s^5. The coefficients are Muon's: they
+// maximize the slope at zero instead of converging to exactly 1.
+constexpr int kIterationCount = 5;
+constexpr float kLinearCoefficient = 3.4445F;
+constexpr float kCubicCoefficient = -4.7750F;
+constexpr float kQuinticCoefficient = 2.0315F;
+
+}  // namespace
+
+void OrthogonalizeMatrix(std::span<float> matrix, size_t row_count, size_t column_count,
+                         ThreadPool& pool) {
+  const ScopedFlushToZero flush_to_zero;
+  const double norm = std::sqrt(ComputeSquareSum(matrix));
+  if (norm == 0) return;
+
+  // The Gram matrix is that of the shorter side.
+  const bool is_wide = row_count <= column_count;
+  const size_t size = std::min(row_count, column_count);
+  const MatrixView<float> output{matrix.data(), row_count, column_count};
+  Matrix<Bf16> iterate(row_count, column_count);
+  Matrix<Bf16> gram(size, size);
+  Matrix<float> polynomial(size, size);
+  const Operand wide = is_wide ? Operand(iterate) : Transpose(iterate);
+
+  ScaleValues(matrix, static_cast<float>(1 / norm));
+  for (int iteration = 0; iteration < kIterationCount; ++iteration) {
+    // X' = a X + c (b/c G + G G) X, with G = X X^T. Both sums start from the first term, in fp32.
+    RoundAndScaleValues(matrix, iterate.span(), kLinearCoefficient, pool);
+    MultiplyBf16(wide, Transpose(wide), polynomial.view(), pool);
+    RoundAndScaleValues(polynomial.span(), gram.span(), kCubicCoefficient / kQuinticCoefficient,
+                        pool);
+    MultiplyBf16(gram, gram, polynomial.view(), pool, OutputMode::kAccumulate);
+    ScaleValues(polynomial.span(), kQuinticCoefficient);
+    if (is_wide) {
+      MultiplyBf16(polynomial, iterate, output, pool, OutputMode::kAccumulate);
+    } else {
+      MultiplyBf16(iterate, polynomial, output, pool, OutputMode::kAccumulate);
+    }
+  }
+}
+
+}  // namespace farpipe

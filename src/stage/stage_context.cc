@@ -1,0 +1,101 @@
+#include "stage/stage_context.h"
+
+#include <cmath>
+
+#include "stage/state_format.h"
+
+namespace farpipe {
+namespace {
+
+// Codec terms are few, so they get a finer grid than a coarse optimizer.gradient_bits.
+constexpr int kMinTermBits = 12;
+
+Parameter DescribeModelTensor(const TensorSpec& tensor, const OptimizerSettings& optimizer) {
+  const bool uses_muon = optimizer.name == "muon";
+  const auto scale_rate = [&](double scale) {
+    return optimizer.learning_rate * (uses_muon ? scale : 1);
+  };
+  Parameter parameter{tensor.name, tensor.row_count, tensor.column_count};
+  if (tensor.role == TensorRole::kEmbedding) {
+    parameter.initial_deviation = 1;
+    parameter.peak_learning_rate = scale_rate(optimizer.embedding_rate_scale);
+  } else if (tensor.role == TensorRole::kGain) {
+    parameter.initial_mean = 1;
+    parameter.peak_learning_rate = scale_rate(optimizer.gain_rate_scale);
+  } else {
+    const bool is_head = tensor.role == TensorRole::kHead;
+    parameter.initial_deviation = 0.5F / std::sqrt(static_cast<float>(tensor.column_count));
+    parameter.rule = uses_muon && !is_head ? UpdateRule::kMuon : UpdateRule::kAdamW;
+    parameter.peak_learning_rate = scale_rate(is_head ? optimizer.head_rate_scale : 1);
+    parameter.weight_decay = optimizer.weight_decay;
+  }
+  return parameter;
+}
+
+// Returns the offset after the last slot.
+size_t AssignSlotOffsets(std::vector<Parameter>& parameters, bool is_delayed) {
+  size_t offset = kStateHeaderBytes;
+  for (Parameter& parameter : parameters) {
+    const std::array<bool, kSlotCount> has_slot = {true, true, parameter.rule == UpdateRule::kAdamW,
+                                                   is_delayed, is_delayed};
+    for (size_t slot = 0; slot < kSlotCount; ++slot) {
+      if (!has_slot[slot]) continue;
+      parameter.slot_offsets_bytes[slot] = offset;
+      offset += parameter.GetValueCount() * sizeof(float);
+    }
+  }
+  return offset;
+}
+
+void AddTerms(const std::vector<TermShape>& terms, int gradient_bits, SumLayout& layout) {
+  for (const TermShape& term : terms) {
+    layout.AddTensor(term.name, term.row_count, term.column_count,
+                     std::max(kMinTermBits, gradient_bits));
+  }
+}
+
+}  // namespace
+
+std::string GetAnchorTableName(Stage stage) { return fmt::format("model.anchors.{}.weight", stage); }
+
+StageContext::StageContext(std::shared_ptr<const RunDefinition> run_definition, Digest run_id,
+                           Stage stage)
+    : definition(std::move(run_definition)),
+      run_id(run_id),
+      stage(stage),
+      shape(definition->GetStageShape(stage)) {
+  const PipelineShape pipeline = definition->GetPipelineShape();
+  const CompressionLayout compression = ResolveCompression(definition->compression, pipeline);
+  const uint64_t seed = definition->training.seed;
+  const auto create_codec = [&](Stage boundary) {
+    return BoundaryCodec(pipeline, compression.boundaries[boundary.value()], run_id, boundary, seed);
+  };
+  if (!shape.has_embedding) input_codec = create_codec(stage - 1);
+  if (!shape.has_head) output_codec = create_codec(stage);
+
+  for (const TensorSpec& tensor : ListTensors(shape)) {
+    parameters.push_back(DescribeModelTensor(tensor, definition->optimizer));
+  }
+  model_tensor_count = parameters.size();
+  if (const int anchor_rank = compression.anchor_ranks[stage.value()]; anchor_rank > 0) {
+    anchors.emplace(pipeline, anchor_rank, seed, stage);
+    parameters.push_back({.name = GetAnchorTableName(stage),
+                          .row_count = shape.vocab_size,
+                          .column_count = static_cast<size_t>(anchor_rank),
+                          .initial_deviation = Anchors::kInitialDeviation,
+                          .peak_learning_rate = definition->compression.anchor_learning_rate});
+  }
+  parameters_end_bytes = AssignSlotOffsets(parameters, definition->training.update_delay > 0);
+
+  const int gradient_bits = definition->optimizer.gradient_bits;
+  SumLayout layout;
+  for (const Parameter& parameter : parameters) {
+    layout.AddTensor(parameter.name, parameter.row_count, parameter.column_count, gradient_bits);
+  }
+  if (output_codec) AddTerms(output_codec->ListOwnerTerms(), gradient_bits, layout);
+  first_receiver_term = layout.tensors().size();
+  if (input_codec) AddTerms(input_codec->ListReceiverTerms(), gradient_bits, layout);
+  sum_layout = std::make_shared<const SumLayout>(std::move(layout));
+}
+
+}  // namespace farpipe

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <array>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "codec/anchors.h"
+#include "codec/boundary_codec.h"
+#include "model/shape.h"
+#include "optimizer/tensor_update.h"
+#include "stage/run_definition.h"
+#include "stage/sum_layout.h"
+
+namespace farpipe {
+
+// The fp32 arrays that a state holds for one parameter, in storage order.
+enum class Slot : uint8_t {
+  kWeights,
+  kFirstMoment,
+  kSecondMoment,     // With AdamW only.
+  kPreviousWeights,  // With update_delay only: kWeights of the parent state.
+  kLastUpdate,       // With update_delay only.
+};
+inline constexpr size_t kSlotCount = 5;
+
+// A trainable tensor. One list of these drives initialization, the state's layout, the layout of
+// gradient sums, the update and export.
+struct Parameter {
+  std::string name;
+  size_t row_count = 0;
+  size_t column_count = 0;
+  float initial_mean = 0;
+  float initial_deviation = 0;
+  UpdateRule rule = UpdateRule::kAdamW;
+  double peak_learning_rate = 0;
+  double weight_decay = 0;
+  // Where each slot starts in the state's encoding; 0 for a slot that the parameter does not have.
+  std::array<size_t, kSlotCount> slot_offsets_bytes{};
+
+  size_t GetValueCount() const { return row_count * column_count; }
+
+  // Returns an empty span for a slot that the parameter does not have.
+  template <typename Byte>
+  auto GetSlot(std::span<Byte> state_bytes, Slot slot) const {
+    using Float = std::conditional_t<std::is_const_v<Byte>, const float, float>;
+    const size_t offset = slot_offsets_bytes[static_cast<size_t>(slot)];
+    return std::span(reinterpret_cast<Float*>(state_bytes.data() + offset),
+                     offset == 0 ? 0 : GetValueCount());
+  }
+};
+
+// Everything about one stage that follows from the run's definition.
+struct StageContext {
+  StageContext(std::shared_ptr<const RunDefinition> definition, Digest run_id, Stage stage);
+
+  std::shared_ptr<const RunDefinition> definition;
+  Digest run_id;
+  Stage stage;
+  StageShape shape;
+  std::optional<BoundaryCodec> input_codec;   // Absent on the first stage.
+  std::optional<BoundaryCodec> output_codec;  // Absent on the last stage.
+  std::optional<Anchors> anchors;
+
+  // The model's tensors in the order of ListTensors, then the anchor table if there is one.
+  std::vector<Parameter> parameters;
+  size_t model_tensor_count = 0;
+  size_t parameters_end_bytes = 0;  // In the state's encoding.
+
+  // The parameters, then the owner's terms of `output_codec`, then the receiver's of `input_codec`.
+  std::shared_ptr<const SumLayout> sum_layout;
+  size_t first_receiver_term = 0;
+
+  bool HasInputAnchors() const { return input_codec && input_codec->layout().uses_anchors; }
+  bool HasOutputAnchors() const { return output_codec && output_codec->layout().uses_anchors; }
+};
+
+// The tensor name of a stage's anchor table.
+std::string GetAnchorTableName(Stage stage);
+
+}  // namespace farpipe

@@ -1,0 +1,48 @@
+// The remaining methods of StageEngine are in stage_tasks.cc and stage_update.cc.
+
+#include "stage/stage_engine.h"
+
+#include "stage/fixed_point_loss.h"
+#include "stage/stage_state.h"
+#include "stage/sum_encoding.h"
+
+namespace farpipe {
+
+double ComputeValidationLoss(const RunDefinition& definition, int64_t loss_sum) {
+  return ComputeMeanLoss(loss_sum, definition.training.validation_microbatches);
+}
+
+StageEngine::StageEngine(std::shared_ptr<const RunDefinition> definition, Digest run_id,
+                         Stage stage, std::shared_ptr<const Dataset> dataset)
+    : context_(std::make_shared<const StageContext>(std::move(definition), run_id, stage)),
+      dataset_(std::move(dataset)) {}
+
+StatePtr StageEngine::DecodeState(SharedBytes bytes, ThreadPool& pool) const {
+  const ScopedFlushToZero flush_to_zero;
+  return DecodeStageState(*context_, std::move(bytes), pool);
+}
+
+CodecPtr StageEngine::DecodeCodec(Step step, SharedBytes bytes) const {
+  const ScopedFlushToZero flush_to_zero;
+  FARPIPE_CHECK(context_->input_codec.has_value());
+  return context_->input_codec->DecodeVersion(step, std::move(bytes));
+}
+
+std::shared_ptr<GradientSum> StageEngine::CreateSum(Step step) const {
+  return std::make_shared<GradientSum>(context_->sum_layout, step);
+}
+
+SharedBytes StageEngine::EncodeSum(const GradientSum& sum, bool compact, ThreadPool& pool) const {
+  return EncodeGradientSum(*context_->sum_layout, {context_->run_id, context_->stage, sum.step()},
+                           sum, compact, pool);
+}
+
+SharedBytes StageEngine::MergeSums(Step step, std::span<const SharedBytes> sums, bool compact,
+                                   ThreadPool& pool) const {
+  return EncodedTotal(*context_->sum_layout, {context_->run_id, context_->stage, step}, sums, pool)
+      .Encode(compact, pool);
+}
+
+size_t StageEngine::GetStateSizeBytes() const { return GetMaxStateSizeBytes(*context_); }
+
+}  // namespace farpipe

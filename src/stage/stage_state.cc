@@ -1,0 +1,115 @@
+#include "stage/stage_state.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "stage/shared_buffer.h"
+#include "stage/state_format.h"
+
+namespace farpipe {
+namespace {
+
+// After the parameters come this length, the codec's state, and the feedback.
+using CodecStateSize = uint64_t;
+
+SharedBytes AlignForFloats(SharedBytes bytes) {
+  if (reinterpret_cast<uintptr_t>(bytes.span().data()) % alignof(float) == 0) return bytes;
+  return SharedBytes(Bytes(bytes.span().begin(), bytes.span().end()));
+}
+
+}  // namespace
+
+const StateInfo& GetStateInfo(const StageState& state) { return state.info; }
+
+SharedBytes GetStateBytes(const StatePtr& state) { return state->bytes; }
+
+SharedBytes GetFeedbackBytes(const StatePtr& state) { return state->feedback; }
+
+SharedBytes GetCodecBytes(const StatePtr& state, Step step) {
+  FARPIPE_CHECK(state->codec_state != nullptr);
+  return GetCodecBytes(*GetCodecVersion(*state->codec_state, step));
+}
+
+const StageModel& ModelCache::GetModel(const StageContext& context, ByteSpan state_bytes, Slot slot,
+                                       ThreadPool& pool) {
+  const std::lock_guard lock(mutex_);
+  if (!model_) {
+    std::vector<std::span<const float>> tensors;
+    for (size_t index = 0; index < context.model_tensor_count; ++index) {
+      tensors.push_back(context.parameters[index].GetSlot(state_bytes, slot));
+    }
+    model_.emplace(context.shape, tensors, pool);
+  }
+  return *model_;
+}
+
+StateBuilder::StateBuilder(const StageContext& context, CodecStatePtr codec_state,
+                           ByteSpan feedback)
+    : context_(context),
+      codec_state_(std::move(codec_state)),
+      feedback_size_bytes_(feedback.size()) {
+  const ByteSpan codec_bytes = codec_state_ ? GetCodecStateBytes(*codec_state_) : ByteSpan();
+  const CodecStateSize codec_size = codec_bytes.size();
+  buffer_ = Buffer<uint8_t>(context.parameters_end_bytes + sizeof(codec_size) + codec_size +
+                            feedback.size());
+  uint8_t* end = &buffer_[context.parameters_end_bytes];
+  for (const ByteSpan part : {AsBytes(std::span(&codec_size, 1)), codec_bytes, feedback}) {
+    end = std::copy(part.begin(), part.end(), end);
+  }
+}
+
+std::shared_ptr<StageState> StateBuilder::Finish(StateInfo info) && {
+  info.run_id = context_.run_id;
+  info.stage = context_.stage;
+  if (codec_state_) {
+    const auto& codec_metrics = GetCodecMetrics(*codec_state_);
+    info.metrics.insert(codec_metrics.begin(), codec_metrics.end());
+  }
+  info.digest = WriteStateHeader(info, buffer_.span());
+
+  auto state = std::make_shared<StageState>();
+  state->info = std::move(info);
+  state->bytes = ShareBuffer(std::move(buffer_));
+  state->codec_state = std::move(codec_state_);
+  // A copy, so that a holder of the feedback does not keep the whole state in memory.
+  const ByteSpan feedback = state->bytes.span().last(feedback_size_bytes_);
+  state->feedback = SharedBytes(Bytes(feedback.begin(), feedback.end()));
+  return state;
+}
+
+StatePtr DecodeStageState(const StageContext& context, SharedBytes bytes, ThreadPool& pool) {
+  auto state = std::make_shared<StageState>();
+  state->info = ParseStateInfo(bytes.span());
+  if (state->info.run_id != context.run_id || state->info.stage != context.stage) {
+    throw Error("expected a state of run {}, stage {}, but found one of run {}, stage {}",
+                context.run_id.ToHex(), context.stage, state->info.run_id.ToHex(),
+                state->info.stage);
+  }
+  state->bytes = AlignForFloats(std::move(bytes));
+
+  CodecStateSize codec_size = 0;
+  const size_t codec_offset = context.parameters_end_bytes + sizeof(codec_size);
+  const ByteSpan encoding = state->bytes.span();
+  if (encoding.size() >= codec_offset) {
+    std::memcpy(&codec_size, &encoding[context.parameters_end_bytes], sizeof(codec_size));
+  }
+  if (encoding.size() < codec_offset || codec_size > encoding.size() - codec_offset) {
+    throw Error("the state of stage {} has {} bytes, which is too few for the model", context.stage,
+                encoding.size());
+  }
+  if (context.output_codec) {
+    state->codec_state =
+        context.output_codec->DecodeState(encoding.subspan(codec_offset, codec_size), pool);
+  }
+  const ByteSpan feedback = encoding.subspan(codec_offset + codec_size);
+  state->feedback = SharedBytes(Bytes(feedback.begin(), feedback.end()));
+  return state;
+}
+
+size_t GetMaxStateSizeBytes(const StageContext& context) {
+  return context.parameters_end_bytes + sizeof(CodecStateSize) +
+         (context.output_codec ? context.output_codec->GetStateSizeBytes() : 0) +
+         (context.input_codec ? context.input_codec->layout().backward.sync_size_bytes : 0);
+}
+
+}  // namespace farpipe

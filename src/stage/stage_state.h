@@ -1,0 +1,64 @@
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <optional>
+
+#include "model/stage_model.h"
+#include "stage/stage_context.h"
+#include "stage/stage_engine.h"
+
+namespace farpipe {
+
+// One version of a stage's weights in the kernels' layouts, prepared on first use: a state that is
+// only saved or sent never needs it. Thread-safe.
+class ModelCache {
+ public:
+  // Every call must name the same values.
+  const StageModel& GetModel(const StageContext& context, ByteSpan state_bytes, Slot slot,
+                             ThreadPool& pool);
+
+ private:
+  std::mutex mutex_;
+  std::optional<StageModel> model_;
+};
+
+// The canonical encoding is the state's only copy of its tensors.
+class StageState {
+ public:
+  StateInfo info;
+  SharedBytes bytes;
+  CodecStatePtr codec_state;  // Null on the last stage.
+  SharedBytes feedback;       // Empty on the first stage.
+  std::shared_ptr<ModelCache> model_cache = std::make_shared<ModelCache>();
+  // For Slot::kPreviousWeights. Shared with the parent state, which has the same values.
+  std::shared_ptr<ModelCache> previous_model_cache = std::make_shared<ModelCache>();
+};
+
+// Assembles a new state in place.
+class StateBuilder {
+ public:
+  StateBuilder(const StageContext& context, CodecStatePtr codec_state, ByteSpan feedback);
+
+  // The caller must write every slot of every parameter.
+  std::span<float> GetSlot(const Parameter& parameter, Slot slot) {
+    return parameter.GetSlot(buffer_.span(), slot);
+  }
+
+  // Fills in the run, the stage, the codec's metrics and the digest of `info`.
+  std::shared_ptr<StageState> Finish(StateInfo info) &&;
+
+ private:
+  const StageContext& context_;
+  CodecStatePtr codec_state_;
+  size_t feedback_size_bytes_;
+  Buffer<uint8_t> buffer_;
+};
+
+// See StageEngine::DecodeState.
+StatePtr DecodeStageState(const StageContext& context, SharedBytes bytes, ThreadPool& pool);
+
+// An upper bound on the size of the encoding.
+size_t GetMaxStateSizeBytes(const StageContext& context);
+
+}  // namespace farpipe

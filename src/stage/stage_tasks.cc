@@ -1,0 +1,271 @@
+// The methods of StageEngine that compute one microbatch.
+
+#include <algorithm>
+
+#include "base/random.h"
+#include "data/dataset.h"
+#include "stage/fixed_point_loss.h"
+#include "stage/gradient_sum.h"
+#include "stage/stage_state.h"
+
+namespace farpipe {
+
+class Activations {
+ public:
+  Step step;
+  Microbatch microbatch;
+  // Pins the weights of the forward pass; the two passes pin the codec versions.
+  std::shared_ptr<const StageModel> model;
+  std::shared_ptr<ReceiverPass> receiver_pass;
+  std::shared_ptr<OwnerPass> owner_pass;
+  ModelActivations layers;
+  AnchorOffsets anchor_offsets;
+  ScalarSums scalars;
+
+  // From the backward pass. Each matrix is empty unless the anchors' gradient needs it.
+  bool has_run_backward = false;
+  Matrix<float> input_gradient;
+  Matrix<float> output_gradient;
+};
+
+namespace {
+
+constexpr uint64_t kRoundingPurpose = 0x726f756e64;  // "round"
+
+// Runs `task`, and adds the task's identity to a NonFiniteError.
+template <typename Task>
+auto RunTask(const char* task_name, Stage stage, Step step, Microbatch microbatch,
+             const Task& task) {
+  const ScopedFlushToZero flush_to_zero;
+  try {
+    return task();
+  } catch (const NonFiniteError& error) {
+    throw NonFiniteError("stage {}, step {}, microbatch {}, {}: {}", stage, step, microbatch,
+                         task_name, error.what());
+  }
+}
+
+// The operands of a forward pass, for training or validation.
+struct ForwardTask {
+  MessageKind kind;
+  Step codec_step;  // The step whose weights and output codec are used.
+  const StageInput& input;
+};
+
+DecodedActivations ReadInput(const StageContext& context, const Dataset* dataset,
+                             const ForwardTask& task, const Activations& activations,
+                             ThreadPool& pool) {
+  if (context.input_codec) {
+    FARPIPE_CHECK(task.input.codec != nullptr);
+    return context.input_codec->DecodeActivations(task.input.codec, task.kind, activations.step,
+                                                  activations.microbatch,
+                                                  task.input.message.span(), pool);
+  }
+  FARPIPE_CHECK(dataset != nullptr);
+  return {.tokens = task.kind == MessageKind::kValidation
+                        ? dataset->ReadValidationMicrobatch(activations.microbatch)
+                        : dataset->ReadTrainingMicrobatch(activations.step, activations.microbatch),
+          .hidden = Matrix<float>(context.definition->GetTokensPerMicrobatch(),
+                                  context.shape.hidden_size)};
+}
+
+// Returns the mean loss on the last stage. `tokens` has sequence_length + 1 IDs per sequence.
+double RunModelForward(const StageModel& model, const StageShape& shape,
+                       std::span<const int32_t> tokens, MatrixView<float> hidden,
+                       ModelActivations* activations, ThreadPool& pool) {
+  const size_t length = shape.sequence_length;
+  std::vector<uint32_t> inputs;
+  std::vector<uint32_t> targets;
+  for (size_t first = 0; first < tokens.size(); first += length + 1) {
+    const std::span<const int32_t> sequence = tokens.subspan(first, length + 1);
+    if (shape.has_embedding) inputs.insert(inputs.end(), sequence.begin(), sequence.end() - 1);
+    if (shape.has_head) targets.insert(targets.end(), sequence.begin() + 1, sequence.end());
+  }
+  return model.RunForward({length, inputs, targets}, hidden, activations, pool) /
+         static_cast<double>(hidden.row_count);
+}
+
+// Fills in `activations`, whose step and microbatch are set. Returns the message for the next stage.
+SharedBytes ComputeForward(const StageContext& context, const Dataset* dataset,
+                           const StageState& state, const ForwardTask& task,
+                           Activations& activations, ThreadPool& pool) {
+  const int64_t lag = state.info.step + 1 + context.definition->training.update_delay - task.codec_step;
+  FARPIPE_CHECK(task.codec_step > state.info.step && lag >= 0);
+  const Slot slot = lag == 0 ? Slot::kWeights : Slot::kPreviousWeights;
+  const auto& cache = lag == 0 ? state.model_cache : state.previous_model_cache;
+
+  DecodedActivations input = ReadInput(context, dataset, task, activations, pool);
+  activations.receiver_pass = input.pass;
+  activations.model = {cache, &cache->GetModel(context, state.bytes.span(), slot, pool)};
+  if (context.anchors) {
+    activations.anchor_offsets = context.anchors->ComputeOffsets(
+        context.parameters.back().GetSlot(state.bytes.span(), slot), input.tokens, pool);
+  }
+  if (context.HasInputAnchors()) activations.anchor_offsets.AddTo(input.hidden.span(), 1);
+
+  const double loss =
+      RunModelForward(*activations.model, context.shape, input.tokens, input.hidden.view(),
+                      task.kind == MessageKind::kValidation ? nullptr : &activations.layers, pool);
+  if (!context.output_codec) {
+    activations.scalars.loss = ConvertLossToFixedPoint(loss);
+    return {};
+  }
+  if (context.HasOutputAnchors()) activations.anchor_offsets.AddTo(input.hidden.span(), -1);
+  EncodedActivations output = context.output_codec->EncodeActivations(
+      GetCodecVersion(*state.codec_state, task.codec_step), task.kind, activations.step,
+      activations.microbatch, input.tokens, input.hidden.span(), pool);
+  activations.owner_pass = std::move(output.pass);
+  return std::move(output.message);
+}
+
+// The digest that stands for `message` in a boundary's sum: zero where there is no boundary.
+Digest ComputeMessageDigest(const SharedBytes& message) {
+  return message.empty() ? Digest() : ComputeDigest(message.span());
+}
+
+SharedBytes ComputeBackward(const StageContext& context, Activations& activations,
+                            const SharedBytes& gradient_message, ThreadPool& pool) {
+  FARPIPE_CHECK(!activations.has_run_backward);
+  const RunDefinition& definition = *context.definition;
+  Matrix<float> gradient =
+      context.output_codec
+          ? context.output_codec->DecodeGradient(*activations.owner_pass, gradient_message.span(),
+                                                 pool)
+          : Matrix<float>(definition.GetTokensPerMicrobatch(), context.shape.hidden_size);
+  activations.has_run_backward = true;
+  if (context.HasOutputAnchors()) {
+    activations.output_gradient = Matrix<float>(gradient.row_count(), gradient.column_count());
+    std::copy(gradient.span().begin(), gradient.span().end(),
+              activations.output_gradient.span().begin());
+  }
+  // Each microbatch contributes its share of the gradient of the step's mean loss.
+  const auto loss_scale = static_cast<float>(1 / static_cast<double>(definition.GetTokensPerStep()));
+  activations.model->RunInputGradient(activations.layers, loss_scale, gradient.view(), pool);
+
+  SharedBytes message;
+  if (context.input_codec) {
+    message = context.input_codec->EncodeGradient(*activations.receiver_pass, gradient.span(), pool);
+  }
+  if (context.HasInputAnchors()) activations.input_gradient = std::move(gradient);
+  activations.scalars.Add({.input_boundary_digest = ComputeMessageDigest(message),
+                           .output_boundary_digest = ComputeMessageDigest(gradient_message)},
+                          1);
+  return message;
+}
+
+void RoundAnchorGradient(const StageContext& context, const Activations& activations,
+                         RoundedGradient& rounded, ThreadPool& pool) {
+  constexpr size_t kRowsPerTask = 64;
+  const std::vector<int32_t>& tokens = activations.anchor_offsets.distinct_tokens;
+  const auto rows = context.anchors->ComputeTableGradient(
+      activations.anchor_offsets, activations.input_gradient.span(),
+      activations.output_gradient.span(), pool);
+  const size_t rank = context.parameters.back().column_count;
+  pool.ParallelForRanges(tokens.size(), kRowsPerTask, [&](size_t begin, size_t end) {
+    for (size_t index = begin; index < end; ++index) {
+      rounded.SetRows(context.model_tensor_count, tokens[index], {&rows[index * rank], 1, rank});
+    }
+  });
+}
+
+void RoundTerms(const SumLayout& layout, size_t first_tensor, const Terms& terms,
+                RoundedGradient& rounded) {
+  for (size_t index = 0; index < terms.size(); ++index) {
+    const SummedTensor& tensor = layout.tensors()[first_tensor + index];
+    FARPIPE_CHECK(terms[index].size() == tensor.row_count * tensor.column_count);
+    rounded.SetRows(first_tensor + index, 0,
+                    {terms[index].data(), tensor.row_count, tensor.column_count});
+  }
+}
+
+RoundedGradient ComputeRoundedGradient(const StageContext& context, const Activations& activations,
+                                       ThreadPool& pool) {
+  FARPIPE_CHECK(activations.has_run_backward);
+  const TrainingSettings& training = context.definition->training;
+  const SumLayout& layout = *context.sum_layout;
+  RoundedGradient rounded(layout,
+                          {training.seed, kRoundingPurpose,
+                           static_cast<uint64_t>(context.stage.value()),
+                           static_cast<uint64_t>(activations.step.value()),
+                           static_cast<uint64_t>(activations.microbatch.value())},
+                          training.microbatches);
+  activations.model->RunWeightGradient(
+      activations.layers,
+      [&](size_t tensor_index, size_t first_row, MatrixView<const float> rows) {
+        rounded.SetRows(tensor_index, first_row, rows);
+      },
+      pool);
+  if (context.anchors) RoundAnchorGradient(context, activations, rounded, pool);
+  if (context.output_codec) {
+    RoundTerms(layout, context.parameters.size(),
+               context.output_codec->ComputeOwnerTerms(*activations.owner_pass, pool), rounded);
+  }
+  if (context.input_codec) {
+    RoundTerms(layout, context.first_receiver_term,
+               context.input_codec->ComputeReceiverTerms(*activations.receiver_pass, pool), rounded);
+  }
+  return rounded;
+}
+
+}  // namespace
+
+ForwardResult StageEngine::RunForward(const StatePtr& state, Step step, Microbatch microbatch,
+                                      const StageInput& input, ThreadPool& pool) const {
+  auto activations = std::make_shared<Activations>();
+  activations->step = step;
+  activations->microbatch = microbatch;
+  SharedBytes message = RunTask("forward pass", context_->stage, step, microbatch, [&] {
+    return ComputeForward(*context_, dataset_.get(), *state,
+                          {MessageKind::kActivation, step, input}, *activations, pool);
+  });
+  activations->scalars.input_boundary_digest = ComputeMessageDigest(input.message);
+  activations->scalars.output_boundary_digest = ComputeMessageDigest(message);
+  return {std::move(activations), std::move(message)};
+}
+
+ValidationResult StageEngine::RunValidation(const StatePtr& state, Microbatch microbatch,
+                                            const StageInput& input, ThreadPool& pool) const {
+  Activations activations{.step = state->info.step, .microbatch = microbatch};
+  const Step codec_step = activations.step + 1 + context_->definition->training.update_delay;
+  SharedBytes message = RunTask("validation", context_->stage, activations.step, microbatch, [&] {
+    return ComputeForward(*context_, dataset_.get(), *state,
+                          {MessageKind::kValidation, codec_step, input}, activations, pool);
+  });
+  return {std::move(message), activations.scalars.loss};
+}
+
+SharedBytes StageEngine::RunBackward(Activations& activations, const SharedBytes& gradient_message,
+                                     ThreadPool& pool) const {
+  return RunTask("backward pass", context_->stage, activations.step, activations.microbatch,
+                 [&] { return ComputeBackward(*context_, activations, gradient_message, pool); });
+}
+
+Digest StageEngine::RunWeightGradient(Activations& activations, GradientSum* sum, int sign,
+                                      ThreadPool& pool) const {
+  const RoundedGradient rounded =
+      RunTask("weight gradient", context_->stage, activations.step, activations.microbatch,
+              [&] { return ComputeRoundedGradient(*context_, activations, pool); });
+  if (sum != nullptr) {
+    FARPIPE_CHECK(sum->step() == activations.step);
+    sum->Add(activations.microbatch, rounded, activations.scalars, sign, pool);
+  }
+  const std::array<Digest, 4> parts = {
+      rounded.ComputeRowsDigest(), activations.scalars.input_boundary_digest,
+      activations.scalars.output_boundary_digest,
+      Digest{0, static_cast<uint64_t>(activations.scalars.loss)}};
+  return ComputeDigest(AsBytes(std::span(parts)));
+}
+
+size_t StageEngine::GetActivationSizeBytes() const {
+  const size_t token_count = context_->definition->GetTokensPerMicrobatch();
+  const ActivationSizes sizes = ComputeActivationSizes(context_->shape, token_count);
+  // The anchor offsets and each retained gradient are at most one fp32 residual stream.
+  const size_t stream_count = static_cast<size_t>(context_->anchors.has_value()) +
+                              context_->HasInputAnchors() + context_->HasOutputAnchors();
+  return std::max(sizes.after_forward_bytes, sizes.after_input_gradient_bytes) +
+         stream_count * token_count * context_->shape.hidden_size * sizeof(float) +
+         (context_->input_codec ? context_->input_codec->GetPassSizeBytes() : 0) +
+         (context_->output_codec ? context_->output_codec->GetPassSizeBytes() : 0);
+}
+
+}  // namespace farpipe

@@ -1,0 +1,175 @@
+// The methods of StageEngine that create a state.
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/random.h"
+#include "stage/fixed_point_loss.h"
+#include "stage/stage_state.h"
+#include "stage/sum_encoding.h"
+
+namespace farpipe {
+namespace {
+
+constexpr uint64_t kInitializationPurpose = 0x696e6974;  // "init"
+
+// Keyed by the tensor's name, so that the initial model does not depend on the split into stages.
+void InitializeWeights(const RunDefinition& definition, const Parameter& parameter,
+                       std::span<float> weights, ThreadPool& pool) {
+  const RandomStream random = {definition.training.seed, kInitializationPurpose,
+                               ComputeDigest(AsBytes(parameter.name)).low};
+  pool.ParallelForRanges(weights.size(), kElementRangeSize, [&](size_t begin, size_t end) {
+    for (size_t index = begin; index < end; ++index) {
+      weights[index] = parameter.initial_mean + parameter.initial_deviation * random.GetNormal(index);
+    }
+  });
+}
+
+void CopySlot(std::span<const float> source, std::span<float> destination) {
+  std::copy_n(source.begin(), destination.size(), destination.begin());
+}
+
+// The total gradient and codec terms of one step.
+class StepTotal {
+ public:
+  StepTotal(const SumLayout& layout, Buffer<float> values)
+      : layout_(layout), values_(std::move(values)) {}
+
+  MatrixView<float> GetTensor(size_t index) {
+    const SummedTensor& tensor = layout_.tensors()[index];
+    return {&values_[layout_.GetRowOffset(tensor.first_row)], tensor.row_count,
+            tensor.column_count};
+  }
+
+  Terms CopyTerms(size_t first_index, size_t end_index) {
+    Terms terms;
+    for (size_t index = first_index; index < end_index; ++index) {
+      const MatrixView<float> term = GetTensor(index);
+      terms.emplace_back(term.data, term.GetRow(term.row_count));
+    }
+    return terms;
+  }
+
+  double ComputeNorm(size_t tensor_count) {
+    double square_sum = 0;
+    for (size_t index = 0; index < tensor_count; ++index) {
+      const MatrixView<float> tensor = GetTensor(index);
+      square_sum += ComputeSquareSum({tensor.data, tensor.GetRow(tensor.row_count)});
+    }
+    return std::sqrt(square_sum);
+  }
+
+ private:
+  const SumLayout& layout_;
+  Buffer<float> values_;
+};
+
+double ComputeClipScale(const RunDefinition& definition, double gradient_norm) {
+  const double limit = definition.optimizer.clip_norm / std::sqrt(definition.GetStageCount());
+  return limit > 0 && gradient_norm > limit ? limit / gradient_norm : 1;
+}
+
+// Writes every parameter's slots, and returns the metrics.
+std::map<std::string, double> UpdateParameters(const StageContext& context,
+                                               const StageState& parent, double schedule_factor,
+                                               StepTotal& total, StateBuilder& builder,
+                                               ThreadPool& pool) {
+  const Step step = parent.info.step + 1;
+  const double gradient_norm = total.ComputeNorm(context.parameters.size());
+  double weight_square_sum = 0;
+  for (size_t index = 0; index < context.parameters.size(); ++index) {
+    const Parameter& parameter = context.parameters[index];
+    const auto get_array = [&](Slot slot) {
+      return ArrayUpdate{parameter.GetSlot(parent.bytes.span(), slot),
+                         builder.GetSlot(parameter, slot)};
+    };
+    const ArrayUpdate weights = get_array(Slot::kWeights);
+    UpdateTensor(context.definition->optimizer,
+                 {.rule = parameter.rule,
+                  .step = step,
+                  .learning_rate = parameter.peak_learning_rate * schedule_factor,
+                  .weight_decay = parameter.weight_decay,
+                  .gradient_scale = ComputeClipScale(*context.definition, gradient_norm),
+                  .gradient = total.GetTensor(index),
+                  .weights = weights,
+                  .first_moment = get_array(Slot::kFirstMoment),
+                  .second_moment = get_array(Slot::kSecondMoment),
+                  .last_update = get_array(Slot::kLastUpdate)},
+                 pool);
+    CopySlot(weights.before, builder.GetSlot(parameter, Slot::kPreviousWeights));
+    weight_square_sum += ComputeSquareSum(weights.after);
+    if (!std::isfinite(weight_square_sum)) {
+      throw NonFiniteError(
+          "stage {}, step {}: the update of all microbatches makes the norm of {} non-finite",
+          context.stage, step, parameter.name);
+    }
+  }
+  return {{"gradient_norm", gradient_norm}, {"weight_norm", std::sqrt(weight_square_sum)}};
+}
+
+}  // namespace
+
+StatePtr StageEngine::CreateInitialState(ThreadPool& pool) const {
+  const ScopedFlushToZero flush_to_zero;
+  const StageContext& context = *context_;
+  StateBuilder builder(
+      context, context.output_codec ? context.output_codec->CreateInitialState(pool) : nullptr,
+      context.input_codec ? context.input_codec->EncodeFeedback(Step(0), {}) : Bytes());
+  for (const Parameter& parameter : context.parameters) {
+    const std::span<float> weights = builder.GetSlot(parameter, Slot::kWeights);
+    InitializeWeights(*context.definition, parameter, weights, pool);
+    CopySlot(weights, builder.GetSlot(parameter, Slot::kPreviousWeights));
+    for (const Slot slot : {Slot::kFirstMoment, Slot::kSecondMoment, Slot::kLastUpdate}) {
+      const std::span<float> values = builder.GetSlot(parameter, slot);
+      std::fill(values.begin(), values.end(), 0.0F);
+    }
+  }
+  return std::move(builder).Finish({});
+}
+
+StatePtr StageEngine::ApplyUpdate(const StatePtr& parent, std::span<const SharedBytes> sums,
+                                  const SharedBytes& feedback, ThreadPool& pool) const {
+  const ScopedFlushToZero flush_to_zero;
+  const StageContext& context = *context_;
+  const RunDefinition& definition = *context.definition;
+  const SumLayout& layout = *context.sum_layout;
+  const Step step = parent->info.step + 1;
+  const EncodedTotal encoded(layout, {context.run_id, context.stage, step}, sums, pool);
+  if (encoded.microbatches() != MicrobatchSet::CreateFull(definition.training.microbatches)) {
+    throw RefusalError("stage {}, step {}: the update needs exactly microbatches 0 to {}, but its "
+                       "sums contain {} microbatches",
+                       context.stage, step, definition.training.microbatches - 1,
+                       encoded.microbatches().size());
+  }
+  StepTotal total(layout, encoded.ConvertToFloats(pool));
+  const double schedule_factor =
+      ComputeScheduleFactor(definition.optimizer, step, definition.training.steps);
+
+  CodecStatePtr codec_state;
+  if (context.output_codec) {
+    codec_state = context.output_codec->UpdateState(
+        *parent->codec_state, total.CopyTerms(context.parameters.size(), context.first_receiver_term),
+        feedback.span(),
+        definition.compression.projector_step * definition.optimizer.learning_rate * schedule_factor,
+        pool);
+  }
+  Bytes own_feedback;
+  if (context.input_codec) {
+    own_feedback = context.input_codec->EncodeFeedback(
+        step, total.CopyTerms(context.first_receiver_term, layout.tensors().size()));
+  }
+  StateBuilder builder(context, std::move(codec_state), own_feedback);
+  auto metrics = UpdateParameters(context, *parent, schedule_factor, total, builder, pool);
+  const ScalarSums& scalars = encoded.scalars();
+  const std::shared_ptr<StageState> state = std::move(builder).Finish(
+      {.step = step,
+       .parent_digest = parent->info.digest,
+       .input_boundary_digest = scalars.input_boundary_digest,
+       .output_boundary_digest = scalars.output_boundary_digest,
+       .loss = ComputeMeanLoss(scalars.loss, definition.training.microbatches),
+       .metrics = std::move(metrics)});
+  if (definition.training.update_delay > 0) state->previous_model_cache = parent->model_cache;
+  return state;
+}
+
+}  // namespace farpipe

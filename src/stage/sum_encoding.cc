@@ -1,0 +1,140 @@
+#include "stage/sum_encoding.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "base/serialize.h"
+#include "codec/errors.h"
+#include "stage/shared_buffer.h"
+#include "stage/sum_block_coding.h"
+#include "stage/sum_kernels.h"
+
+namespace farpipe {
+namespace {
+
+constexpr uint32_t kFormatVersion = 1;
+
+// An encoded sum is this prefix, the SumHeader in MessagePack, and the blocks.
+struct SumPrefix {
+  Digest checksum;  // Of every byte after this field.
+  uint32_t format_version = kFormatVersion;
+  uint32_t header_size_bytes = 0;
+};
+
+struct SumHeader {
+  SumIdentity identity;
+  MicrobatchSet microbatches;
+  ScalarSums scalars;
+  std::vector<uint32_t> block_sizes_bytes;
+  FARPIPE_FIELDS(identity, microbatches, scalars, block_sizes_bytes)
+};
+
+SharedBytes AssembleSum(const SumLayout& layout, SumHeader header,
+                        FunctionRef<Bytes(size_t)> encode_block, ThreadPool& pool) {
+  std::vector<Bytes> blocks(layout.GetBlockCount());
+  pool.ParallelFor(blocks.size(), [&](size_t block) { blocks[block] = encode_block(block); });
+  size_t blocks_size_bytes = 0;
+  for (const Bytes& block : blocks) {
+    header.block_sizes_bytes.push_back(static_cast<uint32_t>(block.size()));
+    blocks_size_bytes += block.size();
+  }
+  const Bytes header_bytes = Serialize(header);
+
+  Buffer<uint8_t> output(sizeof(SumPrefix) + header_bytes.size() + blocks_size_bytes);
+  SumPrefix prefix{.header_size_bytes = static_cast<uint32_t>(header_bytes.size())};
+  std::memcpy(output.data(), &prefix, sizeof(prefix));
+  uint8_t* end = std::copy(header_bytes.begin(), header_bytes.end(), &output[sizeof(prefix)]);
+  for (const Bytes& block : blocks) end = std::copy(block.begin(), block.end(), end);
+  prefix.checksum = ComputeDigest(output.span().subspan(sizeof(Digest)));
+  std::memcpy(output.data(), &prefix, sizeof(prefix));
+  return ShareBuffer(std::move(output));
+}
+
+// Returns the header, and appends the blocks to `blocks`.
+SumHeader ParseSum(ByteSpan bytes, std::vector<ByteSpan>& blocks) {
+  SumPrefix prefix;
+  if (bytes.size() < sizeof(prefix)) throw RefusalError("a gradient sum is truncated");
+  std::memcpy(&prefix, bytes.data(), sizeof(prefix));
+  if (prefix.checksum != ComputeDigest(bytes.subspan(sizeof(Digest)))) {
+    throw RefusalError("a gradient sum has a wrong checksum");
+  }
+  bytes = bytes.subspan(sizeof(prefix));
+  if (prefix.format_version != kFormatVersion || prefix.header_size_bytes > bytes.size()) {
+    throw RefusalError("a gradient sum does not have format version {}", kFormatVersion);
+  }
+  SumHeader header;
+  try {
+    header = Deserialize<SumHeader>(bytes.first(prefix.header_size_bytes), "gradient sum");
+  } catch (const Error& error) {
+    throw RefusalError("{}", error.what());
+  }
+  bytes = bytes.subspan(prefix.header_size_bytes);
+  for (const uint32_t size : header.block_sizes_bytes) {
+    if (size > bytes.size()) throw RefusalError("a gradient sum is shorter than its blocks");
+    blocks.push_back(bytes.first(size));
+    bytes = bytes.subspan(size);
+  }
+  return header;
+}
+
+}  // namespace
+
+SharedBytes EncodeGradientSum(const SumLayout& layout, const SumIdentity& identity,
+                              const GradientSum& sum, bool compact, ThreadPool& pool) {
+  return AssembleSum(
+      layout, {identity, sum.microbatches(), sum.scalars()},
+      [&](size_t block) { return EncodeSumBlock(layout, block, sum.GetBlock(block), compact); },
+      pool);
+}
+
+EncodedTotal::EncodedTotal(const SumLayout& layout, const SumIdentity& identity,
+                           std::span<const SharedBytes> sums, ThreadPool& pool)
+    : layout_(layout), identity_(identity), blocks_(sums.size()) {
+  std::vector<SumHeader> headers(sums.size());
+  pool.ParallelFor(sums.size(), [&](size_t index) {
+    headers[index] = ParseSum(sums[index].span(), blocks_[index]);
+  });
+  for (const SumHeader& header : headers) {
+    if (header.identity != identity || header.block_sizes_bytes.size() != layout.GetBlockCount()) {
+      throw RefusalError(
+          "expected a gradient sum of run {}, stage {}, step {}, but received one of run {}, "
+          "stage {}, step {}",
+          identity.run_id.ToHex(), identity.stage, identity.step, header.identity.run_id.ToHex(),
+          header.identity.stage, header.identity.step);
+    }
+    if (microbatches_.Intersects(header.microbatches)) {
+      throw RefusalError("two gradient sums of stage {}, step {} contain the same microbatch",
+                         identity.stage, identity.step);
+    }
+    microbatches_.InsertAll(header.microbatches);
+    scalars_.Add(header.scalars, 1);
+  }
+}
+
+Buffer<int64_t> EncodedTotal::DecodeBlock(size_t block) const {
+  Buffer<int64_t> values(layout_.GetBlockSize(block));
+  std::fill_n(values.data(), values.size(), 0);
+  for (const std::vector<ByteSpan>& sum : blocks_) {
+    AddSumBlock(layout_, block, sum[block], values.span());
+  }
+  return values;
+}
+
+SharedBytes EncodedTotal::Encode(bool compact, ThreadPool& pool) const {
+  return AssembleSum(
+      layout_, {identity_, microbatches_, scalars_},
+      [&](size_t block) {
+        return EncodeSumBlock(layout_, block, DecodeBlock(block).span(), compact);
+      },
+      pool);
+}
+
+Buffer<float> EncodedTotal::ConvertToFloats(ThreadPool& pool) const {
+  Buffer<float> values(layout_.GetValueCount());
+  pool.ParallelFor(layout_.GetBlockCount(), [&](size_t block) {
+    ConvertSums(DecodeBlock(block).span(), &values[layout_.GetBlockOffset(block)]);
+  });
+  return values;
+}
+
+}  // namespace farpipe

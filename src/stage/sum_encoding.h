@@ -1,0 +1,49 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "base/bytes.h"
+#include "stage/gradient_sum.h"
+
+namespace farpipe {
+
+// What an encoded sum belongs to.
+struct SumIdentity {
+  Digest run_id;
+  Stage stage;
+  Step step;
+  FARPIPE_FIELDS(run_id, stage, step)
+  bool operator==(const SumIdentity&) const = default;
+};
+
+SharedBytes EncodeGradientSum(const SumLayout& layout, const SumIdentity& identity,
+                              const GradientSum& sum, bool compact, ThreadPool& pool);
+
+// The total of encoded sums. It is decoded block by block, so it never exists as 64-bit integers
+// all at once. All methods throw RefusalError for malformed input.
+class EncodedTotal {
+ public:
+  // Verifies each sum's checksum and identity, and that their sets are disjoint. References
+  // `layout` and the bytes of `sums`.
+  EncodedTotal(const SumLayout& layout, const SumIdentity& identity,
+               std::span<const SharedBytes> sums, ThreadPool& pool);
+
+  const MicrobatchSet& microbatches() const { return microbatches_; }
+  const ScalarSums& scalars() const { return scalars_; }
+
+  SharedBytes Encode(bool compact, ThreadPool& pool) const;
+  // Returns all tensors, at the offsets of the layout.
+  Buffer<float> ConvertToFloats(ThreadPool& pool) const;
+
+ private:
+  Buffer<int64_t> DecodeBlock(size_t block) const;
+
+  const SumLayout& layout_;
+  SumIdentity identity_;
+  MicrobatchSet microbatches_;
+  ScalarSums scalars_;
+  std::vector<std::vector<ByteSpan>> blocks_;  // By sum, then by block.
+};
+
+}  // namespace farpipe

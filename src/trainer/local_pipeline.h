@@ -1,0 +1,72 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "kernels/thread_pool.h"
+#include "stage/run_inputs.h"
+#include "stage/stage_engine.h"
+#include "trainer/nested_pool.h"
+
+namespace farpipe {
+
+// The bytes of the messages, codec versions and feedback that crossed one boundary.
+struct BoundaryTraffic {
+  uint64_t activation_bytes = 0;
+  uint64_t codec_bytes = 0;
+  uint64_t gradient_bytes = 0;
+  uint64_t feedback_bytes = 0;
+};
+
+// Every stage of a run in one process, without I/O. It is the reference for distributed runs: their
+// commit records must equal the ones that RunStep returns. Not thread-safe.
+class LocalPipeline {
+ public:
+  // Starts at step 0. Results do not depend on `thread_count`.
+  LocalPipeline(RunInputs inputs, int thread_count);
+
+  // Continues after `record`, from each stage's encoded state of that step. Throws Error if a state
+  // is damaged or is not the one that `record` names.
+  void Restore(const CommitRecord& record, std::vector<SharedBytes> state_bytes);
+
+  // Computes the next step, with validation where it is due. After a NonFiniteError the step is
+  // recomputed once; a second one is thrown, and the pipeline stays at its previous step.
+  CommitRecord RunStep();
+
+  // The loss of the current states on training.validation_microbatches, which must be positive.
+  double RunValidation() { return ComputeValidation(states_); }
+
+  Step GetStep() const { return GetStateInfo(*states_.front()).step; }
+  const std::vector<StageEngine>& engines() const { return engines_; }
+  const std::vector<StatePtr>& states() const { return states_; }
+
+  // Both cover the steps that this object computed. The ratio is the smallest over boundaries and
+  // directions, and is empty without a boundary or a step.
+  const std::vector<BoundaryTraffic>& traffic() const { return traffic_; }
+  std::optional<double> ComputeMinCompressionRatio() const;
+
+ private:
+  struct StepWork;
+
+  CommitRecord ComputeStep();
+  std::vector<CodecPtr> DecodeCodecs(const std::vector<StatePtr>& states, Step step);
+  void RunMicrobatch(StepWork& work, Microbatch microbatch, ThreadPool& pool) const;
+  std::vector<StatePtr> ApplyUpdates(StepWork& work);
+  double ComputeValidation(const std::vector<StatePtr>& states);
+  void AddTraffic(const StepWork& work);
+
+  RunInputs inputs_;
+  std::vector<StageEngine> engines_;
+  NestedPool stage_pool_;
+  NestedPool microbatch_pool_;
+  std::vector<StatePtr> states_;
+  std::optional<CommitRecord> last_record_;
+  std::vector<BoundaryTraffic> traffic_;
+  int64_t computed_step_count_ = 0;
+};
+
+// Returns the commit records of the whole run.
+std::vector<CommitRecord> ComputeReferenceCommits(const RunInputs& inputs, int thread_count = 1);
+
+}  // namespace farpipe
