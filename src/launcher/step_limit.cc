@@ -86,7 +86,7 @@ StepLimit ComputeStepLimit(const Config& config, const std::vector<StageCost>& c
 }
 
 double CountStageFlops(const RunDefinition& definition, int stage) {
-  const ModelShape& model = definition.model;
+  const ModelSettings& model = definition.model;
   const double hidden_size = model.hidden_size;
   // Per token and layer: four attention matrices, three of the MLP, and two causal products.
   double multiplications =

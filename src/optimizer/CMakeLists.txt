@@ -1,1 +1,1 @@
-farpipe_add_library(optimizer farpipe_base)
+farpipe_add_library(optimizer farpipe_kernels)

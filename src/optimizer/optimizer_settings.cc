@@ -14,7 +14,9 @@ double ComputeScheduleFactor(const OptimizerSettings& settings, Step step, int64
   const double remaining_steps = static_cast<double>(step_count) - step_number + 1;
   if (remaining_steps >= decay_steps) return warmup;
   const double remaining = remaining_steps / decay_steps;
-  const double decay = settings.decay == "cosine" ? 0.5 - 0.5 * ComputeSinCos(std::numbers::pi * remaining).cos : remaining;
+  const double decay = settings.decay == "cosine"
+                           ? 0.5 - 0.5 * ComputeSinCos(std::numbers::pi * remaining).cos
+                           : remaining;
   return warmup * (settings.final_rate_scale + (1 - settings.final_rate_scale) * decay);
 }
 

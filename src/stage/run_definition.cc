@@ -31,9 +31,10 @@ void ValidateModel(const ModelSettings& model) {
                 model.hidden_size, model.num_attention_heads);
   }
   if (model.hidden_size / model.num_attention_heads % 2 != 0) {
-    throw Error("model.hidden_size ({}) / model.num_attention_heads ({}) must be even, because "
-                "rotary positions pair the elements of a head",
-                model.hidden_size, model.num_attention_heads);
+    throw Error(
+        "model.hidden_size ({}) / model.num_attention_heads ({}) must be even, because "
+        "rotary positions pair the elements of a head",
+        model.hidden_size, model.num_attention_heads);
   }
   const std::vector<int>& layers = model.layers_per_stage;
   if (layers.empty() || layers.size() > kMaxStageCount) {
@@ -42,8 +43,10 @@ void ValidateModel(const ModelSettings& model) {
   }
   for (size_t stage = 1; stage + 1 < layers.size(); ++stage) {
     if (layers[stage] == 0) {
-      throw Error("model.layers_per_stage[{}] is 0, but only the first and the last stage may "
-                  "have no layer", stage);
+      throw Error(
+          "model.layers_per_stage[{}] is 0, but only the first and the last stage may "
+          "have no layer",
+          stage);
     }
   }
 }

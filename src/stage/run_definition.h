@@ -19,7 +19,8 @@ struct ModelSettings {
   int hidden_size = 512;
   int intermediate_size = 640;
   int num_attention_heads = 8;
-  std::vector<int> layers_per_stage = {1};  // The first stage adds the embedding, the last the head.
+  std::vector<int> layers_per_stage = {
+      1};  // The first stage adds the embedding, the last the head.
   double rope_theta = 10000;
   double rms_norm_eps = 1e-5;
 };

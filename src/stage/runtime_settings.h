@@ -3,6 +3,8 @@
 #include <cstdint>
 #include <string>
 
+#include "base/ids.h"
+
 namespace farpipe {
 
 // Settings that are not part of the run's definition: changing them never changes a digest.
@@ -25,6 +27,13 @@ struct RuntimeSettings {
   std::string routing = "dynamic";
   int socket_buffer_bytes = 0;  // 0 leaves the size to the kernel.
   int event_log_mib = 64;       // Disk space of each worker's event log.
+
+  // Whether the checkpoints of `step` are kept once `committed_step` is the last commit.
+  bool IsRetainedStep(Step step, Step committed_step) const {
+    const int64_t age = committed_step - step;
+    return age < keep_last ||
+           (step.value() % snapshot_every == 0 && age < int64_t{keep_snapshots} * snapshot_every);
+  }
 };
 
 }  // namespace farpipe

@@ -56,7 +56,9 @@ void AddTerms(const std::vector<TermShape>& terms, int gradient_bits, SumLayout&
 
 }  // namespace
 
-std::string GetAnchorTableName(Stage stage) { return fmt::format("model.anchors.{}.weight", stage); }
+std::string GetAnchorTableName(Stage stage) {
+  return fmt::format("model.anchors.{}.weight", stage);
+}
 
 StageContext::StageContext(std::shared_ptr<const RunDefinition> run_definition, Digest run_id,
                            Stage stage)
@@ -68,7 +70,8 @@ StageContext::StageContext(std::shared_ptr<const RunDefinition> run_definition, 
   const CompressionLayout compression = ResolveCompression(definition->compression, pipeline);
   const uint64_t seed = definition->training.seed;
   const auto create_codec = [&](Stage boundary) {
-    return BoundaryCodec(pipeline, compression.boundaries[boundary.value()], run_id, boundary, seed);
+    return BoundaryCodec(pipeline, compression.boundaries[boundary.value()], run_id, boundary,
+                         seed);
   };
   if (!shape.has_embedding) input_codec = create_codec(stage - 1);
   if (!shape.has_head) output_codec = create_codec(stage);

@@ -58,8 +58,8 @@ DecodedActivations ReadInput(const StageContext& context, const Dataset* dataset
   if (context.input_codec) {
     FARPIPE_CHECK(task.input.codec != nullptr);
     return context.input_codec->DecodeActivations(task.input.codec, task.kind, activations.step,
-                                                  activations.microbatch,
-                                                  task.input.message.span(), pool);
+                                                  activations.microbatch, task.input.message.span(),
+                                                  pool);
   }
   FARPIPE_CHECK(dataset != nullptr);
   return {.tokens = task.kind == MessageKind::kValidation
@@ -85,11 +85,13 @@ double RunModelForward(const StageModel& model, const StageShape& shape,
          static_cast<double>(hidden.row_count);
 }
 
-// Fills in `activations`, whose step and microbatch are set. Returns the message for the next stage.
+// Fills in `activations`, whose step and microbatch are set. Returns the message for the next
+// stage.
 SharedBytes ComputeForward(const StageContext& context, const Dataset* dataset,
                            const StageState& state, const ForwardTask& task,
                            Activations& activations, ThreadPool& pool) {
-  const int64_t lag = state.info.step + 1 + context.definition->training.update_delay - task.codec_step;
+  const int64_t lag =
+      state.info.step + 1 + context.definition->training.update_delay - task.codec_step;
   FARPIPE_CHECK(task.codec_step > state.info.step && lag >= 0);
   const Slot slot = lag == 0 ? Slot::kWeights : Slot::kPreviousWeights;
   const auto& cache = lag == 0 ? state.model_cache : state.previous_model_cache;
@@ -139,12 +141,14 @@ SharedBytes ComputeBackward(const StageContext& context, Activations& activation
               activations.output_gradient.span().begin());
   }
   // Each microbatch contributes its share of the gradient of the step's mean loss.
-  const auto loss_scale = static_cast<float>(1 / static_cast<double>(definition.GetTokensPerStep()));
+  const auto loss_scale =
+      static_cast<float>(1 / static_cast<double>(definition.GetTokensPerStep()));
   activations.model->RunInputGradient(activations.layers, loss_scale, gradient.view(), pool);
 
   SharedBytes message;
   if (context.input_codec) {
-    message = context.input_codec->EncodeGradient(*activations.receiver_pass, gradient.span(), pool);
+    message =
+        context.input_codec->EncodeGradient(*activations.receiver_pass, gradient.span(), pool);
   }
   if (context.HasInputAnchors()) activations.input_gradient = std::move(gradient);
   activations.scalars.Add({.input_boundary_digest = ComputeMessageDigest(message),
@@ -157,9 +161,9 @@ void RoundAnchorGradient(const StageContext& context, const Activations& activat
                          RoundedGradient& rounded, ThreadPool& pool) {
   constexpr size_t kRowsPerTask = 64;
   const std::vector<int32_t>& tokens = activations.anchor_offsets.distinct_tokens;
-  const auto rows = context.anchors->ComputeTableGradient(
-      activations.anchor_offsets, activations.input_gradient.span(),
-      activations.output_gradient.span(), pool);
+  const auto rows = context.anchors->ComputeTableGradient(activations.anchor_offsets,
+                                                          activations.input_gradient.span(),
+                                                          activations.output_gradient.span(), pool);
   const size_t rank = context.parameters.back().column_count;
   pool.ParallelForRanges(tokens.size(), kRowsPerTask, [&](size_t begin, size_t end) {
     for (size_t index = begin; index < end; ++index) {
@@ -183,12 +187,12 @@ RoundedGradient ComputeRoundedGradient(const StageContext& context, const Activa
   FARPIPE_CHECK(activations.has_run_backward);
   const TrainingSettings& training = context.definition->training;
   const SumLayout& layout = *context.sum_layout;
-  RoundedGradient rounded(layout,
-                          {training.seed, kRoundingPurpose,
-                           static_cast<uint64_t>(context.stage.value()),
-                           static_cast<uint64_t>(activations.step.value()),
-                           static_cast<uint64_t>(activations.microbatch.value())},
-                          training.microbatches);
+  RoundedGradient rounded(
+      layout,
+      {training.seed, kRoundingPurpose, static_cast<uint64_t>(context.stage.value()),
+       static_cast<uint64_t>(activations.step.value()),
+       static_cast<uint64_t>(activations.microbatch.value())},
+      training.microbatches);
   activations.model->RunWeightGradient(
       activations.layers,
       [&](size_t tensor_index, size_t first_row, MatrixView<const float> rows) {
@@ -202,7 +206,8 @@ RoundedGradient ComputeRoundedGradient(const StageContext& context, const Activa
   }
   if (context.input_codec) {
     RoundTerms(layout, context.first_receiver_term,
-               context.input_codec->ComputeReceiverTerms(*activations.receiver_pass, pool), rounded);
+               context.input_codec->ComputeReceiverTerms(*activations.receiver_pass, pool),
+               rounded);
   }
   return rounded;
 }
@@ -249,10 +254,10 @@ Digest StageEngine::RunWeightGradient(Activations& activations, GradientSum* sum
     FARPIPE_CHECK(sum->step() == activations.step);
     sum->Add(activations.microbatch, rounded, activations.scalars, sign, pool);
   }
-  const std::array<Digest, 4> parts = {
-      rounded.ComputeRowsDigest(), activations.scalars.input_boundary_digest,
-      activations.scalars.output_boundary_digest,
-      Digest{0, static_cast<uint64_t>(activations.scalars.loss)}};
+  const std::array<Digest, 4> parts = {rounded.ComputeRowsDigest(),
+                                       activations.scalars.input_boundary_digest,
+                                       activations.scalars.output_boundary_digest,
+                                       Digest{0, static_cast<uint64_t>(activations.scalars.loss)}};
   return ComputeDigest(AsBytes(std::span(parts)));
 }
 

@@ -20,7 +20,8 @@ void InitializeWeights(const RunDefinition& definition, const Parameter& paramet
                                ComputeDigest(AsBytes(parameter.name)).low};
   pool.ParallelForRanges(weights.size(), kElementRangeSize, [&](size_t begin, size_t end) {
     for (size_t index = begin; index < end; ++index) {
-      weights[index] = parameter.initial_mean + parameter.initial_deviation * random.GetNormal(index);
+      weights[index] =
+          parameter.initial_mean + parameter.initial_deviation * random.GetNormal(index);
     }
   });
 }
@@ -136,10 +137,10 @@ StatePtr StageEngine::ApplyUpdate(const StatePtr& parent, std::span<const Shared
   const Step step = parent->info.step + 1;
   const EncodedTotal encoded(layout, {context.run_id, context.stage, step}, sums, pool);
   if (encoded.microbatches() != MicrobatchSet::CreateFull(definition.training.microbatches)) {
-    throw RefusalError("stage {}, step {}: the update needs exactly microbatches 0 to {}, but its "
-                       "sums contain {} microbatches",
-                       context.stage, step, definition.training.microbatches - 1,
-                       encoded.microbatches().size());
+    throw RefusalError(
+        "stage {}, step {}: the update needs exactly microbatches 0 to {}, but its "
+        "sums contain {} microbatches",
+        context.stage, step, definition.training.microbatches - 1, encoded.microbatches().size());
   }
   StepTotal total(layout, encoded.ConvertToFloats(pool));
   const double schedule_factor =
@@ -148,9 +149,10 @@ StatePtr StageEngine::ApplyUpdate(const StatePtr& parent, std::span<const Shared
   CodecStatePtr codec_state;
   if (context.output_codec) {
     codec_state = context.output_codec->UpdateState(
-        *parent->codec_state, total.CopyTerms(context.parameters.size(), context.first_receiver_term),
-        feedback.span(),
-        definition.compression.projector_step * definition.optimizer.learning_rate * schedule_factor,
+        *parent->codec_state,
+        total.CopyTerms(context.parameters.size(), context.first_receiver_term), feedback.span(),
+        definition.compression.projector_step * definition.optimizer.learning_rate *
+            schedule_factor,
         pool);
   }
   Bytes own_feedback;

@@ -138,7 +138,8 @@ Bytes EncodeSumBlock(const SumLayout& layout, size_t block, std::span<const int6
   if (high_bytes.size() == 2 * row_count) return {};
 
   Bytes output(sizeof(BlockHeader));
-  output.reserve(sizeof(BlockHeader) + high_bytes.size() + (low_rest.data() - low.data()) + kGroupSize);
+  output.reserve(sizeof(BlockHeader) + high_bytes.size() + (low_rest.data() - low.data()) +
+                 kGroupSize);
   AppendHighStream(high_bytes, compact, output);
   const BlockHeader header{static_cast<uint32_t>(high_bytes.size()),
                            static_cast<uint32_t>(output.size() - sizeof(BlockHeader))};

@@ -23,7 +23,8 @@ std::vector<StageEngine> CreateEngines(const RunInputs& inputs) {
 size_t GetMicrobatchConcurrency(const RunDefinition& definition,
                                 const std::vector<StageEngine>& engines) {
   size_t microbatch_size_bytes = 1;
-  for (const StageEngine& engine : engines) microbatch_size_bytes += engine.GetActivationSizeBytes();
+  for (const StageEngine& engine : engines)
+    microbatch_size_bytes += engine.GetActivationSizeBytes();
   const auto memory_bytes = static_cast<size_t>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE));
   return std::min<size_t>(definition.training.microbatches,
                           memory_bytes / 4 / microbatch_size_bytes);
@@ -59,7 +60,8 @@ void LocalPipeline::Restore(const CommitRecord& record, std::vector<SharedBytes>
   stage_pool_.ParallelFor(engines_.size(), [&](size_t stage, ThreadPool& pool) {
     states[stage] = engines_[stage].DecodeState(std::move(state_bytes[stage]), pool);
     if (GetStateInfo(*states[stage]).digest != record.state_digests[stage]) {
-      throw Error("the state of stage {} is not the one that step {} committed", stage, record.step);
+      throw Error("the state of stage {} is not the one that step {} committed", stage,
+                  record.step);
     }
   });
   states_ = std::move(states);
@@ -70,7 +72,8 @@ CommitRecord LocalPipeline::RunStep() {
   try {
     return ComputeStep();
   } catch (const NonFiniteError&) {
-    return ComputeStep();  // A hardware fault is unlikely to repeat; a diverged model is certain to.
+    return ComputeStep();  // A hardware fault is unlikely to repeat; a diverged model is certain
+                           // to.
   }
 }
 
@@ -81,9 +84,10 @@ CommitRecord LocalPipeline::ComputeStep() {
                 .gradient_bytes = std::vector<std::atomic<uint64_t>>(engines_.size())};
   work.codecs = DecodeCodecs(states_, work.step);
   for (const StageEngine& engine : engines_) work.sums.push_back(engine.CreateSum(work.step));
-  microbatch_pool_.ParallelFor(definition.training.microbatches, [&](size_t index, ThreadPool& pool) {
-    RunMicrobatch(work, Microbatch(static_cast<int>(index)), pool);
-  });
+  microbatch_pool_.ParallelFor(definition.training.microbatches,
+                               [&](size_t index, ThreadPool& pool) {
+                                 RunMicrobatch(work, Microbatch(static_cast<int>(index)), pool);
+                               });
   std::vector<StatePtr> states = ApplyUpdates(work);
 
   std::optional<double> validation_loss;
@@ -91,7 +95,8 @@ CommitRecord LocalPipeline::ComputeStep() {
   std::vector<StateInfo> infos;
   infos.reserve(states.size());
   for (const StatePtr& state : states) infos.push_back(GetStateInfo(*state));
-  last_record_ = AssembleCommitRecord(last_record_ ? &*last_record_ : nullptr, infos, validation_loss);
+  last_record_ =
+      AssembleCommitRecord(last_record_ ? &*last_record_ : nullptr, infos, validation_loss);
   AddTraffic(work);
   states_ = std::move(states);
   return *last_record_;
@@ -139,14 +144,15 @@ double LocalPipeline::ComputeValidation(const std::vector<StatePtr>& states) {
   const std::vector<CodecPtr> codecs =
       DecodeCodecs(states, GetStateInfo(*states.front()).step + 1 + training.update_delay);
   std::atomic<int64_t> loss_sum = 0;
-  microbatch_pool_.ParallelFor(training.validation_microbatches, [&](size_t index, ThreadPool& pool) {
-    ValidationResult result;
-    for (size_t stage = 0; stage < engines_.size(); ++stage) {
-      result = engines_[stage].RunValidation(states[stage], Microbatch(static_cast<int>(index)),
-                                             {codecs[stage], result.message}, pool);
-    }
-    loss_sum += result.loss_sum;
-  });
+  microbatch_pool_.ParallelFor(
+      training.validation_microbatches, [&](size_t index, ThreadPool& pool) {
+        ValidationResult result;
+        for (size_t stage = 0; stage < engines_.size(); ++stage) {
+          result = engines_[stage].RunValidation(states[stage], Microbatch(static_cast<int>(index)),
+                                                 {codecs[stage], result.message}, pool);
+        }
+        loss_sum += result.loss_sum;
+      });
   return ComputeValidationLoss(*inputs_.definition, loss_sum);
 }
 
@@ -169,7 +175,8 @@ std::optional<double> LocalPipeline::ComputeMinCompressionRatio() const {
   }
   if (max_bytes == 0) return std::nullopt;
   const RunDefinition& definition = *inputs_.definition;
-  const auto token_count = static_cast<double>(computed_step_count_ * definition.GetTokensPerStep());
+  const auto token_count =
+      static_cast<double>(computed_step_count_ * definition.GetTokensPerStep());
   return token_count * definition.model.hidden_size * sizeof(Bf16) / static_cast<double>(max_bytes);
 }
 

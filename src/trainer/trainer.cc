@@ -1,0 +1,165 @@
+#include "trainer/trainer.h"
+
+#include <algorithm>
+#include <future>
+#include <nlohmann/json.hpp>
+
+#include "store/free_space.h"
+#include "store/store.h"
+#include "trainer/local_pipeline.h"
+#include "trainer/run_report.h"
+
+namespace farpipe {
+namespace {
+
+// Makes a LocalPipeline's steps durable and reports them.
+class Trainer {
+ public:
+  Trainer(const Config& config, const RunInputs& inputs,
+          const std::filesystem::path& output_directory, int thread_count)
+      : config_(config),
+        state_directory_(output_directory / kTrainerStateDirectoryName),
+        report_(output_directory, config, inputs.run_id),
+        store_(GetPosixFileSystem(), state_directory_, inputs.run_id),
+        pipeline_(inputs, thread_count) {}
+
+  void Run() {
+    CheckDiskSpace();
+    OpenStore();
+    RestorePipeline();
+    report_.Start();
+    for (const CommitRecord& record : store_.ReadCommits(report_.GetLastStep() + 1, SIZE_MAX)) {
+      report_.AddRecoveredCommit(record);
+    }
+    RunSteps();
+    report_.WriteSummary({{"boundaries", DescribeTraffic()}});
+  }
+
+ private:
+  void CheckDiskSpace() const {
+    uint64_t state_size_bytes = 0;
+    for (const StageEngine& engine : pipeline_.engines()) {
+      state_size_bytes += engine.GetStateSizeBytes();
+    }
+    RuntimeSettings settings = config_.runtime;
+    settings.event_log_mib = 0;
+    CheckFreeSpace(GetPosixFileSystem(), state_directory_,
+                   EstimateStoreSizeBytes(settings, GetFinalStep(), state_size_bytes));
+  }
+
+  void OpenStore() {
+    const StoreContents contents = store_.Open(/*max_recent_commits=*/1);
+    for (const std::string& report : contents.damage_reports) {
+      fmt::print(stderr, "farpipe: warning: {}\n", report);
+    }
+    for (const CheckpointEntry& entry : contents.checkpoints) {
+      checkpoints_[entry.info.step].emplace(entry.info.digest, entry.info);
+    }
+    if (!contents.recent_commits.empty()) committed_step_ = contents.recent_commits.back().step;
+  }
+
+  // Loads the newest committed step whose checkpoints are all intact. Later steps are replayed.
+  void RestorePipeline() {
+    for (auto step = checkpoints_.rbegin(); step != checkpoints_.rend(); ++step) {
+      if (step->first > committed_step_) continue;
+      const CommitRecord record = store_.ReadCommits(step->first, 1).at(0);
+      const auto& digests = record.state_digests;
+      if (!std::all_of(digests.begin(), digests.end(),
+                       [&](Digest digest) { return step->second.contains(digest); })) {
+        continue;
+      }
+      std::vector<SharedBytes> state_bytes;
+      state_bytes.reserve(digests.size());
+      for (const Digest digest : digests) {
+        state_bytes.push_back(store_.LoadCheckpoint(step->second.at(digest)));
+      }
+      pipeline_.Restore(record, std::move(state_bytes));
+      break;
+    }
+    if (committed_step_ == Step(0)) return;
+    fmt::print("resuming after step {} of {}\n", committed_step_, GetFinalStep());
+    if (pipeline_.GetStep() < committed_step_) {
+      fmt::print("its checkpoints are incomplete: replaying from step {}\n",
+                 pipeline_.GetStep() + 1);
+    }
+  }
+
+  // Each step's commit overlaps the computation of the next.
+  void RunSteps() {
+    std::future<void> commit;
+    while (pipeline_.GetStep() < GetFinalStep()) {
+      const CommitRecord record = pipeline_.RunStep();
+      if (commit.valid()) commit.get();
+      commit = std::async(std::launch::async, &Trainer::CommitStep, this, record,
+                          pipeline_.states(), pipeline_.ComputeMinCompressionRatio());
+    }
+    if (commit.valid()) commit.get();
+  }
+
+  void CommitStep(const CommitRecord& record, const std::vector<StatePtr>& states,
+                  std::optional<double> compression_ratio) {
+    if (record.step <= committed_step_) {
+      if (store_.ReadCommits(record.step, 1).at(0) != record) {
+        throw Error("step {} diverged: replay does not reproduce its commit record", record.step);
+      }
+      if (IsRetained(record.step)) SaveStates(states);
+      return;
+    }
+    SaveStates(states);
+    store_.AppendCommits({record});
+    committed_step_ = record.step;
+    if (compression_ratio) report_.SetCompressionRatio(*compression_ratio);
+    report_.AddCommit(record);
+    DeleteExpiredCheckpoints();
+  }
+
+  void SaveStates(const std::vector<StatePtr>& states) {
+    for (const StatePtr& state : states) {
+      const StateInfo& info = GetStateInfo(*state);
+      store_.SaveCheckpoint({info}, GetStateBytes(state));
+      checkpoints_[info.step].emplace(info.digest, info);
+      if (info.metrics.contains("orthogonality_error")) {
+        report_.AddOrthogonalityError(info.metrics.at("orthogonality_error"));
+      }
+    }
+  }
+
+  void DeleteExpiredCheckpoints() {
+    std::erase_if(checkpoints_, [&](const auto& step) {
+      if (IsRetained(step.first)) return false;
+      for (const auto& checkpoint : step.second) store_.DeleteCheckpoint(checkpoint.second);
+      return true;
+    });
+  }
+
+  bool IsRetained(Step step) const { return config_.runtime.IsRetainedStep(step, committed_step_); }
+  Step GetFinalStep() const { return Step(config_.definition.training.steps); }
+
+  nlohmann::json DescribeTraffic() const {
+    nlohmann::json boundaries = nlohmann::json::array();
+    for (const BoundaryTraffic& traffic : pipeline_.traffic()) {
+      boundaries.push_back({{"activation_bytes", traffic.activation_bytes},
+                            {"codec_bytes", traffic.codec_bytes},
+                            {"gradient_bytes", traffic.gradient_bytes},
+                            {"feedback_bytes", traffic.feedback_bytes}});
+    }
+    return boundaries;
+  }
+
+  const Config& config_;
+  std::filesystem::path state_directory_;
+  RunReport report_;
+  Store store_;
+  LocalPipeline pipeline_;
+  Step committed_step_;
+  std::map<Step, std::map<Digest, StateInfo>> checkpoints_;
+};
+
+}  // namespace
+
+void RunTraining(const Config& config, const std::filesystem::path& output_directory,
+                 int thread_count) {
+  Trainer(config, OpenRunInputs(config), output_directory, thread_count).Run();
+}
+
+}  // namespace farpipe
