@@ -1,8 +1,8 @@
 #include "cli/config_options.h"
 
-#include <sched.h>
-
 #include <CLI/CLI.hpp>
+
+#include "data/parallel_for.h"
 
 #include "base/cpu_count.h"
 
@@ -19,7 +19,7 @@ void AddConfigOptions(CLI::App& command, ConfigOptions& options) {
 void AddThreadsOption(CLI::App& command, int& thread_count) {
   thread_count = CountAvailableCpus();
   command.add_option("--threads", thread_count, "Compute threads; results do not depend on it")
-      ->check(CLI::Range(1, CPU_SETSIZE))
+      ->check(CLI::Range(1, 1024))
       ->capture_default_str();
 }
 

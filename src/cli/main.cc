@@ -12,7 +12,6 @@ int main(int argc, char** argv) {
     app.set_version_flag("--version", FARPIPE_VERSION);
     app.require_subcommand(1);
     farpipe::AddPrepareCommand(app);
-    farpipe::AddTrainCommand(app);
     farpipe::AddLaunchCommand(app);
     farpipe::AddThrottleCommand(app);
     CLI11_PARSE(app, argc, argv);

@@ -7,7 +7,7 @@
 #include "base/text_file.h"
 #include "launcher/local_cluster.h"
 #include "launcher/trace_merge.h"
-#include "stage/open_dataset.h"
+#include "stage/run_inputs.h"
 
 namespace farpipe {
 namespace {
@@ -39,8 +39,7 @@ int LaunchRun(LaunchOptions options) {
   for (auto* workers : {&options.config.cluster.workers, &schedule.workers}) {
     for (WorkerConfig& worker : *workers) worker.threads *= options.thread_multiplier;
   }
-  const Digest run_id = ComputeRunId(ComputeDefinitionDigest(options.config.definition),
-                                     OpenDataset(options.config).digest());
+  const Digest run_id = OpenRunInputs(options.config).run_id;
 
   OutputDirectory output(options.output_directory, options.config, run_id);
   RunReport& report = output.report();

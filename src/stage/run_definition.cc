@@ -92,7 +92,6 @@ void ValidateDefinition(const RunDefinition& definition) {
     throw Error("training.microbatch_size ({}) x training.sequence_length ({}) must be at most {}",
                 training.microbatch_size, training.sequence_length, kMaxTokensPerMicrobatch);
   }
-  ResolveCompression(definition.compression, definition.GetPipelineShape());
 }
 
 std::vector<std::string> ListDefinition(const RunDefinition& definition) {
