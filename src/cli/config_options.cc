@@ -2,8 +2,6 @@
 
 #include <CLI/CLI.hpp>
 
-#include "data/parallel_for.h"
-
 #include "base/cpu_count.h"
 
 namespace farpipe {
