@@ -1,0 +1,189 @@
+#include "transport/connection.h"
+
+#include <openssl/err.h>
+#include <openssl/ssl.h>
+
+#include <cerrno>
+#include <cstring>
+
+#include "transport/socket.h"
+
+namespace farpipe {
+namespace {
+
+using asio::ip::tcp;
+
+constexpr size_t kMaxStagedPieceBytes = 4 << 10;
+// One recv() fetches several TLS records.
+constexpr size_t kReadBufferBytes = 64 << 10;
+
+// A server that cannot verify the client's PSK binder answers with one of the two alerts.
+bool IsSecretMismatch(int openssl_reason) {
+  return openssl_reason == SSL_R_BINDER_DOES_NOT_VERIFY ||
+         openssl_reason == SSL_R_SSLV3_ALERT_ILLEGAL_PARAMETER ||
+         openssl_reason == SSL_R_TLSV1_ALERT_DECRYPT_ERROR;
+}
+
+}  // namespace
+
+Connection::Connection(tcp::socket socket)
+    : socket_(std::move(socket)), timer_(socket_.get_executor()) {}
+
+void Connection::SetTimeout(Duration timeout) {
+  timer_.expires_after(timeout);
+  timer_.async_wait([weak_self = weak_from_this(), timeout](asio::error_code cancelled) {
+    const ConnectionPtr self = weak_self.lock();
+    if (self && !cancelled) self->Close(fmt::format("no answer in {} ms", timeout.count() / 1000));
+  });
+}
+
+Task<> Connection::ConnectSocket(std::string address, std::string proxy, int socket_buffer_bytes) {
+  const Address first_hop = ParseAddress(proxy.empty() ? address : proxy);
+  const std::vector<tcp::endpoint> endpoints = co_await ResolveAddress(first_hop);
+  asio::error_code error;
+  for (const tcp::endpoint& endpoint : endpoints) {
+    CheckOpen();
+    socket_.close(error);
+    socket_.open(endpoint.protocol(), error);
+    if (error) continue;
+    ConfigureSocket(socket_.native_handle(), socket_buffer_bytes);
+    co_await socket_.async_connect(endpoint, asio::redirect_error(asio::use_awaitable, error));
+    if (!error) break;
+  }
+  CheckOpen();
+  if (error) throw Error("{}{}", proxy.empty() ? "" : "proxy " + proxy + ": ", error.message());
+  if (proxy.empty()) co_return;
+  try {
+    co_await OpenProxyTunnel(socket_, address);
+  } catch (const Error&) {
+    CheckOpen();
+    throw;
+  }
+}
+
+Task<> Connection::Authenticate(const TlsContext& context, Role role) {
+  CheckOpen();
+  socket_.non_blocking(true);
+  ssl_.reset(SSL_new(context.get()), SSL_free);
+  FARPIPE_CHECK(ssl_ != nullptr);
+  // The trust store is empty, so a server that answers with a certificate is refused.
+  if (role == Role::kClient) SSL_set_verify(ssl_.get(), SSL_VERIFY_PEER, nullptr);
+  SSL_set_bio(ssl_.get(), BIO_new_socket(socket_.native_handle(), BIO_NOCLOSE),
+              BIO_new(BIO_s_mem()));
+  while (true) {
+    ERR_clear_error();
+    const int result = role == Role::kClient ? SSL_connect(ssl_.get()) : SSL_accept(ssl_.get());
+    std::exception_ptr failure;
+    try {
+      if (result <= 0) CheckInputWanted(result);
+    } catch (const Error&) {
+      failure = std::current_exception();
+    }
+    co_await Flush();  // After a failure, this is the alert that tells the peer the cause.
+    if (failure) std::rethrow_exception(failure);
+    if (result == 1) break;
+    co_await WaitForSocket(tcp::socket::wait_read);
+  }
+  if (SSL_session_reused(ssl_.get()) != 1) throw MismatchError("the peer did not use the secret");
+  SSL_set_default_read_buffer_len(ssl_.get(), kReadBufferBytes);
+}
+
+Task<Frame> Connection::ReadFrame() {
+  while (true) {
+    CheckOpen();
+    const std::span<uint8_t> buffer = decoder_.GetInputBuffer();
+    ERR_clear_error();
+    const int result = SSL_read(ssl_.get(), buffer.data(), static_cast<int>(buffer.size()));
+    if (result <= 0) {
+      CheckInputWanted(result);
+      co_await WaitForSocket(tcp::socket::wait_read);
+    } else if (std::optional<Frame> frame = decoder_.CommitInput(result)) {
+      co_return *std::move(frame);
+    }
+  }
+}
+
+void Connection::AppendFrame(const Frame& frame) {
+  const FramePrefix prefix = EncodeFramePrefix(frame);
+  for (const ByteSpan piece : {ByteSpan(prefix), frame.header.span(), frame.payload.span()}) {
+    if (piece.size() <= kMaxStagedPieceBytes) {
+      staged_bytes_.insert(staged_bytes_.end(), piece.begin(), piece.end());
+    } else {
+      EncryptStagedBytes();
+      Encrypt(piece);
+    }
+  }
+}
+
+size_t Connection::GetOutputBytes() const {
+  return staged_bytes_.size() + BIO_ctrl_pending(SSL_get_wbio(ssl_.get()));
+}
+
+Task<> Connection::Flush() {
+  EncryptStagedBytes();
+  BIO* const output = SSL_get_wbio(ssl_.get());
+  size_t sent_bytes = 0;
+  while (true) {
+    CheckOpen();
+    // Looked up in every iteration, because the reading task may append a TLS alert.
+    char* data = nullptr;
+    const size_t total_bytes = BIO_get_mem_data(output, &data);
+    if (sent_bytes == total_bytes) break;
+    asio::error_code error;
+    sent_bytes += socket_.send(asio::buffer(data + sent_bytes, total_bytes - sent_bytes), 0, error);
+    if (error && error != asio::error::would_block) throw Error("{}", error.message());
+    if (sent_bytes < total_bytes) co_await WaitForSocket(tcp::socket::wait_write);
+  }
+  BIO_reset(output);
+}
+
+uint64_t Connection::GetReceivedBytes() const { return BIO_number_read(SSL_get_rbio(ssl_.get())); }
+
+void Connection::ShutDownOutput() {
+  asio::error_code ignored;
+  socket_.shutdown(tcp::socket::shutdown_send, ignored);
+}
+
+void Connection::Close(const std::string& reason) {
+  if (!IsOpen()) return;
+  close_reason_ = reason;
+  asio::error_code ignored;
+  socket_.close(ignored);
+  timer_.cancel();
+}
+
+void Connection::CheckOpen() const {
+  if (!IsOpen()) throw Error("{}", close_reason_);
+}
+
+void Connection::Encrypt(ByteSpan plaintext) {
+  if (SSL_write(ssl_.get(), plaintext.data(), static_cast<int>(plaintext.size())) <= 0) {
+    throw Error("TLS: cannot write to a failed connection");
+  }
+}
+
+void Connection::EncryptStagedBytes() {
+  if (!staged_bytes_.empty()) Encrypt(staged_bytes_);
+  staged_bytes_.clear();
+}
+
+Task<> Connection::WaitForSocket(asio::socket_base::wait_type type) {
+  asio::error_code error;
+  co_await socket_.async_wait(type, asio::redirect_error(asio::use_awaitable, error));
+  CheckOpen();
+  if (error) throw Error("{}", error.message());
+}
+
+void Connection::CheckInputWanted(int result) const {
+  const int system_error = errno;
+  const int ssl_error = SSL_get_error(ssl_.get(), result);
+  if (ssl_error == SSL_ERROR_WANT_READ) return;
+  if (ssl_error == SSL_ERROR_SYSCALL) throw Error("{}", std::strerror(system_error));
+  if (ssl_error != SSL_ERROR_SSL) throw Error("the peer closed the connection");
+  const auto code = ERR_peek_error();
+  if (IsSecretMismatch(ERR_GET_REASON(code))) throw MismatchError("the secrets differ");
+  const char* const reason = ERR_reason_error_string(code);
+  throw Error("TLS: {}", reason != nullptr ? reason : "unknown error");
+}
+
+}  // namespace farpipe

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "base/error.h"
+#include "base/serialize.h"
+#include "transport/asio.h"
+#include "transport/frame_codec.h"
+#include "transport/tls_context.h"
+
+namespace farpipe {
+
+// The peer has another secret, run or protocol version, so retrying cannot succeed.
+class MismatchError : public Error {
+ public:
+  using Error::Error;
+};
+
+// Frames over one TLS connection. One task may read while another writes; both keep the connection
+// alive with a shared_ptr. Every failure is an Error.
+class Connection : public std::enable_shared_from_this<Connection> {
+ public:
+  enum class Role : uint8_t { kClient, kServer };
+
+  // `socket` is an accepted socket, or a closed one for ConnectSocket.
+  explicit Connection(asio::ip::tcp::socket socket);
+
+  // Closes the connection after `timeout`, unless another call or ClearTimeout comes first.
+  void SetTimeout(Duration timeout);
+  void ClearTimeout() { timer_.cancel(); }
+
+  // Connects to `address`, through the HTTP proxy at `proxy` unless that is empty.
+  Task<> ConnectSocket(std::string address, std::string proxy, int socket_buffer_bytes);
+  // Throws MismatchError if the secrets differ. `context` must outlive the handshake.
+  Task<> Authenticate(const TlsContext& context, Role role);
+
+  Task<Frame> ReadFrame();
+  // Appends to the output buffer. Not allowed while Flush is running.
+  void AppendFrame(const Frame& frame);
+  size_t GetOutputBytes() const;
+  // Returns when the kernel has accepted the whole output buffer.
+  Task<> Flush();
+
+  // A message is a frame whose header is a serialized value.
+  template <typename Message>
+  void AppendMessage(const Message& message) {
+    AppendFrame({SharedBytes(Serialize(message)), {}});
+  }
+  template <typename Message>
+  Task<Message> ReadMessage(std::string_view description) {
+    const Frame frame = co_await ReadFrame();
+    co_return Deserialize<Message>(frame.header.span(), description);
+  }
+
+  // Counts ciphertext, so it grows while a TLS record or a frame is still incomplete.
+  uint64_t GetReceivedBytes() const;
+  bool IsOpen() const { return close_reason_.empty(); }
+  // The peer reads end of file after the bytes that were flushed.
+  void ShutDownOutput();
+  // Pending and later operations fail with the first `reason`.
+  void Close(const std::string& reason);
+
+ private:
+  void CheckOpen() const;
+  void Encrypt(ByteSpan plaintext);
+  void EncryptStagedBytes();
+  Task<> WaitForSocket(asio::socket_base::wait_type type);
+  // Call after an OpenSSL function returned `result` <= 0. Throws unless it needs more input.
+  void CheckInputWanted(int result) const;
+
+  asio::ip::tcp::socket socket_;
+  asio::steady_timer timer_;
+  std::shared_ptr<SSL> ssl_;  // Reads from the socket, and writes to a memory buffer.
+  FrameDecoder decoder_;
+  Bytes staged_bytes_;  // Short pieces of plaintext that will share a TLS record.
+  std::string close_reason_;
+};
+
+using ConnectionPtr = std::shared_ptr<Connection>;
+
+}  // namespace farpipe

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/digest.h"
+#include "transport/connection.h"
+
+namespace farpipe {
+
+// Covers the handshake, the frames of protocol/ and the queries.
+inline constexpr uint32_t kProtocolVersion = 1;
+
+// The first message of every connection, from the client.
+struct Greeting {
+  enum class Purpose : uint8_t { kControl, kBulk, kQuery };
+  uint32_t protocol_version = kProtocolVersion;
+  Purpose purpose = Purpose::kControl;
+  uint64_t session_id = 0;  // Random; pairs a session's control and bulk connections.
+  FARPIPE_FIELDS(protocol_version, purpose, session_id)
+};
+
+// What two workers of one run must agree on.
+struct RunIdentity {
+  std::vector<std::string> definition;  // ListDefinition.
+  Digest numerics_fingerprint;
+  std::optional<Digest> data_digest;  // Unknown until a worker without data has met a peer.
+  FARPIPE_FIELDS(definition, numerics_fingerprint, data_digest)
+};
+
+// Sent by both ends of a control connection.
+struct Hello {
+  WorkerName name;
+  uint64_t incarnation = 0;
+  int64_t uptime_us = 0;  // Decides which of two workers with one name is the duplicate.
+  RunIdentity run;
+  FARPIPE_FIELDS(name, incarnation, uptime_us, run)
+};
+
+// The last message of each end. The worker with the smaller name sends its verdict second, so it
+// alone chooses between simultaneous dials.
+enum class Verdict : uint8_t {
+  kAccepted,
+  kAlreadyConnected,
+  kNameHeldByOlderWorker,
+  kNameHeldByNewerWorker,
+};
+
+// Throws MismatchError, naming `owner` (of `other`) and the difference, unless the runs are the
+// same. Then `local` adopts the data digest of `other` if it has none.
+void MergeRunIdentity(RunIdentity& local, const RunIdentity& other, std::string_view owner);
+
+// Reads the peer's protocol version. Throws MismatchError if it differs from ours.
+Task<> ReadProtocolVersion(Connection& connection);
+void CheckProtocolVersion(uint32_t peer_version);
+
+}  // namespace farpipe

@@ -1,0 +1,96 @@
+#include "transport/query.h"
+
+#include <algorithm>
+#include <optional>
+
+#include "transport/handshake.h"
+
+namespace farpipe {
+namespace {
+
+// How long a client may leave one frame of the reply unread, or the handler may take.
+constexpr Duration kServerTimeout = std::chrono::minutes(2);
+
+// Followed by frames whose payloads make up the body.
+struct ReplyHeader {
+  std::string error;
+  uint64_t body_bytes = 0;
+  FARPIPE_FIELDS(error, body_bytes)
+};
+
+Task<QueryReply> RunHandler(const QueryHandler& handler, SharedBytes request) {
+  struct PendingReply {
+    asio::steady_timer timer;
+    std::optional<QueryReply> reply;
+  };
+  const asio::any_io_executor executor = co_await asio::this_coro::executor;
+  const auto pending = std::make_shared<PendingReply>(
+      PendingReply{asio::steady_timer(executor, kServerTimeout), std::nullopt});
+  handler(request, [pending](QueryReply reply) {
+    pending->reply = std::move(reply);
+    pending->timer.cancel();
+  });
+  if (!pending->reply) {
+    asio::error_code cancelled;
+    co_await pending->timer.async_wait(asio::redirect_error(asio::use_awaitable, cancelled));
+  }
+  if (!pending->reply) throw Error("a query was not answered in time");
+  co_return *pending->reply;
+}
+
+Task<> RunClient(ConnectionPtr connection, const std::string& address, const TlsContext& context,
+                 const Frame& request, Duration timeout, Bytes& body) {
+  connection->SetTimeout(timeout);
+  co_await connection->ConnectSocket(address, std::string(), /*socket_buffer_bytes=*/0);
+  co_await connection->Authenticate(context, Connection::Role::kClient);
+  connection->AppendMessage(Greeting{.purpose = Greeting::Purpose::kQuery});
+  connection->AppendFrame(request);
+  co_await connection->Flush();
+  co_await ReadProtocolVersion(*connection);
+  const auto header = co_await connection->ReadMessage<ReplyHeader>("query reply");
+  if (!header.error.empty()) throw Error("{}", header.error);
+  while (body.size() < header.body_bytes) {
+    connection->SetTimeout(timeout);
+    const Frame frame = co_await connection->ReadFrame();
+    body.insert(body.end(), frame.payload.span().begin(), frame.payload.span().end());
+  }
+  connection->ClearTimeout();
+}
+
+}  // namespace
+
+Task<> ServeQuery(ConnectionPtr connection, QueryHandler handler) {
+  const Frame request = co_await connection->ReadFrame();
+  connection->ClearTimeout();
+  const QueryReply reply = co_await RunHandler(handler, request.header);
+  connection->AppendMessage(ReplyHeader{reply.error, reply.body.size()});
+  size_t offset = 0;
+  do {
+    const size_t size = std::min(kMaxFramePayloadBytes, reply.body.size() - offset);
+    if (size > 0) connection->AppendFrame({{}, reply.body.GetSlice(offset, size)});
+    offset += size;
+    connection->SetTimeout(kServerTimeout);
+    co_await connection->Flush();
+    co_await asio::post(co_await asio::this_coro::executor, asio::use_awaitable);
+  } while (offset < reply.body.size());
+}
+
+Bytes SendQuery(const std::string& address, const TlsContext& context, Bytes request,
+                Duration timeout) {
+  const Frame frame{SharedBytes(std::move(request)), {}};
+  Bytes body;
+  asio::io_context io_context;
+  const auto connection = std::make_shared<Connection>(asio::ip::tcp::socket(io_context));
+  SpawnTask(io_context.get_executor(),
+            RunClient(connection, address, context, frame, timeout, body));
+  try {
+    io_context.run();
+  } catch (const MismatchError& error) {
+    throw MismatchError("worker at {}: {}", address, error.what());
+  } catch (const Error& error) {
+    throw Error("worker at {}: {}", address, error.what());
+  }
+  return body;
+}
+
+}  // namespace farpipe

@@ -1,0 +1,29 @@
+#pragma once
+
+// The client channel: one request and one reply of any size per connection.
+
+#include <functional>
+#include <string>
+
+#include "transport/connection.h"
+
+namespace farpipe {
+
+struct QueryReply {
+  std::string error;  // Empty on success.
+  SharedBytes body;
+};
+
+// Must be called once, on the transport's thread.
+using QueryResponder = std::function<void(QueryReply)>;
+using QueryHandler = std::function<void(const SharedBytes& request, QueryResponder respond)>;
+
+// Answers the request that follows the greeting on `connection`.
+Task<> ServeQuery(ConnectionPtr connection, QueryHandler handler);
+
+// Blocks until the reply is complete. Throws Error, naming `address`, if the worker is unreachable,
+// has another secret, reports an error, or makes no progress for `timeout`.
+Bytes SendQuery(const std::string& address, const TlsContext& context, Bytes request,
+                Duration timeout);
+
+}  // namespace farpipe

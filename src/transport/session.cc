@@ -1,0 +1,134 @@
+#include "transport/session.h"
+
+#include <algorithm>
+
+namespace farpipe {
+namespace {
+
+constexpr int kHeartbeatsPerTimeout = 6;
+// Input on either connection proves that the peer is alive. One connection alone may be starved on
+// a congested link, and counts as broken only after this many peer timeouts.
+constexpr int kSingleConnectionTimeoutFactor = 20;
+// Bytes that a task encrypts or decrypts before other work can run.
+constexpr size_t kWriteBatchBytes = 64 << 10;
+constexpr size_t kReadBatchBytes = 256 << 10;
+
+}  // namespace
+
+Session::Session(const asio::any_io_executor& executor, ConnectionPtr control, ConnectionPtr bulk,
+                 Duration peer_timeout)
+    : executor_(executor),
+      control_{std::move(control), peer_timeout, TaskCondition(executor)},
+      bulk_{std::move(bulk), peer_timeout * kSingleConnectionTimeoutFactor,
+            TaskCondition(executor)} {}
+
+void Session::Start(Callbacks callbacks) {
+  callbacks_ = std::move(callbacks);
+  for (Channel* channel : {&control_, &bulk_}) {
+    channel->connection->ClearTimeout();
+    SpawnTask(executor_, WriteFrames(shared_from_this(), *channel));
+    SpawnTask(executor_, ReadFrames(shared_from_this(), *channel));
+  }
+}
+
+void Session::Send(Priority priority, Frame frame) {
+  FARPIPE_CHECK(!frame.header.empty());
+  EnqueueFrame(priority == Priority::kControl ? control_ : bulk_,
+               priority == Priority::kBackground ? 1 : 0, std::move(frame));
+}
+
+void Session::CheckLiveness(Duration elapsed) {
+  for (Channel* channel : {&control_, &bulk_}) {
+    const uint64_t received_bytes = channel->connection->GetReceivedBytes();
+    const bool has_input = std::exchange(channel->received_bytes, received_bytes) != received_bytes;
+    channel->time_since_input = has_input ? Duration() : channel->time_since_input + elapsed;
+    channel->time_since_output += elapsed;
+    if (channel->time_since_output >= channel->timeout / kHeartbeatsPerTimeout &&
+        channel->queues[0].empty()) {
+      EnqueueFrame(*channel, 0, Frame());
+    }
+  }
+  const auto [shorter, longer] = std::minmax(control_.time_since_input, bulk_.time_since_input);
+  if (shorter >= control_.timeout) {
+    Close(fmt::format("no input for {} ms", shorter.count() / 1000));
+  } else if (longer >= bulk_.timeout) {
+    Close(fmt::format("no input on one of two connections for {} ms", longer.count() / 1000));
+  }
+}
+
+void Session::Finish() {
+  control_.is_finishing = true;
+  control_.has_output.NotifyAll();
+}
+
+void Session::Close(const std::string& reason) {
+  if (!IsOpen()) return;
+  close_reason_ = reason;
+  for (Channel* channel : {&control_, &bulk_}) {
+    channel->connection->Close(reason);
+    channel->has_output.NotifyAll();
+  }
+  callbacks_.on_close();
+}
+
+Task<> Session::ReadFrames(std::shared_ptr<Session> /*self*/, Channel& channel) {
+  size_t batch_bytes = 0;
+  while (true) {
+    Frame frame;
+    try {
+      frame = co_await channel.connection->ReadFrame();
+    } catch (const Error& error) {
+      Close(error.what());
+    }
+    if (!IsOpen()) co_return;
+    if (!frame.header.empty()) callbacks_.on_frame(frame);
+    batch_bytes += GetEncodedSize(frame);
+    if (batch_bytes >= kReadBatchBytes) {
+      batch_bytes = 0;
+      co_await asio::post(executor_, asio::use_awaitable);
+    }
+  }
+}
+
+Task<> Session::WriteFrames(std::shared_ptr<Session> /*self*/, Channel& channel) {
+  try {
+    while (IsOpen()) {
+      FillOutputBuffer(channel);
+      if (channel.connection->GetOutputBytes() > 0) {
+        channel.time_since_output = {};
+        co_await channel.connection->Flush();
+        co_await asio::post(executor_, asio::use_awaitable);
+      } else if (channel.is_finishing) {
+        channel.connection->ShutDownOutput();
+        co_return;
+      } else {
+        co_await channel.has_output.Wait();
+      }
+    }
+  } catch (const Error& error) {
+    Close(error.what());
+  }
+}
+
+void Session::FillOutputBuffer(Channel& channel) {
+  for (std::deque<Frame>& queue : channel.queues) {
+    while (!queue.empty() && channel.connection->GetOutputBytes() < kWriteBatchBytes) {
+      channel.connection->AppendFrame(queue.front());
+      queued_bytes_ -= GetEncodedSize(queue.front());
+      queue.pop_front();
+    }
+  }
+}
+
+void Session::EnqueueFrame(Channel& channel, size_t queue_index, Frame frame) {
+  if (!IsOpen()) return;
+  queued_bytes_ += GetEncodedSize(frame);
+  if (queued_bytes_ > kMaxQueuedBytes) {
+    Close(fmt::format("more than {} bytes are waiting to be sent", kMaxQueuedBytes));
+    return;
+  }
+  channel.queues[queue_index].push_back(std::move(frame));
+  channel.has_output.NotifyAll();
+}
+
+}  // namespace farpipe

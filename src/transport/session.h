@@ -1,0 +1,68 @@
+#pragma once
+
+#include <array>
+#include <deque>
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "transport/connection.h"
+
+namespace farpipe {
+
+// Frames that may wait in one session. The protocol's own flow control stays far below this.
+inline constexpr size_t kMaxQueuedBytes = size_t{64} << 20;
+
+// The two connections to one peer. Control frames have a connection of their own, so neither the
+// socket buffers nor the lost packets of bulk data delay them.
+class Session : public std::enable_shared_from_this<Session> {
+ public:
+  struct Callbacks {
+    std::function<void(const Frame&)> on_frame;
+    // Called once, possibly from inside Send or Close. No frame follows.
+    std::function<void()> on_close;
+  };
+
+  Session(const asio::any_io_executor& executor, ConnectionPtr control, ConnectionPtr bulk,
+          Duration peer_timeout);
+
+  void Start(Callbacks callbacks);
+  // `frame.header` must not be empty: an empty frame is a heartbeat.
+  void Send(Priority priority, Frame frame);
+  // Sends heartbeats, and closes the session if the peer is silent. `elapsed` is the time since the
+  // last call, without the time in which this process did not run.
+  void CheckLiveness(Duration elapsed);
+  // Sends the queued control frames and then end of file, to which the peer responds by closing.
+  void Finish();
+  void Close(const std::string& reason);
+
+  bool IsOpen() const { return close_reason_.empty(); }
+  const std::string& close_reason() const { return close_reason_; }
+
+ private:
+  struct Channel {
+    ConnectionPtr connection;
+    Duration timeout;
+    TaskCondition has_output;
+    std::array<std::deque<Frame>, 2> queues;  // In order of priority.
+    bool is_finishing = false;
+    uint64_t received_bytes = 0;  // At the last CheckLiveness.
+    Duration time_since_input{};
+    Duration time_since_output{};
+  };
+
+  // `self` keeps the session alive.
+  Task<> ReadFrames(std::shared_ptr<Session> self, Channel& channel);
+  Task<> WriteFrames(std::shared_ptr<Session> self, Channel& channel);
+  void FillOutputBuffer(Channel& channel);
+  void EnqueueFrame(Channel& channel, size_t queue_index, Frame frame);
+
+  asio::any_io_executor executor_;
+  Channel control_;
+  Channel bulk_;
+  Callbacks callbacks_;
+  size_t queued_bytes_ = 0;
+  std::string close_reason_;
+};
+
+}  // namespace farpipe

@@ -1,0 +1,89 @@
+#include "transport/socket.h"
+
+#include <netinet/tcp.h>
+#include <sys/socket.h>
+
+#include "base/error.h"
+
+namespace farpipe {
+namespace {
+
+using asio::ip::tcp;
+
+// Bytes that the kernel has accepted cannot be overtaken by a frame of higher priority. This much
+// keeps a 200 Mbit/s link busy for 5 ms while the event loop waits for a core.
+constexpr int kMaxUnsentBytes = 128 << 10;
+
+void SetSocketOption(int descriptor, int level, int name, int value) {
+  setsockopt(descriptor, level, name, &value, sizeof(value));
+}
+
+}  // namespace
+
+tcp::acceptor OpenListener(const asio::any_io_executor& executor, const Address& address,
+                           int socket_buffer_bytes) {
+  try {
+    const tcp::endpoint endpoint =
+        *tcp::resolver(executor).resolve(address.host, std::to_string(address.port)).begin();
+    tcp::acceptor acceptor(executor, endpoint.protocol());
+    acceptor.set_option(tcp::acceptor::reuse_address(true));
+    // Accepted sockets inherit the options.
+    ConfigureSocket(acceptor.native_handle(), socket_buffer_bytes);
+    acceptor.bind(endpoint);
+    acceptor.listen();
+    return acceptor;
+  } catch (const asio::system_error& error) {
+    throw Error("cannot listen on {}: {}", FormatAddress(address), error.code().message());
+  }
+}
+
+void ConfigureSocket(int descriptor, int socket_buffer_bytes) {
+  // A kernel that refuses BBR keeps its default, which is slower on lossy links.
+  constexpr std::string_view kCongestionControl = "bbr";
+  setsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, kCongestionControl.data(),
+             kCongestionControl.size());
+  SetSocketOption(descriptor, IPPROTO_TCP, TCP_NODELAY, 1);
+  SetSocketOption(descriptor, IPPROTO_TCP, TCP_NOTSENT_LOWAT, kMaxUnsentBytes);
+  if (socket_buffer_bytes > 0) {
+    SetSocketOption(descriptor, SOL_SOCKET, SO_SNDBUF, socket_buffer_bytes);
+    SetSocketOption(descriptor, SOL_SOCKET, SO_RCVBUF, socket_buffer_bytes);
+  }
+}
+
+Task<std::vector<tcp::endpoint>> ResolveAddress(Address address) {
+  asio::error_code error;
+  const asio::ip::address ip_address = asio::ip::make_address(address.host, error);
+  if (!error) co_return std::vector<tcp::endpoint>(1, tcp::endpoint(ip_address, address.port));
+
+  tcp::resolver resolver(co_await asio::this_coro::executor);
+  const std::string port = std::to_string(address.port);
+  const tcp::resolver::results_type results = co_await resolver.async_resolve(
+      address.host, port, asio::redirect_error(asio::use_awaitable, error));
+  if (error) throw Error("cannot resolve {}: {}", address.host, error.message());
+  co_return std::vector<tcp::endpoint>(results.begin(), results.end());
+}
+
+Task<> OpenProxyTunnel(tcp::socket& socket, std::string address) {
+  constexpr size_t kMaxResponseBytes = 8192;
+  const std::string request = fmt::format("CONNECT {0} HTTP/1.1\r\nHost: {0}\r\n\r\n", address);
+  asio::error_code error;
+  auto token = asio::redirect_error(asio::use_awaitable, error);
+  co_await asio::async_write(socket, asio::buffer(request), token);
+  // A TLS server sends nothing before the client does, so this cannot read into the tunnel.
+  std::string response;
+  if (!error) {
+    co_await asio::async_read_until(socket, asio::dynamic_buffer(response, kMaxResponseBytes),
+                                    "\r\n\r\n", token);
+  }
+  if (error) throw Error("the proxy did not answer: {}", error.message());
+  const std::string status_line = response.substr(0, response.find('\r'));
+  if (!status_line.starts_with("HTTP/1.1 200") && !status_line.starts_with("HTTP/1.0 200")) {
+    throw Error("the proxy answered: {}", status_line);
+  }
+}
+
+std::string FormatEndpoint(const tcp::endpoint& endpoint) {
+  return FormatAddress({endpoint.address().to_string(), endpoint.port()});
+}
+
+}  // namespace farpipe

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "transport/address.h"
+#include "transport/asio.h"
+
+namespace farpipe {
+
+// Throws Error if `address` cannot be resolved or bound.
+asio::ip::tcp::acceptor OpenListener(const asio::any_io_executor& executor, const Address& address,
+                                     int socket_buffer_bytes);
+
+// Sets the options of every connection. `socket_buffer_bytes` 0 leaves the sizes to the kernel.
+void ConfigureSocket(int descriptor, int socket_buffer_bytes);
+
+Task<std::vector<asio::ip::tcp::endpoint>> ResolveAddress(Address address);
+
+// Asks the HTTP proxy at the other end of `socket` for a tunnel to `address`. Throws Error.
+Task<> OpenProxyTunnel(asio::ip::tcp::socket& socket, std::string address);
+
+std::string FormatEndpoint(const asio::ip::tcp::endpoint& endpoint);
+
+}  // namespace farpipe

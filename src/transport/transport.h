@@ -1,0 +1,125 @@
+#pragma once
+
+#include <chrono>
+#include <functional>
+#include <map>
+#include <memory>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "transport/handshake.h"
+#include "transport/query.h"
+#include "transport/session.h"
+
+namespace farpipe {
+
+struct TransportOptions {
+  WorkerName name;
+  uint64_t incarnation = 0;
+  std::string listen_address;
+  std::string secret;
+  RunIdentity run;
+  Duration peer_timeout{};
+  int socket_buffer_bytes = 0;
+  std::string proxy_address;                 // An HTTP CONNECT proxy for dialling, or empty.
+  std::set<std::string> no_proxy_addresses;  // Dialled directly.
+};
+
+enum class ConnectFailure : uint8_t {
+  kUnreachable,  // A later attempt may succeed.
+  kMismatch,     // The worker there has another secret, run or protocol version.
+  kSelf,         // The address leads to this process.
+};
+
+// No method is called from inside a method of Transport.
+class TransportListener {
+ public:
+  virtual ~TransportListener() = default;
+
+  // Per peer, opened and closed alternate, and frames come only between them.
+  virtual void OnSessionOpened(const WorkerName& peer) = 0;
+  virtual void OnSessionClosed(const WorkerName& peer, const std::string& reason) = 0;
+  virtual void OnFrame(const WorkerName& peer, const Frame& frame) = 0;
+  virtual void OnConnectFailed(const std::string& address, ConnectFailure failure,
+                               const std::string& reason) = 0;
+  // An incoming connection had another secret, run or protocol version.
+  virtual void OnClientRefused(const std::string& host, const std::string& reason) = 0;
+  // A worker that started earlier has this worker's name and is alive.
+  virtual void OnNameTaken(const std::string& reason) = 0;
+  virtual void OnQuery(const SharedBytes& request, QueryResponder respond) = 0;
+};
+
+// Authenticated sessions with other workers, at most one per peer. Runs on the one thread that runs
+// `io_context`, which must not run again after the transport is destroyed.
+class Transport {
+ public:
+  // Starts listening. Throws Error.
+  Transport(asio::io_context& io_context, TransportOptions options, TransportListener& listener);
+
+  // The contracts are those of Host.
+  void Connect(const std::string& address);
+  void Disconnect(const WorkerName& peer);
+  void Send(const WorkerName& peer, Priority priority, Frame frame);
+
+  // Stops listening and dialling, delivers the queued control frames, and closes every session.
+  void Finish();
+  size_t GetSessionCount() const { return peers_.size(); }
+
+  uint16_t GetListenPort() const { return listen_port_; }
+  // Has a data digest from the first session on.
+  const RunIdentity& GetRunIdentity() const { return options_.run; }
+
+ private:
+  using Clock = std::chrono::steady_clock;
+
+  struct Peer {
+    std::shared_ptr<Session> session;
+    uint64_t incarnation = 0;
+    Clock::time_point start_time;
+  };
+
+  // In transport.cc: the open sessions.
+  Task<> CheckLivenessPeriodically();
+  // Returns false if `condition` is still false after `timeout` of running time.
+  Task<bool> WaitUntil(const std::function<bool()>& condition, Duration timeout);
+  const Peer* FindOpenPeer(const WorkerName& name) const;
+  void OpenSession(const WorkerName& name, Peer peer);
+  void ReportClosedSession(const WorkerName& name);
+
+  // In transport_handshake.cc: from a socket to a session.
+  Task<> AcceptConnections();
+  Task<> ServeConnection(asio::ip::tcp::socket socket);
+  Task<> DialPeer(std::string address);
+  Task<> DialOnce(std::string address);
+  Task<> DialBulkConnection(std::string address, uint64_t session_id);
+  Task<ConnectionPtr> ConnectSocket(std::string address);
+  Task<> GreetServer(ConnectionPtr connection, Greeting::Purpose purpose, uint64_t session_id);
+  void AppendHello(Connection& connection) const;
+  void AddBulkConnection(uint64_t session_id, ConnectionPtr connection);
+  // Returns the peer's name. No session is open if the peer is this process or already connected.
+  Task<WorkerName> NegotiateSession(ConnectionPtr control, uint64_t session_id);
+  Task<Verdict> WaitForNameRelease(const WorkerName& name, const Peer& candidate);
+  Task<Verdict> ReadVerdict(Connection& control, const WorkerName& peer);
+  Duration GetHandshakeTimeout() const;
+
+  const asio::any_io_executor executor_;
+  TransportOptions options_;
+  TransportListener& listener_;
+  const TlsContext tls_context_;
+  asio::ip::tcp::acceptor acceptor_;
+  const uint16_t listen_port_;
+  const Clock::time_point start_time_ = Clock::now();
+
+  // Includes closed sessions until the listener has been told.
+  std::map<WorkerName, Peer> peers_;
+  std::map<std::string, WorkerName> names_by_address_;
+  std::set<std::string> dialling_addresses_;
+  std::map<uint64_t, ConnectionPtr> unpaired_bulk_connections_;    // By session ID.
+  std::map<uint64_t, ConnectionPtr> unauthenticated_connections_;  // By order of arrival.
+  uint64_t accepted_count_ = 0;
+  Duration running_time_{};  // Excludes the time in which this process was paused.
+  TaskCondition state_changed_;
+};
+
+}  // namespace farpipe

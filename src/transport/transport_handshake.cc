@@ -1,0 +1,222 @@
+// The half of Transport that turns sockets into sessions. docs/formats.md lists the messages.
+
+#include <algorithm>
+#include <random>
+
+#include "transport/socket.h"
+#include "transport/transport.h"
+
+namespace farpipe {
+namespace {
+
+using asio::ip::tcp;
+
+// Beyond this the oldest is closed, so clients without the secret cannot lock others out.
+constexpr size_t kMaxUnauthenticatedConnections = 1024;
+constexpr Duration kRetryInterval = std::chrono::milliseconds(100);
+// The session of a dead process closes within one peer timeout; one that outlasts this many belongs
+// to a live process.
+constexpr int kNameReleaseTimeoutFactor = 2;
+
+uint64_t GenerateSessionId() {
+  std::random_device device;
+  return std::uniform_int_distribution<uint64_t>()(device);
+}
+
+}  // namespace
+
+Task<> Transport::AcceptConnections() {
+  while (acceptor_.is_open()) {
+    asio::error_code error;
+    tcp::socket socket =
+        co_await acceptor_.async_accept(asio::redirect_error(asio::use_awaitable, error));
+    if (error) {
+      co_await SleepFor(kRetryInterval);  // For example, no descriptor is free.
+    } else {
+      SpawnTask(executor_, ServeConnection(std::move(socket)));
+    }
+  }
+}
+
+Task<> Transport::ServeConnection(tcp::socket socket) {
+  asio::error_code ignored;
+  const std::string client_host = socket.remote_endpoint(ignored).address().to_string();
+  const auto connection = std::make_shared<Connection>(std::move(socket));
+  connection->SetTimeout(GetHandshakeTimeout());
+  if (unauthenticated_connections_.size() >= kMaxUnauthenticatedConnections) {
+    unauthenticated_connections_.extract(unauthenticated_connections_.begin())
+        .mapped()
+        ->Close("too many unauthenticated connections");
+  }
+  const uint64_t arrival_index = accepted_count_++;
+  unauthenticated_connections_.emplace(arrival_index, connection);
+  try {
+    co_await connection->Authenticate(tls_context_, Connection::Role::kServer);
+    unauthenticated_connections_.erase(arrival_index);
+    const auto greeting = co_await connection->ReadMessage<Greeting>("greeting");
+    if (greeting.purpose == Greeting::Purpose::kBulk) {
+      AddBulkConnection(greeting.session_id, connection);
+      co_return;
+    }
+    connection->AppendMessage(kProtocolVersion);
+    if (greeting.purpose == Greeting::Purpose::kControl) AppendHello(*connection);
+    co_await connection->Flush();
+    CheckProtocolVersion(greeting.protocol_version);
+    if (greeting.purpose == Greeting::Purpose::kControl) {
+      co_await NegotiateSession(connection, greeting.session_id);
+    } else {
+      const QueryHandler handler = std::bind_front(&TransportListener::OnQuery, &listener_);
+      co_await ServeQuery(connection, handler);
+    }
+  } catch (const MismatchError& error) {
+    listener_.OnClientRefused(client_host, error.what());
+  } catch (const Error&) {
+    // The client learns of the failure, and reports it.
+  }
+  unauthenticated_connections_.erase(arrival_index);
+}
+
+Task<> Transport::DialPeer(std::string address) {
+  std::optional<ConnectFailure> failure;
+  std::string reason;
+  try {
+    while (!failure) {
+      co_await DialOnce(address);
+      const WorkerName name = names_by_address_.at(address);
+      if (name == options_.name) failure = ConnectFailure::kSelf;
+      if (failure || peers_.contains(name)) break;
+      // The peer prefers a session that it dialled, or one that it has not yet found broken.
+      co_await SleepFor(kRetryInterval);
+      if (peers_.contains(name)) break;
+    }
+  } catch (const MismatchError& error) {
+    failure = ConnectFailure::kMismatch;
+    reason = error.what();
+  } catch (const Error& error) {
+    failure = ConnectFailure::kUnreachable;
+    reason = error.what();
+  }
+  dialling_addresses_.erase(address);
+  if (failure) listener_.OnConnectFailed(address, *failure, reason);
+}
+
+Task<> Transport::DialOnce(std::string address) {
+  const uint64_t session_id = GenerateSessionId();
+  const ConnectionPtr control = co_await ConnectSocket(address);
+  SpawnTask(executor_, DialBulkConnection(address, session_id));
+  co_await GreetServer(control, Greeting::Purpose::kControl, session_id);
+  co_await ReadProtocolVersion(*control);
+  const WorkerName name = co_await NegotiateSession(control, session_id);
+  names_by_address_[address] = name;
+}
+
+Task<> Transport::DialBulkConnection(std::string address, uint64_t session_id) {
+  try {
+    const ConnectionPtr bulk = co_await ConnectSocket(address);
+    co_await GreetServer(bulk, Greeting::Purpose::kBulk, session_id);
+    AddBulkConnection(session_id, bulk);
+  } catch (const Error&) {
+    // The task of the control connection fails too, and reports it.
+  }
+}
+
+Task<ConnectionPtr> Transport::ConnectSocket(std::string address) {
+  const auto connection = std::make_shared<Connection>(tcp::socket(executor_));
+  const std::string proxy =
+      options_.no_proxy_addresses.contains(address) ? "" : options_.proxy_address;
+  // Short, because a new attempt finds a healed link sooner than TCP's exponential backoff does.
+  connection->SetTimeout(GetHandshakeTimeout() / 3);
+  co_await connection->ConnectSocket(address, proxy, options_.socket_buffer_bytes);
+  connection->SetTimeout(GetHandshakeTimeout());
+  co_return connection;
+}
+
+Task<> Transport::GreetServer(ConnectionPtr connection, Greeting::Purpose purpose,
+                              uint64_t session_id) {
+  co_await connection->Authenticate(tls_context_, Connection::Role::kClient);
+  connection->AppendMessage(Greeting{.purpose = purpose, .session_id = session_id});
+  if (purpose == Greeting::Purpose::kControl) AppendHello(*connection);
+  co_await connection->Flush();
+}
+
+void Transport::AppendHello(Connection& connection) const {
+  const auto uptime = std::chrono::duration_cast<Duration>(Clock::now() - start_time_);
+  connection.AppendMessage(
+      Hello{options_.name, options_.incarnation, uptime.count(), options_.run});
+}
+
+void Transport::AddBulkConnection(uint64_t session_id, ConnectionPtr connection) {
+  unpaired_bulk_connections_.emplace(session_id, std::move(connection));
+  state_changed_.NotifyAll();
+}
+
+Task<WorkerName> Transport::NegotiateSession(ConnectionPtr control, uint64_t session_id) {
+  const auto hello = co_await control->ReadMessage<Hello>("hello");
+  if (hello.name == options_.name && hello.incarnation == options_.incarnation) {
+    co_return hello.name;
+  }
+  Peer peer{nullptr, hello.incarnation, Clock::now() - Duration(hello.uptime_us)};
+  MergeRunIdentity(options_.run, hello.run, "worker " + hello.name);
+  if (hello.name == options_.name) {
+    const std::string reason = fmt::format("another worker is named {}", hello.name);
+    if (peer.start_time < start_time_) listener_.OnNameTaken(reason);
+    throw Error("{}", reason);
+  }
+  if (!options_.run.data_digest) {
+    throw Error("neither this worker nor {} has met a worker of stage 0 yet", hello.name);
+  }
+
+  const std::function<bool()> has_bulk = [this, session_id] {
+    return unpaired_bulk_connections_.contains(session_id);
+  };
+  if (!co_await WaitUntil(has_bulk, GetHandshakeTimeout() / 2)) {
+    throw Error("the second connection was not established");
+  }
+  const ConnectionPtr bulk = unpaired_bulk_connections_.extract(session_id).mapped();
+  control->SetTimeout(GetHandshakeTimeout());
+  bulk->ClearTimeout();
+
+  const bool is_arbiter = options_.name < hello.name;
+  if (is_arbiter) co_await ReadVerdict(*control, hello.name);
+  Verdict verdict = co_await WaitForNameRelease(hello.name, peer);
+  if (is_arbiter && verdict == Verdict::kAccepted && FindOpenPeer(hello.name) != nullptr) {
+    verdict = Verdict::kAlreadyConnected;
+  }
+  control->AppendMessage(verdict);
+  // The arbiter must not wait between its decision and OpenSession; the session flushes for it.
+  if (!is_arbiter || verdict != Verdict::kAccepted) co_await control->Flush();
+  if (verdict > Verdict::kAlreadyConnected) throw Error("two workers are named {}", hello.name);
+  if (!is_arbiter) verdict = co_await ReadVerdict(*control, hello.name);
+  if (verdict == Verdict::kAccepted) {
+    peer.session = std::make_shared<Session>(executor_, control, bulk, options_.peer_timeout);
+    OpenSession(hello.name, std::move(peer));
+  }
+  co_return hello.name;
+}
+
+Task<Verdict> Transport::WaitForNameRelease(const WorkerName& name, const Peer& candidate) {
+  const std::function<bool()> is_released = [&] {
+    const Peer* holder = FindOpenPeer(name);
+    return holder == nullptr || holder->incarnation == candidate.incarnation;
+  };
+  if (co_await WaitUntil(is_released, kNameReleaseTimeoutFactor * options_.peer_timeout)) {
+    co_return Verdict::kAccepted;
+  }
+  co_return FindOpenPeer(name)->start_time < candidate.start_time ? Verdict::kNameHeldByOlderWorker
+                                                                  : Verdict::kNameHeldByNewerWorker;
+}
+
+Task<Verdict> Transport::ReadVerdict(Connection& control, const WorkerName& peer) {
+  const auto verdict = co_await control.ReadMessage<Verdict>("verdict");
+  if (verdict <= Verdict::kAlreadyConnected) co_return verdict;
+  const std::string reason =
+      fmt::format("{} is connected to another worker named {}", peer, options_.name);
+  if (verdict == Verdict::kNameHeldByOlderWorker) listener_.OnNameTaken(reason);
+  throw Error("{}", reason);
+}
+
+Duration Transport::GetHandshakeTimeout() const {
+  return std::max<Duration>(std::chrono::seconds(6), 4 * options_.peer_timeout);
+}
+
+}  // namespace farpipe

@@ -1,0 +1,150 @@
+#include <future>
+
+#include "transport/test_peer.h"
+
+namespace farpipe {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+Frame CreateFrame(int identifier, size_t payload_bytes = 0) {
+  return {SharedBytes(Serialize(identifier)), SharedBytes(Bytes(payload_bytes, identifier))};
+}
+
+int GetIdentifier(const Frame& frame) { return Deserialize<int>(frame.header.span(), "header"); }
+
+class SocketBufferTest : public TransportTest, public testing::WithParamInterface<int> {};
+
+TEST_P(SocketBufferTest, BothSidesSendAtOnceAndFramesArriveInOrder) {
+  std::array<TestPeer*, 2> peers{};
+  for (size_t index = 0; index < peers.size(); ++index) {
+    TransportOptions options = CreateOptions(std::to_string(index));
+    options.socket_buffer_bytes = GetParam();
+    peers[index] = &AddPeer(options);
+  }
+  ConnectPeers(*peers[0], *peers[1]);
+  constexpr int kFrameCount = 33;
+  for (int identifier = 0; identifier < kFrameCount; ++identifier) {
+    peers[0]->transport.Send("1", Priority::kData, CreateFrame(identifier, identifier * 4096));
+    peers[1]->transport.Send("0", Priority::kControl, CreateFrame(identifier, identifier * 4096));
+  }
+  for (TestPeer* peer : peers) {
+    ASSERT_TRUE(RunUntil([&] { return peer->frames.size() == kFrameCount; })) << peer->last_reason;
+    for (int identifier = 0; identifier < kFrameCount; ++identifier) {
+      const Frame& frame = peer->frames[identifier];
+      EXPECT_EQ(GetIdentifier(frame), identifier);
+      EXPECT_TRUE(AsText(frame.payload.span()) == std::string(identifier * 4096UL, identifier));
+    }
+  }
+}
+INSTANTIATE_TEST_SUITE_P(Sizes, SocketBufferTest, testing::Values(0, 1, 4096));
+
+TEST_F(TransportTest, HigherPrioritiesOvertakeQueuedFrames) {
+  TestPeer& sender = AddPeer("a");
+  TestPeer& receiver = AddPeer("b");
+  ConnectPeers(sender, receiver);
+  receiver.is_paused = true;
+  constexpr int kBackgroundCount = 200;
+  for (int index = 0; index < kBackgroundCount; ++index) {
+    sender.transport.Send("b", Priority::kBackground, CreateFrame(2, kMaxFramePayloadBytes));
+  }
+  sender.io_context.poll();  // Fills the socket.
+  sender.transport.Send("b", Priority::kData, CreateFrame(1));
+  sender.transport.Send("b", Priority::kControl, CreateFrame(0));
+  receiver.is_paused = false;
+  ASSERT_TRUE(RunUntil([&] { return receiver.frames.size() == kBackgroundCount + 2; }));
+  std::map<int, int> last_index;
+  for (int index = 0; index < kBackgroundCount + 2; ++index) {
+    last_index[GetIdentifier(receiver.frames[index])] = index;
+  }
+  EXPECT_LT(last_index[0], 20);
+  EXPECT_LT(last_index[1], 20);
+}
+
+TEST_F(TransportTest, IdleSessionStaysOpenAndSilentOneCloses) {
+  TestPeer& first = AddPeer("a");
+  TestPeer& second = AddPeer("b");
+  ConnectPeers(first, second);
+  RunFor(1s);
+  EXPECT_THAT(first.events, ElementsAre("opened b"));
+  second.is_paused = true;
+  ASSERT_TRUE(RunUntil([&] { return first.open_peers.empty(); }));
+  EXPECT_THAT(first.last_reason, HasSubstr("no input for"));
+  second.is_paused = false;
+  ASSERT_TRUE(RunUntil([&] { return second.open_peers.empty(); }));
+  ConnectPeers(second, first);
+}
+
+TEST_F(TransportTest, OwnPauseIsNotThePeersSilence) {
+  TestPeer& first = AddPeer("a");
+  TestPeer& second = AddPeer("b");
+  ConnectPeers(first, second);
+  std::this_thread::sleep_for(1s);
+  RunFor(200ms);
+  EXPECT_THAT(first.events, ElementsAre("opened b"));
+  EXPECT_THAT(second.events, ElementsAre("opened a"));
+}
+
+TEST_F(TransportTest, QueuePastItsLimitClosesTheSession) {
+  TestPeer& sender = AddPeer("a");
+  TestPeer& receiver = AddPeer("b");
+  ConnectPeers(sender, receiver);
+  const Frame frame = CreateFrame(0, kMaxFramePayloadBytes);
+  for (size_t bytes = 0; bytes < kMaxQueuedBytes; bytes += kMaxFramePayloadBytes) {
+    sender.transport.Send("b", Priority::kData, frame);
+  }
+  EXPECT_THAT(sender.events, ElementsAre("opened b"));  // No call from inside Send.
+  ASSERT_TRUE(RunUntil([&] { return sender.open_peers.empty() && receiver.open_peers.empty(); }));
+  EXPECT_THAT(sender.last_reason, HasSubstr("waiting to be sent"));
+}
+
+TEST_F(TransportTest, FinishDeliversQueuedControlFrames) {
+  TestPeer& sender = AddPeer("a");
+  TestPeer& receiver = AddPeer("b");
+  ConnectPeers(sender, receiver);
+  for (int index = 0; index < 50; ++index) {
+    sender.transport.Send("b", Priority::kControl, CreateFrame(index, kMaxFramePayloadBytes));
+  }
+  sender.transport.Finish();
+  ASSERT_TRUE(RunUntil([&] { return sender.transport.GetSessionCount() == 0; }));
+  EXPECT_EQ(receiver.frames.size(), 50);
+}
+
+class QueryTest : public TransportTest {
+ protected:
+  Bytes RunQuery(const TestPeer& server, std::string_view secret) {
+    const TlsContext context(secret);
+    std::future<Bytes> reply = std::async(std::launch::async, [&] {
+      return SendQuery(server.GetAddress(), context, Bytes{1, 2, 3}, 5s);
+    });
+    RunUntil([&] { return reply.wait_for(0s) == std::future_status::ready; });
+    return reply.get();
+  }
+};
+
+TEST_F(QueryTest, ReturnsRepliesOfAnySize) {
+  TestPeer& server = AddPeer("a");
+  for (const size_t size : {size_t{0}, kMaxFramePayloadBytes, kMaxQueuedBytes + 5}) {
+    server.query_handler = [&](const SharedBytes& request, const QueryResponder& respond) {
+      const SharedBytes body(Bytes(size, request.span()[2]));
+      asio::post(server.io_context, [respond, body] { respond({"", body}); });
+    };
+    EXPECT_TRUE(RunQuery(server, kTestSecret) == Bytes(size, 3));
+  }
+}
+
+TEST_F(QueryTest, ReportsErrorsAndNeedsTheSecret) {
+  TestPeer& server = AddPeer("a");
+  server.query_handler = [](const SharedBytes&, const QueryResponder& respond) {
+    respond({"no such step", {}});
+  };
+  EXPECT_THAT([&] { RunQuery(server, kTestSecret); },
+              testing::ThrowsMessage<Error>(HasSubstr("no such step")));
+  EXPECT_THAT([&] { RunQuery(server, "another secret"); },
+              testing::ThrowsMessage<MismatchError>(HasSubstr("the secrets differ")));
+}
+
+}  // namespace
+}  // namespace farpipe
