@@ -6,16 +6,16 @@
 
 #include "base/ids.h"
 #include "codec/layout.h"
+#include "kernels/matrix.h"
+#include "kernels/thread_pool.h"
 
 namespace farpipe {
-
-class ThreadPool;
 
 // The offsets E[ids] P of one microbatch, stored once per distinct token.
 struct AnchorOffsets {
   std::vector<int32_t> distinct_tokens;  // Ascending.
   std::vector<int32_t> row_to_distinct;  // For each row, an index into `distinct_tokens`.
-  std::vector<float> values;             // distinct_tokens.size() x hidden_size.
+  Matrix<float> values;                  // distinct_tokens.size() x hidden_size.
 
   // hidden += sign * offsets. A stage adds them (+1) to what it decodes and subtracts them (-1)
   // from what it encodes, on each boundary with BoundaryLayout::uses_anchors.
@@ -29,6 +29,9 @@ class Anchors {
   static constexpr float kInitialDeviation = 0.02F;  // Of the table's elements.
 
   Anchors(const PipelineShape& shape, int anchor_rank, uint64_t seed, Stage stage);
+
+  // P transposed: hidden_size x anchor_rank.
+  ConstMatrixView<float> GetExpansion() const;
 
   // `tokens` holds sequence_length + 1 IDs per sequence.
   AnchorOffsets ComputeOffsets(std::span<const float> table, std::span<const int32_t> tokens,
@@ -45,7 +48,7 @@ class Anchors {
  private:
   PipelineShape shape_;
   int anchor_rank_;
-  std::vector<float> expansion_;  // P transposed: hidden_size x anchor_rank.
+  std::vector<float> expansion_;
 };
 
 }  // namespace farpipe

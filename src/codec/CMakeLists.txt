@@ -1,0 +1,1 @@
+farpipe_add_library(codec farpipe_optimizer)

@@ -1,0 +1,213 @@
+#include "codec/layout.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+#include <optional>
+
+#include "codec/codec_context.h"
+#include "codec/codec_version.h"
+#include "codec/feedback.h"
+#include "codec/recipe.h"
+
+namespace farpipe {
+namespace {
+
+// Transport framing, TLS records and the protocol's requests, per message, version or feedback.
+constexpr double kTransportSizeBytes = 250;
+constexpr double kTransportFraction = 0.002;
+
+// Versions and feedback have 16-bit elements where the ratio is not enforced.
+constexpr int kPreciseSyncBits = 16;
+constexpr int kCompactSyncBits = 8;
+
+// Fills in the sizes and ratios of a layout whose other fields are set.
+void MeasureLayout(const PipelineShape& shape, BoundaryLayout& layout) {
+  const CodecContext context{shape, layout};
+  layout.forward.message_size_bytes =
+      kEnvelopeSizeBytes + ComputePackedSizeBytes(shape.GetTokenCount(), GetTokenBitCount(shape)) +
+      context.directions[kForward].quantizer->GetPayloadSizeBytes();
+  layout.backward.message_size_bytes =
+      kEnvelopeSizeBytes + context.directions[kBackward].quantizer->GetPayloadSizeBytes();
+  layout.forward.sync_size_bytes = ComputeVersionSizeBytes(context);
+  layout.backward.sync_size_bytes = ComputeFeedbackSizeBytes(context);
+  const auto add_transport = [](size_t size_bytes) {
+    return static_cast<double>(size_bytes) * (1 + kTransportFraction) + kTransportSizeBytes;
+  };
+  for (DirectionLayout* direction : {&layout.forward, &layout.backward}) {
+    const double sent_bytes = add_transport(direction->message_size_bytes) +
+                              add_transport(direction->sync_size_bytes) / shape.microbatch_count;
+    direction->ratio = 2.0 * shape.hidden_size * shape.GetRowCount() / sent_bytes;
+  }
+}
+
+// Returns the boundary's own settings on top of the defaults.
+BoundarySettings MergeSettings(BoundarySettings merged, const BoundarySettings& own) {
+  // A ratio of its own replaces the sizes that the boundary would inherit.
+  if (own.ratio != 0)
+    merged = {.ratio = own.ratio,
+              .quantizer = merged.quantizer,
+              .backward_quantizer = merged.backward_quantizer};
+  if (!own.quantizer.empty()) merged.quantizer = own.quantizer;
+  if (!own.backward_quantizer.empty()) merged.backward_quantizer = own.backward_quantizer;
+  if (own.rank != 0) merged.rank = own.rank;
+  if (own.bits != 0) merged.bits = own.bits;
+  if (own.backward_bits != 0) merged.backward_bits = own.backward_bits;
+  return merged;
+}
+
+// Derives the layout of one compressed boundary.
+class BoundaryResolver {
+ public:
+  // `table` is the settings' TOML table, for error messages.
+  BoundaryResolver(const CompressionSettings& common, BoundarySettings settings,
+                   const PipelineShape& shape, std::string table)
+      : common_(common), settings_(std::move(settings)), shape_(shape), table_(std::move(table)) {
+    if (settings_.quantizer.empty()) settings_.quantizer = ChooseQuantizer(settings_);
+    if (settings_.backward_quantizer.empty()) settings_.backward_quantizer = settings_.quantizer;
+    if (settings_.backward_bits == 0) settings_.backward_bits = settings_.bits;
+    types_ = {&GetType("quantizer", settings_.quantizer),
+              &GetType("backward_quantizer", settings_.backward_quantizer)};
+    ValidateBits("bits", settings_.bits, *types_[kForward]);
+    ValidateBits("backward_bits", settings_.backward_bits, *types_[kBackward]);
+    if (settings_.rank < 0 || settings_.rank > shape.hidden_size) {
+      throw Error("{}.rank ({}) must be between 1 and model.hidden_size ({})", table_,
+                  settings_.rank, shape.hidden_size);
+    }
+  }
+
+  BoundaryLayout Resolve() const {
+    if (settings_.rank != 0 && settings_.bits != 0) {
+      return CreateLayout(settings_.rank, {settings_.bits, settings_.backward_bits},
+                          kPreciseSyncBits);
+    }
+    // Overheads can leave too few bits for the recipe's rank, above all with small batches.
+    const Recipe recipe = ChooseRecipe(settings_, shape_.hidden_size);
+    const int min_rank = std::max(settings_.rank, 1);
+    std::optional<BoundaryLayout> layout;
+    for (int rank = recipe.rank; rank >= min_rank; rank = GetNextLowerRank(rank)) {
+      layout = FitBits(rank);
+      if (layout && layout->forward.bits >= recipe.min_bits) break;
+    }
+    if (layout) return *layout;
+    const BoundaryLayout smallest = CreateLayout(min_rank, GetMinBits(), kCompactSyncBits);
+    throw Error(
+        "{}.ratio ({:g}) cannot be met: with token IDs, headers and codec synchronization, rank {} "
+        "at {:g} bits reaches only {:.2f}. Lower the ratio, raise the tokens per step, or set both "
+        "{}.rank and {}.bits",
+        table_, settings_.ratio, min_rank, smallest.forward.bits,
+        std::min(smallest.forward.ratio, smallest.backward.ratio), table_, table_);
+  }
+
+ private:
+  using Bits = std::array<double, 2>;
+
+  const QuantizerType& GetType(std::string_view key, const std::string& name) const {
+    if (const QuantizerType* type = FindQuantizerType(name)) return *type;
+    std::vector<std::string_view> names;
+    for (const QuantizerType& type : ListQuantizerTypes()) names.push_back(type.name);
+    throw Error("{}.{} (\"{}\") must be one of: {}", table_, key, name, fmt::join(names, ", "));
+  }
+
+  void ValidateBits(std::string_view key, double bits, const QuantizerType& type) const {
+    if (bits == 0) return;
+    if (!(bits >= type.min_bits && bits <= type.max_bits)) {
+      throw Error("{}.{} ({:g}) must be between {:g} and {:g} for the {} quantizer", table_, key,
+                  bits, type.min_bits, type.max_bits, type.name);
+    }
+    if (type.bits_increment == 1 && bits != std::floor(bits)) {
+      throw Error("{}.{} ({:g}) must be an integer for the {} quantizer", table_, key, bits,
+                  type.name);
+    }
+  }
+
+  Bits GetMinBits() const {
+    return {settings_.bits != 0 ? settings_.bits : types_[kForward]->min_bits,
+            settings_.backward_bits != 0 ? settings_.backward_bits : types_[kBackward]->min_bits};
+  }
+
+  BoundaryLayout CreateLayout(int rank, const Bits& bits, int sync_bits) const {
+    BoundaryLayout layout{.rank = rank,
+                          .sync_bits = sync_bits,
+                          .learn_projector = common_.learn_projector && rank < shape_.hidden_size,
+                          .uses_anchors = common_.anchors,
+                          .forward = {settings_.quantizer, bits[kForward]},
+                          .backward = {settings_.backward_quantizer, bits[kBackward]}};
+    MeasureLayout(shape_, layout);
+    return layout;
+  }
+
+  bool MeetsRatio(int rank, const Bits& bits) const {
+    const BoundaryLayout layout = CreateLayout(rank, bits, kCompactSyncBits);
+    return std::min(layout.forward.ratio, layout.backward.ratio) >= settings_.ratio;
+  }
+
+  // Returns the layout with the most bits that meet the ratio at `rank`, if any do.
+  std::optional<BoundaryLayout> FitBits(int rank) const {
+    Bits bits = GetMinBits();
+    if (!MeetsRatio(rank, bits)) return std::nullopt;
+    for (const DirectionIndex index : kDirectionIndices) {
+      if ((index == kForward ? settings_.bits : settings_.backward_bits) != 0) continue;
+      const QuantizerType& type = *types_.at(index);
+      for (double increment = 8; increment >= type.bits_increment; increment /= 2) {
+        Bits trial = bits;
+        trial.at(index) += increment;
+        if (trial.at(index) <= type.max_bits && MeetsRatio(rank, trial)) bits = trial;
+      }
+    }
+    return CreateLayout(rank, bits, kCompactSyncBits);
+  }
+
+  const CompressionSettings& common_;
+  BoundarySettings settings_;
+  const PipelineShape& shape_;
+  std::string table_;
+  std::array<const QuantizerType*, 2> types_{};
+};
+
+BoundaryLayout ResolveBoundary(const CompressionSettings& common, const PipelineShape& shape,
+                               int boundary) {
+  const auto own = common.boundaries.find(boundary);
+  const bool has_own = own != common.boundaries.end();
+  const BoundarySettings settings =
+      has_own ? MergeSettings(common.defaults, own->second) : common.defaults;
+  const std::string table =
+      has_own ? fmt::format("compression.boundary.{}", boundary) : "compression";
+  if (!(settings.ratio >= 1)) {
+    throw Error("{}.ratio ({:g}) must be at least 1", table, settings.ratio);
+  }
+  if (settings.ratio > 1) return BoundaryResolver(common, settings, shape, table).Resolve();
+  BoundaryLayout layout{.forward = {"bf16", 16}, .backward = {"bf16", 16}};
+  MeasureLayout(shape, layout);
+  return layout;
+}
+
+}  // namespace
+
+CompressionLayout ResolveCompression(const CompressionSettings& settings,
+                                     const PipelineShape& shape) {
+  const int boundary_count = shape.stage_count - 1;
+  for (const auto& [boundary, own] : settings.boundaries) {
+    if (boundary >= 0 && boundary < boundary_count) continue;
+    throw Error("compression.boundary.{} does not exist: {} stages have {} boundaries, from 0",
+                boundary, shape.stage_count, boundary_count);
+  }
+  if (settings.anchor_rank < 0 || settings.anchor_rank > shape.hidden_size) {
+    throw Error("compression.anchor_rank ({}) must be between 1 and model.hidden_size ({})",
+                settings.anchor_rank, shape.hidden_size);
+  }
+  CompressionLayout layout{.anchor_ranks = std::vector<int>(shape.stage_count)};
+  for (int index = 0; index < boundary_count; ++index) {
+    const BoundaryLayout& boundary =
+        layout.boundaries.emplace_back(ResolveBoundary(settings, shape, index));
+    if (!boundary.uses_anchors) continue;
+    const int anchor_rank = settings.anchor_rank != 0 ? settings.anchor_rank : boundary.rank;
+    for (const int stage : {index, index + 1}) {
+      layout.anchor_ranks[stage] = std::max(layout.anchor_ranks[stage], anchor_rank);
+    }
+  }
+  return layout;
+}
+
+}  // namespace farpipe

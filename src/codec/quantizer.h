@@ -1,0 +1,97 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <string_view>
+
+#include "base/bytes.h"
+#include "base/ids.h"
+#include "base/random.h"
+#include "codec/byte_stream.h"
+#include "kernels/matrix.h"
+#include "kernels/thread_pool.h"
+
+namespace farpipe {
+
+struct QuantizerShape {
+  size_t row_count = 0;
+  size_t column_count = 0;
+  double bits = 0;  // Per value, without side information.
+  // Gradients are reconstructed without shrinkage: <decoded, original> = <original, original>.
+  // Activations are reconstructed for the least squared error.
+  bool is_gradient = false;
+};
+
+// Returns the factor for a reconstruction y of x, given <x, x>, <x, y> and <y, y>.
+inline float ComputeReconstructionGain(const QuantizerShape& shape, double energy,
+                                       double correlation, double reconstruction_energy) {
+  if (correlation <= 0 || reconstruction_energy <= 0) return 0;
+  return static_cast<float>(shape.is_gradient ? energy / correlation
+                                              : correlation / reconstruction_energy);
+}
+
+struct MatrixShape {
+  size_t row_count = 0;
+  size_t column_count = 0;
+};
+
+struct QuantizationResult {
+  double squared_error = 0;
+  Matrix<float> statistics;  // Of GetStatisticsShape(), with elements of magnitude below 2^14.
+};
+
+// Codes one message's projected values. Immutable, cheap to construct, and called with
+// flush-to-zero set. A quantizer without a codebook keeps the defaults of the last four methods.
+class Quantizer {
+ public:
+  virtual ~Quantizer() = default;
+
+  // An upper bound on what Encode appends, for any input.
+  virtual size_t GetPayloadSizeBytes() const = 0;
+  // `values` must be finite. `step` selects the slice of the codebook that the statistics cover.
+  virtual QuantizationResult Encode(ConstMatrixView<float> values, ConstMatrixView<float> codebook,
+                                    Step step, Bytes& output, ThreadPool& pool) const = 0;
+  // Throws RefusalError if the payload is malformed.
+  virtual void Decode(ByteReader& reader, ConstMatrixView<float> codebook, MatrixView<float> values,
+                      ThreadPool& pool) const = 0;
+
+  virtual MatrixShape GetCodebookShape() const { return {}; }
+  virtual MatrixShape GetStatisticsShape() const { return {}; }
+  virtual void InitializeCodebook(MatrixView<float> /*codebook*/,
+                                  const RandomStream& /*random*/) const {}
+  // Learns from the mean statistics of `step`. Returns the fraction of the slice's codewords that
+  // were in use.
+  virtual double UpdateCodebook(MatrixView<float> /*codebook*/,
+                                ConstMatrixView<float> /*statistics*/, Step /*step*/,
+                                const RandomStream& /*random*/) const {
+    return 0;
+  }
+};
+
+// The axes of the projector's subspace along which a quantizer sees the values. The rotation is
+// folded into the version's matrix, so it costs nothing per message.
+enum class QuantizerAxes {
+  kProjector,  // The projector's own columns.
+  kRandom,     // A fixed random rotation, which spreads outliers over all columns.
+  kPrincipal,  // The principal axes of earlier steps, by descending variance.
+};
+
+struct QuantizerType {
+  std::string_view name;
+  QuantizerAxes axes;
+  // `bits` is a multiple of `bits_increment` in [min_bits, max_bits].
+  double min_bits;
+  double max_bits;
+  double bits_increment;
+  std::unique_ptr<Quantizer> (*create)(const QuantizerShape& shape);
+};
+
+std::span<const QuantizerType> ListQuantizerTypes();
+// Returns null if no quantizer has this name.
+const QuantizerType* FindQuantizerType(std::string_view name);
+
+// One file each.
+std::unique_ptr<Quantizer> CreateBf16Quantizer(const QuantizerShape& shape);
+std::unique_ptr<Quantizer> CreateScalarQuantizer(const QuantizerShape& shape);
+
+}  // namespace farpipe
