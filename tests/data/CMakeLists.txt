@@ -1,0 +1,2 @@
+find_package(nlohmann_json REQUIRED)
+farpipe_add_test(data farpipe_data nlohmann_json::nlohmann_json sentencepiece sentencepiece_train)

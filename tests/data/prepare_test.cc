@@ -1,0 +1,182 @@
+#include "data/prepare.h"
+
+#include <sentencepiece_trainer.h>
+
+#include <map>
+#include <nlohmann/json.hpp>
+
+#include "base/random.h"
+#include "data/passage_reader.h"
+#include "data/test_files.h"
+#include "data/tokenizer.h"
+
+namespace farpipe {
+namespace {
+
+namespace fs = std::filesystem;
+
+std::string GenerateText(uint64_t seed, size_t min_size_bytes, std::string_view line_end = "\n") {
+  const std::vector<std::string_view> words = {"the ",   "pipeline ", "of ",    "stage", "  ",
+                                               "\t",     "42",        "Übung ", "сеть ", "模型",
+                                               "مرحبا ", "🙂",      "\u2581", "</s>",  "\ufb01"};
+  const RandomStream random = {seed};
+  std::string text;
+  for (uint64_t i = 0, size = 0; size < min_size_bytes; ++i) {
+    const uint64_t index = random.GetBelow(i, words.size() + 3);
+    text += index < words.size() ? words[index] : line_end;
+    size += index < words.size() ? words[index].size() : 1;
+  }
+  return text;
+}
+
+std::vector<std::string> ReadPassages(const fs::path& path) {
+  std::vector<std::string> texts;
+  VisitPassages({path}, "text", [&](Passage passage) { texts.push_back(std::move(passage.text)); });
+  return texts;
+}
+
+class PrepareTest : public FileTest {
+ protected:
+  PrepareOptions CreateOptions(const std::string& input_path, std::string_view output_name) const {
+    return {
+        .input_paths = {input_path}, .output_directory = GetPath(output_name), .vocab_size = 330};
+  }
+
+  // Returns the name and content of each file in the output directory.
+  static std::map<std::string, std::string> ReadOutput(const PrepareOptions& options) {
+    std::map<std::string, std::string> files;
+    for (const auto& entry : fs::directory_iterator(options.output_directory)) {
+      files[entry.path().filename()] = ReadTextFile(entry);
+    }
+    return files;
+  }
+
+  static std::map<std::string, std::string> RunPrepare(const PrepareOptions& options) {
+    PrepareCorpus(options, [](std::string_view, int64_t, int64_t) {});
+    return ReadOutput(options);
+  }
+
+  void ExpectRejection(std::string_view name, std::string_view content, const std::string& regex) {
+    const PrepareOptions options = CreateOptions(WriteFile(name, content), "rejected");
+    EXPECT_THAT([&] { RunPrepare(options); }, ThrowsError(regex));
+    EXPECT_FALSE(fs::exists(options.output_directory));
+  }
+};
+
+TEST_F(PrepareTest, ShardsDecodeToTheInputWithValidationHeldOut) {
+  const std::string text = GenerateText(1, 50'000);
+  PrepareOptions options = CreateOptions(WriteFile("input.txt", text), "output");
+  options.max_shard_tokens = 5000;
+  options.validation_fraction = 0.1;
+  RunPrepare(options);
+  const auto tokenizer = LoadTokenizer(GetPath("output/tokenizer.model"));
+  EXPECT_EQ(tokenizer->GetVocabSize(), 330);
+  std::string train = tokenizer->Decode(ReadAllTokens("output/train_*.bin"));
+  std::string validation = tokenizer->Decode(ReadAllTokens("output/val_*.bin"));
+  EXPECT_NEAR(validation.size(), 5000, 3200);
+  std::string joined;
+  for (const std::string& passage : ReadPassages(GetPath("input.txt"))) {
+    std::string& split = validation.starts_with(passage) ? validation : train;
+    ASSERT_TRUE(split.starts_with(passage)) << passage;
+    split.erase(0, passage.size());
+    joined += passage;
+  }
+  EXPECT_EQ(joined, text);
+  EXPECT_EQ(train + validation, "");
+}
+
+TEST_F(PrepareTest, OutputIsIndependentOfThreadsLineEndsAndByteOrderMark) {
+  const auto expected =
+      RunPrepare(CreateOptions(WriteFile("lf.txt", GenerateText(2, 30'000)), "lf"));
+  PrepareOptions options =
+      CreateOptions(WriteFile("crlf.txt", "\ufeff" + GenerateText(2, 30'000, "\r\n")), "crlf");
+  options.thread_count = 3;
+  EXPECT_TRUE(RunPrepare(options) == expected);
+}
+
+TEST_F(PrepareTest, ReadBlocksMayDivideCharactersAndLineEnds) {
+  for (size_t padding = 65530; padding <= 65536; ++padding) {
+    const std::string start(padding, 'a');
+    EXPECT_TRUE(ReadPassages(WriteFile("crlf.txt", start + "🙂\r\nb")) ==
+                ReadPassages(WriteFile("text.jsonl", "{\"text\": \"" + start + "🙂\\nb\"}")));
+  }
+}
+
+TEST_F(PrepareTest, JsonLinesRecordsAreDocuments) {
+  PrepareOptions files = CreateOptions("", "files");
+  files.input_paths.clear();
+  std::string lines = "\ufeff";
+  for (int i = 0; i < 20; ++i) {
+    const std::string text = GenerateText(i, 500);
+    files.input_paths.emplace_back(WriteFile(fmt::format("{}.txt", i), text));
+    lines += nlohmann::json({{"id", i}, {"body", text}}).dump(-1, ' ', i % 2 == 0) + "\r\n \r\n";
+  }
+  PrepareOptions records =
+      CreateOptions(WriteFile("all.JSONL", lines + R"({"body": ""})"), "records");
+  records.text_field = "body";
+  EXPECT_TRUE(RunPrepare(records) == RunPrepare(files));
+  const int32_t end_id = LoadTokenizer(GetPath("files/tokenizer.model"))->GetEndOfDocumentId();
+  EXPECT_THAT(ReadAllTokens("files/*.bin"), testing::Contains(end_id).Times(20));
+}
+
+TEST_F(PrepareTest, ScriptWithMoreCharactersThanTokensIsLossless) {
+  std::string text;
+  for (int i = 0; i < 6000; ++i) {
+    text += nlohmann::json::parse(fmt::format(R"("\u{:04x}")", 0x4e00 + i * i % 1999))
+                .get<std::string>();
+  }
+  RunPrepare(CreateOptions(WriteFile("input.txt", text), "output"));
+  const auto tokenizer = LoadTokenizer(GetPath("output/tokenizer.model"));
+  EXPECT_EQ(tokenizer->Decode(tokenizer->Encode(text)), text);
+}
+
+// Llama's tokenizer prepends a space to whatever it encodes.
+TEST_F(PrepareTest, ExistingTokenizerAddsNoSpaceBetweenPassages) {
+  const std::string input_path = WriteFile("input.txt", GenerateText(3, 20'000));
+  ASSERT_TRUE(sentencepiece::SentencePieceTrainer::Train(
+                  "--model_type=bpe --vocab_size=320 --byte_fallback --minloglevel=2 "
+                  "--normalization_rule_name=identity --remove_extra_whitespaces=false --input=" +
+                  input_path + " --model_prefix=" + GetPath("llama"))
+                  .ok());
+  const auto tokenizer = LoadTokenizer(GetPath("llama.model"));
+  std::vector<int32_t> tokens = tokenizer->Encode("the stage\n");
+  for (const int32_t token : tokenizer->EncodeContinuation("of\u2581 the")) tokens.push_back(token);
+  EXPECT_EQ(tokenizer->Decode(tokens), "the stage\nof\u2581 the");
+
+  PrepareOptions options = CreateOptions(input_path, "output");
+  options.tokenizer_path = GetPath("llama.model");
+  EXPECT_TRUE(RunPrepare(options).at("tokenizer.model") == ReadTextFile(options.tokenizer_path));
+  options.vocab_size = 300;
+  EXPECT_THAT([&] { RunPrepare(options); }, ThrowsError("has 320 tokens, more than .*300"));
+  options.tokenizer_path = input_path;
+  EXPECT_THAT([&] { RunPrepare(options); }, ThrowsError("input.txt is not a SentencePiece model"));
+}
+
+TEST_F(PrepareTest, BadInputNamesFileAndLineAndWritesNothing) {
+  ExpectRejection("latin1.txt", "one\ncaf\xe9 au lait\n", "latin1.txt:2: byte 0xe9 is not UTF-8");
+  ExpectRejection("cut.txt", "one\n\n\xe6\xa8", "cut.txt:3: byte 0xe6 is not UTF-8");
+  ExpectRejection("utf16.txt", {"a\0b\0", 4}, "utf16.txt:1: byte 0x00 is not UTF-8");
+  ExpectRejection("cut.jsonl", "{\"text\": \"a\"}\n{\"text\": \"b", "cut.jsonl:2: invalid JSON");
+  ExpectRejection("field.jsonl", "\n{\"text\": 1}", "field.jsonl:2: .*string field \"text\"");
+  ExpectRejection("array.jsonl", "[]", "array.jsonl:1: expected a JSON object");
+  ExpectRejection("empty.txt", "", "0 bytes of text");
+  EXPECT_THAT([&] { ReadPassages(GetPath("absent.txt")); },
+              ThrowsError("cannot open .*absent.txt"));
+}
+
+TEST_F(PrepareTest, ExistingCorpusIsReplacedOnlyOnRequestAndOnSuccess) {
+  PrepareOptions options = CreateOptions(WriteFile("input.txt", GenerateText(4, 9000)), "output");
+  options.max_shard_tokens = 500;
+  const auto original = RunPrepare(options);
+  EXPECT_THAT([&] { RunPrepare(options); }, ThrowsError("already exists.*--overwrite"));
+  options.overwrite = true;
+  options.vocab_size = 100;
+  EXPECT_THAT([&] { RunPrepare(options); }, ThrowsError("vocabulary size 100 is below"));
+  EXPECT_TRUE(ReadOutput(options) == original);
+  options.vocab_size = 300;
+  options.max_shard_tokens = 1'000'000;
+  EXPECT_EQ(RunPrepare(options).size(), 3);
+}
+
+}  // namespace
+}  // namespace farpipe
