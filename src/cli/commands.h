@@ -9,6 +9,7 @@ namespace farpipe {
 // Each function registers one subcommand, whose callback throws Error on failure.
 void AddPrepareCommand(CLI::App& app);
 void AddTrainCommand(CLI::App& app);
+void AddVerifyCommand(CLI::App& app);
 void AddLaunchCommand(CLI::App& app);
 void AddThrottleCommand(CLI::App& app);
 

@@ -14,6 +14,7 @@ int main(int argc, char** argv) {
     farpipe::AddPrepareCommand(app);
     farpipe::AddLaunchCommand(app);
     farpipe::AddThrottleCommand(app);
+    farpipe::AddVerifyCommand(app);
     CLI11_PARSE(app, argc, argv);
     return 0;
   } catch (const std::exception& error) {

@@ -22,6 +22,7 @@ struct CommitLog::Segment {
   std::vector<CommitRecord> records;
   std::vector<uint64_t> end_offsets;
   std::string damage_report;
+  bool is_torn = false;
 };
 
 CommitLog::CommitLog(FileSystem& file_system, std::filesystem::path directory)
@@ -52,6 +53,8 @@ CommitLog::Segment CommitLog::ReadSegment(Step step) const {
     throw;
   } catch (const Error& error) {
     segment.damage_report = error.what();
+    segment.is_torn = dynamic_cast<const TruncationError*>(&error) != nullptr ||
+                      std::count(input.begin(), input.end(), 0) == std::ssize(input);
   }
   return segment;
 }
@@ -74,7 +77,7 @@ CommitLogScan CommitLog::Scan(Digest run_id,
       end = {record.step, ComputeCommitDigest(record), segment.end_offsets[index]};
       visit_record(std::move(record));
     }
-    if (!segment.damage_report.empty()) return {end, segment.damage_report};
+    if (!segment.damage_report.empty()) return {end, segment.damage_report, segment.is_torn};
     if (std::ssize(segment.records) == kStepsPerSegment) continue;
     const bool has_gap = std::any_of(names.begin(), names.end(), [&](const std::string& name) {
       return name.ends_with(kSegmentExtension) && name > path.filename().native();

@@ -19,6 +19,7 @@ struct CommitLogEnd {
 struct CommitLogScan {
   CommitLogEnd end;
   std::string damage_report;  // Why the bytes after `end` were ignored; empty if there are none.
+  bool is_torn = false;       // The damage is an incomplete last record, as a crash may leave.
 };
 
 // The hash chain of commit records from step 1, in segment files of a fixed number of steps, so

@@ -22,8 +22,8 @@ void AppendValue(const T& value, Bytes& output) {
 template <typename T>
 T ReadValue(ByteSpan input, size_t offset, std::string_view path) {
   if (input.size() < offset + sizeof(T)) {
-    throw DamageError("{} is truncated: a record needs {} bytes, but {} remain", path,
-                      offset + sizeof(T), input.size());
+    throw TruncationError("{} is truncated: a record needs {} bytes, but {} remain", path,
+                          offset + sizeof(T), input.size());
   }
   T value;
   std::memcpy(&value, &input[offset], sizeof(T));

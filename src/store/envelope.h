@@ -18,6 +18,12 @@ class DamageError : public Error {
   using Error::Error;
 };
 
+// A record extends past the end of its file.
+class TruncationError : public DamageError {
+ public:
+  using DamageError::DamageError;
+};
+
 // Stored bytes are intact, but belong to another run or to a newer format version.
 class IncompatibilityError : public Error {
  public:

@@ -80,6 +80,7 @@ std::string FormatEventLine(const LoggedEvent& logged) {
     json["parts"].push_back(std::move(members));
   }
   if (!event.detail.empty()) json["detail"] = event.detail;
+  if (logged.follows_loss) json["follows_loss"] = true;
   return json.dump(-1, ' ', false, Json::error_handler_t::replace);
 }
 
@@ -92,7 +93,8 @@ LoggedEvent ParseEventLine(std::string_view line) {
         Json::parse(line, [](int depth, Json::parse_event_t, Json&) { return depth <= kMaxDepth; });
     version = json.at("version").get<int>();
     if (version <= kEventFormatVersion) {
-      return {json.at("sequence").get<uint64_t>(), json.at("time").get<double>(), ParseEvent(json)};
+      return {json.at("sequence").get<uint64_t>(), json.at("time").get<double>(), ParseEvent(json),
+              json.value("follows_loss", false)};
     }
   } catch (const Json::exception& error) {
     throw DamageError("malformed event: {}", error.what());

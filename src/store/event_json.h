@@ -9,10 +9,12 @@ namespace farpipe {
 
 // One line of events.jsonl.
 struct LoggedEvent {
-  // Counts the events of one process from 0, so a gap means that lines were lost.
+  // Counts the events of one process from 0, so a gap means that lines are missing.
   uint64_t sequence = 0;
   double unix_seconds = 0;  // For people; no check depends on it.
   Event event;
+  // Lines before this one are known to be missing: the disk failed, or the file was rotated.
+  bool follows_loss = false;
 };
 
 std::string_view GetEventKindName(EventKind kind);

@@ -78,18 +78,20 @@ void EventLogWriter::RunWriterThread() {
     std::unique_lock lock(mutex_);
     queue_changed_.wait(lock, [this] { return is_stopping_ || !queue_.empty(); });
     if (queue_.empty()) return;
-    const std::vector<LoggedEvent> events = std::exchange(queue_, {});
+    std::vector<LoggedEvent> events = std::exchange(queue_, {});
     lock.unlock();
     try {
-      WriteEvents(events);
+      WriteEvents(std::move(events));
     } catch (const Error&) {
-      // The gap in the sequence numbers records the loss. Reopening removes a partial line.
+      // The next line records the loss. Reopening removes a partial line.
       file_.reset();
     }
   }
 }
 
-void EventLogWriter::WriteEvents(const std::vector<LoggedEvent>& events) {
+void EventLogWriter::WriteEvents(std::vector<LoggedEvent> events) {
+  // The queue drops events only when it is full, so those of one batch are consecutive.
+  events.front().follows_loss = events.front().sequence != written_end_sequence_;
   if (!file_) OpenCurrentFile();
   std::string text;
   const auto write_text = [&] {
@@ -105,6 +107,7 @@ void EventLogWriter::WriteEvents(const std::vector<LoggedEvent>& events) {
     text += line;
   }
   write_text();
+  written_end_sequence_ = events.back().sequence + 1;
 }
 
 void EventLogWriter::OpenCurrentFile() {
@@ -131,10 +134,14 @@ size_t ReadEventLog(FileSystem& file_system, const std::filesystem::path& direct
   for (int index = kFileCount - 1; index >= 0; --index) {
     const std::filesystem::path path = GetEventLogPath(directory, index);
     if (!file_system.Exists(path)) continue;
+    bool follows_loss = true;
     VisitLines(*file_system.OpenFile(path, OpenMode::kRead), [&](std::string_view line) {
       try {
-        visit_event(ParseEventLine(line));
+        LoggedEvent logged = ParseEventLine(line);
+        logged.follows_loss |= std::exchange(follows_loss, false);
+        visit_event(logged);
       } catch (const DamageError&) {
+        follows_loss = true;
         ++malformed_line_count;
       }
     });

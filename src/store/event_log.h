@@ -29,7 +29,7 @@ class EventLogWriter {
 
  private:
   void RunWriterThread();
-  void WriteEvents(const std::vector<LoggedEvent>& events);
+  void WriteEvents(std::vector<LoggedEvent> events);
   void OpenCurrentFile();
   void RotateFiles();
 
@@ -40,6 +40,7 @@ class EventLogWriter {
   // Used by the writer thread only.
   std::unique_ptr<File> file_;
   uint64_t file_size_bytes_ = 0;
+  uint64_t written_end_sequence_ = 0;
 
   std::mutex mutex_;
   std::condition_variable queue_changed_;

@@ -45,8 +45,7 @@ TEST(PosixStoreTest, ErrorsNameThePathAndTheCause) {
   const TemporaryDirectory directory;
   GetPosixFileSystem().OpenFile(directory.path() / "file", OpenMode::kWrite);
   Store store(GetPosixFileSystem(), directory.path() / "file/worker", kSampleRunId);
-  EXPECT_THAT([&] { store.Open(0); },
-              ThrowsMessage<Error>(HasSubstr("file: Not a directory")));
+  EXPECT_THAT([&] { store.Open(0); }, ThrowsMessage<Error>(HasSubstr("file: Not a directory")));
 }
 
 }  // namespace

@@ -156,7 +156,7 @@ TEST_F(StoreTest, AFullDiskLeavesTheLastCommitAndNoPartialFile) {
 
 TEST_F(StoreTest, FreeSpaceCountsExistingCheckpoints) {
   file_system_.SetCapacity(file_system_.GetUsedBytes() + 1000);
-  CheckFreeSpace(file_system_, "/runs/worker", 1300);
+  CheckFreeSpace(file_system_, "/runs/worker", 2000);
   EXPECT_THAT([&] { CheckFreeSpace(file_system_, "/runs/new/worker", 1300); },
               ThrowsMessage<Error>(HasSubstr("/runs/new/worker needs")));
 }

@@ -246,6 +246,11 @@ const Bytes* FakeFileSystem::FindDurableContent(const Path& path) const {
   return inode != nullptr ? &inode->durable_content : nullptr;
 }
 
+bool FakeFileSystem::IsDurable(const Path& path) const {
+  const Bytes* durable_content = FindDurableContent(path);
+  return durable_content != nullptr && *durable_content == FindInode(path)->content;
+}
+
 FakeFileSystem::Image FakeFileSystem::GetImage() const {
   Image image;
   root_->VisitFiles("", [&](const std::string& path, const Bytes& bytes) { image[path] = bytes; });

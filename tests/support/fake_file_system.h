@@ -55,6 +55,8 @@ class FakeFileSystem : public FileSystem {
   void LosePower();
   // The content that survives any power loss, or null if the file may be lost.
   const Bytes* FindDurableContent(const Path& path) const;
+  // Whether the file survives any power loss with its current content.
+  bool IsDurable(const Path& path) const;
 
   // These bypass the fault hook and the capacity, and their changes are durable.
   using Image = std::map<std::string, Bytes>;  // The content of each file, by path.

@@ -1,29 +1,23 @@
 #include "support/sample_history.h"
 
+#include <algorithm>
+
+#include "stage/state_format.h"
 #include "support/seeded_random.h"
 
 namespace farpipe {
-namespace {
 
-Bytes CreateSampleState(Stage stage, Step step, size_t size_bytes) {
+Checkpoint CreateSampleCheckpoint(Stage stage, Step step, size_t payload_bytes) {
   SeededRandom random({static_cast<uint64_t>(stage.value()), static_cast<uint64_t>(step.value())});
-  Bytes bytes(size_bytes);
-  for (uint8_t& byte : bytes) byte = static_cast<uint8_t>(random.DrawBits());
-  return bytes;
-}
-
-}  // namespace
-
-Checkpoint CreateSampleCheckpoint(Stage stage, Step step, size_t size_bytes) {
-  const SharedBytes bytes(CreateSampleState(stage, step, size_bytes));
-  const StateInfo info{
-      .run_id = kSampleRunId,
-      .stage = stage,
-      .step = step,
-      .digest = ComputeDigest(bytes.span()),
-      .parent_digest = ComputeDigest(CreateSampleState(stage, step - 1, size_bytes)),
-      .metrics = {{"gradient_norm", 0.5}}};
-  return {{info, Digest()}, bytes};
+  Bytes bytes(kStateHeaderBytes + payload_bytes);
+  std::generate(bytes.begin() + kStateHeaderBytes, bytes.end(), [&] { return random.DrawBits(); });
+  StateInfo info{
+      .run_id = kSampleRunId, .stage = stage, .step = step, .metrics = {{"gradient_norm", 0.5}}};
+  if (step > Step(0) && step <= Step(10)) {
+    info.parent_digest = CreateSampleCheckpoint(stage, step - 1).entry.info.digest;
+  }
+  info.digest = WriteStateHeader(info, bytes);
+  return {{info, Digest()}, SharedBytes(std::move(bytes))};
 }
 
 std::vector<CommitRecord> CreateSampleCommits(int step_count, int stage_count) {

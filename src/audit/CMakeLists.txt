@@ -1,0 +1,1 @@
+farpipe_add_library(audit farpipe_store farpipe_kernels)

@@ -1,0 +1,205 @@
+#include "audit/history_auditor.h"
+
+#include "store/event_json.h"
+
+namespace farpipe {
+namespace {
+
+bool HasRequiredFields(const Event& event) {
+  switch (event.kind) {
+    case EventKind::kEncode:
+    case EventKind::kDecode:
+      return event.digest && event.codec_digest && event.microbatch && event.message_kind;
+    case EventKind::kAdd:
+      return event.digest && event.microbatch;
+    case EventKind::kSave:
+    case EventKind::kLoad:
+    case EventKind::kDelete:
+    case EventKind::kCommit:
+    case EventKind::kUpdate:
+      return event.digest.has_value();
+    default:
+      return true;
+  }
+}
+
+}  // namespace
+
+void HistoryAuditor::AddEvent(const std::string& worker, const Event& event) {
+  if (!HasRequiredFields(event)) {
+    return findings_.violations.Add("{} logged an incomplete \"{}\" event for step {}", worker,
+                                    GetEventKindName(event.kind), event.step);
+  }
+  // A worker enters another epoch only after an audit has found wrong bits.
+  has_exclusion_ |= event.kind == EventKind::kExclude || event.epoch != Digest();
+  switch (event.kind) {
+    case EventKind::kStart:
+      log_ends_[worker] = event.step;
+      break;
+    case EventKind::kCommit:
+      return AddCommit(worker, event);
+    case EventKind::kUpdate:
+      CheckParts(worker, event);
+      [[fallthrough]];
+    case EventKind::kSave:
+    case EventKind::kLoad:
+    case EventKind::kDelete:
+      return AddStateEvent(worker, event);
+    case EventKind::kEncode:
+    case EventKind::kDecode:
+      return AddMessage(worker, event);
+    case EventKind::kAdd:
+      return AddResult({event.step, event.stage, event.microbatch, std::nullopt},
+                       {worker, *event.digest}, "the gradient of a microbatch");
+    case EventKind::kRefuse:
+      ++refusal_count_;
+      break;
+    case EventKind::kExclude:
+    case EventKind::kSubtract:
+    case EventKind::kWarning:
+      break;
+  }
+}
+
+void HistoryAuditor::AddCheckpoint(const std::string& worker, const StateInfo& info) {
+  AddStateEvent(
+      worker,
+      {.kind = EventKind::kSave, .stage = info.stage, .step = info.step, .digest = info.digest});
+}
+
+void HistoryAuditor::AddCommit(const std::string& worker, const Event& event) {
+  const auto log_end = log_ends_.find(worker);
+  if (log_end != log_ends_.end() && event.step != log_end->second + 1) {
+    findings_.violations.Add("promise 1: {} committed step {} after step {}", worker, event.step,
+                             log_end->second);
+  }
+  log_ends_[worker] = event.step;
+  const Observation& first =
+      commits_.try_emplace(event.step, Observation{worker, *event.digest}).first->second;
+  if (first.digest != *event.digest) {
+    findings_.violations.Add("promise 1: step {} was committed as {} by {}, and as {} by {}",
+                             event.step, first.digest.ToHex(), first.worker, event.digest->ToHex(),
+                             worker);
+  }
+}
+
+void HistoryAuditor::AddStateEvent(const std::string& worker, const Event& event) {
+  StateHistory& state =
+      states_.try_emplace({event.step, event.stage, *event.digest}, StateHistory{worker})
+          .first->second;
+  state.is_saved |= event.kind == EventKind::kSave;
+  state.is_updated |= event.kind == EventKind::kUpdate;
+  const auto log_end = log_ends_.find(worker);
+  if (log_end == log_ends_.end()) return;
+  if (event.kind == EventKind::kDelete && log_end->second <= event.step) {
+    state.early_deleter = worker;
+  }
+  if (event.kind == EventKind::kLoad && log_end->second >= event.step) state.late_loader = worker;
+}
+
+void HistoryAuditor::AddMessage(const std::string& worker, const Event& event) {
+  const TaskKey task{event.step, event.stage, event.microbatch, event.message_kind};
+  MessageHistory& message =
+      messages_.try_emplace(*event.digest, MessageHistory{worker, task, *event.codec_digest})
+          .first->second;
+  (event.kind == EventKind::kEncode ? message.is_encoded : message.is_decoded) = true;
+  if (message.codec_digest != *event.codec_digest) {
+    findings_.violations.Add(
+        "promise 2: for message {} (step {}, boundary {}), {} used codec {} and {} used codec {}",
+        event.digest->ToHex(), event.step, event.stage, message.worker,
+        message.codec_digest.ToHex(), worker, event.codec_digest->ToHex());
+  }
+  if (message.task != task) {
+    findings_.violations.Add("promise 2: {} and {} used message {} for different tasks",
+                             message.worker, worker, event.digest->ToHex());
+  }
+  AddResult(task, {worker, *event.digest}, "a message");
+  // The forward and backward passes of a step share one version.
+  const bool is_validation = event.message_kind == MessageKind::kValidation;
+  AddResult({event.step, event.stage, std::nullopt,
+             is_validation ? MessageKind::kValidation : MessageKind::kActivation},
+            {worker, *event.codec_digest}, "the codec version");
+}
+
+void HistoryAuditor::CheckParts(const std::string& worker, const Event& event) {
+  MicrobatchSet covered;
+  for (const MicrobatchSet& part : event.parts) {
+    if (covered.Intersects(part)) {
+      findings_.violations.Add("promise 3: {} counted a microbatch twice in step {} of stage {}",
+                               worker, event.step, event.stage);
+    }
+    covered.InsertAll(part);
+  }
+  if (!microbatch_count_) microbatch_count_ = covered.size();
+  if (covered.empty() || covered != MicrobatchSet::CreateFull(*microbatch_count_)) {
+    findings_.violations.Add(
+        "promise 3: {} computed step {} of stage {} from {} microbatches that are not the run's {}",
+        worker, event.step, event.stage, covered.size(), *microbatch_count_);
+  }
+}
+
+void HistoryAuditor::AddResult(const TaskKey& task, const Observation& observation,
+                               std::string_view description) {
+  const Observation& first = results_.try_emplace(task, observation).first->second;
+  if (first.digest == observation.digest) return;
+  divergences_.try_emplace(
+      std::get<Step>(task),
+      fmt::format("{} and {} disagree on {} in step {} of stage {}", first.worker,
+                  observation.worker, description, std::get<Step>(task), std::get<Stage>(task)));
+}
+
+void HistoryAuditor::CheckStates(const std::vector<CommitRecord>& commits,
+                                 AuditCoverage& coverage) {
+  for (const auto& [key, state] : states_) {
+    const auto& [step, stage, digest] = key;
+    if (step < Step(1) || step > Step(std::ssize(commits))) continue;
+    const std::vector<Digest>& committed_digests = commits[step.value() - 1].state_digests;
+    if (static_cast<size_t>(stage.value()) < committed_digests.size() &&
+        committed_digests[stage.value()] == digest) {
+      coverage.saved_state_count += state.is_saved ? 1 : 0;
+      coverage.updated_state_count += state.is_updated ? 1 : 0;
+      if (state.early_deleter.empty()) continue;
+      findings_.violations.Add(
+          "promise 1: {} deleted the state of stage {} at step {} before a later commit",
+          state.early_deleter, stage, step);
+    } else if (state.late_loader.empty()) {
+      divergences_.try_emplace(
+          step, fmt::format("{} had a state of stage {} at step {} that is not the committed one",
+                            state.worker, stage, step));
+    } else {
+      findings_.violations.Add(
+          "promise 1: {} resumed from a state of stage {} at step {} that is not the committed one",
+          state.late_loader, stage, step);
+    }
+  }
+}
+
+AuditCoverage HistoryAuditor::Finish(const std::vector<CommitRecord>& commits) {
+  const Step last_step(std::ssize(commits));
+  for (const auto& [step, commit] : commits_) {
+    if (step < Step(1) || step > last_step) {
+      findings_.violations.Add(
+          "promise 1: {} committed step {}, but the commit logs end at step {}", commit.worker,
+          step, last_step);
+    } else if (commit.digest != ComputeCommitDigest(commits[step.value() - 1])) {
+      findings_.violations.Add("promise 1: {} logged another commit of step {} than the commit log",
+                               commit.worker, step);
+    }
+  }
+  AuditCoverage coverage{.refusal_count = refusal_count_};
+  CheckStates(commits, coverage);
+  for (const auto& [step, description] : divergences_) {
+    if (has_exclusion_ || step > last_step) {
+      findings_.notes.Add("{}; that work was discarded", description);
+    } else {
+      findings_.violations.Add("divergence: {}, yet the step was committed", description);
+    }
+  }
+  for (const auto& [digest, message] : messages_) {
+    if (!message.is_decoded) continue;
+    ++(message.is_encoded ? coverage.matched_message_count : coverage.unmatched_message_count);
+  }
+  return coverage;
+}
+
+}  // namespace farpipe

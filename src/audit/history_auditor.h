@@ -1,0 +1,86 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <tuple>
+#include <vector>
+
+#include "audit/findings.h"
+#include "stage/state_info.h"
+#include "store/event.h"
+
+namespace farpipe {
+
+// How much of a run the events confirm. Logs are bounded and workers may be missing, so absent
+// evidence is counted and is never a violation.
+struct AuditCoverage {
+  size_t saved_state_count = 0;    // Committed states with a save event.
+  size_t updated_state_count = 0;  // Committed states with an update event.
+  size_t matched_message_count = 0;
+  size_t unmatched_message_count = 0;  // Decoded, with no encode event.
+  size_t refusal_count = 0;
+};
+
+// Checks the events of a run's workers against each other and against the commit log. Workers may
+// be interleaved in any way, so no clock is involved. Not thread-safe.
+class HistoryAuditor {
+ public:
+  // Without `microbatch_count`, the first update event determines it.
+  HistoryAuditor(Findings& findings, std::optional<int> microbatch_count)
+      : findings_(findings), microbatch_count_(microbatch_count) {}
+
+  // Each worker's events come in order.
+  void AddEvent(const std::string& worker, const Event& event);
+  // Events of `worker` are missing before its next one.
+  void AddGap(const std::string& worker) { log_ends_.erase(worker); }
+  // Checks a state that `worker` holds, as if it had logged a save.
+  void AddCheckpoint(const std::string& worker, const StateInfo& info);
+
+  // `commits` is the run's log from step 1. Call once, last.
+  AuditCoverage Finish(const std::vector<CommitRecord>& commits);
+
+ private:
+  using StateKey = std::tuple<Step, Stage, Digest>;
+  using TaskKey = std::tuple<Step, Stage, std::optional<Microbatch>, std::optional<MessageKind>>;
+  struct Observation {
+    std::string worker;
+    Digest digest;
+  };
+  struct StateHistory {
+    std::string worker;  // The first that reported the state.
+    bool is_saved = false;
+    bool is_updated = false;
+    std::string early_deleter;  // A worker that deleted it before logging a later commit.
+    std::string late_loader;    // A worker that loaded it after logging its step's commit.
+  };
+  struct MessageHistory {
+    std::string worker;
+    TaskKey task;
+    Digest codec_digest;
+    bool is_encoded = false;
+    bool is_decoded = false;
+  };
+
+  void AddCommit(const std::string& worker, const Event& event);
+  void AddStateEvent(const std::string& worker, const Event& event);
+  void AddMessage(const std::string& worker, const Event& event);
+  void CheckParts(const std::string& worker, const Event& event);
+  // Records a divergence if `task` has been observed with another digest.
+  void AddResult(const TaskKey& task, const Observation& observation, std::string_view description);
+  void CheckStates(const std::vector<CommitRecord>& commits, AuditCoverage& coverage);
+
+  Findings& findings_;
+  std::optional<int> microbatch_count_;
+  std::map<std::string, Step> log_ends_;  // Of the workers for which it is known.
+  std::map<Step, Observation> commits_;
+  std::map<StateKey, StateHistory> states_;
+  std::map<Digest, MessageHistory> messages_;
+  std::map<TaskKey, Observation> results_;
+  std::map<Step, std::string> divergences_;  // The first of each step.
+  bool has_exclusion_ = false;
+  size_t refusal_count_ = 0;
+};
+
+}  // namespace farpipe

@@ -1,0 +1,242 @@
+#include "audit/verifier.h"
+
+#include <mutex>
+#include <nlohmann/json.hpp>
+#include <sstream>
+
+#include "kernels/thread_pool.h"
+#include "store/envelope.h"
+#include "store/event_log.h"
+#include "store/files.h"
+#include "store/store_reader.h"
+
+namespace farpipe {
+namespace {
+
+using Path = std::filesystem::path;
+
+// Returns `directory` if it is a state directory, and otherwise those of its workers.
+std::vector<Path> FindStateDirectories(FileSystem& file_system, const Path& directory) {
+  std::vector<Path> candidates = {directory};
+  for (const std::string& name : file_system.ListDirectory(directory / "workers")) {
+    candidates.push_back(directory / "workers" / name);
+  }
+  std::erase_if(candidates, [&](const Path& path) {
+    const StoreReader reader(file_system, path);
+    return !file_system.Exists(reader.GetMetadataPath()) &&
+           !file_system.Exists(reader.GetCommitDirectory());
+  });
+  if (candidates.empty()) {
+    throw Error("{} is neither a worker's state directory nor the output directory of `launch`",
+                directory.string());
+  }
+  return candidates;
+}
+
+// In a run in progress, each kind of evidence is written after the kind that confirms it. So it is
+// read in the opposite order: reports, events, commit logs, checkpoints.
+class Verifier {
+ public:
+  explicit Verifier(FileSystem& file_system) : file_system_(file_system) {}
+
+  void ReadReport(const Path& path) {
+    if (!file_system_.Exists(path)) return;
+    reports_[path] =
+        AsText(ReadFilePrefix(*file_system_.OpenFile(path, OpenMode::kRead), SIZE_MAX));
+  }
+
+  // Thread-safe.
+  void ReadEvents(const std::string& worker) {
+    LoggedEvent previous;
+    std::optional<double> commit_seconds;
+    const size_t malformed_count = ReadEventLog(file_system_, worker, [&](const LoggedEvent& line) {
+      const std::lock_guard lock(mutex_);
+      ++report_.event_count;
+      if (line.sequence != previous.sequence + 1 || line.follows_loss) {
+        auditor_.AddGap(worker);
+        commit_seconds.reset();
+        if (line.sequence != 0 && !line.follows_loss) {
+          violations_.Add("the event log of {} was altered: event {} follows event {}", worker,
+                          line.sequence, previous.sequence);
+        }
+      }
+      previous.sequence = line.sequence;
+      auditor_.AddEvent(worker, line.event);
+      if (line.event.kind != EventKind::kCommit) return;
+      const double gap_seconds = line.unix_seconds - commit_seconds.value_or(line.unix_seconds);
+      report_.max_commit_gap_seconds = std::max(report_.max_commit_gap_seconds, gap_seconds);
+      commit_seconds = line.unix_seconds;
+    });
+    const std::lock_guard lock(mutex_);
+    if (malformed_count > 0)
+      notes_.Add("{} has {} unreadable event lines", worker, malformed_count);
+  }
+
+  void ReadCommitLog(const std::string& worker) {
+    const StoreReader reader(file_system_, worker);
+    const std::optional<Digest> run_id = ReadRunId(reader);
+    if (!run_id) return;
+    if (report_.worker_count++ == 0) report_.run_id = *run_id;
+    if (*run_id != report_.run_id) {
+      return violations_.Add("{} belongs to run {}, and other directories to run {}", worker,
+                             run_id->ToHex(), report_.run_id.ToHex());
+    }
+    bool has_forked = false;
+    const CommitLogScan scan =
+        CommitLog(file_system_, reader.GetCommitDirectory())
+            .Scan(*run_id, [&](CommitRecord record) {
+              const size_t index = record.step.value() - 1;
+              if (has_forked) return;
+              if (index == commits_.size()) return commits_.push_back(std::move(record));
+              has_forked = record != commits_[index];
+              if (!has_forked) return;
+              violations_.Add("promise 1: the commit log of {} differs from another at step {}",
+                              worker, record.step);
+            });
+    if (scan.damage_report.empty()) return;
+    (scan.is_torn ? notes_ : violations_).Add("{}", scan.damage_report);
+  }
+
+  // Headers only, which is quick enough for a consistent view of a run in progress.
+  void CheckLastCommit(const std::vector<Path>& workers, bool has_all_workers) {
+    if (commits_.empty()) return;
+    const CommitRecord& last = commits_.back();
+    std::set<Digest> digests;
+    std::set<Stage> advanced_stages;
+    for (const Path& worker : workers) {
+      for (const CheckpointEntry& entry : StoreReader(file_system_, worker).ListCheckpoints()) {
+        digests.insert(entry.info.digest);
+        if (entry.info.step > last.step && HasCommitAfter(worker, last.step)) {
+          advanced_stages.insert(entry.info.stage);
+        }
+      }
+    }
+    for (Stage stage(0); stage.value() < std::ssize(last.state_digests); ++stage) {
+      if (digests.contains(last.state_digests[stage.value()])) continue;
+      if (advanced_stages.contains(stage)) continue;
+      (has_all_workers ? violations_ : notes_)
+          .Add("promise 1: no given directory holds stage {} of the last commit, step {}", stage,
+               last.step);
+    }
+  }
+
+  // Thread-safe.
+  void VerifyCheckpoint(const std::string& worker, const Path& path) {
+    try {
+      const Checkpoint checkpoint = ReadCheckpointFile(file_system_, path);
+      const StateInfo& info = checkpoint.entry.info;
+      CheckRunId(info.run_id, report_.run_id, path.native());
+      if (ParseStateInfo(checkpoint.state_bytes.span()) != info) {
+        throw DamageError("{} has a header that does not describe its state", path.string());
+      }
+      const std::lock_guard lock(mutex_);
+      ++report_.checkpoint_count;
+      auditor_.AddCheckpoint(worker, info);
+      states_[info.digest] = info;
+    } catch (const Error& error) {
+      const std::lock_guard lock(mutex_);
+      if (file_system_.Exists(path)) violations_.Add("{}", error.what());
+    }
+  }
+
+  VerificationReport Finish() {
+    for (const CommitRecord& record : commits_) CheckRecord(record);
+    for (const auto& [path, text] : reports_) CheckReport(path, text);
+    report_.last_step = Step(std::ssize(commits_));
+    report_.coverage = auditor_.Finish(commits_);
+    return report_;
+  }
+
+ private:
+  bool HasCommitAfter(const Path& worker, Step step) const {
+    return !StoreReader(file_system_, worker).ReadCommits(step + 1, 1).empty();
+  }
+
+  std::optional<Digest> ReadRunId(const StoreReader& reader) {
+    try {
+      if (const auto metadata = reader.ReadMetadata()) return metadata->run_id;
+    } catch (const DamageError& error) {
+      violations_.Add("{}", error.what());
+    }
+    const std::vector<CommitRecord> records = reader.ReadCommits(Step(1), 1);
+    if (records.empty()) return std::nullopt;
+    return records.front().parent_digest;
+  }
+
+  // Where all states of a step are present, they must fit together and yield its record.
+  void CheckRecord(const CommitRecord& record) {
+    report_.committed_state_count += record.state_digests.size();
+    std::vector<StateInfo> states;
+    for (const Digest digest : record.state_digests) {
+      if (!states_.contains(digest)) return;
+      states.push_back(states_.at(digest));
+    }
+    try {
+      if (states.empty()) throw Error("it names no state");
+      const CommitRecord* parent = record.step > Step(1) ? &record - 1 : nullptr;
+      if (AssembleCommitRecord(parent, states, record.validation_loss) != record) {
+        throw Error("its states yield another record");
+      }
+    } catch (const Error& error) {
+      violations_.Add("promise 1: the commit of step {} is inconsistent: {}", record.step,
+                      error.what());
+    }
+  }
+
+  void CheckReport(const Path& path, const std::string& text) {
+    std::istringstream lines(text);
+    std::string line;
+    // An unterminated last line is still being written.
+    for (size_t index = 0; std::getline(lines, line) && !lines.eof(); ++index) {
+      if (index >= commits_.size()) {
+        return violations_.Add("promise 1: {} reports step {}, but the commit logs end at step {}",
+                               path.string(), index + 1, commits_.size());
+      }
+      const CommitRecord& record = commits_[index];
+      nlohmann::json json = nlohmann::json::parse(line, nullptr, false);
+      if (!json.is_object() || json["step"] != record.step.value() ||
+          json["digest"] != ComputeCommitDigest(record).ToHex() || json["loss"] != record.loss ||
+          json["validation_loss"] !=
+              (record.validation_loss ? nlohmann::json(*record.validation_loss) : nullptr)) {
+        return violations_.Add("line {0} of {1} differs from the commit of step {0}", index + 1,
+                               path.string());
+      }
+    }
+  }
+
+  FileSystem& file_system_;
+  std::mutex mutex_;
+  VerificationReport report_;
+  MessageList& violations_ = report_.findings.violations;
+  MessageList& notes_ = report_.findings.notes;
+  HistoryAuditor auditor_{report_.findings, std::nullopt};
+  std::map<Path, std::string> reports_;  // The text of each commits.jsonl.
+  std::vector<CommitRecord> commits_;    // The longest log.
+  std::map<Digest, StateInfo> states_;   // Of the intact checkpoints.
+};
+
+}  // namespace
+
+VerificationReport VerifyRun(FileSystem& file_system, const std::vector<Path>& directories,
+                             bool has_all_workers, ThreadPool& pool) {
+  Verifier verifier(file_system);
+  std::vector<Path> workers;
+  for (const Path& directory : directories) {
+    for (const Path& worker : FindStateDirectories(file_system, directory)) {
+      has_all_workers |= worker != directory;
+      if (std::count(workers.begin(), workers.end(), worker) == 0) workers.push_back(worker);
+    }
+    verifier.ReadReport(directory / "commits.jsonl");
+  }
+  pool.ParallelFor(workers.size(), [&](size_t index) { verifier.ReadEvents(workers[index]); });
+  for (const Path& worker : workers) verifier.ReadCommitLog(worker);
+  verifier.CheckLastCommit(workers, has_all_workers);
+  pool.ParallelFor(workers.size(), [&](size_t index) {
+    for (const Path& path : StoreReader(file_system, workers[index]).ListCheckpointPaths()) {
+      verifier.VerifyCheckpoint(workers[index], path);
+    }
+  });
+  return verifier.Finish();
+}
+
+}  // namespace farpipe

@@ -1,0 +1,1 @@
+farpipe_add_test(audit farpipe_audit test_support)
