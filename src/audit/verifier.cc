@@ -5,10 +5,10 @@
 #include <sstream>
 
 #include "kernels/thread_pool.h"
-#include "store/envelope.h"
 #include "store/event_log.h"
 #include "store/files.h"
 #include "store/store_reader.h"
+#include "store/stored_record.h"
 
 namespace farpipe {
 namespace {

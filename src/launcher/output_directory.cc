@@ -8,8 +8,8 @@
 #include <thread>
 
 #include "launcher/file_descriptor.h"
-#include "store/envelope.h"
 #include "store/store_reader.h"
+#include "store/stored_record.h"
 
 namespace farpipe {
 namespace {

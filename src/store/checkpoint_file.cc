@@ -3,8 +3,8 @@
 #include <new>
 
 #include "base/serialize.h"
-#include "store/envelope.h"
 #include "store/files.h"
+#include "store/stored_record.h"
 
 namespace farpipe {
 namespace {
@@ -22,7 +22,7 @@ CheckpointHeader ReadHeader(File& file, const std::filesystem::path& path) {
   const Bytes prefix = ReadFilePrefix(file, kMaxHeaderBytes);
   ByteSpan input = prefix;
   auto header = Deserialize<CheckpointHeader>(
-      ConsumeEnvelope(EnvelopeKind::kCheckpoint, input, path.native()), path.native());
+      ConsumeStoredRecord(StoredRecordKind::kCheckpoint, input, path.native()), path.native());
   const uint64_t available_bytes = file.GetSize() - (prefix.size() - input.size());
   if (available_bytes < header.state_size_bytes) {
     throw DamageError("{} is truncated: expected a state of {} bytes, found {}", path.string(),
@@ -51,8 +51,8 @@ std::string GetCheckpointFileName(const StateInfo& info) {
 
 void WriteCheckpointFile(File& file, const CheckpointEntry& entry, ByteSpan state_bytes) {
   Bytes header;
-  AppendEnvelope(EnvelopeKind::kCheckpoint, Serialize(CheckpointHeader{entry, state_bytes.size()}),
-                 header);
+  AppendStoredRecord(StoredRecordKind::kCheckpoint,
+                     Serialize(CheckpointHeader{entry, state_bytes.size()}), header);
   FARPIPE_CHECK(header.size() <= kMaxHeaderBytes);
   if (state_bytes.size() >= kMinDirectWriteBytes) {
     // Zero padding gives the state the same offset in a page on disk as in memory.

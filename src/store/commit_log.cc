@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "base/serialize.h"
-#include "store/envelope.h"
 #include "store/files.h"
+#include "store/stored_record.h"
 
 namespace farpipe {
 namespace {
@@ -41,8 +41,8 @@ CommitLog::Segment CommitLog::ReadSegment(Step step) const {
   ByteSpan input = bytes;
   try {
     for (Step expected = GetSegmentStart(step); !input.empty(); ++expected) {
-      auto record =
-          Deserialize<CommitRecord>(ConsumeEnvelope(EnvelopeKind::kCommit, input, path), path);
+      auto record = Deserialize<CommitRecord>(
+          ConsumeStoredRecord(StoredRecordKind::kCommit, input, path), path);
       if (record.step != expected || GetSegmentStart(expected) != GetSegmentStart(step)) {
         throw DamageError("{} has a misplaced record of step {}", path, record.step);
       }
@@ -137,7 +137,7 @@ void CommitLog::AppendToSegment(std::span<const CommitRecord> records) {
   Bytes bytes;
   for (const CommitRecord& record : records) {
     FARPIPE_CHECK(record.step == end.step + 1 && record.parent_digest == end.digest);
-    AppendEnvelope(EnvelopeKind::kCommit, Serialize(record), bytes);
+    AppendStoredRecord(StoredRecordKind::kCommit, Serialize(record), bytes);
     end = {record.step, ComputeCommitDigest(record), offset + bytes.size()};
   }
   const std::filesystem::path path = GetSegmentPath(end.step);

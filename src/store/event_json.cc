@@ -4,7 +4,7 @@
 #include <array>
 #include <nlohmann/json.hpp>
 
-#include "store/envelope.h"
+#include "store/stored_record.h"
 
 namespace farpipe {
 namespace {

@@ -4,8 +4,8 @@
 #include <chrono>
 #include <utility>
 
-#include "store/envelope.h"
 #include "store/files.h"
+#include "store/stored_record.h"
 
 namespace farpipe {
 namespace {

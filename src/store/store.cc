@@ -114,8 +114,9 @@ std::vector<CommitRecord> Store::ReadCommits(Step first_step, size_t count) {
 void Store::SaveMetadata(ByteSpan metadata) {
   CheckIsOpen();
   Bytes bytes;
-  AppendEnvelope(EnvelopeKind::kMetadata,
-                 Serialize(StoreMetadata{run_id_, Bytes(metadata.begin(), metadata.end())}), bytes);
+  AppendStoredRecord(StoredRecordKind::kMetadata,
+                     Serialize(StoreMetadata{run_id_, Bytes(metadata.begin(), metadata.end())}),
+                     bytes);
   ReplaceFile(file_system_, reader_.GetMetadataPath(), [&](File& file) { file.Write(0, bytes); });
 }
 

@@ -9,9 +9,9 @@
 #include "stage/state_info.h"
 #include "store/checkpoint_file.h"
 #include "store/commit_log.h"
-#include "store/envelope.h"
 #include "store/file_system.h"
 #include "store/store_reader.h"
+#include "store/stored_record.h"
 
 namespace farpipe {
 

@@ -1,8 +1,8 @@
 #include "store/store_reader.h"
 
 #include "base/serialize.h"
-#include "store/envelope.h"
 #include "store/files.h"
+#include "store/stored_record.h"
 
 namespace farpipe {
 namespace {
@@ -22,7 +22,8 @@ std::optional<StoreMetadata> StoreReader::ReadMetadata() const {
   const Bytes bytes =
       ReadFilePrefix(*file_system_.OpenFile(path, OpenMode::kRead), kMaxMetadataBytes);
   ByteSpan input = bytes;
-  return Deserialize<StoreMetadata>(ConsumeEnvelope(EnvelopeKind::kMetadata, input, path), path);
+  return Deserialize<StoreMetadata>(ConsumeStoredRecord(StoredRecordKind::kMetadata, input, path),
+                                    path);
 }
 
 std::vector<CheckpointEntry> StoreReader::ListCheckpoints() const {

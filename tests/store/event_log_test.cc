@@ -4,7 +4,7 @@
 
 #include <future>
 
-#include "store/envelope.h"
+#include "store/stored_record.h"
 #include "support/fake_file_system.h"
 
 namespace farpipe {

@@ -136,7 +136,8 @@ TEST_F(StoreTest, RefusesAnotherRunWithTheDiskUnchanged) {
 
 TEST_F(StoreTest, RefusesANewerFormatWithTheDiskUnchanged) {
   Bytes content;
-  AppendEnvelope(EnvelopeKind::kMetadata, AsBytes("unknown"), content, kStoreFormatVersion + 1);
+  AppendStoredRecord(StoredRecordKind::kMetadata, AsBytes("unknown"), content,
+                     kStoreFormatVersion + 1);
   file_system_.SetFileContent(reader_.GetMetadataPath(), content);
   const FakeFileSystem::Image image = file_system_.GetImage();
   EXPECT_THAT([&] { Reopen(); }, ThrowsMessage<IncompatibilityError>(HasSubstr("version 2")));

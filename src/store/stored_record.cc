@@ -1,12 +1,12 @@
-#include "store/envelope.h"
+#include "store/stored_record.h"
 
 #include <cstring>
 
 namespace farpipe {
 namespace {
 
-struct EnvelopeHeader {
-  EnvelopeKind kind;
+struct StoredRecordHeader {
+  StoredRecordKind kind;
   uint32_t version;
   uint32_t payload_size_bytes;
 };
@@ -32,15 +32,15 @@ T ReadValue(ByteSpan input, size_t offset, std::string_view path) {
 
 }  // namespace
 
-void AppendEnvelope(EnvelopeKind kind, ByteSpan payload, Bytes& output, uint32_t version) {
+void AppendStoredRecord(StoredRecordKind kind, ByteSpan payload, Bytes& output, uint32_t version) {
   const size_t start = output.size();
-  AppendValue(EnvelopeHeader{kind, version, static_cast<uint32_t>(payload.size())}, output);
+  AppendValue(StoredRecordHeader{kind, version, static_cast<uint32_t>(payload.size())}, output);
   output.insert(output.end(), payload.begin(), payload.end());
   AppendValue<Checksum>(ComputeDigest(ByteSpan(output).subspan(start)).low, output);
 }
 
-ByteSpan ConsumeEnvelope(EnvelopeKind kind, ByteSpan& input, std::string_view path) {
-  const auto header = ReadValue<EnvelopeHeader>(input, 0, path);
+ByteSpan ConsumeStoredRecord(StoredRecordKind kind, ByteSpan& input, std::string_view path) {
+  const auto header = ReadValue<StoredRecordHeader>(input, 0, path);
   if (header.kind != kind) throw DamageError("{} has a record with a wrong magic number", path);
   const size_t checksum_offset = sizeof(header) + header.payload_size_bytes;
   const auto checksum = ReadValue<Checksum>(input, checksum_offset, path);

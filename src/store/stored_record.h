@@ -31,18 +31,18 @@ class IncompatibilityError : public Error {
 };
 
 // Each value is the record's first four bytes, in little-endian order.
-enum class EnvelopeKind : uint32_t {
+enum class StoredRecordKind : uint32_t {
   kMetadata = 0x444d5046,    // "FPMD"
   kCheckpoint = 0x4b435046,  // "FPCK"
   kCommit = 0x4d435046,      // "FPCM"
 };
 
-void AppendEnvelope(EnvelopeKind kind, ByteSpan payload, Bytes& output,
-                    uint32_t version = kStoreFormatVersion);
+void AppendStoredRecord(StoredRecordKind kind, ByteSpan payload, Bytes& output,
+                        uint32_t version = kStoreFormatVersion);
 
-// Returns the payload of the envelope at the start of `input`, and advances `input` past it.
+// Returns the payload of the record at the start of `input`, and advances `input` past it.
 // Throws DamageError or IncompatibilityError, naming `path`, with `input` unchanged.
-ByteSpan ConsumeEnvelope(EnvelopeKind kind, ByteSpan& input, std::string_view path);
+ByteSpan ConsumeStoredRecord(StoredRecordKind kind, ByteSpan& input, std::string_view path);
 
 // Throws IncompatibilityError, naming `path`, unless the run IDs are equal.
 void CheckRunId(Digest actual, Digest expected, std::string_view path);
