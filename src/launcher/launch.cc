@@ -1,9 +1,8 @@
 #include "launcher/launch.h"
 
-#include <sys/resource.h>
-
 #include <nlohmann/json.hpp>
 
+#include "base/descriptor_limit.h"
 #include "base/text_file.h"
 #include "launcher/local_cluster.h"
 #include "launcher/trace_merge.h"
@@ -21,14 +20,6 @@ FaultSchedule LoadFaultSchedule(const std::filesystem::path& path, const Config&
   } catch (const Error& error) {
     throw Error("{}: {}", path.string(), error.what());
   }
-}
-
-// The proxy holds two descriptors per connection between sites.
-void RaiseDescriptorLimit() {
-  rlimit limit{};
-  CheckSystemCall(getrlimit(RLIMIT_NOFILE, &limit), "read RLIMIT_NOFILE");
-  limit.rlim_cur = limit.rlim_max;
-  CheckSystemCall(setrlimit(RLIMIT_NOFILE, &limit), "raise RLIMIT_NOFILE");
 }
 
 }  // namespace
@@ -53,7 +44,7 @@ int LaunchRun(LaunchOptions options) {
     std::filesystem::create_directory(output.GetTraceDirectory());
   }
 
-  RaiseDescriptorLimit();
+  RaiseDescriptorLimit();  // The proxy holds two descriptors per connection between sites.
   LocalCluster cluster(options, schedule, output);
   fmt::print("Starting {} workers after step {}; their logs are in {}\n",
              options.config.cluster.workers.size(), report.GetLastStep(),

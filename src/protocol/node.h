@@ -59,6 +59,8 @@ class Node {
   // after the first call, and stays current while calls are at most 10 s apart.
   RunStatus GetStatus();
   const TrafficCounters& GetSentBytes() const;
+  // Describes the newest state in memory; null if there is none.
+  const StateInfo* GetNewestStateInfo() const;
   // The newest commit records that this node knows to be durable on some worker, in order.
   std::vector<CommitRecord> GetCommitsAfter(Step step) const;
   std::optional<NodeOutcome> GetOutcome() const;

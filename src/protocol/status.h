@@ -51,6 +51,7 @@ struct RunStatus {
   std::string waiting_for;  // One sentence: what the next commit is waiting for.
   std::vector<StageStatus> stages;
   std::vector<WorkerStatus> workers;
+  FARPIPE_FIELDS(reporter, run_id, final_step, last_commit, phase, waiting_for, stages, workers)
 };
 
 }  // namespace farpipe

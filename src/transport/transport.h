@@ -29,7 +29,7 @@ struct TransportOptions {
 enum class ConnectFailure : uint8_t {
   kUnreachable,  // A later attempt may succeed.
   kMismatch,     // The worker there has another secret, run or protocol version.
-  kSelf,         // The address leads to this process.
+  kSelf,         // The address leads to this process, and is not dialled again.
 };
 
 // No method is called from inside a method of Transport.

@@ -1,5 +1,4 @@
-#include <sys/resource.h>
-
+#include "base/descriptor_limit.h"
 #include "base/text_file.h"
 #include "transport/address.h"
 #include "transport/test_peer.h"
@@ -111,11 +110,7 @@ TEST_F(TransportTest, ReportsRefusedAndOwnAddresses) {
 }
 
 TEST_F(TransportTest, IdleAndMalformedClientsDoNotLockOutWorkers) {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
-
+  RaiseDescriptorLimit();
   TestPeer& server = AddPeer("a");
   const tcp::endpoint endpoint(asio::ip::address_v4::loopback(), server.transport.GetListenPort());
   asio::io_context client_context;
