@@ -15,7 +15,7 @@ using Seconds = std::chrono::duration<double>;
 bool KillsTargets(FaultAction action) {
   return action != FaultAction::kPause && action != FaultAction::kResume &&
          action != FaultAction::kSetSpeed && action != FaultAction::kAdd &&
-         action != FaultAction::kBackupDisk;
+         action != FaultAction::kBackupDisk && action != FaultAction::kFillDisk;
 }
 
 }  // namespace
@@ -138,6 +138,9 @@ FaultInjector::Action FaultInjector::ApplyToWorker(const Fault& fault, int worke
     case FaultAction::kSetSpeed:
       worker.SetSpeed(fault.speed);
       return [&worker, speed = schedule_.workers[worker_index].speed] { worker.SetSpeed(speed); };
+    case FaultAction::kFillDisk:
+      worker.SetDiskFull(true);
+      return [&worker] { worker.SetDiskFull(false); };
     case FaultAction::kAdd:
       members_.insert(worker_index);
       worker.Start();

@@ -17,7 +17,7 @@ struct ActionSyntax {
 };
 
 // In the order of FaultAction.
-constexpr std::array<ActionSyntax, 14> kActions = {{
+constexpr std::array<ActionSyntax, 15> kActions = {{
     {"kill", true},
     {"restart", false},
     {"pause", true},
@@ -30,6 +30,7 @@ constexpr std::array<ActionSyntax, 14> kActions = {{
     {"restore_disk", true},
     {"corrupt_disk", true},
     {"truncate_disk", true},
+    {"fill_disk", true},
     {"partition", true},
     {"heal", false},
 }};

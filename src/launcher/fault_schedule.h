@@ -24,6 +24,7 @@ enum class FaultAction : uint8_t {
   kRestoreDisk,
   kCorruptDisk,
   kTruncateDisk,
+  kFillDisk,
   kPartition,
   kHeal,
 };

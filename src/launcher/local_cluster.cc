@@ -46,6 +46,7 @@ LocalCluster::LocalCluster(const LaunchOptions& options, const FaultSchedule& sc
                 output.path()),
       statistics_(options.config) {
   IgnoreChildStops();
+  std::signal(SIGXFSZ, SIG_IGN);  // Workers inherit this, so SetDiskFull gives them write errors.
   const bool pins_cores = options.pins_cores && CanPinAllWorkers(options.config.cluster);
   for (const WorkerConfig& config : schedule.workers) {
     worker_index_by_name_[config.name] = static_cast<int>(workers_.size());

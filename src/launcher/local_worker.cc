@@ -1,6 +1,7 @@
 #include "launcher/local_worker.h"
 
 #include <fcntl.h>
+#include <sys/resource.h>
 
 #include <array>
 #include <asio/posix/stream_descriptor.hpp>
@@ -23,7 +24,7 @@ constexpr const char* kPidName = "pid";
 // Other signals come from outside the worker.
 bool IsCrashSignal(int signal_number) {
   return signal_number == SIGSEGV || signal_number == SIGABRT || signal_number == SIGBUS ||
-         signal_number == SIGILL || signal_number == SIGFPE || signal_number == SIGXFSZ;
+         signal_number == SIGILL || signal_number == SIGFPE;
 }
 
 std::string ReadLastLine(const std::filesystem::path& path) {
@@ -167,6 +168,15 @@ void LocalWorker::HandleExit(ExitStatus status, bool has_progressed) {
 void LocalWorker::SetPaused(bool is_paused) {
   if (process_) process_->is_paused = is_paused;
   ApplySpeed();
+}
+
+void LocalWorker::SetDiskFull(bool is_full) {
+  if (!process_) return;
+  rlimit limit{};
+  CheckSystemCall(getrlimit(RLIMIT_FSIZE, &limit), "read RLIMIT_FSIZE");
+  if (is_full) limit.rlim_cur = 0;
+  CheckSystemCall(prlimit(process_->child->pid(), RLIMIT_FSIZE, &limit, nullptr),
+                  "set RLIMIT_FSIZE");
 }
 
 void LocalWorker::SetSpeed(double speed) {

@@ -58,8 +58,11 @@ class LocalWorker {
   // To be called after each SIGCHLD.
   void PollExit();
 
-  // A pause lasts until it is lifted or the process exits. A speed outlasts restarts.
+  // A pause or a full disk lasts until it is lifted or the process exits.
   void SetPaused(bool is_paused);
+  // Makes every write to a file fail, through RLIMIT_FSIZE.
+  void SetDiskFull(bool is_full);
+  // Outlasts restarts.
   void SetSpeed(double speed);
   // Calls `function` while every thread of the process, if there is one, is stopped.
   void RunWhileStopped(const std::function<void()>& function);

@@ -1,0 +1,133 @@
+"""Starting, interrupting, stopping and resuming `farpipe launch`."""
+
+import os
+import pathlib
+import signal
+
+import pytest
+
+from cluster_run import (TIMEOUT_SECONDS, check_success, create_fault, create_workers, read_tree,
+                         run_farpipe, wait_until)
+
+# Stage 1 pauses for good, so the launch cannot finish before the test acts.
+STALL = [create_fault("pause", "central", after_step=3)]
+
+
+def list_child_pids(pid):
+    """Reads each process's parent from /proc."""
+    return [int(path.name) for path in pathlib.Path("/proc").glob("[0-9]*")
+            if read_process_fields(path.name)[1:2] == [str(pid)]]
+
+
+def read_process_fields(pid):
+    """Returns the fields of /proc/PID/stat from the state on, or none if the process is gone."""
+    try:
+        return pathlib.Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+    except OSError:
+        return []
+
+
+def is_alive(pid):
+    return read_process_fields(pid)[:1] not in ([], ["Z"])
+
+
+def start_stalled_launch(run, *arguments):
+    run.configure(create_workers([2, 2, 2]), faults=STALL)
+    launch = run.start_launch(*arguments)
+    wait_until(run.read_faults, "stage 1 is paused")
+    return launch
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGTERM, signal.SIGKILL],
+                         ids=lambda number: number.name)
+def test_signal_leaves_no_process_and_the_run_resumes(run, signal_number):
+    launch = start_stalled_launch(run)
+    child_pids = list_child_pids(launch.pid)
+    assert len(child_pids) == 7 and run.read_pid("s1a") in child_pids  # With the link proxy.
+    os.killpg(launch.pid, signal_number)
+    exit_code = launch.wait(TIMEOUT_SECONDS)
+    if signal_number == signal.SIGKILL:
+        wait_until(lambda: not any(map(is_alive, child_pids)), "all children have died")
+    else:
+        assert exit_code == 128 + signal_number
+        assert not any(map(is_alive, child_pids))
+        assert run.read_summary()["step"] == len(run.read_commits())
+    earlier_commits = run.read_commits()
+    run.check_finished(run.launch())
+    assert run.read_commits()[:len(earlier_commits)] == earlier_commits
+
+
+@pytest.mark.parametrize("update_delay", [0, 1])
+def test_resumes_after_everything_is_killed_repeatedly(run, update_delay):
+    run.configure(create_workers([2, 2, 2], spread=True), {"training.update_delay": update_delay})
+    for step in [1, 6, 7, 13, 20]:
+        run.wait_for_step(step, run.start_launch())
+        run.kill_processes()
+    run.check_finished(run.launch())
+
+
+def test_resumes_on_another_cluster(run):
+    start_stalled_launch(run)
+    run.kill_processes()
+    run.launch_and_check(create_workers([3, 4, 2], spread=True))
+
+
+def test_restores_a_torn_commit_report_from_the_commit_logs(run):
+    start_stalled_launch(run)
+    run.kill_processes()
+    path = run.output_directory / "commits.jsonl"
+    path.write_text(path.read_text()[:200])
+    run.launch_and_check(create_workers([2, 2, 2]))
+
+
+def test_finished_run_is_left_unchanged(run):
+    run.launch_and_check(create_workers([1, 1, 1]), {"training.steps": 3})
+    files = read_tree(run.output_directory)
+    assert run.launch() == 0
+    assert "already finished" in run.log_path.read_text()
+    assert read_tree(run.output_directory) == files
+    assert (run.output_directory / "secret").stat().st_mode & 0o077 == 0
+
+
+def test_second_launch_into_the_same_directory_is_refused(run):
+    launch = start_stalled_launch(run)
+    assert run.launch() == 1
+    assert "in use" in run.log_path.read_text()
+    assert launch.poll() is None
+
+
+def test_restarts_a_worker_that_is_killed_by_pid(run):
+    launch = start_stalled_launch(run)
+    for name in ["s1a", "s1b"]:
+        os.kill(run.read_pid(name), signal.SIGKILL)
+    run.check_finished(launch.wait(TIMEOUT_SECONDS))
+    assert run.read_summary()["workers"]["s1a"]["start_count"] == 2
+
+
+def test_no_restart_continues_with_the_other_replicas(run):
+    run.launch_and_check(create_workers([2, 2, 2]), arguments=["--no-restart"],
+                         faults=[create_fault("kill", "s0a", "s1b", "s2a", after_step=3)])
+    assert {worker["start_count"] for worker in run.read_summary()["workers"].values()} == {1}
+
+
+def test_no_restart_fails_when_every_worker_is_dead(run):
+    run.configure(create_workers([1, 1, 1]), faults=[create_fault("kill", "*", after_step=3)])
+    assert run.launch("--no-restart") == 1
+    assert "every worker has exited" in run.log_path.read_text()
+    run.check_commits()
+
+
+def test_stop_ends_the_run_at_a_commit_and_it_resumes(run):
+    # Stage 2 is absent from step 3 on, so the run cannot finish first.
+    run.configure(create_workers([2, 2, 2]), faults=[create_fault("remove", "west", after_step=3)])
+    launch = run.start_launch()
+    wait_until(run.read_faults, "stage 2 is removed")
+    check_success(run_farpipe("stop", run.output_directory))
+    assert launch.wait(TIMEOUT_SECONDS) == 0
+    assert 3 <= len(run.read_commits()) < 30
+    run.check_commits()
+    run.check_finished(run.launch())
+
+
+def test_throttle_returns_the_exit_code_of_its_program():
+    assert run_farpipe("throttle", "--speed", 0.5, "--", "sh", "-c", "exit 5").returncode == 5

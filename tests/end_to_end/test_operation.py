@@ -1,0 +1,72 @@
+"""What an operator sees and relies on: status, workers started by hand, snapshots and clocks."""
+
+import glob
+import os
+import signal
+
+from cluster_run import TIMEOUT_SECONDS, create_fault, create_workers, wait_until
+
+
+def start_without_last_stage(run):
+    run.configure(create_workers([2, 2, 1]), faults=[create_fault("remove", "s2a", after_step=4)])
+    launch = run.start_launch()
+    wait_until(run.read_faults, "stage 2 is removed")
+    return launch
+
+
+def test_status_names_the_unreachable_stage_and_the_run_resumes_by_itself(run):
+    launch = start_without_last_stage(run)
+
+    def is_stalled_on_stage_2():
+        status = run.read_status()
+        return status.get("phase") == "stalled" and "stage 2" in status["waiting_for"]
+
+    wait_until(is_stalled_on_stage_2, "the status names stage 2")
+    worker = run.start_worker("manual", 2)
+    run.check_finished(launch.wait(TIMEOUT_SECONDS))
+    assert worker.wait(TIMEOUT_SECONDS) == 0
+
+
+def test_wall_clock_skew_and_jumps_affect_nothing(run):
+    launch = start_without_last_stage(run)
+    clock_path = run.directory / "clock_offset"
+    clock_path.write_text("-20y\n")
+    run.start_worker("skewed", 2, environment={
+        "LD_PRELOAD": glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")[0],
+        "FAKETIME_TIMESTAMP_FILE": str(clock_path),
+        "FAKETIME_NO_CACHE": "1",
+        "FAKETIME_DONT_FAKE_MONOTONIC": "1",
+    })
+    for step, offset in [(12, "+10y"), (18, "-5y")]:
+        run.wait_for_step(step, launch)
+        (run.directory / "next_offset").write_text(offset + "\n")
+        os.replace(run.directory / "next_offset", clock_path)
+    run.check_finished(launch.wait(TIMEOUT_SECONDS))
+    times = [event["time"] for event in run.read_events("skewed", "save")]
+    assert max(times) - min(times) > 10 * 365 * 86400
+
+
+def test_snapshots_are_kept_in_two_sites_and_other_steps_are_deleted(run):
+    workers = create_workers([2, 2, 2])
+    run.launch_and_check(workers, {"training.steps": 33, "checkpoint.keep_snapshots": 3})
+    sites_by_checkpoint = {}
+    for worker in workers:
+        held = set()
+        events = run.read_events(worker["name"], "save") + run.read_events(worker["name"], "delete")
+        for event in sorted(events, key=lambda event: event["sequence"]):
+            update = held.add if event["event"] == "save" else held.discard
+            update((event["stage"], event["step"]))
+        for checkpoint in held:
+            sites_by_checkpoint.setdefault(checkpoint, set()).add(worker["site"])
+    for stage in range(3):
+        assert all(len(sites_by_checkpoint[stage, step]) >= 2 for step in [20, 25])
+        assert (stage, 30) in sites_by_checkpoint and (stage, 33) in sites_by_checkpoint
+        assert not any((stage, step) in sites_by_checkpoint for step in [3, 5, 12, 17])
+
+
+def test_worker_paused_by_pid_does_not_stop_the_run(run):
+    run.configure(create_workers([2, 2, 2]))
+    launch = run.start_launch()
+    run.wait_for_step(2, launch)
+    os.kill(run.read_pid("s1a"), signal.SIGSTOP)
+    run.check_finished(launch.wait(TIMEOUT_SECONDS))
