@@ -25,7 +25,7 @@ endef
 
 test:
 	$(call run_cxx_tests,release,build)
-	$(PYTHON) -m pytest
+	$(PYTHON) -m pytest --numprocesses 4
 
 test-asan test-tsan: test-%:
 	$(call run_cxx_tests,$*,build-$*)

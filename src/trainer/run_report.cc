@@ -145,8 +145,11 @@ void RunReport::WriteSummary(const nlohmann::json& extra_fields) const {
         static_cast<double>(step_count * config_.definition.GetTokensPerStep()) / total_seconds;
     summary["median_step_seconds"] = ComputeMedian(step_seconds_);
     // The first interval includes start-up, and is not a gap between two commits.
-    summary["max_commit_gap_seconds"] =
-        *std::max_element(step_seconds_.begin() + (step_count > 1 ? 1 : 0), step_seconds_.end());
+    std::vector<double> gaps(step_seconds_.begin() + (step_count > 1 ? 1 : 0), step_seconds_.end());
+    std::sort(gaps.begin(), gaps.end());
+    summary["max_commit_gap_seconds"] = gaps.back();
+    summary["p99_step_seconds"] = gaps[(gaps.size() * 99 - 1) / 100];  // By nearest rank.
+    summary["first_commit_seconds"] = step_seconds_.front();
   }
   summary.update(Json(extra_fields));
   WriteTextFile(directory_ / kSummaryName, summary.dump(2) + "\n");
