@@ -1,0 +1,1 @@
+farpipe_add_test(optimizer farpipe_optimizer)
