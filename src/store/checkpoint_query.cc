@@ -1,0 +1,22 @@
+#include "store/checkpoint_query.h"
+
+#include "base/serialize.h"
+
+namespace farpipe {
+
+SharedBytes AnswerCheckpointQuery(const StoreReader& reader, const CheckpointQuery& query) {
+  if (query.state) return reader.LoadCheckpoint(*query.state);
+  CheckpointInventory inventory;
+  Step last_step;
+  for (const CheckpointEntry& entry : reader.ListCheckpoints()) {
+    inventory.states.push_back(entry.info);
+    if (entry.info.step <= last_step) continue;
+    last_step = entry.info.step;
+    for (const CommitRecord& record : reader.ReadCommits(last_step, 1)) {
+      inventory.commits.push_back(record);
+    }
+  }
+  return SharedBytes(Serialize(inventory));
+}
+
+}  // namespace farpipe
