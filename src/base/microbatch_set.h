@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "base/bytes.h"
 #include "base/fields.h"
 #include "base/ids.h"
 
@@ -29,7 +30,7 @@ class MicrobatchSet {
 
   bool operator==(const MicrobatchSet&) const = default;
   std::strong_ordering operator<=>(const MicrobatchSet& other) const {
-    return bitmap_ <=> other.bitmap_;
+    return AsText(bitmap_) <=> AsText(other.bitmap_);
   }
 
  private:

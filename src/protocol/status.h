@@ -11,7 +11,8 @@
 namespace farpipe {
 
 // Bytes of frame headers and payloads, keyed by destination site and then by kind: "activation",
-// "gradient", "validation", "codec", "feedback", "sum", "state" or "control".
+// "gradient", "validation", "codec", "feedback", "sum", "state", "control", or "relay" for objects
+// that this worker only passes on: to another replica of its stage, or between two other workers.
 using TrafficCounters = std::map<std::string, std::map<std::string, uint64_t>>;
 
 struct WorkerStatus {
@@ -30,6 +31,7 @@ struct WorkerStatus {
   TrafficCounters sent_bytes;  // Since the worker started.
   FARPIPE_FIELDS(name, stage, site, address, state, error, state_step, microbatch_seconds,
                  assigned_microbatches, finished_microbatches, sent_bytes)
+  bool operator==(const WorkerStatus&) const = default;
 };
 
 struct StageStatus {
@@ -39,6 +41,7 @@ struct StageStatus {
   std::map<std::string, double> metrics;  // StateInfo::metrics of its newest state.
   std::map<Step, std::vector<WorkerName>> checkpoint_holders;
   FARPIPE_FIELDS(stage, leader, waiting_for, metrics, checkpoint_holders)
+  bool operator==(const StageStatus&) const = default;
 };
 
 // The whole run, as one worker sees it.

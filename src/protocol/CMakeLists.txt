@@ -1,0 +1,1 @@
+farpipe_add_library(protocol farpipe_stage farpipe_store)

@@ -1,0 +1,112 @@
+#include "protocol/audit.h"
+
+namespace farpipe {
+namespace {
+
+const TaskResult* FindResult(const ReplicaView& replica, Step step, Microbatch microbatch) {
+  const StepProgress* progress = replica.FindProgress(step);
+  return progress != nullptr ? FindOrNull(progress->results, microbatch) : nullptr;
+}
+
+// Returns the other members: those of the same site first, each group in ring order.
+std::vector<size_t> ListAuditors(const StepPlan& plan, size_t target) {
+  const std::vector<const ReplicaView*>& members = plan.members();
+  std::vector<size_t> auditors;
+  for (size_t distance = 1; distance < members.size(); ++distance) {
+    auditors.push_back((target + distance) % members.size());
+  }
+  std::stable_partition(auditors.begin(), auditors.end(), [&](size_t member) {
+    return members[member]->presence->site == members[target]->presence->site;
+  });
+  return auditors;
+}
+
+void AuditMember(const StepPlan& plan, size_t target, Microbatch sample, const TaskResult& result,
+                 StepAudit& audit, Findings& findings) {
+  const WorkerName& target_name = plan.members()[target]->GetName();
+  std::map<Digest, WorkerName> dissenters;  // By their output, among those with the same inputs.
+  bool has_mismatch = false;
+  for (const size_t auditor : ListAuditors(plan, target)) {
+    const ReplicaView& replica = *plan.members()[auditor];
+    const TaskResult* repeated = FindResult(replica, plan.step(), sample);
+    if (repeated == nullptr) {
+      audit.tasks[auditor].push_back({sample, target_name, target_name});
+      audit.has_passed = false;
+      break;
+    }
+    if (*repeated == result) {
+      for (const auto& entry : dissenters) findings.faulty_workers.insert(entry.second);
+      break;
+    }
+    has_mismatch = true;
+    if (repeated->inputs == result.inputs &&
+        !dissenters.emplace(repeated->outputs, replica.GetName()).second) {
+      findings.faulty_workers.insert(target_name);
+      break;
+    }
+  }
+  if (!has_mismatch) return;
+  audit.has_passed = false;
+  findings.AddDispute(plan.step(),
+                      fmt::format("worker {} and its auditor disagree on microbatch {} of step {}",
+                                  target_name, sample, plan.step()));
+}
+
+}  // namespace
+
+void Findings::AddDispute(Step step, std::string description) {
+  if (disputed_step && *disputed_step <= step) return;
+  disputed_step = step;
+  dispute = std::move(description);
+}
+
+StepAudit AuditStep(const Context& context, const StageView& view, const StepPlan& plan,
+                    Findings& findings) {
+  StepAudit audit;
+  const int interval = context.options.settings.audit_every;
+  if (interval == 0 || (plan.step().value() - 1) % interval != 0) return audit;
+  // Results from different states differ, so they say nothing about who is wrong.
+  if (!view.disputes.empty() && view.disputes.begin()->first < plan.step()) return {false};
+  const bool owners_have_summed = plan.HasOwnTotal(view);
+  for (size_t member = 0; member < plan.members().size(); ++member) {
+    const StepProgress* progress = plan.members()[member]->FindProgress(plan.step());
+    const TaskResult* result = progress != nullptr && progress->sample
+                                   ? FindOrNull(progress->results, *progress->sample)
+                                   : nullptr;
+    if (result != nullptr) {
+      AuditMember(plan, member, *progress->sample, *result, audit, findings);
+    } else if (owners_have_summed && ContainsValue(plan.owners(), static_cast<int>(member))) {
+      audit.has_passed = false;  // Its report is on the way.
+    }
+  }
+  return audit;
+}
+
+void AuditStates(const Context& context, const StageView& view, const Ledger& ledger,
+                 Findings& findings) {
+  if (view.disputes.empty()) return;
+  // Later states differ because their parents do.
+  const auto& [step, variants] = *view.disputes.begin();
+  findings.AddDispute(step, fmt::format("stage {} has different states after step {}",
+                                        context.options.stage, step));
+  const auto count_votes = [&, step = step](const StateView& variant) {
+    const bool is_committed =
+        ledger.FindRecord(step) != nullptr && ledger.IsValid(variant.info, context.epoch);
+    return variant.computed_by.size() + (is_committed ? 1 : 0);
+  };
+  const auto is_majority = [&](const StateView& variant) { return count_votes(variant) >= 2; };
+  if (std::count_if(variants.begin(), variants.end(), is_majority) != 1) return;
+  const StateView& majority = *std::find_if(variants.begin(), variants.end(), is_majority);
+  if (!ledger.IsValid(majority.info, context.epoch)) return;
+  for (const StateView& variant : variants) {
+    // A state with another parent or other messages was computed from other inputs.
+    if (&variant == &majority || variant.info.parent_digest != majority.info.parent_digest ||
+        variant.info.input_boundary_digest != majority.info.input_boundary_digest ||
+        variant.info.output_boundary_digest != majority.info.output_boundary_digest) {
+      continue;
+    }
+    findings.faulty_workers.insert(variant.computed_by.begin(), variant.computed_by.end());
+  }
+}
+
+}  // namespace farpipe

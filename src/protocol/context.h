@@ -1,0 +1,77 @@
+#pragma once
+
+#include <algorithm>
+#include <chrono>
+#include <optional>
+#include <string>
+#include <utility>
+
+#include "protocol/host.h"
+#include "protocol/node.h"
+#include "stage/run_definition.h"
+
+namespace farpipe {
+
+using std::chrono::milliseconds;
+using std::chrono::seconds;
+
+// Level-triggered messages are sent when they change, and again at this interval.
+inline constexpr Duration kRefreshInterval = seconds(2);
+// A level-triggered message that has not been refreshed for this long is void.
+inline constexpr Duration kMessageLifetime = 4 * kRefreshInterval;
+// Updates run at most this many steps ahead of the last commit.
+inline constexpr int kMaxUncommittedSteps = 2;
+
+// What all of one node's state machines share.
+struct Context {
+  NodeOptions options;
+  Host& host;
+  Time now{};
+  // The digest of the set of verdicts. Uncommitted work of another epoch is void.
+  Digest epoch;
+  bool has_completion = false;  // A job has completed since the last reconciliation.
+  // Set by any state machine that finds that the run cannot continue correctly.
+  std::optional<std::string> run_failure;
+
+  const WorkerName& GetName() const { return options.name; }
+  const TrainingSettings& GetTraining() const { return options.definition->training; }
+  int GetStageCount() const { return options.definition->GetStageCount(); }
+  Step GetFinalStep() const { return Step(GetTraining().steps); }
+  bool IsFirstStage() const { return options.stage == Stage(0); }
+  bool IsLastStage() const { return options.stage == Stage(GetStageCount() - 1); }
+  bool IsSnapshotStep(Step step) const {
+    return step > Step(0) && step.value() % options.settings.snapshot_every == 0;
+  }
+  bool NeedsValidation(Step step) const {
+    return GetTraining().validation_microbatches > 0 && options.definition->IsValidationStep(step);
+  }
+
+  void RecordEvent(Event event) const {
+    event.epoch = epoch;
+    host.RecordEvent(event);
+  }
+  void RecordWarning(std::string detail) const {
+    RecordEvent({.kind = EventKind::kWarning, .stage = options.stage, .detail = std::move(detail)});
+  }
+  void RecordStateEvent(EventKind kind, const StateInfo& info, std::string detail = "") const {
+    RecordEvent({.kind = kind,
+                 .stage = info.stage,
+                 .step = info.step,
+                 .digest = info.digest,
+                 .detail = std::move(detail)});
+  }
+};
+
+// Returns a pointer to the value of `key` in `map`, or null.
+template <typename Map>
+auto* FindOrNull(Map& map, const typename Map::key_type& key) {
+  const auto entry = map.find(key);
+  return entry == map.end() ? nullptr : &entry->second;
+}
+
+template <typename Container, typename Value>
+bool ContainsValue(const Container& container, const Value& value) {
+  return std::find(container.begin(), container.end(), value) != container.end();
+}
+
+}  // namespace farpipe

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "protocol/context.h"
+
+namespace farpipe {
+
+// Submits disk jobs, and tells from their results and durations whether the disk has failed.
+class Disk {
+ public:
+  explicit Disk(Context& context) : context_(context) {}
+
+  // Runs `job` on the disk thread, then its completion, or `on_error` if it threw Error.
+  void Submit(std::function<Completion(Store&)> job,
+              std::function<void(const std::string&)> on_error);
+  // Call before the other state machines advance: completions do not know the time.
+  void Advance();
+
+  // A failed write is retried after a delay. The error stands until a checkpoint is saved, or no
+  // retry has failed for a while.
+  void ReportWriteError(const std::string& error);
+  void ReportSavedCheckpoint() { write_error_.clear(); }
+  bool IsRetryDue() const { return context_.now >= retry_time_; }
+
+  bool IsHung() const;
+  // Empty if the disk works.
+  std::string GetError() const;
+
+ private:
+  Context& context_;
+  int pending_job_count_ = 0;
+  bool made_progress_ = false;
+  Time last_progress_time_{};
+  std::string write_error_;
+  Time retry_time_ = Time::min();
+};
+
+}  // namespace farpipe

@@ -1,0 +1,81 @@
+#pragma once
+
+#include <map>
+
+#include "protocol/context.h"
+#include "protocol/membership.h"
+
+namespace farpipe {
+
+// The latest level-triggered message of one type from each sender.
+template <typename T>
+class Inbox {
+ public:
+  Inbox(const Context& context, const Membership& membership)
+      : context_(context), membership_(membership) {}
+
+  void Store(const Packet& packet, T message) {
+    entries_[packet.source] = {std::move(message), packet.incarnation, context_.now};
+  }
+
+  // Returns null unless the sender is reachable, has not restarted, and still refreshes it.
+  const T* Find(const WorkerName& sender) const {
+    const Entry* entry = FindOrNull(entries_, sender);
+    return entry != nullptr && IsCurrent(sender, *entry) ? &entry->message : nullptr;
+  }
+
+  // Calls `visit(presence, message)` for each message that Find would return.
+  template <typename Visitor>
+  void ForEach(Visitor visit) const {
+    for (const auto& [sender, entry] : entries_) {
+      if (IsCurrent(sender, entry)) visit(*membership_.FindReachable(sender), entry.message);
+    }
+  }
+
+  void DropExpired() {
+    std::erase_if(entries_, [&](const auto& entry) { return IsExpired(entry.second); });
+  }
+
+ private:
+  struct Entry {
+    T message;
+    uint64_t incarnation = 0;
+    Time receive_time{};
+  };
+
+  bool IsExpired(const Entry& entry) const {
+    return context_.now > entry.receive_time + kMessageLifetime;
+  }
+  bool IsCurrent(const WorkerName& sender, const Entry& entry) const {
+    const Presence* presence = membership_.FindReachable(sender);
+    return presence != nullptr && presence->incarnation == entry.incarnation && !IsExpired(entry);
+  }
+
+  const Context& context_;
+  const Membership& membership_;
+  std::map<WorkerName, Entry> entries_;
+};
+
+// What a stage's leader works from. Every worker keeps it, because a sender may learn of a change
+// of leader before the new leader does.
+struct LeaderInboxes {
+  LeaderInboxes(const Context& context, const Membership& membership)
+      : holdings(context, membership),
+        progress(context, membership),
+        statistics(context, membership),
+        summaries(context, membership) {}
+
+  void DropExpired() {
+    holdings.DropExpired();
+    progress.DropExpired();
+    statistics.DropExpired();
+    summaries.DropExpired();
+  }
+
+  Inbox<Holdings> holdings;
+  Inbox<Progress> progress;
+  Inbox<Statistics> statistics;
+  Inbox<StageSummary> summaries;
+};
+
+}  // namespace farpipe

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <set>
+#include <unordered_map>
+#include <vector>
+
+#include "protocol/messages.h"
+
+namespace farpipe {
+
+// The link-state database, and what follows from it: who is reachable, through which neighbour, and
+// who leads each stage. Workers that can reach each other converge on the same answers.
+//
+// Derived values and returned pointers change only in Recompute.
+class Membership {
+ public:
+  Membership(WorkerName own_name, int stage_count);
+
+  // Stores `record` if it is newer than the stored one, and returns whether it was.
+  bool Merge(const Presence& record);
+  void Recompute(const std::set<WorkerName>& excluded, Time now);
+
+  // Increases with each Recompute.
+  uint64_t GetVersion() const { return version_; }
+  // Covers the records of the reachable workers.
+  Digest GetDigest() const { return digest_; }
+
+  const Presence* FindRecord(const WorkerName& name) const;
+  const Presence* FindReachable(const WorkerName& name) const;
+  // Returns the first hop of the best path to `name`, or null.
+  const WorkerName* FindNextHop(const WorkerName& name) const;
+
+  // Sorted by site, stage and name. Includes this worker and no excluded worker.
+  const std::vector<const Presence*>& ListReachable() const { return reachable_; }
+  const std::vector<const Presence*>& ListUnreachable() const { return unreachable_; }
+  // The reachable and ready workers of `stage`, sorted by site and name.
+  const std::vector<const Presence*>& ListReplicas(Stage stage) const;
+  // Returns null if the stage has no replica.
+  const Presence* FindLeader(Stage stage) const;
+
+ private:
+  struct Member {
+    Presence record;
+    Digest record_digest;
+    const WorkerName* next_hop = nullptr;
+    Time last_reachable{};
+  };
+
+  void ComputeRoutes(const std::set<WorkerName>& excluded);
+  void EvictUnreachable(Time now);
+
+  WorkerName own_name_;
+  std::unordered_map<WorkerName, Member> members_;
+  std::vector<const Presence*> reachable_;
+  std::vector<const Presence*> unreachable_;
+  std::vector<std::vector<const Presence*>> replicas_;
+  uint64_t version_ = 0;
+  Digest digest_;
+};
+
+}  // namespace farpipe

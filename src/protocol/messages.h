@@ -1,0 +1,330 @@
+#pragma once
+
+// Everything that workers say to each other. Except for chunks and commit records, a message states
+// the sender's whole current value and replaces the previous one, so loss only costs time.
+
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "base/fields.h"
+#include "base/microbatch_set.h"
+#include "protocol/host.h"
+#include "protocol/status.h"
+#include "stage/state_info.h"
+#include "store/checkpoint_file.h"
+
+#define FARPIPE_MESSAGE(Type, ...) \
+  FARPIPE_FIELDS(__VA_ARGS__)      \
+  bool operator==(const Type&) const = default;
+
+namespace farpipe {
+
+// Between neighbours.
+
+// A worker's link-state record, flooded to everyone when it changes.
+struct Presence {
+  WorkerName name;
+  uint64_t sequence = 0;
+  uint64_t incarnation = 0;
+  Stage stage;
+  std::string site;
+  std::string address;
+  std::vector<WorkerName> neighbors;  // Sorted.
+  bool ready = false;                 // It knows what its disk holds, or that the disk has failed.
+  std::string disk_error;
+  FARPIPE_MESSAGE(Presence, name, sequence, incarnation, stage, site, address, neighbors, ready,
+                  disk_error)
+};
+
+struct PresenceUpdate {
+  std::vector<Presence> records;
+  bool is_snapshot =
+      false;  // Part of all that the sender can reach; it expects the same in return.
+  FARPIPE_MESSAGE(PresenceUpdate, records, is_snapshot)
+};
+
+// The finding that uncommitted work may be wrong. Each new verdict starts a new epoch.
+struct Verdict {
+  WorkerName excluded;  // Empty if the culprit is unknown and the work is only repeated.
+  Step step;            // The first step that is repeated, if no worker is excluded.
+  FARPIPE_MESSAGE(Verdict, excluded, step)
+  bool operator<(const Verdict& other) const { return GetFields() < other.GetFields(); }
+};
+
+// Lets a neighbour find out what it has missed.
+struct Gossip {
+  Digest membership_digest;
+  Step commit_step;
+  std::set<Verdict> verdicts;
+  FARPIPE_MESSAGE(Gossip, membership_digest, commit_step, verdicts)
+};
+
+// Consecutive records, each durable on some worker.
+struct CommitUpdate {
+  std::vector<CommitRecord> records;
+  FARPIPE_MESSAGE(CommitUpdate, records)
+};
+
+struct CommitRequest {
+  Step first_step;
+  FARPIPE_MESSAGE(CommitRequest, first_step)
+};
+
+struct Shutdown {
+  std::string failure;  // Empty if a user stopped the run.
+  FARPIPE_MESSAGE(Shutdown, failure)
+};
+
+// Object transfer.
+
+enum class ObjectKind : uint8_t {
+  kCodec,
+  kSum,
+  kGradient,
+  kValidation,
+  kActivation,
+  kFeedback,
+  kState
+};
+
+// Names a value of the run. Whoever computes it gets the same value. Keys sort by urgency.
+struct ObjectKey {
+  Step step;  // For feedback, the step whose update needs it.
+  ObjectKind kind = ObjectKind::kCodec;
+  Stage stage;  // The boundary, or the stage of a sum or state.
+  Microbatch microbatch;
+  MicrobatchSet microbatches;    // Of a sum.
+  std::optional<Digest> digest;  // Of a state.
+  FARPIPE_MESSAGE(ObjectKey, step, kind, stage, microbatch, microbatches, digest)
+  bool operator<(const ObjectKey& other) const { return GetFields() < other.GetFields(); }
+};
+
+struct ObjectRequest {
+  uint64_t id = 0;
+  ObjectKey key;
+  uint64_t offset = 0;
+  bool recompute = false;  // The previous copy was refused.
+  FARPIPE_MESSAGE(ObjectRequest, id, key, offset, recompute)
+};
+
+// All that the sender asks of one source, to be sent as soon as it exists.
+struct Subscription {
+  uint64_t sequence = 0;
+  uint64_t generation = 0;  // A new generation restarts both chunk streams.
+  Digest epoch;
+  std::vector<ObjectRequest> requests;
+  FARPIPE_MESSAGE(Subscription, sequence, generation, epoch, requests)
+};
+
+// Describes the frame's payload. Without a payload it probes for lost chunks.
+struct Chunk {
+  uint64_t generation = 0;
+  bool background = false;  // Selects the stream.
+  uint64_t position = 0;    // Payload bytes sent earlier in this stream.
+  uint64_t request_id = 0;
+  uint64_t offset = 0;
+  uint64_t object_size = 0;
+  FARPIPE_MESSAGE(Chunk, generation, background, position, request_id, offset, object_size)
+};
+
+struct ChunkAck {
+  uint64_t generation = 0;
+  bool background = false;
+  uint64_t position = 0;
+  FARPIPE_MESSAGE(ChunkAck, generation, background, position)
+};
+
+// To a stage's leader.
+
+struct HeldState {
+  StateInfo info;
+  bool computed = false;  // By this worker, rather than loaded.
+  FARPIPE_MESSAGE(HeldState, info, computed)
+};
+
+// What a worker holds of the receiver's stage. Each checkpoint is a receipt.
+struct Holdings {
+  Stage stage;
+  Digest epoch;
+  Step commit_step;
+  std::vector<CheckpointEntry> checkpoints;
+  std::vector<HeldState> states;    // In memory, of consecutive steps.
+  std::map<Step, uint64_t> totals;  // Complete update inputs, with the plan version that made them.
+  FARPIPE_MESSAGE(Holdings, stage, epoch, commit_step, checkpoints, states, totals)
+};
+
+struct TaskCosts {
+  int64_t forward_us = 0;
+  int64_t backward_us = 0;
+  int64_t weight_gradient_us = 0;
+  FARPIPE_MESSAGE(TaskCosts, forward_us, backward_us, weight_gradient_us)
+  int64_t GetTotal() const { return forward_us + backward_us + weight_gradient_us; }
+};
+
+struct TaskResult {
+  Digest inputs;
+  Digest outputs;
+  FARPIPE_MESSAGE(TaskResult, inputs, outputs)
+};
+
+struct StepProgress {
+  MicrobatchSet assigned;
+  MicrobatchSet forward_started;
+  MicrobatchSet backward_started;
+  MicrobatchSet summed;
+  std::optional<Microbatch> sample;          // The microbatch that it offers for audit.
+  std::map<Microbatch, TaskResult> results;  // Of the sample and of the audits that it ran.
+  std::map<Microbatch, int64_t> validation_losses;
+  FARPIPE_MESSAGE(StepProgress, assigned, forward_started, backward_started, summed, sample,
+                  results, validation_losses)
+};
+
+struct Progress {
+  Digest epoch;
+  TaskCosts costs;  // Zero until measured.
+  std::map<Step, StepProgress> steps;
+  FARPIPE_MESSAGE(Progress, epoch, costs, steps)
+};
+
+struct Statistics {
+  TrafficCounters sent_bytes;
+  FARPIPE_MESSAGE(Statistics, sent_bytes)
+};
+
+// From a stage's leader.
+
+// A microbatch and the replicas of the neighbouring stages that own it; empty while unknown.
+struct Route {
+  Microbatch microbatch;
+  WorkerName upstream;
+  WorkerName downstream;
+  FARPIPE_MESSAGE(Route, microbatch, upstream, downstream)
+};
+
+struct SumSource {
+  WorkerName worker;
+  MicrobatchSet microbatches;
+  FARPIPE_MESSAGE(SumSource, worker, microbatches)
+};
+
+// One node of the reduction tree. It merges its own sum with its children's and serves the result.
+// With its peers' sums, or with one peer's sum of all microbatches, it has the total.
+struct ReductionOrders {
+  uint64_t plan_version = 0;
+  MicrobatchSet own;
+  std::vector<SumSource> children;
+  std::vector<SumSource> peers;
+  bool compact = false;  // Its sum crosses a link between sites.
+  WorkerName feedback_source;
+  FARPIPE_MESSAGE(ReductionOrders, plan_version, own, children, peers, compact, feedback_source)
+};
+
+struct TaskOrders {
+  // Whether the routes' gradients are still to be summed. Otherwise the stage has its total, and
+  // they only say which messages to recompute if a neighbouring stage asks.
+  bool contribute = false;
+  std::vector<Route> routes;
+  MicrobatchSet subtract;  // Summed here and by their owner too.
+  std::vector<Route> audits;
+  std::vector<Route> validation_routes;
+  WorkerName codec_source;
+  FARPIPE_MESSAGE(TaskOrders, contribute, routes, subtract, audits, validation_routes, codec_source)
+};
+
+struct StateSource {
+  StateInfo info;
+  std::vector<WorkerName> donors;  // Nearest first.
+  FARPIPE_MESSAGE(StateSource, info, donors)
+};
+
+// How far every stage has come; a worker deletes no checkpoint that is still needed by this.
+struct RetentionLimits {
+  Step common_step;    // The newest committed step whose state every stage holds.
+  Step mirrored_step;  // The newest snapshot that is mirrored for every stage.
+  FARPIPE_MESSAGE(RetentionLimits, common_step, mirrored_step)
+};
+
+struct Orders {
+  Digest epoch;
+  Step base_step;  // Work continues from this state: the last commit, or an older one in replay.
+  std::optional<StateSource> load;  // A state to load or fetch. State 0 is computed.
+  std::map<Step, TaskOrders> tasks;
+  std::map<Step, ReductionOrders> reductions;
+  Step oldest_needed_total;
+  std::optional<CommitRecord> proposal;  // Complete; whoever makes it durable announces it.
+  RetentionLimits retention;
+  FARPIPE_MESSAGE(Orders, epoch, base_step, load, tasks, reductions, oldest_needed_total, proposal,
+                  retention)
+};
+
+// Asks a worker of any stage to store states of the sender's stage.
+struct CopyOrders {
+  Stage stage;
+  Digest epoch;
+  std::vector<StateSource> states;
+  FARPIPE_MESSAGE(CopyOrders, stage, epoch, states)
+};
+
+// Between leaders.
+
+struct Placement {
+  std::vector<WorkerName> members;
+  std::vector<uint16_t> owners;  // For each microbatch, an index into `members`.
+  FARPIPE_MESSAGE(Placement, members, owners)
+};
+
+// A stage's part of a commit: the state is audited and on enough disks.
+struct StageReceipt {
+  StateInfo info;
+  std::optional<double> validation_loss;
+  FARPIPE_MESSAGE(StageReceipt, info, validation_loss)
+};
+
+struct StageSummary {
+  Stage stage;
+  Digest epoch;
+  Step commit_step;
+  bool replaying = false;
+  std::set<Step> available_steps;
+  std::set<Step> mirrored_steps;
+  std::map<Step, StageReceipt> receipts;
+  std::map<Step, Placement> placements;  // Only for the neighbouring stages.
+  FARPIPE_MESSAGE(StageSummary, stage, epoch, commit_step, replaying, available_steps,
+                  mirrored_steps, receipts, placements)
+};
+
+// Status.
+
+struct StatusRequest {
+  Stage stage;
+  FARPIPE_MESSAGE(StatusRequest, stage)
+};
+
+struct StatusReply {
+  StageStatus stage;
+  Step base_step;
+  bool is_replaying = false;
+  bool is_blocked = false;  // The stage waits for something other than computation.
+  std::vector<WorkerStatus> workers;
+  FARPIPE_MESSAGE(StatusReply, stage, base_step, is_replaying, is_blocked, workers)
+};
+
+using Message = std::variant<PresenceUpdate, Gossip, CommitUpdate, CommitRequest, Shutdown,
+                             Subscription, Chunk, ChunkAck, Holdings, Progress, Statistics, Orders,
+                             CopyOrders, StageSummary, StatusRequest, StatusReply>;
+
+// The header of a frame.
+struct Packet {
+  WorkerName source;
+  uint64_t incarnation = 0;
+  WorkerName destination;
+  int hop_count = 0;
+  Message message;
+  FARPIPE_FIELDS(source, incarnation, destination, hop_count, message)
+};
+
+}  // namespace farpipe

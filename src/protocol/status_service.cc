@@ -1,0 +1,103 @@
+#include "protocol/status_service.h"
+
+#include <fmt/format.h>
+
+#include <tuple>
+
+namespace farpipe {
+namespace {
+
+constexpr Duration kPollInterval = milliseconds(500);
+constexpr Duration kPollDuration = seconds(10);
+
+}  // namespace
+
+void StatusService::Advance() {
+  const Membership& membership = overlay_.membership();
+  const Presence* own_leader = membership.FindLeader(context_.options.stage);
+  if (own_leader != nullptr && context_.now >= next_statistics_time_) {
+    next_statistics_time_ = context_.now + kRefreshInterval;
+    overlay_.Send(own_leader->name, Statistics{overlay_.sent_bytes()});
+    replies_.DropExpired();
+  }
+  if (context_.now >= poll_until_ || context_.now < next_poll_time_) return;
+  next_poll_time_ = context_.now + kPollInterval;
+  for (Stage stage; stage < Stage(context_.GetStageCount()); ++stage) {
+    if (const Presence* leader = membership.FindLeader(stage)) {
+      overlay_.Send(leader->name, StatusRequest{stage});
+    }
+  }
+}
+
+// Adds the known workers that no leader has described.
+void StatusService::AddSilentWorkers(RunStatus& status) const {
+  const Membership& membership = overlay_.membership();
+  std::erase_if(status.workers, [&](const WorkerStatus& worker) {
+    return membership.FindReachable(worker.name) == nullptr;
+  });
+  std::set<WorkerName> described;
+  for (const WorkerStatus& worker : status.workers) described.insert(worker.name);
+  for (const Presence* worker : membership.ListReachable()) {
+    if (described.contains(worker->name)) continue;
+    status.workers.push_back({worker->name, worker->stage, worker->site, worker->address,
+                              "catching_up", worker->disk_error});
+  }
+  const std::set<WorkerName> excluded = verdicts_.ListExcluded();
+  for (const Presence* worker : membership.ListUnreachable()) {
+    const bool is_excluded = excluded.contains(worker->name);
+    status.workers.push_back({worker->name, worker->stage, worker->site, worker->address,
+                              is_excluded ? "excluded" : "unreachable",
+                              is_excluded ? "its results differed from those of two other replicas"
+                                          : overlay_.dialer().GetFailure(worker->address)});
+  }
+  std::sort(status.workers.begin(), status.workers.end(), [](const auto& left, const auto& right) {
+    return std::tie(left.stage, left.name) < std::tie(right.stage, right.name);
+  });
+}
+
+RunStatus StatusService::GetStatus() {
+  poll_until_ = context_.now + kPollDuration;
+  const Step commit_step = ledger_.GetCommitStep();
+  RunStatus status{context_.GetName(), context_.options.run_id, context_.GetFinalStep()};
+  if (const CommitRecord* record = ledger_.FindRecord(commit_step)) status.last_commit = *record;
+
+  std::vector<Stage> missing_stages;
+  // A stage that is blocked explains the others' waits. Otherwise gradients flow backwards, so the
+  // last stage that is waiting does.
+  const StatusReply* cause = nullptr;
+  for (Stage stage; stage < Stage(context_.GetStageCount()); ++stage) {
+    const Presence* leader = overlay_.membership().FindLeader(stage);
+    const StatusReply* reply = leader != nullptr ? replies_.Find(leader->name) : nullptr;
+    if (leader == nullptr) {
+      missing_stages.push_back(stage);
+      status.stages.push_back({stage, "", "a reachable replica"});
+    } else if (reply == nullptr) {
+      status.stages.push_back({stage, leader->name});
+    } else {
+      status.stages.push_back(reply->stage);
+      status.workers.insert(status.workers.end(), reply->workers.begin(), reply->workers.end());
+      if (!reply->stage.waiting_for.empty() && (cause == nullptr || !cause->is_blocked))
+        cause = reply;
+    }
+  }
+  AddSilentWorkers(status);
+
+  status.phase = "training";
+  if (commit_step >= context_.GetFinalStep()) {
+    status.phase = "finished";
+  } else if (!missing_stages.empty()) {
+    status.phase = "stalled";
+    status.waiting_for = fmt::format("step {} is waiting for a reachable replica of stage {}",
+                                     commit_step + 1, fmt::join(missing_stages, ", stage "));
+  } else if (cause == nullptr) {
+    status.waiting_for = fmt::format("step {} is waiting for its commit record", commit_step + 1);
+  } else {
+    if (cause->is_replaying) status.phase = "replaying";
+    status.waiting_for = fmt::format("{}step {}: stage {} is waiting for {}",
+                                     cause->is_replaying ? "replay of " : "", cause->base_step + 1,
+                                     cause->stage.stage, cause->stage.waiting_for);
+  }
+  return status;
+}
+
+}  // namespace farpipe

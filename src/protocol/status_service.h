@@ -1,0 +1,47 @@
+#pragma once
+
+#include <optional>
+#include <set>
+
+#include "protocol/inbox.h"
+#include "protocol/ledger.h"
+#include "protocol/verdicts.h"
+
+namespace farpipe {
+
+// Assembles the run's status. Details cross the network only while someone asks for them.
+class StatusService {
+ public:
+  StatusService(Context& context, Overlay& overlay, const Ledger& ledger, const Verdicts& verdicts)
+      : context_(context),
+        overlay_(overlay),
+        ledger_(ledger),
+        verdicts_(verdicts),
+        replies_(context, overlay.membership()) {}
+
+  void OnRequest(const WorkerName& requester) { requesters_.insert(requester); }
+  void OnReply(const Packet& packet, StatusReply reply) {
+    replies_.Store(packet, std::move(reply));
+  }
+  // Returns the workers that have asked this leader since the last call.
+  std::set<WorkerName> TakeRequesters() { return std::exchange(requesters_, {}); }
+
+  // Polls the leaders while GetStatus is being called, and reports this worker's traffic.
+  void Advance();
+  RunStatus GetStatus();
+
+ private:
+  void AddSilentWorkers(RunStatus& status) const;
+
+  Context& context_;
+  Overlay& overlay_;
+  const Ledger& ledger_;
+  const Verdicts& verdicts_;
+  Inbox<StatusReply> replies_;
+  std::set<WorkerName> requesters_;
+  Time poll_until_ = Time::min();
+  Time next_poll_time_ = Time::min();
+  Time next_statistics_time_ = Time::min();
+};
+
+}  // namespace farpipe

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "protocol/balancing.h"
+#include "protocol/stage_view.h"
+
+namespace farpipe {
+
+// A leader's assignment of one step's microbatches to the replicas of its stage. It is soft state:
+// a new leader recovers it from the replicas' reports.
+class StepPlan {
+ public:
+  StepPlan(const Context& context, Step step);
+
+  // Replaces lost members and, until the stage has its total, admits and rebalances.
+  void Update(const StageView& view);
+
+  Step step() const { return step_; }
+  // The current replicas, sorted by site and name; some may own nothing. Valid with the view.
+  const std::vector<const ReplicaView*>& members() const { return members_; }
+  const Owners& owners() const { return owners_; }
+  // Changes with the members and owners, and differs between leaders.
+  uint64_t version() const { return version_; }
+  // The microbatches that a member has summed although their owner has too.
+  const MicrobatchSet& GetDuplicates(size_t member) const { return duplicates_.at(member); }
+
+  // Whether a total exists that was summed under this very plan, so its tree can still finish.
+  bool HasOwnTotal(const StageView& view) const;
+  Placement CreatePlacement() const;
+
+ private:
+  using Identity = std::pair<WorkerName, uint64_t>;  // With the incarnation.
+
+  // Returns whether the members changed. The microbatches of a lost member have no owner.
+  bool UpdateMembers(const StageView& view);
+  std::vector<ReplicaLoad> EstimateLoads(const StageView& view) const;
+  void AdoptReportedWork(const std::vector<ReplicaLoad>& loads);
+  void Balance(const StageView& view, const std::vector<ReplicaLoad>& loads, bool members_changed);
+
+  const Context& context_;
+  Step step_;
+  std::vector<Identity> identities_;
+  std::vector<const ReplicaView*> members_;
+  Owners owners_;
+  std::vector<MicrobatchSet> duplicates_;
+  uint64_t version_;
+  std::optional<Time> open_time_;  // When the first replica could start the step.
+};
+
+}  // namespace farpipe
