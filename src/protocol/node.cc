@@ -348,6 +348,10 @@ std::vector<CommitRecord> Node::GetCommitsAfter(Step step) const {
   return implementation_->ledger.ListRecordsAfter(step, std::numeric_limits<size_t>::max());
 }
 
+const StateInfo* Node::GetNewestStateInfo() const {
+  return implementation_->replica.FindNewestStateInfo();
+}
+
 std::optional<NodeOutcome> Node::GetOutcome() const { return implementation_->outcome; }
 
 }  // namespace farpipe

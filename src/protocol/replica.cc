@@ -206,6 +206,11 @@ void Replica::AddHoldings(Holdings& holdings) const {
   }
 }
 
+const StateInfo* Replica::FindNewestStateInfo() const {
+  const std::optional<Step> step = states_.GetNewestStep();
+  return step ? &GetStateInfo(*states_.Find(*step)) : nullptr;
+}
+
 Progress Replica::GetProgress() const {
   Progress progress{epoch_, runner_.EstimateCosts()};
   for (const auto& [step, work] : steps_) {

@@ -33,6 +33,7 @@ class Replica {
 
   void AddHoldings(Holdings& holdings) const;
   Progress GetProgress() const;
+  const StateInfo* FindNewestStateInfo() const;
 
  private:
   struct StepWork {
