@@ -13,6 +13,8 @@ int main(int argc, char** argv) {
     app.require_subcommand(1);
     farpipe::AddPrepareCommand(app);
     farpipe::AddLaunchCommand(app);
+    farpipe::AddStatusCommand(app);
+    farpipe::AddStopCommand(app);
     farpipe::AddThrottleCommand(app);
     farpipe::AddVerifyCommand(app);
     CLI11_PARSE(app, argc, argv);

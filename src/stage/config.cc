@@ -96,20 +96,6 @@ void ResolvePaths(Config& config, const std::filesystem::path& base_directory) {
   }
 }
 
-// Names become directory names, so they exclude separators and a leading dot.
-void ValidateName(const std::string& setting, const std::string& name) {
-  const bool has_valid_characters = std::all_of(name.begin(), name.end(), [](unsigned char c) {
-    return std::isalnum(c) || c == '-' || c == '_' || c == '.';
-  });
-  if (name.empty() || name.size() > kMaxNameLength || !has_valid_characters || name[0] == '.' ||
-      name[0] == '-') {
-    throw Error(
-        "{} must be 1 to {} letters, digits, '_', '-' or '.', not starting with '-' or '.', but "
-        "is \"{}\"",
-        setting, kMaxNameLength, name);
-  }
-}
-
 void ValidateClusterEntries(const ClusterConfig& cluster) {
   std::set<std::string> names;
   for (const WorkerConfig& worker : cluster.workers) {
@@ -148,6 +134,20 @@ std::string FormatEntries(std::string_view key, std::vector<Entry>& entries) {
 }
 
 }  // namespace
+
+// Names become directory names, so they exclude separators and a leading dot.
+void ValidateName(const std::string& setting, const std::string& name) {
+  const bool has_valid_characters = std::all_of(name.begin(), name.end(), [](unsigned char c) {
+    return std::isalnum(c) || c == '-' || c == '_' || c == '.';
+  });
+  if (name.empty() || name.size() > kMaxNameLength || !has_valid_characters || name[0] == '.' ||
+      name[0] == '-') {
+    throw Error(
+        "{} must be 1 to {} letters, digits, '_', '-' or '.', not starting with '-' or '.', but "
+        "is \"{}\"",
+        setting, kMaxNameLength, name);
+  }
+}
 
 Config ParseConfig(std::string_view text, const std::filesystem::path& base_directory,
                    const std::vector<std::string>& overrides) {

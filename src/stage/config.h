@@ -55,6 +55,9 @@ Config ParseConfig(std::string_view text, const std::filesystem::path& base_dire
 // Returns TOML that states every setting and parses to an equal configuration.
 std::string FormatConfig(Config config);
 
+// Throws Error, naming `setting`, unless `name` is a valid name of a worker or a site.
+void ValidateName(const std::string& setting, const std::string& name);
+
 // Throws Error unless the workers cover exactly the stages of the model and every link joins two
 // of their sites. LoadConfig does not require this: only `launch` and `plan` read the cluster.
 void ValidateCluster(const Config& config);

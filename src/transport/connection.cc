@@ -179,7 +179,7 @@ void Connection::CheckInputWanted(int result) const {
   const int ssl_error = SSL_get_error(ssl_.get(), result);
   if (ssl_error == SSL_ERROR_WANT_READ) return;
   if (ssl_error == SSL_ERROR_SYSCALL) throw Error("{}", std::strerror(system_error));
-  if (ssl_error != SSL_ERROR_SSL) throw Error("the peer closed the connection");
+  if (ssl_error != SSL_ERROR_SSL) throw Error("{}", kEndOfFileReason);
   const auto code = ERR_peek_error();
   if (IsSecretMismatch(ERR_GET_REASON(code))) throw MismatchError("the secrets differ");
   const char* const reason = ERR_reason_error_string(code);

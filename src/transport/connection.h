@@ -11,6 +11,9 @@
 
 namespace farpipe {
 
+// The message of the Error for an orderly close by the peer.
+inline constexpr std::string_view kEndOfFileReason = "the peer closed the connection";
+
 // The peer has another secret, run or protocol version, so retrying cannot succeed.
 class MismatchError : public Error {
  public:

@@ -38,7 +38,7 @@ void Transport::Connect(const std::string& address) {
 }
 
 void Transport::Disconnect(const WorkerName& peer) {
-  if (const Peer* found = FindOpenPeer(peer)) found->session->Close("closed by this worker");
+  if (const Peer* found = FindOpenPeer(peer)) found->session->Close(kLocalDisconnectReason);
 }
 
 void Transport::Send(const WorkerName& peer, Priority priority, Frame frame) {

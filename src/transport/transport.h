@@ -26,6 +26,9 @@ struct TransportOptions {
   std::set<std::string> no_proxy_addresses;  // Dialled directly.
 };
 
+// The reason of a session that Transport::Disconnect closed.
+inline constexpr const char* kLocalDisconnectReason = "closed by this worker";
+
 enum class ConnectFailure : uint8_t {
   kUnreachable,  // A later attempt may succeed.
   kMismatch,     // The worker there has another secret, run or protocol version.

@@ -1,0 +1,146 @@
+#include "monitor/status_report.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+namespace farpipe {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+constexpr int kJsonFormatVersion = 1;
+
+Json ConvertToJson(std::optional<double> value) { return value ? Json(*value) : Json(); }
+
+Json ConvertToJson(const CommitRecord& record) {
+  return {{"step", record.step.value()},
+          {"digest", ComputeCommitDigest(record).ToHex()},
+          {"loss", record.loss},
+          {"validation_loss", ConvertToJson(record.validation_loss)}};
+}
+
+Json ConvertToJson(const StageStatus& stage) {
+  Json holders = Json::object();
+  for (const auto& [step, names] : stage.checkpoint_holders) holders[fmt::to_string(step)] = names;
+  return {{"stage", stage.stage.value()},
+          {"leader", stage.leader},
+          {"waiting_for", stage.waiting_for},
+          {"metrics", stage.metrics},
+          {"checkpoint_holders", holders}};
+}
+
+Json ConvertToJson(const WorkerStatus& worker) {
+  return {{"name", worker.name},
+          {"stage", worker.stage.value()},
+          {"site", worker.site},
+          {"address", worker.address},
+          {"state", worker.state},
+          {"error", worker.error},
+          {"state_step", worker.state_step ? Json(worker.state_step->value()) : Json()},
+          {"microbatch_seconds", worker.microbatch_seconds},
+          {"assigned_microbatches", worker.assigned_microbatches},
+          {"finished_microbatches", worker.finished_microbatches},
+          {"sent_bytes", worker.sent_bytes}};
+}
+
+template <typename T>
+Json ConvertToJson(const std::vector<T>& values) {
+  Json array = Json::array();
+  for (const T& value : values) array.push_back(ConvertToJson(value));
+  return array;
+}
+
+using TableRow = std::vector<std::string>;
+
+std::string FormatTable(const std::vector<TableRow>& rows) {
+  std::vector<size_t> widths(rows[0].size());
+  for (const TableRow& row : rows) {
+    for (size_t column = 0; column < row.size(); ++column) {
+      widths[column] = std::max(widths[column], row[column].size());
+    }
+  }
+  std::string text;
+  for (const TableRow& row : rows) {
+    for (size_t column = 0; column < row.size(); ++column) {
+      text += fmt::format("{:{}}", row[column], widths[column] + 2);
+    }
+    text.erase(text.find_last_not_of(' ') + 1).push_back('\n');
+  }
+  return text;
+}
+
+std::string FormatWorkers(std::vector<WorkerStatus> workers) {
+  std::sort(workers.begin(), workers.end(), [](const auto& left, const auto& right) {
+    return std::tie(left.stage, left.name) < std::tie(right.stage, right.name);
+  });
+  std::vector<TableRow> rows = {{"STAGE", "WORKER", "SITE", "ADDRESS", "STATE", "STEP",
+                                 "MICROBATCHES", "TIME EACH", "ERROR"}};
+  for (const WorkerStatus& worker : workers) {
+    rows.push_back(
+        {fmt::to_string(worker.stage), worker.name, worker.site, worker.address, worker.state,
+         worker.state_step ? fmt::to_string(*worker.state_step) : "-",
+         fmt::format("{}/{}", worker.finished_microbatches, worker.assigned_microbatches),
+         worker.microbatch_seconds > 0 ? fmt::format("{:.1f} ms", worker.microbatch_seconds * 1e3)
+                                       : "-",
+         worker.error});
+  }
+  return FormatTable(rows);
+}
+
+std::string FormatLastCommit(const StatusReport& report) {
+  if (!report.run.last_commit) return fmt::format("none of {} steps", report.run.final_step);
+  const CommitRecord& commit = *report.run.last_commit;
+  std::string text =
+      fmt::format("step {} of {}, loss {:.4f}, digest {}", commit.step, report.run.final_step,
+                  commit.loss, ComputeCommitDigest(commit).ToHex());
+  if (report.seconds_since_commit) {
+    text += fmt::format(", {:.1f} s ago", *report.seconds_since_commit);
+  }
+  return text;
+}
+
+}  // namespace
+
+std::optional<double> StatusReport::GetTokensPerSecond() const {
+  if (!step_seconds) return std::nullopt;
+  return static_cast<double>(tokens_per_step) / *step_seconds;
+}
+
+std::string FormatStatusJson(const StatusReport& report) {
+  const RunStatus& run = report.run;
+  const Json json = {{"format_version", kJsonFormatVersion},
+                     {"run_id", run.run_id.ToHex()},
+                     {"reporter", run.reporter},
+                     {"phase", run.phase},
+                     {"waiting_for", run.waiting_for},
+                     {"final_step", run.final_step.value()},
+                     {"last_commit", run.last_commit ? ConvertToJson(*run.last_commit) : Json()},
+                     {"seconds_since_commit", ConvertToJson(report.seconds_since_commit)},
+                     {"step_seconds", ConvertToJson(report.step_seconds)},
+                     {"tokens_per_second", ConvertToJson(report.GetTokensPerSecond())},
+                     {"stages", ConvertToJson(run.stages)},
+                     {"workers", ConvertToJson(run.workers)}};
+  // An error text may quote a path that is not UTF-8.
+  return json.dump(2, ' ', /*ensure_ascii=*/false, Json::error_handler_t::replace) + "\n";
+}
+
+std::string FormatStatus(const StatusReport& report) {
+  const RunStatus& run = report.run;
+  std::vector<TableRow> rows = {
+      {"Run:", run.run_id.ToHex()},
+      {"Phase:", run.phase + (run.reporter.empty() ? "" : ", as seen by " + run.reporter)},
+      {"Last commit:", FormatLastCommit(report)}};
+  if (const std::optional<double> tokens_per_second = report.GetTokensPerSecond()) {
+    rows.push_back({"Goodput:", fmt::format("{:.0f} tokens/s", *tokens_per_second)});
+  }
+  if (!run.waiting_for.empty()) rows.push_back({"Waiting for:", run.waiting_for});
+  for (const StageStatus& stage : run.stages) {
+    if (stage.waiting_for.empty()) continue;
+    rows.push_back({fmt::format("  stage {}:", stage.stage), stage.waiting_for});
+  }
+  return FormatTable(rows) + (run.workers.empty() ? "" : "\n" + FormatWorkers(run.workers));
+}
+
+}  // namespace farpipe

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "protocol/status.h"
+
+namespace farpipe {
+
+// The phase that a worker reports before it has joined a run.
+inline constexpr std::string_view kStartingPhase = "starting";
+
+// What a worker answers to a status query.
+struct StatusReport {
+  RunStatus run;
+  int64_t tokens_per_step = 0;
+  // What one direction of a boundary would carry in one step without compression.
+  int64_t uncompressed_bytes_per_step = 0;
+  std::optional<double> step_seconds;  // The mean of the last few steps.
+  std::optional<double> seconds_since_commit;
+  FARPIPE_FIELDS(run, tokens_per_step, uncompressed_bytes_per_step, step_seconds,
+                 seconds_since_commit)
+
+  std::optional<double> GetTokensPerSecond() const;
+  Step GetCommittedStep() const { return run.last_commit ? run.last_commit->step : Step(0); }
+};
+
+// The output of `farpipe status --json`.
+std::string FormatStatusJson(const StatusReport& report);
+// The output of `farpipe status`.
+std::string FormatStatus(const StatusReport& report);
+
+}  // namespace farpipe

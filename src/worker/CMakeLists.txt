@@ -1,0 +1,1 @@
+farpipe_add_library(worker farpipe_protocol farpipe_monitor farpipe_model)

@@ -1,0 +1,122 @@
+#include "worker/commit_reporter.h"
+
+#include <unistd.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/serialize.h"
+#include "store/store_reader.h"
+
+namespace farpipe {
+namespace {
+
+constexpr size_t kStepsPerMean = 8;
+
+// A reader that has gone away does not stop the worker.
+void WriteToDescriptor(int descriptor, ByteSpan bytes) {
+  while (!bytes.empty()) {
+    const ssize_t written_bytes = write(descriptor, bytes.data(), bytes.size());
+    if (written_bytes < 0 && errno != EINTR) return;
+    bytes = bytes.subspan(std::max<ssize_t>(written_bytes, 0));
+  }
+}
+
+double ConvertToSeconds(std::chrono::duration<double> duration) { return duration.count(); }
+
+}  // namespace
+
+CommitReporter::CommitReporter(const WorkerOptions& options, Digest run_id)
+    : options_(options), run_id_(run_id) {}
+
+void CommitReporter::AddJob(const JobLabel& label, double cpu_seconds) {
+  JobTotals& totals = totals_.jobs[label.name];
+  ++totals.count;
+  totals.cpu_seconds += cpu_seconds;
+}
+
+void CommitReporter::ReportNewCommits(const Node& node) {
+  if (const StateInfo* state = node.GetNewestStateInfo()) {
+    const auto error = state->metrics.find("orthogonality_error");
+    if (error != state->metrics.end()) {
+      totals_.max_orthogonality_error = std::max(totals_.max_orthogonality_error, error->second);
+    }
+  }
+  std::vector<CommitRecord> commits = node.GetCommitsAfter(
+      recent_commit_times_.empty() ? Step(0) : recent_commit_times_.back().first);
+  if (commits.empty()) return;
+  // Several records at once come from the disk or from catching up, and say nothing about speed.
+  if (commits.size() > kStepsPerMean / 2) recent_commit_times_.clear();
+  recent_commit_times_.emplace_back(commits.back().step, Clock::now());
+  if (recent_commit_times_.size() > kStepsPerMean + 1) recent_commit_times_.pop_front();
+  SubmitReport(node, std::move(commits));
+}
+
+void CommitReporter::ReportExit(const Node& node, Clock::time_point deadline) {
+  SubmitReport(node, {});
+  thread_.WaitUntilIdle(deadline);
+}
+
+void CommitReporter::FillTimes(StatusReport& status) const {
+  if (recent_commit_times_.size() < 2) return;
+  const auto& [first_step, first_time] = recent_commit_times_.front();
+  const auto& [last_step, last_time] = recent_commit_times_.back();
+  status.seconds_since_commit = ConvertToSeconds(Clock::now() - last_time);
+  status.step_seconds =
+      ConvertToSeconds(last_time - first_time) / static_cast<double>(last_step - first_step);
+}
+
+void CommitReporter::SubmitReport(const Node& node, std::vector<CommitRecord> commits) {
+  WorkerReport report = totals_;
+  report.commits = std::move(commits);
+  report.sent_bytes = node.GetSentBytes();
+  thread_.SubmitUnlessBacklogged([this, report = std::move(report)] {
+    if (options_.report_descriptor >= 0) {
+      WriteToDescriptor(options_.report_descriptor, Serialize(report));
+      return;
+    }
+    try {
+      WriteCommitFiles(report);
+    } catch (const std::runtime_error&) {
+      // The node reports a failed disk. The next commit repairs the files from the commit log.
+      run_report_.reset();
+    }
+  });
+}
+
+void CommitReporter::WriteCommitFiles(const WorkerReport& report) {
+  const bool is_first_report = !run_report_;
+  RunReport& run_report = OpenRunReport();
+  run_report.AddOrthogonalityError(report.max_orthogonality_error);
+  if (report.commits.empty() || report.commits.front().step > run_report.GetLastStep() + 1) {
+    const StoreReader reader(GetPosixFileSystem(), options_.state_directory);
+    for (const CommitRecord& record : reader.ReadCommits(run_report.GetLastStep() + 1)) {
+      run_report.AddRecoveredCommit(record);
+    }
+  }
+  for (const CommitRecord& record : report.commits) {
+    if (record.step != run_report.GetLastStep() + 1) continue;
+    if (is_first_report) {
+      run_report.AddRecoveredCommit(record);
+    } else {
+      run_report.AddCommit(record);
+    }
+  }
+  if (report.commits.empty()) run_report.WriteSummary({{"sent_bytes", report.sent_bytes}});
+}
+
+RunReport& CommitReporter::OpenRunReport() {
+  if (run_report_) return *run_report_;
+  const std::filesystem::path& directory = options_.state_directory;
+  try {
+    run_report_.emplace(directory, options_.config, run_id_);
+  } catch (const std::exception&) {
+    // The store has checked the run ID, so the files are damaged. The commit log restores them.
+    std::filesystem::remove(directory / "run.json");
+    std::filesystem::remove(directory / "commits.jsonl");
+    run_report_.emplace(directory, options_.config, run_id_);
+  }
+  run_report_->Start();
+  return *run_report_;
+}
+
+}  // namespace farpipe

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <chrono>
+#include <deque>
+#include <optional>
+
+#include "monitor/status_report.h"
+#include "protocol/node.h"
+#include "trainer/run_report.h"
+#include "worker/job_thread.h"
+#include "worker/report.h"
+#include "worker/worker_options.h"
+
+namespace farpipe {
+
+// Publishes a node's commits: as WorkerReports if there is a report descriptor, and otherwise as
+// the progress line and commits.jsonl in the state directory. Never blocks, and belongs to the
+// event loop's thread.
+class CommitReporter {
+ public:
+  using Clock = std::chrono::steady_clock;
+
+  // `options` must outlive the reporter.
+  CommitReporter(const WorkerOptions& options, Digest run_id);
+
+  void AddJob(const JobLabel& label, double cpu_seconds);
+  void ReportNewCommits(const Node& node);
+  void ReportExit(const Node& node, Clock::time_point deadline);
+  // Sets the fields of `status` that come from the times of the commits.
+  void FillTimes(StatusReport& status) const;
+
+ private:
+  void SubmitReport(const Node& node, std::vector<CommitRecord> commits);
+  // These run on `thread_`.
+  void WriteCommitFiles(const WorkerReport& report);
+  RunReport& OpenRunReport();
+
+  const WorkerOptions& options_;
+  const Digest run_id_;
+  WorkerReport totals_;
+  std::deque<std::pair<Step, Clock::time_point>> recent_commit_times_;
+  std::optional<RunReport> run_report_;  // Used by `thread_` only.
+  JobThread thread_{"report"};
+};
+
+}  // namespace farpipe

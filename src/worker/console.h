@@ -1,0 +1,24 @@
+#pragma once
+
+#include <chrono>
+#include <map>
+#include <string>
+
+#include "worker/job_thread.h"
+
+namespace farpipe {
+
+// A worker's messages on standard error. Never blocks, and belongs to the event loop's thread.
+class Console {
+ public:
+  void PrintLine(const std::string& text);
+  // Prints nothing if the same text was printed in the last minute.
+  void PrintWarning(const std::string& text);
+  void Flush(std::chrono::steady_clock::time_point deadline) { thread_.WaitUntilIdle(deadline); }
+
+ private:
+  std::map<std::string, std::chrono::steady_clock::time_point> warning_expiry_times_;
+  JobThread thread_{"console"};
+};
+
+}  // namespace farpipe

@@ -1,0 +1,136 @@
+#include "worker/node_runner.h"
+
+#include <ctime>
+
+#include "worker/state_directory.h"
+
+namespace farpipe {
+namespace {
+
+constexpr Duration kMaxAdvanceInterval = std::chrono::minutes(1);
+
+double GetThreadCpuSeconds() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return static_cast<double>(time.tv_sec) + static_cast<double>(time.tv_nsec) * 1e-9;
+}
+
+}  // namespace
+
+NodeRunner::NodeRunner(Dependencies dependencies, NodeOptions node_options)
+    : dependencies_(std::move(dependencies)),
+      pool_(dependencies_.options.thread_count),
+      store_(GetPosixFileSystem(), dependencies_.options.state_directory, node_options.run_id),
+      event_log_(std::make_unique<EventLogWriter>(
+          GetPosixFileSystem(), dependencies_.options.state_directory,
+          static_cast<uint64_t>(node_options.settings.event_log_mib) << 20)),
+      reporter_(dependencies_.options, node_options.run_id),
+      advance_timer_(dependencies_.io_context) {
+  const Transport& transport = dependencies_.transport;
+  SubmitDisk([this, run = transport.GetRunIdentity(),
+              address = GetLocalAddress(dependencies_.options, transport.GetListenPort())](
+                 Store& /*store*/) -> Completion {
+    try {
+      PrepareStateDirectory(dependencies_.options.state_directory, run, address);
+      return [] {};
+    } catch (const Error& error) {
+      return [this, error] { dependencies_.console.PrintWarning(error.what()); };
+    }
+  });
+  node_.emplace(std::move(node_options), static_cast<Host&>(*this));
+  ScheduleAdvance();
+}
+
+Node& NodeRunner::GetNodeForInput() {
+  ScheduleAdvance();
+  return *node_;
+}
+
+void NodeRunner::FlushOutput(Clock::time_point deadline) {
+  disk_thread_.Submit([event_log = std::shared_ptr(std::move(event_log_))] {});
+  disk_thread_.WaitUntilIdle(deadline - (deadline - Clock::now()) / 2);
+  reporter_.ReportExit(*node_, deadline);
+}
+
+void NodeRunner::Connect(const std::string& address) { dependencies_.transport.Connect(address); }
+
+void NodeRunner::Disconnect(const WorkerName& peer) { dependencies_.transport.Disconnect(peer); }
+
+void NodeRunner::Send(const WorkerName& peer, Priority priority, Frame frame) {
+  if (dependencies_.trace != nullptr) {
+    dependencies_.trace->AddFrame(TraceWriter::Track::kSend, peer, frame);
+  }
+  dependencies_.transport.Send(peer, priority, std::move(frame));
+}
+
+void NodeRunner::SubmitCompute(JobLabel label, std::function<Completion(ThreadPool&)> job) {
+  SubmitJob(compute_thread_, TraceWriter::Track::kCompute, label, [this, job = std::move(job)] {
+    const ScopedFlushToZero flush_to_zero;
+    return job(pool_);
+  });
+}
+
+void NodeRunner::SubmitDisk(std::function<Completion(Store&)> job) {
+  SubmitJob(disk_thread_, TraceWriter::Track::kDisk, {.name = "disk"},
+            [this, job = std::move(job)] { return job(store_); });
+}
+
+void NodeRunner::RecordEvent(const Event& event) {
+  if (event.kind == EventKind::kWarning) dependencies_.console.PrintWarning(event.detail);
+  event_log_->RecordEvent(event);
+}
+
+void NodeRunner::SubmitJob(JobThread& thread, TraceWriter::Track track, JobLabel label,
+                           std::function<Completion()> job) {
+  thread.Submit([this, track, label, job = std::move(job)] {
+    const Clock::time_point start = Clock::now();
+    const double start_cpu_seconds = GetThreadCpuSeconds();
+    Completion completion;
+    try {
+      completion = job();
+    } catch (...) {
+      completion = [exception = std::current_exception()] { std::rethrow_exception(exception); };
+    }
+    asio::post(dependencies_.io_context,
+               [this, track, label, start, end = Clock::now(), completion = std::move(completion),
+                cpu_seconds = GetThreadCpuSeconds() - start_cpu_seconds] {
+                 reporter_.AddJob(label, cpu_seconds);
+                 if (dependencies_.trace != nullptr) {
+                   dependencies_.trace->AddJob(track, label, start, end);
+                 }
+                 if (completion && !has_ended_) completion();
+                 // Not scheduled: the compute thread is idle until the node submits its next job.
+                 AdvanceNode();
+               });
+  });
+}
+
+void NodeRunner::ScheduleAdvance() {
+  if (std::exchange(is_advance_scheduled_, true)) return;
+  asio::post(dependencies_.io_context, [this] {
+    is_advance_scheduled_ = false;
+    AdvanceNode();
+  });
+}
+
+void NodeRunner::AdvanceNode() {
+  if (has_ended_) return;
+  const Time now = std::chrono::duration_cast<Time>(Clock::now() - start_time_);
+  const Clock::time_point next_time =
+      start_time_ + std::clamp(node_->Advance(now), now, now + kMaxAdvanceInterval);
+  reporter_.ReportNewCommits(*node_);
+  if (const std::optional<NodeOutcome> outcome = node_->GetOutcome()) {
+    has_ended_ = true;
+    dependencies_.on_outcome(*outcome);
+    return;
+  }
+  // An early Advance is harmless, so the timer is set again only for an earlier time.
+  const Clock::time_point pending_time = advance_timer_.expiry();
+  if (pending_time > start_time_ + now && pending_time <= next_time) return;
+  advance_timer_.expires_at(next_time);
+  advance_timer_.async_wait([this](asio::error_code cancelled) {
+    if (!cancelled) AdvanceNode();
+  });
+}
+
+}  // namespace farpipe

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "kernels/thread_pool.h"
+#include "protocol/node.h"
+#include "store/event_log.h"
+#include "store/store.h"
+#include "transport/transport.h"
+#include "worker/commit_reporter.h"
+#include "worker/console.h"
+#include "worker/job_thread.h"
+#include "worker/trace_writer.h"
+
+namespace farpipe {
+
+// Runs a Node on the event loop, and is its Host: real sessions, threads and disk. A job may hang,
+// so a runner is never destroyed; the process exits instead.
+class NodeRunner final : private Host {
+ public:
+  using Clock = std::chrono::steady_clock;
+
+  struct Dependencies {
+    const WorkerOptions& options;
+    asio::io_context& io_context;
+    Transport& transport;
+    Console& console;
+    TraceWriter* trace;  // May be null.
+    // Called once, when the node has ended.
+    std::function<void(const NodeOutcome&)> on_outcome;
+  };
+
+  NodeRunner(Dependencies dependencies, NodeOptions node_options);
+
+  // For delivering an input. Node::Advance follows, once for all inputs that are ready.
+  Node& GetNodeForInput();
+  const CommitReporter& reporter() const { return reporter_; }
+
+  // Writes the last report and the queued events, unless the disk hangs until `deadline`.
+  void FlushOutput(Clock::time_point deadline);
+
+ private:
+  void Connect(const std::string& address) override;
+  void Disconnect(const WorkerName& peer) override;
+  void Send(const WorkerName& peer, Priority priority, Frame frame) override;
+  void SubmitCompute(JobLabel label, std::function<Completion(ThreadPool&)> job) override;
+  void SubmitDisk(std::function<Completion(Store&)> job) override;
+  void RecordEvent(const Event& event) override;
+
+  void SubmitJob(JobThread& thread, TraceWriter::Track track, JobLabel label,
+                 std::function<Completion()> job);
+  void ScheduleAdvance();
+  void AdvanceNode();
+
+  const Dependencies dependencies_;
+  const Clock::time_point start_time_ = Clock::now();
+  ThreadPool pool_;  // Used by `compute_thread_` only.
+  Store store_;      // Used by `disk_thread_` only.
+  JobThread compute_thread_{"compute"};
+  JobThread disk_thread_{"disk"};
+  std::unique_ptr<EventLogWriter> event_log_;
+  CommitReporter reporter_;
+  asio::steady_timer advance_timer_;
+  bool is_advance_scheduled_ = false;
+  bool has_ended_ = false;
+  std::optional<Node> node_;
+};
+
+}  // namespace farpipe

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "monitor/worker_client.h"
+#include "store/store_reader.h"
+#include "transport/query.h"
+#include "worker/job_thread.h"
+
+namespace farpipe {
+
+// Answers WorkerClient. Belongs to the event loop's thread, and reads the disk on its own thread so
+// that a download delays no checkpoint.
+class QueryServer {
+ public:
+  struct Callbacks {
+    std::function<StatusReport()> get_status;
+    std::function<void()> request_stop;
+  };
+
+  QueryServer(asio::io_context& io_context, const std::filesystem::path& state_directory,
+              Callbacks callbacks);
+
+  // Throws Error if `request` is malformed.
+  void HandleRequest(const SharedBytes& request, const QueryResponder& respond);
+  // Call when the run has ended.
+  void AnswerStopQueries();
+
+ private:
+  void HandleQuery(StatusQuery query, const QueryResponder& respond);
+  void HandleQuery(StopQuery query, const QueryResponder& respond);
+  void HandleQuery(CommitsQuery query, const QueryResponder& respond);
+  void HandleQuery(CheckpointListQuery query, const QueryResponder& respond);
+  void HandleQuery(const CheckpointQuery& query, const QueryResponder& respond);
+  void RespondFromDisk(std::function<SharedBytes()> read_reply, const QueryResponder& respond);
+  void RespondWithStatus(const QueryResponder& respond) const;
+
+  asio::io_context& io_context_;
+  const StoreReader reader_;
+  const Callbacks callbacks_;
+  std::vector<QueryResponder> stop_responders_;
+  std::chrono::steady_clock::time_point status_complete_time_;
+  std::chrono::steady_clock::time_point status_expiry_time_;
+  JobThread disk_thread_{"query"};
+};
+
+}  // namespace farpipe

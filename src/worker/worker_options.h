@@ -1,0 +1,39 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "stage/config.h"
+
+namespace farpipe {
+
+// The arguments of `farpipe worker`.
+struct WorkerOptions {
+  Config config;
+  std::string name;
+  int stage = 0;
+  std::string site;
+  int thread_count = 1;
+  std::filesystem::path state_directory;
+  std::filesystem::path secret_file;
+
+  std::string listen_address;
+  std::string advertised_address;  // Empty derives it from `listen_address`.
+  std::vector<std::string> join_addresses;
+  std::string proxy_address;
+  std::vector<std::string> no_proxy_addresses;
+
+  int report_descriptor = -1;        // See WorkerReport.
+  std::filesystem::path trace_path;  // Empty for no trace.
+};
+
+// Throws Error, naming the option.
+void ValidateWorkerOptions(const WorkerOptions& options);
+
+// The addresses at which other workers, and programs on this machine, reach a worker that listens
+// on `listen_port`.
+std::string GetAdvertisedAddress(const WorkerOptions& options, uint16_t listen_port);
+std::string GetLocalAddress(const WorkerOptions& options, uint16_t listen_port);
+
+}  // namespace farpipe
