@@ -23,12 +23,6 @@ constexpr size_t kMinCachedBytes = size_t{32} << 10;
 // The cache may always hold this much; beyond it, half of the peak bytes in use.
 constexpr size_t kMinCacheLimitBytes = size_t{128} << 20;
 
-// Four size classes per power of two, in whole huge pages from 1 MiB up.
-size_t RoundToSizeClass(size_t size_bytes) {
-  if (size_bytes >= kHugePageBytes / 2) return RoundUp(size_bytes, kHugePageBytes);
-  return RoundUp(size_bytes, std::bit_floor(size_bytes) / 4);
-}
-
 void* MapBlock(size_t size_bytes) {
   const size_t padding = size_bytes >= kHugePageBytes ? kHugePageBytes : 0;
   void* mapping = mmap(nullptr, size_bytes + padding, PROT_READ | PROT_WRITE,
@@ -101,9 +95,15 @@ void* AllocateSmallBlock(size_t size_bytes) {
 
 }  // namespace
 
+// Eight size classes per power of two.
+size_t ComputeBlockSize(size_t size_bytes) {
+  if (size_bytes < kMinCachedBytes) return size_bytes + kAlignmentBytes;
+  return RoundUp(size_bytes, std::bit_floor(size_bytes) / 8);
+}
+
 void* AcquireBlock(size_t size_bytes) {
   if (size_bytes < kMinCachedBytes) return AllocateSmallBlock(size_bytes);
-  void* block = GetBlockCache().Acquire(RoundToSizeClass(size_bytes));
+  void* block = GetBlockCache().Acquire(ComputeBlockSize(size_bytes));
   ASAN_UNPOISON_MEMORY_REGION(block, size_bytes);
   return block;
 }
@@ -114,8 +114,8 @@ void ReleaseBlock(void* block, size_t size_bytes) {
     delete[](bytes - bytes[-1]);
     return;
   }
-  ASAN_POISON_MEMORY_REGION(block, RoundToSizeClass(size_bytes));
-  GetBlockCache().Release(block, RoundToSizeClass(size_bytes));
+  ASAN_POISON_MEMORY_REGION(block, ComputeBlockSize(size_bytes));
+  GetBlockCache().Release(block, ComputeBlockSize(size_bytes));
 }
 
 }  // namespace farpipe

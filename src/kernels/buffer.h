@@ -11,6 +11,8 @@ namespace farpipe {
 // cached by ReleaseBlock, so a steady workload causes no page faults. Thread-safe.
 void* AcquireBlock(size_t size_bytes);
 void ReleaseBlock(void* block, size_t size_bytes);
+// The memory that a block of `size_bytes` occupies.
+size_t ComputeBlockSize(size_t size_bytes);
 
 // A move-only, uninitialized array from AcquireBlock. Cheap enough to create inside a task.
 template <typename T>

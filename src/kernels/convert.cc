@@ -32,5 +32,17 @@ void ConvertToFloat(std::span<const Bf16> source, std::span<float> destination) 
   FARPIPE_DISPATCH(kConvertToFloat)(source, destination);
 }
 
+void RoundToBf16(MatrixView<const float> source, MatrixView<Bf16> destination) {
+  for (size_t row = 0; row < source.row_count; ++row) {
+    RoundToBf16(source.GetRowSpan(row), destination.GetRowSpan(row));
+  }
+}
+
+Matrix<Bf16> RoundToBf16(MatrixView<const float> source) {
+  Matrix<Bf16> rounded(source.row_count, source.column_count);
+  RoundToBf16(source, rounded.view());
+  return rounded;
+}
+
 }  // namespace farpipe
 #endif

@@ -40,7 +40,7 @@ size_t ComputePanelWordCount(Precision precision, size_t row_count, size_t colum
 }
 
 Panels ViewPanels(const PackedMatrix& matrix) {
-  return {matrix.data(), ComputeDepth(Precision::kBf16, matrix.row_count())};
+  return {matrix.GetPanel(0, 0), ComputeDepth(Precision::kBf16, matrix.row_count())};
 }
 
 Buffer<uint32_t> PackOperand(Precision precision, const Operand& source, ThreadPool& pool) {

@@ -4,6 +4,7 @@
 #include "kernels/buffer.h"
 #include "kernels/matrix.h"
 #include "kernels/operand.h"
+#include "kernels/panel.h"
 #include "kernels/thread_pool.h"
 
 namespace farpipe {
@@ -23,7 +24,11 @@ class PackedMatrix {
 
   size_t row_count() const { return row_count_; }
   size_t column_count() const { return column_count_; }
-  const uint32_t* data() const { return pairs_.data(); }
+  // The words from an even `row` of the panel that starts at `column` (see kernels/panel.h).
+  const uint32_t* GetPanel(size_t row, size_t column) const {
+    return pairs_.data() + column * ComputeDepth(Precision::kBf16, row_count_) +
+           row / 2 * kPanelWidth;
+  }
 
  private:
   size_t row_count_ = 0;

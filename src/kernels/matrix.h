@@ -43,6 +43,14 @@ struct MatrixView {
 template <typename T>
 using ConstMatrixView = MatrixView<const T>;
 
+// The shapes must be equal.
+template <typename T>
+void CopyMatrix(MatrixView<const T> source, MatrixView<T> destination) {
+  for (size_t row = 0; row < source.row_count; ++row) {
+    std::copy_n(source.GetRow(row), source.column_count, destination.GetRow(row));
+  }
+}
+
 // A move-only, contiguous, row-major matrix. The elements are uninitialized.
 template <typename T>
 class Matrix {

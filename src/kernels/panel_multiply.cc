@@ -90,9 +90,7 @@ void MultiplyPartialTile(TileFunction multiply, TileProduct product, MatrixView<
   product.output = local.data;
   product.output_stride = local.stride;
   multiply(product);
-  for (size_t row = 0; row < output.row_count; ++row) {
-    std::copy_n(local.GetRow(row), output.column_count, output.GetRow(row));
-  }
+  CopyMatrix<float>(local.SliceColumns(0, output.column_count), output);
 }
 
 }  // namespace

@@ -1,0 +1,98 @@
+// What the forward and backward attention kernels share. Include after kernels/simd.h.
+//
+// Scores are computed transposed, with one key per row and one query per lane. Softmax statistics
+// are then per lane, which needs no horizontal operation and cannot depend on the vector length.
+
+#if defined(FARPIPE_KERNELS_ATTENTION_INL_H_) == defined(HWY_TARGET_TOGGLE)
+#ifdef FARPIPE_KERNELS_ATTENTION_INL_H_
+#undef FARPIPE_KERNELS_ATTENTION_INL_H_
+#else
+#define FARPIPE_KERNELS_ATTENTION_INL_H_
+#endif
+
+#include <algorithm>
+#include <limits>
+
+#include "kernels/gemm.h"
+#include "kernels/tile-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace farpipe::HWY_NAMESPACE {
+
+inline constexpr size_t kQueryBlockSize = kPanelWidth;
+// 4 rows leave half of the AVX-512 registers to the softmax.
+inline constexpr size_t kTileKeyCount = 4;
+using ScoreTile = Tile<kTileKeyCount, kTileVectorCount>;
+// One value per query of a block.
+using QueryValues = std::array<float, kQueryBlockSize>;
+
+// A contiguous copy, padded with zero rows to whole tiles. One head's slice of a wide matrix would
+// fall into a fraction of the cache sets.
+inline Matrix<Bf16> CopyHead(MatrixView<const Bf16> rows) {
+  Matrix<Bf16> copy(RoundUp(rows.row_count, kTileKeyCount), rows.column_count);
+  constexpr size_t kPrefetchRowCount = 16;
+  for (size_t row = 0; row < rows.row_count; ++row) {
+    for (size_t column = 0; column < rows.column_count; column += 64 / sizeof(Bf16)) {
+      __builtin_prefetch(&rows(std::min(row + kPrefetchRowCount, rows.row_count - 1), column));
+    }
+    std::copy_n(rows.GetRow(row), rows.column_count, &copy(row, 0));
+  }
+  std::ranges::fill(copy.span().subspan(rows.row_count * rows.column_count), Bf16{});
+  return copy;
+}
+
+inline PackedMatrix PackHead(const Operand& source) {
+  PackedMatrix packed(source.GetRowCount(), source.GetColumnCount());
+  packed.PackRows(0, source);
+  return packed;
+}
+
+// tile[i][lane] = keys[first_key + i] . transposed_queries[:, first_query + lane]
+HWY_INLINE void MultiplyKeyTile(const Matrix<Bf16>& keys, size_t first_key,
+                                const PackedMatrix& transposed_queries, size_t first_query,
+                                ScoreTile& tile) {
+  const size_t depth = keys.column_count() / 2;
+  const size_t lane = first_query % kPanelWidth;
+  const uint32_t* right = transposed_queries.GetPanel(0, first_query - lane) + lane;
+  LeftWords left = LeftWords::ViewRows(keys.view()).Advance(first_key, 0);
+  ClearTile(tile);
+  for (const uint32_t* end = right + depth * kPanelWidth; right != end; right += kPanelWidth) {
+    AccumulateWord<Precision::kBf16>(left, right, tile);
+    left.data += kWordBytes;
+  }
+}
+
+// MultiplyKeyTile, with -infinity where the key is after the query.
+HWY_INLINE void ComputeScores(const Matrix<Bf16>& keys, size_t first_key,
+                              const PackedMatrix& transposed_queries, size_t first_query,
+                              ScoreTile& tile) {
+  MultiplyKeyTile(keys, first_key, transposed_queries, first_query, tile);
+  if (HWY_LIKELY(first_key + kTileKeyCount <= first_query)) return;
+  const auto offset = static_cast<int32_t>(first_key - first_query);
+  FARPIPE_UNROLL
+  for (size_t row = 0; row < kTileKeyCount; ++row) {
+    FARPIPE_UNROLL
+    for (size_t v = 0; v < kTileVectorCount; ++v) {
+      const auto key_lane = hn::Set(kInt32Tag, offset + static_cast<int32_t>(row - v * kLaneCount));
+      tile[row][v] =
+          hn::IfThenElse(hn::RebindMask(kFloatTag, hn::Iota(kInt32Tag, 0) < key_lane),
+                         Broadcast(-std::numeric_limits<float>::infinity()), tile[row][v]);
+    }
+  }
+}
+
+// output (+)= left * right[first_row : first_row + row_count]
+inline void MultiplyByRows(LeftWords left, const PackedMatrix& right, size_t first_row,
+                           size_t row_count, MatrixView<float> output, bool accumulate) {
+  for (size_t column = 0; column < output.column_count; column += kPanelWidth) {
+    farpipe::MultiplyPanel(
+        Precision::kBf16,
+        {left, right.GetPanel(first_row, column), ComputeDepth(Precision::kBf16, row_count),
+         output.SliceColumns(column, kPanelWidth), accumulate});
+  }
+}
+
+}  // namespace farpipe::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#endif

@@ -1,0 +1,37 @@
+#pragma once
+
+// Causal attention for one head of one sequence, on the calling thread, which must have
+// flush-to-zero set. Memory is linear in the sequence length.
+
+#include <span>
+
+#include "kernels/bf16.h"
+#include "kernels/matrix.h"
+
+namespace farpipe {
+
+// Each is [length, head size], with an even head size. The weight of a key is proportional to
+// 2^(query . key), so the caller folds log2(e) / sqrt(head size) into `query`.
+struct AttentionInputs {
+  MatrixView<const Bf16> query;
+  MatrixView<const Bf16> key;
+  MatrixView<const Bf16> value;
+};
+
+// `log_sums` receives log2 of each query's sum of weights, for the backward pass.
+void RunAttentionForward(const AttentionInputs& inputs, MatrixView<Bf16> output,
+                         std::span<float> log_sums);
+
+// `query` and `key` lack the factor ln(2) from the derivative of 2^x.
+struct AttentionGradients {
+  Matrix<float> query;
+  Matrix<float> key;
+  Matrix<float> value;
+};
+
+AttentionGradients RunAttentionBackward(const AttentionInputs& inputs,
+                                        MatrixView<const Bf16> output,
+                                        std::span<const float> log_sums,
+                                        MatrixView<const Bf16> output_gradient);
+
+}  // namespace farpipe

@@ -1,0 +1,51 @@
+#include "kernels/peak_flops.h"
+
+#include <algorithm>
+#include <array>
+#include <chrono>
+
+#define HWY_TARGET_INCLUDE "kernels/peak_flops.cc"
+#include "kernels/simd.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace farpipe::HWY_NAMESPACE {
+
+// Returns the number of FLOPs executed.
+double RunMultiplyAdds() {
+  constexpr size_t kIterationCount = 400'000;
+  constexpr bool kHasDotProduct = HWY_TARGET == HWY_AVX3_DL;
+  std::array<FloatVector, HWY_TARGET == HWY_AVX2 ? 12 : 24> sums;
+  sums.fill(Broadcast(1));
+  const FloatVector factor = Broadcast(0.0012345F);
+  for (size_t iteration = 0; iteration < kIterationCount; ++iteration) {
+#pragma GCC unroll 24
+    for (FloatVector& sum : sums) {
+      if constexpr (kHasDotProduct) {
+        asm volatile("vdpbf16ps %1, %1, %0" : "+v"(sum.raw) : "v"(factor.raw));
+      } else {
+        asm volatile("vfmadd231ps %1, %1, %0" : "+v"(sum.raw) : "v"(factor.raw));
+      }
+    }
+  }
+  return static_cast<double>(kIterationCount * sums.size() * kLaneCount * (kHasDotProduct ? 4 : 2));
+}
+
+}  // namespace farpipe::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace farpipe {
+
+double MeasurePeakFlops() {
+  double best = 0;
+  for (int trial = 0; trial < 12; ++trial) {
+    const auto start = std::chrono::steady_clock::now();
+    const double flops = FARPIPE_DISPATCH(RunMultiplyAdds)();
+    const std::chrono::duration<double> elapsed = std::chrono::steady_clock::now() - start;
+    best = std::max(best, flops / elapsed.count());
+  }
+  return best;
+}
+
+}  // namespace farpipe
+#endif

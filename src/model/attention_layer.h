@@ -1,0 +1,52 @@
+#pragma once
+
+#include "kernels/rotary.h"
+#include "model/linear.h"
+#include "model/norm.h"
+
+namespace farpipe {
+
+// hidden += o_proj(attention(rotary(q_proj(x)), rotary(k_proj(x)), v_proj(x))), x = norm(hidden)
+class AttentionLayer {
+ public:
+  struct Activations {
+    size_t sequence_length;
+    Norm::Activations norm;
+    // [tokens, hidden_size]. `query` and `key` are rotated, and `query` is scaled.
+    Matrix<Bf16> query;
+    Matrix<Bf16> key;
+    Matrix<Bf16> value;
+    Matrix<Bf16> output;
+    Matrix<float> log_sums;  // [sequences * heads, sequence_length]
+  };
+
+  // `rotary` must outlive the layer.
+  AttentionLayer(const StageShape& shape, const RotaryTable& rotary, ParameterReader& parameters,
+                 ThreadPool& pool);
+
+  Activations RunForward(size_t sequence_length, MatrixView<float> hidden, ThreadPool& pool) const;
+  void RunBackward(Activations activations, MatrixView<float> gradient, DeferredGradients& deferred,
+                   ThreadPool& pool) const;
+
+ private:
+  Matrix<Bf16> BackpropagateOutputProjection(const Activations& activations,
+                                             MatrixView<const float> gradient,
+                                             DeferredGradients& deferred, ThreadPool& pool) const;
+  // Replaces `query`, `key` and `value` by the gradients of their projections' outputs.
+  void BackpropagateHeads(const Matrix<Bf16>& output_gradient, Activations& activations,
+                          ThreadPool& pool) const;
+  void BackpropagateInputProjections(const Activations& activations, MatrixView<float> gradient,
+                                     DeferredGradients& deferred, ThreadPool& pool) const;
+
+  size_t head_size_;
+  float score_scale_;  // 1 / sqrt(head_size)
+  const RotaryTable* rotary_;
+  // In the order of ListTensors.
+  Norm norm_;
+  Linear query_;
+  Linear key_;
+  Linear value_;
+  Linear output_;
+};
+
+}  // namespace farpipe

@@ -1,0 +1,55 @@
+#include "model/feed_forward_layer.h"
+
+#include "kernels/convert.h"
+#include "kernels/swiglu.h"
+
+namespace farpipe {
+
+FeedForwardLayer::FeedForwardLayer(const StageShape& shape, ParameterReader& parameters,
+                                   ThreadPool& pool)
+    : norm_(parameters.ReadNext(), shape.norm_epsilon),
+      gate_(parameters.ReadNext(), pool),
+      up_(parameters.ReadNext(), pool),
+      down_(parameters.ReadNext(), pool) {}
+
+FeedForwardLayer::Activations FeedForwardLayer::RunForward(MatrixView<float> hidden,
+                                                           ThreadPool& pool) const {
+  const size_t token_count = hidden.row_count;
+  Activations activations{{token_count, hidden.column_count},
+                          {token_count, gate_.GetOutputSize()},
+                          {token_count, up_.GetOutputSize()}};
+  ForEachTokenBlock(token_count, pool, [&](TokenBlock block) {
+    const Matrix<Bf16> input = norm_.RunForward(block, hidden, activations.norm);
+    const MatrixView<Bf16> gate = block.Slice(activations.gate.view());
+    const MatrixView<Bf16> up = block.Slice(activations.up.view());
+    RoundToBf16(gate_.ComputeOutput(input, pool).view(), gate);
+    RoundToBf16(up_.ComputeOutput(input, pool).view(), up);
+    down_.AddOutput(ApplySwiglu(gate, up), block.Slice(hidden), pool);
+  });
+  return activations;
+}
+
+void FeedForwardLayer::RunBackward(Activations activations, MatrixView<float> gradient,
+                                   DeferredGradients& deferred, ThreadPool& pool) const {
+  const size_t token_count = gradient.row_count;
+  const Norm::Deferred norm = norm_.DeferWeightGradient(token_count, deferred);
+  PackedMatrix& gate_factor = gate_.DeferWeightGradient(norm.output, deferred);
+  PackedMatrix& up_factor = up_.DeferWeightGradient(norm.output, deferred);
+  PackedMatrix& swiglu_factor = deferred.AddFactor({token_count, gate_.GetOutputSize()});
+  PackedMatrix& down_factor = down_.DeferWeightGradient(swiglu_factor, deferred);
+  ForEachTokenBlock(token_count, pool, [&](TokenBlock block) {
+    const Matrix<Bf16> rounded = RoundToBf16(block.Slice(gradient));
+    down_factor.PackRows(block.GetFirstToken(), rounded);
+    const SwigluBackwardResult swiglu = BackpropagateSwiglu(
+        down_.ComputeInputGradient(rounded, pool).view(), block.Slice(activations.gate.view()),
+        block.Slice(activations.up.view()));
+    swiglu_factor.PackRows(block.GetFirstToken(), swiglu.output);
+    gate_factor.PackRows(block.GetFirstToken(), swiglu.gate_gradient);
+    up_factor.PackRows(block.GetFirstToken(), swiglu.up_gradient);
+    Matrix<float> sum = gate_.ComputeInputGradient(swiglu.gate_gradient, pool);
+    up_.AddInputGradient(swiglu.up_gradient, sum.view(), pool);
+    norm_.RunBackward(block, sum.view(), activations.norm, norm, gradient);
+  });
+}
+
+}  // namespace farpipe

@@ -1,0 +1,32 @@
+#pragma once
+
+#include "model/linear.h"
+#include "model/norm.h"
+
+namespace farpipe {
+
+// hidden += down_proj(silu(gate_proj(x)) * up_proj(x)), x = norm(hidden)
+class FeedForwardLayer {
+ public:
+  struct Activations {
+    Norm::Activations norm;
+    // [tokens, intermediate_size]
+    Matrix<Bf16> gate;
+    Matrix<Bf16> up;
+  };
+
+  FeedForwardLayer(const StageShape& shape, ParameterReader& parameters, ThreadPool& pool);
+
+  Activations RunForward(MatrixView<float> hidden, ThreadPool& pool) const;
+  void RunBackward(Activations activations, MatrixView<float> gradient, DeferredGradients& deferred,
+                   ThreadPool& pool) const;
+
+ private:
+  // In the order of ListTensors.
+  Norm norm_;
+  Linear gate_;
+  Linear up_;
+  Linear down_;
+};
+
+}  // namespace farpipe

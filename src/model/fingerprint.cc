@@ -1,0 +1,136 @@
+#include "model/fingerprint.h"
+
+#include <array>
+#include <bit>
+#include <cmath>
+#include <vector>
+
+#include "base/random.h"
+#include "kernels/convert.h"
+#include "kernels/gemm.h"
+#include "kernels/math.h"
+#include "model/stage_model.h"
+
+namespace farpipe {
+namespace {
+
+constexpr Digest kExpectedFingerprint = {0xa2a7bcca7a19cffb, 0x07f85fb9fb2b8e18};
+
+template <typename T, size_t kExtent>
+Digest HashValues(std::span<T, kExtent> values) {
+  return ComputeDigest(AsBytes(values));
+}
+
+Matrix<float> CreateInput(size_t row_count, size_t column_count, uint64_t seed, float deviation) {
+  const RandomStream random{seed};
+  Matrix<float> matrix(row_count, column_count);
+  for (size_t i = 0; i < matrix.span().size(); ++i)
+    matrix.span()[i] = random.GetNormal(i) * deviation;
+  return matrix;
+}
+
+// Both signs of zero, subnormals, ties, overflow, infinity and NaN.
+Digest HashConversions() {
+  std::vector<float> values;
+  for (const uint32_t upper : {0x0000, 0x007f, 0x0080, 0x3f80, 0x3f81, 0x7f7f, 0x7f80}) {
+    for (const uint32_t lower : {0x0000, 0x0001, 0x7fff, 0x8000, 0x8001, 0xffff}) {
+      for (const uint32_t sign : {0U, 0x80000000U}) {
+        values.push_back(std::bit_cast<float>(sign | upper << 16 | lower));
+      }
+    }
+  }
+  std::vector<Bf16> rounded(values.size());
+  RoundToBf16(values, rounded);
+  return HashValues(std::span(rounded));
+}
+
+// A deviation of 2^-63 makes products and sums underflow to signed zeros, and one of 2^-126 makes
+// operands subnormal. Sums of bf16 products often tie.
+Digest HashProducts(ThreadPool& pool) {
+  Digest digest;
+  for (const float deviation : {1.0F, 0x1p-63F, 0x1p-126F}) {
+    const Matrix<float> left = CreateInput(23, 37, 1, deviation);
+    const Matrix<float> right = CreateInput(37, 75, 2, deviation < 0x1p-63F ? 16 : deviation);
+    Matrix<float> output(23, 75);
+    MultiplyBf16(left, right, output.view(), pool);
+    digest = digest + HashValues(output.span());
+    MultiplyFp32(left, right, output.view(), pool);
+    digest = digest + HashValues(output.span());
+  }
+  return digest;
+}
+
+Digest HashScalarFunctions() {
+  std::vector<double> values;
+  for (const double x : {1e-3, 0.7, 2.5, 41.0, 600.0}) {
+    values.insert(values.end(),
+                  {ComputeExp(-x), ComputeLog(x), ComputeSinCos(x).sin, ComputeSinCos(x).cos});
+  }
+  return HashValues(std::span(values));
+}
+
+// A deviation of 1.5 saturates the softmaxes and sigmoids.
+Digest HashModel(float deviation, ThreadPool& pool) {
+  const StageShape shape{.vocab_size = 50,
+                         .hidden_size = 36,
+                         .intermediate_size = 20,
+                         .head_count = 2,
+                         .sequence_length = 133,
+                         .layer_count = 1,
+                         .has_embedding = true,
+                         .has_head = true};
+  std::vector<Matrix<float>> tensors;
+  std::vector<std::span<const float>> parameters;
+  for (const TensorSpec& tensor : ListTensors(shape)) {
+    tensors.push_back(
+        CreateInput(tensor.row_count, tensor.column_count, tensors.size(), deviation));
+    parameters.emplace_back(tensors.back().span());
+  }
+  std::vector<uint32_t> tokens(shape.sequence_length + 1);
+  for (size_t i = 0; i < tokens.size(); ++i)
+    tokens[i] = RandomStream{0}.GetBelow(i, shape.vocab_size);
+
+  const StageModel model(shape, parameters, pool);
+  Matrix<float> hidden(shape.sequence_length, shape.hidden_size);
+  ModelActivations activations;
+  const std::array loss = {
+      model.RunForward({shape.sequence_length, std::span(tokens).first(shape.sequence_length),
+                        std::span(tokens).subspan(1)},
+                       hidden.view(), &activations, pool)};
+  Digest digest = HashValues(std::span(loss)) + HashValues(hidden.span());
+  model.RunInputGradient(activations, 0.01F, hidden.view(), pool);
+  model.RunWeightGradient(
+      activations,
+      [&](size_t /*tensor_index*/, size_t /*first_row*/, MatrixView<const float> rows) {
+        for (size_t row = 0; row < rows.row_count; ++row)
+          digest = digest + HashValues(rows.GetRowSpan(row));
+      },
+      pool);
+  return digest;
+}
+
+}  // namespace
+
+Digest ComputeNumericsFingerprint() {
+  const ScopedFlushToZero flush_to_zero;
+  ThreadPool pool;
+  return HashConversions() + HashProducts(pool) + HashScalarFunctions() + HashModel(0.3F, pool) +
+         HashModel(1.5F, pool);
+}
+
+Digest GetExpectedNumericsFingerprint() { return kExpectedFingerprint; }
+
+Isa SelectVerifiedIsa() {
+  Digest fingerprint;
+  for (std::vector<Isa> isas = ListAvailableIsas(); !isas.empty(); isas.pop_back()) {
+    SetIsa(isas.back());
+    fingerprint = ComputeNumericsFingerprint();
+    if (fingerprint == kExpectedFingerprint) return isas.back();
+  }
+  throw Error(
+      "numerics self-test failed on every instruction set (avx2 gave fingerprint {}, expected {}): "
+      "the CPU, its memory or this build is faulty",
+      fingerprint.ToHex(), kExpectedFingerprint.ToHex());
+}
+
+}  // namespace farpipe

@@ -1,0 +1,35 @@
+#include "model/norm.h"
+
+#include "kernels/rms_norm.h"
+
+namespace farpipe {
+
+Norm::Norm(const Parameter& gain, double epsilon)
+    : tensor_index_(gain.tensor_index),
+      gain_(gain.values.data, gain.values.data + gain.values.column_count),
+      epsilon_(static_cast<float>(epsilon)) {}
+
+Matrix<Bf16> Norm::RunForward(TokenBlock block, MatrixView<const float> hidden,
+                              Activations& activations) const {
+  const MatrixView<Bf16> normalized = block.Slice(activations.normalized.view());
+  NormalizeRows(block.Slice(hidden), epsilon_, normalized,
+                activations.inverse_rms.span().subspan(block.GetFirstToken()));
+  return ApplyGain(normalized, gain_);
+}
+
+Norm::Deferred Norm::DeferWeightGradient(size_t token_count, DeferredGradients& deferred) const {
+  return {deferred.AddFactor({token_count, gain_.size()}),
+          deferred.AddPartialSums(tensor_index_, token_count, gain_.size())};
+}
+
+void Norm::RunBackward(TokenBlock block, MatrixView<const float> output_gradient,
+                       const Activations& activations, const Deferred& deferred,
+                       MatrixView<float> gradient) const {
+  const MatrixView<const Bf16> normalized = block.Slice(activations.normalized.view());
+  deferred.output.PackRows(block.GetFirstToken(), ApplyGain(normalized, gain_));
+  BackpropagateRmsNorm(output_gradient, normalized,
+                       activations.inverse_rms.span().subspan(block.GetFirstToken()), gain_,
+                       block.Slice(gradient), deferred.gain_gradients.GetRowSpan(block.index));
+}
+
+}  // namespace farpipe

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <vector>
+
+#include "kernels/gemm.h"
+#include "model/deferred_gradients.h"
+#include "model/parameter_reader.h"
+#include "model/token_block.h"
+
+namespace farpipe {
+
+// An RMSNorm layer. The passes take the whole microbatch's matrices and process one block of them.
+class Norm {
+ public:
+  struct Activations {
+    Activations(size_t token_count, size_t hidden_size)
+        : normalized(token_count, hidden_size), inverse_rms(token_count) {}
+    Matrix<Bf16> normalized;
+    Buffer<float> inverse_rms;
+  };
+
+  // Storage in a DeferredGradients that RunBackward fills.
+  struct Deferred {
+    PackedMatrix& output;  // For the weight gradients of the layers that read the output.
+    MatrixView<float> gain_gradients;
+  };
+
+  Norm(const Parameter& gain, double epsilon);
+
+  // Returns the block's output.
+  Matrix<Bf16> RunForward(TokenBlock block, MatrixView<const float> hidden,
+                          Activations& activations) const;
+
+  Deferred DeferWeightGradient(size_t token_count, DeferredGradients& deferred) const;
+  // `output_gradient` holds only the block's rows. Adds the input's gradient to `gradient`.
+  void RunBackward(TokenBlock block, MatrixView<const float> output_gradient,
+                   const Activations& activations, const Deferred& deferred,
+                   MatrixView<float> gradient) const;
+
+ private:
+  size_t tensor_index_;
+  std::vector<float> gain_;
+  float epsilon_;
+};
+
+}  // namespace farpipe

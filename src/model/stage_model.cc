@@ -1,0 +1,207 @@
+#include "model/stage_model.h"
+
+#include <algorithm>
+#include <optional>
+#include <vector>
+
+#include "base/error.h"
+#include "model/attention_layer.h"
+#include "model/feed_forward_layer.h"
+#include "model/output_head.h"
+
+namespace farpipe {
+namespace {
+
+constexpr size_t kEmbeddingTensorIndex = 0;
+
+struct DecoderLayer {
+  AttentionLayer attention;
+  FeedForwardLayer feed_forward;
+};
+
+struct DecoderActivations {
+  AttentionLayer::Activations attention;
+  FeedForwardLayer::Activations feed_forward;
+};
+
+void CheckTokens(std::span<const uint32_t> tokens, size_t token_count, size_t vocab_size) {
+  FARPIPE_CHECK(tokens.size() == token_count);
+  for (const uint32_t token : tokens) {
+    if (token >= vocab_size) {
+      throw Error("token ID {} is outside the vocabulary (model.vocab_size is {})", token,
+                  vocab_size);
+    }
+  }
+}
+
+Matrix<float> CloneMatrix(MatrixView<const float> source, ThreadPool& pool) {
+  Matrix<float> clone(source.row_count, source.column_count);
+  ForEachTokenBlock(source.row_count, pool, [&](TokenBlock block) {
+    CopyMatrix(block.Slice(source), block.Slice(clone.view()));
+  });
+  return clone;
+}
+
+}  // namespace
+
+struct ModelActivations::Contents {
+  size_t token_count = 0;
+  std::vector<uint32_t> input_tokens;
+  // Consumed by the input-gradient pass.
+  std::vector<DecoderActivations> layers;
+  std::optional<OutputHead::Activations> head;
+  // Set by it.
+  std::optional<DeferredGradients> deferred;
+  Matrix<float> embedding_output_gradient;
+};
+
+ModelActivations::ModelActivations() = default;
+ModelActivations::ModelActivations(ModelActivations&&) noexcept = default;
+ModelActivations& ModelActivations::operator=(ModelActivations&&) noexcept = default;
+ModelActivations::~ModelActivations() = default;
+
+struct StageModel::Weights {
+  Weights(const StageShape& stage_shape, ParameterReader parameters, ThreadPool& pool)
+      : shape(stage_shape), rotary(shape.sequence_length, shape.GetHeadSize(), shape.rope_theta) {
+    if (shape.has_embedding) embedding = CloneMatrix(parameters.ReadNext().values, pool);
+    for (size_t i = 0; i < shape.layer_count; ++i) {
+      layers.push_back({{shape, rotary, parameters, pool}, {shape, parameters, pool}});
+    }
+    if (shape.has_head) head.emplace(shape, parameters, pool);
+  }
+
+  void LookUpEmbeddings(std::span<const uint32_t> tokens, MatrixView<float> hidden,
+                        ThreadPool& pool) const {
+    CheckTokens(tokens, hidden.row_count, shape.vocab_size);
+    pool.ParallelForRanges(tokens.size(), kTokenBlockSize, [&](size_t begin, size_t end) {
+      for (size_t row = begin; row < end; ++row) {
+        std::ranges::copy(embedding.view().GetRowSpan(tokens[row]), hidden.GetRow(row));
+      }
+    });
+  }
+
+  // Appends each layer's activations to `kept` unless it is null.
+  void RunLayers(const TokenBatch& batch, MatrixView<float> hidden,
+                 std::vector<DecoderActivations>* kept, ThreadPool& pool) const {
+    FARPIPE_CHECK(batch.sequence_length >= 1 && batch.sequence_length <= shape.sequence_length);
+    FARPIPE_CHECK(hidden.row_count % batch.sequence_length == 0);
+    FARPIPE_CHECK(hidden.column_count == shape.hidden_size);
+    if (shape.has_embedding) LookUpEmbeddings(batch.inputs, hidden, pool);
+    for (const DecoderLayer& layer : layers) {
+      DecoderActivations activations{
+          layer.attention.RunForward(batch.sequence_length, hidden, pool),
+          layer.feed_forward.RunForward(hidden, pool)};
+      if (kept != nullptr) kept->push_back(std::move(activations));
+    }
+  }
+
+  StageShape shape;
+  RotaryTable rotary;
+  Matrix<float> embedding;
+  std::vector<DecoderLayer> layers;
+  std::optional<OutputHead> head;
+};
+
+StageModel::StageModel(const StageShape& shape, std::span<const std::span<const float>> parameters,
+                       ThreadPool& pool) {
+  FARPIPE_CHECK(shape.head_count >= 1 && shape.hidden_size % (2 * shape.head_count) == 0);
+  weights_ = std::make_unique<const Weights>(shape, ParameterReader(shape, parameters), pool);
+}
+
+StageModel::~StageModel() = default;
+
+double StageModel::RunForward(const TokenBatch& batch, MatrixView<float> hidden,
+                              ModelActivations* activations, ThreadPool& pool) const {
+  const StageShape& shape = weights_->shape;
+  if (shape.has_head) CheckTokens(batch.targets, hidden.row_count, shape.vocab_size);
+  ModelActivations::Contents* kept = nullptr;
+  if (activations != nullptr) {
+    activations->contents_ = std::make_unique<ModelActivations::Contents>();
+    kept = activations->contents_.get();
+    kept->token_count = hidden.row_count;
+    if (shape.has_embedding) kept->input_tokens.assign(batch.inputs.begin(), batch.inputs.end());
+  }
+  weights_->RunLayers(batch, hidden, kept != nullptr ? &kept->layers : nullptr, pool);
+  if (!shape.has_head) return 0;
+  return weights_->head->RunForward(hidden, batch.targets, kept != nullptr ? &kept->head : nullptr,
+                                    pool);
+}
+
+void StageModel::RunInputGradient(ModelActivations& activations, float loss_scale,
+                                  MatrixView<float> gradient, ThreadPool& pool) const {
+  FARPIPE_CHECK(activations.contents_ && !activations.contents_->deferred);
+  ModelActivations::Contents& kept = *activations.contents_;
+  FARPIPE_CHECK(gradient.row_count == kept.token_count);
+  FARPIPE_CHECK(gradient.column_count == weights_->shape.hidden_size);
+  DeferredGradients& deferred = kept.deferred.emplace();
+  if (weights_->head) {
+    weights_->head->RunBackward(std::move(kept.head.value()), loss_scale, gradient, deferred, pool);
+  }
+  for (; !kept.layers.empty(); kept.layers.pop_back()) {
+    const DecoderLayer& layer = weights_->layers.at(kept.layers.size() - 1);
+    layer.feed_forward.RunBackward(std::move(kept.layers.back().feed_forward), gradient, deferred,
+                                   pool);
+    layer.attention.RunBackward(std::move(kept.layers.back().attention), gradient, deferred, pool);
+  }
+  if (weights_->shape.has_embedding) kept.embedding_output_gradient = CloneMatrix(gradient, pool);
+}
+
+void StageModel::RunWeightGradient(const ModelActivations& activations, GradientSink sink,
+                                   ThreadPool& pool) const {
+  FARPIPE_CHECK(activations.contents_ && activations.contents_->deferred);
+  const ModelActivations::Contents& kept = *activations.contents_;
+  kept.deferred->EmitGradients(sink, pool);
+  if (!weights_->shape.has_embedding) return;
+  EmitTableGradient(
+      kept.input_tokens, kept.embedding_output_gradient.view(),
+      [&](size_t first_row, MatrixView<const float> rows) {
+        sink(kEmbeddingTensorIndex, first_row, rows);
+      },
+      pool);
+}
+
+void StageModel::RunLayers(const TokenBatch& batch, MatrixView<float> hidden,
+                           ThreadPool& pool) const {
+  weights_->RunLayers(batch, hidden, nullptr, pool);
+}
+
+void StageModel::ComputeLogits(MatrixView<const float> hidden, MatrixView<float> logits,
+                               ThreadPool& pool) const {
+  const StageShape& shape = weights_->shape;
+  FARPIPE_CHECK(shape.has_head && hidden.column_count == shape.hidden_size);
+  FARPIPE_CHECK(logits.row_count == hidden.row_count && logits.column_count == shape.vocab_size);
+  weights_->head->ComputeLogits(hidden, logits, pool);
+}
+
+ActivationSizes ComputeActivationSizes(const StageShape& shape, size_t token_count) {
+  const auto compute_size = [&](size_t column_count, size_t element_bytes) {
+    return ComputeBlockSize(token_count * column_count * element_bytes);
+  };
+  const auto compute_factor_size = [&](size_t column_count) {
+    return ComputeBlockSize(PackedMatrix::ComputeSizeBytes(token_count, column_count));
+  };
+  const size_t hidden = shape.hidden_size;
+  const size_t norm_bytes = compute_size(hidden, sizeof(Bf16)) + compute_size(1, sizeof(float));
+  const size_t deferred_norm_bytes =
+      compute_factor_size(hidden) +
+      ComputeBlockSize(CountTokenBlocks(token_count) * hidden * sizeof(float));
+  ActivationSizes sizes{
+      shape.layer_count * (2 * norm_bytes + 4 * compute_size(hidden, sizeof(Bf16)) +
+                           2 * compute_size(shape.intermediate_size, sizeof(Bf16)) +
+                           compute_size(shape.head_count, sizeof(float))),
+      shape.layer_count * (2 * deferred_norm_bytes + 6 * compute_factor_size(hidden) +
+                           3 * compute_factor_size(shape.intermediate_size))};
+  if (shape.has_embedding) {
+    sizes.after_forward_bytes += compute_size(1, sizeof(uint32_t));
+    sizes.after_input_gradient_bytes +=
+        compute_size(1, sizeof(uint32_t)) + compute_size(hidden, sizeof(float));
+  }
+  if (shape.has_head) {
+    sizes.after_forward_bytes +=
+        norm_bytes + compute_factor_size(shape.vocab_size) + compute_size(hidden, sizeof(float));
+    sizes.after_input_gradient_bytes += deferred_norm_bytes + compute_factor_size(shape.vocab_size);
+  }
+  return sizes;
+}
+
+}  // namespace farpipe

@@ -1,0 +1,182 @@
+#include "model/stage_model.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <limits>
+
+#include "kernels/test_matrices.h"
+#include "model/random_stage.h"
+#include "model/reference_model.h"
+
+namespace farpipe {
+namespace {
+
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+constexpr float kLossScale = 0.25F;
+
+StageShape CreateShape(size_t hidden_size, size_t head_count, size_t sequence_length,
+                       size_t layer_count, bool has_embedding, bool has_head) {
+  return {.vocab_size = 2 * hidden_size + 5,
+          .hidden_size = hidden_size,
+          .intermediate_size = hidden_size + 3,
+          .head_count = head_count,
+          .sequence_length = sequence_length,
+          .layer_count = layer_count,
+          .has_embedding = has_embedding,
+          .has_head = has_head};
+}
+
+Matrix<float> CloneMatrix(const Matrix<float>& source) {
+  Matrix<float> clone(source.row_count(), source.column_count());
+  CopyMatrix(source.view(), clone.view());
+  return clone;
+}
+
+struct StageResult {
+  double loss;
+  Matrix<float> output;
+  Matrix<float> input_gradient;
+  std::vector<std::vector<float>> parameter_gradients;
+
+  Digest ComputeResultDigest() const {
+    Digest digest = ComputeDigest(AsBytes(std::span(&loss, 1))) + ComputeMatrixDigest(output) +
+                    ComputeMatrixDigest(input_gradient);
+    for (const auto& gradient : parameter_gradients)
+      digest = digest + ComputeDigest(AsBytes(std::span(gradient)));
+    return digest;
+  }
+};
+
+StageResult RunStage(const StageShape& shape, const RandomStage& stage, ThreadPool& pool) {
+  const StageModel model(shape, stage.parameters, pool);
+  StageResult result{0, CloneMatrix(stage.input), CloneMatrix(stage.output_gradient)};
+  for (const auto& parameter : stage.parameters)
+    result.parameter_gradients.emplace_back(parameter.size());
+  ModelActivations activations;
+  result.loss = model.RunForward(stage.batch, result.output.view(), &activations, pool);
+  model.RunInputGradient(activations, kLossScale, result.input_gradient.view(), pool);
+  // Adding, rather than assigning, exposes a row that is emitted twice.
+  const auto add_rows = [&](size_t tensor_index, size_t first_row, MatrixView<const float> rows) {
+    float* destination = &result.parameter_gradients[tensor_index][first_row * rows.column_count];
+    for (size_t row = 0; row < rows.row_count; ++row) {
+      for (const float value : rows.GetRowSpan(row)) *destination++ += value;
+    }
+  };
+  model.RunWeightGradient(activations, add_rows, pool);
+  return result;
+}
+
+struct Case {
+  StageShape shape;
+  size_t sequence_count;
+};
+
+class StageModelTest : public testing::TestWithParam<Case> {
+ protected:
+  const StageShape shape_ = GetParam().shape;
+  const RandomStage stage_{shape_, GetParam().sequence_count};
+  ThreadPool pool_;
+};
+
+TEST_P(StageModelTest, MatchesFp64Reference) {
+  const StageResult actual = RunStage(shape_, stage_, pool_);
+  const ReferenceResult expected = RunReferenceModel(
+      shape_, stage_.parameters, stage_.batch, stage_.input.span(), stage_.output_gradient.span());
+  const auto scale_gradient = [&](std::vector<double> gradient) {
+    for (double& value : gradient) value *= shape_.has_head ? kLossScale : 1;
+    return gradient;
+  };
+  // bf16 rounds to 0.4%, and a gradient passes through tens of roundings.
+  constexpr double kTolerance = 0.03;
+  EXPECT_NEAR(actual.loss, expected.loss, 0.003 * expected.loss);
+  EXPECT_LT(ComputeRelativeError(actual.output.span(), expected.output), 0.01);
+  EXPECT_LT(
+      ComputeRelativeError(actual.input_gradient.span(), scale_gradient(expected.input_gradient)),
+      kTolerance);
+  const std::vector<TensorSpec> tensors = ListTensors(shape_);
+  for (size_t i = 0; i < tensors.size(); ++i) {
+    EXPECT_LT(ComputeRelativeError(actual.parameter_gradients[i],
+                                   scale_gradient(expected.parameter_gradients[i])),
+              kTolerance)
+        << tensors[i].name;
+  }
+}
+
+TEST_P(StageModelTest, GivesSameBitsEverywhere) {
+  ExpectSameBitsEverywhere(
+      [&](ThreadPool& pool) { return RunStage(shape_, stage_, pool).ComputeResultDigest(); });
+}
+
+TEST_P(StageModelTest, ForwardOnlyModeEqualsTrainingForward) {
+  const StageResult expected = RunStage(shape_, stage_, pool_);
+  Matrix<float> hidden = CloneMatrix(stage_.input);
+  EXPECT_EQ(StageModel(shape_, stage_.parameters, pool_)
+                .RunForward(stage_.batch, hidden.view(), nullptr, pool_),
+            expected.loss);
+  EXPECT_EQ(ComputeMatrixDigest(hidden), ComputeMatrixDigest(expected.output));
+}
+
+INSTANTIATE_TEST_SUITE_P(Shapes, StageModelTest,
+                         testing::Values(Case{CreateShape(8, 2, 3, 1, true, true), 2},
+                                         Case{CreateShape(20, 2, 45, 2, true, true), 3},
+                                         Case{CreateShape(12, 1, 150, 1, false, false), 1},
+                                         Case{CreateShape(132, 1, 9, 1, true, false), 1},
+                                         Case{CreateShape(64, 2, 16, 1, false, true), 1},
+                                         Case{CreateShape(6, 1, 300, 0, true, true), 1},
+                                         Case{CreateShape(6, 1, 5, 0, false, false), 1}));
+
+class WholeModelTest : public testing::Test {
+ protected:
+  const StageShape shape_ = CreateShape(16, 2, 70, 1, true, true);
+  RandomStage stage_{shape_, 1};
+  ThreadPool pool_;
+};
+
+TEST_F(WholeModelTest, LogitsOfPrefixEqualThoseOfWholeSequence) {
+  const StageModel model(shape_, stage_.parameters, pool_);
+  const auto compute_logits = [&](size_t length, size_t position) {
+    Matrix<float> hidden(length, shape_.hidden_size);
+    Matrix<float> logits(1, shape_.vocab_size);
+    model.RunLayers({length, stage_.batch.inputs.first(length)}, hidden.view(), pool_);
+    model.ComputeLogits(hidden.view().SliceRows(position, 1), logits.view(), pool_);
+    return logits;
+  };
+  double loss = 0;
+  for (size_t position = 0; position < shape_.sequence_length; ++position) {
+    const Matrix<float> logits = compute_logits(position + 1, position);
+    EXPECT_EQ(ComputeMatrixDigest(logits),
+              ComputeMatrixDigest(compute_logits(shape_.sequence_length, position)));
+    double sum = 0;
+    for (const float logit : logits.span()) sum += std::exp(logit);
+    loss += std::log(sum) - logits(0, stage_.batch.targets[position]);
+  }
+  EXPECT_NEAR(RunStage(shape_, stage_, pool_).loss, loss, 1e-3);
+}
+
+TEST_F(WholeModelTest, RefusesTokenOutsideVocabulary) {
+  for (uint32_t* token : {&stage_.tokens.front(), &stage_.tokens.back()}) {
+    *token = 37;
+    EXPECT_THAT([&] { RunStage(shape_, stage_, pool_); },
+                ThrowsMessage<Error>(HasSubstr("token ID 37 is outside the vocabulary")));
+    *token = 0;
+  }
+}
+
+TEST_F(WholeModelTest, NonFiniteParameterReachesLoss) {
+  for (const Isa isa : ListAvailableIsas()) {
+    const ScopedIsa scoped_isa(isa);
+    for (Matrix<float>& tensor : stage_.tensors) {
+      float& parameter = tensor(&tensor == stage_.tensors.data() ? stage_.tokens[5] : 0, 1);
+      const float original = std::exchange(parameter, std::numeric_limits<float>::quiet_NaN());
+      EXPECT_TRUE(std::isnan(RunStage(shape_, stage_, pool_).loss));
+      parameter = original;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace farpipe
