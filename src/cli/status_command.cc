@@ -6,31 +6,10 @@
 #include <memory>
 
 #include "cli/commands.h"
+#include "cli/target_options.h"
 #include "monitor/run_locator.h"
 
 namespace farpipe {
-namespace {
-
-struct TargetOptions {
-  std::string target;
-  std::string secret_file;
-};
-
-std::shared_ptr<TargetOptions> AddTargetOptions(CLI::App& command) {
-  auto options = std::make_shared<TargetOptions>();
-  command
-      .add_option("TARGET", options->target,
-                  "The output directory of `launch`, a worker's state directory, or workers' "
-                  "addresses separated by commas")
-      ->required();
-  command
-      .add_option("--secret-file", options->secret_file,
-                  "The run's secret; not needed for the output directory of `launch`")
-      ->type_name("FILE");
-  return options;
-}
-
-}  // namespace
 
 void AddStatusCommand(CLI::App& app) {
   CLI::App& command = *app.add_subcommand(
@@ -38,7 +17,8 @@ void AddStatusCommand(CLI::App& app) {
   command.footer(
       "Examples:\n  farpipe status runs/fenmark\n"
       "  farpipe status 198.51.100.1:7400 --secret-file secret --json");
-  const std::shared_ptr<TargetOptions> options = AddTargetOptions(command);
+  const auto options = std::make_shared<TargetOptions>();
+  AddTargetOptions(command, *options);
   const auto prints_json = std::make_shared<bool>();
   command.add_flag("--json", *prints_json, "Prints one JSON object");
   command.callback([options, prints_json] {
@@ -54,7 +34,8 @@ void AddStopCommand(CLI::App& app) {
       "Starting the workers again resumes the run.\n\n"
       "Examples:\n  farpipe stop runs/fenmark\n"
       "  farpipe stop 198.51.100.1:7400 --secret-file secret");
-  const std::shared_ptr<TargetOptions> options = AddTargetOptions(command);
+  const auto options = std::make_shared<TargetOptions>();
+  AddTargetOptions(command, *options);
   command.callback([options] {
     RunLocator locator(options->target, options->secret_file);
     const StatusReport status = locator.client().StopRun(locator.FindWorker().address);

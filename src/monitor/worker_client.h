@@ -2,10 +2,9 @@
 
 #include <string>
 #include <variant>
-#include <vector>
 
 #include "monitor/status_report.h"
-#include "store/checkpoint_file.h"
+#include "store/checkpoint_query.h"
 #include "transport/tls_context.h"
 
 namespace farpipe {
@@ -17,21 +16,7 @@ struct StatusQuery {
 struct StopQuery {
   FARPIPE_FIELDS()
 };
-struct CommitsQuery {
-  Step first_step;
-  FARPIPE_FIELDS(first_step)
-};
-struct CheckpointListQuery {
-  FARPIPE_FIELDS()
-};
-struct CheckpointQuery {
-  StateInfo info;
-  FARPIPE_FIELDS(info)
-};
-using Query =
-    std::variant<StatusQuery, StopQuery, CommitsQuery, CheckpointListQuery, CheckpointQuery>;
-
-inline constexpr size_t kMaxCommitsPerQuery = 4096;
+using Query = std::variant<StatusQuery, StopQuery, CheckpointQuery>;
 
 // Asks running workers. Every method blocks, and throws Error naming the address. Thread-safe.
 class WorkerClient {
@@ -42,12 +27,8 @@ class WorkerClient {
   StatusReport FetchStatus(const std::string& address) const;
   // Ends the run at its last commit, and returns the worker's last status.
   StatusReport StopRun(const std::string& address) const;
-  // Up to kMaxCommitsPerQuery consecutive records of the worker's commit log.
-  std::vector<CommitRecord> FetchCommits(const std::string& address, Step first_step) const;
-  // What is on the worker's disk, in order of step.
-  std::vector<CheckpointEntry> FetchCheckpointList(const std::string& address) const;
-  // The canonical encoding of the state with the stage, step and digest of `info`, verified.
-  SharedBytes FetchCheckpoint(const std::string& address, const StateInfo& info) const;
+  // Returns AnswerCheckpointQuery of the worker's state directory.
+  SharedBytes QueryCheckpoints(const std::string& address, const CheckpointQuery& query) const;
 
  private:
   TlsContext tls_context_;

@@ -42,29 +42,12 @@ void QueryServer::HandleQuery(StopQuery /*query*/, const QueryResponder& respond
   callbacks_.request_stop();
 }
 
-void QueryServer::HandleQuery(CommitsQuery query, const QueryResponder& respond) {
-  RespondFromDisk(
-      [this, first_step = std::max(query.first_step, Step(1))] {
-        return SharedBytes(Serialize(reader_.ReadCommits(first_step, kMaxCommitsPerQuery)));
-      },
-      respond);
-}
-
-void QueryServer::HandleQuery(CheckpointListQuery /*query*/, const QueryResponder& respond) {
-  RespondFromDisk([this] { return SharedBytes(Serialize(reader_.ListCheckpoints())); }, respond);
-}
-
 void QueryServer::HandleQuery(const CheckpointQuery& query, const QueryResponder& respond) {
-  RespondFromDisk([this, info = query.info] { return reader_.LoadCheckpoint(info); }, respond);
-}
-
-void QueryServer::RespondFromDisk(std::function<SharedBytes()> read_reply,
-                                  const QueryResponder& respond) {
-  const bool is_submitted = disk_thread_.SubmitUnlessBacklogged(
-      [this, read_reply = std::move(read_reply), respond = respond]() mutable {
+  const bool is_submitted =
+      disk_thread_.SubmitUnlessBacklogged([this, query, respond = respond]() mutable {
         QueryReply reply;
         try {
-          reply.body = read_reply();
+          reply.body = AnswerCheckpointQuery(reader_, query);
         } catch (const std::exception& error) {
           reply.error = error.what();
         }

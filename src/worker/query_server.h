@@ -30,10 +30,7 @@ class QueryServer {
  private:
   void HandleQuery(StatusQuery query, const QueryResponder& respond);
   void HandleQuery(StopQuery query, const QueryResponder& respond);
-  void HandleQuery(CommitsQuery query, const QueryResponder& respond);
-  void HandleQuery(CheckpointListQuery query, const QueryResponder& respond);
   void HandleQuery(const CheckpointQuery& query, const QueryResponder& respond);
-  void RespondFromDisk(std::function<SharedBytes()> read_reply, const QueryResponder& respond);
   void RespondWithStatus(const QueryResponder& respond) const;
 
   asio::io_context& io_context_;
