@@ -13,7 +13,6 @@ int main(int argc, char** argv) {
     app.require_subcommand(1);
     farpipe::AddPrepareCommand(app);
     farpipe::AddLaunchCommand(app);
-    farpipe::AddWorkerCommand(app);
     farpipe::AddStatusCommand(app);
     farpipe::AddStopCommand(app);
     farpipe::AddThrottleCommand(app);
