@@ -1,0 +1,306 @@
+#include "simulation/cluster.h"
+
+#include <fmt/format.h>
+
+#include "store/event_json.h"
+
+namespace farpipe::simulation {
+namespace {
+
+// A worker that has ended flushes its sessions for this long.
+constexpr Duration kExitDelay = 300ms;
+
+std::string FormatEvent(const Event& event) {
+  return fmt::format("{} stage {} step {}{}{} {}", GetEventKindName(event.kind), event.stage,
+                     event.step,
+                     event.microbatch ? fmt::format(" microbatch {}", *event.microbatch) : "",
+                     event.digest ? " " + event.digest->ToHex().substr(0, 6) : "", event.detail);
+}
+
+}  // namespace
+
+Cluster::Cluster(Scenario scenario, const Oracle& oracle, uint64_t seed, bool is_tracing)
+    : world_{std::move(scenario), SeededRandom({seed}), is_tracing},
+      oracle_(oracle),
+      network_(world_),
+      checker_(world_, oracle,
+               [this](const Machine& machine) { return ListSettledPeers(machine); }) {
+  for (const WorkerConfig& worker : world_.scenario.config.cluster.workers) AddMachine(worker);
+}
+
+Cluster::~Cluster() {
+  for (Machine& machine : machines_) machine.process.reset();
+}
+
+bool Cluster::RunUntil(const std::function<bool()>& is_done, Duration timeout) {
+  const Time deadline = world_.queue.GetTime() + timeout;
+  while (!is_done()) {
+    if (!world_.queue.RunNext(deadline)) return false;
+  }
+  return true;
+}
+
+void Cluster::RunFor(Duration duration) {
+  RunUntil([] { return false; }, duration);
+}
+
+void Cluster::RunUntilCommit(Step step, Duration timeout) {
+  if (RunUntil([&] { return checker_.GetCommitStep() >= step; }, timeout)) return;
+  throw Violation("step {} was not committed within {} s; the last commit is step {}", step,
+                  ConvertToSeconds(timeout), checker_.GetCommitStep());
+}
+
+void Cluster::RecordFault(std::string_view subject, std::string_view description) {
+  last_fault_time_ = world_.queue.GetTime();
+  world_.Trace(subject, "FAULT {}", description);
+}
+
+Machine& Cluster::AddMachine(WorkerConfig worker) {
+  world_.Trace(worker.name, "machine of stage {} in site {}, speed {}", worker.stage, worker.site,
+               worker.speed);
+  network_.AddMachine(worker.name, worker.site);
+  return machines_.emplace_back(Machine{.worker = std::move(worker),
+                                        .definition = oracle_.definition,
+                                        .disk = FakeFileSystem(world_.random.DrawBits())});
+}
+
+void Cluster::StartWorker(Machine& machine) {
+  if (machine.process || machine.is_retired) return;
+  const WorkerConfig& worker = machine.worker;
+  RecordFault(worker.name, "start");
+  machine.join_addresses.clear();
+  for (const Machine* other : ListMachines()) {
+    if (machine.join_addresses.size() == world_.scenario.join_address_count) break;
+    machine.join_addresses.push_back(other->worker.name);
+  }
+  machine.outcome.reset();
+  machine.clock_offset = world_.DrawDuration(0s, 1'000'000s);
+  ProcessObserver& observer = *this;
+  machine.process = std::make_shared<Process>(world_, network_, machine, observer, oracle_.run_id);
+  machine.process->Start({.name = worker.name,
+                          .stage = Stage(worker.stage),
+                          .site = worker.site,
+                          .address = worker.name,
+                          .join_addresses = machine.join_addresses,
+                          .incarnation = world_.random.DrawBits(),
+                          .definition = machine.definition,
+                          .dataset = worker.stage == 0 ? oracle_.dataset : nullptr,
+                          .run_id = oracle_.run_id,
+                          .settings = world_.scenario.config.runtime});
+}
+
+void Cluster::StartAllWorkers() {
+  for (Machine& machine : machines_) StartWorker(machine);
+}
+
+void Cluster::EndProcess(Machine& machine, bool has_power) {
+  if (machine.process) machine.process->InterruptDiskJob();
+  network_.DetachProcess(machine.worker.name, has_power);
+  machine.process.reset();
+}
+
+void Cluster::KillWorker(Machine& machine) {
+  if (!machine.process) return;
+  RecordFault(machine.worker.name, "kill");
+  EndProcess(machine, true);
+}
+
+void Cluster::CutPower(Machine& machine) {
+  RecordFault(machine.worker.name, "power loss");
+  EndProcess(machine, false);
+  machine.disk.LosePower();
+  checker_.OnDiskChanged(machine);
+}
+
+void Cluster::RetireMachine(Machine& machine, bool has_power) {
+  RecordFault(machine.worker.name, "leaves for good");
+  EndProcess(machine, has_power);
+  machine.is_retired = true;
+}
+
+void Cluster::SetPaused(Machine& machine, bool is_paused) {
+  if (!machine.process || machine.process->IsPaused() == is_paused) return;
+  RecordFault(machine.worker.name, is_paused ? "pause" : "resume");
+  machine.process->SetPaused(is_paused);
+}
+
+void Cluster::JumpClock(Machine& machine, Duration jump) {
+  if (!machine.process) return;
+  RecordFault(machine.worker.name, fmt::format("clock jumps by {} s", ConvertToSeconds(jump)));
+  machine.clock_offset += jump;
+  machine.process->DeliverInput([](Node&) {});
+}
+
+void Cluster::SetDiskFault(Machine& machine, DiskFault fault) {
+  constexpr std::array kNames = {"disk works", "disk full", "disk fails", "disk flaky",
+                                 "disk hangs"};
+  if (std::exchange(machine.disk_fault, fault) == fault) return;
+  RecordFault(machine.worker.name, kNames.at(static_cast<size_t>(fault)));
+  // A full disk is filled by another program, which also takes the space that the worker frees.
+  machine.disk.SetCapacity(fault == DiskFault::kFull
+                               ? world_.random.DrawInteger<uint64_t>(0, machine.disk.GetUsedBytes())
+                               : UINT32_MAX);
+}
+
+void Cluster::ReplaceDisk(Machine& machine, const FakeFileSystem::Image& image) {
+  KillWorker(machine);
+  RecordFault(machine.worker.name, image.empty() ? "disk wiped" : "disk stale");
+  machine.disk.RestoreImage(image);
+  checker_.OnDiskReplaced(machine);
+}
+
+void Cluster::DamageFile(Machine& machine) {
+  FakeFileSystem::Image image = machine.disk.GetImage();
+  std::erase_if(image, [&](const auto& file) {
+    return file.second.empty() || (machine.process && file.first.ends_with(".log"));
+  });
+  if (image.empty()) return;
+  auto& [path, content] =
+      *std::next(image.begin(), world_.random.DrawInteger<int64_t>(0, std::ssize(image) - 1));
+  const auto offset = world_.random.DrawInteger<size_t>(0, content.size() - 1);
+  content[offset] ^= 1;
+  if (world_.random.DrawBool(0.5)) content.resize(offset);
+  RecordFault(machine.worker.name, fmt::format("{} damaged at byte {}", path, offset));
+  machine.disk.SetFileContent(path, content);
+  checker_.OnDiskReplaced(machine);
+}
+
+void Cluster::CutPaths(const MachineList& sources, const MachineList& targets) {
+  for (const Machine* source : sources) {
+    std::vector<WorkerName> names;
+    for (const Machine* target : targets) {
+      network_.CutPath(source->worker.name, target->worker.name);
+      names.push_back(target->worker.name);
+    }
+    RecordFault(source->worker.name, fmt::format("cannot send to {}", fmt::join(names, " ")));
+  }
+}
+
+void Cluster::BlockInbound(Machine& machine) {
+  RecordFault(machine.worker.name, "accepts no connections");
+  network_.BlockInbound(machine.worker.name);
+}
+
+void Cluster::HealNetwork() {
+  RecordFault("", "network heals");
+  network_.Heal();
+}
+
+void Cluster::ResetSession(Machine& machine) {
+  const std::vector<WorkerName> peers = network_.ListPeers(machine.worker.name);
+  if (peers.empty()) return;
+  const WorkerName peer = world_.random.DrawElement(peers);
+  RecordFault(machine.worker.name, "resets its session with " + peer);
+  network_.Disconnect(machine.worker.name, peer);
+}
+
+Machine& Cluster::GetMachine(const WorkerName& name) {
+  const auto machine = std::find_if(machines_.begin(), machines_.end(), [&](const Machine& other) {
+    return other.worker.name == name;
+  });
+  FARPIPE_CHECK(machine != machines_.end());
+  return *machine;
+}
+
+MachineList Cluster::ListMachines(const std::function<bool(const Machine&)>& is_selected) {
+  MachineList machines;
+  for (Machine& machine : machines_) {
+    if (!machine.is_retired && (!is_selected || is_selected(machine))) machines.push_back(&machine);
+  }
+  return machines;
+}
+
+bool Cluster::CanDial(const Machine& source, const Machine& target) const {
+  const std::vector<std::string>& addresses = source.join_addresses;
+  return network_.CanConnect(source.worker.name, target.worker.name) &&
+         std::count(addresses.begin(), addresses.end(), target.worker.name) > 0;
+}
+
+std::vector<MachineList> Cluster::ListComponents() {
+  MachineList remaining = ListMachines([&](const Machine& machine) {
+    return machine.process && !machine.process->IsPaused() && !machine.outcome &&
+           machine.disk_fault == DiskFault::kNone &&
+           machine.worker.name != world_.scenario.faulty_worker;
+  });
+  std::vector<MachineList> components;
+  while (!remaining.empty()) {
+    MachineList& component = components.emplace_back(MachineList{remaining.back()});
+    remaining.pop_back();
+    for (size_t index = 0; index < component.size(); ++index) {
+      const Machine& member = *component[index];
+      const auto linked = std::stable_partition(
+          remaining.begin(), remaining.end(),
+          [&](Machine* other) { return !CanDial(member, *other) && !CanDial(*other, member); });
+      component.insert(component.end(), linked, remaining.end());
+      remaining.erase(linked, remaining.end());
+    }
+  }
+  return components;
+}
+
+MachineList Cluster::ListSettledPeers(const Machine& machine) {
+  if (world_.queue.GetTime() < last_fault_time_ + kSettlingTime) return {};
+  for (const MachineList& component : ListComponents()) {
+    if (std::count(component.begin(), component.end(), &machine) > 0) return component;
+  }
+  return {};
+}
+
+void Cluster::OnEvent(Machine& machine, const Event& event) {
+  if (world_.is_tracing) world_.Trace(machine.worker.name, "{}", FormatEvent(event));
+  checker_.OnEvent(machine, event);
+}
+
+void Cluster::OnOutcome(Machine& machine, const NodeOutcome& outcome) {
+  const WorkerName& name = machine.worker.name;
+  RecordFault(name, "exits: " + outcome.message);
+  machine.outcome = outcome;
+  if (outcome.kind == NodeOutcome::Kind::kFinished &&
+      checker_.GetCommitStep() != oracle_.GetFinalStep()) {
+    throw Violation("{} finished at step {}", name, checker_.GetCommitStep());
+  }
+  // A worker that cannot open its store reports that and exits, and its supervisor restarts it.
+  const bool restarts = outcome.message.ends_with("Input/output error") ||
+                        outcome.message.ends_with("No space left on device");
+  if (outcome.kind == NodeOutcome::Kind::kFailed && !restarts &&
+      world_.scenario.faulty_worker.empty()) {
+    throw Violation("{} failed: {}", name, outcome.message);
+  }
+  world_.queue.Schedule(kExitDelay, [=, this, &machine, process = std::weak_ptr(machine.process)] {
+    if (process.expired()) return;
+    EndProcess(machine, true);
+    if (restarts) StartWorker(machine);
+  });
+}
+
+void Cluster::TraceStatus() {
+  const MachineList machines =
+      ListMachines([](const Machine& machine) { return !!machine.process; });
+  for (const Machine* machine : machines) machine->process->GetNode().GetStatus();
+  // The first call requests the status of other stages.
+  const bool is_tracing = std::exchange(world_.is_tracing, false);
+  RunFor(1s);
+  world_.is_tracing = is_tracing;
+  for (const Machine* machine : machines) {
+    if (!machine->process) continue;
+    const RunStatus status = machine->process->GetNode().GetStatus();
+    world_.Trace(status.reporter, "STATUS {} at step {}, waiting for: {}", status.phase,
+                 status.last_commit ? status.last_commit->step : Step(0), status.waiting_for);
+    for (const StageStatus& stage : status.stages) {
+      if (stage.leader != status.reporter) continue;
+      world_.Trace(status.reporter, "  leads stage {}, waiting for: {}", stage.stage,
+                   stage.waiting_for);
+      for (const auto& [step, holders] : stage.checkpoint_holders) {
+        world_.Trace(status.reporter, "  step {} is held by {}", step, fmt::join(holders, " "));
+      }
+      for (const WorkerStatus& worker : status.workers) {
+        if (worker.stage != stage.stage) continue;
+        world_.Trace(status.reporter, "  {} is {} at state {}, {} of {} microbatches {}",
+                     worker.name, worker.state, worker.state_step.value_or(Step(-1)),
+                     worker.finished_microbatches, worker.assigned_microbatches, worker.error);
+      }
+    }
+  }
+}
+
+}  // namespace farpipe::simulation

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <deque>
+
+#include "simulation/network.h"
+#include "simulation/process.h"
+#include "simulation/safety_checker.h"
+
+namespace farpipe::simulation {
+
+// After this long without a fault, workers must know every worker that they can reach. It covers
+// the dialer's backoff and the time for which a disk error is remembered.
+inline constexpr Duration kSettlingTime = 10s;
+
+using MachineList = std::vector<Machine*>;
+
+// A simulated run: machines, their network, the faults that can strike them, and the safety checks.
+// A scenario alternates between injecting faults and letting time pass.
+class Cluster : private ProcessObserver {
+ public:
+  // Creates the machines of `scenario.config.cluster`, without starting their workers.
+  Cluster(Scenario scenario, const Oracle& oracle, uint64_t seed, bool is_tracing = false);
+  ~Cluster() override;
+
+  // Throw Violation if a safety check fails. RunUntil returns false after `timeout`.
+  bool RunUntil(const std::function<bool()>& is_done, Duration timeout);
+  void RunFor(Duration duration);
+  // Throws Violation unless `step` is committed within `timeout`.
+  void RunUntilCommit(Step step, Duration timeout = 600s);
+
+  Machine& AddMachine(WorkerConfig worker);
+  // Each does nothing to a machine to which it does not apply.
+  void StartWorker(Machine& machine);
+  void StartAllWorkers();
+  void KillWorker(Machine& machine);
+  void CutPower(Machine& machine);
+  void RetireMachine(Machine& machine, bool has_power);
+  void SetPaused(Machine& machine, bool is_paused);
+  void JumpClock(Machine& machine, Duration jump);
+  void SetDiskFault(Machine& machine, DiskFault fault);
+  // Kills the worker. An empty image is a wiped disk, and an earlier one is a stale disk.
+  void ReplaceDisk(Machine& machine, const FakeFileSystem::Image& image);
+  // Truncates or flips a bit of a random file. A running worker's commit log is spared.
+  void DamageFile(Machine& machine);
+  // Drops the packets from each of `sources` to each of `targets`.
+  void CutPaths(const MachineList& sources, const MachineList& targets);
+  void BlockInbound(Machine& machine);
+  void HealNetwork();
+  void ResetSession(Machine& machine);
+  // Records a fault that was injected through network().
+  void RecordFault(std::string_view subject, std::string_view description);
+
+  Machine& GetMachine(const WorkerName& name);
+  // The machines that are not retired.
+  MachineList ListMachines(const std::function<bool(const Machine&)>& is_selected = nullptr);
+  // The connected components of the machines whose worker runs on a healthy disk.
+  std::vector<MachineList> ListComponents();
+  void TraceStatus();
+
+  World& world() { return world_; }
+  Network& network() { return network_; }
+  SafetyChecker& checker() { return checker_; }
+  const Oracle& oracle() const { return oracle_; }
+
+ private:
+  void OnEvent(Machine& machine, const Event& event) override;
+  void OnDiskJobEnded(Machine& machine) override { checker_.OnDiskChanged(machine); }
+  void OnOutcome(Machine& machine, const NodeOutcome& outcome) override;
+
+  void EndProcess(Machine& machine, bool has_power);
+  bool CanDial(const Machine& source, const Machine& target) const;
+  MachineList ListSettledPeers(const Machine& machine);
+
+  World world_;
+  const Oracle& oracle_;
+  Network network_;
+  SafetyChecker checker_;
+  std::deque<Machine> machines_;
+  Time last_fault_time_{0};
+};
+
+}  // namespace farpipe::simulation

@@ -1,0 +1,252 @@
+#include "simulation/fault_campaign.h"
+
+#include <fmt/format.h>
+
+#include "simulation/stale_codec_filter.h"
+
+namespace farpipe::simulation {
+namespace {
+
+// Far above any step of a random scenario, or a replay of all of them.
+constexpr Duration kProgressTimeout = 300s;
+constexpr size_t kMaxMachineCount = 20;
+
+enum class Fault : uint8_t {
+  kKill,
+  kPause,
+  kPowerLoss,
+  kRestart,
+  kWipeDisk,
+  kStaleDisk,
+  kDamageFile,
+  kDiskFault,
+  kPartition,
+  kOneWayPartition,
+  kPartialPartition,
+  kBlockInbound,
+  kResetSession,
+  kClockJump,
+  kSpeedChange,
+  kJoin,
+  kLeave,
+  kReplace,
+  kStaleCodec,
+  kPollStatus,
+};
+
+class FaultCampaign {
+ public:
+  explicit FaultCampaign(Cluster& cluster) : cluster_(cluster) {
+    // A seed uses a subset of the faults, so that some repeat one kind many times.
+    const auto share = random_.DrawElement<double>({0.1, 0.3, 1});
+    while (faults_.empty()) {
+      for (int index = 0; index <= static_cast<int>(Fault::kPollStatus); ++index) {
+        if (random_.DrawBool(share)) faults_.push_back(static_cast<Fault>(index));
+      }
+    }
+  }
+
+  void Run() {
+    const Duration start_gap = random_.DrawElement<Duration>({0s, 0s, 100ms, 1s});
+    for (Machine* machine : cluster_.ListMachines()) {
+      cluster_.StartWorker(*machine);
+      cluster_.RunFor(world_.DrawDuration(0s, start_gap));
+    }
+    for (int round = random_.DrawInteger(0, 8); round > 0 && !IsCommitted(final_step_); --round) {
+      RunRound();
+    }
+    if (!IsCommitted(final_step_)) {
+      RepairEverything();
+      FinishRun();
+    }
+    cluster_.checker().FinishAudit();
+  }
+
+ private:
+  bool IsCommitted(Step step) { return cluster_.checker().GetCommitStep() >= step; }
+
+  void RunRound() {
+    for (const Machine* machine : cluster_.ListMachines()) {
+      if (random_.DrawBool(0.3)) old_images_[machine->worker.name] = machine->disk.GetImage();
+    }
+    // Without this wait, the faults strike during the recovery from the previous round.
+    if (random_.DrawBool(0.6)) {
+      const Step step = cluster_.checker().GetCommitStep() + random_.DrawInteger(1, 2);
+      cluster_.RunUntil([&] { return IsCommitted(std::min(step, final_step_)); }, 5s);
+    }
+    for (int count = random_.DrawInteger(1, 4); count > 0; --count) {
+      RunBriefly();
+      InjectFault(random_.DrawElement(faults_), DrawVictims());
+    }
+    if (random_.DrawBool(0.5)) RequireOwedProgress();
+    RunBriefly();
+    RepairFaults(random_.DrawElement<double>({0.5, 1}));
+  }
+
+  // From no time to several timeouts, but not past the next two commits.
+  void RunBriefly() {
+    const Step step = std::min(cluster_.checker().GetCommitStep() + 2, final_step_);
+    const Duration limit = random_.DrawElement<Duration>({0s, 5ms, 50ms, 500ms, 500ms, 2s, 8s});
+    cluster_.RunUntil([&] { return IsCommitted(step); }, world_.DrawDuration(0s, limit));
+  }
+
+  // One machine, a stage, a site, a random subset or all.
+  MachineList DrawVictims() {
+    const Machine& pivot = *random_.DrawElement(cluster_.ListMachines());
+    const int scope = random_.DrawInteger(0, 9);
+    return cluster_.ListMachines([&](const Machine& machine) {
+      return &machine == &pivot || (scope == 5 && machine.worker.stage == pivot.worker.stage) ||
+             ((scope == 6 || scope == 7) && machine.worker.site == pivot.worker.site) ||
+             (scope == 8 && random_.DrawBool(0.5)) || scope == 9;
+    });
+  }
+
+  void InjectFault(Fault fault, const MachineList& victims) {
+    const MachineList others = cluster_.ListMachines([&](const Machine& machine) {
+      return std::count(victims.begin(), victims.end(), &machine) == 0;
+    });
+    if (fault == Fault::kPartition) cluster_.CutPaths(others, victims);
+    if (fault == Fault::kPartition || fault == Fault::kOneWayPartition) {
+      const bool cuts_outbound = fault == Fault::kPartition || random_.DrawBool(0.5);
+      cluster_.CutPaths(cuts_outbound ? victims : others, cuts_outbound ? others : victims);
+    } else if (fault == Fault::kStaleCodec) {
+      cluster_.RecordFault("", "codec versions are stale or damaged");
+      cluster_.network().SetFrameFilter(CreateStaleCodecFilter(random_, 0.5));
+    } else {
+      for (Machine* victim : victims) InjectMachineFault(fault, *victim);
+    }
+  }
+
+  void InjectMachineFault(Fault fault, Machine& machine) {
+    switch (fault) {
+      case Fault::kKill:
+        return cluster_.KillWorker(machine);
+      case Fault::kPause:
+        return cluster_.SetPaused(machine, true);
+      case Fault::kPowerLoss:
+        return cluster_.CutPower(machine);
+      case Fault::kRestart:
+        random_.DrawBool(0.5) ? cluster_.KillWorker(machine) : cluster_.CutPower(machine);
+        return cluster_.StartWorker(machine);
+      case Fault::kWipeDisk:
+        return cluster_.ReplaceDisk(machine, {});
+      case Fault::kStaleDisk:
+        return cluster_.ReplaceDisk(machine, old_images_[machine.worker.name]);
+      case Fault::kDamageFile:
+        if (random_.DrawBool(0.5)) cluster_.KillWorker(machine);
+        return cluster_.DamageFile(machine);
+      case Fault::kDiskFault:
+        return cluster_.SetDiskFault(machine, static_cast<DiskFault>(random_.DrawInteger(1, 4)));
+      case Fault::kPartialPartition:
+        return cluster_.CutPaths({&machine}, cluster_.ListMachines([&](const Machine& other) {
+          return &other != &machine && random_.DrawBool(0.4);
+        }));
+      case Fault::kBlockInbound:
+        return cluster_.BlockInbound(machine);
+      case Fault::kResetSession:
+        return cluster_.ResetSession(machine);
+      case Fault::kClockJump:
+        return cluster_.JumpClock(machine, random_.DrawElement<Duration>({1s, 20s, 86'400s}));
+      case Fault::kSpeedChange:
+        machine.worker.speed = random_.DrawElement<double>({0.1, 0.3, 1});
+        return cluster_.RecordFault(machine.worker.name,
+                                    fmt::format("speed {}", machine.worker.speed));
+      case Fault::kJoin:
+        if (cluster_.ListMachines().size() < kMaxMachineCount) AddReplica(machine.worker.stage);
+        return;
+      case Fault::kReplace:
+        AddReplica(machine.worker.stage);
+        [[fallthrough]];
+      case Fault::kLeave:
+        if (cluster_.ListMachines().size() > 1)
+          cluster_.RetireMachine(machine, random_.DrawBool(0.5));
+        return;
+      case Fault::kPollStatus:
+        if (machine.process) machine.process->DeliverInput([](Node& node) { node.GetStatus(); });
+        return;
+      case Fault::kPartition:
+      case Fault::kOneWayPartition:
+      case Fault::kStaleCodec:
+        FARPIPE_CHECK(false);
+    }
+  }
+
+  // The names sort before and after the original ones, so a joiner may become a leader.
+  void AddReplica(int stage) {
+    cluster_.StartWorker(cluster_.AddMachine(
+        {.name = fmt::format("{}{}.{}", random_.DrawBool(0.5) ? 'n' : 't', stage, joiner_count_++),
+         .stage = stage,
+         .site = random_.DrawElement(world_.scenario.config.cluster.workers).site}));
+  }
+
+  bool CoversAllStages(const MachineList& machines) const {
+    std::set<int> stages;
+    for (const Machine* machine : machines) stages.insert(machine->worker.stage);
+    return std::ssize(stages) == cluster_.oracle().definition->GetStageCount();
+  }
+
+  // Each component with a replica of every stage must commit a step that no worker has committed.
+  void RequireOwedProgress() {
+    const Step step = cluster_.checker().GetCommitStep() + 1;
+    for (const MachineList& component : cluster_.ListComponents()) {
+      if (!CoversAllStages(component)) continue;
+      const auto has_advanced = [&] {
+        return IsCommitted(final_step_) ||
+               (IsCommitted(step) &&
+                std::any_of(component.begin(), component.end(), [&](Machine* member) {
+                  return cluster_.checker().GetLogEnd(*member) >= step;
+                }));
+      };
+      if (cluster_.RunUntil(has_advanced, kProgressTimeout)) continue;
+      throw Violation("{} can reach a replica of every stage, but step {} is not committed there",
+                      component.front()->worker.name, step);
+    }
+  }
+
+  void RepairFaults(double probability) {
+    if (random_.DrawBool(probability)) cluster_.HealNetwork();
+    if (random_.DrawBool(probability)) cluster_.network().SetFrameFilter(nullptr);
+    for (Machine* machine : cluster_.ListMachines()) {
+      if (random_.DrawBool(probability)) cluster_.SetDiskFault(*machine, DiskFault::kNone);
+      if (random_.DrawBool(probability)) cluster_.SetPaused(*machine, false);
+      if (random_.DrawBool(probability)) cluster_.StartWorker(*machine);
+    }
+  }
+
+  void RepairEverything() {
+    RepairFaults(1);
+    for (int stage = 0; stage < cluster_.oracle().definition->GetStageCount(); ++stage) {
+      const auto is_replica = [&](const Machine& machine) { return machine.worker.stage == stage; };
+      if (cluster_.ListMachines(is_replica).empty()) AddReplica(stage);
+    }
+  }
+
+  // A worker that misses the end of the run keeps waiting for the others. So all must exit only if
+  // they have had time to find each other.
+  void FinishRun() {
+    const Time repair_time = world_.queue.GetTime();
+    while (!IsCommitted(final_step_)) {
+      cluster_.RunUntilCommit(cluster_.checker().GetCommitStep() + 1, kProgressTimeout);
+    }
+    const auto is_running = [](const Machine& machine) { return !machine.outcome; };
+    const auto have_exited = [&] { return cluster_.ListMachines(is_running).empty(); };
+    const bool is_settled = world_.queue.GetTime() > repair_time + kSettlingTime;
+    if (cluster_.RunUntil(have_exited, is_settled ? kProgressTimeout : 2s) || !is_settled) return;
+    throw Violation("{} has not exited after the final commit",
+                    cluster_.ListMachines(is_running).front()->worker.name);
+  }
+
+  Cluster& cluster_;
+  World& world_ = cluster_.world();
+  SeededRandom& random_ = world_.random;
+  const Step final_step_ = cluster_.oracle().GetFinalStep();
+  std::vector<Fault> faults_;
+  std::map<WorkerName, FakeFileSystem::Image> old_images_;
+  int joiner_count_ = 0;
+};
+
+}  // namespace
+
+void RunFaultCampaign(Cluster& cluster) { FaultCampaign(cluster).Run(); }
+
+}  // namespace farpipe::simulation

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "simulation/cluster.h"
+
+namespace farpipe::simulation {
+
+// Trains to the end through rounds of random faults. While faults last, every group of workers that
+// is owed progress must make it; once they stop, the run must finish. Throws Violation.
+void RunFaultCampaign(Cluster& cluster);
+
+}  // namespace farpipe::simulation

@@ -1,0 +1,19 @@
+#pragma once
+
+#include <string>
+
+#include "simulation/cluster.h"
+
+namespace farpipe::simulation {
+
+// Eight minimal stages, with the minimal model standing in for the 20M one.
+Oracle ComputeFenmarkOracle(int step_count, int microbatch_count = 64);
+
+// The workers, links and runtime settings of configs/`config_name`.toml, with the job durations and
+// transfer sizes of the 20M model.
+Scenario CreateFenmarkScenario(const Oracle& oracle, const std::string& config_name = "fenmark");
+
+// The time between the commits of `first` and `last`, per step.
+double GetMeanStepSeconds(Cluster& cluster, Step first, Step last);
+
+}  // namespace farpipe::simulation

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "protocol/node.h"
+#include "simulation/world.h"
+#include "support/fake_file_system.h"
+
+namespace farpipe::simulation {
+
+class Process;
+
+inline constexpr const char* kStateDirectory = "/state";
+
+enum class DiskFault : uint8_t {
+  kNone,
+  kFull,     // Files cannot grow.
+  kFailing,  // Every operation fails with EIO.
+  kFlaky,    // Some operations fail with EIO.
+  kHung,     // Jobs wait until the fault ends.
+};
+
+// What outlives a worker's process.
+struct Machine {
+  WorkerConfig worker;
+  // What this machine computes with; it differs from the run's on a machine with faulty hardware.
+  std::shared_ptr<const RunDefinition> definition;
+  FakeFileSystem disk;
+  DiskFault disk_fault = DiskFault::kNone;
+  Duration clock_offset{0};
+
+  std::shared_ptr<Process> process;         // Null while the worker is down.
+  std::vector<std::string> join_addresses;  // Of the last process.
+  std::optional<NodeOutcome> outcome;       // Of the last process, if it ended by itself.
+  bool is_retired = false;                  // It has left for good.
+};
+
+}  // namespace farpipe::simulation

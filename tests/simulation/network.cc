@@ -1,0 +1,317 @@
+#include "simulation/network.h"
+
+#include <array>
+#include <list>
+
+namespace farpipe::simulation {
+namespace {
+
+constexpr double kSiteMbitPerSecond = 10'000;
+constexpr Duration kSiteLatency = 100us;
+constexpr size_t kPriorityCount = 3;
+
+struct QueuedFrame {
+  Frame frame;
+  double remaining_bytes;
+};
+
+}  // namespace
+
+struct Network::Interface {
+  WorkerName name;
+  std::string site;
+  Endpoint* endpoint = nullptr;  // Null while no process runs.
+  uint64_t process_index = 0;    // Changes when the process ends.
+  bool has_power = true;
+  bool is_paused = false;
+  bool accepts_connections = true;
+  std::set<std::string> pending_addresses;
+  std::map<WorkerName, EndPtr> ends;  // Those that are not closed, by peer.
+};
+
+// One direction between two sites, or from one machine into its site. The sessions with queued
+// frames take turns. Control frames have their own connection, and pass the queue.
+struct Network::Link {
+  double bytes_per_microsecond = kSiteMbitPerSecond / 8;
+  Duration latency = kSiteLatency;
+  std::list<EndPtr> senders;
+  bool is_busy = false;
+};
+
+struct Network::SessionEnd {
+  Interface& local;
+  Interface& remote;
+  Link& outbound_link;
+  Duration inbound_latency;
+  std::weak_ptr<SessionEnd> other;
+  bool is_open = false;  // As reported to the node.
+  bool is_closed = false;
+  bool is_waiting_for_link = false;
+  std::array<std::list<QueuedFrame>, kPriorityCount> send_queues;
+  std::array<Time, kPriorityCount> last_arrival_times{};
+  std::list<std::function<void()>> held_arrivals;
+  std::optional<Time> silence_deadline;
+};
+
+Network::Network(World& world) : world_(world) {}
+Network::~Network() = default;
+
+void Network::AddMachine(const WorkerName& name, const std::string& site) {
+  interfaces_[name] = std::make_unique<Interface>(Interface{name, site});
+}
+
+void Network::AttachProcess(const WorkerName& name, Endpoint& endpoint) {
+  interfaces_.at(name)->endpoint = &endpoint;
+}
+
+void Network::DetachProcess(const WorkerName& name, bool has_power) {
+  Interface& interface = *interfaces_.at(name);
+  interface.endpoint = nullptr;
+  ++interface.process_index;
+  interface.has_power = has_power;
+  interface.is_paused = false;
+  interface.pending_addresses.clear();
+  while (!interface.ends.empty()) CloseEnd(EndPtr(interface.ends.begin()->second), has_power);
+}
+
+void Network::SetPaused(const WorkerName& name, bool is_paused) {
+  interfaces_.at(name)->is_paused = is_paused;
+  RefreshSessions(*interfaces_.at(name));
+}
+
+void Network::CutPath(const WorkerName& source, const WorkerName& target) {
+  cuts_.emplace(interfaces_.at(source).get(), interfaces_.at(target).get());
+  RefreshSessions(*interfaces_.at(source));
+}
+
+void Network::BlockInbound(const WorkerName& name) {
+  interfaces_.at(name)->accepts_connections = false;
+}
+
+void Network::Heal() {
+  cuts_.clear();
+  for (const auto& entry : interfaces_) {
+    entry.second->accepts_connections = true;
+    RefreshSessions(*entry.second);
+  }
+}
+
+bool Network::IsCut(const Interface& source, const Interface& target) const {
+  return cuts_.contains({&source, &target});
+}
+
+bool Network::CanConnect(const WorkerName& source, const WorkerName& target) const {
+  const Interface& from = *interfaces_.at(source);
+  const Interface& to = *interfaces_.at(target);
+  return to.accepts_connections && !IsCut(from, to) && !IsCut(to, from);
+}
+
+std::vector<WorkerName> Network::ListPeers(const WorkerName& name) const {
+  std::vector<WorkerName> peers;
+  for (const auto& entry : interfaces_.at(name)->ends) peers.push_back(entry.first);
+  return peers;
+}
+
+Network::Link& Network::GetLink(const Interface& source, const Interface& target) {
+  std::unique_ptr<Link>& link =
+      links_[{source.site == target.site ? source.name : source.site, target.site}];
+  if (link) return *link;
+  link = std::make_unique<Link>();
+  for (const LinkConfig& config : world_.scenario.config.cluster.links) {
+    if (std::minmax(config.sites[0], config.sites[1]) == std::minmax(source.site, target.site)) {
+      link->bytes_per_microsecond = config.mbit_per_second / 8;
+      link->latency = ScaleDuration(1ms, config.round_trip_ms / 2);
+    }
+  }
+  return *link;
+}
+
+void Network::Connect(const WorkerName& source, const std::string& address) {
+  Interface& from = *interfaces_.at(source);
+  Interface& to = *interfaces_.at(address);
+  const auto end = from.ends.find(address);
+  if (&from == &to || (end != from.ends.end() && end->second->is_open)) return;
+  if (!from.pending_addresses.insert(address).second) return;
+  // TCP, TLS and the hello take about three round trips, and the last half is the session's own.
+  const Time deadline = world_.queue.GetTime() + world_.GetPeerTimeout();
+  world_.queue.Schedule(world_.AddJitter(5 * GetLink(from, to).latency),
+                        [this, &from, &to, deadline, index = from.process_index] {
+                          if (from.process_index == index) FinishHandshake(from, to, deadline);
+                        });
+}
+
+void Network::FinishHandshake(Interface& source, Interface& target, Time deadline) {
+  if (!source.pending_addresses.contains(target.name)) return;
+  const bool is_silent = !CanConnect(source.name, target.name) || source.is_paused ||
+                         target.is_paused || (target.endpoint == nullptr && !target.has_power);
+  if (is_silent) {
+    world_.queue.Schedule(std::max(deadline - world_.queue.GetTime(), Duration(0)),
+                          [this, &source, &target, index = source.process_index] {
+                            if (source.process_index != index) return;
+                            FailConnect(source, target.name, "timed out");
+                          });
+  } else if (target.endpoint == nullptr) {
+    FailConnect(source, target.name, "connection refused");
+  } else if (!source.ends.contains(target.name)) {
+    CreateSession(source, target);
+  }
+}
+
+void Network::FailConnect(Interface& source, const std::string& address, const char* reason) {
+  if (source.pending_addresses.erase(address) == 0) return;
+  source.endpoint->DeliverInput([=](Node& node) { node.OnConnectFailed(address, reason); });
+}
+
+void Network::CreateSession(Interface& source, Interface& target) {
+  // The target may not have noticed yet that its previous session with the source is dead.
+  if (target.ends.contains(source.name)) CloseEnd(EndPtr(target.ends.at(source.name)), false);
+  const auto create_end = [this](Interface& local, Interface& remote) {
+    EndPtr end = std::make_shared<SessionEnd>(
+        SessionEnd{local, remote, GetLink(local, remote), GetLink(remote, local).latency});
+    local.ends[remote.name] = end;
+    ScheduleArrival(end, Priority::kControl, [this, end = end.get()] {
+      end->is_open = true;
+      end->local.pending_addresses.erase(end->remote.name);
+      world_.Trace(end->local.name, "session opened with {}", end->remote.name);
+      end->local.endpoint->DeliverInput(
+          [end_name = end->remote.name](Node& node) { node.OnSessionOpened(end_name); });
+    });
+    end->last_arrival_times.fill(end->last_arrival_times[0]);
+    return end;
+  };
+  const EndPtr source_end = create_end(source, target);
+  const EndPtr target_end = create_end(target, source);
+  source_end->other = target_end;
+  target_end->other = source_end;
+}
+
+void Network::Disconnect(const WorkerName& source, const WorkerName& peer) {
+  const Interface& interface = *interfaces_.at(source);
+  const auto end = interface.ends.find(peer);
+  if (end == interface.ends.end()) return;
+  // Deferred, because Host's methods never call back into the node.
+  world_.queue.Schedule(0us, [this, end = end->second] { CloseEnd(end, true); });
+}
+
+void Network::Send(const WorkerName& source, const WorkerName& peer, Priority priority,
+                   Frame frame) {
+  if (frame.header.size() > kMaxFrameHeaderBytes || frame.payload.size() > kMaxFramePayloadBytes) {
+    throw Violation("{} sent a frame of {} + {} bytes, beyond the transport's limits", source,
+                    frame.header.size(), frame.payload.size());
+  }
+  const Interface& interface = *interfaces_.at(source);
+  const auto entry = interface.ends.find(peer);
+  if (entry == interface.ends.end() || !entry->second->is_open) return;
+  const EndPtr& end = entry->second;
+  if (frame_filter_) frame_filter_(source, frame);
+  if (priority == Priority::kControl) {
+    return ScheduleFrame(end->other.lock(), priority, std::move(frame));
+  }
+  const double size_bytes =
+      static_cast<double>(frame.header.size()) +
+      static_cast<double>(frame.payload.size()) * world_.scenario.costs.payload_scale;
+  end->send_queues[static_cast<size_t>(priority)].push_back({std::move(frame), size_bytes});
+  if (!std::exchange(end->is_waiting_for_link, true)) end->outbound_link.senders.push_back(end);
+  if (!end->outbound_link.is_busy) TransmitNextSlice(end->outbound_link);
+}
+
+void Network::TransmitNextSlice(Link& link) {
+  link.is_busy = false;
+  for (; !link.senders.empty(); link.senders.pop_front()) {
+    const EndPtr end = link.senders.front();
+    const bool has_data = !end->send_queues[static_cast<size_t>(Priority::kData)].empty();
+    const Priority priority = has_data ? Priority::kData : Priority::kBackground;
+    std::list<QueuedFrame>& frames = end->send_queues[static_cast<size_t>(priority)];
+    if (end->is_closed || frames.empty()) {
+      end->is_waiting_for_link = false;
+      continue;
+    }
+    const double slice_bytes =
+        std::min<double>(frames.front().remaining_bytes, kMaxFramePayloadBytes);
+    frames.front().remaining_bytes -= slice_bytes;
+    link.is_busy = true;
+    world_.queue.Schedule(ScaleDuration(1us, slice_bytes / link.bytes_per_microsecond),
+                          [this, &link, &frames, end, priority] {
+                            if (frames.front().remaining_bytes <= 0) {
+                              ScheduleFrame(end->other.lock(), priority, frames.front().frame);
+                              frames.pop_front();
+                            }
+                            link.senders.splice(link.senders.end(), link.senders,
+                                                link.senders.begin());
+                            TransmitNextSlice(link);
+                          });
+    return;
+  }
+}
+
+void Network::ScheduleFrame(const EndPtr& receiver, Priority priority, Frame frame) {
+  if (!receiver) return;
+  ScheduleArrival(receiver, priority, [end = receiver.get(), frame = std::move(frame)] {
+    end->local.endpoint->DeliverInput(
+        [&peer = end->remote.name, frame](Node& node) { node.OnFrame(peer, frame); });
+  });
+}
+
+void Network::ScheduleArrival(const EndPtr& receiver, Priority priority,
+                              std::function<void()> arrival) {
+  const Time now = world_.queue.GetTime();
+  Time& arrival_time = receiver->last_arrival_times[static_cast<size_t>(priority)];
+  arrival_time = std::max(arrival_time, now + world_.AddJitter(receiver->inbound_latency));
+  world_.queue.Schedule(arrival_time - now, [this, receiver, arrival = std::move(arrival)] {
+    if (receiver->is_closed) return;
+    if (IsCut(receiver->remote, receiver->local)) {
+      receiver->held_arrivals.push_back(arrival);
+    } else {
+      arrival();
+    }
+  });
+}
+
+void Network::CloseEnd(const EndPtr& end, bool sends_reset) {
+  if (std::exchange(end->is_closed, true)) return;
+  const WorkerName& peer = end->remote.name;
+  end->local.ends.erase(peer);
+  if (end->local.endpoint != nullptr && end->is_open) {
+    world_.Trace(end->local.name, "session closed with {}", peer);
+    end->local.endpoint->DeliverInput([&peer](Node& node) { node.OnSessionClosed(peer); });
+  } else {
+    FailConnect(end->local, peer, "connection reset");
+  }
+  const EndPtr other = end->other.lock();
+  if (!other) return;
+  // The reset is not ordered behind frames in flight, so it may discard some of them.
+  if (sends_reset && !IsCut(end->local, end->remote)) {
+    world_.queue.Schedule(world_.AddJitter(other->inbound_latency),
+                          [this, other] { CloseEnd(other, false); });
+  }
+  RefreshEnd(other);
+}
+
+void Network::RefreshEnd(const EndPtr& end) {
+  const bool is_cut = IsCut(end->remote, end->local);
+  for (; !is_cut && !end->is_closed && !end->held_arrivals.empty();
+       end->held_arrivals.pop_front()) {
+    end->held_arrivals.front()();
+  }
+  const EndPtr other = end->other.lock();
+  if (!is_cut && !end->remote.is_paused && other && !other->is_closed) {
+    end->silence_deadline.reset();
+  } else if (!end->silence_deadline) {
+    // The last heartbeat may have arrived some time before the silence began.
+    const Duration timeout = world_.GetPeerTimeout();
+    const Duration delay = world_.DrawDuration(timeout * 3 / 4, timeout) + end->inbound_latency;
+    end->silence_deadline = world_.queue.GetTime() + delay;
+    world_.queue.Schedule(delay, [this, end] {
+      if (end->silence_deadline == world_.queue.GetTime()) CloseEnd(end, !end->local.is_paused);
+    });
+  }
+}
+
+void Network::RefreshSessions(const Interface& interface) {
+  for (const auto& entry : std::map(interface.ends)) {
+    RefreshEnd(entry.second);
+    if (const EndPtr other = entry.second->other.lock()) RefreshEnd(other);
+  }
+}
+
+}  // namespace farpipe::simulation

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <set>
+#include <vector>
+
+#include "protocol/node.h"
+#include "simulation/world.h"
+
+namespace farpipe::simulation {
+
+// A process, as the network sees it.
+class Endpoint {
+ public:
+  virtual ~Endpoint() = default;
+  // Runs `input` now, or when the process resumes.
+  virtual void DeliverInput(std::function<void(Node&)> input) = 0;
+};
+
+// Sessions between machines, with the transport's guarantees and no more: frames of one priority
+// arrive in order, frames are lost only when the session closes, and each end learns of that at its
+// own time, by a reset or after peer_timeout_ms of silence. A machine's address is its name.
+class Network {
+ public:
+  // May rewrite a frame that `source` sends.
+  using FrameFilter = std::function<void(const WorkerName& source, Frame& frame)>;
+
+  explicit Network(World& world);
+  ~Network();
+
+  void AddMachine(const WorkerName& name, const std::string& site);
+  void AttachProcess(const WorkerName& name, Endpoint& endpoint);
+  // A machine with power resets the sessions and refuses connections; one without is silent.
+  void DetachProcess(const WorkerName& name, bool has_power);
+  void SetPaused(const WorkerName& name, bool is_paused);
+
+  // Host's methods, for the process on `source`.
+  void Connect(const WorkerName& source, const std::string& address);
+  void Disconnect(const WorkerName& source, const WorkerName& peer);
+  void Send(const WorkerName& source, const WorkerName& peer, Priority priority, Frame frame);
+
+  // Drops packets from `source` to `target`. Frames are retransmitted if the session outlives it.
+  void CutPath(const WorkerName& source, const WorkerName& target);
+  // The machine can open connections but not accept them, as behind a NAT.
+  void BlockInbound(const WorkerName& name);
+  // Ends all cuts and blocks.
+  void Heal();
+  void SetFrameFilter(FrameFilter filter) { frame_filter_ = std::move(filter); }
+
+  // Whether packets pass in both directions, and `target` accepts connections.
+  bool CanConnect(const WorkerName& source, const WorkerName& target) const;
+  std::vector<WorkerName> ListPeers(const WorkerName& name) const;
+
+ private:
+  struct Interface;
+  struct Link;
+  struct SessionEnd;
+  using EndPtr = std::shared_ptr<SessionEnd>;
+
+  Link& GetLink(const Interface& source, const Interface& target);
+  bool IsCut(const Interface& source, const Interface& target) const;
+  void FinishHandshake(Interface& source, Interface& target, Time deadline);
+  void FailConnect(Interface& source, const std::string& address, const char* reason);
+  void CreateSession(Interface& source, Interface& target);
+  void TransmitNextSlice(Link& link);
+  // Runs `arrival` at `receiver` after the latency, in order within `priority`, unless it closes.
+  void ScheduleArrival(const EndPtr& receiver, Priority priority, std::function<void()> arrival);
+  void ScheduleFrame(const EndPtr& receiver, Priority priority, Frame frame);
+  void CloseEnd(const EndPtr& end, bool sends_reset);
+  // Delivers what a cut has held back, and starts or stops the silence timer.
+  void RefreshEnd(const EndPtr& end);
+  void RefreshSessions(const Interface& interface);
+
+  World& world_;
+  std::map<WorkerName, std::unique_ptr<Interface>> interfaces_;
+  std::map<std::pair<std::string, std::string>, std::unique_ptr<Link>> links_;
+  std::set<std::pair<const Interface*, const Interface*>> cuts_;  // Never iterated.
+  FrameFilter frame_filter_;
+};
+
+}  // namespace farpipe::simulation

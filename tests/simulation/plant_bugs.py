@@ -1,0 +1,87 @@
+#!/usr/bin/env python3
+"""Plants one bug at a time in a copy of the sources, and requires the simulator to find it."""
+
+import argparse
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parents[2]
+COPY = ROOT / "build-planted"
+
+# Each bug is a list of (file, correct text, wrong text).
+BUGS = {
+    "a missing fsync of a checkpoint": [("src/store/files.cc", "file->Sync();", "")],
+    "a missing fsync of the checkpoint directory": [
+        ("src/store/files.cc", "file_system.SyncDirectory(path.parent_path());", "")
+    ],
+    "a missing fsync of the commit log": [
+        ("src/store/commit_log.cc", "file->Write(offset, bytes);\n  file->Sync();",
+         "file->Write(offset, bytes);")
+    ],
+    "a checkpoint deleted early": [
+        ("src/protocol/archive.cc", "std::min(ledger_.GetDurableStep(), limits_.common_step)",
+         "limits_.common_step")
+    ],
+    "a commit with one copy": [
+        ("src/protocol/copy_planner.cc", "kCopyCount = 2", "kCopyCount = 1")
+    ],
+    "a microbatch counted twice": [
+        ("src/protocol/step_tasks.cc", "sum = changes_sum ? sum_ : nullptr",
+         "sum = changes_sum ? sum_ : nullptr"),
+    ],
+    "a decode with a stale codec": [
+        ("src/codec/envelope.cc", 'require_equal("step", header.step, expected.step.value());', ""),
+        ("src/codec/envelope.cc",
+         'require_equal("codec digest", header.codec_digest, expected.codec_digest);', ""),
+    ],
+}
+
+
+def run_simulator(seed_count):
+    """Builds the copy, and returns the simulator's exit status and output lines."""
+    subprocess.run(["cmake", "--build", "build", "--target", "simulate"], cwd=COPY, check=True,
+                   stdout=subprocess.DEVNULL)
+    result = subprocess.run([COPY / "build/tests/simulation/simulate", f"--count={seed_count}"],
+                            stdout=subprocess.PIPE, text=True)
+    return result.returncode, result.stdout.splitlines()
+
+
+def run_with_bug(edits, seed_count):
+    for path, correct_text, wrong_text in edits:
+        source = (COPY / path).read_text()
+        if source.count(correct_text) != 1:
+            sys.exit(f"expected exactly one {correct_text!r} in {path}")
+        (COPY / path).write_text(source.replace(correct_text, wrong_text))
+    result = run_simulator(seed_count)
+    for path, _, _ in edits:
+        shutil.copyfile(ROOT / path, COPY / path)
+    return result
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--count", type=int, default=400, help="seeds per bug")
+    seed_count = parser.parse_args().count
+    shutil.rmtree(COPY, ignore_errors=True)
+    shutil.copytree(ROOT, COPY, ignore=lambda directory, names: [
+        name for name in names
+        if Path(directory) == ROOT and name.startswith((".git", "build", "data", "runs", "dist"))])
+    subprocess.run(["cmake", "--preset", "release"], cwd=COPY, check=True,
+                   stdout=subprocess.DEVNULL)
+    if run_simulator(seed_count)[0] != 0:
+        sys.exit("the simulator fails without a planted bug")
+    missed_bugs = []
+    for name, edits in BUGS.items():
+        exit_status, lines = run_with_bug(edits, seed_count)
+        if exit_status == 1 and len(lines) > 1:
+            print(f"{name}: {lines[-1].split(';')[0]}\n    {lines[0]}", flush=True)
+        else:
+            missed_bugs.append(name)
+    if missed_bugs:
+        sys.exit(f"not found: {', '.join(missed_bugs)}")
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,147 @@
+#include "simulation/process.h"
+
+#include "kernels/thread_pool.h"
+
+namespace farpipe::simulation {
+
+Process::Process(World& world, Network& network, Machine& machine, ProcessObserver& observer,
+                 Digest run_id)
+    : world_(world),
+      network_(network),
+      machine_(machine),
+      observer_(observer),
+      store_(machine.disk, kStateDirectory, run_id) {}
+
+void Process::Start(NodeOptions options) {
+  network_.AttachProcess(machine_.worker.name, *this);
+  node_.emplace(std::move(options), *this);
+  ScheduleAdvance(0us);
+}
+
+void Process::SetPaused(bool is_paused) {
+  is_paused_ = is_paused;
+  for (auto& action : std::exchange(deferred_actions_, {})) RunOrDefer(std::move(action));
+  network_.SetPaused(machine_.worker.name, is_paused);
+}
+
+void Process::ScheduleAction(Duration delay, std::function<void()> action) {
+  world_.queue.Schedule(delay, [self = weak_from_this(), action = std::move(action)]() mutable {
+    if (const auto process = self.lock()) process->RunOrDefer(std::move(action));
+  });
+}
+
+void Process::RunOrDefer(std::function<void()> action) {
+  if (has_ended_) return;
+  if (is_paused_) {
+    deferred_actions_.push_back(std::move(action));
+  } else {
+    action();
+  }
+}
+
+void Process::DeliverInput(std::function<void(Node&)> input) {
+  RunOrDefer([this, input = std::move(input)] {
+    input(*node_);
+    // The delay lets several inputs precede one Advance, as on a busy event loop.
+    ScheduleAdvance(world_.AddJitter(50us));
+  });
+}
+
+void Process::ScheduleAdvance(Duration delay) {
+  const Time time = world_.queue.GetTime() + delay;
+  if (advance_time_ && *advance_time_ <= time) return;
+  advance_time_ = time;
+  ScheduleAction(delay, [this, time] {
+    if (advance_time_ != time) return;
+    advance_time_.reset();
+    const Time now = world_.queue.GetTime() + machine_.clock_offset;
+    const Time next_time = node_->Advance(now);
+    if (const std::optional<NodeOutcome> outcome = node_->GetOutcome()) {
+      has_ended_ = true;
+      observer_.OnOutcome(machine_, *outcome);
+    } else {
+      ScheduleAdvance(std::clamp<Time>(next_time, now + 50us, now + 3600s) - now);
+    }
+  });
+}
+
+void Process::Connect(const std::string& address) {
+  network_.Connect(machine_.worker.name, address);
+}
+
+void Process::Disconnect(const WorkerName& peer) {
+  network_.Disconnect(machine_.worker.name, peer);
+}
+
+void Process::Send(const WorkerName& peer, Priority priority, Frame frame) {
+  network_.Send(machine_.worker.name, peer, priority, std::move(frame));
+}
+
+void Process::RecordEvent(const Event& event) { observer_.OnEvent(machine_, event); }
+
+void Process::SubmitCompute(JobLabel label, std::function<Completion(ThreadPool&)> job) {
+  compute_jobs_.push_back({label, std::move(job)});
+  if (compute_jobs_.size() == 1) StartComputeJob();
+}
+
+void Process::StartComputeJob() {
+  const JobLabel label = compute_jobs_.front().label;
+  const Duration duration = world_.AddJitter(
+      ScaleDuration(world_.scenario.costs.job_durations.at(label.name), 1 / machine_.worker.speed));
+  world_.Trace(machine_.worker.name, "job {} step {} microbatch {}, for {} us", label.name,
+               label.step, label.microbatch, duration.count());
+  ScheduleAction(duration, [this] {
+    ThreadPool pool;
+    Completion completion = compute_jobs_.front().run(pool);
+    compute_jobs_.pop_front();
+    if (!compute_jobs_.empty()) StartComputeJob();
+    DeliverInput([completion = std::move(completion)](Node&) { completion(); });
+  });
+}
+
+void Process::SubmitDisk(std::function<Completion(Store&)> job) {
+  disk_jobs_.push_back(std::move(job));
+  if (disk_jobs_.size() == 1) StartDiskJob();
+}
+
+// The job takes effect in the middle of its duration, so a crash can come before, during or after.
+void Process::StartDiskJob() {
+  const Duration half_duration = world_.scenario.costs.disk_job_duration / 2;
+  if (machine_.disk_fault == DiskFault::kHung) {
+    return ScheduleAction(200ms, [this] { StartDiskJob(); });
+  }
+  ScheduleAction(world_.AddJitter(half_duration), [this, half_duration] {
+    ScheduleAction(world_.AddJitter(half_duration), [this, completion = ExecuteDiskJob(-1)] {
+      disk_jobs_.pop_front();
+      if (!disk_jobs_.empty()) StartDiskJob();
+      DeliverInput([completion](Node&) { completion(); });
+    });
+  });
+}
+
+void Process::InterruptDiskJob() {
+  if (disk_jobs_.empty() || !disk_jobs_.front() || machine_.disk_fault == DiskFault::kHung) return;
+  ExecuteDiskJob(world_.random.DrawInteger(0, world_.random.DrawBool(0.7) ? 7 : 30));
+}
+
+Completion Process::ExecuteDiskJob(int crash_index) {
+  int operation_index = 0;
+  machine_.disk.SetFaultHook([&](FileOperation, const std::filesystem::path& path) {
+    if (operation_index++ == crash_index) throw SimulatedCrash();
+    if (machine_.disk_fault == DiskFault::kFailing ||
+        (machine_.disk_fault == DiskFault::kFlaky && world_.random.DrawBool(0.05))) {
+      throw Error("cannot access {}: Input/output error", path.string());
+    }
+  });
+  Completion completion;
+  try {
+    completion = std::exchange(disk_jobs_.front(), nullptr)(store_);
+  } catch (const SimulatedCrash&) {
+    world_.Trace(machine_.worker.name, "disk job interrupted at operation {}", crash_index);
+  }
+  machine_.disk.SetFaultHook(nullptr);
+  observer_.OnDiskJobEnded(machine_);
+  return completion;
+}
+
+}  // namespace farpipe::simulation

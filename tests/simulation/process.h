@@ -1,0 +1,76 @@
+#pragma once
+
+#include <deque>
+
+#include "simulation/machine.h"
+#include "simulation/network.h"
+#include "store/store.h"
+
+namespace farpipe::simulation {
+
+class ProcessObserver {
+ public:
+  virtual ~ProcessObserver() = default;
+  virtual void OnEvent(Machine& machine, const Event& event) = 0;
+  virtual void OnDiskJobEnded(Machine& machine) = 0;
+  // Called from within the process, which must not be destroyed before the call returns.
+  virtual void OnOutcome(Machine& machine, const NodeOutcome& outcome) = 0;
+};
+
+// One run of a worker: the real Node and Store, on a simulated host. Destroying it is a kill.
+class Process : public Host, public Endpoint, public std::enable_shared_from_this<Process> {
+ public:
+  Process(World& world, Network& network, Machine& machine, ProcessObserver& observer,
+          Digest run_id);
+
+  void Start(NodeOptions options);
+  void SetPaused(bool is_paused);
+  // Executes a random number of the current disk job's operations. The process must be destroyed
+  // next.
+  void InterruptDiskJob();
+
+  bool IsPaused() const { return is_paused_; }
+  Node& GetNode() { return *node_; }
+
+  void DeliverInput(std::function<void(Node&)> input) override;
+
+  void Connect(const std::string& address) override;
+  void Disconnect(const WorkerName& peer) override;
+  void Send(const WorkerName& peer, Priority priority, Frame frame) override;
+  void SubmitCompute(JobLabel label, std::function<Completion(ThreadPool&)> job) override;
+  void SubmitDisk(std::function<Completion(Store&)> job) override;
+  void RecordEvent(const Event& event) override;
+
+ private:
+  struct ComputeJob {
+    JobLabel label;
+    std::function<Completion(ThreadPool&)> run;
+  };
+
+  // Runs `action` after `delay`, unless the process has ended; a pause defers it.
+  void ScheduleAction(Duration delay, std::function<void()> action);
+  void RunOrDefer(std::function<void()> action);
+  void ScheduleAdvance(Duration delay);
+  void StartComputeJob();
+  void StartDiskJob();
+  // Fails operations as the machine's disk fault demands, and throws SimulatedCrash at operation
+  // `crash_index`.
+  Completion ExecuteDiskJob(int crash_index);
+
+  World& world_;
+  Network& network_;
+  Machine& machine_;
+  ProcessObserver& observer_;
+  Store store_;
+
+  bool is_paused_ = false;
+  bool has_ended_ = false;
+  std::vector<std::function<void()>> deferred_actions_;
+  std::optional<Time> advance_time_;
+  std::deque<ComputeJob> compute_jobs_;
+  // The first is the current job; it is null between its execution and its completion.
+  std::deque<std::function<Completion(Store&)>> disk_jobs_;
+  std::optional<Node> node_;
+};
+
+}  // namespace farpipe::simulation

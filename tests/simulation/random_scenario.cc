@@ -1,0 +1,80 @@
+#include "simulation/random_scenario.h"
+
+#include <fmt/format.h>
+
+#include "support/minimal_run.h"
+
+namespace farpipe::simulation {
+namespace {
+
+ClusterConfig DrawCluster(int stage_count, SeededRandom& random) {
+  ClusterConfig cluster;
+  const int site_count = random.DrawInteger(1, 3);
+  const int max_replica_count = random.DrawInteger(1, 4);
+  const bool spreads_stages = random.DrawBool(0.5);
+  const auto get_site = [](int index) { return fmt::format("site{}", index); };
+  for (int stage = 0; stage < stage_count; ++stage) {
+    const int replica_count = random.DrawInteger((max_replica_count + 1) / 2, max_replica_count);
+    for (int replica = 0; replica < replica_count; ++replica) {
+      cluster.workers.push_back(
+          {.name = fmt::format("s{}{:c}", stage, 'a' + replica),
+           .stage = stage,
+           .site = get_site(spreads_stages ? (stage + replica) % site_count
+                                           : stage * site_count / stage_count),
+           .speed = random.DrawElement<double>({1, 1, 1, 0.5, 0.3})});
+    }
+  }
+  for (int first = 0; first < site_count; ++first) {
+    for (int second = first + 1; second < site_count; ++second) {
+      cluster.links.push_back({{get_site(first), get_site(second)},
+                               random.DrawElement<double>({1, 10, 200}),
+                               random.DrawElement<double>({2, 40, 90})});
+    }
+  }
+  return cluster;
+}
+
+CostModel DrawCosts(SeededRandom& random) {
+  const Duration task = random.DrawElement<Duration>({1ms, 10ms, 50ms});
+  return {.job_durations = {{"forward", task},
+                            {"backward", task},
+                            {"weight_gradient", task},
+                            {"validation", task},
+                            {"sum", task / 2},
+                            {"update", task * random.DrawInteger(1, 4)},
+                            {"load", task}},
+          .disk_job_duration = random.DrawElement<Duration>({1ms, 20ms, 100ms}),
+          .jitter = random.DrawElement<double>({0.05, 0.5, 2})};
+}
+
+}  // namespace
+
+RunInputs DrawRun(SeededRandom& random) {
+  const std::vector<std::string> overrides = {
+      fmt::format("training.seed={}", random.DrawInteger(1, 1'000'000)),
+      fmt::format("training.steps={}", random.DrawInteger(6, 14)),
+      fmt::format("training.microbatches={}", random.DrawInteger(1, random.DrawBool(0.5) ? 4 : 12)),
+      fmt::format("training.update_delay={}", random.DrawInteger(0, 1)),
+      fmt::format("training.validate_every={}", random.DrawElement<int>({0, 1, 3, 4})),
+      fmt::format("training.validation_microbatches={}", random.DrawInteger(0, 3))};
+  const std::string quantizer = random.DrawElement(ListMinimalQuantizers());
+  return CreateMinimalRun(random.DrawInteger(1, 4), quantizer, overrides);
+}
+
+Scenario DrawScenario(const RunDefinition& definition, SeededRandom& random) {
+  const RuntimeSettings runtime{.keep_last = random.DrawInteger(1, 3),
+                                .snapshot_every = random.DrawInteger(2, 5),
+                                .keep_snapshots = random.DrawInteger(1, 2),
+                                .activation_memory_mib = random.DrawElement<int>({0, 512}),
+                                .peer_timeout_ms = random.DrawElement<int>({600, 1500}),
+                                .disk_timeout_ms = random.DrawElement<int>({1000, 3000}),
+                                .replay_delay_ms = random.DrawElement<int>({500, 3000}),
+                                .audit_every = random.DrawElement<int>({0, 1, 1, 3}),
+                                .routing = random.DrawElement<std::string>({"dynamic", "planned"})};
+  return {.config = {.definition = definition,
+                     .cluster = DrawCluster(definition.GetStageCount(), random),
+                     .runtime = runtime},
+          .costs = DrawCosts(random)};
+}
+
+}  // namespace farpipe::simulation

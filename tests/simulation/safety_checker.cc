@@ -1,0 +1,139 @@
+#include "simulation/safety_checker.h"
+
+#include "base/serialize.h"
+#include "store/store_reader.h"
+#include "store/stored_record.h"
+
+namespace farpipe::simulation {
+
+SafetyChecker::SafetyChecker(const World& world, const Oracle& oracle,
+                             SettledPeerLister list_settled_peers)
+    : world_(world),
+      oracle_(oracle),
+      list_settled_peers_(std::move(list_settled_peers)),
+      auditor_(findings_, oracle.definition->training.microbatches) {
+  FARPIPE_CHECK(oracle.GetFinalStep() <= Step(CommitLog::kStepsPerSegment));
+}
+
+void SafetyChecker::OnEvent(Machine& machine, const Event& event) {
+  ++event_counts_[event.kind];
+  auditor_.AddEvent(machine.worker.name, event);
+  CheckFindings();
+  if (event.kind == EventKind::kCommit && event.step > GetLogEnd(machine)) {
+    throw Violation("{} announced the commit of step {}, but its durable log ends at step {}",
+                    machine.worker.name, event.step, GetLogEnd(machine));
+  }
+  if (event.kind == EventKind::kSave && !holders_[event.digest.value()].contains(&machine)) {
+    throw Violation("{} issued a receipt for step {} of stage {}, which is not durable on its disk",
+                    machine.worker.name, event.step, event.stage);
+  }
+  if (event.kind == EventKind::kExclude && !event.detail.empty() &&
+      event.detail != world_.scenario.faulty_worker) {
+    throw Violation("{} excluded {}, which computes correctly", machine.worker.name, event.detail);
+  }
+}
+
+Step SafetyChecker::ReadDurableLog(const Machine& machine) const {
+  static const std::filesystem::path path =
+      kStateDirectory + std::string("/commits/000000000001.log");
+  const Bytes* content = machine.disk.FindDurableContent(path);
+  if (content == nullptr) return Step(0);
+  Step log_end;
+  try {
+    for (ByteSpan input = *content; !input.empty(); ++log_end) {
+      const ByteSpan record = ConsumeStoredRecord(StoredRecordKind::kCommit, input, path.native());
+      if (log_end < oracle_.GetFinalStep() &&
+          AsText(record) == AsText(Serialize(oracle_.GetCommit(log_end + 1)))) {
+        continue;
+      }
+      throw Violation("{} committed step {} with another record than the single-process trainer",
+                      machine.worker.name, log_end + 1);
+    }
+  } catch (const DamageError&) {
+    return log_end;
+  }
+  return log_end;
+}
+
+void SafetyChecker::AddDurableCheckpoints(Machine& machine, DurableContents& contents) {
+  for (const auto& path : StoreReader(machine.disk, kStateDirectory).ListCheckpointPaths()) {
+    if (contents.checkpoints.contains(path) || !machine.disk.IsDurable(path)) continue;
+    try {
+      const StateInfo info = ReadCheckpointFile(machine.disk, path).entry.info;
+      contents.checkpoints[path] = info;
+      holders_[info.digest].insert(&machine);
+    } catch (const DamageError&) {
+      continue;
+    }
+  }
+}
+
+bool SafetyChecker::IsCommittedState(const StateInfo& info) const {
+  return info.step >= Step(1) &&
+         oracle_.GetCommit(info.step).state_digests.at(info.stage.value()) == info.digest;
+}
+
+void SafetyChecker::OnDiskChanged(Machine& machine) {
+  DurableContents& contents = disks_[machine.worker.name];
+  const Step log_end = ReadDurableLog(machine);
+  if (log_end < contents.log_end) {
+    throw Violation("the commit log of {} went back from step {} to step {}", machine.worker.name,
+                    contents.log_end, log_end);
+  }
+  contents.log_end = log_end;
+  std::erase_if(contents.checkpoints, [&](const auto& entry) {
+    const auto& [path, info] = entry;
+    if (machine.disk.FindDurableContent(path) != nullptr) return false;
+    if (log_end > info.step || !IsCommittedState(info)) return true;
+    throw Violation("{} deleted step {} of stage {} while its durable log ends at step {}",
+                    machine.worker.name, info.step, info.stage, log_end);
+  });
+  AddDurableCheckpoints(machine, contents);
+  while (GetCommitStep() < log_end) {
+    CheckCopies(machine, GetCommitStep() + 1);
+    commit_times_.push_back(world_.queue.GetTime());
+  }
+}
+
+void SafetyChecker::OnDiskReplaced(Machine& machine) {
+  disks_.erase(machine.worker.name);
+  auditor_.AddGap(machine.worker.name);
+  OnDiskChanged(machine);
+}
+
+// Two disks if another worker can store a copy, and two sites if the stage has a current replica in
+// a second site: one that has saved the previous state.
+void SafetyChecker::CheckCopies(const Machine& committer, Step step) {
+  const std::vector<Machine*> peers = list_settled_peers_(committer);
+  for (int stage = 0; stage < oracle_.definition->GetStageCount(); ++stage) {
+    const std::set<const Machine*>& holders =
+        holders_[oracle_.GetCommit(step).state_digests[stage]];
+    if (holders.size() < std::clamp<size_t>(peers.size(), 1, 2)) {
+      throw Violation("{} committed step {} with stage {} on {} disks, among {} settled workers",
+                      committer.worker.name, step, stage, holders.size(), peers.size());
+    }
+    std::set<std::string> holder_sites;
+    for (const Machine* holder : holders) holder_sites.insert(holder->worker.site);
+    if (holder_sites.size() > 1 || step == Step(1)) continue;
+    const std::set<const Machine*>& previous_holders =
+        holders_[oracle_.GetCommit(step - 1).state_digests[stage]];
+    for (const Machine* peer : peers) {
+      if (peer->worker.stage == stage && previous_holders.contains(peer) &&
+          !holder_sites.contains(peer->worker.site)) {
+        throw Violation("{} committed step {} with stage {} in one site, although {} is current",
+                        committer.worker.name, step, stage, peer->worker.name);
+      }
+    }
+  }
+}
+
+void SafetyChecker::FinishAudit() {
+  auditor_.Finish({oracle_.commits.begin(), oracle_.commits.begin() + GetCommitStep().value()});
+  CheckFindings();
+}
+
+void SafetyChecker::CheckFindings() const {
+  if (findings_.violations.count > 0) throw Violation("{}", findings_.violations.messages.front());
+}
+
+}  // namespace farpipe::simulation

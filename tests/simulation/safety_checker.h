@@ -1,0 +1,62 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "audit/history_auditor.h"
+#include "simulation/machine.h"
+#include "simulation/oracle.h"
+
+namespace farpipe::simulation {
+
+// Checks what must hold at every moment, and throws Violation otherwise. It learns about saves,
+// deletions and commits from the disks, not from what the workers say.
+class SafetyChecker {
+ public:
+  // Returns the healthy machines that `machine` has been able to reach for so long that it must
+  // know them, itself included; none shortly after a fault.
+  using SettledPeerLister = std::function<std::vector<Machine*>(const Machine& machine)>;
+
+  SafetyChecker(const World& world, const Oracle& oracle, SettledPeerLister list_settled_peers);
+
+  void OnEvent(Machine& machine, const Event& event);
+  // Call after the worker has changed its disk, or a power loss has.
+  void OnDiskChanged(Machine& machine);
+  // Call after a fault has destroyed data, for which the worker is not to blame.
+  void OnDiskReplaced(Machine& machine);
+  // Runs the checks of `farpipe verify` that need the whole history.
+  void FinishAudit();
+
+  // When each step was first durable in any commit log, from step 1.
+  const std::vector<Time>& GetCommitTimes() const { return commit_times_; }
+  Step GetCommitStep() const { return Step(std::ssize(commit_times_)); }
+  // The end of the durable commit log on `machine`.
+  Step GetLogEnd(const Machine& machine) { return disks_[machine.worker.name].log_end; }
+  const std::map<EventKind, size_t>& GetEventCounts() const { return event_counts_; }
+
+ private:
+  // What survives a power loss on one machine.
+  struct DurableContents {
+    Step log_end;
+    std::map<std::string, StateInfo> checkpoints;  // By file name.
+  };
+
+  Step ReadDurableLog(const Machine& machine) const;
+  void AddDurableCheckpoints(Machine& machine, DurableContents& contents);
+  bool IsCommittedState(const StateInfo& info) const;
+  void CheckCopies(const Machine& committer, Step step);
+  void CheckFindings() const;
+
+  const World& world_;
+  const Oracle& oracle_;
+  SettledPeerLister list_settled_peers_;
+  Findings findings_;
+  HistoryAuditor auditor_;
+  std::map<WorkerName, DurableContents> disks_;
+  // Includes machines whose copy a fault has destroyed since.
+  std::map<Digest, std::set<const Machine*>> holders_;
+  std::vector<Time> commit_times_;
+  std::map<EventKind, size_t> event_counts_;
+};
+
+}  // namespace farpipe::simulation

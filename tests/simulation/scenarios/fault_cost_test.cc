@@ -1,0 +1,100 @@
+// What faults cost on the fenmark topology, in simulated time.
+
+#include <gtest/gtest.h>
+
+#include "simulation/fenmark_scenario.h"
+#include "simulation/scale_scenario.h"
+
+namespace farpipe::simulation {
+namespace {
+
+using FaultInjector = std::function<void(Cluster&, Machine&)>;
+
+// Returns by how much a fault in step 3 delays the commit of step 4, beyond the capacity lost: the
+// comparison is with steps of the cluster that remains, whose duration is `step_seconds`.
+double MeasureDelaySeconds(const WorkerName& victim, double step_fraction,
+                           const FaultInjector& inject, double& step_seconds) {
+  static const Oracle oracle = ComputeFenmarkOracle(6);
+  Cluster cluster(CreateFenmarkScenario(oracle), oracle, 1);
+  cluster.StartAllWorkers();
+  cluster.RunFor(ScaleDuration(1s, step_fraction * GetMeanStepSeconds(cluster, Step(1), Step(2))));
+  inject(cluster, cluster.GetMachine(victim));
+  step_seconds = GetMeanStepSeconds(cluster, Step(4), Step(5));
+  const double delay_seconds = 2 * (GetMeanStepSeconds(cluster, Step(2), Step(4)) - step_seconds);
+  fmt::print("{} at {} of a step: {:+.2f} s; later steps take {:.2f} s\n", victim, step_fraction,
+             delay_seconds, step_seconds);
+  return delay_seconds;
+}
+
+class FaultCostTest : public testing::TestWithParam<std::tuple<const char*, double>> {};
+
+TEST_P(FaultCostTest, ACrashCostsAtMostHalfAStep) {
+  const auto [victim, step_fraction] = GetParam();
+  double step_seconds = 0;
+  const double delay_seconds =
+      MeasureDelaySeconds(victim, step_fraction, &Cluster::KillWorker, step_seconds);
+  EXPECT_LE(delay_seconds, step_seconds / 2);
+}
+
+TEST_P(FaultCostTest, ASilentReplicaCostsAtMostTwoSecondsMore) {
+  const auto [victim, step_fraction] = GetParam();
+  double step_seconds = 0;
+  const double delay_seconds =
+      MeasureDelaySeconds(victim, step_fraction, &Cluster::CutPower, step_seconds);
+  EXPECT_LE(delay_seconds, step_seconds / 2 + 2);
+}
+
+// A leader, a replica of a stage with only two, and a replica of the last stage.
+INSTANTIATE_TEST_SUITE_P(Victims, FaultCostTest,
+                         testing::Combine(testing::Values("s0a", "s2b", "s7c"),
+                                          testing::Values(0.3, 0.8)));
+
+TEST(GoodputTest, OnePreemptionAMinuteKeepsNinetyPercent) {
+  const Oracle oracle = ComputeFenmarkOracle(60);
+  Cluster cluster(CreateFenmarkScenario(oracle), oracle, 1);
+  cluster.StartAllWorkers();
+  const double fault_free_seconds = GetMeanStepSeconds(cluster, Step(2), Step(6));
+  const auto is_done = [&] { return cluster.checker().GetCommitStep() == oracle.GetFinalStep(); };
+  do {
+    Machine& victim = *cluster.world().random.DrawElement(cluster.ListMachines());
+    WorkerConfig replacement = victim.worker;
+    replacement.name += "+";
+    cluster.RetireMachine(victim, false);
+    cluster.StartWorker(cluster.AddMachine(replacement));
+  } while (!cluster.RunUntil(is_done, 60s) && cluster.world().queue.GetTime() < 3600s);
+  const double goodput = fault_free_seconds / GetMeanStepSeconds(cluster, Step(6), Step(60));
+  fmt::print("fault-free step {:.2f} s; goodput {:.1f}%\n", fault_free_seconds, 100 * goodput);
+  EXPECT_GE(goodput, 0.9);
+}
+
+// The comparison is a cluster in which the replica has been slow from the start.
+TEST(GoodputTest, AStragglerIsAbsorbedWithinTwoSteps) {
+  const Oracle oracle = ComputeFenmarkOracle(8);
+  for (const char* straggler : {"s1a", "s5b"}) {
+    Cluster adapted(CreateFenmarkScenario(oracle), oracle, 1);
+    adapted.GetMachine(straggler).worker.speed = 0.3;
+    adapted.StartAllWorkers();
+    const double adapted_seconds = GetMeanStepSeconds(adapted, Step(4), Step(7));
+
+    Cluster cluster(CreateFenmarkScenario(oracle), oracle, 1);
+    cluster.StartAllWorkers();
+    cluster.RunUntilCommit(Step(3));
+    cluster.RunFor(2s);
+    cluster.GetMachine(straggler).worker.speed = 0.3;
+    const double step_seconds = GetMeanStepSeconds(cluster, Step(4), Step(5));
+    fmt::print("{}: {:.2f} s in the step of the slowdown, then {:.2f} s; adapted {:.2f} s\n",
+               straggler, GetMeanStepSeconds(cluster, Step(3), Step(4)), step_seconds,
+               adapted_seconds);
+    EXPECT_GE(adapted_seconds / step_seconds, 0.95);
+  }
+}
+
+TEST(ScaleTest, AHundredWorkersStartAndRecoverInTime) {
+  const ScaleReport report = MeasureScale(100);
+  fmt::print("{}\n", report.Format());
+  EXPECT_LE(report.first_commit_seconds, 60);
+  EXPECT_LE(report.fault_gap_seconds, 3 * report.step_seconds);
+}
+
+}  // namespace
+}  // namespace farpipe::simulation

@@ -1,0 +1,192 @@
+// Named fault scenarios. The safety checker compares every commit with the single-process trainer.
+
+#include <gmock/gmock.h>
+
+#include "simulation/fenmark_scenario.h"
+#include "simulation/stale_codec_filter.h"
+#include "store/store_reader.h"
+
+namespace farpipe::simulation {
+namespace {
+
+using testing::HasSubstr;
+
+class RecoveryTest : public testing::Test {
+ protected:
+  // Starts every worker but the faulty one, and trains up to `step`.
+  Cluster& StartCluster(const std::string& config_name, Step step,
+                        const WorkerName& faulty_worker = "") {
+    Scenario scenario = CreateFenmarkScenario(oracle_, config_name);
+    scenario.config.runtime.snapshot_every = 5;
+    scenario.config.runtime.keep_snapshots = 2;
+    scenario.faulty_worker = faulty_worker;
+    cluster_.emplace(std::move(scenario), oracle_, 1);
+    for (Machine* machine : cluster_->ListMachines()) {
+      if (machine->worker.name != faulty_worker) cluster_->StartWorker(*machine);
+    }
+    cluster_->RunUntilCommit(step);
+    return *cluster_;
+  }
+
+  MachineList ListSite(const std::string& site, bool is_inside = true) {
+    return cluster_->ListMachines(
+        [&](const Machine& machine) { return (machine.worker.site == site) == is_inside; });
+  }
+
+  bool RunUntilLogged(const WorkerName& name, Step step) {
+    const Machine& machine = cluster_->GetMachine(name);
+    return cluster_->RunUntil([&] { return cluster_->checker().GetLogEnd(machine) >= step; }, 600s);
+  }
+
+  RunStatus GetStatus(const WorkerName& name) {
+    Node& node = cluster_->GetMachine(name).process->GetNode();
+    node.GetStatus();
+    cluster_->RunFor(1s);
+    return node.GetStatus();
+  }
+
+  void ReplaceMachine(Machine& machine) {
+    WorkerConfig replacement = machine.worker;
+    replacement.name += "+";
+    cluster_->RetireMachine(machine, false);
+    cluster_->StartWorker(cluster_->AddMachine(replacement));
+  }
+
+  void StartWithWrongGradients(Machine& machine) {
+    RunDefinition definition = *oracle_.definition;
+    --definition.optimizer.gradient_bits;
+    machine.definition = std::make_shared<const RunDefinition>(definition);
+    cluster_->StartWorker(machine);
+  }
+
+  void FinishRun() {
+    cluster_->RunUntilCommit(oracle_.GetFinalStep(), 1200s);
+    cluster_->checker().FinishAudit();
+  }
+
+  const Oracle oracle_ = ComputeFenmarkOracle(24, 8);
+  std::optional<Cluster> cluster_;
+};
+
+// In fenmark-spread the stages with two replicas have none in the west, so it gets one of each.
+TEST_F(RecoveryTest, BothSidesOfAPartitionGoOnAndMerge) {
+  Cluster& cluster = StartCluster("fenmark-spread", Step(1));
+  for (int stage = 0; stage < 8; ++stage) {
+    cluster.StartWorker(cluster.AddMachine({fmt::format("west{}", stage), stage, "west"}));
+  }
+  cluster.RunUntilCommit(Step(8));
+  cluster.CutPaths(ListSite("west"), ListSite("west", false));
+  cluster.CutPaths(ListSite("west", false), ListSite("west"));
+  EXPECT_TRUE(RunUntilLogged("west0", Step(12)));
+  EXPECT_TRUE(RunUntilLogged("s0a", Step(12)));
+  cluster.HealNetwork();
+  cluster.RunFor(kSettlingTime);
+  for (const WorkerStatus& worker : GetStatus("west0").workers)
+    EXPECT_NE(worker.state, "unreachable");
+  FinishRun();
+}
+
+TEST_F(RecoveryTest, OneSiteWithEveryStageGoesOnAlone) {
+  Cluster& cluster = StartCluster("fenmark-spread", Step(1));
+  for (int stage = 0; stage < 8; ++stage) {
+    cluster.StartWorker(cluster.AddMachine({fmt::format("west{}", stage), stage, "west"}));
+  }
+  cluster.RunUntilCommit(Step(8));
+  for (Machine* machine : ListSite("west", false)) cluster.RetireMachine(*machine, false);
+  FinishRun();
+}
+
+TEST_F(RecoveryTest, AnUnreachableStageStallsTheRunIsNamedAndResumes) {
+  Cluster& cluster = StartCluster("fenmark", Step(3));
+  for (const char* name : {"s5a", "s5b"}) cluster.CutPower(cluster.GetMachine(name));
+  cluster.RunFor(5s);
+  const Step stalled_step = cluster.checker().GetCommitStep();
+  cluster.RunFor(60s);
+  EXPECT_EQ(cluster.checker().GetCommitStep(), stalled_step);
+  const RunStatus status = GetStatus("s0b");
+  EXPECT_EQ(status.phase, "stalled");
+  EXPECT_THAT(status.waiting_for, HasSubstr("stage 5"));
+  cluster.StartWorker(cluster.GetMachine("s5b"));
+  FinishRun();
+}
+
+TEST_F(RecoveryTest, ADestroyedSiteIsRebuiltFromMirroredSnapshots) {
+  Cluster& cluster = StartCluster("fenmark", Step(18));
+  const size_t earlier_count = cluster.checker().GetEventCounts().at(EventKind::kUpdate);
+  for (Machine* machine : ListSite("central")) ReplaceMachine(*machine);
+  cluster.RunUntilCommit(Step(20));
+  // A replay from step 0 would repeat all earlier updates.
+  EXPECT_LT(cluster.checker().GetEventCounts().at(EventKind::kUpdate), earlier_count * 7 / 4);
+  FinishRun();
+}
+
+TEST_F(RecoveryTest, PowerLossOfAllWorkersRepeatsDuringRecovery) {
+  Cluster& cluster = StartCluster("fenmark", Step(3));
+  for (const Duration uptime : {700ms, 30ms, 400ms, 1500ms, 4000ms}) {
+    cluster.RunFor(uptime);
+    for (Machine* machine : cluster.ListMachines()) cluster.CutPower(*machine);
+    cluster.StartAllWorkers();
+  }
+  FinishRun();
+}
+
+TEST_F(RecoveryTest, EveryOriginalWorkerIsReplaced) {
+  Cluster& cluster = StartCluster("fenmark", Step(1));
+  for (Machine* machine : cluster.ListMachines()) {
+    ReplaceMachine(*machine);
+    cluster.RunFor(1500ms);
+  }
+  ASSERT_LT(cluster.checker().GetCommitStep(), oracle_.GetFinalStep());
+  FinishRun();
+}
+
+TEST_F(RecoveryTest, StaleCodecVersionsAreRefused) {
+  Cluster& cluster = StartCluster("fenmark", Step(1));
+  cluster.network().SetFrameFilter(CreateStaleCodecFilter(cluster.world().random, 0.3));
+  FinishRun();
+  EXPECT_GT(cluster.checker().GetEventCounts().at(EventKind::kRefuse), 50);
+}
+
+TEST_F(RecoveryTest, AWorkerThatComputesWrongBitsIsExcluded) {
+  Machine& faulty = StartCluster("fenmark", Step(2), "s7b").GetMachine("s7b");
+  StartWithWrongGradients(faulty);
+  FinishRun();
+  EXPECT_THAT(faulty.outcome.value().message, HasSubstr("s7b is excluded"));
+}
+
+TEST_F(RecoveryTest, ADisagreementOfTwoReplicasFailsTheRun) {
+  Cluster& cluster = StartCluster("fenmark", Step(2), "s2b");
+  StartWithWrongGradients(cluster.GetMachine("s2b"));
+  const Machine& bystander = cluster.GetMachine("s0a");
+  ASSERT_TRUE(cluster.RunUntil([&] { return bystander.outcome.has_value(); }, 600s));
+  EXPECT_EQ(bystander.outcome->kind, NodeOutcome::Kind::kFailed);
+  EXPECT_THAT(bystander.outcome->message, HasSubstr("s2b"));
+}
+
+TEST_F(RecoveryTest, AStoppedRunResumes) {
+  Cluster& cluster = StartCluster("fenmark", Step(3));
+  cluster.GetMachine("s4c").process->DeliverInput([](Node& node) { node.RequestStop(); });
+  cluster.RunFor(10s);
+  for (const Machine* machine : cluster.ListMachines()) {
+    EXPECT_EQ(machine->outcome.value().kind, NodeOutcome::Kind::kStopped);
+  }
+  cluster.StartAllWorkers();
+  FinishRun();
+}
+
+TEST_F(RecoveryTest, RetentionKeepsTheLastStepsAndSpacedSnapshots) {
+  Cluster& cluster = StartCluster("fenmark", oracle_.GetFinalStep());
+  cluster.RunFor(10s);
+  for (Machine* machine : cluster.ListMachines()) {
+    std::vector<int64_t> steps;
+    for (const auto& entry : StoreReader(machine->disk, kStateDirectory).ListCheckpoints()) {
+      if (entry.info.stage.value() == machine->worker.stage)
+        steps.push_back(entry.info.step.value());
+    }
+    EXPECT_THAT(steps, testing::IsSupersetOf({15, 20, 23, 24})) << machine->worker.name;
+    EXPECT_LE(steps.size(), 6) << machine->worker.name;
+  }
+}
+
+}  // namespace
+}  // namespace farpipe::simulation

@@ -1,0 +1,81 @@
+#include "simulation/seed_runner.h"
+
+#include <csignal>
+#include <mutex>
+
+#include "kernels/thread_pool.h"
+#include "simulation/fault_campaign.h"
+#include "simulation/random_scenario.h"
+#include "simulation/wrong_bits_campaign.h"
+
+namespace farpipe::simulation {
+namespace {
+
+// Consecutive seeds share a definition, and so the cost of the oracle.
+constexpr uint64_t kSeedsPerDefinition = 8;
+constexpr uint64_t kWrongBitsSeedInterval = 13;
+
+enum StreamKey : uint64_t { kDefinitionStream, kScenarioStream };
+
+thread_local uint64_t current_seed = 0;
+
+void ReportCrash(int signal_number) {
+  fmt::print(stderr, "seed {}: signal {}\n", current_seed, signal_number);
+  std::signal(signal_number, SIG_DFL);
+}
+
+// Returns the failure, or an empty string.
+std::string RunCampaign(Cluster& cluster) {
+  try {
+    const bool has_faulty_worker = !cluster.world().scenario.faulty_worker.empty();
+    has_faulty_worker ? RunWrongBitsCampaign(cluster) : RunFaultCampaign(cluster);
+    return "";
+  } catch (const std::exception& error) {
+    cluster.world().Trace("", "FAILURE {}", error.what());
+    return error.what();
+  }
+}
+
+void RunSeed(uint64_t seed, const Oracle& oracle, bool is_tracing, std::mutex& mutex,
+             SeedResults& results) {
+  current_seed = seed;
+  SeededRandom random({kScenarioStream, seed});
+  Scenario scenario = DrawScenario(*oracle.definition, random);
+  if (seed % kWrongBitsSeedInterval == 0) AddFaultyWorker(scenario, random);
+  if (is_tracing) fmt::print("{}\n", FormatConfig(scenario.config));
+  Cluster cluster(std::move(scenario), oracle, seed, is_tracing);
+  const std::string failure = RunCampaign(cluster);
+  if (is_tracing) cluster.TraceStatus();
+
+  const std::lock_guard lock(mutex);
+  if (!failure.empty()) results.failures[seed] = failure;
+  results.simulated_time += cluster.world().queue.GetTime();
+  results.commit_count += cluster.checker().GetCommitStep().value();
+  for (const auto& [kind, count] : cluster.checker().GetEventCounts()) {
+    results.event_counts[kind] += count;
+  }
+}
+
+}  // namespace
+
+SeedResults RunSeeds(uint64_t first_seed, uint64_t seed_count, int thread_count, bool is_tracing) {
+  for (const int signal_number : {SIGSEGV, SIGABRT, SIGFPE})
+    std::signal(signal_number, ReportCrash);
+  const uint64_t end_seed = first_seed + seed_count;
+  const uint64_t first_group = first_seed / kSeedsPerDefinition;
+  const uint64_t end_group = (end_seed + kSeedsPerDefinition - 1) / kSeedsPerDefinition;
+  SeedResults results;
+  std::mutex mutex;
+  ThreadPool(thread_count).ParallelFor(end_group - first_group, [&](size_t index) {
+    const uint64_t group = first_group + index;
+    SeededRandom random({kDefinitionStream, group});
+    const Oracle oracle = ComputeOracle(DrawRun(random));
+    for (uint64_t seed = std::max(group * kSeedsPerDefinition, first_seed);
+         seed < std::min((group + 1) * kSeedsPerDefinition, end_seed); ++seed) {
+      RunSeed(seed, oracle, is_tracing, mutex, results);
+    }
+  });
+  return results;
+}
+
+}  // namespace farpipe::simulation

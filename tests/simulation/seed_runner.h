@@ -1,0 +1,22 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+
+#include "protocol/host.h"
+
+namespace farpipe::simulation {
+
+struct SeedResults {
+  std::map<uint64_t, std::string> failures;  // By seed.
+  Duration simulated_time{0};
+  int64_t commit_count = 0;
+  std::map<EventKind, size_t> event_counts;
+};
+
+// Runs the random scenario of each seed in [first_seed, first_seed + seed_count). A seed's outcome
+// does not depend on the other arguments. `is_tracing` prints all that happens.
+SeedResults RunSeeds(uint64_t first_seed, uint64_t seed_count, int thread_count, bool is_tracing);
+
+}  // namespace farpipe::simulation

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <fmt/core.h>
+
+#include <map>
+#include <stdexcept>
+#include <string>
+
+#include "simulation/event_queue.h"
+#include "stage/config.h"
+#include "support/seeded_random.h"
+
+namespace farpipe::simulation {
+
+using std::chrono_literals::operator""us;
+using std::chrono_literals::operator""ms;
+using std::chrono_literals::operator""s;
+
+// A safety or liveness check failed. It is not an Error, so the protocol never catches it.
+class Violation : public std::logic_error {
+ public:
+  template <typename... Args>
+  explicit Violation(fmt::format_string<Args...> format, Args&&... args)
+      : std::logic_error(fmt::format(format, std::forward<Args>(args)...)) {}
+};
+
+// How long things take. The tiny model does the arithmetic; these values set the clock.
+struct CostModel {
+  // By JobLabel::name, on a worker of speed 1.
+  std::map<std::string, Duration, std::less<>> job_durations;
+  Duration disk_job_duration = 5ms;
+  // Every duration and latency is multiplied by a random factor from 1 to 1 + `jitter`.
+  double jitter = 0;
+  // A payload byte occupies a link as this many bytes, to stand for a larger model.
+  double payload_scale = 1;
+};
+
+struct Scenario {
+  Config config;  // Sites without an entry in `cluster.links` are joined as one site is.
+  CostModel costs;
+  // A worker is given the addresses of this many machines, the oldest first.
+  size_t join_address_count = SIZE_MAX;
+  WorkerName faulty_worker;  // The one that computes wrong bits, if any.
+};
+
+inline double ConvertToSeconds(Duration duration) {
+  return std::chrono::duration<double>(duration).count();
+}
+
+inline Duration ScaleDuration(Duration duration, double factor) {
+  return std::chrono::duration_cast<Duration>(duration * factor);
+}
+
+// What all parts of one simulation share. Everything that happens is a function of the scenario
+// and the seed.
+struct World {
+  Duration DrawDuration(Duration minimum, Duration maximum) {
+    return Duration(random.DrawInteger(minimum.count(), maximum.count()));
+  }
+
+  Duration AddJitter(Duration duration) {
+    return DrawDuration(duration, ScaleDuration(duration, 1 + scenario.costs.jitter));
+  }
+
+  Duration GetPeerTimeout() const { return 1ms * scenario.config.runtime.peer_timeout_ms; }
+
+  template <typename... Args>
+  void Trace(std::string_view subject, fmt::format_string<Args...> format, Args&&... args) const {
+    if (!is_tracing) return;
+    fmt::print("{:10.6f} {:<6} {}\n", ConvertToSeconds(queue.GetTime()), subject,
+               fmt::format(format, std::forward<Args>(args)...));
+  }
+
+  const Scenario scenario;
+  SeededRandom random;
+  bool is_tracing = false;
+  EventQueue queue;
+};
+
+}  // namespace farpipe::simulation
