@@ -12,6 +12,8 @@ foreach(directory base kernels model optimizer codec data stage store audit trai
   endif()
 endforeach()
 
+include(cmake/packaging.cmake)
+
 if(FARPIPE_BUILD_TESTS)
   enable_testing()
   find_package(GTest REQUIRED)

@@ -3,11 +3,12 @@
 # Debian's interpreter, which sees the python3-* packages.
 PYTHON ?= /usr/bin/python3
 JOBS ?= $(shell nproc)
+PREFIX ?= /usr/local
 
 CXX_FILES = $(shell git ls-files '*.cc' '*.h')
 PYTHON_FILES = $(shell git ls-files '*.py')
 
-.PHONY: all test test-asan test-tsan lint format clean
+.PHONY: all demo install package test test-asan test-tsan lint format clean
 .NOTPARALLEL:
 
 all:
@@ -15,9 +16,20 @@ all:
 	test -f build/build.ninja || cmake --preset release -DFARPIPE_BUILD_TESTS=OFF
 	cmake --build build --parallel $(JOBS) --target farpipe
 
+demo: all
+	scripts/run_demo.sh
+
+install: all
+	cmake --install build --prefix $(PREFIX) --strip
+
+package: all
+	@scripts/install_packages.sh package
+	cpack --config build/CPackConfig.cmake -B dist
+	rm -rf dist/_CPack_Packages
+
 # $(call run_cxx_tests,preset,build directory)
 define run_cxx_tests
-	@scripts/install_packages.sh build test
+	@scripts/install_packages.sh build test package
 	cmake --preset $(1) -DFARPIPE_BUILD_TESTS=ON
 	cmake --build $(2) --parallel $(JOBS)
 	ctest --test-dir $(2) --parallel $(JOBS) --output-on-failure --no-tests=error

@@ -22,5 +22,4 @@ endif()
 # also applies to that module's dependencies and to the sanitizers' dlopen.
 set(CMAKE_BUILD_RPATH ${PROJECT_BINARY_DIR})
 set(CMAKE_BUILD_RPATH_USE_ORIGIN ON)
-set(CMAKE_INSTALL_RPATH "$ORIGIN/../lib/farpipe")
 add_link_options(LINKER:--disable-new-dtags)

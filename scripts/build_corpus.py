@@ -20,7 +20,8 @@ import tempfile
 from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 
-REPOSITORY = Path(__file__).resolve().parent.parent
+# The checkout, or share/farpipe of an installation.
+ROOT_DIRECTORY = Path(__file__).resolve().parent.parent
 # A first estimate at vocabulary size 4096. The corpus is rebuilt if it turns out too small.
 BYTES_PER_TOKEN = 2.6
 MANPAGE_SUFFIXES = ["de", "de-dev", "es", "es-dev", "fr", "fr-dev", "ja", "ja-dev", "pl", "pl-dev",
@@ -109,17 +110,22 @@ def count_training_tokens(directory: Path) -> int:
     return token_count
 
 
+def find_executable() -> Path:
+    built = ROOT_DIRECTORY / "build/farpipe"
+    return built if built.exists() else ROOT_DIRECTORY.parent.parent / "bin/farpipe"
+
+
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--corpus", choices=CORPORA, default="english")
     parser.add_argument("--min-tokens", type=float, default=55e6, help="default: 55e6")
     parser.add_argument("--vocab-size", type=int, default=4096, help="default: 4096")
-    parser.add_argument("--output", type=Path, default=REPOSITORY / "data/corpus",
+    parser.add_argument("--output", type=Path, default=ROOT_DIRECTORY / "data/corpus",
                         help="a corpus in this directory is replaced; default: data/corpus")
-    parser.add_argument("--package-cache", type=Path, default=REPOSITORY / "data/packages",
+    parser.add_argument("--package-cache", type=Path, default=ROOT_DIRECTORY / "data/packages",
                         help="directory for the .deb files; default: data/packages")
-    parser.add_argument("--farpipe", help="the executable; default: build/farpipe",
-                        default=os.environ.get("FARPIPE_BINARY", REPOSITORY / "build/farpipe"))
+    parser.add_argument("--farpipe", help="the executable; default: the one beside this script",
+                        default=os.environ.get("FARPIPE_BINARY", find_executable()))
     return parser.parse_args()
 
 

@@ -1,0 +1,38 @@
+# `make package` builds a relocatable tarball and a .deb. Both bundle SentencePiece, the only shared
+# library that farpipe needs and Debian's base system lacks.
+set(documentation_directory share/doc/farpipe)
+
+install(TARGETS farpipe DESTINATION bin)
+set_target_properties(farpipe PROPERTIES INSTALL_RPATH "$ORIGIN/../lib/farpipe")
+install(TARGETS farpipe_tokenizer DESTINATION lib/farpipe)
+set_target_properties(farpipe_tokenizer PROPERTIES INSTALL_RPATH "$ORIGIN")
+foreach(name sentencepiece sentencepiece_train)
+  find_file(${name}_LIBRARY lib${name}.so.0 PATH_SUFFIXES lib/${CMAKE_LIBRARY_ARCHITECTURE} lib
+            REQUIRED)
+  file(REAL_PATH ${${name}_LIBRARY} library_path)
+  install(FILES ${library_path} DESTINATION lib/farpipe RENAME lib${name}.so.0)
+endforeach()
+
+install(FILES packaging/farpipe-worker@.service DESTINATION lib/systemd/system)
+install(DIRECTORY configs DESTINATION share/farpipe)
+install(PROGRAMS scripts/build_corpus.py DESTINATION share/farpipe/scripts)
+install(DIRECTORY docs DESTINATION ${documentation_directory})
+install(FILES README.md CHANGELOG.md LICENSE DESTINATION ${documentation_directory})
+
+# The licences of the libraries that are linked statically or bundled.
+file(STRINGS packages.txt library_lines REGEX "^build .*-dev$")
+foreach(line ${library_lines})
+  string(REPLACE "build " "" package ${line})
+  install(FILES /usr/share/doc/${package}/copyright OPTIONAL RENAME ${package}.copyright
+          DESTINATION ${documentation_directory}/third-party)
+endforeach()
+
+set(CPACK_GENERATOR TGZ DEB)
+set(CPACK_PACKAGE_FILE_NAME farpipe-${PROJECT_VERSION}-linux-x86_64)
+set(CPACK_PACKAGE_CONTACT "The farpipe authors")
+set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "Pipeline-parallel language model training over slow links")
+set(CPACK_STRIP_FILES ON)
+set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
+set(CPACK_DEBIAN_PACKAGE_SECTION science)
+set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
+include(CPack)
