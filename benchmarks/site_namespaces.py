@@ -45,7 +45,7 @@ def create_sites(names: list[str], links: list[dict[str, Any]]) -> Iterator[dict
     with contextlib.ExitStack() as cleanup:
         for site in sites.values():
             subprocess.run(["ip", "netns", "add", site.namespace], check=True)
-            cleanup.callback(subprocess.run, ["ip", "netns", "delete", site.namespace])
+            cleanup.callback(subprocess.call, ["ip", "netns", "delete", site.namespace])
             run_in_site(site, "ip link set lo up")
             run_in_site(site, f"ip link add {SITE_DEVICE} up type veth")
             run_in_site(site, f"ip address add {site.address} dev {SITE_DEVICE}")

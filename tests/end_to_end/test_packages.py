@@ -1,0 +1,64 @@
+"""The packages work outside the checkout, with no library beyond Debian's base system."""
+
+import json
+import pathlib
+import re
+import shutil
+import subprocess
+
+import pytest
+
+from cluster_run import BINARY, REPOSITORY
+
+BASE_SYSTEM_LIBRARIES = {"ld-linux-x86-64", "libc", "libgcc_s", "libm", "libstdc++"}
+PREPARE_ARGUMENTS = ["prepare", REPOSITORY / "LICENSE", "--vocab-size=300", "--output=corpus",
+                     "--validation-fraction=0.1"]
+CONFIG = """
+model = { vocab_size = 300, hidden_size = 32, intermediate_size = 32, num_attention_heads = 2 }
+data = { train = ["corpus/train_*.bin"], validation = ["corpus/val_*.bin"] }
+training = { steps = 2, microbatches = 2, sequence_length = 16 }
+"""
+
+
+def read_output(*command, **options):
+    return subprocess.check_output(command, text=True, **options)
+
+
+@pytest.fixture(scope="module")
+def package_directory(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("packages")
+    read_output("cpack", "--config", pathlib.Path(BINARY).with_name("CPackConfig.cmake"),
+                "-B", directory)
+    return directory
+
+
+def test_tarball_prepares_and_trains_from_any_directory(package_directory, tmp_path):
+    prefix = tmp_path / "with space"
+    prefix.mkdir()
+    read_output("tar", "-xf", next(package_directory.glob("*.tar.gz")), "--strip-components=1",
+                cwd=prefix)
+    farpipe = prefix / "bin/farpipe"
+    loader_log = read_output("env", "LD_DEBUG=libs", farpipe, *PREPARE_ARGUMENTS, cwd=tmp_path,
+                             stderr=subprocess.STDOUT)
+    libraries = map(pathlib.Path, re.findall("calling init: (.*)", loader_log))
+    assert {path.name.split(".")[0] for path in libraries
+            if prefix not in path.parents} == BASE_SYSTEM_LIBRARIES
+
+    (tmp_path / "run.toml").write_text(CONFIG)
+    read_output(farpipe, "train", "run.toml", "--output=run", cwd=tmp_path)
+    commits = (tmp_path / "run/commits.jsonl").read_text().splitlines()
+    assert [json.loads(line)["step"] for line in commits] == [1, 2]
+
+
+def test_debian_package_depends_on_the_base_system_only(package_directory):
+    package = next(package_directory.glob("*.deb"))
+    dependencies = read_output("dpkg-deb", "--field", package, "Depends").split(",")
+    assert {entry.split()[0] for entry in dependencies} == {"libc6", "libgcc-s1", "libstdc++6"}
+    assert "systemd/system/farpipe-worker@.service" in read_output("dpkg-deb", "-c", package)
+
+
+def test_executable_alone_names_the_missing_tokenizer_module(tmp_path):
+    result = subprocess.run([shutil.copy(BINARY, tmp_path), *PREPARE_ARGUMENTS], cwd=tmp_path,
+                            capture_output=True, text=True)
+    assert result.returncode == 1
+    assert "cannot load the tokenizer (libfarpipe_tokenizer.so" in result.stderr
