@@ -19,12 +19,16 @@ using File = std::unique_ptr<std::FILE, int (*)(std::FILE*)>;
   throw Error("cannot {} {}: {}", operation, path.string(), std::strerror(errno));
 }
 
-File WriteToFile(const std::filesystem::path& path, const char* mode, std::string_view text) {
+File WriteToFile(const std::filesystem::path& path, const char* mode,
+                 std::span<const std::string_view> parts) {
   File file(std::fopen(path.c_str(), mode), std::fclose);
-  if (!file || std::fwrite(text.data(), 1, text.size(), file.get()) != text.size() ||
-      std::fflush(file.get()) != 0) {
-    ThrowFileError("write", path);
+  if (!file) ThrowFileError("write", path);
+  for (const std::string_view part : parts) {
+    if (!part.empty() && std::fwrite(part.data(), part.size(), 1, file.get()) != 1) {
+      ThrowFileError("write", path);
+    }
   }
+  if (std::fflush(file.get()) != 0) ThrowFileError("write", path);
   return file;
 }
 
@@ -46,15 +50,19 @@ std::string ReadTextFile(const std::filesystem::path& path, size_t max_size_byte
 }
 
 void WriteTextFile(const std::filesystem::path& path, std::string_view text) {
+  WriteFileParts(path, {&text, 1});
+}
+
+void WriteFileParts(const std::filesystem::path& path, std::span<const std::string_view> parts) {
   const std::filesystem::path temporary_path = path.string() + ".tmp";
-  const File file = WriteToFile(temporary_path, "wbe", text);
+  const File file = WriteToFile(temporary_path, "wbe", parts);
   if (fsync(fileno(file.get())) != 0 || std::rename(temporary_path.c_str(), path.c_str()) != 0) {
     ThrowFileError("write", path);
   }
 }
 
 void AppendTextFile(const std::filesystem::path& path, std::string_view text) {
-  WriteToFile(path, "abe", text);
+  WriteToFile(path, "abe", {&text, 1});
 }
 
 }  // namespace farpipe

@@ -14,5 +14,8 @@ void AddLaunchCommand(CLI::App& app);
 void AddThrottleCommand(CLI::App& app);
 void AddStatusCommand(CLI::App& app);
 void AddStopCommand(CLI::App& app);
+void AddEvaluateCommand(CLI::App& app);
+void AddGenerateCommand(CLI::App& app);
+void AddExportCommand(CLI::App& app);
 
 }  // namespace farpipe

@@ -12,11 +12,15 @@ int main(int argc, char** argv) {
     app.set_version_flag("--version", FARPIPE_VERSION);
     app.require_subcommand(1);
     farpipe::AddPrepareCommand(app);
+    farpipe::AddTrainCommand(app);
     farpipe::AddLaunchCommand(app);
     farpipe::AddStatusCommand(app);
     farpipe::AddStopCommand(app);
     farpipe::AddThrottleCommand(app);
     farpipe::AddVerifyCommand(app);
+    farpipe::AddEvaluateCommand(app);
+    farpipe::AddGenerateCommand(app);
+    farpipe::AddExportCommand(app);
     CLI11_PARSE(app, argc, argv);
     return 0;
   } catch (const std::exception& error) {

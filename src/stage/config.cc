@@ -9,6 +9,7 @@
 
 #include "base/error.h"
 #include "base/text_file.h"
+#include "stage/initial_weights.h"
 #include "stage/settings_table.h"
 
 namespace farpipe {
@@ -89,6 +90,9 @@ std::string EscapeGlob(const std::string& text) {
 
 void ResolvePaths(Config& config, const std::filesystem::path& base_directory) {
   const std::filesystem::path base = std::filesystem::absolute(base_directory / ".").parent_path();
+  if (!config.data.initial_weights.empty()) {
+    config.data.initial_weights = base / config.data.initial_weights;
+  }
   for (auto* patterns : {&config.data.train, &config.data.validation}) {
     for (std::string& pattern : *patterns) {
       pattern = std::filesystem::path(EscapeGlob(base)) / pattern;
@@ -170,11 +174,31 @@ Config ParseConfig(std::string_view text, const std::filesystem::path& base_dire
 
 Config LoadConfig(const std::filesystem::path& path, const std::vector<std::string>& overrides) {
   const std::string text = ReadTextFile(path, kMaxConfigBytes);
+  std::string source = path;
   try {
-    return ParseConfig(text, path.has_parent_path() ? path.parent_path() : ".", overrides);
+    Config config = ParseConfig(text, path.has_parent_path() ? path.parent_path() : ".", overrides);
+    if (!config.data.initial_weights.empty()) {
+      source = "data.initial_weights";
+      config.definition.initial_weights =
+          std::make_shared<const InitialWeights>(config.data.initial_weights, config.definition);
+    }
+    return config;
   } catch (const Error& error) {
-    throw Error("{}: {}", path.string(), error.what());
+    throw Error("{}: {}", source, error.what());
   }
+}
+
+RunDefinition ParseDefinition(const std::vector<std::string>& lines) {
+  Config config;
+  const std::string own_version = ListDefinition(config.definition).front();
+  if (lines.empty() || lines.front() != own_version) {
+    throw Error("the run was trained by another version of farpipe: this one has {}", own_version);
+  }
+  for (const std::string& line : lines) {
+    if (line.find('.') < line.find('=')) ApplyOverride(config, line);
+  }
+  ValidateDefinition(config.definition);
+  return config.definition;
 }
 
 std::string FormatConfig(Config config) {

@@ -9,10 +9,11 @@
 
 namespace farpipe {
 
-// The [data] table: glob patterns, resolved against the configuration file's directory.
+// The [data] table. The run's ID covers the content of these files, but not their paths.
 struct DataConfig {
-  std::vector<std::string> train;
-  std::vector<std::string> validation;
+  std::vector<std::string> train;       // Absolute glob patterns.
+  std::vector<std::string> validation;  // Absolute glob patterns.
+  std::string initial_weights;          // An absolute path, or empty.
 };
 
 struct WorkerConfig {
@@ -48,9 +49,13 @@ struct Config {
 // Throws Error, naming the setting, for an unknown key or a bad value.
 Config LoadConfig(const std::filesystem::path& path, const std::vector<std::string>& overrides);
 
-// The same for TOML text, with relative paths resolved against `base_directory`.
+// The same for TOML text, with relative paths resolved against `base_directory`. It opens no file,
+// so RunDefinition::initial_weights stays null.
 Config ParseConfig(std::string_view text, const std::filesystem::path& base_directory,
                    const std::vector<std::string>& overrides);
+
+// The inverse of ListDefinition, except for the initial weights. Throws Error.
+RunDefinition ParseDefinition(const std::vector<std::string>& lines);
 
 // Returns TOML that states every setting and parses to an equal configuration.
 std::string FormatConfig(Config config);

@@ -10,7 +10,7 @@ namespace farpipe {
 // Microbatch losses are summed as integers in units of 2^-32, so their order does not matter.
 inline constexpr double kLossUnit = 0x1p-32;
 
-// `loss` is a microbatch's mean. The limit leaves room for 2^14 microbatches.
+// `loss` is a microbatch's mean. The limit leaves room for kMaxMicrobatchCount of them.
 inline int64_t ConvertLossToFixedPoint(double loss) {
   if (!(std::abs(loss) < 0x1p16)) {
     throw NonFiniteError("the loss is {}, which is non-finite or exceeds 2^16", loss);

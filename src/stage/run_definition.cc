@@ -6,6 +6,7 @@
 #include <numeric>
 
 #include "base/serialize.h"
+#include "stage/initial_weights.h"
 #include "stage/settings_table.h"
 
 namespace farpipe {
@@ -92,6 +93,7 @@ void ValidateDefinition(const RunDefinition& definition) {
     throw Error("training.microbatch_size ({}) x training.sequence_length ({}) must be at most {}",
                 training.microbatch_size, training.sequence_length, kMaxTokensPerMicrobatch);
   }
+  ResolveCompression(definition.compression, definition.GetPipelineShape());
 }
 
 std::vector<std::string> ListDefinition(const RunDefinition& definition) {
@@ -99,6 +101,10 @@ std::vector<std::string> ListDefinition(const RunDefinition& definition) {
   std::vector<std::string> lines = {fmt::format("numerics_version = {}", kNumericsVersion)};
   for (const Setting& setting : ListSettings(copy)) {
     lines.push_back(fmt::format("{} = {}", setting.name, FormatSettingValue(setting)));
+  }
+  if (definition.initial_weights) {
+    lines.push_back(
+        fmt::format("initial_weights = \"{}\"", definition.initial_weights->digest().ToHex()));
   }
   return lines;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <string>
 #include <vector>
 
@@ -12,6 +13,11 @@
 #include "optimizer/optimizer_settings.h"
 
 namespace farpipe {
+
+class InitialWeights;
+
+// Integer sums have room for this many microbatches, in a step or in a validation.
+inline constexpr int kMaxMicrobatchCount = 1 << 14;
 
 // The [model] table.
 struct ModelSettings {
@@ -47,6 +53,7 @@ struct RunDefinition {
   TrainingSettings training;
   OptimizerSettings optimizer;
   CompressionSettings compression;
+  std::shared_ptr<const InitialWeights> initial_weights;  // Null for a random initialization.
 
   int GetStageCount() const { return static_cast<int>(model.layers_per_stage.size()); }
   int GetTokensPerMicrobatch() const { return training.microbatch_size * training.sequence_length; }
@@ -61,7 +68,8 @@ struct RunDefinition {
 // Throws Error, naming the settings, if their values are inconsistent.
 void ValidateDefinition(const RunDefinition& definition);
 
-// Returns one canonical "table.key = value" line per setting, and one for the numerics version.
+// Returns one canonical "table.key = value" line per setting. Lines without a table
+// give the numerics version, first, and the digest of the initial weights.
 std::vector<std::string> ListDefinition(const RunDefinition& definition);
 // Says how two runs with different IDs differ, given their ListDefinition: by the lines that
 // differ, or else by their data.

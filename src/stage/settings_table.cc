@@ -33,11 +33,12 @@ std::vector<Setting> ListSettings(RunDefinition& definition) {
 
       {"training.seed", &training.seed, 0, 1e19},
       {"training.steps", &training.steps, 1, 1e9},
-      {"training.microbatches", &training.microbatches, 1, 1 << 14},
+      {"training.microbatches", &training.microbatches, 1, kMaxMicrobatchCount},
       {"training.microbatch_size", &training.microbatch_size, 1, 1 << 20},
       {"training.sequence_length", &training.sequence_length, 1, 1 << 20},
       {"training.validate_every", &training.validate_every},
-      {"training.validation_microbatches", &training.validation_microbatches, 0, 1 << 14},
+      {"training.validation_microbatches", &training.validation_microbatches, 0,
+       kMaxMicrobatchCount},
       {"training.update_delay", &training.update_delay, 0, 1},
 
       {.name = "optimizer.name", .field = &optimizer.name, .choices = {"muon", "adamw"}},
@@ -78,6 +79,7 @@ std::vector<Setting> ListSettings(Config& config) {
       {
           {"data.train", &config.data.train},
           {"data.validation", &config.data.validation},
+          {"data.initial_weights", &config.data.initial_weights},
 
           {"checkpoint.keep_last", &runtime.keep_last, 1, 1000},
           {"checkpoint.snapshot_every", &runtime.snapshot_every, 1},

@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "stage/initial_weights.h"
+#include "stage/stage_state.h"
 #include "stage/state_format.h"
 
 namespace farpipe {
@@ -33,8 +35,7 @@ Parameter DescribeModelTensor(const TensorSpec& tensor, const OptimizerSettings&
 }
 
 // Returns the offset after the last slot.
-size_t AssignSlotOffsets(std::vector<Parameter>& parameters, bool is_delayed) {
-  size_t offset = kStateHeaderBytes;
+size_t AssignSlotOffsets(std::vector<Parameter>& parameters, size_t offset, bool is_delayed) {
   for (Parameter& parameter : parameters) {
     const std::array<bool, kSlotCount> has_slot = {true, true, parameter.rule == UpdateRule::kAdamW,
                                                    is_delayed, is_delayed};
@@ -81,14 +82,18 @@ StageContext::StageContext(std::shared_ptr<const RunDefinition> run_definition, 
   }
   model_tensor_count = parameters.size();
   if (const int anchor_rank = compression.anchor_ranks[stage.value()]; anchor_rank > 0) {
-    anchors.emplace(pipeline, anchor_rank, seed, stage);
+    // A fixed seed keeps a trained table valid as the initial weights of a run with another seed.
+    anchors.emplace(pipeline, anchor_rank, /*seed=*/0, stage);
     parameters.push_back({.name = GetAnchorTableName(stage),
                           .row_count = shape.vocab_size,
                           .column_count = static_cast<size_t>(anchor_rank),
                           .initial_deviation = Anchors::kInitialDeviation,
                           .peak_learning_rate = definition->compression.anchor_learning_rate});
   }
-  parameters_end_bytes = AssignSlotOffsets(parameters, definition->training.update_delay > 0);
+  encoded_definition = EncodeStateDefinition(*definition);
+  parameters_end_bytes =
+      AssignSlotOffsets(parameters, kStateHeaderBytes + encoded_definition.size(),
+                        definition->training.update_delay > 0);
 
   const int gradient_bits = definition->optimizer.gradient_bits;
   SumLayout layout;

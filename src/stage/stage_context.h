@@ -63,6 +63,9 @@ struct StageContext {
   std::optional<BoundaryCodec> output_codec;  // Absent on the last stage.
   std::optional<Anchors> anchors;
 
+  // What a state stores after its header, so that it can be evaluated or exported on its own.
+  Bytes encoded_definition;
+
   // The model's tensors in the order of ListTensors, then the anchor table if there is one.
   std::vector<Parameter> parameters;
   size_t model_tensor_count = 0;
@@ -75,8 +78,5 @@ struct StageContext {
   bool HasInputAnchors() const { return input_codec && input_codec->layout().uses_anchors; }
   bool HasOutputAnchors() const { return output_codec && output_codec->layout().uses_anchors; }
 };
-
-// The tensor name of a stage's anchor table.
-std::string GetAnchorTableName(Stage stage);
 
 }  // namespace farpipe

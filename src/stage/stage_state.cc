@@ -1,8 +1,12 @@
 #include "stage/stage_state.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <cstring>
+#include <sstream>
 
+#include "stage/config.h"
 #include "stage/shared_buffer.h"
 #include "stage/state_format.h"
 
@@ -52,6 +56,8 @@ StateBuilder::StateBuilder(const StageContext& context, CodecStatePtr codec_stat
   const CodecStateSize codec_size = codec_bytes.size();
   buffer_ = Buffer<uint8_t>(context.parameters_end_bytes + sizeof(codec_size) + codec_size +
                             feedback.size());
+  std::copy(context.encoded_definition.begin(), context.encoded_definition.end(),
+            &buffer_[kStateHeaderBytes]);
   uint8_t* end = &buffer_[context.parameters_end_bytes];
   for (const ByteSpan part : {AsBytes(std::span(&codec_size, 1)), codec_bytes, feedback}) {
     end = std::copy(part.begin(), part.end(), end);
@@ -104,6 +110,22 @@ StatePtr DecodeStageState(const StageContext& context, SharedBytes bytes, Thread
   const ByteSpan feedback = encoding.subspan(codec_offset + codec_size);
   state->feedback = SharedBytes(Bytes(feedback.begin(), feedback.end()));
   return state;
+}
+
+Bytes EncodeStateDefinition(const RunDefinition& definition) {
+  constexpr size_t kAlignmentBytes = 64;
+  const std::string text = fmt::format("{}\n", fmt::join(ListDefinition(definition), "\n"));
+  Bytes bytes(text.begin(), text.end());
+  bytes.resize(RoundUp(bytes.size() + 1, kAlignmentBytes));
+  return bytes;
+}
+
+RunDefinition ReadStateDefinition(ByteSpan state_bytes) {
+  const std::string_view payload = AsText(state_bytes).substr(kStateHeaderBytes);
+  std::istringstream text(std::string(payload.substr(0, payload.find('\0'))));
+  std::vector<std::string> lines;
+  for (std::string line; std::getline(text, line);) lines.push_back(line);
+  return ParseDefinition(lines);
 }
 
 size_t GetMaxStateSizeBytes(const StageContext& context) {

@@ -58,6 +58,11 @@ class StateBuilder {
 // See StageEngine::DecodeState.
 StatePtr DecodeStageState(const StageContext& context, SharedBytes bytes, ThreadPool& pool);
 
+// The lines of ListDefinition, terminated by zeros up to a multiple of 64 bytes.
+Bytes EncodeStateDefinition(const RunDefinition& definition);
+// Returns the definition that a verified state encoding carries, without its initial weights.
+RunDefinition ReadStateDefinition(ByteSpan state_bytes);
+
 // An upper bound on the size of the encoding.
 size_t GetMaxStateSizeBytes(const StageContext& context);
 

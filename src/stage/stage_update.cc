@@ -5,6 +5,7 @@
 
 #include "base/random.h"
 #include "stage/fixed_point_loss.h"
+#include "stage/initial_weights.h"
 #include "stage/stage_state.h"
 #include "stage/sum_encoding.h"
 
@@ -16,6 +17,8 @@ constexpr uint64_t kInitializationPurpose = 0x696e6974;  // "init"
 // Keyed by the tensor's name, so that the initial model does not depend on the split into stages.
 void InitializeWeights(const RunDefinition& definition, const Parameter& parameter,
                        std::span<float> weights, ThreadPool& pool) {
+  const auto& initial_weights = definition.initial_weights;
+  if (initial_weights && initial_weights->ReadTensor(parameter.name, weights)) return;
   const RandomStream random = {definition.training.seed, kInitializationPurpose,
                                ComputeDigest(AsBytes(parameter.name)).low};
   pool.ParallelForRanges(weights.size(), kElementRangeSize, [&](size_t begin, size_t end) {
@@ -24,6 +27,14 @@ void InitializeWeights(const RunDefinition& definition, const Parameter& paramet
           parameter.initial_mean + parameter.initial_deviation * random.GetNormal(index);
     }
   });
+}
+
+CodecStatePtr CreateInitialCodecState(const StageContext& context, ThreadPool& pool) {
+  if (!context.output_codec) return nullptr;
+  const auto& initial_weights = context.definition->initial_weights;
+  const int rank = context.output_codec->layout().rank;
+  return context.output_codec->CreateInitialState(
+      pool, initial_weights ? initial_weights->GetCodecState(context.stage, rank) : ByteSpan());
 }
 
 void CopySlot(std::span<const float> source, std::span<float> destination) {
@@ -114,7 +125,7 @@ StatePtr StageEngine::CreateInitialState(ThreadPool& pool) const {
   const ScopedFlushToZero flush_to_zero;
   const StageContext& context = *context_;
   StateBuilder builder(
-      context, context.output_codec ? context.output_codec->CreateInitialState(pool) : nullptr,
+      context, CreateInitialCodecState(context, pool),
       context.input_codec ? context.input_codec->EncodeFeedback(Step(0), {}) : Bytes());
   for (const Parameter& parameter : context.parameters) {
     const std::span<float> weights = builder.GetSlot(parameter, Slot::kWeights);

@@ -41,13 +41,22 @@ struct LocalPipeline::StepWork {
   std::vector<std::atomic<uint64_t>> gradient_bytes;
 };
 
-LocalPipeline::LocalPipeline(RunInputs inputs, int thread_count)
+LocalPipeline::LocalPipeline(int thread_count, RunInputs inputs)
     : inputs_(std::move(inputs)),
       engines_(CreateEngines(inputs_)),
       stage_pool_(thread_count, engines_.size()),
       microbatch_pool_(thread_count, GetMicrobatchConcurrency(*inputs_.definition, engines_)),
       states_(engines_.size()),
-      traffic_(engines_.size() - 1) {
+      traffic_(engines_.size() - 1) {}
+
+LocalPipeline::LocalPipeline(RunInputs inputs, int thread_count, const CommitRecord& record,
+                             std::vector<SharedBytes> state_bytes)
+    : LocalPipeline(thread_count, std::move(inputs)) {
+  Restore(record, std::move(state_bytes));
+}
+
+LocalPipeline::LocalPipeline(RunInputs inputs, int thread_count)
+    : LocalPipeline(thread_count, std::move(inputs)) {
   stage_pool_.ParallelFor(engines_.size(), [&](size_t stage, ThreadPool& pool) {
     states_[stage] = engines_[stage].CreateInitialState(pool);
   });

@@ -25,6 +25,9 @@ class LocalPipeline {
  public:
   // Starts at step 0. Results do not depend on `thread_count`.
   LocalPipeline(RunInputs inputs, int thread_count);
+  // Starts as after Restore, without creating the states of step 0.
+  LocalPipeline(RunInputs inputs, int thread_count, const CommitRecord& record,
+                std::vector<SharedBytes> state_bytes);
 
   // Continues after `record`, from each stage's encoded state of that step. Throws Error if a state
   // is damaged or is not the one that `record` names.
@@ -49,6 +52,8 @@ class LocalPipeline {
  private:
   struct StepWork;
 
+  // Leaves the states null.
+  LocalPipeline(int thread_count, RunInputs inputs);
   CommitRecord ComputeStep();
   std::vector<CodecPtr> DecodeCodecs(const std::vector<StatePtr>& states, Step step);
   void RunMicrobatch(StepWork& work, Microbatch microbatch, ThreadPool& pool) const;

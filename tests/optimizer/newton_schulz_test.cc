@@ -26,7 +26,8 @@ TEST(NewtonSchulzTest, MakesTheShorterSideNearlyOrthonormal) {
   const RandomStream random = {1};
   for (size_t index = 0; index < wide.size(); ++index) {
     // The rows' lengths differ by a factor of up to 10.
-    wide[index] = 1e-6F * random.GetNormal(index) * static_cast<float>(1 + index / kColumnCount % 10);
+    wide[index] =
+        1e-6F * random.GetNormal(index) * static_cast<float>(1 + index / kColumnCount % 10);
   }
   std::vector<float> tall = TransposeMatrix(wide, kRowCount);
   ThreadPool pool(2);

@@ -27,8 +27,10 @@ TEST(ConfigTest, ReadsTheMainJob) {
 TEST(ConfigTest, IgnoresByteOrderMarkAndCarriageReturns) {
   const std::string text = ReadTextFile(kFenmarkPath);
   std::string windows_text = "\xef\xbb\xbf";
-  for (const char character : text) windows_text += character == '\n' ? "\r\n" : std::string{character};
-  EXPECT_EQ(FormatConfig(ParseConfig(windows_text, "/", {})), FormatConfig(ParseConfig(text, "/", {})));
+  for (const char character : text)
+    windows_text += character == '\n' ? "\r\n" : std::string{character};
+  EXPECT_EQ(FormatConfig(ParseConfig(windows_text, "/", {})),
+            FormatConfig(ParseConfig(text, "/", {})));
 }
 
 TEST(ConfigTest, FormattedTextParsesToTheSameConfig) {
@@ -52,7 +54,8 @@ TEST(ConfigTest, OverridesAcceptTomlAndBareStrings) {
 }
 
 TEST(ConfigTest, PatternCharactersInTheBaseDirectoryAreLiteral) {
-  EXPECT_EQ(ParseConfig("data.train = '*.bin'", "/runs[1]", {}).data.train.at(0), "/runs\\[1]/*.bin");
+  EXPECT_EQ(ParseConfig("data.train = '*.bin'", "/runs[1]", {}).data.train.at(0),
+            "/runs\\[1]/*.bin");
 }
 
 TEST(ConfigTest, ErrorsNameTheSetting) {

@@ -84,7 +84,8 @@ TEST_F(GradientSumTest, RoundingIsUnbiasedAndWithinOneGridStep) {
   gradient.SetRows(0, 0, {values.data(), kRowCount, kColumnCount, /*stride=*/0});
   sum.Add(Microbatch(0), gradient, {}, 1, pool_);
   const Buffer<float> rounded =
-      DecodeSums({EncodeGradientSum(*layout_, kIdentity, sum, false, pool_)}).ConvertToFloats(pool_);
+      DecodeSums({EncodeGradientSum(*layout_, kIdentity, sum, false, pool_)})
+          .ConvertToFloats(pool_);
 
   constexpr double kGridStep = 1.0 / 128;
   for (size_t column = 0; column < kColumnCount; ++column) {
@@ -109,10 +110,11 @@ TEST_F(GradientSumTest, RefusesValuesThatCouldOverflow) {
   }
   EXPECT_NEAR(std::ldexp(sum.GetBlock(0)[0], -kSumFractionBits) / kMicrobatchCount, -255, 1);
 
-  for (const float value : {256.0F, -std::numeric_limits<float>::infinity(),
-                            std::numeric_limits<float>::quiet_NaN()}) {
+  for (const float value :
+       {256.0F, -std::numeric_limits<float>::infinity(), std::numeric_limits<float>::quiet_NaN()}) {
     values.back() = value;
-    EXPECT_ERROR(NonFiniteError, gradient.SetRows(0, 1, {values.data(), 1, kColumnCount}), "matrix");
+    EXPECT_ERROR(NonFiniteError, gradient.SetRows(0, 1, {values.data(), 1, kColumnCount}),
+                 "matrix");
   }
 }
 

@@ -24,7 +24,8 @@ std::vector<std::shared_ptr<Activations>> RunPasses(const std::vector<StageEngin
     if (stage > 0) {
       input.codec = engines[stage].DecodeCodec(step, GetCodecBytes(states[stage - 1], step));
     }
-    const ForwardResult result = engines[stage].RunForward(states[stage], step, microbatch, input, pool);
+    const ForwardResult result =
+        engines[stage].RunForward(states[stage], step, microbatch, input, pool);
     activations.push_back(result.activations);
     input.message = result.message;
   }
@@ -103,7 +104,8 @@ TEST_P(RunVariantTest, ReplicaSumsWithASubtractedOverlapGiveTheSameState) {
     EXPECT_EQ(add_microbatch(0, sums[1].get(), -1), digest);
     EXPECT_EQ(add_microbatch(0, nullptr, 1), digest);
     encoded[1] = engine.EncodeSum(*sums[1], false, pool_);
-    EXPECT_ERROR(RefusalError, engine.ApplyUpdate(parents[stage], {&encoded[1], 1}, feedback, pool_),
+    EXPECT_ERROR(RefusalError,
+                 engine.ApplyUpdate(parents[stage], {&encoded[1], 1}, feedback, pool_),
                  "needs exactly microbatches");
     const SharedBytes merged = engine.MergeSums(Step(2), encoded, true, pool_);
     for (const auto& parts : {encoded, std::vector{merged}}) {
@@ -159,7 +161,8 @@ TEST(StageEngineTest, RefusesDamagedMessagesAndStaleCodecs) {
       engines[1].RunBackward(*run_second({codec, first.message}, 1).activations, {}, pool);
   Bytes damaged(gradient.span().begin(), gradient.span().end());
   damaged.back() ^= 1;
-  EXPECT_THROW(engines[0].RunBackward(*first.activations, SharedBytes(damaged), pool), RefusalError);
+  EXPECT_THROW(engines[0].RunBackward(*first.activations, SharedBytes(damaged), pool),
+               RefusalError);
   EXPECT_TRUE(engines[0].RunBackward(*first.activations, gradient, pool).empty());
 }
 

@@ -33,13 +33,15 @@ bits = 6
 )";
 
 // Each token is usually a function of the one before, so a model can learn the sequence.
-inline std::vector<int32_t> GenerateLearnableTokens(int token_count, int vocab_size, uint64_t seed) {
+inline std::vector<int32_t> GenerateLearnableTokens(int token_count, int vocab_size,
+                                                    uint64_t seed) {
   const RandomStream random = {seed};
   std::vector<int32_t> tokens = {0};
   for (int index = 1; index < token_count; ++index) {
     const uint64_t noise = random.GetBelow(index, uint64_t{10} * vocab_size);
-    tokens.push_back(noise < static_cast<uint64_t>(vocab_size) ? static_cast<int32_t>(noise)
-                                                              : (tokens.back() * 7 + 3) % vocab_size);
+    tokens.push_back(noise < static_cast<uint64_t>(vocab_size)
+                         ? static_cast<int32_t>(noise)
+                         : (tokens.back() * 7 + 3) % vocab_size);
   }
   return tokens;
 }

@@ -1,0 +1,41 @@
+#include <CLI/CLI.hpp>
+#include <memory>
+
+#include "cli/commands.h"
+#include "cli/model_options.h"
+#include "inference/export.h"
+
+namespace farpipe {
+namespace {
+
+struct ExportOptions {
+  ModelOptions model;
+  std::string tokenizer_path;
+  std::string output_directory;
+};
+
+void RunExport(const ExportOptions& options) {
+  const auto tokenizer_path = options.model.FindTokenizer(options.tokenizer_path);
+  const auto tokenizer = tokenizer_path ? LoadTokenizer(*tokenizer_path) : nullptr;
+  const CommittedStep step = options.model.Load();
+  ExportModel(step, tokenizer.get(), options.output_directory);
+  fmt::print("exported step {} to {}{}\n", step.record.step, options.output_directory,
+             tokenizer ? "" : ", without a tokenizer: pass --tokenizer to include one");
+}
+
+}  // namespace
+
+void AddExportCommand(CLI::App& app) {
+  const auto options = std::make_shared<ExportOptions>();
+  CLI::App* command =
+      app.add_subcommand("export", "Write a commit as a Hugging Face transformers model");
+  command->footer("Example:\n  farpipe export runs/main --output models/main");
+  AddModelOptions(*command, options->model);
+  AddTokenizerOption(*command, options->tokenizer_path);
+  command->add_option("--output", options->output_directory, "A new or empty directory")
+      ->type_name("DIR")
+      ->required();
+  command->callback([options] { RunExport(*options); });
+}
+
+}  // namespace farpipe

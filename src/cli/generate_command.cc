@@ -1,0 +1,60 @@
+#include <CLI/CLI.hpp>
+#include <memory>
+
+#include "cli/commands.h"
+#include "cli/config_options.h"
+#include "cli/model_options.h"
+#include "inference/generate.h"
+
+namespace farpipe {
+namespace {
+
+struct GenerateOptions {
+  ModelOptions model;
+  SamplingOptions sampling;
+  std::string tokenizer_path;
+  std::string prompt;
+  int thread_count = 1;
+};
+
+void RunGenerate(const GenerateOptions& options) {
+  const CommittedStep step = options.model.Load();
+  const auto tokenizer_path = options.model.FindTokenizer(options.tokenizer_path);
+  if (!tokenizer_path) throw Error("found no tokenizer.model for this run; pass --tokenizer");
+  const auto tokenizer = LoadTokenizer(*tokenizer_path);
+  ThreadPool pool(options.thread_count);
+  const LanguageModel model(CollectModelTensors(step), pool);
+  GenerateText(model, *tokenizer, options.prompt, options.sampling, pool,
+               [](std::string_view text) {
+                 fmt::print("{}", text);
+                 std::fflush(stdout);
+               });
+  fmt::print("\n");
+}
+
+}  // namespace
+
+void AddGenerateCommand(CLI::App& app) {
+  const auto options = std::make_shared<GenerateOptions>();
+  SamplingOptions& sampling = options->sampling;
+  CLI::App* command = app.add_subcommand("generate", "Sample text from a commit");
+  command->footer("Example:\n  farpipe generate runs/main --prompt 'The kernel' --max-tokens 100");
+  AddModelOptions(*command, options->model);
+  AddTokenizerOption(*command, options->tokenizer_path);
+  command->add_option("--prompt", options->prompt, "The start of the document");
+  command->add_option("--max-tokens", sampling.max_token_count, "Tokens to add at most")
+      ->check(CLI::PositiveNumber)
+      ->capture_default_str();
+  command->add_option("--temperature", sampling.temperature, "0 takes the most likely token")
+      ->check(CLI::Range(0.0, 100.0))
+      ->capture_default_str();
+  command->add_option("--top-k", sampling.top_k, "Candidates per token; 0 keeps all")
+      ->check(CLI::NonNegativeNumber)
+      ->capture_default_str();
+  command->add_option("--seed", sampling.seed, "Equal seeds give equal text")
+      ->capture_default_str();
+  AddThreadsOption(*command, options->thread_count);
+  command->callback([options] { RunGenerate(*options); });
+}
+
+}  // namespace farpipe

@@ -1,0 +1,56 @@
+#include "cli/model_options.h"
+
+#include <CLI/CLI.hpp>
+#include <regex>
+
+#include "base/text_file.h"
+#include "model/fingerprint.h"
+#include "trainer/run_report.h"
+
+namespace farpipe {
+
+CommittedStep ModelOptions::Load() const {
+  SelectVerifiedIsa();
+  std::vector<CheckpointSource> sources;
+  for (const std::string& directory : directories) {
+    for (const CheckpointSource& source : ListDirectorySources(directory))
+      sources.push_back(source);
+  }
+  return LoadCommittedStep(sources, step > 0 ? std::optional(Step(step)) : std::nullopt);
+}
+
+DataConfig ModelOptions::ReadRecordedData() const {
+  for (const std::filesystem::path directory : directories) {
+    const std::filesystem::path path = directory / kResolvedConfigName;
+    if (std::filesystem::exists(path)) return ParseConfig(ReadTextFile(path), directory, {}).data;
+  }
+  return {};
+}
+
+std::optional<std::filesystem::path> ModelOptions::FindTokenizer(
+    const std::string& given_path) const {
+  if (!given_path.empty()) return given_path;
+  for (const std::string& pattern : ReadRecordedData().train) {
+    std::filesystem::path path = std::regex_replace(pattern, std::regex(R"(\\(.))"), "$1");
+    if (std::filesystem::exists(path.replace_filename("tokenizer.model"))) return path;
+  }
+  return std::nullopt;
+}
+
+void AddModelOptions(CLI::App& command, ModelOptions& options) {
+  command
+      .add_option("DIR", options.directories,
+                  "The output directory of train or launch, or workers' state directories")
+      ->required();
+  command.add_option("--step", options.step, "A retained commit; default: the newest")
+      ->check(CLI::PositiveNumber);
+}
+
+void AddTokenizerOption(CLI::App& command, std::string& path) {
+  command
+      .add_option("--tokenizer", path,
+                  "A SentencePiece model; default: tokenizer.model beside the training data")
+      ->check(CLI::ExistingFile);
+}
+
+}  // namespace farpipe

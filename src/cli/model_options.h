@@ -1,0 +1,33 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "inference/committed_step.h"
+#include "stage/config.h"
+
+namespace CLI {
+class App;
+}
+
+namespace farpipe {
+
+// The arguments with which `evaluate`, `generate` and `export` select a trained model.
+struct ModelOptions {
+  std::vector<std::string> directories;
+  int64_t step = 0;  // 0 selects the newest.
+
+  CommittedStep Load() const;
+
+  // The [data] table that a `train` or `launch` output directory records; otherwise empty.
+  DataConfig ReadRecordedData() const;
+  // Returns `given_path`, or else the tokenizer.model beside the recorded training data, if any.
+  std::optional<std::filesystem::path> FindTokenizer(const std::string& given_path) const;
+};
+
+// `options` must outlive `command`.
+void AddModelOptions(CLI::App& command, ModelOptions& options);
+void AddTokenizerOption(CLI::App& command, std::string& path);
+
+}  // namespace farpipe

@@ -1,0 +1,33 @@
+#include <CLI/CLI.hpp>
+#include <memory>
+
+#include "cli/commands.h"
+#include "cli/config_options.h"
+#include "model/fingerprint.h"
+#include "trainer/trainer.h"
+
+namespace farpipe {
+
+void AddTrainCommand(CLI::App& app) {
+  struct Options {
+    ConfigOptions config;
+    std::string output_directory;
+  };
+  auto options = std::make_shared<Options>();
+  CLI::App* command = app.add_subcommand(
+      "train", "Trains the whole model in this process; running it again resumes the run");
+  AddConfigOptions(*command, options->config);
+  command->add_option("--output", options->output_directory, "Receives commits and checkpoints")
+      ->type_name("DIR")
+      ->required();
+  command->footer(
+      "Example:\n  farpipe train configs/fenmark.toml --output runs/reference "
+      "--set training.steps=20");
+  command->callback([options] {
+    const Config config = options->config.Load();
+    SelectVerifiedIsa();
+    RunTraining(config, options->output_directory, options->config.thread_count);
+  });
+}
+
+}  // namespace farpipe

@@ -1,0 +1,161 @@
+#include "inference/committed_step.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "base/serialize.h"
+#include "kernels/thread_pool.h"
+#include "stage/stage_state.h"
+#include "trainer/trainer.h"
+
+namespace farpipe {
+namespace {
+
+// A running cluster may delete a step between the inventory and the download.
+constexpr int kMaxAttemptCount = 5;
+constexpr int kMaxConcurrentQueries = 64;
+
+void PrintWarning(const CheckpointSource& source, const Error& error) {
+  fmt::print(stderr, "farpipe: warning: {}: {}\n", source.name, error.what());
+}
+
+// What the sources hold together.
+class Catalog {
+ public:
+  Catalog(const std::vector<CheckpointSource>& sources, ThreadPool& pool) {
+    std::vector<CheckpointInventory> inventories(sources.size());
+    pool.ParallelFor(sources.size(), [&](size_t index) {
+      try {
+        inventories[index] = Deserialize<CheckpointInventory>(sources[index].send_query({}).span(),
+                                                              "checkpoint inventory");
+      } catch (const Error& error) {
+        PrintWarning(sources[index], error);
+      }
+    });
+    for (size_t index = 0; index < sources.size(); ++index) {
+      AddInventory(sources[index], inventories[index]);
+    }
+  }
+
+  // Throws Error unless every stage of the result has a holder.
+  const CommitRecord& SelectCommit(std::optional<Step> step) const {
+    std::vector<Step> complete_steps;
+    for (const auto& [commit_step, record] : commits_) {
+      if (ListMissingStages(record).empty()) complete_steps.push_back(commit_step);
+    }
+    if (!step && !complete_steps.empty()) step = complete_steps.back();
+    if (!step && !commits_.empty()) step = commits_.rbegin()->first;
+    if (!step) throw Error("found no checkpoint of a committed step");
+
+    std::string reason = "no checkpoint of it is retained";
+    if (commits_.contains(*step)) {
+      const std::vector<size_t> missing_stages = ListMissingStages(commits_.at(*step));
+      if (missing_stages.empty()) return commits_.at(*step);
+      reason =
+          fmt::format("found no intact checkpoint of stage {}", fmt::join(missing_stages, ", "));
+    }
+    throw Error("cannot load step {}: {}; the available steps are [{}]", *step, reason,
+                fmt::join(complete_steps, ", "));
+  }
+
+  // Returns an empty result if no holder delivers the state.
+  SharedBytes FetchState(Digest digest) const {
+    const Copies& copies = copies_.at(digest);
+    for (const CheckpointSource* holder : copies.holders) {
+      try {
+        SharedBytes bytes = holder->send_query({copies.info});
+        if (ComputeDigest(bytes.span()) == digest) return bytes;
+        throw Error("the state of stage {} has a wrong digest", copies.info.stage);
+      } catch (const Error& error) {
+        PrintWarning(*holder, error);
+      }
+    }
+    return {};
+  }
+
+  void RemoveState(Digest digest) { copies_.erase(digest); }
+
+ private:
+  struct Copies {
+    StateInfo info;
+    std::vector<const CheckpointSource*> holders;
+  };
+
+  void AddInventory(const CheckpointSource& source, const CheckpointInventory& inventory) {
+    for (const StateInfo& info : inventory.states) {
+      if (!copies_.empty() && copies_.begin()->second.info.run_id != info.run_id) {
+        throw Error("{} and {} belong to different runs", copies_.begin()->second.holders[0]->name,
+                    source.name);
+      }
+      copies_.try_emplace(info.digest, Copies{info}).first->second.holders.push_back(&source);
+    }
+    for (const CommitRecord& record : inventory.commits) commits_.emplace(record.step, record);
+  }
+
+  std::vector<size_t> ListMissingStages(const CommitRecord& record) const {
+    std::vector<size_t> stages;
+    for (size_t stage = 0; stage < record.state_digests.size(); ++stage) {
+      if (!copies_.contains(record.state_digests[stage])) stages.push_back(stage);
+    }
+    return stages;
+  }
+
+  std::map<Step, CommitRecord> commits_;
+  std::map<Digest, Copies> copies_;
+};
+
+}  // namespace
+
+std::vector<CheckpointSource> ListDirectorySources(const std::filesystem::path& directory) {
+  std::vector<std::filesystem::path> candidates = {directory,
+                                                   directory / kTrainerStateDirectoryName};
+  for (const std::string& name : GetPosixFileSystem().ListDirectory(directory / "workers")) {
+    candidates.push_back(directory / "workers" / name);
+  }
+  std::vector<CheckpointSource> sources;
+  for (const std::filesystem::path& candidate : candidates) {
+    const StoreReader reader(GetPosixFileSystem(), candidate);
+    if (!std::filesystem::is_directory(reader.GetCheckpointDirectory())) continue;
+    sources.push_back({candidate, [reader](const CheckpointQuery& query) {
+                         return AnswerCheckpointQuery(reader, query);
+                       }});
+  }
+  if (sources.empty()) {
+    throw Error("{} is neither the output directory of a run nor a worker's state directory",
+                directory.string());
+  }
+  return sources;
+}
+
+CommittedStep LoadCommittedStep(const std::vector<CheckpointSource>& sources,
+                                std::optional<Step> step) {
+  // All stages are requested at once, so that a slow download does not outlast their retention.
+  ThreadPool pool(kMaxConcurrentQueries);
+  std::set<Digest> failed_states;
+  for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
+    Catalog catalog(sources, pool);
+    for (const Digest digest : failed_states) catalog.RemoveState(digest);
+    const CommitRecord& record = catalog.SelectCommit(step);
+    std::vector<SharedBytes> states(record.state_digests.size());
+    pool.ParallelFor(states.size(), [&](size_t stage) {
+      states[stage] = catalog.FetchState(record.state_digests[stage]);
+    });
+
+    const size_t failure_count = failed_states.size();
+    for (size_t stage = 0; stage < states.size(); ++stage) {
+      if (states[stage].empty()) failed_states.insert(record.state_digests[stage]);
+    }
+    if (failed_states.size() > failure_count) continue;
+    const Digest run_id = ParseStateInfo(states.at(0).span()).run_id;
+    return {record, states, ReadStateDefinition(states[0].span()), run_id};
+  }
+  throw Error(
+      "{} committed steps were damaged or deleted before they could be read; choose a "
+      "snapshot with --step",
+      kMaxAttemptCount);
+}
+
+}  // namespace farpipe

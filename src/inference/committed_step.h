@@ -1,0 +1,38 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "stage/run_definition.h"
+#include "store/checkpoint_query.h"
+
+namespace farpipe {
+
+// A state directory or a running worker.
+struct CheckpointSource {
+  std::string name;  // For messages.
+  // Has the result of AnswerCheckpointQuery. Thread-safe.
+  std::function<SharedBytes(const CheckpointQuery&)> send_query;
+};
+
+// Every stage's state after one committed step, verified against the commit record.
+struct CommittedStep {
+  CommitRecord record;
+  std::vector<SharedBytes> state_bytes;
+  // Read from the states. It omits the initial weights, so it cannot reproduce state 0.
+  RunDefinition definition;
+  Digest run_id;
+};
+
+// Returns a source for each state directory in `directory`, which is one itself or the output
+// directory of `train` or `launch`. Throws Error if there is none.
+std::vector<CheckpointSource> ListDirectorySources(const std::filesystem::path& directory);
+
+// Loads `step`, or else the newest committed step of which the sources hold every stage. A damaged
+// or deleted copy is replaced by another. Throws Error, listing the available steps.
+CommittedStep LoadCommittedStep(const std::vector<CheckpointSource>& sources,
+                                std::optional<Step> step);
+
+}  // namespace farpipe

@@ -1,0 +1,127 @@
+#include "inference/generate.h"
+
+#include <algorithm>
+#include <numeric>
+#include <utility>
+
+#include "base/random.h"
+#include "kernels/gemm.h"
+#include "kernels/math.h"
+#include "stage/initial_weights.h"
+
+namespace farpipe {
+namespace {
+
+int32_t SampleToken(std::span<const float> logits, const SamplingOptions& options,
+                    size_t position) {
+  std::vector<int32_t> candidates(logits.size());
+  std::iota(candidates.begin(), candidates.end(), 0);
+  std::stable_sort(candidates.begin(), candidates.end(),
+                   [&](int32_t left, int32_t right) { return logits[left] > logits[right]; });
+  if (options.temperature == 0) return candidates.front();
+  if (options.top_k > 0) candidates.resize(std::min<size_t>(candidates.size(), options.top_k));
+
+  std::vector<double> cumulative_weights;
+  double total = 0;
+  for (const int32_t token : candidates) {
+    total += ComputeExp((logits[token] - logits[candidates.front()]) / options.temperature);
+    cumulative_weights.push_back(total);
+  }
+  const double threshold = total * RandomStream{options.seed}.GetUniform(position);
+  return candidates[std::upper_bound(cumulative_weights.begin(), cumulative_weights.end(),
+                                     threshold) -
+                    cumulative_weights.begin()];
+}
+
+}  // namespace
+
+LanguageModel::LanguageModel(ModelTensors tensors, ThreadPool& pool)
+    : tensors_(std::move(tensors)) {
+  for (Stage stage; stage.value() < tensors_.definition.GetStageCount(); ++stage) {
+    const StageShape shape = tensors_.definition.GetStageShape(stage);
+    std::vector<std::span<const float>> parameters;
+    for (const TensorSpec& spec : ListTensors(shape)) {
+      parameters.emplace_back(GetMatrix(spec.name).data, spec.row_count * spec.column_count);
+    }
+    stages_.emplace_back(shape, parameters, pool);
+  }
+}
+
+ConstMatrixView<float> LanguageModel::GetMatrix(const std::string& name) const {
+  const StoredTensor& tensor = tensors_.weights.at(name);
+  return {reinterpret_cast<const float*>(tensor.bytes.span().data()),
+          tensor.shape.size() == 2 ? tensor.shape[0] : 1, tensor.shape.back()};
+}
+
+void LanguageModel::AddAnchors(Stage stage, std::span<const uint32_t> tokens, float sign,
+                               MatrixView<float> hidden, ThreadPool& pool) const {
+  const ConstMatrixView<float> table = GetMatrix(GetAnchorTableName(stage));
+  Matrix<float> rows(tokens.size(), table.column_count);
+  for (size_t row = 0; row < tokens.size(); ++row) {
+    const std::span<const float> anchor = table.GetRowSpan(tokens[row]);
+    std::transform(anchor.begin(), anchor.end(), &rows(row, 0),
+                   [sign](float value) { return sign * value; });
+  }
+  MultiplyBf16(rows, Transpose(GetMatrix(GetAnchorExpansionName(stage))), hidden, pool,
+               OutputMode::kAccumulate);
+}
+
+void LanguageModel::CrossBoundary(Stage boundary, std::span<const uint32_t> tokens,
+                                  MatrixView<float> hidden, ThreadPool& pool) const {
+  const BoundaryLayout& layout = tensors_.compression.boundaries[boundary.value()];
+  if (!layout.IsCompressed()) return;
+  if (layout.uses_anchors) AddAnchors(boundary, tokens, -1, hidden, pool);
+  const ConstMatrixView<float> projector = GetMatrix(GetProjectorName(boundary));
+  Matrix<float> projected(hidden.row_count, projector.column_count);
+  MultiplyBf16(hidden, projector, projected.view(), pool);
+  MultiplyBf16(projected, Transpose(projector), hidden, pool);
+  if (layout.uses_anchors) AddAnchors(boundary + 1, tokens, 1, hidden, pool);
+}
+
+std::vector<float> LanguageModel::ComputeNextLogits(std::span<const int32_t> tokens,
+                                                    ThreadPool& pool) const {
+  FARPIPE_CHECK(!tokens.empty());
+  const RunDefinition& definition = tensors_.definition;
+  tokens = tokens.last(std::min<size_t>(tokens.size(), definition.training.sequence_length));
+  const std::vector<uint32_t> inputs(tokens.begin(), tokens.end());
+  Matrix<float> hidden(inputs.size(), definition.model.hidden_size);
+  for (Stage stage; stage.value() < definition.GetStageCount(); ++stage) {
+    if (stage > Stage(0)) CrossBoundary(stage - 1, inputs, hidden.view(), pool);
+    stages_[stage.value()].RunLayers({inputs.size(), inputs}, hidden.view(), pool);
+  }
+  std::vector<float> logits(definition.model.vocab_size);
+  stages_.back().ComputeLogits(hidden.view().SliceRows(inputs.size() - 1, 1),
+                               {logits.data(), 1, logits.size()}, pool);
+  return logits;
+}
+
+void GenerateText(const LanguageModel& model, const Tokenizer& tokenizer, std::string_view prompt,
+                  const SamplingOptions& options, ThreadPool& pool,
+                  FunctionRef<void(std::string_view)> emit_text) {
+  if (tokenizer.GetVocabSize() > model.GetVocabSize()) {
+    throw Error("the tokenizer has {} tokens, but model.vocab_size is {}", tokenizer.GetVocabSize(),
+                model.GetVocabSize());
+  }
+  // In training, each document follows the token that ends the one before.
+  const int32_t end_id = tokenizer.GetEndOfDocumentId();
+  std::vector<int32_t> tokens = tokenizer.Encode(prompt);
+  if (end_id >= 0) tokens.insert(tokens.begin(), end_id);
+  if (tokens.empty())
+    throw Error("the prompt is empty, and the tokenizer has no end-of-text token");
+
+  size_t emitted_size = 0;
+  for (int count = 0; count < options.max_token_count; ++count) {
+    // A character that is split over byte tokens decodes as U+FFFD until it is complete.
+    if (const std::string text = tokenizer.Decode(tokens); !text.ends_with("\uFFFD")) {
+      emit_text(std::string_view(text).substr(std::exchange(emitted_size, text.size())));
+    }
+    std::vector<float> logits = model.ComputeNextLogits(tokens, pool);
+    logits.resize(tokenizer.GetVocabSize());
+    const int32_t token = SampleToken(logits, options, tokens.size());
+    if (token == end_id) break;
+    tokens.push_back(token);
+  }
+  emit_text(tokenizer.Decode(tokens).substr(emitted_size));
+}
+
+}  // namespace farpipe

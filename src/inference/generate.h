@@ -1,0 +1,49 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <span>
+#include <vector>
+
+#include "data/tokenizer.h"
+#include "inference/model_tensors.h"
+#include "model/stage_model.h"
+
+namespace farpipe {
+
+// A whole model for inference. Compressed boundaries project but do not quantize, as in the export.
+class LanguageModel {
+ public:
+  LanguageModel(ModelTensors tensors, ThreadPool& pool);
+
+  int GetVocabSize() const { return tensors_.definition.model.vocab_size; }
+
+  // The logits of the token after `tokens`, of which the last training.sequence_length are used.
+  // No keys or values are cached, so the time grows with that length.
+  std::vector<float> ComputeNextLogits(std::span<const int32_t> tokens, ThreadPool& pool) const;
+
+ private:
+  ConstMatrixView<float> GetMatrix(const std::string& name) const;
+  void AddAnchors(Stage stage, std::span<const uint32_t> tokens, float sign,
+                  MatrixView<float> hidden, ThreadPool& pool) const;
+  void CrossBoundary(Stage boundary, std::span<const uint32_t> tokens, MatrixView<float> hidden,
+                     ThreadPool& pool) const;
+
+  ModelTensors tensors_;
+  std::deque<StageModel> stages_;
+};
+
+struct SamplingOptions {
+  int max_token_count = 200;
+  double temperature = 0.8;  // 0 takes the most likely token.
+  int top_k = 50;            // 0 keeps every token.
+  uint64_t seed = 1;
+};
+
+// Passes the prompt and then its continuation to `emit_text`, in pieces of whole characters, until
+// the document ends or the token limit is reached. The text does not depend on `pool`.
+void GenerateText(const LanguageModel& model, const Tokenizer& tokenizer, std::string_view prompt,
+                  const SamplingOptions& options, ThreadPool& pool,
+                  FunctionRef<void(std::string_view)> emit_text);
+
+}  // namespace farpipe

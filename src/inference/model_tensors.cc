@@ -1,0 +1,57 @@
+#include "inference/model_tensors.h"
+
+#include "stage/initial_weights.h"
+#include "stage/stage_state.h"
+
+namespace farpipe {
+namespace {
+
+void AddStageTensors(const StageEngine& engine, const StatePtr& state, ModelTensors& model) {
+  const StageContext& context = engine.context();
+  const auto add_weight = [&](const std::string& name, std::vector<size_t> shape,
+                              std::shared_ptr<const void> owner, std::span<const float> values) {
+    model.weights[name] = {"F32", std::move(shape), {std::move(owner), AsBytes(values)}};
+  };
+  const std::vector<TensorSpec> specs = ListTensors(context.shape);
+  for (size_t index = 0; index < context.parameters.size(); ++index) {
+    const Parameter& parameter = context.parameters[index];
+    std::vector<size_t> shape = {parameter.row_count, parameter.column_count};
+    if (index < specs.size() && specs[index].role == TensorRole::kGain) shape = {shape[1]};
+    add_weight(parameter.name, shape, state,
+               parameter.GetSlot(state->bytes.span(), Slot::kWeights));
+  }
+  if (context.anchors) {
+    const ConstMatrixView<float> view = context.anchors->GetExpansion();
+    const auto expansion =
+        std::make_shared<const std::vector<float>>(view.data, view.GetRow(view.row_count));
+    add_weight(GetAnchorExpansionName(context.stage), {view.row_count, view.column_count},
+               expansion, *expansion);
+  }
+  if (context.output_codec && context.output_codec->layout().IsCompressed()) {
+    // The version that validation uses.
+    const CodecPtr codec = GetCodecVersion(
+        *state->codec_state, state->info.step + 1 + model.definition.training.update_delay);
+    const auto rank = static_cast<size_t>(context.output_codec->layout().rank);
+    add_weight(GetProjectorName(context.stage), {context.shape.hidden_size, rank}, codec,
+               GetProjector(*codec));
+    const ByteSpan codec_state = GetCodecStateBytes(*state->codec_state);
+    model.codec_states[GetCodecStateName(context.stage)] = {
+        "U8", {codec_state.size()}, {state, codec_state}};
+  }
+}
+
+}  // namespace
+
+ModelTensors CollectModelTensors(const CommittedStep& step) {
+  const auto definition = std::make_shared<const RunDefinition>(step.definition);
+  ModelTensors model{*definition,
+                     ResolveCompression(definition->compression, definition->GetPipelineShape())};
+  ThreadPool pool;
+  for (Stage stage; stage.value() < definition->GetStageCount(); ++stage) {
+    const StageEngine engine(definition, step.run_id, stage, nullptr);
+    AddStageTensors(engine, engine.DecodeState(step.state_bytes.at(stage.value()), pool), model);
+  }
+  return model;
+}
+
+}  // namespace farpipe

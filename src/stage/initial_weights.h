@@ -1,0 +1,43 @@
+#pragma once
+
+#include <filesystem>
+#include <span>
+#include <string>
+
+#include "base/digest.h"
+#include "stage/run_definition.h"
+#include "stage/safetensors.h"
+
+namespace farpipe {
+
+// The names of a compressed model's tensors, beside those of LlamaForCausalLM.
+std::string GetAnchorTableName(Stage stage);
+std::string GetAnchorExpansionName(Stage stage);
+std::string GetProjectorName(Stage boundary);
+// The codec's whole state as bytes, from which a new run takes the projector.
+std::string GetCodecStateName(Stage boundary);
+
+// The weights that a run starts from: the output of `farpipe export`, or any Llama safetensors.
+class InitialWeights {
+ public:
+  // Maps a safetensors file, or all of those in a directory. Throws Error, naming the tensor or
+  // the setting, unless they describe the model of `definition`.
+  InitialWeights(const std::filesystem::path& path, const RunDefinition& definition);
+
+  // Covers the tensors' names, types and values, but not their division into files.
+  const Digest& digest() const { return digest_; }
+
+  // Returns false, with `values` unchanged, if no tensor has this name and size. That happens only
+  // for anchor tables. Throws Error if a value is non-finite.
+  bool ReadTensor(const std::string& name, std::span<float> values) const;
+  // Empty if the weights have no projector of this rank at `boundary`.
+  ByteSpan GetCodecState(Stage boundary, int rank) const;
+
+ private:
+  void AdaptModelTensors(const RunDefinition& definition);
+
+  TensorMap tensors_;
+  Digest digest_;
+};
+
+}  // namespace farpipe

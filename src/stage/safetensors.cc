@@ -1,0 +1,103 @@
+#include "stage/safetensors.h"
+
+#include <cmath>
+#include <cstring>
+#include <limits>
+#include <nlohmann/json.hpp>
+
+#include "base/text_file.h"
+#include "kernels/bf16.h"
+#include "kernels/matrix.h"
+
+namespace farpipe {
+namespace {
+
+// A file is this length, a JSON header, and the tensors' bytes.
+using HeaderSize = uint64_t;
+constexpr HeaderSize kMaxHeaderBytes = 100'000'000;  // The format's own limit.
+constexpr const char* kMetadataKey = "__metadata__";
+
+float ConvertHalfToFloat(uint16_t bits) {
+  const int exponent = bits >> 10 & 0x1f;
+  const int fraction = bits & 0x3ff;
+  if (exponent == 0x1f) return std::numeric_limits<float>::quiet_NaN();
+  const float magnitude = std::ldexp(static_cast<float>(exponent > 0 ? 0x400 + fraction : fraction),
+                                     std::max(exponent, 1) - 25);
+  return (bits & 0x8000) != 0 ? -magnitude : magnitude;
+}
+
+template <typename Element, typename Convert>
+void ConvertElements(ByteSpan bytes, std::span<float> values, const Convert& convert) {
+  if (bytes.size() != values.size() * sizeof(Element)) {
+    throw Error("expected {} bytes, but found {}", values.size() * sizeof(Element), bytes.size());
+  }
+  for (size_t index = 0; index < values.size(); ++index) {
+    Element element;
+    std::memcpy(&element, &bytes[index * sizeof(Element)], sizeof(Element));
+    values[index] = convert(element);
+  }
+}
+
+}  // namespace
+
+TensorMap ParseSafetensors(const SharedBytes& file) {
+  HeaderSize header_size = std::numeric_limits<HeaderSize>::max();
+  if (file.size() >= sizeof(header_size)) {
+    std::memcpy(&header_size, file.span().data(), sizeof(header_size));
+  }
+  if (header_size > kMaxHeaderBytes || header_size > file.size() - sizeof(header_size)) {
+    throw Error("it is truncated, or is not a safetensors file");
+  }
+  const size_t data_offset = sizeof(header_size) + header_size;
+  TensorMap tensors;
+  try {
+    const auto header =
+        nlohmann::json::parse(AsText(file.span().subspan(sizeof(header_size), header_size)));
+    for (const auto& entry : header.items()) {
+      if (entry.key() == kMetadataKey) continue;
+      const std::array<size_t, 2> range = entry.value().at("data_offsets");
+      if (range[0] > range[1] || range[1] > file.size() - data_offset) {
+        throw Error("it is truncated: tensor {} lies outside the file", entry.key());
+      }
+      tensors[entry.key()] = {entry.value().at("dtype"), entry.value().at("shape"),
+                              file.GetSlice(data_offset + range[0], range[1] - range[0])};
+    }
+  } catch (const nlohmann::json::exception& error) {
+    throw Error("its safetensors header is malformed: {}", error.what());
+  }
+  return tensors;
+}
+
+void WriteSafetensors(const std::filesystem::path& path, const TensorMap& tensors) {
+  nlohmann::json header = {{kMetadataKey, {{"format", "pt"}}}};
+  std::vector<std::string_view> parts(2);
+  size_t offset = 0;
+  for (const auto& [name, tensor] : tensors) {
+    header[name] = {{"dtype", tensor.dtype},
+                    {"shape", tensor.shape},
+                    {"data_offsets", {offset, offset + tensor.bytes.size()}}};
+    offset += tensor.bytes.size();
+    parts.push_back(AsText(tensor.bytes.span()));
+  }
+  std::string header_text = header.dump();
+  header_text.resize(RoundUp(header_text.size(), sizeof(HeaderSize)), ' ');
+  const HeaderSize header_size = header_text.size();
+  parts[0] = AsText(AsBytes(std::span(&header_size, 1)));
+  parts[1] = header_text;
+  WriteFileParts(path, parts);
+}
+
+void ReadFloats(const StoredTensor& tensor, std::span<float> values) {
+  const ByteSpan bytes = tensor.bytes.span();
+  if (tensor.dtype == "F32") {
+    ConvertElements<float>(bytes, values, [](float value) { return value; });
+  } else if (tensor.dtype == "BF16") {
+    ConvertElements<Bf16>(bytes, values, [](Bf16 value) { return ConvertToFloat(value); });
+  } else if (tensor.dtype == "F16") {
+    ConvertElements<uint16_t>(bytes, values, ConvertHalfToFloat);
+  } else {
+    throw Error("expected the type F32, BF16 or F16, but found {}", tensor.dtype);
+  }
+}
+
+}  // namespace farpipe
