@@ -48,9 +48,10 @@ size_t AssignSlotOffsets(std::vector<Parameter>& parameters, size_t offset, bool
   return offset;
 }
 
-void AddTerms(const std::vector<TermShape>& terms, int gradient_bits, SumLayout& layout) {
+void AddTerms(const std::string& prefix, const std::vector<TermShape>& terms, int gradient_bits,
+              SumLayout& layout) {
   for (const TermShape& term : terms) {
-    layout.AddTensor(term.name, term.row_count, term.column_count,
+    layout.AddTensor(prefix + term.name, term.row_count, term.column_count,
                      std::max(kMinTermBits, gradient_bits));
   }
 }
@@ -100,9 +101,13 @@ StageContext::StageContext(std::shared_ptr<const RunDefinition> run_definition, 
   for (const Parameter& parameter : parameters) {
     layout.AddTensor(parameter.name, parameter.row_count, parameter.column_count, gradient_bits);
   }
-  if (output_codec) AddTerms(output_codec->ListOwnerTerms(), gradient_bits, layout);
+  if (output_codec)
+    AddTerms(fmt::format("boundaries.{}.owner.", stage), output_codec->ListOwnerTerms(),
+             gradient_bits, layout);
   first_receiver_term = layout.tensors().size();
-  if (input_codec) AddTerms(input_codec->ListReceiverTerms(), gradient_bits, layout);
+  if (input_codec)
+    AddTerms(fmt::format("boundaries.{}.receiver.", stage - 1), input_codec->ListReceiverTerms(),
+             gradient_bits, layout);
   sum_layout = std::make_shared<const SumLayout>(std::move(layout));
 }
 

@@ -14,27 +14,6 @@ namespace {
 
 using Overrides = std::vector<std::string>;
 
-// One microbatch's forward and backward passes through every stage, from the given states.
-std::vector<std::shared_ptr<Activations>> RunPasses(const std::vector<StageEngine>& engines,
-                                                    const std::vector<StatePtr>& states, Step step,
-                                                    Microbatch microbatch, ThreadPool& pool) {
-  std::vector<std::shared_ptr<Activations>> activations;
-  StageInput input;
-  for (size_t stage = 0; stage < engines.size(); ++stage) {
-    if (stage > 0) {
-      input.codec = engines[stage].DecodeCodec(step, GetCodecBytes(states[stage - 1], step));
-    }
-    const ForwardResult result =
-        engines[stage].RunForward(states[stage], step, microbatch, input, pool);
-    activations.push_back(result.activations);
-    input.message = result.message;
-  }
-  for (size_t stage = engines.size(); stage-- > 0;) {
-    input.message = engines[stage].RunBackward(*activations[stage], input.message, pool);
-  }
-  return activations;
-}
-
 std::vector<SharedBytes> GetAllStateBytes(const LocalPipeline& pipeline) {
   std::vector<SharedBytes> bytes;
   for (const StatePtr& state : pipeline.states()) bytes.push_back(GetStateBytes(state));

@@ -5,6 +5,7 @@
 
 #include "base/random.h"
 #include "stage/run_inputs.h"
+#include "stage/stage_engine.h"
 
 namespace farpipe {
 
@@ -54,6 +55,28 @@ inline RunInputs CreateTinyRun(const std::vector<std::string>& overrides = {}) {
                          Dataset::CreateFromTokens(GenerateLearnableTokens(20000, vocab_size, 1),
                                                    GenerateLearnableTokens(2000, vocab_size, 2),
                                                    GetSamplingSettings(definition)));
+}
+
+// One microbatch's forward and backward passes through every stage, from the given states.
+inline std::vector<std::shared_ptr<Activations>> RunPasses(const std::vector<StageEngine>& engines,
+                                                           const std::vector<StatePtr>& states,
+                                                           Step step, Microbatch microbatch,
+                                                           ThreadPool& pool) {
+  std::vector<std::shared_ptr<Activations>> activations;
+  StageInput input;
+  for (size_t stage = 0; stage < engines.size(); ++stage) {
+    if (stage > 0) {
+      input.codec = engines[stage].DecodeCodec(step, GetCodecBytes(states[stage - 1], step));
+    }
+    const ForwardResult result =
+        engines[stage].RunForward(states[stage], step, microbatch, input, pool);
+    activations.push_back(result.activations);
+    input.message = result.message;
+  }
+  for (size_t stage = engines.size(); stage-- > 0;) {
+    input.message = engines[stage].RunBackward(*activations[stage], input.message, pool);
+  }
+  return activations;
 }
 
 }  // namespace farpipe

@@ -1,0 +1,104 @@
+"""evaluate, generate and export, and new runs that start from an export."""
+
+import shutil
+
+import pytest
+
+from cluster_run import check_success, read_tree, run_farpipe
+from trained_run import (UNCOMPRESSED, evaluate_model, export_model, prepare_corpus, run_training,
+                         train_model)
+
+FROZEN = {"optimizer.learning_rate": 0, "compression.anchor_learning_rate": 0, "training.steps": 1}
+
+
+@pytest.fixture(scope="module")
+def directory(tmp_path_factory):
+    path = tmp_path_factory.mktemp("inference")
+    prepare_corpus(path)
+    return path
+
+
+@pytest.fixture(scope="module")
+def commits(directory):
+    return train_model(directory, "main", {"training.update_delay": 1})
+
+
+@pytest.fixture(scope="module")
+def snapshot_export(directory, commits):
+    return export_model(directory / "main", directory / "snapshot", "--step", 30)
+
+
+def check_error(result, expected_text):
+    assert result.returncode == 1
+    assert expected_text in result.stderr
+
+
+def test_evaluate_reproduces_the_committed_validation_loss(directory, commits):
+    for step, arguments in [(40, []), (25, ["--step", 25])]:
+        result = evaluate_model(directory / "main", *arguments)
+        commit = commits[step - 1]
+        assert (result["digest"], result["loss"]) == (commit["digest"], commit["validation_loss"])
+    result = evaluate_model(directory / "main/state", "--data", directory / "sample.bin")
+    assert result["loss"] == commits[-1]["validation_loss"]
+
+
+def test_errors_name_what_is_available(directory, commits):
+    check_error(run_farpipe("evaluate", directory / "main", "--step", 3), "[25, 30, 35, 39, 40]")
+    check_error(run_farpipe("evaluate", directory / "main/state"), "--data")
+    check_error(run_farpipe("generate", directory / "main/state"), "--tokenizer")
+    check_error(run_farpipe("evaluate", directory / "corpus"), "neither the output directory")
+
+
+def test_damaged_checkpoint_is_taken_from_another_copy(directory, commits, tmp_path):
+    copy = shutil.copytree(directory / "main", tmp_path / "copy")
+    path = min(copy.glob("state/checkpoints/*40-*"))
+    path.write_bytes(path.read_bytes()[:-8] + b"damaged!")
+    assert evaluate_model(copy, directory / "main")["step"] == 40
+    assert evaluate_model(copy)["step"] == 39
+    check_error(run_farpipe("evaluate", copy, "--step", 40), "no intact checkpoint of stage 0")
+
+
+def test_generate_depends_only_on_its_arguments(directory, commits):
+    prompt = "// \u4f60\u597d {} %s"
+
+    def generate(*arguments):
+        return check_success(run_farpipe("generate", directory / "main", "--prompt", prompt,
+                                         "--max-tokens", 50, *arguments)).stdout
+
+    text = generate("--threads", 1)
+    assert text.startswith(prompt) and len(text) > len(prompt) + 1
+    assert generate("--threads", 3) == text
+    assert generate("--seed", 2) != text
+    assert generate("--top-k", 1) == generate("--temperature", 0)
+
+
+def test_export_never_overwrites(directory, snapshot_export):
+    files = read_tree(snapshot_export)
+    check_error(run_farpipe("export", directory / "main", "--output", snapshot_export), "exists")
+    assert read_tree(snapshot_export) == files
+
+
+def test_new_run_starts_from_a_retained_commit(directory, commits, snapshot_export):
+    settings = {"data.initial_weights": "snapshot", "training.seed": 5, **FROZEN}
+    loss = train_model(directory, "continued", settings)[0]["validation_loss"]
+    assert loss == pytest.approx(commits[29]["validation_loss"], rel=0.01)
+
+    export_model(directory / "main", directory / "final")
+    check_error(run_training(directory, "continued", {**settings, "data.initial_weights": "final"}),
+                "initial_weights")
+    train_model(directory, "resplit", {**settings, **UNCOMPRESSED, "model.layers_per_stage": [3]})
+
+
+@pytest.mark.parametrize("settings, expected_text", [
+    ({"model.intermediate_size": 48}, "gate_proj.weight has shape [40, 32]"),
+    ({"model.layers_per_stage": [2, 2]}, "model.layers.3.input_layernorm.weight is missing"),
+    ({"model.layers_per_stage": [1, 1]}, "model.layers.2.input_layernorm.weight is not part"),
+    ({"model.num_attention_heads": 4}, "num_attention_heads = 2"),
+    ({"data.initial_weights": "sample.bin"}, "not a safetensors file"),
+    ({"data.initial_weights": "main"}, "farpipe export"),
+])
+def test_mismatched_initial_weights_are_refused(directory, snapshot_export, settings,
+                                                expected_text):
+    check_error(run_training(directory, "refused", {"data.initial_weights": "snapshot", **settings}),
+                expected_text)
+    assert not (directory / "refused").exists()

@@ -1,0 +1,49 @@
+"""Small runs on real text, for the tests of evaluate, generate and export."""
+
+import json
+import struct
+
+from cluster_run import (DEFAULT_SETTINGS, REPOSITORY, check_success, read_json_lines, run_farpipe,
+                         write_shard, write_toml)
+
+VOCAB_SIZE = 400
+SEQUENCE_LENGTH = 32
+SEQUENCE_COUNT = 8
+UNCOMPRESSED = {"compression.ratio": 1, "compression.rank": 0, "compression.bits": 0}
+PROJECTED = {"compression.quantizer": "bf16", "compression.bits": 16}
+
+
+def prepare_corpus(directory):
+    """Also writes sample.bin, all of which SEQUENCE_COUNT validation microbatches read."""
+    check_success(run_farpipe("prepare", *sorted(REPOSITORY.glob("src/stage/*.h")), "--vocab-size",
+                              VOCAB_SIZE, "--output", directory / "corpus", "--threads", 1))
+    shard = min(directory.glob("corpus/train_*.bin")).read_bytes()
+    tokens = struct.unpack_from(f"<{SEQUENCE_COUNT * SEQUENCE_LENGTH + 1}H", shard, 1024)
+    write_shard(directory / "sample.bin", tokens)
+    return [tokens[first:first + SEQUENCE_LENGTH + 1]
+            for first in range(0, len(tokens) - 1, SEQUENCE_LENGTH)]
+
+
+def run_training(directory, name, settings):
+    """Trains into `directory / name`, on the corpus of prepare_corpus."""
+    write_toml(directory / f"{name}.toml", {
+        **DEFAULT_SETTINGS, "model.vocab_size": VOCAB_SIZE, "data.train": "corpus/train_*.bin",
+        "data.validation": "sample.bin", "training.sequence_length": SEQUENCE_LENGTH,
+        "training.validation_microbatches": SEQUENCE_COUNT, "training.validate_every": 5,
+        "training.steps": 40, **settings})
+    return run_farpipe("train", directory / f"{name}.toml", "--output", directory / name,
+                       "--threads", 1)
+
+
+def train_model(directory, name, settings):
+    check_success(run_training(directory, name, settings))
+    return read_json_lines(directory / name / "commits.jsonl")
+
+
+def evaluate_model(*arguments):
+    return json.loads(check_success(run_farpipe("evaluate", *arguments, "--threads", 2)).stdout)
+
+
+def export_model(source, output_directory, *arguments):
+    check_success(run_farpipe("export", source, "--output", output_directory, *arguments))
+    return output_directory

@@ -1,0 +1,41 @@
+"""Uses the transformers library as a user would. Reads a request from stdin; both are JSON."""
+
+import json
+import sys
+
+import torch
+import transformers
+
+
+def create_llama(directory, config, dtype):
+    torch.manual_seed(1)
+    model = transformers.LlamaForCausalLM(transformers.LlamaConfig(**config))
+    model.to(getattr(torch, dtype)).save_pretrained(directory, max_shard_size="40KB")
+
+
+def describe_model(directory, sequences, prompt=None):
+    model, loading_info = transformers.AutoModelForCausalLM.from_pretrained(
+        directory, trust_remote_code=True, output_loading_info=True, dtype=torch.float32)
+    assert not any(loading_info.values()), loading_info
+    tokens = torch.tensor(sequences)
+    result = {"class": type(model).__name__, "loss": model(tokens, labels=tokens).loss.item()}
+    if prompt is not None:
+        tokenizer = transformers.AutoTokenizer.from_pretrained(directory, trust_remote_code=True)
+        result["decoded"] = tokenizer.decode(sequences[0])
+        result["encoded"] = tokenizer.encode(result["decoded"], add_special_tokens=False)
+        inputs = tokenizer(prompt, return_tensors="pt")
+        output = model.generate(**inputs, max_new_tokens=4, do_sample=False)
+        result["generated"] = tokenizer.decode(output[0], skip_special_tokens=True)
+    return result
+
+
+def main():
+    torch.set_num_threads(1)
+    request = json.load(sys.stdin)
+    for arguments in request.get("create", []):
+        create_llama(**arguments)
+    json.dump([describe_model(**arguments) for arguments in request["describe"]], sys.stdout)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,180 @@
+"""The model, its boundaries and the optimizers in fp64 PyTorch, written from the documentation.
+
+It has no stages, microbatches or messages: autograd differentiates one loss over the whole step.
+"""
+
+import itertools
+import math
+
+import torch
+import torch.nn.functional as functional
+
+
+def normalize(settings, hidden, gain):
+    mean_square = hidden.square().mean(-1, keepdim=True)
+    return hidden * torch.rsqrt(mean_square + settings["model.rms_norm_eps"]) * gain
+
+
+def rotate(settings, heads):
+    length, size = heads.shape[-2:]
+    frequencies = settings["model.rope_theta"] ** (-torch.arange(0, size, 2).double() / size)
+    angles = torch.outer(torch.arange(length).double(), frequencies).repeat(1, 2)
+    first, second = heads.chunk(2, -1)
+    return heads * angles.cos() + torch.cat([-second, first], -1) * angles.sin()
+
+
+def run_layer(settings, weights, layer, hidden):
+    def get_weight(name):
+        return weights[f"model.layers.{layer}.{name}.weight"]
+
+    normalized = normalize(settings, hidden, get_weight("input_layernorm"))
+    query, key, value = (
+        (normalized @ get_weight(f"self_attn.{name}_proj").T)
+        .unflatten(-1, (settings["model.num_attention_heads"], -1)).transpose(1, 2)
+        for name in "qkv")
+    scores = rotate(settings, query) @ rotate(settings, key).mT / math.sqrt(query.shape[-1])
+    future = torch.ones(scores.shape[-2:], dtype=torch.bool).triu(1)
+    attended = scores.masked_fill(future, -math.inf).softmax(-1) @ value
+    hidden = hidden + attended.transpose(1, 2).flatten(2) @ get_weight("self_attn.o_proj").T
+
+    normalized = normalize(settings, hidden, get_weight("post_attention_layernorm"))
+    gate = functional.silu(normalized @ get_weight("mlp.gate_proj").T)
+    up = normalized @ get_weight("mlp.up_proj").T
+    return hidden + (gate * up) @ get_weight("mlp.down_proj").T
+
+
+def cross_boundary(weights, boundary, inputs, hidden):
+    def get_offsets(stage):
+        if f"anchors.{stage}.weight" not in weights:
+            return 0
+        return weights[f"anchors.{stage}.weight"][inputs] @ weights[f"anchors.{stage}.expansion"].T
+
+    projector = weights.get(f"projectors.{boundary}")
+    if projector is None:
+        return hidden
+    return (hidden - get_offsets(boundary)) @ projector @ projector.T + get_offsets(boundary + 1)
+
+
+def compute_loss_and_gradients(settings, weights, tokens):
+    """`tokens` is [sequences, sequence_length + 1]."""
+    weights = {name: value.clone().requires_grad_(not name.endswith("expansion"))
+               for name, value in weights.items()}
+    inputs = tokens[:, :-1]
+    hidden = weights["model.embed_tokens.weight"][inputs]
+    layers = itertools.count()
+    for stage, layer_count in enumerate(settings["model.layers_per_stage"]):
+        hidden = cross_boundary(weights, stage - 1, inputs, hidden)
+        for layer in itertools.islice(layers, layer_count):
+            hidden = run_layer(settings, weights, layer, hidden)
+    logits = normalize(settings, hidden, weights["model.norm.weight"]) @ weights["lm_head.weight"].T
+    loss = functional.cross_entropy(logits.flatten(0, 1), tokens[:, 1:].flatten())
+    loss.backward()
+    return loss.item(), {name: value.grad for name, value in weights.items() if value.requires_grad}
+
+
+def orthogonalize(matrix):
+    """Muon's Newton-Schulz iteration, applied to the singular values."""
+    left, values, right = torch.linalg.svd(matrix / matrix.norm(), full_matrices=False)
+    for _ in range(5):
+        values = 3.4445 * values - 4.7750 * values**3 + 2.0315 * values**5
+    return left * values @ right
+
+
+def project_to_tangent(projector, matrix):
+    product = projector.T @ matrix
+    return matrix - projector @ (product + product.T) / 2
+
+
+class ReferenceOptimizer:
+    def __init__(self, settings, weights):
+        self.settings = settings
+        self.weights = dict(weights)
+        self.step = 0
+        self.moments = {}
+        self.adam_optimizers = {}
+        self.last_updates = {}
+        self.last_gradients = {}
+
+    def get_stage(self, name):
+        layers_per_stage = self.settings["model.layers_per_stage"]
+        if name.startswith("anchors."):
+            return int(name.split(".")[1])
+        if name.startswith("model.layers."):
+            layer = int(name.split(".")[2])
+            return sum(layer >= end for end in itertools.accumulate(layers_per_stage))
+        return 0 if "embed_tokens" in name else len(layers_per_stage) - 1
+
+    def get_schedule_factor(self):
+        step_count = self.settings["training.steps"]
+        decay_steps = self.settings["optimizer.decay_fraction"] * step_count
+        decay = min(1, (step_count - self.step + 1) / decay_steps)
+        if self.settings["optimizer.decay"] == "cosine":
+            decay = (1 + math.cos(math.pi * (1 - decay))) / 2
+        final_scale = self.settings["optimizer.final_rate_scale"]
+        warmup = min(1, self.step / self.settings["optimizer.warmup_steps"])
+        return warmup * (final_scale + (1 - final_scale) * decay)
+
+    def get_peak_rate(self, name):
+        if name.startswith("anchors."):
+            return self.settings["compression.anchor_learning_rate"]
+        rate = self.settings["optimizer.learning_rate"]
+        for text, kind in [("embed_tokens", "embedding"), ("lm_head", "head"), ("norm", "gain")]:
+            if text in name and self.settings["optimizer.name"] == "muon":
+                return rate * self.settings[f"optimizer.{kind}_rate_scale"]
+        return rate
+
+    def compute_muon_update(self, name, gradient, rate, weight_decay):
+        momentum = self.settings["optimizer.momentum"]
+        self.moments[name] = momentum * self.moments.get(name, 0) + gradient
+        direction = orthogonalize(gradient + momentum * self.moments[name])
+        scale = math.sqrt(max(1, gradient.shape[0] / gradient.shape[1]))
+        return rate * (scale * direction + weight_decay * self.weights[name])
+
+    def compute_adamw_update(self, name, gradient, rate, weight_decay):
+        optimizer = self.adam_optimizers.setdefault(name, torch.optim.AdamW(
+            [gradient.clone()], eps=self.settings["optimizer.epsilon"], weight_decay=weight_decay,
+            betas=(self.settings["optimizer.beta1"], self.settings["optimizer.beta2"])))
+        group = optimizer.param_groups[0]
+        group["lr"] = rate
+        parameter = group["params"][0].copy_(self.weights[name])
+        parameter.grad = gradient
+        optimizer.step()
+        return self.weights[name] - parameter
+
+    def update_parameter(self, name, gradient):
+        is_hidden_matrix = name.endswith("_proj.weight")
+        uses_muon = is_hidden_matrix and self.settings["optimizer.name"] == "muon"
+        decays = is_hidden_matrix or name == "lm_head.weight"
+        update = (self.compute_muon_update if uses_muon else self.compute_adamw_update)(
+            name, gradient, self.get_peak_rate(name) * self.get_schedule_factor(),
+            self.settings["optimizer.weight_decay"] * decays)
+        correction = self.settings["training.update_delay"] * (
+            update - self.last_updates.get(name, 0))
+        self.last_updates[name] = update
+        self.weights[name] = self.weights[name] - update - correction
+
+    def update_projector(self, name, gradient):
+        projector = self.weights[name]
+        self.moments[name] = (0.9 * self.moments.get(name, 0)
+                              + project_to_tangent(projector, gradient))
+        rate = (self.settings["compression.projector_step"]
+                * self.settings["optimizer.learning_rate"] * self.get_schedule_factor())
+        direction = orthogonalize(project_to_tangent(projector, self.moments[name]))
+        factor, triangle = torch.linalg.qr(projector - rate * direction)
+        self.weights[name] = factor * triangle.diagonal().sign()
+
+    def apply_gradients(self, gradients):
+        self.step += 1
+        stage_count = len(self.settings["model.layers_per_stage"])
+        limit = self.settings["optimizer.clip_norm"] / math.sqrt(stage_count) or math.inf
+        for stage in range(stage_count):
+            names = [name for name in gradients
+                     if not name.startswith("projectors.") and self.get_stage(name) == stage]
+            norm = math.sqrt(sum(gradients[name].square().sum() for name in names))
+            for name in names:
+                self.update_parameter(name, gradients[name] * min(1, limit / norm))
+        # A projector follows the gradient of the step before.
+        for name, gradient in self.last_gradients.items():
+            if name.startswith("projectors."):
+                self.update_projector(name, gradient)
+        self.last_gradients = gradients

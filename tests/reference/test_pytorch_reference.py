@@ -1,0 +1,112 @@
+"""Compares losses, every gradient and the optimizer steps with reference_trainer.py."""
+
+import json
+import pathlib
+import subprocess
+
+import pytest
+import torch
+
+from cluster_run import BINARY, check_success
+from reference_trainer import ReferenceOptimizer, compute_loss_and_gradients
+
+UNCOMPRESSED = ["compression={ratio=1,rank=0,bits=0}"]
+# A lossy quantizer has no counterpart in the reference. The large step makes updates measurable.
+PROJECTED = ["compression={quantizer='bf16',rank=12,bits=16,projector_step=2}"]
+VARIANTS = {
+    "one_stage": [*UNCOMPRESSED, "model.layers_per_stage=[2]", "training.microbatches=1"],
+    "uneven_stages": [*UNCOMPRESSED, "model.layers_per_stage=[0,2,1,0]", "optimizer.clip_norm=0",
+                      "model.rope_theta=100", "training.microbatches=3"],
+    "adamw": [*UNCOMPRESSED, "optimizer={name='adamw',learning_rate=0.003,weight_decay=2}",
+              "optimizer={decay='cosine',decay_fraction=1,final_rate_scale=0.1}"],
+    "projected": [*PROJECTED, "optimizer={weight_decay=0.5,clip_norm=0.3}"],
+    "delayed": [*PROJECTED, "training.update_delay=1"],
+}
+
+
+def load_tensors(entries):
+    return {name: torch.tensor(entry["values"], dtype=torch.float64).view(entry["shape"])
+            for name, entry in entries.items()}
+
+
+def measure_relative_error(actual, expected):
+    return ((actual - expected).norm() / expected.norm()).item()
+
+
+class DumpedRun:
+    """Index n of `weights` is the state after step n; index n of the other lists is step n + 1."""
+
+    def __init__(self, overrides):
+        program = pathlib.Path(BINARY).with_name("dump_run")
+        command = [program, "training.steps=6", "optimizer.gradient_bits=15", *overrides]
+        dump = json.loads(check_success(
+            subprocess.run(command, capture_output=True, text=True)).stdout)
+        self.settings = {name: json.loads(value)
+                         for name, value in (line.split(" = ") for line in dump["settings"])}
+        steps = dump["steps"]
+        self.weights = [load_tensors(entry["weights"]) for entry in [dump, *steps]]
+        self.losses = [step["loss"] for step in steps]
+        row_size = self.settings["training.sequence_length"] + 1
+        self.tokens = [torch.tensor(step["tokens"]).view(-1, row_size) for step in steps]
+        self.gradients = [self.collect_gradients(load_tensors(step["gradients"])) for step in steps]
+
+    def collect_gradients(self, sums):
+        """A projector's gradient is the total of its two stages' terms."""
+        gradients = {}
+        for name, weight in self.weights[0].items():
+            if name.startswith("projectors."):
+                prefix = name.replace("projectors", "boundaries")
+                gradients[name] = (sums[f"{prefix}.owner.projector"]
+                                   + sums[f"{prefix}.receiver.projector"])
+            elif not name.endswith("expansion"):
+                gradients[name] = sums[name].view_as(weight)
+        return gradients
+
+    def get_weights_index(self, step_index):
+        return max(0, step_index - self.settings["training.update_delay"])
+
+
+@pytest.fixture(scope="module", params=VARIANTS)
+def dumped_run(request):
+    torch.set_num_threads(1)
+    return DumpedRun(VARIANTS[request.param])
+
+
+def test_loss_and_every_gradient(dumped_run):
+    for index, tokens in enumerate(dumped_run.tokens):
+        weights = dumped_run.weights[dumped_run.get_weights_index(index)]
+        loss, gradients = compute_loss_and_gradients(dumped_run.settings, weights, tokens)
+        assert dumped_run.losses[index] == pytest.approx(loss, rel=5e-4)
+        assert gradients.keys() == dumped_run.gradients[index].keys()
+        for name, expected in gradients.items():
+            error = measure_relative_error(dumped_run.gradients[index][name], expected)
+            assert error < 0.02, f"step {index + 1}, {name}"
+
+
+def test_optimizer_steps_from_the_same_gradients(dumped_run):
+    optimizer = ReferenceOptimizer(dumped_run.settings, dumped_run.weights[0])
+    for index, gradients in enumerate(dumped_run.gradients):
+        before, after = dumped_run.weights[index:index + 2]
+        optimizer.weights = dict(before)
+        optimizer.apply_gradients(gradients)
+        for name in gradients:
+            expected = optimizer.weights[name] - before[name]
+            if not expected.any():
+                assert torch.allclose(after[name], before[name], atol=1e-4, rtol=0), name
+                continue
+            # Newton-Schulz in bf16 amplifies rounding along the smallest singular values.
+            uses_muon = dumped_run.settings["optimizer.name"] == "muon" and "proj" in name
+            error = measure_relative_error(after[name] - before[name], expected)
+            assert error < (0.1 if uses_muon else 1e-3), f"step {index + 1}, {name}"
+
+
+def test_independent_training_has_the_same_losses(dumped_run):
+    optimizer = ReferenceOptimizer(dumped_run.settings, dumped_run.weights[0])
+    history = []
+    for index, tokens in enumerate(dumped_run.tokens):
+        history.append(dict(optimizer.weights))
+        loss, gradients = compute_loss_and_gradients(
+            dumped_run.settings, history[dumped_run.get_weights_index(index)], tokens)
+        assert dumped_run.losses[index] == pytest.approx(loss, rel=3e-3), f"step {index + 1}"
+        optimizer.apply_gradients(gradients)
+    assert dumped_run.losses[-1] < 0.98 * dumped_run.losses[0]
