@@ -89,7 +89,7 @@ std::string EscapeGlob(const std::string& text) {
 }
 
 void ResolvePaths(Config& config, const std::filesystem::path& base_directory) {
-  const std::filesystem::path base = std::filesystem::absolute(base_directory / ".").parent_path();
+  const std::filesystem::path base = std::filesystem::weakly_canonical(base_directory);
   if (!config.data.initial_weights.empty()) {
     config.data.initial_weights = base / config.data.initial_weights;
   }

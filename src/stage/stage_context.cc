@@ -58,10 +58,6 @@ void AddTerms(const std::string& prefix, const std::vector<TermShape>& terms, in
 
 }  // namespace
 
-std::string GetAnchorTableName(Stage stage) {
-  return fmt::format("model.anchors.{}.weight", stage);
-}
-
 StageContext::StageContext(std::shared_ptr<const RunDefinition> run_definition, Digest run_id,
                            Stage stage)
     : definition(std::move(run_definition)),

@@ -7,7 +7,7 @@
 namespace farpipe {
 namespace {
 
-const std::filesystem::path kSourceDirectory = FARPIPE_SOURCE_DIR;
+const std::filesystem::path kSourceDirectory = std::filesystem::canonical(FARPIPE_SOURCE_DIR);
 const std::filesystem::path kFenmarkPath = kSourceDirectory / "configs/fenmark.toml";
 
 Digest GetFenmarkDigest(const std::vector<std::string>& overrides) {

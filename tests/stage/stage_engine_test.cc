@@ -32,7 +32,7 @@ INSTANTIATE_TEST_SUITE_P(
                       Overrides{"compression={ratio=1,rank=0,bits=0}", "optimizer.name=adamw",
                                 "optimizer.learning_rate=0.005", "optimizer.weight_decay=0.1"},
                       Overrides{"model.layers_per_stage=[2]", "training.microbatches=1"},
-                      Overrides{"model.layers_per_stage=[0,2,0]", "compression.quantizer=rvq",
+                      Overrides{"model.layers_per_stage=[0,2,0]", "compression.quantizer=scalar",
                                 "compression.bits=4"}));
 
 TEST_P(RunVariantTest, DigestsDependOnNeitherThreadsNorInstructionSet) {
