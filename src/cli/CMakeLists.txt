@@ -4,4 +4,4 @@ set_target_properties(farpipe PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINA
 target_compile_definitions(farpipe PRIVATE FARPIPE_VERSION="${PROJECT_VERSION}")
 target_link_libraries(farpipe PRIVATE farpipe_audit farpipe_data farpipe_inference farpipe_trainer)
 target_link_libraries(farpipe PRIVATE farpipe_launcher)
-target_link_libraries(farpipe PRIVATE farpipe_monitor)
+target_link_libraries(farpipe PRIVATE farpipe_worker)

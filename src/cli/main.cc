@@ -14,6 +14,7 @@ int main(int argc, char** argv) {
     farpipe::AddPrepareCommand(app);
     farpipe::AddTrainCommand(app);
     farpipe::AddLaunchCommand(app);
+    farpipe::AddWorkerCommand(app);
     farpipe::AddStatusCommand(app);
     farpipe::AddStopCommand(app);
     farpipe::AddThrottleCommand(app);

@@ -1,0 +1,68 @@
+#include <CLI/CLI.hpp>
+#include <memory>
+
+#include "cli/commands.h"
+#include "cli/config_options.h"
+#include "worker/worker.h"
+
+namespace farpipe {
+namespace {
+
+void AddNetworkOptions(CLI::App& command, WorkerOptions& options) {
+  const auto add_address = [&](const char* name, auto& value, const char* description) {
+    return command.add_option(name, value, description)->type_name("ADDR");
+  };
+  add_address("--listen", options.listen_address, "HOST:PORT to listen on")->required();
+  add_address("--advertise", options.advertised_address,
+              "HOST:PORT that other workers dial; by default that of --listen, with this "
+              "machine's name in place of 0.0.0.0");
+  add_address("--join", options.join_addresses,
+              "Other workers of the run, separated by commas; one that is up is enough")
+      ->delimiter(',')
+      ->allow_extra_args(false);
+  command.add_option("--secret-file", options.secret_file, "The same file on every worker")
+      ->type_name("FILE")
+      ->required();
+  add_address("--proxy", options.proxy_address, "Dials through this HTTP CONNECT proxy");
+  add_address("--no-proxy", options.no_proxy_addresses, "Dials these addresses directly")
+      ->delimiter(',')
+      ->allow_extra_args(false);
+}
+
+}  // namespace
+
+void AddWorkerCommand(CLI::App& app) {
+  CLI::App& command = *app.add_subcommand("worker", "Runs one replica of one stage");
+  command.footer(
+      "Running the same command again rejoins the run. Exit status: 0 when the run is finished, 3\n"
+      "after `farpipe stop`, 1 after an error. See docs/deployment.md.\n\n"
+      "Example:\n"
+      "  farpipe worker run.toml --name s3a --stage 3 --site central --state-dir state \\\n"
+      "    --listen 0.0.0.0:7400 --advertise 203.0.113.7:7400 --join 198.51.100.1:7400 \\\n"
+      "    --secret-file secret");
+  const auto config_options = std::make_shared<ConfigOptions>();
+  const auto options = std::make_shared<WorkerOptions>();
+  AddConfigOptions(command, *config_options);
+  command.add_option("--name", options->name, "Unique in the run")->required();
+  command.add_option("--stage", options->stage, "The stage to serve, from 0")->required();
+  command.add_option("--site", options->site, "Shared by the workers of one fast network")
+      ->required();
+  command.add_option("--state-dir", options->state_directory, "Holds checkpoints and logs")
+      ->type_name("DIR")
+      ->required();
+  AddNetworkOptions(command, *options);
+  command.add_option("--trace", options->trace_path, "Writes tasks and transfers, for Perfetto")
+      ->type_name("FILE");
+  command
+      .add_option("--report-fd", options->report_descriptor,
+                  "Reports commits to this descriptor instead of commits.jsonl; used by `launch`")
+      ->type_name("N");
+  command.callback([config_options, options] {
+    options->config = config_options->Load();
+    options->thread_count = config_options->thread_count;
+    std::erase(options->join_addresses, "");
+    RunWorker(*options);
+  });
+}
+
+}  // namespace farpipe
