@@ -1,0 +1,133 @@
+// The three passes of one stage, and the attention kernels alone. FLOPs count only what the model
+// requires: half of the score matrix, and no recomputation.
+
+#include <benchmark/benchmark.h>
+
+#include <chrono>
+
+#include "kernels/attention.h"
+#include "model/random_stage.h"
+#include "model/stage_model.h"
+#include "report_flops.h"
+
+namespace farpipe {
+namespace {
+
+constexpr StageShape kSmallModel{.vocab_size = 4096,
+                                 .hidden_size = 512,
+                                 .intermediate_size = 640,
+                                 .head_count = 8,
+                                 .sequence_length = 2048};
+constexpr StageShape kLargeModel{.vocab_size = 32000,
+                                 .hidden_size = 2048,
+                                 .intermediate_size = 5632,
+                                 .head_count = 16,
+                                 .sequence_length = 2048};
+constexpr StageShape kTinyModel{.vocab_size = 16,
+                                .hidden_size = 8,
+                                .intermediate_size = 8,
+                                .head_count = 2,
+                                .sequence_length = 3};
+
+StageShape SelectBlock(StageShape shape) {
+  shape.layer_count = 1;
+  return shape;
+}
+
+StageShape SelectHead(StageShape shape) {
+  shape.has_head = true;
+  return shape;
+}
+
+double CountAttentionForwardFlops(size_t length, size_t width) {
+  return 2 * static_cast<double>(length * length * width);
+}
+
+double CountTrainingFlops(const StageShape& shape) {
+  double flops =
+      CountAttentionForwardFlops(shape.sequence_length, shape.layer_count * shape.hidden_size);
+  for (const TensorSpec& tensor : ListTensors(shape)) {
+    if (tensor.role == TensorRole::kGain) continue;
+    flops +=
+        2 * static_cast<double>(shape.sequence_length * tensor.row_count * tensor.column_count);
+  }
+  return 3 * flops;
+}
+
+void RunStage(benchmark::State& state, const StageShape& shape) {
+  ThreadPool pool(static_cast<int>(state.range(0)));
+  const RandomStage stage(shape, 1);
+  const StageModel model(shape, stage.parameters, pool);
+  Matrix<float> stream(stage.token_count, shape.hidden_size);
+  const auto run_passes = [&] {
+    double total_seconds = 0;
+    const auto time_pass = [&](const char* name, const auto& run_pass) {
+      const auto start = std::chrono::steady_clock::now();
+      run_pass();
+      const std::chrono::duration<double> elapsed = std::chrono::steady_clock::now() - start;
+      state.counters[name] = {state.counters[name] + elapsed.count(),
+                              benchmark::Counter::kAvgIterations};
+      total_seconds += elapsed.count();
+    };
+    ModelActivations activations;
+    CopyMatrix(stage.input.view(), stream.view());
+    time_pass("forward", [&] { model.RunForward(stage.batch, stream.view(), &activations, pool); });
+    CopyMatrix(stage.output_gradient.view(), stream.view());
+    time_pass("input_gradient",
+              [&] { model.RunInputGradient(activations, 1e-5F, stream.view(), pool); });
+    time_pass("weight_gradient", [&] {
+      model.RunWeightGradient(
+          activations, [](size_t, size_t, MatrixView<const float>) {}, pool);
+    });
+    return total_seconds;
+  };
+  run_passes();
+  state.counters.clear();
+  while (state.KeepRunning()) state.SetIterationTime(run_passes());
+  ReportFlops(state, CountTrainingFlops(shape));
+}
+
+void PrepareWeights(benchmark::State& state) {
+  const StageShape shape = SelectBlock(kSmallModel);
+  const RandomStage stage(shape, 1);
+  ThreadPool pool;
+  while (state.KeepRunning()) const StageModel model(shape, stage.parameters, pool);
+}
+
+void RunAttention(benchmark::State& state, bool is_backward) {
+  constexpr size_t kLength = 2048;
+  const size_t head_size = state.range(0);
+  const auto create_input = [&](uint64_t seed) {
+    return CreateRandomMatrix<Bf16>(kLength, head_size, seed, 0.5F);
+  };
+  const std::array operands = {create_input(0), create_input(1), create_input(2), create_input(3)};
+  const AttentionInputs inputs{operands[0].view(), operands[1].view(), operands[2].view()};
+  Matrix<Bf16> output(kLength, head_size);
+  Buffer<float> log_sums(kLength);
+  const ScopedFlushToZero flush_to_zero;
+  RunAttentionForward(inputs, output.view(), log_sums.span());
+  while (state.KeepRunning()) {
+    if (is_backward) {
+      RunAttentionBackward(inputs, output.view(), log_sums.span(), operands[3].view());
+    } else {
+      RunAttentionForward(inputs, output.view(), log_sums.span());
+    }
+  }
+  ReportFlops(state, (is_backward ? 2 : 1) * CountAttentionForwardFlops(kLength, head_size));
+}
+
+void UseOneAndFourThreads(benchmark::internal::Benchmark* benchmark) {
+  benchmark->ArgName("threads")->Arg(1)->Arg(4)->UseManualTime();
+}
+
+BENCHMARK_CAPTURE(RunStage, block_20m, SelectBlock(kSmallModel))->Apply(UseOneAndFourThreads);
+BENCHMARK_CAPTURE(RunStage, head_20m, SelectHead(kSmallModel))->Apply(UseOneAndFourThreads);
+BENCHMARK_CAPTURE(RunStage, block_1300m, SelectBlock(kLargeModel))->Apply(UseOneAndFourThreads);
+BENCHMARK_CAPTURE(RunStage, head_1300m, SelectHead(kLargeModel))->Apply(UseOneAndFourThreads);
+BENCHMARK_CAPTURE(RunStage, block_tiny, SelectBlock(kTinyModel))->Arg(1)->UseManualTime();
+BENCHMARK(PrepareWeights);
+BENCHMARK_CAPTURE(RunAttention, forward, false)->Arg(64)->Arg(128);
+BENCHMARK_CAPTURE(RunAttention, backward, true)->Arg(64)->Arg(128);
+
+}  // namespace
+}  // namespace farpipe
