@@ -41,13 +41,15 @@ void RunFarpipe(benchmark::State& state, Layout layout) {
   Problem problem(state, layout);
   ThreadPool pool;
   const PackedMatrix packed(problem.right, pool);
-  while (state.KeepRunning()) {
+  const auto multiply = [&] {
     if (layout == Layout::kPrepackedRight) {
       MultiplyBf16(problem.left, packed, problem.output.view(), pool);
     } else {
       MultiplyBf16(Transpose(problem.left), problem.right, problem.output.view(), pool);
     }
-  }
+  };
+  multiply();
+  while (state.KeepRunning()) multiply();
   ReportFlops(state, problem.CountFlops());
 }
 

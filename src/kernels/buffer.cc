@@ -10,6 +10,7 @@
 #include <deque>
 #include <mutex>
 #include <new>
+#include <thread>
 
 #include "kernels/matrix.h"
 
@@ -20,8 +21,8 @@ constexpr size_t kAlignmentBytes = 64;
 constexpr size_t kHugePageBytes = size_t{2} << 20;
 // malloc serves smaller blocks from its own caches, without system calls.
 constexpr size_t kMinCachedBytes = size_t{32} << 10;
-// The cache may always hold this much; beyond it, half of the peak bytes in use.
-constexpr size_t kMinCacheLimitBytes = size_t{128} << 20;
+// Used and cached bytes together may exceed the peak of used bytes by an eighth plus this.
+constexpr size_t kCacheSlackBytes = size_t{64} << 20;
 
 void* MapBlock(size_t size_bytes) {
   const size_t padding = size_bytes >= kHugePageBytes ? kHugePageBytes : 0;
@@ -37,46 +38,64 @@ void* MapBlock(size_t size_bytes) {
   return block;
 }
 
-// Released blocks, reused most recent first (still in cache) and unmapped oldest first.
+// Released blocks, most recent first.
 class BlockCache {
  public:
   void* Acquire(size_t size_bytes) {
     const std::lock_guard lock(mutex_);
+    const auto match = FindBlock(size_bytes);
+    void* address = nullptr;
+    if (match != blocks_.end()) {
+      address = match->address;
+      blocks_.erase(match);
+    } else {
+      address = MapBlock(size_bytes);
+      mapped_bytes_ += size_bytes;
+    }
     used_bytes_ += size_bytes;
-    limit_bytes_ = std::max(limit_bytes_, used_bytes_ / 2);
-    const auto match = std::find_if(blocks_.begin(), blocks_.end(), [&](const Block& block) {
-      return block.size_bytes == size_bytes;
-    });
-    if (match == blocks_.end()) return MapBlock(size_bytes);
-    void* address = match->address;
-    blocks_.erase(match);
-    cached_bytes_ -= size_bytes;
+    peak_used_bytes_ = std::max(peak_used_bytes_, used_bytes_);
+    while (mapped_bytes_ > peak_used_bytes_ + peak_used_bytes_ / 8 + kCacheSlackBytes)
+      UnmapOldestBlock();
     return address;
   }
 
   void Release(void* address, size_t size_bytes) {
     const std::lock_guard lock(mutex_);
-    blocks_.push_front({address, size_bytes});
+    blocks_.push_front({address, size_bytes, std::this_thread::get_id()});
     used_bytes_ -= size_bytes;
-    cached_bytes_ += size_bytes;
-    for (; cached_bytes_ > limit_bytes_; blocks_.pop_back()) {
-      ASAN_UNPOISON_MEMORY_REGION(blocks_.back().address, blocks_.back().size_bytes);
-      munmap(blocks_.back().address, blocks_.back().size_bytes);
-      cached_bytes_ -= blocks_.back().size_bytes;
-    }
   }
 
  private:
   struct Block {
     void* address;
     size_t size_bytes;
+    std::thread::id releasing_thread;
   };
+
+  // Prefers a block that this thread released, which is probably in this core's cache.
+  std::deque<Block>::iterator FindBlock(size_t size_bytes) {
+    const auto has_size = [&](const Block& block) { return block.size_bytes == size_bytes; };
+    const auto first = std::find_if(blocks_.begin(), blocks_.end(), has_size);
+    const auto own = std::find_if(first, blocks_.end(),
+                                  [&, thread = std::this_thread::get_id()](const Block& block) {
+                                    return has_size(block) && block.releasing_thread == thread;
+                                  });
+    return own != blocks_.end() ? own : first;
+  }
+
+  void UnmapOldestBlock() {
+    const Block& block = blocks_.back();
+    ASAN_UNPOISON_MEMORY_REGION(block.address, block.size_bytes);
+    munmap(block.address, block.size_bytes);
+    mapped_bytes_ -= block.size_bytes;
+    blocks_.pop_back();
+  }
 
   std::mutex mutex_;
   std::deque<Block> blocks_;
+  size_t mapped_bytes_ = 0;
   size_t used_bytes_ = 0;
-  size_t cached_bytes_ = 0;
-  size_t limit_bytes_ = kMinCacheLimitBytes;
+  size_t peak_used_bytes_ = 0;
 };
 
 BlockCache& GetBlockCache() {
