@@ -47,7 +47,8 @@ void StartBulkFlow(Connection& connection, std::atomic<uint64_t>& received_bytes
                    std::vector<std::jthread>& threads) {
   threads.emplace_back([&] {
     const Bytes bytes(1 << 16);
-    for (asio::error_code error; !error;) asio::write(connection.client, asio::buffer(bytes), error);
+    for (asio::error_code error; !error;)
+      asio::write(connection.client, asio::buffer(bytes), error);
   });
   threads.emplace_back([&] {
     Bytes bytes(1 << 16);
@@ -107,8 +108,8 @@ void MeasureLink(double mbit_per_second, double round_trip_ms, int flow_count) {
   const auto [smallest, largest] = std::minmax_element(bytes.begin(), bytes.end());
   fmt::print("| {} | {} | {} | {:.2f} | {:.2f} | {:.1f} | {:.1f}% |\n", mbit_per_second,
              round_trip_ms, flow_count,
-             std::accumulate(bytes.begin(), bytes.end(), 0.0) * 8e-6 / seconds, *smallest / *largest,
-             1e3 * round_trip_seconds,
+             std::accumulate(bytes.begin(), bytes.end(), 0.0) * 8e-6 / seconds,
+             *smallest / *largest, 1e3 * round_trip_seconds,
              100 * (GetChildCpuSeconds() - previous_cpu_seconds) / (seconds + kWarmUp.count()));
 }
 

@@ -44,7 +44,8 @@ def format_figures(summary: dict[str, Any]) -> dict[str, str]:
         "replica MB / step (across sites)":
             f"{summary['replica_bytes_per_step'] / 1e6:.0f} "
             f"({summary['cross_site_replica_bytes_per_step'] / 1e6:.0f})",
-        "GFLOP/s per core": f"{summary['model_flops_per_core_second'] / 1e9:.0f}",
+        "GFLOP/s per core (peak)": f"{summary['model_flops_per_core_second'] / 1e9:.0f} "
+                                   f"({summary['peak_flops_per_core_second'] / 1e9:.0f})",
         "digest": summary["digest"][:8],
     }
 

@@ -13,6 +13,7 @@ void AddVerifyCommand(CLI::App& app);
 void AddLaunchCommand(CLI::App& app);
 void AddThrottleCommand(CLI::App& app);
 void AddWorkerCommand(CLI::App& app);
+void AddPlanCommand(CLI::App& app);
 void AddStatusCommand(CLI::App& app);
 void AddStopCommand(CLI::App& app);
 void AddEvaluateCommand(CLI::App& app);

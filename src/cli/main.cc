@@ -18,6 +18,7 @@ int main(int argc, char** argv) {
     farpipe::AddStatusCommand(app);
     farpipe::AddStopCommand(app);
     farpipe::AddThrottleCommand(app);
+    farpipe::AddPlanCommand(app);
     farpipe::AddVerifyCommand(app);
     farpipe::AddEvaluateCommand(app);
     farpipe::AddGenerateCommand(app);

@@ -2,6 +2,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "kernels/peak_flops.h"
+
 namespace farpipe {
 namespace {
 
@@ -144,7 +146,8 @@ Json ClusterStatistics::DescribeCompute(const std::vector<StageCost>& costs,
   return {{"stages", stages},
           {"workers", workers},
           {"model_flops_per_step", flops * config_.definition.training.microbatches},
-          {"model_flops_per_core_second", flops / task_seconds}};
+          {"model_flops_per_core_second", flops / task_seconds},
+          {"peak_flops_per_core_second", MeasurePeakFlops()}};
 }
 
 Json ClusterStatistics::BuildSummary(int64_t step_count, bool is_finished,

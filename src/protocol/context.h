@@ -21,6 +21,8 @@ inline constexpr Duration kRefreshInterval = seconds(2);
 inline constexpr Duration kMessageLifetime = 4 * kRefreshInterval;
 // Updates run at most this many steps ahead of the last commit.
 inline constexpr int kMaxUncommittedSteps = 2;
+// The most children of a replica in the tree that reduces a site's gradient sums.
+inline constexpr size_t kTreeFanIn = 4;
 
 // What all of one node's state machines share.
 struct Context {

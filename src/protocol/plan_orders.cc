@@ -5,8 +5,6 @@
 namespace farpipe {
 namespace {
 
-constexpr size_t kTreeFanIn = 4;
-
 struct TreeNode {
   size_t member = 0;
   std::optional<size_t> parent;  // An earlier node.

@@ -1,0 +1,2 @@
+add_executable(link_proxy_benchmark link_proxy_benchmark.cc)
+target_link_libraries(link_proxy_benchmark PRIVATE farpipe_launcher)

@@ -1,0 +1,92 @@
+#include <CLI/CLI.hpp>
+#include <memory>
+#include <nlohmann/json.hpp>
+
+#include "base/text_file.h"
+#include "cli/commands.h"
+#include "cli/config_options.h"
+#include "model/fingerprint.h"
+#include "planner/placement_search.h"
+#include "planner/plan_report.h"
+
+namespace farpipe {
+namespace {
+
+struct PlanOptions {
+  ConfigOptions config;
+  Hardware hardware;
+  std::string output_path;
+  double max_ratio = 0;  // 0 keeps the configured codecs.
+  bool predicts_only = false;
+  bool prints_json = false;
+};
+
+Config ProposeConfig(Config config, const PlanOptions& options, CostModel& cost_model) {
+  if (options.max_ratio == 0) return ProposePlacement(config, cost_model);
+  SetUniformRatio(config, options.max_ratio);
+  return ProposeRatios(ProposePlacement(config, cost_model), options.max_ratio, cost_model);
+}
+
+void RunPlan(const PlanOptions& options) {
+  if (std::filesystem::exists(options.output_path)) {
+    throw Error("{} exists; remove it or choose another --output", options.output_path);
+  }
+  Config config = options.config.Load();
+  SelectVerifiedIsa();
+  CostModel cost_model(options.hardware);
+  if (options.predicts_only) {
+    ValidateCluster(config);
+  } else {
+    config = ProposeConfig(config, options, cost_model);
+  }
+  const nlohmann::json plan = DescribePlan(config, PredictRun(config, cost_model));
+  if (options.prints_json) {
+    fmt::print("{}\n", plan.dump(2));
+  } else {
+    fmt::print("{}:\n{}", options.predicts_only ? "As configured" : "Proposal", FormatPlan(plan));
+  }
+  if (!options.output_path.empty()) WriteTextFile(options.output_path, FormatConfig(config));
+}
+
+}  // namespace
+
+void AddPlanCommand(CLI::App& app) {
+  CLI::App& command = *app.add_subcommand(
+      "plan",
+      "Proposes the split of layers, the stages of the machines and the ratios, and "
+      "predicts the run");
+  command.footer(
+      "See docs/planning.md.\n\n"
+      "Example:\n  farpipe plan configs/fenmark.toml --output planned.toml");
+  const auto options = std::make_shared<PlanOptions>();
+  AddConfigOptions(command, options->config);
+  command.remove_option(command.get_option("--threads"));
+  CLI::Option* output =
+      command.add_option("--output", options->output_path, "Writes the proposal to this new file")
+          ->type_name("FILE");
+  CLI::Option* max_ratio =
+      command
+          .add_option("--max-ratio", options->max_ratio,
+                      "The highest compression ratio to propose; default: keep [compression]")
+          ->check(CLI::Range(1.0, 1024.0));
+  command.add_flag("--predict-only", options->predicts_only, "Predicts CONFIG as it is")
+      ->excludes(output, max_ratio);
+  command
+      .add_option("--teraflops", options->hardware.teraflops,
+                  "Sustained TFLOP/s of a worker of speed 1; default: measure this machine's cores")
+      ->check(CLI::Range(1e-6, 1e6));
+  command
+      .add_option("--lan-mbit-per-second", options->hardware.lan_mbit_per_second,
+                  "The rate from a machine to the others of its site")
+      ->check(CLI::Range(1e-3, 1e9))
+      ->capture_default_str();
+  command
+      .add_option("--disk-megabytes-per-second", options->hardware.disk_megabytes_per_second,
+                  "The write rate of a machine's disk")
+      ->check(CLI::Range(1e-3, 1e9))
+      ->capture_default_str();
+  command.add_flag("--json", options->prints_json, "Prints JSON, for scripts");
+  command.callback([options] { RunPlan(*options); });
+}
+
+}  // namespace farpipe

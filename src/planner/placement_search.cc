@@ -1,0 +1,246 @@
+#include "planner/placement_search.h"
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+#include <numeric>
+#include <set>
+
+#include "planner/prediction.h"
+
+namespace farpipe {
+namespace {
+
+constexpr int kMaxSiteOrderCount = 24;
+// Bounds each phase of the search, in simulated microbatches x stages: a few seconds.
+constexpr int64_t kSimulationBudget = 400'000;
+constexpr double kMinGain = 0.002;
+constexpr double kRatioTolerance = 0.02;
+
+// For each stage, the sites whose workers it may use.
+using SiteAssignment = std::vector<std::set<std::string>>;
+
+double GetSpeed(const WorkerConfig& worker) { return worker.speed * worker.threads; }
+
+double GetMicrobatchSeconds(const StageProfile& profile) {
+  return profile.tasks.forward_seconds + profile.tasks.backward_seconds +
+         profile.tasks.weight_gradient_seconds;
+}
+
+std::vector<int> CountReplicas(const Config& config) {
+  std::vector<int> counts(config.definition.GetStageCount());
+  for (const WorkerConfig& worker : config.cluster.workers) {
+    if (worker.stage < std::ssize(counts)) ++counts[worker.stage];
+  }
+  return counts;
+}
+
+bool HasValidStages(const Config& config) {
+  const std::vector<int> counts = CountReplicas(config);
+  return std::count(counts.begin(), counts.end(), 0) == 0 &&
+         std::accumulate(counts.begin(), counts.end(), 0) == std::ssize(config.cluster.workers);
+}
+
+class PlacementSearch {
+ public:
+  PlacementSearch(const Config& config, CostModel& cost_model)
+      : input_(config), cost_model_(cost_model), stage_count_(config.definition.GetStageCount()) {
+    for (const WorkerConfig& worker : config.cluster.workers) {
+      site_speeds_[worker.site] += GetSpeed(worker);
+    }
+  }
+
+  Config FindPlacement() {
+    EvaluateCandidate(input_);
+    std::vector<std::string> order;
+    for (const auto& [site, speed] : site_speeds_) order.push_back(site);
+    EvaluateAssignment(SiteAssignment(stage_count_, {order.begin(), order.end()}));
+    for (const std::string& site : order) EvaluateAssignment(SiteAssignment(stage_count_, {site}));
+    int order_count = 0;
+    do {
+      EvaluateSiteOrder(order, {});
+    } while (++order_count < kMaxSiteOrderCount &&
+             std::next_permutation(order.begin(), order.end()));
+    spent_budget_ = 0;
+    while (ImproveLayers() || ImproveWorkers()) {
+    }
+    return best_;
+  }
+
+ private:
+  // Returns whether `candidate` is the new best.
+  bool EvaluateCandidate(const Config& candidate) {
+    const bool has_best = best_seconds_ < std::numeric_limits<double>::infinity();
+    if (!HasValidStages(candidate) || (has_best && spent_budget_ > kSimulationBudget)) return false;
+    spent_budget_ += int64_t{stage_count_} * input_.definition.training.microbatches;
+    const double seconds = PredictStepSeconds(candidate, cost_model_);
+    if (seconds > best_seconds_ * (1 - kMinGain)) return false;
+    best_ = candidate;
+    best_seconds_ = seconds;
+    return true;
+  }
+
+  // Gives each site consecutive stages, as many as its share of the speed, rounded either way.
+  void EvaluateSiteOrder(std::span<const std::string> sites, SiteAssignment assignment) {
+    if (sites.empty()) return EvaluateAssignment(assignment);
+    double total_speed = 0;
+    for (const std::string& site : sites) total_speed += site_speeds_.at(site);
+    const double share = static_cast<double>(stage_count_ - std::ssize(assignment)) *
+                         (site_speeds_.at(sites.front()) / total_speed);
+    const size_t first_stage = assignment.size();
+    for (const double count : std::set{std::floor(share), std::ceil(share)}) {
+      assignment.resize(first_stage + static_cast<size_t>(count), {sites.front()});
+      EvaluateSiteOrder(sites.subspan(1), assignment);
+    }
+  }
+
+  // Workers and layers are fitted to each other in turn.
+  void EvaluateAssignment(const SiteAssignment& assignment) {
+    if (spent_budget_ > kSimulationBudget) return;
+    Config candidate = input_;
+    SplitLayers(candidate, std::vector<double>(stage_count_, 1));
+    SplitLayers(candidate, AssignWorkers(candidate, assignment));
+    AssignWorkers(candidate, assignment);
+    RemoveUnusedLinks(candidate.cluster);
+    EvaluateCandidate(candidate);
+  }
+
+  // Gives each layer to the stage that is then the fastest.
+  void SplitLayers(Config& candidate, const std::vector<double>& stage_speeds) {
+    std::vector<int>& layers = candidate.definition.model.layers_per_stage;
+    const int layer_count = std::accumulate(layers.begin(), layers.end(), 0);
+    layers.assign(stage_count_, 1);
+    const auto one_layer = cost_model_.GetStageProfiles(candidate.definition);
+    layers.assign(stage_count_, 0);
+    const auto no_layer = cost_model_.GetStageProfiles(candidate.definition);
+    for (int layer = 0; layer < layer_count; ++layer) {
+      std::vector<double> seconds;
+      for (int stage = 0; stage < stage_count_; ++stage) {
+        seconds.push_back(std::lerp(GetMicrobatchSeconds(no_layer[stage]),
+                                    GetMicrobatchSeconds(one_layer[stage]), layers[stage] + 1) /
+                          stage_speeds[stage]);
+      }
+      ++layers[std::min_element(seconds.begin(), seconds.end()) - seconds.begin()];
+    }
+  }
+
+  // Gives each worker, fastest first, to the permitted stage that lacks a replica or is slowest.
+  // Returns the stages' total speeds.
+  std::vector<double> AssignWorkers(Config& candidate, const SiteAssignment& assignment) {
+    const std::vector<StageProfile> profiles = cost_model_.GetStageProfiles(candidate.definition);
+    std::vector<WorkerConfig> workers = input_.cluster.workers;
+    std::stable_sort(workers.begin(), workers.end(), [](const auto& left, const auto& right) {
+      return GetSpeed(left) > GetSpeed(right);
+    });
+    std::vector<double> speeds(stage_count_);
+    std::vector<int> counts(stage_count_);
+    const auto get_need = [&](int stage) {
+      return std::pair(-std::min(counts[stage], 2),
+                       GetMicrobatchSeconds(profiles[stage]) / std::max(speeds[stage], 1e-9));
+    };
+    candidate.cluster.workers.clear();
+    for (WorkerConfig& worker : workers) {
+      std::optional<int> best_stage;
+      for (int stage = 0; stage < stage_count_; ++stage) {
+        if (!assignment[stage].contains(worker.site)) continue;
+        if (!best_stage || get_need(stage) > get_need(*best_stage)) best_stage = stage;
+      }
+      if (!best_stage) continue;
+      worker.stage = *best_stage;
+      speeds[worker.stage] += GetSpeed(worker);
+      ++counts[worker.stage];
+      candidate.cluster.workers.push_back(worker);
+    }
+    return speeds;
+  }
+
+  bool ImproveLayers() {
+    for (int source = 0; source < stage_count_; ++source) {
+      for (int target = 0; target < stage_count_; ++target) {
+        Config candidate = best_;
+        std::vector<int>& layers = candidate.definition.model.layers_per_stage;
+        if (source == target || layers[source]-- == 0) continue;
+        ++layers[target];
+        if (EvaluateCandidate(candidate)) return true;
+      }
+    }
+    return false;
+  }
+
+  // Moves a worker to another stage of its site, or exchanges it with a worker there.
+  bool ImproveWorkers() {
+    const std::vector<WorkerConfig> workers = best_.cluster.workers;
+    const std::vector<int> counts = CountReplicas(best_);
+    std::map<std::tuple<std::string, int, double>, size_t> distinct_workers;
+    for (size_t index = 0; index < workers.size(); ++index) {
+      distinct_workers[{workers[index].site, workers[index].stage, GetSpeed(workers[index])}] =
+          index;
+    }
+    for (const auto& [first_key, first] : distinct_workers) {
+      for (const auto& [second_key, second] : distinct_workers) {
+        if (workers[first].site != workers[second].site ||
+            workers[first].stage == workers[second].stage) {
+          continue;
+        }
+        Config candidate = best_;
+        candidate.cluster.workers[first].stage = workers[second].stage;
+        if (counts[workers[first].stage] > 2 && EvaluateCandidate(candidate)) return true;
+        candidate.cluster.workers[second].stage = workers[first].stage;
+        if (GetSpeed(workers[first]) > GetSpeed(workers[second]) && EvaluateCandidate(candidate)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  const Config& input_;
+  CostModel& cost_model_;
+  const int stage_count_;
+  std::map<std::string, double> site_speeds_;
+  Config best_;
+  double best_seconds_ = std::numeric_limits<double>::infinity();
+  int64_t spent_budget_ = 0;
+};
+
+}  // namespace
+
+void SetUniformRatio(Config& config, double ratio) {
+  config.definition.compression.defaults = {.ratio = ratio};
+  config.definition.compression.boundaries.clear();
+}
+
+Config ProposePlacement(const Config& config, CostModel& cost_model) {
+  const int stage_count = config.definition.GetStageCount();
+  if (std::ssize(config.cluster.workers) < stage_count) {
+    throw Error("cluster.workers has {} workers, but model.layers_per_stage has {} stages",
+                config.cluster.workers.size(), stage_count);
+  }
+  Config proposal = PlacementSearch(config, cost_model).FindPlacement();
+  std::sort(proposal.cluster.workers.begin(), proposal.cluster.workers.end(),
+            [](const WorkerConfig& left, const WorkerConfig& right) {
+              return std::tie(left.stage, left.name) < std::tie(right.stage, right.name);
+            });
+  return proposal;
+}
+
+Config ProposeRatios(Config config, double max_ratio, CostModel& cost_model) {
+  SetUniformRatio(config, max_ratio);
+  const double max_seconds = PredictStepSeconds(config, cost_model) * (1 + kRatioTolerance);
+  Config uncompressed = config;
+  SetUniformRatio(uncompressed, 1);
+  if (PredictStepSeconds(uncompressed, cost_model) <= max_seconds) return uncompressed;
+
+  // Halving all boundaries in turn shares the slack among them.
+  std::map<int, BoundarySettings>& boundaries = config.definition.compression.boundaries;
+  for (double ratio = max_ratio / 2; ratio >= 2; ratio /= 2) {
+    for (int boundary = 0; boundary + 1 < config.definition.GetStageCount(); ++boundary) {
+      const std::map<int, BoundarySettings> accepted = boundaries;
+      boundaries[boundary].ratio = ratio;
+      if (PredictStepSeconds(config, cost_model) > max_seconds) boundaries = accepted;
+    }
+  }
+  return config;
+}
+
+}  // namespace farpipe

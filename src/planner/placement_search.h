@@ -1,0 +1,21 @@
+#pragma once
+
+#include "planner/cost_model.h"
+#include "stage/config.h"
+
+namespace farpipe {
+
+// Returns `config` with the split of layers and the stage of each worker that give the shortest
+// step found. The number of stages stays, and the workers' own stages are only one candidate. A
+// stage gets two replicas where its site has enough machines; a site that would only slow the run
+// is left out. Throws Error if there are fewer workers than stages.
+Config ProposePlacement(const Config& config, CostModel& cost_model);
+
+// Returns `config` with each boundary's ratio as low as costs at most 2% of the speed that
+// `max_ratio` everywhere would give, because a lower ratio costs less loss.
+Config ProposeRatios(Config config, double max_ratio, CostModel& cost_model);
+
+// Derives every boundary's codec from `ratio` alone.
+void SetUniformRatio(Config& config, double ratio);
+
+}  // namespace farpipe

@@ -1,0 +1,132 @@
+#include "planner/plan_report.h"
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+namespace farpipe {
+namespace {
+
+using Json = nlohmann::json;
+
+constexpr double kSecondsPerDay = 86400;
+
+Json DescribeStages(const Config& config, const Prediction& prediction) {
+  const RunDefinition& definition = config.definition;
+  const std::vector<BoundaryLayout> boundaries =
+      ResolveCompression(definition.compression, definition.GetPipelineShape()).boundaries;
+  Json stages = Json::array();
+  for (int stage = 0; stage < definition.GetStageCount(); ++stage) {
+    const StageProfile& profile = prediction.profiles[stage];
+    Json& entry =
+        stages[stage] = {{"layers", definition.model.layers_per_stage[stage]},
+                         {"limit_seconds", prediction.limit.stage_seconds[stage]},
+                         {"forward_seconds", profile.tasks.forward_seconds},
+                         {"backward_seconds", profile.tasks.backward_seconds},
+                         {"weight_gradient_seconds", profile.tasks.weight_gradient_seconds},
+                         {"update_seconds", profile.tasks.update_seconds},
+                         {"state_bytes", profile.state_bytes}};
+    if (stage < std::ssize(boundaries)) {
+      entry["output_ratio"] =
+          std::min(boundaries[stage].forward.ratio, boundaries[stage].backward.ratio);
+    }
+  }
+  for (const WorkerConfig& worker : config.cluster.workers) {
+    stages[worker.stage]["workers_by_site"][worker.site].push_back(worker.name);
+  }
+  return stages;
+}
+
+Json DescribeSiteLosses(const Prediction& prediction) {
+  Json losses = Json::object();
+  for (const SiteLoss& loss : prediction.site_losses) {
+    Json& entry = losses[loss.site] = {{"lost_stages", loss.lost_stages}};
+    if (loss.step_seconds) entry["step_seconds"] = *loss.step_seconds;
+    if (loss.recovery_seconds) entry["recovery_seconds"] = *loss.recovery_seconds;
+  }
+  return losses;
+}
+
+std::string FormatStages(const Json& stages) {
+  constexpr size_t kMaxListedWorkers = 6;
+  std::string text = "  stage  layers  limit, s  state, MB  ratio  workers\n";
+  for (size_t stage = 0; stage < stages.size(); ++stage) {
+    const Json& entry = stages[stage];
+    std::vector<std::string> groups;
+    for (const auto& site : entry["workers_by_site"].items()) {
+      const std::vector<std::string> names = site.value();
+      groups.push_back(names.size() > kMaxListedWorkers
+                           ? fmt::format("{}: {} workers", site.key(), names.size())
+                           : fmt::format("{}: {}", site.key(), fmt::join(names, " ")));
+    }
+    text += fmt::format(
+        "  {:5}  {:6}  {:8.2f}  {:9.1f}  {:>5}  {}\n", stage, entry["layers"].get<int>(),
+        entry["limit_seconds"].get<double>(), entry["state_bytes"].get<double>() / 1e6,
+        entry.contains("output_ratio") ? fmt::format("{:.1f}", entry["output_ratio"].get<double>())
+                                       : "",
+        fmt::join(groups, "; "));
+  }
+  return text;
+}
+
+std::string FormatSiteLoss(const std::string& site, const Json& loss) {
+  if (loss.contains("step_seconds")) {
+    return fmt::format("  without {}: the run continues at {:.2f} s per step\n", site,
+                       loss["step_seconds"].get<double>());
+  }
+  return fmt::format(
+      "  without {}: the run stalls on stage {}; on empty machines it recovers within {:.1f} min\n",
+      site, fmt::join(loss["lost_stages"].get<std::vector<int>>(), ", "),
+      loss["recovery_seconds"].get<double>() / 60);
+}
+
+}  // namespace
+
+Json DescribePlan(const Config& config, const Prediction& prediction) {
+  Json links = Json::object();
+  for (const auto& [sites, bytes] : prediction.link_bytes) {
+    const auto limit = prediction.limit.link_seconds.find(sites);
+    links[FormatSitePair(sites)] = {
+        {"bytes_per_step", bytes},
+        {"limit_seconds", limit == prediction.limit.link_seconds.end() ? 0 : limit->second}};
+  }
+  return {{"step_seconds", prediction.step_seconds},
+          {"tokens_per_second",
+           static_cast<double>(config.definition.GetTokensPerStep()) / prediction.step_seconds},
+          {"steps", config.definition.training.steps},
+          {"days", prediction.total_seconds / kSecondsPerDay},
+          {"step_limit_seconds", prediction.limit.seconds},
+          {"bottleneck", prediction.limit.bottleneck},
+          {"disk_bytes_per_step", prediction.disk_bytes},
+          {"stages", DescribeStages(config, prediction)},
+          {"links", links},
+          {"site_losses", DescribeSiteLosses(prediction)}};
+}
+
+std::string FormatPlan(const Json& plan) {
+  const auto get_number = [&](const char* key) { return plan[key].get<double>(); };
+  const double days = get_number("days");
+  std::string text = fmt::format(
+      "  {:.2f} s per step, {:.0f} tokens/s, {} for {} steps\n"
+      "  bottleneck: {}, which needs {:.2f} s\n",
+      get_number("step_seconds"), get_number("tokens_per_second"),
+      days >= 1 ? fmt::format("{:.1f} days", days) : fmt::format("{:.2f} hours", days * 24),
+      plan["steps"].get<int64_t>(), plan["bottleneck"].get<std::string>(),
+      get_number("step_limit_seconds"));
+  text += FormatStages(plan["stages"]);
+  for (const auto& link : plan["links"].items()) {
+    text += fmt::format("  link {}: {:.1f} MB per step, busy for {:.2f} s\n", link.key(),
+                        link.value()["bytes_per_step"].get<double>() / 1e6,
+                        link.value()["limit_seconds"].get<double>());
+  }
+  const double disk_bytes = get_number("disk_bytes_per_step");
+  text += fmt::format("  disks: {:.1f} MB per step and {:.1f} TB per day, over all workers\n",
+                      disk_bytes / 1e6,
+                      disk_bytes / get_number("step_seconds") * kSecondsPerDay / 1e12);
+  for (const auto& loss : plan["site_losses"].items()) {
+    text += FormatSiteLoss(loss.key(), loss.value());
+  }
+  return text;
+}
+
+}  // namespace farpipe

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "launcher/step_limit.h"
+#include "planner/cost_model.h"
+#include "stage/config.h"
+
+namespace farpipe {
+
+struct SiteLoss {
+  std::string site;
+  std::vector<int> lost_stages;  // The run stalls until each has a new machine.
+  // With the remaining machines, if no stage is lost.
+  std::optional<double> step_seconds;
+  // If one is: the longest time to fetch the mirrored snapshots and replay the steps after them.
+  std::optional<double> recovery_seconds;
+};
+
+struct Prediction {
+  double step_seconds = 0;
+  StepLimit limit;
+  std::vector<StageProfile> profiles;
+  std::map<SitePair, double> link_bytes;  // Per step, with a share of the snapshots' mirrors.
+  double disk_bytes = 0;                  // Per step, written by all workers together.
+  double total_seconds = 0;               // Of all steps, with validation.
+  std::vector<SiteLoss> site_losses;      // Empty if there is only one site.
+};
+
+// Both require a valid cluster, and assume that no machine fails.
+double PredictStepSeconds(const Config& config, CostModel& cost_model);
+Prediction PredictRun(const Config& config, CostModel& cost_model);
+
+// Removes the links to sites that have no worker.
+void RemoveUnusedLinks(ClusterConfig& cluster);
+
+}  // namespace farpipe

@@ -1,0 +1,64 @@
+#include "planner/simulated_cluster.h"
+
+#include <algorithm>
+
+#include "launcher/local_network.h"
+
+namespace farpipe {
+namespace {
+
+// Frame headers and TLS records.
+constexpr double kWireOverhead = 1.005;
+
+}  // namespace
+
+SimulatedCluster::SimulatedCluster(const std::vector<LinkConfig>& links, const Hardware& hardware)
+    : hardware_(hardware), links_(GetLinkProperties(links)) {
+  for (const auto& [sites, link] : links_) {
+    link_resources_[sites] = graph_.AddResource();
+    max_delay_seconds_ = std::max(max_delay_seconds_, link.delay_seconds);
+  }
+}
+
+SimulatedCluster::Machine SimulatedCluster::AddMachine(const WorkerConfig& worker) {
+  return {worker.site, worker.speed * worker.threads, graph_.AddResource(), graph_.AddResource(),
+          graph_.AddResource()};
+}
+
+SimulatedCluster::TaskId SimulatedCluster::AddCompute(const Machine& machine, double seconds,
+                                                      int priority,
+                                                      const std::vector<TaskId>& dependencies) {
+  return graph_.AddTask({machine.core, std::max(seconds, 0.0) / machine.speed, priority},
+                        dependencies);
+}
+
+SimulatedCluster::TaskId SimulatedCluster::AddTransfer(const Machine& source,
+                                                       const Machine& destination, double bytes,
+                                                       TaskId dependency) {
+  bytes *= kWireOverhead;
+  const SitePair sites{source.site, destination.site};
+  if (source.site != destination.site) link_bytes_[sites] += bytes;
+  const auto link = links_.find(sites);
+  if (link == links_.end()) {
+    return graph_.AddTask({source.network_interface, bytes * 8e-6 / hardware_.lan_mbit_per_second},
+                          {dependency});
+  }
+  return graph_.AddTask({.resource = link_resources_.at(sites),
+                         .seconds = bytes / link->second.bytes_per_second,
+                         .latency_seconds = link->second.delay_seconds},
+                        {dependency});
+}
+
+SimulatedCluster::TaskId SimulatedCluster::AddSave(const Machine& machine, double bytes,
+                                                   TaskId dependency) {
+  disk_bytes_ += bytes;
+  return graph_.AddTask({machine.disk, bytes * 1e-6 / hardware_.disk_megabytes_per_second},
+                        {dependency});
+}
+
+SimulatedCluster::TaskId SimulatedCluster::AddBarrier(const std::vector<TaskId>& dependencies) {
+  return graph_.AddTask({.resource = graph_.AddResource(), .latency_seconds = max_delay_seconds_},
+                        dependencies);
+}
+
+}  // namespace farpipe

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "launcher/network_topology.h"
+#include "planner/cost_model.h"
+#include "planner/task_graph.h"
+#include "stage/config.h"
+
+namespace farpipe {
+
+// The cores, disks, network interfaces and links of a cluster, as the resources of a TaskGraph.
+class SimulatedCluster {
+ public:
+  using TaskId = TaskGraph::TaskId;
+
+  struct Machine {
+    std::string site;
+    double speed = 0;
+    TaskGraph::ResourceId core = 0;
+    TaskGraph::ResourceId disk = 0;
+    TaskGraph::ResourceId network_interface = 0;
+  };
+
+  SimulatedCluster(const std::vector<LinkConfig>& links, const Hardware& hardware);
+
+  Machine AddMachine(const WorkerConfig& worker);
+
+  // `seconds` is the time at speed 1.
+  TaskId AddCompute(const Machine& machine, double seconds, int priority,
+                    const std::vector<TaskId>& dependencies);
+  // Transfers that are ready at the same time are sent in the order in which they were added.
+  TaskId AddTransfer(const Machine& source, const Machine& destination, double bytes,
+                     TaskId dependency);
+  TaskId AddSave(const Machine& machine, double bytes, TaskId dependency);
+  // Finishes when all dependencies have, and the news has crossed the slowest link.
+  TaskId AddBarrier(const std::vector<TaskId>& dependencies);
+
+  const TaskGraph& graph() const { return graph_; }
+  const std::map<SitePair, double>& link_bytes() const { return link_bytes_; }
+  double disk_bytes() const { return disk_bytes_; }
+
+ private:
+  const Hardware hardware_;
+  const std::map<SitePair, LinkProperties> links_;
+  TaskGraph graph_;
+  std::map<SitePair, TaskGraph::ResourceId> link_resources_;
+  double max_delay_seconds_ = 0;
+  std::map<SitePair, double> link_bytes_;
+  double disk_bytes_ = 0;
+};
+
+}  // namespace farpipe

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <vector>
+
+#include "launcher/step_limit.h"
+#include "stage/run_definition.h"
+
+namespace farpipe {
+
+// What a stage costs on a worker of speed 1. Every field is linear in the number of layers.
+struct StageProfile {
+  StageCost tasks;                // The update is from one sum.
+  double encode_seconds = 0;      // Of one gradient sum.
+  double compact_seconds = 0;     // The same with entropy coding, for a link between sites.
+  double merge_seconds = 0;       // Per input, of merging sums or updating from several.
+  double summed_value_count = 0;  // In a gradient sum.
+  double state_bytes = 0;
+  double activation_bytes = 0;  // Stored per microbatch.
+
+  void AddMultiple(const StageProfile& other, double factor);
+};
+
+// The size of an encoded sum over `microbatch_count` microbatches. See journal/planner.md.
+double EstimateSumBitsPerValue(int gradient_bits, int microbatch_count, bool is_compact);
+
+// Times one real step of `definition` on random tokens, on one core of this machine.
+std::vector<StageProfile> MeasureStageProfiles(const RunDefinition& definition);
+
+// Takes the times from the operations of the matrix products, at a sustained `flops_per_second`.
+// Encoding and merging sums take no time.
+std::vector<StageProfile> EstimateStageProfiles(const RunDefinition& definition,
+                                                double flops_per_second);
+
+}  // namespace farpipe

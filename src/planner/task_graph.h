@@ -1,0 +1,39 @@
+#pragma once
+
+#include <vector>
+
+namespace farpipe {
+
+// Tasks with dependencies on resources (cores, links, disks) that each run one task at a time. A
+// free resource starts its ready task of the lowest priority value, and the oldest of those.
+class TaskGraph {
+ public:
+  using TaskId = int;
+  using ResourceId = int;
+  static constexpr TaskId kNoTask = -1;  // Ignored as a dependency.
+
+  struct Task {
+    ResourceId resource = 0;
+    double seconds = 0;
+    int priority = 0;
+    double latency_seconds = 0;  // From releasing the resource until the task counts as finished.
+  };
+
+  ResourceId AddResource() { return resource_count_++; }
+  TaskId AddTask(const Task& task, const std::vector<TaskId>& dependencies);
+
+  // Returns each task's finish time, indexed by TaskId.
+  std::vector<double> ComputeFinishTimes() const;
+
+ private:
+  struct Node {
+    Task task;
+    int dependency_count = 0;
+    std::vector<TaskId> successors;
+  };
+
+  std::vector<Node> nodes_;
+  int resource_count_ = 0;
+};
+
+}  // namespace farpipe
