@@ -4,11 +4,12 @@
 PYTHON ?= /usr/bin/python3
 JOBS ?= $(shell nproc)
 PREFIX ?= /usr/local
+FARPIPE_PEER_PYTHON ?= $(CURDIR)/build-peer/bin/python
 
 CXX_FILES = $(shell git ls-files '*.cc' '*.h')
 PYTHON_FILES = $(shell git ls-files '*.py')
 
-.PHONY: all demo install package test test-asan test-tsan lint format clean
+.PHONY: all demo install package peer test test-asan test-tsan lint format clean
 .NOTPARALLEL:
 
 all:
@@ -23,13 +24,18 @@ install: all
 	cmake --install build --prefix $(PREFIX) --strip
 
 package: all
-	@scripts/install_packages.sh package
 	cpack --config build/CPackConfig.cmake -B dist
 	rm -rf dist/_CPack_Packages
 
+# Current releases of the programs that the benchmarks and tests compare against. Needs micromamba.
+# The tests that use them are skipped until this environment exists.
+peer:
+	test -x $(FARPIPE_PEER_PYTHON) || micromamba create --yes --quiet --prefix $(CURDIR)/build-peer \
+	  --channel conda-forge python=3.12 pytorch-cpu numpy transformers sentencepiece tensorboard
+
 # $(call run_cxx_tests,preset,build directory)
 define run_cxx_tests
-	@scripts/install_packages.sh build test package
+	@scripts/install_packages.sh build test
 	cmake --preset $(1) -DFARPIPE_BUILD_TESTS=ON
 	cmake --build $(2) --parallel $(JOBS)
 	ctest --test-dir $(2) --parallel $(JOBS) --output-on-failure --no-tests=error
@@ -37,7 +43,8 @@ endef
 
 test:
 	$(call run_cxx_tests,release,build)
-	$(PYTHON) -m pytest --numprocesses 4
+	FARPIPE_PEER_PYTHON=$(wildcard $(FARPIPE_PEER_PYTHON)) \
+	  $(PYTHON) -m pytest --numprocesses 4
 
 test-asan test-tsan: test-%:
 	$(call run_cxx_tests,$*,build-$*)
@@ -55,4 +62,4 @@ format:
 	@clang-format -i $(CXX_FILES)
 
 clean:
-	rm -rf build build-asan build-tsan dist
+	rm -rf build build-asan build-tsan build-peer dist

@@ -4,8 +4,8 @@ Every process is pinned to one core and slowed by `farpipe throttle`, in one net
 site. The namespaces limit each link's rate, but add no latency. Run it as root on an idle machine
 with a core per worker, after `make` and scripts/build_corpus.py:
 
-    micromamba create -y -p build/peer -c conda-forge python pytorch-cpu numpy
-    sudo build/peer/bin/python benchmarks/compare_pytorch.py configs/fenmark.toml
+    make peer  # creates a conda-forge environment with micromamba
+    sudo build-peer/bin/python benchmarks/compare_pytorch.py configs/fenmark.toml
 
 A system is one of:
 

@@ -18,8 +18,7 @@ if(FARPIPE_SANITIZERS)
   add_link_options(-fsanitize=${FARPIPE_SANITIZERS})
 endif()
 
-# Executables find libfarpipe_tokenizer.so relative to their own path. DT_RPATH, unlike DT_RUNPATH,
-# also applies to that module's dependencies and to the sanitizers' dlopen.
+# Lets the tests find libfarpipe_tokenizer.so. DT_RPATH, unlike DT_RUNPATH, also applies to that
+# module's dependencies and to the sanitizers' dlopen.
 set(CMAKE_BUILD_RPATH ${PROJECT_BINARY_DIR})
-set(CMAKE_BUILD_RPATH_USE_ORIGIN ON)
 add_link_options(LINKER:--disable-new-dtags)

@@ -3,9 +3,11 @@
 set(documentation_directory share/doc/farpipe)
 
 install(TARGETS farpipe DESTINATION bin)
-set_target_properties(farpipe PROPERTIES INSTALL_RPATH "$ORIGIN/../lib/farpipe")
 install(TARGETS farpipe_tokenizer DESTINATION lib/farpipe)
-set_target_properties(farpipe_tokenizer PROPERTIES INSTALL_RPATH "$ORIGIN")
+# One search path serves the build tree and the installation. To rewrite it at install time, CMake
+# would pad it with empty entries, which the loader reads as the current directory.
+set_target_properties(farpipe farpipe_tokenizer PROPERTIES BUILD_WITH_INSTALL_RPATH ON
+                      INSTALL_RPATH "$ORIGIN/../lib/farpipe;$ORIGIN")
 foreach(name sentencepiece sentencepiece_train)
   find_file(${name}_LIBRARY lib${name}.so.0 PATH_SUFFIXES lib/${CMAKE_LIBRARY_ARCHITECTURE} lib
             REQUIRED)
@@ -34,6 +36,8 @@ set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "Pipeline-parallel language model training
 set(CPACK_STRIP_FILES ON)
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION science)
-set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
-set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS_PRIVATE_DIRS usr/lib/farpipe)
+# dpkg-shlibdeps would also list the bundled SentencePiece.
+execute_process(COMMAND getconf GNU_LIBC_VERSION OUTPUT_VARIABLE glibc_description)
+string(REGEX MATCH "[0-9.]+" glibc_version "${glibc_description}")
+set(CPACK_DEBIAN_PACKAGE_DEPENDS "libc6 (>= ${glibc_version}), libgcc-s1, libstdc++6")
 include(CPack)

@@ -63,7 +63,7 @@ void AddPrepareCommand(CLI::App& app) {
       "Example:\n  farpipe prepare books.txt web.jsonl --vocab-size 4096 --output data/corpus");
   command
       ->add_option("FILE", options->input_paths,
-                   "UTF-8 text: one document per file, or per line of a .jsonl or .ndjson file")
+                   "UTF-8 text: one document per file, or per line of a .jsonl or .json file")
       ->required();
   command
       ->add_option("--output", options->output_directory,

@@ -3,6 +3,7 @@
 #include <utf8.h>
 
 #include <algorithm>
+#include <array>
 #include <cerrno>
 #include <cstring>
 #include <fstream>
@@ -29,9 +30,10 @@ class PassageSplitter {
 
   // `text` is valid UTF-8, and does not end between the CR and the LF of a line end.
   void AppendText(std::string_view text) {
-    for (size_t end = text.find("\r\n"); end != std::string_view::npos; end = text.find("\r\n")) {
+    for (size_t end = text.find('\r'); end != std::string_view::npos; end = text.find('\r')) {
       pending_.append(text.substr(0, end));
       text.remove_prefix(end + 1);
+      if (!text.starts_with('\n')) pending_ += '\n';
     }
     pending_.append(text);
     std::string_view rest = pending_;
@@ -138,8 +140,10 @@ std::ifstream OpenAfterByteOrderMark(const std::filesystem::path& path) {
 
 bool IsJsonLines(const std::filesystem::path& path) {
   const std::string extension = path.extension();
-  return strcasecmp(extension.c_str(), ".jsonl") == 0 ||
-         strcasecmp(extension.c_str(), ".ndjson") == 0;
+  constexpr std::array kExtensions = {".jsonl", ".ndjson", ".json"};
+  return std::any_of(kExtensions.begin(), kExtensions.end(), [&](const char* candidate) {
+    return strcasecmp(extension.c_str(), candidate) == 0;
+  });
 }
 
 }  // namespace

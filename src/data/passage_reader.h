@@ -15,10 +15,10 @@ struct Passage {
   bool ends_document = false;
 };
 
-// Calls `visit` for each passage of `paths`, in order. A file named *.jsonl or *.ndjson holds one
-// JSON object per line, whose `text_field` is a document; any other file is one document. Byte
-// order marks and CRLF line ends do not affect the passages. Throws Error, naming the file and
-// line, for invalid UTF-8 or JSON.
+// Calls `visit` for each passage of `paths`, in order. A file named *.jsonl, *.ndjson or *.json
+// holds one JSON object per line, whose `text_field` is a document; any other file is one document.
+// A byte order mark is dropped, and CRLF and CR become LF. Throws Error, naming the file and line,
+// for invalid UTF-8 or JSON.
 void VisitPassages(const std::vector<std::filesystem::path>& paths, const std::string& text_field,
                    const std::function<void(Passage)>& visit);
 

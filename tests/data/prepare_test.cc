@@ -92,6 +92,8 @@ TEST_F(PrepareTest, OutputIsIndependentOfThreadsLineEndsAndByteOrderMark) {
       CreateOptions(WriteFile("crlf.txt", "\ufeff" + GenerateText(2, 30'000, "\r\n")), "crlf");
   options.thread_count = 3;
   EXPECT_TRUE(RunPrepare(options) == expected);
+  EXPECT_TRUE(RunPrepare(CreateOptions(WriteFile("cr.txt", GenerateText(2, 30'000, "\r")), "cr")) ==
+              expected);
 }
 
 TEST_F(PrepareTest, ReadBlocksMayDivideCharactersAndLineEnds) {
@@ -158,7 +160,7 @@ TEST_F(PrepareTest, BadInputNamesFileAndLineAndWritesNothing) {
   ExpectRejection("utf16.txt", {"a\0b\0", 4}, "utf16.txt:1: byte 0x00 is not UTF-8");
   ExpectRejection("cut.jsonl", "{\"text\": \"a\"}\n{\"text\": \"b", "cut.jsonl:2: invalid JSON");
   ExpectRejection("field.jsonl", "\n{\"text\": 1}", "field.jsonl:2: .*string field \"text\"");
-  ExpectRejection("array.jsonl", "[]", "array.jsonl:1: expected a JSON object");
+  ExpectRejection("array.json", "[]", "array.json:1: expected a JSON object");
   ExpectRejection("empty.txt", "", "0 bytes of text");
   EXPECT_THAT([&] { ReadPassages(GetPath("absent.txt")); },
               ThrowsError("cannot open .*absent.txt"));
