@@ -98,11 +98,11 @@ StageContext::StageContext(std::shared_ptr<const RunDefinition> run_definition, 
     layout.AddTensor(parameter.name, parameter.row_count, parameter.column_count, gradient_bits);
   }
   if (output_codec)
-    AddTerms(fmt::format("boundaries.{}.owner.", stage), output_codec->ListOwnerTerms(),
+    AddTerms(fmt::format("boundaries.{}.", stage), output_codec->ListOwnerTerms(),
              gradient_bits, layout);
   first_receiver_term = layout.tensors().size();
   if (input_codec)
-    AddTerms(fmt::format("boundaries.{}.receiver.", stage - 1), input_codec->ListReceiverTerms(),
+    AddTerms(fmt::format("boundaries.{}.", stage - 1), input_codec->ListReceiverTerms(),
              gradient_bits, layout);
   sum_layout = std::make_shared<const SumLayout>(std::move(layout));
 }

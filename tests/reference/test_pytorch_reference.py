@@ -56,8 +56,8 @@ class DumpedRun:
         for name, weight in self.weights[0].items():
             if name.startswith("projectors."):
                 prefix = name.replace("projectors", "boundaries")
-                gradients[name] = (sums[f"{prefix}.owner.projector"]
-                                   + sums[f"{prefix}.receiver.projector"])
+                gradients[name] = (sums[f"{prefix}.output_codec.projector"]
+                                   + sums[f"{prefix}.input_codec.projector"])
             elif not name.endswith("expansion"):
                 gradients[name] = sums[name].view_as(weight)
         return gradients
