@@ -29,7 +29,9 @@ void AddExportCommand(CLI::App& app) {
   const auto options = std::make_shared<ExportOptions>();
   CLI::App* command =
       app.add_subcommand("export", "Write a commit as a Hugging Face transformers model");
-  command->footer("Example:\n  farpipe export runs/main --output models/main");
+  command->footer(
+      "Examples:\n  farpipe export runs/main --output models/main\n"
+      "  farpipe export 10.0.0.5:7400 --secret-file secret --step 300 --output models/300");
   AddModelOptions(*command, options->model);
   AddTokenizerOption(*command, options->tokenizer_path);
   command->add_option("--output", options->output_directory, "A new or empty directory")

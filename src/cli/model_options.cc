@@ -11,16 +11,17 @@ namespace farpipe {
 
 CommittedStep ModelOptions::Load() const {
   SelectVerifiedIsa();
-  std::vector<CheckpointSource> sources;
-  for (const std::string& directory : directories) {
-    for (const CheckpointSource& source : ListDirectorySources(directory))
-      sources.push_back(source);
+  std::vector<CheckpointSource> holders;
+  for (const std::string& source : sources) {
+    const std::vector<CheckpointSource> found =
+        secret_file.empty() ? ListDirectorySources(source) : ListWorkerSources(source, secret_file);
+    holders.insert(holders.end(), found.begin(), found.end());
   }
-  return LoadCommittedStep(sources, step > 0 ? std::optional(Step(step)) : std::nullopt);
+  return LoadCommittedStep(holders, step > 0 ? std::optional(Step(step)) : std::nullopt);
 }
 
 DataConfig ModelOptions::ReadRecordedData() const {
-  for (const std::filesystem::path directory : directories) {
+  for (const std::filesystem::path directory : sources) {
     const std::filesystem::path path = directory / kResolvedConfigName;
     if (std::filesystem::exists(path)) return ParseConfig(ReadTextFile(path), directory, {}).data;
   }
@@ -39,9 +40,12 @@ std::optional<std::filesystem::path> ModelOptions::FindTokenizer(
 
 void AddModelOptions(CLI::App& command, ModelOptions& options) {
   command
-      .add_option("DIR", options.directories,
-                  "The output directory of train or launch, or workers' state directories")
+      .add_option("SOURCE", options.sources,
+                  "The output directory of train or launch, workers' state directories, or the "
+                  "address of any running worker")
       ->required();
+  command.add_option("--secret-file", options.secret_file, "The run's secret, for an address")
+      ->type_name("FILE");
   command.add_option("--step", options.step, "A retained commit; default: the newest")
       ->check(CLI::PositiveNumber);
 }

@@ -15,7 +15,8 @@ namespace farpipe {
 
 // The arguments with which `evaluate`, `generate` and `export` select a trained model.
 struct ModelOptions {
-  std::vector<std::string> directories;
+  std::vector<std::string> sources;  // Directories or, with `secret_file`, addresses.
+  std::string secret_file;
   int64_t step = 0;  // 0 selects the newest.
 
   CommittedStep Load() const;

@@ -8,6 +8,7 @@
 
 #include "base/serialize.h"
 #include "kernels/thread_pool.h"
+#include "monitor/run_locator.h"
 #include "stage/stage_state.h"
 #include "trainer/trainer.h"
 
@@ -124,8 +125,26 @@ std::vector<CheckpointSource> ListDirectorySources(const std::filesystem::path& 
                        }});
   }
   if (sources.empty()) {
-    throw Error("{} is neither the output directory of a run nor a worker's state directory",
-                directory.string());
+    throw Error(
+        "{} is neither the output directory of a run nor a worker's state directory; an address "
+        "needs --secret-file",
+        directory.string());
+  }
+  return sources;
+}
+
+std::vector<CheckpointSource> ListWorkerSources(const std::string& target,
+                                                const std::filesystem::path& secret_file) {
+  const auto locator = std::make_shared<RunLocator>(target, secret_file);
+  const RunLocator::Contact contact = locator->FindWorker();
+  const RunStatus& status = contact.status.run;
+  std::vector<CheckpointSource> sources;
+  for (const WorkerStatus& worker : status.workers) {
+    if (worker.state == "unreachable") continue;
+    const std::string address = worker.name == status.reporter ? contact.address : worker.address;
+    sources.push_back({"worker " + worker.name, [locator, address](const CheckpointQuery& query) {
+                         return locator->client().QueryCheckpoints(address, query);
+                       }});
   }
   return sources;
 }

@@ -30,6 +30,10 @@ struct CommittedStep {
 // directory of `train` or `launch`. Throws Error if there is none.
 std::vector<CheckpointSource> ListDirectorySources(const std::filesystem::path& directory);
 
+// Returns a source for each reachable worker of the run that RunLocator finds at `target`.
+std::vector<CheckpointSource> ListWorkerSources(const std::string& target,
+                                                const std::filesystem::path& secret_file);
+
 // Loads `step`, or else the newest committed step of which the sources hold every stage. A damaged
 // or deleted copy is replaced by another. Throws Error, listing the available steps.
 CommittedStep LoadCommittedStep(const std::vector<CheckpointSource>& sources,

@@ -64,6 +64,15 @@ Json CreateModelConfig(const CommittedStep& step, const ModelTensors& model,
   return config;
 }
 
+Json CreateTokenizerConfig(const Tokenizer& tokenizer) {
+  return {{"tokenizer_class", "LlamaTokenizer"},
+          {"legacy", false},
+          {"add_prefix_space", tokenizer.Encode("a") != tokenizer.EncodeContinuation("a")},
+          {"add_bos_token", true},
+          {"bos_token", "</s>"},
+          {"eos_token", "</s>"}};
+}
+
 void WriteFiles(const CommittedStep& step, const Tokenizer* tokenizer,
                 const std::filesystem::path& directory) {
   const ModelTensors model = CollectModelTensors(step);
@@ -76,8 +85,8 @@ void WriteFiles(const CommittedStep& step, const Tokenizer* tokenizer,
   }
   if (tokenizer != nullptr) {
     WriteTextFile(directory / "tokenizer.model", tokenizer->SerializeModel());
-    const Json config = {{"tokenizer_class", "SentencePieceBackend"}};
-    WriteTextFile(directory / "tokenizer_config.json", config.dump(2) + "\n");
+    WriteTextFile(directory / "tokenizer_config.json",
+                  CreateTokenizerConfig(*tokenizer).dump(2) + "\n");
   }
 }
 

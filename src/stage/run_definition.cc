@@ -6,13 +6,14 @@
 #include <numeric>
 
 #include "base/serialize.h"
+#include "model/fingerprint.h"
 #include "stage/initial_weights.h"
 #include "stage/settings_table.h"
 
 namespace farpipe {
 namespace {
 
-// Increment with every change that alters the bits of a state.
+// Increment with every change that alters the bits of a state but not the kernels' fingerprint.
 constexpr int kNumericsVersion = 1;
 constexpr size_t kMaxStageCount = 1024;
 constexpr int64_t kMaxTokensPerMicrobatch = 1 << 20;
@@ -98,7 +99,9 @@ void ValidateDefinition(const RunDefinition& definition) {
 
 std::vector<std::string> ListDefinition(const RunDefinition& definition) {
   RunDefinition copy = definition;
-  std::vector<std::string> lines = {fmt::format("numerics_version = {}", kNumericsVersion)};
+  std::vector<std::string> lines = {fmt::format("numerics_version = \"{}-{:016x}\"",
+                                                kNumericsVersion,
+                                                GetExpectedNumericsFingerprint().high)};
   for (const Setting& setting : ListSettings(copy)) {
     lines.push_back(fmt::format("{} = {}", setting.name, FormatSettingValue(setting)));
   }

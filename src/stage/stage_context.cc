@@ -98,8 +98,8 @@ StageContext::StageContext(std::shared_ptr<const RunDefinition> run_definition, 
     layout.AddTensor(parameter.name, parameter.row_count, parameter.column_count, gradient_bits);
   }
   if (output_codec)
-    AddTerms(fmt::format("boundaries.{}.", stage), output_codec->ListOwnerTerms(),
-             gradient_bits, layout);
+    AddTerms(fmt::format("boundaries.{}.", stage), output_codec->ListOwnerTerms(), gradient_bits,
+             layout);
   first_receiver_term = layout.tensors().size();
   if (input_codec)
     AddTerms(fmt::format("boundaries.{}.", stage - 1), input_codec->ListReceiverTerms(),

@@ -4,7 +4,7 @@ import shutil
 
 import pytest
 
-from cluster_run import check_success, read_tree, run_farpipe
+from cluster_run import ClusterRun, check_success, create_workers, read_tree, run_farpipe
 from trained_run import (UNCOMPRESSED, evaluate_model, export_model, prepare_corpus, run_training,
                          train_model)
 
@@ -102,3 +102,20 @@ def test_mismatched_initial_weights_are_refused(directory, snapshot_export, sett
     check_error(run_training(directory, "refused", {"data.initial_weights": "snapshot", **settings}),
                 expected_text)
     assert not (directory / "refused").exists()
+
+
+def test_export_from_running_workers_equals_export_from_their_disks(tmp_path):
+    run = ClusterRun(tmp_path)
+    run.configure(create_workers([2, 1, 2]), {"training.steps": 10**6,
+                                              "checkpoint.keep_snapshots": 10000})
+    try:
+        run.wait_for_step(6, run.start_launch())
+        address = (run.get_worker_directory("s1a") / "address").read_text().strip()
+        export_model(address, tmp_path / "remote", "--step", 5,
+                     "--secret-file", run.output_directory / "secret")
+        export_model(run.output_directory, tmp_path / "local", "--step", 5)
+        assert evaluate_model(run.output_directory)["step"] >= 6
+    finally:
+        run.kill_processes()
+    for name in ["model.safetensors", "config.json"]:
+        assert (tmp_path / "remote" / name).read_bytes() == (tmp_path / "local" / name).read_bytes()

@@ -3,9 +3,10 @@
 import json
 import struct
 
-from cluster_run import (DEFAULT_SETTINGS, REPOSITORY, check_success, read_json_lines, run_farpipe,
-                         write_shard, write_toml)
+from cluster_run import (DEFAULT_SETTINGS, check_success, read_json_lines, run_farpipe, write_shard,
+                         write_toml)
 
+TEXT_PATH = "/usr/share/common-licenses/GPL-3"  # Part of every Debian and Ubuntu system.
 VOCAB_SIZE = 400
 SEQUENCE_LENGTH = 32
 SEQUENCE_COUNT = 8
@@ -15,8 +16,8 @@ PROJECTED = {"compression.quantizer": "bf16", "compression.bits": 16}
 
 def prepare_corpus(directory):
     """Also writes sample.bin, all of which SEQUENCE_COUNT validation microbatches read."""
-    check_success(run_farpipe("prepare", *sorted(REPOSITORY.glob("src/stage/*.h")), "--vocab-size",
-                              VOCAB_SIZE, "--output", directory / "corpus", "--threads", 1))
+    check_success(run_farpipe("prepare", TEXT_PATH, "--vocab-size", VOCAB_SIZE,
+                              "--output", directory / "corpus", "--threads", 1))
     shard = min(directory.glob("corpus/train_*.bin")).read_bytes()
     tokens = struct.unpack_from(f"<{SEQUENCE_COUNT * SEQUENCE_LENGTH + 1}H", shard, 1024)
     write_shard(directory / "sample.bin", tokens)

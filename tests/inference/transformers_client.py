@@ -3,8 +3,11 @@
 import json
 import sys
 
+import sentencepiece
 import torch
 import transformers
+
+SAMPLE_TEXT = " The  program,\r\n\tversion 1234: \u4f60\u597d "
 
 
 def create_llama(directory, config, dtype):
@@ -21,8 +24,9 @@ def describe_model(directory, sequences, prompt=None):
     result = {"class": type(model).__name__, "loss": model(tokens, labels=tokens).loss.item()}
     if prompt is not None:
         tokenizer = transformers.AutoTokenizer.from_pretrained(directory, trust_remote_code=True)
-        result["decoded"] = tokenizer.decode(sequences[0])
-        result["encoded"] = tokenizer.encode(result["decoded"], add_special_tokens=False)
+        processor = sentencepiece.SentencePieceProcessor(model_file=f"{directory}/tokenizer.model")
+        assert tokenizer.encode(SAMPLE_TEXT) == [processor.eos_id(), *processor.encode(SAMPLE_TEXT)]
+        assert tokenizer.decode(processor.encode(SAMPLE_TEXT)) == SAMPLE_TEXT
         inputs = tokenizer(prompt, return_tensors="pt")
         output = model.generate(**inputs, max_new_tokens=4, do_sample=False)
         result["generated"] = tokenizer.decode(output[0], skip_special_tokens=True)
