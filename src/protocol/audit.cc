@@ -25,31 +25,32 @@ void AuditMember(const StepPlan& plan, size_t target, Microbatch sample, const T
                  StepAudit& audit, Findings& findings) {
   const WorkerName& target_name = plan.members()[target]->GetName();
   std::map<Digest, WorkerName> dissenters;  // By their output, among those with the same inputs.
-  bool has_mismatch = false;
+  WorkerName first_dissenter;
   for (const size_t auditor : ListAuditors(plan, target)) {
     const ReplicaView& replica = *plan.members()[auditor];
     const TaskResult* repeated = FindResult(replica, plan.step(), sample);
     if (repeated == nullptr) {
       audit.tasks[auditor].push_back({sample, target_name, target_name});
       audit.has_passed = false;
+      findings.expects_result = findings.expects_result || !first_dissenter.empty();
       break;
     }
     if (*repeated == result) {
       for (const auto& entry : dissenters) findings.faulty_workers.insert(entry.second);
       break;
     }
-    has_mismatch = true;
+    if (first_dissenter.empty()) first_dissenter = replica.GetName();
     if (repeated->inputs == result.inputs &&
         !dissenters.emplace(repeated->outputs, replica.GetName()).second) {
       findings.faulty_workers.insert(target_name);
       break;
     }
   }
-  if (!has_mismatch) return;
+  if (first_dissenter.empty()) return;
   audit.has_passed = false;
   findings.AddDispute(plan.step(),
-                      fmt::format("worker {} and its auditor disagree on microbatch {} of step {}",
-                                  target_name, sample, plan.step()));
+                      fmt::format("workers {} and {} disagree on microbatch {} of step {}",
+                                  target_name, first_dissenter, sample, plan.step()));
 }
 
 }  // namespace
@@ -89,6 +90,11 @@ void AuditStates(const Context& context, const StageView& view, const Ledger& le
   const auto& [step, variants] = *view.disputes.begin();
   findings.AddDispute(step, fmt::format("stage {} has different states after step {}",
                                         context.options.stage, step));
+  for (const ReplicaView& replica : view.replicas) {
+    if (replica.GetUsableStep(view.base_step) == step - 1 && view.totals.contains(step)) {
+      findings.expects_result = true;
+    }
+  }
   const auto count_votes = [&, step = step](const StateView& variant) {
     const bool is_committed =
         ledger.FindRecord(step) != nullptr && ledger.IsValid(variant.info, context.epoch);

@@ -15,6 +15,7 @@ struct Findings {
   // The first disagreement that no majority settles, if any.
   std::optional<Step> disputed_step;
   std::string dispute;
+  bool expects_result = false;  // A further replica is computing a result that may settle it.
 
   void AddDispute(Step step, std::string description);
 };

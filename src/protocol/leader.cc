@@ -113,11 +113,11 @@ std::variant<StageReceipt, std::string> Leader::CreateReceipt(const StageView& v
   return receipt;
 }
 
-// A dispute blocks the commit for a while, because a third result may still settle it.
+// A dispute blocks the commit while a third result may still settle it, however slow that is.
 bool Leader::ApplyFindings(const Findings& findings) {
   const Digest epoch = context_.epoch;
   for (const WorkerName& worker : findings.faulty_workers) verdicts_.Merge({{worker}});
-  if (!findings.disputed_step) {
+  if (!findings.disputed_step || findings.expects_result) {
     dispute_since_.reset();
   } else if (!dispute_since_) {
     dispute_since_ = context_.now;

@@ -9,7 +9,7 @@ void StepTasks::SetOrders(const TaskOrders& orders, bool has_total, bool is_comp
   assigned_ = {};
   duties_.clear();
   for (const Route& route : orders.routes) assigned_.Insert(route.microbatch);
-  if (contributes && !is_computing) AddSubtractions(orders);
+  if (contributes) AddSubtractions(orders, is_computing);
   for (const Route& route : orders.routes) {
     const Microbatch microbatch = route.microbatch;
     const Work& work = work_[microbatch];
@@ -40,13 +40,14 @@ void StepTasks::SetOrders(const TaskOrders& orders, bool has_total, bool is_comp
 
 // Subtracting a microbatch recomputes it from the kept inputs. Starting again is cheaper if most of
 // the sum must go.
-void StepTasks::AddSubtractions(const TaskOrders& orders) {
+void StepTasks::AddSubtractions(const TaskOrders& orders, bool is_computing) {
   bool has_inputs = true;
   for (const Microbatch microbatch : orders.subtract.ListMembers()) {
     if (!summed_.Contains(microbatch)) continue;
     has_inputs = has_inputs && HasInput(work_.at(microbatch)) && HasGradient(work_.at(microbatch));
     duties_.push_back({{microbatch}, Goal::kSubtract});
   }
+  if (is_computing) return;
   const bool was_released = sum_ == nullptr && !summed_.empty();
   if (has_inputs && !was_released && 2 * static_cast<int>(duties_.size()) <= summed_.size()) return;
   for (const Microbatch microbatch : summed_.ListMembers()) {

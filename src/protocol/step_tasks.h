@@ -69,7 +69,7 @@ class StepTasks {
     return {step_, kind, boundary, microbatch};
   }
   SharedBytes& GetMessage(const ObjectKey& key);
-  void AddSubtractions(const TaskOrders& orders);
+  void AddSubtractions(const TaskOrders& orders, bool is_computing);
   bool HasInput(const Work& work) const;
   bool HasGradient(const Work& work) const;
   Rank GetRank(const Duty& duty, const Work& work, int free_slot_count, bool is_filling) const;

@@ -6,5 +6,9 @@ target_link_libraries(simulation PUBLIC farpipe_protocol farpipe_audit farpipe_t
 
 add_executable(simulate simulate_main.cc)
 target_link_libraries(simulate PRIVATE simulation)
+if(NOT FARPIPE_SANITIZERS)
+  # A quarter of a seed's time is glibc's malloc.
+  target_link_libraries(simulation PUBLIC mimalloc)
+endif()
 
 add_subdirectory(scenarios)

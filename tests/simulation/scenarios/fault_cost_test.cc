@@ -26,7 +26,7 @@ double MeasureDelaySeconds(const WorkerName& victim, double step_fraction,
   return delay_seconds;
 }
 
-class FaultCostTest : public testing::TestWithParam<std::tuple<const char*, double>> {};
+class FaultCostTest : public testing::TestWithParam<std::tuple<std::string, double>> {};
 
 TEST_P(FaultCostTest, ACrashCostsAtMostHalfAStep) {
   const auto [victim, step_fraction] = GetParam();
