@@ -18,8 +18,8 @@ class Bf16Quantizer : public Quantizer {
     return shape_.row_count * shape_.column_count * sizeof(Bf16);
   }
 
-  QuantizationResult Encode(ConstMatrixView<float> values, ConstMatrixView<float> /*codebook*/,
-                            Step /*step*/, Bytes& output, ThreadPool& pool) const override {
+  QuantizationResult Encode(ConstMatrixView<float> values, const QuantizerInputs& /*inputs*/,
+                            Bytes& output, ThreadPool& pool) const override {
     Matrix<Bf16> rounded(values.row_count, values.column_count);
     std::vector<float> row_errors(values.row_count);
     pool.ParallelForRanges(values.row_count, kRowsPerTask, [&](size_t begin, size_t end) {
@@ -35,7 +35,7 @@ class Bf16Quantizer : public Quantizer {
     return {.squared_error = std::accumulate(row_errors.begin(), row_errors.end(), 0.0)};
   }
 
-  void Decode(ByteReader& reader, ConstMatrixView<float> /*codebook*/, MatrixView<float> values,
+  void Decode(ByteReader& reader, const QuantizerInputs& /*inputs*/, MatrixView<float> values,
               ThreadPool& pool) const override {
     // A copy, because the payload need not be aligned.
     Matrix<Bf16> rounded(values.row_count, values.column_count);

@@ -19,9 +19,10 @@ struct CodecPass {
   CodecPtr version;
   Step step;
   Microbatch microbatch;
-  Matrix<Bf16> sent;      // Before projection. Kept only if the projector learns.
-  Matrix<Bf16> received;  // Before expansion. Kept only if the projector learns.
-  Terms terms;            // All but the projector's.
+  Matrix<Bf16> sent;                 // Before projection. Kept only if the projector learns.
+  Matrix<Bf16> received;             // Along the forward axes. Kept only if the projector learns.
+  ScaleDependence scale_dependence;  // Of the sent activations.
+  Terms terms;                       // All but the projector's.
 };
 struct OwnerPass : CodecPass {};
 struct ReceiverPass : CodecPass {};
@@ -39,6 +40,15 @@ EnvelopeAddress GetMessageAddress(const CodecContext& context, const CodecPass& 
                                   MessageKind kind) {
   return context.GetAddress(static_cast<EnvelopeKind>(kind), pass.step, pass.microbatch,
                             pass.version->digest());
+}
+
+QuantizerInputs GetQuantizerInputs(const CodecContext& context, const CodecPass& pass,
+                                   DirectionIndex index) {
+  return {
+      pass.version->GetCodebook(index),
+      pass.step,
+      {context.seed, kDitherStream, static_cast<uint64_t>(context.boundary.value()), index,
+       static_cast<uint64_t>(pass.step.value()), static_cast<uint64_t>(pass.microbatch.value())}};
 }
 
 Matrix<Bf16> RoundMatrix(ConstMatrixView<float> matrix, ThreadPool& pool) {
@@ -119,14 +129,15 @@ SharedBytes EncodeMessage(const CodecContext& context, CodecPass& pass, MessageK
 
   if (context.layout.IsCompressed()) {
     const Matrix<float> projected = ComputeProduct(input, pass.version->GetBasis(index), pool);
-    const QuantizationResult result = direction.quantizer->Encode(
-        projected.view(), pass.version->GetCodebook(index), pass.step, bytes, pool);
+    QuantizationResult result = direction.quantizer->Encode(
+        projected.view(), GetQuantizerInputs(context, pass, index), bytes, pool);
     if (kind != MessageKind::kValidation) {
       pass.terms = CollectStatistics(context, direction, energy, projected.view(), result, pool);
+      pass.scale_dependence = std::move(result.scale_dependence);
       if (context.layout.learn_projector) pass.sent = RoundMatrix(input, pool);
     }
   } else {
-    direction.quantizer->Encode(input, {}, pass.step, bytes, pool);
+    direction.quantizer->Encode(input, {}, bytes, pool);
   }
   FARPIPE_CHECK(bytes.size() <= max_size_bytes);
   SealEnvelope(bytes);
@@ -151,14 +162,22 @@ Matrix<float> DecodeMessage(const CodecContext& context, CodecPass& pass, Messag
   const bool is_compressed = context.layout.IsCompressed();
   Matrix<float> values(context.shape.GetRowCount(),
                        is_compressed ? context.rank() : context.hidden_size());
-  context.directions.at(index).quantizer->Decode(reader, pass.version->GetCodebook(index),
+  context.directions.at(index).quantizer->Decode(reader, GetQuantizerInputs(context, pass, index),
                                                  values.view(), pool);
   reader.RequireEnd();
   if (!is_compressed) return values;
+  if (index == kBackward) {
+    if (context.HasBackwardRotation()) {
+      Matrix<float> rotated(values.row_count(), values.column_count());
+      MultiplyBf16(values, Transpose(pass.version->backward_rotation()), rotated.view(), pool);
+      values = std::move(rotated);
+    }
+    pass.scale_dependence.AddTerm(values.view(), pool);
+  }
   if (context.layout.learn_projector && kind != MessageKind::kValidation) {
     pass.received = RoundMatrix(values.view(), pool);
   }
-  return ComputeProduct(values, Transpose(pass.version->GetBasis(index)), pool);
+  return ComputeProduct(values, Transpose(pass.version->GetBasis(kForward)), pool);
 }
 
 Terms ComputeTerms(const CodecContext& context, const Direction& direction, const CodecPass& pass,
@@ -248,8 +267,9 @@ size_t BoundaryCodec::GetPassSizeBytes() const {
                                     context_->directions[kBackward].CountTermElements());
   const size_t column_count =
       layout().learn_projector ? context_->hidden_size() + context_->rank() : 0;
+  const size_t dependence_column_count = 2 * context_->rank() + 2;
   return sizeof(CodecPass) + term_size * sizeof(float) +
-         context_->shape.GetRowCount() * column_count * sizeof(Bf16);
+         context_->shape.GetRowCount() * (column_count + dependence_column_count) * sizeof(Bf16);
 }
 
 }  // namespace farpipe

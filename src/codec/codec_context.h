@@ -19,6 +19,7 @@ enum CodecRandomPurpose : uint64_t {
   kRotationStream,
   kCodebookStream,
   kAnchorStream,
+  kDitherStream,
 };
 
 // What never changes about a boundary during a run.

@@ -62,8 +62,8 @@ void ApplyTerms(const CodecContext& context, const CodecVersion& version, const 
     const std::vector<Matrix<float>>& sums = *terms.at(index);
     const std::string prefix = kMetricPrefixes.at(index);
     if (direction.projector_term) {
-      MultiplyFp32(sums[*direction.projector_term], Transpose(rotations.at(1 - index)),
-                   gradient.view(), pool, OutputMode::kAccumulate);
+      const std::span<const float> term = sums[*direction.projector_term].span();
+      for (size_t i = 0; i < term.size(); ++i) gradient.span()[i] += term[i];
     }
     if (direction.covariance_term) {
       UpdateCovariance(parameters.covariances.at(index), sums[*direction.covariance_term],
@@ -79,6 +79,7 @@ void ApplyTerms(const CodecContext& context, const CodecVersion& version, const 
     }
   }
   if (context.layout.learn_projector) {
+    gradient = ComputeProduct(gradient, Transpose(rotations[kForward]), pool);
     UpdateStiefel(parameters.projector, parameters.momentum, gradient.view(), projector_rate, pool);
   }
 }

@@ -24,10 +24,10 @@ CodecVersion::CodecVersion(const CodecContext& context, Step step, SharedBytes b
   };
   if (context.layout.IsCompressed()) {
     bases_[kForward] = read_orthonormal(context.hidden_size());
-    bases_[kBackward] =
-        context.HasBackwardRotation()
-            ? ComputeProduct(bases_[kForward], read_orthonormal(context.rank()), pool)
-            : CopyMatrix(bases_[kForward]);
+    if (context.HasBackwardRotation()) backward_rotation_ = read_orthonormal(context.rank());
+    bases_[kBackward] = context.HasBackwardRotation()
+                            ? ComputeProduct(bases_[kForward], backward_rotation_, pool)
+                            : CopyMatrix(bases_[kForward]);
     for (const DirectionIndex index : kDirectionIndices) {
       const MatrixShape shape = context.directions.at(index).quantizer->GetCodebookShape();
       codebooks_.at(index) =

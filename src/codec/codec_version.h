@@ -22,6 +22,8 @@ class CodecVersion {
   double orthogonality_error() const { return orthogonality_error_; }
   // The projector, rotated to the axes of the direction's quantizer: hidden_size x rank.
   const Matrix<float>& GetBasis(DirectionIndex direction) const { return bases_.at(direction); }
+  // GetBasis(kBackward) = GetBasis(kForward) * backward_rotation(), if the two differ.
+  const Matrix<float>& backward_rotation() const { return backward_rotation_; }
   ConstMatrixView<float> GetCodebook(DirectionIndex direction) const {
     return codebooks_.at(direction).view();
   }
@@ -32,6 +34,7 @@ class CodecVersion {
   Digest digest_;
   double orthogonality_error_ = 0;
   std::array<Matrix<float>, 2> bases_;
+  Matrix<float> backward_rotation_;
   std::array<Matrix<float>, 2> codebooks_;
 };
 

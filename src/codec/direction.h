@@ -26,7 +26,7 @@ struct Direction {
   std::vector<TermShape> terms;
   // Indices into `terms`, for those that exist.
   std::optional<size_t> metrics_term;
-  std::optional<size_t> projector_term;   // In the coordinates of the opposite direction.
+  std::optional<size_t> projector_term;   // Along the forward direction's axes.
   std::optional<size_t> covariance_term;  // Of the projected values, with trace 1.
   std::optional<size_t> codebook_term;
 };

@@ -8,6 +8,8 @@
 #include "base/ids.h"
 #include "base/random.h"
 #include "codec/byte_stream.h"
+#include "codec/scale_dependence.h"
+#include "kernels/bf16.h"
 #include "kernels/matrix.h"
 #include "kernels/thread_pool.h"
 
@@ -23,20 +25,27 @@ struct QuantizerShape {
 };
 
 // Returns the factor for a reconstruction y of x, given <x, x>, <x, y> and <y, y>.
-inline float ComputeReconstructionGain(const QuantizerShape& shape, double energy,
-                                       double correlation, double reconstruction_energy) {
-  if (correlation <= 0 || reconstruction_energy <= 0) return 0;
-  return static_cast<float>(shape.is_gradient ? energy / correlation
-                                              : correlation / reconstruction_energy);
-}
+float ComputeReconstructionGain(const QuantizerShape& shape, double energy, double correlation,
+                                double reconstruction_energy);
+// Sets `scale` to that factor for one row, and returns the squared error that remains.
+double FitRowScale(const QuantizerShape& shape, std::span<const float> row,
+                   std::span<const float> reconstruction, Bf16& scale);
 
 struct MatrixShape {
   size_t row_count = 0;
   size_t column_count = 0;
 };
 
+// What both ends know about one message.
+struct QuantizerInputs {
+  ConstMatrixView<float> codebook;
+  Step step;  // Selects the slice of the codebook that the statistics cover.
+  RandomStream random{0};
+};
+
 struct QuantizationResult {
   double squared_error = 0;
+  ScaleDependence scale_dependence;  // For activations, if the quantizer's step adapts to them.
   Matrix<float> statistics;  // Of GetStatisticsShape(), with elements of magnitude below 2^14.
 };
 
@@ -48,11 +57,11 @@ class Quantizer {
 
   // An upper bound on what Encode appends, for any input.
   virtual size_t GetPayloadSizeBytes() const = 0;
-  // `values` must be finite. `step` selects the slice of the codebook that the statistics cover.
-  virtual QuantizationResult Encode(ConstMatrixView<float> values, ConstMatrixView<float> codebook,
-                                    Step step, Bytes& output, ThreadPool& pool) const = 0;
+  // `values` must be finite.
+  virtual QuantizationResult Encode(ConstMatrixView<float> values, const QuantizerInputs& inputs,
+                                    Bytes& output, ThreadPool& pool) const = 0;
   // Throws RefusalError if the payload is malformed.
-  virtual void Decode(ByteReader& reader, ConstMatrixView<float> codebook, MatrixView<float> values,
+  virtual void Decode(ByteReader& reader, const QuantizerInputs& inputs, MatrixView<float> values,
                       ThreadPool& pool) const = 0;
 
   virtual MatrixShape GetCodebookShape() const { return {}; }
@@ -93,5 +102,7 @@ const QuantizerType* FindQuantizerType(std::string_view name);
 // One file each.
 std::unique_ptr<Quantizer> CreateBf16Quantizer(const QuantizerShape& shape);
 std::unique_ptr<Quantizer> CreateScalarQuantizer(const QuantizerShape& shape);
+std::unique_ptr<Quantizer> CreateTransformQuantizer(const QuantizerShape& shape);
+std::unique_ptr<Quantizer> CreateRvqQuantizer(const QuantizerShape& shape);
 
 }  // namespace farpipe

@@ -6,16 +6,24 @@
 namespace farpipe {
 
 std::string ChooseQuantizer(const BoundarySettings& settings) {
-  return settings.bits == 16 ? "bf16" : "scalar";
+  return settings.bits == 16 ? "bf16" : settings.bits > 6 ? "scalar" : "transform";
 }
 
 Recipe ChooseRecipe(const BoundarySettings& settings, int hidden_size) {
   if (settings.rank != 0) return {.rank = settings.rank};
   double bits = settings.bits;
-  if (bits == 0) bits = settings.quantizer == "bf16" ? 16 : settings.ratio <= 8 ? 6 : 4;
+  double tolerance = 1;
+  if (bits == 0 && settings.quantizer == "bf16") bits = 16;
+  if (bits == 0 && settings.quantizer == "scalar") bits = settings.ratio <= 8 ? 6 : 4;
+  if (bits == 0) {
+    // Rank and bits share each doubling of the ratio: 4 bits at 8x and 2 bits at 32x. These
+    // quantizers take fractional bits, so overheads come out of the bits first.
+    bits = std::min(16 / std::sqrt(2 * settings.ratio), 6.0);
+    tolerance = 0.75;
+  }
   const auto rank = static_cast<int>(hidden_size * 16 / (settings.ratio * bits));
-  if (rank >= hidden_size) return {hidden_size, bits};
-  return {std::max(GetNextLowerRank(rank + 1), 1), bits};
+  return {rank >= hidden_size ? hidden_size : std::max(GetNextLowerRank(rank + 1), 1),
+          bits * tolerance};
 }
 
 int GetNextLowerRank(int rank) { return rank <= 8 ? rank - 1 : (rank - 1) / 8 * 8; }

@@ -51,25 +51,29 @@ class ScalarQuantizer : public Quantizer {
     return shape_.row_count * (sizeof(Bf16) + code_size_bytes_);
   }
 
-  QuantizationResult Encode(ConstMatrixView<float> values, ConstMatrixView<float> /*codebook*/,
-                            Step /*step*/, Bytes& output, ThreadPool& pool) const override {
+  QuantizationResult Encode(ConstMatrixView<float> values, const QuantizerInputs& /*inputs*/,
+                            Bytes& output, ThreadPool& pool) const override {
     std::vector<Bf16> scales(values.row_count);
     Matrix<uint8_t> packed(values.row_count, code_size_bytes_);
     std::vector<float> row_errors(values.row_count);
+    ScaleDependence dependence(shape_.is_gradient ? 0 : values.row_count, values.column_count,
+                               ScaleDependence::Scope::kRow);
     pool.ParallelForRanges(values.row_count, kRowsPerTask, [&](size_t begin, size_t end) {
       std::vector<uint8_t> codes(values.column_count);
       std::vector<float> levels(values.column_count);
       for (size_t row = begin; row < end; ++row) {
         row_errors[row] = QuantizeRow(values.GetRowSpan(row), codes, levels, scales[row]);
+        dependence.SetRow(row, values.GetRowSpan(row), levels, ConvertToFloat(scales[row]),
+                          values.GetRowSpan(row));
         PackBits<uint8_t>(codes, bit_count_, &packed(row, 0));
       }
     });
     AppendValues(output, scales);
     AppendValues(output, packed.span());
-    return {.squared_error = std::accumulate(row_errors.begin(), row_errors.end(), 0.0)};
+    return {std::accumulate(row_errors.begin(), row_errors.end(), 0.0), std::move(dependence)};
   }
 
-  void Decode(ByteReader& reader, ConstMatrixView<float> /*codebook*/, MatrixView<float> values,
+  void Decode(ByteReader& reader, const QuantizerInputs& /*inputs*/, MatrixView<float> values,
               ThreadPool& pool) const override {
     std::vector<Bf16> scales(values.row_count);
     reader.ReadValues(scales);
@@ -87,7 +91,7 @@ class ScalarQuantizer : public Quantizer {
   }
 
  private:
-  // Returns the row's squared error. `levels` is scratch space.
+  // Returns the row's squared error.
   float QuantizeRow(std::span<const float> values, std::span<uint8_t> codes,
                     std::span<float> levels, Bf16& scale) const {
     const float energy = ComputeDot(values, values);
@@ -95,12 +99,7 @@ class ScalarQuantizer : public Quantizer {
         kGaussianSteps.at(bit_count_ - 1) * std::sqrt(energy / static_cast<float>(values.size()));
     FARPIPE_DISPATCH(RoundToLevels)
     (values, step > 0 ? 1 / step : 0, center_, codes.data(), levels.data());
-    scale = RoundToBf16(ComputeReconstructionGain(shape_, energy, ComputeDot(values, levels),
-                                                  ComputeDot(levels, levels)));
-    for (size_t i = 0; i < values.size(); ++i) {
-      levels[i] = levels[i] * ConvertToFloat(scale) - values[i];
-    }
-    return ComputeDot(levels, levels);
+    return FitRowScale(shape_, values, levels, scale);
   }
 
   QuantizerShape shape_;

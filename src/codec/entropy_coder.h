@@ -1,0 +1,31 @@
+#pragma once
+
+// An interleaved rANS coder for small signed integers. Each value has a context, known to both
+// ends, that selects a fixed bell-shaped distribution, so no frequency table is ever sent.
+
+#include <cstdint>
+#include <span>
+
+#include "base/bytes.h"
+#include "codec/byte_stream.h"
+
+namespace farpipe {
+
+// Context c suits values of deviation 2^((c - kUnitContext) / 4), from 1/8 to 32.
+inline constexpr int kUnitContext = 12;
+inline constexpr int kMaxContext = 32;
+// What a stream costs beyond the entropy of its values.
+inline constexpr size_t kStreamOverheadBytes = 36;
+
+// The mean bits per value of the context's own distribution.
+double GetContextEntropy(int context);
+
+// Appends one stream. Any value is allowed; one far outside its distribution costs 28 bits.
+void EncodeIntegers(std::span<const int16_t> values, std::span<const uint8_t> contexts,
+                    Bytes& output);
+// Returns the next stream without decoding it, so that streams can be decoded in parallel.
+ByteSpan ReadStream(ByteReader& reader);
+// Throws RefusalError unless `stream` holds exactly values.size() values.
+void DecodeIntegers(ByteSpan stream, std::span<const uint8_t> contexts, std::span<int16_t> values);
+
+}  // namespace farpipe
