@@ -9,7 +9,7 @@ FARPIPE_PEER_PYTHON ?= $(CURDIR)/build-peer/bin/python
 CXX_FILES = $(shell git ls-files '*.cc' '*.h')
 PYTHON_FILES = $(shell git ls-files '*.py')
 
-.PHONY: all demo install package peer test test-asan test-tsan lint format clean
+.PHONY: all demo install package peer test test-asan test-tsan simulate fuzz lint format clean
 .NOTPARALLEL:
 
 all:
@@ -49,6 +49,18 @@ test:
 test-asan test-tsan: test-%:
 	$(call run_cxx_tests,$*,build-$*)
 
+simulate:
+	@scripts/install_packages.sh build test
+	cmake --preset release -DFARPIPE_BUILD_TESTS=ON
+	cmake --build build --parallel $(JOBS) --target simulate
+	build/tests/simulation/simulate --count 2000
+
+fuzz:
+	@scripts/install_packages.sh build test fuzz
+	cmake --preset fuzz
+	cmake --build build-fuzz --parallel $(JOBS) --target fuzz
+	scripts/fuzz.sh
+
 lint:
 	@scripts/install_packages.sh build test lint
 	cmake --preset release -DFARPIPE_BUILD_TESTS=ON
@@ -62,4 +74,4 @@ format:
 	@clang-format -i $(CXX_FILES)
 
 clean:
-	rm -rf build build-asan build-tsan build-peer dist
+	rm -rf build build-asan build-tsan build-fuzz build-planted build-peer dist

@@ -90,7 +90,8 @@ void Overlay::MergeRecords(const WorkerName& peer, const std::vector<Presence>& 
       unflooded_records_[record.name] = peer;
       routes_outdated_ = true;
     } else if (const Presence* stored = membership_.FindRecord(record.name);
-               record.name == peer && stored->incarnation != record.incarnation) {
+               stored->incarnation != record.incarnation) {
+      // If the stored record is the obsolete one, it must travel to its worker to be superseded.
       Send(peer, PresenceUpdate{{*stored}});
     }
   }

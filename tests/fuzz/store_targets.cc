@@ -1,0 +1,79 @@
+#include "base/serialize.h"
+#include "fuzz/fuzz_target.h"
+#include "store/event_json.h"
+#include "store/store.h"
+#include "support/fake_file_system.h"
+#include "support/sample_history.h"
+
+namespace farpipe {
+namespace {
+
+// Opens a store whose only file is `path`. Selector 0 makes the rest of `input` the file; selector
+// 1 frames it as a record first, and appends `suffix`.
+StoreContents OpenStore(ByteSpan input, const std::string& path, StoredRecordKind kind,
+                        ByteSpan suffix) {
+  Bytes content;
+  if (ConsumeSelector(input, 2) == 0) {
+    content = CopyBytes(input);
+  } else {
+    AppendStoredRecord(kind, input, content);
+    content.insert(content.end(), suffix.begin(), suffix.end());
+  }
+  FakeFileSystem file_system;
+  file_system.SetFileContent(path, content);
+  Store store(file_system, "/state", kSampleRunId);
+  StoreContents contents = store.Open(10);
+  for (const CheckpointEntry& entry : contents.checkpoints) {
+    FARPIPE_CHECK(ComputeDigest(store.LoadCheckpoint(entry.info).span()) == entry.info.digest);
+  }
+  // Opening has removed the damage.
+  FARPIPE_CHECK(store.Open(10).damage_reports.empty());
+  return contents;
+}
+
+FuzzTarget CreateStoreTarget(const std::function<void(Store&)>& write_file, const std::string& path,
+                             StoredRecordKind kind, const SharedBytes& suffix) {
+  FakeFileSystem file_system;
+  Store store(file_system, "/state", kSampleRunId);
+  store.Open(0);
+  write_file(store);
+  const Bytes content = file_system.GetImage().at(path);
+  ByteSpan rest = content;
+  return {{PrependSelector(0, content), PrependSelector(1, ConsumeStoredRecord(kind, rest, path))},
+          [=](ByteSpan input) {
+            const StoreContents contents = OpenStore(input, path, kind, suffix.span());
+            if (!contents.damage_reports.empty()) throw Error("{}", contents.damage_reports[0]);
+          }};
+}
+
+}  // namespace
+
+FuzzTarget CreateCheckpointTarget() {
+  const Checkpoint sample = CreateSampleCheckpoint(Stage(0), Step(1));
+  return CreateStoreTarget(
+      [&](Store& store) { store.SaveCheckpoint(sample.entry, sample.state_bytes); },
+      "/state/checkpoints/" + GetCheckpointFileName(sample.entry.info),
+      StoredRecordKind::kCheckpoint, sample.state_bytes);
+}
+
+FuzzTarget CreateCommitLogTarget() {
+  return CreateStoreTarget([](Store& store) { store.AppendCommits(CreateSampleCommits(3)); },
+                           "/state/commits/000000000001.log", StoredRecordKind::kCommit, {});
+}
+
+FuzzTarget CreateEventTarget() {
+  const Event event{EventKind::kDecode,
+                    Stage(1),
+                    Step(2),
+                    Microbatch(3),
+                    MessageKind::kGradient,
+                    Digest{4, 5},
+                    Digest{6, 7},
+                    {MicrobatchSet::CreateFull(3)},
+                    "detail",
+                    Digest{8, 9}};
+  return {{CopyBytes(AsBytes(FormatEventLine({1, 2, event, true})))},
+          [](ByteSpan input) { FormatEventLine(ParseEventLine(AsText(input))); }};
+}
+
+}  // namespace farpipe
