@@ -21,4 +21,13 @@ void AddThreadsOption(CLI::App& command, int& thread_count) {
       ->capture_default_str();
 }
 
+void AddMonitorOption(CLI::App& command, std::string& address) {
+  address = "0";
+  command
+      .add_option("--monitor", address,
+                  "Serves the status page and Prometheus metrics on HOST:PORT, on a loopback PORT "
+                  "(by default a free one), or not at all (off)")
+      ->type_name("ADDR");
+}
+
 }  // namespace farpipe

@@ -24,5 +24,7 @@ struct ConfigOptions {
 void AddConfigOptions(CLI::App& command, ConfigOptions& options);
 // Adds --threads, whose default is the number of cores that this process may use.
 void AddThreadsOption(CLI::App& command, int& thread_count);
+// Adds --monitor, whose value is the argument of Monitor.
+void AddMonitorOption(CLI::App& command, std::string& address);
 
 }  // namespace farpipe

@@ -32,6 +32,7 @@ void AddLaunchCommand(CLI::App& app) {
   command.add_flag_callback(
       "--no-pin", [options] { options->pins_cores = false; },
       "Does not pin workers to cores, even if there are enough");
+  AddMonitorOption(command, options->monitor_address);
   command.add_flag("--trace", options->writes_trace,
                    "Writes all tasks and transfers to DIR/trace.json, for Perfetto");
   command.callback([config_options, options] {

@@ -51,6 +51,7 @@ void AddWorkerCommand(CLI::App& app) {
       ->type_name("DIR")
       ->required();
   AddNetworkOptions(command, *options);
+  AddMonitorOption(command, options->monitor_address);
   command.add_option("--trace", options->trace_path, "Writes tasks and transfers, for Perfetto")
       ->type_name("FILE");
   command

@@ -6,6 +6,7 @@
 #include "base/text_file.h"
 #include "launcher/local_cluster.h"
 #include "launcher/trace_merge.h"
+#include "monitor/monitor.h"
 #include "stage/run_inputs.h"
 
 namespace farpipe {
@@ -32,6 +33,7 @@ int LaunchRun(LaunchOptions options) {
   }
   const Digest run_id = OpenRunInputs(options.config).run_id;
 
+  Monitor monitor(options.monitor_address);
   OutputDirectory output(options.output_directory, options.config, run_id);
   RunReport& report = output.report();
   if (output.IsRunFinished()) {
@@ -49,6 +51,8 @@ int LaunchRun(LaunchOptions options) {
   fmt::print("Starting {} workers after step {}; their logs are in {}\n",
              options.config.cluster.workers.size(), report.GetLastStep(),
              output.GetWorkerDirectory("").string());
+  monitor.Start(RunLocator(output.path(), {}), output.path(), options.config);
+  if (!monitor.url().empty()) fmt::print("Status page: {}\n", monitor.url());
   std::fflush(stdout);
   cluster.RunWorkers();
 

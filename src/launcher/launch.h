@@ -11,6 +11,7 @@ struct LaunchOptions {
   Config config;
   std::filesystem::path output_directory;
   std::filesystem::path faults_path;  // Empty for no faults.
+  std::string monitor_address;        // See Monitor.
   std::string program_path;           // The farpipe binary that runs the workers.
   int thread_multiplier = 1;          // Multiplies WorkerConfig::threads.
   bool restarts_workers = true;

@@ -81,6 +81,7 @@ std::vector<std::string> LocalCluster::BuildCommandLine(const LocalWorker& worke
       "--state-dir=" + worker.directory().string(),
       "--secret-file=" + output_.GetSecretPath().string(),
       fmt::format("--threads={}", config.threads),
+      "--monitor=off",
       "--listen=" + network_.GetAddress(index),
       fmt::format("--join={}", fmt::join(ListJoinAddresses(index), ",")),
       "--proxy=" + network_.GetProxyAddress(index),
@@ -118,6 +119,7 @@ void LocalCluster::OnReport(const LocalWorker& worker, const WorkerReport& previ
   statistics_.AddReport(worker.config(), previous, report);
   RunReport& run_report = output_.report();
   run_report.AddOrthogonalityError(report.max_orthogonality_error);
+  if (report.state) run_report.AddStateMetrics(*report.state);
   const Step last_step = run_report.GetLastStep();
   for (const CommitRecord& record : report.commits) {
     if (record.step > run_report.GetLastStep()) {

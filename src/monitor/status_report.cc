@@ -52,6 +52,22 @@ Json ConvertToJson(const std::vector<T>& values) {
   return array;
 }
 
+bool IsBoundaryTraffic(const std::string& kind, bool is_forward) {
+  return is_forward ? kind == "activation" || kind == "codec"
+                    : kind == "gradient" || kind == "feedback";
+}
+
+Json DescribeBoundaries(const StatusReport& report) {
+  Json boundaries = Json::array();
+  for (Stage boundary; boundary.value() + 1 < std::ssize(report.run.stages); ++boundary) {
+    boundaries.push_back(
+        {{"boundary", boundary.value()},
+         {"forward_ratio", ConvertToJson(report.ComputeCompressionRatio(boundary, true))},
+         {"backward_ratio", ConvertToJson(report.ComputeCompressionRatio(boundary + 1, false))}});
+  }
+  return boundaries;
+}
+
 using TableRow = std::vector<std::string>;
 
 std::string FormatTable(const std::vector<TableRow>& rows) {
@@ -108,6 +124,23 @@ std::optional<double> StatusReport::GetTokensPerSecond() const {
   return static_cast<double>(tokens_per_step) / *step_seconds;
 }
 
+std::optional<double> StatusReport::ComputeCompressionRatio(Stage sender, bool is_forward) const {
+  uint64_t message_count = 0;
+  uint64_t total_bytes = 0;
+  for (const WorkerStatus& worker : run.workers) {
+    if (worker.stage != sender) continue;
+    message_count += is_forward ? worker.task_counts.forward : worker.task_counts.backward;
+    for (const auto& [site, bytes_by_kind] : worker.sent_bytes) {
+      for (const auto& [kind, bytes] : bytes_by_kind) {
+        if (IsBoundaryTraffic(kind, is_forward)) total_bytes += bytes;
+      }
+    }
+  }
+  if (message_count == 0 || total_bytes == 0) return std::nullopt;
+  return static_cast<double>(message_count * uncompressed_message_bytes) /
+         static_cast<double>(total_bytes);
+}
+
 std::string FormatStatusJson(const StatusReport& report) {
   const RunStatus& run = report.run;
   const Json json = {{"format_version", kJsonFormatVersion},
@@ -121,6 +154,7 @@ std::string FormatStatusJson(const StatusReport& report) {
                      {"step_seconds", ConvertToJson(report.step_seconds)},
                      {"tokens_per_second", ConvertToJson(report.GetTokensPerSecond())},
                      {"stages", ConvertToJson(run.stages)},
+                     {"boundaries", DescribeBoundaries(report)},
                      {"workers", ConvertToJson(run.workers)}};
   // An error text may quote a path that is not UTF-8.
   return json.dump(2, ' ', /*ensure_ascii=*/false, Json::error_handler_t::replace) + "\n";

@@ -20,16 +20,16 @@ StatusReport QueryStatus(const std::string& address, const TlsContext& tls_conte
 }  // namespace
 
 StatusReport WorkerClient::FetchStatus(const std::string& address) const {
-  return QueryStatus(address, tls_context_, StatusQuery(), kStatusTimeout);
+  return QueryStatus(address, *tls_context_, StatusQuery(), kStatusTimeout);
 }
 
 StatusReport WorkerClient::StopRun(const std::string& address) const {
-  return QueryStatus(address, tls_context_, StopQuery(), kStopTimeout);
+  return QueryStatus(address, *tls_context_, StopQuery(), kStopTimeout);
 }
 
 SharedBytes WorkerClient::QueryCheckpoints(const std::string& address,
                                            const CheckpointQuery& query) const {
-  return SharedBytes(SendQuery(address, tls_context_, Serialize(Query(query)), kDiskTimeout));
+  return SharedBytes(SendQuery(address, *tls_context_, Serialize(Query(query)), kDiskTimeout));
 }
 
 }  // namespace farpipe

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <string>
 #include <variant>
 
@@ -21,7 +22,8 @@ using Query = std::variant<StatusQuery, StopQuery, CheckpointQuery>;
 // Asks running workers. Every method blocks, and throws Error naming the address. Thread-safe.
 class WorkerClient {
  public:
-  explicit WorkerClient(std::string_view secret) : tls_context_(secret) {}
+  explicit WorkerClient(std::string_view secret)
+      : tls_context_(std::make_shared<TlsContext>(secret)) {}
 
   // Covers the whole run, with each worker's address.
   StatusReport FetchStatus(const std::string& address) const;
@@ -31,7 +33,7 @@ class WorkerClient {
   SharedBytes QueryCheckpoints(const std::string& address, const CheckpointQuery& query) const;
 
  private:
-  TlsContext tls_context_;
+  std::shared_ptr<const TlsContext> tls_context_;
 };
 
 }  // namespace farpipe

@@ -34,6 +34,7 @@ struct Context {
   bool has_completion = false;  // A job has completed since the last reconciliation.
   // Set by any state machine that finds that the run cannot continue correctly.
   std::optional<std::string> run_failure;
+  TaskCounts task_counts;
 
   const WorkerName& GetName() const { return options.name; }
   const TrainingSettings& GetTraining() const { return options.definition->training; }

@@ -14,6 +14,8 @@ void JobRunner::Start(ComputeJob job) {
   FARPIPE_CHECK(!is_busy_);
   is_busy_ = true;
   timed_task_ = job.task;
+  context_.task_counts.forward += job.task == TaskKind::kForward ? 1 : 0;
+  context_.task_counts.backward += job.task == TaskKind::kBackward ? 1 : 0;
   start_time_ = context_.now;
   const JobLabel label = job.label;
   context_.host.SubmitCompute(

@@ -192,7 +192,8 @@ struct Progress {
 
 struct Statistics {
   TrafficCounters sent_bytes;
-  FARPIPE_MESSAGE(Statistics, sent_bytes)
+  TaskCounts task_counts;
+  FARPIPE_MESSAGE(Statistics, sent_bytes, task_counts)
 };
 
 // From a stage's leader.

@@ -90,6 +90,7 @@ StatusReply DescribeStage(const Context& context, const StageView& view,
     reply.workers.push_back(DescribeReplica(view, replica, plan));
     if (const Statistics* found = statistics.Find(replica.GetName())) {
       reply.workers.back().sent_bytes = found->sent_bytes;
+      reply.workers.back().task_counts = found->task_counts;
     }
   }
   DescribeWait(context, view, plan, reply);

@@ -15,6 +15,14 @@ namespace farpipe {
 // that this worker only passes on: to another replica of its stage, or between two other workers.
 using TrafficCounters = std::map<std::string, std::map<std::string, uint64_t>>;
 
+// Tasks that a worker has started, each of which sends one message.
+struct TaskCounts {
+  uint64_t forward = 0;
+  uint64_t backward = 0;
+  FARPIPE_FIELDS(forward, backward)
+  bool operator==(const TaskCounts&) const = default;
+};
+
 struct WorkerStatus {
   WorkerName name;
   Stage stage;
@@ -29,8 +37,9 @@ struct WorkerStatus {
   int assigned_microbatches = 0;  // In its stage's oldest unfinished step.
   int finished_microbatches = 0;
   TrafficCounters sent_bytes;  // Since the worker started.
+  TaskCounts task_counts;
   FARPIPE_FIELDS(name, stage, site, address, state, error, state_step, microbatch_seconds,
-                 assigned_microbatches, finished_microbatches, sent_bytes)
+                 assigned_microbatches, finished_microbatches, sent_bytes, task_counts)
   bool operator==(const WorkerStatus&) const = default;
 };
 

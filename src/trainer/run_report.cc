@@ -31,7 +31,8 @@ RunReport::RunReport(std::filesystem::path output_directory, Config config, Dige
     : directory_(std::move(output_directory)),
       config_(std::move(config)),
       run_id_(run_id),
-      progress_line_(config_.definition) {
+      progress_line_(config_.definition),
+      tensorboard_(directory_ / "tensorboard") {
   if (std::filesystem::exists(directory_ / kRunName)) {
     CheckRunId();
   } else if (std::filesystem::exists(directory_ / kCommitsName)) {
@@ -105,6 +106,9 @@ bool RunReport::AppendCommit(const CommitRecord& record) {
                {"time", time.count()}};
   if (record.validation_loss) line["validation_loss"] = *record.validation_loss;
   AppendTextFile(directory_ / kCommitsName, line.dump() + "\n");
+  std::map<std::string, double> scalars = {{"loss/training", record.loss}};
+  if (record.validation_loss) scalars["loss/validation"] = *record.validation_loss;
+  tensorboard_.AddScalars(record.step, scalars);
   last_step_ = record.step;
   last_digest_ = digest;
   loss_ = record.loss;
@@ -118,12 +122,28 @@ void RunReport::AddCommit(const CommitRecord& record) {
   step_seconds_.push_back(std::chrono::duration<double>(now - last_commit_time_).count());
   last_commit_time_ = now;
   progress_line_.PrintCommit(record, compression_ratio_);
+  const auto token_count = static_cast<double>(config_.definition.GetTokensPerStep());
+  std::map<std::string, double> scalars = {
+      {"run/step_seconds", step_seconds_.back()},
+      {"run/tokens_per_second", token_count / step_seconds_.back()}};
+  if (compression_ratio_) scalars["run/min_compression_ratio"] = *compression_ratio_;
+  tensorboard_.AddScalars(record.step, scalars);
 }
 
 void RunReport::AddRecoveredCommit(const CommitRecord& record) { AppendCommit(record); }
 
 void RunReport::AddOrthogonalityError(double error) {
   max_orthogonality_error_ = std::max(max_orthogonality_error_, error);
+}
+
+void RunReport::AddStateMetrics(const StateInfo& state) {
+  if (state.step <= metrics_steps_[state.stage]) return;
+  metrics_steps_[state.stage] = state.step;
+  std::map<std::string, double> scalars;
+  for (const auto& [name, value] : state.metrics) {
+    scalars[fmt::format("{}/stage_{}", name, state.stage)] = value;
+  }
+  tensorboard_.AddScalars(state.step, scalars);
 }
 
 void RunReport::WriteSummary(const nlohmann::json& extra_fields) const {

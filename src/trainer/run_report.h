@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <filesystem>
+#include <map>
 #include <nlohmann/json_fwd.hpp>
 #include <optional>
 #include <vector>
@@ -9,6 +10,7 @@
 #include "stage/config.h"
 #include "stage/state_info.h"
 #include "trainer/progress_line.h"
+#include "trainer/tensorboard_writer.h"
 
 namespace farpipe {
 
@@ -16,7 +18,7 @@ namespace farpipe {
 inline constexpr const char* kResolvedConfigName = "resolved_config.toml";
 
 // Writes what `train` and `launch` report: the progress line and, in the output directory,
-// run.json, resolved_config.toml, commits.jsonl and summary.json. Not thread-safe.
+// run.json, resolved_config.toml, commits.jsonl, summary.json and tensorboard/. Not thread-safe.
 class RunReport {
  public:
   // Reads what an earlier invocation left, and writes nothing. Throws Error, naming the settings
@@ -38,6 +40,8 @@ class RunReport {
   // The smallest ratio over boundaries and directions, from all bytes sent so far.
   void SetCompressionRatio(double ratio) { compression_ratio_ = ratio; }
   void AddOrthogonalityError(double error);
+  // Ignores a state that is not newer than the last one of its stage.
+  void AddStateMetrics(const StateInfo& state);
 
   // Rates cover this invocation, from Start to its last commit. `extra_fields` is an object whose
   // fields are added. An invocation without a commit keeps an existing summary.
@@ -52,6 +56,8 @@ class RunReport {
   Config config_;
   Digest run_id_;
   ProgressLine progress_line_;
+  TensorBoardWriter tensorboard_;
+  std::map<Stage, Step> metrics_steps_;
 
   Step last_step_;
   Digest last_digest_;

@@ -118,6 +118,7 @@ class Trainer {
       const StateInfo& info = GetStateInfo(*state);
       store_.SaveCheckpoint({info}, GetStateBytes(state));
       checkpoints_[info.step].emplace(info.digest, info);
+      report_.AddStateMetrics(info);
       if (info.metrics.contains("orthogonality_error")) {
         report_.AddOrthogonalityError(info.metrics.at("orthogonality_error"));
       }

@@ -69,6 +69,7 @@ void CommitReporter::SubmitReport(const Node& node, std::vector<CommitRecord> co
   WorkerReport report = totals_;
   report.commits = std::move(commits);
   report.sent_bytes = node.GetSentBytes();
+  if (const StateInfo* state = node.GetNewestStateInfo()) report.state = *state;
   thread_.SubmitUnlessBacklogged([this, report = std::move(report)] {
     if (options_.report_descriptor >= 0) {
       WriteToDescriptor(options_.report_descriptor, Serialize(report));
@@ -87,6 +88,7 @@ void CommitReporter::WriteCommitFiles(const WorkerReport& report) {
   const bool is_first_report = !run_report_;
   RunReport& run_report = OpenRunReport();
   run_report.AddOrthogonalityError(report.max_orthogonality_error);
+  if (report.state) run_report.AddStateMetrics(*report.state);
   if (report.commits.empty() || report.commits.front().step > run_report.GetLastStep() + 1) {
     const StoreReader reader(GetPosixFileSystem(), options_.state_directory);
     for (const CommitRecord& record : reader.ReadCommits(run_report.GetLastStep() + 1)) {

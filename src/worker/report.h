@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -28,7 +29,8 @@ struct WorkerReport {
   TrafficCounters sent_bytes;
   std::map<std::string, JobTotals> jobs;  // Keyed by JobLabel::name.
   double max_orthogonality_error = 0;     // Over the states that this worker has saved.
-  FARPIPE_FIELDS(commits, sent_bytes, jobs, max_orthogonality_error)
+  std::optional<StateInfo> state;         // The newest in memory.
+  FARPIPE_FIELDS(commits, sent_bytes, jobs, max_orthogonality_error, state)
 };
 
 }  // namespace farpipe

@@ -5,6 +5,7 @@
 
 #include "base/descriptor_limit.h"
 #include "model/fingerprint.h"
+#include "monitor/monitor.h"
 #include "stage/run_inputs.h"
 #include "stage/stage_engine.h"
 #include "store/free_space.h"
@@ -105,6 +106,7 @@ class Worker final : private TransportListener {
   Admission admission_;
   QueryServer query_server_;
   std::unique_ptr<TraceWriter> trace_;
+  Monitor monitor_;
   std::optional<NodeRunner> runner_;
   std::optional<NodeOutcome> outcome_;
   int signal_number_ = 0;
@@ -116,13 +118,18 @@ Worker::Worker(const WorkerOptions& options, StartupState state)
       transport_(io_context_, state.transport, *this),
       admission_(options.join_addresses, state.can_work_alone),
       query_server_(io_context_, options.state_directory,
-                    {[this] { return GetStatus(); }, [this] { RequestStop(); }}) {
+                    {[this] { return GetStatus(); }, [this] { RequestStop(); }}),
+      monitor_(options.monitor_address) {
   node_options_.address = GetAdvertisedAddress(options, transport_.GetListenPort());
   if (!options.trace_path.empty()) {
     trace_ = std::make_unique<TraceWriter>(options.trace_path, options.name, node_options_.stage);
   }
   console_.PrintLine(fmt::format("Worker {} of stage {} is reachable at {}", options.name,
                                  options.stage, node_options_.address));
+  monitor_.Start(
+      RunLocator(GetLocalAddress(options, transport_.GetListenPort()), options.secret_file),
+      options.state_directory, options.config);
+  if (!monitor_.url().empty()) console_.PrintLine("Status page: " + monitor_.url());
   if (state.transport.secret.size() < kMinSafeSecretBytes) {
     console_.PrintWarning(fmt::format("the secret has fewer than {} characters and can be guessed",
                                       kMinSafeSecretBytes));
@@ -219,13 +226,14 @@ Node* Worker::GetNodeForInput() {
 
 StatusReport Worker::GetStatus() {
   const RunDefinition& definition = options_.config.definition;
-  StatusReport status{.run = {.reporter = options_.name,
-                              .final_step = Step(definition.training.steps),
-                              .phase = std::string(kStartingPhase),
-                              .waiting_for = admission_.DescribeWait()},
-                      .tokens_per_step = definition.GetTokensPerStep(),
-                      .uncompressed_bytes_per_step =
-                          2 * definition.GetTokensPerStep() * definition.model.hidden_size};
+  StatusReport status{
+      .run = {.reporter = options_.name,
+              .final_step = Step(definition.training.steps),
+              .phase = std::string(kStartingPhase),
+              .waiting_for = admission_.DescribeWait()},
+      .tokens_per_step = definition.GetTokensPerStep(),
+      .uncompressed_message_bytes =
+          int64_t{2} * definition.GetTokensPerMicrobatch() * definition.model.hidden_size};
   if (runner_) {
     status.run = runner_->GetNodeForInput().GetStatus();
     runner_->reporter().FillTimes(status);

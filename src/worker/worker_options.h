@@ -24,6 +24,7 @@ struct WorkerOptions {
   std::string proxy_address;
   std::vector<std::string> no_proxy_addresses;
 
+  std::string monitor_address;       // See Monitor.
   int report_descriptor = -1;        // See WorkerReport.
   std::filesystem::path trace_path;  // Empty for no trace.
 };

@@ -1,0 +1,103 @@
+#include "monitor/http_server.h"
+
+#include <event2/buffer.h>
+#include <event2/event.h>
+#include <event2/http.h>
+#include <fcntl.h>
+
+#include <csignal>
+
+#include "base/error.h"
+#include "transport/socket.h"
+
+namespace farpipe {
+namespace {
+
+constexpr int kIdleTimeoutSeconds = 10;
+constexpr int kMaxHeaderBytes = 32 << 10;
+constexpr int kHttpForbidden = 403;
+constexpr timeval kStopPollInterval{0, 100'000};
+
+void SendResponse(evhttp_request* request, int status, const char* content_type,
+                  std::string_view body) {
+  evkeyvalq* const headers = evhttp_request_get_output_headers(request);
+  evhttp_add_header(headers, "Content-Type", content_type);
+  evhttp_add_header(headers, "Cache-Control", "no-store");
+  evhttp_add_header(headers, "Content-Security-Policy", "default-src 'self'; img-src data:");
+  evhttp_add_header(headers, "X-Content-Type-Options", "nosniff");
+  evbuffer_add(evhttp_request_get_output_buffer(request), body.data(), body.size());
+  evhttp_send_reply(request, status, /*reason=*/nullptr, /*databuf=*/nullptr);
+}
+
+void SendError(evhttp_request* request, int status, std::string_view message) {
+  SendResponse(request, status, "text/plain; charset=utf-8", fmt::format("{}\n", message));
+}
+
+// A web site can make its own name resolve to 127.0.0.1, but cannot change the Host header.
+bool HasLoopbackHost(evhttp_request* request) {
+  const char* const header = evhttp_request_get_host(request);
+  const std::string host = header != nullptr ? header : "localhost";
+  asio::error_code error;
+  return host == "localhost" || host == "[::1]" ||
+         asio::ip::make_address(host, error).is_loopback();
+}
+
+}  // namespace
+
+HttpServer::HttpServer(const Address& address)
+    : event_base_(event_base_new(), event_base_free),
+      server_(evhttp_new(event_base_.get()), evhttp_free) {
+  asio::io_context io_context;
+  asio::ip::tcp::acceptor acceptor =
+      OpenListener(io_context.get_executor(), address, /*socket_buffer_bytes=*/0);
+  port_ = acceptor.local_endpoint().port();
+  is_loopback_ = acceptor.local_endpoint().address().is_loopback();
+  acceptor.native_non_blocking(true);
+  fcntl(acceptor.native_handle(), F_SETFD, FD_CLOEXEC);
+  FARPIPE_CHECK(evhttp_accept_socket(server_.get(), acceptor.release()) == 0);
+  evhttp_set_allowed_methods(server_.get(), EVHTTP_REQ_GET);
+  evhttp_set_timeout(server_.get(), kIdleTimeoutSeconds);
+  evhttp_set_max_headers_size(server_.get(), kMaxHeaderBytes);
+  evhttp_set_max_body_size(server_.get(), 0);
+  evhttp_set_gencb(
+      server_.get(),
+      [](evhttp_request* request, void* self) {
+        static_cast<HttpServer*>(self)->HandleRequest(request);
+      },
+      this);
+}
+
+HttpServer::~HttpServer() {
+  is_stopping_ = true;
+  if (thread_.joinable()) thread_.join();
+}
+
+void HttpServer::Start(std::map<std::string, Route> routes) {
+  routes_ = std::move(routes);
+  thread_ = std::thread([this] {
+    // Signals belong to the other threads, and a client that disconnects must not raise SIGPIPE.
+    sigset_t signals;
+    sigfillset(&signals);
+    pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+    while (!is_stopping_) {
+      event_base_loopexit(event_base_.get(), &kStopPollInterval);
+      event_base_dispatch(event_base_.get());
+    }
+  });
+}
+
+void HttpServer::HandleRequest(evhttp_request* request) const {
+  const char* const path = evhttp_uri_get_path(evhttp_request_get_evhttp_uri(request));
+  const auto route = routes_.find(path != nullptr ? path : "");
+  if (is_loopback_ && !HasLoopbackHost(request)) {
+    return SendError(request, kHttpForbidden, "the host must be localhost or a loopback address");
+  }
+  if (route == routes_.end()) return SendError(request, HTTP_NOTFOUND, "no such page");
+  try {
+    SendResponse(request, HTTP_OK, route->second.content_type, route->second.create_body());
+  } catch (const std::exception& error) {
+    SendError(request, HTTP_SERVUNAVAIL, error.what());
+  }
+}
+
+}  // namespace farpipe

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+#include <thread>
+
+#include "transport/address.h"
+
+struct event_base;
+struct evhttp;
+struct evhttp_request;
+
+namespace farpipe {
+
+// Answers GET requests, one at a time, on a thread of its own.
+class HttpServer {
+ public:
+  struct Route {
+    const char* content_type;
+    std::function<std::string()> create_body;  // An exception becomes status 503.
+  };
+
+  // Listens, but starts no thread. Throws Error.
+  explicit HttpServer(const Address& address);
+  ~HttpServer();
+
+  // `routes` is keyed by path.
+  void Start(std::map<std::string, Route> routes);
+  uint16_t port() const { return port_; }
+
+ private:
+  void HandleRequest(evhttp_request* request) const;
+
+  std::shared_ptr<event_base> event_base_;
+  std::shared_ptr<evhttp> server_;
+  uint16_t port_ = 0;
+  bool is_loopback_ = false;
+  std::map<std::string, Route> routes_;
+  std::atomic<bool> is_stopping_ = false;
+  std::thread thread_;
+};
+
+}  // namespace farpipe

@@ -1,0 +1,145 @@
+"""Workers that are started by hand, as on separate machines."""
+
+import json
+import signal
+import socket
+
+import pytest
+from cluster_run import (TIMEOUT_SECONDS, check_success, create_workers, read_json_lines, read_tree,
+                         run_farpipe, wait_until)
+
+
+class ManualCluster:
+    """One worker per stage. Each joins the next, so stage 0's data digest travels along a chain."""
+
+    def __init__(self, run):
+        self.run = run
+        self.secret_path = run.directory / "secret"
+        self.secret_path.write_text("0123456789abcdef" * 4)
+        self.reserved_sockets = [socket.socket() for _ in range(3)]
+        for reserved_socket in self.reserved_sockets:
+            reserved_socket.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            reserved_socket.bind(("127.0.0.1", 0))
+
+    def get_address(self, stage):
+        return f"127.0.0.1:{self.reserved_sockets[stage].getsockname()[1]}"
+
+    def start_worker(self, stage, *arguments):
+        name = f"s{stage}"
+        return self.run.start_process(
+            ["worker", self.run.config_path, "--name", name, "--stage", stage, "--site", "east",
+             "--state-dir", self.run.get_worker_directory(name), "--threads", 1,
+             "--listen", self.get_address(stage), "--join", self.get_address(min(stage + 1, 2)),
+             "--secret-file", self.secret_path, *arguments], self.run.directory / f"{name}.log")
+
+    def start_long_run(self):
+        self.run.configure(create_workers([1, 1, 1]), {"training.steps": 1000000})
+        workers = [self.start_worker(stage) for stage in range(3)]
+        wait_until(lambda: all(self.read_commits(stage) for stage in range(3)), "a step commits")
+        return workers
+
+    def run_client(self, command, stage, *arguments):
+        return run_farpipe(command, self.get_address(stage), "--secret-file", self.secret_path,
+                           *arguments)
+
+    def read_log(self, name):
+        return (self.run.directory / f"{name}.log").read_text()
+
+    def read_commits(self, stage):
+        return read_json_lines(self.run.get_worker_directory(f"s{stage}") / "commits.jsonl")
+
+
+@pytest.fixture
+def cluster(run):
+    manual_cluster = ManualCluster(run)
+    yield manual_cluster
+    for reserved_socket in manual_cluster.reserved_sockets:
+        reserved_socket.close()
+
+
+@pytest.mark.parametrize("order", [(0, 1, 2), (2, 1, 0), (1, 0, 2)])
+def test_any_start_order_and_only_stage_0_has_data(run, cluster, order):
+    run.configure(create_workers([1, 1, 1]))
+    workers = []
+    for stage in order:
+        arguments = ["--set", 'data.train=["missing.bin"]'] if stage > 0 else []
+        workers.append(cluster.start_worker(stage, *arguments))
+        wait_until(lambda: cluster.run_client("status", stage).returncode == 0, "it listens")
+    assert [worker.wait(TIMEOUT_SECONDS) for worker in workers] == [0, 0, 0]
+
+    check_success(run_farpipe("train", run.config_path, "--output", run.directory / "train"))
+    expected_commits = read_json_lines(run.directory / "train" / "commits.jsonl")
+    for stage in range(3):
+        assert ([commit["digest"] for commit in cluster.read_commits(stage)]
+                == [commit["digest"] for commit in expected_commits])
+
+
+def test_status_and_stop_by_address(run, cluster):
+    workers = cluster.start_long_run()
+    status = json.loads(check_success(cluster.run_client("status", 1, "--json")).stdout)
+    assert [worker["address"] for worker in status["workers"]] == [
+        cluster.get_address(stage) for stage in range(3)]
+    assert "Last commit:  step" in check_success(cluster.run_client("status", 2)).stdout
+
+    wrong_secret_path = run.directory / "wrong_secret"
+    wrong_secret_path.write_text("wrong")
+    result = run_farpipe("stop", cluster.get_address(1), "--secret-file", wrong_secret_path)
+    assert result.returncode == 1 and "the secrets differ" in result.stderr
+
+    assert "Stopped after step" in check_success(cluster.run_client("stop", 1)).stdout
+    assert [worker.wait(TIMEOUT_SECONDS) for worker in workers] == [3, 3, 3]
+    assert cluster.get_address(1) in cluster.run_client("status", 1).stderr
+    result = run_farpipe("status", run.get_worker_directory("s1"), "--json",
+                         "--secret-file", cluster.secret_path)
+    status = json.loads(check_success(result).stdout)
+    assert status["phase"] == "not_running"
+    assert status["last_commit"]["digest"] in [line["digest"] for line in cluster.read_commits(1)]
+
+
+def test_second_worker_with_a_name_or_a_state_directory_is_refused(run, cluster):
+    workers = cluster.start_long_run()
+    for state_directory, expected_text in [(run.directory / "unused", "--name must be unique"),
+                                           (run.get_worker_directory("s1"), "another process")]:
+        result = run_farpipe("worker", run.config_path, "--name", "s1", "--stage", 1, "--site", "x",
+                             "--state-dir", state_directory, "--listen", "127.0.0.1:0",
+                             "--join", cluster.get_address(0), "--secret-file", cluster.secret_path)
+        assert result.returncode == 1 and expected_text in result.stderr
+    assert not (run.directory / "unused").exists()
+    assert run.read_pid("s1") == workers[1].pid
+    assert [worker.poll() for worker in workers] == [None] * 3
+
+
+def test_terminated_worker_refuses_another_run_and_rejoins_its_own(run, cluster):
+    workers = cluster.start_long_run()
+    workers[1].terminate()
+    assert workers[1].wait(TIMEOUT_SECONDS) == -signal.SIGTERM
+    directory = run.get_worker_directory("s1")
+    tree = read_tree(directory)
+    assert cluster.start_worker(1, "--set", "training.seed=5").wait(TIMEOUT_SECONDS) == 1
+    assert "training.seed = 5" in cluster.read_log("s1")
+    assert read_tree(directory) == tree
+
+    commit_count = len(cluster.read_commits(1))
+    for name in ["identity.json", "run.json", "address"]:  # As after a power loss.
+        (directory / name).write_bytes(b"\0" * 20)
+    cluster.start_worker(1)
+    wait_until(lambda: len(cluster.read_commits(1)) > commit_count + 5, "the run continues")
+
+
+@pytest.mark.parametrize("option, value, expected_text", [
+    ("--stage", "3", "--stage (3)"),
+    ("--name", "a/b", "--name"),
+    ("--listen", "7400", "HOST:PORT"),
+    ("--advertise", "0.0.0.0:7400", "--advertise"),
+    ("--join", "127.0.0.1:99999", "127.0.0.1:99999"),
+    ("--secret-file", "/dev/null", "empty"),
+    ("--monitor", "nowhere", "HOST:PORT"),
+])
+def test_bad_option_is_named_and_changes_nothing(run, cluster, option, value, expected_text):
+    run.configure(create_workers([1, 1, 1]))
+    options = {"--name": "a", "--stage": 0, "--site": "east", "--listen": "127.0.0.1:0",
+               "--state-dir": run.directory / "state", "--secret-file": cluster.secret_path,
+               option: value}
+    result = run_farpipe("worker", run.config_path, *sum(options.items(), ()))
+    assert result.returncode == 1 and expected_text in result.stderr
+    assert not (run.directory / "state").exists()

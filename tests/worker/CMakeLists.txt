@@ -1,0 +1,1 @@
+farpipe_add_test(worker farpipe_worker test_support)
