@@ -78,7 +78,7 @@ def test_page_follows_a_run_through_a_stall_to_its_end(run, browser):
 
 
 def test_page_marks_a_straggler_and_shows_errors_as_text(run, browser):
-    run.configure(create_workers([2]), LONG_RUN)
+    run.configure(create_workers([2]), {**LONG_RUN, "model.layers_per_stage": [1]})
     run.start_launch()
     address = wait_for_monitor(run.log_path)
     wait_until(lambda: len(run.read_status().get("workers", [])) == 2, "both workers have joined")

@@ -37,13 +37,13 @@ TEST(AdmissionTest, OfTwoMismatchedWorkersTheLaterOneFailsFirst) {
     EXPECT_FALSE(later.MayStartWithoutSession());
   }
   earlier.OnConnectFailed("later:1", ConnectFailure::kMismatch, "secret", 11s);
-  EXPECT_ERROR(later.OnConnectFailed("earlier:1", ConnectFailure::kMismatch, "secret", 11s),
+  EXPECT_ERROR(Error, later.OnConnectFailed("earlier:1", ConnectFailure::kMismatch, "secret", 11s),
                "cannot join earlier:1: secret");
 
   // The earlier worker fails only if the mismatch persists.
   earlier.OnConnectFailed("later:1", ConnectFailure::kUnreachable, "refused", 12s);
   earlier.OnConnectFailed("later:1", ConnectFailure::kMismatch, "secret", 20s);
-  EXPECT_ERROR(earlier.OnConnectFailed("later:1", ConnectFailure::kMismatch, "secret", 25s),
+  EXPECT_ERROR(Error, earlier.OnConnectFailed("later:1", ConnectFailure::kMismatch, "secret", 25s),
                "cannot join later:1");
 }
 
