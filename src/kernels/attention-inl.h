@@ -56,6 +56,7 @@ HWY_INLINE void MultiplyKeyTile(const Matrix<Bf16>& keys, size_t first_key,
   const uint32_t* right = transposed_queries.GetPanel(0, first_query - lane) + lane;
   LeftWords left = LeftWords::ViewRows(keys.view()).Advance(first_key, 0);
   ClearTile(tile);
+#pragma GCC unroll 4
   for (const uint32_t* end = right + depth * kPanelWidth; right != end; right += kPanelWidth) {
     AccumulateWord<Precision::kBf16>(left, right, tile);
     left.data += kWordBytes;

@@ -10,8 +10,8 @@ namespace {
 
 // A block of the left factor (kBlockRowCount x kBlockDepth words) stays in L2 while the panels of
 // the right factor stream past it.
-constexpr size_t kBlockRowCount = 128;
-constexpr size_t kBlockDepth = 384;
+constexpr size_t kBlockRowCount = kMaxPanelProductRowCount;
+constexpr size_t kBlockDepth = 512;
 
 // All panels of a factor.
 struct Panels {

@@ -23,7 +23,7 @@ constexpr size_t ComputeDepth(Precision precision, size_t inner_size) {
   return precision == Precision::kBf16 ? DivideRoundingUp(inner_size, 2) : inner_size;
 }
 
-// A left-hand factor: words at arbitrary strides.
+// A left-hand factor: row-major words, or the transpose of a panel.
 struct LeftWords {
   const char* data = nullptr;
   size_t row_stride_bytes = 0;
@@ -51,11 +51,13 @@ LeftWords ConvertRowsToWords(Precision precision, const Operand& rows, Matrix<Bf
 // Writes `source` [k, n] as panels that start `panel_stride` words apart.
 void PackPanels(Precision precision, const Operand& source, uint32_t* panels, size_t panel_stride);
 
+inline constexpr size_t kMaxPanelProductRowCount = 128;
+
 struct PanelProduct {
   LeftWords left;
   const uint32_t* panel;
   size_t depth;
-  MatrixView<float> output;  // Any number of rows, and at most kPanelWidth columns.
+  MatrixView<float> output;  // At most kMaxPanelProductRowCount x kPanelWidth.
   bool accumulate;
   // The panel of the next call, which is prefetched into L2 during this one.
   const uint32_t* next_panel = panel;

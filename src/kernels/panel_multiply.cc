@@ -2,6 +2,7 @@
 #include <array>
 #include <utility>
 
+#include "base/error.h"
 #include "kernels/panel.h"
 
 #define HWY_TARGET_INCLUDE "kernels/panel_multiply.cc"
@@ -14,116 +15,185 @@ namespace {
 
 constexpr size_t kMaxTileRowCount = 6;
 
-// One tile of a PanelProduct. `prefetch` advances by `prefetch_stride_bytes` per word.
-struct TileProduct {
+// Vertically adjacent tiles of a PanelProduct, all of one shape.
+struct TileColumn {
   LeftWords left;
   const uint32_t* right;
   size_t depth;
-  float* output;
-  size_t output_stride;
+  MatrixView<float> output;
   bool accumulate;
+  // Advances by `prefetch_stride_bytes` per word of each tile.
   const char* prefetch;
   size_t prefetch_stride_bytes;
 };
 
-template <Precision kPrecision, size_t kRowCount, size_t kVectorCount>
-void MultiplyTile(const TileProduct& product) {
-  float* const output = product.output;
-  const size_t stride = product.output_stride;
-  Tile<kRowCount, kVectorCount> tile;
-  ClearTile(tile);
-  if (product.accumulate) {
-    FARPIPE_UNROLL
-    for (size_t row = 0; row < kRowCount; ++row) {
-      FARPIPE_UNROLL
-      for (size_t v = 0; v < kVectorCount; ++v) {
-        tile[row][v] = LoadFloats(output + row * stride + v * kLaneCount);
-        __builtin_prefetch(output + (row + kRowCount) * stride + v * kLaneCount);
-      }
-    }
-  }
-  LeftWords left = product.left;
-  const char* prefetch = product.prefetch;
-  const uint32_t* const end = product.right + product.depth * kPanelWidth;
-  for (const uint32_t* right = product.right; right != end; right += kPanelWidth) {
-    AccumulateWord<kPrecision>(left, right, tile);
-    left.data += left.depth_stride_bytes;
-    __builtin_prefetch(prefetch, 0, 2);
-    prefetch += product.prefetch_stride_bytes;
-  }
+template <size_t kRowCount, size_t kVectorCount>
+HWY_INLINE void LoadTileAndPrefetchNext(const float* source, size_t stride,
+                                        Tile<kRowCount, kVectorCount>& tile) {
   FARPIPE_UNROLL
   for (size_t row = 0; row < kRowCount; ++row) {
     FARPIPE_UNROLL
     for (size_t v = 0; v < kVectorCount; ++v) {
-      StoreFloats(tile[row][v], output + row * stride + v * kLaneCount);
+      tile[row][v] = LoadFloats(source + row * stride + v * kLaneCount);
+      __builtin_prefetch(source + (row + kRowCount) * stride + v * kLaneCount);
     }
   }
 }
 
-using TileFunction = void (*)(const TileProduct&);
+template <Precision kPrecision, size_t kRowCount, size_t kVectorCount>
+void MultiplyTiles(TileColumn& column) {
+  const TileColumn local = column;  // Vector stores may alias `column`, but not this copy.
+  const uint32_t* const end = local.right + local.depth * kPanelWidth;
+  const char* prefetch = local.prefetch;
+  for (size_t first_row = 0; first_row < local.output.row_count; first_row += kRowCount) {
+    Tile<kRowCount, kVectorCount> tile;
+    local.accumulate
+        ? LoadTileAndPrefetchNext(local.output.GetRow(first_row), local.output.stride, tile)
+        : ClearTile(tile);
+    LeftWords left = local.left.Advance(first_row, 0);
+#pragma GCC unroll 4
+    for (const uint32_t* right = local.right; right != end; right += kPanelWidth) {
+      AccumulateWord<kPrecision>(left, right, tile);
+      left.data += left.depth_stride_bytes;
+      __builtin_prefetch(prefetch, 0, 2);
+      prefetch += local.prefetch_stride_bytes;
+    }
+    FARPIPE_UNROLL
+    for (size_t row = 0; row < kRowCount; ++row) {
+      FARPIPE_UNROLL
+      for (size_t v = 0; v < kVectorCount; ++v) {
+        StoreFloats(tile[row][v], &local.output(first_row + row, v * kLaneCount));
+      }
+    }
+  }
+  column.prefetch = prefetch;
+}
+
+using TileFunction = void (*)(TileColumn&);
 
 // Indexed by (row count - 1) * kTileVectorCount + vector count - 1.
 template <Precision kPrecision, size_t... kIndices>
 constexpr std::array<TileFunction, sizeof...(kIndices)> ListTileFunctions(
     std::index_sequence<kIndices...> /*indices*/) {
-  return {MultiplyTile<kPrecision, kIndices / kTileVectorCount + 1,
-                       kIndices % kTileVectorCount + 1>...};
+  return {MultiplyTiles<kPrecision, kIndices / kTileVectorCount + 1,
+                        kIndices % kTileVectorCount + 1>...};
 }
 
-TileFunction SelectTileFunction(Precision precision, size_t row_count, size_t column_count) {
-  constexpr std::make_index_sequence<kMaxTileRowCount * kTileVectorCount> kIndices;
-  static constexpr std::array kFunctions = {ListTileFunctions<Precision::kBf16>(kIndices),
-                                            ListTileFunctions<Precision::kFp32>(kIndices)};
-  return kFunctions[static_cast<size_t>(precision)]
-                   [(row_count - 1) * kTileVectorCount + (column_count - 1) / kLaneCount];
-}
-
-// For an output that ends inside a vector: computes whole vectors in a local copy.
-void MultiplyPartialTile(TileFunction multiply, TileProduct product, MatrixView<float> output) {
+// Multiplies tiles of `tile_row_count` rows. Columns that end inside a vector go through a padded
+// copy.
+template <Precision kPrecision>
+void MultiplyTileColumn(size_t tile_row_count, TileColumn& column) {
+  const MatrixView<float> output = column.output;
+  static constexpr auto kFunctions = ListTileFunctions<kPrecision>(
+      std::make_index_sequence<kMaxTileRowCount * kTileVectorCount>());
+  const TileFunction multiply =
+      kFunctions[(tile_row_count - 1) * kTileVectorCount + (output.column_count - 1) / kLaneCount];
+  if (output.column_count % kLaneCount == 0) return multiply(column);
   std::array<float, kMaxTileRowCount * kTileWidth> storage;
-  const MatrixView<float> local{storage.data(), output.row_count, kTileWidth};
-  for (size_t row = 0; product.accumulate && row < output.row_count; ++row) {
-    for (size_t i = 0; i < output.column_count; i += kLaneCount) {
-      StoreFloats(LoadFloats(&output(row, i), output.column_count - i), &local(row, i));
+  column.output = {storage.data(), tile_row_count, kTileWidth};
+  for (size_t first_row = 0; first_row < output.row_count; first_row += tile_row_count) {
+    const MatrixView<float> rows = output.SliceRows(first_row, tile_row_count);
+    for (size_t row = 0; column.accumulate && row < tile_row_count; ++row) {
+      for (size_t i = 0; i < rows.column_count; i += kLaneCount) {
+        StoreFloats(LoadFloats(&rows(row, i), rows.column_count - i), &column.output(row, i));
+      }
+    }
+    multiply(column);
+    CopyMatrix<float>(column.output.SliceColumns(0, rows.column_count), rows);
+    column.left = column.left.Advance(tile_row_count, 0);
+  }
+}
+
+// Returns the height and the number of the next tiles. A tile of fewer than 4 rows is bound by
+// latency, so the last 7 or 8 rows are split as 4 and the rest.
+std::pair<size_t, size_t> ChooseTiles(size_t row_count) {
+  if (row_count <= kMaxTileRowCount) return {row_count, 1};
+  if (row_count <= 8) return {4, row_count / 4};
+  return {kMaxTileRowCount, (row_count - 3) / kMaxTileRowCount};
+}
+
+template <Precision kPrecision>
+void MultiplyWords(const PanelProduct& product) {
+  const MatrixView<float>& output = product.output;
+  const size_t total_tile_count = DivideRoundingUp(output.row_count, kMaxTileRowCount) *
+                                  DivideRoundingUp(output.column_count, kTileWidth);
+  TileColumn tiles{
+      .depth = product.depth,
+      .accumulate = product.accumulate,
+      .prefetch = reinterpret_cast<const char*>(product.next_panel),
+      .prefetch_stride_bytes = DivideRoundingUp(kPanelWidth * kWordBytes, total_tile_count)};
+  for (size_t column = 0; column < output.column_count; column += kTileWidth) {
+    tiles.right = product.panel + column;
+    for (size_t row = 0; row < output.row_count;) {
+      const auto [tile_row_count, tile_count] = ChooseTiles(output.row_count - row);
+      tiles.left = product.left.Advance(row, 0);
+      tiles.output =
+          output.SliceRows(row, tile_row_count * tile_count).SliceColumns(column, kTileWidth);
+      MultiplyTileColumn<kPrecision>(tile_row_count, tiles);
+      row += tile_row_count * tile_count;
     }
   }
-  product.output = local.data;
-  product.output_stride = local.stride;
-  multiply(product);
-  CopyMatrix<float>(local.SliceColumns(0, output.column_count), output);
 }
+
+#if HWY_TARGET != HWY_AVX2
+
+void MultiplyPairs(const PanelProduct& product) { MultiplyWords<Precision::kBf16>(product); }
+
+#else
+
+// Expands `depth` rows of a panel to an fp32 panel, with the odd member of each pair first.
+const uint32_t* ExpandPanel(const uint32_t* pairs, size_t depth, size_t column_count,
+                            float* panel) {
+  for (size_t row = 0; row < depth; ++row) {
+    for (size_t i = 0; i < column_count; i += kLaneCount) {
+      const Uint32Vector words = hn::LoadU(kUint32Tag, pairs + row * kPanelWidth + i);
+      StoreFloats(ExtractPart<WordPart::kOdd>(words), panel + 2 * row * kPanelWidth + i);
+      StoreFloats(ExtractPart<WordPart::kEven>(words), panel + (2 * row + 1) * kPanelWidth + i);
+    }
+  }
+  return reinterpret_cast<const uint32_t*>(panel);
+}
+
+// The same for either layout of a left factor.
+LeftWords ExpandLeft(const LeftWords& left, size_t row_count, size_t depth, float* storage) {
+  if (left.depth_stride_bytes != kWordBytes) {
+    return LeftWords::ViewTransposedPanel(
+        ExpandPanel(reinterpret_cast<const uint32_t*>(left.data), depth, row_count, storage));
+  }
+  const MatrixView<float> rows{storage, row_count, RoundUp(2 * depth, kLaneCount)};
+  for (size_t row = 0; row < row_count; ++row) {
+    const auto* values = reinterpret_cast<const Bf16*>(left.Advance(row, 0).data);
+    for (size_t i = 0; i < 2 * depth; i += kLaneCount) {
+      StoreFloats(hn::Shuffle2301(LoadFloats(values + i, 2 * depth - i)), &rows(row, i));
+    }
+  }
+  return LeftWords::ViewRows(rows);
+}
+
+// On AVX2, unpacking words inside the tile loop would compete with the multiply-adds for
+// execution ports, so chunks of both factors are expanded to fp32 first.
+void MultiplyPairs(const PanelProduct& product) {
+  constexpr size_t kChunkDepth = 64;
+  alignas(64) std::array<float, 2 * kChunkDepth * kPanelWidth> right;
+  alignas(64) std::array<float, 2 * kChunkDepth * kMaxPanelProductRowCount> left;
+  const MatrixView<float>& output = product.output;
+  for (size_t first = 0; first == 0 || first < product.depth; first += kChunkDepth) {
+    const size_t depth = std::min(kChunkDepth, product.depth - first);
+    MultiplyWords<Precision::kFp32>(
+        {ExpandLeft(product.left.Advance(0, first), output.row_count, depth, left.data()),
+         ExpandPanel(product.panel + first * kPanelWidth, depth, output.column_count, right.data()),
+         2 * depth, output, product.accumulate || first != 0,
+         product.next_panel + first * kPanelWidth});
+  }
+}
+
+#endif
 
 }  // namespace
 
 void MultiplyPanel(Precision precision, const PanelProduct& product) {
-  const MatrixView<float>& output = product.output;
-  const size_t tile_count = DivideRoundingUp(output.row_count, kMaxTileRowCount) *
-                            DivideRoundingUp(output.column_count, kTileWidth);
-  const size_t prefetch_stride_bytes = DivideRoundingUp(kPanelWidth * kWordBytes, tile_count);
-  const char* prefetch = reinterpret_cast<const char*>(product.next_panel);
-  for (size_t row = 0; row < output.row_count;) {
-    // A tile of fewer than 4 rows is bound by latency, so 7 or 8 rows are split as 4 and the rest.
-    const size_t remaining = output.row_count - row;
-    const size_t row_count =
-        remaining == 7 || remaining == 8 ? 4 : std::min(remaining, kMaxTileRowCount);
-    for (size_t column = 0; column < output.column_count; column += kTileWidth) {
-      const MatrixView<float> view =
-          output.SliceRows(row, row_count).SliceColumns(column, kTileWidth);
-      const TileProduct tile{product.left.Advance(row, 0),
-                             product.panel + column,
-                             product.depth,
-                             view.data,
-                             view.stride,
-                             product.accumulate,
-                             prefetch,
-                             prefetch_stride_bytes};
-      const TileFunction multiply = SelectTileFunction(precision, row_count, view.column_count);
-      view.column_count % kLaneCount == 0 ? multiply(tile)
-                                          : MultiplyPartialTile(multiply, tile, view);
-      prefetch += product.depth * prefetch_stride_bytes;
-    }
-    row += row_count;
-  }
+  FARPIPE_CHECK(product.output.row_count <= kMaxPanelProductRowCount);
+  precision == Precision::kBf16 ? MultiplyPairs(product) : MultiplyWords<Precision::kFp32>(product);
 }
 
 }  // namespace farpipe::HWY_NAMESPACE
