@@ -52,7 +52,6 @@ HWY_AFTER_NAMESPACE();
 namespace farpipe {
 namespace {
 
-constexpr float kMinVariance = 1e-36F;
 // Row levels are coded as half their value, within +-kMaxRowCode. Each then costs under 8 bits in
 // the widest context.
 constexpr int kMaxRowCode = 24;

@@ -14,6 +14,8 @@
 
 namespace farpipe {
 
+inline constexpr float kMinVariance = 1e-36F;  // Smaller variances are modelled as this.
+
 struct ScaleModel {
   std::vector<float> means;  // Each is exact in bf16.
   std::vector<int16_t> column_levels;

@@ -164,8 +164,8 @@ class MessageEncoder {
     }
 
     const double step = ConvertLevelToFactor(step_level);
-    // Dither is unbiased already, but must not add noise to a gradient of zeros.
-    const bool is_unbiased = shape_.is_gradient && coded.energy > 0;
+    // Dither is unbiased already, but must not add noise to a gradient that is practically zero.
+    const bool is_unbiased = shape_.is_gradient && coded.energy * step * step > kMinVariance;
     const double gain = is_unbiased
                             ? 1
                             : ComputeReconstructionGain(shape_, coded.energy, coded.correlation,

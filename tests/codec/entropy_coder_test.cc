@@ -1,0 +1,68 @@
+#include "codec/entropy_coder.h"
+
+#include <gtest/gtest.h>
+
+#include <cmath>
+#include <numbers>
+#include <vector>
+
+#include "base/random.h"
+
+namespace farpipe {
+namespace {
+
+// Returns the size of the stream.
+size_t CheckRoundTrip(const std::vector<int16_t>& values, const std::vector<uint8_t>& contexts) {
+  Bytes bytes;
+  EncodeIntegers(values, contexts, bytes);
+  ByteReader reader(bytes);
+  std::vector<int16_t> decoded(values.size());
+  DecodeIntegers(ReadStream(reader), contexts, decoded);
+  reader.RequireEnd();
+  EXPECT_EQ(decoded, values);
+  return bytes.size();
+}
+
+TEST(EntropyCoderTest, IsLosslessForAnyValueContextAndLength) {
+  for (const uint64_t size : {0, 1, 7, 8, 9, 1000, 200003}) {
+    const RandomStream random{size};
+    std::vector<int16_t> values;
+    std::vector<uint8_t> contexts;
+    for (uint64_t i = 0; i < size; ++i) {
+      const auto bits = static_cast<int16_t>(random.GetBits(3 * i));
+      values.push_back(static_cast<int16_t>(bits >> random.GetBelow(3 * i + 1, 16)));
+      contexts.push_back(random.GetBelow(3 * i + 2, kMaxContext + 1));
+    }
+    CheckRoundTrip(values, contexts);
+  }
+}
+
+TEST(EntropyCoderTest, ApproachesTheEntropyOfGaussianValues) {
+  constexpr size_t kSize = 100000;
+  for (int context = kUnitContext; context <= kMaxContext; ++context) {
+    const double deviation = std::exp2((context - kUnitContext) / 4.0);
+    const RandomStream random{1};
+    std::vector<int16_t> values;
+    for (size_t i = 0; i < kSize; ++i) {
+      values.push_back(static_cast<int16_t>(std::lround(deviation * random.GetNormal(i))));
+    }
+    const size_t size_bytes = CheckRoundTrip(values, std::vector<uint8_t>(kSize, context));
+    const double variance = deviation * deviation + 1.0 / 12;
+    const double entropy = std::log2(2 * std::numbers::pi * std::numbers::e * variance) / 2;
+    EXPECT_LT(8.0 * static_cast<double>(size_bytes) / kSize, entropy + 0.04) << context;
+  }
+}
+
+TEST(EntropyCoderTest, RefusesAStreamOfAnotherLength) {
+  const std::vector<uint8_t> contexts(200, 20);
+  Bytes bytes;
+  EncodeIntegers(std::vector<int16_t>(100, 3), std::span(contexts).first(100), bytes);
+  for (const size_t size : {99, 101, 200}) {
+    ByteReader reader(bytes);
+    std::vector<int16_t> values(size);
+    EXPECT_THROW(DecodeIntegers(ReadStream(reader), contexts, values), RefusalError);
+  }
+}
+
+}  // namespace
+}  // namespace farpipe
