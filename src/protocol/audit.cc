@@ -76,7 +76,8 @@ StepAudit AuditStep(const Context& context, const StageView& view, const StepPla
                                    : nullptr;
     if (result != nullptr) {
       AuditMember(plan, member, *progress->sample, *result, audit, findings);
-    } else if (owners_have_summed && ContainsValue(plan.owners(), static_cast<int>(member))) {
+    } else if (owners_have_summed && ContainsValue(plan.owners(), static_cast<int>(member)) &&
+               (progress == nullptr || !progress->has_stopped)) {
       audit.has_passed = false;  // Its report is on the way.
     }
   }

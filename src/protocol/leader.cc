@@ -71,7 +71,7 @@ void Leader::AddPlanOrders(const StageView& view, const StepPlan& plan, const St
                          {FindPlacement(run_.FindSummary(stage - 1), step),
                           FindPlacement(run_.FindSummary(stage + 1), step)});
   // Once a total exists that this tree did not produce, the replicas get that one instead.
-  const bool uses_tree = !view.IsFinished(step) || plan.HasOwnTotal(view);
+  const bool uses_tree = plan.UsesTree(view);
   for (size_t member = 0; member < member_orders.size(); ++member) {
     auto& [tasks, reduction] = member_orders[member];
     Orders& worker_orders = orders[plan.members()[member]->GetName()];

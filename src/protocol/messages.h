@@ -179,8 +179,9 @@ struct StepProgress {
   std::optional<Microbatch> sample;          // The microbatch that it offers for audit.
   std::map<Microbatch, TaskResult> results;  // Of the sample and of the audits that it ran.
   std::map<Microbatch, int64_t> validation_losses;
+  bool has_stopped = false;  // It knows that the stage has its total, and sums nothing more.
   FARPIPE_MESSAGE(StepProgress, assigned, forward_started, backward_started, summed, sample,
-                  results, validation_losses)
+                  results, validation_losses, has_stopped)
 };
 
 struct Progress {

@@ -8,6 +8,8 @@ namespace {
 constexpr TaskCosts kDefaultCosts{1000, 1000, 1000};
 // Bounds the estimates, whatever a report says.
 constexpr int64_t kMaxTaskUs = int64_t{1} << 36;
+constexpr Duration kMinTreeWait = seconds(2);
+constexpr Duration kMaxTreeWait = seconds(120);
 
 TaskCosts ClampCosts(const TaskCosts& costs) {
   const auto clamp = [](int64_t value) { return std::clamp<int64_t>(value, 1, kMaxTaskUs); };
@@ -143,6 +145,17 @@ void StepPlan::Update(const StageView& view) {
     }
   }
   if (members_changed || owners_ != previous_owners) ++version_;
+  if (!view.IsFinished(step_)) {
+    tree_deadline_.reset();
+  } else if (!tree_deadline_) {
+    // The time until the first total includes a transfer of sums, so it scales with the links.
+    const Duration step_duration = context_.now - open_time_.value_or(context_.now);
+    tree_deadline_ = context_.now + std::clamp(step_duration, kMinTreeWait, kMaxTreeWait);
+  }
+}
+
+bool StepPlan::UsesTree(const StageView& view) const {
+  return !tree_deadline_ || (HasOwnTotal(view) && context_.now < *tree_deadline_);
 }
 
 bool StepPlan::HasOwnTotal(const StageView& view) const {

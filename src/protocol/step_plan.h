@@ -29,6 +29,9 @@ class StepPlan {
 
   // Whether a total exists that was summed under this very plan, so its tree can still finish.
   bool HasOwnTotal(const StageView& view) const;
+  // Whether replicas without the total should still wait for the tree. A total can also be made of
+  // sums from an earlier plan, which the tree will not produce again, so the wait is limited.
+  bool UsesTree(const StageView& view) const;
   Placement CreatePlacement() const;
 
  private:
@@ -47,7 +50,8 @@ class StepPlan {
   Owners owners_;
   std::vector<MicrobatchSet> duplicates_;
   uint64_t version_;
-  std::optional<Time> open_time_;  // When the first replica could start the step.
+  std::optional<Time> open_time_;      // When the first replica could start the step.
+  std::optional<Time> tree_deadline_;  // Set while the step is finished.
 };
 
 }  // namespace farpipe

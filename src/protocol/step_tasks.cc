@@ -6,6 +6,7 @@ void StepTasks::SetOrders(const TaskOrders& orders, bool has_total, bool is_comp
                           const std::set<ObjectKey>& demand) {
   const bool contributes = orders.contribute && !has_total;
   if (has_total) sum_.reset();
+  has_stopped_ = !contributes && !orders.routes.empty();
   assigned_ = {};
   duties_.clear();
   for (const Route& route : orders.routes) assigned_.Insert(route.microbatch);
@@ -268,8 +269,11 @@ std::shared_ptr<const GradientSum> StepTasks::FindSum(const MicrobatchSet& micro
 }
 
 StepProgress StepTasks::GetProgress() const {
-  StepProgress progress{
-      .assigned = assigned_, .summed = summed_, .sample = sample_, .results = results_};
+  StepProgress progress{.assigned = assigned_,
+                        .summed = summed_,
+                        .sample = sample_,
+                        .results = results_,
+                        .has_stopped = has_stopped_};
   if (last_started_ && !summed_.Contains(*last_started_)) {
     progress.forward_started.Insert(*last_started_);
   }

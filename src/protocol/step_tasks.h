@@ -83,6 +83,7 @@ class StepTasks {
   CodecCache& codecs_;
   Step step_;
   MicrobatchSet assigned_;
+  bool has_stopped_ = false;
   std::vector<Duty> duties_;
   std::map<Microbatch, Work> work_;
   std::shared_ptr<GradientSum> sum_;

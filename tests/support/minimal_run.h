@@ -27,6 +27,6 @@ inline RunInputs CreateMinimalRun(int stage_count, const std::string& quantizer,
 }
 
 // Every value of CreateMinimalRun's `quantizer`.
-inline std::vector<std::string> ListMinimalQuantizers() { return {"", "bf16", "scalar"}; }
+inline std::vector<std::string> ListMinimalQuantizers() { return {"", "bf16", "scalar", "transform", "rvq", "transform_rvq"}; }
 
 }  // namespace farpipe
