@@ -23,7 +23,7 @@ BoundarySettings GetExplicitSettings(const BoundaryLayout& boundary) {
 const CostModel::Components& CostModel::GetComponents(const RunDefinition& definition,
                                                       const BoundaryLayout& boundary) {
   const BoundarySettings settings = GetExplicitSettings(boundary);
-  const auto [entry, is_new] = components_by_codec_.try_emplace(Serialize(settings));
+  const auto [entry, is_new] = components_by_codec_.try_emplace(ComputeDigest(Serialize(settings)));
   Components& components = entry->second;
   if (!is_new) return components;
 

@@ -4,7 +4,7 @@
 #include <optional>
 #include <vector>
 
-#include "base/bytes.h"
+#include "base/digest.h"
 #include "planner/stage_profile.h"
 
 namespace farpipe {
@@ -39,7 +39,7 @@ class CostModel {
   const Components& GetComponents(const RunDefinition& definition, const BoundaryLayout& boundary);
 
   const Hardware hardware_;
-  std::map<Bytes, Components> components_by_codec_;
+  std::map<Digest, Components> components_by_codec_;
   std::optional<Components> first_components_;
 };
 

@@ -234,12 +234,12 @@ class StepSimulation {
     return trees;
   }
 
-  void AddUpdate(int stage, Replica& replica, size_t sum_count, std::vector<TaskId> inputs) {
-    inputs.push_back(GetTaskOfStep(replica.updates, step_ - 1));
-    inputs.push_back(GetTaskOfStep(commits_, step_ - static_cast<int>(kMaxUncommittedSteps)));
+  void AddUpdate(int stage, Replica& replica, size_t sum_count, TaskId total) {
     const double seconds = profiles_[stage].tasks.update_seconds +
                            profiles_[stage].merge_seconds * static_cast<double>(sum_count - 1);
-    replica.updates.push_back(AddCompute(replica, seconds, Rank::kReduction, inputs));
+    replica.updates.push_back(AddCompute(replica, seconds, Rank::kReduction,
+                                         {total, GetTaskOfStep(replica.updates, step_ - 1),
+                                          GetTaskOfStep(commits_, step_ - kMaxUncommittedSteps)}));
   }
 
   void AddUpdates(int stage) {
@@ -263,12 +263,12 @@ class StepSimulation {
               ? profile.encode_seconds + profile.merge_seconds * static_cast<double>(sums.size())
               : 0;
       std::vector<TaskId> totals = {AddCompute(root, merge_seconds, Rank::kReduction, inputs)};
-      AddUpdate(stage, root, sums.size(), totals);
+      AddUpdate(stage, root, sums.size(), totals.front());
       for (size_t node = 1; node < tree.size(); ++node) {
         const size_t parent = (node - 1) / kTreeFanIn;
         totals.push_back(AddSumTransfer(
             stage, {tree[parent], totals[parent], training_.microbatches}, *tree[node]));
-        AddUpdate(stage, *tree[node], 1, {totals.back()});
+        AddUpdate(stage, *tree[node], 1, totals.back());
       }
     }
   }

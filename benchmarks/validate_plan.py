@@ -1,0 +1,79 @@
+#!/usr/bin/python3
+"""Compares the predictions of `farpipe plan` with the steps of `farpipe launch` on this machine.
+
+A number in place of a benchmark's name is the seed of a random, uneven cluster of up to 24 workers.
+Needs a free core per worker.
+
+Example: benchmarks/validate_plan.py fenmark fenmark-spread 1 2 3
+"""
+
+import argparse
+import itertools
+import json
+import pathlib
+import random
+import subprocess
+import tempfile
+
+from run_benchmark import BINARY, REPOSITORY, run_launch
+
+SITES = ["east", "central", "west"]
+
+
+def generate_overrides(seed: int) -> list[str]:
+    """Returns the --set options that turn configs/fenmark.toml into a random job."""
+    generator = random.Random(seed)
+    stage_count = generator.randint(3, 6)
+    workers = []
+    for stage in range(stage_count):
+        for replica in range(generator.randint(1, 4)):
+            is_remote = replica > 0 and generator.random() < 0.2
+            site = generator.choice(SITES) if is_remote else SITES[stage * len(SITES) // stage_count]
+            workers.append(f'{{ name = "s{stage}r{replica}", stage = {stage}, site = "{site}", '
+                           f'speed = {generator.choice([1.0, 1.0, 0.7, 0.5, 0.3])} }}')
+    links = [f'{{ sites = ["{first}", "{second}"], round_trip_ms = {generator.randint(10, 120)}, '
+             f'mbit_per_second = {generator.choice([25, 50, 100, 300])} }}'
+             for first, second in itertools.combinations(SITES, 2)]
+    settings = {
+        "model.layers_per_stage": [generator.randint(1, 2) for _ in range(stage_count)],
+        "training.microbatches": generator.choice([12, 24, 40]),
+        "training.sequence_length": generator.choice([512, 1024]),
+        "training.update_delay": generator.choice([0, 0, 1]),
+        "compression.ratio": generator.choice([1, 4, 8, 16]),
+        "cluster.workers": f"[{', '.join(workers)}]",
+        "cluster.links": f"[{', '.join(links)}]",
+    }
+    return [f"--set={key}={value}" for key, value in settings.items()]
+
+
+def compare_prediction(name: str, step_count: int, extra_arguments: list[str]) -> list[str]:
+    config_path = REPOSITORY / "configs" / f"{'fenmark' if name.isdigit() else name}.toml"
+    arguments = (generate_overrides(int(name)) if name.isdigit() else []) + extra_arguments
+    plan = json.loads(subprocess.check_output(
+        [BINARY, "plan", str(config_path), "--predict-only", "--json", *arguments]))
+    with tempfile.TemporaryDirectory() as directory:
+        summary = run_launch(config_path, pathlib.Path(directory), step_count, arguments)
+    link = max(plan["links"], key=lambda name: plan["links"][name]["limit_seconds"])
+    pairs = [(plan["step_seconds"], summary["median_step_seconds"]),
+             (plan["step_limit_seconds"], summary["step_limit_seconds"]),
+             (plan["links"][link]["limit_seconds"], summary["links"][link]["limit_seconds"])]
+    return [name, f"{pairs[0][0] / pairs[0][1] - 1:+.0%}",
+            *(f"{predicted:.2f} / {measured:.2f}" for predicted, measured in pairs),
+            f"{plan['bottleneck']} / {summary['bottleneck']}"]
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False,
+                                     formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("benchmarks", nargs="+", help="a name in configs/, or a seed")
+    parser.add_argument("--steps", type=int, default=9)
+    options, extra_arguments = parser.parse_known_args()
+    header = ["predicted / measured", "error", "step, s", "step limit, s", "busiest link, s",
+              "bottleneck"]
+    rows = [compare_prediction(name, options.steps, extra_arguments) for name in options.benchmarks]
+    for cells in [header, ["---"] * len(header), *rows]:
+        print("| " + " | ".join(cells) + " |")
+
+
+if __name__ == "__main__":
+    main()
