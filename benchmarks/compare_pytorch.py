@@ -19,9 +19,8 @@ import argparse
 import contextlib
 import json
 import os
-import re
 import secrets
-import selectors
+import signal
 import statistics
 import subprocess
 import sys
@@ -39,6 +38,7 @@ BENCHMARK_DIRECTORY = Path(__file__).resolve().parent
 FARPIPE = os.environ.get("FARPIPE_BINARY", str(BENCHMARK_DIRECTORY.parent / "build/farpipe"))
 STEP_TIMEOUT_SECONDS = 600
 FIRST_PORT = 7000
+FARPIPE_WARMUP_STEPS = 3  # The scheduler learns the workers' speeds in these.
 PYTORCH_ENVIRONMENT = [
     f"GLOO_SOCKET_IFNAME={SITE_DEVICE}",
     "OMP_NUM_THREADS=1",
@@ -62,25 +62,26 @@ class Job:
         return self.sites[worker.site].wrap_command(throttle + command)
 
 
-# The functions below return a system's commands. The first of them prints the progress lines.
+# The functions below return a system's commands. They write `directory`/run/commits.jsonl.
 
 def list_pytorch_commands(job: Job, directory: Path, step_count: int, placement: str,
                           schedule: str) -> list[Command]:
     stage_count = len(job.config["model"]["layers_per_stage"])
     pipelines = PLACEMENTS[placement](job.workers, stage_count)
+    (directory / "run").mkdir()
     plan_path = directory / "plan.json"
     plan_path.write_text(json.dumps(job.config | {
         "train_pattern": str(job.config_path.parent / job.config["data"]["train"][0]),
         "shares": share_microbatches(pipelines, job.config["training"]["microbatches"]),
         "schedule": schedule,
         "step_count": step_count,
+        "commits_path": str(directory / "run/commits.jsonl"),
         "rendezvous": (directory / "rendezvous").as_uri(),
     }))
     program = ["env", *PYTORCH_ENVIRONMENT, sys.executable,
                str(BENCHMARK_DIRECTORY / "pytorch_worker.py"), str(plan_path)]
-    commands = [job.wrap_command(worker, [*program, str(rank)])
-                for rank, worker in enumerate(sum(pipelines, []))]
-    return [commands.pop(stage_count - 1), *commands]
+    return [job.wrap_command(worker, [*program, str(rank)])
+            for rank, worker in enumerate(sum(pipelines, []))]
 
 
 def list_overrides(ratio: str) -> Command:
@@ -93,6 +94,7 @@ def list_worker_commands(job: Job, directory: Path, ratio: str = "") -> list[Com
     secret_path.write_text(secrets.token_hex())
     addresses = [f"{job.sites[worker.site].address}:{FIRST_PORT + index}"
                  for index, worker in enumerate(job.workers)]
+    (directory / "run").symlink_to(job.workers[0].name)
     return [job.wrap_command(worker, [
         FARPIPE, "worker", str(job.config_path), *list_overrides(ratio), f"--name={worker.name}",
         f"--stage={worker.stage}", f"--site={worker.site}", f"--listen={address}", "--threads=1",
@@ -112,46 +114,42 @@ def stop_processes(processes: list["subprocess.Popen[bytes]"]) -> None:
         process.wait()
 
 
-def time_steps(commands: list[Command], step_count: int, log_path: Path) -> list[float]:
-    """Runs `commands` until step `step_count` is reported; returns the time of each report."""
+def read_commits(directory: Path) -> list[dict[str, Any]]:
+    path = directory / "run/commits.jsonl"
+    complete_lines = path.read_text().split("\n")[:-1] if path.exists() else []
+    return [json.loads(line) for line in complete_lines]
+
+
+def run_steps(commands: list[Command], directory: Path, step_count: int) -> list[dict[str, Any]]:
+    """Runs `commands` until `step_count` steps are committed, and returns those commits."""
+    log_path = directory / "output.log"
+    processes: list["subprocess.Popen[bytes]"] = []
     with contextlib.ExitStack() as cleanup:
         log = cleanup.enter_context(log_path.open("ab"))
-        processes: list["subprocess.Popen[bytes]"] = []
         cleanup.callback(stop_processes, processes)
-        for command in commands:
-            output = subprocess.DEVNULL if processes else subprocess.PIPE
-            processes.append(subprocess.Popen(command, stdout=output, stderr=log, bufsize=0))
-        progress = processes[0].stdout
-        assert progress is not None
-        selector = cleanup.enter_context(selectors.DefaultSelector())
-        selector.register(progress, selectors.EVENT_READ)
-        times = [time.monotonic()]
-        while len(times) <= step_count:
-            if selector.select(timeout=1) and (line := progress.readline().decode()):
-                if re.match(rf"step {len(times)}/", line):
-                    times.append(time.monotonic())
-                    print(f"  {times[-1] - times[-2]:6.2f} s  {line}", end="", file=sys.stderr)
-            elif (any(process.poll() for process in processes)
-                  or time.monotonic() - times[-1] > STEP_TIMEOUT_SECONDS):
-                sys.exit(f"step {len(times)} failed or timed out:\n{log_path.read_text()[-4000:]}")
-    return times[1:]
+        processes.extend(subprocess.Popen(command, stdout=log, stderr=log) for command in commands)
+        start_time = time.time()
+        while len(commits := read_commits(directory)) < step_count:
+            idle_seconds = time.time() - (commits[-1]["time"] if commits else start_time)
+            if idle_seconds > STEP_TIMEOUT_SECONDS or any(process.poll() for process in processes):
+                sys.exit(f"step {len(commits) + 1} failed:\n{log_path.read_text()[-4000:]}")
+            time.sleep(0.5)
+    return commits[:step_count]
 
 
-def measure_step_seconds(job: Job, system: str, arguments: argparse.Namespace) -> list[float]:
-    """Returns the duration of each step after the warm-up."""
+def run_system(job: Job, system: str, arguments: argparse.Namespace) -> list[dict[str, Any]]:
+    """Returns the commits from the last warm-up step onward."""
     name, *options = system.split(":")
-    # PyTorch allocates its buffers in step 1; farpipe also takes steps to learn the speeds.
-    warmup_count = 1 if name == "pytorch" else 3
-    step_count = warmup_count + (arguments.pytorch_steps if name == "pytorch" else arguments.steps)
     with tempfile.TemporaryDirectory() as directory_name:
         directory = Path(directory_name)
-        if name == "pytorch":
+        if name == "pytorch":  # It allocates its buffers in step 1.
+            step_count = 1 + arguments.pytorch_steps
             commands = list_pytorch_commands(job, directory, step_count, *options)
-        else:
-            list_commands = {"farpipe": list_worker_commands, "launch": list_launch_commands}[name]
-            commands = list_commands(job, directory, *options)
-        times = time_steps(commands, step_count, directory / "stderr.log")[warmup_count - 1:]
-    return [end - start for start, end in zip(times, times[1:])]
+            return run_steps(commands, directory, step_count)
+        list_commands = {"farpipe": list_worker_commands, "launch": list_launch_commands}[name]
+        commits = run_steps(list_commands(job, directory, *options), directory,
+                            FARPIPE_WARMUP_STEPS + arguments.steps)
+        return commits[FARPIPE_WARMUP_STEPS - 1:]
 
 
 def measure_config(config_path: Path, arguments: argparse.Namespace) -> None:
@@ -163,9 +161,11 @@ def measure_config(config_path: Path, arguments: argparse.Namespace) -> None:
     with create_sites(sorted({worker.site for worker in workers}), cluster["links"]) as sites:
         job = Job(config_path.resolve(), config, workers, sites)
         for system in arguments.systems:
-            seconds = measure_step_seconds(job, system, arguments)
+            commits = run_system(job, system, arguments)
+            seconds = [end["time"] - start["time"] for start, end in zip(commits, commits[1:])]
             print(f"{config_path.stem} {system}: {tokens_per_step / statistics.mean(seconds):.0f} "
-                  f"tokens/s, steps {min(seconds):.2f} to {max(seconds):.2f} s", flush=True)
+                  f"tokens/s, steps {min(seconds):.2f} to {max(seconds):.2f} s, "
+                  f"loss {commits[-1]['loss']:.2f} at step {commits[-1]['step']}", flush=True)
 
 
 def main() -> None:
@@ -178,6 +178,7 @@ def main() -> None:
     parser.add_argument("--steps", type=int, default=10, help="timed farpipe steps; default: 10")
     parser.add_argument("--pytorch-steps", type=int, default=2, help="timed steps; default: 2")
     arguments = parser.parse_args()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # Deletes the namespaces on exit.
     for config_path in arguments.configs:
         measure_config(config_path, arguments)
 

@@ -8,6 +8,7 @@ import glob
 import json
 import sys
 import tempfile
+import time
 from pathlib import Path
 from typing import Any
 
@@ -151,7 +152,8 @@ def train_stage(plan: dict[str, Any], rank: int) -> None:
         optimizer.update_weights()
         if stage.is_last and pipeline == 0:
             loss = torch.stack(losses).float().mean().item() * plan["training"]["microbatches"]
-            print(f"step {step}/{plan['step_count']}  loss {loss:.4f}", flush=True)
+            with open(plan["commits_path"], "a") as file:
+                print(json.dumps({"step": step, "loss": loss, "time": time.time()}), file=file)
     distributed.barrier()
     distributed.destroy_process_group()
 

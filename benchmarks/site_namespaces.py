@@ -40,7 +40,7 @@ def connect_sites(first: Site, second: Site, device: str, mbit_per_second: float
 @contextlib.contextmanager
 def create_sites(names: list[str], links: list[dict[str, Any]]) -> Iterator[dict[str, Site]]:
     """Yields the sites by name. `links` is the configuration's; round_trip_ms is not imposed."""
-    sites = {name: Site(f"farpipe-{os.getpid()}-{index}", f"10.77.0.{index + 1}")
+    sites = {name: Site(f"farpipe-{os.getpid()}-{index}", f"198.18.0.{index + 1}")
              for index, name in enumerate(names)}
     with contextlib.ExitStack() as cleanup:
         for site in sites.values():

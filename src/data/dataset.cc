@@ -60,7 +60,7 @@ std::vector<int32_t> ReadMicrobatch(const TokenStream& stream, const SamplingSet
 
 Digest VerifyStream(const TokenStream& stream, std::string_view setting_name,
                     const SamplingSettings& settings) {
-  if (stream.token_count() <= settings.sequence_length) {
+  if (stream.has_shards() && stream.token_count() <= settings.sequence_length) {
     throw Error("{} has {} tokens, but training.sequence_length ({}) needs at least {}",
                 setting_name, stream.token_count(), settings.sequence_length,
                 settings.sequence_length + 1);
@@ -77,7 +77,8 @@ TokenStream WrapTokens(std::string name, std::vector<int32_t> tokens) {
 
 Dataset::Dataset(TokenStream train, TokenStream validation, const SamplingSettings& settings)
     : train_(std::move(train)), validation_(std::move(validation)), settings_(settings) {
-  FARPIPE_CHECK(settings.sequence_length > 0 && settings.microbatch_size > 0);
+  FARPIPE_CHECK(train_.has_shards() && settings.sequence_length > 0 &&
+                settings.microbatch_size > 0);
   const std::array<Digest, 2> digests = {VerifyStream(train_, "data.train", settings),
                                          VerifyStream(validation_, "data.validation", settings)};
   digest_ = ComputeDigest(AsBytes(std::span(digests)));
@@ -110,7 +111,7 @@ std::vector<int32_t> Dataset::ReadTrainingMicrobatch(Step step, Microbatch micro
 }
 
 std::vector<int32_t> Dataset::ReadValidationMicrobatch(Microbatch microbatch) const {
-  FARPIPE_CHECK(microbatch.value() >= 0);
+  FARPIPE_CHECK(microbatch.value() >= 0 && validation_.has_shards());
   const uint64_t window_count = CountWindows(validation_, settings_);
   const uint64_t stride = ChooseSpreadingStride(window_count);
   return ReadMicrobatch(validation_, settings_, microbatch.value(), [&](uint64_t row) {

@@ -27,7 +27,8 @@ class Dataset {
  public:
   // Maps the shards that match the glob patterns, and reads them once. Throws Error, naming the
   // file and the cause, for a pattern without a match, a malformed or truncated shard, a token that
-  // is not below vocab_size, or fewer than sequence_length + 1 tokens.
+  // is not below vocab_size, or fewer than sequence_length + 1 tokens. Without validation patterns,
+  // there are no validation microbatches.
   static Dataset Open(const std::vector<std::string>& train_patterns,
                       const std::vector<std::string>& validation_patterns,
                       const SamplingSettings& settings);

@@ -19,6 +19,7 @@ class TokenStream {
   // matches no file.
   static TokenStream OpenPatterns(const std::vector<std::string>& patterns);
 
+  bool has_shards() const { return !shards_.empty(); }
   int64_t token_count() const { return offsets_.back(); }
 
   // Copies the tokens from `position` onward; the range may span shards.

@@ -63,6 +63,14 @@ TEST_F(ShardTest, EveryFormatAndDivisionGivesTheSameTokensAndDigest) {
   }
 }
 
+TEST_F(ShardTest, ValidationDataIsOptional) {
+  const Dataset dataset =
+      Dataset::Open({WriteFile("train.bin", PackLlmcShard<uint16_t>({1, 2, 3}))}, {}, kSettings);
+  EXPECT_EQ(dataset.validation_token_count(), 0);
+  EXPECT_THAT(dataset.ReadTrainingMicrobatch(Step(1), Microbatch(0)),
+              testing::ElementsAre(1, 2, 3));
+}
+
 TEST_F(ShardTest, TruncationAtAnyByteNamesTheFile) {
   const std::string shard = PackLlmcShard<uint16_t>({1, 2, 3, 4});
   for (size_t size = 0; size < shard.size(); ++size) {
