@@ -16,6 +16,35 @@ constexpr float kLinearCoefficient = 3.4445F;
 constexpr float kCubicCoefficient = -4.7750F;
 constexpr float kQuinticCoefficient = 2.0315F;
 
+void TransposeMatrix(ConstMatrixView<float> source, MatrixView<float> destination) {
+  // This many rows stay in the L1 cache even if the stride is a power of two.
+  constexpr size_t kRowsPerPass = 8;
+  for (size_t first = 0; first < source.row_count; first += kRowsPerPass) {
+    const ConstMatrixView<float> rows = source.SliceRows(first, kRowsPerPass);
+    for (size_t column = 0; column < rows.column_count; ++column) {
+      for (size_t row = 0; row < rows.row_count; ++row) {
+        destination(column, first + row) = rows(row, column);
+      }
+    }
+  }
+}
+
+// Computes a product that is known to be symmetric: the tiles on and above the diagonal, and then
+// their mirror images. The bits equal those of the full product.
+void MultiplySymmetric(const Operand& left, const Operand& right, MatrixView<float> output,
+                       ThreadPool& pool, OutputMode mode) {
+  constexpr size_t kTileSize = 64;
+  const size_t strip_count = DivideRoundingUp(output.row_count, kTileSize);
+  pool.ParallelFor(strip_count, [&](size_t index) {
+    const size_t first = (strip_count - 1 - index) * kTileSize;  // The longest strips start first.
+    const size_t end = std::min(first + kTileSize, output.row_count);
+    MultiplyBf16(left.SliceRows(0, end), right.SliceColumns(first, end - first),
+                 output.SliceRows(0, end).SliceColumns(first, end - first), pool, mode);
+    TransposeMatrix(output.SliceRows(0, first).SliceColumns(first, end - first),
+                    output.SliceRows(first, end - first).SliceColumns(0, first));
+  });
+}
+
 }  // namespace
 
 void OrthogonalizeMatrix(std::span<float> matrix, size_t row_count, size_t column_count,
@@ -37,10 +66,10 @@ void OrthogonalizeMatrix(std::span<float> matrix, size_t row_count, size_t colum
   for (int iteration = 0; iteration < kIterationCount; ++iteration) {
     // X' = a X + c (b/c G + G G) X, with G = X X^T. Both sums start from the first term, in fp32.
     RoundAndScaleValues(matrix, iterate.span(), kLinearCoefficient, pool);
-    MultiplyBf16(wide, Transpose(wide), polynomial.view(), pool);
+    MultiplySymmetric(wide, Transpose(wide), polynomial.view(), pool, OutputMode::kOverwrite);
     RoundAndScaleValues(polynomial.span(), gram.span(), kCubicCoefficient / kQuinticCoefficient,
                         pool);
-    MultiplyBf16(gram, gram, polynomial.view(), pool, OutputMode::kAccumulate);
+    MultiplySymmetric(gram, gram, polynomial.view(), pool, OutputMode::kAccumulate);
     ScaleValues(polynomial.span(), kQuinticCoefficient);
     if (is_wide) {
       MultiplyBf16(polynomial, iterate, output, pool, OutputMode::kAccumulate);
