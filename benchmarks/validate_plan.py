@@ -28,7 +28,8 @@ def generate_overrides(seed: int) -> list[str]:
     for stage in range(stage_count):
         for replica in range(generator.randint(1, 4)):
             is_remote = replica > 0 and generator.random() < 0.2
-            site = generator.choice(SITES) if is_remote else SITES[stage * len(SITES) // stage_count]
+            home_site = SITES[stage * len(SITES) // stage_count]
+            site = generator.choice(SITES) if is_remote else home_site
             workers.append(f'{{ name = "s{stage}r{replica}", stage = {stage}, site = "{site}", '
                            f'speed = {generator.choice([1.0, 1.0, 0.7, 0.5, 0.3])} }}')
     links = [f'{{ sites = ["{first}", "{second}"], round_trip_ms = {generator.randint(10, 120)}, '

@@ -132,7 +132,7 @@ void StageProfile::AddMultiple(const StageProfile& other, double factor) {
 }
 
 double EstimateSumBitsPerValue(int gradient_bits, int microbatch_count, bool is_compact) {
-  return gradient_bits + std::log2(microbatch_count) + (is_compact ? -1.0 : 1.0);
+  return gradient_bits + std::max(std::log2(microbatch_count) - 1, 0.0) - (is_compact ? 0.8 : 0);
 }
 
 std::vector<StageProfile> MeasureStageProfiles(const RunDefinition& definition) {

@@ -4,8 +4,8 @@ import socket
 
 import pytest
 
-from cluster_run import (TIMEOUT_SECONDS, VOCAB_SIZE, create_fault, create_worker, create_workers,
-                         generate_tokens, read_tree, wait_until, write_shard)
+from launched_run import (TIMEOUT_SECONDS, VOCAB_SIZE, create_fault, create_worker, create_workers,
+                          generate_tokens, read_tree, wait_until, write_shard)
 
 
 def check_refusal(run, expected_text, *arguments):

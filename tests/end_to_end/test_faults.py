@@ -6,7 +6,7 @@ while the fault lasts.
 
 import pytest
 
-from cluster_run import RVQ_SETTINGS, create_fault, create_worker, create_workers
+from launched_run import RVQ_SETTINGS, create_fault, create_worker, create_workers
 
 # Each stage has its own site, as in configs/fenmark.toml.
 SITE_PER_STAGE = create_workers([3, 3, 3])
@@ -113,7 +113,7 @@ def test_all_original_workers_are_replaced(run, settings):
     spares = [create_worker("new_" + worker["name"], worker["stage"], worker["site"])
               for worker in workers]
     names = [worker["name"] for worker in workers]
-    run.launch_and_check(workers, {**settings, "training.steps": 40, "runtime.replay_delay_ms": 500}, [
+    run.launch_and_check(workers, {**settings, "training.steps": 40}, [
         create_fault("add", *("new_" + name for name in names), after_step=3),
         create_fault("remove", *names[0::2], after_step=15),
         create_fault("remove", *names[1::2], after_step=28)], spares)

@@ -6,8 +6,8 @@ import signal
 
 import pytest
 
-from cluster_run import (TIMEOUT_SECONDS, check_success, create_fault, create_workers, read_tree,
-                         run_farpipe, wait_until)
+from launched_run import (TIMEOUT_SECONDS, check_success, create_fault, create_workers, read_tree,
+                          run_farpipe, wait_until)
 
 # Stage 1 pauses for good, so the launch cannot finish before the test acts.
 STALL = [create_fault("pause", "central", after_step=3)]

@@ -9,7 +9,7 @@ import shutil
 import subprocess
 
 import pytest
-from cluster_run import TIMEOUT_SECONDS, create_workers, wait_until
+from launched_run import TIMEOUT_SECONDS, create_workers, wait_until
 from prometheus_client.parser import text_string_to_metric_families
 from selenium import webdriver
 from selenium.webdriver.chrome.service import Service

@@ -4,7 +4,7 @@ import glob
 import os
 import signal
 
-from cluster_run import TIMEOUT_SECONDS, create_fault, create_workers, wait_until
+from launched_run import TIMEOUT_SECONDS, create_fault, create_workers, wait_until
 
 
 def start_without_last_stage(run):

@@ -8,7 +8,7 @@ import subprocess
 
 import pytest
 
-from cluster_run import BINARY, REPOSITORY
+from launched_run import BINARY, REPOSITORY
 
 BASE_SYSTEM_LIBRARIES = {"ld-linux-x86-64", "libc", "libgcc_s", "libm", "libstdc++"}
 PREPARE_ARGUMENTS = ["prepare", REPOSITORY / "LICENSE", "--vocab-size=300", "--output=corpus",

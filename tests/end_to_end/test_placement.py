@@ -4,7 +4,7 @@ import json
 
 import pytest
 
-from cluster_run import RVQ_SETTINGS, create_worker, create_workers
+from launched_run import RVQ_SETTINGS, create_worker, create_workers
 
 SHORT_RUN = {"training.steps": 8}
 DERIVED_CODEC = {"compression.quantizer": "", "compression.rank": 0, "compression.bits": 0}

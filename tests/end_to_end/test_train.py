@@ -5,8 +5,8 @@ import shutil
 
 import pytest
 
-from cluster_run import (VOCAB_SIZE, check_success, generate_tokens, read_tree, run_farpipe,
-                         write_shard)
+from launched_run import (VOCAB_SIZE, check_success, generate_tokens, read_tree, run_farpipe,
+                          write_shard)
 
 
 @pytest.fixture(autouse=True)

@@ -5,8 +5,8 @@ import signal
 import socket
 
 import pytest
-from cluster_run import (TIMEOUT_SECONDS, check_success, create_workers, read_json_lines, read_tree,
-                         run_farpipe, wait_until)
+from launched_run import (TIMEOUT_SECONDS, check_success, create_workers, read_json_lines,
+                          read_tree, run_farpipe, wait_until)
 
 
 class ManualCluster:

@@ -4,7 +4,7 @@ import shutil
 
 import pytest
 
-from cluster_run import ClusterRun, check_success, create_workers, read_tree, run_farpipe
+from launched_run import LaunchedRun, check_success, create_workers, read_tree, run_farpipe
 from trained_run import (UNCOMPRESSED, evaluate_model, export_model, prepare_corpus, run_training,
                          train_model)
 
@@ -105,7 +105,7 @@ def test_mismatched_initial_weights_are_refused(directory, snapshot_export, sett
 
 
 def test_export_from_running_workers_equals_export_from_their_disks(tmp_path):
-    run = ClusterRun(tmp_path)
+    run = LaunchedRun(tmp_path)
     run.configure(create_workers([2, 1, 2]), {"training.steps": 10**6,
                                               "checkpoint.keep_snapshots": 10000})
     try:

@@ -7,7 +7,7 @@ import subprocess
 
 import pytest
 
-from cluster_run import check_success, run_farpipe
+from launched_run import check_success, run_farpipe
 from trained_run import (PROJECTED, UNCOMPRESSED, VOCAB_SIZE, evaluate_model, export_model,
                          prepare_corpus, train_model)
 

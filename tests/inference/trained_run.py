@@ -3,8 +3,8 @@
 import json
 import struct
 
-from cluster_run import (DEFAULT_SETTINGS, check_success, read_json_lines, run_farpipe, write_shard,
-                         write_toml)
+from launched_run import (DEFAULT_SETTINGS, check_success, read_json_lines, run_farpipe,
+                          write_shard, write_toml)
 
 TEXT_PATH = "/usr/share/common-licenses/GPL-3"  # Part of every Debian and Ubuntu system.
 VOCAB_SIZE = 400

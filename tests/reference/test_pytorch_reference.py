@@ -7,7 +7,7 @@ import subprocess
 import pytest
 import torch
 
-from cluster_run import BINARY, check_success
+from launched_run import BINARY, check_success
 from reference_trainer import ReferenceOptimizer, compute_loss_and_gradients
 
 UNCOMPRESSED = ["compression={ratio=1,rank=0,bits=0}"]

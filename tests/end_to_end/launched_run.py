@@ -114,7 +114,7 @@ def check_success(result):
     return result
 
 
-class ClusterRun:
+class LaunchedRun:
     """One configuration, its output directory, and the processes started for it."""
 
     def __init__(self, directory):
