@@ -11,10 +11,10 @@ namespace {
 constexpr Duration kExitDelay = 300ms;
 
 std::string FormatEvent(const Event& event) {
-  return fmt::format("{} stage {} step {}{}{} {}", GetEventKindName(event.kind), event.stage,
-                     event.step,
-                     event.microbatch ? fmt::format(" microbatch {}", *event.microbatch) : "",
-                     event.digest ? " " + event.digest->ToHex().substr(0, 6) : "", event.detail);
+  return fmt::format(
+      "{} stage {} step {}{}{} {}", GetEventKindName(event.kind), event.stage, event.step,
+      event.microbatch ? fmt::format(" microbatch {}", *event.microbatch) : "",
+      event.digest ? fmt::format(" {:.6}", event.digest->ToHex()) : "", event.detail);
 }
 
 }  // namespace
@@ -51,7 +51,10 @@ void Cluster::RunUntilCommit(Step step, Duration timeout) {
 }
 
 void Cluster::RecordFault(std::string_view subject, std::string_view description) {
-  last_fault_time_ = world_.queue.GetTime();
+  // Workers that start together dial each other at once, without any backoff.
+  const Time now = world_.queue.GetTime();
+  settled_time_ =
+      now == 0s && description == "start" ? std::max<Time>(settled_time_, 2s) : now + kSettlingTime;
   world_.Trace(subject, "FAULT {}", description);
 }
 
@@ -74,6 +77,7 @@ void Cluster::StartWorker(Machine& machine) {
     machine.join_addresses.push_back(other->worker.name);
   }
   machine.outcome.reset();
+  machine.has_open_store = false;
   machine.clock_offset = world_.DrawDuration(0s, 1'000'000s);
   ProcessObserver& observer = *this;
   machine.process = std::make_shared<Process>(world_, network_, machine, observer, oracle_.run_id);
@@ -219,7 +223,8 @@ bool Cluster::CanDial(const Machine& source, const Machine& target) const {
 std::vector<MachineList> Cluster::ListComponents() {
   MachineList remaining = ListMachines([&](const Machine& machine) {
     return machine.process && !machine.process->IsPaused() && !machine.outcome &&
-           machine.disk_fault == DiskFault::kNone &&
+           (machine.has_open_store || machine.disk_fault == DiskFault::kNone ||
+            machine.disk_fault == DiskFault::kHung) &&
            machine.worker.name != world_.scenario.faulty_worker;
   });
   std::vector<MachineList> components;
@@ -239,15 +244,19 @@ std::vector<MachineList> Cluster::ListComponents() {
 }
 
 MachineList Cluster::ListSettledPeers(const Machine& machine) {
-  if (world_.queue.GetTime() < last_fault_time_ + kSettlingTime) return {};
-  for (const MachineList& component : ListComponents()) {
-    if (std::count(component.begin(), component.end(), &machine) > 0) return component;
+  if (world_.queue.GetTime() < settled_time_) return {};
+  for (MachineList& component : ListComponents()) {
+    if (std::count(component.begin(), component.end(), &machine) == 0) continue;
+    std::erase_if(component,
+                  [](const Machine* peer) { return peer->disk_fault != DiskFault::kNone; });
+    return component;
   }
   return {};
 }
 
 void Cluster::OnEvent(Machine& machine, const Event& event) {
   if (world_.is_tracing) world_.Trace(machine.worker.name, "{}", FormatEvent(event));
+  if (event.kind == EventKind::kStart) machine.has_open_store = true;
   checker_.OnEvent(machine, event);
 }
 

@@ -53,7 +53,8 @@ class Cluster : private ProcessObserver {
   Machine& GetMachine(const WorkerName& name);
   // The machines that are not retired.
   MachineList ListMachines(const std::function<bool(const Machine&)>& is_selected = nullptr);
-  // The connected components of the machines whose worker runs on a healthy disk.
+  // The connected components of the machines whose worker runs, and is not about to exit
+  // because it cannot open its store.
   std::vector<MachineList> ListComponents();
   void TraceStatus();
 
@@ -76,7 +77,7 @@ class Cluster : private ProcessObserver {
   Network network_;
   SafetyChecker checker_;
   std::deque<Machine> machines_;
-  Time last_fault_time_{0};
+  Time settled_time_{0};
 };
 
 }  // namespace farpipe::simulation

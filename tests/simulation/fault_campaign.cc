@@ -149,8 +149,7 @@ class FaultCampaign {
         return cluster_.JumpClock(machine, random_.DrawElement<Duration>({1s, 20s, 86'400s}));
       case Fault::kSpeedChange:
         machine.worker.speed = random_.DrawElement<double>({0.1, 0.3, 1});
-        return cluster_.RecordFault(machine.worker.name,
-                                    fmt::format("speed {}", machine.worker.speed));
+        return world_.Trace(machine.worker.name, "FAULT speed {}", machine.worker.speed);
       case Fault::kJoin:
         if (cluster_.ListMachines().size() < kMaxMachineCount) AddReplica(machine.worker.stage);
         return;
@@ -179,17 +178,22 @@ class FaultCampaign {
          .site = random_.DrawElement(world_.scenario.config.cluster.workers).site}));
   }
 
-  bool CoversAllStages(const MachineList& machines) const {
+  bool IsOwedProgress(const MachineList& machines) const {
     std::set<int> stages;
-    for (const Machine* machine : machines) stages.insert(machine->worker.stage);
-    return std::ssize(stages) == cluster_.oracle().definition->GetStageCount();
+    bool has_healthy_disk = false;
+    for (const Machine* machine : machines) {
+      stages.insert(machine->worker.stage);
+      has_healthy_disk = has_healthy_disk || machine->disk_fault == DiskFault::kNone;
+    }
+    return has_healthy_disk && std::ssize(stages) == cluster_.oracle().definition->GetStageCount();
   }
 
-  // Each component with a replica of every stage must commit a step that no worker has committed.
+  // Each component with a replica of every stage and one healthy disk must commit a step that no
+  // worker has committed.
   void RequireOwedProgress() {
     const Step step = cluster_.checker().GetCommitStep() + 1;
     for (const MachineList& component : cluster_.ListComponents()) {
-      if (!CoversAllStages(component)) continue;
+      if (!IsOwedProgress(component)) continue;
       const auto has_advanced = [&] {
         return IsCommitted(final_step_) ||
                (IsCommitted(step) &&

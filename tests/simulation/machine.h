@@ -33,6 +33,7 @@ struct Machine {
   std::shared_ptr<Process> process;         // Null while the worker is down.
   std::vector<std::string> join_addresses;  // Of the last process.
   std::optional<NodeOutcome> outcome;       // Of the last process, if it ended by itself.
+  bool has_open_store = false;              // In the last process.
   bool is_retired = false;                  // It has left for good.
 };
 

@@ -52,6 +52,8 @@ CostModel DrawCosts(SeededRandom& random) {
 RunInputs DrawRun(SeededRandom& random) {
   const std::vector<std::string> overrides = {
       fmt::format("training.seed={}", random.DrawInteger(1, 1'000'000)),
+      // With the larger vocabulary, a state of the first or last stage takes several frames.
+      fmt::format("model.vocab_size={}", random.DrawBool(0.1) ? 1500 : 16),
       fmt::format("training.steps={}", random.DrawInteger(6, 14)),
       fmt::format("training.microbatches={}", random.DrawInteger(1, random.DrawBool(0.5) ? 4 : 12)),
       fmt::format("training.update_delay={}", random.DrawInteger(0, 1)),

@@ -11,14 +11,16 @@ SafetyChecker::SafetyChecker(const World& world, const Oracle& oracle,
     : world_(world),
       oracle_(oracle),
       list_settled_peers_(std::move(list_settled_peers)),
-      auditor_(findings_, oracle.definition->training.microbatches) {
-  FARPIPE_CHECK(oracle.GetFinalStep() <= Step(CommitLog::kStepsPerSegment));
-}
+      auditor_(findings_, oracle.definition->training.microbatches) {}
 
 void SafetyChecker::OnEvent(Machine& machine, const Event& event) {
   ++event_counts_[event.kind];
   auditor_.AddEvent(machine.worker.name, event);
   CheckFindings();
+  if (event.kind == EventKind::kStart) {
+    for (auto& entry : updaters_) entry.second.erase(&machine);
+  }
+  if (event.kind == EventKind::kUpdate) updaters_[event.digest.value()].insert(&machine);
   if (event.kind == EventKind::kCommit && event.step > GetLogEnd(machine)) {
     throw Violation("{} announced the commit of step {}, but its durable log ends at step {}",
                     machine.worker.name, event.step, GetLogEnd(machine));
@@ -33,22 +35,24 @@ void SafetyChecker::OnEvent(Machine& machine, const Event& event) {
   }
 }
 
-Step SafetyChecker::ReadDurableLog(const Machine& machine) const {
-  static const std::filesystem::path path =
-      kStateDirectory + std::string("/commits/000000000001.log");
-  const Bytes* content = machine.disk.FindDurableContent(path);
-  if (content == nullptr) return Step(0);
-  Step log_end;
+Step SafetyChecker::ReadDurableLog(const Machine& machine, Step previous_end) const {
+  constexpr int64_t kStepsPerSegment = CommitLog::kStepsPerSegment;
+  Step log_end((previous_end.value() - 1) / kStepsPerSegment * kStepsPerSegment);
   try {
-    for (ByteSpan input = *content; !input.empty(); ++log_end) {
-      const ByteSpan record = ConsumeStoredRecord(StoredRecordKind::kCommit, input, path.native());
-      if (log_end < oracle_.GetFinalStep() &&
-          AsText(record) == AsText(Serialize(oracle_.GetCommit(log_end + 1)))) {
-        continue;
+    do {
+      const std::string path = fmt::format("{}/commits/{:012}.log", kStateDirectory, log_end + 1);
+      const Bytes* content = machine.disk.FindDurableContent(path);
+      if (content == nullptr || content->empty()) break;
+      for (ByteSpan input = *content; !input.empty(); ++log_end) {
+        const ByteSpan record = ConsumeStoredRecord(StoredRecordKind::kCommit, input, path);
+        if (log_end < previous_end ||
+            AsText(record) == AsText(Serialize(oracle_.GetCommit(log_end + 1)))) {
+          continue;
+        }
+        throw Violation("{} committed step {} with another record than the single-process trainer",
+                        machine.worker.name, log_end + 1);
       }
-      throw Violation("{} committed step {} with another record than the single-process trainer",
-                      machine.worker.name, log_end + 1);
-    }
+    } while (log_end.value() % kStepsPerSegment == 0);
   } catch (const DamageError&) {
     return log_end;
   }
@@ -75,7 +79,7 @@ bool SafetyChecker::IsCommittedState(const StateInfo& info) const {
 
 void SafetyChecker::OnDiskChanged(Machine& machine) {
   DurableContents& contents = disks_[machine.worker.name];
-  const Step log_end = ReadDurableLog(machine);
+  const Step log_end = ReadDurableLog(machine, contents.log_end);
   if (log_end < contents.log_end) {
     throw Violation("the commit log of {} went back from step {} to step {}", machine.worker.name,
                     contents.log_end, log_end);
@@ -102,7 +106,7 @@ void SafetyChecker::OnDiskReplaced(Machine& machine) {
 }
 
 // Two disks if another worker can store a copy, and two sites if the stage has a current replica in
-// a second site: one that has saved the previous state.
+// a second site: one that has computed and saved the previous state.
 void SafetyChecker::CheckCopies(const Machine& committer, Step step) {
   const std::vector<Machine*> peers = list_settled_peers_(committer);
   for (int stage = 0; stage < oracle_.definition->GetStageCount(); ++stage) {
@@ -115,10 +119,9 @@ void SafetyChecker::CheckCopies(const Machine& committer, Step step) {
     std::set<std::string> holder_sites;
     for (const Machine* holder : holders) holder_sites.insert(holder->worker.site);
     if (holder_sites.size() > 1 || step == Step(1)) continue;
-    const std::set<const Machine*>& previous_holders =
-        holders_[oracle_.GetCommit(step - 1).state_digests[stage]];
+    const Digest parent = oracle_.GetCommit(step - 1).state_digests[stage];
     for (const Machine* peer : peers) {
-      if (peer->worker.stage == stage && previous_holders.contains(peer) &&
+      if (updaters_[parent].contains(peer) && holders_[parent].contains(peer) &&
           !holder_sites.contains(peer->worker.site)) {
         throw Violation("{} committed step {} with stage {} in one site, although {} is current",
                         committer.worker.name, step, stage, peer->worker.name);

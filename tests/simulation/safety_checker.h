@@ -41,7 +41,8 @@ class SafetyChecker {
     std::map<std::string, StateInfo> checkpoints;  // By file name.
   };
 
-  Step ReadDurableLog(const Machine& machine) const;
+  // Compares the records after `previous_end` with the oracle's.
+  Step ReadDurableLog(const Machine& machine, Step previous_end) const;
   void AddDurableCheckpoints(Machine& machine, DurableContents& contents);
   bool IsCommittedState(const StateInfo& info) const;
   void CheckCopies(const Machine& committer, Step step);
@@ -55,6 +56,7 @@ class SafetyChecker {
   std::map<WorkerName, DurableContents> disks_;
   // Includes machines whose copy a fault has destroyed since.
   std::map<Digest, std::set<const Machine*>> holders_;
+  std::map<Digest, std::set<const Machine*>> updaters_;  // By their current process.
   std::vector<Time> commit_times_;
   std::map<EventKind, size_t> event_counts_;
 };

@@ -4,6 +4,7 @@ namespace farpipe::simulation {
 namespace {
 
 // The worker computes with this definition under the run's ID, which needs no hook in the product.
+// A state embeds the text of its definition, so the text must keep its length.
 std::shared_ptr<const RunDefinition> DrawWrongDefinition(RunDefinition definition, World& world) {
   switch (world.random.DrawInteger(0, 2)) {
     case 0:
@@ -12,11 +13,11 @@ std::shared_ptr<const RunDefinition> DrawWrongDefinition(RunDefinition definitio
       break;
     case 1:
       world.Trace("", "wrong updates");
-      definition.optimizer.learning_rate *= 1.01;
+      definition.optimizer.learning_rate = 0.03;
       break;
     default:
       world.Trace("", "wrong initial state, messages and gradients");
-      ++definition.training.seed;
+      definition.training.seed ^= 1;
   }
   return std::make_shared<const RunDefinition>(std::move(definition));
 }
@@ -60,7 +61,8 @@ void RunWrongBitsCampaign(Cluster& cluster) {
     cluster.RunUntilCommit(step);
   }
   // A faulty worker that no commit depended on may go unnoticed, and `verify` reports its events.
-  if (cluster.checker().GetEventCounts().contains(EventKind::kExclude)) cluster.checker().FinishAudit();
+  if (cluster.checker().GetEventCounts().contains(EventKind::kExclude))
+    cluster.checker().FinishAudit();
 }
 
 }  // namespace farpipe::simulation

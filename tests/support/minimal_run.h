@@ -17,7 +17,8 @@ inline RunInputs CreateMinimalRun(int stage_count, const std::string& quantizer,
       fmt::format("model.layers_per_stage=[{}]", fmt::join(std::vector(stage_count, 1), ",")),
       "training.microbatch_size=1",
       "training.sequence_length=8",
-      quantizer.empty() ? "compression.ratio=1" : "compression.quantizer=" + quantizer,
+      quantizer.empty() ? "compression.ratio=1"
+                        : fmt::format("compression.quantizer={}", quantizer),
       fmt::format("compression.rank={}", quantizer.empty() ? 0 : 8),
       fmt::format("compression.bits={}", quantizer.empty()     ? 0
                                          : quantizer == "bf16" ? 16
@@ -27,6 +28,8 @@ inline RunInputs CreateMinimalRun(int stage_count, const std::string& quantizer,
 }
 
 // Every value of CreateMinimalRun's `quantizer`.
-inline std::vector<std::string> ListMinimalQuantizers() { return {"", "bf16", "scalar", "transform", "rvq", "transform_rvq"}; }
+inline std::vector<std::string> ListMinimalQuantizers() {
+  return {"", "bf16", "scalar", "transform", "rvq", "transform_rvq"};
+}
 
 }  // namespace farpipe

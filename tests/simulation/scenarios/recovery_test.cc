@@ -5,6 +5,7 @@
 #include "simulation/fenmark_scenario.h"
 #include "simulation/stale_codec_filter.h"
 #include "store/store_reader.h"
+#include "support/minimal_run.h"
 
 namespace farpipe::simulation {
 namespace {
@@ -186,6 +187,24 @@ TEST_F(RecoveryTest, RetentionKeepsTheLastStepsAndSpacedSnapshots) {
     EXPECT_THAT(steps, testing::IsSupersetOf({15, 20, 23, 24})) << machine->worker.name;
     EXPECT_LE(steps.size(), 6) << machine->worker.name;
   }
+}
+
+// Longer than a segment of the commit log, and than the records that a worker keeps in memory.
+TEST(LongRunTest, AWipedWorkerFetchesTheWholeLog) {
+  const Oracle oracle = ComputeOracle(CreateMinimalRun(
+      1, "", {"training.steps=2400", "training.microbatches=1", "training.validate_every=0"}));
+  Scenario scenario = CreateFenmarkScenario(oracle);
+  scenario.config.cluster.workers = {{"a"}, {"b"}};
+  Cluster cluster(std::move(scenario), oracle, 1);
+  cluster.StartAllWorkers();
+  cluster.RunUntilCommit(Step(2350), 3600s);
+  Machine& wiped = cluster.GetMachine("a");
+  cluster.ReplaceDisk(wiped, {});
+  cluster.StartWorker(wiped);
+  cluster.RunUntilCommit(Step(2380));
+  cluster.RetireMachine(cluster.GetMachine("b"), true);
+  cluster.RunUntilCommit(oracle.GetFinalStep());
+  EXPECT_EQ(StoreReader(wiped.disk, kStateDirectory).ReadCommits(Step(1)), oracle.commits);
 }
 
 }  // namespace
