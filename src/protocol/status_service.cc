@@ -76,8 +76,12 @@ RunStatus StatusService::GetStatus() {
     } else {
       status.stages.push_back(reply->stage);
       status.workers.insert(status.workers.end(), reply->workers.begin(), reply->workers.end());
-      if (!reply->stage.waiting_for.empty() && (cause == nullptr || !cause->is_blocked))
+      // A reply from before the last commit describes a wait that has ended.
+      if (reply->base_step < commit_step && !reply->is_replaying) {
+        status.stages.back().waiting_for.clear();
+      } else if (!reply->stage.waiting_for.empty() && (cause == nullptr || !cause->is_blocked)) {
         cause = reply;
+      }
     }
   }
   AddSilentWorkers(status);

@@ -88,7 +88,7 @@ def test_page_marks_a_straggler_and_shows_errors_as_text(run, browser):
     status["workers"][1].update(state="computing", microbatch_seconds=1.0, error=markup)
     browser.get(f"http://{address}/")
     slow_text, error_text = browser.execute_script(
-        "renderPipeline(arguments[0]); return ['.worker.slow', '#errors'].map("
+        "renderPipeline(arguments[0]); return ['.straggler', '#errors'].map("
         "selector => document.querySelector(selector).textContent)", status)
     assert slow_text.startswith("s0b30% speedstraggler")
     assert error_text.endswith(markup)

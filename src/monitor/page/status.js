@@ -49,7 +49,7 @@ const formatNumber = value => formatOptional(value, x =>
 function formatDuration(seconds) {
   if (seconds == null) return MISSING;
   if (seconds < 1) return `${formatNumber(1000 * seconds)} ms`;
-  if (seconds < 100) return `${seconds.toFixed(1)} s`;
+  if (seconds < 100) return `${formatNumber(seconds)} s`;
   if (seconds < 6000) return `${(seconds / 60).toFixed(0)} min`;
   return seconds < 172800 ? `${(seconds / 3600).toFixed(1)} h` : `${(seconds / 86400).toFixed(1)} d`;
 }
@@ -58,6 +58,9 @@ const isUp = worker => worker.state !== "unreachable" && worker.state !== "exclu
 const getRate = worker =>
   (isUp(worker) && worker.microbatch_seconds > 0 ? 1 / worker.microbatch_seconds : 0);
 const computeSum = values => values.reduce((sum, value) => sum + value, 0);
+
+const isCommitOverdue = status =>
+  status.phase === "training" && status.seconds_since_commit > 3 * status.step_seconds + 5;
 
 function renderBanner(phase, text) {
   document.getElementById("banner").className = phase;
@@ -76,7 +79,8 @@ function renderSummary(status, history) {
       validation ? `validation ${validation[1].toFixed(4)} at step ${validation[0]}` : ""],
     ["Goodput", isAdvancing ? `${formatNumber(status.tokens_per_second)} tokens/s` : MISSING,
       isAdvancing ? `${formatDuration(status.step_seconds)} per step` : ""],
-    ["Since the last commit", formatDuration(status.seconds_since_commit), ""],
+    ["Since the last commit",
+      formatOptional(status.seconds_since_commit, seconds => formatDuration(Math.ceil(seconds))), ""],
     ["Time left",
       formatDuration(isAdvancing ? (status.final_step - step) * status.step_seconds : null), ""],
     ["Workers up", `${upCount} / ${status.workers.length}`, ""],
@@ -88,16 +92,17 @@ function renderSummary(status, history) {
   document.title = `${status.phase} ${step}/${status.final_step} · farpipe`;
 }
 
-function createWorkerCard(worker, fastestRate) {
+function createWorkerCard(worker, fastestRate, isStalled) {
   const speed = getRate(worker) / fastestRate;
   const isSlow = worker.state === "computing" && speed > 0 && speed < SLOW_SPEED;
-  const state = isSlow ? "straggler" : worker.state.replace("_", " ");
+  const isWaiting = worker.state === "computing" && isStalled;
+  const state = isWaiting ? "waiting" : isSlow ? "straggler" : worker.state;
   const share = worker.assigned_microbatches > 0
     ? `${worker.finished_microbatches}/${worker.assigned_microbatches}` : "";
-  const card = createElement("div", `worker ${worker.state} ${isSlow ? "slow" : ""}`,
+  const card = createElement("div", `worker ${state}`,
     createElement("div", "row", createElement("b", "", worker.name),
       createElement("span", "", speed > 0 ? `${formatPercent(speed)} speed` : "")),
-    createElement("div", "row", createElement("span", "state", state),
+    createElement("div", "row", createElement("span", "state", state.replace("_", " ")),
       createElement("small", "", share)),
     createBar(worker.finished_microbatches / worker.assigned_microbatches));
   card.dataset.name = worker.name;
@@ -107,20 +112,37 @@ function createWorkerCard(worker, fastestRate) {
 }
 
 // A large cell shows the workers that are down or slowest.
-function createWorkerCell(workers, fastestRate) {
+function createWorkerCell(workers, fastestRate, isStalled) {
   const hiddenCount = workers.length - MAX_CARDS_PER_CELL;
   if (hiddenCount > 0) workers.sort((left, right) => getRate(left) - getRate(right));
-  return createElement("td", "",
-    ...workers.slice(0, MAX_CARDS_PER_CELL).map(worker => createWorkerCard(worker, fastestRate)),
+  return createElement("div", "",
+    ...workers.slice(0, MAX_CARDS_PER_CELL).map(
+      worker => createWorkerCard(worker, fastestRate, isStalled)),
     hiddenCount > 0 ? createElement("small", "", `and ${hiddenCount} faster`) : "");
+}
+
+// Spans the columns of the site's stages, so sites with different stages share a row.
+function createSiteBlock(site, status, fastestRates) {
+  const workers = status.workers.filter(worker => worker.site === site);
+  const firstStage = Math.min(...workers.map(worker => worker.stage));
+  const lastStage = Math.max(...workers.map(worker => worker.stage));
+  const cells = createElement("div", "columns");
+  for (let stage = firstStage; stage <= lastStage; ++stage) {
+    cells.append(createWorkerCell(workers.filter(worker => worker.stage === stage),
+      fastestRates[stage], status.phase === "stalled"));
+  }
+  const block = createElement("div", "site", createElement("h3", "", site), cells);
+  block.style.gridColumn = `${firstStage + 1} / ${lastStage + 2}`;
+  return block;
 }
 
 function createStageHeading(stage, capacity, isSlowest) {
   const isLost = stage.leader === "";
   const detail = capacity > 0 ? `${formatNumber(capacity)} microbatches/s` : MISSING;
-  const heading = createElement("th", isLost ? "stalled" : isSlowest ? "slow" : "",
+  const heading = createElement("h3", isLost ? "stalled" : isSlowest ? "slow" : "",
     `Stage ${stage.stage}${isSlowest ? " · slowest" : ""}`,
     createElement("small", "", isLost ? "no reachable replica" : detail));
+  heading.style.gridArea = `1 / ${stage.stage + 1}`;
   heading.title = stage.waiting_for && `waiting for ${stage.waiting_for}`;
   return heading;
 }
@@ -133,11 +155,10 @@ function renderPipeline(status) {
   const slowestIndex = minCapacity > 0 && replicas.length > 1 ? capacities.indexOf(minCapacity) : -1;
   const headings = status.stages.map((stage, index) =>
     createStageHeading(stage, capacities[index], index === slowestIndex));
+  const fastestRates = replicas.map(workers => Math.max(...workers.map(getRate)));
   const sites = [...new Set(status.workers.map(worker => worker.site))];
-  const rows = sites.map(site => createElement("tr", "", createElement("th", "", site),
-    ...replicas.map(workers => createWorkerCell(workers.filter(worker => worker.site === site),
-      Math.max(...workers.map(getRate))))));
-  setChildren("pipeline", [createElement("tr", "", createElement("th", ""), ...headings), ...rows]);
+  setChildren("pipeline",
+    [...headings, ...sites.map(site => createSiteBlock(site, status, fastestRates))]);
   setChildren("errors", status.workers.filter(worker => worker.error).slice(0, MAX_ERRORS).map(
     worker => createElement("li", "", `${worker.name} at ${worker.address}: ${worker.error}`)));
 }
@@ -249,7 +270,7 @@ async function refreshPage(linkMeter) {
   try {
     const [status, history] = await Promise.all(["status.json", "history.json"].map(fetchJson));
     linkMeter.addStatus(status, performance.now());
-    renderBanner(status.phase, status.waiting_for);
+    renderBanner(isCommitOverdue(status) ? "delayed" : status.phase, status.waiting_for);
     renderSummary(status, history);
     renderPipeline(status);
     renderChart("loss-chart", history.loss, history.validation_loss, false);

@@ -1,0 +1,2 @@
+add_executable(transport_benchmark transport_benchmark.cc)
+target_link_libraries(transport_benchmark PRIVATE farpipe_transport)
