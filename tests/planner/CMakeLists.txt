@@ -1,0 +1,1 @@
+farpipe_add_test(planner farpipe_planner)

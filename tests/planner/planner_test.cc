@@ -1,0 +1,155 @@
+// A stated speed makes the planner deterministic. benchmarks/validate_plan.py checks its accuracy.
+
+#include <gmock/gmock.h>
+
+#include <set>
+
+#include "planner/placement_search.h"
+#include "planner/prediction.h"
+
+namespace farpipe {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using ::testing::ThrowsMessage;
+
+constexpr Hardware kHardware{.teraflops = 0.01};
+
+// Four stages of two layers. Stages 0 and 1 are in the east, and each has two replicas.
+Config CreateConfig(double mbit_per_second, double ratio) {
+  Config config;
+  config.definition.model = {.vocab_size = 64,
+                             .hidden_size = 64,
+                             .intermediate_size = 128,
+                             .num_attention_heads = 2,
+                             .layers_per_stage = {2, 2, 2, 2}};
+  config.definition.training.microbatches = 16;
+  config.definition.training.sequence_length = 512;
+  SetUniformRatio(config, ratio);
+  for (int index = 0; index < 8; ++index) {
+    config.cluster.workers.push_back(
+        {fmt::format("w{}", index), index / 2, index < 4 ? "east" : "west"});
+  }
+  config.cluster.links = {{{"east", "west"}, mbit_per_second, 20}};
+  return config;
+}
+
+TEST(CostModelTest, ComposedProfilesMatchThoseOfTheRealStages) {
+  RunDefinition definition = CreateConfig(100, 8).definition;
+  definition.model.layers_per_stage = {0, 3, 1, 2};
+  const std::vector<StageProfile> profiles = CostModel(kHardware).GetStageProfiles(definition);
+  const std::vector<StageProfile> expected = EstimateStageProfiles(definition, 1e10);
+  for (size_t stage = 0; stage < profiles.size(); ++stage) {
+    // The sample's stored codec versions can have another precision, which shows in a tiny model.
+    EXPECT_NEAR(profiles[stage].state_bytes / expected[stage].state_bytes, 1, 0.1);
+    EXPECT_EQ(profiles[stage].summed_value_count, expected[stage].summed_value_count);
+    EXPECT_NEAR(profiles[stage].tasks.forward_seconds, expected[stage].tasks.forward_seconds, 1e-9);
+  }
+}
+
+TEST(CostModelTest, MeasuresEveryTaskOfARealStep) {
+  RunDefinition definition = CreateConfig(100, 2).definition;
+  definition.training.microbatches = 2;
+  definition.model.layers_per_stage = {1, 1};
+  for (const StageProfile& profile : MeasureStageProfiles(definition)) {
+    EXPECT_GT(profile.tasks.forward_seconds, 0);
+    EXPECT_GT(profile.tasks.backward_seconds, 0);
+    EXPECT_GT(profile.tasks.weight_gradient_seconds, 0);
+    EXPECT_GT(profile.tasks.update_seconds, 0);
+  }
+}
+
+TEST(PredictionTest, OneWorkerTakesTheSumOfItsTasks) {
+  Config config = CreateConfig(100, 1);
+  config.definition.model.layers_per_stage = {2};
+  config.cluster = {.workers = {{"only", 0, "east", 0.5}}};
+  CostModel cost_model(kHardware);
+  const Prediction prediction = PredictRun(config, cost_model);
+  const StageCost& cost = prediction.profiles[0].tasks;
+  EXPECT_NEAR(prediction.step_seconds, 2 * (16 * 3 * cost.forward_seconds + cost.update_seconds),
+              1e-6);
+  EXPECT_DOUBLE_EQ(prediction.disk_bytes, prediction.profiles[0].state_bytes);
+}
+
+TEST(PredictionTest, SlowLinkBoundsTheStepUntilCompressionRelievesIt) {
+  CostModel cost_model(kHardware);
+  const Prediction uncompressed = PredictRun(CreateConfig(1, 1), cost_model);
+  const double link_seconds = 16 * 512 * 64 * 2 * 8e-6;
+  EXPECT_THAT(uncompressed.limit.bottleneck, HasSubstr("link"));
+  EXPECT_GT(uncompressed.step_seconds, link_seconds);
+  EXPECT_LT(uncompressed.step_seconds, 1.4 * link_seconds);
+  EXPECT_LT(PredictStepSeconds(CreateConfig(1, 8), cost_model), uncompressed.step_seconds / 4);
+}
+
+TEST(PredictionTest, UpdateDelayHidesFillAndDrain) {
+  Config config = CreateConfig(100, 8);
+  CostModel synchronous_model(kHardware);
+  const Prediction synchronous = PredictRun(config, synchronous_model);
+  EXPECT_GE(synchronous.step_seconds, synchronous.limit.seconds_with_fill_and_drain);
+  config.definition.training.update_delay = 1;
+  CostModel delayed_model(kHardware);
+  const Prediction delayed = PredictRun(config, delayed_model);
+  EXPECT_LT(delayed.step_seconds, synchronous.step_seconds);
+  EXPECT_GE(delayed.step_seconds, delayed.limit.seconds);
+}
+
+TEST(PredictionTest, SiteLossStallsUnlessTheOtherSitesHoldEveryStage) {
+  Config config = CreateConfig(100, 8);
+  CostModel cost_model(kHardware);
+  const SiteLoss stall = PredictRun(config, cost_model).site_losses.at(1);
+  EXPECT_EQ(stall.site, "west");
+  EXPECT_THAT(stall.lost_stages, ElementsAre(2, 3));
+  EXPECT_TRUE(stall.recovery_seconds && !stall.step_seconds);
+
+  for (int index = 0; index < 8; ++index) config.cluster.workers[index].stage = index % 4;
+  const Prediction spread = PredictRun(config, cost_model);
+  EXPECT_THAT(spread.site_losses.at(1).lost_stages, ElementsAre());
+  EXPECT_GT(spread.site_losses.at(1).step_seconds.value_or(0), spread.step_seconds);
+}
+
+TEST(PlacementSearchTest, KeepsStagesInsideSitesAndGivesFastMachinesMoreLayers) {
+  Config config = CreateConfig(5, 8);
+  for (WorkerConfig& worker : config.cluster.workers) {
+    worker.stage = 0;
+    if (worker.site == "west") worker.speed = 0.6;
+  }
+  CostModel cost_model(kHardware);
+  const Config proposal = ProposePlacement(config, cost_model);
+  ValidateCluster(proposal);
+  std::map<std::string, std::set<int>> stages_by_site;
+  for (const WorkerConfig& worker : proposal.cluster.workers) {
+    stages_by_site[worker.site].insert(worker.stage);
+  }
+  std::map<std::string, int> layers_by_site;
+  for (const auto& [site, stages] : stages_by_site) {
+    for (const int stage : stages) {
+      layers_by_site[site] += proposal.definition.model.layers_per_stage[stage];
+    }
+  }
+  EXPECT_EQ(stages_by_site["east"].size() + stages_by_site["west"].size(), 4);
+  EXPECT_EQ(layers_by_site["east"] + layers_by_site["west"], 8);
+  EXPECT_GT(layers_by_site["east"], layers_by_site["west"]);
+}
+
+TEST(PlacementSearchTest, NeedsAWorkerPerStage) {
+  Config config = CreateConfig(5, 8);
+  config.cluster = {.workers = {{"only"}}};
+  CostModel cost_model(kHardware);
+  EXPECT_THAT([&] { ProposePlacement(config, cost_model); },
+              ThrowsMessage<Error>(HasSubstr("has 1 workers")));
+}
+
+TEST(PlacementSearchTest, CompressesOnlyAsMuchAsTheLinksRequire) {
+  CostModel cost_model(kHardware);
+  EXPECT_EQ(
+      ProposeRatios(CreateConfig(1e4, 8), 8, cost_model).definition.compression.defaults.ratio, 1);
+  const CompressionSettings slow =
+      ProposeRatios(CreateConfig(0.5, 8), 8, cost_model).definition.compression;
+  EXPECT_EQ(slow.defaults.ratio, 8);
+  EXPECT_FALSE(slow.boundaries.contains(1));  // It crosses the link.
+  EXPECT_LT(slow.boundaries.at(0).ratio, 8);
+}
+
+}  // namespace
+}  // namespace farpipe
