@@ -2,9 +2,8 @@
 
 #include <algorithm>
 
-#include "codec/codec_context.h"
+#include "base/error.h"
 #include "codec/matrix_util.h"
-#include "optimizer/stiefel.h"
 
 namespace farpipe {
 namespace {
@@ -57,13 +56,23 @@ void AnchorOffsets::AddTo(std::span<float> hidden, float sign) const {
   }
 }
 
-Anchors::Anchors(const PipelineShape& shape, int anchor_rank, uint64_t seed, Stage stage)
-    : shape_(shape), anchor_rank_(anchor_rank) {
-  ThreadPool pool;
-  const RandomStream random{seed, kAnchorStream, static_cast<uint64_t>(stage.value())};
-  const Matrix<float> matrix =
-      CreateRandomOrthonormal(shape.hidden_size, anchor_rank, random, pool);
-  expansion_.assign(matrix.span().begin(), matrix.span().end());
+Anchors::Anchors(const PipelineShape& shape, int anchor_rank)
+    : shape_(shape),
+      anchor_rank_(anchor_rank),
+      expansion_(anchor_rank == shape.hidden_size
+                     ? CreateIdentityMatrix(anchor_rank)
+                     : CreateBasisColumns(shape.hidden_size, shape.hidden_size - anchor_rank,
+                                          anchor_rank)) {}
+
+void Anchors::ProjectRows(ConstMatrixView<float> rows, std::span<float> table,
+                          ThreadPool& pool) const {
+  const size_t rank = anchor_rank_;
+  FARPIPE_CHECK(table.size() == rows.row_count * rank);
+  if (anchor_rank_ < shape_.hidden_size) {
+    return MultiplyBf16(rows, expansion_, {table.data(), rows.row_count, rank}, pool);
+  }
+  for (size_t row = 0; row < rows.row_count; ++row)
+    std::copy_n(rows.GetRow(row), rank, &table[row * rank]);
 }
 
 AnchorOffsets Anchors::ComputeOffsets(std::span<const float> table, std::span<const int32_t> tokens,
@@ -74,6 +83,10 @@ AnchorOffsets Anchors::ComputeOffsets(std::span<const float> table, std::span<co
   Matrix<float> rows(offsets.distinct_tokens.size(), rank);
   for (size_t i = 0; i < rows.row_count(); ++i) {
     std::copy_n(&table[offsets.distinct_tokens[i] * rank], rank, &rows(i, 0));
+  }
+  if (anchor_rank_ == shape_.hidden_size) {
+    offsets.values = std::move(rows);
+    return offsets;
   }
   offsets.values = Matrix<float>(rows.row_count(), shape_.hidden_size);
   MultiplyBf16(rows, Transpose(GetExpansion()), offsets.values.view(), pool);
@@ -87,15 +100,11 @@ std::vector<float> Anchors::ComputeTableGradient(const AnchorOffsets& offsets,
   Matrix<float> sums = CreateZeroMatrix(offsets.distinct_tokens.size(), shape_.hidden_size);
   AccumulateRows(offsets, input_gradient, 1, sums.view(), pool);
   AccumulateRows(offsets, output_gradient, -1, sums.view(), pool);
-  const size_t rank = anchor_rank_;
-  std::vector<float> gradient(sums.row_count() * rank);
-  MultiplyBf16(sums, GetExpansion(), {gradient.data(), sums.row_count(), rank}, pool);
+  std::vector<float> gradient(sums.row_count() * anchor_rank_);
+  ProjectRows(sums.view(), gradient, pool);
   return gradient;
 }
 
-ConstMatrixView<float> Anchors::GetExpansion() const {
-  return {expansion_.data(), static_cast<size_t>(shape_.hidden_size),
-          static_cast<size_t>(anchor_rank_)};
-}
+ConstMatrixView<float> Anchors::GetExpansion() const { return expansion_.view(); }
 
 }  // namespace farpipe

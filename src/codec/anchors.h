@@ -23,12 +23,15 @@ struct AnchorOffsets {
 };
 
 // A stage's token-dependent offsets. The table E (vocab_size x anchor_rank) is an ordinary
-// parameter of the stage; this class holds the fixed orthonormal matrix P. Thread-safe.
+// parameter of the stage; this class holds the fixed orthonormal matrix P, which is the identity at
+// full width. Stage 0 uses its embedding as a full-width table, and the other tables start as its
+// projections, so no message carries the embedding. Thread-safe.
 class Anchors {
  public:
-  static constexpr float kInitialDeviation = 0.02F;  // Of the table's elements.
+  Anchors(const PipelineShape& shape, int anchor_rank);
 
-  Anchors(const PipelineShape& shape, int anchor_rank, uint64_t seed, Stage stage);
+  // table = rows P^T, for `rows` of hidden_size columns.
+  void ProjectRows(ConstMatrixView<float> rows, std::span<float> table, ThreadPool& pool) const;
 
   // P transposed: hidden_size x anchor_rank.
   ConstMatrixView<float> GetExpansion() const;
@@ -48,7 +51,7 @@ class Anchors {
  private:
   PipelineShape shape_;
   int anchor_rank_;
-  std::vector<float> expansion_;
+  Matrix<float> expansion_;
 };
 
 }  // namespace farpipe

@@ -15,10 +15,8 @@ inline constexpr std::array kDirectionIndices = {kForward, kBackward};
 
 // The second part of a RandomStream's key, after the seed.
 enum CodecRandomPurpose : uint64_t {
-  kProjectorStream = 0xc0dec0,
-  kRotationStream,
+  kRotationStream = 0xc0dec1,
   kCodebookStream,
-  kAnchorStream,
   kDitherStream,
 };
 

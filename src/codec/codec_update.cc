@@ -102,9 +102,7 @@ Matrix<float> ChooseAxes(const CodecContext& context, const CodecStateContents& 
     return CreateRandomOrthonormal(rank, rank, {context.seed, kRotationStream}, pool);
   }
   if (axes == QuantizerAxes::kProjector || state.versions.empty()) {
-    Matrix<float> identity = CreateZeroMatrix(rank, rank);
-    for (size_t i = 0; i < rank; ++i) identity(i, i) = 1;
-    return identity;
+    return CreateIdentityMatrix(rank);
   }
   // One round of orthogonal iteration per step tracks the eigenvectors. It converges slowly only
   // between axes of similar variance, whose separation would save no bits.
@@ -140,8 +138,7 @@ CodecStatePtr BoundaryCodec::CreateInitialState(ThreadPool& pool,
   if (previous_run_state.empty()) {
     // Every boundary starts with the same subspace, so that the residual stream passes through the
     // whole pipeline. Independent subspaces would each remove another share of it.
-    state.parameters.projector = CreateRandomOrthonormal(context.hidden_size(), context.rank(),
-                                                         {context.seed, kProjectorStream}, pool);
+    state.parameters.projector = CreateBasisColumns(context.hidden_size(), 0, context.rank());
   } else {
     ReadSavedProjector(previous_run_state, state.parameters.projector);
   }

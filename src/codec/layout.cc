@@ -202,9 +202,10 @@ CompressionLayout ResolveCompression(const CompressionSettings& settings,
     const BoundaryLayout& boundary =
         layout.boundaries.emplace_back(ResolveBoundary(settings, shape, index));
     if (!boundary.uses_anchors) continue;
-    const int anchor_rank = settings.anchor_rank != 0 ? settings.anchor_rank : boundary.rank;
+    const int anchor_rank =
+        settings.anchor_rank != 0 ? settings.anchor_rank : shape.hidden_size / 2;
     for (const int stage : {index, index + 1}) {
-      layout.anchor_ranks[stage] = std::max(layout.anchor_ranks[stage], anchor_rank);
+      layout.anchor_ranks[stage] = stage == 0 ? shape.hidden_size : anchor_rank;
     }
   }
   return layout;

@@ -45,7 +45,8 @@ struct BoundaryLayout {
 
 struct CompressionLayout {
   std::vector<BoundaryLayout> boundaries;  // stage_count - 1 entries.
-  std::vector<int> anchor_ranks;           // Per stage; 0 where the stage has no anchor table.
+  // Per stage; 0 where the stage has no anchors. Those of stage 0 are its embedding.
+  std::vector<int> anchor_ranks;
 };
 
 // Derives every boundary's layout. Throws Error, naming the setting, if a value is out of range or

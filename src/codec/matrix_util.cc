@@ -2,10 +2,12 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numbers>
 #include <numeric>
 #include <vector>
 
 #define HWY_TARGET_INCLUDE "codec/matrix_util.cc"
+#include "kernels/math.h"
 #include "kernels/simd.h"
 
 HWY_BEFORE_NAMESPACE();
@@ -46,6 +48,29 @@ Matrix<float> CreateZeroMatrix(size_t row_count, size_t column_count) {
   Matrix<float> matrix(row_count, column_count);
   std::fill(matrix.span().begin(), matrix.span().end(), 0.0F);
   return matrix;
+}
+
+Matrix<float> CreateIdentityMatrix(size_t size) {
+  Matrix<float> identity = CreateZeroMatrix(size, size);
+  for (size_t i = 0; i < size; ++i) identity(i, i) = 1;
+  return identity;
+}
+
+Matrix<float> CreateBasisColumns(size_t size, size_t first_column, size_t column_count) {
+  const auto real_size = static_cast<double>(size);
+  std::vector<float> cosines(8 * size);  // One period.
+  for (size_t index = 0; index < cosines.size(); ++index) {
+    const double angle = std::numbers::pi * static_cast<double>(index) / (4 * real_size);
+    cosines[index] = static_cast<float>(std::sqrt(2 / real_size) * ComputeSinCos(angle).cos);
+  }
+  Matrix<float> basis(size, column_count);
+  for (size_t row = 0; row < size; ++row) {
+    for (size_t column = 0; column < column_count; ++column) {
+      basis(row, column) =
+          cosines[(2 * row + 1) * (2 * (first_column + column) + 1) % cosines.size()];
+    }
+  }
+  return basis;
 }
 
 Matrix<float> CopyMatrix(const Matrix<float>& matrix) {

@@ -12,6 +12,10 @@ namespace farpipe {
 inline constexpr size_t kRowsPerTask = 128;
 
 Matrix<float> CreateZeroMatrix(size_t row_count, size_t column_count);
+Matrix<float> CreateIdentityMatrix(size_t size);
+// Returns columns of one fixed, dense, orthogonal size x size matrix: the DCT-IV. Initial
+// projectors are its first columns and the anchors' expansion its last, so that they overlap least.
+Matrix<float> CreateBasisColumns(size_t size, size_t first_column, size_t column_count);
 Matrix<float> CopyMatrix(const Matrix<float>& matrix);
 Matrix<float> ComputeProduct(const Operand& left, const Operand& right, ThreadPool& pool);
 

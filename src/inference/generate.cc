@@ -8,6 +8,7 @@
 #include "kernels/gemm.h"
 #include "kernels/math.h"
 #include "stage/initial_weights.h"
+#include "stage/stage_context.h"
 
 namespace farpipe {
 namespace {
@@ -55,6 +56,15 @@ ConstMatrixView<float> LanguageModel::GetMatrix(const std::string& name) const {
 
 void LanguageModel::AddAnchors(Stage stage, std::span<const uint32_t> tokens, float sign,
                                MatrixView<float> hidden, ThreadPool& pool) const {
+  if (stage == Stage(0)) {
+    const ConstMatrixView<float> embedding = GetMatrix(DescribeEmbedding(tensors_.definition).name);
+    for (size_t row = 0; row < tokens.size(); ++row) {
+      for (size_t column = 0; column < hidden.column_count; ++column) {
+        hidden(row, column) += sign * embedding(tokens[row], column);
+      }
+    }
+    return;
+  }
   const ConstMatrixView<float> table = GetMatrix(GetAnchorTableName(stage));
   Matrix<float> rows(tokens.size(), table.column_count);
   for (size_t row = 0; row < tokens.size(); ++row) {

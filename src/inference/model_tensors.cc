@@ -20,7 +20,7 @@ void AddStageTensors(const StageEngine& engine, const StatePtr& state, ModelTens
     add_weight(parameter.name, shape, state,
                parameter.GetSlot(state->bytes.span(), Slot::kWeights));
   }
-  if (context.anchors) {
+  if (context.anchors && context.stage > Stage(0)) {
     const ConstMatrixView<float> view = context.anchors->GetExpansion();
     const auto expansion =
         std::make_shared<const std::vector<float>>(view.data, view.GetRow(view.row_count));

@@ -2,7 +2,8 @@
 
 Each boundary is part of the function. With the projector B, and with the offsets
 o_s = anchors[s](input_ids) of the stages before and after it, boundary s maps the residual stream
-x to (x - o_s) B B^T + o_{s+1}. The quantization that training adds is omitted.
+x to (x - o_s) B B^T + o_{s+1}. Stage 0's anchors are the embedding. The quantization that
+training adds is omitted.
 
     model = AutoModelForCausalLM.from_pretrained(directory, trust_remote_code=True)
 """
@@ -40,7 +41,7 @@ class FarpipeForCausalLM(LlamaForCausalLM):
         super().__init__(config)
         self.anchors = nn.ModuleDict(
             {str(stage): Anchors(config, rank)
-             for stage, rank in enumerate(config.anchor_ranks) if rank > 0})
+             for stage, rank in enumerate(config.anchor_ranks) if stage > 0 and rank > 0})
         self.projectors = nn.ParameterDict()
         next_modules = [*self.model.layers, self.model.norm]
         for index, boundary in enumerate(config.boundaries):
@@ -58,13 +59,17 @@ class FarpipeForCausalLM(LlamaForCausalLM):
         if self._input_ids is None:
             raise ValueError("the anchors need input_ids; inputs_embeds is not supported")
 
+    def _compute_offsets(self, stage: int) -> Tensor:
+        anchors = self.anchors[str(stage)] if stage > 0 else self.model.embed_tokens
+        return anchors(self._input_ids)
+
     def _cross_boundary(self, index: int, _module: nn.Module, args: Any) -> Any:
         hidden = args[0]
         projector = self.projectors[str(index)]
         uses_anchors = self.config.boundaries[index]["uses_anchors"]
         if uses_anchors:
-            hidden = hidden - self.anchors[str(index)](self._input_ids)
+            hidden = hidden - self._compute_offsets(index)
         hidden = hidden @ projector @ projector.T
         if uses_anchors:
-            hidden = hidden + self.anchors[str(index + 1)](self._input_ids)
+            hidden = hidden + self._compute_offsets(index + 1)
         return (hidden, *args[1:])

@@ -14,7 +14,7 @@ namespace farpipe {
 namespace {
 
 // Increment with every change that alters the bits of a state but not the kernels' fingerprint.
-constexpr int kNumericsVersion = 1;
+constexpr int kNumericsVersion = 2;
 constexpr size_t kMaxStageCount = 1024;
 constexpr int64_t kMaxTokensPerMicrobatch = 1 << 20;
 

@@ -58,6 +58,11 @@ void AddTerms(const std::string& prefix, const std::vector<TermShape>& terms, in
 
 }  // namespace
 
+Parameter DescribeEmbedding(const RunDefinition& definition) {
+  return DescribeModelTensor(ListTensors(definition.GetStageShape(Stage(0))).front(),
+                             definition.optimizer);
+}
+
 StageContext::StageContext(std::shared_ptr<const RunDefinition> run_definition, Digest run_id,
                            Stage stage)
     : definition(std::move(run_definition)),
@@ -71,20 +76,24 @@ StageContext::StageContext(std::shared_ptr<const RunDefinition> run_definition, 
     return BoundaryCodec(pipeline, compression.boundaries[boundary.value()], run_id, boundary,
                          seed);
   };
-  if (!shape.has_embedding) input_codec = create_codec(stage - 1);
+  if (stage > Stage(0)) input_codec = create_codec(stage - 1);
   if (!shape.has_head) output_codec = create_codec(stage);
 
+  const int anchor_rank = compression.anchor_ranks[stage.value()];
+  if (anchor_rank > 0) {
+    anchors.emplace(pipeline, anchor_rank);
+    shape.has_embedding = false;
+  }
   for (const TensorSpec& tensor : ListTensors(shape)) {
     parameters.push_back(DescribeModelTensor(tensor, definition->optimizer));
   }
   model_tensor_count = parameters.size();
-  if (const int anchor_rank = compression.anchor_ranks[stage.value()]; anchor_rank > 0) {
-    // A fixed seed keeps a trained table valid as the initial weights of a run with another seed.
-    anchors.emplace(pipeline, anchor_rank, /*seed=*/0, stage);
+  if (anchors && stage == Stage(0)) {
+    parameters.push_back(DescribeEmbedding(*definition));
+  } else if (anchors) {
     parameters.push_back({.name = GetAnchorTableName(stage),
                           .row_count = shape.vocab_size,
                           .column_count = static_cast<size_t>(anchor_rank),
-                          .initial_deviation = Anchors::kInitialDeviation,
                           .peak_learning_rate = definition->compression.anchor_learning_rate});
   }
   encoded_definition = EncodeStateDefinition(*definition);

@@ -51,6 +51,8 @@ struct Parameter {
   }
 };
 
+Parameter DescribeEmbedding(const RunDefinition& definition);
+
 // Everything about one stage that follows from the run's definition.
 struct StageContext {
   StageContext(std::shared_ptr<const RunDefinition> definition, Digest run_id, Stage stage);
@@ -58,6 +60,7 @@ struct StageContext {
   std::shared_ptr<const RunDefinition> definition;
   Digest run_id;
   Stage stage;
+  // On stage 0, `anchors` look up the embedding if they exist, and then `shape` has none.
   StageShape shape;
   std::optional<BoundaryCodec> input_codec;   // Absent on the first stage.
   std::optional<BoundaryCodec> output_codec;  // Absent on the last stage.
@@ -75,7 +78,9 @@ struct StageContext {
   std::shared_ptr<const SumLayout> sum_layout;
   size_t first_receiver_term = 0;
 
-  bool HasInputAnchors() const { return input_codec && input_codec->layout().uses_anchors; }
+  bool HasInputAnchors() const {
+    return input_codec ? input_codec->layout().uses_anchors : anchors.has_value();
+  }
   bool HasOutputAnchors() const { return output_codec && output_codec->layout().uses_anchors; }
 };
 

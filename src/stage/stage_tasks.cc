@@ -62,11 +62,12 @@ DecodedActivations ReadInput(const StageContext& context, const Dataset* dataset
                                                   pool);
   }
   FARPIPE_CHECK(dataset != nullptr);
-  return {.tokens = task.kind == MessageKind::kValidation
-                        ? dataset->ReadValidationMicrobatch(activations.microbatch)
-                        : dataset->ReadTrainingMicrobatch(activations.step, activations.microbatch),
-          .hidden = Matrix<float>(context.definition->GetTokensPerMicrobatch(),
-                                  context.shape.hidden_size)};
+  Matrix<float> hidden(context.definition->GetTokensPerMicrobatch(), context.shape.hidden_size);
+  if (context.HasInputAnchors()) std::fill(hidden.span().begin(), hidden.span().end(), 0.0F);
+  return {task.kind == MessageKind::kValidation
+              ? dataset->ReadValidationMicrobatch(activations.microbatch)
+              : dataset->ReadTrainingMicrobatch(activations.step, activations.microbatch),
+          std::move(hidden)};
 }
 
 // Returns the mean loss on the last stage. `tokens` has sequence_length + 1 IDs per sequence.

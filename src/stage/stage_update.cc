@@ -15,10 +15,16 @@ namespace {
 constexpr uint64_t kInitializationPurpose = 0x696e6974;  // "init"
 
 // Keyed by the tensor's name, so that the initial model does not depend on the split into stages.
-void InitializeWeights(const RunDefinition& definition, const Parameter& parameter,
+void InitializeWeights(const StageContext& context, const Parameter& parameter,
                        std::span<float> weights, ThreadPool& pool) {
+  const RunDefinition& definition = *context.definition;
   const auto& initial_weights = definition.initial_weights;
   if (initial_weights && initial_weights->ReadTensor(parameter.name, weights)) return;
+  if (parameter.name == GetAnchorTableName(context.stage)) {
+    Matrix<float> embedding(context.shape.vocab_size, context.shape.hidden_size);
+    InitializeWeights(context, DescribeEmbedding(definition), embedding.span(), pool);
+    return context.anchors->ProjectRows(embedding.view(), weights, pool);
+  }
   const RandomStream random = {definition.training.seed, kInitializationPurpose,
                                ComputeDigest(AsBytes(parameter.name)).low};
   pool.ParallelForRanges(weights.size(), kElementRangeSize, [&](size_t begin, size_t end) {
@@ -129,7 +135,7 @@ StatePtr StageEngine::CreateInitialState(ThreadPool& pool) const {
       context.input_codec ? context.input_codec->EncodeFeedback(Step(0), {}) : Bytes());
   for (const Parameter& parameter : context.parameters) {
     const std::span<float> weights = builder.GetSlot(parameter, Slot::kWeights);
-    InitializeWeights(*context.definition, parameter, weights, pool);
+    InitializeWeights(context, parameter, weights, pool);
     CopySlot(weights, builder.GetSlot(parameter, Slot::kPreviousWeights));
     for (const Slot slot : {Slot::kFirstMoment, Slot::kSecondMoment, Slot::kLastUpdate}) {
       const std::span<float> values = builder.GetSlot(parameter, slot);

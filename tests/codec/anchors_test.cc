@@ -12,7 +12,7 @@ TEST(AnchorsTest, OffsetsFollowTheInputTokensAndTheGradientIsTheirAdjoint) {
   constexpr PipelineShape kShape{2, 12, 9, 1, 2, 3};
   constexpr int kRank = 5;
   ThreadPool pool;
-  const Anchors anchors(kShape, kRank, 1, Stage(1));
+  const Anchors anchors(kShape, kRank);
   const Matrix<float> table = CorrelatedSource(kRank, 1, 1, 0).DrawRows(kShape.vocab_size, 0);
   // Tokens 8 and 0 are only targets.
   const std::vector<int32_t> tokens = {4, 2, 4, 8, 7, 2, 2, 0};

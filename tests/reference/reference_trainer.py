@@ -45,8 +45,8 @@ def run_layer(settings, weights, layer, hidden):
 
 def cross_boundary(weights, boundary, inputs, hidden):
     def get_offsets(stage):
-        if f"anchors.{stage}.weight" not in weights:
-            return 0
+        if stage == 0:
+            return weights["model.embed_tokens.weight"][inputs]
         return weights[f"anchors.{stage}.weight"][inputs] @ weights[f"anchors.{stage}.expansion"].T
 
     projector = weights.get(f"projectors.{boundary}")
