@@ -9,7 +9,6 @@
 #include <fstream>
 
 #include "base/serialize.h"
-#include "base/text_file.h"
 #include "launcher/core_reservation.h"
 #include "launcher/speed_limiter.h"
 
@@ -19,12 +18,18 @@ namespace {
 constexpr std::chrono::milliseconds kRestartDelay{100};  // Doubles with each consecutive crash.
 constexpr int kMaxCrashCount = 5;
 constexpr size_t kReadBytes = 16 << 10;
-constexpr const char* kPidName = "pid";
 
 // Other signals come from outside the worker.
 bool IsCrashSignal(int signal_number) {
   return signal_number == SIGSEGV || signal_number == SIGABRT || signal_number == SIGBUS ||
          signal_number == SIGILL || signal_number == SIGFPE;
+}
+
+// Not WriteTextFile: its fsync would stall the launcher behind the workers' saves, and a starting
+// worker deletes the *.tmp files of its directory.
+void WritePidFile(const std::filesystem::path& directory, pid_t pid) {
+  std::ofstream(directory / "pid.new") << pid << '\n';
+  std::filesystem::rename(directory / "pid.new", directory / "pid");
 }
 
 std::string ReadLastLine(const std::filesystem::path& path) {
@@ -89,7 +94,7 @@ void LocalWorker::Start() {
   process_ = std::move(process);
   state_ = State::kRunning;
   ++start_count_;
-  WriteTextFile(directory() / kPidName, fmt::format("{}\n", pid));
+  WritePidFile(directory(), pid);
   WaitForReports();
 }
 
