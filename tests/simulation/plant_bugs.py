@@ -27,9 +27,9 @@ BUGS = {
     "a commit with one copy": [
         ("src/protocol/copy_planner.cc", "kCopyCount = 2", "kCopyCount = 1")
     ],
+    # A microbatch that two replicas have summed leaves the set of one, but not its values.
     "a microbatch counted twice": [
-        ("src/protocol/step_tasks.cc", "sum = changes_sum ? sum_ : nullptr",
-         "sum = changes_sum ? sum_ : nullptr"),
+        ("src/stage/gradient_sum.cc", "AddBlock((first_block", "if (sign > 0) AddBlock((first_block")
     ],
     "a decode with a stale codec": [
         ("src/codec/envelope.cc", 'require_equal("step", header.step, expected.step.value());', ""),
