@@ -41,17 +41,14 @@ CommitLog::Segment CommitLog::ReadSegment(Step step) const {
   ByteSpan input = bytes;
   try {
     for (Step expected = GetSegmentStart(step); !input.empty(); ++expected) {
-      auto record = Deserialize<CommitRecord>(
-          ConsumeStoredRecord(StoredRecordKind::kCommit, input, path), path);
+      auto record = ConsumeStoredValue<CommitRecord>(StoredRecordKind::kCommit, input, path);
       if (record.step != expected || GetSegmentStart(expected) != GetSegmentStart(step)) {
         throw DamageError("{} has a misplaced record of step {}", path, record.step);
       }
       segment.records.push_back(std::move(record));
       segment.end_offsets.push_back(bytes.size() - input.size());
     }
-  } catch (const IncompatibilityError&) {
-    throw;
-  } catch (const Error& error) {
+  } catch (const DamageError& error) {
     segment.damage_report = error.what();
     segment.is_torn = dynamic_cast<const TruncationError*>(&error) != nullptr ||
                       std::count(input.begin(), input.end(), 0) == std::ssize(input);

@@ -22,8 +22,7 @@ std::optional<StoreMetadata> StoreReader::ReadMetadata() const {
   const Bytes bytes =
       ReadFilePrefix(*file_system_.OpenFile(path, OpenMode::kRead), kMaxMetadataBytes);
   ByteSpan input = bytes;
-  return Deserialize<StoreMetadata>(ConsumeStoredRecord(StoredRecordKind::kMetadata, input, path),
-                                    path);
+  return ConsumeStoredValue<StoreMetadata>(StoredRecordKind::kMetadata, input, path);
 }
 
 std::vector<CheckpointEntry> StoreReader::ListCheckpoints() const {

@@ -7,6 +7,7 @@
 
 #include "base/bytes.h"
 #include "base/digest.h"
+#include "base/serialize.h"
 
 namespace farpipe {
 
@@ -43,6 +44,17 @@ void AppendStoredRecord(StoredRecordKind kind, ByteSpan payload, Bytes& output,
 // Returns the payload of the record at the start of `input`, and advances `input` past it.
 // Throws DamageError or IncompatibilityError, naming `path`, with `input` unchanged.
 ByteSpan ConsumeStoredRecord(StoredRecordKind kind, ByteSpan& input, std::string_view path);
+
+// The same, for a payload that is the encoding of a T.
+template <typename T>
+T ConsumeStoredValue(StoredRecordKind kind, ByteSpan& input, std::string_view path) {
+  const ByteSpan payload = ConsumeStoredRecord(kind, input, path);
+  try {
+    return Deserialize<T>(payload, path);
+  } catch (const Error& error) {
+    throw DamageError("{}", error.what());
+  }
+}
 
 // Throws IncompatibilityError, naming `path`, unless the run IDs are equal.
 void CheckRunId(Digest actual, Digest expected, std::string_view path);

@@ -19,8 +19,8 @@ std::string FormatEvent(const Event& event) {
 
 }  // namespace
 
-Cluster::Cluster(Scenario scenario, const Oracle& oracle, uint64_t seed, bool is_tracing)
-    : world_{std::move(scenario), SeededRandom({seed}), is_tracing},
+Cluster::Cluster(Scenario scenario, const Oracle& oracle, uint64_t seed, TraceLevel trace_level)
+    : world_{std::move(scenario), SeededRandom({seed}), trace_level},
       oracle_(oracle),
       network_(world_),
       checker_(world_, oracle,
@@ -255,7 +255,7 @@ MachineList Cluster::ListSettledPeers(const Machine& machine) {
 }
 
 void Cluster::OnEvent(Machine& machine, const Event& event) {
-  if (world_.is_tracing) world_.Trace(machine.worker.name, "{}", FormatEvent(event));
+  if (world_.trace_level != TraceLevel::kNone) world_.Trace(machine.worker.name, "{}", FormatEvent(event));
   if (event.kind == EventKind::kStart) machine.has_open_store = true;
   checker_.OnEvent(machine, event);
 }
@@ -287,9 +287,9 @@ void Cluster::TraceStatus() {
       ListMachines([](const Machine& machine) { return !!machine.process; });
   for (const Machine* machine : machines) machine->process->GetNode().GetStatus();
   // The first call requests the status of other stages.
-  const bool is_tracing = std::exchange(world_.is_tracing, false);
+  const TraceLevel trace_level = std::exchange(world_.trace_level, TraceLevel::kNone);
   RunFor(1s);
-  world_.is_tracing = is_tracing;
+  world_.trace_level = trace_level;
   for (const Machine* machine : machines) {
     if (!machine->process) continue;
     const RunStatus status = machine->process->GetNode().GetStatus();

@@ -2,6 +2,9 @@
 
 #include <array>
 #include <list>
+#include <sstream>
+
+#include "base/serialize.h"
 
 namespace farpipe::simulation {
 namespace {
@@ -203,6 +206,11 @@ void Network::Send(const WorkerName& source, const WorkerName& peer, Priority pr
   const auto entry = interface.ends.find(peer);
   if (entry == interface.ends.end() || !entry->second->is_open) return;
   const EndPtr& end = entry->second;
+  if (world_.trace_level == TraceLevel::kFrames) {
+    std::ostringstream text;
+    text << msgpack::unpack(AsText(frame.header.span()).data(), frame.header.size()).get();
+    world_.Trace(source, "frame to {}: {}", peer, text.str());
+  }
   if (frame_filter_) frame_filter_(source, frame);
   if (priority == Priority::kControl) {
     return ScheduleFrame(end->other.lock(), priority, std::move(frame));

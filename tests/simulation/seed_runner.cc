@@ -36,16 +36,16 @@ std::string RunCampaign(Cluster& cluster) {
   }
 }
 
-void RunSeed(uint64_t seed, const Oracle& oracle, bool is_tracing, std::mutex& mutex,
+void RunSeed(uint64_t seed, const Oracle& oracle, TraceLevel trace_level, std::mutex& mutex,
              SeedResults& results) {
   current_seed = seed;
   SeededRandom random({kScenarioStream, seed});
   Scenario scenario = DrawScenario(*oracle.definition, random);
   if (seed % kWrongBitsSeedInterval == 0) AddFaultyWorker(scenario, random);
-  if (is_tracing) fmt::print("{}\n", FormatConfig(scenario.config));
-  Cluster cluster(std::move(scenario), oracle, seed, is_tracing);
+  if (trace_level != TraceLevel::kNone) fmt::print("{}\n", FormatConfig(scenario.config));
+  Cluster cluster(std::move(scenario), oracle, seed, trace_level);
   const std::string failure = RunCampaign(cluster);
-  if (is_tracing) cluster.TraceStatus();
+  if (trace_level != TraceLevel::kNone) cluster.TraceStatus();
 
   const std::lock_guard lock(mutex);
   if (!failure.empty()) results.failures[seed] = failure;
@@ -58,7 +58,7 @@ void RunSeed(uint64_t seed, const Oracle& oracle, bool is_tracing, std::mutex& m
 
 }  // namespace
 
-SeedResults RunSeeds(uint64_t first_seed, uint64_t seed_count, int thread_count, bool is_tracing) {
+SeedResults RunSeeds(uint64_t first_seed, uint64_t seed_count, int thread_count, TraceLevel trace_level) {
   for (const int signal_number : {SIGSEGV, SIGABRT, SIGFPE})
     std::signal(signal_number, ReportCrash);
   const uint64_t end_seed = first_seed + seed_count;
@@ -72,7 +72,7 @@ SeedResults RunSeeds(uint64_t first_seed, uint64_t seed_count, int thread_count,
     const Oracle oracle = ComputeOracle(DrawRun(random));
     for (uint64_t seed = std::max(group * kSeedsPerDefinition, first_seed);
          seed < std::min((group + 1) * kSeedsPerDefinition, end_seed); ++seed) {
-      RunSeed(seed, oracle, is_tracing, mutex, results);
+      RunSeed(seed, oracle, trace_level, mutex, results);
     }
   });
   return results;

@@ -4,7 +4,7 @@
 #include <map>
 #include <string>
 
-#include "protocol/host.h"
+#include "simulation/world.h"
 
 namespace farpipe::simulation {
 
@@ -16,7 +16,7 @@ struct SeedResults {
 };
 
 // Runs the random scenario of each seed in [first_seed, first_seed + seed_count). A seed's outcome
-// does not depend on the other arguments. `is_tracing` prints all that happens.
-SeedResults RunSeeds(uint64_t first_seed, uint64_t seed_count, int thread_count, bool is_tracing);
+// does not depend on the other arguments.
+SeedResults RunSeeds(uint64_t first_seed, uint64_t seed_count, int thread_count, TraceLevel trace_level);
 
 }  // namespace farpipe::simulation

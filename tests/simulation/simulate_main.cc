@@ -14,14 +14,14 @@ int main(int argc, char** argv) try {
   uint64_t first_seed = 0;
   uint64_t seed_count = 1;
   auto thread_count = static_cast<int>(std::thread::hardware_concurrency());
-  bool is_tracing = false;
+  int trace_count = 0;
   int worker_count = 0;
   CLI::App app("Runs farpipe's protocol under a seeded clock, network and disk, with faults.");
   app.footer("Examples:\n  simulate --count 2000\n  simulate --seed 1234 --trace | less");
   app.add_option("--seed", first_seed, "The first seed");
   CLI::Option* count_option = app.add_option("--count", seed_count, "The number of seeds");
   app.add_option("--threads", thread_count, "Default: every CPU")->check(CLI::PositiveNumber);
-  app.add_flag("--trace", is_tracing, "Print the configuration, every event and the final status")
+  app.add_flag("--trace", trace_count, "Print every event and the final status; twice adds every frame")
       ->excludes(count_option);
   app.add_option("--scale", worker_count, "Measure a cluster of this many workers instead")
       ->check(CLI::Range(24, 10'000));
@@ -32,7 +32,7 @@ int main(int argc, char** argv) try {
     fmt::print("{} workers: {}\n", worker_count, simulation::MeasureScale(worker_count).Format());
     return 0;
   }
-  const auto results = simulation::RunSeeds(first_seed, seed_count, thread_count, is_tracing);
+  const auto results = simulation::RunSeeds(first_seed, seed_count, thread_count, static_cast<simulation::TraceLevel>(std::min(trace_count, 2)));
   for (const auto& [seed, failure] : results.failures) fmt::print("seed {}: {}\n", seed, failure);
   fmt::print("{} of {} seeds failed; {:.0f} simulated seconds, {} commits; events:",
              results.failures.size(), seed_count,

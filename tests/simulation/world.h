@@ -51,6 +51,8 @@ inline Duration ScaleDuration(Duration duration, double factor) {
   return std::chrono::duration_cast<Duration>(duration * factor);
 }
 
+enum class TraceLevel : uint8_t { kNone, kEvents, kFrames };
+
 // What all parts of one simulation share. Everything that happens is a function of the scenario
 // and the seed.
 struct World {
@@ -66,14 +68,14 @@ struct World {
 
   template <typename... Args>
   void Trace(std::string_view subject, fmt::format_string<Args...> format, Args&&... args) const {
-    if (!is_tracing) return;
+    if (trace_level == TraceLevel::kNone) return;
     fmt::print("{:10.6f} {:<6} {}\n", ConvertToSeconds(queue.GetTime()), subject,
                fmt::format(format, std::forward<Args>(args)...));
   }
 
   const Scenario scenario;
   SeededRandom random;
-  bool is_tracing = false;
+  TraceLevel trace_level = TraceLevel::kNone;
   EventQueue queue;
 };
 

@@ -7,14 +7,14 @@ namespace {
 
 // `make simulate` runs thousands.
 TEST(SeedTest, RandomScenariosAreSafeAndLive) {
-  const SeedResults results = RunSeeds(0, 64, 2, false);
+  const SeedResults results = RunSeeds(0, 64, 2, TraceLevel::kNone);
   EXPECT_THAT(results.failures, testing::IsEmpty());
   EXPECT_GT(results.commit_count, 64 * 6);
 }
 
 TEST(SeedTest, ASeedRepeatsExactly) {
-  const SeedResults first = RunSeeds(100, 12, 1, false);
-  const SeedResults second = RunSeeds(100, 12, 2, false);
+  const SeedResults first = RunSeeds(100, 12, 1, TraceLevel::kNone);
+  const SeedResults second = RunSeeds(100, 12, 2, TraceLevel::kNone);
   EXPECT_EQ(first.simulated_time, second.simulated_time);
   EXPECT_EQ(first.event_counts, second.event_counts);
 }
