@@ -14,8 +14,9 @@ namespace farpipe {
 // Context c suits values of deviation 2^((c - kUnitContext) / 4), from 1/8 to 32.
 inline constexpr int kUnitContext = 12;
 inline constexpr int kMaxContext = 32;
-// What a stream costs beyond the entropy of its values.
-inline constexpr size_t kStreamOverheadBytes = 36;
+inline constexpr size_t kStateCount = 16;  // Interleaved, for SIMD.
+// A stream's length and final states. The states hold about one byte of its content each.
+inline constexpr size_t kStreamOverheadBytes = (1 + kStateCount) * sizeof(uint32_t);
 
 // The mean bits per value of the context's own distribution.
 double GetContextEntropy(int context);

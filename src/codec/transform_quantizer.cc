@@ -187,8 +187,8 @@ class MessageEncoder {
     const RowSelection sample{interval / 2, values_.row_count / interval, interval};
     const double predicted_bytes =
         RateModel(model_, sample, shape_.is_gradient).PredictSizeBytes(level);
-    // A stream's final states hold about 8 bytes of its content.
-    const size_t actual_bytes = EncodeRows(sample, level).bytes.size() - kStreamOverheadBytes + 8;
+    const size_t actual_bytes =
+        EncodeRows(sample, level).bytes.size() - kStreamOverheadBytes + kStateCount;
     return rate_model_.FindStepLevel(size_bytes * predicted_bytes /
                                      static_cast<double>(actual_bytes));
   }

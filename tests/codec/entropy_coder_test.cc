@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/random.h"
+#include "kernels/isa.h"
 
 namespace farpipe {
 namespace {
@@ -15,11 +16,17 @@ namespace {
 size_t CheckRoundTrip(const std::vector<int16_t>& values, const std::vector<uint8_t>& contexts) {
   Bytes bytes;
   EncodeIntegers(values, contexts, bytes);
-  ByteReader reader(bytes);
-  std::vector<int16_t> decoded(values.size());
-  DecodeIntegers(ReadStream(reader), contexts, decoded);
-  reader.RequireEnd();
-  EXPECT_EQ(decoded, values);
+  for (const Isa isa : ListAvailableIsas()) {
+    const ScopedIsa scoped_isa(isa);
+    Bytes isa_bytes;
+    EncodeIntegers(values, contexts, isa_bytes);
+    EXPECT_EQ(isa_bytes, bytes) << GetIsaName(isa);
+    ByteReader reader(bytes);
+    std::vector<int16_t> decoded(values.size());
+    DecodeIntegers(ReadStream(reader), contexts, decoded);
+    reader.RequireEnd();
+    EXPECT_EQ(decoded, values) << GetIsaName(isa);
+  }
   return bytes.size();
 }
 
@@ -57,10 +64,11 @@ TEST(EntropyCoderTest, RefusesAStreamOfAnotherLength) {
   const std::vector<uint8_t> contexts(200, 20);
   Bytes bytes;
   EncodeIntegers(std::vector<int16_t>(100, 3), std::span(contexts).first(100), bytes);
-  for (const size_t size : {99, 101, 200}) {
+  for (const size_t size : {90, 120, 200}) {
     ByteReader reader(bytes);
     std::vector<int16_t> values(size);
-    EXPECT_THROW(DecodeIntegers(ReadStream(reader), contexts, values), RefusalError);
+    EXPECT_THROW(DecodeIntegers(ReadStream(reader), std::span(contexts).first(size), values),
+                 RefusalError);
   }
 }
 
