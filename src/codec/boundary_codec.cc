@@ -172,7 +172,7 @@ Matrix<float> DecodeMessage(const CodecContext& context, CodecPass& pass, Messag
       MultiplyBf16(values, Transpose(pass.version->backward_rotation()), rotated.view(), pool);
       values = std::move(rotated);
     }
-    pass.scale_dependence.AddTerm(values.view(), pool);
+    std::exchange(pass.scale_dependence, {}).AddTerm(values.view(), pool);
   }
   if (context.layout.learn_projector && kind != MessageKind::kValidation) {
     pass.received = RoundMatrix(values.view(), pool);

@@ -78,6 +78,7 @@ class BoundaryCodec {
   EncodedActivations EncodeActivations(const CodecPtr& version, MessageKind kind, Step step,
                                        Microbatch microbatch, std::span<const int32_t> tokens,
                                        std::span<const float> hidden, ThreadPool& pool) const;
+  // Succeeds at most once per pass.
   Matrix<float> DecodeGradient(OwnerPass& pass, ByteSpan message, ThreadPool& pool) const;
   // After DecodeGradient. Repeatable.
   Terms ComputeOwnerTerms(const OwnerPass& pass, ThreadPool& pool) const;

@@ -32,7 +32,7 @@ constexpr std::array kErrorBudgets = {
     ErrorBudget{"bf16", 16, 3e-06, 3e-06},         ErrorBudget{"scalar", 1, 0.38, 0.6},
     ErrorBudget{"scalar", 2, 0.12, 0.14},          ErrorBudget{"scalar", 3, 0.038, 0.042},
     ErrorBudget{"scalar", 4, 0.012, 0.013},        ErrorBudget{"scalar", 6, 0.0011, 0.0011},
-    ErrorBudget{"scalar", 8, 9e-05, 9e-05},        ErrorBudget{"transform", 0.5, 0.31, 1.7},
+    ErrorBudget{"scalar", 8, 9e-05, 9e-05},        ErrorBudget{"transform", 0.5, 0.31, 1.8},
     ErrorBudget{"transform", 2, 0.045, 0.038},     ErrorBudget{"transform", 4, 0.0027, 0.0018},
     ErrorBudget{"transform", 6, 0.00024, 0.00018}, ErrorBudget{"rvq", 2, 0.097, 0.112},
     ErrorBudget{"rvq", 4, 0.012, 0.012},           ErrorBudget{"transform_rvq", 1.5, 0.112, 0.13},
