@@ -40,6 +40,7 @@ class Anchors {
   AnchorOffsets ComputeOffsets(std::span<const float> table, std::span<const int32_t> tokens,
                                ThreadPool& pool) const;
 
+  // Does not read `offsets.values`.
   // Returns the table's gradient for the rows `offsets.distinct_tokens`; other rows are zero.
   // `input_gradient` is the gradient of the stage's input and `output_gradient` that of its output.
   // Each is empty if that side does not use the anchors.

@@ -262,14 +262,16 @@ std::vector<TermShape> BoundaryCodec::ListReceiverTerms() const {
   return context_->directions[kBackward].terms;
 }
 
-size_t BoundaryCodec::GetPassSizeBytes() const {
-  const size_t term_size = std::max(context_->directions[kForward].CountTermElements(),
-                                    context_->directions[kBackward].CountTermElements());
-  const size_t column_count =
-      layout().learn_projector ? context_->hidden_size() + context_->rank() : 0;
+size_t BoundaryCodec::GetOwnerPassSizeBytes() const {
+  const size_t sent_column_count = layout().learn_projector ? context_->hidden_size() : 0;
   const size_t dependence_column_count = 2 * context_->rank() + 2;
-  return sizeof(CodecPass) + term_size * sizeof(float) +
-         context_->shape.GetRowCount() * (column_count + dependence_column_count) * sizeof(Bf16);
+  return sizeof(CodecPass) + context_->directions[kForward].CountTermElements() * sizeof(float) +
+         context_->shape.GetRowCount() * (sent_column_count + dependence_column_count) *
+             sizeof(Bf16);
+}
+
+size_t BoundaryCodec::GetReceiverPassSizeBytes() const {
+  return sizeof(CodecPass) + context_->shape.GetRowCount() * context_->rank() * sizeof(Bf16);
 }
 
 }  // namespace farpipe

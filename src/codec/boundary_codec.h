@@ -95,8 +95,9 @@ class BoundaryCodec {
   // Both are empty on an uncompressed boundary.
   std::vector<TermShape> ListOwnerTerms() const;
   std::vector<TermShape> ListReceiverTerms() const;
-  // Upper bounds on the memory of one OwnerPass or ReceiverPass, and on GetCodecStateBytes.
-  size_t GetPassSizeBytes() const;
+  // Upper bounds on the memory of each pass until its gradient arrives, and on GetCodecStateBytes.
+  size_t GetOwnerPassSizeBytes() const;
+  size_t GetReceiverPassSizeBytes() const;
   size_t GetStateSizeBytes() const;
 
   // Receiver, per step.

@@ -1,8 +1,10 @@
 // The methods of StageEngine that compute one microbatch.
 
 #include <algorithm>
+#include <utility>
 
 #include "base/random.h"
+#include "codec/matrix_util.h"
 #include "data/dataset.h"
 #include "stage/fixed_point_loss.h"
 #include "stage/gradient_sum.h"
@@ -14,18 +16,21 @@ class Activations {
  public:
   Step step;
   Microbatch microbatch;
-  // Pins the weights of the forward pass; the two passes pin the codec versions.
-  std::shared_ptr<const StageModel> model;
+  std::shared_ptr<const StageModel> model;  // Pins the weights of the forward pass.
+  ModelActivations layers;
+  AnchorOffsets anchor_offsets;  // Without its values, once the forward pass has used them.
+  ScalarSums scalars;
+  size_t size_bytes = 0;
+
+  // Until the backward pass. They pin the codec versions.
   std::shared_ptr<ReceiverPass> receiver_pass;
   std::shared_ptr<OwnerPass> owner_pass;
-  ModelActivations layers;
-  AnchorOffsets anchor_offsets;
-  ScalarSums scalars;
 
-  // From the backward pass. Each matrix is empty unless the anchors' gradient needs it.
+  // From the backward pass. These gradients are much smaller than their factors, so they do not
+  // wait for the weight-gradient task: stored bytes limit the microbatches in flight.
   bool has_run_backward = false;
-  Matrix<float> input_gradient;
-  Matrix<float> output_gradient;
+  std::vector<float> anchor_gradient;  // The rows of `anchor_offsets.distinct_tokens`.
+  Terms terms;                         // The owner's, then the receiver's.
 };
 
 namespace {
@@ -109,11 +114,12 @@ SharedBytes ComputeForward(const StageContext& context, const Dataset* dataset,
   const double loss =
       RunModelForward(*activations.model, context.shape, input.tokens, input.hidden.view(),
                       task.kind == MessageKind::kValidation ? nullptr : &activations.layers, pool);
+  if (context.HasOutputAnchors()) activations.anchor_offsets.AddTo(input.hidden.span(), -1);
+  activations.anchor_offsets.values = {};
   if (!context.output_codec) {
     activations.scalars.loss = ConvertLossToFixedPoint(loss);
     return {};
   }
-  if (context.HasOutputAnchors()) activations.anchor_offsets.AddTo(input.hidden.span(), -1);
   EncodedActivations output = context.output_codec->EncodeActivations(
       GetCodecVersion(*state.codec_state, task.codec_step), task.kind, activations.step,
       activations.microbatch, input.tokens, input.hidden.span(), pool);
@@ -126,6 +132,36 @@ Digest ComputeMessageDigest(const SharedBytes& message) {
   return message.empty() ? Digest() : ComputeDigest(message.span());
 }
 
+void ReducePassesToTerms(const StageContext& context, Activations& activations, ThreadPool& pool) {
+  if (const auto pass = std::exchange(activations.owner_pass, nullptr)) {
+    activations.terms = context.output_codec->ComputeOwnerTerms(*pass, pool);
+  }
+  if (const auto pass = std::exchange(activations.receiver_pass, nullptr)) {
+    for (std::vector<float>& term : context.input_codec->ComputeReceiverTerms(*pass, pool)) {
+      activations.terms.push_back(std::move(term));
+    }
+  }
+}
+
+size_t ComputeForwardSizeBytes(const StageContext& context) {
+  const size_t token_count = context.definition->GetTokensPerMicrobatch();
+  return ComputeActivationSizes(context.shape, token_count).after_forward_bytes +
+         (context.input_codec ? context.input_codec->GetReceiverPassSizeBytes() : 0) +
+         (context.output_codec ? context.output_codec->GetOwnerPassSizeBytes() : 0);
+}
+
+size_t ComputeBackwardSizeBytes(const StageContext& context, size_t distinct_token_count) {
+  size_t float_count =
+      context.anchors ? distinct_token_count * context.parameters.back().column_count : 0;
+  for (const SummedTensor& term :
+       std::span(context.sum_layout->tensors()).subspan(context.parameters.size())) {
+    float_count += term.row_count * term.column_count;
+  }
+  const size_t token_count = context.definition->GetTokensPerMicrobatch();
+  return ComputeActivationSizes(context.shape, token_count).after_input_gradient_bytes +
+         float_count * sizeof(float);
+}
+
 SharedBytes ComputeBackward(const StageContext& context, Activations& activations,
                             const SharedBytes& gradient_message, ThreadPool& pool) {
   FARPIPE_CHECK(!activations.has_run_backward);
@@ -136,11 +172,8 @@ SharedBytes ComputeBackward(const StageContext& context, Activations& activation
                                                  pool)
           : Matrix<float>(definition.GetTokensPerMicrobatch(), context.shape.hidden_size);
   activations.has_run_backward = true;
-  if (context.HasOutputAnchors()) {
-    activations.output_gradient = Matrix<float>(gradient.row_count(), gradient.column_count());
-    std::copy(gradient.span().begin(), gradient.span().end(),
-              activations.output_gradient.span().begin());
-  }
+  const Matrix<float> output_gradient =
+      context.HasOutputAnchors() ? CopyMatrix(gradient) : Matrix<float>();
   // Each microbatch contributes its share of the gradient of the step's mean loss.
   const auto loss_scale =
       static_cast<float>(1 / static_cast<double>(definition.GetTokensPerStep()));
@@ -151,10 +184,18 @@ SharedBytes ComputeBackward(const StageContext& context, Activations& activation
     message =
         context.input_codec->EncodeGradient(*activations.receiver_pass, gradient.span(), pool);
   }
-  if (context.HasInputAnchors()) activations.input_gradient = std::move(gradient);
+  if (context.anchors) {
+    activations.anchor_gradient = context.anchors->ComputeTableGradient(
+        activations.anchor_offsets,
+        context.HasInputAnchors() ? gradient.span() : std::span<float>(), output_gradient.span(),
+        pool);
+  }
+  ReducePassesToTerms(context, activations, pool);
   activations.scalars.Add({.input_boundary_digest = ComputeMessageDigest(message),
                            .output_boundary_digest = ComputeMessageDigest(gradient_message)},
                           1);
+  activations.size_bytes =
+      ComputeBackwardSizeBytes(context, activations.anchor_offsets.distinct_tokens.size());
   return message;
 }
 
@@ -162,9 +203,7 @@ void RoundAnchorGradient(const StageContext& context, const Activations& activat
                          RoundedGradient& rounded, ThreadPool& pool) {
   constexpr size_t kRowsPerTask = 64;
   const std::vector<int32_t>& tokens = activations.anchor_offsets.distinct_tokens;
-  const auto rows = context.anchors->ComputeTableGradient(activations.anchor_offsets,
-                                                          activations.input_gradient.span(),
-                                                          activations.output_gradient.span(), pool);
+  const std::vector<float>& rows = activations.anchor_gradient;
   const size_t rank = context.parameters.back().column_count;
   pool.ParallelForRanges(tokens.size(), kRowsPerTask, [&](size_t begin, size_t end) {
     for (size_t index = begin; index < end; ++index) {
@@ -201,15 +240,7 @@ RoundedGradient ComputeRoundedGradient(const StageContext& context, const Activa
       },
       pool);
   if (context.anchors) RoundAnchorGradient(context, activations, rounded, pool);
-  if (context.output_codec) {
-    RoundTerms(layout, context.parameters.size(),
-               context.output_codec->ComputeOwnerTerms(*activations.owner_pass, pool), rounded);
-  }
-  if (context.input_codec) {
-    RoundTerms(layout, context.first_receiver_term,
-               context.input_codec->ComputeReceiverTerms(*activations.receiver_pass, pool),
-               rounded);
-  }
+  RoundTerms(layout, context.parameters.size(), activations.terms, rounded);
   return rounded;
 }
 
@@ -226,6 +257,7 @@ ForwardResult StageEngine::RunForward(const StatePtr& state, Step step, Microbat
   });
   activations->scalars.input_boundary_digest = ComputeMessageDigest(input.message);
   activations->scalars.output_boundary_digest = ComputeMessageDigest(message);
+  activations->size_bytes = ComputeForwardSizeBytes(*context_);
   return {std::move(activations), std::move(message)};
 }
 
@@ -262,16 +294,13 @@ Digest StageEngine::RunWeightGradient(Activations& activations, GradientSum* sum
   return ComputeDigest(AsBytes(std::span(parts)));
 }
 
+size_t GetStoredSizeBytes(const Activations& activations) { return activations.size_bytes; }
+
 size_t StageEngine::GetActivationSizeBytes() const {
-  const size_t token_count = context_->definition->GetTokensPerMicrobatch();
-  const ActivationSizes sizes = ComputeActivationSizes(context_->shape, token_count);
-  // The anchor offsets and each retained gradient are at most one fp32 residual stream.
-  const size_t stream_count = static_cast<size_t>(context_->anchors.has_value()) +
-                              context_->HasInputAnchors() + context_->HasOutputAnchors();
-  return std::max(sizes.after_forward_bytes, sizes.after_input_gradient_bytes) +
-         stream_count * token_count * context_->shape.hidden_size * sizeof(float) +
-         (context_->input_codec ? context_->input_codec->GetPassSizeBytes() : 0) +
-         (context_->output_codec ? context_->output_codec->GetPassSizeBytes() : 0);
+  const size_t max_distinct_token_count =
+      std::min<size_t>(context_->definition->GetTokensPerMicrobatch(), context_->shape.vocab_size);
+  return std::max(ComputeForwardSizeBytes(*context_),
+                  ComputeBackwardSizeBytes(*context_, max_distinct_token_count));
 }
 
 }  // namespace farpipe

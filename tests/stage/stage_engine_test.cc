@@ -32,7 +32,7 @@ INSTANTIATE_TEST_SUITE_P(
                       Overrides{"compression={ratio=1,rank=0,bits=0}", "optimizer.name=adamw",
                                 "optimizer.learning_rate=0.005", "optimizer.weight_decay=0.1"},
                       Overrides{"model.layers_per_stage=[2]", "training.microbatches=1"},
-                      Overrides{"model.layers_per_stage=[0,2,0]", "compression.quantizer=scalar",
+                      Overrides{"model.layers_per_stage=[0,2,0]", "compression.quantizer=rvq",
                                 "compression.bits=4"}));
 
 TEST_P(RunVariantTest, DigestsDependOnNeitherThreadsNorInstructionSet) {
@@ -67,6 +67,7 @@ TEST_P(RunVariantTest, ReplicaSumsWithASubtractedOverlapGiveTheSameState) {
     const std::array sums = {engine.CreateSum(Step(2)), engine.CreateSum(Step(2))};
     const auto add_microbatch = [&](int index, GradientSum* sum, int sign) {
       const auto activations = RunPasses(engines, parents, Step(2), Microbatch(index), pool_);
+      EXPECT_LE(GetStoredSizeBytes(*activations[stage]), engine.GetActivationSizeBytes());
       return engine.RunWeightGradient(*activations[stage], sum, sign, pool_);
     };
     const Digest digest = add_microbatch(0, sums[1].get(), 1);
