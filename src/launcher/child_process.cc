@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sched.h>
 #include <sys/prctl.h>
+#include <sys/resource.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -39,6 +40,7 @@ ChildProcess::ChildProcess(const ProcessOptions& options) {
 
   Fork([&] {
     if (!options.cores.empty()) sched_setaffinity(0, sizeof cores, &cores);
+    setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + options.nice_increment);
     if (options.output_descriptor >= 0) {
       dup2(options.output_descriptor, STDOUT_FILENO);
       dup2(options.output_descriptor, STDERR_FILENO);

@@ -15,6 +15,7 @@ struct ProcessOptions {
   std::vector<int> cores;                // The affinity mask; empty inherits it.
   int output_descriptor = -1;            // Replaces stdout and stderr unless negative.
   std::vector<int> inherited_descriptors;
+  int nice_increment = 0;
 };
 
 struct ExitStatus {

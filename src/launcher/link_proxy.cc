@@ -101,7 +101,11 @@ LinkByteCounts LinkProxy::GetLinkByteCounts() const {
 void LinkProxy::AcceptConnection(int source) {
   acceptors_[source].async_accept([this, source](const asio::error_code& error,
                                                  tcp::socket client) {
-    if (error) throw Error("the link proxy cannot accept a connection: {}", error.message());
+    if (error)
+      throw Error(
+          "the link proxy cannot accept a connection: {}; `ulimit -Hn` must allow two descriptors "
+          "per connection between sites",
+          error.message());
     const auto tunnel =
         std::make_shared<Tunnel>(Tunnel{.source = source,
                                         .client = std::make_shared<tcp::socket>(std::move(client)),

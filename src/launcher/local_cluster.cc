@@ -16,6 +16,7 @@ using State = LocalWorker::State;
 constexpr std::chrono::milliseconds kPollInterval{250};
 constexpr std::chrono::seconds kExitTimeout{3};
 constexpr int kJoinAddressesPerSite = 3;
+constexpr size_t kManyWorkersCount = 64;
 
 // Otherwise every stop by a speed limiter would wake the launcher.
 void IgnoreChildStops() {
@@ -48,15 +49,25 @@ LocalCluster::LocalCluster(const LaunchOptions& options, const FaultSchedule& sc
   IgnoreChildStops();
   std::signal(SIGXFSZ, SIG_IGN);  // Workers inherit this, so SetDiskFull gives them write errors.
   const bool pins_cores = options.pins_cores && CanPinAllWorkers(options.config.cluster);
+  // Among many runnable workers, the proxy and the speed limiters would get too little CPU time.
+  const int nice_increment = schedule.workers.size() > kManyWorkersCount ? 19 : 0;
   for (const WorkerConfig& config : schedule.workers) {
     worker_index_by_name_[config.name] = static_cast<int>(workers_.size());
     workers_.emplace_back(io_context_,
                           LocalWorker::Options{.config = config,
                                                .directory = output.GetWorkerDirectory(config.name),
                                                .restarts = options.restarts_workers,
-                                               .pins_cores = pins_cores},
+                                               .pins_cores = pins_cores,
+                                               .nice_increment = nice_increment},
                           static_cast<LocalWorker::Delegate&>(*this));
   }
+}
+
+// All workers die at once, instead of each while the others still compete with it for the cores.
+LocalCluster::~LocalCluster() { KillWorkers(); }
+
+void LocalCluster::KillWorkers() const {
+  for (const LocalWorker& worker : workers_) worker.Kill();
 }
 
 void LocalCluster::RunWorkers() {
@@ -64,7 +75,7 @@ void LocalCluster::RunWorkers() {
   injector_.StartWorkers(initial_step_);
   PollPeriodically();
   io_context_.run();
-  for (const LocalWorker& worker : workers_) worker.Kill();
+  KillWorkers();
   for (LocalWorker& worker : workers_) worker.Stop();
 }
 

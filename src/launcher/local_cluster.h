@@ -25,6 +25,7 @@ class LocalCluster : private LocalWorker::Delegate {
   // Must be called while this process has only one thread. The arguments must outlive the cluster.
   LocalCluster(const LaunchOptions& options, const FaultSchedule& schedule,
                OutputDirectory& output);
+  ~LocalCluster() override;
 
   // Returns when the run has ended, has failed or was interrupted; no worker is left.
   void RunWorkers();
@@ -43,6 +44,7 @@ class LocalCluster : private LocalWorker::Delegate {
   void OnExit(const LocalWorker& worker) override;
 
   std::vector<std::string> ListJoinAddresses(int worker_index) const;
+  void KillWorkers() const;
   void WaitForSignal();
   void PollPeriodically();
   void CheckForEnd();

@@ -84,7 +84,8 @@ void LocalWorker::Start() {
   ProcessOptions process_options{.arguments = delegate_.BuildCommandLine(*this),
                                  .cores = process->cores.cores(),
                                  .output_descriptor = output.get(),
-                                 .inherited_descriptors = {write_end.get()}};
+                                 .inherited_descriptors = {write_end.get()},
+                                 .nice_increment = options_.nice_increment};
   process_options.arguments.push_back(fmt::format("--report-fd={}", write_end.get()));
   if (!config().isa.empty()) process_options.environment = {"FARPIPE_ISA=" + config().isa};
   const pid_t pid = process->child.emplace(process_options).pid();

@@ -44,6 +44,7 @@ class LocalWorker {
     std::filesystem::path directory;
     bool restarts = true;
     bool pins_cores = true;  // If enough cores are free when a process starts.
+    int nice_increment = 0;
   };
 
   LocalWorker(asio::io_context& io_context, Options options, Delegate& delegate);
