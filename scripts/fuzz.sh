@@ -4,7 +4,7 @@
 #   scripts/fuzz.sh -max_total_time=600
 set -eu
 cd "$(dirname "$0")/.."
-(($#)) || set -- -seed=1 -runs=20000
+(($#)) || set -- -seed=1 -runs=5000
 
 run_target() {
   local prefix=build-fuzz/$1

@@ -92,7 +92,7 @@ void AuditStates(const Context& context, const StageView& view, const Ledger& le
   findings.AddDispute(step, fmt::format("stage {} has different states after step {}",
                                         context.options.stage, step));
   for (const ReplicaView& replica : view.replicas) {
-    if (replica.GetUsableStep(view.base_step) == step - 1 && view.totals.contains(step)) {
+    if (step > view.base_step && replica.GetUsableStep(view.base_step) < step) {
       findings.expects_result = true;
     }
   }

@@ -138,6 +138,13 @@ struct ChunkAck {
   FARPIPE_MESSAGE(ChunkAck, generation, background, position)
 };
 
+// The sender has background chunks in flight. As a control message it passes them, and so tells a
+// congested link from a donor that sends nothing.
+struct ChunkBacklog {
+  uint64_t generation = 0;
+  FARPIPE_MESSAGE(ChunkBacklog, generation)
+};
+
 // To a stage's leader.
 
 struct HeldState {
@@ -317,7 +324,7 @@ struct StatusReply {
 
 using Message = std::variant<PresenceUpdate, Gossip, CommitUpdate, CommitRequest, Shutdown,
                              Subscription, Chunk, ChunkAck, Holdings, Progress, Statistics, Orders,
-                             CopyOrders, StageSummary, StatusRequest, StatusReply>;
+                             CopyOrders, StageSummary, StatusRequest, StatusReply, ChunkBacklog>;
 
 // The header of a frame.
 struct Packet {

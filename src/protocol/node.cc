@@ -122,6 +122,8 @@ void Node::Implementation::Dispatch(Packet packet, const SharedBytes& payload) {
     }
   } else if (const auto* ack = std::get_if<ChunkAck>(&message)) {
     return sender.OnAck(packet.source, *ack);
+  } else if (const auto* backlog = std::get_if<ChunkBacklog>(&message)) {
+    return receiver.OnBacklog(packet.source, *backlog);
   } else if (const auto* subscription = std::get_if<Subscription>(&message)) {
     sender.OnSubscription(packet, *subscription);
   } else if (const auto* gossip = std::get_if<Gossip>(&message)) {
@@ -211,7 +213,9 @@ void Node::Implementation::Report() {
   for (const Stage stage : stages) {
     const Presence* stage_leader = membership.FindLeader(stage);
     if (stage_leader == nullptr) continue;
-    Holdings holdings{stage, context.epoch, {}, archive.ListValid(stage)};
+    Holdings holdings{stage, context.epoch};
+    // What a hung disk holds cannot be read, and must not keep the others from replaying it.
+    if (!disk.IsHung()) holdings.checkpoints = archive.ListValid(stage);
     if (stage == own_stage) {
       holdings.commit_step = ledger.GetCommitStep();
       replica.AddHoldings(holdings);

@@ -78,6 +78,18 @@ size_t ObjectReceiver::GetReceivedSize(const ObjectKey& key) const {
   return request != nullptr ? request->received.size() : 0;
 }
 
+bool ObjectReceiver::HasBacklog(const WorkerName& name) const {
+  const Source* source = FindOrNull(sources_, name);
+  return source != nullptr && context_.now < source->backlog_time + kRefreshInterval;
+}
+
+void ObjectReceiver::OnBacklog(const WorkerName& name, const ChunkBacklog& backlog) {
+  Source* source = FindOrNull(sources_, name);
+  if (source != nullptr && source->generation == backlog.generation) {
+    source->backlog_time = context_.now;
+  }
+}
+
 std::optional<ReceivedObject> ObjectReceiver::OnChunk(const WorkerName& source_name,
                                                       const Chunk& chunk,
                                                       const SharedBytes& payload) {

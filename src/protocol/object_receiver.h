@@ -29,6 +29,9 @@ class ObjectReceiver {
   // Makes the next request for `key` ask its source to recompute the object.
   void MarkRefused(const ObjectKey& key) { refused_.insert(key); }
   size_t GetReceivedSize(const ObjectKey& key) const;
+  // Whether `source` has recently said that chunks of states are on their way.
+  bool HasBacklog(const WorkerName& source) const;
+  void OnBacklog(const WorkerName& source, const ChunkBacklog& backlog);
 
   // Returns the object that `chunk` completes. Throws Error if the chunk is malformed.
   std::optional<ReceivedObject> OnChunk(const WorkerName& source, const Chunk& chunk,
@@ -51,6 +54,7 @@ class ObjectReceiver {
     std::map<uint64_t, ObjectKey> keys;  // By request ID.
     bool changed = true;
     RefreshTimer timer;
+    Time backlog_time = Time::min();
   };
 
   void AddRequest(const ObjectKey& key, Request& request);

@@ -89,6 +89,7 @@ void ObjectSender::SendChunks(const WorkerName& name, Subscriber& subscriber) {
         context_.now >= stream.last_send_time + kProbeInterval) {
       stream.last_send_time = context_.now;
       overlay_.SendChunk(name, {subscriber.generation, background, stream.position}, {}, "control");
+      if (background) overlay_.Send(name, ChunkBacklog{subscriber.generation});
     }
   }
 }

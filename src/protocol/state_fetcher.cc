@@ -35,12 +35,14 @@ void StateFetcher::OnObject(const ReceivedObject& object) {
 
 void StateFetcher::SelectDonor(Transfer& transfer, size_t received_size) const {
   const std::vector<WorkerName>& donors = transfer.source.donors;
-  if (std::exchange(transfer.received_size, received_size) != received_size) {
+  // Leaving a donor behind a congested link would send the same bytes over that link again.
+  const bool has_backlog = receiver_.HasBacklog(transfer.donor);
+  if (std::exchange(transfer.received_size, received_size) != received_size || has_backlog) {
     transfer.last_progress_time = context_.now;
   }
   // A donor that has begun keeps the bytes in memory, even if it has deleted its checkpoint since.
   const auto current = std::find(donors.begin(), donors.end(), transfer.donor);
-  const bool is_usable = current != donors.end() || received_size > 0;
+  const bool is_usable = current != donors.end() || received_size > 0 || has_backlog;
   if (is_usable && context_.now <= transfer.last_progress_time + transfer.timeout) return;
   if (donors.empty()) return;
   const bool has_next = current != donors.end() && current + 1 != donors.end();

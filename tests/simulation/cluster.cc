@@ -9,6 +9,7 @@ namespace {
 
 // A worker that has ended flushes its sessions for this long.
 constexpr Duration kExitDelay = 300ms;
+constexpr Duration kRestartDelay = 5s;
 
 std::string FormatEvent(const Event& event) {
   return fmt::format(
@@ -255,7 +256,8 @@ MachineList Cluster::ListSettledPeers(const Machine& machine) {
 }
 
 void Cluster::OnEvent(Machine& machine, const Event& event) {
-  if (world_.trace_level != TraceLevel::kNone) world_.Trace(machine.worker.name, "{}", FormatEvent(event));
+  if (world_.trace_level != TraceLevel::kNone)
+    world_.Trace(machine.worker.name, "{}", FormatEvent(event));
   if (event.kind == EventKind::kStart) machine.has_open_store = true;
   checker_.OnEvent(machine, event);
 }
@@ -278,7 +280,7 @@ void Cluster::OnOutcome(Machine& machine, const NodeOutcome& outcome) {
   world_.queue.Schedule(kExitDelay, [=, this, &machine, process = std::weak_ptr(machine.process)] {
     if (process.expired()) return;
     EndProcess(machine, true);
-    if (restarts) StartWorker(machine);
+    if (restarts) world_.queue.Schedule(kRestartDelay, [this, &machine] { StartWorker(machine); });
   });
 }
 

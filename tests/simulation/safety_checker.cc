@@ -5,6 +5,12 @@
 #include "store/stored_record.h"
 
 namespace farpipe::simulation {
+namespace {
+
+// Two hops over the slowest link, with the largest jitter.
+constexpr Duration kMaxReportDelay = 300ms;
+
+}  // namespace
 
 SafetyChecker::SafetyChecker(const World& world, const Oracle& oracle,
                              SettledPeerLister list_settled_peers)
@@ -18,9 +24,11 @@ void SafetyChecker::OnEvent(Machine& machine, const Event& event) {
   auditor_.AddEvent(machine.worker.name, event);
   CheckFindings();
   if (event.kind == EventKind::kStart) {
-    for (auto& entry : updaters_) entry.second.erase(&machine);
+    for (auto& entry : update_times_) entry.second.erase(&machine);
   }
-  if (event.kind == EventKind::kUpdate) updaters_[event.digest.value()].insert(&machine);
+  if (event.kind == EventKind::kUpdate) {
+    update_times_[event.digest.value()].emplace(&machine, world_.queue.GetTime());
+  }
   if (event.kind == EventKind::kCommit && event.step > GetLogEnd(machine)) {
     throw Violation("{} announced the commit of step {}, but its durable log ends at step {}",
                     machine.worker.name, event.step, GetLogEnd(machine));
@@ -66,6 +74,7 @@ void SafetyChecker::AddDurableCheckpoints(Machine& machine, DurableContents& con
       const StateInfo info = ReadCheckpointFile(machine.disk, path).entry.info;
       contents.checkpoints[path] = info;
       holders_[info.digest].insert(&machine);
+      first_save_times_.emplace(info.digest, world_.queue.GetTime());
     } catch (const DamageError&) {
       continue;
     }
@@ -106,7 +115,7 @@ void SafetyChecker::OnDiskReplaced(Machine& machine) {
 }
 
 // Two disks if another worker can store a copy, and two sites if the stage has a current replica in
-// a second site: one that has computed and saved the previous state.
+// a second site: one that computed the previous state in time for its leader to know.
 void SafetyChecker::CheckCopies(const Machine& committer, Step step) {
   const std::vector<Machine*> peers = list_settled_peers_(committer);
   for (int stage = 0; stage < oracle_.definition->GetStageCount(); ++stage) {
@@ -120,8 +129,11 @@ void SafetyChecker::CheckCopies(const Machine& committer, Step step) {
     for (const Machine* holder : holders) holder_sites.insert(holder->worker.site);
     if (holder_sites.size() > 1 || step == Step(1)) continue;
     const Digest parent = oracle_.GetCommit(step - 1).state_digests[stage];
+    const Time report_deadline =
+        first_save_times_.at(oracle_.GetCommit(step).state_digests[stage]) - kMaxReportDelay;
     for (const Machine* peer : peers) {
-      if (updaters_[parent].contains(peer) && holders_[parent].contains(peer) &&
+      const auto update = update_times_[parent].find(peer);
+      if (update != update_times_[parent].end() && update->second < report_deadline &&
           !holder_sites.contains(peer->worker.site)) {
         throw Violation("{} committed step {} with stage {} in one site, although {} is current",
                         committer.worker.name, step, stage, peer->worker.name);

@@ -56,7 +56,8 @@ class SafetyChecker {
   std::map<WorkerName, DurableContents> disks_;
   // Includes machines whose copy a fault has destroyed since.
   std::map<Digest, std::set<const Machine*>> holders_;
-  std::map<Digest, std::set<const Machine*>> updaters_;  // By their current process.
+  std::map<Digest, Time> first_save_times_;
+  std::map<Digest, std::map<const Machine*, Time>> update_times_;  // By their current process.
   std::vector<Time> commit_times_;
   std::map<EventKind, size_t> event_counts_;
 };

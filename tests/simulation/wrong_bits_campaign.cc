@@ -49,7 +49,10 @@ void RunWrongBitsCampaign(Cluster& cluster) {
   for (Machine* machine : cluster.ListMachines()) {
     if (machine != &faulty) cluster.StartWorker(*machine);
   }
-  cluster.RunUntilCommit(Step(1));
+  const auto is_uninformed = [&](const Machine& machine) {
+    return &machine != &faulty && cluster.checker().GetLogEnd(machine) == Step(0);
+  };
+  cluster.RunUntil([&] { return cluster.ListMachines(is_uninformed).empty(); }, 600s);
   cluster.StartWorker(faulty);
   for (Step step(2); step <= final_step; ++step) {
     if (!others.empty() && world.random.DrawBool(0.2)) {
