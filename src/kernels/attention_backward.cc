@@ -1,7 +1,6 @@
 // With weights P = 2^(Q K^T - log_sums):
 //   dV = P^T dO,   dS = P * (dO V^T - rowsum(dO * O)),   dK = dS^T Q,   dQ = dS K.
-// dQ accumulates over ascending keys, and dK and dV over ascending queries, so the block sizes
-// below do not affect the results.
+// dQ accumulates over ascending keys, and dK and dV over ascending queries.
 
 #include <algorithm>
 
@@ -16,9 +15,7 @@ HWY_BEFORE_NAMESPACE();
 namespace farpipe::HWY_NAMESPACE {
 namespace {
 
-constexpr size_t kKeyBlockSize = 64;
-// The keys, values and their gradients of one group stay in L2 while all queries stream past.
-constexpr size_t kKeyGroupSize = 256;
+constexpr size_t kKeyBlockSize = kQueryBlockSize;
 
 class BackwardKernel {
  public:
@@ -42,11 +39,8 @@ class BackwardKernel {
   }
 
   AttentionGradients Run() && {
-    for (size_t group = 0; group < length_; group += kKeyGroupSize) {
-      for (size_t query = group; query < length_; query += kQueryBlockSize) {
-        const size_t key_end = std::min(group + kKeyGroupSize, query + kQueryBlockSize);
-        for (size_t key = group; key < key_end; key += kKeyBlockSize) RunBlock(key, query);
-      }
+    for (size_t query = 0; query < length_; query += kQueryBlockSize) {
+      for (size_t key = 0; key <= query; key += kKeyBlockSize) RunBlock(key, query);
     }
     return std::move(gradients_);
   }
