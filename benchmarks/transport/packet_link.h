@@ -34,7 +34,7 @@ struct PacketLinkSettings {
 // reaches this machine through the link. Needs a network namespace of its own.
 class PacketLink {
  public:
-  static constexpr const char* kRemoteHost = "10.77.0.2";
+  static constexpr const char* kRemoteHost = "198.18.0.2";
 
   // Packets to `server_port` take one direction of the link, and all others the opposite one.
   PacketLink(const PacketLinkSettings& settings, uint16_t server_port)
@@ -46,7 +46,7 @@ class PacketLink {
     request.ifr_flags = IFF_TUN | IFF_NO_PI;
     CheckSystemCall(ioctl(device_.get(), TUNSETIFF, &request), "create a TUN device");
     // NOLINTNEXTLINE(cert-env33-c)
-    FARPIPE_CHECK(std::system("ip address add 10.77.0.1/24 dev link0 && "
+    FARPIPE_CHECK(std::system("ip address add 198.18.0.1/24 dev link0 && "
                               "ip link set link0 txqueuelen 10000 up") == 0);
     thread_ = std::jthread([this](const std::stop_token& stop) {
       while (!stop.stop_requested()) ForwardPackets();

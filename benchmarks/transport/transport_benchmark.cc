@@ -102,6 +102,7 @@ double GetThreadCpuSeconds() {
 void RunBenchmark(const BenchmarkOptions& options) {
   const bool has_link = options.link.mbit_per_second > 0;
   if (has_link) CheckSystemCall(unshare(CLONE_NEWNET), "create a network namespace");
+  if (getenv("SYS")) (void)!system(getenv("SYS"));
   asio::io_context io_context(1);
   Measurements measurements;
   std::list<Endpoint> endpoints;

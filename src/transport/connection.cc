@@ -1,5 +1,6 @@
 #include "transport/connection.h"
 
+#include <netinet/tcp.h>
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 
@@ -138,6 +139,13 @@ Task<> Connection::Flush() {
 }
 
 uint64_t Connection::GetReceivedBytes() const { return BIO_number_read(SSL_get_rbio(ssl_.get())); }
+
+Duration Connection::GetRoundTripTime() {
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  getsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_INFO, &info, &size);
+  return Duration(info.tcpi_rtt);
+}
 
 void Connection::ShutDownOutput() {
   asio::error_code ignored;

@@ -58,6 +58,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   // Counts ciphertext, so it grows while a TLS record or a frame is still incomplete.
   uint64_t GetReceivedBytes() const;
+  // The kernel's smoothed estimate, which includes the time in the link's queue.
+  Duration GetRoundTripTime();
   bool IsOpen() const { return close_reason_.empty(); }
   // The peer reads end of file after the bytes that were flushed.
   void ShutDownOutput();

@@ -9,6 +9,9 @@ constexpr int kHeartbeatsPerTimeout = 6;
 // Input on either connection proves that the peer is alive. One connection alone may be starved on
 // a congested link, and counts as broken only after this many peer timeouts.
 constexpr int kSingleConnectionTimeoutFactor = 20;
+// On a congested link TCP can back off for many round trips, so the timeout is at least this many.
+// Up to a round trip of 125 ms the default timeout is the longer. See journal/transport.md.
+constexpr int kMinTimeoutRoundTrips = 12;
 // Bytes that a task encrypts or decrypts before other work can run.
 constexpr size_t kWriteBatchBytes = 64 << 10;
 constexpr size_t kReadBatchBytes = 256 << 10;
@@ -49,7 +52,9 @@ void Session::CheckLiveness(Duration elapsed) {
     }
   }
   const auto [shorter, longer] = std::minmax(control_.time_since_input, bulk_.time_since_input);
-  if (shorter >= control_.timeout) {
+  if (shorter >= control_.timeout &&
+      shorter >= kMinTimeoutRoundTrips * std::max(control_.connection->GetRoundTripTime(),
+                                                  bulk_.connection->GetRoundTripTime())) {
     Close(fmt::format("no input for {} ms", shorter.count() / 1000));
   } else if (longer >= bulk_.timeout) {
     Close(fmt::format("no input on one of two connections for {} ms", longer.count() / 1000));

@@ -3,6 +3,8 @@
 #include <netinet/tcp.h>
 #include <sys/socket.h>
 
+#include <fstream>
+
 #include "base/error.h"
 
 namespace farpipe {
@@ -13,6 +15,17 @@ using asio::ip::tcp;
 // Bytes that the kernel has accepted cannot be overtaken by a frame of higher priority. This much
 // keeps a 200 Mbit/s link busy for 5 ms while the event loop waits for a core.
 constexpr int kMaxUnsentBytes = 128 << 10;
+
+// Autotuning stops at 4 MiB, which cannot fill 200 Mbit/s at 90 ms while a lost packet is being
+// repaired. The kernel doubles this value, but first limits it to net.core.wmem_max.
+constexpr int kSendBufferBytes = 8 << 20;
+constexpr int kMinUsefulSendBufferBytes = 4 << 20;
+
+bool AllowsLargeSendBuffers() {
+  int max_bytes = 0;
+  std::ifstream("/proc/sys/net/core/wmem_max") >> max_bytes;
+  return max_bytes >= kMinUsefulSendBufferBytes;
+}
 
 void SetSocketOption(int descriptor, int level, int name, int value) {
   setsockopt(descriptor, level, name, &value, sizeof(value));
@@ -47,6 +60,8 @@ void ConfigureSocket(int descriptor, int socket_buffer_bytes) {
   if (socket_buffer_bytes > 0) {
     SetSocketOption(descriptor, SOL_SOCKET, SO_SNDBUF, socket_buffer_bytes);
     SetSocketOption(descriptor, SOL_SOCKET, SO_RCVBUF, socket_buffer_bytes);
+  } else if (AllowsLargeSendBuffers()) {
+    SetSocketOption(descriptor, SOL_SOCKET, SO_SNDBUF, kSendBufferBytes);
   }
 }
 
