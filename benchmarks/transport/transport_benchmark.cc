@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <list>
 
+#include "base/cpu_time.h"
 #include "base/descriptor_limit.h"
 #include "packet_link.h"
 #include "transport/transport.h"
@@ -67,7 +68,8 @@ class Endpoint : public TransportListener {
   }
 
   void OnSessionOpened(const WorkerName& peer) override {
-    for (int index = 0; peer == "server" && index < options_.window_frames; ++index) SendBulkFrame();
+    for (int index = 0; peer == "server" && index < options_.window_frames; ++index)
+      SendBulkFrame();
   }
   void OnSessionClosed(const WorkerName& peer, const std::string& /*reason*/) override {
     if (peer == "server") ++measurements_.closed_count;
@@ -80,7 +82,8 @@ class Endpoint : public TransportListener {
     const Clock::duration send_time(Deserialize<int64_t>(frame.header.span(), "echo"));
     if (send_time.count() == 0) return SendBulkFrame();
     measurements_.ping_ms.push_back(
-        std::chrono::duration<double, std::milli>(Clock::now().time_since_epoch() - send_time).count());
+        std::chrono::duration<double, std::milli>(Clock::now().time_since_epoch() - send_time)
+            .count());
   }
   void OnConnectFailed(const std::string& /*address*/, ConnectFailure /*failure*/,
                        const std::string& /*reason*/) override {}
@@ -93,26 +96,21 @@ class Endpoint : public TransportListener {
   Transport transport_;
 };
 
-double GetThreadCpuSeconds() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return static_cast<double>(time.tv_sec) + static_cast<double>(time.tv_nsec) * 1e-9;
-}
-
 void RunBenchmark(const BenchmarkOptions& options) {
   const bool has_link = options.link.mbit_per_second > 0;
   if (has_link) CheckSystemCall(unshare(CLONE_NEWNET), "create a network namespace");
-  if (getenv("SYS")) (void)!system(getenv("SYS"));
   asio::io_context io_context(1);
   Measurements measurements;
   std::list<Endpoint> endpoints;
-  const uint16_t port = endpoints.emplace_back(io_context, "server", options, measurements).GetPort();
+  const uint16_t port =
+      endpoints.emplace_back(io_context, "server", options, measurements).GetPort();
   std::optional<PacketLink> link;
   if (has_link) link.emplace(options.link, port);
   for (int index = 0; index < options.session_count; ++index) {
     SpawnTask(io_context.get_executor(),
               endpoints.emplace_back(io_context, std::to_string(index), options, measurements)
-                  .RunClient(fmt::format("{}:{}", has_link ? PacketLink::kRemoteHost : "127.0.0.1", port)));
+                  .RunClient(fmt::format("{}:{}", has_link ? PacketLink::kRemoteHost : "127.0.0.1",
+                                         port)));
   }
   io_context.run_for(kWarmupTime);
   measurements = {.closed_count = measurements.closed_count};
@@ -122,11 +120,11 @@ void RunBenchmark(const BenchmarkOptions& options) {
   std::vector<double>& ping_ms = measurements.ping_ms;
   if (ping_ms.empty()) ping_ms.push_back(NAN);
   std::sort(ping_ms.begin(), ping_ms.end());
-  fmt::print("{:.2f} Mbit/s, ping median {:.0f} ms, 99th percentile {:.0f} ms, {} closed, {:.1f}% CPU\n",
-             static_cast<double>(measurements.delivered_bytes) * 8e-6 / options.seconds,
-             ping_ms[ping_ms.size() / 2], ping_ms[ping_ms.size() * 99 / 100],
-             measurements.closed_count,
-             100 * (GetThreadCpuSeconds() - start_cpu_seconds) / options.seconds);
+  fmt::print(
+      "{:.2f} Mbit/s, ping median {:.0f} ms, 99th percentile {:.0f} ms, {} closed, {:.1f}% CPU\n",
+      static_cast<double>(measurements.delivered_bytes) * 8e-6 / options.seconds,
+      ping_ms[ping_ms.size() / 2], ping_ms[ping_ms.size() * 99 / 100], measurements.closed_count,
+      100 * (GetThreadCpuSeconds() - start_cpu_seconds) / options.seconds);
 }
 
 }  // namespace

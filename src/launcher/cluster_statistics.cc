@@ -30,6 +30,10 @@ void ClusterStatistics::AddReport(const WorkerConfig& worker, const WorkerReport
                                   const WorkerReport& report) {
   Totals& stage_totals = stages_[worker.stage];
   Totals& worker_totals = workers_[worker.name];
+  worker_totals.event_loop_cpu_seconds +=
+      report.event_loop_cpu_seconds - previous.event_loop_cpu_seconds;
+  worker_totals.max_resident_bytes =
+      std::max(worker_totals.max_resident_bytes, report.max_resident_bytes);
   for (const auto& [site, bytes_by_kind] : report.sent_bytes) {
     const BytesByKind previous_bytes_by_kind = GetOrZero(previous.sent_bytes, site);
     for (const auto& [kind, total_bytes] : bytes_by_kind) {
@@ -137,7 +141,10 @@ Json ClusterStatistics::DescribeCompute(const std::vector<StageCost>& costs,
   }
   Json workers = Json::object();
   for (const auto& [name, totals] : workers_) {
-    workers[name] = {{"sent_bytes", totals.sent_bytes}, {"jobs", Json::object()}};
+    workers[name] = {{"sent_bytes", totals.sent_bytes},
+                     {"event_loop_cpu_seconds", totals.event_loop_cpu_seconds},
+                     {"max_resident_bytes", totals.max_resident_bytes},
+                     {"jobs", Json::object()}};
     for (const auto& [job, job_totals] : totals.jobs) {
       workers[name]["jobs"][job] = {{"count", job_totals.count},
                                     {"cpu_seconds", job_totals.cpu_seconds}};

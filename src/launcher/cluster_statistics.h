@@ -37,6 +37,8 @@ class ClusterStatistics {
   struct Totals {
     BytesByKind sent_bytes;
     std::map<std::string, JobTotals> jobs;
+    double event_loop_cpu_seconds = 0;
+    uint64_t max_resident_bytes = 0;
   };
   enum class Direction : uint8_t { kForward, kBackward };
 

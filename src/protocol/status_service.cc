@@ -94,7 +94,7 @@ RunStatus StatusService::GetStatus() {
     status.waiting_for = fmt::format("step {} is waiting for a reachable replica of stage {}",
                                      commit_step + 1, fmt::join(missing_stages, ", stage "));
   } else if (cause == nullptr) {
-    status.waiting_for = fmt::format("step {} is waiting for its commit record", commit_step + 1);
+    status.waiting_for = fmt::format("step {} is in progress", commit_step + 1);
   } else {
     if (cause->is_replaying) status.phase = "replaying";
     status.waiting_for = fmt::format("{}step {}: stage {} is waiting for {}",

@@ -17,14 +17,14 @@ using asio::ip::tcp;
 constexpr int kMaxUnsentBytes = 128 << 10;
 
 // Autotuning stops at 4 MiB, which cannot fill 200 Mbit/s at 90 ms while a lost packet is being
-// repaired. The kernel doubles this value, but first limits it to net.core.wmem_max.
-constexpr int kSendBufferBytes = 8 << 20;
-constexpr int kMinUsefulSendBufferBytes = 4 << 20;
+// repaired. The kernel doubles this value.
+constexpr int kSendBufferBytes = 4 << 20;
 
+// SO_SNDBUF turns autotuning off, even if the kernel then grants far less than was asked for.
 bool AllowsLargeSendBuffers() {
   int max_bytes = 0;
   std::ifstream("/proc/sys/net/core/wmem_max") >> max_bytes;
-  return max_bytes >= kMinUsefulSendBufferBytes;
+  return max_bytes >= kSendBufferBytes;
 }
 
 void SetSocketOption(int descriptor, int level, int name, int value) {

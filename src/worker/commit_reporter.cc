@@ -1,9 +1,11 @@
 #include "worker/commit_reporter.h"
 
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <nlohmann/json.hpp>
 
+#include "base/cpu_time.h"
 #include "base/serialize.h"
 #include "store/store_reader.h"
 
@@ -70,6 +72,10 @@ void CommitReporter::SubmitReport(const Node& node, std::vector<CommitRecord> co
   report.commits = std::move(commits);
   report.sent_bytes = node.GetSentBytes();
   if (const StateInfo* state = node.GetNewestStateInfo()) report.state = *state;
+  report.event_loop_cpu_seconds = GetThreadCpuSeconds();
+  rusage usage{};
+  getrusage(RUSAGE_SELF, &usage);
+  report.max_resident_bytes = usage.ru_maxrss << 10;
   thread_.SubmitUnlessBacklogged([this, report = std::move(report)] {
     if (options_.report_descriptor >= 0) {
       WriteToDescriptor(options_.report_descriptor, Serialize(report));
@@ -103,7 +109,14 @@ void CommitReporter::WriteCommitFiles(const WorkerReport& report) {
       run_report.AddCommit(record);
     }
   }
-  if (report.commits.empty()) run_report.WriteSummary({{"sent_bytes", report.sent_bytes}});
+  if (!report.commits.empty()) return;
+  nlohmann::json summary = {{"sent_bytes", report.sent_bytes},
+                            {"event_loop_cpu_seconds", report.event_loop_cpu_seconds},
+                            {"max_resident_bytes", report.max_resident_bytes}};
+  for (const auto& [name, totals] : report.jobs) {
+    summary["jobs"][name] = {{"count", totals.count}, {"cpu_seconds", totals.cpu_seconds}};
+  }
+  run_report.WriteSummary(summary);
 }
 
 RunReport& CommitReporter::OpenRunReport() {

@@ -1,19 +1,12 @@
 #include "worker/node_runner.h"
 
-#include <ctime>
-
+#include "base/cpu_time.h"
 #include "worker/state_directory.h"
 
 namespace farpipe {
 namespace {
 
 constexpr Duration kMaxAdvanceInterval = std::chrono::minutes(1);
-
-double GetThreadCpuSeconds() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return static_cast<double>(time.tv_sec) + static_cast<double>(time.tv_nsec) * 1e-9;
-}
 
 }  // namespace
 

@@ -30,7 +30,10 @@ struct WorkerReport {
   std::map<std::string, JobTotals> jobs;  // Keyed by JobLabel::name.
   double max_orthogonality_error = 0;     // Over the states that this worker has saved.
   std::optional<StateInfo> state;         // The newest in memory.
-  FARPIPE_FIELDS(commits, sent_bytes, jobs, max_orthogonality_error, state)
+  double event_loop_cpu_seconds = 0;      // The protocol, TLS and TCP.
+  uint64_t max_resident_bytes = 0;
+  FARPIPE_FIELDS(commits, sent_bytes, jobs, max_orthogonality_error, state, event_loop_cpu_seconds,
+                 max_resident_bytes)
 };
 
 }  // namespace farpipe

@@ -1,0 +1,13 @@
+#pragma once
+
+#include <ctime>
+
+namespace farpipe {
+
+inline double GetThreadCpuSeconds() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return static_cast<double>(time.tv_sec) + static_cast<double>(time.tv_nsec) * 1e-9;
+}
+
+}  // namespace farpipe
