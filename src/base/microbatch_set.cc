@@ -40,6 +40,12 @@ bool MicrobatchSet::Intersects(const MicrobatchSet& other) const {
   return false;
 }
 
+bool MicrobatchSet::IsWithin(int count) const {
+  if (bitmap_.empty()) return true;
+  const size_t bit_count = 8 * bitmap_.size() - std::countl_zero(bitmap_.back());
+  return bitmap_.back() != 0 && bit_count <= static_cast<size_t>(count);
+}
+
 std::vector<Microbatch> MicrobatchSet::ListMembers() const {
   std::vector<Microbatch> members;
   for (size_t index = 0; index < bitmap_.size(); ++index) {

@@ -21,6 +21,8 @@ class MicrobatchSet {
   int size() const;
   bool Contains(Microbatch microbatch) const;
   bool Intersects(const MicrobatchSet& other) const;
+  // Whether all members are below `count` and the encoding is canonical. Check a decoded set.
+  bool IsWithin(int count) const;
   // Returns the members in ascending order.
   std::vector<Microbatch> ListMembers() const;
 

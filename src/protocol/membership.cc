@@ -27,10 +27,6 @@ Membership::Membership(WorkerName own_name, int stage_count)
     : own_name_(std::move(own_name)), replicas_(stage_count) {}
 
 bool Membership::Merge(const Presence& record) {
-  if (record.stage < Stage(0) || record.stage >= Stage(static_cast<int>(replicas_.size()))) {
-    throw Error("worker \"{}\" announces stage {}, but the run has {} stages", record.name,
-                record.stage, replicas_.size());
-  }
   const auto [entry, inserted] = members_.try_emplace(record.name);
   Member& member = entry->second;
   if (!inserted && std::tie(record.sequence, record.incarnation) <=

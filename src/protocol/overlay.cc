@@ -2,6 +2,7 @@
 
 #include "base/random.h"
 #include "base/serialize.h"
+#include "protocol/message_validation.h"
 
 namespace farpipe {
 namespace {
@@ -66,6 +67,7 @@ std::optional<Packet> Overlay::OnFrame(const WorkerName& peer, const Frame& fram
     }
     return std::nullopt;
   }
+  ValidateMessage(context_, packet.message);
   if (const auto* update = std::get_if<PresenceUpdate>(&packet.message)) {
     const Session* session = FindOrNull(sessions_, peer);
     if (update->is_snapshot && session != nullptr && !session->has_snapshot) {

@@ -13,7 +13,7 @@ namespace {
 using namespace simulation;
 
 void RunCluster(const Oracle& oracle, const Network::FrameFilter& filter) {
-  Scenario scenario{.config = {.definition = *oracle.definition}};
+  Scenario scenario{.config = {.definition = *oracle.definition}, .has_malformed_frames = true};
   scenario.config.cluster.workers = {{"a", 0}, {"b", 0}, {"c", 1}};
   for (const char* name :
        {"forward", "backward", "weight_gradient", "validation", "sum", "update", "load"}) {

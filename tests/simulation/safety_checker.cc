@@ -37,6 +37,11 @@ void SafetyChecker::OnEvent(Machine& machine, const Event& event) {
     throw Violation("{} issued a receipt for step {} of stage {}, which is not durable on its disk",
                     machine.worker.name, event.step, event.stage);
   }
+  if (event.kind == EventKind::kWarning && event.detail.starts_with("closing the session") &&
+      !world_.scenario.has_malformed_frames) {
+    throw Violation("{} refused a frame of a correct worker: {}", machine.worker.name,
+                    event.detail);
+  }
   if (event.kind == EventKind::kExclude && !event.detail.empty() &&
       event.detail != world_.scenario.faulty_worker) {
     throw Violation("{} excluded {}, which computes correctly", machine.worker.name, event.detail);

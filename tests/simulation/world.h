@@ -41,6 +41,7 @@ struct Scenario {
   // A worker is given the addresses of this many machines, the oldest first.
   size_t join_address_count = SIZE_MAX;
   WorkerName faulty_worker;  // The one that computes wrong bits, if any.
+  bool has_malformed_frames = false;
 };
 
 inline double ConvertToSeconds(Duration duration) {
