@@ -123,7 +123,7 @@ void GenerateText(const LanguageModel& model, const Tokenizer& tokenizer, std::s
   for (int count = 0; count < options.max_token_count; ++count) {
     // A character that is split over byte tokens decodes as U+FFFD until it is complete.
     if (const std::string text = tokenizer.Decode(tokens); !text.ends_with("\uFFFD")) {
-      emit_text(std::string_view(text).substr(std::exchange(emitted_size, text.size())));
+      emit_text(text.substr(std::exchange(emitted_size, text.size())));
     }
     std::vector<float> logits = model.ComputeNextLogits(tokens, pool);
     logits.resize(tokenizer.GetVocabSize());

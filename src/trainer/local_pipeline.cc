@@ -18,6 +18,23 @@ std::vector<StageEngine> CreateEngines(const RunInputs& inputs) {
   return engines;
 }
 
+size_t GetMemorySizeBytes() {
+  return static_cast<size_t>(sysconf(_SC_PHYS_PAGES)) * static_cast<size_t>(sysconf(_SC_PAGESIZE));
+}
+
+// An update holds two states of every stage, and its sums are about as large as a third.
+void CheckMemorySize(const std::vector<StageEngine>& engines) {
+  size_t size_bytes = 0;
+  for (const StageEngine& engine : engines) {
+    size_bytes += 3 * engine.GetStateSizeBytes() + engine.GetActivationSizeBytes();
+  }
+  if (size_bytes <= GetMemorySizeBytes()) return;
+  throw Error(
+      "training every stage in one process needs about {} MiB of memory, but this machine "
+      "has {} MiB",
+      size_bytes >> 20, GetMemorySizeBytes() >> 20);
+}
+
 // A microbatch in flight holds the activations of every stage. Together they may take a quarter of
 // the machine's memory.
 size_t GetMicrobatchConcurrency(const RunDefinition& definition,
@@ -25,9 +42,8 @@ size_t GetMicrobatchConcurrency(const RunDefinition& definition,
   size_t microbatch_size_bytes = 1;
   for (const StageEngine& engine : engines)
     microbatch_size_bytes += engine.GetActivationSizeBytes();
-  const auto memory_bytes = static_cast<size_t>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE));
   return std::min<size_t>(definition.training.microbatches,
-                          memory_bytes / 4 / microbatch_size_bytes);
+                          GetMemorySizeBytes() / 4 / microbatch_size_bytes);
 }
 
 }  // namespace
@@ -57,6 +73,7 @@ LocalPipeline::LocalPipeline(RunInputs inputs, int thread_count, const CommitRec
 
 LocalPipeline::LocalPipeline(RunInputs inputs, int thread_count)
     : LocalPipeline(thread_count, std::move(inputs)) {
+  CheckMemorySize(engines_);
   stage_pool_.ParallelFor(engines_.size(), [&](size_t stage, ThreadPool& pool) {
     states_[stage] = engines_[stage].CreateInitialState(pool);
   });

@@ -101,6 +101,7 @@ def test_bad_input_changes_nothing_on_disk(run):
     check_refusal(run, "data.train", "data.train=[]")
     check_refusal(run, "disk space", "training.steps=1000000000", "model.vocab_size=20000",
                   "checkpoint={keep_snapshots=100000,snapshot_every=1}", "model.hidden_size=256")
+    check_refusal(run, "memory", "model={hidden_size=32768,layers_per_stage=[200]}")
     path = run.directory / "train.bin"
     write_shard(path, generate_tokens(5000, seed=1) + [VOCAB_SIZE])
     check_refusal(run, "vocab_size")

@@ -99,8 +99,8 @@ def test_new_run_starts_from_a_retained_commit(directory, commits, snapshot_expo
 ])
 def test_mismatched_initial_weights_are_refused(directory, snapshot_export, settings,
                                                 expected_text):
-    check_error(run_training(directory, "refused", {"data.initial_weights": "snapshot", **settings}),
-                expected_text)
+    result = run_training(directory, "refused", {"data.initial_weights": "snapshot", **settings})
+    check_error(result, expected_text)
     assert not (directory / "refused").exists()
 
 

@@ -60,9 +60,8 @@ def test_run_starts_from_llama_safetensors(tmp_path):
         {"directory": tmp_path / "shared", "dtype": "float16",
          "config": {**config, "num_key_value_heads": 2, "tie_word_embeddings": True}},
     ]
-    results = run_transformers(tmp_path, {
-        "create": models,
-        "describe": [{"directory": model["directory"], "sequences": sequences} for model in models]})
+    requests = [{"directory": model["directory"], "sequences": sequences} for model in models]
+    results = run_transformers(tmp_path, {"create": models, "describe": requests})
     for model, result in zip(models, results):
         commits = train_model(tmp_path, f"from_{model['dtype']}", {
             **UNCOMPRESSED, "model.num_attention_heads": 4, "optimizer.learning_rate": 0,
