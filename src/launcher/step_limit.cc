@@ -37,13 +37,13 @@ double FindMinimumDelaySeconds(const std::map<SitePair, LinkProperties>& links,
   return seconds;
 }
 
-void RaiseLimit(StepLimit& limit, double seconds, std::string bottleneck) {
-  if (seconds <= limit.seconds) return;
-  limit.seconds = seconds;
-  limit.bottleneck = std::move(bottleneck);
-}
-
 }  // namespace
+
+void StepLimit::AddResource(double busy_seconds, std::string name) {
+  if (busy_seconds <= seconds) return;
+  seconds = busy_seconds;
+  bottleneck = std::move(name);
+}
 
 StepLimit ComputeStepLimit(const Config& config, const std::vector<StageCost>& costs,
                            const std::map<SitePair, double>& link_bytes_per_step) {
@@ -59,7 +59,7 @@ StepLimit ComputeStepLimit(const Config& config, const std::vector<StageCost>& c
     limit.stage_seconds.push_back(
         (microbatch_count * (pass_seconds + cost.weight_gradient_seconds) + cost.update_seconds) /
         capacity.total_speed);
-    RaiseLimit(limit, limit.stage_seconds.back(), fmt::format("stage {}", stage));
+    limit.AddResource(limit.stage_seconds.back(), fmt::format("stage {}", stage));
 
     if (stage > 0) {
       limit.round_trip_seconds +=
@@ -73,7 +73,7 @@ StepLimit ComputeStepLimit(const Config& config, const std::vector<StageCost>& c
   for (const auto& [sites, bytes] : link_bytes_per_step) {
     if (!links.contains(sites)) continue;
     limit.link_seconds[sites] = bytes / links.at(sites).bytes_per_second;
-    RaiseLimit(limit, limit.link_seconds[sites], "link " + FormatSitePair(sites));
+    limit.AddResource(limit.link_seconds[sites], "link " + FormatSitePair(sites));
   }
 
   // The next step starts only after the first stage's update.

@@ -27,6 +27,9 @@ struct StepLimit {
   // Also counts that a synchronous step cannot use a stage before the first microbatch reaches it,
   // or after the last gradient leaves it, except for weight gradients.
   double seconds_with_fill_and_drain = 0;
+
+  // Makes the resource the bottleneck if a step keeps it busy for longer than `seconds`.
+  void AddResource(double busy_seconds, std::string name);
 };
 
 StepLimit ComputeStepLimit(const Config& config, const std::vector<StageCost>& costs,

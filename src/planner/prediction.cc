@@ -97,6 +97,11 @@ Prediction PredictRun(const Config& config, CostModel& cost_model) {
   for (const StageProfile& profile : prediction.profiles) costs.push_back(profile.tasks);
   // Mirrors use only the time in which a link is idle, so they do not limit the step.
   prediction.limit = ComputeStepLimit(config, costs, step.link_bytes);
+  for (size_t stage = 0; stage < costs.size(); ++stage) {
+    prediction.limit.AddResource(prediction.profiles[stage].state_bytes * 1e-6 /
+                                     cost_model.hardware().disk_megabytes_per_second,
+                                 fmt::format("disk of stage {}", stage));
+  }
   prediction.step_seconds = step.seconds;
   prediction.total_seconds = step.seconds * CountEquivalentSteps(config.definition.training);
 

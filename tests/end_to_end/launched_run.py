@@ -7,6 +7,7 @@ import json
 import os
 import pathlib
 import random
+import re
 import struct
 import subprocess
 import time
@@ -219,7 +220,7 @@ class LaunchedRun:
         assert len(self.read_commits()) == self.settings["training.steps"]
         # A worker that fails or crashes is a bug, even if its replicas finish the run.
         assert all("error" not in worker for worker in self.read_summary()["workers"].values()), log
-        assert log.count("died of SIG") == log.count("died of SIGKILL"), log
+        assert set(re.findall(r"died of (SIG\w+)", log)) <= {"SIGKILL", "SIGTERM"}, log
         self.check_commits()
 
     def check_faults(self, faults):

@@ -96,12 +96,16 @@ def test_second_launch_into_the_same_directory_is_refused(run):
     assert launch.poll() is None
 
 
-def test_restarts_a_worker_that_is_killed_by_pid(run):
+def test_restarts_workers_that_are_killed_by_pid(run):
     launch = start_stalled_launch(run)
+    terminated_pid = run.read_pid("s0a")
+    os.kill(terminated_pid, signal.SIGTERM)
+    wait_until(lambda: run.read_pid("s0a") != terminated_pid, "s0a is restarted")
     for name in ["s1a", "s1b"]:
         os.kill(run.read_pid(name), signal.SIGKILL)
     run.check_finished(launch.wait(TIMEOUT_SECONDS))
-    assert run.read_summary()["workers"]["s1a"]["start_count"] == 2
+    workers = run.read_summary()["workers"]
+    assert [workers[name]["start_count"] for name in ["s0a", "s0b", "s1a"]] == [2, 1, 2]
 
 
 def test_no_restart_continues_with_the_other_replicas(run):
