@@ -8,6 +8,10 @@
 namespace farpipe {
 namespace {
 
+enum Encoding : uint8_t { kBitmap, kGaps };
+// This gap adds no member, so that longer gaps can be written.
+constexpr int kSkip = 255;
+
 size_t GetByteIndex(Microbatch microbatch) { return static_cast<size_t>(microbatch.value()) / 8; }
 uint8_t GetBitMask(Microbatch microbatch) {
   return static_cast<uint8_t>(1U << (static_cast<unsigned>(microbatch.value()) % 8));
@@ -19,6 +23,45 @@ MicrobatchSet MicrobatchSet::CreateFull(int count) {
   MicrobatchSet set;
   set.bitmap_.assign(count / 8, 0xff);
   if (count % 8 != 0) set.bitmap_.push_back(GetBitMask(Microbatch(count)) - 1);
+  return set;
+}
+
+Bytes MicrobatchSet::Encode() const {
+  if (empty()) return {};
+  if (static_cast<size_t>(size()) >= bitmap_.size()) {
+    Bytes bytes(bitmap_.size() + 1, kBitmap);
+    std::copy(bitmap_.begin(), bitmap_.end(), bytes.begin() + 1);
+    return bytes;
+  }
+  Bytes bytes{kGaps};
+  Microbatch next;
+  for (const Microbatch member : ListMembers()) {
+    bytes.insert(bytes.end(), (member - next) / kSkip, kSkip);
+    bytes.push_back(static_cast<uint8_t>((member - next) % kSkip));
+    next = member + 1;
+  }
+  return bytes;
+}
+
+MicrobatchSet MicrobatchSet::Decode(ByteSpan bytes) {
+  constexpr size_t kMaxSizeBytes = size_t{1} << 20;
+  MicrobatchSet set;
+  if (bytes.empty()) return set;
+  if (bytes.size() > kMaxSizeBytes || bytes[0] > kGaps ||
+      (bytes[0] == kBitmap && bytes.back() == 0)) {
+    throw Error("malformed set of microbatches");
+  }
+  if (bytes[0] == kBitmap) {
+    set.bitmap_.assign(bytes.begin() + 1, bytes.end());
+    return set;
+  }
+  Microbatch next;
+  for (const uint8_t gap : bytes.subspan(1)) {
+    next = next + gap;
+    if (gap == kSkip) continue;
+    set.Insert(next);
+    ++next;
+  }
   return set;
 }
 

@@ -5,7 +5,6 @@
 #include <vector>
 
 #include "base/bytes.h"
-#include "base/fields.h"
 #include "base/ids.h"
 
 namespace farpipe {
@@ -16,6 +15,11 @@ class MicrobatchSet {
  public:
   // Returns {0, ..., count - 1}.
   static MicrobatchSet CreateFull(int count);
+
+  // The encoding is a bitmap or, where that is shorter, the gaps between the members: a replica of
+  // a large stage owns a few of thousands. Decode throws Error if `bytes` is malformed.
+  Bytes Encode() const;
+  static MicrobatchSet Decode(ByteSpan bytes);
 
   bool empty() const { return bitmap_.empty(); }
   int size() const;
@@ -37,9 +41,6 @@ class MicrobatchSet {
 
  private:
   std::vector<uint8_t> bitmap_;
-
- public:
-  FARPIPE_FIELDS(bitmap_)
 };
 
 }  // namespace farpipe

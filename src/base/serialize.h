@@ -14,6 +14,7 @@
 #include "base/error.h"
 #include "base/fields.h"
 #include "base/ids.h"
+#include "base/microbatch_set.h"
 
 namespace farpipe {
 
@@ -104,6 +105,23 @@ MSGPACK_API_VERSION_NAMESPACE(MSGPACK_DEFAULT_API_NS) {
     const msgpack::object& operator()(const msgpack::object& input,
                                       farpipe::TypedIndex<Tag, Integer>& index) const {
       index = farpipe::TypedIndex<Tag, Integer>(input.as<Integer>());
+      return input;
+    }
+  };
+
+  template <>
+  struct pack<farpipe::MicrobatchSet> {
+    template <typename Stream>
+    packer<Stream>& operator()(packer<Stream>& output, const farpipe::MicrobatchSet& set) const {
+      return output.pack(set.Encode());
+    }
+  };
+
+  template <>
+  struct convert<farpipe::MicrobatchSet> {
+    const msgpack::object& operator()(const msgpack::object& input,
+                                      farpipe::MicrobatchSet& set) const {
+      set = farpipe::MicrobatchSet::Decode(input.as<farpipe::Bytes>());
       return input;
     }
   };

@@ -8,16 +8,26 @@ const TaskResult* FindResult(const ReplicaView& replica, Step step, Microbatch m
   return progress != nullptr ? FindOrNull(progress->results, microbatch) : nullptr;
 }
 
-// Returns the other members: those of the same site first, each group in ring order.
-std::vector<size_t> ListAuditors(const StepPlan& plan, size_t target) {
+// Returns the other members in ring order, ranked: those that dissent, those that agree, those of
+// the same site, the rest. One that is much slower than the target would delay its next step, so it
+// comes later.
+std::vector<size_t> ListAuditors(const StepPlan& plan, size_t target, Microbatch sample,
+                                 const TaskResult& result) {
   const std::vector<const ReplicaView*>& members = plan.members();
-  std::vector<size_t> auditors;
+  std::vector<std::pair<int, size_t>> ranking;
   for (size_t distance = 1; distance < members.size(); ++distance) {
-    auditors.push_back((target + distance) % members.size());
+    const ReplicaView& member = *members[(target + distance) % members.size()];
+    const TaskResult* repeated = FindResult(member, plan.step(), sample);
+    const bool is_remote = member.presence->site != members[target]->presence->site;
+    const bool is_slow = 2 * member.costs.GetTotal() > 3 * members[target]->costs.GetTotal();
+    int rank = 2 + (is_remote ? 2 : 0) + (is_slow ? 1 : 0);
+    if (repeated != nullptr) rank = *repeated == result ? 1 : 0;
+    ranking.emplace_back(rank, distance);
   }
-  std::stable_partition(auditors.begin(), auditors.end(), [&](size_t member) {
-    return members[member]->presence->site == members[target]->presence->site;
-  });
+  std::sort(ranking.begin(), ranking.end());
+  std::vector<size_t> auditors;
+  auditors.reserve(ranking.size());
+  for (const auto& entry : ranking) auditors.push_back((target + entry.second) % members.size());
   return auditors;
 }
 
@@ -26,7 +36,7 @@ void AuditMember(const StepPlan& plan, size_t target, Microbatch sample, const T
   const WorkerName& target_name = plan.members()[target]->GetName();
   std::map<Digest, WorkerName> dissenters;  // By their output, among those with the same inputs.
   WorkerName first_dissenter;
-  for (const size_t auditor : ListAuditors(plan, target)) {
+  for (const size_t auditor : ListAuditors(plan, target, sample, result)) {
     const ReplicaView& replica = *plan.members()[auditor];
     const TaskResult* repeated = FindResult(replica, plan.step(), sample);
     if (repeated == nullptr) {

@@ -32,47 +32,75 @@ std::vector<int64_t> EstimateFinishTimes(std::span<const ReplicaLoad> loads, con
   return finish_us;
 }
 
-int FindEarliestFinisher(std::span<const ReplicaLoad> loads, std::span<const int64_t> finish_us) {
-  size_t best = 0;
-  for (size_t index = 1; index < loads.size(); ++index) {
-    if (finish_us[index] + loads[index].costs.GetTotal() <
-        finish_us[best] + loads[best].costs.GetTotal()) {
-      best = index;
-    }
+// Returns how many of `count` further microbatches each replica takes, and when the last finishes.
+std::pair<std::vector<int>, int64_t> CountShares(std::span<const ReplicaLoad> loads,
+                                                 std::span<const int> replicas,
+                                                 std::span<const int64_t> finish_us, size_t count) {
+  using Candidate = std::pair<int64_t, int>;  // The finish time with one more, and the replica.
+  std::priority_queue<Candidate, std::vector<Candidate>, std::greater<>> candidates;
+  for (const int replica : replicas) {
+    candidates.emplace(finish_us[replica] + loads[replica].costs.GetTotal(), replica);
   }
-  return static_cast<int>(best);
+  std::vector<int> shares(loads.size());
+  int64_t last_us = 0;
+  for (size_t dealt_count = 0; dealt_count < count; ++dealt_count) {
+    const int replica = candidates.top().second;
+    last_us = candidates.top().first;
+    candidates.pop();
+    ++shares[replica];
+    candidates.emplace(last_us + loads[replica].costs.GetTotal(), replica);
+  }
+  return {std::move(shares), last_us};
+}
+
+// Returns the fewest replicas that finish `count` more microbatches by `deadline_us`. Each further
+// one would only add a sum to the reduction.
+std::vector<int> SelectContributors(std::span<const ReplicaLoad> loads, std::vector<int> replicas,
+                                    std::span<const int64_t> finish_us, size_t count,
+                                    int64_t deadline_us) {
+  const auto get_capacity = [&](int replica) {
+    return std::max<int64_t>(deadline_us - finish_us[replica], 0) / loads[replica].costs.GetTotal();
+  };
+  std::stable_sort(replicas.begin(), replicas.end(),
+                   [&](int left, int right) { return get_capacity(left) > get_capacity(right); });
+  size_t selected_count = 0;
+  for (size_t capacity = 0; capacity < count; ++selected_count) {
+    capacity += get_capacity(replicas.at(selected_count));
+  }
+  replicas.resize(selected_count);
+  return replicas;
 }
 
 }  // namespace
 
-std::vector<int> CountShares(std::span<const ReplicaLoad> loads, int microbatch_count) {
-  using Candidate = std::pair<int64_t, size_t>;  // The finish time with one more, and the replica.
-  std::priority_queue<Candidate, std::vector<Candidate>, std::greater<>> candidates;
-  for (size_t index = 0; index < loads.size(); ++index) {
-    candidates.emplace(loads[index].delay_us + loads[index].costs.GetTotal(), index);
+Lane CreateFullLane(size_t replica_count, int microbatch_count) {
+  Lane lane{std::vector<int>(replica_count), std::vector<int>(microbatch_count)};
+  std::iota(lane.replicas.begin(), lane.replicas.end(), 0);
+  std::iota(lane.microbatches.begin(), lane.microbatches.end(), 0);
+  std::sort(lane.microbatches.begin(), lane.microbatches.end(), [](uint32_t left, uint32_t right) {
+    return left * kGoldenRatioStep < right * kGoldenRatioStep;
+  });
+  return lane;
+}
+
+void AssignOrphans(std::span<const ReplicaLoad> loads, const Lane& lane, Owners& owners) {
+  std::vector<int> orphans = lane.microbatches;
+  std::erase_if(orphans, [&](int microbatch) { return owners[microbatch] != kNoOwner; });
+  if (orphans.empty()) return;
+  const std::vector<int64_t> finish_us = EstimateFinishTimes(loads, owners);
+  const int64_t deadline_us = CountShares(loads, lane.replicas, finish_us, orphans.size()).second;
+  const std::vector<int> contributors =
+      SelectContributors(loads, lane.replicas, finish_us, orphans.size(), deadline_us);
+  const std::vector<int> shares = CountShares(loads, contributors, finish_us, orphans.size()).first;
+  auto next = orphans.begin();
+  for (const int replica : lane.replicas) {
+    for (int count = 0; count < shares[replica]; ++count) owners[*next++] = replica;
   }
-  std::vector<int> counts(loads.size());
-  for (int dealt_count = 0; dealt_count < microbatch_count; ++dealt_count) {
-    const auto [finish_us, index] = candidates.top();
-    candidates.pop();
-    ++counts[index];
-    candidates.emplace(finish_us + loads[index].costs.GetTotal(), index);
-  }
-  return counts;
 }
 
 Owners DealMicrobatches(std::span<const ReplicaLoad> loads, int microbatch_count) {
-  std::vector<uint32_t> order(microbatch_count);
-  std::iota(order.begin(), order.end(), 0U);
-  std::sort(order.begin(), order.end(), [](uint32_t left, uint32_t right) {
-    return left * kGoldenRatioStep < right * kGoldenRatioStep;
-  });
-  Owners owners(microbatch_count);
-  auto next = order.begin();
-  const std::vector<int> counts = CountShares(loads, microbatch_count);
-  for (int replica = 0; replica < static_cast<int>(counts.size()); ++replica) {
-    for (int count = 0; count < counts[replica]; ++count) owners[*next++] = replica;
-  }
+  Owners owners(microbatch_count, kNoOwner);
+  AssignOrphans(loads, CreateFullLane(loads.size(), microbatch_count), owners);
   return owners;
 }
 
@@ -87,16 +115,8 @@ bool IsSignificantGain(int64_t current_us, int64_t candidate_us) {
   return current_us - candidate_us > kMinGainUs + current_us / kMinGainDivisor;
 }
 
-void AssignOrphans(std::span<const ReplicaLoad> loads, Owners& owners) {
-  std::vector<int64_t> finish_us = EstimateFinishTimes(loads, owners);
-  for (int& owner : owners) {
-    if (owner != kNoOwner) continue;
-    owner = FindEarliestFinisher(loads, finish_us);
-    finish_us[owner] += loads[owner].costs.GetTotal();
-  }
-}
-
-void RebalanceOwners(std::span<const ReplicaLoad> loads, Owners& owners) {
+void RebalanceOwners(std::span<const ReplicaLoad> loads, std::span<const int> replicas,
+                     Owners& owners) {
   std::vector<int64_t> finish_us = EstimateFinishTimes(loads, owners);
   // Each replica's unfinished microbatches. The last is the least advanced and the latest.
   std::vector<std::vector<std::pair<int64_t, int>>> queues(loads.size());
@@ -104,16 +124,20 @@ void RebalanceOwners(std::span<const ReplicaLoad> loads, Owners& owners) {
     const int64_t remaining_us = EstimateRemainingUs(loads[owners[index]], Microbatch(index));
     if (remaining_us > 0) queues[owners[index]].emplace_back(remaining_us, index);
   }
-  for (auto& queue : queues) std::sort(queue.begin(), queue.end());
+  for (const int replica : replicas) std::sort(queues[replica].begin(), queues[replica].end());
+  const auto finishes_next_earlier = [&](int left, int right) {
+    return finish_us[left] + loads[left].costs.GetTotal() <
+           finish_us[right] + loads[right].costs.GetTotal();
+  };
   while (true) {
     int from = kNoOwner;
-    for (int replica = 0; replica < static_cast<int>(loads.size()); ++replica) {
+    for (const int replica : replicas) {
       if (!queues[replica].empty() && (from == kNoOwner || finish_us[replica] > finish_us[from])) {
         from = replica;
       }
     }
     if (from == kNoOwner) return;
-    const int to = FindEarliestFinisher(loads, finish_us);
+    const int to = *std::min_element(replicas.begin(), replicas.end(), finishes_next_earlier);
     const auto [remaining_us, index] = queues[from].back();
     const int64_t cost_us = loads[to].costs.GetTotal();
     // A started microbatch must also be sent again, and its owner may finish it meanwhile.

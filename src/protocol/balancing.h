@@ -21,21 +21,30 @@ struct ReplicaLoad {
   const StepProgress* progress = nullptr;  // Null if it has not started.
 };
 
-// Returns the microbatch counts that minimize the time of the last replica to finish.
-std::vector<int> CountShares(std::span<const ReplicaLoad> loads, int microbatch_count);
+// Some microbatches, and the indices of the replicas that share them.
+struct Lane {
+  std::vector<int> replicas;
+  std::vector<int> microbatches;  // A range of the deal order.
+};
 
-// Gives each replica its share as one interval of a fixed low-discrepancy order of the
-// microbatches. Every replica then has work throughout the step, and since all stages list their
-// replicas by site, a replica talks to few neighbours, mostly in its own site.
+// Returns all replicas, and all microbatches in a fixed low-discrepancy order: any range of it is
+// spread evenly over the step.
+Lane CreateFullLane(size_t replica_count, int microbatch_count);
+
+// Deals the lane's microbatches that have no owner, so that its last replica finishes as early as
+// possible, and with no more replicas than that needs. Each gets one range of the deal order. Since
+// all stages list their replicas by site, a replica talks to few neighbours, mostly in its site.
+void AssignOrphans(std::span<const ReplicaLoad> loads, const Lane& lane, Owners& owners);
+// Deals all microbatches among all replicas.
 Owners DealMicrobatches(std::span<const ReplicaLoad> loads, int microbatch_count);
+
+// Moves microbatches off the last of `replicas` to finish, to others of them, while that is a gain.
+// Queued microbatches move first.
+void RebalanceOwners(std::span<const ReplicaLoad> loads, std::span<const int> replicas,
+                     Owners& owners);
 
 int64_t EstimateFinishUs(std::span<const ReplicaLoad> loads, const Owners& owners);
 // Whether a gain from `current_us` to `candidate_us` exceeds the noise of the measurements.
 bool IsSignificantGain(int64_t current_us, int64_t candidate_us);
-
-// Gives each microbatch without an owner to the replica that would finish it first.
-void AssignOrphans(std::span<const ReplicaLoad> loads, Owners& owners);
-// Moves microbatches off the last replica to finish, queued ones first, while that is a gain.
-void RebalanceOwners(std::span<const ReplicaLoad> loads, Owners& owners);
 
 }  // namespace farpipe

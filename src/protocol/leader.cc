@@ -1,6 +1,7 @@
 #include "protocol/leader.h"
 
 #include "protocol/plan_orders.h"
+#include "protocol/site_lanes.h"
 #include "protocol/stage_status.h"
 #include "stage/stage_engine.h"
 
@@ -26,6 +27,7 @@ Leader::Leader(Context& context, Overlay& overlay, const Ledger& ledger, Verdict
       run_(context, overlay.membership(), ledger, inboxes.summaries),
       copy_planner_(context, overlay.membership()),
       catch_up_planner_(context),
+      rebalancer_(context),
       start_time_(context.now) {}
 
 // Orders from an old commit, or from a part of the stage, would make replicas discard good work.
@@ -48,9 +50,35 @@ StageSummary Leader::SummarizeHoldings(const StageView& view) const {
   return summary;
 }
 
+// Speeds are sampled once per step, so that their noise causes no traffic.
+std::vector<Capacities> Leader::UpdateCapacities(const StageView& view) {
+  Capacities current;
+  for (const ReplicaView& replica : view.replicas) {
+    if (!view.IsCurrent(replica, view.front_step + 1)) continue;
+    SiteCapacity& capacity = current[replica.presence->site];
+    ++capacity.replica_count;
+    capacity.microbatches_per_second += replica.GetMicrobatchesPerSecond();
+  }
+  const auto has_same_count = [](const auto& left, const auto& right) {
+    return left.first == right.first && left.second.replica_count == right.second.replica_count;
+  };
+  if (std::exchange(capacities_step_, view.front_step) != view.front_step ||
+      !std::equal(current.begin(), current.end(), capacities_.begin(), capacities_.end(),
+                  has_same_count)) {
+    capacities_ = std::move(current);
+  }
+  std::vector<Capacities> all;
+  for (Stage stage; stage < Stage(context_.GetStageCount()); ++stage) {
+    const StageSummary* summary = run_.FindSummary(stage);
+    if (summary == nullptr && stage != context_.options.stage) return {};
+    all.push_back(stage == context_.options.stage ? capacities_ : summary->capacities);
+  }
+  return all;
+}
+
 // Plans exist one step ahead of the work, so that subscriptions are in place when it starts. The
 // plan of the base step remains for replicas that are still receiving its sums.
-void Leader::UpdatePlans(const StageView& view) {
+void Leader::UpdatePlans(const StageView& view, const std::vector<Capacities>& capacities) {
   const Step last_step =
       std::min(context_.GetFinalStep(), view.front_step + 2 + context_.GetTraining().update_delay);
   std::erase_if(plans_, [&](const auto& entry) {
@@ -59,7 +87,16 @@ void Leader::UpdatePlans(const StageView& view) {
   for (Step step = view.base_step + 1; step <= last_step; ++step) {
     plans_.try_emplace(step, context_, step);
   }
-  for (auto& entry : plans_) entry.second.Update(view);
+  const StageSummary* first_stage = run_.FindSummary(Stage(0));
+  for (auto& [step, plan] : plans_) {
+    SiteShares shares = plan.site_shares();
+    if (context_.IsFirstStage() && (!plan.is_imminent() || shares.empty())) {
+      shares = ChooseSiteShares(capacities, context_.GetTraining().microbatches, shares);
+    } else if (first_stage != nullptr && first_stage->site_shares.contains(step)) {
+      shares = first_stage->site_shares.at(step);
+    }
+    plan.Update(view, shares, rebalancer_.GetLeaver());
+  }
 }
 
 void Leader::AddPlanOrders(const StageView& view, const StepPlan& plan, const StepAudit& audit,
@@ -144,6 +181,7 @@ void Leader::PublishOrders(const StageView& view, OrdersByWorker& orders,
     std::erase_if(worker_orders.reductions,
                   [&](const auto& entry) { return entry.first < oldest_needed_total; });
     worker_orders.proposal = proposal;
+    worker_orders.move_to = rebalancer_.FindMove(worker, plans_);
     worker_orders.retention = run_.GetRetentionLimits();
     overlay_.Publish(worker, std::move(worker_orders));
   }
@@ -160,6 +198,10 @@ void Leader::PublishCopyOrders(const StageView& view) {
 
 void Leader::PublishSummary(const StageView& view, StageSummary summary) {
   summary.replaying = run_.IsReplaying();
+  summary.capacities = capacities_;
+  for (const auto& [step, plan] : plans_) {
+    if (context_.IsFirstStage()) summary.site_shares[step] = plan.site_shares();
+  }
   StageSummary detailed = summary;
   for (const auto& [step, plan] : plans_) {
     if (step > view.base_step) detailed.placements[step] = plan.CreatePlacement();
@@ -177,7 +219,9 @@ void Leader::Advance(const std::set<WorkerName>& status_requesters) {
   StageSummary summary = SummarizeHoldings(view);
   run_.Update(summary);
   view.SetBaseStep(run_.GetBaseStep());
-  UpdatePlans(view);
+  const std::vector<Capacities> capacities = UpdateCapacities(view);
+  rebalancer_.Update(view, capacities);
+  UpdatePlans(view, capacities);
 
   Findings findings;
   AuditStates(context_, view, ledger_, findings);

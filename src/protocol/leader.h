@@ -9,6 +9,7 @@
 #include "protocol/catch_up_planner.h"
 #include "protocol/copy_planner.h"
 #include "protocol/run_tracker.h"
+#include "protocol/stage_rebalancer.h"
 #include "protocol/step_plan.h"
 #include "protocol/verdicts.h"
 
@@ -30,7 +31,9 @@ class Leader {
 
   bool IsInformed(const StageView& view);
   StageSummary SummarizeHoldings(const StageView& view) const;
-  void UpdatePlans(const StageView& view);
+  // Returns the capacities of all stages, or none while one is unknown.
+  std::vector<Capacities> UpdateCapacities(const StageView& view);
+  void UpdatePlans(const StageView& view, const std::vector<Capacities>& capacities);
   void AddPlanOrders(const StageView& view, const StepPlan& plan, const StepAudit& audit,
                      OrdersByWorker& orders) const;
   // Returns the stage's part of the commit of `step`, or what it is waiting for.
@@ -52,7 +55,10 @@ class Leader {
   RunTracker run_;
   CopyPlanner copy_planner_;
   CatchUpPlanner catch_up_planner_;
+  StageRebalancer rebalancer_;
   std::map<Step, StepPlan> plans_;
+  Capacities capacities_;
+  Step capacities_step_;
   std::set<WorkerName> copy_targets_;
   Time start_time_;
   bool has_started_ = false;

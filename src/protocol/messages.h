@@ -36,8 +36,9 @@ struct Presence {
   std::vector<WorkerName> neighbors;  // Sorted.
   bool ready = false;                 // It knows what its disk holds, or that the disk has failed.
   std::string disk_error;
+  bool has_data = false;  // It could serve stage 0.
   FARPIPE_MESSAGE(Presence, name, sequence, incarnation, stage, site, address, neighbors, ready,
-                  disk_error)
+                  disk_error, has_data)
 };
 
 struct PresenceUpdate {
@@ -183,12 +184,14 @@ struct StepProgress {
   MicrobatchSet forward_started;
   MicrobatchSet backward_started;
   MicrobatchSet summed;
+  MicrobatchSet inputs;                      // Whose activation from the previous stage it holds.
+  MicrobatchSet gradients;                   // Whose gradient from the next stage it holds.
   std::optional<Microbatch> sample;          // The microbatch that it offers for audit.
   std::map<Microbatch, TaskResult> results;  // Of the sample and of the audits that it ran.
   std::map<Microbatch, int64_t> validation_losses;
   bool has_stopped = false;  // It knows that the stage has its total, and sums nothing more.
-  FARPIPE_MESSAGE(StepProgress, assigned, forward_started, backward_started, summed, sample,
-                  results, validation_losses, has_stopped)
+  FARPIPE_MESSAGE(StepProgress, assigned, forward_started, backward_started, summed, inputs,
+                  gradients, sample, results, validation_losses, has_stopped)
 };
 
 struct Progress {
@@ -266,8 +269,9 @@ struct Orders {
   Step oldest_needed_total;
   std::optional<CommitRecord> proposal;  // Complete; whoever makes it durable announces it.
   RetentionLimits retention;
+  std::optional<Stage> move_to;  // The worker has no work left here, and serves this stage next.
   FARPIPE_MESSAGE(Orders, epoch, base_step, load, tasks, reductions, oldest_needed_total, proposal,
-                  retention)
+                  retention, move_to)
 };
 
 // Asks a worker of any stage to store states of the sender's stage.
@@ -279,6 +283,9 @@ struct CopyOrders {
 };
 
 // Between leaders.
+
+// How many microbatches of a step stay in each site through all stages; empty if none do.
+using SiteShares = std::map<std::string, int>;
 
 struct Placement {
   std::vector<WorkerName> members;
@@ -293,6 +300,14 @@ struct StageReceipt {
   FARPIPE_MESSAGE(StageReceipt, info, validation_loss)
 };
 
+// The current replicas of one stage in one site.
+struct SiteCapacity {
+  int replica_count = 0;
+  float microbatches_per_second = 0;
+  FARPIPE_MESSAGE(SiteCapacity, replica_count, microbatches_per_second)
+};
+using Capacities = std::map<std::string, SiteCapacity>;
+
 struct StageSummary {
   Stage stage;
   Digest epoch;
@@ -302,8 +317,10 @@ struct StageSummary {
   std::set<Step> mirrored_steps;
   std::map<Step, StageReceipt> receipts;
   std::map<Step, Placement> placements;  // Only for the neighbouring stages.
+  Capacities capacities;
+  std::map<Step, SiteShares> site_shares;  // Only from stage 0.
   FARPIPE_MESSAGE(StageSummary, stage, epoch, commit_step, replaying, available_steps,
-                  mirrored_steps, receipts, placements)
+                  mirrored_steps, receipts, placements, capacities, site_shares)
 };
 
 // Status.

@@ -19,7 +19,7 @@ constexpr Duration kMaxLinger = seconds(5);
 // In a stage with many replicas, reports and orders are batched for this long per replica.
 constexpr size_t kMaxUnbatchedReplicas = 8;
 constexpr Duration kReportBatching = milliseconds(3);
-constexpr Duration kOrderBatching = std::chrono::microseconds(500);
+constexpr Duration kOrderBatching = milliseconds(1);
 
 }  // namespace
 
@@ -34,6 +34,7 @@ struct Node::Implementation {
   Time Advance(Time now);
   void AdvanceLeader();
   void AdvanceReplica();
+  void MoveTo(Stage stage);
   void AdvanceStorage();
   void Report();
   void UpdateOutcome();
@@ -51,7 +52,7 @@ struct Node::Implementation {
   ObjectSender sender{context, overlay};
   ObjectReceiver receiver{context, overlay};
   StateFetcher fetcher{context, archive, disk, receiver};
-  Replica replica{context, receiver, fetcher, ledger};
+  std::optional<Replica> replica{std::in_place, context, receiver, fetcher, ledger};
   StatusService status{context, overlay, ledger, verdicts};
   LeaderInboxes leader_inboxes{context, membership};
   Inbox<Orders> orders{context, membership};
@@ -64,6 +65,7 @@ struct Node::Implementation {
   bool is_store_open = false;
   bool needs_reconcile = true;
   bool needs_leader = true;
+  bool needs_progress_report = true;  // Arriving messages alone are not worth one.
   Digest epoch;
   uint64_t membership_version = 0;
   Step commit_step;
@@ -118,7 +120,7 @@ void Node::Implementation::Dispatch(Packet packet, const SharedBytes& payload) {
     if (object->key.kind == ObjectKind::kState) {
       fetcher.OnObject(*object);
     } else {
-      replica.OnObject(*object);
+      replica->OnObject(*object);
     }
   } else if (const auto* ack = std::get_if<ChunkAck>(&message)) {
     return sender.OnAck(packet.source, *ack);
@@ -172,21 +174,22 @@ void Node::Implementation::AdvanceLeader() {
 }
 
 void Node::Implementation::AdvanceReplica() {
-  if (!replica.EnterEpoch()) return;
+  if (!replica->EnterEpoch()) return;
   const Presence* own_leader = membership.FindLeader(context.options.stage);
   const Orders* current = own_leader != nullptr ? orders.Find(own_leader->name) : nullptr;
   if (current != nullptr && current->epoch == context.epoch) {
-    replica.SetOrders(*current);
+    replica->SetOrders(*current);
     archive.SetRetentionLimits(current->retention);
     if (current->proposal) ledger.Propose(*current->proposal);
+    if (current->move_to && replica->IsIdle()) return MoveTo(*current->move_to);
   }
-  for (const ObjectKey& key : sender.TakeRefusedKeys()) replica.Discard(key);
+  for (const ObjectKey& key : sender.TakeRefusedKeys()) replica->Discard(key);
   const std::set<ObjectKey> demand = sender.Serve([&](const ObjectKey& key) {
-    SharedBytes bytes = replica.FindObject(key);
+    SharedBytes bytes = replica->FindObject(key);
     return bytes.empty() && key.digest ? archive.Load(*key.digest) : bytes;
   });
   ObjectSources requests;
-  replica.Advance(demand, archive, requests);
+  replica->Advance(demand, archive, requests);
   copy_orders.ForEach([&](const Presence&, const CopyOrders& copies) {
     for (const StateSource& source : copies.states) {
       if (copies.epoch != context.epoch || archive.IsSaved(source.info)) continue;
@@ -198,6 +201,19 @@ void Node::Implementation::AdvanceReplica() {
   receiver.SetRequests(requests);
   AdvanceStorage();
   Report();
+}
+
+// Its checkpoints stay, and count as copies until retention deletes them.
+void Node::Implementation::MoveTo(Stage stage) {
+  if (stage < Stage(0) || stage >= Stage(context.GetStageCount())) return;
+  if (stage == Stage(0) && context.options.dataset == nullptr) return;
+  context.RecordWarning(fmt::format("moving from stage {} to stage {}, which needs it more",
+                                    context.options.stage, stage));
+  context.options.stage = stage;
+  leader.reset();
+  replica.emplace(context, receiver, fetcher, ledger);
+  receiver.SetRequests({});
+  needs_reconcile = true;
 }
 
 void Node::Implementation::AdvanceStorage() {
@@ -218,10 +234,10 @@ void Node::Implementation::Report() {
     if (!disk.IsHung()) holdings.checkpoints = archive.ListValid(stage);
     if (stage == own_stage) {
       holdings.commit_step = ledger.GetCommitStep();
-      replica.AddHoldings(holdings);
-      if (context.now >= next_report_time) {
+      replica->AddHoldings(holdings);
+      if (context.now >= next_report_time && std::exchange(needs_progress_report, false)) {
         next_report_time = context.now + GetBatching(kReportBatching);
-        overlay.Publish(stage_leader->name, replica.GetProgress());
+        overlay.Publish(stage_leader->name, replica->GetProgress());
       }
     }
     overlay.Publish(stage_leader->name, std::move(holdings));
@@ -272,12 +288,12 @@ Time Node::Implementation::Advance(Time now) {
   }
   if (now >= next_tick_time) {
     next_tick_time = now + kTickInterval;
-    needs_reconcile = needs_leader = true;
+    needs_reconcile = needs_leader = needs_progress_report = true;
     leader_inboxes.DropExpired();
     orders.DropExpired();
     copy_orders.DropExpired();
   }
-  if (std::exchange(context.has_completion, false)) needs_reconcile = true;
+  if (std::exchange(context.has_completion, false)) needs_reconcile = needs_progress_report = true;
 
   Time overlay_time = Time::max();
   // A leader and its own replica answer each other without the network, a bounded number of times.
@@ -293,7 +309,7 @@ Time Node::Implementation::Advance(Time now) {
         std::exchange(membership_version, membership.GetVersion()) != membership.GetVersion();
     if (std::exchange(commit_step, ledger.GetCommitStep()) != ledger.GetCommitStep() ||
         membership_changed) {
-      needs_reconcile = needs_leader = true;
+      needs_reconcile = needs_leader = needs_progress_report = true;
     }
     if (std::exchange(needs_reconcile, false)) {
       if (IsReady()) AdvanceReplica();
@@ -353,7 +369,7 @@ std::vector<CommitRecord> Node::GetCommitsAfter(Step step) const {
 }
 
 const StateInfo* Node::GetNewestStateInfo() const {
-  return implementation_->replica.FindNewestStateInfo();
+  return implementation_->replica->FindNewestStateInfo();
 }
 
 std::optional<NodeOutcome> Node::GetOutcome() const { return implementation_->outcome; }

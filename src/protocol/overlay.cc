@@ -37,7 +37,8 @@ Overlay::Overlay(Context& context)
                   .incarnation = context.options.incarnation,
                   .stage = context.options.stage,
                   .site = context.options.site,
-                  .address = context.options.address} {
+                  .address = context.options.address,
+                  .has_data = context.options.dataset != nullptr} {
   PublishOwnRecord();
   membership_.Recompute(excluded_, context.now);
 }
@@ -126,7 +127,12 @@ void Overlay::SendReachableRecords(const WorkerName& peer) {
 }
 
 void Overlay::SetOwnCondition(bool ready, const std::string& disk_error) {
-  if (own_record_.ready == ready && own_record_.disk_error == disk_error) return;
+  const Stage stage = context_.options.stage;
+  if (std::tie(own_record_.ready, own_record_.disk_error, own_record_.stage) ==
+      std::tie(ready, disk_error, stage)) {
+    return;
+  }
+  own_record_.stage = stage;
   own_record_.ready = ready;
   own_record_.disk_error = disk_error;
   own_record_changed_ = true;

@@ -43,7 +43,7 @@ std::vector<TreeNode> BuildTree(const StepPlan& plan, const std::vector<MemberOr
   };
   std::vector<size_t> members(orders.size());
   std::iota(members.begin(), members.end(), size_t{0});
-  // Standbys become leaves, so that no sum waits for them.
+  // A site's standbys form a tree of their own below its last contributor, so they delay no sum.
   std::stable_sort(members.begin(), members.end(), [&](size_t left, size_t right) {
     if (get_site(left) != get_site(right)) return get_site(left) < get_site(right);
     return !orders[left].reduction.own.empty() && orders[right].reduction.own.empty();
@@ -52,10 +52,17 @@ std::vector<TreeNode> BuildTree(const StepPlan& plan, const std::vector<MemberOr
       members.size() <= kTreeFanIn && get_site(members.front()) == get_site(members.back());
   std::vector<TreeNode> nodes;
   size_t site_root = 0;
+  size_t heap_root = 0;
   for (size_t index = 0; index < members.size(); ++index) {
     TreeNode node{.member = members[index], .subtree = orders[members[index]].reduction.own};
-    if (get_site(node.member) != get_site(members[site_root])) site_root = index;
-    if (index != site_root) node.feeder = site_root + (index - site_root - 1) / kTreeFanIn;
+    if (get_site(node.member) != get_site(members[site_root])) {
+      site_root = heap_root = index;
+    } else if (!is_flat && index > 0 && node.subtree.empty() && !nodes.back().subtree.empty()) {
+      heap_root = index;
+      node.feeder = index - 1;
+    } else if (index != heap_root) {
+      node.feeder = heap_root + (index - heap_root - 1) / kTreeFanIn;
+    }
     if (!is_flat) node.parent = node.feeder;
     nodes.push_back(std::move(node));
   }
@@ -63,6 +70,30 @@ std::vector<TreeNode> BuildTree(const StepPlan& plan, const std::vector<MemberOr
     if (node->parent) nodes[*node->parent].subtree.InsertAll(node->subtree);
   }
   return nodes;
+}
+
+// A microbatch that has moved gets its messages from a replica in the same site that has them, so
+// that they cross the boundary only once.
+void RedirectToLocalCopies(const StepPlan& plan, std::vector<MemberOrders>& orders) {
+  for (const ReplicaView* holder : plan.members()) {
+    const StepProgress* progress = holder->FindProgress(plan.step());
+    if (progress == nullptr) continue;
+    const auto redirect = [&](const MicrobatchSet& held, WorkerName Route::*source) {
+      for (const Microbatch microbatch : held.ListMembers()) {
+        if (static_cast<size_t>(microbatch.value()) >= plan.owners().size()) return;
+        const int owner = plan.owners()[microbatch.value()];
+        const ReplicaView* replica = plan.members()[owner];
+        if (replica == holder || replica->presence->site != holder->presence->site) continue;
+        std::vector<Route>& routes = orders[owner].tasks.routes;
+        const auto route = std::find_if(routes.begin(), routes.end(), [&](const Route& candidate) {
+          return candidate.microbatch == microbatch;
+        });
+        (*route).*source = holder->GetName();
+      }
+    };
+    redirect(progress->inputs, &Route::upstream);
+    redirect(progress->gradients, &Route::downstream);
+  }
 }
 
 void AddRoutes(const Context& context, const StageView& view, const StepPlan& plan,
@@ -93,6 +124,7 @@ std::vector<MemberOrders> CreateMemberOrders(const Context& context, const Membe
   std::vector<MemberOrders> orders(plan.members().size());
   if (orders.empty()) return orders;
   AddRoutes(context, view, plan, neighbors, orders);
+  RedirectToLocalCopies(plan, orders);
   const std::vector<TreeNode> nodes = BuildTree(plan, orders);
   const auto get_presence = [&](const TreeNode& node) -> const Presence& {
     return *plan.members()[node.member]->presence;

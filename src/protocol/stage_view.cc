@@ -7,6 +7,17 @@
 namespace farpipe {
 namespace {
 
+constexpr TaskCosts kDefaultCosts{1000, 1000, 1000};
+// Bounds the estimates, whatever a report says.
+constexpr int64_t kMaxTaskUs = int64_t{1} << 36;
+
+std::optional<TaskCosts> FindMeasuredCosts(const ReplicaView& replica) {
+  if (replica.progress == nullptr || replica.progress->costs == TaskCosts()) return std::nullopt;
+  const auto clamp = [](int64_t value) { return std::clamp<int64_t>(value, 1, kMaxTaskUs); };
+  const TaskCosts& costs = replica.progress->costs;
+  return {{clamp(costs.forward_us), clamp(costs.backward_us), clamp(costs.weight_gradient_us)}};
+}
+
 // A pseudo-random order of the sources for `target`, so that targets spread over the sources.
 uint64_t GetAffinity(const Presence& source, const Presence& target) {
   return RandomStream{source.incarnation, target.incarnation}.GetBits(0);
@@ -93,6 +104,19 @@ StageView::StageView(const Context& context, const Membership& membership, const
     replicas_by_name_[replica.GetName()] = &replica;
     for (const auto& entry : replica.holdings->totals) totals[entry.first].push_back(&replica);
   }
+  EstimateCosts();
+}
+
+void StageView::EstimateCosts() {
+  std::vector<TaskCosts> measured;
+  for (const ReplicaView& replica : replicas) {
+    if (const auto costs = FindMeasuredCosts(replica)) measured.push_back(*costs);
+  }
+  std::sort(measured.begin(), measured.end(), [](const TaskCosts& left, const TaskCosts& right) {
+    return left.GetTotal() < right.GetTotal();
+  });
+  const TaskCosts median = measured.empty() ? kDefaultCosts : measured[measured.size() / 2];
+  for (ReplicaView& replica : replicas) replica.costs = FindMeasuredCosts(replica).value_or(median);
 }
 
 void StageView::SetBaseStep(Step step) {

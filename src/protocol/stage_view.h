@@ -13,8 +13,10 @@ struct ReplicaView {
   const Presence* presence = nullptr;
   const Holdings* holdings = nullptr;
   const Progress* progress = nullptr;  // May be null.
+  TaskCosts costs;                     // The stage's median until it has been measured.
 
   const WorkerName& GetName() const { return presence->name; }
+  float GetMicrobatchesPerSecond() const { return 1e6F / static_cast<float>(costs.GetTotal()); }
   // Returns its newest state, if its states begin at or before `base_step`.
   std::optional<Step> GetUsableStep(Step base_step) const;
   const StepProgress* FindProgress(Step step) const;
@@ -61,6 +63,8 @@ struct StageView {
   std::map<Step, std::vector<StateView>> disputes;
 
  private:
+  void EstimateCosts();
+
   std::map<WorkerName, const ReplicaView*> replicas_by_name_;
 };
 

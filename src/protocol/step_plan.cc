@@ -1,25 +1,13 @@
 #include "protocol/step_plan.h"
 
 #include "base/random.h"
+#include "protocol/site_lanes.h"
 
 namespace farpipe {
 namespace {
 
-constexpr TaskCosts kDefaultCosts{1000, 1000, 1000};
-// Bounds the estimates, whatever a report says.
-constexpr int64_t kMaxTaskUs = int64_t{1} << 36;
 constexpr Duration kMinTreeWait = seconds(2);
 constexpr Duration kMaxTreeWait = seconds(120);
-
-TaskCosts ClampCosts(const TaskCosts& costs) {
-  const auto clamp = [](int64_t value) { return std::clamp<int64_t>(value, 1, kMaxTaskUs); };
-  return {clamp(costs.forward_us), clamp(costs.backward_us), clamp(costs.weight_gradient_us)};
-}
-
-std::optional<TaskCosts> FindMeasuredCosts(const ReplicaView& replica) {
-  if (replica.progress == nullptr || replica.progress->costs == TaskCosts()) return std::nullopt;
-  return ClampCosts(replica.progress->costs);
-}
 
 }  // namespace
 
@@ -57,21 +45,11 @@ bool StepPlan::UpdateMembers(const StageView& view) {
 }
 
 std::vector<ReplicaLoad> StepPlan::EstimateLoads(const StageView& view) const {
-  // A replica that has not been measured is taken to be as fast as the median.
-  std::vector<TaskCosts> measured;
-  for (const ReplicaView* member : members_) {
-    if (const auto costs = FindMeasuredCosts(*member)) measured.push_back(*costs);
-  }
-  std::sort(measured.begin(), measured.end(), [](const TaskCosts& left, const TaskCosts& right) {
-    return left.GetTotal() < right.GetTotal();
-  });
-  const TaskCosts default_costs = measured.empty() ? kDefaultCosts : measured[measured.size() / 2];
   const Step oldest_parent = step_ - 1 - context_.GetTraining().update_delay;
 
   std::vector<ReplicaLoad> loads;
   for (const ReplicaView* member : members_) {
-    ReplicaLoad load{FindMeasuredCosts(*member).value_or(default_costs), 0,
-                     member->FindProgress(step_)};
+    ReplicaLoad load{member->costs, 0, member->FindProgress(step_)};
     // The longer a replica has been late for the step, the longer it is expected to remain so.
     if (open_time_ && member->GetUsableStep(view.base_step) < oldest_parent) {
       load.delay_us = (context_.now - *open_time_).count();
@@ -107,30 +85,56 @@ void StepPlan::AdoptReportedWork(const std::vector<ReplicaLoad>& loads) {
   }
 }
 
+std::vector<Lane> StepPlan::CreateLanes(const WorkerName& leaver, LaneUse use) const {
+  std::vector<const Presence*> candidates;
+  for (const ReplicaView* member : members_) {
+    const bool is_leaving = member->GetName() == leaver && members_.size() > 1;
+    candidates.push_back(is_leaving ? nullptr : member->presence);
+  }
+  if (use == LaneUse::kRebalancing) return GroupForRebalancing(candidates, site_shares_);
+  return SplitIntoLanes(candidates, site_shares_, static_cast<int>(owners_.size()));
+}
+
+void StepPlan::AssignLanes(const std::vector<ReplicaLoad>& loads, const WorkerName& leaver,
+                           Owners& owners) const {
+  if (!ContainsValue(owners, kNoOwner)) return;
+  for (const Lane& lane : CreateLanes(leaver, LaneUse::kDealing))
+    AssignOrphans(loads, lane, owners);
+}
+
+// Until the step starts, the microbatches are dealt anew when the conditions change, and once more
+// with the latest speeds just before it does.
 void StepPlan::Balance(const StageView& view, const std::vector<ReplicaLoad>& loads,
-                       bool members_changed) {
+                       const WorkerName& leaver, bool must_deal) {
   const bool has_started = std::any_of(loads.begin(), loads.end(), [](const ReplicaLoad& load) {
     return load.progress != nullptr &&
            !(load.progress->forward_started.empty() && load.progress->summed.empty());
   });
-  if (!has_started && (members_changed || !open_time_)) {
-    const Owners dealt = DealMicrobatches(loads, static_cast<int>(owners_.size()));
-    if (ContainsValue(owners_, kNoOwner) || members_changed ||
+  const bool was_imminent = is_imminent_;
+  is_imminent_ = open_time_ || view.IsFinished(step_ - 1 - context_.GetTraining().update_delay);
+  if (!has_started && (must_deal || is_imminent_ != was_imminent)) {
+    Owners dealt(owners_.size(), kNoOwner);
+    AssignLanes(loads, leaver, dealt);
+    if (must_deal ||
         IsSignificantGain(EstimateFinishUs(loads, owners_), EstimateFinishUs(loads, dealt))) {
       owners_ = dealt;
     }
     return;
   }
   AdoptReportedWork(loads);
-  AssignOrphans(loads, owners_);
-  if (context_.options.settings.routing == "dynamic" && step_ > view.base_step) {
-    RebalanceOwners(loads, owners_);
+  AssignLanes(loads, leaver, owners_);
+  if (context_.options.settings.routing == "dynamic" && has_started && step_ > view.base_step) {
+    for (const Lane& lane : CreateLanes(leaver, LaneUse::kRebalancing)) {
+      RebalanceOwners(loads, lane.replicas, owners_);
+    }
   }
 }
 
-void StepPlan::Update(const StageView& view) {
+void StepPlan::Update(const StageView& view, const SiteShares& site_shares,
+                      const WorkerName& leaver) {
   const Owners previous_owners = owners_;
   const bool members_changed = UpdateMembers(view);
+  const bool shares_changed = std::exchange(site_shares_, site_shares) != site_shares;
   duplicates_.assign(members_.size(), {});
   if (!members_.empty()) {
     if (!open_time_ && view.front_step >= step_ - 1 - context_.GetTraining().update_delay) {
@@ -138,10 +142,10 @@ void StepPlan::Update(const StageView& view) {
     }
     const std::vector<ReplicaLoad> loads = EstimateLoads(view);
     if (!view.IsFinished(step_)) {
-      Balance(view, loads, members_changed);
+      Balance(view, loads, leaver, members_changed || shares_changed);
     } else if (ContainsValue(owners_, kNoOwner)) {
       AdoptReportedWork(loads);
-      AssignOrphans(loads, owners_);
+      AssignLanes(loads, leaver, owners_);
     }
   }
   if (members_changed || owners_ != previous_owners) ++version_;
@@ -156,6 +160,12 @@ void StepPlan::Update(const StageView& view) {
 
 bool StepPlan::UsesTree(const StageView& view) const {
   return !tree_deadline_ || (HasOwnTotal(view) && context_.now < *tree_deadline_);
+}
+
+bool StepPlan::HasWork(const WorkerName& worker) const {
+  return std::any_of(owners_.begin(), owners_.end(), [&](int owner) {
+    return owner != kNoOwner && identities_[owner].first == worker;
+  });
 }
 
 bool StepPlan::HasOwnTotal(const StageView& view) const {

@@ -15,8 +15,9 @@ class StepPlan {
  public:
   StepPlan(const Context& context, Step step);
 
-  // Replaces lost members and, until the stage has its total, admits and rebalances.
-  void Update(const StageView& view);
+  // Replaces lost members and, until the stage has its total, admits and rebalances. The
+  // worker `leaver`, if any, is moving to another stage and gets no further microbatches.
+  void Update(const StageView& view, const SiteShares& site_shares, const WorkerName& leaver);
 
   Step step() const { return step_; }
   // The current replicas, sorted by site and name; some may own nothing. Valid with the view.
@@ -27,6 +28,11 @@ class StepPlan {
   // The microbatches that a member has summed although their owner has too.
   const MicrobatchSet& GetDuplicates(size_t member) const { return duplicates_.at(member); }
 
+  const SiteShares& site_shares() const { return site_shares_; }
+  // Whether the step is about to start, or has.
+  bool is_imminent() const { return is_imminent_; }
+  bool HasWork(const WorkerName& worker) const;
+
   // Whether a total exists that was summed under this very plan, so its tree can still finish.
   bool HasOwnTotal(const StageView& view) const;
   // Whether replicas without the total should still wait for the tree. A total can also be made of
@@ -36,12 +42,17 @@ class StepPlan {
 
  private:
   using Identity = std::pair<WorkerName, uint64_t>;  // With the incarnation.
+  enum class LaneUse : uint8_t { kDealing, kRebalancing };
 
   // Returns whether the members changed. The microbatches of a lost member have no owner.
   bool UpdateMembers(const StageView& view);
   std::vector<ReplicaLoad> EstimateLoads(const StageView& view) const;
   void AdoptReportedWork(const std::vector<ReplicaLoad>& loads);
-  void Balance(const StageView& view, const std::vector<ReplicaLoad>& loads, bool members_changed);
+  std::vector<Lane> CreateLanes(const WorkerName& leaver, LaneUse use) const;
+  void AssignLanes(const std::vector<ReplicaLoad>& loads, const WorkerName& leaver,
+                   Owners& owners) const;
+  void Balance(const StageView& view, const std::vector<ReplicaLoad>& loads,
+               const WorkerName& leaver, bool must_deal);
 
   const Context& context_;
   Step step_;
@@ -50,6 +61,8 @@ class StepPlan {
   Owners owners_;
   std::vector<MicrobatchSet> duplicates_;
   uint64_t version_;
+  SiteShares site_shares_;
+  bool is_imminent_ = false;
   std::optional<Time> open_time_;      // When the first replica could start the step.
   std::optional<Time> tree_deadline_;  // Set while the step is finished.
 };

@@ -104,7 +104,8 @@ SharedBytes StepTasks::FindObject(const ObjectKey& key) {
 void StepTasks::Discard(const ObjectKey& key) {
   const bool is_produced_here =
       (key.kind == ObjectKind::kActivation) == (key.stage == context_.GetOutputBoundary());
-  if (!is_produced_here || FindObject(key).empty()) return;
+  // An input that this replica has decoded itself is sound, and an auditor will ask for it again.
+  if (FindObject(key).empty() || (!is_produced_here && sample_ == key.microbatch)) return;
   GetMessage(key) = {};
   work_.at(key.microbatch).activations.reset();
 }
@@ -278,6 +279,8 @@ StepProgress StepTasks::GetProgress() const {
     progress.forward_started.Insert(*last_started_);
   }
   for (const auto& [microbatch, work] : work_) {
+    if (!work.input.empty()) progress.inputs.Insert(microbatch);
+    if (!work.output_gradient.empty()) progress.gradients.Insert(microbatch);
     if (work.activations == nullptr) continue;
     progress.forward_started.Insert(microbatch);
     if (work.backward_done) progress.backward_started.Insert(microbatch);

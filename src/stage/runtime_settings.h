@@ -25,6 +25,9 @@ struct RuntimeSettings {
   // "dynamic" moves queued microbatches between replicas during a step; "planned" keeps the routes
   // that were planned before the step, unless a replica is lost.
   std::string routing = "dynamic";
+  // How long a stage must have a single replica, or be the bottleneck, before a worker of a stage
+  // with capacity to spare moves to it. 0 keeps every worker in its stage.
+  int rebalance_delay_ms = 60000;
   int socket_buffer_bytes = 0;  // 0 leaves the size to the kernel.
   int event_log_mib = 64;       // Disk space of each worker's event log.
 

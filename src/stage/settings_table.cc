@@ -91,6 +91,7 @@ std::vector<Setting> ListSettings(Config& config) {
           {"runtime.replay_delay_ms", &runtime.replay_delay_ms},
           {"runtime.audit_every", &runtime.audit_every},
           {.name = "runtime.routing", .field = &runtime.routing, .choices = {"dynamic", "planned"}},
+          {"runtime.rebalance_delay_ms", &runtime.rebalance_delay_ms},
           {"runtime.socket_buffer_bytes", &runtime.socket_buffer_bytes},
           {"runtime.event_log_mib", &runtime.event_log_mib, 1},
       });

@@ -50,6 +50,14 @@ TEST(MicrobatchSetTest, EqualSetsCompareEqualAfterErase) {
   EXPECT_FALSE(set.Contains(Microbatch(8)));
 }
 
+TEST(MicrobatchSetTest, EncodesASparseSetByItsGaps) {
+  MicrobatchSet set;
+  for (const int index : {0, 1, 256, 511, 4000}) set.Insert(Microbatch(index));
+  EXPECT_LT(set.Encode().size(), 24);
+  EXPECT_EQ(MicrobatchSet::Decode(set.Encode()), set);
+  EXPECT_THROW(MicrobatchSet::Decode(Bytes{0, 1, 0}), Error);
+}
+
 TEST(DigestTest, RoundTripsHexadecimal) {
   const Digest digest = ComputeDigest(AsBytes("farpipe"));
   EXPECT_EQ(Digest::ParseHex(digest.ToHex()), digest);
