@@ -52,13 +52,17 @@ void Session::CheckLiveness(Duration elapsed) {
     }
   }
   const auto [shorter, longer] = std::minmax(control_.time_since_input, bulk_.time_since_input);
-  if (shorter >= control_.timeout &&
-      shorter >= kMinTimeoutRoundTrips * std::max(control_.connection->GetRoundTripTime(),
-                                                  bulk_.connection->GetRoundTripTime())) {
+  if (shorter >= control_.timeout && shorter >= GetTimeout()) {
     Close(fmt::format("no input for {} ms", shorter.count() / 1000));
   } else if (longer >= bulk_.timeout) {
     Close(fmt::format("no input on one of two connections for {} ms", longer.count() / 1000));
   }
+}
+
+Duration Session::GetTimeout() const {
+  const Duration round_trip_time =
+      std::max(control_.connection->GetRoundTripTime(), bulk_.connection->GetRoundTripTime());
+  return std::max(control_.timeout, kMinTimeoutRoundTrips * round_trip_time);
 }
 
 void Session::Finish() {

@@ -32,6 +32,8 @@ class Session : public std::enable_shared_from_this<Session> {
   // Sends heartbeats, and closes the session if the peer is silent. `elapsed` is the time since the
   // last call, without the time in which this process did not run.
   void CheckLiveness(Duration elapsed);
+  // How long the peer may be silent.
+  Duration GetTimeout() const;
   // Sends the queued control frames and then end of file, to which the peer responds by closing.
   void Finish();
   void Close(const std::string& reason);

@@ -14,7 +14,7 @@ using asio::ip::tcp;
 // Beyond this the oldest is closed, so clients without the secret cannot lock others out.
 constexpr size_t kMaxUnauthenticatedConnections = 1024;
 constexpr Duration kRetryInterval = std::chrono::milliseconds(100);
-// The session of a dead process closes within one peer timeout; one that outlasts this many belongs
+// The session of a dead process closes within its timeout; one that outlasts this many belongs
 // to a live process.
 constexpr int kNameReleaseTimeoutFactor = 2;
 
@@ -199,7 +199,9 @@ Task<Verdict> Transport::WaitForNameRelease(const WorkerName& name, const Peer& 
     const Peer* holder = FindOpenPeer(name);
     return holder == nullptr || holder->incarnation == candidate.incarnation;
   };
-  if (co_await WaitUntil(is_released, kNameReleaseTimeoutFactor * options_.peer_timeout)) {
+  if (is_released()) co_return Verdict::kAccepted;
+  const Duration timeout = kNameReleaseTimeoutFactor * FindOpenPeer(name)->session->GetTimeout();
+  if (co_await WaitUntil(is_released, timeout)) {
     co_return Verdict::kAccepted;
   }
   co_return FindOpenPeer(name)->start_time < candidate.start_time ? Verdict::kNameHeldByOlderWorker

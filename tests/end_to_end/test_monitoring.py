@@ -69,7 +69,7 @@ def test_page_follows_a_run_through_a_stall_to_its_end(run, browser):
 
     os.kill(run.read_pid("s1a"), 9)
     wait_until(lambda: read_texts(browser, "#phase") == ["stalled"]
-               and read_texts(browser, ".worker.unreachable b") == ["s1a"], "the page shows a stall")
+               and read_texts(browser, ".worker.unreachable b") == ["s1a"], "it shows a stall")
     assert "stage 1" in read_texts(browser, "#waiting-for")[0]
     assert [entry for entry in browser.get_log("browser") if entry["source"] != "network"] == []
 
@@ -117,7 +117,7 @@ def test_launch_and_worker_serve_prometheus_metrics(run):
         assert fetch_page(address, "/status.json", {"Host": "rebound.example"})[0] == 403
 
 
-@pytest.mark.skipif(not PEER_PYTHON, reason="FARPIPE_PEER_PYTHON does not name TensorBoard's Python")
+@pytest.mark.skipif(not PEER_PYTHON, reason="TensorBoard needs FARPIPE_PEER_PYTHON")
 def test_tensorboard_reads_every_step_of_a_resumed_run(run):
     run.configure(create_workers([1, 1, 1]), {"training.steps": 140})  # Past one varint byte.
     launch = run.start_launch()

@@ -1,6 +1,7 @@
 """Workers that are started by hand, as on separate machines."""
 
 import json
+import os
 import signal
 import socket
 
@@ -124,6 +125,19 @@ def test_terminated_worker_refuses_another_run_and_rejoins_its_own(run, cluster)
         (directory / name).write_bytes(b"\0" * 20)
     cluster.start_worker(1)
     wait_until(lambda: len(cluster.read_commits(1)) > commit_count + 5, "the run continues")
+
+
+def test_worker_with_a_hung_disk_answers_and_exits(run, cluster):
+    run.configure(create_workers([1, 1, 1]))
+    directory = run.get_worker_directory("s0")
+    directory.mkdir(parents=True)
+    for name in ["metadata", "events.jsonl"]:
+        os.mkfifo(directory / name)  # Opening it blocks.
+    workers = [cluster.start_worker(stage, "--set", "runtime.disk_timeout_ms=200")
+               for stage in range(3)]
+    wait_until(lambda: "disk" in cluster.run_client("status", 0).stdout, "the disk is reported")
+    workers[0].send_signal(signal.SIGINT)
+    assert workers[0].wait(TIMEOUT_SECONDS) == -signal.SIGINT
 
 
 @pytest.mark.parametrize("option, value, expected_text", [
