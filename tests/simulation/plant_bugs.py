@@ -49,14 +49,15 @@ def run_simulator(seed_count):
 
 
 def run_with_bug(edits, seed_count):
+    originals = {path: (COPY / path).read_text() for path, _, _ in edits}
     for path, correct_text, wrong_text in edits:
         source = (COPY / path).read_text()
         if source.count(correct_text) != 1:
             sys.exit(f"expected exactly one {correct_text!r} in {path}")
         (COPY / path).write_text(source.replace(correct_text, wrong_text))
     result = run_simulator(seed_count)
-    for path, _, _ in edits:
-        shutil.copyfile(ROOT / path, COPY / path)
+    for path, source in originals.items():
+        (COPY / path).write_text(source)
     return result
 
 
