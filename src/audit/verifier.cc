@@ -7,6 +7,7 @@
 #include "kernels/thread_pool.h"
 #include "store/event_log.h"
 #include "store/files.h"
+#include "store/state_directories.h"
 #include "store/store_reader.h"
 #include "store/stored_record.h"
 
@@ -14,24 +15,6 @@ namespace farpipe {
 namespace {
 
 using Path = std::filesystem::path;
-
-// Returns `directory` if it is a state directory, and otherwise those of its workers.
-std::vector<Path> FindStateDirectories(FileSystem& file_system, const Path& directory) {
-  std::vector<Path> candidates = {directory};
-  for (const std::string& name : file_system.ListDirectory(directory / "workers")) {
-    candidates.push_back(directory / "workers" / name);
-  }
-  std::erase_if(candidates, [&](const Path& path) {
-    const StoreReader reader(file_system, path);
-    return !file_system.Exists(reader.GetMetadataPath()) &&
-           !file_system.Exists(reader.GetCommitDirectory());
-  });
-  if (candidates.empty()) {
-    throw Error("{} is neither a worker's state directory nor the output directory of `launch`",
-                directory.string());
-  }
-  return candidates;
-}
 
 // In a run in progress, each kind of evidence is written after the kind that confirms it. So it is
 // read in the opposite order: reports, events, commit logs, checkpoints.
@@ -222,7 +205,12 @@ VerificationReport VerifyRun(FileSystem& file_system, const std::vector<Path>& d
   Verifier verifier(file_system);
   std::vector<Path> workers;
   for (const Path& directory : directories) {
-    for (const Path& worker : FindStateDirectories(file_system, directory)) {
+    const std::vector<Path> state_directories = ListStateDirectories(file_system, directory);
+    if (state_directories.empty()) {
+      throw Error("{} is neither the output directory of a run nor a worker's state directory",
+                  directory.string());
+    }
+    for (const Path& worker : state_directories) {
       has_all_workers |= worker != directory;
       if (std::count(workers.begin(), workers.end(), worker) == 0) workers.push_back(worker);
     }

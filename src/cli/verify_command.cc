@@ -59,7 +59,7 @@ void AddVerifyCommand(CLI::App& app) {
       "Examples:\n  farpipe verify runs/fenmark\n  farpipe verify copies/s0a copies/s1a");
   command
       ->add_option("DIR", options->directories,
-                   "The output directory of `launch`, or workers' state directories")
+                   "The output directory of a run, or workers' state directories")
       ->required()
       ->check(CLI::ExistingDirectory);
   command->add_flag("--all-workers", options->has_all_workers,

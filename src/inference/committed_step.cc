@@ -10,7 +10,7 @@
 #include "kernels/thread_pool.h"
 #include "monitor/run_locator.h"
 #include "stage/stage_state.h"
-#include "trainer/trainer.h"
+#include "store/state_directories.h"
 
 namespace farpipe {
 namespace {
@@ -111,15 +111,10 @@ class Catalog {
 }  // namespace
 
 std::vector<CheckpointSource> ListDirectorySources(const std::filesystem::path& directory) {
-  std::vector<std::filesystem::path> candidates = {directory,
-                                                   directory / kTrainerStateDirectoryName};
-  for (const std::string& name : GetPosixFileSystem().ListDirectory(directory / "workers")) {
-    candidates.push_back(directory / "workers" / name);
-  }
   std::vector<CheckpointSource> sources;
-  for (const std::filesystem::path& candidate : candidates) {
+  for (const std::filesystem::path& candidate :
+       ListStateDirectories(GetPosixFileSystem(), directory)) {
     const StoreReader reader(GetPosixFileSystem(), candidate);
-    if (!std::filesystem::is_directory(reader.GetCheckpointDirectory())) continue;
     sources.push_back({candidate, [reader](const CheckpointQuery& query) {
                          return AnswerCheckpointQuery(reader, query);
                        }});

@@ -99,7 +99,7 @@ class PosixFileSystem final : public FileSystem {
  public:
   bool Exists(const Path& path) override {
     const int result = access(path.c_str(), F_OK);
-    if (result < 0 && errno == ENOENT) return false;
+    if (result < 0 && (errno == ENOENT || errno == ENOTDIR)) return false;
     return CheckResult(result, "access", path) == 0;
   }
 

@@ -3,11 +3,9 @@
 #include <filesystem>
 
 #include "stage/config.h"
+#include "store/state_directories.h"
 
 namespace farpipe {
-
-// The subdirectory of `train`'s output directory that holds every stage's checkpoints.
-inline constexpr const char* kTrainerStateDirectoryName = "state";
 
 // `farpipe train`: runs or resumes the whole run in this process, and commits every step to
 // `output_directory`. An error in the configuration, the data, the run's identity or the free space

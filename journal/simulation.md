@@ -1,0 +1,49 @@
+# The simulator: design, and the bugs that it found
+
+## Choices
+
+- **Real code on a minimal model**, not a model of the protocol. A stand-in for the stage would have been faster, but the oracle would
+  then compare nothing: with the real engine, any lost, repeated or misdecoded microbatch changes a digest. The arithmetic turned out to
+  be a tenth of a seed's time; the protocol's reconciliation is 80%, with a flat profile. mimalloc took a seed from about 170 to 135 ms of
+  CPU time on a loaded machine.
+- **The checker reads the disks**, not the workers' claims. After every disk job it asks the fake file system what would survive a
+  power loss. A missing fsync is therefore found at the first receipt, without waiting for a power loss at the right moment.
+- **A crash inside a disk job** needs no scheduling: when a process dies with a job pending, the job runs up to a random operation.
+- **Each seed uses a random subset of the 20 fault kinds.** With all kinds always on, long sequences of one kind would be rare.
+- **Faults follow progress**, not the clock. Steps take 10 ms to several seconds depending on the seed, so fixed times would mostly
+  miss the run.
+- **Wrong bits** come from giving one worker another definition under the run's ID. Rejected: another rounding mode (with so small a
+  model, many tasks still round to the same bits, and a sampling audit promises nothing for a worker that is only sometimes wrong), and
+  wrapping a kernel at link time (tied to a mangled name). First attempt's mistake: a state embeds its definition's text, so a learning
+  rate of another length shifted every tensor.
+
+## Bugs in the protocol
+
+The protocol passed 63 of its first 64 seeds, and no seed has made a correct cluster commit a wrong digest. That is the design's doing:
+objects are named by their content, so scheduling mistakes cost progress and not results. All of these were stalls or needless stops.
+
+| first seen within | symptom | cause | fix |
+| --- | --- | --- | --- |
+| 1,000 seeds | A replica repeats one forward and backward task forever | While a job ran, the duty to subtract a duplicate was left out, which released its activations. Only with tasks longer than the 100 ms tick, as all real ones are | The duty stays; only restarting the sum waits for the job |
+| 1,000 | The run stops with "no majority" although a stage has four replicas | The dispute timer ran while the third audit was computing | The timer runs only when no further result is expected |
+| 3,000 | A restarted worker is unreachable for some | They held its previous record, with a higher sequence number, and corrected it only for a direct neighbour | The obsolete record is sent back over any path, so that its owner supersedes it |
+| 6,000 | One site never gets a step's total; an audit waits forever | Sums are named by their sets, so a total can be completed from an earlier plan's sums and pass for the current plan's. The leader then waited for members that had been told to stop | The wait for the tree is limited, and a replica reports that it has stopped |
+| 24,000 | No replay although a state is unreadable | A hung disk still reported its checkpoints | It reports none |
+| 24,000 | Catch-up never ends on a slow link | Congestion collapse: a chunk took longer than the donor timeout, and each new donor sent the whole state over the same link | A donor says on the control connection that chunks are in flight, which counts as progress |
+
+The last two appeared only after the simulator was made stricter, when the first version had become green: progress is owed by workers
+with failed disks too, and a tenth of the runs have states of several frames.
+
+## Mistakes in the checks
+
+- "A current replica in a second site" first meant one that holds the parent state on disk. A replica that is far behind can hold it
+  as a mere copy. It now means one that computed the parent state early enough for its leader to know.
+- A faulty worker was started after the first commit, which in a fast seed came before the sites had met. It was its stage's only known
+  replica, and was trusted. This is a limit of the product too, and docs/guarantees.md states it.
+
+## Fuzzing
+
+- A checkpoint header with a valid checksum and undecodable content was classed as an I/O error, so it was reported at every start and
+  never removed.
+- A receipt filed under the wrong stage violated an invariant in the receiver. Messages are now range-checked by one visitor over
+  their fields, and the simulator fails if a correct worker's message is ever refused.

@@ -1,0 +1,21 @@
+#include "store/state_directories.h"
+
+#include "store/store_reader.h"
+
+namespace farpipe {
+
+std::vector<std::filesystem::path> ListStateDirectories(FileSystem& file_system,
+                                                        const std::filesystem::path& directory) {
+  std::vector<std::filesystem::path> paths = {directory, directory / kTrainerStateDirectoryName};
+  for (const std::string& name : file_system.ListDirectory(directory / "workers")) {
+    paths.push_back(directory / "workers" / name);
+  }
+  std::erase_if(paths, [&](const std::filesystem::path& path) {
+    const StoreReader reader(file_system, path);
+    return !file_system.Exists(reader.GetCommitDirectory()) &&
+           !file_system.Exists(reader.GetCheckpointDirectory());
+  });
+  return paths;
+}
+
+}  // namespace farpipe
