@@ -1,0 +1,49 @@
+# Fused causal attention
+
+## Problem
+
+At 2,048 tokens and hidden size 512, attention is 34% of a block's required FLOPs (38% with the
+backward pass's recomputed scores). With head size 64, a vector of 16 scores costs only 32 cycles of
+matrix products in the forward pass, so every softmax instruction shows. The bits must not depend on
+the vector length.
+
+## Design
+
+- **One query per lane.** Scores are computed transposed. Sums over keys then run down a lane, in
+  key order: no horizontal reduction, and the same order on every instruction set.
+- **Softmax in registers.** The score tile is 4 keys by 64 queries. Its 16 accumulators still cover
+  VDPBF16PS's latency, and leave 16 registers for the exponential. In a profile, the score tile with
+  its softmax costs 1.17 times the plain product of the same size forward, and 1.04 times backward.
+- **No running maximum.** fp32 and bf16 share an exponent range that holds e^score for any usual
+  score. The forward pass takes 2^score directly and checks afterwards that each query's sum lies in
+  [2^-80, 2^100], which is roughly a largest score between -55 and +69. If not, the block of 64
+  queries is recomputed with the exact maximum subtracted in those lanes only, so a query's bits never
+  depend on later tokens. The usual online softmax was not built.
+- **A cubic for 2^x,** with a relative error of 1e-4. The weights are rounded to bf16 (4e-3) anyway.
+  The loss and SwiGLU use a quintic.
+- **One task per head,** with dQ, dK and dV all accumulated in that task, so that threads never
+  split a sum. The price: attention uses at most heads x sequences threads.
+
+## Measurements
+
+One block's three passes, by the method in `gemm-microkernel.md`.
+
+| variant | time |
+| --- | --- |
+| every query takes the recomputation path | +26% (forward +83%) |
+| quintic 2^x in attention | +0.7% |
+| unroll the score tile's loop by 4 (kept) | -0.6%, within noise |
+| larger blocks: 256 keys forward, groups of 512 backward | +0.3% |
+| smaller blocks: 64 keys forward, groups of 128 backward | +0.5% |
+| no groups of keys in the backward pass (kept) | -0.2%; -1% at 1.3B |
+
+The first row is the risk of dropping the maximum, since Muon without weight decay lets scores grow.
+An instrumented 2,000-step run (8 layers, hidden size 128, head size 64, sequence 256, Muon at 0.02,
+no weight decay) recomputed at most 0.01% of the query blocks in any window of 40,000. It was not
+measured at full width or over longer runs; a run that does get there is slower, not wrong.
+
+Wrong guess: a head's operands and gradients take 3 MB, three times L2, so the first backward pass
+kept groups of 256 keys resident while the queries streamed past. It gained nothing: a 64 by 64
+block reads 56 KB in 20,000 cycles, which L3 delivers. The grouping was removed.
+
+Not built: skipping the masked half of the diagonal blocks, which is 3% of attention's products.
