@@ -30,8 +30,9 @@ objects are named by their content, so scheduling mistakes cost progress and not
 | 6,000 | One site never gets a step's total; an audit waits forever | Sums are named by their sets, so a total can be completed from an earlier plan's sums and pass for the current plan's. The leader then waited for members that had been told to stop | The wait for the tree is limited, and a replica reports that it has stopped |
 | 24,000 | No replay although a state is unreadable | A hung disk still reported its checkpoints | It reports none |
 | 24,000 | Catch-up never ends on a slow link | Congestion collapse: a chunk took longer than the donor timeout, and each new donor sent the whole state over the same link | A donor says on the control connection that chunks are in flight, which counts as progress |
+| 56,000 | Two stages wait for each other's messages | A sender that had forgotten a subscriber (after a clock jump, or 8 s of silence) counted stream positions from 0 again. Messages have equal sizes, so after a lost chunk its position equalled the receiver's old one, and the loss went unseen | Streams carry an ID |
 
-The last two appeared only after the simulator was made stricter, when the first version had become green: progress is owed by workers
+The last three appeared only after the simulator was made stricter, when the first version had become green: progress is owed by workers
 with failed disks too, and a tenth of the runs have states of several frames.
 
 ## Mistakes in the checks

@@ -90,11 +90,10 @@ void HistoryAuditor::AddStateEvent(const std::string& worker, const Event& event
   state.is_saved |= event.kind == EventKind::kSave;
   state.is_updated |= event.kind == EventKind::kUpdate;
   const auto log_end = log_ends_.find(worker);
-  if (log_end == log_ends_.end()) return;
-  if (event.kind == EventKind::kDelete && log_end->second <= event.step) {
+  if (event.kind == EventKind::kDelete && log_end != log_ends_.end() &&
+      log_end->second <= event.step) {
     state.early_deleter = worker;
   }
-  if (event.kind == EventKind::kLoad && log_end->second >= event.step) state.late_loader = worker;
 }
 
 void HistoryAuditor::AddMessage(const std::string& worker, const Event& event) {
@@ -162,14 +161,10 @@ void HistoryAuditor::CheckStates(const std::vector<CommitRecord>& commits,
       findings_.violations.Add(
           "promise 1: {} deleted the state of stage {} at step {} before a later commit",
           state.early_deleter, stage, step);
-    } else if (state.late_loader.empty()) {
+    } else {
       divergences_.try_emplace(
           step, fmt::format("{} had a state of stage {} at step {} that is not the committed one",
                             state.worker, stage, step));
-    } else {
-      findings_.violations.Add(
-          "promise 1: {} resumed from a state of stage {} at step {} that is not the committed one",
-          state.late_loader, stage, step);
     }
   }
 }

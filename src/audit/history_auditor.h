@@ -53,7 +53,6 @@ class HistoryAuditor {
     bool is_saved = false;
     bool is_updated = false;
     std::string early_deleter;  // A worker that deleted it before logging a later commit.
-    std::string late_loader;    // A worker that loaded it after logging its step's commit.
   };
   struct MessageHistory {
     std::string worker;

@@ -129,7 +129,10 @@ struct Chunk {
   uint64_t request_id = 0;
   uint64_t offset = 0;
   uint64_t object_size = 0;
-  FARPIPE_MESSAGE(Chunk, generation, background, position, request_id, offset, object_size)
+  // Changes when the sender has forgotten the subscriber, and so counts positions from 0 again.
+  uint64_t stream_id = 0;
+  FARPIPE_MESSAGE(Chunk, generation, background, position, request_id, offset, object_size,
+                  stream_id)
 };
 
 struct ChunkAck {

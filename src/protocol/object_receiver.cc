@@ -103,12 +103,13 @@ std::optional<ReceivedObject> ObjectReceiver::OnChunk(const WorkerName& source_n
   Stream& stream = source->streams[chunk.background ? 1 : 0];
   const auto key = source->keys.find(chunk.request_id);
   Request* request = key != source->keys.end() ? &requests_.at(key->second) : nullptr;
-  if (chunk.position != stream.position ||
+  if (chunk.position != stream.position || (stream.position > 0 && chunk.stream_id != stream.id) ||
       (request != nullptr && (chunk.offset != request->received.size() || payload.empty()))) {
     if (request != nullptr && payload.empty()) request->received.clear();
     Restart(source_name, *source);
     return std::nullopt;
   }
+  stream.id = chunk.stream_id;
   stream.position += payload.size();
   if (payload.empty() || stream.position - stream.acknowledged_position >= kAcknowledgeEveryBytes) {
     stream.acknowledged_position = stream.position;

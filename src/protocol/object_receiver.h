@@ -47,6 +47,7 @@ class ObjectReceiver {
   struct Stream {
     uint64_t position = 0;
     uint64_t acknowledged_position = 0;
+    uint64_t id = 0;  // Known once `position` is positive.
   };
   struct Source {
     uint64_t generation = 0;

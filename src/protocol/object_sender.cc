@@ -11,7 +11,9 @@ constexpr Duration kProbeInterval = milliseconds(500);
 
 void ObjectSender::OnSubscription(const Packet& packet, const Subscription& subscription) {
   Subscriber& subscriber = subscribers_[packet.source];
-  if (subscriber.incarnation != packet.incarnation) subscriber = {packet.incarnation};
+  if (subscriber.incarnation != packet.incarnation) {
+    subscriber = {packet.incarnation, context_.options.incarnation + ++subscriber_count_};
+  }
   if (subscription.sequence < subscriber.sequence) return;
   const bool restarts = subscription.generation != subscriber.generation;
   if (restarts || subscription.requests.empty()) subscriber.streams = {};
@@ -73,10 +75,10 @@ void ObjectSender::SendChunks(const WorkerName& name, Subscriber& subscriber) {
       const uint64_t size = transfer.bytes.size();
       const uint64_t offset = std::min(transfer.offset, size);
       const uint64_t length = std::min<uint64_t>(kMaxFramePayloadBytes, size - offset);
-      overlay_.SendChunk(
-          name,
-          {subscriber.generation, background, stream.position, transfer.request_id, offset, size},
-          transfer.bytes.GetSlice(offset, length), GetTrafficKind(key));
+      overlay_.SendChunk(name,
+                         {subscriber.generation, background, stream.position, transfer.request_id,
+                          offset, size, subscriber.stream_id},
+                         transfer.bytes.GetSlice(offset, length), GetTrafficKind(key));
       stream.position += length;
       stream.last_send_time = context_.now;
       transfer.offset = offset + length;
@@ -88,7 +90,12 @@ void ObjectSender::SendChunks(const WorkerName& name, Subscriber& subscriber) {
     if (stream.acknowledged_position < stream.position &&
         context_.now >= stream.last_send_time + kProbeInterval) {
       stream.last_send_time = context_.now;
-      overlay_.SendChunk(name, {subscriber.generation, background, stream.position}, {}, "control");
+      overlay_.SendChunk(name,
+                         {.generation = subscriber.generation,
+                          .background = background,
+                          .position = stream.position,
+                          .stream_id = subscriber.stream_id},
+                         {}, "control");
       if (background) overlay_.Send(name, ChunkBacklog{subscriber.generation});
     }
   }

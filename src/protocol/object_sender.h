@@ -39,6 +39,7 @@ class ObjectSender {
   };
   struct Subscriber {
     uint64_t incarnation = 0;
+    uint64_t stream_id = 0;
     uint64_t sequence = 0;
     uint64_t generation = 0;
     Digest epoch;
@@ -54,6 +55,7 @@ class ObjectSender {
   Overlay& overlay_;
   std::map<WorkerName, Subscriber> subscribers_;
   std::vector<ObjectKey> refused_keys_;
+  uint64_t subscriber_count_ = 0;
 };
 
 }  // namespace farpipe

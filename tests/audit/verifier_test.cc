@@ -188,7 +188,7 @@ TEST_F(VerifierTest, FindsAnEarlyDeletion) {
 
 TEST_F(VerifierTest, FindsAResumptionFromAnotherState) {
   AddEvent(0, {.kind = EventKind::kLoad, .step = Step(3), .digest = Digest{9, 9}});
-  ExpectViolation("resumed from a state of stage 0 at step 3");
+  ExpectViolation("a state of stage 0 at step 3 that is not the committed one");
 }
 
 TEST_F(VerifierTest, FindsARepeatedCommit) {

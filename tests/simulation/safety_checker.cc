@@ -1,6 +1,7 @@
 #include "simulation/safety_checker.h"
 
 #include "base/serialize.h"
+#include "simulation/process.h"
 #include "store/store_reader.h"
 #include "store/stored_record.h"
 
@@ -9,6 +10,12 @@ namespace {
 
 // Two hops over the slowest link, with the largest jitter.
 constexpr Duration kMaxReportDelay = 300ms;
+
+// A replay makes a replica drop its newer states.
+bool HasStateInMemory(const Machine& machine, Step min_step) {
+  const StateInfo* newest = machine.process->GetNode().GetNewestStateInfo();
+  return newest != nullptr && newest->step >= min_step;
+}
 
 }  // namespace
 
@@ -139,7 +146,7 @@ void SafetyChecker::CheckCopies(const Machine& committer, Step step) {
     for (const Machine* peer : peers) {
       const auto update = update_times_[parent].find(peer);
       if (update != update_times_[parent].end() && update->second < report_deadline &&
-          !holder_sites.contains(peer->worker.site)) {
+          HasStateInMemory(*peer, step - 1) && !holder_sites.contains(peer->worker.site)) {
         throw Violation("{} committed step {} with stage {} in one site, although {} is current",
                         committer.worker.name, step, stage, peer->worker.name);
       }
