@@ -15,11 +15,8 @@ AnchorOffsets IndexTokens(const PipelineShape& shape, std::span<const int32_t> t
   FARPIPE_CHECK(std::ssize(tokens) == shape.GetTokenCount());
   AnchorOffsets offsets;
   std::vector<int32_t> token_to_distinct(shape.vocab_size, -1);
-  for (int row = 0; row < shape.GetRowCount(); ++row) {
-    const int32_t token = tokens[row + row / shape.sequence_length];
-    token_to_distinct.at(token) = 0;
-    offsets.row_to_distinct.push_back(token);
-  }
+  offsets.row_to_distinct = shape.GetRowTokens(tokens);
+  for (const int32_t token : offsets.row_to_distinct) token_to_distinct.at(token) = 0;
   for (int32_t token = 0; token < shape.vocab_size; ++token) {
     if (token_to_distinct[token] < 0) continue;
     token_to_distinct[token] = static_cast<int32_t>(offsets.distinct_tokens.size());

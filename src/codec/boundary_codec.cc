@@ -43,12 +43,13 @@ EnvelopeAddress GetMessageAddress(const CodecContext& context, const CodecPass& 
 }
 
 QuantizerInputs GetQuantizerInputs(const CodecContext& context, const CodecPass& pass,
-                                   DirectionIndex index) {
+                                   DirectionIndex index, std::span<const int32_t> tokens) {
   return {
       pass.version->GetCodebook(index),
       pass.step,
       {context.seed, kDitherStream, static_cast<uint64_t>(context.boundary.value()), index,
-       static_cast<uint64_t>(pass.step.value()), static_cast<uint64_t>(pass.microbatch.value())}};
+       static_cast<uint64_t>(pass.step.value()), static_cast<uint64_t>(pass.microbatch.value())},
+      context.shape.GetRowTokens(tokens)};
 }
 
 Matrix<Bf16> RoundMatrix(ConstMatrixView<float> matrix, ThreadPool& pool) {
@@ -88,7 +89,8 @@ Terms CollectStatistics(const CodecContext& context, const Direction& direction,
   metrics[kQuantizationError] =
       retained > 0 ? static_cast<float>(result.squared_error / retained) : 0;
   if (direction.covariance_term) {
-    terms[*direction.covariance_term] = ComputeCovariance(projected, pool);
+    terms[*direction.covariance_term] = ComputeCovariance(
+        result.residuals.row_count() > 0 ? result.residuals.view() : projected, pool);
   }
   if (direction.codebook_term) {
     const std::span<const float> statistics = result.statistics.span();
@@ -130,7 +132,7 @@ SharedBytes EncodeMessage(const CodecContext& context, CodecPass& pass, MessageK
   if (context.layout.IsCompressed()) {
     const Matrix<float> projected = ComputeProduct(input, pass.version->GetBasis(index), pool);
     QuantizationResult result = direction.quantizer->Encode(
-        projected.view(), GetQuantizerInputs(context, pass, index), bytes, pool);
+        projected.view(), GetQuantizerInputs(context, pass, index, tokens), bytes, pool);
     if (kind != MessageKind::kValidation) {
       pass.terms = CollectStatistics(context, direction, energy, projected.view(), result, pool);
       pass.scale_dependence = std::move(result.scale_dependence);
@@ -162,8 +164,8 @@ Matrix<float> DecodeMessage(const CodecContext& context, CodecPass& pass, Messag
   const bool is_compressed = context.layout.IsCompressed();
   Matrix<float> values(context.shape.GetRowCount(),
                        is_compressed ? context.rank() : context.hidden_size());
-  context.directions.at(index).quantizer->Decode(reader, GetQuantizerInputs(context, pass, index),
-                                                 values.view(), pool);
+  context.directions.at(index).quantizer->Decode(
+      reader, GetQuantizerInputs(context, pass, index, tokens), values.view(), pool);
   reader.RequireEnd();
   if (!is_compressed) return values;
   if (index == kBackward) {
@@ -264,7 +266,7 @@ std::vector<TermShape> BoundaryCodec::ListReceiverTerms() const {
 
 size_t BoundaryCodec::GetOwnerPassSizeBytes() const {
   const size_t sent_column_count = layout().learn_projector ? context_->hidden_size() : 0;
-  const size_t dependence_column_count = 2 * context_->rank() + 2;
+  const size_t dependence_column_count = 2 * context_->rank() + 16;
   return sizeof(CodecPass) + context_->directions[kForward].CountTermElements() * sizeof(float) +
          context_->shape.GetRowCount() * (sent_column_count + dependence_column_count) *
              sizeof(Bf16);

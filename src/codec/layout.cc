@@ -185,6 +185,15 @@ BoundaryLayout ResolveBoundary(const CompressionSettings& common, const Pipeline
 
 }  // namespace
 
+std::vector<int32_t> PipelineShape::GetRowTokens(std::span<const int32_t> tokens) const {
+  std::vector<int32_t> row_tokens;
+  for (size_t first = 0; first < tokens.size(); first += sequence_length + 1) {
+    const std::span<const int32_t> inputs = tokens.subspan(first, sequence_length);
+    row_tokens.insert(row_tokens.end(), inputs.begin(), inputs.end());
+  }
+  return row_tokens;
+}
+
 CompressionLayout ResolveCompression(const CompressionSettings& settings,
                                      const PipelineShape& shape) {
   const int boundary_count = shape.stage_count - 1;

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -22,6 +24,8 @@ struct PipelineShape {
   int GetRowCount() const { return microbatch_size * sequence_length; }
   // Each sequence has one more token than rows: the last row's target.
   int GetTokenCount() const { return microbatch_size * (sequence_length + 1); }
+  // Returns each row's input token, or nothing if `tokens` is empty.
+  std::vector<int32_t> GetRowTokens(std::span<const int32_t> tokens) const;
 };
 
 struct DirectionLayout {

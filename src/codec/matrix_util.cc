@@ -21,6 +21,10 @@ float ComputeDot(std::span<const float> left, std::span<const float> right) {
   return sum.ComputeTotal();
 }
 
+void SubtractRow(std::span<const float> left, const float* right, float* difference) {
+  for (size_t i = 0; i < left.size(); ++i) difference[i] = left[i] - right[i];
+}
+
 // Rounds `values` to multiples of the returned scale, and stores them offset by `max_code`.
 float RoundRow(std::span<const float> values, float max_code, std::span<uint16_t> codes) {
   float maximum = 0;
@@ -87,6 +91,10 @@ Matrix<float> ComputeProduct(const Operand& left, const Operand& right, ThreadPo
 
 float ComputeDot(std::span<const float> left, std::span<const float> right) {
   return FARPIPE_DISPATCH(ComputeDot)(left, right);
+}
+
+void SubtractRow(std::span<const float> left, const float* right, float* difference) {
+  FARPIPE_DISPATCH(SubtractRow)(left, right, difference);
 }
 
 double ComputeEnergy(ConstMatrixView<float> matrix, ThreadPool& pool) {

@@ -20,6 +20,7 @@ Matrix<float> CopyMatrix(const Matrix<float>& matrix);
 Matrix<float> ComputeProduct(const Operand& left, const Operand& right, ThreadPool& pool);
 
 float ComputeDot(std::span<const float> left, std::span<const float> right);
+void SubtractRow(std::span<const float> left, const float* right, float* difference);
 // The sum of squares. It is not finite if any element is not.
 double ComputeEnergy(ConstMatrixView<float> matrix, ThreadPool& pool);
 

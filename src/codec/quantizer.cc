@@ -20,24 +20,23 @@ constexpr std::array kQuantizerTypes = {
 
 }  // namespace
 
-float ComputeReconstructionGain(const QuantizerShape& shape, double energy, double correlation,
-                                double reconstruction_energy) {
-  if (correlation <= 0 || reconstruction_energy <= 0) return 0;
-  const double least_squares_gain = correlation / reconstruction_energy;
-  if (!shape.is_gradient) return static_cast<float>(least_squares_gain);
-  // A reconstruction that is almost orthogonal to the original would be amplified without bound.
-  constexpr double kMaxAmplification = 4;
-  return static_cast<float>(std::min(energy / correlation, kMaxAmplification * least_squares_gain));
-}
-
-double FitRowScale(const QuantizerShape& shape, std::span<const float> row,
-                   std::span<const float> reconstruction, Bf16& scale) {
-  const double energy = ComputeDot(row, row);
-  const double correlation = ComputeDot(row, reconstruction);
-  const double reconstruction_energy = ComputeDot(reconstruction, reconstruction);
-  scale = RoundToBf16(ComputeReconstructionGain(shape, energy, correlation, reconstruction_energy));
-  const double gain = ConvertToFloat(scale);
-  return std::max(energy - 2 * gain * correlation + gain * gain * reconstruction_energy, 0.0);
+float FitRowScale(const QuantizerShape& shape, std::span<const float> row,
+                  std::span<float> reconstruction, Bf16& scale) {
+  const float correlation = ComputeDot(row, reconstruction);
+  const float reconstruction_energy = ComputeDot(reconstruction, reconstruction);
+  float gain = 0;
+  if (correlation > 0 && reconstruction_energy > 0) {
+    gain = correlation / reconstruction_energy;
+    // A reconstruction that is almost orthogonal to the row would be amplified without bound.
+    constexpr float kMaxAmplification = 4;
+    if (shape.is_gradient)
+      gain = std::min(ComputeDot(row, row) / correlation, kMaxAmplification * gain);
+  }
+  scale = RoundToBf16(gain);
+  for (size_t i = 0; i < row.size(); ++i) {
+    reconstruction[i] = reconstruction[i] * ConvertToFloat(scale) - row[i];
+  }
+  return ComputeDot(reconstruction, reconstruction);
 }
 
 std::span<const QuantizerType> ListQuantizerTypes() { return kQuantizerTypes; }

@@ -3,6 +3,7 @@
 #include <memory>
 #include <span>
 #include <string_view>
+#include <vector>
 
 #include "base/bytes.h"
 #include "base/ids.h"
@@ -24,12 +25,10 @@ struct QuantizerShape {
   bool is_gradient = false;
 };
 
-// Returns the factor for a reconstruction y of x, given <x, x>, <x, y> and <y, y>.
-float ComputeReconstructionGain(const QuantizerShape& shape, double energy, double correlation,
-                                double reconstruction_energy);
-// Sets `scale` to that factor for one row, and returns the squared error that remains.
-double FitRowScale(const QuantizerShape& shape, std::span<const float> row,
-                   std::span<const float> reconstruction, Bf16& scale);
+// Chooses the factor `scale` for the reconstruction of `row`, and replaces the reconstruction by
+// the noise that remains. Returns the squared error.
+float FitRowScale(const QuantizerShape& shape, std::span<const float> row,
+                  std::span<float> reconstruction, Bf16& scale);
 
 struct MatrixShape {
   size_t row_count = 0;
@@ -41,11 +40,14 @@ struct QuantizerInputs {
   ConstMatrixView<float> codebook;
   Step step;  // Selects the slice of the codebook that the statistics cover.
   RandomStream random{0};
+  std::vector<int32_t> row_tokens;  // For activations.
 };
 
 struct QuantizationResult {
   double squared_error = 0;
   ScaleDependence scale_dependence;  // For activations, if the quantizer's step adapts to them.
+  // What was coded, if not the values themselves. Principal axes are those of the residuals.
+  Matrix<float> residuals;
   Matrix<float> statistics;  // Of GetStatisticsShape(), with elements of magnitude below 2^14.
 };
 

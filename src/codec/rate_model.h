@@ -15,10 +15,12 @@ inline constexpr double kMaxStepLevel = 280;
 
 // Returns the context of a value whose deviation is at `level` - kUnitContext relative to the step.
 // Dither spreads the codes of small values: they are nonzero with a probability proportional to
-// their magnitude.
+// their magnitude. Without dither, the dead zone narrows them.
 constexpr int SelectContext(int level, bool is_dithered) {
   const int dithered = std::max((level + 10) >> 1, (level + 20) >> 2);
-  return std::min(std::max(level, is_dithered ? std::max(dithered, 0) : 0), int{kMaxContext});
+  const int narrowed = std::min(level, (5 * level - 14) >> 2);
+  return std::min(std::max(is_dithered ? std::max(level, dithered) : narrowed, 0),
+                  int{kMaxContext});
 }
 
 // Rows first, first + interval, ..., `count` in all.

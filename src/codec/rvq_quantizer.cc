@@ -67,10 +67,10 @@ class RvqQuantizer : public Quantizer {
       SumCodewords(block, allocation, inputs.codebook, normalized.view());
       std::vector<float> centered(means.size());
       for (size_t row = begin; row < end; ++row) {
-        for (size_t i = 0; i < means.size(); ++i) centered[i] = values(row, i) - means[i];
-        const std::span<const float> sum = normalized.view().GetRowSpan(row - begin);
+        SubtractRow(values.GetRowSpan(row), means.data(), centered.data());
+        const std::span<float> sum = normalized.view().GetRowSpan(row - begin);
         result.squared_error += FitRowScale(shape_, centered, sum, row_scales[row]);
-        dependence.SetRow(row, centered, sum, ConvertToFloat(row_scales[row]), centered);
+        dependence.SetRow(row, centered, sum, centered);
       }
     });
 

@@ -63,8 +63,7 @@ class ScalarQuantizer : public Quantizer {
       std::vector<float> levels(values.column_count);
       for (size_t row = begin; row < end; ++row) {
         row_errors[row] = QuantizeRow(values.GetRowSpan(row), codes, levels, scales[row]);
-        dependence.SetRow(row, values.GetRowSpan(row), levels, ConvertToFloat(scales[row]),
-                          values.GetRowSpan(row));
+        dependence.SetRow(row, values.GetRowSpan(row), levels, values.GetRowSpan(row));
         PackBits<uint8_t>(codes, bit_count_, &packed(row, 0));
       }
     });
@@ -91,7 +90,7 @@ class ScalarQuantizer : public Quantizer {
   }
 
  private:
-  // Returns the row's squared error.
+  // Returns the row's squared error, and leaves its noise in `levels`.
   float QuantizeRow(std::span<const float> values, std::span<uint8_t> codes,
                     std::span<float> levels, Bf16& scale) const {
     const float energy = ComputeDot(values, values);

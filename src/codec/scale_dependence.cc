@@ -1,7 +1,7 @@
 #include "codec/scale_dependence.h"
 
 #include <algorithm>
-#include <numeric>
+#include <cmath>
 #include <vector>
 
 #include "codec/matrix_util.h"
@@ -12,16 +12,6 @@
 
 HWY_BEFORE_NAMESPACE();
 namespace farpipe::HWY_NAMESPACE {
-
-void StoreNoise(std::span<const float> values, const float* reconstruction, float gain,
-                Bf16* noise) {
-  for (size_t i = 0; i < values.size(); i += kLaneCount) {
-    const size_t count = values.size() - i;
-    StoreFloats(hn::MulSub(LoadFloats(reconstruction + i, count), Broadcast(gain),
-                           LoadFloats(&values[i], count)),
-                noise + i, count);
-  }
-}
 
 float ComputeMixedDot(std::span<const float> left, const Bf16* right) {
   LaneSum sum;
@@ -50,35 +40,43 @@ ScaleDependence::ScaleDependence(size_t row_count, size_t column_count, Scope sc
     : scope_(scope),
       noise_(row_count, column_count),
       direction_(row_count, column_count),
-      normalizers_(row_count) {}
+      products_(row_count) {}
 
 void ScaleDependence::SetRow(size_t row, std::span<const float> values,
-                             std::span<const float> reconstruction, float gain,
-                             std::span<const float> direction) {
+                             std::span<const float> noise, std::span<const float> direction) {
   if (empty()) return;
-  FARPIPE_DISPATCH(StoreNoise)(values, reconstruction.data(), gain, &noise_(row, 0));
+  RoundToBf16(noise, noise_.view().GetRowSpan(row));
   RoundToBf16(direction, direction_.view().GetRowSpan(row));
-  normalizers_[row] = ComputeDot(values, direction);
+  products_[row] = {ComputeDot(values, direction), ComputeDot(direction, direction)};
 }
 
 void ScaleDependence::AddTerm(MatrixView<float> gradient, ThreadPool& pool) const {
   if (empty()) return;
-  std::vector<float> products(gradient.row_count);
+  std::vector<InnerProducts> rows = products_;
   pool.ParallelForRanges(gradient.row_count, kRowsPerTask, [&](size_t begin, size_t end) {
     for (size_t row = begin; row < end; ++row) {
-      products[row] = FARPIPE_DISPATCH(ComputeMixedDot)(gradient.GetRowSpan(row), &noise_(row, 0));
+      const std::span<const float> values = gradient.GetRowSpan(row);
+      rows[row].gradient_noise = FARPIPE_DISPATCH(ComputeMixedDot)(values, &noise_(row, 0));
+      rows[row].gradient_energy = ComputeDot(values, values);
     }
   });
-  const double total_product = std::accumulate(products.begin(), products.end(), 0.0);
-  const double total_normalizer =
-      std::accumulate(normalizers_.span().begin(), normalizers_.span().end(), 0.0);
+  InnerProducts total;
+  for (const InnerProducts& row : rows) {
+    total.values_direction += row.values_direction;
+    total.direction_energy += row.direction_energy;
+    total.gradient_noise += row.gradient_noise;
+    total.gradient_energy += row.gradient_energy;
+  }
   pool.ParallelForRanges(gradient.row_count, kRowsPerTask, [&](size_t begin, size_t end) {
     for (size_t row = begin; row < end; ++row) {
-      const double product = scope_ == Scope::kRow ? products[row] : total_product;
-      const double normalizer = scope_ == Scope::kRow ? normalizers_[row] : total_normalizer;
-      if (normalizer <= 0) continue;
+      const InnerProducts& products = scope_ == Scope::kRow ? rows[row] : total;
+      if (products.values_direction <= 0 || products.direction_energy <= 0) continue;
+      // The term is normally far smaller than the gradient. Extreme outliers must not reverse that.
+      const double limit = std::sqrt(products.gradient_energy / products.direction_energy);
+      const double factor =
+          std::clamp(products.gradient_noise / products.values_direction, -limit, limit);
       FARPIPE_DISPATCH(AddScaledRow)
-      (&direction_(row, 0), static_cast<float>(product / normalizer), gradient.GetRowSpan(row));
+      (&direction_(row, 0), static_cast<float>(factor), gradient.GetRowSpan(row));
     }
   });
 }

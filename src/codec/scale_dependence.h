@@ -1,6 +1,7 @@
 #pragma once
 
 #include <span>
+#include <vector>
 
 #include "kernels/bf16.h"
 #include "kernels/matrix.h"
@@ -25,20 +26,27 @@ class ScaleDependence {
 
   bool empty() const { return noise_.row_count() == 0; }
 
-  // `values` are centered, and `direction` is d log(step) / dZ up to a positive factor. That factor
-  // follows from the step being proportional to the values' scale, so the units are arbitrary as
-  // long as the whole scope shares them. Thread-safe for distinct rows; does nothing if empty().
-  void SetRow(size_t row, std::span<const float> values, std::span<const float> reconstruction,
-              float gain, std::span<const float> direction);
+  // `values` are what the step adapts to, and `direction` is d log(step) / dZ up to a positive
+  // factor that the whole scope shares. That factor follows from the step being proportional to the
+  // scale of the values. Thread-safe for distinct rows; does nothing if empty().
+  void SetRow(size_t row, std::span<const float> values, std::span<const float> noise,
+              std::span<const float> direction);
 
   // Adds the term to `gradient`, which is in the coordinates of the values.
   void AddTerm(MatrixView<float> gradient, ThreadPool& pool) const;
 
  private:
+  struct InnerProducts {
+    double values_direction = 0;
+    double direction_energy = 0;
+    double gradient_noise = 0;
+    double gradient_energy = 0;
+  };
+
   Scope scope_ = Scope::kRow;
   Matrix<Bf16> noise_;
   Matrix<Bf16> direction_;
-  Buffer<float> normalizers_;  // <values, direction> of each row.
+  std::vector<InnerProducts> products_;  // By row, without those of the gradient.
 };
 
 }  // namespace farpipe

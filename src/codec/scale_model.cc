@@ -124,16 +124,16 @@ std::vector<float> ComputeRowVariances(ConstMatrixView<float> values,
 
 // Alternates between the factors: columns, rows, then columns again for the rounded rows.
 ScaleModel FitScaleModel(ConstMatrixView<float> values, ThreadPool& pool) {
-  ScaleModel model{.means = ComputeColumnMeans(values, pool)};
+  ScaleModel model;
+  const std::vector<float> zeros(values.column_count);
   std::vector<float> row_weights(values.row_count, 1.0F);
-  std::vector<float> column_weights =
-      ComputeColumnVariances(values, model.means, row_weights, pool);
+  std::vector<float> column_weights = ComputeColumnVariances(values, zeros, row_weights, pool);
   for (float& weight : column_weights) weight = 1 / std::max(weight, kMinVariance);
-  model.row_levels = RoundRowLevels(ComputeRowVariances(values, model.means, column_weights, pool));
+  model.row_levels = RoundRowLevels(ComputeRowVariances(values, zeros, column_weights, pool));
   for (size_t row = 0; row < values.row_count; ++row) {
     row_weights[row] = std::ldexp(1.0F, -model.row_levels[row] / 2);
   }
-  for (const float variance : ComputeColumnVariances(values, model.means, row_weights, pool)) {
+  for (const float variance : ComputeColumnVariances(values, zeros, row_weights, pool)) {
     model.column_levels.push_back(static_cast<int16_t>(std::nearbyint(ComputeLevel(variance))));
   }
   // Column levels are sent as one byte below their maximum.
@@ -159,11 +159,10 @@ std::vector<float> ReadMeans(ByteReader& reader, size_t column_count) {
 }
 
 size_t ComputeScaleModelSizeBytes(size_t row_count, size_t column_count) {
-  return column_count * (sizeof(Bf16) + 1) + sizeof(int16_t) + 1 + kStreamOverheadBytes + row_count;
+  return column_count + sizeof(int16_t) + 1 + kStreamOverheadBytes + row_count;
 }
 
 void AppendScaleModel(Bytes& output, const ScaleModel& model) {
-  AppendMeans(output, model.means);
   const int16_t max_level =
       *std::max_element(model.column_levels.begin(), model.column_levels.end());
   AppendValue(output, max_level);
@@ -184,8 +183,7 @@ void AppendScaleModel(Bytes& output, const ScaleModel& model) {
 }
 
 ScaleModel ReadScaleModel(ByteReader& reader, size_t row_count, size_t column_count) {
-  ScaleModel model{.means = ReadMeans(reader, column_count),
-                   .row_levels = std::vector<int16_t>(row_count)};
+  ScaleModel model{.row_levels = std::vector<int16_t>(row_count)};
   const auto max_level = reader.ReadValue<int16_t>();
   for (const uint8_t distance : reader.ReadBytes(column_count)) {
     model.column_levels.push_back(static_cast<int16_t>(max_level - distance));

@@ -1,8 +1,7 @@
 #pragma once
 
-// A separable model of one message: value(row, column) = mean[column] + noise whose deviation is
-// the product of a row factor and a column factor. Factors are stored as levels: level n stands for
-// 2^(n / 4).
+// A separable model of one message: the deviation of value(row, column) around zero is the product
+// of a row factor and a column factor. Factors are stored as levels: level n stands for 2^(n / 4).
 
 #include <cstdint>
 #include <vector>
@@ -17,7 +16,6 @@ namespace farpipe {
 inline constexpr float kMinVariance = 1e-36F;  // Smaller variances are modelled as this.
 
 struct ScaleModel {
-  std::vector<float> means;  // Each is exact in bf16.
   std::vector<int16_t> column_levels;
   std::vector<int16_t> row_levels;  // Even, and centered on 0.
 };

@@ -1,250 +1,221 @@
-// Transform coding. The values arrive in their principal axes. All are rounded with one step size,
-// which is optimal for the squared error, and entropy coding then gives each row and column the
-// bits that its variance needs. The step is searched per message to fill the byte budget.
+// Predictive transform coding. The values arrive in their principal axes. Each row is predicted,
+// and all residuals are rounded with one step size, which is optimal for the squared error; entropy
+// coding then gives each row and column the bits that its variance needs. The step is searched per
+// message to fill the byte budget.
 //
-// Activations are rounded to nearest. Gradients are dithered, so that their error has mean zero and
-// averages out over the step.
+// Activations are predicted from earlier rows. Gradients hardly repeat, so their prediction is the
+// column mean; they are dithered, so that their error averages out over the step.
 
 #include <algorithm>
-#include <bit>
 #include <cmath>
+#include <numeric>
+#include <optional>
 #include <vector>
 
 #include "codec/entropy_coder.h"
 #include "codec/matrix_util.h"
 #include "codec/quantizer.h"
 #include "codec/rate_model.h"
+#include "codec/row_predictor.h"
 #include "codec/scale_model.h"
+#include "codec/uniform_rounding.h"
 
-#define HWY_TARGET_INCLUDE "codec/transform_quantizer.cc"
-#include "kernels/simd.h"
-
-HWY_BEFORE_NAMESPACE();
-namespace farpipe::HWY_NAMESPACE {
-
-// Where the deviation exceeds the widest context, the step is doubled until it fits.
-HWY_INLINE int CountDoublings(int level) {
-  return std::min(std::max((level - kMaxContext + 3) >> 2, 0), 100);
-}
-
-HWY_INLINE float ComputePowerOfTwo(int exponent) {
-  return std::bit_cast<float>((127 + exponent) << 23);
-}
-
-// Uniform in [-1/2, 1/2), or 0 for a `key` of 0.
-HWY_INLINE float ComputeDither(uint32_t key, uint32_t column) {
-  uint32_t bits = (key + column) * 0x9e3779b1U;
-  bits = (bits ^ (bits >> 15)) * 0x85ebca6bU;
-  bits = (bits ^ (bits >> 13)) * (key != 0 ? 0xc2b2ae35U : 0);
-  return static_cast<float>(static_cast<int32_t>(bits) >> 8) * 0x1p-24F;
-}
-
-// Returns the reconstruction in units of the step. Subtracting the dither leaves an error variance
-// of 1/12. For values below level 0, not subtracting it leaves less, and no bias either.
-HWY_INLINE float ReconstructValue(int code, int level, float dither) {
-  const auto subtracted = std::bit_cast<float>(std::bit_cast<int32_t>(dither) & ~(level >> 31));
-  return (static_cast<float>(code) - subtracted) * ComputePowerOfTwo(CountDoublings(level));
-}
-
-void ComputeContexts(std::span<const int16_t> column_levels, int row_level, bool is_dithered,
-                     uint8_t* HWY_RESTRICT contexts) {
-  for (size_t i = 0; i < column_levels.size(); ++i) {
-    const int level = column_levels[i] + row_level;
-    contexts[i] =
-        static_cast<uint8_t>(SelectContext(level - 4 * CountDoublings(level), is_dithered));
-  }
-}
-
-// Also stores the centered values and their reconstructions, in units of the step.
-void RoundValues(const float* values, const ScaleModel& model, int row_level, uint32_t dither_key,
-                 float inverse_step, int16_t* HWY_RESTRICT codes, float* HWY_RESTRICT scaled,
-                 float* HWY_RESTRICT rounded) {
-  const size_t count = model.means.size();
-  for (size_t i = 0; i < count; ++i) {
-    const int level = model.column_levels[i] + row_level;
-    const float dither = ComputeDither(dither_key, i);
-    scaled[i] = (values[i] - model.means[i]) * inverse_step;
-    const auto nearest = static_cast<int>(
-        std::nearbyint(scaled[i] * ComputePowerOfTwo(-CountDoublings(level)) + dither));
-    const int code = std::min(std::max(nearest, -INT16_MAX), INT16_MAX);
-    codes[i] = static_cast<int16_t>(code);
-    rounded[i] = ReconstructValue(code, level, dither);
-  }
-}
-
-void ReconstructValues(const int16_t* codes, const ScaleModel& model, int row_level,
-                       uint32_t dither_key, float step, float* HWY_RESTRICT values) {
-  const size_t count = model.means.size();
-  for (size_t i = 0; i < count; ++i) {
-    const int level = model.column_levels[i] + row_level;
-    values[i] =
-        ReconstructValue(codes[i], level, ComputeDither(dither_key, i)) * step + model.means[i];
-  }
-}
-
-// The step is whatever fills the budget, so it grows with the message's entropy. This is the
-// entropy's gradient: value / variance, fading out for values that round to zero.
-void ComputeEntropyGradient(const float* scaled, std::span<const int16_t> column_levels,
-                            int row_level, float* HWY_RESTRICT direction) {
-  constexpr float kDeadVariance = 0.04F;
-  for (size_t i = 0; i < column_levels.size(); ++i) {
-    const int level = std::min(std::max(column_levels[i] + row_level - kUnitContext, -100), 100);
-    // 2^(level / 2), with 1.5 for the square root of 2.
-    const auto variance = std::bit_cast<float>((254 + level) << 22);
-    direction[i] = scaled[i] / (variance + kDeadVariance);
-  }
-}
-
-}  // namespace farpipe::HWY_NAMESPACE
-HWY_AFTER_NAMESPACE();
-
-#if HWY_ONCE
 namespace farpipe {
 namespace {
 
 constexpr size_t kRowsPerStream = 512;  // Streams are coded in parallel.
 constexpr size_t kCalibrationRowCount = 256;
 // The first attempt aims at this share of the budget, so that a second is seldom needed.
-constexpr double kFillFraction = 0.996;
-constexpr size_t kStepSizeBytes = sizeof(float) + sizeof(int16_t);
-
-int GetContextOffset(double step_level) {
-  return kUnitContext - static_cast<int>(std::nearbyint(step_level));
-}
-
-uint32_t GetDitherKey(const QuantizerShape& shape, const QuantizerInputs& inputs, size_t row) {
-  return shape.is_gradient ? static_cast<uint32_t>(inputs.random.GetBits(row)) | 1U : 0;
-}
+constexpr double kFillFraction = 0.994;
 
 size_t ComputeStreamOverheadBytes(const QuantizerShape& shape) {
   return DivideRoundingUp(shape.row_count, kRowsPerStream) * kStreamOverheadBytes;
 }
 
-// Streams, with the inner products of the centered values x and their reconstructions y in units of
-// the step.
-struct CodedRows {
-  Bytes bytes;
-  double energy = 0;                 // <x, x>
-  double correlation = 0;            // <x, y>
-  double reconstruction_energy = 0;  // <y, y>
+// Everything but the codes. Both ends reconstruct the rows with it in the same way.
+struct MessageModel {
+  MessageModel(const QuantizerShape& shape, const QuantizerInputs& inputs) : random(inputs.random) {
+    if (!shape.is_gradient) predictor.emplace(inputs.row_tokens);
+  }
+
+  static size_t ComputeSizeBytes(const QuantizerShape& shape) {
+    return (shape.is_gradient ? shape.column_count * sizeof(Bf16) : sizeof(weights)) +
+           ComputeScaleModelSizeBytes(shape.row_count, shape.column_count) + kStepSizeBytes;
+  }
+
+  void SetStepLevel(double level) {
+    step = static_cast<float>(ConvertLevelToFactor(level));
+    level_offset = static_cast<int16_t>(kUnitContext - std::lround(level));
+  }
+
+  RowGrid GetGrid(size_t row) const {
+    return {scales.column_levels, scales.row_levels[row] + level_offset, step,
+            predictor ? 0 : static_cast<uint32_t>(random.GetBits(row)) | 1U};
+  }
+
+  // See RowPredictor::PredictRows.
+  void PredictRows(ConstMatrixView<float> history, ThreadPool& pool,
+                   FunctionRef<void(size_t row, const float* prediction)> visit) const {
+    if (predictor) return predictor->PredictRows(weights, history, visit);
+    pool.ParallelForRanges(history.row_count, kRowsPerTask, [&](size_t begin, size_t end) {
+      for (size_t row = begin; row < end; ++row) visit(row, means.data());
+    });
+  }
+
+  static constexpr size_t kStepSizeBytes = sizeof(float) + sizeof(int16_t);
+
+  RandomStream random;
+  std::optional<RowPredictor> predictor;  // For activations, with `weights`.
+  RowPredictor::Weights weights{};
+  std::vector<float> means;  // For gradients.
+  ScaleModel scales;         // Of the residuals.
+  float step = 0;
+  int16_t level_offset = 0;
 };
 
-// Encodes one message.
 class MessageEncoder {
  public:
   MessageEncoder(const QuantizerShape& shape, const QuantizerInputs& inputs,
                  ConstMatrixView<float> values, ThreadPool& pool)
       : shape_(shape),
-        inputs_(inputs),
         values_(values),
         pool_(pool),
-        model_(FitScaleModel(values, pool)),
-        rate_model_(model_, {0, values.row_count}, shape.is_gradient),
-        dependence_(shape.is_gradient ? 0 : values.row_count, values.column_count,
-                    ScaleDependence::Scope::kMessage) {}
+        model_(shape, inputs),
+        residuals_(shape.row_count, shape.column_count),
+        codes_(shape.row_count, shape.column_count),
+        reconstruction_(shape.row_count, shape.column_count) {}
 
   // Appends at most `max_size_bytes`.
   QuantizationResult Encode(size_t max_size_bytes, Bytes& output) && {
     const size_t end = output.size() + max_size_bytes;
-    AppendScaleModel(output, model_);
-    const size_t budget_bytes = end - output.size() - kStepSizeBytes;
-    const size_t overhead_bytes = ComputeStreamOverheadBytes(shape_);
-    const double target_bytes = kFillFraction * static_cast<double>(budget_bytes - overhead_bytes);
-    double step_level = CalibrateStepLevel(target_bytes);
-    CodedRows coded = EncodeAllRows(step_level);
-    // The increment doubles, so this ends: a coarse enough step rounds every value to zero.
-    for (double increment = 1.0 / 64; coded.bytes.size() > budget_bytes; increment *= 2) {
-      FARPIPE_CHECK(step_level < kMaxStepLevel);
-      const double excess = static_cast<double>(coded.bytes.size() - overhead_bytes) / target_bytes;
-      const double predicted =
-          rate_model_.FindStepLevel(rate_model_.PredictSizeBytes(step_level) / excess);
-      step_level += std::clamp(predicted - step_level, increment, 64 * increment);
-      step_level = std::min(step_level, kMaxStepLevel);
-      coded = EncodeAllRows(step_level);
-    }
-
-    const double step = ConvertLevelToFactor(step_level);
-    // Dither is unbiased already, but must not add noise to a gradient that is practically zero.
-    const bool is_unbiased = shape_.is_gradient && coded.energy * step * step > kMinVariance;
-    const double gain = is_unbiased
-                            ? 1
-                            : ComputeReconstructionGain(shape_, coded.energy, coded.correlation,
-                                                        coded.reconstruction_energy);
-    AppendValue(output, static_cast<float>(step * gain));
-    AppendValue(output, static_cast<int16_t>(GetContextOffset(step_level)));
-    AppendValues(output, coded.bytes);
-    const double error =
-        coded.energy - 2 * gain * coded.correlation + gain * gain * coded.reconstruction_energy;
-    return {std::max(error, 0.0) * step * step, std::move(dependence_)};
+    FitModel(max_size_bytes - MessageModel::ComputeSizeBytes(shape_));
+    if (model_.predictor) AppendValues(output, model_.weights);
+    AppendMeans(output, model_.means);
+    AppendScaleModel(output, model_.scales);
+    const Bytes streams = SearchStep(end - output.size() - MessageModel::kStepSizeBytes);
+    // Dither must not add noise to a gradient that is practically zero.
+    const bool is_zero = shape_.is_gradient && ComputeEnergy(values_, pool_) <= kMinVariance;
+    AppendValue(output, is_zero ? 0 : model_.step);
+    AppendValue(output, model_.level_offset);
+    AppendValues(output, streams);
+    return is_zero ? QuantizationResult() : CollectResult();
   }
 
  private:
-  // Returns the step at which the values should need `size_bytes`. Real data deviates from the
-  // scale model, so the prediction is corrected by coding a sample of rows.
-  double CalibrateStepLevel(double size_bytes) {
-    const double level = rate_model_.FindStepLevel(size_bytes);
-    const size_t interval = DivideRoundingUp(values_.row_count, kCalibrationRowCount);
-    const RowSelection sample{interval / 2, values_.row_count / interval, interval};
-    const double predicted_bytes =
-        RateModel(model_, sample, shape_.is_gradient).PredictSizeBytes(level);
-    const size_t actual_bytes =
-        EncodeRows(sample, level).bytes.size() - kStreamOverheadBytes + kStateCount;
-    return rate_model_.FindStepLevel(size_bytes * predicted_bytes /
-                                     static_cast<double>(actual_bytes));
-  }
-
-  CodedRows EncodeAllRows(double step_level) {
-    std::vector<CodedRows> streams(DivideRoundingUp(values_.row_count, kRowsPerStream));
-    pool_.ParallelForRanges(values_.row_count, kRowsPerStream, [&](size_t begin, size_t end) {
-      streams[begin / kRowsPerStream] = EncodeRows({begin, end - begin}, step_level);
+  void FitModel(size_t budget_bytes) {
+    if (model_.predictor) {
+      model_.weights = model_.predictor->FitWeights(values_);
+    } else {
+      model_.means = ComputeColumnMeans(values_, pool_);
+    }
+    model_.PredictRows(values_, pool_, [&](size_t row, const float* prediction) {
+      SubtractRow(values_.GetRowSpan(row), prediction, &residuals_(row, 0));
     });
-    CodedRows total;
-    for (const CodedRows& stream : streams) {
-      AppendValues(total.bytes, stream.bytes);
-      total.energy += stream.energy;
-      total.correlation += stream.correlation;
-      total.reconstruction_energy += stream.reconstruction_energy;
-    }
-    return total;
+    model_.scales = FitScaleModel(residuals_.view(), pool_);
+    if (!model_.predictor) return;
+    // Real predictions come from reconstructed rows, whose noise widens the residuals.
+    RoundAllRows(
+        CreateRateModel({0, shape_.row_count}).FindStepLevel(static_cast<double>(budget_bytes)));
+    model_.scales = FitScaleModel(residuals_.view(), pool_);
   }
 
-  CodedRows EncodeRows(const RowSelection& rows, double step_level) {
-    const size_t width = values_.column_count;
-    Matrix<int16_t> codes(rows.count, width);
-    Matrix<uint8_t> contexts(rows.count, width);
-    std::vector<float> scaled(width);
-    std::vector<float> rounded(width);
-    std::vector<float> direction(width);
-    const auto inverse_step = static_cast<float>(ConvertLevelToFactor(-step_level));
-    const int offset = GetContextOffset(step_level);
-    CodedRows coded;
-    for (size_t i = 0; i < rows.count; ++i) {
-      const size_t row = rows.first + i * rows.interval;
-      const int row_level = model_.row_levels[row] + offset;
-      FARPIPE_DISPATCH(ComputeContexts)
-      (model_.column_levels, row_level, shape_.is_gradient, &contexts(i, 0));
-      FARPIPE_DISPATCH(RoundValues)
-      (values_.GetRow(row), model_, row_level, GetDitherKey(shape_, inputs_, row), inverse_step,
-       &codes(i, 0), scaled.data(), rounded.data());
-      coded.energy += ComputeDot(scaled, scaled);
-      coded.correlation += ComputeDot(scaled, rounded);
-      coded.reconstruction_energy += ComputeDot(rounded, rounded);
-      if (dependence_.empty()) continue;
-      FARPIPE_DISPATCH(ComputeEntropyGradient)
-      (scaled.data(), model_.column_levels, row_level, direction.data());
-      dependence_.SetRow(row, scaled, rounded, 1, direction);
+  RateModel CreateRateModel(const RowSelection& rows) const {
+    return {model_.scales, rows, shape_.is_gradient};
+  }
+
+  // Returns the streams for about the finest step at which they fit in `budget_bytes`.
+  Bytes SearchStep(size_t budget_bytes) {
+    const size_t overhead_bytes = ComputeStreamOverheadBytes(shape_);
+    const double target_bytes = kFillFraction * static_cast<double>(budget_bytes - overhead_bytes);
+    const RateModel rate_model = CreateRateModel({0, shape_.row_count});
+    double level = rate_model.FindStepLevel(
+        target_bytes / MeasureModelError(rate_model.FindStepLevel(target_bytes)));
+    // The increment doubles, so this ends: a coarse enough step rounds every value to zero.
+    for (double increment = 1.0 / 64;; increment *= 2) {
+      RoundAllRows(level);
+      Bytes streams = EncodeStreams();
+      if (streams.size() <= budget_bytes) return streams;
+      FARPIPE_CHECK(level < kMaxStepLevel);
+      const double excess = static_cast<double>(streams.size() - overhead_bytes) / target_bytes;
+      const double predicted =
+          rate_model.FindStepLevel(rate_model.PredictSizeBytes(level) / excess);
+      level += std::clamp(predicted - level, increment, 64 * increment);
+      level = std::min(level, kMaxStepLevel);
     }
-    EncodeIntegers(codes.span(), contexts.span(), coded.bytes);
-    return coded;
+  }
+
+  // Codes a sample of the residuals, and returns its size over the size that its scales predict.
+  double MeasureModelError(double step_level) {
+    const size_t interval = DivideRoundingUp(shape_.row_count, kCalibrationRowCount);
+    const RowSelection sample{interval / 2, shape_.row_count / interval, interval};
+    model_.SetStepLevel(step_level);
+    for (size_t i = 0; i < sample.count; ++i) {
+      const size_t row = sample.first + i * interval;
+      RoundValues(model_.GetGrid(row), &residuals_(row, 0), &codes_(i, 0));
+    }
+    const size_t size_bytes = EncodeStream(sample, 0).size() - kStreamOverheadBytes + kStateCount;
+    return static_cast<double>(size_bytes) / CreateRateModel(sample).PredictSizeBytes(step_level);
+  }
+
+  void RoundAllRows(double step_level) {
+    model_.SetStepLevel(step_level);
+    model_.PredictRows(reconstruction_.view(), pool_, [&](size_t row, const float* prediction) {
+      const RowGrid grid = model_.GetGrid(row);
+      SubtractRow(values_.GetRowSpan(row), prediction, &residuals_(row, 0));
+      RoundValues(grid, &residuals_(row, 0), &codes_(row, 0));
+      ReconstructValues(grid, &codes_(row, 0), prediction, &reconstruction_(row, 0));
+    });
+  }
+
+  // The codes of `rows` are consecutive in `codes_`, from `first_code_row`.
+  Bytes EncodeStream(const RowSelection& rows, size_t first_code_row) const {
+    Matrix<uint8_t> contexts(rows.count, shape_.column_count);
+    for (size_t i = 0; i < rows.count; ++i) {
+      ComputeContexts(model_.GetGrid(rows.first + i * rows.interval), &contexts(i, 0));
+    }
+    Bytes stream;
+    EncodeIntegers({&codes_(first_code_row, 0), contexts.span().size()}, contexts.span(), stream);
+    return stream;
+  }
+
+  Bytes EncodeStreams() const {
+    std::vector<Bytes> streams(DivideRoundingUp(shape_.row_count, kRowsPerStream));
+    pool_.ParallelForRanges(shape_.row_count, kRowsPerStream, [&](size_t begin, size_t end) {
+      streams[begin / kRowsPerStream] = EncodeStream({begin, end - begin}, begin);
+    });
+    Bytes bytes;
+    for (const Bytes& stream : streams) AppendValues(bytes, stream);
+    return bytes;
+  }
+
+  QuantizationResult CollectResult() {
+    ScaleDependence dependence(shape_.is_gradient ? 0 : shape_.row_count, shape_.column_count,
+                               ScaleDependence::Scope::kMessage);
+    std::vector<float> row_errors(shape_.row_count);
+    pool_.ParallelForRanges(shape_.row_count, kRowsPerTask, [&](size_t begin, size_t end) {
+      std::vector<float> noise(shape_.column_count);
+      std::vector<float> direction(shape_.column_count);
+      for (size_t row = begin; row < end; ++row) {
+        SubtractRow(reconstruction_.view().GetRowSpan(row), values_.GetRow(row), noise.data());
+        row_errors[row] = ComputeDot(noise, noise);
+        if (dependence.empty()) continue;
+        // The step is whatever fills the budget, so it grows with the message's entropy.
+        ComputeEntropyGradient(model_.GetGrid(row), &residuals_(row, 0), direction.data());
+        dependence.SetRow(row, residuals_.view().GetRowSpan(row), noise, direction);
+      }
+    });
+    return {.squared_error = std::accumulate(row_errors.begin(), row_errors.end(), 0.0),
+            .scale_dependence = std::move(dependence),
+            .residuals = std::move(residuals_)};
   }
 
   const QuantizerShape& shape_;
-  const QuantizerInputs& inputs_;
   ConstMatrixView<float> values_;
   ThreadPool& pool_;
-  ScaleModel model_;
-  RateModel rate_model_;
-  ScaleDependence dependence_;
+  MessageModel model_;
+  Matrix<float> residuals_;
+  Matrix<int16_t> codes_;
+  Matrix<float> reconstruction_;
 };
 
 class TransformQuantizer : public Quantizer {
@@ -253,8 +224,7 @@ class TransformQuantizer : public Quantizer {
 
   size_t GetPayloadSizeBytes() const override {
     const auto value_count = static_cast<double>(shape_.row_count * shape_.column_count);
-    return ComputeScaleModelSizeBytes(shape_.row_count, shape_.column_count) + kStepSizeBytes +
-           ComputeStreamOverheadBytes(shape_) +
+    return MessageModel::ComputeSizeBytes(shape_) + ComputeStreamOverheadBytes(shape_) +
            static_cast<size_t>(std::ceil(value_count * shape_.bits / 8));
   }
 
@@ -265,25 +235,26 @@ class TransformQuantizer : public Quantizer {
 
   void Decode(ByteReader& reader, const QuantizerInputs& inputs, MatrixView<float> values,
               ThreadPool& pool) const override {
-    const ScaleModel model = ReadScaleModel(reader, values.row_count, values.column_count);
-    const auto step = reader.ReadValue<float>();
-    const int offset = reader.ReadValue<int16_t>();
+    MessageModel model(shape_, inputs);
+    if (model.predictor) reader.ReadValues(model.weights);
+    if (!model.predictor) model.means = ReadMeans(reader, values.column_count);
+    model.scales = ReadScaleModel(reader, values.row_count, values.column_count);
+    model.step = reader.ReadValue<float>();
+    model.level_offset = reader.ReadValue<int16_t>();
     std::vector<ByteSpan> streams(DivideRoundingUp(values.row_count, kRowsPerStream));
     for (ByteSpan& stream : streams) stream = ReadStream(reader);
+
+    Matrix<int16_t> codes(values.row_count, values.column_count);
     pool.ParallelForRanges(values.row_count, kRowsPerStream, [&](size_t begin, size_t end) {
-      Matrix<int16_t> codes(end - begin, values.column_count);
       Matrix<uint8_t> contexts(end - begin, values.column_count);
       for (size_t row = begin; row < end; ++row) {
-        FARPIPE_DISPATCH(ComputeContexts)
-        (model.column_levels, model.row_levels[row] + offset, shape_.is_gradient,
-         &contexts(row - begin, 0));
+        ComputeContexts(model.GetGrid(row), &contexts(row - begin, 0));
       }
-      DecodeIntegers(streams[begin / kRowsPerStream], contexts.span(), codes.span());
-      for (size_t row = begin; row < end; ++row) {
-        FARPIPE_DISPATCH(ReconstructValues)
-        (&codes(row - begin, 0), model, model.row_levels[row] + offset,
-         GetDitherKey(shape_, inputs, row), step, values.GetRow(row));
-      }
+      DecodeIntegers(streams[begin / kRowsPerStream], contexts.span(),
+                     {&codes(begin, 0), contexts.span().size()});
+    });
+    model.PredictRows(values, pool, [&](size_t row, const float* prediction) {
+      ReconstructValues(model.GetGrid(row), &codes(row, 0), prediction, values.GetRow(row));
     });
   }
 
@@ -298,4 +269,3 @@ std::unique_ptr<Quantizer> CreateTransformQuantizer(const QuantizerShape& shape)
 }
 
 }  // namespace farpipe
-#endif

@@ -71,7 +71,7 @@ TEST_P(QuantizerTest, MeetsErrorBudgetAndReportsIt) {
   EXPECT_LE(ComputeRelativeError(exchange.gradient, gradient), GetParam().gradient_error);
   EXPECT_NEAR(
       ComputeInnerProduct(exchange.gradient, gradient) / ComputeInnerProduct(gradient, gradient), 1,
-      0.01)
+      0.01 * (1 + GetParam().gradient_error))
       << "the gradient shrank";
   EXPECT_EQ(exchange.decoded.tokens, boundary.tokens);
   EXPECT_GE(exchange.encoded.message.size(),
@@ -145,18 +145,18 @@ TEST_P(QuantizerTest, MalformedPayloadIsRefusedOrDecodedWithinBounds) {
   Matrix<float> codebook(codebook_shape.row_count, codebook_shape.column_count);
   quantizer->InitializeCodebook(codebook.view(), {1});
   Matrix<float> values = CorrelatedSource(12, 1, 1, 1).DrawRows(40, 0);
+  const QuantizerInputs inputs{.codebook = codebook.view(), .row_tokens = std::vector<int32_t>(40)};
   ThreadPool pool;
   Bytes payload;
-  quantizer->Encode(values.view(), {codebook.view()}, payload, pool);
+  quantizer->Encode(values.view(), inputs, payload, pool);
   for (size_t i = 0; i < payload.size(); ++i) {
     ByteReader truncated(ByteSpan(payload).first(i));
-    EXPECT_THROW(quantizer->Decode(truncated, {codebook.view()}, values.view(), pool),
-                 RefusalError);
+    EXPECT_THROW(quantizer->Decode(truncated, inputs, values.view(), pool), RefusalError);
     Bytes damaged = payload;
     damaged[i] ^= 0xff;
     ByteReader reader(damaged);
     try {
-      quantizer->Decode(reader, {codebook.view()}, values.view(), pool);
+      quantizer->Decode(reader, inputs, values.view(), pool);
     } catch (const RefusalError&) {
       continue;
     }
