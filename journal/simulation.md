@@ -48,3 +48,22 @@ with failed disks too, and a tenth of the runs have states of several frames.
   never removed.
 - A receipt filed under the wrong stage violated an invariant in the receiver. Messages are now range-checked by one visitor over
   their fields, and the simulator fails if a correct worker's message is ever refused.
+
+## Planted bugs
+
+`tests/simulation/plant_bugs.py --count 300` edits a copy of the sources; the product has no test hooks.
+
+| planted bug | seeds that fail, of 300 | first report |
+| --- | --- | --- |
+| No fsync of a checkpoint | 300 | A receipt for a state that is not durable |
+| No fsync of its directory | 300 | The same |
+| No fsync of the commit log | 300 | A commit announced beyond the durable log |
+| A checkpoint deleted before the later commit is durable on the same disk | 112 | Step 1 deleted while the durable log ends at step 1 |
+| One copy suffices for a commit | 54 | A stage on 1 disk among 4 settled workers |
+| The codec's version checks removed | 17 | Encoder and decoder used different codecs |
+| A duplicate leaves a sum's set but not its values, so it counts twice | 7 | Another record than the single-process trainer's |
+
+## Rebalancing
+
+A worker that had moved to another stage stayed there when the rest of its own stage died, so the run stalled although each stage had a
+reachable worker that was started for it. The liveness check keeps to the configured stages, and a moved worker now returns.

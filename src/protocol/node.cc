@@ -34,6 +34,7 @@ struct Node::Implementation {
   Time Advance(Time now);
   void AdvanceLeader();
   void AdvanceReplica();
+  bool IsReturnDue();
   void MoveTo(Stage stage);
   void AdvanceStorage();
   void Report();
@@ -42,6 +43,7 @@ struct Node::Implementation {
   Duration GetBatching(Duration per_replica) const;
 
   Context context;
+  const Stage configured_stage = context.options.stage;
   Overlay overlay{context};
   const Membership& membership = overlay.membership();
   Disk disk{context};
@@ -72,6 +74,7 @@ struct Node::Implementation {
   Time next_tick_time = Time::min();
   Time next_leader_time = Time::min();
   Time next_report_time = Time::min();
+  std::optional<Time> return_time;
   std::optional<Shutdown> shutdown;
   std::optional<NodeOutcome> ending;  // Becomes the outcome once the disk and the peers are done.
   Time ending_time{};
@@ -183,6 +186,7 @@ void Node::Implementation::AdvanceReplica() {
     if (current->proposal) ledger.Propose(*current->proposal);
     if (current->move_to && replica->IsIdle()) return MoveTo(*current->move_to);
   }
+  if (IsReturnDue() && replica->IsIdle()) return MoveTo(configured_stage);
   for (const ObjectKey& key : sender.TakeRefusedKeys()) replica->Discard(key);
   const std::set<ObjectKey> demand = sender.Serve([&](const ObjectKey& key) {
     SharedBytes bytes = replica->FindObject(key);
@@ -201,6 +205,18 @@ void Node::Implementation::AdvanceReplica() {
   receiver.SetRequests(requests);
   AdvanceStorage();
   Report();
+}
+
+// A worker that has moved goes back if its configured stage has no replica left. So moves never
+// stall a run in which every stage has a reachable worker that was started for it.
+bool Node::Implementation::IsReturnDue() {
+  if (context.options.stage == configured_stage ||
+      !membership.ListReplicas(configured_stage).empty()) {
+    return_time.reset();
+  } else if (!return_time) {
+    return_time = context.now + milliseconds(context.options.settings.replay_delay_ms);
+  }
+  return return_time && context.now >= *return_time;
 }
 
 // Its checkpoints stay, and count as copies until retention deletes them.
@@ -361,6 +377,8 @@ RunStatus Node::GetStatus() {
   implementation_->needs_reconcile = true;
   return implementation_->status.GetStatus();
 }
+
+Stage Node::GetStage() const { return implementation_->context.options.stage; }
 
 const TrafficCounters& Node::GetSentBytes() const { return implementation_->overlay.sent_bytes(); }
 

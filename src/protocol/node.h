@@ -58,6 +58,8 @@ class Node {
   // The status of other stages is requested on demand, so it is complete from about one round trip
   // after the first call, and stays current while calls are at most 10 s apart.
   RunStatus GetStatus();
+  // Differs from NodeOptions::stage after the worker has moved to a stage that needs it more.
+  Stage GetStage() const;
   const TrafficCounters& GetSentBytes() const;
   // Describes the newest state in memory; null if there is none.
   const StateInfo* GetNewestStateInfo() const;

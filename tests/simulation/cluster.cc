@@ -80,6 +80,7 @@ void Cluster::StartWorker(Machine& machine) {
   machine.outcome.reset();
   machine.has_open_store = false;
   machine.clock_offset = world_.DrawDuration(0s, 1'000'000s);
+  const bool has_data = worker.stage == 0 || world_.random.DrawBool(0.7);
   ProcessObserver& observer = *this;
   machine.process = std::make_shared<Process>(world_, network_, machine, observer, oracle_.run_id);
   machine.process->Start({.name = worker.name,
@@ -89,7 +90,7 @@ void Cluster::StartWorker(Machine& machine) {
                           .join_addresses = machine.join_addresses,
                           .incarnation = world_.random.DrawBits(),
                           .definition = machine.definition,
-                          .dataset = worker.stage == 0 ? oracle_.dataset : nullptr,
+                          .dataset = has_data ? oracle_.dataset : nullptr,
                           .run_id = oracle_.run_id,
                           .settings = world_.scenario.config.runtime});
 }

@@ -72,7 +72,8 @@ Scenario DrawScenario(const RunDefinition& definition, SeededRandom& random) {
                                 .disk_timeout_ms = random.DrawElement<int>({1000, 3000}),
                                 .replay_delay_ms = random.DrawElement<int>({500, 3000}),
                                 .audit_every = random.DrawElement<int>({0, 1, 1, 3}),
-                                .routing = random.DrawElement<std::string>({"dynamic", "planned"})};
+                                .routing = random.DrawElement<std::string>({"dynamic", "planned"}),
+                                .rebalance_delay_ms = random.DrawElement<int>({0, 0, 100, 1000})};
   return {.config = {.definition = definition,
                      .cluster = DrawCluster(definition.GetStageCount(), random),
                      .runtime = runtime},

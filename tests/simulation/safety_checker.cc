@@ -11,10 +11,10 @@ namespace {
 // Two hops over the slowest link, with the largest jitter.
 constexpr Duration kMaxReportDelay = 300ms;
 
-// A replay makes a replica drop its newer states.
-bool HasStateInMemory(const Machine& machine, Step min_step) {
+// A replay, or a move to another stage, makes a replica drop its newer states.
+bool HasStateInMemory(const Machine& machine, Stage stage, Step min_step) {
   const StateInfo* newest = machine.process->GetNode().GetNewestStateInfo();
-  return newest != nullptr && newest->step >= min_step;
+  return newest != nullptr && newest->stage == stage && newest->step >= min_step;
 }
 
 }  // namespace
@@ -146,7 +146,8 @@ void SafetyChecker::CheckCopies(const Machine& committer, Step step) {
     for (const Machine* peer : peers) {
       const auto update = update_times_[parent].find(peer);
       if (update != update_times_[parent].end() && update->second < report_deadline &&
-          HasStateInMemory(*peer, step - 1) && !holder_sites.contains(peer->worker.site)) {
+          HasStateInMemory(*peer, Stage(stage), step - 1) &&
+          !holder_sites.contains(peer->worker.site)) {
         throw Violation("{} committed step {} with stage {} in one site, although {} is current",
                         committer.worker.name, step, stage, peer->worker.name);
       }

@@ -35,6 +35,7 @@ void AddFaultyWorker(Scenario& scenario, SeededRandom& random) {
   scenario.faulty_worker = random.DrawBool(0.5) ? "faulty" : "wrong";
   workers.push_back({scenario.faulty_worker, stage, random.DrawElement(workers).site});
   scenario.config.runtime.audit_every = 1;
+  scenario.config.runtime.rebalance_delay_ms = 0;
 }
 
 void RunWrongBitsCampaign(Cluster& cluster) {

@@ -1,0 +1,76 @@
+#include <gtest/gtest.h>
+
+#include "simulation/fenmark_scenario.h"
+
+namespace farpipe::simulation {
+namespace {
+
+class RebalancingTest : public testing::Test {
+ protected:
+  static Scenario CreateScenario(const Oracle& oracle) {
+    Scenario scenario = CreateFenmarkScenario(oracle);
+    scenario.config.runtime.rebalance_delay_ms = 10'000;
+    scenario.config.cluster.workers.clear();
+    for (int stage = 0; stage < 8; ++stage) {
+      for (int replica = 0; replica < (stage == 7 ? 4 : 2); ++replica) {
+        scenario.config.cluster.workers.push_back(
+            {fmt::format("s{}{:c}", stage, 'a' + replica), stage, stage < 4 ? "east" : "west"});
+      }
+    }
+    return scenario;
+  }
+
+  RebalancingTest() {
+    cluster_.StartAllWorkers();
+    cluster_.RunUntilCommit(Step(2));
+  }
+
+  MachineList ListMovedWorkers() {
+    return cluster_.ListMachines([](const Machine& machine) {
+      return machine.process &&
+             machine.process->GetNode().GetStage() != Stage(machine.worker.stage);
+    });
+  }
+
+  // Expects one worker to move to `stage` and speed it up, with no step much slower than before.
+  void ExpectSmoothMove(Stage stage) {
+    const double earlier_seconds = GetMeanStepSeconds(cluster_, Step(3), Step(4));
+    ASSERT_TRUE(ListMovedWorkers().empty());
+    for (Step step(4); step < Step(16); ++step) {
+      EXPECT_LE(GetMeanStepSeconds(cluster_, step, step + 1), 1.2 * earlier_seconds)
+          << step.value();
+    }
+    ASSERT_EQ(ListMovedWorkers().size(), 1);
+    EXPECT_EQ(ListMovedWorkers().front()->process->GetNode().GetStage(), stage);
+    const double later_seconds = GetMeanStepSeconds(cluster_, Step(14), Step(16));
+    fmt::print("step {:.2f} s before the move, {:.2f} s after\n", earlier_seconds, later_seconds);
+    EXPECT_LE(later_seconds, 0.85 * earlier_seconds);
+  }
+
+  const Oracle oracle_ = ComputeFenmarkOracle(20, 24);
+  Cluster cluster_{CreateScenario(oracle_), oracle_, 1};
+};
+
+TEST_F(RebalancingTest, AStageThatLosesItsSpareGetsAnother) {
+  cluster_.RetireMachine(cluster_.GetMachine("s5a"), true);
+  ExpectSmoothMove(Stage(5));
+}
+
+TEST_F(RebalancingTest, ALastingBottleneckGetsAnotherWorker) {
+  for (const char* name : {"s5a", "s5b"}) cluster_.GetMachine(name).worker.speed = 0.5;
+  ExpectSmoothMove(Stage(5));
+}
+
+TEST_F(RebalancingTest, AMovedWorkerReturnsToAStageWithoutReplicas) {
+  cluster_.RetireMachine(cluster_.GetMachine("s5a"), true);
+  cluster_.RunUntilCommit(Step(12));
+  ASSERT_EQ(ListMovedWorkers().size(), 1);
+  const Machine* moved = ListMovedWorkers().front();
+  for (Machine* machine : cluster_.ListMachines()) {
+    if (machine->worker.stage == 7 && machine != moved) cluster_.RetireMachine(*machine, true);
+  }
+  cluster_.RunUntilCommit(oracle_.GetFinalStep());
+}
+
+}  // namespace
+}  // namespace farpipe::simulation
