@@ -24,6 +24,7 @@ struct BenchmarkOptions {
   PacketLinkSettings link;
   int session_count = 1;
   int window_frames = 64;
+  int peer_timeout_ms = 1500;
   int seconds = 15;
   bool pings_as_data = false;
 };
@@ -47,7 +48,7 @@ class Endpoint : public TransportListener {
                     .listen_address = "0.0.0.0:0",
                     .secret = "benchmark",
                     .run = {.data_digest = Digest()},
-                    .peer_timeout = std::chrono::milliseconds(1500)},
+                    .peer_timeout = std::chrono::milliseconds(options.peer_timeout_ms)},
                    *this) {}
 
   uint16_t GetPort() const { return transport_.GetListenPort(); }
@@ -140,6 +141,7 @@ int main(int argc, char** argv) try {
   app.add_option("--queue-ms", options.link.queue_ms);
   app.add_option("--sessions", options.session_count);
   app.add_option("--window-frames", options.window_frames, "Unanswered bulk frames per session");
+  app.add_option("--peer-timeout-ms", options.peer_timeout_ms);
   app.add_option("--seconds", options.seconds);
   app.add_flag("--pings-as-data", options.pings_as_data, "Sends pings on the bulk connection");
   CLI11_PARSE(app, argc, argv);

@@ -35,6 +35,15 @@ struct StartupState {
   bool can_work_alone = false;
 };
 
+// Lets a worker of another stage move to stage 0. Its data has no say in the run's identity.
+std::shared_ptr<const Dataset> OpenDatasetIfPresent(const Config& config) {
+  try {
+    return OpenRunInputs(config).dataset;
+  } catch (const Error&) {
+    return nullptr;
+  }
+}
+
 StartupState LoadStartupState(const WorkerOptions& options) {
   const Config& config = options.config;
   std::random_device device;
@@ -59,6 +68,8 @@ StartupState LoadStartupState(const WorkerOptions& options) {
   if (options.stage == 0) {
     state.node.dataset = OpenRunInputs(config).dataset;
     state.transport.run.data_digest = state.node.dataset->digest();
+  } else if (config.runtime.rebalance_delay_ms > 0) {
+    state.node.dataset = OpenDatasetIfPresent(config);
   }
   const StageEngine engine(state.node.definition, Digest(), state.node.stage, state.node.dataset);
   const uint64_t required_bytes = EstimateStoreSizeBytes(
@@ -211,6 +222,11 @@ void Worker::StartNodeIfAdmitted() {
   const std::optional<Digest>& data_digest = transport_.GetRunIdentity().data_digest;
   if (runner_ || outcome_ || !data_digest) return;
   if (transport_.GetSessionCount() == 0 && !admission_.MayStartWithoutSession()) return;
+  if (node_options_.dataset && node_options_.dataset->digest() != *data_digest) {
+    console_.PrintWarning(
+        "this worker's data differs from the run's, so it cannot move to stage 0");
+    node_options_.dataset = nullptr;
+  }
   node_options_.run_id =
       ComputeRunId(ComputeDefinitionDigest(options_.config.definition), *data_digest);
   console_.PrintLine("Joined run " + node_options_.run_id.ToHex());

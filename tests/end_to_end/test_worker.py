@@ -59,12 +59,13 @@ def cluster(run):
 
 
 @pytest.mark.parametrize("order", [(0, 1, 2), (2, 1, 0), (1, 0, 2)])
-def test_any_start_order_and_only_stage_0_has_data(run, cluster, order):
+def test_any_start_order_and_only_stage_0_needs_the_data(run, cluster, order):
     run.configure(create_workers([1, 1, 1]))
     workers = []
     for stage in order:
-        arguments = ["--set", 'data.train=["missing.bin"]'] if stage > 0 else []
-        workers.append(cluster.start_worker(stage, *arguments))
+        train_name = ["train.bin", "missing.bin", "val.bin"][stage]
+        override = f'data.train=["{run.directory / train_name}"]'
+        workers.append(cluster.start_worker(stage, "--set", override))
         wait_until(lambda: cluster.run_client("status", stage).returncode == 0, "it listens")
     assert [worker.wait(TIMEOUT_SECONDS) for worker in workers] == [0, 0, 0]
 
