@@ -16,9 +16,9 @@ Recipe ChooseRecipe(const BoundarySettings& settings, int hidden_size) {
   if (bits == 0 && settings.quantizer == "bf16") bits = 16;
   if (bits == 0 && settings.quantizer == "scalar") bits = settings.ratio <= 8 ? 6 : 4;
   if (bits == 0) {
-    // Rank and bits share each doubling of the ratio: 4 bits at 8x and 2 bits at 32x. These
+    // Rank and bits share each doubling of the ratio: 5.3 bits at 8x and 2.7 bits at 32x. These
     // quantizers take fractional bits, so overheads come out of the bits first.
-    bits = std::min(16 / std::sqrt(2 * settings.ratio), 6.0);
+    bits = std::min(15 / std::sqrt(settings.ratio), 5.5);
     tolerance = 0.75;
   }
   const auto rank = static_cast<int>(hidden_size * 16 / (settings.ratio * bits));
