@@ -33,7 +33,7 @@ struct Presence {
   Stage stage;
   std::string site;
   std::string address;
-  std::vector<WorkerName> neighbors;  // Sorted.
+  std::vector<WorkerName> neighbors;  // The peers of its advertised sessions, sorted.
   bool ready = false;                 // It knows what its disk holds, or that the disk has failed.
   std::string disk_error;
   bool has_data = false;  // It could serve stage 0.

@@ -352,6 +352,7 @@ Node::~Node() = default;
 void Node::OnSessionOpened(const WorkerName& peer) {
   implementation_->overlay.OnSessionOpened(peer);
   implementation_->neighbor_commit_steps[peer] = Step(0);
+  implementation_->needs_reconcile = true;
 }
 
 void Node::OnSessionClosed(const WorkerName& peer) {

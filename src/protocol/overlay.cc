@@ -8,6 +8,7 @@ namespace farpipe {
 namespace {
 
 constexpr size_t kRingDegree = 2;
+constexpr size_t kMinAdvertisedSessions = 6;
 constexpr size_t kMaxFloodPeers = 12;
 constexpr int kMaxHopCount = 128;
 // With more sessions than this, the unused ones are closed.
@@ -44,13 +45,13 @@ Overlay::Overlay(Context& context)
 }
 
 void Overlay::OnSessionOpened(const WorkerName& peer) {
-  sessions_[peer] = {.id = ++session_count_};
-  own_record_changed_ = true;
+  sessions_[peer] = {.id = ++session_count_, .last_use = context_.now};
+  AdvertiseSessions();
 }
 
 void Overlay::OnSessionClosed(const WorkerName& peer) {
-  sessions_.erase(peer);
-  own_record_changed_ = true;
+  const auto closed = sessions_.extract(peer);
+  if (closed && closed.mapped().is_advertised) own_record_changed_ = true;
 }
 
 std::optional<Packet> Overlay::OnFrame(const WorkerName& peer, const Frame& frame) {
@@ -143,10 +144,32 @@ void Overlay::SetExcluded(std::set<WorkerName> excluded) {
   routes_outdated_ = true;
 }
 
+// Every change of a record is flooded to all workers, and data sessions come and go with the plans.
+// So beyond the first few, a session is advertised only if the overlay needs it.
+void Overlay::AdvertiseSessions() {
+  auto advertised_count =
+      static_cast<size_t>(std::count_if(sessions_.begin(), sessions_.end(), [](const auto& entry) {
+        return entry.second.is_advertised;
+      }));
+  for (auto& [peer, session] : sessions_) {
+    if (session.is_advertised) continue;
+    const Presence* record = membership_.FindReachable(peer);
+    if (advertised_count < kMinAdvertisedSessions || record == nullptr ||
+        ContainsValue(ring_neighbors_, peer) ||
+        ContainsValue(record->neighbors, own_record_.name)) {
+      session.is_advertised = own_record_changed_ = true;
+      ++advertised_count;
+    }
+  }
+}
+
 void Overlay::PublishOwnRecord() {
   own_record_changed_ = false;
   ++own_record_.sequence;
-  own_record_.neighbors = ListNeighbors();
+  own_record_.neighbors.clear();
+  for (const auto& [peer, session] : sessions_) {
+    if (session.is_advertised) own_record_.neighbors.push_back(peer);
+  }
   membership_.Merge(own_record_);
   unflooded_records_[own_record_.name] = "";
   routes_outdated_ = true;
@@ -163,8 +186,7 @@ void Overlay::FloodRecords() {
   }
   unflooded_records_.clear();
   for (auto& [peer, session] : sessions_) {
-    if (!std::exchange(session.is_new, false)) continue;
-    session.last_use = context_.now;
+    if (!session.is_advertised || !std::exchange(session.is_new, false)) continue;
     // A peer that was reachable already has received the floods.
     if (membership_.FindReachable(peer) == nullptr && !session.has_snapshot) {
       SendReachableRecords(peer);
@@ -194,8 +216,10 @@ void Overlay::MaintainSessions() {
   }
   for (const auto& [peer, session] : sessions_) {
     if (const Presence* record = membership_.FindRecord(peer)) dialer_.OnConnected(record->address);
-    if (sessions_.size() > kMaxIdleSessions && !session.is_new &&
-        !ContainsValue(ring_neighbors_, peer) &&
+    const bool is_needed =
+        session.is_advertised &&
+        (own_record_.neighbors.size() <= kMaxFloodPeers || ContainsValue(ring_neighbors_, peer));
+    if (sessions_.size() > kMaxIdleSessions && !is_needed &&
         context_.now > session.last_use + kIdleSessionTimeout) {
       context_.host.Disconnect(peer);
     }
@@ -212,6 +236,7 @@ Time Overlay::Advance() {
     membership_.Recompute(excluded_, context_.now);
     routes_outdated_ = false;
     UpdateRing();
+    AdvertiseSessions();
     const size_t worker_count = membership_.ListReachable().size();
     if (worker_count > kMaxUnbatchedWorkers) {
       next_recompute_time_ = context_.now + kBatchingPerWorker * worker_count;
@@ -284,16 +309,18 @@ std::vector<WorkerName> Overlay::ListNeighbors() const {
 
 // The ring keeps the flood graph connected, and a fixed random sample keeps its diameter small.
 std::vector<WorkerName> Overlay::ListFloodPeers() const {
-  if (sessions_.size() <= kMaxFloodPeers) return ListNeighbors();
   const RandomStream random{context_.options.incarnation};
   std::vector<std::pair<uint64_t, const WorkerName*>> ranking;
   for (const auto& [peer, session] : sessions_) {
+    if (!session.is_advertised) continue;
     const bool is_on_ring = ContainsValue(ring_neighbors_, peer);
     ranking.emplace_back(is_on_ring ? session.id : random.GetBits(session.id), &peer);
   }
-  std::partial_sort(ranking.begin(), ranking.begin() + kMaxFloodPeers, ranking.end());
+  std::sort(ranking.begin(), ranking.end());
+  ranking.resize(std::min(ranking.size(), kMaxFloodPeers));
   std::vector<WorkerName> peers;
-  for (size_t index = 0; index < kMaxFloodPeers; ++index) peers.push_back(*ranking[index].second);
+  peers.reserve(ranking.size());
+  for (const auto& entry : ranking) peers.push_back(*entry.second);
   return peers;
 }
 

@@ -67,7 +67,8 @@ class Overlay {
     int mismatch_count = 0;  // Consecutive membership digests that differ from this worker's.
     Time last_mismatch_time{};
     bool is_new = true;
-    bool has_snapshot = false;  // SendReachableRecords was called for it.
+    bool is_advertised = false;  // In this worker's record, so that it can carry relays and floods.
+    bool has_snapshot = false;   // SendReachableRecords was called for it.
   };
   struct Publication {
     Message message;
@@ -78,6 +79,7 @@ class Overlay {
   void Forward(const Packet& packet, SharedBytes payload, const char* traffic_kind);
   void MergeRecords(const WorkerName& peer, const std::vector<Presence>& records);
   void SendReachableRecords(const WorkerName& peer);
+  void AdvertiseSessions();
   void PublishOwnRecord();
   void FloodRecords();
   void UpdateRing();
