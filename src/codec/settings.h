@@ -25,9 +25,9 @@ struct CompressionSettings {
   BoundarySettings defaults{.ratio = 8};       // The keys directly under [compression].
   std::map<int, BoundarySettings> boundaries;  // [compression.boundary.N], by boundary index.
 
-  int anchor_rank = 0;                // 0 is half of the hidden size.
-  double anchor_learning_rate = 0.1;  // AdamW's peak rate for the anchor tables.
-  double projector_step = 0.05;       // As a multiple of the optimizer's scheduled learning rate.
+  int anchor_rank = 0;              // 0 is half of the hidden size.
+  double anchor_learning_rate = 0;  // AdamW's peak for the anchor tables; 0 is the embedding's.
+  double projector_step = 0.05;     // As a multiple of the optimizer's scheduled learning rate.
   // Ablations (journal/codec-recipe.md): false removes the anchors, or keeps the initial projector.
   bool anchors = true;
   bool learn_projector = true;

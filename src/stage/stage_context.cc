@@ -34,6 +34,16 @@ Parameter DescribeModelTensor(const TensorSpec& tensor, const OptimizerSettings&
   return parameter;
 }
 
+Parameter DescribeAnchorTable(const RunDefinition& definition, Stage stage, int anchor_rank) {
+  Parameter table = DescribeEmbedding(definition);
+  table.name = GetAnchorTableName(stage);
+  table.column_count = anchor_rank;
+  if (definition.compression.anchor_learning_rate > 0) {
+    table.peak_learning_rate = definition.compression.anchor_learning_rate;
+  }
+  return table;
+}
+
 // Returns the offset after the last slot.
 size_t AssignSlotOffsets(std::vector<Parameter>& parameters, size_t offset, bool is_delayed) {
   for (Parameter& parameter : parameters) {
@@ -91,10 +101,7 @@ StageContext::StageContext(std::shared_ptr<const RunDefinition> run_definition, 
   if (anchors && stage == Stage(0)) {
     parameters.push_back(DescribeEmbedding(*definition));
   } else if (anchors) {
-    parameters.push_back({.name = GetAnchorTableName(stage),
-                          .row_count = shape.vocab_size,
-                          .column_count = static_cast<size_t>(anchor_rank),
-                          .peak_learning_rate = definition->compression.anchor_learning_rate});
+    parameters.push_back(DescribeAnchorTable(*definition, stage, anchor_rank));
   }
   encoded_definition = EncodeStateDefinition(*definition);
   parameters_end_bytes =

@@ -8,7 +8,7 @@ from launched_run import LaunchedRun, check_success, create_workers, read_tree, 
 from trained_run import (UNCOMPRESSED, evaluate_model, export_model, prepare_corpus, run_training,
                          train_model)
 
-FROZEN = {"optimizer.learning_rate": 0, "compression.anchor_learning_rate": 0, "training.steps": 1}
+FROZEN = {"optimizer.learning_rate": 0, "training.steps": 1}
 
 
 @pytest.fixture(scope="module")

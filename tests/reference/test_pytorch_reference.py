@@ -20,7 +20,7 @@ VARIANTS = {
     "adamw": [*UNCOMPRESSED, "optimizer={name='adamw',learning_rate=0.003,weight_decay=2}",
               "optimizer={decay='cosine',decay_fraction=1,final_rate_scale=0.1}"],
     "projected": [*PROJECTED, "optimizer={weight_decay=0.5,clip_norm=0.3}"],
-    "delayed": [*PROJECTED, "training.update_delay=1"],
+    "delayed": [*PROJECTED, "training.update_delay=1", "compression.anchor_learning_rate=0.05"],
 }
 
 
