@@ -26,9 +26,15 @@ Json ConvertToJson(std::optional<double> value) { return value ? Json(*value) : 
 ClusterStatistics::ClusterStatistics(Config config)
     : config_(std::move(config)), stages_(config_.definition.GetStageCount()) {}
 
+int ClusterStatistics::GetStage(const WorkerConfig& worker) const {
+  const auto reported = reported_stages_.find(worker.name);
+  return reported == reported_stages_.end() ? worker.stage : reported->second;
+}
+
 void ClusterStatistics::AddReport(const WorkerConfig& worker, const WorkerReport& previous,
                                   const WorkerReport& report) {
-  Totals& stage_totals = stages_[worker.stage];
+  if (report.state) reported_stages_[worker.name] = report.state->stage.value();
+  Totals& stage_totals = stages_[GetStage(worker)];
   Totals& worker_totals = workers_[worker.name];
   worker_totals.event_loop_cpu_seconds +=
       report.event_loop_cpu_seconds - previous.event_loop_cpu_seconds;
@@ -158,13 +164,17 @@ Json ClusterStatistics::DescribeCompute(const std::vector<StageCost>& costs,
 }
 
 Json ClusterStatistics::BuildSummary(int64_t step_count, bool is_finished,
+                                     const std::vector<WorkerConfig>& members,
                                      const LinkByteCounts& link_bytes) const {
   std::map<SitePair, double> link_bytes_per_step;
   for (const auto& [sites, bytes] : link_bytes) {
     link_bytes_per_step[sites] = static_cast<double>(bytes) / static_cast<double>(step_count);
   }
   const std::vector<StageCost> costs = ComputeStageCosts();
-  const StepLimit limit = ComputeStepLimit(config_, costs, link_bytes_per_step);
+  Config final_config = config_;
+  final_config.cluster.workers = members;
+  for (WorkerConfig& worker : final_config.cluster.workers) worker.stage = GetStage(worker);
+  const StepLimit limit = ComputeStepLimit(final_config, costs, link_bytes_per_step);
   const auto exact_step_count = is_finished ? std::optional(step_count) : std::nullopt;
   Json summary = {
       {"step_limit_seconds", limit.seconds},

@@ -19,6 +19,9 @@ class ClusterStatistics {
  public:
   explicit ClusterStatistics(Config config);
 
+  // Differs from `worker.stage` after the worker has moved to another stage.
+  int GetStage(const WorkerConfig& worker) const;
+
   // Counts the difference between two consecutive reports of one process.
   void AddReport(const WorkerConfig& worker, const WorkerReport& previous,
                  const WorkerReport& report);
@@ -29,7 +32,9 @@ class ClusterStatistics {
   std::optional<double> ComputeMinCompressionRatio(std::optional<int64_t> step_count) const;
 
   // The fields of summary.json that only `launch` knows, after `step_count` (1 or more) steps.
+  // The step limit is that of `members`, the workers at the end with their speeds then.
   nlohmann::json BuildSummary(int64_t step_count, bool is_finished,
+                              const std::vector<WorkerConfig>& members,
                               const LinkByteCounts& link_bytes) const;
 
  private:
@@ -50,6 +55,7 @@ class ClusterStatistics {
   nlohmann::json DescribeCompute(const std::vector<StageCost>& costs, const StepLimit& limit) const;
 
   Config config_;
+  std::map<std::string, int> reported_stages_;
   std::vector<Totals> stages_;
   std::map<std::string, Totals> workers_;
   std::map<SitePair, BytesByKind> links_;  // Includes the traffic inside each site.

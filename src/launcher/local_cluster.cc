@@ -153,7 +153,8 @@ void LocalCluster::OnExit(const LocalWorker& worker) {
       fmt::format("worker {}: {}", worker.config().name, worker.exit_description());
   // The run continues after a worker's failure as long as its stage has another.
   const auto can_serve_stage = [&](const LocalWorker& other) {
-    return other.config().stage == worker.config().stage && other.state() != State::kFailed &&
+    return statistics_.GetStage(other.config()) == statistics_.GetStage(worker.config()) &&
+           other.state() != State::kFailed &&
            injector_.IsMember(worker_index_by_name_.at(other.config().name));
   };
   if (std::any_of(workers_.begin(), workers_.end(), can_serve_stage) || !failure_.empty()) {
@@ -201,11 +202,16 @@ nlohmann::json LocalCluster::BuildSummary() {
   const int64_t step_count = output_.report().GetLastStep() - initial_step_;
   nlohmann::json summary = nlohmann::json::object();
   if (step_count > 0) {
-    summary =
-        statistics_.BuildSummary(step_count, output_.IsRunFinished(), network_.GetLinkByteCounts());
+    std::vector<WorkerConfig> members;
+    for (int index = 0; index < std::ssize(workers_); ++index) {
+      if (injector_.IsMember(index)) members.push_back(workers_[index].config());
+    }
+    summary = statistics_.BuildSummary(step_count, output_.IsRunFinished(), members,
+                                       network_.GetLinkByteCounts());
   }
   for (const LocalWorker& worker : workers_) {
     nlohmann::json& entry = summary["workers"][worker.config().name];
+    entry["stage"] = statistics_.GetStage(worker.config());
     entry["start_count"] = worker.start_count();
     entry["pinned"] = worker.is_pinned();
     if (worker.state() == State::kFailed) entry["error"] = worker.exit_description();

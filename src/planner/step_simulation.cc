@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "planner/microbatch_owners.h"
 #include "planner/simulated_cluster.h"
-#include "protocol/balancing.h"
 #include "protocol/context.h"
 
 namespace farpipe {
@@ -59,7 +59,8 @@ class StepSimulation {
     for (const WorkerConfig& worker : workers) {
       stages_[worker.stage].push_back({cluster_.AddMachine(worker)});
     }
-    for (int stage = 0; stage < GetStageCount(); ++stage) AssignMicrobatches(stage);
+    owners_ = DealAllStages(workers, profiles, training_.microbatches);
+    for (int stage = 0; stage < GetStageCount(); ++stage) CountMicrobatches(stage);
   }
 
   SimulatedStep RunSteps() {
@@ -91,19 +92,9 @@ class StepSimulation {
     return cluster_.AddCompute(replica.machine, seconds, priority, dependencies);
   }
 
-  void AssignMicrobatches(int stage) {
+  void CountMicrobatches(int stage) {
     const StageProfile& profile = profiles_[stage];
-    std::vector<ReplicaLoad> loads;
-    for (const Replica& replica : stages_[stage]) {
-      const auto convert = [&](double seconds) {
-        return std::max<int64_t>(std::llround(seconds * 1e6 / replica.machine.speed), 1);
-      };
-      loads.push_back(
-          {{convert(profile.tasks.forward_seconds), convert(profile.tasks.backward_seconds),
-            convert(profile.tasks.weight_gradient_seconds)}});
-    }
-    owners_.push_back(DealMicrobatches(loads, training_.microbatches));
-    for (const int owner : owners_.back()) ++stages_[stage][owner].microbatch_count;
+    for (const int owner : owners_[stage]) ++stages_[stage][owner].microbatch_count;
 
     // Beyond its memory budget, a replica keeps the later stages busy by repeating forward tasks.
     const double slot_count =
@@ -230,6 +221,10 @@ class StepSimulation {
         trees.emplace_back();
       }
       trees.back().push_back(&replica);
+    }
+    for (std::vector<Replica*>& tree : trees) {
+      std::stable_partition(tree.begin(), tree.end(),
+                            [](const Replica* replica) { return replica->microbatch_count > 0; });
     }
     return trees;
   }

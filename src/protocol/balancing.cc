@@ -98,12 +98,6 @@ void AssignOrphans(std::span<const ReplicaLoad> loads, const Lane& lane, Owners&
   }
 }
 
-Owners DealMicrobatches(std::span<const ReplicaLoad> loads, int microbatch_count) {
-  Owners owners(microbatch_count, kNoOwner);
-  AssignOrphans(loads, CreateFullLane(loads.size(), microbatch_count), owners);
-  return owners;
-}
-
 int64_t EstimateFinishUs(std::span<const ReplicaLoad> loads, const Owners& owners) {
   const std::vector<int64_t> finish_us = EstimateFinishTimes(loads, owners);
   int64_t last_us = 0;

@@ -35,8 +35,6 @@ Lane CreateFullLane(size_t replica_count, int microbatch_count);
 // possible, and with no more replicas than that needs. Each gets one range of the deal order. Since
 // all stages list their replicas by site, a replica talks to few neighbours, mostly in its site.
 void AssignOrphans(std::span<const ReplicaLoad> loads, const Lane& lane, Owners& owners);
-// Deals all microbatches among all replicas.
-Owners DealMicrobatches(std::span<const ReplicaLoad> loads, int microbatch_count);
 
 // Moves microbatches off the last of `replicas` to finish, to others of them, while that is a gain.
 // Queued microbatches move first.

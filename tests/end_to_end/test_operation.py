@@ -4,7 +4,7 @@ import glob
 import os
 import signal
 
-from launched_run import TIMEOUT_SECONDS, create_fault, create_workers, wait_until
+from launched_run import TIMEOUT_SECONDS, create_fault, create_worker, create_workers, wait_until
 
 
 def start_without_last_stage(run):
@@ -70,3 +70,24 @@ def test_worker_paused_by_pid_does_not_stop_the_run(run):
     run.wait_for_step(2, launch)
     os.kill(run.read_pid("s1a"), signal.SIGSTOP)
     run.check_finished(launch.wait(TIMEOUT_SECONDS))
+
+
+def test_worker_moves_to_a_stage_that_has_lost_its_spare(run):
+    donors = ["a", "b", "c", "d"]
+    workers = [*(create_worker(name, 0) for name in donors), create_worker("e", 1),
+               create_worker("f", 1), create_worker("g", 2, "west"), create_worker("h", 2, "west")]
+    run.configure(workers, {"training.steps": 200, "runtime.rebalance_delay_ms": 200},
+                  [create_fault("remove", "f", after_step=2)])
+    launch = run.start_launch("--no-restart")
+    moved_names = wait_until(
+        lambda: [name for name in donors
+                 if any(event["stage"] == 1 for event in run.read_events(name, "update"))],
+        "a worker of stage 0 serves stage 1")
+    os.kill(run.read_pid("e"), signal.SIGKILL)
+    run.wait_for_step(len(run.read_commits()) + 10, launch)
+    launch.terminate()
+    launch.wait(TIMEOUT_SECONDS)
+    summary = run.read_summary()
+    assert summary["workers"][moved_names[0]]["stage"] == 1
+    assert summary["step_limit_seconds"] > 0
+    run.check_commits()
