@@ -108,6 +108,9 @@ std::vector<float> LanguageModel::ComputeNextLogits(std::span<const int32_t> tok
 void GenerateText(const LanguageModel& model, const Tokenizer& tokenizer, std::string_view prompt,
                   const SamplingOptions& options, ThreadPool& pool,
                   FunctionRef<void(std::string_view)> emit_text) {
+  if (!(options.temperature >= 0)) {
+    throw Error("the temperature must be 0 or more, but is {}", options.temperature);
+  }
   if (tokenizer.GetVocabSize() > model.GetVocabSize()) {
     throw Error("the tokenizer has {} tokens, but model.vocab_size is {}", tokenizer.GetVocabSize(),
                 model.GetVocabSize());

@@ -33,6 +33,7 @@ RunReport::RunReport(std::filesystem::path output_directory, Config config, Dige
       run_id_(run_id),
       progress_line_(config_.definition),
       tensorboard_(directory_ / "tensorboard") {
+  if (directory_.empty()) throw Error("--output must name a directory, but is empty");
   if (std::filesystem::exists(directory_ / kRunName)) {
     CheckRunId();
   } else if (std::filesystem::exists(directory_ / kCommitsName)) {

@@ -46,6 +46,7 @@ def test_errors_name_what_is_available(directory, commits):
     check_error(run_farpipe("evaluate", directory / "main", "--step", 3), "[25, 30, 35, 39, 40]")
     check_error(run_farpipe("evaluate", directory / "main/state"), "--data")
     check_error(run_farpipe("generate", directory / "main/state"), "--tokenizer")
+    check_error(run_farpipe("generate", directory / "main", "--temperature", "nan"), "temperature")
     check_error(run_farpipe("evaluate", directory / "corpus"), "neither the output directory")
 
 
