@@ -29,7 +29,7 @@ BUGS = {
     ],
     # A microbatch that two replicas have summed leaves the set of one, but not its values.
     "a microbatch counted twice": [
-        ("src/stage/gradient_sum.cc", "AddBlock((first_block", "if (sign > 0) AddBlock((first_block")
+        ("src/stage/gradient_sum.cc", "AddBlock((first", "if (sign > 0) AddBlock((first")
     ],
     "a decode with a stale codec": [
         ("src/codec/envelope.cc", 'require_equal("step", header.step, expected.step.value());', ""),
