@@ -22,7 +22,10 @@ std::optional<StateSource> CatchUpPlanner::SelectRestart(const StageView& view,
     // Only the donor that is sending the state still has it.
     std::erase_if(source.donors,
                   [&](const WorkerName& donor) { return view.FindReplica(donor) == nullptr; });
-    if (!source.donors.empty()) return source;
+    if (!source.donors.empty() &&
+        ContainsValue(replica.holdings->incoming_states, source.info.digest)) {
+      return source;
+    }
   }
   if (view.base_step == Step(0)) return StateSource();
   const StateView* base_state = FindOrNull(view.states, view.base_step);

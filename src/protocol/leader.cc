@@ -175,6 +175,7 @@ void Leader::PublishOrders(const StageView& view, OrdersByWorker& orders,
         oldest_needed_total, catch_up_planner_.AddOrders(view, replica, orders[replica.GetName()]));
   }
   for (auto& [worker, worker_orders] : orders) {
+    worker_orders.stage = context_.options.stage;
     worker_orders.epoch = context_.epoch;
     worker_orders.base_step = view.base_step;
     worker_orders.oldest_needed_total = oldest_needed_total;

@@ -165,7 +165,8 @@ struct Holdings {
   std::vector<CheckpointEntry> checkpoints;
   std::vector<HeldState> states;    // In memory, of consecutive steps.
   std::map<Step, uint64_t> totals;  // Complete update inputs, with the plan version that made them.
-  FARPIPE_MESSAGE(Holdings, stage, epoch, commit_step, checkpoints, states, totals)
+  std::vector<Digest> incoming_states;  // Those whose transfer to this worker is advancing.
+  FARPIPE_MESSAGE(Holdings, stage, epoch, commit_step, checkpoints, states, totals, incoming_states)
 };
 
 struct TaskCosts {
@@ -201,7 +202,8 @@ struct Progress {
   Digest epoch;
   TaskCosts costs;  // Zero until measured.
   std::map<Step, StepProgress> steps;
-  FARPIPE_MESSAGE(Progress, epoch, costs, steps)
+  Stage stage;
+  FARPIPE_MESSAGE(Progress, epoch, costs, steps, stage)
 };
 
 struct Statistics {
@@ -273,8 +275,9 @@ struct Orders {
   std::optional<CommitRecord> proposal;  // Complete; whoever makes it durable announces it.
   RetentionLimits retention;
   std::optional<Stage> move_to;  // The worker has no work left here, and serves this stage next.
+  Stage stage;                   // Sender and receiver may both have moved since.
   FARPIPE_MESSAGE(Orders, epoch, base_step, load, tasks, reductions, oldest_needed_total, proposal,
-                  retention, move_to)
+                  retention, move_to, stage)
 };
 
 // Asks a worker of any stage to store states of the sender's stage.

@@ -180,7 +180,8 @@ void Node::Implementation::AdvanceReplica() {
   if (!replica->EnterEpoch()) return;
   const Presence* own_leader = membership.FindLeader(context.options.stage);
   const Orders* current = own_leader != nullptr ? orders.Find(own_leader->name) : nullptr;
-  if (current != nullptr && current->epoch == context.epoch) {
+  if (current != nullptr && current->epoch == context.epoch &&
+      current->stage == context.options.stage) {
     replica->SetOrders(*current);
     archive.SetRetentionLimits(current->retention);
     if (current->proposal) ledger.Propose(*current->proposal);
@@ -226,6 +227,7 @@ void Node::Implementation::MoveTo(Stage stage) {
   context.RecordWarning(fmt::format("moving from stage {} to stage {}, which needs it more",
                                     context.options.stage, stage));
   context.options.stage = stage;
+  orders.Clear();
   leader.reset();
   replica.emplace(context, receiver, fetcher, ledger);
   receiver.SetRequests({});
@@ -251,6 +253,7 @@ void Node::Implementation::Report() {
     if (stage == own_stage) {
       holdings.commit_step = ledger.GetCommitStep();
       replica->AddHoldings(holdings);
+      holdings.incoming_states = fetcher.ListIncomingStates();
       if (context.now >= next_report_time && std::exchange(needs_progress_report, false)) {
         next_report_time = context.now + GetBatching(kReportBatching);
         overlay.Publish(stage_leader->name, replica->GetProgress());

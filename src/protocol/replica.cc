@@ -212,7 +212,7 @@ const StateInfo* Replica::FindNewestStateInfo() const {
 }
 
 Progress Replica::GetProgress() const {
-  Progress progress{epoch_, runner_.EstimateCosts()};
+  Progress progress{epoch_, runner_.EstimateCosts(), {}, context_.node.options.stage};
   for (const auto& [step, work] : steps_) {
     StepProgress& step_progress = progress.steps[step] = work.training.GetProgress();
     step_progress.validation_losses = work.validation.GetLosses();

@@ -98,7 +98,9 @@ StageView::StageView(const Context& context, const Membership& membership, const
     const Progress* progress = inboxes.progress.Find(presence->name);
     replicas.push_back(
         {presence, holdings,
-         progress != nullptr && progress->epoch == context.epoch ? progress : nullptr});
+         progress != nullptr && progress->epoch == context.epoch && progress->stage == stage
+             ? progress
+             : nullptr});
   }
   for (const ReplicaView& replica : replicas) {
     replicas_by_name_[replica.GetName()] = &replica;

@@ -38,7 +38,7 @@ void StateFetcher::SelectDonor(Transfer& transfer, size_t received_size) const {
   // Leaving a donor behind a congested link would send the same bytes over that link again.
   const bool has_backlog = receiver_.HasBacklog(transfer.donor);
   if (std::exchange(transfer.received_size, received_size) != received_size || has_backlog) {
-    transfer.last_progress_time = context_.now;
+    transfer.last_progress_time = transfer.last_arrival_time = context_.now;
   }
   // A donor that has begun keeps the bytes in memory, even if it has deleted its checkpoint since.
   const auto current = std::find(donors.begin(), donors.end(), transfer.donor);
@@ -50,6 +50,16 @@ void StateFetcher::SelectDonor(Transfer& transfer, size_t received_size) const {
   transfer.last_progress_time = context_.now;
   // The timeout grows, because a donor may need long to read a large checkpoint.
   transfer.timeout = std::clamp(2 * transfer.timeout, kMinDonorTimeout, kMaxDonorTimeout);
+}
+
+std::vector<Digest> StateFetcher::ListIncomingStates() const {
+  std::vector<Digest> digests;
+  for (const auto& [key, transfer] : transfers_) {
+    if (!transfer.bytes.empty() || context_.now < transfer.last_arrival_time + kMessageLifetime) {
+      digests.push_back(transfer.source.info.digest);
+    }
+  }
+  return digests;
 }
 
 void StateFetcher::AddRequests(ObjectSources& requests) {

@@ -19,6 +19,8 @@ class StateFetcher {
   SharedBytes Fetch(const StateSource& source);
   void OnObject(const ReceivedObject& object);
   void AddRequests(ObjectSources& requests);
+  // The states that have arrived, or of which bytes are arriving.
+  std::vector<Digest> ListIncomingStates() const;
 
  private:
   struct Transfer {
@@ -27,6 +29,7 @@ class StateFetcher {
     WorkerName donor;
     size_t received_size = 0;
     Time last_progress_time{};
+    Time last_arrival_time = Time::min();  // Unlike the above, not reset by a change of donor.
     Duration timeout{};
     SharedBytes bytes;
   };

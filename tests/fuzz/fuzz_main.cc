@@ -7,17 +7,17 @@
 #include "base/text_file.h"
 #include "fuzz/fuzz_target.h"
 
+namespace farpipe {
 namespace {
 
-farpipe::FuzzTarget& GetTarget() {
-  static farpipe::FuzzTarget target;
+FuzzTarget& GetTarget() {
+  static FuzzTarget target;
   return target;
 }
 
 }  // namespace
 
 extern "C" int LLVMFuzzerInitialize(const int* argument_count, char*** arguments) {
-  using namespace farpipe;
   const std::map<std::string, FuzzTarget (*)()> factories = {
       {"--target=boundary", CreateBoundaryTarget},
       {"--target=checkpoint", CreateCheckpointTarget},
@@ -43,8 +43,10 @@ extern "C" int LLVMFuzzerInitialize(const int* argument_count, char*** arguments
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size_bytes) {
   try {
     GetTarget().parse({data, size_bytes});
-  } catch (const farpipe::Error&) {
+  } catch (const Error&) {
     return 0;
   }
   return 0;
 }
+
+}  // namespace farpipe

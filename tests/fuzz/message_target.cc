@@ -7,10 +7,8 @@
 #include "simulation/cluster.h"
 #include "support/minimal_run.h"
 
-namespace farpipe {
+namespace farpipe::simulation {
 namespace {
-
-using namespace simulation;
 
 void RunCluster(const Oracle& oracle, const Network::FrameFilter& filter) {
   Scenario scenario{.config = {.definition = *oracle.definition}, .has_malformed_frames = true};
@@ -28,9 +26,14 @@ void RunCluster(const Oracle& oracle, const Network::FrameFilter& filter) {
 
 }  // namespace
 
+}  // namespace farpipe::simulation
+
+namespace farpipe {
+
 // The first two bytes of an input are the index of the frame.
 FuzzTarget CreateMessageTarget() {
-  const Oracle oracle = ComputeOracle(CreateMinimalRun(
+  using simulation::RunCluster;
+  const simulation::Oracle oracle = simulation::ComputeOracle(CreateMinimalRun(
       2, "",
       {"training.steps=2", "training.microbatches=2", "training.validation_microbatches=1"}));
   FuzzTarget target{.parse = [oracle](ByteSpan input) {
@@ -41,7 +44,7 @@ FuzzTarget CreateMessageTarget() {
       RunCluster(oracle, [&](const WorkerName&, Frame& frame) {
         if (remaining_count-- == 0) frame.header = SharedBytes(CopyBytes(input));
       });
-    } catch (const Violation& violation) {
+    } catch (const simulation::Violation& violation) {
       // Authenticated peers are trusted: a false statement may spoil the run, but not the process.
       throw Error("{}", violation.what());
     }

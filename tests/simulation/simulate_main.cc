@@ -9,8 +9,10 @@
 #include "simulation/world.h"
 #include "store/event_json.h"
 
-int main(int argc, char** argv) try {
-  using namespace farpipe;
+namespace farpipe::simulation {
+namespace {
+
+int RunCommand(int argc, char** argv) {
   uint64_t first_seed = 0;
   uint64_t seed_count = 1;
   auto thread_count = static_cast<int>(std::thread::hardware_concurrency());
@@ -21,7 +23,8 @@ int main(int argc, char** argv) try {
   app.add_option("--seed", first_seed, "The first seed");
   CLI::Option* count_option = app.add_option("--count", seed_count, "The number of seeds");
   app.add_option("--threads", thread_count, "Default: every CPU")->check(CLI::PositiveNumber);
-  app.add_flag("--trace", trace_count, "Print every event and the final status; twice adds every frame")
+  app.add_flag("--trace", trace_count,
+               "Print every event and the final status; twice adds every frame")
       ->excludes(count_option);
   app.add_option("--scale", worker_count, "Measure a cluster of this many workers instead")
       ->check(CLI::Range(24, 10'000));
@@ -29,19 +32,27 @@ int main(int argc, char** argv) try {
 
   SelectVerifiedIsa();
   if (worker_count > 0) {
-    fmt::print("{} workers: {}\n", worker_count, simulation::MeasureScale(worker_count).Format());
+    fmt::print("{} workers: {}\n", worker_count, MeasureScale(worker_count).Format());
     return 0;
   }
-  const auto results = simulation::RunSeeds(first_seed, seed_count, thread_count, static_cast<simulation::TraceLevel>(std::min(trace_count, 2)));
+  const auto results = RunSeeds(first_seed, seed_count, thread_count,
+                                static_cast<TraceLevel>(std::min(trace_count, 2)));
   for (const auto& [seed, failure] : results.failures) fmt::print("seed {}: {}\n", seed, failure);
   fmt::print("{} of {} seeds failed; {:.0f} simulated seconds, {} commits; events:",
-             results.failures.size(), seed_count,
-             simulation::ConvertToSeconds(results.simulated_time), results.commit_count);
+             results.failures.size(), seed_count, ConvertToSeconds(results.simulated_time),
+             results.commit_count);
   for (const auto& [kind, count] : results.event_counts) {
     fmt::print(" {} {}", count, GetEventKindName(kind));
   }
   fmt::print("\n");
   return results.failures.empty() ? 0 : 1;
+}
+
+}  // namespace
+}  // namespace farpipe::simulation
+
+int main(int argc, char** argv) try {
+  return farpipe::simulation::RunCommand(argc, argv);
 } catch (const std::exception& error) {
   fmt::print(stderr, "simulate: error: {}\n", error.what());
   return 1;
