@@ -16,8 +16,8 @@ the vector length.
   its softmax costs 1.17 times the plain product of the same size forward, and 1.04 times backward.
 - **No running maximum.** fp32 and bf16 share an exponent range that holds e^score for any usual
   score. The forward pass takes 2^score directly and checks afterwards that each query's sum lies in
-  [2^-80, 2^100], which is roughly a largest score between -55 and +69. If not, the block of 64
-  queries is recomputed with the exact maximum subtracted in those lanes only, so a query's bits never
+  [2^-80, 2^100], which is roughly a largest score between -55 and +69. If not, those lanes' weights
+  are recomputed from the stored scores with the exact maximum subtracted, so a query's bits never
   depend on later tokens. The usual online softmax was not built.
 - **A cubic for 2^x,** with a relative error of 1e-4. The weights are rounded to bf16 (4e-3) anyway.
   The loss and SwiGLU use a quintic.
@@ -30,17 +30,20 @@ One block's three passes, by the method in `gemm-microkernel.md`.
 
 | variant | time |
 | --- | --- |
-| every query takes the recomputation path | +26% (forward +83%) |
+| every query out of range, recomputing scores and products (first version) | +26% (forward +83%) |
+| every query out of range, from stored scores (kept) | +2.4% (forward +7%) |
+| storing the scores when no query is out of range | 0% (forward +1.2%) |
 | quintic 2^x in attention | +0.7% |
 | unroll the score tile's loop by 4 (kept) | -0.6%, within noise |
 | larger blocks: 256 keys forward, groups of 512 backward | +0.3% |
 | smaller blocks: 64 keys forward, groups of 128 backward | +0.5% |
 | no groups of keys in the backward pass (kept) | -0.2%; -1% at 1.3B |
 
-The first row is the risk of dropping the maximum, since Muon without weight decay lets scores grow.
-An instrumented 2,000-step run (8 layers, hidden size 128, head size 64, sequence 256, Muon at 0.02,
-no weight decay) recomputed at most 0.01% of the query blocks in any window of 40,000. It was not
-measured at full width or over longer runs; a run that does get there is slower, not wrong.
+Wrong guess: that out-of-range scores are too rare for their cost to matter. An instrumented
+2,000-step run (8 layers, hidden size 128, head size 64, sequence 256, Muon without weight decay)
+at learning rate 0.02 had at most 0.01% of its query blocks out of range. At 0.06 it had 69% by
+step 240 and 87% from step 400, and a much worse loss. So the scores of a query block (512 KB) are
+now stored, and the weights are multiplied by the values only after the check. The bits are the same.
 
 Wrong guess: a head's operands and gradients take 3 MB, three times L2, so the first backward pass
 kept groups of 256 keys resident while the queries streamed past. It gained nothing: a 64 by 64

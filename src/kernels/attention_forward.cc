@@ -1,5 +1,4 @@
 #include <algorithm>
-#include <limits>
 
 #include "kernels/attention.h"
 
@@ -15,8 +14,8 @@ namespace {
 constexpr size_t kKeyBlockSize = 128;
 
 // The exponent range of fp32 and bf16 usually holds 2^score without subtracting the maximum, which
-// saves the running maximum and all rescaling. A query whose sum of weights leaves this range is
-// recomputed with its maximum subtracted.
+// saves the running maximum and all rescaling. A query whose sum of weights leaves this range has
+// its weights recomputed from the stored scores, with their maximum subtracted.
 constexpr float kMinWeightSum = 0x1p-80F;
 constexpr float kMaxWeightSum = 0x1p100F;
 
@@ -27,16 +26,22 @@ class ForwardKernel {
         transposed_queries_(PackHead(Transpose(CopyHead(inputs.query)).SliceColumns(0, length_))),
         keys_(CopyHead(inputs.key)),
         values_(PackHead(CopyHead(inputs.value).view().SliceRows(0, length_))),
+        scores_(keys_.row_count(), kQueryBlockSize),
+        weights_(keys_.row_count() / 2, kPanelWidth),
         weighted_sums_(std::min(length_, kQueryBlockSize), inputs.value.column_count) {}
 
   void RunQueryBlock(size_t first_query, MatrixView<Bf16> output, std::span<float> log_sums) {
     first_query_ = first_query;
     query_count_ = output.row_count;
     offsets_.fill(0);
-    AccumulateAllKeys();
-    if (!std::all_of(sums_.begin(), sums_.begin() + query_count_, IsSumInRange)) {
-      OffsetByMaximumWhereOutOfRange();
-      AccumulateAllKeys();
+    sums_.fill(0);
+    for (size_t lane = 0; lane < query_count_; lane += kTileWidth) ComputeWeights(lane);
+    for (size_t lane = 0; lane < query_count_; lane += kLaneCount)
+      RecomputeWeightsIfOutOfRange(lane);
+    for (size_t key = 0; key < GetKeyCount(); key += kKeyBlockSize) {
+      MultiplyByRows(LeftWords::ViewTransposedPanel(&weights_(key / 2, 0)), values_, key,
+                     std::min(kKeyBlockSize, GetKeyCount() - key),
+                     weighted_sums_.view().SliceRows(0, query_count_), key != 0);
     }
     for (size_t query = 0; query < query_count_; ++query) {
       const FloatVector inverse = Broadcast(1 / sums_[query]);
@@ -53,63 +58,57 @@ class ForwardKernel {
   }
 
  private:
-  static bool IsSumInRange(float sum) { return sum >= kMinWeightSum && sum <= kMaxWeightSum; }
+  size_t GetKeyCount() const { return first_query_ + query_count_; }
 
-  void AccumulateAllKeys() {
-    sums_.fill(0);
-    const size_t key_end = first_query_ + query_count_;
-    for (size_t first_key = 0; first_key < key_end; first_key += kKeyBlockSize) {
-      const size_t key_count = std::min(kKeyBlockSize, key_end - first_key);
-      for (size_t lane = 0; lane < query_count_; lane += kTileWidth) {
-        ComputeWeights(first_key, key_count, lane);
-      }
-      MultiplyByRows(LeftWords::ViewTransposedPanel(weights_.data()), values_, first_key, key_count,
-                     weighted_sums_.view().SliceRows(0, query_count_), first_key != 0);
-    }
+  // Writes the weights of two consecutive keys, and returns their sum.
+  static HWY_INLINE FloatVector StoreWeights(FloatVector even_exponent, FloatVector odd_exponent,
+                                             uint32_t* destination) {
+    const FloatVector even = ComputeExp2<true>(even_exponent);
+    const FloatVector odd = ComputeExp2<true>(odd_exponent);
+    hn::StoreU(RoundToPairs(even, odd), kUint32Tag, destination);
+    return even + odd;
   }
 
-  HWY_NOINLINE void ComputeWeights(size_t first_key, size_t key_count, size_t first_lane) {
-    for (size_t key = 0; key < key_count; key += kTileKeyCount) {
-      ScoreTile scores;
-      ComputeScores(keys_, first_key + key, transposed_queries_, first_query_ + first_lane, scores);
+  HWY_NOINLINE void ComputeWeights(size_t first_lane) {
+    for (size_t key = 0; key < GetKeyCount(); key += kTileKeyCount) {
+      ScoreTile tile;
+      ComputeScores(keys_, key, transposed_queries_, first_query_ + first_lane, tile);
+      float* const scores = &scores_(key, 0);
+      uint32_t* const weights = &weights_(key / 2, 0);
       FARPIPE_UNROLL
       for (size_t v = 0; v < kTileVectorCount; ++v) {
         const size_t lane = first_lane + v * kLaneCount;
-        const FloatVector offset = LoadFloats(&offsets_[lane]);
         FloatVector sum = LoadFloats(&sums_[lane]);
         FARPIPE_UNROLL
         for (size_t row = 0; row < kTileKeyCount; row += 2) {
-          const FloatVector even = ComputeExp2<true>(scores[row][v] - offset);
-          const FloatVector odd = ComputeExp2<true>(scores[row + 1][v] - offset);
-          sum += even + odd;
-          hn::StoreU(RoundToPairs(even, odd), kUint32Tag,
-                     &weights_[(key + row) / 2 * kPanelWidth + lane]);
+          StoreFloats(tile[row][v], scores + row * kQueryBlockSize + lane);
+          StoreFloats(tile[row + 1][v], scores + (row + 1) * kQueryBlockSize + lane);
+          sum +=
+              StoreWeights(tile[row][v], tile[row + 1][v], weights + row / 2 * kPanelWidth + lane);
         }
         StoreFloats(sum, &sums_[lane]);
       }
     }
   }
 
-  void OffsetByMaximumWhereOutOfRange() {
-    QueryValues maxima;
-    maxima.fill(-std::numeric_limits<float>::infinity());
-    for (size_t lane = 0; lane < query_count_; lane += kTileWidth) {
-      for (size_t key = 0; key < first_query_ + query_count_; key += kTileKeyCount) {
-        ScoreTile scores;
-        ComputeScores(keys_, key, transposed_queries_, first_query_ + lane, scores);
-        FARPIPE_UNROLL
-        for (size_t v = 0; v < kTileVectorCount; ++v) {
-          float* maximum = &maxima[lane + v * kLaneCount];
-          StoreFloats(hn::Max(hn::Max(hn::Max(scores[0][v], scores[1][v]),
-                                      hn::Max(scores[2][v], scores[3][v])),
-                              LoadFloats(maximum)),
-                      maximum);
-        }
-      }
+  // Handles one vector of queries. Those in range keep offset 0, and so their bits.
+  void RecomputeWeightsIfOutOfRange(size_t lane) {
+    FloatVector sum = LoadFloats(&sums_[lane]);
+    const auto in_range = hn::And(sum >= Broadcast(kMinWeightSum), sum <= Broadcast(kMaxWeightSum));
+    if (hn::AllTrue(kFloatTag, in_range)) return;
+    const MatrixView<const float> scores = scores_.view().SliceRows(0, RoundUp(GetKeyCount(), 2));
+    const MatrixView<uint32_t> weights = weights_.view();
+    FloatVector maximum = LoadFloats(&scores(0, lane));
+    for (size_t key = 1; key < scores.row_count; ++key)
+      maximum = hn::Max(maximum, LoadFloats(&scores(key, lane)));
+    const FloatVector offset = hn::IfThenZeroElse(in_range, maximum);
+    sum = hn::Zero(kFloatTag);
+    for (size_t key = 0; key < scores.row_count; key += 2) {
+      sum += StoreWeights(LoadFloats(&scores(key, lane)) - offset,
+                          LoadFloats(&scores(key + 1, lane)) - offset, &weights(key / 2, lane));
     }
-    for (size_t query = 0; query < query_count_; ++query) {
-      if (!IsSumInRange(sums_[query])) offsets_[query] = maxima[query];
-    }
+    StoreFloats(offset, &offsets_[lane]);
+    StoreFloats(sum, &sums_[lane]);
   }
 
   const size_t length_;
@@ -122,8 +121,8 @@ class ForwardKernel {
   size_t query_count_ = 0;
   alignas(64) QueryValues offsets_;
   alignas(64) QueryValues sums_;
-  alignas(
-      64) std::array<uint32_t, kKeyBlockSize / 2 * kPanelWidth> weights_;  // A panel: [key, query].
+  Matrix<float> scores_;      // [key, query]
+  Matrix<uint32_t> weights_;  // [key, query] as a panel.
   Matrix<float> weighted_sums_;
 };
 
