@@ -1,5 +1,7 @@
 #include "protocol/audit.h"
 
+#include <fmt/format.h>
+
 namespace farpipe {
 namespace {
 
@@ -99,8 +101,12 @@ void AuditStates(const Context& context, const StageView& view, const Ledger& le
   if (view.disputes.empty()) return;
   // Later states differ because their parents do.
   const auto& [step, variants] = *view.disputes.begin();
-  findings.AddDispute(step, fmt::format("stage {} has different states after step {}",
-                                        context.options.stage, step));
+  std::vector<WorkerName> authors;
+  for (const StateView& variant : variants) {
+    if (!variant.computed_by.empty()) authors.push_back(variant.computed_by.front());
+  }
+  findings.AddDispute(step, fmt::format("stage {} has different states after step {} (from {})",
+                                        context.options.stage, step, fmt::join(authors, " and ")));
   for (const ReplicaView& replica : view.replicas) {
     if (step > view.base_step && replica.GetUsableStep(view.base_step) < step) {
       findings.expects_result = true;
