@@ -71,6 +71,17 @@ std::vector<int> SelectContributors(std::span<const ReplicaLoad> loads, std::vec
   return replicas;
 }
 
+// Whether `owner` is much slower than `other`, or has gradients queued. If not, its started
+// microbatches wait for a link or a later stage, and moving them would only send them twice.
+bool DelaysStartedWork(const ReplicaLoad& owner, const ReplicaLoad& other) {
+  if (2 * owner.costs.GetTotal() > 3 * other.costs.GetTotal()) return true;
+  const std::vector<Microbatch> arrived = owner.progress->gradients.ListMembers();
+  return std::count_if(arrived.begin(), arrived.end(), [&](Microbatch microbatch) {
+           return owner.progress->assigned.Contains(microbatch) &&
+                  !owner.progress->summed.Contains(microbatch);
+         }) > 2;
+}
+
 }  // namespace
 
 Lane CreateFullLane(size_t replica_count, int microbatch_count) {
@@ -134,8 +145,10 @@ void RebalanceOwners(std::span<const ReplicaLoad> loads, std::span<const int> re
     const int to = *std::min_element(replicas.begin(), replicas.end(), finishes_next_earlier);
     const auto [remaining_us, index] = queues[from].back();
     const int64_t cost_us = loads[to].costs.GetTotal();
+    const bool is_started = remaining_us < loads[from].costs.GetTotal();
+    if (is_started && !DelaysStartedWork(loads[from], loads[to])) return;
     // A started microbatch must also be sent again, and its owner may finish it meanwhile.
-    const int64_t penalty_us = remaining_us < loads[from].costs.GetTotal() ? cost_us : 0;
+    const int64_t penalty_us = is_started ? cost_us : 0;
     if (!IsSignificantGain(finish_us[from], finish_us[to] + cost_us + penalty_us)) return;
     owners[index] = to;
     queues[from].pop_back();
