@@ -203,14 +203,16 @@ void Leader::PublishSummary(const StageView& view, StageSummary summary) {
   for (const auto& [step, plan] : plans_) {
     if (context_.IsFirstStage()) summary.site_shares[step] = plan.site_shares();
   }
-  StageSummary detailed = summary;
-  for (const auto& [step, plan] : plans_) {
-    if (step > view.base_step) detailed.placements[step] = plan.CreatePlacement();
-  }
   for (Stage stage; stage < Stage(context_.GetStageCount()); ++stage) {
     const Presence* leader = overlay_.membership().FindLeader(stage);
     if (leader == nullptr || stage == summary.stage) continue;
-    overlay_.Publish(leader->name, std::abs(stage - summary.stage) == 1 ? detailed : summary);
+    summary.placements.clear();
+    for (const auto& [step, plan] : plans_) {
+      if (step > view.base_step && std::abs(stage - summary.stage) == 1) {
+        summary.placements[step] = plan.CreatePlacement(stage > summary.stage);
+      }
+    }
+    overlay_.Publish(leader->name, summary);
   }
 }
 

@@ -188,14 +188,17 @@ struct StepProgress {
   MicrobatchSet forward_started;
   MicrobatchSet backward_started;
   MicrobatchSet summed;
-  MicrobatchSet inputs;                      // Whose activation from the previous stage it holds.
-  MicrobatchSet gradients;                   // Whose gradient from the next stage it holds.
+  MicrobatchSet inputs;           // Whose activation from the previous stage it holds.
+  MicrobatchSet gradients;        // Whose gradient from the next stage it holds.
+  MicrobatchSet outputs;          // Whose activation for the next stage it holds or is computing.
+  MicrobatchSet input_gradients;  // Whose gradient for the previous stage it holds.
   std::optional<Microbatch> sample;          // The microbatch that it offers for audit.
   std::map<Microbatch, TaskResult> results;  // Of the sample and of the audits that it ran.
   std::map<Microbatch, int64_t> validation_losses;
   bool has_stopped = false;  // It knows that the stage has its total, and sums nothing more.
   FARPIPE_MESSAGE(StepProgress, assigned, forward_started, backward_started, summed, inputs,
-                  gradients, sample, results, validation_losses, has_stopped)
+                  gradients, outputs, input_gradients, sample, results, validation_losses,
+                  has_stopped)
 };
 
 struct Progress {
@@ -293,6 +296,7 @@ struct CopyOrders {
 // How many microbatches of a step stay in each site through all stages; empty if none do.
 using SiteShares = std::map<std::string, int>;
 
+// Which replica sends each microbatch's message to the neighbouring stage that receives this.
 struct Placement {
   std::vector<WorkerName> members;
   std::vector<uint16_t> owners;  // For each microbatch, an index into `members`.

@@ -111,7 +111,7 @@ void AddRoutes(const Context& context, const StageView& view, const StepPlan& pl
   }
   if (!context.NeedsValidation(plan.step()) || plan.step() <= view.commit_step) return;
   for (int index = 0; index < context.GetTraining().validation_microbatches; ++index) {
-    orders[plan.owners()[index % microbatch_count]].tasks.validation_routes.push_back(
+    orders[plan.forward_senders()[index % microbatch_count]].tasks.validation_routes.push_back(
         create_route(index));
   }
 }

@@ -15,6 +15,8 @@ StepPlan::StepPlan(const Context& context, Step step)
     : context_(context),
       step_(step),
       owners_(context.GetTraining().microbatches, kNoOwner),
+      forward_senders_(owners_),
+      backward_senders_(owners_),
       version_(RandomStream{context.options.incarnation}.GetBits(context.now.count())) {}
 
 bool StepPlan::UpdateMembers(const StageView& view) {
@@ -38,10 +40,25 @@ bool StepPlan::UpdateMembers(const StageView& view) {
   };
   collect(!view.IsFinished(step_));
   if (members_.empty()) collect(true);
-  for (int& owner : owners_) {
-    if (owner != kNoOwner) owner = new_indices[owner];
+  for (Owners* indices : {&owners_, &forward_senders_, &backward_senders_}) {
+    for (int& index : *indices) {
+      if (index != kNoOwner) index = new_indices[index];
+    }
   }
   return std::exchange(identities_, identities) != identities;
+}
+
+void StepPlan::UpdateSenders(MicrobatchSet StepProgress::*messages, Owners& senders) const {
+  for (size_t index = 0; index < senders.size(); ++index) {
+    int& sender = senders[index];
+    if (sender == owners_[index]) continue;
+    const StepProgress* progress =
+        sender != kNoOwner ? members_[sender]->FindProgress(step_) : nullptr;
+    if (progress == nullptr ||
+        !(progress->*messages).Contains(Microbatch(static_cast<int>(index)))) {
+      sender = owners_[index];
+    }
+  }
 }
 
 std::vector<ReplicaLoad> StepPlan::EstimateLoads(const StageView& view) const {
@@ -148,6 +165,8 @@ void StepPlan::Update(const StageView& view, const SiteShares& site_shares,
       AssignLanes(loads, leaver, owners_);
     }
   }
+  UpdateSenders(&StepProgress::outputs, forward_senders_);
+  UpdateSenders(&StepProgress::input_gradients, backward_senders_);
   if (members_changed || owners_ != previous_owners) ++version_;
   if (!view.IsFinished(step_)) {
     tree_deadline_.reset();
@@ -176,11 +195,12 @@ bool StepPlan::HasOwnTotal(const StageView& view) const {
          });
 }
 
-Placement StepPlan::CreatePlacement() const {
+Placement StepPlan::CreatePlacement(bool is_forward) const {
   Placement placement;
   if (members_.empty()) return placement;
   for (const Identity& identity : identities_) placement.members.push_back(identity.first);
-  placement.owners.assign(owners_.begin(), owners_.end());
+  const Owners& senders = is_forward ? forward_senders_ : backward_senders_;
+  placement.owners.assign(senders.begin(), senders.end());
   return placement;
 }
 

@@ -38,7 +38,11 @@ class StepPlan {
   // Whether replicas without the total should still wait for the tree. A total can also be made of
   // sums from an earlier plan, which the tree will not produce again, so the wait is limited.
   bool UsesTree(const StageView& view) const;
-  Placement CreatePlacement() const;
+  // The replica that sends each microbatch's activation: its owner, or an earlier owner that has
+  // computed it. That one's message may be on the link already, and must not be sent twice.
+  const Owners& forward_senders() const { return forward_senders_; }
+  // Returns the senders of the activations, or else of the gradients.
+  Placement CreatePlacement(bool is_forward) const;
 
  private:
   using Identity = std::pair<WorkerName, uint64_t>;  // With the incarnation.
@@ -46,6 +50,7 @@ class StepPlan {
 
   // Returns whether the members changed. The microbatches of a lost member have no owner.
   bool UpdateMembers(const StageView& view);
+  void UpdateSenders(MicrobatchSet StepProgress::*messages, Owners& senders) const;
   std::vector<ReplicaLoad> EstimateLoads(const StageView& view) const;
   void AdoptReportedWork(const std::vector<ReplicaLoad>& loads);
   std::vector<Lane> CreateLanes(const WorkerName& leaver, LaneUse use) const;
@@ -59,6 +64,8 @@ class StepPlan {
   std::vector<Identity> identities_;
   std::vector<const ReplicaView*> members_;
   Owners owners_;
+  Owners forward_senders_;
+  Owners backward_senders_;
   std::vector<MicrobatchSet> duplicates_;
   uint64_t version_;
   SiteShares site_shares_;

@@ -6,6 +6,7 @@ void StepTasks::SetOrders(const TaskOrders& orders, bool has_total, bool is_comp
                           const std::set<ObjectKey>& demand) {
   const bool contributes = orders.contribute && !has_total;
   if (has_total) sum_.reset();
+  if (!is_computing) running_forward_.reset();
   has_stopped_ = !contributes && !orders.routes.empty();
   assigned_ = {};
   duties_.clear();
@@ -158,7 +159,6 @@ std::optional<ComputeJob> StepTasks::CreateJob(const StatePtr& state, int free_s
   if (best == nullptr) return std::nullopt;
   const Microbatch microbatch = best->route.microbatch;
   const Work& work = work_.at(microbatch);
-  last_started_ = microbatch;
   if (work.activations == nullptr || best->goal == Goal::kForward) {
     return CreateForwardJob(state, *codec, microbatch,
                             best->goal != Goal::kForward && best_rank != Rank::kForwardUnstored);
@@ -169,6 +169,7 @@ std::optional<ComputeJob> StepTasks::CreateJob(const StatePtr& state, int free_s
 
 ComputeJob StepTasks::CreateForwardJob(const StatePtr& state, const CodecPtr& codec,
                                        Microbatch microbatch, bool stores) {
+  running_forward_ = microbatch;
   const ObjectKey input_key =
       GetKey(ObjectKind::kActivation, context_.GetInputBoundary(), microbatch);
   const auto run =
@@ -275,12 +276,12 @@ StepProgress StepTasks::GetProgress() const {
                         .sample = sample_,
                         .results = results_,
                         .has_stopped = has_stopped_};
-  if (last_started_ && !summed_.Contains(*last_started_)) {
-    progress.forward_started.Insert(*last_started_);
-  }
+  if (running_forward_) progress.forward_started.Insert(*running_forward_);
   for (const auto& [microbatch, work] : work_) {
     if (!work.input.empty()) progress.inputs.Insert(microbatch);
     if (!work.output_gradient.empty()) progress.gradients.Insert(microbatch);
+    if (!work.output.empty() || running_forward_ == microbatch) progress.outputs.Insert(microbatch);
+    if (!work.input_gradient.empty()) progress.input_gradients.Insert(microbatch);
     if (work.activations == nullptr) continue;
     progress.forward_started.Insert(microbatch);
     if (work.backward_done) progress.backward_started.Insert(microbatch);

@@ -88,7 +88,7 @@ class StepTasks {
   std::map<Microbatch, Work> work_;
   std::shared_ptr<GradientSum> sum_;
   MicrobatchSet summed_;
-  std::optional<Microbatch> last_started_;
+  std::optional<Microbatch> running_forward_;
   std::optional<Microbatch> sample_;
   std::map<Microbatch, TaskResult> results_;
 };
