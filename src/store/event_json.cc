@@ -12,7 +12,8 @@ namespace {
 using Json = nlohmann::ordered_json;
 
 constexpr int kEventFormatVersion = 1;
-constexpr int kMaxMicrobatchIndex = 1 << 24;  // Bounds the bitmap that a damaged line can claim.
+constexpr int64_t kMaxStep = int64_t{1} << 53;
+constexpr int kMaxIndex = 1 << 20;  // Bounds the bitmap that a damaged line can claim.
 
 // In the order of the enumerators.
 constexpr auto kEventKindNames = std::to_array<std::string_view>(
@@ -31,16 +32,20 @@ Enum ParseEnum(const Json& value, std::span<const std::string_view> names) {
 
 Digest ParseDigest(const Json& value) { return Digest::ParseHex(value.get<std::string>()); }
 
-Microbatch ParseMicrobatch(const Json& value) {
-  const auto index = value.get<int64_t>();
-  if (index < 0 || index > kMaxMicrobatchIndex) throw Error("microbatch {} is out of range", index);
-  return Microbatch(static_cast<int>(index));
+template <typename Integer>
+Integer ParseIndex(const Json& value, Integer maximum) {
+  if (!value.is_number_unsigned() || value.get<uint64_t>() > static_cast<uint64_t>(maximum)) {
+    throw Error("expected an integer from 0 to {}, got {}", maximum, value.dump());
+  }
+  return value.get<Integer>();
 }
+
+Microbatch ParseMicrobatch(const Json& value) { return Microbatch(ParseIndex(value, kMaxIndex)); }
 
 Event ParseEvent(const Json& json) {
   Event event{.kind = ParseEnum<EventKind>(json.at("event"), kEventKindNames),
-              .stage = Stage(json.at("stage").get<int>()),
-              .step = Step(json.at("step").get<int64_t>()),
+              .stage = Stage(ParseIndex(json.at("stage"), kMaxIndex)),
+              .step = Step(ParseIndex(json.at("step"), kMaxStep)),
               .detail = json.value("detail", "")};
   if (json.contains("microbatch")) event.microbatch = ParseMicrobatch(json["microbatch"]);
   if (json.contains("message")) {
@@ -91,10 +96,10 @@ LoggedEvent ParseEventLine(std::string_view line) {
     constexpr int kMaxDepth = 3;
     const Json json =
         Json::parse(line, [](int depth, Json::parse_event_t, Json&) { return depth <= kMaxDepth; });
-    version = json.at("version").get<int>();
+    version = ParseIndex(json.at("version"), kMaxIndex);
     if (version <= kEventFormatVersion) {
-      return {json.at("sequence").get<uint64_t>(), json.at("time").get<double>(), ParseEvent(json),
-              json.value("follows_loss", false)};
+      return {ParseIndex(json.at("sequence"), UINT64_MAX), json.at("time").get<double>(),
+              ParseEvent(json), json.value("follows_loss", false)};
     }
   } catch (const Json::exception& error) {
     throw DamageError("malformed event: {}", error.what());

@@ -65,6 +65,7 @@ TEST(EventJsonTest, EveryFieldRoundTrips) {
 TEST(EventJsonTest, RefusesMalformedAndNewerLines) {
   EXPECT_THROW(ParseEventLine(R"({"version":1})"), DamageError);
   EXPECT_THROW(ParseEventLine(std::string(100'000, '[') + std::string(100'000, ']')), DamageError);
+  EXPECT_THROW(ParseEventLine(R"({"version":1e77})"), DamageError);
   EXPECT_THROW(ParseEventLine(R"({"version":2})"), IncompatibilityError);
 }
 
