@@ -27,7 +27,7 @@ everything after a lost packet until that is repaired, more than two bandwidth-d
 | --- | --- | --- |
 | autotuning, up to 4 MiB | 187 | 122, 124, 126 |
 | `tcp_wmem` raised to 16 MiB | 181 | 175 |
-| `SO_SNDBUF`, 8 MiB effective (chosen) | 158 to 167 | 145 to 186, median 162 of 9 runs |
+| `SO_SNDBUF`, 8 MiB effective (chosen) | 158 to 167 | 145 to 186, median 157 of 8 runs |
 
 The gain has a price. Without random loss, the small buffer happened to stop BBR just short of overflowing the 100 ms queue; with the large
 one it overflows and loses 11%. With a 300 ms queue it is back at 187, and two sessions reach 185 with the 100 ms one. Real links lose
