@@ -33,8 +33,9 @@ objects are named by their content, so scheduling mistakes cost progress and not
 | 56,000 | Two stages wait for each other's messages | A sender that had forgotten a subscriber (after a clock jump, or 8 s of silence) counted stream positions from 0 again. Messages have equal sizes, so after a lost chunk its position equalled the receiver's old one, and the loss went unseen | Streams carry an ID |
 | 32,000 | A joiner stays at state 0 while commits are stalled | It kept asking for a state that its donor had deleted before the first byte. Advancing commits had always hidden this | A vanished state is kept as the target only while its bytes arrive |
 | 32,000 | The run fails after a worker has moved to another stage | It obeyed orders that it had sent to itself as its old stage's leader | Orders and progress name their stage |
+| 80,000 | A second copy is never made | A failed disk's error expired after 5 s, so it became the target again before the transfer to its substitute had ended | Disks that have failed rank last, the most recent failure last of all |
 
-The last five appeared only after the simulator was made stricter, when the first version had become green: progress is owed by workers
+The last six appeared only after the simulator was made stricter, when the first version had become green: progress is owed by workers
 with failed disks too, and a tenth of the runs have states of several frames.
 
 ## Mistakes in the checks

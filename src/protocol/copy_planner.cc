@@ -37,7 +37,7 @@ const Presence* CopyPlanner::FindTarget(const Holders& holders, bool mirrors) co
   const NodeOptions& own = context_.options;
   const std::string& site = holders.empty() ? own.site : holders.front()->site;
   const Presence* best = nullptr;
-  std::tuple<bool, bool, bool, int, uint64_t> best_rank;
+  std::tuple<bool, Time, bool, bool, int, uint64_t> best_rank;
   for (const Presence* worker : membership_.ListReachable()) {
     const bool is_local = worker->site == site;
     if (!worker->disk_error.empty() || (holders.size() >= kCopyCount && is_local) ||
@@ -47,8 +47,10 @@ const Presence* CopyPlanner::FindTarget(const Holders& holders, bool mirrors) co
     // A joiner of this stage needs the state anyway. A mirror goes to a distant stage, whose link
     // is the least likely to carry activations.
     const int distance = std::abs(worker->stage - own.stage);
-    const std::tuple rank(needs_site == is_local, !worker->ready, distance != 0,
-                          needs_site ? -distance : distance,
+    // A worker forgets a disk error that it has not met again, which does not prove the disk good.
+    const Time* error_time = FindOrNull(disk_error_times_, worker->name);
+    const std::tuple rank(needs_site == is_local, error_time != nullptr ? *error_time : Time::min(),
+                          !worker->ready, distance != 0, needs_site ? -distance : distance,
                           RandomStream{worker->incarnation}.GetBits(own.stage.value()));
     if (best == nullptr || rank < best_rank) {
       best = worker;
@@ -87,6 +89,12 @@ void CopyPlanner::SelectSnapshot(const StageView& view, Step mirrored_step) {
 
 std::map<WorkerName, std::vector<StateSource>> CopyPlanner::PlanCopies(const StageView& view,
                                                                        Step mirrored_step) {
+  std::erase_if(disk_error_times_, [&](const auto& entry) {
+    return membership_.FindReachable(entry.first) == nullptr;
+  });
+  for (const Presence* worker : membership_.ListReachable()) {
+    if (!worker->disk_error.empty()) disk_error_times_[worker->name] = context_.now;
+  }
   SelectSnapshot(view, mirrored_step);
   std::map<WorkerName, std::vector<StateSource>> copies;
   for (const auto& [step, state] : view.states) {

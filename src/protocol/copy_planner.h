@@ -37,6 +37,7 @@ class CopyPlanner {
   const Context& context_;
   const Membership& membership_;
   std::optional<Step> mirroring_step_;
+  std::map<WorkerName, Time> disk_error_times_;  // When each worker last reported one.
 };
 
 }  // namespace farpipe
