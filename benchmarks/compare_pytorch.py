@@ -36,7 +36,7 @@ from site_namespaces import SITE_DEVICE, Site, create_sites
 
 BENCHMARK_DIRECTORY = Path(__file__).resolve().parent
 FARPIPE = os.environ.get("FARPIPE_BINARY", str(BENCHMARK_DIRECTORY.parent / "build/farpipe"))
-STEP_TIMEOUT_SECONDS = 600
+STEP_TIMEOUT_SECONDS = 240
 FIRST_PORT = 7000
 FARPIPE_WARMUP_STEPS = 3  # The scheduler learns the workers' speeds in these.
 PYTORCH_ENVIRONMENT = [
@@ -132,7 +132,8 @@ def run_steps(commands: list[Command], directory: Path, step_count: int) -> list
         while len(commits := read_commits(directory)) < step_count:
             idle_seconds = time.time() - (commits[-1]["time"] if commits else start_time)
             if idle_seconds > STEP_TIMEOUT_SECONDS or any(process.poll() for process in processes):
-                sys.exit(f"step {len(commits) + 1} failed:\n{log_path.read_text()[-4000:]}")
+                sys.exit(f"step {len(commits) + 1} failed or timed out:\n"
+                         f"{log_path.read_text()[-4000:]}")
             time.sleep(0.5)
     return commits[:step_count]
 

@@ -22,6 +22,17 @@ from torch.distributed.pipelining.schedules import _PipelineScheduleRuntime
 from pytorch_model import DecoderBlock
 
 LLMC_HEADER_BYTES = 1024
+# Without bf16 instructions PyTorch is 9 times faster in fp32. Transfers are bf16 either way.
+COMPUTE_TYPE = torch.bfloat16 if "avx512_bf16" in Path("/proc/cpuinfo").read_text() else torch.float
+
+
+class Cast(nn.Module):
+    def __init__(self, dtype: torch.dtype) -> None:
+        super().__init__()
+        self.dtype = dtype
+
+    def forward(self, tensor: Tensor) -> Tensor:
+        return tensor.to(self.dtype)
 
 
 def create_stage_module(plan: dict[str, Any], stage: int) -> nn.Module:
@@ -30,6 +41,7 @@ def create_stage_module(plan: dict[str, Any], stage: int) -> nn.Module:
     module = nn.Sequential()
     if stage == 0:
         module.add_module("embedding", nn.Embedding(model["vocab_size"], hidden_size))
+    module.add_module("input_cast", Cast(COMPUTE_TYPE))
     for layer in range(model["layers_per_stage"][stage]):
         module.add_module(f"block{layer}", DecoderBlock(
             hidden_size, model["intermediate_size"], model["num_attention_heads"],
@@ -37,6 +49,8 @@ def create_stage_module(plan: dict[str, Any], stage: int) -> nn.Module:
     if stage == len(model["layers_per_stage"]) - 1:
         module.add_module("norm", nn.RMSNorm(hidden_size, eps=1e-5))
         module.add_module("head", nn.Linear(hidden_size, model["vocab_size"], bias=False))
+    else:
+        module.add_module("output_cast", Cast(torch.bfloat16))
     return module
 
 
@@ -48,7 +62,7 @@ class ReplicaOptimizer:
         self.max_norm = len(plan["model"]["layers_per_stage"]) ** -0.5
         masters = {name: weight.detach().clone() for name, weight in module.named_parameters()}
         self.masters = list(masters.values())
-        self.weights = list(module.to(torch.bfloat16).parameters())
+        self.weights = list(module.to(COMPUTE_TYPE).parameters())
         rate = plan["optimizer"]["learning_rate"]
         adamw_groups, matrices = [], []
         for name, master in masters.items():
@@ -66,7 +80,7 @@ class ReplicaOptimizer:
 
     @torch.no_grad()
     def update_weights(self) -> None:
-        total = torch.cat([weight.grad.flatten() for weight in self.weights])
+        total = torch.cat([weight.grad.flatten() for weight in self.weights]).bfloat16()
         distributed.all_reduce(total, group=self.replicas)
         sizes = [master.numel() for master in self.masters]
         for master, gradient in zip(self.masters, total.float().split(sizes)):
