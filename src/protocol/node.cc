@@ -18,8 +18,8 @@ constexpr Duration kMinLinger = milliseconds(300);
 constexpr Duration kMaxLinger = seconds(5);
 // In a stage with many replicas, reports and orders are batched for this long per replica.
 constexpr size_t kMaxUnbatchedReplicas = 8;
-constexpr Duration kReportBatching = milliseconds(3);
-constexpr Duration kOrderBatching = milliseconds(1);
+constexpr Duration kReportBatching = milliseconds(8);
+constexpr Duration kOrderBatching = milliseconds(4);
 
 }  // namespace
 
