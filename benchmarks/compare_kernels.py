@@ -1,4 +1,7 @@
-"""Times farpipe's kernels, oneDNN and PyTorch in alternation, and prints Markdown tables."""
+"""Times farpipe's kernels, oneDNN and PyTorch in alternation, and prints Markdown tables.
+
+Ratios compare best rounds, because other load on the machine can only slow a round down.
+"""
 
 import argparse
 import json
@@ -9,7 +12,8 @@ from collections import defaultdict
 from pathlib import Path
 
 # hidden size, intermediate size, head count, timed iterations per round
-PYTORCH_BLOCKS = {"block_20m": (512, 640, 8, 3), "block_1300m": (2048, 5632, 16, 1)}
+PYTORCH_BLOCKS = {"20m": (512, 640, 8, 1), "1300m": (2048, 5632, 16, 1)}
+BENCHMARK_FILTERS = {"20m": "Peak|_20m|/512", "1300m": "Peak|_1300m|5632|2048/2048/2048"}
 # Stops glibc from returning freed tensors to the kernel, so that PyTorch pays for no page faults.
 ENVIRONMENT = {
     "OMP_NUM_THREADS": "1",
@@ -28,16 +32,18 @@ def read_command_output(command: list[str]) -> str:
 
 
 def run_round(arguments: argparse.Namespace, seconds: Samples, gflops: Samples) -> None:
-    command = [arguments.binary, "--benchmark_format=json", "--benchmark_min_time=0.15"]
+    command = [arguments.binary, "--benchmark_format=json", "--benchmark_min_time=0.02"]
     command.append("--benchmark_enable_random_interleaving=true")
+    command.append(f"--benchmark_filter={BENCHMARK_FILTERS[arguments.model]}")
     for result in json.loads(read_command_output(command))["benchmarks"]:
         name = result["name"].removesuffix("/manual_time").removesuffix("/iterations:1")
         seconds[name].append(result["real_time"] / 1e9)
         gflops[name].append(result.get("flops", 0) / 1e9)
     script = str(Path(__file__).with_name("pytorch_block.py"))
-    for name, sizes in PYTORCH_BLOCKS.items():
-        durations = json.loads(read_command_output([arguments.python, script, *map(str, sizes)]))
-        seconds[f"PyTorch/{name}"].append(statistics.mean(durations))
+    sizes = map(str, PYTORCH_BLOCKS[arguments.model])
+    seconds[f"PyTorch/block_{arguments.model}"] += json.loads(
+        read_command_output([arguments.python, script, *sizes])
+    )
 
 
 def format_range(samples: list[float], scale: float = 1) -> str:
@@ -49,25 +55,25 @@ def print_gemm_table(gflops: Samples) -> None:
     print("| product, m/k/n | farpipe | oneDNN | ratio |\n| --- | --- | --- | --- |")
     for name in sorted(name for name in gflops if name.startswith("RunFarpipe/")):
         ours, theirs = gflops[name], gflops[name.replace("Farpipe", "Onednn")]
-        ratio = statistics.median(ours) / statistics.median(theirs)
+        ratio = max(ours) / max(theirs)
         label = name.removeprefix("RunFarpipe/")
         print(f"| {label} | {format_range(ours)} | {format_range(theirs)} | {ratio:.2f} |")
 
 
-def print_stage_table(seconds: Samples, gflops: Samples) -> None:
-    peak = statistics.median(gflops["MeasurePeak"])
+def print_stage_table(model: str, seconds: Samples, gflops: Samples) -> None:
+    peak = max(gflops["MeasurePeak"])
     print(f"\nPeak: {format_range(gflops['MeasurePeak'])} GFLOP/s\n")
     print("| part | ms | of peak | PyTorch ms | against PyTorch | 4 threads |")
     print("| --- | --- | --- | --- | --- | --- |")
-    for part in ("block_20m", "head_20m", "block_1300m", "head_1300m"):
+    for part in (f"block_{model}", f"head_{model}"):
         name = f"RunStage/{part}/threads:"
-        median = statistics.median(seconds[name + "1"])
+        best = min(seconds[name + "1"])
         cells = [part, format_range(seconds[name + "1"], 1e3)]
-        cells.append(f"{statistics.median(gflops[name + '1']) / peak:.0%}")
+        cells.append(f"{max(gflops[name + '1']) / peak:.0%}")
         peer = seconds.get(f"PyTorch/{part}")
         cells.append(format_range(peer, 1e3) if peer else "")
-        cells.append(f"{statistics.median(peer) / median:.2f}x" if peer else "")
-        cells.append(f"{median / statistics.median(seconds[name + '4']):.2f}x")
+        cells.append(f"{min(peer) / best:.2f}x" if peer else "")
+        cells.append(f"{best / min(seconds[name + '4']):.2f}x")
         print(f"| {' | '.join(cells)} |")
 
 
@@ -75,14 +81,15 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--binary", default="build/benchmarks/kernels/kernel_benchmark")
     parser.add_argument("--python", required=True, help="an interpreter with PyTorch 2.4 or later")
-    parser.add_argument("--rounds", type=int, default=5)
+    parser.add_argument("--model", choices=PYTORCH_BLOCKS, default="20m")
+    parser.add_argument("--rounds", type=int, default=15)
     arguments = parser.parse_args()
     seconds: Samples = defaultdict(list)
     gflops: Samples = defaultdict(list)
     for _ in range(arguments.rounds):
         run_round(arguments, seconds, gflops)
     print_gemm_table(gflops)
-    print_stage_table(seconds, gflops)
+    print_stage_table(arguments.model, seconds, gflops)
 
 
 if __name__ == "__main__":
