@@ -58,3 +58,11 @@ variant then agree within 1%. The 1.3B rows had only 4 rounds, and are good to a
   cores with two 512-bit ports may prefer the expansion; none was available to measure.
 - That one weight-gradient shape had a cache conflict, at 120 GFLOP/s. The benchmark was timing
   first-touch page faults; with a warm-up call it ran at 292 under the same load.
+
+## Where it stands
+
+In the least loaded minute, one 20M block took 114 ms (median of 30; best 109), which is 77% of a
+430 GFLOP/s peak; the best 1.3B block took 1,737 ms, 91%. On AVX-512 without BF16 the best 20M block
+took 226 ms, and on AVX2 483 ms. A profile puts 91% of the 20M block's time in the tile loops, and 7%
+in packing, copies and row kernels. Thread scaling was never measured with four idle cores: with 37
+runnable threads on 32 cores, the paired ratio for 4 threads was 3.1x.
