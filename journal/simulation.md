@@ -50,6 +50,7 @@ with failed disks too, and a tenth of the runs have states of several frames.
 - A checkpoint header with a valid checksum and undecodable content was classed as an I/O error, so it was reported at every start and
   never removed.
 - An event line with `"stage": 1e77` converted a double to an integer out of range.
+- A proposed commit with a wrong parent reached the commit log's invariant; it is now ignored.
 - A receipt filed under the wrong stage violated an invariant in the receiver. Messages are now range-checked by one visitor over
   their fields, and the simulator fails if a correct worker's message is ever refused.
 

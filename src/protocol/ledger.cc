@@ -32,6 +32,10 @@ bool Ledger::IsValid(const StateInfo& info, Digest epoch) const {
   return record == nullptr || record->state_digests.at(info.stage.value()) == info.digest;
 }
 
+Digest Ledger::ComputeLastDigest() const {
+  return records_.empty() ? context_.options.run_id : ComputeCommitDigest(records_.back());
+}
+
 bool Ledger::Learn(const CommitRecord& record) {
   if (record.state_digests.size() != static_cast<size_t>(context_.GetStageCount())) return false;
   if (record.step > GetCommitStep() + 1) return false;
@@ -40,11 +44,11 @@ bool Ledger::Learn(const CommitRecord& record) {
     const CommitRecord* known = FindRecord(record.step);
     conflicts = known != nullptr && *known != record;
   } else {
-    conflicts = record.parent_digest !=
-                (records_.empty() ? context_.options.run_id : ComputeCommitDigest(records_.back()));
+    conflicts = record.parent_digest != ComputeLastDigest();
     if (!conflicts) records_.push_back(record);
   }
   if (conflicts) {
+    has_conflict_ = true;
     context_.run_failure = fmt::format(
         "two workers hold different commit histories at step {}, which means faulty hardware or a "
         "bug; both are kept",
@@ -101,7 +105,9 @@ void Ledger::OnRequest(const WorkerName& peer, const CommitRequest& request) {
 }
 
 void Ledger::Propose(const CommitRecord& record) {
-  if (record.step == GetCommitStep() + 1) proposal_ = record;
+  if (record.step == GetCommitStep() + 1 && record.parent_digest == ComputeLastDigest()) {
+    proposal_ = record;
+  }
 }
 
 void Ledger::AppendRecords() {
@@ -139,7 +145,8 @@ void Ledger::Advance() {
     for (const WorkerName& peer : overlay_.ListFloodPeers()) overlay_.Send(peer, update);
     announced_step_ = GetCommitStep();
   }
-  if (is_store_open_ && !is_appending_ && disk_.IsRetryDue()) AppendRecords();
+  // After a conflict, the known records may not continue the local log.
+  if (is_store_open_ && !is_appending_ && !has_conflict_ && disk_.IsRetryDue()) AppendRecords();
   // A proposal is repeated for as long as it holds; a kept one could outlive its epoch.
   proposal_.reset();
   while (records_.size() > kMaxRecordsInMemory && records_.front().step < durable_step_) {

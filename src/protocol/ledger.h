@@ -38,6 +38,8 @@ class Ledger {
   bool IsValid(const StateInfo& info, Digest epoch) const;
 
  private:
+  // The parent digest of the next record.
+  Digest ComputeLastDigest() const;
   // Returns false if `record` does not continue the known records.
   bool Learn(const CommitRecord& record);
   void RequestRecords(const WorkerName& peer);
@@ -50,6 +52,7 @@ class Ledger {
   std::optional<CommitRecord> proposal_;
   bool is_store_open_ = false;
   bool is_appending_ = false;
+  bool has_conflict_ = false;
   Step durable_step_;
   Step announced_step_;
   Time next_request_time_ = Time::min();
