@@ -353,6 +353,11 @@ using Message = std::variant<PresenceUpdate, Gossip, CommitUpdate, CommitRequest
                              Subscription, Chunk, ChunkAck, Holdings, Progress, Statistics, Orders,
                              CopyOrders, StageSummary, StatusRequest, StatusReply, ChunkBacklog>;
 
+template <typename... Types>
+bool HoldsAnyOf(const Message& message) {
+  return (std::holds_alternative<Types>(message) || ...);
+}
+
 // The header of a frame.
 struct Packet {
   WorkerName source;

@@ -56,9 +56,7 @@ void Overlay::OnSessionClosed(const WorkerName& peer) {
 
 std::optional<Packet> Overlay::OnFrame(const WorkerName& peer, const Frame& frame) {
   auto packet = Deserialize<Packet>(frame.header.span(), "frame header");
-  const bool is_flood = std::holds_alternative<PresenceUpdate>(packet.message) ||
-                        std::holds_alternative<Gossip>(packet.message) ||
-                        std::holds_alternative<CommitUpdate>(packet.message);
+  const bool is_flood = HoldsAnyOf<PresenceUpdate, Gossip, CommitUpdate>(packet.message);
   if (Session* session = FindOrNull(sessions_, peer); session != nullptr && !is_flood) {
     session->last_use = context_.now;
   }

@@ -20,8 +20,7 @@ void Verdicts::RepeatWork(Step step, const std::string& reason) {
   if (verdicts_.contains(verdict)) {
     context_.run_failure = fmt::format(
         "{}, again after repeating the work, and no majority shows who is wrong; replace the "
-        "faulty "
-        "machine or add a replica to its stage",
+        "faulty machine or add a replica to its stage",
         reason);
   } else {
     context_.RecordWarning(fmt::format("{}; repeating the uncommitted steps", reason));
