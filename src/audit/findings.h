@@ -21,7 +21,7 @@ struct MessageList {
   size_t count = 0;
 };
 
-struct Findings {
+struct VerificationFindings {
   MessageList violations;  // Evidence that a promise was broken or that a file was altered.
   MessageList notes;       // Evidence that is missing, and faults that the run has dealt with.
 };

@@ -28,7 +28,7 @@ struct AuditCoverage {
 class HistoryAuditor {
  public:
   // Without `microbatch_count`, the first update event determines it.
-  HistoryAuditor(Findings& findings, std::optional<int> microbatch_count)
+  HistoryAuditor(VerificationFindings& findings, std::optional<int> microbatch_count)
       : findings_(findings), microbatch_count_(microbatch_count) {}
 
   // Each worker's events come in order.
@@ -70,7 +70,7 @@ class HistoryAuditor {
   void AddResult(const TaskKey& task, const Observation& observation, std::string_view description);
   void CheckStates(const std::vector<CommitRecord>& commits, AuditCoverage& coverage);
 
-  Findings& findings_;
+  VerificationFindings& findings_;
   std::optional<int> microbatch_count_;
   std::map<std::string, Step> log_ends_;  // Of the workers for which it is known.
   std::map<Step, Observation> commits_;

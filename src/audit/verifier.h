@@ -11,7 +11,7 @@ namespace farpipe {
 class ThreadPool;
 
 struct VerificationReport {
-  Findings findings;
+  VerificationFindings findings;
   Digest run_id;
   size_t worker_count = 0;
   Step last_step;

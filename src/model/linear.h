@@ -9,7 +9,7 @@ namespace farpipe {
 // output = input * transpose(weight), with the weight [outputs, inputs] packed for both directions.
 class Linear {
  public:
-  Linear(const Parameter& weight, ThreadPool& pool)
+  Linear(const ParameterView& weight, ThreadPool& pool)
       : tensor_index_(weight.tensor_index),
         forward_weight_(Transpose(weight.values), pool),
         backward_weight_(weight.values, pool) {}

@@ -4,7 +4,7 @@
 
 namespace farpipe {
 
-Norm::Norm(const Parameter& gain, double epsilon)
+Norm::Norm(const ParameterView& gain, double epsilon)
     : tensor_index_(gain.tensor_index),
       gain_(gain.values.data, gain.values.data + gain.values.column_count),
       epsilon_(static_cast<float>(epsilon)) {}

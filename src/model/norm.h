@@ -25,7 +25,7 @@ class Norm {
     MatrixView<float> gain_gradients;
   };
 
-  Norm(const Parameter& gain, double epsilon);
+  Norm(const ParameterView& gain, double epsilon);
 
   // Returns the block's output.
   Matrix<Bf16> RunForward(TokenBlock block, MatrixView<const float> hidden,

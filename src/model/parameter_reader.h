@@ -9,7 +9,7 @@
 
 namespace farpipe {
 
-struct Parameter {
+struct ParameterView {
   size_t tensor_index;
   MatrixView<const float> values;
 };
@@ -22,7 +22,7 @@ class ParameterReader {
     FARPIPE_CHECK(parameters.size() == tensors_.size());
   }
 
-  Parameter ReadNext() {
+  ParameterView ReadNext() {
     const size_t index = next_index_++;
     const TensorSpec& tensor = tensors_.at(index);
     FARPIPE_CHECK(parameters_[index].size() == tensor.row_count * tensor.column_count);

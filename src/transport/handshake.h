@@ -40,7 +40,7 @@ struct Hello {
 
 // The last message of each end. The worker with the smaller name sends its verdict second, so it
 // alone chooses between simultaneous dials.
-enum class Verdict : uint8_t {
+enum class HandshakeVerdict : uint8_t {
   kAccepted,
   kAlreadyConnected,
   kNameHeldByOlderWorker,

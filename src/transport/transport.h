@@ -102,8 +102,8 @@ class Transport {
   void AddBulkConnection(uint64_t session_id, ConnectionPtr connection);
   // Returns the peer's name. No session is open if the peer is this process or already connected.
   Task<WorkerName> NegotiateSession(ConnectionPtr control, uint64_t session_id);
-  Task<Verdict> WaitForNameRelease(const WorkerName& name, const Peer& candidate);
-  Task<Verdict> ReadVerdict(Connection& control, const WorkerName& peer);
+  Task<HandshakeVerdict> WaitForNameRelease(const WorkerName& name, const Peer& candidate);
+  Task<HandshakeVerdict> ReadVerdict(Connection& control, const WorkerName& peer);
   Duration GetHandshakeTimeout() const;
 
   const asio::any_io_executor executor_;

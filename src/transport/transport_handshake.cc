@@ -178,42 +178,45 @@ Task<WorkerName> Transport::NegotiateSession(ConnectionPtr control, uint64_t ses
 
   const bool is_arbiter = options_.name < hello.name;
   if (is_arbiter) co_await ReadVerdict(*control, hello.name);
-  Verdict verdict = co_await WaitForNameRelease(hello.name, peer);
-  if (is_arbiter && verdict == Verdict::kAccepted && FindOpenPeer(hello.name) != nullptr) {
-    verdict = Verdict::kAlreadyConnected;
+  HandshakeVerdict verdict = co_await WaitForNameRelease(hello.name, peer);
+  if (is_arbiter && verdict == HandshakeVerdict::kAccepted && FindOpenPeer(hello.name) != nullptr) {
+    verdict = HandshakeVerdict::kAlreadyConnected;
   }
   control->AppendMessage(verdict);
   // The arbiter must not wait between its decision and OpenSession; the session flushes for it.
-  if (!is_arbiter || verdict != Verdict::kAccepted) co_await control->Flush();
-  if (verdict > Verdict::kAlreadyConnected) throw Error("two workers are named {}", hello.name);
+  if (!is_arbiter || verdict != HandshakeVerdict::kAccepted) co_await control->Flush();
+  if (verdict > HandshakeVerdict::kAlreadyConnected)
+    throw Error("two workers are named {}", hello.name);
   if (!is_arbiter) verdict = co_await ReadVerdict(*control, hello.name);
-  if (verdict == Verdict::kAccepted) {
+  if (verdict == HandshakeVerdict::kAccepted) {
     peer.session = std::make_shared<Session>(executor_, control, bulk, options_.peer_timeout);
     OpenSession(hello.name, std::move(peer));
   }
   co_return hello.name;
 }
 
-Task<Verdict> Transport::WaitForNameRelease(const WorkerName& name, const Peer& candidate) {
+Task<HandshakeVerdict> Transport::WaitForNameRelease(const WorkerName& name,
+                                                     const Peer& candidate) {
   const std::function<bool()> is_released = [&] {
     const Peer* holder = FindOpenPeer(name);
     return holder == nullptr || holder->incarnation == candidate.incarnation;
   };
-  if (is_released()) co_return Verdict::kAccepted;
+  if (is_released()) co_return HandshakeVerdict::kAccepted;
   const Duration timeout = kNameReleaseTimeoutFactor * FindOpenPeer(name)->session->GetTimeout();
   if (co_await WaitUntil(is_released, timeout)) {
-    co_return Verdict::kAccepted;
+    co_return HandshakeVerdict::kAccepted;
   }
-  co_return FindOpenPeer(name)->start_time < candidate.start_time ? Verdict::kNameHeldByOlderWorker
-                                                                  : Verdict::kNameHeldByNewerWorker;
+  co_return FindOpenPeer(name)->start_time < candidate.start_time
+      ? HandshakeVerdict::kNameHeldByOlderWorker
+      : HandshakeVerdict::kNameHeldByNewerWorker;
 }
 
-Task<Verdict> Transport::ReadVerdict(Connection& control, const WorkerName& peer) {
-  const auto verdict = co_await control.ReadMessage<Verdict>("verdict");
-  if (verdict <= Verdict::kAlreadyConnected) co_return verdict;
+Task<HandshakeVerdict> Transport::ReadVerdict(Connection& control, const WorkerName& peer) {
+  const auto verdict = co_await control.ReadMessage<HandshakeVerdict>("verdict");
+  if (verdict <= HandshakeVerdict::kAlreadyConnected) co_return verdict;
   const std::string reason =
       fmt::format("{} is connected to another worker named {}", peer, options_.name);
-  if (verdict == Verdict::kNameHeldByOlderWorker) listener_.OnNameTaken(reason);
+  if (verdict == HandshakeVerdict::kNameHeldByOlderWorker) listener_.OnNameTaken(reason);
   throw Error("{}", reason);
 }
 

@@ -51,7 +51,7 @@ class SafetyChecker {
   const World& world_;
   const Oracle& oracle_;
   SettledPeerLister list_settled_peers_;
-  Findings findings_;
+  VerificationFindings findings_;
   HistoryAuditor auditor_;
   std::map<WorkerName, DurableContents> disks_;
   // Includes machines whose copy a fault has destroyed since.
