@@ -28,7 +28,6 @@ class LocalNetwork {
   void RemovePartition(int key);
   void RemoveAllPartitions();
 
-  const NetworkTopology& topology() const { return topology_; }
   LinkByteCounts GetLinkByteCounts() { return proxy_.GetLinkByteCounts(); }
 
  private:

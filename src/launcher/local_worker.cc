@@ -25,8 +25,8 @@ bool IsCrashSignal(int signal_number) {
          signal_number == SIGILL || signal_number == SIGFPE;
 }
 
-// Not WriteTextFile: its fsync would stall the launcher behind the workers' saves, and a starting
-// worker deletes the *.tmp files of its directory.
+// Not WriteTextFile: its fsync would stall the launcher behind the workers' saves, and the worker
+// writes the same file through the same temporary name.
 void WritePidFile(const std::filesystem::path& directory, pid_t pid) {
   std::ofstream(directory / "pid.new") << pid << '\n';
   std::filesystem::rename(directory / "pid.new", directory / "pid");

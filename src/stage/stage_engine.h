@@ -34,9 +34,6 @@ SharedBytes GetCodecBytes(const StatePtr& state, Step step);
 // The previous stage needs it for its next update. Never empty, except on stage 0.
 SharedBytes GetFeedbackBytes(const StatePtr& state);
 
-// The memory that `activations` holds after its latest task; at most GetActivationSizeBytes.
-size_t GetStoredSizeBytes(const Activations& activations);
-
 // What enters a stage in the forward direction. Both are empty on stage 0, which reads the data.
 struct StageInput {
   CodecPtr codec;

@@ -20,7 +20,6 @@ class Activations {
   ModelActivations layers;
   AnchorOffsets anchor_offsets;  // Without its values, once the forward pass has used them.
   ScalarSums scalars;
-  size_t size_bytes = 0;
 
   // Until the backward pass. They pin the codec versions.
   std::shared_ptr<ReceiverPass> receiver_pass;
@@ -194,8 +193,6 @@ SharedBytes ComputeBackward(const StageContext& context, Activations& activation
   activations.scalars.Add({.input_boundary_digest = ComputeMessageDigest(message),
                            .output_boundary_digest = ComputeMessageDigest(gradient_message)},
                           1);
-  activations.size_bytes =
-      ComputeBackwardSizeBytes(context, activations.anchor_offsets.distinct_tokens.size());
   return message;
 }
 
@@ -257,7 +254,6 @@ ForwardResult StageEngine::RunForward(const StatePtr& state, Step step, Microbat
   });
   activations->scalars.input_boundary_digest = ComputeMessageDigest(input.message);
   activations->scalars.output_boundary_digest = ComputeMessageDigest(message);
-  activations->size_bytes = ComputeForwardSizeBytes(*context_);
   return {std::move(activations), std::move(message)};
 }
 
@@ -293,8 +289,6 @@ Digest StageEngine::RunWeightGradient(Activations& activations, GradientSum* sum
                                        Digest{0, static_cast<uint64_t>(activations.scalars.loss)}};
   return ComputeDigest(AsBytes(std::span(parts)));
 }
-
-size_t GetStoredSizeBytes(const Activations& activations) { return activations.size_bytes; }
 
 size_t StageEngine::GetActivationSizeBytes() const {
   const size_t max_distinct_token_count =

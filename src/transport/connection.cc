@@ -76,7 +76,7 @@ Task<> Connection::Authenticate(const TlsContext& context, Role role) {
     const int result = role == Role::kClient ? SSL_connect(ssl_.get()) : SSL_accept(ssl_.get());
     std::exception_ptr failure;
     try {
-      if (result <= 0) CheckInputWanted(result);
+      if (result <= 0) CheckNeedsInput(result);
     } catch (const Error&) {
       failure = std::current_exception();
     }
@@ -96,7 +96,7 @@ Task<Frame> Connection::ReadFrame() {
     ERR_clear_error();
     const int result = SSL_read(ssl_.get(), buffer.data(), static_cast<int>(buffer.size()));
     if (result <= 0) {
-      CheckInputWanted(result);
+      CheckNeedsInput(result);
       co_await WaitForSocket(tcp::socket::wait_read);
     } else if (std::optional<Frame> frame = decoder_.CommitInput(result)) {
       co_return *std::move(frame);
@@ -182,7 +182,7 @@ Task<> Connection::WaitForSocket(asio::socket_base::wait_type type) {
   if (error) throw Error("{}", error.message());
 }
 
-void Connection::CheckInputWanted(int result) const {
+void Connection::CheckNeedsInput(int result) const {
   const int system_error = errno;
   const int ssl_error = SSL_get_error(ssl_.get(), result);
   if (ssl_error == SSL_ERROR_WANT_READ) return;

@@ -72,7 +72,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void EncryptStagedBytes();
   Task<> WaitForSocket(asio::socket_base::wait_type type);
   // Call after an OpenSSL function returned `result` <= 0. Throws unless it needs more input.
-  void CheckInputWanted(int result) const;
+  void CheckNeedsInput(int result) const;
 
   asio::ip::tcp::socket socket_;
   asio::steady_timer timer_;

@@ -97,8 +97,4 @@ Task<> OpenProxyTunnel(tcp::socket& socket, std::string address) {
   }
 }
 
-std::string FormatEndpoint(const tcp::endpoint& endpoint) {
-  return FormatAddress({endpoint.address().to_string(), endpoint.port()});
-}
-
 }  // namespace farpipe

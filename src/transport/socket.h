@@ -20,6 +20,4 @@ Task<std::vector<asio::ip::tcp::endpoint>> ResolveAddress(Address address);
 // Asks the HTTP proxy at the other end of `socket` for a tunnel to `address`. Throws Error.
 Task<> OpenProxyTunnel(asio::ip::tcp::socket& socket, std::string address);
 
-std::string FormatEndpoint(const asio::ip::tcp::endpoint& endpoint);
-
 }  // namespace farpipe

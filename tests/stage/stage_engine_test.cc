@@ -67,7 +67,6 @@ TEST_P(RunVariantTest, ReplicaSumsWithASubtractedOverlapGiveTheSameState) {
     const std::array sums = {engine.CreateSum(Step(2)), engine.CreateSum(Step(2))};
     const auto add_microbatch = [&](int index, GradientSum* sum, int sign) {
       const auto activations = RunPasses(engines, parents, Step(2), Microbatch(index), pool_);
-      EXPECT_LE(GetStoredSizeBytes(*activations[stage]), engine.GetActivationSizeBytes());
       return engine.RunWeightGradient(*activations[stage], sum, sign, pool_);
     };
     const Digest digest = add_microbatch(0, sums[1].get(), 1);
