@@ -36,20 +36,8 @@ constexpr std::array<ActionSyntax, 15> kActions = {{
 }};
 
 std::vector<const toml::table*> GetTables(const toml::table& document, std::string_view key) {
-  std::vector<const toml::table*> tables;
   const toml::node* node = document.get(key);
-  if (node == nullptr) return tables;
-  if (!node->is_array()) throw Error("{0} must be an array of tables: write [[{0}]]", key);
-  for (const toml::node& element : *node->as_array()) {
-    if (!element.is_table()) throw Error("{}[{}] must be a table", key, tables.size());
-    tables.push_back(element.as_table());
-  }
-  return tables;
-}
-
-void AssignSettings(const std::vector<Setting>& settings, const std::string& path,
-                    const toml::table& table) {
-  for (const auto& [key, value] : table) AssignSetting(settings, path + ".", key.str(), value);
+  return node != nullptr ? ListTables(*node, key) : std::vector<const toml::table*>();
 }
 
 void RequireKey(const toml::table& table, const std::string& path, std::string_view key) {
@@ -156,15 +144,6 @@ void ValidateRestores(const FaultSchedule& schedule) {
                     schedule.workers[target].name);
       }
     }
-  }
-}
-
-toml::table ParseToml(std::string_view text) {
-  try {
-    return toml::parse(text);
-  } catch (const toml::parse_error& error) {
-    throw Error("invalid TOML at line {}, column {}: {}", error.source().begin.line,
-                error.source().begin.column, error.description());
   }
 }
 

@@ -20,15 +20,10 @@ constexpr size_t kMaxNameLength = 64;
 
 template <typename Entry>
 std::vector<Entry> ReadEntries(std::string_view name, const toml::node& node) {
-  if (!node.is_array()) throw Error("{} must be an array of tables", name);
   std::vector<Entry> entries;
-  for (const toml::node& element : *node.as_array()) {
+  for (const toml::table* table : ListTables(node, name)) {
     const std::string path = fmt::format("{}[{}]", name, entries.size());
-    if (!element.is_table()) throw Error("{} must be a table", path);
-    const std::vector<Setting> settings = ListSettings(entries.emplace_back());
-    for (const auto& [key, value] : *element.as_table()) {
-      AssignSetting(settings, path + ".", key.str(), value);
-    }
+    AssignSettings(ListSettings(entries.emplace_back()), path, *table);
   }
   return entries;
 }
@@ -156,12 +151,7 @@ void ValidateName(const std::string& setting, const std::string& name) {
 Config ParseConfig(std::string_view text, const std::filesystem::path& base_directory,
                    const std::vector<std::string>& overrides) {
   Config config;
-  try {
-    AssignValue(config, "", toml::parse(text));
-  } catch (const toml::parse_error& error) {
-    throw Error("invalid TOML at line {}, column {}: {}", error.source().begin.line,
-                error.source().begin.column, error.description());
-  }
+  AssignValue(config, "", ParseToml(text));
   ResolvePaths(config, base_directory);
   for (const std::string& assignment : overrides) ApplyOverride(config, assignment);
   ResolvePaths(config, ".");

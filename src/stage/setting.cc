@@ -106,6 +106,30 @@ void AssignSetting(const std::vector<Setting>& settings, std::string_view prefix
   std::visit([&](auto* field) { ReadValue(setting, value, *field); }, setting.field);
 }
 
+void AssignSettings(const std::vector<Setting>& settings, const std::string& path,
+                    const toml::table& table) {
+  for (const auto& [key, value] : table) AssignSetting(settings, path + ".", key.str(), value);
+}
+
+std::vector<const toml::table*> ListTables(const toml::node& node, std::string_view path) {
+  if (!node.is_array()) throw Error("{0} must be an array of tables: write [[{0}]]", path);
+  std::vector<const toml::table*> tables;
+  for (const toml::node& element : *node.as_array()) {
+    if (!element.is_table()) throw Error("{}[{}] must be a table", path, tables.size());
+    tables.push_back(element.as_table());
+  }
+  return tables;
+}
+
+toml::table ParseToml(std::string_view text) {
+  try {
+    return toml::parse(text);
+  } catch (const toml::parse_error& error) {
+    throw Error("invalid TOML at line {}, column {}: {}", error.source().begin.line,
+                error.source().begin.column, error.description());
+  }
+}
+
 std::string FormatSettingValue(const Setting& setting) {
   return std::visit([](const auto* field) { return FormatValue(*field); }, setting.field);
 }

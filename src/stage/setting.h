@@ -29,6 +29,16 @@ struct Setting {
 void AssignSetting(const std::vector<Setting>& settings, std::string_view prefix,
                    std::string_view name, const toml::node& value);
 
+// AssignSetting for each key of `table`, which errors call `path`.
+void AssignSettings(const std::vector<Setting>& settings, const std::string& path,
+                    const toml::table& table);
+
+// Returns the elements of `node`. Throws Error, naming `path`, unless it is an array of tables.
+std::vector<const toml::table*> ListTables(const toml::node& node, std::string_view path);
+
+// Throws Error, naming the line and the column.
+toml::table ParseToml(std::string_view text);
+
 // Returns the field's value as TOML. Equal values have equal text, which parses to the same bits.
 std::string FormatSettingValue(const Setting& setting);
 
