@@ -214,7 +214,7 @@ VerificationReport VerifyRun(FileSystem& file_system, const std::vector<Path>& d
       has_all_workers |= worker != directory;
       if (std::count(workers.begin(), workers.end(), worker) == 0) workers.push_back(worker);
     }
-    verifier.ReadReport(directory / "commits.jsonl");
+    verifier.ReadReport(directory / kCommitsName);
   }
   pool.ParallelFor(workers.size(), [&](size_t index) { verifier.ReadEvents(workers[index]); });
   for (const Path& worker : workers) verifier.ReadCommitLog(worker);

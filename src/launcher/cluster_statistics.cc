@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "kernels/peak_flops.h"
+#include "trainer/optional_json.h"
 
 namespace farpipe {
 namespace {
@@ -18,8 +19,6 @@ typename Map::mapped_type GetOrZero(const Map& map, const typename Map::key_type
 double ComputeMeanSeconds(const JobTotals& totals) {
   return totals.count == 0 ? 0 : totals.cpu_seconds / static_cast<double>(totals.count);
 }
-
-Json ConvertToJson(std::optional<double> value) { return value ? Json(*value) : Json(); }
 
 }  // namespace
 

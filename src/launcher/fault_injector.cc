@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/text_file.h"
+#include "base/wall_clock.h"
 #include "launcher/disk_faults.h"
 
 namespace farpipe {
@@ -166,13 +167,12 @@ void FaultInjector::RecordFault(int fault_index, std::string_view event) const {
   const Fault& fault = schedule_.faults[fault_index];
   std::vector<std::string> targets;
   for (const int target : fault.targets) targets.push_back(schedule_.workers[target].name);
-  const nlohmann::ordered_json line = {
-      {"fault", fault_index},
-      {"event", event},
-      {"action", GetActionName(fault.action)},
-      {"targets", targets},
-      {"committed_step", committed_step_.value()},
-      {"time", Seconds(std::chrono::system_clock::now().time_since_epoch()).count()}};
+  const nlohmann::ordered_json line = {{"fault", fault_index},
+                                       {"event", event},
+                                       {"action", GetActionName(fault.action)},
+                                       {"targets", targets},
+                                       {"committed_step", committed_step_.value()},
+                                       {"time", GetUnixSeconds()}};
   AppendTextFile(output_directory_ / "faults.jsonl", line.dump() + "\n");
   fmt::print(stderr, "fault {}: {} of {} {}\n", fault_index, event, GetActionName(fault.action),
              fmt::join(targets, " "));

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "store/file_system.h"
+#include "store/state_directories.h"
 #include "trainer/run_report.h"
 
 namespace farpipe {
@@ -26,10 +27,10 @@ class OutputDirectory {
   RunReport& report() { return report_; }
   const std::filesystem::path& path() const { return path_; }
   std::filesystem::path GetConfigPath() const { return path_ / kResolvedConfigName; }
-  std::filesystem::path GetSecretPath() const { return path_ / "secret"; }
+  std::filesystem::path GetSecretPath() const { return path_ / kSecretName; }
   std::filesystem::path GetTraceDirectory() const { return path_ / "worker_traces.tmp"; }
   std::filesystem::path GetWorkerDirectory(const std::string& name) const {
-    return path_ / "workers" / name;
+    return path_ / kWorkersDirectoryName / name;
   }
 
  private:

@@ -4,6 +4,7 @@
 
 #include "monitor/commit_history.h"
 #include "monitor/prometheus.h"
+#include "store/state_directories.h"
 
 namespace farpipe {
 namespace {
@@ -45,7 +46,7 @@ void Monitor::Start(RunLocator locator, const std::filesystem::path& directory,
     return locator->FindWorker().status;
   };
   const auto format_history =
-      [history = std::make_shared<CommitHistory>(directory / "commits.jsonl",
+      [history = std::make_shared<CommitHistory>(directory / kCommitsName,
                                                  config.definition.GetTokensPerStep()),
        links = std::make_shared<nlohmann::json>(DescribeLinks(config.cluster))] {
         nlohmann::json json = history->ReadCurves(kMaxCurvePoints);

@@ -5,6 +5,7 @@
 #include <sstream>
 
 #include "stage/config.h"
+#include "store/state_directories.h"
 #include "store/store_reader.h"
 #include "trainer/run_report.h"
 #include "transport/connection.h"
@@ -18,7 +19,7 @@ std::string ReadSecret(const std::string& target, const fs::path& secret_file) {
   if (!fs::is_directory(target) && target.find(':') == std::string::npos) {
     throw Error("'{}' is neither a directory nor an address of the form HOST:PORT", target);
   }
-  const fs::path launch_secret = fs::path(target) / "secret";
+  const fs::path launch_secret = fs::path(target) / kSecretName;
   if (secret_file.empty() && !fs::exists(launch_secret)) {
     throw Error("--secret-file is required, because {} is not the output directory of `launch`",
                 target);
@@ -67,7 +68,7 @@ StatusReport RunLocator::GetStatus() {
 }
 
 std::vector<fs::path> RunLocator::ListStateDirectories() const {
-  const fs::path workers_directory = fs::path(target_) / "workers";
+  const fs::path workers_directory = fs::path(target_) / kWorkersDirectoryName;
   if (!fs::is_directory(workers_directory)) return {target_};
   std::vector<fs::path> directories(fs::directory_iterator(workers_directory), {});
   std::sort(directories.begin(), directories.end());

@@ -1,4 +1,5 @@
 #include "monitor/status_report.h"
+#include "trainer/optional_json.h"
 
 #include <fmt/format.h>
 
@@ -12,7 +13,7 @@ using Json = nlohmann::ordered_json;
 
 constexpr int kJsonFormatVersion = 1;
 
-Json ConvertToJson(std::optional<double> value) { return value ? Json(*value) : Json(); }
+using farpipe::ConvertToJson;
 
 Json ConvertToJson(const CommitRecord& record) {
   return {{"step", record.step.value()},

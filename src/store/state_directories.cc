@@ -7,8 +7,8 @@ namespace farpipe {
 std::vector<std::filesystem::path> ListStateDirectories(FileSystem& file_system,
                                                         const std::filesystem::path& directory) {
   std::vector<std::filesystem::path> paths = {directory, directory / kTrainerStateDirectoryName};
-  for (const std::string& name : file_system.ListDirectory(directory / "workers")) {
-    paths.push_back(directory / "workers" / name);
+  for (const std::string& name : file_system.ListDirectory(directory / kWorkersDirectoryName)) {
+    paths.push_back(directory / kWorkersDirectoryName / name);
   }
   std::erase_if(paths, [&](const std::filesystem::path& path) {
     const StoreReader reader(file_system, path);

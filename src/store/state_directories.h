@@ -7,8 +7,13 @@
 
 namespace farpipe {
 
-// The state directory of `train`, inside its output directory.
-inline constexpr const char* kTrainerStateDirectoryName = "state";
+// The entries of an output directory that several commands use (docs/formats.md).
+inline constexpr const char* kTrainerStateDirectoryName = "state";  // Of `train`.
+inline constexpr const char* kWorkersDirectoryName = "workers";     // Of `launch`.
+inline constexpr const char* kSecretName = "secret";                // Of `launch`.
+// A worker that was started by hand writes these to its state directory.
+inline constexpr const char* kRunName = "run.json";
+inline constexpr const char* kCommitsName = "commits.jsonl";
 
 // Returns `directory` if it is a state directory, or those inside it if it is the output directory
 // of `train` or `launch`. Otherwise returns none.

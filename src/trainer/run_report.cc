@@ -7,6 +7,9 @@
 
 #include "base/error.h"
 #include "base/text_file.h"
+#include "base/wall_clock.h"
+#include "store/state_directories.h"
+#include "trainer/optional_json.h"
 
 namespace farpipe {
 namespace {
@@ -14,11 +17,7 @@ namespace {
 using Json = nlohmann::ordered_json;
 
 constexpr int kFormatVersion = 1;
-constexpr const char* kRunName = "run.json";
-constexpr const char* kCommitsName = "commits.jsonl";
 constexpr const char* kSummaryName = "summary.json";
-
-Json ConvertToJson(std::optional<double> value) { return value ? Json(*value) : Json(); }
 
 double ComputeMedian(std::vector<double> values) {
   std::sort(values.begin(), values.end());
@@ -100,11 +99,10 @@ bool RunReport::AppendCommit(const CommitRecord& record) {
   if (record.step <= last_step_) return false;
   FARPIPE_CHECK(record.step == last_step_ + 1);
 
-  const std::chrono::duration<double> time = std::chrono::system_clock::now().time_since_epoch();
   Json line = {{"step", record.step.value()},
                {"digest", digest.ToHex()},
                {"loss", record.loss},
-               {"time", time.count()}};
+               {"time", GetUnixSeconds()}};
   if (record.validation_loss) line["validation_loss"] = *record.validation_loss;
   AppendTextFile(directory_ / kCommitsName, line.dump() + "\n");
   std::map<std::string, double> scalars = {{"loss/training", record.loss}};

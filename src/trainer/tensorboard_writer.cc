@@ -11,6 +11,7 @@
 
 #include "base/error.h"
 #include "base/text_file.h"
+#include "base/wall_clock.h"
 
 namespace farpipe {
 namespace {
@@ -23,10 +24,6 @@ constexpr char kEventSummaryKey = 5 << 3 | 2;
 constexpr char kSummaryValueKey = 1 << 3 | 2;
 constexpr char kValueTagKey = 1 << 3 | 2;
 constexpr char kValueSimpleValueKey = 2 << 3 | 5;
-
-double GetUnixSeconds() {
-  return std::chrono::duration<double>(std::chrono::system_clock::now().time_since_epoch()).count();
-}
 
 template <typename T>
 std::string EncodeFixed(T value) {

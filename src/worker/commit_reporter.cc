@@ -7,6 +7,7 @@
 
 #include "base/cpu_time.h"
 #include "base/serialize.h"
+#include "store/state_directories.h"
 #include "store/store_reader.h"
 
 namespace farpipe {
@@ -126,8 +127,8 @@ RunReport& CommitReporter::OpenRunReport() {
     run_report_.emplace(directory, options_.config, run_id_);
   } catch (const std::exception&) {
     // The store has checked the run ID, so the files are damaged. The commit log restores them.
-    std::filesystem::remove(directory / "run.json");
-    std::filesystem::remove(directory / "commits.jsonl");
+    std::filesystem::remove(directory / kRunName);
+    std::filesystem::remove(directory / kCommitsName);
     run_report_.emplace(directory, options_.config, run_id_);
   }
   run_report_->Start();
