@@ -10,6 +10,7 @@
 #include "monitor/run_locator.h"
 #include "store/files.h"
 #include "store/free_space.h"
+#include "store/state_directories.h"
 
 namespace farpipe {
 namespace {
@@ -25,6 +26,15 @@ void CheckIsWritable(const fs::path& directory) {
   while (!fs::exists(ancestor)) ancestor = ancestor.parent_path();
   if (access((ancestor / "").c_str(), W_OK | X_OK) != 0) {
     throw Error("cannot write to {}: {}", ancestor.string(), std::strerror(errno));
+  }
+}
+
+// A worker replaces the reports in its state directory, which would be those of the other command.
+void CheckIsNotOutputDirectory(const fs::path& directory) {
+  const std::vector<fs::path> paths = ListStateDirectories(GetPosixFileSystem(), directory);
+  if (fs::exists(directory / kRunName) && !paths.empty() && paths.front() != directory) {
+    throw Error("--state-dir ({}) is the output directory of `train` or `launch`; choose another",
+                directory.string());
   }
 }
 
@@ -55,6 +65,7 @@ std::optional<RunIdentity> ReadIdentity(const fs::path& path) {
 bool InspectStateDirectory(const fs::path& directory, uint64_t required_bytes, RunIdentity& run) {
   FileSystem& file_system = GetPosixFileSystem();
   CheckIsWritable(directory);
+  CheckIsNotOutputDirectory(directory);
   // Released at once; the store takes the lock for good.
   if (fs::exists(directory)) file_system.LockDirectory(directory);
   if (std::optional<RunIdentity> stored = ReadIdentity(directory / kIdentityFileName)) {

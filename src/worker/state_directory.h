@@ -10,8 +10,8 @@
 namespace farpipe {
 
 // Writes nothing. Returns whether a worker has used `directory` before; `run` then adopts its data
-// digest. Throws Error if the directory belongs to another run, is in use, is not writable, or
-// cannot grow to `required_bytes`.
+// digest. Throws Error if the directory belongs to another run or command, is in use, is not
+// writable, or cannot grow to `required_bytes`.
 bool InspectStateDirectory(const std::filesystem::path& directory, uint64_t required_bytes,
                            RunIdentity& run);
 

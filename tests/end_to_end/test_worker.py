@@ -111,6 +111,18 @@ def test_second_worker_with_a_name_or_a_state_directory_is_refused(run, cluster)
     assert [worker.poll() for worker in workers] == [None] * 3
 
 
+def test_output_directory_of_train_is_refused_as_a_state_directory(run, cluster):
+    run.configure(create_workers([1]), {"model.layers_per_stage": [1], "training.steps": 2})
+    directory = run.directory / "train"
+    check_success(run_farpipe("train", run.config_path, "--output", directory))
+    tree = read_tree(directory)
+    result = run_farpipe("worker", run.config_path, "--name", "a", "--stage", 0, "--site", "east",
+                         "--state-dir", directory, "--listen", "127.0.0.1:0",
+                         "--secret-file", cluster.secret_path, "--set", "training.seed=5")
+    assert read_tree(directory) == tree
+    assert result.returncode == 1 and "is the output directory" in result.stderr
+
+
 def test_terminated_worker_refuses_another_run_and_rejoins_its_own(run, cluster):
     workers = cluster.start_long_run()
     workers[1].terminate()
