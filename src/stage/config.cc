@@ -100,7 +100,7 @@ void ValidateClusterEntries(const ClusterConfig& cluster) {
   for (const WorkerConfig& worker : cluster.workers) {
     const std::string path = fmt::format("cluster.workers[{}]", names.size());
     ValidateName(path + ".name", worker.name);
-    if (worker.site.empty()) throw Error("{}.site must not be empty", path);
+    ValidateName(path + ".site", worker.site);
     if (!names.insert(worker.name).second) {
       throw Error("{}.name \"{}\" is used twice", path, worker.name);
     }

@@ -74,6 +74,7 @@ TEST(ConfigTest, ErrorsNameTheSetting) {
       {"compression.anchors=1", "compression.anchors must be true or false"},
       {"compression.boundary.7.ratio=4", "compression.boundary.7"},
       {"cluster.workers=[{name='../a'}]", "cluster.workers[0].name must be"},
+      {"cluster.workers=[{name='a',site='us east'}]", "cluster.workers[0].site must be"},
       {"cluster.workers=[{name='a'},{name='a'}]", "cluster.workers[1].name \"a\" is used twice"},
       {"cluster.workers=[{name='a',sped=1}]", "unknown setting cluster.workers[0].sped"},
       {"cluster.links=[{sites=['east']}]", "cluster.links[0].sites must name two"},
