@@ -175,7 +175,8 @@ std::string FormatStatus(const StatusReport& report) {
     if (stage.waiting_for.empty()) continue;
     rows.push_back({fmt::format("  stage {}:", stage.stage), stage.waiting_for});
   }
-  return FormatTable(rows) + (run.workers.empty() ? "" : "\n" + FormatWorkers(run.workers));
+  if (run.workers.empty()) return FormatTable(rows);
+  return fmt::format("{}\n{}", FormatTable(rows), FormatWorkers(run.workers));
 }
 
 }  // namespace farpipe

@@ -57,6 +57,13 @@ StateSource StateView::CreateSource(const Presence& target) const {
 StageView::StageView(const Context& context, const Membership& membership, const Ledger& ledger,
                      const LeaderInboxes& inboxes)
     : commit_step(ledger.GetCommitStep()) {
+  CollectStates(context, ledger, inboxes.holdings);
+  CollectReplicas(context, membership, inboxes);
+  EstimateCosts();
+}
+
+void StageView::CollectStates(const Context& context, const Ledger& ledger,
+                              const Inbox<Holdings>& reports) {
   const Stage stage = context.options.stage;
   std::map<Step, std::map<Digest, StateView>> variants;
   const auto get_variant = [&](const StateInfo& info) -> StateView& {
@@ -64,7 +71,7 @@ StageView::StageView(const Context& context, const Membership& membership, const
     if (inserted) entry->second.info = info;
     return entry->second;
   };
-  inboxes.holdings.ForEach([&](const Presence& holder, const Holdings& holdings) {
+  reports.ForEach([&](const Presence& holder, const Holdings& holdings) {
     reported_commit_step = std::max(reported_commit_step, holdings.commit_step);
     if (holdings.stage != stage || holdings.epoch != context.epoch) return;
     for (const CheckpointEntry& entry : holdings.checkpoints) {
@@ -88,7 +95,11 @@ StageView::StageView(const Context& context, const Membership& membership, const
       }
     }
   }
+}
 
+void StageView::CollectReplicas(const Context& context, const Membership& membership,
+                                const LeaderInboxes& inboxes) {
+  const Stage stage = context.options.stage;
   for (const Presence* presence : membership.ListReplicas(stage)) {
     const Holdings* holdings = inboxes.holdings.Find(presence->name);
     if (holdings == nullptr || holdings->stage != stage || holdings->epoch != context.epoch) {
@@ -106,7 +117,6 @@ StageView::StageView(const Context& context, const Membership& membership, const
     replicas_by_name_[replica.GetName()] = &replica;
     for (const auto& entry : replica.holdings->totals) totals[entry.first].push_back(&replica);
   }
-  EstimateCosts();
 }
 
 void StageView::EstimateCosts() {

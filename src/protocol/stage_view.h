@@ -63,6 +63,9 @@ struct StageView {
   std::map<Step, std::vector<StateView>> disputes;
 
  private:
+  void CollectStates(const Context& context, const Ledger& ledger, const Inbox<Holdings>& reports);
+  void CollectReplicas(const Context& context, const Membership& membership,
+                       const LeaderInboxes& inboxes);
   void EstimateCosts();
 
   std::map<WorkerName, const ReplicaView*> replicas_by_name_;
