@@ -117,7 +117,7 @@ FaultInjector::Action FaultInjector::ApplyFault(int fault_index) {
 
 FaultInjector::Action FaultInjector::ApplyToWorker(const Fault& fault, int worker_index) {
   LocalWorker& worker = workers_[worker_index];
-  const Action start_member = [this, worker_index] {
+  Action start_member = [this, worker_index] {
     if (IsMember(worker_index)) workers_[worker_index].Start();
   };
   const auto apply_disk_fault = [&] {

@@ -115,6 +115,7 @@ class PlacementSearch {
     const auto no_layer = cost_model_.GetStageProfiles(candidate.definition);
     for (int layer = 0; layer < layer_count; ++layer) {
       std::vector<double> seconds;
+      seconds.reserve(stage_count_);
       for (int stage = 0; stage < stage_count_; ++stage) {
         seconds.push_back(std::lerp(GetMicrobatchSeconds(no_layer[stage]),
                                     GetMicrobatchSeconds(one_layer[stage]), layers[stage] + 1) /

@@ -242,6 +242,7 @@ class StepSimulation {
     const std::vector<std::vector<Replica*>> trees = ListTrees(stage);
     const bool spans_sites = trees.front()[0]->machine.site != trees.back()[0]->machine.site;
     std::vector<PartialSum> sums;
+    sums.reserve(trees.size());
     for (const auto& tree : trees) sums.push_back(AddSubtreeSum(stage, tree, 0, spans_sites));
     Arrivals feedback;
     if (stage + 1 < GetStageCount()) {
@@ -251,6 +252,7 @@ class StepSimulation {
     for (const std::vector<Replica*>& tree : trees) {
       Replica& root = *tree.front();
       std::vector<TaskId> inputs;
+      inputs.reserve(sums.size() + 1);
       for (const PartialSum& sum : sums) inputs.push_back(AddSumTransfer(stage, sum, root));
       if (!feedback.empty()) inputs.push_back(feedback.at(root.machine.site));
       const double merge_seconds =

@@ -30,8 +30,8 @@ class ObjectReceiver {
   void MarkRefused(const ObjectKey& key) { refused_.insert(key); }
   size_t GetReceivedSize(const ObjectKey& key) const;
   // Whether `source` has recently said that chunks of states are on their way.
-  bool HasBacklog(const WorkerName& source) const;
-  void OnBacklog(const WorkerName& source, const ChunkBacklog& backlog);
+  bool HasBacklog(const WorkerName& name) const;
+  void OnBacklog(const WorkerName& name, const ChunkBacklog& backlog);
 
   // Returns the object that `chunk` completes. Throws Error if the chunk is malformed.
   std::optional<ReceivedObject> OnChunk(const WorkerName& source, const Chunk& chunk,

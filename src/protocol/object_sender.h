@@ -17,7 +17,7 @@ class ObjectSender {
   ObjectSender(Context& context, Overlay& overlay) : context_(context), overlay_(overlay) {}
 
   void OnSubscription(const Packet& packet, const Subscription& subscription);
-  void OnAck(const WorkerName& subscriber, const ChunkAck& ack);
+  void OnAck(const WorkerName& name, const ChunkAck& ack);
 
   // Returns the keys whose previous copy a subscriber has refused since the last call.
   std::vector<ObjectKey> TakeRefusedKeys() { return std::exchange(refused_keys_, {}); }

@@ -21,7 +21,8 @@ struct CheckpointHeader {
 CheckpointHeader ReadHeader(File& file, const std::filesystem::path& path) {
   const Bytes prefix = ReadFilePrefix(file, kMaxHeaderBytes);
   ByteSpan input = prefix;
-  auto header = ConsumeStoredValue<CheckpointHeader>(StoredRecordKind::kCheckpoint, input, path.native());
+  auto header =
+      ConsumeStoredValue<CheckpointHeader>(StoredRecordKind::kCheckpoint, input, path.native());
   const uint64_t available_bytes = file.GetSize() - (prefix.size() - input.size());
   if (available_bytes < header.state_size_bytes) {
     throw DamageError("{} is truncated: expected a state of {} bytes, found {}", path.string(),

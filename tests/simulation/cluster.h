@@ -19,7 +19,8 @@ using MachineList = std::vector<Machine*>;
 class Cluster : private ProcessObserver {
  public:
   // Creates the machines of `scenario.config.cluster`, without starting their workers.
-  Cluster(Scenario scenario, const Oracle& oracle, uint64_t seed, TraceLevel trace_level = TraceLevel::kNone);
+  Cluster(Scenario scenario, const Oracle& oracle, uint64_t seed,
+          TraceLevel trace_level = TraceLevel::kNone);
   ~Cluster() override;
 
   // Throw Violation if a safety check fails. RunUntil returns false after `timeout`.

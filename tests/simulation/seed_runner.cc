@@ -58,7 +58,8 @@ void RunSeed(uint64_t seed, const Oracle& oracle, TraceLevel trace_level, std::m
 
 }  // namespace
 
-SeedResults RunSeeds(uint64_t first_seed, uint64_t seed_count, int thread_count, TraceLevel trace_level) {
+SeedResults RunSeeds(uint64_t first_seed, uint64_t seed_count, int thread_count,
+                     TraceLevel trace_level) {
   for (const int signal_number : {SIGSEGV, SIGABRT, SIGFPE})
     std::signal(signal_number, ReportCrash);
   const uint64_t end_seed = first_seed + seed_count;

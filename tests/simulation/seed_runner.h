@@ -17,6 +17,7 @@ struct SeedResults {
 
 // Runs the random scenario of each seed in [first_seed, first_seed + seed_count). A seed's outcome
 // does not depend on the other arguments.
-SeedResults RunSeeds(uint64_t first_seed, uint64_t seed_count, int thread_count, TraceLevel trace_level);
+SeedResults RunSeeds(uint64_t first_seed, uint64_t seed_count, int thread_count,
+                     TraceLevel trace_level);
 
 }  // namespace farpipe::simulation
