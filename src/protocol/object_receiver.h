@@ -29,7 +29,7 @@ class ObjectReceiver {
   // Makes the next request for `key` ask its source to recompute the object.
   void MarkRefused(const ObjectKey& key) { refused_.insert(key); }
   size_t GetReceivedSize(const ObjectKey& key) const;
-  // Whether `source` has recently said that chunks of states are on their way.
+  // Whether worker `name` has recently said that chunks of states are on their way.
   bool HasBacklog(const WorkerName& name) const;
   void OnBacklog(const WorkerName& name, const ChunkBacklog& backlog);
 
