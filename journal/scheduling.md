@@ -46,3 +46,7 @@ A fault-free run on a loaded machine measured a ratio of 7.1 where the codec giv
 previous stage for its input again, and the next stage switched to the new owner although the old one's output was already on the link.
 Two rules remove most of this: inputs come from a replica of the same site that has them, and a computed message keeps its sender.
 They were not measured separately. A message that is in flight at the moment of a move can still be sent twice.
+
+With 0.2% of the budget in reserve, one boundary of a ten-step run still measured 7.99. The reserve is now 2%, which costs 0.1 of 5.16 bits
+at 8x and 0.05 of 2.38 at 32x. One side effect is unexplained: in the codec benchmark, `transform_rvq`'s backward error at 8x went from 0.0027
+at 5.08 bits to 0.0232 at 5.00.

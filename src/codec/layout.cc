@@ -16,7 +16,8 @@ namespace {
 
 // Transport framing, TLS records and the protocol's requests, per message, version or feedback.
 constexpr double kTransportSizeBytes = 250;
-constexpr double kTransportFraction = 0.002;
+// Also a reserve for messages that are in flight when their microbatch moves, and are sent twice.
+constexpr double kTransportFraction = 0.02;
 
 // Versions and feedback have 16-bit elements where the ratio is not enforced.
 constexpr int kPreciseSyncBits = 16;
