@@ -2,8 +2,8 @@
 """Trains a tiny model for 100,000 steps as a real cluster with restarts, and checks for drift.
 
 Prints, per tenth of the run, the projectors' orthogonality (computed here in fp64 from the saved
-files), memory, disk use and step time. Fails if the orthogonality error reaches 1e-6, if any of the
-first three grows, or if the final digest differs from that of `farpipe train`.
+files), memory, disk use and step time. Fails if the orthogonality error reaches 1e-6, if it, memory
+or disk use outside the commit logs grows, or if the final digest differs from `farpipe train`'s.
 
 Example: benchmarks/drift.py --output runs/drift
 """
@@ -35,7 +35,8 @@ class Sample(NamedTuple):
     step: int
     orthogonality_error: float
     resident_bytes: int
-    disk_bytes: int
+    disk_bytes: int  # Without the commit logs, which keep every step.
+    commit_log_bytes: int
 
 
 def write_data(output_directory: pathlib.Path) -> None:
@@ -71,17 +72,20 @@ def compute_orthogonality_error(checkpoint: bytes, step: int) -> float:
 def read_sample(run_directory: pathlib.Path) -> Sample:
     """Reads every checkpoint that has a projector. Raises ValueError if there is none yet."""
     last_stage = len(CONFIG["model"]["layers_per_stage"]) - 1
-    steps, errors, disk_bytes = [], [], 0
+    steps, errors, disk_bytes, commit_log_bytes = [], [], 0, 0
     for path in run_directory.glob("workers/**/*"):
         with contextlib.suppress(FileNotFoundError):  # The worker has deleted it.
-            disk_bytes += path.stat().st_size
+            if path.parent.name == "commits":
+                commit_log_bytes += path.stat().st_size
+            else:
+                disk_bytes += path.stat().st_size
             name = re.fullmatch(r"step(\d+)-stage(\d+)-.*\.checkpoint", path.name)
             if name and int(name[2]) != last_stage:
                 errors.append(compute_orthogonality_error(path.read_bytes(), int(name[1])))
                 steps.append(int(name[1]))
     pid = int((run_directory / "workers" / UNRESTARTED_WORKER / "pid").read_text())
     resident_pages = int(pathlib.Path(f"/proc/{pid}/statm").read_text().split()[1])
-    return Sample(max(steps), max(errors), resident_pages * 4096, disk_bytes)
+    return Sample(max(steps), max(errors), resident_pages * 4096, disk_bytes, commit_log_bytes)
 
 
 def run_cluster(arguments: list[str], run_directory: pathlib.Path) -> list[Sample]:
@@ -104,19 +108,20 @@ def print_windows(samples: list[Sample], run_directory: pathlib.Path) -> None:
           "| mean loss |\n| --- | --- | --- | --- | --- | --- |")
     for window in range(WINDOW_COUNT):
         first, last = (len(commits) * index // WINDOW_COUNT for index in (window, window + 1))
-        _, error, resident_bytes, disk_bytes = numpy.max(
+        _, error, resident_bytes, disk_bytes, commit_log_bytes = numpy.max(
             [sample for sample in samples if first < sample.step <= last], axis=0)
         step_seconds = numpy.median(numpy.diff([commit["time"] for commit in commits[first:last]]))
         loss = numpy.mean([commit["loss"] for commit in commits[first:last]])
-        print(f"| {last:,} | {error:.2e} | {resident_bytes / 1e6:.1f} | {disk_bytes / 1e6:.1f} "
-              f"| {step_seconds * 1e3:.1f} | {loss:.3f} |")
+        print(f"| {last:,} | {error:.2e} | {resident_bytes / 1e6:.1f} "
+              f"| {(disk_bytes + commit_log_bytes) / 1e6:.1f} | {step_seconds * 1e3:.1f} "
+              f"| {loss:.3f} |")
 
 
 def list_failures(samples: list[Sample], step_count: int) -> list[str]:
     failures = []
     if max(sample.orthogonality_error for sample in samples) >= 1e-6:
         failures.append("orthogonality_error reached 1e-6")
-    for field in Sample._fields[1:]:
+    for field in ["orthogonality_error", "resident_bytes", "disk_bytes"]:
         early = max(getattr(sample, field) for sample in samples if 2 * sample.step <= step_count)
         late = max(getattr(sample, field) for sample in samples if 2 * sample.step > step_count)
         if late > MAX_GROWTH * early:

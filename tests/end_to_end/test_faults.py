@@ -1,8 +1,11 @@
 """Faults may cost time, but never a bit.
 
 A fault with `until_step` ends only when that step commits, so it also proves that the run advances
-while the fault lasts.
+while the fault lasts. FARPIPE_TEST_ALL_SETTINGS=1 runs every scenario with each of SETTINGS.
 """
+
+import itertools
+import os
 
 import pytest
 
@@ -46,7 +49,8 @@ SCENARIOS = {
         create_fault("pause", "central", after_step=5, duration_seconds=2.5)]),
     "stragglers": (SITE_PER_STAGE, [
         create_fault("set_speed", "s1a", speed=0.3, after_step=3, until_step=15),
-        create_fault("set_speed", "s0a", "s2b", speed=0.02, after_step=6, after_seconds=0.01)]),
+        create_fault("set_speed", "s0a", "s2b", speed=0.02, after_step=6, after_seconds=0.01,
+                     until_step=10)]),
     "wiped_disk": create_disk_scenario(create_fault("wipe_disk", *FIRST_REPLICAS, after_step=6)),
     "stale_disk": create_disk_scenario(
         create_fault("backup_disk", *FIRST_REPLICAS, after_step=3),
@@ -87,16 +91,24 @@ SCENARIOS = {
 }
 
 
-@pytest.fixture(params=[{}, RVQ_SETTINGS, {"training.update_delay": 1}],
-                ids=["scalar", "rvq", "update_delay"])
+SETTINGS = {"rvq": RVQ_SETTINGS, "scalar": {}, "update_delay": {"training.update_delay": 1}}
+# Codebooks add the most state, so they are the default. All settings take three times as long.
+SELECTED_SETTINGS = list(SETTINGS) if os.environ.get("FARPIPE_TEST_ALL_SETTINGS") else ["rvq"]
+DELAYED_SCENARIOS = ["kill_each_replica_in_turn", "kill_all_again_during_recovery", "wiped_disk"]
+
+
+@pytest.fixture(params=SELECTED_SETTINGS)
 def settings(request):
-    return request.param
+    return SETTINGS[request.param]
 
 
-@pytest.mark.parametrize("name", SCENARIOS)
-def test_scenario(run, name, settings):
+@pytest.mark.parametrize("name, settings_name", sorted({
+    *itertools.product(SCENARIOS, SELECTED_SETTINGS),
+    *itertools.product(DELAYED_SCENARIOS, ["update_delay"]),
+}))
+def test_scenario(run, name, settings_name):
     workers, faults = SCENARIOS[name]
-    run.launch_and_check(workers, settings, faults)
+    run.launch_and_check(workers, SETTINGS[settings_name], faults)
 
 
 def test_both_sides_of_a_partition_advance_and_merge(run, settings):
