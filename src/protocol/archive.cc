@@ -29,7 +29,9 @@ std::vector<CheckpointEntry> Archive::ListValid(Stage stage) const {
 
 void Archive::Save(const StateInfo& info, const SharedBytes& bytes) {
   const CheckpointEntry entry{info, context_.epoch};
-  if (info.step == Step(0) || IsSaved(info) || !ledger_.IsValid(info, entry.epoch)) return;
+  if (info.step == Step(0) || (IsSaved(info) && !disk_.IsProbeDue()) ||
+      !ledger_.IsValid(info, entry.epoch))
+    return;
   if (IsExpired(entry)) return;
   // The next commit waits for the oldest uncommitted state; committed ones are on other disks.
   const auto get_rank = [&](Step step) { return std::pair(step <= ledger_.GetCommitStep(), step); };

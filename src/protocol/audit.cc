@@ -10,6 +10,11 @@ const TaskResult* FindResult(const ReplicaView& replica, Step step, Microbatch m
   return progress != nullptr ? FindOrNull(progress->results, microbatch) : nullptr;
 }
 
+double GetGradientNorm(const StateView& state) {
+  const double* norm = FindOrNull(state.info.metrics, "gradient_norm");
+  return norm != nullptr ? *norm : 0;
+}
+
 // Returns the other members in ring order, ranked: those that dissent, those that agree, those of
 // the same site, the rest. One that is much slower than the target would delay its next step, so it
 // comes later.
@@ -128,6 +133,10 @@ void AuditStates(const Context& context, const StageView& view, const Ledger& le
         variant.info.output_boundary_digest != majority.info.output_boundary_digest) {
       continue;
     }
+    // So may one with another gradient norm: its total can hold a faulty replica's gradient. The
+    // work is repeated first, so that the audits can find that replica.
+    if (context.epoch == Digest() && GetGradientNorm(variant) != GetGradientNorm(majority))
+      continue;
     findings.faulty_workers.insert(variant.computed_by.begin(), variant.computed_by.end());
   }
 }

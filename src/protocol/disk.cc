@@ -4,6 +4,7 @@ namespace farpipe {
 namespace {
 
 constexpr Duration kRetryDelay = seconds(1);
+constexpr Duration kProbeDelay = seconds(3);
 constexpr Duration kErrorLifetime = seconds(5);
 
 }  // namespace
@@ -39,6 +40,10 @@ void Disk::ReportWriteError(const std::string& error) {
     context_.RecordWarning(error);
   }
   retry_time_ = context_.now + kRetryDelay;
+}
+
+bool Disk::IsProbeDue() const {
+  return !write_error_.empty() && context_.now >= retry_time_ + kProbeDelay;
 }
 
 bool Disk::IsHung() const {

@@ -23,6 +23,8 @@ class Disk {
   void ReportWriteError(const std::string& error);
   void ReportSavedCheckpoint() { write_error_.clear(); }
   bool IsRetryDue() const { return context_.now >= retry_time_; }
+  // Whether the error is about to expire, and a checkpoint should be written again to confirm it.
+  bool IsProbeDue() const;
 
   bool IsHung() const;
   // Empty if the disk works.
