@@ -20,7 +20,7 @@
 ## Bugs in the protocol
 
 The protocol passed 63 of its first 64 seeds, and no seed has made a correct cluster commit a wrong digest. That is the design's doing:
-objects are named by their content, so scheduling mistakes cost progress and not results. All of these were stalls or needless stops.
+objects are named by their content, so scheduling mistakes cost progress and not results. All of these were stalls, needless stops or a wrong exclusion.
 
 | first seen within | symptom | cause | fix |
 | --- | --- | --- | --- |
@@ -34,8 +34,10 @@ objects are named by their content, so scheduling mistakes cost progress and not
 | 32,000 | A joiner stays at state 0 while commits are stalled | It kept asking for a state that its donor had deleted before the first byte. Advancing commits had always hidden this | A vanished state is kept as the target only while its bytes arrive |
 | 32,000 | The run fails after a worker has moved to another stage | It obeyed orders that it had sent to itself as its old stage's leader | Orders and progress name their stage |
 | 80,000 | A second copy is never made | A failed disk's error expired after 5 s, so it became the target again before the transfer to its substitute had ended | Disks that have failed rank last, the most recent failure last of all |
+| 200,000 (2 seeds) | One copy never suffices although every other disk has failed | Two failed disks took turns as the target, each error expiring while the other was tried | Before its error expires, a worker writes one of its own states again as a probe |
+| 200,000 (3 seeds) | A correct worker is excluded | Its state lost the vote because its total held a faulty replica's gradient, while the other site had computed the step without that replica | A state with another gradient norm is blamed only after the work has been repeated |
 
-The last six appeared only after the simulator was made stricter, when the first version had become green: progress is owed by workers
+The hung disk and the collapse appeared only after the simulator was made stricter, when the first version had become green: progress is owed by workers
 with failed disks too, and a tenth of the runs have states of several frames.
 
 ## Mistakes in the checks
@@ -72,3 +74,25 @@ with failed disks too, and a tenth of the runs have states of several frames.
 
 A worker that had moved to another stage stayed there when the rest of its own stage died, so the run stalled although each stage had a
 reachable worker that was started for it. The liveness check keeps to the configured stages, and a moved worker now returns.
+
+## Costs on `fenmark`, in simulated time
+
+From `tests/simulation/scenarios`, with assumed task times of 35, 50 and 25 ms and a fault-free step of 3.95 s. A delay is beyond the
+capacity lost.
+
+| fault | cost |
+| --- | --- |
+| A crash at 30% or 80% of a step (a leader, one of two replicas, the last stage) | -0.2 to +1.0 s |
+| The same, silent | -0.2 to +2.0 s |
+| One preemption and replacement a minute, 54 steps | 99.3% of the fault-free goodput |
+| A replica drops to 30% | The next step is within 1% of a cluster that has adapted, or faster |
+
+| `simulate --scale` | first commit | step | gap after replacing a tenth | sessions, median and maximum | control kB/s, median and maximum |
+| --- | --- | --- | --- | --- | --- |
+| 100 | 6.5 s | 5.9 s | 8.8 s | 22, 47 | 26, 77 |
+| 400 | 9.3 s | 6.4 s | 7.3 s | 25, 200 | 224, 1,315 |
+
+Control traffic per worker grew with the cluster here. It is measured in steps 3 and 4, so floods from the start may be part of it.
+
+Longer fuzzing, 10 minutes a target after the fixes above, found nothing: 7.8M inputs for frames, 5.2M for events, 2.4M for stage
+objects, 1.6M for the commit log, 1.5M for checkpoints, 0.1M for shards, and 0.4M for protocol messages (4 x 8 minutes).
