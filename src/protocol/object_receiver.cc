@@ -5,8 +5,9 @@ namespace {
 
 constexpr uint64_t kAcknowledgeEveryBytes = uint64_t{512} << 10;
 constexpr uint64_t kMaxObjectBytes = uint64_t{64} << 30;
-// A larger object's buffer grows only as its bytes arrive.
-constexpr uint64_t kMaxReservedBytes = uint64_t{2} << 30;
+// An object's announced size is reserved only after this many of its bytes have arrived. Growing a
+// buffer of gigabytes instead would block the protocol for longer than runtime.peer_timeout_ms.
+constexpr uint64_t kInitialReservedBytes = uint64_t{64} << 20;
 
 }  // namespace
 
@@ -120,7 +121,9 @@ std::optional<ReceivedObject> ObjectReceiver::OnChunk(const WorkerName& source_n
   SharedBytes bytes = payload;
   if (payload.size() < chunk.object_size) {
     Bytes& received = request->received;
-    received.reserve(std::min(chunk.object_size, kMaxReservedBytes));
+    const bool exceeds_initial_size = received.size() + payload.size() > kInitialReservedBytes;
+    received.reserve(exceeds_initial_size ? chunk.object_size
+                                          : std::min(chunk.object_size, kInitialReservedBytes));
     received.insert(received.end(), payload.span().begin(), payload.span().end());
     if (received.size() < chunk.object_size) return std::nullopt;
     bytes = SharedBytes(std::move(received));
