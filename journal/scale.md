@@ -46,4 +46,7 @@ With 800 microbatches a step took 19 to 21 s. Killing 40 workers during step 4 a
 Then all workers of one site were frozen during step 7. After 34 s the other 266 had recomputed its share and were saving the step. The
 machines were released before the commit was observed, so that gap is unknown.
 
+The six commits of that run, and the first three of the run with 2,400 microbatches, have the digests of `farpipe train`; the
+reference for the fourth was not computed.
+
 1,000 machines were not run: the run at 400 is not yet clean.

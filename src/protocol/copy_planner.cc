@@ -9,6 +9,7 @@ namespace farpipe {
 namespace {
 
 constexpr size_t kCopyCount = 2;
+constexpr Duration kMinSaveWait = seconds(1);
 
 bool SpansSites(const std::vector<const Presence*>& holders) {
   return std::any_of(holders.begin(), holders.end(),
@@ -31,7 +32,8 @@ CopyPlanner::Holders CopyPlanner::ListExpectedHolders(const StageView& view,
   return holders;
 }
 
-const Presence* CopyPlanner::FindTarget(const Holders& holders, bool mirrors) const {
+const Presence* CopyPlanner::FindTarget(const Holders& holders, bool mirrors,
+                                        const Holders& skipped) const {
   const bool needs_site = mirrors && !holders.empty() && !SpansSites(holders);
   if (holders.size() >= kCopyCount && !needs_site) return nullptr;
   const NodeOptions& own = context_.options;
@@ -41,7 +43,7 @@ const Presence* CopyPlanner::FindTarget(const Holders& holders, bool mirrors) co
   for (const Presence* worker : membership_.ListReachable()) {
     const bool is_local = worker->site == site;
     if (!worker->disk_error.empty() || (holders.size() >= kCopyCount && is_local) ||
-        ContainsValue(holders, worker)) {
+        ContainsValue(holders, worker) || ContainsValue(skipped, worker)) {
       continue;
     }
     // A joiner of this stage needs the state anyway. A mirror goes to a distant stage, whose link
@@ -70,6 +72,15 @@ bool CopyPlanner::IsMirrored(const StateView& state) const {
   return !state.disk_holders.empty() && FindTarget(state.disk_holders, true) == nullptr;
 }
 
+bool CopyPlanner::IsOverdue(const StateView& state) {
+  SaveTimes& times =
+      save_times_.try_emplace(state.info.step, SaveTimes{context_.now}).first->second;
+  if (!times.deadline && !state.disk_holders.empty()) {
+    times.deadline = context_.now + kMinSaveWait + 2 * (context_.now - times.start_time);
+  }
+  return times.deadline && context_.now >= *times.deadline;
+}
+
 // Keeps to one snapshot until it is mirrored, so that a slow link completes some.
 void CopyPlanner::SelectSnapshot(const StageView& view, Step mirrored_step) {
   const RuntimeSettings& settings = context_.options.settings;
@@ -96,12 +107,18 @@ std::map<WorkerName, std::vector<StateSource>> CopyPlanner::PlanCopies(const Sta
     if (!worker->disk_error.empty()) disk_error_times_[worker->name] = context_.now;
   }
   SelectSnapshot(view, mirrored_step);
+  save_times_.erase(save_times_.begin(), save_times_.upper_bound(view.commit_step));
   std::map<WorkerName, std::vector<StateSource>> copies;
   for (const auto& [step, state] : view.states) {
     const bool mirrors = step == mirroring_step_;
     if (step == Step(0) || (step < view.commit_step && !mirrors)) continue;
     Holders holders = ListExpectedHolders(view, state);
-    while (const Presence* target = FindTarget(holders, mirrors)) {
+    // A disk that is slow, but within its timeout, must not set the rate of commits.
+    Holders slow_holders;
+    if (step > view.commit_step && IsOverdue(state)) {
+      slow_holders = std::exchange(holders, state.disk_holders);
+    }
+    while (const Presence* target = FindTarget(holders, mirrors, slow_holders)) {
       copies[target->name].push_back(state.CreateSource(*target));
       holders.push_back(target);
     }

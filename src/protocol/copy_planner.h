@@ -27,16 +27,24 @@ class CopyPlanner {
 
  private:
   using Holders = std::vector<const Presence*>;
+  struct SaveTimes {
+    Time start_time{};
+    std::optional<Time> deadline;  // Set by the first receipt.
+  };
 
   // Returns the holders and the replicas that are about to save the state.
   static Holders ListExpectedHolders(const StageView& view, const StateView& state);
   // Returns the best worker for the next copy, or null if `holders` suffice or nobody can help.
-  const Presence* FindTarget(const Holders& holders, bool mirrors) const;
+  const Presence* FindTarget(const Holders& holders, bool mirrors,
+                             const Holders& skipped = {}) const;
+  // Whether the further saves of a state take much longer than the first one did.
+  bool IsOverdue(const StateView& state);
   void SelectSnapshot(const StageView& view, Step mirrored_step);
 
   const Context& context_;
   const Membership& membership_;
   std::optional<Step> mirroring_step_;
+  std::map<Step, SaveTimes> save_times_;
   std::map<WorkerName, Time> disk_error_times_;  // When each worker last reported one.
 };
 

@@ -28,6 +28,7 @@ struct Machine {
   std::shared_ptr<const RunDefinition> definition;
   FakeFileSystem disk;
   DiskFault disk_fault = DiskFault::kNone;
+  Duration disk_delay{0};  // Added to every disk job.
   Duration clock_offset{0};
 
   std::shared_ptr<Process> process;         // Null while the worker is down.

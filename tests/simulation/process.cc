@@ -106,7 +106,8 @@ void Process::SubmitDisk(std::function<Completion(Store&)> job) {
 
 // The job takes effect in the middle of its duration, so a crash can come before, during or after.
 void Process::StartDiskJob() {
-  const Duration half_duration = world_.scenario.costs.disk_job_duration / 2;
+  const Duration half_duration =
+      (world_.scenario.costs.disk_job_duration + machine_.disk_delay) / 2;
   if (machine_.disk_fault == DiskFault::kHung) {
     return ScheduleAction(200ms, [this] { StartDiskJob(); });
   }

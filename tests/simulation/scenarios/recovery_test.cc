@@ -87,6 +87,15 @@ TEST_F(RecoveryTest, BothSidesOfAPartitionGoOnAndMerge) {
   FinishRun();
 }
 
+// Stage 5 has two replicas, and the slow disk stays within runtime.disk_timeout_ms.
+TEST_F(RecoveryTest, ASlowDiskIsBypassed) {
+  Cluster& cluster = StartCluster("fenmark", Step(2));
+  cluster.GetMachine("s5b").disk_delay = 8s;
+  EXPECT_LT(GetMeanStepSeconds(cluster, Step(4), Step(14)), 3);
+  cluster.GetMachine("s5b").disk_delay = 0s;
+  FinishRun();
+}
+
 TEST_F(RecoveryTest, OneSiteWithEveryStageGoesOnAlone) {
   Cluster& cluster = StartCluster("fenmark-spread", Step(1));
   for (int stage = 0; stage < 8; ++stage) {
