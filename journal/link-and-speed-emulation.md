@@ -63,3 +63,5 @@ limited worker, and up to one stopped phase of extra latency for its messages.
   ran out of its 20,000 descriptors. Workers of a large launch now run at nice 19.
 - After that error, the workers were killed and reaped one at a time, which took over 50 s. All are now
   signalled first.
+
+The run was not repeated after these changes, so no launch of 300 workers has been seen to commit.

@@ -34,19 +34,32 @@ SimulatedCluster::TaskId SimulatedCluster::AddCompute(const Machine& machine, do
 
 SimulatedCluster::TaskId SimulatedCluster::AddTransfer(const Machine& source,
                                                        const Machine& destination, double bytes,
-                                                       TaskId dependency) {
+                                                       TaskId dependency, int priority) {
   bytes *= kWireOverhead;
   const SitePair sites{source.site, destination.site};
   if (source.site != destination.site) link_bytes_[sites] += bytes;
   const auto link = links_.find(sites);
   if (link == links_.end()) {
-    return graph_.AddTask({source.network_interface, bytes * 8e-6 / hardware_.lan_mbit_per_second},
-                          {dependency});
+    return graph_.AddTask(
+        {source.network_interface, bytes * 8e-6 / hardware_.lan_mbit_per_second, priority},
+        {dependency});
   }
   return graph_.AddTask({.resource = link_resources_.at(sites),
                          .seconds = bytes / link->second.bytes_per_second,
+                         .priority = priority,
                          .latency_seconds = link->second.delay_seconds},
                         {dependency});
+}
+
+SimulatedCluster::TaskId SimulatedCluster::AddBackgroundTransfer(const Machine& source,
+                                                                 const Machine& destination,
+                                                                 double bytes, TaskId dependency) {
+  constexpr int kPartCount = 128;
+  TaskId last_part = TaskGraph::kNoTask;
+  for (int part = 0; part < kPartCount; ++part) {
+    last_part = AddTransfer(source, destination, bytes / kPartCount, dependency, /*priority=*/1);
+  }
+  return last_part;
 }
 
 SimulatedCluster::TaskId SimulatedCluster::AddSave(const Machine& machine, double bytes,

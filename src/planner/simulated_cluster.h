@@ -31,9 +31,12 @@ class SimulatedCluster {
   // `seconds` is the time at speed 1.
   TaskId AddCompute(const Machine& machine, double seconds, int priority,
                     const std::vector<TaskId>& dependencies);
-  // Transfers that are ready at the same time are sent in the order in which they were added.
+  // Ready transfers of one priority are sent in the order in which they were added.
   TaskId AddTransfer(const Machine& source, const Machine& destination, double bytes,
-                     TaskId dependency);
+                     TaskId dependency, int priority = 0);
+  // Sends the bytes in small parts, each of which yields to all other transfers.
+  TaskId AddBackgroundTransfer(const Machine& source, const Machine& destination, double bytes,
+                               TaskId dependency);
   TaskId AddSave(const Machine& machine, double bytes, TaskId dependency);
   // Finishes when all dependencies have, and the news has crossed the slowest link.
   TaskId AddBarrier(const std::vector<TaskId>& dependencies);

@@ -290,7 +290,8 @@ class StepSimulation {
     }
     const SimulatedCluster::Machine& holder = holders_by_distance.begin()->second->machine;
     saves.push_back(cluster_.AddSave(
-        holder, bytes, cluster_.AddTransfer(source.machine, holder, bytes, source.updates.back())));
+        holder, bytes,
+        cluster_.AddBackgroundTransfer(source.machine, holder, bytes, source.updates.back())));
     return saves;
   }
 
