@@ -40,6 +40,12 @@ objects are named by their content, so scheduling mistakes cost progress and not
 The hung disk and the collapse appeared only after the simulator was made stricter, when the first version had become green: progress is owed by workers
 with failed disks too, and a tenth of the runs have states of several frames.
 
+## The 200,000 seeds
+
+At 2b85062, 6 of seeds 0 to 199,999 failed; the last two rows above explain five. At cf17f0d the same seeds left one, 160161. It is no
+stall: a worker at a tenth of its speed replays 11 steps at about 30 s each, and the liveness check allows 300 s between commits. The
+limit was left as it is; the check should count a replayed step as progress.
+
 ## Mistakes in the checks
 
 - "A current replica in a second site" first meant one that holds the parent state on disk. A replica that is far behind can hold it
@@ -91,6 +97,8 @@ capacity lost.
 | --- | --- | --- | --- | --- | --- |
 | 100 | 6.5 s | 5.9 s | 8.8 s | 22, 47 | 26, 77 |
 | 400 | 9.3 s | 6.4 s | 7.3 s | 25, 200 | 224, 1,315 |
+
+`--scale 1000` had not finished after 35 minutes on one core (3.4 GB).
 
 Control traffic per worker grew with the cluster here. It is measured in steps 3 and 4, so floods from the start may be part of it.
 
