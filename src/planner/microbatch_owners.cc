@@ -4,7 +4,7 @@
 #include <cmath>
 #include <deque>
 
-#include "protocol/site_lanes.h"
+#include "protocol/leader/site_lanes.h"
 
 namespace farpipe {
 namespace {

@@ -3,7 +3,7 @@
 #include <vector>
 
 #include "planner/stage_profile.h"
-#include "protocol/balancing.h"
+#include "protocol/leader/balancing.h"
 #include "stage/config.h"
 
 namespace farpipe {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "protocol/membership.h"
+#include "protocol/network/membership.h"
 
 namespace farpipe {
 

@@ -3,7 +3,7 @@
 #include <map>
 
 #include "protocol/context.h"
-#include "protocol/membership.h"
+#include "protocol/network/membership.h"
 
 namespace farpipe {
 

@@ -3,11 +3,11 @@
 #include <limits>
 
 #include "protocol/batching.h"
-#include "protocol/leader.h"
-#include "protocol/leader_reporter.h"
-#include "protocol/node_metadata.h"
-#include "protocol/order_executor.h"
+#include "protocol/leader/leader.h"
+#include "protocol/replica/leader_reporter.h"
+#include "protocol/replica/order_executor.h"
 #include "protocol/status_service.h"
+#include "protocol/storage/node_metadata.h"
 #include "protocol/termination.h"
 #include "store/store.h"
 

@@ -4,7 +4,7 @@
 #include <set>
 
 #include "protocol/inbox.h"
-#include "protocol/ledger.h"
+#include "protocol/storage/ledger.h"
 #include "protocol/verdicts.h"
 
 namespace farpipe {

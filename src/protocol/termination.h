@@ -4,7 +4,7 @@
 #include <optional>
 #include <string>
 
-#include "protocol/ledger.h"
+#include "protocol/storage/ledger.h"
 #include "protocol/verdicts.h"
 
 namespace farpipe {

@@ -21,11 +21,11 @@ BUGS = {
          "file->Write(offset, bytes);")
     ],
     "a checkpoint deleted early": [
-        ("src/protocol/archive.cc", "std::min(ledger_.GetDurableStep(), limits_.common_step)",
+        ("src/protocol/storage/archive.cc", "std::min(ledger_.GetDurableStep(), limits_.common_step)",
          "limits_.common_step")
     ],
     "a commit with one copy": [
-        ("src/protocol/copy_planner.cc", "kCopyCount = 2", "kCopyCount = 1")
+        ("src/protocol/leader/copy_planner.cc", "kCopyCount = 2", "kCopyCount = 1")
     ],
     # A microbatch that two replicas have summed leaves the set of one, but not its values.
     "a microbatch counted twice": [

@@ -1,0 +1,144 @@
+#include "protocol/leader/audit.h"
+
+#include <fmt/format.h>
+
+namespace farpipe {
+namespace {
+
+const TaskResult* FindResult(const ReplicaView& replica, Step step, Microbatch microbatch) {
+  const StepProgress* progress = replica.FindProgress(step);
+  return progress != nullptr ? FindOrNull(progress->results, microbatch) : nullptr;
+}
+
+double GetGradientNorm(const StateView& state) {
+  const double* norm = FindOrNull(state.info.metrics, "gradient_norm");
+  return norm != nullptr ? *norm : 0;
+}
+
+// Returns the other members in ring order, ranked: those that dissent, those that agree, those of
+// the same site, the rest. One that is much slower than the target would delay its next step, so it
+// comes later.
+std::vector<size_t> ListAuditors(const StepPlan& plan, size_t target, Microbatch sample,
+                                 const TaskResult& result) {
+  const std::vector<const ReplicaView*>& members = plan.members();
+  std::vector<std::pair<int, size_t>> ranking;
+  for (size_t distance = 1; distance < members.size(); ++distance) {
+    const ReplicaView& member = *members[(target + distance) % members.size()];
+    const TaskResult* repeated = FindResult(member, plan.step(), sample);
+    const bool is_remote = member.presence->site != members[target]->presence->site;
+    const bool is_slow = 2 * member.costs.GetTotal() > 3 * members[target]->costs.GetTotal();
+    int rank = 2 + (is_remote ? 2 : 0) + (is_slow ? 1 : 0);
+    if (repeated != nullptr) rank = *repeated == result ? 1 : 0;
+    ranking.emplace_back(rank, distance);
+  }
+  std::sort(ranking.begin(), ranking.end());
+  std::vector<size_t> auditors;
+  auditors.reserve(ranking.size());
+  for (const auto& entry : ranking) auditors.push_back((target + entry.second) % members.size());
+  return auditors;
+}
+
+void AuditMember(const StepPlan& plan, size_t target, Microbatch sample, const TaskResult& result,
+                 StepAudit& audit, Findings& findings) {
+  const WorkerName& target_name = plan.members()[target]->GetName();
+  std::map<Digest, WorkerName> dissenters;  // By their output, among those with the same inputs.
+  WorkerName first_dissenter;
+  for (const size_t auditor : ListAuditors(plan, target, sample, result)) {
+    const ReplicaView& replica = *plan.members()[auditor];
+    const TaskResult* repeated = FindResult(replica, plan.step(), sample);
+    if (repeated == nullptr) {
+      audit.tasks[auditor].push_back({sample, target_name, target_name});
+      audit.has_passed = false;
+      findings.expects_result = findings.expects_result || !first_dissenter.empty();
+      break;
+    }
+    if (*repeated == result) {
+      for (const auto& entry : dissenters) findings.faulty_workers.insert(entry.second);
+      break;
+    }
+    if (first_dissenter.empty()) first_dissenter = replica.GetName();
+    if (repeated->inputs == result.inputs &&
+        !dissenters.emplace(repeated->outputs, replica.GetName()).second) {
+      findings.faulty_workers.insert(target_name);
+      break;
+    }
+  }
+  if (first_dissenter.empty()) return;
+  audit.has_passed = false;
+  findings.AddDispute(plan.step(),
+                      fmt::format("workers {} and {} disagree on microbatch {} of step {}",
+                                  target_name, first_dissenter, sample, plan.step()));
+}
+
+}  // namespace
+
+void Findings::AddDispute(Step step, std::string description) {
+  if (disputed_step && *disputed_step <= step) return;
+  disputed_step = step;
+  dispute = std::move(description);
+}
+
+StepAudit AuditStep(const Context& context, const StageView& view, const StepPlan& plan,
+                    Findings& findings) {
+  StepAudit audit;
+  const int interval = context.options.settings.audit_every;
+  if (interval == 0 || (plan.step().value() - 1) % interval != 0) return audit;
+  // Results from different states differ, so they say nothing about who is wrong.
+  if (!view.disputes.empty() && view.disputes.begin()->first < plan.step()) return {false};
+  const bool owners_have_summed = plan.HasOwnTotal(view);
+  for (size_t member = 0; member < plan.members().size(); ++member) {
+    const StepProgress* progress = plan.members()[member]->FindProgress(plan.step());
+    const TaskResult* result = progress != nullptr && progress->sample
+                                   ? FindOrNull(progress->results, *progress->sample)
+                                   : nullptr;
+    if (result != nullptr) {
+      AuditMember(plan, member, *progress->sample, *result, audit, findings);
+    } else if (owners_have_summed && ContainsValue(plan.owners(), static_cast<int>(member)) &&
+               (progress == nullptr || !progress->has_stopped)) {
+      audit.has_passed = false;  // Its report is on the way.
+    }
+  }
+  return audit;
+}
+
+void AuditStates(const Context& context, const StageView& view, const Ledger& ledger,
+                 Findings& findings) {
+  if (view.disputes.empty()) return;
+  // Later states differ because their parents do.
+  const auto& [step, variants] = *view.disputes.begin();
+  std::vector<WorkerName> authors;
+  for (const StateView& variant : variants) {
+    if (!variant.computed_by.empty()) authors.push_back(variant.computed_by.front());
+  }
+  findings.AddDispute(step, fmt::format("stage {} has different states after step {} (from {})",
+                                        context.options.stage, step, fmt::join(authors, " and ")));
+  for (const ReplicaView& replica : view.replicas) {
+    if (step > view.base_step && replica.GetUsableStep(view.base_step) < step) {
+      findings.expects_result = true;
+    }
+  }
+  const auto count_votes = [&, step = step](const StateView& variant) {
+    const bool is_committed =
+        ledger.FindRecord(step) != nullptr && ledger.IsValid(variant.info, context.epoch);
+    return variant.computed_by.size() + (is_committed ? 1 : 0);
+  };
+  const auto is_majority = [&](const StateView& variant) { return count_votes(variant) >= 2; };
+  if (std::count_if(variants.begin(), variants.end(), is_majority) != 1) return;
+  const StateView& majority = *std::find_if(variants.begin(), variants.end(), is_majority);
+  if (!ledger.IsValid(majority.info, context.epoch)) return;
+  for (const StateView& variant : variants) {
+    // A state with another parent or other messages was computed from other inputs.
+    if (&variant == &majority || variant.info.parent_digest != majority.info.parent_digest ||
+        variant.info.input_boundary_digest != majority.info.input_boundary_digest ||
+        variant.info.output_boundary_digest != majority.info.output_boundary_digest) {
+      continue;
+    }
+    // So may one with another gradient norm: its total can hold a faulty replica's gradient. The
+    // work is repeated first, so that the audits can find that replica.
+    if (context.epoch == Digest() && GetGradientNorm(variant) != GetGradientNorm(majority))
+      continue;
+    findings.faulty_workers.insert(variant.computed_by.begin(), variant.computed_by.end());
+  }
+}
+
+}  // namespace farpipe

@@ -1,0 +1,78 @@
+#include "protocol/leader/catch_up_planner.h"
+
+namespace farpipe {
+
+bool CatchUpPlanner::HasTotalsAfter(const StageView& view, Step step) {
+  if (step > view.base_step || step < view.base_step - kMaxLagSteps) return false;
+  for (Step next = step + 1; next <= view.base_step; ++next) {
+    if (!view.totals.contains(next)) return false;
+  }
+  return true;
+}
+
+// A transfer in progress continues although newer states exist, or it might never finish.
+std::optional<StateSource> CatchUpPlanner::SelectRestart(const StageView& view,
+                                                         const ReplicaView& replica) const {
+  const Orders* previous = FindOrNull(previous_orders_, replica.GetName());
+  if (previous != nullptr && previous->load && HasTotalsAfter(view, previous->load->info.step)) {
+    StateSource source = *previous->load;
+    if (const StateView* state = FindOrNull(view.states, source.info.step)) {
+      return state->CreateSource(*replica.presence);
+    }
+    // Only the donor that is sending the state still has it.
+    std::erase_if(source.donors,
+                  [&](const WorkerName& donor) { return view.FindReplica(donor) == nullptr; });
+    if (!source.donors.empty() &&
+        ContainsValue(replica.holdings->incoming_states, source.info.digest)) {
+      return source;
+    }
+  }
+  if (view.base_step == Step(0)) return StateSource();
+  const StateView* base_state = FindOrNull(view.states, view.base_step);
+  if (base_state == nullptr) return std::nullopt;
+  return base_state->CreateSource(*replica.presence);
+}
+
+void CatchUpPlanner::AddTotalSources(const StageView& view, const ReplicaView& replica,
+                                     Step state_step, Orders& orders) const {
+  const Orders* previous = FindOrNull(previous_orders_, replica.GetName());
+  for (Step step = state_step + 1; step <= view.base_step + kMaxUncommittedSteps; ++step) {
+    const ReplicaView* holder = view.FindTotalHolder(step, *replica.presence);
+    if (holder == nullptr || replica.holdings->totals.contains(step)) continue;
+    // A holder that appears later does not displace the one that is sending.
+    if (const auto* earlier =
+            previous != nullptr ? FindOrNull(previous->reductions, step) : nullptr) {
+      const ReplicaView* sender = view.FindReplica(earlier->feedback_source);
+      if (sender != nullptr && sender->holdings->totals.contains(step)) holder = sender;
+    }
+    const auto [entry, inserted] = orders.reductions.try_emplace(step);
+    // The next stage may have dropped the state that the feedback came from.
+    entry->second.feedback_source = holder->GetName();
+    if (inserted) {
+      entry->second.peers = {
+          {holder->GetName(), MicrobatchSet::CreateFull(context_.GetTraining().microbatches)}};
+    }
+  }
+}
+
+Step CatchUpPlanner::AddOrders(const StageView& view, const ReplicaView& replica, Orders& orders) {
+  std::optional<Step> state_step = replica.GetUsableStep(view.base_step);
+  if (!state_step || (*state_step < view.base_step && !HasTotalsAfter(view, *state_step))) {
+    orders.load = SelectRestart(view, replica);
+    state_step = orders.load ? orders.load->info.step : view.base_step;
+  } else if (const StateView* next = FindOrNull(view.states, *state_step + 1);
+             next != nullptr && *state_step < view.base_step + kMaxUncommittedSteps &&
+             !view.totals.contains(*state_step + 1)) {
+    orders.load = next->CreateSource(*replica.presence);
+  }
+  AddTotalSources(view, replica, *state_step, orders);
+  previous_orders_[replica.GetName()] = {.load = orders.load, .reductions = orders.reductions};
+  return *state_step + 1;
+}
+
+void CatchUpPlanner::DropDeparted(const StageView& view) {
+  std::erase_if(previous_orders_,
+                [&](const auto& entry) { return view.FindReplica(entry.first) == nullptr; });
+}
+
+}  // namespace farpipe

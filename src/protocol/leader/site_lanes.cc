@@ -1,0 +1,112 @@
+#include "protocol/leader/site_lanes.h"
+
+#include <cmath>
+#include <cstdlib>
+#include <numeric>
+
+#include "protocol/context.h"
+
+namespace farpipe {
+namespace {
+
+// With fewer replicas of a stage in a site, equal shares would leave too much speed unused.
+constexpr int kMinLaneReplicas = 8;
+constexpr int kMaxMicrobatchesPerReplicaInOneSite = 4;
+// Shares change only by more than this part of the step.
+constexpr int kShareToleranceDivisor = 50;
+
+// Returns the least count and speed of each site over the stages; empty unless all sites are large
+// in all stages.
+Capacities FindSlowestStages(std::span<const Capacities> stages) {
+  if (stages.empty() || stages.front().size() < 2) return {};
+  Capacities least = stages.front();
+  for (const Capacities& stage : stages) {
+    if (stage.size() != least.size()) return {};
+    for (const auto& [site, capacity] : stage) {
+      SiteCapacity* minimum = FindOrNull(least, site);
+      if (minimum == nullptr || capacity.replica_count < kMinLaneReplicas ||
+          !std::isnormal(capacity.microbatches_per_second) ||
+          capacity.microbatches_per_second < 0) {
+        return {};
+      }
+      minimum->replica_count = std::min(minimum->replica_count, capacity.replica_count);
+      minimum->microbatches_per_second =
+          std::min(minimum->microbatches_per_second, capacity.microbatches_per_second);
+    }
+  }
+  return least;
+}
+
+std::map<std::string, Lane> GroupBySite(std::span<const Presence* const> replicas) {
+  std::map<std::string, Lane> lanes;
+  for (size_t index = 0; index < replicas.size(); ++index) {
+    if (replicas[index] != nullptr) {
+      lanes[replicas[index]->site].replicas.push_back(static_cast<int>(index));
+    }
+  }
+  return lanes;
+}
+
+Lane CreatePooledLane(std::span<const Presence* const> replicas, int microbatch_count) {
+  Lane lane = CreateFullLane(replicas.size(), microbatch_count);
+  std::erase_if(lane.replicas, [&](int index) { return replicas[index] == nullptr; });
+  return lane;
+}
+
+}  // namespace
+
+SiteShares ChooseSiteShares(std::span<const Capacities> stages, int microbatch_count,
+                            const SiteShares& previous) {
+  if (stages.empty()) return previous;
+  const Capacities sites = FindSlowestStages(stages);
+  double total_speed = 0;
+  for (const auto& [site, capacity] : sites) {
+    if (capacity.replica_count >= microbatch_count / kMaxMicrobatchesPerReplicaInOneSite) {
+      return {{site, microbatch_count}};
+    }
+    total_speed += capacity.microbatches_per_second;
+  }
+  SiteShares shares;
+  double cumulative_speed = 0;
+  int dealt_count = 0;
+  bool is_similar = previous.size() == sites.size();
+  for (const auto& [site, capacity] : sites) {
+    cumulative_speed += capacity.microbatches_per_second;
+    const auto end =
+        static_cast<int>(std::lround(microbatch_count * cumulative_speed / total_speed));
+    const int share = shares[site] = end - std::exchange(dealt_count, end);
+    const int* previous_share = FindOrNull(previous, site);
+    is_similar = is_similar && previous_share != nullptr &&
+                 std::abs(share - *previous_share) <= microbatch_count / kShareToleranceDivisor;
+  }
+  return is_similar ? previous : shares;
+}
+
+std::vector<Lane> SplitIntoLanes(std::span<const Presence* const> replicas,
+                                 const SiteShares& shares, int microbatch_count) {
+  const Lane pooled = CreatePooledLane(replicas, microbatch_count);
+  std::map<std::string, Lane> sites = GroupBySite(replicas);
+  const size_t min_replica_count = std::max<size_t>(pooled.replicas.size() / sites.size() / 4, 1);
+  std::vector<Lane> lanes;
+  auto next = pooled.microbatches.begin();
+  for (const auto& [site, share] : shares) {
+    Lane& lane = lanes.emplace_back(std::move(sites[site]));
+    if (lane.replicas.size() < min_replica_count || share < 0 ||
+        share > pooled.microbatches.end() - next) {
+      return {pooled};
+    }
+    lane.microbatches.assign(next, next + share);
+    next += share;
+  }
+  return next == pooled.microbatches.end() ? lanes : std::vector{pooled};
+}
+
+std::vector<Lane> GroupForRebalancing(std::span<const Presence* const> replicas,
+                                      const SiteShares& shares) {
+  if (shares.empty()) return {CreatePooledLane(replicas, 0)};
+  std::vector<Lane> lanes;
+  for (auto& entry : GroupBySite(replicas)) lanes.push_back(std::move(entry.second));
+  return lanes;
+}
+
+}  // namespace farpipe

@@ -1,0 +1,28 @@
+#pragma once
+
+// In a large cluster whose sites each hold every stage, a link can carry only a small part of the
+// activations. All stages then give each site the same microbatches, which never leave it.
+
+#include <span>
+#include <vector>
+
+#include "protocol/leader/balancing.h"
+
+namespace farpipe {
+
+// Returns each site's share by the speed of its slowest stage, or `previous` if that is nearly the
+// same. One site takes everything if it has a replica for every few microbatches, since the others
+// would save less time than their sums need to cross the links. Empty for a small cluster.
+SiteShares ChooseSiteShares(std::span<const Capacities> stages, int microbatch_count,
+                            const SiteShares& previous);
+
+// In both functions, `replicas` is sorted by site, and null where a replica takes no microbatches.
+
+// Returns one lane per share, or a single lane if a site has lost too many of its replicas.
+std::vector<Lane> SplitIntoLanes(std::span<const Presence* const> replicas,
+                                 const SiteShares& shares, int microbatch_count);
+// Returns the groups of replicas among which microbatches may move during a step.
+std::vector<Lane> GroupForRebalancing(std::span<const Presence* const> replicas,
+                                      const SiteShares& shares);
+
+}  // namespace farpipe

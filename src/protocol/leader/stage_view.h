@@ -1,0 +1,74 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "protocol/inbox.h"
+#include "protocol/storage/ledger.h"
+
+namespace farpipe {
+
+struct ReplicaView {
+  const Presence* presence = nullptr;
+  const Holdings* holdings = nullptr;
+  const Progress* progress = nullptr;  // May be null.
+  TaskCosts costs;                     // The stage's median until it has been measured.
+
+  const WorkerName& GetName() const { return presence->name; }
+  float GetMicrobatchesPerSecond() const { return 1e6F / static_cast<float>(costs.GetTotal()); }
+  // Returns its newest state, if its states begin at or before `base_step`.
+  std::optional<Step> GetUsableStep(Step base_step) const;
+  const StepProgress* FindProgress(Step step) const;
+};
+
+// One state of the stage, and who holds it.
+struct StateView {
+  StateInfo info;
+  std::vector<const Presence*> disk_holders;
+  std::vector<const Presence*> memory_holders;
+  std::vector<WorkerName> computed_by;
+
+  // Orders the holders for `target`: nearest first, and differently for each target.
+  StateSource CreateSource(const Presence& target) const;
+};
+
+// A leader's snapshot of its stage, from the latest reports. Valid until the next input.
+struct StageView {
+  StageView(const Context& context, const Membership& membership, const Ledger& ledger,
+            const LeaderInboxes& inboxes);
+
+  // Completes the view once the step that work continues from is known.
+  void SetBaseStep(Step step);
+
+  const ReplicaView* FindReplica(const WorkerName& name) const;
+  // Whether the replica has the parent state of `step`, or is about to compute it.
+  bool IsCurrent(const ReplicaView& replica, Step step) const;
+  // Returns the replica nearest to `target` that holds the inputs of the update of `step`, or null.
+  const ReplicaView* FindTotalHolder(Step step, const Presence& target) const;
+  // Whether the stage needs no more gradients for `step`.
+  bool IsFinished(Step step) const { return totals.contains(step) || states.contains(step); }
+
+  Step commit_step;
+  Step base_step;
+  Step front_step;  // The newest usable state of any replica.
+  // The newest commit that any report mentions; beyond `commit_step` while the ledger lags.
+  Step reported_commit_step;
+  bool has_all_reports = true;
+  std::vector<ReplicaView> replicas;  // Those that have reported, sorted by site and name.
+  std::map<Step, std::vector<const ReplicaView*>> totals;
+  // The committed or undisputed states.
+  std::map<Step, StateView> states;
+  // All variants of each step that has a state with another digest than a peer's or the commit's.
+  std::map<Step, std::vector<StateView>> disputes;
+
+ private:
+  void CollectStates(const Context& context, const Ledger& ledger, const Inbox<Holdings>& reports);
+  void CollectReplicas(const Context& context, const Membership& membership,
+                       const LeaderInboxes& inboxes);
+  void EstimateCosts();
+
+  std::map<WorkerName, const ReplicaView*> replicas_by_name_;
+};
+
+}  // namespace farpipe

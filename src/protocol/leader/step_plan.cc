@@ -1,0 +1,207 @@
+#include "protocol/leader/step_plan.h"
+
+#include "base/random.h"
+#include "protocol/leader/site_lanes.h"
+
+namespace farpipe {
+namespace {
+
+constexpr Duration kMinTreeWait = seconds(2);
+constexpr Duration kMaxTreeWait = seconds(120);
+
+}  // namespace
+
+StepPlan::StepPlan(const Context& context, Step step)
+    : context_(context),
+      step_(step),
+      owners_(context.GetTraining().microbatches, kNoOwner),
+      forward_senders_(owners_),
+      backward_senders_(owners_),
+      version_(RandomStream{context.options.incarnation}.GetBits(context.now.count())) {}
+
+bool StepPlan::UpdateMembers(const StageView& view) {
+  std::map<Identity, int> previous_indices;
+  for (const Identity& identity : identities_) {
+    previous_indices.emplace(identity, static_cast<int>(previous_indices.size()));
+  }
+  std::vector<Identity> identities;
+  std::vector<int> new_indices(identities_.size(), kNoOwner);
+  const auto collect = [&](bool admits) {
+    members_.clear();
+    for (const ReplicaView& replica : view.replicas) {
+      Identity identity(replica.GetName(), replica.presence->incarnation);
+      const int* previous_index = FindOrNull(previous_indices, identity);
+      if (!view.IsCurrent(replica, step_) || (previous_index == nullptr && !admits)) continue;
+      if (previous_index != nullptr)
+        new_indices[*previous_index] = static_cast<int>(members_.size());
+      members_.push_back(&replica);
+      identities.push_back(std::move(identity));
+    }
+  };
+  collect(!view.IsFinished(step_));
+  if (members_.empty()) collect(true);
+  for (Owners* indices : {&owners_, &forward_senders_, &backward_senders_}) {
+    for (int& index : *indices) {
+      if (index != kNoOwner) index = new_indices[index];
+    }
+  }
+  return std::exchange(identities_, identities) != identities;
+}
+
+void StepPlan::UpdateSenders(MicrobatchSet StepProgress::*messages, Owners& senders) const {
+  for (size_t index = 0; index < senders.size(); ++index) {
+    int& sender = senders[index];
+    if (sender == owners_[index]) continue;
+    const StepProgress* progress =
+        sender != kNoOwner ? members_[sender]->FindProgress(step_) : nullptr;
+    if (progress == nullptr ||
+        !(progress->*messages).Contains(Microbatch(static_cast<int>(index)))) {
+      sender = owners_[index];
+    }
+  }
+}
+
+std::vector<ReplicaLoad> StepPlan::EstimateLoads(const StageView& view) const {
+  const Step oldest_parent = step_ - 1 - context_.GetTraining().update_delay;
+
+  std::vector<ReplicaLoad> loads;
+  for (const ReplicaView* member : members_) {
+    ReplicaLoad load{member->costs, 0, member->FindProgress(step_)};
+    // The longer a replica has been late for the step, the longer it is expected to remain so.
+    if (open_time_ && member->GetUsableStep(view.base_step) < oldest_parent) {
+      load.delay_us = (context_.now - *open_time_).count();
+    }
+    loads.push_back(load);
+  }
+  return loads;
+}
+
+// A microbatch belongs to whoever has summed it, so that it need not be subtracted.
+void StepPlan::AdoptReportedWork(const std::vector<ReplicaLoad>& loads) {
+  const auto is_valid = [&](Microbatch microbatch) {
+    return static_cast<size_t>(microbatch.value()) < owners_.size();
+  };
+  for (int member = 0; member < static_cast<int>(loads.size()); ++member) {
+    const StepProgress* progress = loads[member].progress;
+    if (progress == nullptr) continue;
+    for (const Microbatch microbatch : progress->assigned.ListMembers()) {
+      if (is_valid(microbatch) && owners_[microbatch.value()] == kNoOwner) {
+        owners_[microbatch.value()] = member;
+      }
+    }
+    for (const Microbatch microbatch : progress->summed.ListMembers()) {
+      if (!is_valid(microbatch)) continue;
+      int& owner = owners_[microbatch.value()];
+      const StepProgress* owner_progress = owner != kNoOwner ? loads[owner].progress : nullptr;
+      if (owner_progress == nullptr || !owner_progress->summed.Contains(microbatch)) {
+        owner = member;
+      } else if (owner != member) {
+        duplicates_[member].Insert(microbatch);
+      }
+    }
+  }
+}
+
+std::vector<Lane> StepPlan::CreateLanes(const WorkerName& leaver, LaneUse use) const {
+  std::vector<const Presence*> candidates;
+  for (const ReplicaView* member : members_) {
+    const bool is_leaving = member->GetName() == leaver && members_.size() > 1;
+    candidates.push_back(is_leaving ? nullptr : member->presence);
+  }
+  if (use == LaneUse::kRebalancing) return GroupForRebalancing(candidates, site_shares_);
+  return SplitIntoLanes(candidates, site_shares_, static_cast<int>(owners_.size()));
+}
+
+void StepPlan::AssignLanes(const std::vector<ReplicaLoad>& loads, const WorkerName& leaver,
+                           Owners& owners) const {
+  if (!ContainsValue(owners, kNoOwner)) return;
+  for (const Lane& lane : CreateLanes(leaver, LaneUse::kDealing))
+    AssignOrphans(loads, lane, owners);
+}
+
+// Until the step starts, the microbatches are dealt anew when the conditions change, and once more
+// with the latest speeds just before it does.
+void StepPlan::Balance(const StageView& view, const std::vector<ReplicaLoad>& loads,
+                       const WorkerName& leaver, bool must_deal) {
+  const bool has_started = std::any_of(loads.begin(), loads.end(), [](const ReplicaLoad& load) {
+    return load.progress != nullptr &&
+           !(load.progress->forward_started.empty() && load.progress->summed.empty());
+  });
+  const bool was_imminent = is_imminent_;
+  is_imminent_ = open_time_ || view.IsFinished(step_ - 1 - context_.GetTraining().update_delay);
+  if (!has_started && (must_deal || is_imminent_ != was_imminent)) {
+    Owners dealt(owners_.size(), kNoOwner);
+    AssignLanes(loads, leaver, dealt);
+    if (must_deal ||
+        IsSignificantGain(EstimateFinishUs(loads, owners_), EstimateFinishUs(loads, dealt))) {
+      owners_ = dealt;
+    }
+    return;
+  }
+  AdoptReportedWork(loads);
+  AssignLanes(loads, leaver, owners_);
+  if (context_.options.settings.routing == "dynamic" && has_started && step_ > view.base_step) {
+    for (const Lane& lane : CreateLanes(leaver, LaneUse::kRebalancing)) {
+      RebalanceOwners(loads, lane.replicas, owners_);
+    }
+  }
+}
+
+void StepPlan::Update(const StageView& view, const SiteShares& site_shares,
+                      const WorkerName& leaver) {
+  const Owners previous_owners = owners_;
+  const bool members_changed = UpdateMembers(view);
+  const bool shares_changed = std::exchange(site_shares_, site_shares) != site_shares;
+  duplicates_.assign(members_.size(), {});
+  if (!members_.empty()) {
+    if (!open_time_ && view.front_step >= step_ - 1 - context_.GetTraining().update_delay) {
+      open_time_ = context_.now;
+    }
+    const std::vector<ReplicaLoad> loads = EstimateLoads(view);
+    if (!view.IsFinished(step_)) {
+      Balance(view, loads, leaver, members_changed || shares_changed);
+    } else if (ContainsValue(owners_, kNoOwner)) {
+      AdoptReportedWork(loads);
+      AssignLanes(loads, leaver, owners_);
+    }
+  }
+  UpdateSenders(&StepProgress::outputs, forward_senders_);
+  UpdateSenders(&StepProgress::input_gradients, backward_senders_);
+  if (members_changed || owners_ != previous_owners) ++version_;
+  if (!view.IsFinished(step_)) {
+    tree_deadline_.reset();
+  } else if (!tree_deadline_) {
+    // The time until the first total includes a transfer of sums, so it scales with the links.
+    const Duration step_duration = context_.now - open_time_.value_or(context_.now);
+    tree_deadline_ = context_.now + std::clamp(step_duration, kMinTreeWait, kMaxTreeWait);
+  }
+}
+
+bool StepPlan::UsesTree(const StageView& view) const {
+  return !tree_deadline_ || (HasOwnTotal(view) && context_.now < *tree_deadline_);
+}
+
+bool StepPlan::HasWork(const WorkerName& worker) const {
+  return std::any_of(owners_.begin(), owners_.end(), [&](int owner) {
+    return owner != kNoOwner && identities_[owner].first == worker;
+  });
+}
+
+bool StepPlan::HasOwnTotal(const StageView& view) const {
+  const auto* holders = FindOrNull(view.totals, step_);
+  return holders != nullptr &&
+         std::any_of(holders->begin(), holders->end(), [&](const ReplicaView* holder) {
+           return holder->holdings->totals.at(step_) == version_;
+         });
+}
+
+Placement StepPlan::CreatePlacement(bool is_forward) const {
+  Placement placement;
+  if (members_.empty()) return placement;
+  for (const Identity& identity : identities_) placement.members.push_back(identity.first);
+  const Owners& senders = is_forward ? forward_senders_ : backward_senders_;
+  placement.owners.assign(senders.begin(), senders.end());
+  return placement;
+}
+
+}  // namespace farpipe

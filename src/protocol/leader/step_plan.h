@@ -1,0 +1,77 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "protocol/leader/balancing.h"
+#include "protocol/leader/stage_view.h"
+
+namespace farpipe {
+
+// A leader's assignment of one step's microbatches to the replicas of its stage. It is soft state:
+// a new leader recovers it from the replicas' reports.
+class StepPlan {
+ public:
+  StepPlan(const Context& context, Step step);
+
+  // Replaces lost members and, until the stage has its total, admits and rebalances. The
+  // worker `leaver`, if any, is moving to another stage and gets no further microbatches.
+  void Update(const StageView& view, const SiteShares& site_shares, const WorkerName& leaver);
+
+  Step step() const { return step_; }
+  // The current replicas, sorted by site and name; some may own nothing. Valid with the view.
+  const std::vector<const ReplicaView*>& members() const { return members_; }
+  const Owners& owners() const { return owners_; }
+  // Changes with the members and owners, and differs between leaders.
+  uint64_t version() const { return version_; }
+  // The microbatches that a member has summed although their owner has too.
+  const MicrobatchSet& GetDuplicates(size_t member) const { return duplicates_.at(member); }
+
+  const SiteShares& site_shares() const { return site_shares_; }
+  // Whether the step is about to start, or has.
+  bool is_imminent() const { return is_imminent_; }
+  bool HasWork(const WorkerName& worker) const;
+
+  // Whether a total exists that was summed under this very plan, so its tree can still finish.
+  bool HasOwnTotal(const StageView& view) const;
+  // Whether replicas without the total should still wait for the tree. A total can also be made of
+  // sums from an earlier plan, which the tree will not produce again, so the wait is limited.
+  bool UsesTree(const StageView& view) const;
+  // The replica that sends each microbatch's activation: its owner, or an earlier owner that has
+  // computed it. That one's message may be on the link already, and must not be sent twice.
+  const Owners& forward_senders() const { return forward_senders_; }
+  // Returns the senders of the activations, or else of the gradients.
+  Placement CreatePlacement(bool is_forward) const;
+
+ private:
+  using Identity = std::pair<WorkerName, uint64_t>;  // With the incarnation.
+  enum class LaneUse : uint8_t { kDealing, kRebalancing };
+
+  // Returns whether the members changed. The microbatches of a lost member have no owner.
+  bool UpdateMembers(const StageView& view);
+  void UpdateSenders(MicrobatchSet StepProgress::*messages, Owners& senders) const;
+  std::vector<ReplicaLoad> EstimateLoads(const StageView& view) const;
+  void AdoptReportedWork(const std::vector<ReplicaLoad>& loads);
+  std::vector<Lane> CreateLanes(const WorkerName& leaver, LaneUse use) const;
+  void AssignLanes(const std::vector<ReplicaLoad>& loads, const WorkerName& leaver,
+                   Owners& owners) const;
+  void Balance(const StageView& view, const std::vector<ReplicaLoad>& loads,
+               const WorkerName& leaver, bool must_deal);
+
+  const Context& context_;
+  Step step_;
+  std::vector<Identity> identities_;
+  std::vector<const ReplicaView*> members_;
+  Owners owners_;
+  Owners forward_senders_;
+  Owners backward_senders_;
+  std::vector<MicrobatchSet> duplicates_;
+  uint64_t version_;
+  SiteShares site_shares_;
+  bool is_imminent_ = false;
+  std::optional<Time> open_time_;      // When the first replica could start the step.
+  std::optional<Time> tree_deadline_;  // Set while the step is finished.
+};
+
+}  // namespace farpipe

@@ -1,0 +1,67 @@
+#include "protocol/network/dialer.h"
+
+#include <set>
+
+namespace farpipe {
+namespace {
+
+constexpr Duration kMinBackoff = milliseconds(100);
+constexpr Duration kMaxBackoff = seconds(2);
+constexpr Duration kSearchInterval = milliseconds(200);
+// Limits the sessions that a worker opens when two large partitions merge.
+constexpr int kMaxDialsPerSearch = 3;
+
+}  // namespace
+
+Dialer::Dialer(Context& context, const Membership& membership)
+    : context_(context), membership_(membership), search_cursor_(context.options.incarnation) {
+  AddSeedAddresses(context.options.join_addresses);
+}
+
+void Dialer::AddSeedAddresses(const std::vector<std::string>& addresses) {
+  for (const std::string& address : addresses) {
+    if (!ContainsValue(seed_addresses_, address)) seed_addresses_.push_back(address);
+  }
+}
+
+void Dialer::Dial(const std::string& address) {
+  Attempt& attempt = attempts_[address];
+  if (context_.now < attempt.next_time) return;
+  attempt.backoff = std::clamp(2 * attempt.backoff, kMinBackoff, kMaxBackoff);
+  attempt.next_time = context_.now + attempt.backoff;
+  context_.host.Connect(address);
+}
+
+std::vector<std::string> Dialer::ListUnreachableAddresses() const {
+  std::set<std::string> addresses(seed_addresses_.begin(), seed_addresses_.end());
+  for (const Presence* record : membership_.ListUnreachable()) addresses.insert(record->address);
+  for (const Presence* record : membership_.ListReachable()) addresses.erase(record->address);
+  return {addresses.begin(), addresses.end()};
+}
+
+void Dialer::DialUnreachable() {
+  if (context_.now < next_search_time_) return;
+  next_search_time_ = context_.now + kSearchInterval;
+  const std::vector<std::string> addresses = ListUnreachableAddresses();
+  for (size_t count = 0; count < std::min<size_t>(kMaxDialsPerSearch, addresses.size()); ++count) {
+    Dial(addresses[search_cursor_++ % addresses.size()]);
+  }
+  std::erase_if(attempts_, [&](const auto& entry) {
+    return context_.now > entry.second.next_time + std::chrono::minutes(1);
+  });
+}
+
+void Dialer::OnConnected(const std::string& address) {
+  if (Attempt* attempt = FindOrNull(attempts_, address)) *attempt = {attempt->next_time};
+}
+
+void Dialer::OnConnectFailed(const std::string& address, const std::string& reason) {
+  if (Attempt* attempt = FindOrNull(attempts_, address)) attempt->failure = reason;
+}
+
+std::string Dialer::GetFailure(const std::string& address) const {
+  const Attempt* attempt = FindOrNull(attempts_, address);
+  return attempt != nullptr ? attempt->failure : "";
+}
+
+}  // namespace farpipe

@@ -1,0 +1,37 @@
+#pragma once
+
+#include "protocol/replica/order_executor.h"
+
+namespace farpipe {
+
+// Reports this worker's holdings to the leader of every stage of which it has held a state, and its
+// progress to its own leader.
+class LeaderReporter {
+ public:
+  LeaderReporter(const Context& context, Overlay& overlay, const Disk& disk, const Ledger& ledger,
+                 const Archive& archive, const OrderExecutor& executor)
+      : context_(context),
+        overlay_(overlay),
+        disk_(disk),
+        ledger_(ledger),
+        archive_(archive),
+        executor_(executor) {}
+
+  // Progress is published only after this call, because arriving messages alone do not justify it.
+  void MarkProgressChanged() { has_progress_changed_ = true; }
+  void PublishReports();
+
+ private:
+  void PublishProgress(const WorkerName& leader);
+
+  const Context& context_;
+  Overlay& overlay_;
+  const Disk& disk_;
+  const Ledger& ledger_;
+  const Archive& archive_;
+  const OrderExecutor& executor_;
+  bool has_progress_changed_ = true;
+  Time next_progress_time_ = Time::min();
+};
+
+}  // namespace farpipe

@@ -1,0 +1,223 @@
+#include "protocol/replica/replica.h"
+
+#include <limits>
+
+namespace farpipe {
+namespace {
+
+int CountActivationSlots(const StageEngine& engine, const RuntimeSettings& settings) {
+  const size_t budget_bytes = static_cast<size_t>(settings.activation_memory_mib) << 20;
+  return static_cast<int>(std::clamp<size_t>(
+      budget_bytes / std::max<size_t>(engine.GetActivationSizeBytes(), 1), 1, size_t{1} << 20));
+}
+
+}  // namespace
+
+Replica::Replica(Context& context, ObjectReceiver& receiver, StateFetcher& fetcher,
+                 const Ledger& ledger)
+    : context_{context, receiver,
+               std::make_shared<StageEngine>(context.options.definition, context.options.run_id,
+                                             context.options.stage, context.options.dataset)},
+      fetcher_(fetcher),
+      ledger_(ledger),
+      activation_slot_count_(CountActivationSlots(*context_.engine, context.options.settings)),
+      runner_(context),
+      states_(context_),
+      codecs_(context_) {}
+
+bool Replica::EnterEpoch() {
+  runner_.Advance();
+  if (epoch_ == context_.node.epoch) return true;
+  if (runner_.IsBusy()) return false;
+  epoch_ = context_.node.epoch;
+  orders_ = {.base_step = orders_.base_step};
+  steps_.clear();
+  reductions_.clear();
+  codecs_.DropThrough(Step(std::numeric_limits<int64_t>::max()));
+  states_.DropUncommitted(ledger_);
+  return true;
+}
+
+void Replica::OnObject(const ReceivedObject& object) {
+  const ObjectKey& key = object.key;
+  if (key.kind == ObjectKind::kCodec) {
+    codecs_.OnObject(object);
+  } else if (key.kind == ObjectKind::kSum || key.kind == ObjectKind::kFeedback) {
+    if (Reduction* reduction = FindOrNull(reductions_, key.step)) reduction->OnObject(object);
+  } else if (StepWork* work = FindOrNull(steps_, key.step)) {
+    if (key.kind == ObjectKind::kValidation) {
+      work->validation.OnObject(object);
+    } else {
+      work->training.OnObject(object);
+    }
+  }
+}
+
+SharedBytes Replica::FindObject(const ObjectKey& key) {
+  const bool is_own = key.stage == context_.GetOutputBoundary();
+  if (key.step < Step(0) || key.stage < Stage(0)) return {};
+  if (!is_own && key.stage != context_.GetInputBoundary()) return {};
+  StepWork* work = FindOrNull(steps_, key.step);
+  const Reduction* reduction = is_own ? FindOrNull(reductions_, key.step) : nullptr;
+  switch (key.kind) {
+    case ObjectKind::kActivation:
+    case ObjectKind::kGradient:
+      return work != nullptr ? work->training.FindObject(key) : SharedBytes();
+    case ObjectKind::kValidation:
+      return work != nullptr ? work->validation.FindObject(key) : SharedBytes();
+    case ObjectKind::kCodec:
+      if (!is_own) return codecs_.FindBytes(key.step);
+      if (const StatePtr state = states_.FindForTasks(key.step)) {
+        if (!context_.node.IsLastStage()) return GetCodecBytes(state, key.step);
+      }
+      return {};
+    case ObjectKind::kFeedback:
+      if (const StatePtr state = states_.Find(key.step - 1); state != nullptr && !is_own) {
+        return GetFeedbackBytes(state);
+      }
+      [[fallthrough]];
+    case ObjectKind::kSum:
+      return reduction != nullptr ? reduction->FindObject(key) : SharedBytes();
+    case ObjectKind::kState:
+      if (const StatePtr state = states_.Find(key.step)) {
+        if (GetStateInfo(*state).digest == key.digest) return GetStateBytes(state);
+      }
+  }
+  return {};
+}
+
+void Replica::Discard(const ObjectKey& key) {
+  if (key.kind == ObjectKind::kCodec && key.stage == context_.GetInputBoundary()) {
+    codecs_.Discard(key.step);
+  } else if (StepWork* work = FindOrNull(steps_, key.step)) {
+    if (key.kind == ObjectKind::kValidation) work->validation.Discard(key);
+    if (key.kind == ObjectKind::kActivation || key.kind == ObjectKind::kGradient) {
+      work->training.Discard(key);
+    }
+  }
+}
+
+// Runs only between jobs, because a job's completion refers to the objects that created it.
+void Replica::DropUnneeded() {
+  const Step base_step = orders_.base_step;
+  const Step last_step = base_step + 2 * (kMaxUncommittedSteps + 1);
+  std::erase_if(steps_, [&](const auto& entry) {
+    return entry.first <= base_step || entry.first > last_step;
+  });
+  std::erase_if(reductions_, [&](const auto& entry) {
+    return entry.first < orders_.oldest_needed_total || entry.first > last_step;
+  });
+  codecs_.DropThrough(base_step);
+  states_.DropUnneeded(base_step);
+}
+
+void Replica::ApplyOrders(const std::set<ObjectKey>& demand) {
+  for (const auto& [step, orders] : orders_.reductions) {
+    reductions_.try_emplace(step, context_, step).first->second.SetOrders(orders);
+  }
+  for (const auto& entry : orders_.tasks) {
+    const Step step = entry.first;
+    if (!steps_.contains(step)) {
+      steps_.emplace(step, StepWork{{context_, codecs_, step}, {context_, codecs_, step}});
+    }
+  }
+  const TaskOrders no_orders;
+  for (auto& [step, work] : steps_) {
+    const TaskOrders* found = FindOrNull(orders_.tasks, step);
+    const TaskOrders& orders = found != nullptr ? *found : no_orders;
+    const Reduction* reduction = FindOrNull(reductions_, step);
+    work.training.SetOrders(orders, reduction != nullptr && reduction->IsComplete(),
+                            runner_.IsBusy(), demand);
+    work.validation.SetOrders(orders.validation_routes, demand);
+  }
+}
+
+void Replica::AddRequests(ObjectSources& requests) const {
+  for (const auto& [step, orders] : orders_.tasks) {
+    codecs_.AddRequests(step, orders.codec_source, requests);
+  }
+  for (const auto& [step, work] : steps_) {
+    work.training.AddRequests(requests);
+    work.validation.AddRequests(requests);
+  }
+  for (const auto& entry : orders_.reductions) reductions_.at(entry.first).AddRequests(requests);
+}
+
+std::optional<ComputeJob> Replica::CreateLoadJob() {
+  if (!orders_.load) return std::nullopt;
+  const Step step = orders_.load->info.step;
+  if (!states_.NeedsLoad(step, orders_.base_step)) return std::nullopt;
+  if (step == Step(0)) return states_.CreateLoadJob({}, step);
+  const SharedBytes bytes = fetcher_.Fetch(*orders_.load);
+  if (bytes.empty()) return std::nullopt;
+  return states_.CreateLoadJob(bytes, step);
+}
+
+// Sums come before the update, because other replicas wait for them.
+std::optional<ComputeJob> Replica::CreateReductionJob(const std::set<ObjectKey>& demand) {
+  for (auto& [step, reduction] : reductions_) {
+    const StepWork* work = FindOrNull(steps_, step);
+    const auto own_sum =
+        work != nullptr ? work->training.FindSum(reduction.GetOwnMicrobatches()) : nullptr;
+    if (std::optional<ComputeJob> job = reduction.CreateJob(own_sum, demand)) return job;
+  }
+  const std::optional<Step> newest_step = states_.GetNewestStep();
+  if (!newest_step || *newest_step >= orders_.base_step + kMaxUncommittedSteps) return std::nullopt;
+  Reduction* next = FindOrNull(reductions_, *newest_step + 1);
+  if (next == nullptr || !next->IsComplete()) return std::nullopt;
+  return states_.CreateUpdateJob(*next);
+}
+
+// An earlier step never waits for the slots that a later one occupies.
+std::optional<ComputeJob> Replica::CreateTaskJob() {
+  int free_slot_count = activation_slot_count_;
+  for (auto& [step, work] : steps_) {
+    free_slot_count -= work.training.CountStoredActivations();
+    if (const StatePtr state = states_.Find(step)) {
+      if (std::optional<ComputeJob> job = work.validation.CreateJob(state)) return job;
+    }
+    if (const StatePtr state = states_.FindForTasks(step)) {
+      if (std::optional<ComputeJob> job = work.training.CreateJob(state, free_slot_count)) {
+        return job;
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+void Replica::Advance(const std::set<ObjectKey>& demand, Archive& archive,
+                      ObjectSources& requests) {
+  states_.SaveAll(archive);
+  if (!runner_.IsBusy()) DropUnneeded();
+  ApplyOrders(demand);
+  AddRequests(requests);
+  std::optional<ComputeJob> job = CreateLoadJob();
+  if (runner_.IsBusy()) return;
+  if (!job) job = CreateReductionJob(demand);
+  if (!job) job = codecs_.CreateJob();
+  if (!job) job = CreateTaskJob();
+  if (job) runner_.Start(std::move(*job));
+}
+
+void Replica::AddHoldings(Holdings& holdings) const {
+  holdings.states = states_.ListHeld();
+  for (const auto& [step, reduction] : reductions_) {
+    if (reduction.IsComplete()) holdings.totals[step] = reduction.GetPlanVersion();
+  }
+}
+
+const StateInfo* Replica::FindNewestStateInfo() const {
+  const std::optional<Step> step = states_.GetNewestStep();
+  return step ? &GetStateInfo(*states_.Find(*step)) : nullptr;
+}
+
+Progress Replica::GetProgress() const {
+  Progress progress{epoch_, runner_.EstimateCosts(), {}, context_.node.options.stage};
+  for (const auto& [step, work] : steps_) {
+    StepProgress& step_progress = progress.steps[step] = work.training.GetProgress();
+    step_progress.validation_losses = work.validation.GetLosses();
+  }
+  return progress;
+}
+
+}  // namespace farpipe

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "protocol/context.h"
+#include "protocol/network/object_receiver.h"
+#include "stage/stage_engine.h"
+
+namespace farpipe {
+
+// What the state machines of one replica share.
+struct ReplicaContext {
+  Context& node;
+  ObjectReceiver& receiver;
+  std::shared_ptr<const StageEngine> engine;
+
+  Stage GetInputBoundary() const { return node.options.stage - 1; }
+  Stage GetOutputBoundary() const { return node.options.stage; }
+};
+
+// A boundary message and the digests that the audit log records of it.
+struct MessageTrace {
+  Digest digest;
+  Digest codec_digest;
+};
+
+// Returns nothing for the empty message at either end of the pipeline.
+std::optional<MessageTrace> TraceMessage(const SharedBytes& message);
+// Names the codec that decoded the message, rather than the one in its header.
+std::optional<MessageTrace> TraceInput(const StageInput& input);
+// Records the encoding or decoding of the message `key`, if there is one.
+void RecordMessageEvent(const Context& context, EventKind kind, const ObjectKey& key,
+                        const std::optional<MessageTrace>& trace);
+// Requests `key` from `source`, if the source is known.
+void AddRequest(ObjectSources& requests, const ObjectKey& key, const WorkerName& source);
+
+}  // namespace farpipe

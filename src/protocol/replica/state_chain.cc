@@ -1,0 +1,91 @@
+#include "protocol/replica/state_chain.h"
+
+namespace farpipe {
+
+void StateChain::DropUnneeded(Step base_step) {
+  states_.erase(states_.upper_bound(base_step + kMaxUncommittedSteps), states_.end());
+  while (states_.size() > 1 && states_.begin()->first < base_step) states_.erase(states_.begin());
+}
+
+void StateChain::DropUncommitted(const Ledger& ledger) {
+  const auto first_void = std::find_if(states_.begin(), states_.end(), [&](const auto& entry) {
+    return ledger.FindRecord(entry.first) == nullptr ||
+           !ledger.IsValid(GetStateInfo(*entry.second.state), {});
+  });
+  states_.erase(first_void, states_.end());
+}
+
+std::optional<Step> StateChain::GetNewestStep() const {
+  if (states_.empty()) return std::nullopt;
+  return states_.rbegin()->first;
+}
+
+StatePtr StateChain::Find(Step step) const {
+  const Entry* entry = FindOrNull(states_, step);
+  return entry != nullptr ? entry->state : nullptr;
+}
+
+StatePtr StateChain::FindForTasks(Step step) const {
+  const StatePtr parent = Find(step - 1);
+  return parent != nullptr ? parent : Find(step - 1 - context_.node.GetTraining().update_delay);
+}
+
+bool StateChain::NeedsLoad(Step step, Step base_step) const {
+  if (states_.contains(step)) return false;
+  return states_.empty() || states_.begin()->first > base_step || states_.rbegin()->first < step;
+}
+
+void StateChain::Add(const StatePtr& state, bool computed) {
+  const StateInfo& info = GetStateInfo(*state);
+  if (GetNewestStep() != info.step - 1) states_.clear();
+  states_[info.step] = {state, computed};
+}
+
+ComputeJob StateChain::CreateLoadJob(const SharedBytes& bytes, Step step) {
+  const auto run = [this, engine = context_.engine, bytes](ThreadPool& pool) -> Completion {
+    const bool is_initial = bytes.empty();
+    const StatePtr state =
+        is_initial ? engine->CreateInitialState(pool) : engine->DecodeState(bytes, pool);
+    return [this, state, is_initial] { Add(state, is_initial); };
+  };
+  return {.label = {"load", step}, .run = run};
+}
+
+ComputeJob StateChain::CreateUpdateJob(Reduction& reduction) {
+  const auto run = [this, engine = context_.engine, parent = states_.rbegin()->second.state,
+                    total = reduction.GetTotal(),
+                    feedback = reduction.GetFeedback()](ThreadPool& pool) -> Completion {
+    const StatePtr state = engine->ApplyUpdate(parent, ListSumBytes(total), feedback, pool);
+    return [this, state, total] {
+      const StateInfo& info = GetStateInfo(*state);
+      Event event{.kind = EventKind::kUpdate,
+                  .stage = info.stage,
+                  .step = info.step,
+                  .digest = info.digest};
+      for (const auto& entry : total) event.parts.push_back(entry.first);
+      context_.node.RecordEvent(std::move(event));
+      Add(state, true);
+    };
+  };
+  const auto on_failure = [&reduction](bool was_refused) {
+    if (was_refused) reduction.DiscardInputs();
+  };
+  return {{"update", states_.rbegin()->first + 1}, std::nullopt, run, on_failure};
+}
+
+void StateChain::SaveAll(Archive& archive) const {
+  for (const auto& [step, entry] : states_) {
+    archive.Save(GetStateInfo(*entry.state), GetStateBytes(entry.state));
+  }
+}
+
+std::vector<HeldState> StateChain::ListHeld() const {
+  std::vector<HeldState> held;
+  held.reserve(states_.size());
+  for (const auto& [step, entry] : states_) {
+    held.push_back({GetStateInfo(*entry.state), entry.computed});
+  }
+  return held;
+}
+
+}  // namespace farpipe

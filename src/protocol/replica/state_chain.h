@@ -1,0 +1,51 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "protocol/replica/job_runner.h"
+#include "protocol/replica/reduction.h"
+#include "protocol/replica/replica_context.h"
+#include "protocol/storage/archive.h"
+
+namespace farpipe {
+
+// A replica's states in memory: consecutive steps, normally from the last commit onwards, so that
+// it can recompute any task of any uncommitted step.
+class StateChain {
+ public:
+  explicit StateChain(ReplicaContext& context) : context_(context) {}
+
+  // Drops the states that work from `base_step` does not need, except the newest older one.
+  void DropUnneeded(Step base_step);
+  // Drops all but the committed states, at the start of an epoch.
+  void DropUncommitted(const Ledger& ledger);
+
+  std::optional<Step> GetNewestStep() const;
+  // These return null if there is no such state.
+  StatePtr Find(Step step) const;
+  StatePtr FindForTasks(Step step) const;
+
+  bool NeedsLoad(Step step, Step base_step) const;
+  // `bytes` is empty for state 0, which is computed.
+  ComputeJob CreateLoadJob(const SharedBytes& bytes, Step step);
+  // `reduction` is complete, and belongs to the step after the newest state.
+  ComputeJob CreateUpdateJob(Reduction& reduction);
+
+  void SaveAll(Archive& archive) const;
+  std::vector<HeldState> ListHeld() const;
+
+ private:
+  struct Entry {
+    StatePtr state;
+    bool computed = false;
+  };
+
+  void Add(const StatePtr& state, bool computed);
+
+  ReplicaContext& context_;
+  std::map<Step, Entry> states_;
+};
+
+}  // namespace farpipe

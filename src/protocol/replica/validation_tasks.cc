@@ -1,0 +1,69 @@
+#include "protocol/replica/validation_tasks.h"
+
+namespace farpipe {
+
+void ValidationTasks::SetOrders(const std::vector<Route>& routes,
+                                const std::set<ObjectKey>& demand) {
+  pending_.clear();
+  for (const Route& route : routes) {
+    const ObjectKey output_key = GetKey(context_.GetOutputBoundary(), route.microbatch);
+    if (context_.node.IsLastStage()
+            ? !losses_.contains(route.microbatch)
+            : demand.contains(output_key) && !messages_.contains(output_key)) {
+      pending_.push_back(route);
+    }
+  }
+}
+
+void ValidationTasks::AddRequests(ObjectSources& requests) const {
+  if (context_.node.IsFirstStage()) return;
+  for (const Route& route : pending_) {
+    const ObjectKey key = GetKey(context_.GetInputBoundary(), route.microbatch);
+    if (!messages_.contains(key)) AddRequest(requests, key, route.upstream);
+  }
+  // The source must not change while microbatches finish, or the transfer would start again.
+  const auto last = std::find_if(pending_.rbegin(), pending_.rend(),
+                                 [](const Route& route) { return !route.upstream.empty(); });
+  if (last != pending_.rend()) codecs_.AddRequests(GetCodecStep(), last->upstream, requests);
+}
+
+SharedBytes ValidationTasks::FindObject(const ObjectKey& key) const {
+  const SharedBytes* message = FindOrNull(messages_, key);
+  return message != nullptr ? *message : SharedBytes();
+}
+
+std::optional<ComputeJob> ValidationTasks::CreateJob(const StatePtr& state) {
+  const std::optional<CodecPtr> codec = codecs_.Find(GetCodecStep());
+  const auto route = std::find_if(pending_.begin(), pending_.end(), [&](const Route& candidate) {
+    return context_.node.IsFirstStage() ||
+           messages_.contains(GetKey(context_.GetInputBoundary(), candidate.microbatch));
+  });
+  if (!codec || route == pending_.end()) return std::nullopt;
+  const ObjectKey input_key = GetKey(context_.GetInputBoundary(), route->microbatch);
+  const ObjectKey output_key = GetKey(context_.GetOutputBoundary(), route->microbatch);
+  const auto run = [this, engine = context_.engine, state, input_key, output_key,
+                    input =
+                        StageInput{*codec, FindObject(input_key)}](ThreadPool& pool) -> Completion {
+    const ValidationResult result = engine->RunValidation(state, input_key.microbatch, input, pool);
+    return [this, input_key, output_key, result, decoded = TraceInput(input),
+            encoded = TraceMessage(result.message)] {
+      messages_.erase(input_key);
+      if (context_.node.IsLastStage()) {
+        losses_[input_key.microbatch] = result.loss_sum;
+      } else {
+        messages_[output_key] = result.message;
+      }
+      RecordMessageEvent(context_.node, EventKind::kDecode, input_key, decoded);
+      RecordMessageEvent(context_.node, EventKind::kEncode, output_key, encoded);
+    };
+  };
+  const auto on_failure = [this, input_key](bool was_refused) {
+    if (!was_refused) return;
+    messages_.erase(input_key);
+    context_.receiver.MarkRefused(input_key);
+    codecs_.Discard(GetCodecStep());
+  };
+  return ComputeJob{{"validation", step_, route->microbatch}, std::nullopt, run, on_failure};
+}
+
+}  // namespace farpipe

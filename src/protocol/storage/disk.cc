@@ -1,0 +1,61 @@
+#include "protocol/storage/disk.h"
+
+namespace farpipe {
+namespace {
+
+constexpr Duration kRetryDelay = seconds(1);
+constexpr Duration kProbeDelay = seconds(3);
+constexpr Duration kErrorLifetime = seconds(5);
+
+}  // namespace
+
+void Disk::Submit(std::function<Completion(Store&)> job,
+                  std::function<void(const std::string&)> on_error) {
+  if (pending_job_count_++ == 0) last_progress_time_ = context_.now;
+  context_.host.SubmitDisk(
+      [this, job = std::move(job), on_error = std::move(on_error)](Store& store) -> Completion {
+        Completion completion;
+        try {
+          completion = job(store);
+        } catch (const Error& error) {
+          completion = [on_error, message = std::string(error.what())] { on_error(message); };
+        }
+        return [this, completion = std::move(completion)] {
+          --pending_job_count_;
+          made_progress_ = true;
+          context_.has_completion = true;
+          completion();
+        };
+      });
+}
+
+void Disk::Advance() {
+  if (std::exchange(made_progress_, false)) last_progress_time_ = context_.now;
+  if (pending_job_count_ == 0 && context_.now >= retry_time_ + kErrorLifetime) write_error_.clear();
+}
+
+void Disk::ReportWriteError(const std::string& error) {
+  if (write_error_.empty()) {
+    write_error_ = error;
+    context_.RecordWarning(error);
+  }
+  retry_time_ = context_.now + kRetryDelay;
+}
+
+bool Disk::IsProbeDue() const {
+  return !write_error_.empty() && context_.now >= retry_time_ + kProbeDelay;
+}
+
+bool Disk::IsHung() const {
+  return pending_job_count_ > 0 &&
+         context_.now >
+             last_progress_time_ + milliseconds(context_.options.settings.disk_timeout_ms);
+}
+
+std::string Disk::GetError() const {
+  if (!IsHung()) return write_error_;
+  return fmt::format("a disk operation has taken more than runtime.disk_timeout_ms ({})",
+                     context_.options.settings.disk_timeout_ms);
+}
+
+}  // namespace farpipe

@@ -1,0 +1,157 @@
+#include "protocol/storage/ledger.h"
+
+#include "store/store.h"
+
+namespace farpipe {
+namespace {
+
+constexpr size_t kMaxRecordsPerUpdate = 256;
+constexpr int kMaxAnnouncedRecords = 4;
+constexpr Duration kRequestInterval = milliseconds(200);
+
+}  // namespace
+
+const CommitRecord* Ledger::FindRecord(Step step) const {
+  if (records_.empty() || step < records_.front().step || step > GetCommitStep()) return nullptr;
+  return &records_[step - records_.front().step];
+}
+
+std::vector<CommitRecord> Ledger::ListRecordsAfter(Step step, size_t max_count) const {
+  std::vector<CommitRecord> records;
+  if (records_.empty()) return records;
+  for (Step next = std::max(step + 1, records_.front().step);
+       next <= GetCommitStep() && records.size() < max_count; ++next) {
+    records.push_back(*FindRecord(next));
+  }
+  return records;
+}
+
+bool Ledger::IsValid(const StateInfo& info, Digest epoch) const {
+  if (info.step > GetCommitStep()) return epoch == context_.epoch;
+  const CommitRecord* record = FindRecord(info.step);
+  return record == nullptr || record->state_digests.at(info.stage.value()) == info.digest;
+}
+
+Digest Ledger::ComputeLastDigest() const {
+  return records_.empty() ? context_.options.run_id : ComputeCommitDigest(records_.back());
+}
+
+bool Ledger::Learn(const CommitRecord& record) {
+  if (record.state_digests.size() != static_cast<size_t>(context_.GetStageCount())) return false;
+  if (record.step > GetCommitStep() + 1) return false;
+  bool conflicts = false;
+  if (record.step <= GetCommitStep()) {
+    const CommitRecord* known = FindRecord(record.step);
+    conflicts = known != nullptr && *known != record;
+  } else {
+    conflicts = record.parent_digest != ComputeLastDigest();
+    if (!conflicts) records_.push_back(record);
+  }
+  if (conflicts) {
+    has_conflict_ = true;
+    context_.run_failure = fmt::format(
+        "two workers hold different commit histories at step {}, which means faulty hardware or a "
+        "bug; both are kept",
+        record.step);
+  }
+  return !conflicts;
+}
+
+void Ledger::OnStoreOpened(const std::vector<CommitRecord>& recent_commits) {
+  is_store_open_ = true;
+  if (recent_commits.empty()) return;
+  // Records learned while the disk hung are kept only if they continue the log.
+  const std::deque<CommitRecord> learned =
+      std::exchange(records_, {recent_commits.begin(), recent_commits.end()});
+  durable_step_ = GetCommitStep();
+  for (const CommitRecord& record : learned) Learn(record);
+}
+
+void Ledger::OnUpdate(const WorkerName& peer, const CommitUpdate& update) {
+  const Step previous_step = GetCommitStep();
+  for (const CommitRecord& record : update.records) {
+    if (!Learn(record)) return RequestRecords(peer);
+  }
+  if (update.records.size() == kMaxRecordsPerUpdate && GetCommitStep() > previous_step) {
+    next_request_time_ = context_.now;
+    RequestRecords(peer);
+  }
+}
+
+void Ledger::OnPeerCommitStep(const WorkerName& peer, Step commit_step) {
+  if (commit_step > GetCommitStep()) RequestRecords(peer);
+}
+
+void Ledger::RequestRecords(const WorkerName& peer) {
+  if (context_.now < next_request_time_ || (!is_store_open_ && !disk_.IsHung())) return;
+  next_request_time_ = context_.now + kRequestInterval;
+  overlay_.Send(peer, CommitRequest{GetCommitStep() + 1});
+}
+
+void Ledger::OnRequest(const WorkerName& peer, const CommitRequest& request) {
+  const Step first_step = request.first_step;
+  if (first_step < Step(1) || first_step > GetCommitStep()) return;
+  if (FindRecord(first_step) != nullptr) {
+    overlay_.Send(peer, CommitUpdate{ListRecordsAfter(first_step - 1, kMaxRecordsPerUpdate)});
+  } else if (!disk_.IsHung()) {
+    disk_.Submit(
+        [this, peer, first_step](Store& store) -> Completion {
+          return [this, peer, records = store.ReadCommits(first_step, kMaxRecordsPerUpdate)] {
+            overlay_.Send(peer, CommitUpdate{records});
+          };
+        },
+        [this](const std::string& error) { context_.RecordWarning(error); });
+  }
+}
+
+void Ledger::Propose(const CommitRecord& record) {
+  if (record.step == GetCommitStep() + 1 && record.parent_digest == ComputeLastDigest()) {
+    proposal_ = record;
+  }
+}
+
+void Ledger::AppendRecords() {
+  std::vector<CommitRecord> records = ListRecordsAfter(durable_step_, kMaxRecordsInMemory);
+  const Step last_step = records.empty() ? durable_step_ : records.back().step;
+  if (proposal_ && proposal_->step == last_step + 1 && last_step == GetCommitStep()) {
+    records.push_back(*proposal_);
+  }
+  if (records.empty()) return;
+  is_appending_ = true;
+  disk_.Submit(
+      [this, records = std::move(records)](Store& store) -> Completion {
+        store.AppendCommits(records);
+        return [this, records] {
+          is_appending_ = false;
+          for (const CommitRecord& record : records) {
+            Learn(record);
+            durable_step_ = record.step;
+            context_.RecordEvent({.kind = EventKind::kCommit,
+                                  .step = record.step,
+                                  .digest = ComputeCommitDigest(record)});
+          }
+        };
+      },
+      [this](const std::string& error) {
+        is_appending_ = false;
+        disk_.ReportWriteError(error);
+      });
+}
+
+void Ledger::Advance() {
+  if (announced_step_ < GetCommitStep()) {
+    const CommitUpdate update{ListRecordsAfter(
+        std::max(announced_step_, GetCommitStep() - kMaxAnnouncedRecords), kMaxAnnouncedRecords)};
+    for (const WorkerName& peer : overlay_.ListFloodPeers()) overlay_.Send(peer, update);
+    announced_step_ = GetCommitStep();
+  }
+  // After a conflict, the known records may not continue the local log.
+  if (is_store_open_ && !is_appending_ && !has_conflict_ && disk_.IsRetryDue()) AppendRecords();
+  // A proposal is repeated for as long as it holds; a kept one could outlive its epoch.
+  proposal_.reset();
+  while (records_.size() > kMaxRecordsInMemory && records_.front().step < durable_step_) {
+    records_.pop_front();
+  }
+}
+
+}  // namespace farpipe

@@ -1,0 +1,60 @@
+#include "protocol/storage/node_metadata.h"
+
+#include "base/serialize.h"
+#include "store/store.h"
+
+namespace farpipe {
+namespace {
+
+constexpr size_t kMaxAddressCount = 32;
+constexpr Duration kAddressInterval = milliseconds(500);
+
+}  // namespace
+
+void NodeMetadata::OnStoreOpened(ByteSpan bytes) {
+  is_store_open_ = true;
+  if (bytes.empty()) return;
+  saved_ = Deserialize<Contents>(bytes, "worker metadata");
+  verdicts_.Merge(saved_.verdicts);
+  overlay_.dialer().AddSeedAddresses(saved_.addresses);
+}
+
+void NodeMetadata::Advance() {
+  if (!is_store_open_ || is_saving_ || !disk_.IsRetryDue()) return;
+  if (context_.now < next_address_time_ && verdicts_.List() == saved_.verdicts) return;
+  next_address_time_ = context_.now + kAddressInterval;
+  Contents contents{verdicts_.List()};
+  for (const WorkerName& peer : overlay_.ListFloodPeers()) {
+    if (const Presence* record = overlay_.membership().FindRecord(peer)) {
+      contents.addresses.push_back(record->address);
+    }
+  }
+  const auto is_saved = [&](const auto& address) {
+    return ContainsValue(saved_.addresses, address);
+  };
+  if (contents.verdicts == saved_.verdicts &&
+      std::all_of(contents.addresses.begin(), contents.addresses.end(), is_saved)) {
+    return;
+  }
+  for (const std::string& address : saved_.addresses) {
+    if (contents.addresses.size() < kMaxAddressCount &&
+        !ContainsValue(contents.addresses, address)) {
+      contents.addresses.push_back(address);
+    }
+  }
+  is_saving_ = true;
+  disk_.Submit(
+      [this, contents](Store& store) -> Completion {
+        store.SaveMetadata(Serialize(contents));
+        return [this, contents] {
+          is_saving_ = false;
+          saved_ = contents;
+        };
+      },
+      [this](const std::string& error) {
+        is_saving_ = false;
+        disk_.ReportWriteError(error);
+      });
+}
+
+}  // namespace farpipe
