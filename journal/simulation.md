@@ -104,3 +104,59 @@ Control traffic per worker grew with the cluster here. It is measured in steps 3
 
 Longer fuzzing, 10 minutes a target after the fixes above, found nothing: 7.8M inputs for frames, 5.2M for events, 2.4M for stage
 objects, 1.6M for the commit log, 1.5M for checkpoints, 0.1M for shards, and 0.4M for protocol messages (4 x 8 minutes).
+
+## Independent review of changed checks
+
+A review of the history and the code at 4a233ad, by reading only: no counterexample below has been run, and no edit has been applied.
+Two questions for each change: was the old check wrong, and is the new one as strict?
+
+| change | old check wrong? | as strict? | hides a violation? |
+| --- | --- | --- | --- |
+| Start time of the faulty worker (800b548) | No, by the wording of docs/guarantees.md | No | Yes |
+| Restart delay after a failed store open (800b548) | Not shown | No | Unknown |
+| "Current replica" in the two-site rule (5521dad, 800b548, 60b0bf3, 5c85b49) | Yes | No | None found |
+| Late-load rule dropped from `verify` (60b0bf3) | Yes | No | No wrong commit; the manual overstates `verify` |
+| Final audit skipped without an exclusion (d79b8c7) | For divergences only | No | None found |
+| Fewer fault-cost cases and steps (28585af) | No | No | None known |
+| Two copies checked only after 10 s without a fault | Never loosened | Yes, but with a coverage gap | None found |
+
+- **Faulty worker.** docs/guarantees.md promises detection if the stage "has another replica that stays reachable until the commit".
+  The code needs more: `AuditMember` takes auditors from the plan's members, which are only the current replicas that the leader knows,
+  and with one member the audit passes. A reachable replica that is still connecting or fetching its state audits nothing, and
+  `Leader::IsInformed` waits 1 s at most. So wrong bits can be committed within the stated assumption. The campaign avoids both cases:
+  the faulty worker starts last, and no replica of its stage is killed. Either the receipt must wait for an audit while the stage has another
+  reachable replica, and the campaign start all workers together, or the assumption must read "another replica that is connected and
+  holds the current state". The campaign also turns rebalancing off (5c85b49).
+- **Restart delay.** A worker whose store fails to open restarted 0.3 s after its failure, and now after 5.3 s; no reason is recorded. The
+  launcher's first restart comes after 0.1 s and the systemd unit's after 2 s, so a fast crash loop is real, and progress beside one
+  (promise 4) is no longer tested. To restore: `if (restarts) StartWorker(machine);` in `Cluster::OnOutcome`.
+- **Current replica.** A copy on disk does not make a replica current, and a replay or a move drops its state, so those corrections are
+  right. But the product (`CopyPlanner::ListExpectedHolders`) counts any replica with the parent state in memory, and the checker only one that
+  computed it, 300 ms before the step's first save. Replicas that loaded the parent are exempt, as are steps shorter than that, and no
+  planted bug exercises the rule. To restore: fill `update_times_` when `GetNewestStateInfo()` first returns the state, whatever its
+  origin, and plant a bug that removes the `SpansSites` clause of `CopyPlanner::IsDurable`.
+- **Late load.** A `load` event marks the end of a read or a transfer, which can be a mere copy or begin before the commit. It does not
+  prove a resumption. Such a load is now a divergence, which any verdict in the run demotes to a note, so the rule is off in the runs
+  that have wrong states. docs/verification.md still lists it without that condition. Parent digests keep such a state out of a
+  commit. To restore: log an event in `Replica::CreateLoadJob`, and apply `late_loader` to that event, regardless of verdicts.
+- **Final audit.** A faulty worker that no commit depended on does cause a divergence, which is no fault of the protocol. But the skip
+  also drops the checks of commit events and early deletions. The comparison with the oracle and the disk checks still run. To restore:
+  always call `FinishAudit`, and tolerate only the "divergence:" findings in this campaign.
+- **Fault costs.** The limits are unchanged, but the cases (s2b, 0.3) and (s7c, 0.3) are gone, and the preemption test measures 34
+  steps instead of 54. The costs above were measured on the longer version. To restore: revert `fault_cost_test.cc` to 0f1c198.
+- **Two copies.** The 10 s date from the first version, and 5521dad shortened them to 2 s after a common start. Some delay is needed,
+  because a leader cannot use a worker that it has not met. But every fault, start or exit anywhere restarts the delay, so commits during
+  faults need only one copy: the planted bug fails 54 of 300 seeds. A stricter rule would require two copies whenever the stage's leader
+  has had a session with another worker with a working disk since the step's first save.
+
+Other changes:
+
+| change | verdict |
+| --- | --- |
+| `stragglers` in `test_faults.py`: the replicas at 2% speed recover at step 10 instead of never (b3762aa) | Loosened with no fault in the test; remove `until_step=10` |
+| End-to-end faults run with one of three settings, and three scenarios with a second (b3762aa) | Loosened, because no script sets `FARPIPE_TEST_ALL_SETTINGS=1`; set it in one CI or release job |
+| `ReadDurableLog` compares only new records with the oracle (5521dad) | Loosened: a rewritten older record passes; remove the condition `log_end < previous_end` |
+| `recovery_test.cc` and `fault_cost_test.cc` are left out of sanitizer builds (d762a5c) | Acceptable: both still run in the other builds |
+| Workers may die of SIGTERM (2ed3cc0) | Justified: a new test sends it, and crash signals still fail |
+| The check of the 8x ratio was narrowed to one boundary (511e162) | Restored in b3762aa |
+| Seeds, `kProgressTimeout` and the fault-cost limits | Unchanged. Seed 160161 still fails; a check that counts replayed steps as progress needs its own review |
