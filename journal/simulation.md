@@ -160,3 +160,13 @@ Other changes:
 | Workers may die of SIGTERM (2ed3cc0) | Justified: a new test sends it, and crash signals still fail |
 | The check of the 8x ratio was narrowed to one boundary (511e162) | Restored in b3762aa |
 | Seeds, `kProgressTimeout` and the fault-cost limits | Unchanged. Seed 160161 still fails; a check that counts replayed steps as progress needs its own review |
+
+### What was done about the review
+
+- The violation is fixed. A stage's only current replica was trusted even while another was reachable and catching up. The receipt now waits for that
+  replica's audit. `ACommitWaitsForAnAuditorThatIsCatchingUp` commits wrong bits without the fix. A replica that has not yet connected still cannot audit, so
+  the campaign still starts its faulty worker after the others have met, and the guarantee says so.
+- Restored, and passing: the immediate restart after a failed store open, all fault-cost cases, the comparison of whole commit logs, stragglers that never
+  recover, and the full fault matrix in CI.
+- Left weaker: the checker's definition of a current replica, the late-load rule of `verify` (no longer claimed in the manual), and the final audit of
+  runs whose faulty worker was never excluded.

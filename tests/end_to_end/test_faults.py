@@ -49,8 +49,7 @@ SCENARIOS = {
         create_fault("pause", "central", after_step=5, duration_seconds=2.5)]),
     "stragglers": (SITE_PER_STAGE, [
         create_fault("set_speed", "s1a", speed=0.3, after_step=3, until_step=15),
-        create_fault("set_speed", "s0a", "s2b", speed=0.02, after_step=6, after_seconds=0.01,
-                     until_step=10)]),
+        create_fault("set_speed", "s0a", "s2b", speed=0.02, after_step=6, after_seconds=0.01)]),
     "wiped_disk": create_disk_scenario(create_fault("wipe_disk", *FIRST_REPLICAS, after_step=6)),
     "stale_disk": create_disk_scenario(
         create_fault("backup_disk", *FIRST_REPLICAS, after_step=3),

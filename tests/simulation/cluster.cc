@@ -9,7 +9,6 @@ namespace {
 
 // A worker that has ended flushes its sessions for this long.
 constexpr Duration kExitDelay = 300ms;
-constexpr Duration kRestartDelay = 5s;
 
 std::string FormatEvent(const Event& event) {
   return fmt::format(
@@ -281,7 +280,7 @@ void Cluster::OnOutcome(Machine& machine, const NodeOutcome& outcome) {
   world_.queue.Schedule(kExitDelay, [=, this, &machine, process = std::weak_ptr(machine.process)] {
     if (process.expired()) return;
     EndProcess(machine, true);
-    if (restarts) world_.queue.Schedule(kRestartDelay, [this, &machine] { StartWorker(machine); });
+    if (restarts) StartWorker(machine);
   });
 }
 

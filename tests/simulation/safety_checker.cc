@@ -65,8 +65,7 @@ Step SafetyChecker::ReadDurableLog(const Machine& machine, Step previous_end) co
       if (content == nullptr || content->empty()) break;
       for (ByteSpan input = *content; !input.empty(); ++log_end) {
         const ByteSpan record = ConsumeStoredRecord(StoredRecordKind::kCommit, input, path);
-        if (log_end < previous_end ||
-            AsText(record) == AsText(Serialize(oracle_.GetCommit(log_end + 1)))) {
+        if (AsText(record) == AsText(Serialize(oracle_.GetCommit(log_end + 1)))) {
           continue;
         }
         throw Violation("{} committed step {} with another record than the single-process trainer",

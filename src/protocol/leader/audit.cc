@@ -91,7 +91,9 @@ StepAudit AuditStep(const Context& context, const StageView& view, const StepPla
     const TaskResult* result = progress != nullptr && progress->sample
                                    ? FindOrNull(progress->results, *progress->sample)
                                    : nullptr;
-    if (result != nullptr) {
+    if (result != nullptr && plan.members().size() == 1) {
+      audit.has_passed = view.replica_count == 1;  // Otherwise its auditor is catching up.
+    } else if (result != nullptr) {
       AuditMember(plan, member, *progress->sample, *result, audit, findings);
     } else if (owners_have_summed && ContainsValue(plan.owners(), static_cast<int>(member)) &&
                (progress == nullptr || !progress->has_stopped)) {

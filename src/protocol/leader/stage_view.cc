@@ -100,6 +100,7 @@ void StageView::CollectStates(const Context& context, const Ledger& ledger,
 void StageView::CollectReplicas(const Context& context, const Membership& membership,
                                 const LeaderInboxes& inboxes) {
   const Stage stage = context.options.stage;
+  replica_count = membership.ListReplicas(stage).size();
   for (const Presence* presence : membership.ListReplicas(stage)) {
     const Holdings* holdings = inboxes.holdings.Find(presence->name);
     if (holdings == nullptr || holdings->stage != stage || holdings->epoch != context.epoch) {

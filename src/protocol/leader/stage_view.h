@@ -55,6 +55,7 @@ struct StageView {
   // The newest commit that any report mentions; beyond `commit_step` while the ledger lags.
   Step reported_commit_step;
   bool has_all_reports = true;
+  size_t replica_count = 0;           // Including those that have not reported.
   std::vector<ReplicaView> replicas;  // Those that have reported, sorted by site and name.
   std::map<Step, std::vector<const ReplicaView*>> totals;
   // The committed or undisputed states.

@@ -38,7 +38,8 @@ bool StepPlan::UpdateMembers(const StageView& view) {
       identities.push_back(std::move(identity));
     }
   };
-  collect(!view.IsFinished(step_));
+  // A finished step still admits a second member, as its auditor.
+  collect(!view.IsFinished(step_) || identities_.size() < 2);
   if (members_.empty()) collect(true);
   for (Owners* indices : {&owners_, &forward_senders_, &backward_senders_}) {
     for (int& index : *indices) {

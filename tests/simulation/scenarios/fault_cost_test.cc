@@ -46,11 +46,11 @@ TEST_P(FaultCostTest, ASilentReplicaCostsAtMostTwoSecondsMore) {
 
 // A leader, a replica of a stage with only two, and a replica of the last stage.
 INSTANTIATE_TEST_SUITE_P(Victims, FaultCostTest,
-                         testing::Values(std::tuple("s0a", 0.3), std::tuple("s0a", 0.8),
-                                         std::tuple("s2b", 0.8), std::tuple("s7c", 0.8)));
+                         testing::Combine(testing::Values("s0a", "s2b", "s7c"),
+                                          testing::Values(0.3, 0.8)));
 
 TEST(GoodputTest, OnePreemptionAMinuteKeepsNinetyPercent) {
-  const Oracle oracle = ComputeFenmarkOracle(40);
+  const Oracle oracle = ComputeFenmarkOracle(60);
   Cluster cluster(CreateFenmarkScenario(oracle), oracle, 1);
   cluster.StartAllWorkers();
   const double fault_free_seconds = GetMeanStepSeconds(cluster, Step(2), Step(6));
@@ -62,7 +62,7 @@ TEST(GoodputTest, OnePreemptionAMinuteKeepsNinetyPercent) {
     cluster.RetireMachine(victim, false);
     cluster.StartWorker(cluster.AddMachine(replacement));
   } while (!cluster.RunUntil(is_done, 60s) && cluster.world().queue.GetTime() < 3600s);
-  const double goodput = fault_free_seconds / GetMeanStepSeconds(cluster, Step(6), Step(40));
+  const double goodput = fault_free_seconds / GetMeanStepSeconds(cluster, Step(6), Step(60));
   fmt::print("fault-free step {:.2f} s; goodput {:.1f}%\n", fault_free_seconds, 100 * goodput);
   EXPECT_GE(goodput, 0.9);
 }

@@ -87,6 +87,23 @@ TEST_F(RecoveryTest, BothSidesOfAPartitionGoOnAndMerge) {
   FinishRun();
 }
 
+// The faulty worker is its stage's only current replica while the two others load their state.
+TEST_F(RecoveryTest, ACommitWaitsForAnAuditorThatIsCatchingUp) {
+  Cluster& cluster = StartCluster("fenmark", Step(2), "s3a");
+  const MachineList auditors{&cluster.GetMachine("s3b"), &cluster.GetMachine("s3c")};
+  for (Machine* auditor : auditors) {
+    cluster.KillWorker(*auditor);
+    auditor->worker.speed = 0.001;  // Loading a state takes 10 s.
+    cluster.StartWorker(*auditor);
+  }
+  cluster.RunFor(3s);
+  Machine& faulty = cluster.GetMachine("s3a");
+  StartWithWrongGradients(faulty);
+  for (Machine* auditor : auditors) auditor->worker.speed = 1;
+  FinishRun();
+  EXPECT_THAT(faulty.outcome.value().message, HasSubstr("s3a is excluded"));
+}
+
 // Stage 5 has two replicas, and the slow disk stays within runtime.disk_timeout_ms.
 TEST_F(RecoveryTest, ASlowDiskIsBypassed) {
   Cluster& cluster = StartCluster("fenmark", Step(2));
