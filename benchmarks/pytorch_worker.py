@@ -22,7 +22,7 @@ from torch.distributed.pipelining.schedules import _PipelineScheduleRuntime
 from pytorch_model import DecoderBlock
 
 LLMC_HEADER_BYTES = 1024
-# Without bf16 instructions PyTorch is 9 times faster in fp32. Transfers are bf16 either way.
+# Without bf16 instructions PyTorch is about 9 times faster in fp32. Transfers are bf16 either way.
 COMPUTE_TYPE = torch.bfloat16 if "avx512_bf16" in Path("/proc/cpuinfo").read_text() else torch.float
 
 

@@ -1,0 +1,52 @@
+# A fair PyTorch peer
+
+The goal is 3 times PyTorch's goodput on `fenmark` and 12 times on `fenmark-linkbound`. A weak peer would make either
+figure meaningless, so the work went into making the peer fast.
+
+## What the peer was given
+
+- **Overlapped transfers.** gloo starts a transfer only when the receive is posted, and the stock `Schedule1F1B` and
+  `ScheduleGPipe` post it when they need the tensor. `overlapped-DEPTH` is a 1F1B order for PyTorch's own schedule
+  runtime that posts all receives first and never waits for a send.
+- **Placement.** PyTorch needs pipelines of equal length. `fenmark` as configured gives two, one of them held to half
+  speed by stage 4: a capacity of 1.5 cores per stage. Reassigning stages by speed gives two full-speed pipelines
+  (`fastest-only`, 2.0), plus a half-speed one (`by-speed`, 2.5). Microbatch shares follow the speeds.
+- Fused QKV and gate/up matrices, bf16 gradient sums, and glibc set not to return memory. None was timed by itself.
+- No checkpoints, and no link latency: the kernel at hand had `tbf` but no `netem`.
+
+## Measurements
+
+All are single runs. Unless noted, the full-size ones are on an idle 32-core Zen 3 machine, with one timed PyTorch step.
+
+| job | system | tokens/s |
+| --- | --- | --- |
+| `fenmark` | PyTorch, by-speed, overlapped-2 | 2,777 |
+| `fenmark` | PyTorch, fastest-only, overlapped-2 | 2,586 |
+| `fenmark` | farpipe, ratio 8, at ea82b30 (CPU not recorded) | 4,260 |
+| `fenmark` | farpipe, ratio 8 | 5,216 |
+| `fenmark-linkbound` | PyTorch, fastest-only, overlapped-2 | 1,045 |
+| `fenmark-linkbound` | farpipe, ratio 32 | 4,698 |
+| 3 stages, hidden size 256, 6 workers, loaded Zen 5 | PyTorch, by-speed, overlapped-2 | 7,916 |
+| the same | PyTorch, same capacity, stock 1F1B | 5,667 |
+
+The two small runs gave equal losses at every step. The third pipeline adds 7%, not the 25% of its capacity: it gets few
+microbatches, and fills and drains at half speed.
+
+Both targets are missed on this machine: 1.9 and 4.5. With AVX2, farpipe's fixed-order bf16 product is two FMAs, so it
+has no arithmetic advantage over fp32, and a step is 25 s of computation. The peer's link bound at 12.5 Mbit/s is 86 s,
+so even the peer's measured 125 s allows a quotient of 12 only with a step of 10 s.
+
+## What failed
+
+The first sweep, over nine combinations of placement and schedule, produced nothing: every PyTorch run hit its timeout.
+It assumed the development machine's Zen 5 and did not record the CPU. With oneDNN and ATen capped to AVX2, one block's
+forward and backward takes 11 s in bf16 and 1.2 s in fp32, against 0.7 s with bf16 instructions (one loaded core). The
+peer now computes in fp32 where those instructions are missing, and still sends bf16.
+
+On the development machine at a load of 60, the peer's step took 56 s, which says nothing about either system.
+
+## Not measured
+
+Any full-size run on an idle CPU with bf16 instructions; the stock schedules, other depths, and the `configured` and
+`one-site` placements at full size; repeats. `one-site` matters most. By arithmetic, eight workers of one site, limited by a
+half-speed one, need about 100 s per step on the Zen 3 whatever the links, which is less than the 125 s above.
