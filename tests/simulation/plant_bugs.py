@@ -21,7 +21,8 @@ BUGS = {
          "file->Write(offset, bytes);")
     ],
     "a checkpoint deleted early": [
-        ("src/protocol/storage/archive.cc", "std::min(ledger_.GetDurableStep(), limits_.common_step)",
+        ("src/protocol/storage/archive.cc",
+         "std::min(ledger_.GetDurableStep(), limits_.common_step)",
          "limits_.common_step")
     ],
     "a commit with one copy": [
