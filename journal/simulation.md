@@ -170,3 +170,9 @@ Other changes:
   recover, and the full fault matrix in CI.
 - Left weaker: the checker's definition of a current replica, the late-load rule of `verify` (no longer claimed in the manual), and the final audit of
   runs whose faulty worker was never excluded.
+
+With the immediate restart restored, 46 of 200,000 seeds stalled, and the eight that were traced had one cause, which the longer restart delay had hidden. A worker whose disk
+failed while its store opened exited and came back at once. Each time it was a new candidate for a second copy, so the commit waited for it forever. Such a worker now
+stays, announces its disk error and retries every second. The simulator no longer tolerates any worker's failure exit.
+
+A leader also forgets a worker's disk error after 120 s. It never did, which in the 1.3B run sent every stage's copies to the one worker without a past error.

@@ -33,6 +33,7 @@ struct Node::Implementation {
   Implementation(NodeOptions options, Host& host) : context{std::move(options), host} {}
 
   void OpenStore();
+  void OnStoreOpened(const StoreContents& contents);
   void DispatchPacket(Packet packet, const SharedBytes& payload);
   void DispatchFrames();
   void DispatchLoopbackPackets();
@@ -42,7 +43,7 @@ struct Node::Implementation {
   // Returns the time at which the overlay has more to do.
   Time RunRound();
   Time Advance(Time now);
-  bool IsReady() const { return is_store_open || disk.IsHung(); }
+  bool IsReady() const { return is_store_open || !disk.GetError().empty(); }
 
   Context context;
   Overlay overlay{context};
@@ -60,7 +61,7 @@ struct Node::Implementation {
   std::optional<Leader> leader;
 
   std::vector<std::pair<WorkerName, Frame>> frames;
-  bool has_started = false;
+  bool is_opening_store = false;
   bool is_store_open = false;
   bool needs_reconcile = true;
   bool needs_leader = true;
@@ -72,21 +73,35 @@ struct Node::Implementation {
   Time next_leader_time = Time::min();
 };
 
+// A worker whose disk fails stays and tries again. If it exited, each restart would make it a
+// candidate for copies that it cannot store, and commits would wait for it.
 void Node::Implementation::OpenStore() {
+  if (is_store_open || is_opening_store || !disk.IsRetryDue()) return;
+  is_opening_store = true;
   disk.Submit(
       [this](Store& store) -> Completion {
-        return [this, contents = store.Open(Ledger::kMaxRecordsInMemory)] {
-          is_store_open = true;
-          ledger.OnStoreOpened(contents.recent_commits);
-          archive.OnStoreOpened(contents.checkpoints);
-          metadata.OnStoreOpened(contents.metadata);
-          context.RecordEvent({.kind = EventKind::kStart,
-                               .stage = context.options.stage,
-                               .step = ledger.GetDurableStep()});
-          for (const std::string& report : contents.damage_reports) context.RecordWarning(report);
-        };
+        try {
+          return [this, contents = store.Open(Ledger::kMaxRecordsInMemory)] {
+            OnStoreOpened(contents);
+          };
+        } catch (const IncompatibilityError& error) {
+          return [this, message = std::string(error.what())] { termination.FailLocally(message); };
+        }
       },
-      [this](const std::string& error) { termination.FailLocally(error); });
+      [this](const std::string& error) {
+        is_opening_store = false;
+        disk.ReportWriteError(error);
+      });
+}
+
+void Node::Implementation::OnStoreOpened(const StoreContents& contents) {
+  is_store_open = true;
+  ledger.OnStoreOpened(contents.recent_commits);
+  archive.OnStoreOpened(contents.checkpoints);
+  metadata.OnStoreOpened(contents.metadata);
+  context.RecordEvent(
+      {.kind = EventKind::kStart, .stage = context.options.stage, .step = ledger.GetDurableStep()});
+  for (const std::string& report : contents.damage_reports) context.RecordWarning(report);
 }
 
 void Node::Implementation::DispatchPacket(Packet packet, const SharedBytes& payload) {
@@ -200,7 +215,7 @@ Time Node::Implementation::RunRound() {
 
 Time Node::Implementation::Advance(Time now) {
   context.now = now;
-  if (!std::exchange(has_started, true)) OpenStore();
+  OpenStore();
   if (termination.outcome()) return Time::max();
   disk.Advance();
   DispatchFrames();

@@ -9,6 +9,7 @@
 #include <system_error>
 
 #include "store/file_system.h"
+#include "store/stored_record.h"
 
 namespace farpipe {
 namespace {
@@ -74,7 +75,7 @@ class PosixFile final : public File, public DirectoryLock {
   void Lock() {
     const int result = flock(descriptor_, LOCK_EX | LOCK_NB);
     if (result < 0 && errno == EWOULDBLOCK) {
-      throw Error("state directory {} is in use by another process", path_.string());
+      throw IncompatibilityError("state directory {} is in use by another process", path_.string());
     }
     CheckResult(result, "lock", path_);
   }

@@ -25,7 +25,7 @@ class TruncationError : public DamageError {
   using DamageError::DamageError;
 };
 
-// Stored bytes are intact, but belong to another run or to a newer format version.
+// The disk works, but what it holds belongs to another run, process or newer format version.
 class IncompatibilityError : public Error {
  public:
   using Error::Error;

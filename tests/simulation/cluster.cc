@@ -270,17 +270,12 @@ void Cluster::OnOutcome(Machine& machine, const NodeOutcome& outcome) {
       checker_.GetCommitStep() != oracle_.GetFinalStep()) {
     throw Violation("{} finished at step {}", name, checker_.GetCommitStep());
   }
-  // A worker that cannot open its store reports that and exits, and its supervisor restarts it.
-  const bool restarts = outcome.message.ends_with("Input/output error") ||
-                        outcome.message.ends_with("No space left on device");
-  if (outcome.kind == NodeOutcome::Kind::kFailed && !restarts &&
-      world_.scenario.faulty_worker.empty()) {
+  if (outcome.kind == NodeOutcome::Kind::kFailed && world_.scenario.faulty_worker.empty()) {
     throw Violation("{} failed: {}", name, outcome.message);
   }
-  world_.queue.Schedule(kExitDelay, [=, this, &machine, process = std::weak_ptr(machine.process)] {
+  world_.queue.Schedule(kExitDelay, [this, &machine, process = std::weak_ptr(machine.process)] {
     if (process.expired()) return;
     EndProcess(machine, true);
-    if (restarts) StartWorker(machine);
   });
 }
 

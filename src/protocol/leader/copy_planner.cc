@@ -9,6 +9,8 @@ namespace farpipe {
 namespace {
 
 constexpr size_t kCopyCount = 2;
+// Without a limit, all copies would go to the one worker that has never had an error.
+constexpr Duration kDiskErrorMemory = seconds(120);
 constexpr Duration kMinSaveWait = seconds(1);
 
 bool SpansSites(const std::vector<const Presence*>& holders) {
@@ -101,7 +103,8 @@ void CopyPlanner::SelectSnapshot(const StageView& view, Step mirrored_step) {
 std::map<WorkerName, std::vector<StateSource>> CopyPlanner::PlanCopies(const StageView& view,
                                                                        Step mirrored_step) {
   std::erase_if(disk_error_times_, [&](const auto& entry) {
-    return membership_.FindReachable(entry.first) == nullptr;
+    return membership_.FindReachable(entry.first) == nullptr ||
+           context_.now > entry.second + kDiskErrorMemory;
   });
   for (const Presence* worker : membership_.ListReachable()) {
     if (!worker->disk_error.empty()) disk_error_times_[worker->name] = context_.now;

@@ -83,7 +83,7 @@ void Ledger::OnPeerCommitStep(const WorkerName& peer, Step commit_step) {
 }
 
 void Ledger::RequestRecords(const WorkerName& peer) {
-  if (context_.now < next_request_time_ || (!is_store_open_ && !disk_.IsHung())) return;
+  if (context_.now < next_request_time_ || (!is_store_open_ && disk_.GetError().empty())) return;
   next_request_time_ = context_.now + kRequestInterval;
   overlay_.Send(peer, CommitRequest{GetCommitStep() + 1});
 }
@@ -93,7 +93,7 @@ void Ledger::OnRequest(const WorkerName& peer, const CommitRequest& request) {
   if (first_step < Step(1) || first_step > GetCommitStep()) return;
   if (FindRecord(first_step) != nullptr) {
     overlay_.Send(peer, CommitUpdate{ListRecordsAfter(first_step - 1, kMaxRecordsPerUpdate)});
-  } else if (!disk_.IsHung()) {
+  } else if (is_store_open_ && !disk_.IsHung()) {
     disk_.Submit(
         [this, peer, first_step](Store& store) -> Completion {
           return [this, peer, records = store.ReadCommits(first_step, kMaxRecordsPerUpdate)] {
