@@ -50,3 +50,23 @@ On the development machine at a load of 60, the peer's step took 56 s, which say
 Any full-size run on an idle CPU with bf16 instructions; the stock schedules, other depths, and the `configured` and
 `one-site` placements at full size; repeats. `one-site` matters most. By arithmetic, eight workers of one site, limited by a
 half-speed one, need about 100 s per step on the Zen 3 whatever the links, which is less than the 125 s above.
+
+## On Zen 5, in bf16
+
+One 32-core virtual machine on a shared host, with nothing else running in it. Rounds are in order; steps are in seconds.
+
+| benchmark | system | tokens/s | steps |
+| --- | --- | --- | --- |
+| `fenmark` | farpipe | 21,237 | 5.37 to 6.90 |
+| | `pytorch:by-speed:overlapped-2` | 9,090 | 13.35 to 15.49 |
+| | `pytorch:by-speed:1f1b` | 7,168 | 18.05 to 18.52 |
+| `fenmark-linkbound` | farpipe, ratio 16 | 15,861 | 7.92 to 8.64 |
+| | farpipe, ratio 32 | 18,336 | 6.89 to 7.61 |
+| | `pytorch:one-site:overlapped-1` | 2,453 | 53.43 |
+| `fenmark` | farpipe | 16,524 | 7.56 to 8.22 |
+| | `pytorch:by-speed:overlapped-2` | 7,965 | 16.00 to 16.91 |
+| | farpipe, uncompressed | 14,718 | 8.60 to 9.27 |
+
+Both targets are missed, on two rounds where three were intended. A block is 2.8 times as fast as PyTorch's, so 3x on `fenmark` would need farpipe to lose less
+around its blocks than the peer does. It loses more: the codec takes 11 to 14% of the CPU and audits 3%, and the peer moves workers to the stages that need them. The 12x target assumed a
+link-bound peer (1,045 tokens/s), but eight stages fit inside one site, and that pipeline is 2.3 times as fast.
