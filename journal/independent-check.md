@@ -120,7 +120,7 @@ status replies and 1,817 checkpoint files agree with the reference. This time th
 the update of 13,597 of the 13,600 committed states.
 
 The checker flagged one inspection of the disks, which a timeout in the harness had started while the workers were still running: it read each
-machine at another moment, and a commit log before the last report. Check B is defined only for disks at rest; the inspection after the end passed.
+machine at another moment, and a commit log 1 to 3 steps before the last report. Check B is defined only for disks at rest; the inspection after the end passed.
 
 No promise was violated. Two costs are worth knowing:
 
@@ -159,5 +159,8 @@ name started 1 s later. The replacement was computing within one step, so the mi
 | commit | fault-free minutes, tokens/s | minutes with a preemption, tokens/s | preempted | ratio of the means |
 | --- | --- | --- | --- | --- |
 | 25233d3 | 10,118, 10,493, 10,040, 10,657 | 10,256, 10,391, 11,376, 11,130 | s2b, s7a, s4c, s0a | 104% |
+| 4877819 | 9,938, 9,236, 8,188 | 9,874, 7,953, 9,257 | s5b, s1a, s2a | 99% |
 
-A ratio above 100% is noise. The worst single preemption, of one of stage 2's two replicas, lengthened its step by 3.5 s, which is 6% of a minute.
+The noise exceeds the effect, hence the 104%. In the second run (29 steps, the first 21 compared with the reference), steps took 15 to 18 s for two
+minutes. That began one step before the second preemption, so the hosts are the likely cause, but this was not established. The single steps say
+more: the worst preemptions, both in a stage with two replicas, lengthened one step by 3.5 and 5 s, which is 6 and 8% of a minute.
