@@ -75,7 +75,7 @@ Here 32x beats uncompressed by 3%, and beats 8x. With 3.3M tokens the model is l
 learning, not by capacity, and a narrow stream with per-stage embeddings learns sooner. **That
 advantage is gone at the real batch, so short runs flatter compression.** The default was therefore
 not taken to the low end: `bits = 15 / sqrt(ratio)`, which is rank 192 at 8x and 96 at 32x for `fenmark`.
-At half width and 32x, that rank (48) gave 2.250 and rank 64 gave 2.272. No other rank was tried at full size.
+At half width and 32x, that rank (48) gave 2.250 and rank 64 gave 2.272. The last section has rank 120 at full size.
 
 ## 3. The learned projector does not pay at this size
 
@@ -127,15 +127,20 @@ because it has adapted to the dead zone.
 
 ## Result
 
-8x meets the 1.5% target on three seeds (+1.2, +1.1 and +0.5%), and the gap does not grow over a long
-run. 32x misses 3%:
+8x meets the 1.5% target on three seeds (+1.2, +1.1 and +0.5%), and the gap does not grow over 1,500
+steps (+0.06% at the end, at a rate of 0.02 that was not tuned for that length). 32x misses 3%:
 
 | `fenmark`, 32x, seed 1 | step 100 | 200 | 300 | 400 |
 | --- | --- | --- | --- | --- |
 | default: rank 96, anchor rank 256, anchor rate 0.2 | +1.9% | +1.0% | +2.6% | +3.3% |
 | anchor rate 0.1 | +3.1% | +0.1% | +2.7% | +3.4% |
+| `anchor_rank = 512` | -0.3% | +0.4% | +2.8% | +3.3% (1.7098) |
+| `rank = 120` | +1.3% | +0.4% | +2.7% | +3.7% (1.7162) |
 
-The gap opens late, which points to capacity and not to the speed of learning.
+The last two rows are at 1a6ed50, with 1.8% fewer bytes per message, and are not in the results file.
+The gap opens late, so the guess was capacity, but neither wider anchors nor a higher rank closes it.
+The default is unchanged. Not tried at full size: a rank below 96, different ranks per boundary, and a
+learning rate tuned for the compressed run.
 
 At equal bytes (half width, 32x) the transform coder is at +1.2%, and vector quantization at +7.0%, or
 +7.2% along the principal axes. The plain scalar code is at +5.4% with 9% fewer bytes. So `transform`
