@@ -176,3 +176,5 @@ failed while its store opened exited and came back at once. Each time it was a n
 stays, announces its disk error and retries every second. The simulator no longer tolerates any worker's failure exit.
 
 A leader also forgets a worker's disk error after 120 s. It never did, which in the 1.3B run sent every stage's copies to the one worker without a past error.
+
+After these changes, seeds 0 to 199,999 all pass: 3.7 million simulated seconds and 2.0 million commits, in about 8 core-hours.
