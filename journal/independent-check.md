@@ -130,6 +130,20 @@ No promise was violated. Two costs are worth knowing:
    Damage to both disks cost a replay of all 373 steps, which survived the loss of a site and the random faults, and ended with the right
    digests. With both replicas in one site there is a third copy.
 
+## Third pass (with commit 711bde4)
+
+Two minutes on new machines after the last fix, which keeps a worker running when its store cannot be opened: power loss of all twice within 6 s,
+a restart with two full disks and one frozen, overlapping faults on random machines (power loss, pause, stale, damaged and slow disks, east cut
+off), and central wiped. F committed 106 steps and S 168. All digests, checkpoints and events agree with the reference, every gap over 4 s follows
+a fault (the longest are 22.9 s in F, for the replay, and 13.5 s in S, for the power losses), and `farpipe verify` passed on the 23 directories that
+could be copied. The workers on full disks exited with status 1 at the space check, so this pass did not make opening a store fail; it made it hang.
+
+6. **A worker that restarts on a hung disk reports a wrong status for about `disk_timeout_ms`:** phase `training`, no last commit and, in S,
+   "step 1 is in progress", although it had reported step 19 before the power loss. This fails check C. It should report `starting` until it has
+   read or fetched the commit log. Nothing on disk is affected, and other workers answer correctly. **Not fixed.**
+7. That disk stayed frozen to the end, because the harness blocked on it. Its two workers caught up from their peers and computed for 90 s
+   without a disk, but their processes did not exit after `farpipe stop`, presumably because a thread was blocked in the kernel.
+
 ## Cost of a fault
 
 `configs/fenmark.toml` unchanged, on 24 of the same machines, at commit 25233d3. The hosts are shared with other tenants: fault-free steps
