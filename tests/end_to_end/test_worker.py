@@ -66,7 +66,9 @@ def test_any_start_order_and_only_stage_0_needs_the_data(run, cluster, order):
         train_name = ["train.bin", "missing.bin", "val.bin"][stage]
         override = f'data.train=["{run.directory / train_name}"]'
         workers.append(cluster.start_worker(stage, "--set", override))
-        wait_until(lambda: cluster.run_client("status", stage).returncode == 0, "it listens")
+        # With the last worker the run is complete, and may end before any query reaches it.
+        if stage != order[-1]:
+            wait_until(lambda: cluster.run_client("status", stage).returncode == 0, "it listens")
     assert [worker.wait(TIMEOUT_SECONDS) for worker in workers] == [0, 0, 0]
 
     check_success(run_farpipe("train", run.config_path, "--output", run.directory / "train"))
