@@ -1,9 +1,11 @@
 #include "worker/commit_reporter.h"
 
+#include <sys/ioctl.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
 #include <nlohmann/json.hpp>
+#include <thread>
 
 #include "base/cpu_time.h"
 #include "base/serialize.h"
@@ -15,8 +17,14 @@ namespace {
 
 constexpr size_t kStepsPerMean = 8;
 
-// A reader that has gone away does not stop the worker.
-void WriteToDescriptor(int descriptor, ByteSpan bytes) {
+// Blocks until the previous report has been read, so that the run cannot outpace the launcher and
+// its fault schedule. The launcher reads at once unless it is starved of CPU time, and its workers
+// die with it.
+void WriteToPipe(int descriptor, ByteSpan bytes) {
+  int unread_bytes = 0;
+  while (ioctl(descriptor, FIONREAD, &unread_bytes) == 0 && unread_bytes > 0) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  }
   while (!bytes.empty()) {
     const ssize_t written_bytes = write(descriptor, bytes.data(), bytes.size());
     if (written_bytes < 0 && errno != EINTR) return;
@@ -77,11 +85,11 @@ void CommitReporter::SubmitReport(const Node& node, std::vector<CommitRecord> co
   rusage usage{};
   getrusage(RUSAGE_SELF, &usage);
   report.max_resident_bytes = usage.ru_maxrss << 10;
+  if (options_.report_descriptor >= 0) {
+    WriteToPipe(options_.report_descriptor, Serialize(report));
+    return;
+  }
   thread_.SubmitUnlessBacklogged([this, report = std::move(report)] {
-    if (options_.report_descriptor >= 0) {
-      WriteToDescriptor(options_.report_descriptor, Serialize(report));
-      return;
-    }
     try {
       WriteCommitFiles(report);
     } catch (const std::runtime_error&) {

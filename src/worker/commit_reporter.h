@@ -14,8 +14,8 @@
 namespace farpipe {
 
 // Publishes a node's commits: as WorkerReports if there is a report descriptor, and otherwise as
-// the progress line and commits.jsonl in the state directory. Never blocks, and belongs to the
-// event loop's thread.
+// the progress line and commits.jsonl in the state directory. Never waits for the disk, and
+// belongs to the event loop's thread.
 class CommitReporter {
  public:
   using Clock = std::chrono::steady_clock;

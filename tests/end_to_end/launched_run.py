@@ -1,6 +1,7 @@
 """Runs tiny jobs as real processes, and checks them against `farpipe train`.
 
-No check depends on speed: waits end on a condition, and the timeout only detects a hang.
+No check depends on speed: waits end on a condition, and the timeout only detects a hang. A test
+that acts on a running job either makes it endless, or holds it with a scheduled fault.
 """
 
 import json
@@ -8,6 +9,7 @@ import os
 import pathlib
 import random
 import re
+import signal
 import struct
 import subprocess
 import time
@@ -38,6 +40,9 @@ DEFAULT_SETTINGS = {
     "checkpoint.snapshot_every": 5,
 }
 RVQ_SETTINGS = {"compression.quantizer": "rvq", "compression.bits": 2}
+ENDLESS_RUN = {"training.steps": 1000000}
+# Keeps a stall from being ended by a worker of another stage.
+FIXED_STAGES = {"runtime.rebalance_delay_ms": 0}
 
 
 def create_worker(name, stage, site="east", **settings):
@@ -90,6 +95,10 @@ def read_json_lines(path):
     """Ignores a last line that is still being written."""
     text = path.read_text() if path.exists() else ""
     return [json.loads(line) for line in text.split("\n")[:-1]]
+
+
+def remove_times(commits):
+    return [{key: value for key, value in commit.items() if key != "time"} for commit in commits]
 
 
 def read_tree(directory):
@@ -197,21 +206,41 @@ class LaunchedRun:
         result = run_farpipe("status", self.output_directory, "--json")
         return json.loads(result.stdout) if result.returncode == 0 else {}
 
+    def wait_for_status(self, condition, description):
+        """Returns the first status that satisfies `condition`."""
+        return wait_until(lambda: (status := self.read_status()) and condition(status) and status,
+                          description)
+
     def wait_for_step(self, step, process):
         wait_until(lambda: len(self.read_commits()) >= step or process.poll() is not None,
                    f"step {step} is committed")
         assert len(self.read_commits()) >= step, self.log_path.read_text()
 
+    def wait_for_fault(self, index):
+        wait_until(lambda: any(record["fault"] == index for record in self.read_faults()),
+                   f"fault {index} has started")
+
+    def end_pause(self, *names):
+        """Kills paused workers, which the launcher then restarts."""
+        for pid in [self.read_pid(name) for name in names]:
+            os.kill(pid, signal.SIGKILL)
+
+    def compute_reference_commits(self, step_count):
+        """Returns the first commits of the single-process trainer, without their times."""
+        path = self.directory / "train" / "commits.jsonl"
+        trainer = self.start_process(
+            ["train", self.config_path, "--output", path.parent, "--threads", 1],
+            self.directory / "train.log")
+        wait_until(lambda: trainer.poll() is not None or len(read_json_lines(path)) >= step_count,
+                   f"the trainer has committed step {step_count}")
+        trainer.kill()
+        assert trainer.wait() in (0, -signal.SIGKILL)
+        return remove_times(read_json_lines(path)[:step_count])
+
     def check_commits(self):
         """Checks all commits so far against the single-process trainer, and audits the logs."""
-        reference_directory = self.directory / "train"
-        check_success(run_farpipe("train", self.config_path, "--output", reference_directory,
-                                  "--threads", 1))
-        expected_commits = read_json_lines(reference_directory / "commits.jsonl")
-        commits = self.read_commits()
-        for commit in commits + expected_commits:
-            del commit["time"]
-        assert commits == expected_commits[:len(commits)]
+        commits = remove_times(self.read_commits())
+        assert commits == self.compute_reference_commits(len(commits))
         check_success(run_farpipe("verify", self.output_directory))
 
     def check_finished(self, exit_code):

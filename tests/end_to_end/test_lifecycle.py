@@ -3,11 +3,12 @@
 import os
 import pathlib
 import signal
+import time
 
 import pytest
 
-from launched_run import (TIMEOUT_SECONDS, check_success, create_fault, create_workers, read_tree,
-                          run_farpipe, wait_until)
+from launched_run import (FIXED_STAGES, TIMEOUT_SECONDS, check_success, create_fault, create_worker,
+                          create_workers, read_tree, run_farpipe, wait_until)
 
 # Stage 1 pauses for good, so the launch cannot finish before the test acts.
 STALL = [create_fault("pause", "central", after_step=3)]
@@ -32,7 +33,7 @@ def is_alive(pid):
 
 
 def start_stalled_launch(run, *arguments):
-    run.configure(create_workers([2, 2, 2]), faults=STALL)
+    run.configure(create_workers([2, 2, 2]), FIXED_STAGES, STALL)
     launch = run.start_launch(*arguments)
     wait_until(run.read_faults, "stage 1 is paused")
     return launch
@@ -59,11 +60,31 @@ def test_signal_leaves_no_process_and_the_run_resumes(run, signal_number):
 
 @pytest.mark.parametrize("update_delay", [0, 1])
 def test_resumes_after_everything_is_killed_repeatedly(run, update_delay):
-    run.configure(create_workers([2, 2, 2], spread=True), {"training.update_delay": update_delay})
-    for step in [1, 6, 7, 13, 20]:
-        run.wait_for_step(step, run.start_launch())
+    workers = create_workers([2, 2, 2], spread=True)
+    settings = {"training.update_delay": update_delay, "training.steps": 60}
+    for step_count in [1, 5, 1, 6, 7]:
+        # The pause freezes the workers at an arbitrary instruction, where the kill finds them.
+        step = len(run.read_commits()) + step_count
+        faults = [create_fault("pause", "*", after_step=after_step)
+                  for after_step in range(step, settings["training.steps"])]
+        run.configure(workers, settings, faults)
+        fault_count = len(run.read_faults())
+        run.start_launch()
+        wait_until(lambda: len(run.read_faults()) > fault_count, "the workers are paused")
         run.kill_processes()
-    run.check_finished(run.launch())
+    run.launch_and_check(workers, settings)
+
+
+def test_run_cannot_outpace_the_fault_schedule_of_a_starved_launcher(run):
+    faults = [create_fault("kill", "a", after_step=15)]
+    run.configure([create_worker("a", 0)], {"model.layers_per_stage": [1]}, faults)
+    launch = run.start_launch()
+    wait_until((run.get_worker_directory("a") / "pid").exists, "the worker has started")
+    launch.send_signal(signal.SIGSTOP)
+    time.sleep(2)  # Far longer than the whole run takes.
+    launch.send_signal(signal.SIGCONT)
+    run.check_finished(launch.wait(TIMEOUT_SECONDS))
+    run.check_faults(faults)
 
 
 def test_resumes_on_another_cluster(run):
@@ -101,8 +122,7 @@ def test_restarts_workers_that_are_killed_by_pid(run):
     terminated_pid = run.read_pid("s0a")
     os.kill(terminated_pid, signal.SIGTERM)
     wait_until(lambda: run.read_pid("s0a") != terminated_pid, "s0a is restarted")
-    for name in ["s1a", "s1b"]:
-        os.kill(run.read_pid(name), signal.SIGKILL)
+    run.end_pause("s1a", "s1b")
     run.check_finished(launch.wait(TIMEOUT_SECONDS))
     workers = run.read_summary()["workers"]
     assert [workers[name]["start_count"] for name in ["s0a", "s0b", "s1a"]] == [2, 1, 2]
@@ -123,7 +143,8 @@ def test_no_restart_fails_when_every_worker_is_dead(run):
 
 def test_stop_ends_the_run_at_a_commit_and_it_resumes(run):
     # Stage 2 is absent from step 3 on, so the run cannot finish first.
-    run.configure(create_workers([2, 2, 2]), faults=[create_fault("remove", "west", after_step=3)])
+    run.configure(create_workers([2, 2, 2]), FIXED_STAGES,
+                  [create_fault("remove", "west", after_step=3)])
     launch = run.start_launch()
     wait_until(run.read_faults, "stage 2 is removed")
     check_success(run_farpipe("stop", run.output_directory))

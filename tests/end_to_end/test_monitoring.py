@@ -9,13 +9,13 @@ import shutil
 import subprocess
 
 import pytest
-from launched_run import TIMEOUT_SECONDS, create_workers, wait_until
+from launched_run import (ENDLESS_RUN, FIXED_STAGES, TIMEOUT_SECONDS, create_fault, create_workers,
+                          wait_until)
 from prometheus_client.parser import text_string_to_metric_families
 from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
 
 PEER_PYTHON = os.environ.get("FARPIPE_PEER_PYTHON")
-LONG_RUN = {"training.steps": 1000000}
 
 
 def wait_for_monitor(log_path):
@@ -58,19 +58,19 @@ def read_texts(browser, selector):
 
 
 def test_page_follows_a_run_through_a_stall_to_its_end(run, browser):
-    run.configure(create_workers([2, 1, 1]), LONG_RUN)
+    run.configure(create_workers([2, 1, 1]), {**ENDLESS_RUN, **FIXED_STAGES})
     launch = run.start_launch("--no-restart")
     browser.get(f"http://{wait_for_monitor(run.log_path)}/")
     wait_until(lambda: len(read_texts(browser, ".worker")) == 4
                and len(read_texts(browser, "polyline")) == 2
                and "east → central" in read_texts(browser, "#links td")
-               and "×" in read_texts(browser, "#boundaries")[0], "the page is complete")
-    assert read_texts(browser, "#phase") == ["training"]
+               and "×" in read_texts(browser, "#boundaries")[0]
+               and read_texts(browser, "#phase") == ["training"], "the page is complete")
 
     os.kill(run.read_pid("s1a"), 9)
     wait_until(lambda: read_texts(browser, "#phase") == ["stalled"]
-               and read_texts(browser, ".worker.unreachable b") == ["s1a"], "it shows a stall")
-    assert "stage 1" in read_texts(browser, "#waiting-for")[0]
+               and read_texts(browser, ".worker.unreachable b") == ["s1a"]
+               and "stage 1" in read_texts(browser, "#waiting-for")[0], "it shows a stall")
     assert [entry for entry in browser.get_log("browser") if entry["source"] != "network"] == []
 
     launch.terminate()
@@ -78,11 +78,10 @@ def test_page_follows_a_run_through_a_stall_to_its_end(run, browser):
 
 
 def test_page_marks_a_straggler_and_shows_errors_as_text(run, browser):
-    run.configure(create_workers([2]), {**LONG_RUN, "model.layers_per_stage": [1]})
+    run.configure(create_workers([2]), {**ENDLESS_RUN, "model.layers_per_stage": [1]})
     run.start_launch()
     address = wait_for_monitor(run.log_path)
-    wait_until(lambda: len(run.read_status().get("workers", [])) == 2, "both workers have joined")
-    status = run.read_status()
+    status = run.wait_for_status(lambda status: len(status["workers"]) == 2, "both have joined")
     markup = "<img src=x> & <b>bold</b>"
     status["workers"][0].update(state="computing", microbatch_seconds=0.3)
     status["workers"][1].update(state="computing", microbatch_seconds=1.0, error=markup)
@@ -95,7 +94,7 @@ def test_page_marks_a_straggler_and_shows_errors_as_text(run, browser):
 
 
 def test_launch_and_worker_serve_prometheus_metrics(run):
-    run.configure(create_workers([1, 1, 1]), LONG_RUN)
+    run.configure(create_workers([1, 1, 1]), ENDLESS_RUN)
     launch = run.start_launch()
     run.wait_for_step(3, launch)
     run.start_worker("manual", 1)
@@ -106,7 +105,8 @@ def test_launch_and_worker_serve_prometheus_metrics(run):
             samples = fetch_samples(address)
             return (len(samples.get("farpipe_compression_ratio", [])) == 4
                     and len(samples["farpipe_worker_state"]) == 4
-                    and "farpipe_loss" in samples and samples)
+                    and {"farpipe_loss", "farpipe_stage_orthogonality_error"} <= samples.keys()
+                    and samples)
 
         samples = wait_until(fetch_complete_samples, "the metrics cover every worker")
         step = int(samples["farpipe_committed_step"][0].value)
@@ -119,9 +119,10 @@ def test_launch_and_worker_serve_prometheus_metrics(run):
 
 @pytest.mark.skipif(not PEER_PYTHON, reason="TensorBoard needs FARPIPE_PEER_PYTHON")
 def test_tensorboard_reads_every_step_of_a_resumed_run(run):
-    run.configure(create_workers([1, 1, 1]), {"training.steps": 140})  # Past one varint byte.
+    run.configure(create_workers([1, 1, 1]), {"training.steps": 140},  # Past one varint byte.
+                  [create_fault("pause", "central", after_step=5)])
     launch = run.start_launch()
-    run.wait_for_step(5, launch)
+    run.wait_for_fault(0)
     launch.terminate()
     launch.wait(TIMEOUT_SECONDS)
     assert run.launch() == 0

@@ -4,11 +4,13 @@ import glob
 import os
 import signal
 
-from launched_run import TIMEOUT_SECONDS, create_fault, create_worker, create_workers, wait_until
+from launched_run import (ENDLESS_RUN, FIXED_STAGES, TIMEOUT_SECONDS, create_fault, create_worker,
+                          create_workers, wait_until)
 
 
-def start_without_last_stage(run):
-    run.configure(create_workers([2, 2, 1]), faults=[create_fault("remove", "s2a", after_step=4)])
+def start_without_last_stage(run, *later_faults):
+    run.configure(create_workers([2, 2, 1]), FIXED_STAGES,
+                  [create_fault("remove", "s2a", after_step=4), *later_faults])
     launch = run.start_launch()
     wait_until(run.read_faults, "stage 2 is removed")
     return launch
@@ -16,19 +18,17 @@ def start_without_last_stage(run):
 
 def test_status_names_the_unreachable_stage_and_the_run_resumes_by_itself(run):
     launch = start_without_last_stage(run)
-
-    def is_stalled_on_stage_2():
-        status = run.read_status()
-        return status.get("phase") == "stalled" and "stage 2" in status["waiting_for"]
-
-    wait_until(is_stalled_on_stage_2, "the status names stage 2")
+    run.wait_for_status(
+        lambda status: status["phase"] == "stalled" and "stage 2" in status["waiting_for"],
+        "the status names stage 2")
     worker = run.start_worker("manual", 2)
     run.check_finished(launch.wait(TIMEOUT_SECONDS))
     assert worker.wait(TIMEOUT_SECONDS) == 0
 
 
 def test_wall_clock_skew_and_jumps_affect_nothing(run):
-    launch = start_without_last_stage(run)
+    launch = start_without_last_stage(run, create_fault("pause", "east", after_step=12),
+                                      create_fault("pause", "central", after_step=20))
     clock_path = run.directory / "clock_offset"
     clock_path.write_text("-20y\n")
     run.start_worker("skewed", 2, environment={
@@ -37,10 +37,11 @@ def test_wall_clock_skew_and_jumps_affect_nothing(run):
         "FAKETIME_NO_CACHE": "1",
         "FAKETIME_DONT_FAKE_MONOTONIC": "1",
     })
-    for step, offset in [(12, "+10y"), (18, "-5y")]:
-        run.wait_for_step(step, launch)
+    for index, offset, names in [(1, "+10y", ["s0a", "s0b"]), (2, "-5y", ["s1a", "s1b"])]:
+        run.wait_for_fault(index)
         (run.directory / "next_offset").write_text(offset + "\n")
         os.replace(run.directory / "next_offset", clock_path)
+        run.end_pause(*names)
     run.check_finished(launch.wait(TIMEOUT_SECONDS))
     times = [event["time"] for event in run.read_events("skewed", "save")]
     assert max(times) - min(times) > 10 * 365 * 86400
@@ -65,10 +66,11 @@ def test_snapshots_are_kept_in_two_sites_and_other_steps_are_deleted(run):
 
 
 def test_worker_paused_by_pid_does_not_stop_the_run(run):
-    run.configure(create_workers([2, 2, 2]))
+    run.configure(create_workers([2, 2, 2]), faults=[create_fault("pause", "west", after_step=2)])
     launch = run.start_launch()
-    run.wait_for_step(2, launch)
+    run.wait_for_fault(0)
     os.kill(run.read_pid("s1a"), signal.SIGSTOP)
+    run.end_pause("s2a", "s2b")
     run.check_finished(launch.wait(TIMEOUT_SECONDS))
 
 
@@ -76,7 +78,7 @@ def test_worker_moves_to_a_stage_that_has_lost_its_spare(run):
     donors = ["a", "b", "c", "d"]
     workers = [*(create_worker(name, 0) for name in donors), create_worker("e", 1),
                create_worker("f", 1), create_worker("g", 2, "west"), create_worker("h", 2, "west")]
-    run.configure(workers, {"training.steps": 200, "runtime.rebalance_delay_ms": 200},
+    run.configure(workers, {**ENDLESS_RUN, "runtime.rebalance_delay_ms": 200},
                   [create_fault("remove", "f", after_step=2)])
     launch = run.start_launch("--no-restart")
     moved_names = wait_until(

@@ -1,12 +1,11 @@
 """`farpipe train`: its output files, resuming, retention and refusals."""
 
 import json
-import shutil
 
 import pytest
 
-from launched_run import (VOCAB_SIZE, check_success, generate_tokens, read_tree, run_farpipe,
-                          write_shard)
+from launched_run import (ENDLESS_RUN, VOCAB_SIZE, check_success, generate_tokens, read_tree,
+                          remove_times, run_farpipe, write_shard)
 
 
 @pytest.fixture(autouse=True)
@@ -48,17 +47,15 @@ def test_reports_each_step_once_and_a_summary(run):
 
 @pytest.mark.parametrize("update_delay", [0, 1])
 def test_killed_run_resumes_with_the_digests_of_an_unbroken_one(run, update_delay):
-    run.configure([], {"training.steps": 100, "training.update_delay": update_delay})
-    check_success(train(run))
-    expected = read_digests(run)
-    shutil.rmtree(run.output_directory)
-    for step in [1, 9, 30]:
+    run.configure([], {**ENDLESS_RUN, "training.update_delay": update_delay})
+    for step_count in [1, 8, 21, 70]:
+        step = len(run.read_commits()) + step_count
         process = run.start_process(["train", run.config_path, "--output", run.output_directory],
                                     run.log_path)
         run.wait_for_step(step, process)
         run.kill_processes()
-    check_success(train(run))
-    assert read_digests(run) == expected
+    commits = remove_times(run.read_commits())
+    assert commits == run.compute_reference_commits(len(commits))
 
 
 def test_torn_commit_line_is_repaired(run):

@@ -6,8 +6,8 @@ import signal
 import socket
 
 import pytest
-from launched_run import (TIMEOUT_SECONDS, check_success, create_workers, read_json_lines,
-                          read_tree, run_farpipe, wait_until)
+from launched_run import (ENDLESS_RUN, TIMEOUT_SECONDS, check_success, create_workers,
+                          read_json_lines, read_tree, run_farpipe, wait_until)
 
 
 class ManualCluster:
@@ -34,7 +34,7 @@ class ManualCluster:
              "--secret-file", self.secret_path, *arguments], self.run.directory / f"{name}.log")
 
     def start_long_run(self):
-        self.run.configure(create_workers([1, 1, 1]), {"training.steps": 1000000})
+        self.run.configure(create_workers([1, 1, 1]), ENDLESS_RUN)
         workers = [self.start_worker(stage) for stage in range(3)]
         wait_until(lambda: all(self.read_commits(stage) for stage in range(3)), "a step commits")
         return workers
@@ -80,9 +80,13 @@ def test_any_start_order_and_only_stage_0_needs_the_data(run, cluster, order):
 
 def test_status_and_stop_by_address(run, cluster):
     workers = cluster.start_long_run()
-    status = json.loads(check_success(cluster.run_client("status", 1, "--json")).stdout)
-    assert [worker["address"] for worker in status["workers"]] == [
-        cluster.get_address(stage) for stage in range(3)]
+
+    def list_addresses():
+        status = json.loads(check_success(cluster.run_client("status", 1, "--json")).stdout)
+        return [worker["address"] for worker in status["workers"]]
+
+    wait_until(lambda: list_addresses() == [cluster.get_address(stage) for stage in range(3)],
+               "the status lists every worker")
     assert "Last commit:  step" in check_success(cluster.run_client("status", 2)).stdout
 
     wrong_secret_path = run.directory / "wrong_secret"

@@ -1,10 +1,12 @@
 """evaluate, generate and export, and new runs that start from an export."""
 
+import json
 import shutil
 
 import pytest
 
-from launched_run import LaunchedRun, check_success, create_workers, read_tree, run_farpipe
+from launched_run import (ENDLESS_RUN, LaunchedRun, check_success, create_workers, read_tree,
+                          run_farpipe, wait_until)
 from trained_run import (UNCOMPRESSED, evaluate_model, export_model, prepare_corpus, run_training,
                          train_model)
 
@@ -107,15 +109,18 @@ def test_mismatched_initial_weights_are_refused(directory, snapshot_export, sett
 
 def test_export_from_running_workers_equals_export_from_their_disks(tmp_path):
     run = LaunchedRun(tmp_path)
-    run.configure(create_workers([2, 1, 2]), {"training.steps": 10**6,
-                                              "checkpoint.keep_snapshots": 10000})
+    run.configure(create_workers([2, 1, 2]), {**ENDLESS_RUN, "checkpoint.keep_snapshots": 10000})
     try:
-        run.wait_for_step(6, run.start_launch())
+        # The snapshot of step 10 remains if later steps are deleted while they are being listed.
+        run.wait_for_step(10, run.start_launch())
         address = (run.get_worker_directory("s1a") / "address").read_text().strip()
-        export_model(address, tmp_path / "remote", "--step", 5,
-                     "--secret-file", run.output_directory / "secret")
+        secret_arguments = ["--secret-file", run.output_directory / "secret"]
+        wait_until(lambda: len(json.loads(check_success(run_farpipe(
+            "status", address, "--json", *secret_arguments)).stdout)["workers"]) == 5,
+            "s1a knows every worker")
+        export_model(address, tmp_path / "remote", "--step", 5, *secret_arguments)
         export_model(run.output_directory, tmp_path / "local", "--step", 5)
-        assert evaluate_model(run.output_directory)["step"] >= 6
+        assert evaluate_model(run.output_directory)["step"] >= 10
     finally:
         run.kill_processes()
     for name in ["model.safetensors", "config.json"]:

@@ -23,8 +23,14 @@ TEST(ChildProcessTest, ReportsExitCodesAndSignals) {
   EXPECT_EQ(sleeper.WaitForExit().signal_number, SIGKILL);
 }
 
-// Load on the machine can only lengthen the run, so the lower bound always holds.
+// The child and the limiter share one core, so load cannot delay the limiter while the child runs
+// on: it can only lengthen the run, and the lower bound always holds.
 TEST(SpeedLimiterTest, StretchesComputation) {
+  cpu_set_t original_cores;
+  ASSERT_EQ(sched_getaffinity(0, sizeof original_cores, &original_cores), 0);
+  cpu_set_t current_core{};
+  CPU_SET(sched_getcpu(), &current_core);
+  ASSERT_EQ(sched_setaffinity(0, sizeof current_core, &current_core), 0);
   constexpr double kCpuSeconds = 0.2;
   const auto start = std::chrono::steady_clock::now();
   const ChildProcess child(std::function<int()>([] {
@@ -38,6 +44,7 @@ TEST(SpeedLimiterTest, StretchesComputation) {
   EXPECT_EQ(child.WaitForExit().signal_number, 0);
   const std::chrono::duration<double> elapsed = std::chrono::steady_clock::now() - start;
   EXPECT_GE(elapsed.count(), 2.5 * kCpuSeconds);
+  sched_setaffinity(0, sizeof original_cores, &original_cores);
 }
 
 TEST(CoreReservationTest, NeverReservesACoreTwice) {
