@@ -55,8 +55,9 @@ class Host {
   // A frame is delivered unless its session closes.
   virtual void Send(const WorkerName& peer, Priority priority, Frame frame) = 0;
 
-  // Compute jobs run one at a time, in order; so do disk jobs. A job touches only what it captured
-  // and handles Error itself. A disk job may never return.
+  // Compute jobs may run concurrently and complete in any order; disk jobs run one at a time, in
+  // order. A job touches only what it captured and handles Error itself. A disk job may never
+  // return.
   virtual void SubmitCompute(JobLabel label, std::function<Completion(ThreadPool&)> job) = 0;
   virtual void SubmitDisk(std::function<Completion(Store&)> job) = 0;
 

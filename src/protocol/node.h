@@ -25,6 +25,8 @@ struct NodeOptions {
   std::shared_ptr<const Dataset> dataset;  // Required on stage 0 only.
   Digest run_id;
   RuntimeSettings settings;
+  // The most compute jobs that are submitted to the host and not yet complete.
+  int max_concurrent_jobs = 1;
 };
 
 // Why a node has ended. The host flushes its sessions and exits.

@@ -14,6 +14,7 @@ Process::Process(World& world, Network& network, Machine& machine, ProcessObserv
 
 void Process::Start(NodeOptions options) {
   network_.AttachProcess(machine_.worker.name, *this);
+  options.max_concurrent_jobs = machine_.worker.threads;
   node_.emplace(std::move(options), *this);
   ScheduleAdvance(0us);
 }
@@ -84,15 +85,26 @@ void Process::SubmitCompute(JobLabel label, std::function<Completion(ThreadPool&
   if (compute_jobs_.size() == 1) StartComputeJob();
 }
 
+// Concurrent jobs complete in a random order, and each takes effect at the start or at the end of
+// its duration. The worker's threads are included in its speed.
 void Process::StartComputeJob() {
+  const bool is_concurrent = compute_jobs_.size() > 1;
+  if (is_concurrent) {
+    std::swap(compute_jobs_.front(),
+              compute_jobs_[world_.random.DrawInteger<size_t>(0, compute_jobs_.size() - 1)]);
+  }
   const JobLabel label = compute_jobs_.front().label;
   const Duration duration = world_.AddJitter(
       ScaleDuration(world_.scenario.costs.job_durations.at(label.name), 1 / machine_.worker.speed));
   world_.Trace(machine_.worker.name, "job {} step {} microbatch {}, for {} us", label.name,
                label.step, label.microbatch, duration.count());
-  ScheduleAction(duration, [this] {
+  const auto execute_job = [this] {
     ThreadPool pool;
-    Completion completion = compute_jobs_.front().run(pool);
+    return compute_jobs_.front().run(pool);
+  };
+  Completion completion = is_concurrent && world_.random.DrawBool(0.5) ? execute_job() : nullptr;
+  ScheduleAction(duration, [this, execute_job, completion = std::move(completion)]() mutable {
+    if (!completion) completion = execute_job();
     compute_jobs_.pop_front();
     if (!compute_jobs_.empty()) StartComputeJob();
     DeliverInput([completion = std::move(completion)](Node&) { completion(); });

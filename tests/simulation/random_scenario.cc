@@ -21,7 +21,8 @@ ClusterConfig DrawCluster(int stage_count, SeededRandom& random) {
            .stage = stage,
            .site = get_site(spreads_stages ? (stage + replica) % site_count
                                            : stage * site_count / stage_count),
-           .speed = random.DrawElement<double>({1, 1, 1, 0.5, 0.3})});
+           .speed = random.DrawElement<double>({1, 1, 1, 0.5, 0.3}),
+           .threads = random.DrawElement<int>({1, 1, 2, 4})});
     }
   }
   for (int first = 0; first < site_count; ++first) {

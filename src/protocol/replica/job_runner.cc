@@ -10,29 +10,36 @@ constexpr double kSampleWeight = 0.2;
 
 }  // namespace
 
+bool JobRunner::CanStartTask() const {
+  return jobs_.empty() || (jobs_.front().task.has_value() &&
+                           std::cmp_less(jobs_.size(), context_.options.max_concurrent_jobs));
+}
+
 void JobRunner::Start(ComputeJob job) {
-  FARPIPE_CHECK(!is_busy_);
-  is_busy_ = true;
-  timed_task_ = job.task;
+  FARPIPE_CHECK(job.task ? CanStartTask() : !IsBusy());
+  Advance();
+  StartedJob* started = &jobs_.emplace_back(StartedJob{job.task});
   context_.task_counts.forward += job.task == TaskKind::kForward ? 1 : 0;
   context_.task_counts.backward += job.task == TaskKind::kBackward ? 1 : 0;
-  start_time_ = context_.now;
   const JobLabel label = job.label;
   context_.host.SubmitCompute(
-      label, [this, job = std::move(job), epoch = context_.epoch](ThreadPool& pool) -> Completion {
+      label,
+      [this, started, job = std::move(job),
+       epoch = context_.epoch](ThreadPool& pool) -> Completion {
         Completion completion;
         try {
           completion = job.run(pool);
         } catch (const Error& error) {
           const bool was_refused = dynamic_cast<const RefusalError*>(&error) != nullptr;
-          completion = [this, label = job.label, on_failure = job.on_failure, was_refused,
+          completion = [this, started, label = job.label, on_failure = job.on_failure, was_refused,
                         message = std::string(error.what())] {
+            started->has_failed = true;
             OnFailure(label, message, was_refused);
             if (on_failure) on_failure(was_refused);
           };
         }
-        return [this, epoch, completion = std::move(completion)] {
-          is_busy_ = false;
+        return [this, started, epoch, completion = std::move(completion)] {
+          started->is_complete = true;
           context_.has_completion = true;
           if (epoch == context_.epoch) completion();
         };
@@ -40,7 +47,6 @@ void JobRunner::Start(ComputeJob job) {
 }
 
 void JobRunner::OnFailure(const JobLabel& label, const std::string& message, bool was_refused) {
-  timed_task_.reset();
   context_.RecordEvent({.kind = was_refused ? EventKind::kRefuse : EventKind::kWarning,
                         .stage = context_.options.stage,
                         .step = label.step,
@@ -52,11 +58,17 @@ void JobRunner::OnFailure(const JobLabel& label, const std::string& message, boo
 }
 
 void JobRunner::Advance() {
-  if (is_busy_ || !timed_task_) return;
-  Average& average = averages_[static_cast<size_t>(*timed_task_)];
-  timed_task_.reset();
+  const Duration elapsed = context_.now - std::exchange(advance_time_, context_.now);
+  for (StartedJob& job : jobs_) {
+    job.duration_us += static_cast<double>(elapsed.count()) / static_cast<double>(jobs_.size());
+    if (job.is_complete && !job.has_failed && job.task) AddSample(*job.task, job.duration_us);
+  }
+  jobs_.remove_if([](const StartedJob& job) { return job.is_complete; });
+}
+
+void JobRunner::AddSample(TaskKind task, double duration_us) {
+  Average& average = averages_[static_cast<size_t>(task)];
   const double weight = std::max(kSampleWeight, 1.0 / ++average.sample_count);
-  const auto duration_us = static_cast<double>((context_.now - start_time_).count());
   average.duration_us += weight * (std::max(duration_us, 1.0) - average.duration_us);
 }
 
@@ -64,11 +76,11 @@ TaskCosts JobRunner::EstimateCosts() const {
   const auto& [forward, backward, weight_gradient] = averages_;
   if (forward.sample_count == 0) return {};
   double scale = 1;
-  if (timed_task_) {
-    const Average& running = averages_[static_cast<size_t>(*timed_task_)];
-    const auto elapsed_us = static_cast<double>((context_.now - start_time_).count());
-    if (running.sample_count > 0 && elapsed_us > 2 * running.duration_us) {
-      scale += kSampleWeight * (elapsed_us / running.duration_us - 1);
+  for (const StartedJob& job : jobs_) {
+    if (!job.task) continue;
+    const Average& expected = averages_[static_cast<size_t>(*job.task)];
+    if (expected.sample_count > 0 && job.duration_us > 2 * expected.duration_us) {
+      scale += kSampleWeight * (job.duration_us / expected.duration_us - 1);
     }
   }
   // A task that has not run yet is taken to be as long as the forward task.

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <functional>
+#include <list>
 #include <optional>
 #include <set>
 #include <string>
@@ -23,17 +24,21 @@ struct ComputeJob {
   std::function<void(bool was_refused)> on_failure;
 };
 
-// Runs one compute job at a time, so that each is chosen with the latest information, and measures
-// this worker's speed. A job that fails twice fails the run.
+// Runs compute jobs and measures this worker's speed. Up to NodeOptions::max_concurrent_jobs tasks
+// of distinct microbatches run at once; a job that is not a task runs alone. Nothing is queued, so
+// that each job is chosen with the latest information. A job that fails twice fails the run.
 class JobRunner {
  public:
   explicit JobRunner(Context& context) : context_(context) {}
 
-  bool IsBusy() const { return is_busy_; }
+  bool IsBusy() const { return !jobs_.empty(); }
+  bool CanStartTask() const;
+  // Requires CanStartTask() for a task, and !IsBusy() for any other job.
   void Start(ComputeJob job);
   // Call before anything else after a completion, to time it.
   void Advance();
-  // Includes the delay of a running task that is overdue.
+  // The time for which a task occupies the whole worker: concurrent tasks share the elapsed time
+  // equally. Includes the delay of a running task that is overdue.
   TaskCosts EstimateCosts() const;
 
  private:
@@ -42,12 +47,19 @@ class JobRunner {
     int sample_count = 0;
   };
 
+  struct StartedJob {
+    std::optional<TaskKind> task;
+    double duration_us = 0;  // Its share of the time until `advance_time_`.
+    bool is_complete = false;
+    bool has_failed = false;
+  };
+
+  void AddSample(TaskKind task, double duration_us);
   void OnFailure(const JobLabel& label, const std::string& message, bool was_refused);
 
   Context& context_;
-  bool is_busy_ = false;
-  std::optional<TaskKind> timed_task_;
-  Time start_time_{};
+  std::list<StartedJob> jobs_;  // Completions point to the elements.
+  Time advance_time_{};
   std::array<Average, 3> averages_;
   std::set<std::pair<Step, Microbatch>> failures_;
 };

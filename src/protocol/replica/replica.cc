@@ -126,8 +126,7 @@ void Replica::ApplyOrders(const std::set<ObjectKey>& demand) {
     const TaskOrders* found = FindOrNull(orders_.tasks, step);
     const TaskOrders& orders = found != nullptr ? *found : no_orders;
     const Reduction* reduction = FindOrNull(reductions_, step);
-    work.training.SetOrders(orders, reduction != nullptr && reduction->IsComplete(),
-                            runner_.IsBusy(), demand);
+    work.training.SetOrders(orders, reduction != nullptr && reduction->IsComplete(), demand);
     work.validation.SetOrders(orders.validation_routes, demand);
   }
 }
@@ -191,12 +190,19 @@ void Replica::Advance(const std::set<ObjectKey>& demand, Archive& archive,
   if (!runner_.IsBusy()) DropUnneeded();
   ApplyOrders(demand);
   AddRequests(requests);
+  StartJobs(demand);
+}
+
+// A job that must run alone waits for the running tasks, and no further task overtakes it.
+void Replica::StartJobs(const std::set<ObjectKey>& demand) {
   std::optional<ComputeJob> job = CreateLoadJob();
-  if (runner_.IsBusy()) return;
-  if (!job) job = CreateReductionJob(demand);
-  if (!job) job = codecs_.CreateJob();
-  if (!job) job = CreateTaskJob();
-  if (job) runner_.Start(std::move(*job));
+  while (runner_.CanStartTask()) {
+    if (!job) job = CreateReductionJob(demand);
+    if (!job) job = codecs_.CreateJob();
+    if (!job) job = CreateTaskJob();
+    if (!job || (!job->task && runner_.IsBusy())) return;
+    runner_.Start(*std::exchange(job, std::nullopt));
+  }
 }
 
 void Replica::AddHoldings(Holdings& holdings) const {

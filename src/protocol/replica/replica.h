@@ -29,7 +29,7 @@ class Replica {
   SharedBytes FindObject(const ObjectKey& key);
   void Discard(const ObjectKey& key);
 
-  // Starts the next job and adds the objects that it lacks to `requests`.
+  // Starts the next jobs and adds the objects that it lacks to `requests`.
   void Advance(const std::set<ObjectKey>& demand, Archive& archive, ObjectSources& requests);
 
   void AddHoldings(Holdings& holdings) const;
@@ -45,6 +45,7 @@ class Replica {
   void DropUnneeded();
   void ApplyOrders(const std::set<ObjectKey>& demand);
   void AddRequests(ObjectSources& requests) const;
+  void StartJobs(const std::set<ObjectKey>& demand);
   std::optional<ComputeJob> CreateLoadJob();
   std::optional<ComputeJob> CreateReductionJob(const std::set<ObjectKey>& demand);
   std::optional<ComputeJob> CreateTaskJob();

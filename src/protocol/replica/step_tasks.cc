@@ -2,16 +2,16 @@
 
 namespace farpipe {
 
-void StepTasks::SetOrders(const TaskOrders& orders, bool has_total, bool is_computing,
+void StepTasks::SetOrders(const TaskOrders& orders, bool has_total,
                           const std::set<ObjectKey>& demand) {
   const bool contributes = orders.contribute && !has_total;
-  if (has_total) sum_.reset();
-  if (!is_computing) running_forward_.reset();
+  if (has_total && !HasRunningTask()) sum_.reset();
+  is_restart_pending_ = false;
   has_stopped_ = !contributes && !orders.routes.empty();
   assigned_ = {};
   duties_.clear();
   for (const Route& route : orders.routes) assigned_.Insert(route.microbatch);
-  if (contributes) AddSubtractions(orders, is_computing);
+  if (contributes) AddSubtractions(orders);
   for (const Route& route : orders.routes) {
     const Microbatch microbatch = route.microbatch;
     const Work& work = work_[microbatch];
@@ -42,16 +42,17 @@ void StepTasks::SetOrders(const TaskOrders& orders, bool has_total, bool is_comp
 
 // Subtracting a microbatch recomputes it from the kept inputs. Starting again is cheaper if most of
 // the sum must go.
-void StepTasks::AddSubtractions(const TaskOrders& orders, bool is_computing) {
+void StepTasks::AddSubtractions(const TaskOrders& orders) {
   bool has_inputs = true;
   for (const Microbatch microbatch : orders.subtract.ListMembers()) {
     if (!summed_.Contains(microbatch)) continue;
     has_inputs = has_inputs && HasInput(work_.at(microbatch)) && HasGradient(work_.at(microbatch));
     duties_.push_back({{microbatch}, Goal::kSubtract});
   }
-  if (is_computing) return;
   const bool was_released = sum_ == nullptr && !summed_.empty();
   if (has_inputs && !was_released && 2 * static_cast<int>(duties_.size()) <= summed_.size()) return;
+  is_restart_pending_ = HasRunningTask();
+  if (is_restart_pending_) return;
   for (const Microbatch microbatch : summed_.ListMembers()) {
     context_.node.RecordEvent({.kind = EventKind::kSubtract,
                                .stage = context_.node.options.stage,
@@ -61,6 +62,11 @@ void StepTasks::AddSubtractions(const TaskOrders& orders, bool is_computing) {
   duties_.clear();
   sum_.reset();
   summed_ = {};
+}
+
+bool StepTasks::HasRunningTask() const {
+  return std::any_of(work_.begin(), work_.end(),
+                     [](const auto& entry) { return entry.second.running_task.has_value(); });
 }
 
 bool StepTasks::HasInput(const Work& work) const {
@@ -113,7 +119,7 @@ void StepTasks::Discard(const ObjectKey& key) {
 
 int StepTasks::CountStoredActivations() const {
   return static_cast<int>(std::count_if(work_.begin(), work_.end(), [](const auto& entry) {
-    return entry.second.activations != nullptr;
+    return entry.second.activations != nullptr || entry.second.running_task;
   }));
 }
 
@@ -136,7 +142,7 @@ StepTasks::Rank StepTasks::GetRank(const Duty& duty, const Work& work, int free_
 
 std::optional<ComputeJob> StepTasks::CreateJob(const StatePtr& state, int free_slot_count) {
   const std::optional<CodecPtr> codec = codecs_.Find(step_);
-  if (!codec) return std::nullopt;
+  if (!codec || is_restart_pending_) return std::nullopt;
   // Beyond the budget, a forward task is repeated later. That pays only while the later stages do
   // not have enough microbatches in flight.
   const auto in_flight_count = std::count_if(duties_.begin(), duties_.end(), [&](const Duty& duty) {
@@ -147,10 +153,15 @@ std::optional<ComputeJob> StepTasks::CreateJob(const StatePtr& state, int free_s
       context_.node.GetStageCount() - 1 - context_.node.options.stage.value();
   const bool is_filling = in_flight_count < 2 * later_stage_count;
 
+  // Concurrent tasks never add to the one microbatch by which the budget may be exceeded.
+  const bool may_allocate = free_slot_count > 0 || !HasRunningTask();
+
   const Duty* best = nullptr;
   Rank best_rank = Rank::kBlocked;
   for (const Duty& duty : duties_) {
-    const Rank rank = GetRank(duty, work_.at(duty.route.microbatch), free_slot_count, is_filling);
+    const Work& work = work_.at(duty.route.microbatch);
+    if (work.running_task || (work.activations == nullptr && !may_allocate)) continue;
+    const Rank rank = GetRank(duty, work, free_slot_count, is_filling);
     if (rank < best_rank) {
       best = &duty;
       best_rank = rank;
@@ -167,9 +178,25 @@ std::optional<ComputeJob> StepTasks::CreateJob(const StatePtr& state, int free_s
   return CreateWeightGradientJob(microbatch, best->goal);
 }
 
+// Sets the microbatch's `running_task` until `job` completes or fails.
+ComputeJob StepTasks::MarkRunning(ComputeJob job) {
+  Work& work = work_.at(job.label.microbatch);
+  work.running_task = job.task;
+  job.run = [&work, run = std::move(job.run)](ThreadPool& pool) -> Completion {
+    return [&work, completion = run(pool)] {
+      work.running_task.reset();
+      completion();
+    };
+  };
+  job.on_failure = [&work, on_failure = std::move(job.on_failure)](bool was_refused) {
+    work.running_task.reset();
+    on_failure(was_refused);
+  };
+  return job;
+}
+
 ComputeJob StepTasks::CreateForwardJob(const StatePtr& state, const CodecPtr& codec,
                                        Microbatch microbatch, bool stores) {
-  running_forward_ = microbatch;
   const ObjectKey input_key =
       GetKey(ObjectKind::kActivation, context_.GetInputBoundary(), microbatch);
   const auto run =
@@ -197,7 +224,7 @@ ComputeJob StepTasks::CreateForwardJob(const StatePtr& state, const CodecPtr& co
     context_.receiver.MarkRefused(input_key);
     codecs_.Discard(step_);
   };
-  return {{"forward", step_, microbatch}, TaskKind::kForward, run, on_failure};
+  return MarkRunning({{"forward", step_, microbatch}, TaskKind::kForward, run, on_failure});
 }
 
 ComputeJob StepTasks::CreateBackwardJob(Microbatch microbatch) {
@@ -229,7 +256,7 @@ ComputeJob StepTasks::CreateBackwardJob(Microbatch microbatch) {
       work_.at(input_key.microbatch).activations.reset();
     }
   };
-  return {{"backward", step_, microbatch}, TaskKind::kBackward, run, on_failure};
+  return MarkRunning({{"backward", step_, microbatch}, TaskKind::kBackward, run, on_failure});
 }
 
 ComputeJob StepTasks::CreateWeightGradientJob(Microbatch microbatch, Goal goal) {
@@ -243,7 +270,8 @@ ComputeJob StepTasks::CreateWeightGradientJob(Microbatch microbatch, Goal goal) 
     return [this, microbatch, goal, digest] { OnWeightGradient(microbatch, goal, digest); };
   };
   const auto on_failure = [this, microbatch](bool) { work_.at(microbatch).activations.reset(); };
-  return {{"weight_gradient", step_, microbatch}, TaskKind::kWeightGradient, run, on_failure};
+  return MarkRunning(
+      {{"weight_gradient", step_, microbatch}, TaskKind::kWeightGradient, run, on_failure});
 }
 
 void StepTasks::OnWeightGradient(Microbatch microbatch, Goal goal, Digest digest) {
@@ -276,11 +304,12 @@ StepProgress StepTasks::GetProgress() const {
                         .sample = sample_,
                         .results = results_,
                         .has_stopped = has_stopped_};
-  if (running_forward_) progress.forward_started.Insert(*running_forward_);
   for (const auto& [microbatch, work] : work_) {
+    const bool is_running_forward = work.running_task == TaskKind::kForward;
+    if (is_running_forward) progress.forward_started.Insert(microbatch);
     if (!work.input.empty()) progress.inputs.Insert(microbatch);
     if (!work.output_gradient.empty()) progress.gradients.Insert(microbatch);
-    if (!work.output.empty() || running_forward_ == microbatch) progress.outputs.Insert(microbatch);
+    if (!work.output.empty() || is_running_forward) progress.outputs.Insert(microbatch);
     if (!work.input_gradient.empty()) progress.input_gradients.Insert(microbatch);
     if (work.activations == nullptr) continue;
     progress.forward_started.Insert(microbatch);

@@ -19,18 +19,18 @@ class StepTasks {
   StepTasks(ReplicaContext& context, CodecCache& codecs, Step step)
       : context_(context), codecs_(codecs), step_(step) {}
 
-  // `demand` holds the objects that subscribers are waiting for. While `is_computing`, a job may be
-  // about to change the sum.
-  void SetOrders(const TaskOrders& orders, bool has_total, bool is_computing,
-                 const std::set<ObjectKey>& demand);
+  // `demand` holds the objects that subscribers are waiting for.
+  void SetOrders(const TaskOrders& orders, bool has_total, const std::set<ObjectKey>& demand);
   void AddRequests(ObjectSources& requests) const;
   void OnObject(const ReceivedObject& object);
   SharedBytes FindObject(const ObjectKey& key);
   // Forgets a message that a subscriber has refused, so that it is recomputed.
   void Discard(const ObjectKey& key);
 
-  // Returns the most urgent task. `free_slot_count` more activations fit in the memory budget.
+  // Returns the most urgent task of a microbatch that has none running; the caller must start it.
+  // `free_slot_count` more activations fit in the memory budget.
   std::optional<ComputeJob> CreateJob(const StatePtr& state, int free_slot_count);
+  // Includes those of running tasks.
   int CountStoredActivations() const;
 
   // Returns the sum if it holds exactly `microbatches`.
@@ -51,6 +51,7 @@ class StepTasks {
     SharedBytes input_gradient;
     std::shared_ptr<Activations> activations;
     bool backward_done = false;  // On `activations`.
+    std::optional<TaskKind> running_task;
     Digest output_codec_digest;
     Digest inputs_digest;
   };
@@ -69,10 +70,12 @@ class StepTasks {
     return {step_, kind, boundary, microbatch};
   }
   SharedBytes& GetMessage(const ObjectKey& key);
-  void AddSubtractions(const TaskOrders& orders, bool is_computing);
+  void AddSubtractions(const TaskOrders& orders);
+  bool HasRunningTask() const;
   bool HasInput(const Work& work) const;
   bool HasGradient(const Work& work) const;
   Rank GetRank(const Duty& duty, const Work& work, int free_slot_count, bool is_filling) const;
+  ComputeJob MarkRunning(ComputeJob job);
   ComputeJob CreateForwardJob(const StatePtr& state, const CodecPtr& codec, Microbatch microbatch,
                               bool stores);
   ComputeJob CreateBackwardJob(Microbatch microbatch);
@@ -88,7 +91,7 @@ class StepTasks {
   std::map<Microbatch, Work> work_;
   std::shared_ptr<GradientSum> sum_;
   MicrobatchSet summed_;
-  std::optional<Microbatch> running_forward_;
+  bool is_restart_pending_ = false;  // The sum is discarded once no task is running.
   std::optional<Microbatch> sample_;
   std::map<Microbatch, TaskResult> results_;
 };
