@@ -25,4 +25,21 @@ Digest ComputeDigest(ByteSpan bytes) {
   return {hash.high64, hash.low64};
 }
 
+DigestBuilder::DigestBuilder() : state_(XXH3_createState()) {
+  if (!state_) throw std::bad_alloc();
+  XXH3_128bits_reset(state_.get());
+}
+
+void DigestBuilder::Deleter::operator()(XXH3_state_s* state) const { XXH3_freeState(state); }
+
+void DigestBuilder::Append(ByteSpan bytes) {
+  XXH3_128bits_update(state_.get(), bytes.data(), bytes.size());
+  size_bytes_ += bytes.size();
+}
+
+Digest DigestBuilder::GetDigest() const {
+  const XXH128_hash_t hash = XXH3_128bits_digest(state_.get());
+  return {hash.high64, hash.low64};
+}
+
 }  // namespace farpipe

@@ -2,11 +2,14 @@
 
 #include <compare>
 #include <cstdint>
+#include <memory>
 #include <string>
 #include <string_view>
 
 #include "base/bytes.h"
 #include "base/fields.h"
+
+struct XXH3_state_s;
 
 namespace farpipe {
 
@@ -29,5 +32,23 @@ struct Digest {
 };
 
 Digest ComputeDigest(ByteSpan bytes);
+
+// Computes the ComputeDigest of a byte sequence that arrives in parts.
+class DigestBuilder {
+ public:
+  DigestBuilder();
+
+  void Append(ByteSpan bytes);
+  uint64_t GetSize() const { return size_bytes_; }
+  Digest GetDigest() const;
+
+ private:
+  struct Deleter {
+    void operator()(XXH3_state_s* state) const;
+  };
+
+  std::unique_ptr<XXH3_state_s, Deleter> state_;
+  uint64_t size_bytes_ = 0;
+};
 
 }  // namespace farpipe

@@ -7,9 +7,6 @@
 
 namespace farpipe {
 
-// The phase that a worker reports before it has joined a run.
-inline constexpr std::string_view kStartingPhase = "starting";
-
 // What a worker answers to a status query.
 struct StatusReport {
   RunStatus run;

@@ -166,7 +166,9 @@ struct Holdings {
   std::vector<HeldState> states;    // In memory, of consecutive steps.
   std::map<Step, uint64_t> totals;  // Complete update inputs, with the plan version that made them.
   std::vector<Digest> incoming_states;  // Those whose transfer to this worker is advancing.
-  FARPIPE_MESSAGE(Holdings, stage, epoch, commit_step, checkpoints, states, totals, incoming_states)
+  bool has_excess_copies = false;       // It stores copies for kMaxCopyStageCount nearer stages.
+  FARPIPE_MESSAGE(Holdings, stage, epoch, commit_step, checkpoints, states, totals, incoming_states,
+                  has_excess_copies)
 };
 
 struct TaskCosts {

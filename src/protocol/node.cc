@@ -43,7 +43,6 @@ struct Node::Implementation {
   // Returns the time at which the overlay has more to do.
   Time RunRound();
   Time Advance(Time now);
-  bool IsReady() const { return is_store_open || !disk.GetError().empty(); }
 
   Context context;
   Overlay overlay{context};
@@ -55,14 +54,13 @@ struct Node::Implementation {
   Archive archive{context, disk, ledger};
   OrderExecutor executor{context, overlay, disk, ledger, archive};
   LeaderReporter reporter{context, overlay, disk, ledger, archive, executor};
-  StatusService status{context, overlay, ledger, verdicts};
+  StatusService status{context, overlay, disk, ledger, verdicts};
   Termination termination{context, overlay, ledger, verdicts};
   LeaderInboxes leader_inboxes{context, membership};
   std::optional<Leader> leader;
 
   std::vector<std::pair<WorkerName, Frame>> frames;
   bool is_opening_store = false;
-  bool is_store_open = false;
   bool needs_reconcile = true;
   bool needs_leader = true;
   // The values that the previous round saw.
@@ -76,16 +74,21 @@ struct Node::Implementation {
 // A worker whose disk fails stays and tries again. If it exited, each restart would make it a
 // candidate for copies that it cannot store, and commits would wait for it.
 void Node::Implementation::OpenStore() {
-  if (is_store_open || is_opening_store || !disk.IsRetryDue()) return;
+  if (disk.IsOpen() || is_opening_store || !disk.IsRetryDue()) return;
   is_opening_store = true;
   disk.Submit(
       [this](Store& store) -> Completion {
+        const auto fail_locally = [this](const Error& error) -> Completion {
+          return [this, message = std::string(error.what())] { termination.FailLocally(message); };
+        };
         try {
           return [this, contents = store.Open(Ledger::kMaxRecordsInMemory)] {
             OnStoreOpened(contents);
           };
         } catch (const IncompatibilityError& error) {
-          return [this, message = std::string(error.what())] { termination.FailLocally(message); };
+          return fail_locally(error);
+        } catch (const DirectoryInUseError& error) {
+          return fail_locally(error);
         }
       },
       [this](const std::string& error) {
@@ -95,7 +98,7 @@ void Node::Implementation::OpenStore() {
 }
 
 void Node::Implementation::OnStoreOpened(const StoreContents& contents) {
-  is_store_open = true;
+  disk.ReportOpenedStore();
   ledger.OnStoreOpened(contents.recent_commits);
   archive.OnStoreOpened(contents.checkpoints);
   metadata.OnStoreOpened(contents.metadata);
@@ -166,7 +169,7 @@ void Node::Implementation::MarkAllChanged() {
 
 void Node::Implementation::Reconcile() {
   const Stage previous_stage = context.options.stage;
-  if (IsReady() && executor.Advance()) {
+  if (disk.IsReady() && executor.Advance()) {
     ledger.Advance();
     metadata.Advance();
     archive.Advance();
@@ -197,7 +200,7 @@ Time Node::Implementation::RunRound() {
     leader.reset();
     overlay.SetExcluded(verdicts.ListExcluded());
   }
-  overlay.SetOwnCondition(IsReady(), disk.GetError());
+  overlay.SetOwnCondition(disk.IsReady(), disk.GetError());
   const Time overlay_time = overlay.Advance();
   if (std::exchange(membership_version, membership.GetVersion()) != membership.GetVersion()) {
     MarkAllChanged();

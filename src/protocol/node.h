@@ -27,6 +27,11 @@ struct NodeOptions {
   RuntimeSettings settings;
   // The most compute jobs that are submitted to the host and not yet complete.
   int max_concurrent_jobs = 1;
+  // The most bytes of a state that one disk job moves. The simulator lowers it to fit its states.
+  size_t disk_block_bytes = size_t{32} << 20;
+
+  // The unit in which a state moves between the disk and the network.
+  size_t GetTransferBlockBytes() const { return disk_block_bytes / 8; }
 };
 
 // Why a node has ended. The host flushes its sessions and exits.

@@ -10,6 +10,9 @@
 
 namespace farpipe {
 
+// The phase that a worker reports until it has joined a run and knows the last commit.
+inline constexpr std::string_view kStartingPhase = "starting";
+
 // Bytes of frame headers and payloads, keyed by destination site and then by kind: "activation",
 // "gradient", "validation", "codec", "feedback", "sum", "state", "control", or "relay" for objects
 // that this worker only passes on: to another replica of its stage, or between two other workers.

@@ -87,7 +87,13 @@ RunStatus StatusService::GetStatus() {
   AddSilentWorkers(status);
 
   status.phase = "training";
-  if (commit_step >= context_.GetFinalStep()) {
+  if (!disk_.IsOpen() && commit_step == Step(0)) {
+    // The last commit is unknown until the log has been read, or fetched from a peer.
+    status.phase = kStartingPhase;
+    status.waiting_for =
+        fmt::format("worker {} is opening its state directory{}{}", context_.GetName(),
+                    disk_.IsReady() ? ": " : "", disk_.GetError());
+  } else if (commit_step >= context_.GetFinalStep()) {
     status.phase = "finished";
   } else if (!missing_stages.empty()) {
     status.phase = "stalled";

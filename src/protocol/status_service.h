@@ -12,9 +12,11 @@ namespace farpipe {
 // Assembles the run's status. Details cross the network only while someone asks for them.
 class StatusService {
  public:
-  StatusService(Context& context, Overlay& overlay, const Ledger& ledger, const Verdicts& verdicts)
+  StatusService(Context& context, Overlay& overlay, const Disk& disk, const Ledger& ledger,
+                const Verdicts& verdicts)
       : context_(context),
         overlay_(overlay),
+        disk_(disk),
         ledger_(ledger),
         verdicts_(verdicts),
         replies_(context, overlay.membership()) {}
@@ -35,6 +37,7 @@ class StatusService {
 
   Context& context_;
   Overlay& overlay_;
+  const Disk& disk_;
   const Ledger& ledger_;
   const Verdicts& verdicts_;
   Inbox<StatusReply> replies_;

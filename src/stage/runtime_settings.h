@@ -17,7 +17,7 @@ struct RuntimeSettings {
   // [runtime]
   int activation_memory_mib = 512;  // Stored activations per worker; beyond it they are recomputed.
   int peer_timeout_ms = 1500;       // A connection that delivers no byte for this long is closed.
-  int disk_timeout_ms = 10000;      // A disk operation that takes longer marks the disk as failed.
+  int disk_timeout_ms = 10000;      // A disk that makes no progress for this long has failed.
   int replay_delay_ms = 10000;      // How long the last commit must be unreachable before replay.
   // Steps between audits, in which each replica has one microbatch recomputed by another before the
   // step commits. 0 turns audits off.
@@ -31,11 +31,12 @@ struct RuntimeSettings {
   int socket_buffer_bytes = 0;  // 0 leaves the size to the kernel.
   int event_log_mib = 64;       // Disk space of each worker's event log.
 
+  // A snapshot is kept until it is this many steps old.
+  int64_t GetSnapshotSpan() const { return int64_t{keep_snapshots} * snapshot_every; }
   // Whether the checkpoints of `step` are kept once `committed_step` is the last commit.
   bool IsRetainedStep(Step step, Step committed_step) const {
     const int64_t age = committed_step - step;
-    return age < keep_last ||
-           (step.value() % snapshot_every == 0 && age < int64_t{keep_snapshots} * snapshot_every);
+    return age < keep_last || (step.value() % snapshot_every == 0 && age < GetSnapshotSpan());
   }
 };
 

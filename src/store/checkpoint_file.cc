@@ -1,8 +1,7 @@
 #include "store/checkpoint_file.h"
 
-#include <new>
-
 #include "base/serialize.h"
+#include "stage/shared_buffer.h"
 #include "store/files.h"
 #include "store/stored_record.h"
 
@@ -10,13 +9,6 @@ namespace farpipe {
 namespace {
 
 constexpr size_t kMaxHeaderBytes = size_t{64} << 10;
-
-// The state is the last `state_size_bytes` of the file.
-struct CheckpointHeader {
-  CheckpointEntry entry;
-  uint64_t state_size_bytes = 0;
-  FARPIPE_FIELDS(entry, state_size_bytes)
-};
 
 CheckpointHeader ReadHeader(File& file, const std::filesystem::path& path) {
   const Bytes prefix = ReadFilePrefix(file, kMaxHeaderBytes);
@@ -35,13 +27,6 @@ CheckpointHeader ReadHeader(File& file, const std::filesystem::path& path) {
   return header;
 }
 
-// The memory is not initialized, which saves one pass over a state.
-std::shared_ptr<uint8_t> AllocatePages(size_t size_bytes) {
-  constexpr std::align_val_t kAlignment{kPageBytes};
-  return {static_cast<uint8_t*>(::operator new(size_bytes, kAlignment)),
-          [](uint8_t* data) { ::operator delete(data, kAlignment); }};
-}
-
 }  // namespace
 
 std::string GetCheckpointFileName(const StateInfo& info) {
@@ -49,36 +34,48 @@ std::string GetCheckpointFileName(const StateInfo& info) {
                      kCheckpointExtension);
 }
 
-void WriteCheckpointFile(File& file, const CheckpointEntry& entry, ByteSpan state_bytes) {
-  Bytes header;
-  AppendStoredRecord(StoredRecordKind::kCheckpoint,
-                     Serialize(CheckpointHeader{entry, state_bytes.size()}), header);
-  FARPIPE_CHECK(header.size() <= kMaxHeaderBytes);
-  if (state_bytes.size() >= kMinDirectWriteBytes) {
-    // Zero padding gives the state the same offset in a page on disk as in memory.
-    const auto address = reinterpret_cast<uintptr_t>(state_bytes.data());
-    header.resize(header.size() + (address - header.size()) % kPageBytes);
+Bytes EncodeCheckpointHeader(const CheckpointHeader& header, const uint8_t* state_address) {
+  Bytes bytes;
+  AppendStoredRecord(StoredRecordKind::kCheckpoint, Serialize(header), bytes);
+  if (bytes.size() > kMaxHeaderBytes) {
+    throw Error("the header of {} has {} bytes, above the limit of {}",
+                GetCheckpointFileName(header.entry.info), bytes.size(), kMaxHeaderBytes);
   }
-  file.Write(0, header);
-  file.Write(header.size(), state_bytes);
+  if (header.state_size_bytes >= kMinDirectWriteBytes) {
+    const auto address = reinterpret_cast<uintptr_t>(state_address);
+    bytes.resize(bytes.size() + (address - bytes.size()) % kPageBytes);
+  }
+  return bytes;
 }
 
-CheckpointEntry ReadCheckpointHeader(FileSystem& file_system, const std::filesystem::path& path) {
-  return ReadHeader(*file_system.OpenFile(path, OpenMode::kRead), path).entry;
+CheckpointHeader ReadCheckpointHeader(FileSystem& file_system, const std::filesystem::path& path) {
+  return ReadHeader(*file_system.OpenFile(path, OpenMode::kRead), path);
 }
 
 Checkpoint ReadCheckpointFile(FileSystem& file_system, const std::filesystem::path& path) {
+  CheckpointReader reader(ReadCheckpointHeader(file_system, path));
+  Buffer<uint8_t> buffer(reader.header().state_size_bytes);
+  reader.ReadBlock(file_system, path, 0, buffer.span());
+  return {reader.header().entry, ShareBuffer(std::move(buffer))};
+}
+
+void CheckpointReader::ReadBlock(FileSystem& file_system, const std::filesystem::path& path,
+                                 uint64_t offset, std::span<uint8_t> output) {
+  const uint64_t state_size_bytes = header_.state_size_bytes;
+  FARPIPE_CHECK(offset + output.size() <= state_size_bytes);
   const std::unique_ptr<File> file = file_system.OpenFile(path, OpenMode::kRead);
-  CheckpointHeader header = ReadHeader(*file, path);
-  const std::shared_ptr<uint8_t> buffer = AllocatePages(header.state_size_bytes);
-  const size_t size_bytes = file->Read(file->GetSize() - header.state_size_bytes,
-                                       {buffer.get(), header.state_size_bytes});
-  const SharedBytes state_bytes(buffer, {buffer.get(), size_bytes});
-  const Digest digest = ComputeDigest(state_bytes.span());
-  if (digest != header.entry.info.digest) {
-    throw DamageError("{} is damaged: its state has digest {}", path.string(), digest.ToHex());
+  if (ReadHeader(*file, path).state_size_bytes != state_size_bytes ||
+      file->Read(file->GetSize() - state_size_bytes + offset, output) != output.size()) {
+    throw DamageError("{} no longer has a state of {} bytes", path.string(), state_size_bytes);
   }
-  return {std::move(header.entry), state_bytes};
+  if (offset != digest_.GetSize()) return;
+  digest_.Append(output);
+  if (digest_.GetSize() < state_size_bytes) return;
+  is_verified_ = digest_.GetDigest() == header_.entry.info.digest;
+  if (!is_verified_) {
+    throw DamageError("{} is damaged: its state has digest {}", path.string(),
+                      digest_.GetDigest().ToHex());
+  }
 }
 
 }  // namespace farpipe

@@ -19,9 +19,17 @@ struct CheckpointEntry {
   bool operator==(const CheckpointEntry&) const = default;
 };
 
+// The state is the last `state_size_bytes` of the file.
+struct CheckpointHeader {
+  CheckpointEntry entry;
+  uint64_t state_size_bytes = 0;
+  FARPIPE_FIELDS(entry, state_size_bytes)
+  bool operator==(const CheckpointHeader&) const = default;
+};
+
 struct Checkpoint {
   CheckpointEntry entry;
-  SharedBytes state_bytes;  // Aligned to a page.
+  SharedBytes state_bytes;
 };
 
 inline constexpr std::string_view kCheckpointExtension = ".checkpoint";
@@ -29,12 +37,32 @@ inline constexpr std::string_view kCheckpointExtension = ".checkpoint";
 // Depends on the stage, the step and the digest only.
 std::string GetCheckpointFileName(const StateInfo& info);
 
-// `file` must be empty. Does not hash `state_bytes`.
-void WriteCheckpointFile(File& file, const CheckpointEntry& entry, ByteSpan state_bytes);
+// Returns what precedes the state in the file. Padding gives a large state the same offset in a
+// page on disk as `state_address` has in memory, which permits direct I/O.
+Bytes EncodeCheckpointHeader(const CheckpointHeader& header, const uint8_t* state_address);
 
-// Both throw DamageError, IncompatibilityError, or Error for an I/O failure. The first verifies
-// only the header.
-CheckpointEntry ReadCheckpointHeader(FileSystem& file_system, const std::filesystem::path& path);
+// All reads throw DamageError, IncompatibilityError, or Error for an I/O failure.
+
+// Verifies only the header.
+CheckpointHeader ReadCheckpointHeader(FileSystem& file_system, const std::filesystem::path& path);
 Checkpoint ReadCheckpointFile(FileSystem& file_system, const std::filesystem::path& path);
+
+// Reads one checkpoint's state in blocks, and verifies it if they cover it in order. It holds no
+// open file between calls, so any thread may destroy it.
+class CheckpointReader {
+ public:
+  explicit CheckpointReader(CheckpointHeader header) : header_(std::move(header)) {}
+
+  // Fills `output` from `offset` of the state. The block that completes a wrong digest throws.
+  void ReadBlock(FileSystem& file_system, const std::filesystem::path& path, uint64_t offset,
+                 std::span<uint8_t> output);
+  bool IsVerified() const { return is_verified_; }
+  const CheckpointHeader& header() const { return header_; }
+
+ private:
+  const CheckpointHeader header_;
+  DigestBuilder digest_;  // Of the longest prefix that was read.
+  bool is_verified_ = false;
+};
 
 }  // namespace farpipe

@@ -31,6 +31,13 @@ class File {
   virtual void Sync() = 0;
 };
 
+// Another process holds the lock of a directory. The disk works, so this is no disk failure.
+class DirectoryInUseError : public Error {
+ public:
+  explicit DirectoryInUseError(const std::filesystem::path& path)
+      : Error("state directory {} is in use by another process", path.string()) {}
+};
+
 // Releases the lock on destruction.
 class DirectoryLock {
  public:
@@ -62,7 +69,7 @@ class FileSystem {
   // Returns the sorted names of the entries; none if the directory is missing.
   virtual std::vector<std::string> ListDirectory(const Path& path) = 0;
   virtual void SyncDirectory(const Path& path) = 0;
-  // Throws Error at once if another process holds the lock. Writes nothing.
+  // Throws DirectoryInUseError at once if another process holds the lock. Writes nothing.
   virtual std::unique_ptr<DirectoryLock> LockDirectory(const Path& path) = 0;
   virtual uint64_t GetAvailableBytes(const Path& path) = 0;
 };

@@ -8,7 +8,7 @@
 
 namespace farpipe {
 
-// The extension of files that ReplaceFile has not finished.
+// The extension of files that are not finished.
 inline constexpr std::string_view kTemporaryExtension = ".tmp";
 
 // Returns the first `max_size_bytes` of the file, or all of a shorter one.

@@ -1,6 +1,7 @@
 #include "store/free_space.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "store/store_reader.h"
 
@@ -16,6 +17,13 @@ uint64_t EstimateStoreSizeBytes(const RuntimeSettings& settings, Step final_step
       std::min(settings.keep_last + kTransientCount + snapshot_count, final_step.value() + 1);
   return checkpoint_count * state_size_bytes +
          (static_cast<uint64_t>(settings.event_log_mib) << 20);
+}
+
+uint64_t SumOwnAndCopiedStateBytes(std::vector<uint64_t> state_sizes_bytes, Stage stage) {
+  const uint64_t own_bytes = std::exchange(state_sizes_bytes.at(stage.value()), 0);
+  std::sort(state_sizes_bytes.rbegin(), state_sizes_bytes.rend());
+  state_sizes_bytes.resize(kMaxCopyStageCount);
+  return std::accumulate(state_sizes_bytes.begin(), state_sizes_bytes.end(), own_bytes);
 }
 
 void CheckFreeSpace(FileSystem& file_system, const std::filesystem::path& directory,

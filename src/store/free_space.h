@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <vector>
 
 #include "base/ids.h"
 #include "stage/runtime_settings.h"
@@ -8,9 +9,17 @@
 
 namespace farpipe {
 
-// The disk space of one worker's own checkpoints and event log over a run of `final_step` steps.
+// A worker stores copies for this many other stages, and for more only if no other worker can.
+inline constexpr size_t kMaxCopyStageCount = 2;
+
+// The disk space of the checkpoints and the event log over a run of `final_step` steps.
+// `state_size_bytes` is the sum over the stages that the directory holds.
 uint64_t EstimateStoreSizeBytes(const RuntimeSettings& settings, Step final_step,
                                 uint64_t state_size_bytes);
+
+// Returns the state size of `stage`, plus those of the largest stages whose copies its worker may
+// have to store. `state_sizes_bytes` has one element per stage.
+uint64_t SumOwnAndCopiedStateBytes(std::vector<uint64_t> state_sizes_bytes, Stage stage);
 
 // Throws Error unless `directory`, which need not exist, can grow to `required_bytes`. Checkpoints
 // that it holds already count as available. Writes nothing.

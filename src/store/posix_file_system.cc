@@ -9,7 +9,6 @@
 #include <system_error>
 
 #include "store/file_system.h"
-#include "store/stored_record.h"
 
 namespace farpipe {
 namespace {
@@ -74,9 +73,7 @@ class PosixFile final : public File, public DirectoryLock {
 
   void Lock() {
     const int result = flock(descriptor_, LOCK_EX | LOCK_NB);
-    if (result < 0 && errno == EWOULDBLOCK) {
-      throw IncompatibilityError("state directory {} is in use by another process", path_.string());
-    }
+    if (result < 0 && errno == EWOULDBLOCK) throw DirectoryInUseError(path_);
     CheckResult(result, "lock", path_);
   }
 

@@ -4,9 +4,37 @@
 #include <deque>
 
 #include "base/serialize.h"
+#include "kernels/buffer.h"
 #include "store/files.h"
 
 namespace farpipe {
+namespace {
+
+constexpr size_t kVerifyBlockBytes = size_t{4} << 20;
+
+enum class ReadResult : uint8_t {
+  kIntact,
+  kDamaged,
+  kUnreadable,  // An I/O error may be transient, so the file is kept.
+};
+
+// Adds the error of `read_file`, if there is one, to `reports`.
+ReadResult ClassifyRead(const std::function<void()>& read_file, std::vector<std::string>& reports) {
+  try {
+    read_file();
+    return ReadResult::kIntact;
+  } catch (const IncompatibilityError&) {
+    throw;
+  } catch (const DamageError& error) {
+    reports.emplace_back(error.what());
+    return ReadResult::kDamaged;
+  } catch (const Error& error) {
+    reports.emplace_back(error.what());
+    return ReadResult::kUnreadable;
+  }
+}
+
+}  // namespace
 
 Store::Store(FileSystem& file_system, const std::filesystem::path& directory, Digest run_id)
     : file_system_(file_system),
@@ -30,7 +58,7 @@ StoreContents Store::Open(size_t max_recent_commits) {
   });
   contents.recent_commits.assign(recent_commits.begin(), recent_commits.end());
   if (!scan.damage_report.empty()) contents.damage_reports.push_back(scan.damage_report);
-  const std::vector<std::filesystem::path> damaged_paths = VerifyCheckpoints(contents);
+  const std::vector<std::filesystem::path> damaged_paths = ReadCheckpointHeaders(contents);
 
   for (const std::filesystem::path& path : damaged_paths) file_system_.RemoveFile(path);
   RemoveTemporaryFiles(reader_.GetCheckpointDirectory());
@@ -58,24 +86,35 @@ bool Store::VerifyMetadata(StoreContents& contents) const {
   }
 }
 
-std::vector<std::filesystem::path> Store::VerifyCheckpoints(StoreContents& contents) const {
+std::vector<std::filesystem::path> Store::ReadCheckpointHeaders(StoreContents& contents) const {
   std::vector<std::filesystem::path> damaged_paths;
   for (const std::filesystem::path& path : reader_.ListCheckpointPaths()) {
-    try {
-      CheckpointEntry entry = ReadCheckpointFile(file_system_, path).entry;
-      CheckRunId(entry.info.run_id, run_id_, path.native());
-      contents.checkpoints.push_back(std::move(entry));
-    } catch (const IncompatibilityError&) {
-      throw;
-    } catch (const DamageError& error) {
-      contents.damage_reports.emplace_back(error.what());
+    const auto read_header = [&] {
+      CheckpointHeader header = ReadCheckpointHeader(file_system_, path);
+      CheckRunId(header.entry.info.run_id, run_id_, path.native());
+      contents.checkpoints.push_back(std::move(header));
+    };
+    if (ClassifyRead(read_header, contents.damage_reports) == ReadResult::kDamaged) {
       damaged_paths.push_back(path);
-    } catch (const Error& error) {
-      // An I/O error may be transient, so the file is kept.
-      contents.damage_reports.emplace_back(error.what());
     }
   }
   return damaged_paths;
+}
+
+void Store::VerifyCheckpoints(StoreContents& contents) {
+  Buffer<uint8_t> block(kVerifyBlockBytes);
+  std::erase_if(contents.checkpoints, [&](const CheckpointHeader& header) {
+    const auto read_state = [&] {
+      CheckpointReader reader(header);
+      for (uint64_t offset = 0; !reader.IsVerified(); offset += block.size()) {
+        const size_t size_bytes = std::min(block.size(), header.state_size_bytes - offset);
+        ReadCheckpointBlock(reader, offset, block.span().first(size_bytes));
+      }
+    };
+    const ReadResult result = ClassifyRead(read_state, contents.damage_reports);
+    if (result == ReadResult::kDamaged) DeleteCheckpoint(header.entry.info);
+    return result != ReadResult::kIntact;
+  });
 }
 
 void Store::RemoveTemporaryFiles(const std::filesystem::path& directory) {
@@ -85,10 +124,26 @@ void Store::RemoveTemporaryFiles(const std::filesystem::path& directory) {
 }
 
 void Store::SaveCheckpoint(const CheckpointEntry& entry, const SharedBytes& state_bytes) {
+  CheckpointWriter writer({entry, state_bytes.size()}, StateOrigin::kResident);
+  AppendCheckpointBlock(writer, {&state_bytes, 1});
+}
+
+bool Store::AppendCheckpointBlock(CheckpointWriter& writer, std::span<const SharedBytes> parts) {
   CheckIsOpen();
-  FARPIPE_CHECK(entry.info.run_id == run_id_);
-  ReplaceFile(file_system_, reader_.GetCheckpointPath(entry.info),
-              [&](File& file) { WriteCheckpointFile(file, entry, state_bytes.span()); });
+  const StateInfo& info = writer.header().entry.info;
+  FARPIPE_CHECK(info.run_id == run_id_);
+  return writer.AppendBlock(file_system_, reader_.GetCheckpointPath(info), parts);
+}
+
+void Store::DiscardPartialCheckpoint(const CheckpointWriter& writer) {
+  CheckIsOpen();
+  writer.Discard(file_system_, reader_.GetCheckpointPath(writer.header().entry.info));
+}
+
+void Store::ReadCheckpointBlock(CheckpointReader& reader, uint64_t offset,
+                                std::span<uint8_t> output) {
+  reader.ReadBlock(file_system_, reader_.GetCheckpointPath(reader.header().entry.info), offset,
+                   output);
 }
 
 SharedBytes Store::LoadCheckpoint(const StateInfo& info) { return reader_.LoadCheckpoint(info); }

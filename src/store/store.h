@@ -7,7 +7,7 @@
 #include "base/bytes.h"
 #include "base/digest.h"
 #include "stage/state_info.h"
-#include "store/checkpoint_file.h"
+#include "store/checkpoint_writer.h"
 #include "store/commit_log.h"
 #include "store/file_system.h"
 #include "store/store_reader.h"
@@ -16,10 +16,10 @@
 namespace farpipe {
 
 struct StoreContents {
-  std::vector<CheckpointEntry> checkpoints;
-  std::vector<CommitRecord> recent_commits;  // The end of the commit log, in order.
-  Bytes metadata;                            // The last SaveMetadata, or empty.
-  std::vector<std::string> damage_reports;   // One per file that failed verification.
+  std::vector<CheckpointHeader> checkpoints;  // Their states are not verified yet.
+  std::vector<CommitRecord> recent_commits;   // The end of the commit log, in order.
+  Bytes metadata;                             // The last SaveMetadata, or empty.
+  std::vector<std::string> damage_reports;    // One per file that failed verification.
 };
 
 // One state directory: immutable checkpoints, the commit log and a small metadata file. A method
@@ -30,17 +30,25 @@ class Store {
   // Touches no file.
   Store(FileSystem& file_system, const std::filesystem::path& directory, Digest run_id);
 
-  // Creates the directory if necessary, removes temporary files, verifies every checkpoint's digest
-  // and the log's hash chain, and drops what is damaged. Everything returned is durable, even if
-  // the process that wrote it died before its fsync. Throws IncompatibilityError, with the disk
-  // unchanged, if the directory belongs to another run or a newer format. Locks the directory
-  // against other processes. May be called again, for example after a disk failure.
+  // Creates the directory if necessary, removes temporary files, verifies the checkpoints' headers
+  // and the log's hash chain, and drops what is damaged. It reads no state, so its duration does
+  // not depend on the model. Everything returned is durable, even if the process that wrote it died
+  // before its fsync. With the disk unchanged, it throws IncompatibilityError if the directory
+  // belongs to another run or a newer format, and DirectoryInUseError if another process has opened
+  // it. May be called again, for example after a disk failure.
   StoreContents Open(size_t max_recent_commits);
+  // Reads every state of `contents`, and drops the checkpoints that fail as Open does.
+  void VerifyCheckpoints(StoreContents& contents);
 
   // Saving the same state again only replaces its epoch.
   void SaveCheckpoint(const CheckpointEntry& entry, const SharedBytes& state_bytes);
   // Throws Error if the file is missing or does not have `info.digest`.
   SharedBytes LoadCheckpoint(const StateInfo& info);
+  // The same in blocks, between which other calls may come. See CheckpointWriter and
+  // CheckpointReader.
+  bool AppendCheckpointBlock(CheckpointWriter& writer, std::span<const SharedBytes> parts);
+  void DiscardPartialCheckpoint(const CheckpointWriter& writer);
+  void ReadCheckpointBlock(CheckpointReader& reader, uint64_t offset, std::span<uint8_t> output);
   void DeleteCheckpoint(const StateInfo& info);
 
   // `records` continue the log without a gap. After a failure the same records may be retried.
@@ -52,7 +60,7 @@ class Store {
 
  private:
   // Fills `contents.checkpoints` and the damage reports. Returns the paths of damaged files.
-  std::vector<std::filesystem::path> VerifyCheckpoints(StoreContents& contents) const;
+  std::vector<std::filesystem::path> ReadCheckpointHeaders(StoreContents& contents) const;
   // Fills `contents.metadata` and the damage reports. Returns whether the file is intact.
   bool VerifyMetadata(StoreContents& contents) const;
   void RemoveTemporaryFiles(const std::filesystem::path& directory);

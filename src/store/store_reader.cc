@@ -29,7 +29,7 @@ std::vector<CheckpointEntry> StoreReader::ListCheckpoints() const {
   std::vector<CheckpointEntry> entries;
   for (const std::filesystem::path& path : ListCheckpointPaths()) {
     try {
-      entries.push_back(ReadCheckpointHeader(file_system_, path));
+      entries.push_back(ReadCheckpointHeader(file_system_, path).entry);
     } catch (const DamageError&) {
       continue;
     } catch (const Error&) {

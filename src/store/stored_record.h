@@ -25,7 +25,7 @@ class TruncationError : public DamageError {
   using DamageError::DamageError;
 };
 
-// The disk works, but what it holds belongs to another run, process or newer format version.
+// The disk works, but what it holds belongs to another run or a newer format version.
 class IncompatibilityError : public Error {
  public:
   using Error::Error;

@@ -48,11 +48,12 @@ class Trainer {
   }
 
   void OpenStore() {
-    const StoreContents contents = store_.Open(/*max_recent_commits=*/1);
+    StoreContents contents = store_.Open(/*max_recent_commits=*/1);
+    store_.VerifyCheckpoints(contents);
     for (const std::string& report : contents.damage_reports) {
       fmt::print(stderr, "farpipe: warning: {}\n", report);
     }
-    for (const CheckpointEntry& entry : contents.checkpoints) {
+    for (const auto& [entry, state_size_bytes] : contents.checkpoints) {
       checkpoints_[entry.info.step].emplace(entry.info.digest, entry.info);
     }
     if (!contents.recent_commits.empty()) committed_step_ = contents.recent_commits.back().step;

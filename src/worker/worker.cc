@@ -71,9 +71,15 @@ StartupState LoadStartupState(const WorkerOptions& options) {
   } else if (config.runtime.rebalance_delay_ms > 0) {
     state.node.dataset = OpenDatasetIfPresent(config);
   }
-  const StageEngine engine(state.node.definition, Digest(), state.node.stage, state.node.dataset);
-  const uint64_t required_bytes = EstimateStoreSizeBytes(
-      config.runtime, Step(config.definition.training.steps), engine.GetStateSizeBytes());
+  std::vector<uint64_t> state_sizes_bytes;
+  for (Stage stage; stage < Stage(config.definition.GetStageCount()); ++stage) {
+    state_sizes_bytes.push_back(
+        StageEngine(state.node.definition, Digest(), stage, state.node.dataset)
+            .GetStateSizeBytes());
+  }
+  const uint64_t required_bytes =
+      EstimateStoreSizeBytes(config.runtime, Step(config.definition.training.steps),
+                             SumOwnAndCopiedStateBytes(state_sizes_bytes, state.node.stage));
   state.can_work_alone =
       InspectStateDirectory(options.state_directory, required_bytes, state.transport.run) ||
       config.definition.GetStageCount() == 1;

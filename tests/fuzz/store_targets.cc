@@ -23,11 +23,14 @@ StoreContents OpenStore(ByteSpan input, const std::string& path, StoredRecordKin
   file_system.SetFileContent(path, content);
   Store store(file_system, "/state", kSampleRunId);
   StoreContents contents = store.Open(10);
-  for (const CheckpointEntry& entry : contents.checkpoints) {
+  store.VerifyCheckpoints(contents);
+  for (const auto& [entry, state_size_bytes] : contents.checkpoints) {
     FARPIPE_CHECK(ComputeDigest(store.LoadCheckpoint(entry.info).span()) == entry.info.digest);
   }
   // Opening has removed the damage.
-  FARPIPE_CHECK(store.Open(10).damage_reports.empty());
+  StoreContents reopened = store.Open(10);
+  store.VerifyCheckpoints(reopened);
+  FARPIPE_CHECK(reopened.damage_reports.empty());
   return contents;
 }
 

@@ -91,7 +91,8 @@ void Cluster::StartWorker(Machine& machine) {
                           .definition = machine.definition,
                           .dataset = has_data ? oracle_.dataset : nullptr,
                           .run_id = oracle_.run_id,
-                          .settings = world_.scenario.config.runtime});
+                          .settings = world_.scenario.config.runtime,
+                          .disk_block_bytes = world_.scenario.disk_block_bytes});
 }
 
 void Cluster::StartAllWorkers() {
@@ -157,7 +158,8 @@ void Cluster::ReplaceDisk(Machine& machine, const FakeFileSystem::Image& image) 
 void Cluster::DamageFile(Machine& machine) {
   FakeFileSystem::Image image = machine.disk.GetImage();
   std::erase_if(image, [&](const auto& file) {
-    return file.second.empty() || (machine.process && file.first.ends_with(".log"));
+    const bool is_being_written = file.first.ends_with(".log") || file.first.ends_with(".tmp");
+    return file.second.empty() || (machine.process && is_being_written);
   });
   if (image.empty()) return;
   auto& [path, content] =

@@ -41,7 +41,8 @@ class Cluster : private ProcessObserver {
   void SetDiskFault(Machine& machine, DiskFault fault);
   // Kills the worker. An empty image is a wiped disk, and an earlier one is a stale disk.
   void ReplaceDisk(Machine& machine, const FakeFileSystem::Image& image);
-  // Truncates or flips a bit of a random file. A running worker's commit log is spared.
+  // Truncates or flips a bit of a random file. The files that a running worker is appending to
+  // are spared: its commit log and its partial checkpoints.
   void DamageFile(Machine& machine);
   // Drops the packets from each of `sources` to each of `targets`.
   void CutPaths(const MachineList& sources, const MachineList& targets);

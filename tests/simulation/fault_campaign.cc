@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "simulation/damaged_state_filter.h"
 #include "simulation/stale_codec_filter.h"
 
 namespace farpipe::simulation {
@@ -31,6 +32,7 @@ enum class Fault : uint8_t {
   kLeave,
   kReplace,
   kStaleCodec,
+  kDamagedState,
   kPollStatus,
 };
 
@@ -112,6 +114,9 @@ class FaultCampaign {
     } else if (fault == Fault::kStaleCodec) {
       cluster_.RecordFault("", "codec versions are stale or damaged");
       cluster_.network().SetFrameFilter(CreateStaleCodecFilter(random_, 0.5));
+    } else if (fault == Fault::kDamagedState) {
+      cluster_.RecordFault("", "states are damaged in transit");
+      cluster_.network().SetFrameFilter(CreateDamagedStateFilter(random_, 0.3));
     } else {
       for (Machine* victim : victims) InjectMachineFault(fault, *victim);
     }
@@ -166,6 +171,7 @@ class FaultCampaign {
       case Fault::kPartition:
       case Fault::kOneWayPartition:
       case Fault::kStaleCodec:
+      case Fault::kDamagedState:
         FARPIPE_CHECK(false);
     }
   }

@@ -12,9 +12,17 @@ COPY = ROOT / "build-planted"
 
 # Each bug is a list of (file, correct text, wrong text).
 BUGS = {
-    "a missing fsync of a checkpoint": [("src/store/files.cc", "file->Sync();", "")],
+    "a missing fsync of a checkpoint": [("src/store/checkpoint_writer.cc", "file->Sync();", "")],
     "a missing fsync of the checkpoint directory": [
-        ("src/store/files.cc", "file_system.SyncDirectory(path.parent_path());", "")
+        ("src/store/checkpoint_writer.cc", "file_system.SyncDirectory(path.parent_path());", "")
+    ],
+    "a copy stored without verification": [
+        ("src/store/checkpoint_writer.cc", "digest_.GetDigest() != header_.entry.info.digest",
+         "false")
+    ],
+    "a partial copy that counts": [
+        ("src/store/checkpoint_writer.cc", "header_.state_size_bytes) return false;",
+         "header_.state_size_bytes) return true;")
     ],
     "a missing fsync of the commit log": [
         ("src/store/commit_log.cc", "file->Write(offset, bytes);\n  file->Sync();",

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "stage/stage_engine.h"
 #include "support/minimal_run.h"
 
 namespace farpipe::simulation {
@@ -48,6 +49,14 @@ CostModel DrawCosts(SeededRandom& random) {
           .jitter = random.DrawElement<double>({0.05, 0.5, 2})};
 }
 
+// The first stage's state takes from a fraction of one block to three.
+size_t DrawDiskBlockBytes(const RunDefinition& definition, SeededRandom& random) {
+  const StageEngine engine(std::make_shared<RunDefinition>(definition), Digest(), Stage(0),
+                           nullptr);
+  const auto state_count = random.DrawElement<double>({64, 64, 3, 0.7, 0.35});
+  return static_cast<size_t>(state_count * static_cast<double>(engine.GetStateSizeBytes()));
+}
+
 }  // namespace
 
 RunInputs DrawRun(SeededRandom& random) {
@@ -78,7 +87,8 @@ Scenario DrawScenario(const RunDefinition& definition, SeededRandom& random) {
   return {.config = {.definition = definition,
                      .cluster = DrawCluster(definition.GetStageCount(), random),
                      .runtime = runtime},
-          .costs = DrawCosts(random)};
+          .costs = DrawCosts(random),
+          .disk_block_bytes = DrawDiskBlockBytes(definition, random)};
 }
 
 }  // namespace farpipe::simulation

@@ -6,6 +6,7 @@
 #include <stdexcept>
 #include <string>
 
+#include "protocol/node.h"
 #include "simulation/event_queue.h"
 #include "stage/config.h"
 #include "support/seeded_random.h"
@@ -40,6 +41,7 @@ struct Scenario {
   CostModel costs;
   // A worker is given the addresses of this many machines, the oldest first.
   size_t join_address_count = SIZE_MAX;
+  size_t disk_block_bytes = NodeOptions().disk_block_bytes;
   WorkerName faulty_worker;  // The one that computes wrong bits, if any.
   bool has_malformed_frames = false;
 };

@@ -36,7 +36,7 @@ TEST(PosixStoreTest, OnlyOneStoreOpensADirectory) {
     Store first(GetPosixFileSystem(), directory.path(), kSampleRunId);
     first.Open(0);
     first.AppendCommits(CreateSampleCommits(300));
-    EXPECT_THAT([&] { second.Open(0); }, ThrowsMessage<Error>(HasSubstr("in use")));
+    EXPECT_THAT([&] { second.Open(0); }, ThrowsMessage<DirectoryInUseError>(HasSubstr("in use")));
   }
   EXPECT_EQ(second.Open(1000).recent_commits, CreateSampleCommits(300));
 }

@@ -37,16 +37,18 @@ class Workload {
     RunCall([&] { Reopen(); });
     for (int step = kFirstStep; step <= kLastStep; ++step) {
       const Checkpoint checkpoint = CreateSampleCheckpoint(Stage(0), Step(step));
-      RunCall([&] { store_->SaveCheckpoint(checkpoint.entry, checkpoint.state_bytes); });
-      std::erase(confirmed_.checkpoints, checkpoint.entry);  // Open may have confirmed it.
-      confirmed_.checkpoints.push_back(checkpoint.entry);
+      RunCall([&] { SaveCheckpoint(checkpoint); });
+      const CheckpointHeader header{checkpoint.entry, checkpoint.state_bytes.size()};
+      std::erase(confirmed_.checkpoints, header);  // Open may have confirmed it.
+      confirmed_.checkpoints.push_back(header);
       RunCall([&] { store_->AppendCommits({commits.begin(), commits.begin() + step}); });
       confirmed_.recent_commits = {commits[step - 1]};
       RunCall([&] { store_->SaveMetadata(AsBytes("peers")); });
       confirmed_.metadata.assign({'p', 'e', 'e', 'r', 's'});
       const StateInfo previous = CreateSampleCheckpoint(Stage(0), Step(step - 1)).entry.info;
       RunCall([&] {
-        std::erase(confirmed_.checkpoints, CheckpointEntry{previous, Digest()});
+        std::erase(confirmed_.checkpoints,
+                   CheckpointHeader{{previous, Digest()}, header.state_size_bytes});
         store_->DeleteCheckpoint(previous);
       });
     }
@@ -63,7 +65,32 @@ class Workload {
   StoreContents Reopen() {
     store_.reset();
     store_.emplace(file_system_, "/a/b", kSampleRunId);
-    return store_->Open(1);
+    StoreContents contents = store_->Open(1);
+    store_->VerifyCheckpoints(contents);
+    return contents;
+  }
+
+  // The steps differ in the state's origin and number of blocks. Each begins with a partial copy,
+  // which must never count.
+  void SaveCheckpoint(const Checkpoint& checkpoint) {
+    const SharedBytes& bytes = checkpoint.state_bytes;
+    const CheckpointHeader header{checkpoint.entry, bytes.size()};
+    const int64_t index = checkpoint.entry.info.step.value() - kFirstStep;
+    const SharedBytes prefix = bytes.GetSlice(0, bytes.size() - 1);
+    CheckpointWriter abandoned(header, StateOrigin::kReceived);
+    EXPECT_FALSE(store_->AppendCheckpointBlock(abandoned, {&prefix, 1}));
+    if (index % 2 == 0) store_->DiscardPartialCheckpoint(abandoned);
+    if (index == 0) return store_->SaveCheckpoint(checkpoint.entry, bytes);
+
+    CheckpointWriter writer(header,
+                            index % 2 == 0 ? StateOrigin::kResident : StateOrigin::kReceived);
+    const size_t block_bytes = bytes.size() / index + 1;
+    for (size_t offset = 0; offset < bytes.size(); offset += block_bytes) {
+      const size_t end = std::min(offset + block_bytes, bytes.size());
+      const std::array parts{bytes.GetSlice(offset, 1),
+                             bytes.GetSlice(offset + 1, end - offset - 1)};
+      EXPECT_EQ(store_->AppendCheckpointBlock(writer, parts), end == bytes.size());
+    }
   }
 
   void RunCall(const std::function<void()>& call) {

@@ -16,6 +16,10 @@ using testing::IsEmpty;
 using testing::SizeIs;
 using testing::ThrowsMessage;
 
+auto HasEntry(const CheckpointEntry& entry) {
+  return testing::Field(&CheckpointHeader::entry, entry);
+}
+
 class StoreTest : public testing::Test {
  protected:
   StoreTest() {
@@ -28,7 +32,9 @@ class StoreTest : public testing::Test {
   StoreContents Reopen(Digest run_id = kSampleRunId) {
     store_.reset();
     store_.emplace(file_system_, "/runs/worker/", run_id);
-    return store_->Open(3);
+    StoreContents contents = store_->Open(3);
+    store_->VerifyCheckpoints(contents);
+    return contents;
   }
 
   // Calls `check` once per truncation and once per damaged byte of the file at `path`.
@@ -55,7 +61,7 @@ class StoreTest : public testing::Test {
 TEST_F(StoreTest, KeepsEverythingAcrossPowerLoss) {
   file_system_.LosePower();
   const StoreContents contents = Reopen();
-  EXPECT_THAT(contents.checkpoints, ElementsAre(checkpoint_.entry));
+  EXPECT_THAT(contents.checkpoints, ElementsAre(HasEntry(checkpoint_.entry)));
   EXPECT_THAT(contents.recent_commits, ElementsAre(commits_[1], commits_[2], commits_[3]));
   EXPECT_EQ(AsText(contents.metadata), "peers");
   EXPECT_THAT(contents.damage_reports, IsEmpty());
@@ -66,7 +72,7 @@ TEST_F(StoreTest, KeepsEverythingAcrossPowerLoss) {
 TEST_F(StoreTest, SavingAgainReplacesTheEpoch) {
   const CheckpointEntry entry{checkpoint_.entry.info, Digest{7, 7}};
   store_->SaveCheckpoint(entry, checkpoint_.state_bytes);
-  EXPECT_THAT(Reopen().checkpoints, ElementsAre(entry));
+  EXPECT_THAT(Reopen().checkpoints, ElementsAre(HasEntry(entry)));
 }
 
 TEST_F(StoreTest, HoldsSeveralDigestsOfOneStep) {
@@ -74,7 +80,7 @@ TEST_F(StoreTest, HoldsSeveralDigestsOfOneStep) {
   store_->SaveCheckpoint(other.entry, other.state_bytes);
   EXPECT_THAT(Reopen().checkpoints, SizeIs(2));
   store_->DeleteCheckpoint(checkpoint_.entry.info);
-  EXPECT_THAT(Reopen().checkpoints, ElementsAre(other.entry));
+  EXPECT_THAT(Reopen().checkpoints, ElementsAre(HasEntry(other.entry)));
   EXPECT_THAT([&] { store_->LoadCheckpoint(checkpoint_.entry.info); },
               ThrowsMessage<Error>(HasSubstr("No such file")));
 }
@@ -87,6 +93,55 @@ TEST_F(StoreTest, NeverLoadsADamagedCheckpoint) {
     EXPECT_THAT(contents.damage_reports, ElementsAre(HasSubstr("step000000004-stage1")));
     EXPECT_THAT(reader_.ListCheckpointPaths(), IsEmpty());
   });
+}
+
+TEST_F(StoreTest, OpeningReadsNoState) {
+  const std::string path = reader_.GetCheckpointPath(checkpoint_.entry.info);
+  Bytes content = file_system_.GetImage().at(path);
+  content.back() ^= 1;
+  file_system_.SetFileContent(path, content);
+  const StoreContents contents = store_->Open(0);
+  ASSERT_THAT(contents.checkpoints, SizeIs(1));
+
+  CheckpointReader reader(contents.checkpoints[0]);
+  Bytes block(checkpoint_.state_bytes.size() - 1);
+  store_->ReadCheckpointBlock(reader, 0, block);
+  EXPECT_FALSE(reader.IsVerified());
+  EXPECT_THROW(store_->ReadCheckpointBlock(reader, block.size(), std::span(block).first(1)),
+               DamageError);
+}
+
+TEST_F(StoreTest, AReceivedStateWithAnotherDigestLeavesNoFile) {
+  const FakeFileSystem::Image image = file_system_.GetImage();
+  const Checkpoint expected = CreateSampleCheckpoint(Stage(0), Step(5));
+  const SharedBytes first = expected.state_bytes.GetSlice(0, 100);
+  const SharedBytes rest(Bytes(expected.state_bytes.size() - first.size()));
+  CheckpointWriter writer({expected.entry, expected.state_bytes.size()}, StateOrigin::kReceived);
+  EXPECT_FALSE(store_->AppendCheckpointBlock(writer, {&first, 1}));
+  EXPECT_THAT(reader_.ListCheckpoints(), SizeIs(1));
+  EXPECT_THROW(store_->AppendCheckpointBlock(writer, {&rest, 1}), DamageError);
+  EXPECT_EQ(file_system_.GetImage(), image);
+}
+
+TEST_F(StoreTest, APartialFileThatIsRemovedIsNotContinued) {
+  const Checkpoint next = CreateSampleCheckpoint(Stage(0), Step(5));
+  const SharedBytes first = next.state_bytes.GetSlice(0, 100);
+  const SharedBytes rest = next.state_bytes.GetSlice(100, next.state_bytes.size() - 100);
+  CheckpointWriter writer({next.entry, next.state_bytes.size()}, StateOrigin::kReceived);
+  store_->AppendCheckpointBlock(writer, {&first, 1});
+  store_->DiscardPartialCheckpoint(writer);
+  EXPECT_THAT(
+      [&] {
+        store_->AppendCheckpointBlock(writer, {&rest, 1});
+      },
+      ThrowsMessage<Error>(HasSubstr("while in use")));
+  EXPECT_THAT(Reopen().checkpoints, SizeIs(1));
+}
+
+TEST(FreeSpaceTest, CountsTheTwoLargestOtherStages) {
+  EXPECT_EQ(SumOwnAndCopiedStateBytes({100, 10, 20, 1000}, Stage(1)), 1110);
+  EXPECT_EQ(SumOwnAndCopiedStateBytes({100, 10, 20, 1000}, Stage(3)), 1120);
+  EXPECT_EQ(SumOwnAndCopiedStateBytes({100}, Stage(0)), 100);
 }
 
 TEST_F(StoreTest, CutsTheLogAtDamageAndContinuesIt) {
@@ -152,7 +207,7 @@ TEST_F(StoreTest, AFullDiskLeavesTheLastCommitAndNoPartialFile) {
               ThrowsMessage<Error>(HasSubstr("No space left")));
   EXPECT_EQ(file_system_.GetImage(), image);
   file_system_.SetCapacity(0);
-  EXPECT_THAT(Reopen().checkpoints, ElementsAre(checkpoint_.entry));
+  EXPECT_THAT(Reopen().checkpoints, ElementsAre(HasEntry(checkpoint_.entry)));
 }
 
 TEST_F(StoreTest, FreeSpaceCountsExistingCheckpoints) {

@@ -184,7 +184,7 @@ void FakeFileSystem::SyncDirectory(const Path& path) {
 
 std::unique_ptr<DirectoryLock> FakeFileSystem::LockDirectory(const Path& path) {
   RunFaultHook(FileOperation::kInspect, path);
-  if (!locks_[path].expired()) throw Error("{} is in use by another process", path.string());
+  if (!locks_[path].expired()) throw DirectoryInUseError(path);
   auto lock = std::make_unique<FakeLock>();
   locks_[path] = lock->token;
   return lock;

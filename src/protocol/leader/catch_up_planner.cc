@@ -10,9 +10,42 @@ bool CatchUpPlanner::HasTotalsAfter(const StageView& view, Step step) {
   return true;
 }
 
+// After a restart, a stage has its uncommitted states but not the totals between them. Whoever
+// fetched the base state would have to fetch each of them too.
+const StateView* CatchUpPlanner::FindStateAfterGap(const StageView& view,
+                                                   const ReplicaView& replica) {
+  const StateView& base_state = view.states.at(view.base_step);
+  const auto serves_base_step = [&](const ReplicaView& other) {
+    return ContainsValue(base_state.memory_holders, other.presence) ||
+           ContainsValue(base_state.disk_holders, other.presence);
+  };
+  if (serves_base_step(replica) || !view.disputes.empty() || view.base_step < view.commit_step ||
+      std::none_of(view.replicas.begin(), view.replicas.end(), serves_base_step)) {
+    return nullptr;
+  }
+  const StateView* newest = nullptr;
+  for (Step step = view.base_step + 1; step <= view.base_step + kMaxUncommittedSteps; ++step) {
+    // The commit may need this replica as an auditor.
+    const auto awaits_audit = [&](const ReplicaView& other) {
+      const StepProgress* progress = other.FindProgress(step);
+      return progress != nullptr && progress->sample;
+    };
+    if (!view.states.contains(step) ||
+        std::any_of(view.replicas.begin(), view.replicas.end(), awaits_audit)) {
+      break;
+    }
+    if (!view.totals.contains(step)) newest = &view.states.at(step);
+  }
+  return newest;
+}
+
 // A transfer in progress continues although newer states exist, or it might never finish.
 std::optional<StateSource> CatchUpPlanner::SelectRestart(const StageView& view,
                                                          const ReplicaView& replica) const {
+  const StateView* base_state = FindOrNull(view.states, view.base_step);
+  if (const StateView* state = base_state != nullptr ? FindStateAfterGap(view, replica) : nullptr) {
+    return state->CreateSource(*replica.presence);
+  }
   const Orders* previous = FindOrNull(previous_orders_, replica.GetName());
   if (previous != nullptr && previous->load && HasTotalsAfter(view, previous->load->info.step)) {
     StateSource source = *previous->load;
@@ -28,7 +61,6 @@ std::optional<StateSource> CatchUpPlanner::SelectRestart(const StageView& view,
     }
   }
   if (view.base_step == Step(0)) return StateSource();
-  const StateView* base_state = FindOrNull(view.states, view.base_step);
   if (base_state == nullptr) return std::nullopt;
   return base_state->CreateSource(*replica.presence);
 }

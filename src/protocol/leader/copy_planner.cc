@@ -10,7 +10,10 @@ namespace {
 
 constexpr size_t kCopyCount = 2;
 // Without a limit, all copies would go to the one worker that has never had an error.
-constexpr Duration kDiskErrorMemory = seconds(120);
+constexpr Duration kConditionLifetime = seconds(120);
+// A worker with copies for too many stages ranks like one whose disk error is this old. So it is
+// avoided while there is any other, but a commit does not wait long for disks that keep failing.
+constexpr Duration kOverloadAge = kConditionLifetime / 2;
 constexpr Duration kMinSaveWait = seconds(1);
 
 bool SpansSites(const std::vector<const Presence*>& holders) {
@@ -34,6 +37,26 @@ CopyPlanner::Holders CopyPlanner::ListExpectedHolders(const StageView& view,
   return holders;
 }
 
+void CopyPlanner::UpdateTargetConditions(const StageView& view) {
+  for (auto* times : {&disk_error_times_, &overload_times_}) {
+    std::erase_if(*times, [&](const auto& entry) {
+      return membership_.FindReachable(entry.first) == nullptr ||
+             context_.now > entry.second + kConditionLifetime;
+    });
+  }
+  for (const Presence* worker : membership_.ListReachable()) {
+    if (!worker->disk_error.empty()) disk_error_times_[worker->name] = context_.now;
+  }
+  for (const WorkerName& worker : view.overloaded_workers) overload_times_[worker] = context_.now;
+}
+
+// A worker forgets a disk error that it has not met again, which does not prove the disk good.
+Time CopyPlanner::GetPenaltyTime(const WorkerName& worker) const {
+  const Time* error_time = FindOrNull(disk_error_times_, worker);
+  return std::max(error_time != nullptr ? *error_time : Time::min(),
+                  overload_times_.contains(worker) ? context_.now - kOverloadAge : Time::min());
+}
+
 const Presence* CopyPlanner::FindTarget(const Holders& holders, bool mirrors,
                                         const Holders& skipped) const {
   const bool needs_site = mirrors && !holders.empty() && !SpansSites(holders);
@@ -48,13 +71,12 @@ const Presence* CopyPlanner::FindTarget(const Holders& holders, bool mirrors,
         ContainsValue(holders, worker) || ContainsValue(skipped, worker)) {
       continue;
     }
-    // A joiner of this stage needs the state anyway. A mirror goes to a distant stage, whose link
-    // is the least likely to carry activations.
+    // A replica of this stage that is no expected holder is catching up, and its link is busy with
+    // an older state. A mirror goes to this stage, or else to a distant one, whose link is the
+    // least likely to carry activations.
     const int distance = std::abs(worker->stage - own.stage);
-    // A worker forgets a disk error that it has not met again, which does not prove the disk good.
-    const Time* error_time = FindOrNull(disk_error_times_, worker->name);
-    const std::tuple rank(needs_site == is_local, error_time != nullptr ? *error_time : Time::min(),
-                          !worker->ready, distance != 0, needs_site ? -distance : distance,
+    const std::tuple rank(needs_site == is_local, GetPenaltyTime(worker->name), !worker->ready,
+                          (distance == 0) != needs_site, needs_site ? -distance : distance,
                           RandomStream{worker->incarnation}.GetBits(own.stage.value()));
     if (best == nullptr || rank < best_rank) {
       best = worker;
@@ -85,9 +107,7 @@ bool CopyPlanner::IsOverdue(const StateView& state) {
 
 // Keeps to one snapshot until it is mirrored, so that a slow link completes some.
 void CopyPlanner::SelectSnapshot(const StageView& view, Step mirrored_step) {
-  const RuntimeSettings& settings = context_.options.settings;
-  const Step expired_step =
-      mirrored_step - int64_t{settings.keep_snapshots} * settings.snapshot_every;
+  const Step expired_step = mirrored_step - context_.options.settings.GetSnapshotSpan();
   const auto needs_mirror = [&](Step step) {
     const StateView* state = FindOrNull(view.states, step);
     return context_.IsSnapshotStep(step) && step > expired_step && step <= view.commit_step &&
@@ -102,13 +122,7 @@ void CopyPlanner::SelectSnapshot(const StageView& view, Step mirrored_step) {
 
 std::map<WorkerName, std::vector<StateSource>> CopyPlanner::PlanCopies(const StageView& view,
                                                                        Step mirrored_step) {
-  std::erase_if(disk_error_times_, [&](const auto& entry) {
-    return membership_.FindReachable(entry.first) == nullptr ||
-           context_.now > entry.second + kDiskErrorMemory;
-  });
-  for (const Presence* worker : membership_.ListReachable()) {
-    if (!worker->disk_error.empty()) disk_error_times_[worker->name] = context_.now;
-  }
+  UpdateTargetConditions(view);
   SelectSnapshot(view, mirrored_step);
   save_times_.erase(save_times_.begin(), save_times_.upper_bound(view.commit_step));
   std::map<WorkerName, std::vector<StateSource>> copies;

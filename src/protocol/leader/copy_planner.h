@@ -34,6 +34,9 @@ class CopyPlanner {
 
   // Returns the holders and the replicas that are about to save the state.
   static Holders ListExpectedHolders(const StageView& view, const StateView& state);
+  void UpdateTargetConditions(const StageView& view);
+  // The later the result, the worse `worker` is as a target.
+  Time GetPenaltyTime(const WorkerName& worker) const;
   // Returns the best worker for the next copy, or null if `holders` suffice or nobody can help.
   const Presence* FindTarget(const Holders& holders, bool mirrors,
                              const Holders& skipped = {}) const;
@@ -45,7 +48,9 @@ class CopyPlanner {
   const Membership& membership_;
   std::optional<Step> mirroring_step_;
   std::map<Step, SaveTimes> save_times_;
-  std::map<WorkerName, Time> disk_error_times_;  // When each worker last reported one.
+  // When each worker last reported a disk error, and copies for too many stages.
+  std::map<WorkerName, Time> disk_error_times_;
+  std::map<WorkerName, Time> overload_times_;
 };
 
 }  // namespace farpipe

@@ -58,6 +58,8 @@ struct StageView {
   size_t replica_count = 0;           // Including those that have not reported.
   std::vector<ReplicaView> replicas;  // Those that have reported, sorted by site and name.
   std::map<Step, std::vector<const ReplicaView*>> totals;
+  // The workers that store copies for enough other stages.
+  std::vector<WorkerName> overloaded_workers;
   // The committed or undisputed states.
   std::map<Step, StateView> states;
   // All variants of each step that has a state with another digest than a peer's or the commit's.

@@ -53,6 +53,7 @@ void ObjectReceiver::SetRequests(const ObjectSources& sources) {
         source.timer.IsDue(context_.now, overlay_.GetRouteVersion(name))) {
       Subscribe(name, source);
     }
+    if (source.streams[1].is_acknowledgement_withheld) Acknowledge(name, source, true);
   }
   std::erase_if(sources_, [](const auto& entry) { return entry.second.keys.empty(); });
 }
@@ -60,8 +61,7 @@ void ObjectReceiver::SetRequests(const ObjectSources& sources) {
 void ObjectReceiver::Subscribe(const WorkerName& name, Source& source) {
   Subscription subscription{++sequence_, source.generation, epoch_};
   for (const auto& [id, key] : source.keys) {
-    const Request& request = requests_.at(key);
-    subscription.requests.push_back({id, key, request.received.size(), request.recompute});
+    subscription.requests.push_back({id, key, GetReceivedSize(key), requests_.at(key).recompute});
   }
   source.changed = false;
   source.timer = {context_.now, overlay_.GetRouteVersion(name)};
@@ -74,9 +74,20 @@ void ObjectReceiver::Restart(const WorkerName& name, Source& source) {
   Subscribe(name, source);
 }
 
-size_t ObjectReceiver::GetReceivedSize(const ObjectKey& key) const {
-  const Request* request = FindOrNull(requests_, key);
-  return request != nullptr ? request->received.size() : 0;
+uint64_t ObjectReceiver::GetReceivedSize(const ObjectKey& key) const {
+  return key.kind == ObjectKind::kState ? states_.GetReceivedSize(key)
+                                        : requests_.at(key).received.size();
+}
+
+void ObjectReceiver::Acknowledge(const WorkerName& name, Source& source, bool background) {
+  Stream& stream = source.streams[background ? 1 : 0];
+  stream.is_acknowledgement_withheld =
+      background && std::any_of(source.keys.begin(), source.keys.end(), [&](const auto& entry) {
+        return states_.IsBacklogged(entry.second);
+      });
+  if (stream.is_acknowledgement_withheld) return;
+  stream.acknowledged_position = stream.position;
+  overlay_.Send(name, ChunkAck{source.generation, background, stream.position});
 }
 
 bool ObjectReceiver::HasBacklog(const WorkerName& name) const {
@@ -105,18 +116,27 @@ std::optional<ReceivedObject> ObjectReceiver::OnChunk(const WorkerName& source_n
   const auto key = source->keys.find(chunk.request_id);
   Request* request = key != source->keys.end() ? &requests_.at(key->second) : nullptr;
   if (chunk.position != stream.position || (stream.position > 0 && chunk.stream_id != stream.id) ||
-      (request != nullptr && (chunk.offset != request->received.size() || payload.empty()))) {
-    if (request != nullptr && payload.empty()) request->received.clear();
+      (request != nullptr && (chunk.offset != GetReceivedSize(key->second) || payload.empty()))) {
+    if (request != nullptr && payload.empty()) {
+      request->received.clear();
+      states_.DiscardChunks(key->second);
+    }
     Restart(source_name, *source);
     return std::nullopt;
   }
   stream.id = chunk.stream_id;
   stream.position += payload.size();
   if (payload.empty() || stream.position - stream.acknowledged_position >= kAcknowledgeEveryBytes) {
-    stream.acknowledged_position = stream.position;
-    overlay_.Send(source_name, ChunkAck{chunk.generation, chunk.background, stream.position});
+    Acknowledge(source_name, *source, chunk.background);
   }
   if (request == nullptr) return std::nullopt;
+  if (key->second.kind == ObjectKind::kState) {
+    states_.AppendChunk(key->second, chunk.object_size, payload);
+    if (chunk.offset + payload.size() == chunk.object_size) {
+      requests_.erase(source->keys.extract(key).mapped());
+    }
+    return std::nullopt;
+  }
 
   SharedBytes bytes = payload;
   if (payload.size() < chunk.object_size) {

@@ -9,6 +9,18 @@ constexpr Duration kProbeInterval = milliseconds(500);
 
 }  // namespace
 
+ObjectPart GetObjectPart(const SharedBytes& object, uint64_t offset, size_t max_size_bytes) {
+  const size_t start = std::min(offset, object.size());
+  return {object.GetSlice(start,
+                          std::min({max_size_bytes, kMaxFramePayloadBytes, object.size() - start})),
+          object.size()};
+}
+
+ObjectReader CreateMemoryReader(SharedBytes object) {
+  if (object.empty()) return nullptr;
+  return [object = std::move(object)](uint64_t offset) { return GetObjectPart(object, offset); };
+}
+
 void ObjectSender::OnSubscription(const Packet& packet, const Subscription& subscription) {
   Subscriber& subscriber = subscribers_[packet.source];
   if (subscriber.incarnation != packet.incarnation) {
@@ -28,7 +40,7 @@ void ObjectSender::OnSubscription(const Packet& packet, const Subscription& subs
     Transfer& transfer = transfers[request.key];
     if (previous != nullptr && previous->request_id == request.id) {
       transfer = std::move(*previous);
-      if (restarts) transfer = {request.id, request.offset, std::move(transfer.bytes)};
+      if (restarts) transfer = {request.id, request.offset, std::move(transfer.reader)};
     } else {
       transfer = {request.id, request.offset};
       if (request.recompute) refused_keys_.push_back(request.key);
@@ -47,7 +59,7 @@ void ObjectSender::OnAck(const WorkerName& name, const ChunkAck& ack) {
 }
 
 std::set<ObjectKey> ObjectSender::Serve(
-    const std::function<SharedBytes(const ObjectKey&)>& find_object) {
+    const std::function<ObjectReader(const ObjectKey&)>& open_object) {
   std::erase_if(subscribers_, [&](const auto& entry) {
     return context_.now > entry.second.refresh_time + kMessageLifetime;
   });
@@ -56,9 +68,9 @@ std::set<ObjectKey> ObjectSender::Serve(
     if (subscriber.epoch != context_.epoch) continue;
     if (overlay_.membership().FindReachable(name) == nullptr) continue;
     for (auto& [key, transfer] : subscriber.transfers) {
-      if (transfer.is_sent || !transfer.bytes.empty()) continue;
-      transfer.bytes = find_object(key);
-      if (transfer.bytes.empty()) missing.insert(key);
+      if (transfer.is_sent || transfer.reader) continue;
+      transfer.reader = open_object(key);
+      if (!transfer.reader) missing.insert(key);
     }
     SendChunks(name, subscriber);
   }
@@ -69,16 +81,17 @@ void ObjectSender::SendChunks(const WorkerName& name, Subscriber& subscriber) {
   for (auto& [key, transfer] : subscriber.transfers) {
     const bool background = key.kind == ObjectKind::kState;
     Stream& stream = subscriber.streams[background ? 1 : 0];
-    while (!transfer.bytes.empty() &&
-           stream.position - stream.acknowledged_position < kWindowBytes) {
+    while (transfer.reader && stream.position - stream.acknowledged_position < kWindowBytes) {
+      std::optional<ObjectPart> part = transfer.reader(transfer.offset);
+      if (!part) break;
       // An offset past the end yields an empty chunk, which makes the subscriber start again.
-      const uint64_t size = transfer.bytes.size();
+      const uint64_t size = part->object_size;
       const uint64_t offset = std::min(transfer.offset, size);
-      const uint64_t length = std::min<uint64_t>(kMaxFramePayloadBytes, size - offset);
+      const uint64_t length = part->bytes.size();
       overlay_.SendChunk(name,
                          {subscriber.generation, background, stream.position, transfer.request_id,
                           offset, size, subscriber.stream_id},
-                         transfer.bytes.GetSlice(offset, length), GetTrafficKind(key));
+                         std::move(part->bytes), GetTrafficKind(key));
       stream.position += length;
       stream.last_send_time = context_.now;
       transfer.offset = offset + length;

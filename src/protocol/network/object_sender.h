@@ -3,6 +3,7 @@
 #include <array>
 #include <functional>
 #include <map>
+#include <optional>
 #include <set>
 #include <vector>
 
@@ -10,8 +11,20 @@
 
 namespace farpipe {
 
-// Serves subscriptions in chunks, most urgent object first, within a window per subscriber. An
-// object stays in memory while it is being sent, even if its owner has dropped it.
+struct ObjectPart {
+  SharedBytes bytes;  // At most one frame's payload; empty for an offset at or past the end.
+  uint64_t object_size = 0;
+};
+
+// Returns the part of one object that begins at `offset`, or nothing while it is not available.
+using ObjectReader = std::function<std::optional<ObjectPart>(uint64_t offset)>;
+
+ObjectPart GetObjectPart(const SharedBytes& object, uint64_t offset,
+                         size_t max_size_bytes = kMaxFramePayloadBytes);
+// Keeps `object` in memory, even if its owner drops it. Returns null if `object` is empty.
+ObjectReader CreateMemoryReader(SharedBytes object);
+
+// Serves subscriptions in chunks, most urgent object first, within a window per subscriber.
 class ObjectSender {
  public:
   ObjectSender(Context& context, Overlay& overlay) : context_(context), overlay_(overlay) {}
@@ -21,15 +34,15 @@ class ObjectSender {
 
   // Returns the keys whose previous copy a subscriber has refused since the last call.
   std::vector<ObjectKey> TakeRefusedKeys() { return std::exchange(refused_keys_, {}); }
-  // Sends what `find_object` has (it returns empty bytes otherwise). Returns the keys that are
-  // requested and missing.
-  std::set<ObjectKey> Serve(const std::function<SharedBytes(const ObjectKey&)>& find_object);
+  // Sends what `open_object` has a reader for (it returns null otherwise). Returns the keys that
+  // are requested and missing.
+  std::set<ObjectKey> Serve(const std::function<ObjectReader(const ObjectKey&)>& open_object);
 
  private:
   struct Transfer {
     uint64_t request_id = 0;
     uint64_t offset = 0;
-    SharedBytes bytes;
+    ObjectReader reader;
     bool is_sent = false;
   };
   struct Stream {

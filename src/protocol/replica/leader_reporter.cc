@@ -1,8 +1,23 @@
 #include "protocol/replica/leader_reporter.h"
 
 #include "protocol/batching.h"
+#include "store/free_space.h"
 
 namespace farpipe {
+namespace {
+
+// Returns the other stages of `stages`, except for the kMaxCopyStageCount nearest to `own_stage`.
+std::vector<Stage> ListExcessStages(const std::set<Stage>& stages, Stage own_stage) {
+  std::vector<Stage> excess(stages.begin(), stages.end());
+  std::erase(excess, own_stage);
+  std::stable_sort(excess.begin(), excess.end(), [&](Stage left, Stage right) {
+    return std::abs(left - own_stage) > std::abs(right - own_stage);
+  });
+  excess.resize(excess.size() - std::min(excess.size(), kMaxCopyStageCount));
+  return excess;
+}
+
+}  // namespace
 
 void LeaderReporter::PublishProgress(const WorkerName& leader) {
   if (context_.now < next_progress_time_ || !std::exchange(has_progress_changed_, false)) return;
@@ -14,12 +29,16 @@ void LeaderReporter::PublishProgress(const WorkerName& leader) {
 
 void LeaderReporter::PublishReports() {
   const Stage own_stage = context_.options.stage;
-  std::set<Stage> stages = archive_.ListStages();
+  std::set<Stage> stages = executor_.ListCopyStages();
+  stages.merge(archive_.ListCurrentStages());
+  const std::vector<Stage> excess_stages = ListExcessStages(stages, own_stage);
+  stages.insert(archive_.ListStages().begin(), archive_.ListStages().end());
   stages.insert(own_stage);
   for (const Stage stage : stages) {
     const Presence* leader = overlay_.membership().FindLeader(stage);
     if (leader == nullptr) continue;
     Holdings holdings{stage, context_.epoch};
+    holdings.has_excess_copies = ContainsValue(excess_stages, stage);
     // What a hung disk holds cannot be read, and must not keep the others from replaying it.
     if (!disk_.IsHung()) holdings.checkpoints = archive_.ListValid(stage);
     if (stage == own_stage) {

@@ -1,17 +1,21 @@
 #include "protocol/replica/order_executor.h"
 
+#include "protocol/storage/state_reader.h"
+
 namespace farpipe {
 
 OrderExecutor::OrderExecutor(Context& context, Overlay& overlay, const Disk& disk, Ledger& ledger,
                              Archive& archive)
     : context_(context),
       membership_(overlay.membership()),
+      disk_(disk),
       ledger_(ledger),
       archive_(archive),
       configured_stage_(context.options.stage),
       sender_(context, overlay),
-      receiver_(context, overlay),
-      fetcher_(context, archive, disk, receiver_),
+      loader_(context, ledger, archive),
+      fetcher_(context, archive, loader_, disk),
+      receiver_(context, overlay, fetcher_),
       replica_(std::in_place, context, receiver_, fetcher_, ledger),
       orders_(context, membership_),
       copy_orders_(context, membership_) {}
@@ -19,13 +23,8 @@ OrderExecutor::OrderExecutor(Context& context, Overlay& overlay, const Disk& dis
 bool OrderExecutor::OnChunk(const WorkerName& source, const Chunk& chunk,
                             const SharedBytes& payload) {
   const std::optional<ReceivedObject> object = receiver_.OnChunk(source, chunk, payload);
-  if (!object) return false;
-  if (object->key.kind == ObjectKind::kState) {
-    fetcher_.OnObject(*object);
-  } else {
-    replica_->OnObject(*object);
-  }
-  return true;
+  if (object) replica_->OnObject(*object);
+  return object.has_value();
 }
 
 void OrderExecutor::DropExpiredOrders() {
@@ -68,23 +67,38 @@ void OrderExecutor::MoveToStage(Stage stage) {
 void OrderExecutor::SaveOrderedCopies() {
   copy_orders_.ForEach([&](const Presence&, const CopyOrders& copies) {
     for (const StateSource& source : copies.states) {
-      if (copies.epoch != context_.epoch || archive_.IsSaved(source.info)) continue;
-      const SharedBytes bytes = fetcher_.Fetch(source);
-      if (!bytes.empty()) archive_.Save(source.info, bytes);
+      // The replica saves its resident states itself.
+      if (copies.epoch == context_.epoch &&
+          replica_->FindObject(GetStateKey(source.info)).empty()) {
+        fetcher_.Copy(source);
+      }
     }
   });
 }
 
+std::set<Stage> OrderExecutor::ListCopyStages() const {
+  std::set<Stage> stages;
+  copy_orders_.ForEach([&](const Presence&, const CopyOrders& copies) {
+    if (!copies.states.empty()) stages.insert(copies.stage);
+  });
+  return stages;
+}
+
+ObjectReader OrderExecutor::OpenObject(const ObjectKey& key) {
+  if (!key.digest) return CreateMemoryReader(replica_->FindObject(key));
+  return CreateStateReader(context_, disk_, archive_, *key.digest,
+                           [this, key] { return replica_->FindObject(key); });
+}
+
 void OrderExecutor::AdvanceReplica() {
   for (const ObjectKey& key : sender_.TakeRefusedKeys()) replica_->Discard(key);
-  const std::set<ObjectKey> demand = sender_.Serve([&](const ObjectKey& key) {
-    SharedBytes bytes = replica_->FindObject(key);
-    return bytes.empty() && key.digest ? archive_.Load(*key.digest) : bytes;
-  });
+  const std::set<ObjectKey> demand =
+      sender_.Serve([&](const ObjectKey& key) { return OpenObject(key); });
   ObjectSources requests;
   replica_->Advance(demand, archive_, requests);
   SaveOrderedCopies();
-  fetcher_.AddRequests(requests);
+  loader_.Advance();
+  fetcher_.AddRequests(receiver_, requests);
   receiver_.SetRequests(requests);
 }
 

@@ -30,6 +30,8 @@ class OrderExecutor {
   ObjectSender& sender() { return sender_; }
   ObjectReceiver& receiver() { return receiver_; }
   const StateFetcher& fetcher() const { return fetcher_; }
+  // The stages whose leaders ask this worker for copies.
+  std::set<Stage> ListCopyStages() const;
   // A move replaces the replica.
   const Replica& replica() const { return *replica_; }
 
@@ -38,17 +40,20 @@ class OrderExecutor {
   const Orders* FindOrders() const;
   bool IsReturnDue();
   void MoveToStage(Stage stage);
+  ObjectReader OpenObject(const ObjectKey& key);
   void AdvanceReplica();
   void SaveOrderedCopies();
 
   Context& context_;
   const Membership& membership_;
+  const Disk& disk_;
   Ledger& ledger_;
   Archive& archive_;
   const Stage configured_stage_;
   ObjectSender sender_;
-  ObjectReceiver receiver_;
+  CheckpointLoader loader_;
   StateFetcher fetcher_;
+  ObjectReceiver receiver_;
   std::optional<Replica> replica_;  // Never empty.
   Inbox<Orders> orders_;
   Inbox<CopyOrders> copy_orders_;

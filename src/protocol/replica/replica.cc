@@ -147,7 +147,7 @@ std::optional<ComputeJob> Replica::CreateLoadJob() {
   const Step step = orders_.load->info.step;
   if (!states_.NeedsLoad(step, orders_.base_step)) return std::nullopt;
   if (step == Step(0)) return states_.CreateLoadJob({}, step);
-  const SharedBytes bytes = fetcher_.Fetch(*orders_.load);
+  const SharedBytes bytes = fetcher_.Fetch(*orders_.load, context_.engine->GetStateSizeBytes());
   if (bytes.empty()) return std::nullopt;
   return states_.CreateLoadJob(bytes, step);
 }

@@ -4,46 +4,22 @@
 
 namespace farpipe {
 
-void Archive::OnStoreOpened(const std::vector<CheckpointEntry>& checkpoints) {
-  is_store_open_ = true;
-  for (const CheckpointEntry& entry : checkpoints) {
-    entries_[entry.info.digest] = entry;
-    stages_.insert(entry.info.stage);
-  }
+using Status = StateWrite::Status;
+
+void Archive::OnStoreOpened(const std::vector<CheckpointHeader>& checkpoints) {
+  for (const CheckpointHeader& header : checkpoints) AddEntry(header, false);
 }
 
-bool Archive::IsSaved(const StateInfo& info) const {
-  const CheckpointEntry* entry = FindOrNull(entries_, info.digest);
-  return entry != nullptr && ledger_.IsValid(entry->info, entry->epoch);
+void Archive::AddEntry(const CheckpointHeader& header, bool is_verified) {
+  const StateInfo& info = header.entry.info;
+  Entry& entry = entries_[info.digest];
+  entry = {header, ++file_count_, is_verified, std::move(entry.reads)};
+  damaged_.erase(info.digest);
+  stages_.insert(info.stage);
 }
 
-std::vector<CheckpointEntry> Archive::ListValid(Stage stage) const {
-  std::vector<CheckpointEntry> valid;
-  for (const auto& [digest, entry] : entries_) {
-    if (entry.info.stage == stage && ledger_.IsValid(entry.info, entry.epoch)) {
-      valid.push_back(entry);
-    }
-  }
-  return valid;
-}
-
-void Archive::Save(const StateInfo& info, const SharedBytes& bytes) {
-  const CheckpointEntry entry{info, context_.epoch};
-  if (info.step == Step(0) || (IsSaved(info) && !disk_.IsProbeDue()) ||
-      !ledger_.IsValid(info, entry.epoch))
-    return;
-  if (IsExpired(entry)) return;
-  // The next commit waits for the oldest uncommitted state; committed ones are on other disks.
-  const auto get_rank = [&](Step step) { return std::pair(step <= ledger_.GetCommitStep(), step); };
-  if (!save_request_ || get_rank(info.step) < get_rank(save_request_->entry.info.step)) {
-    save_request_ = {entry, bytes};
-  }
-}
-
-SharedBytes Archive::Load(Digest digest) {
-  load_requests_.insert(digest);
-  const SharedBytes* bytes = FindOrNull(loaded_, digest);
-  return bytes != nullptr ? *bytes : SharedBytes();
+bool Archive::IsValid(const CheckpointEntry& entry) const {
+  return ledger_.IsValid(entry.info, entry.epoch);
 }
 
 // A checkpoint expires only after a later commit is durable here, and every stage holds that state.
@@ -53,76 +29,206 @@ bool Archive::IsExpired(const CheckpointEntry& entry) const {
   if (step > std::min(ledger_.GetDurableStep(), limits_.common_step) - settings.keep_last) {
     return false;
   }
-  const int64_t snapshot_span = int64_t{settings.keep_snapshots} * settings.snapshot_every;
-  return !context_.IsSnapshotStep(step) || step <= limits_.mirrored_step - snapshot_span ||
-         !ledger_.IsValid(entry.info, entry.epoch);
+  return !context_.IsSnapshotStep(step) ||
+         step <= limits_.mirrored_step - settings.GetSnapshotSpan() || !IsValid(entry);
 }
 
-bool Archive::StartLoad() {
-  for (const Digest digest : load_requests_) {
-    const CheckpointEntry* entry = FindOrNull(entries_, digest);
-    if (entry == nullptr || loaded_.contains(digest)) continue;
-    disk_.Submit(
-        [this, info = entry->info](Store& store) -> Completion {
-          return [this, info, bytes = store.LoadCheckpoint(info)] {
-            is_busy_ = false;
-            loaded_[info.digest] = bytes;
-            context_.RecordStateEvent(EventKind::kLoad, info, "disk");
-          };
-        },
-        [this, digest](const std::string& error) {
-          is_busy_ = false;
-          entries_.erase(digest);
-          context_.RecordWarning(error);
-        });
-    return true;
+bool Archive::IsNeeded(const StateInfo& info) const {
+  const Entry* existing = FindOrNull(entries_, info.digest);
+  if (existing != nullptr && IsValid(existing->header.entry)) return false;
+  const CheckpointEntry entry{info, context_.epoch};
+  return info.step > Step(0) && IsValid(entry) && !IsExpired(entry);
+}
+
+// A committed state had its receipts before the restart, and every read of it is verified.
+std::vector<CheckpointEntry> Archive::ListValid(Stage stage) const {
+  std::vector<CheckpointEntry> valid;
+  for (const auto& [digest, stored] : entries_) {
+    const CheckpointEntry& entry = stored.header.entry;
+    if (entry.info.stage == stage && IsValid(entry) &&
+        (stored.is_verified || entry.info.step <= ledger_.GetCommitStep())) {
+      valid.push_back(entry);
+    }
   }
-  return false;
+  return valid;
+}
+
+std::vector<CheckpointEntry> Archive::ListUnverified() const {
+  std::vector<CheckpointEntry> unverified;
+  for (const auto& [digest, stored] : entries_) {
+    if (!stored.is_verified && !IsExpired(stored.header.entry)) {
+      unverified.push_back(stored.header.entry);
+    }
+  }
+  return unverified;
+}
+
+std::set<Stage> Archive::ListCurrentStages() const {
+  std::set<Stage> stages;
+  for (const auto& [digest, stored] : entries_) stages.insert(stored.header.entry.info.stage);
+  return stages;
+}
+
+// The next commit waits for the oldest uncommitted state; committed ones are on other disks.
+std::pair<bool, Step> Archive::GetWriteRank(const StateInfo& info) const {
+  return {info.step <= ledger_.GetCommitStep(), info.step};
+}
+
+void Archive::Save(const StateInfo& info, const SharedBytes& bytes) {
+  const bool is_probe = disk_.IsProbeDue() && HasFile(info.digest);
+  if (!is_probe && !IsNeeded(info)) return;
+  if (!save_request_ || GetWriteRank(info) < GetWriteRank(save_request_->first)) {
+    save_request_ = {info, bytes};
+  }
+}
+
+std::shared_ptr<StateWrite> Archive::BeginCopy(const StateInfo& info, uint64_t state_size_bytes) {
+  return copies_.emplace_back(std::make_shared<StateWrite>(
+      CheckpointHeader{{info, context_.epoch}, state_size_bytes}, StateOrigin::kReceived));
+}
+
+std::shared_ptr<StateRead> Archive::BeginRead(Digest digest) {
+  Entry* entry = FindOrNull(entries_, digest);
+  if (entry == nullptr) return nullptr;
+  auto read = std::make_shared<StateRead>(
+      StateRead{std::make_shared<CheckpointReader>(entry->header), entry->file_version});
+  entry->reads.push_back(read);
+  return read;
+}
+
+Archive::Entry* Archive::FindEntry(const StateRead& read) {
+  Entry* entry = FindOrNull(entries_, read.GetInfo().digest);
+  return entry != nullptr && entry->file_version == read.file_version ? entry : nullptr;
+}
+
+void Archive::ReadBlock(const std::shared_ptr<StateRead>& read, uint64_t offset,
+                        std::shared_ptr<Buffer<uint8_t>> buffer, std::span<uint8_t> output,
+                        std::function<void()> on_read) {
+  FARPIPE_CHECK(!read->is_busy);
+  read->is_busy = true;
+  ++read_job_count_;
+  disk_.Submit(
+      [this, read, offset, buffer = std::move(buffer), output,
+       on_read = std::move(on_read)](Store& store) -> Completion {
+        try {
+          store.ReadCheckpointBlock(*read->reader, offset, output);
+        } catch (const DamageError& error) {
+          return [this, read, error] { OnReadFailed(*read, error.what(), true); };
+        }
+        return [this, read, on_read] {
+          read->is_busy = false;
+          --read_job_count_;
+          if (Entry* entry = FindEntry(*read)) entry->is_verified |= read->reader->IsVerified();
+          on_read();
+        };
+      },
+      [this, read](const std::string& error) { OnReadFailed(*read, error, false); });
+}
+
+// An I/O error may be transient, so only a damaged file is deleted.
+void Archive::OnReadFailed(StateRead& read, const std::string& error, bool is_damaged) {
+  read.is_busy = false;
+  read.has_failed = true;
+  --read_job_count_;
+  if (FindEntry(read) == nullptr) return;
+  const StateInfo& info = read.GetInfo();
+  entries_.erase(info.digest);
+  if (is_damaged) damaged_[info.digest] = info;
+  context_.RecordWarning(error);
+}
+
+void Archive::SubmitRemoval(std::function<void(Store&)> remove_file) {
+  disk_.Submit(
+      [this, remove_file = std::move(remove_file)](Store& store) -> Completion {
+        remove_file(store);
+        return [this] { is_writing_ = false; };
+      },
+      [this](const std::string& error) {
+        is_writing_ = false;
+        disk_.ReportWriteError(error);
+      });
+}
+
+bool Archive::StartDiscard() {
+  const auto cancelled = std::find_if(copies_.begin(), copies_.end(), [](const auto& copy) {
+    return copy->status() == Status::kCancelled;
+  });
+  if (cancelled == copies_.end()) return false;
+  SubmitRemoval(
+      [writer = (*cancelled)->writer()](Store& store) { store.DiscardPartialCheckpoint(*writer); });
+  copies_.erase(cancelled);
+  return true;
 }
 
 bool Archive::StartDelete() {
-  const auto expired = std::find_if(entries_.begin(), entries_.end(),
-                                    [&](const auto& entry) { return IsExpired(entry.second); });
-  if (expired == entries_.end()) return false;
-  const CheckpointEntry entry = expired->second;
-  entries_.erase(expired);
-  context_.RecordStateEvent(EventKind::kDelete, entry.info);
-  disk_.Submit(
-      [this, entry](Store& store) -> Completion {
-        store.DeleteCheckpoint(entry.info);
-        return [this] { is_busy_ = false; };
-      },
-      [this](const std::string& error) { OnWriteError(error); });
+  StateInfo info;
+  if (!damaged_.empty()) {
+    info = damaged_.extract(damaged_.begin()).mapped();
+  } else {
+    const auto expired = std::find_if(entries_.begin(), entries_.end(), [&](const auto& entry) {
+      return entry.second.reads.empty() && IsExpired(entry.second.header.entry);
+    });
+    if (expired == entries_.end()) return false;
+    info = entries_.extract(expired).mapped().header.entry.info;
+    context_.RecordStateEvent(EventKind::kDelete, info);
+  }
+  SubmitRemoval([info](Store& store) { store.DeleteCheckpoint(info); });
   return true;
 }
 
-bool Archive::StartSave() {
-  if (!save_request_ || !disk_.IsRetryDue()) return false;
+bool Archive::StartWrite() {
+  if (!disk_.IsRetryDue()) return false;
+  if (!resident_write_ && save_request_) {
+    const auto& [info, bytes] = *save_request_;
+    resident_write_ = std::make_shared<StateWrite>(
+        CheckpointHeader{{info, context_.epoch}, bytes.size()}, StateOrigin::kResident);
+    resident_write_->Append(bytes);
+  }
+  const NodeOptions& options = context_.options;
+  std::shared_ptr<StateWrite> write = resident_write_;
+  for (const std::shared_ptr<StateWrite>& copy : copies_) {
+    if (copy->HasBlock(options.GetTransferBlockBytes()) &&
+        (!write ||
+         GetWriteRank(copy->header().entry.info) < GetWriteRank(write->header().entry.info))) {
+      write = copy;
+    }
+  }
+  if (!write) return false;
   disk_.Submit(
-      [this, request = *save_request_](Store& store) -> Completion {
-        store.SaveCheckpoint(request.entry, request.bytes);
-        return [this, entry = request.entry] {
-          is_busy_ = false;
-          entries_[entry.info.digest] = entry;
-          stages_.insert(entry.info.stage);
-          disk_.ReportSavedCheckpoint();
-          context_.RecordStateEvent(EventKind::kSave, entry.info);
-        };
+      [this, write, writer = write->writer(),
+       parts = write->TakeBlock(options.disk_block_bytes)](Store& store) -> Completion {
+        try {
+          if (!store.AppendCheckpointBlock(*writer, parts)) return [this] { is_writing_ = false; };
+          return [this, write] { OnWriteEnded(*write, Status::kSaved); };
+        } catch (const DamageError&) {
+          return [this, write] { OnWriteEnded(*write, Status::kRefused); };
+        }
       },
-      [this](const std::string& error) { OnWriteError(error); });
+      [this, write](const std::string& error) {
+        OnWriteEnded(*write, Status::kFailed);
+        disk_.ReportWriteError(error);
+      });
   return true;
 }
 
-void Archive::OnWriteError(const std::string& error) {
-  is_busy_ = false;
-  disk_.ReportWriteError(error);
+void Archive::OnWriteEnded(StateWrite& write, Status status) {
+  is_writing_ = false;
+  write.Close(status);
+  if (&write == resident_write_.get()) resident_write_.reset();
+  std::erase_if(copies_, [&](const auto& copy) { return copy.get() == &write; });
+  if (status != Status::kSaved) return;
+  AddEntry(write.header(), true);
+  disk_.ReportSavedCheckpoint();
+  context_.RecordStateEvent(EventKind::kSave, write.header().entry.info);
 }
 
 void Archive::Advance() {
-  std::erase_if(loaded_, [&](const auto& entry) { return !load_requests_.contains(entry.first); });
-  // Deleting comes before saving, so that a full disk frees its space.
-  if (is_store_open_ && !is_busy_) is_busy_ = StartLoad() || StartDelete() || StartSave();
-  load_requests_.clear();
+  for (auto& [digest, entry] : entries_) {
+    std::erase_if(entry.reads, [](const auto& read) { return read.expired(); });
+  }
+  // One change at a time, so that a deletion never meets a write of the same file. Removing comes
+  // before writing, so that a full disk frees its space.
+  if (disk_.IsOpen() && !is_writing_) is_writing_ = StartDiscard() || StartDelete() || StartWrite();
   save_request_.reset();
 }
 

@@ -5,59 +5,100 @@
 #include <set>
 #include <vector>
 
+#include "kernels/buffer.h"
 #include "protocol/storage/disk.h"
 #include "protocol/storage/ledger.h"
+#include "protocol/storage/state_write.h"
 
 namespace farpipe {
 
-// The checkpoints on this worker's disk, of any stage: saves, loads and retention.
+// One pass over a checkpoint's state. Retention keeps the checkpoint while a pass exists.
+struct StateRead {
+  std::shared_ptr<CheckpointReader> reader;
+  uint64_t file_version = 0;
+  bool is_busy = false;
+  bool has_failed = false;
+
+  const StateInfo& GetInfo() const { return reader->header().entry.info; }
+  uint64_t GetStateSize() const { return reader->header().state_size_bytes; }
+};
+
+// The checkpoints on this worker's disk, of any stage: writes, reads and retention. States move in
+// blocks, one per disk job.
 class Archive {
  public:
   Archive(Context& context, Disk& disk, const Ledger& ledger)
       : context_(context), disk_(disk), ledger_(ledger) {}
 
-  void OnStoreOpened(const std::vector<CheckpointEntry>& checkpoints);
+  void OnStoreOpened(const std::vector<CheckpointHeader>& checkpoints);
 
-  // Saves a valid state of this epoch, unless it is saved. Call it for as long as the state is
-  // needed: a request holds until the next Advance.
+  // Saves a resident state that IsNeeded. Call it for as long as the state is resident: a request
+  // holds until the next Advance, and a save that has begun completes.
   void Save(const StateInfo& info, const SharedBytes& bytes);
-  // Returns the checkpoint's bytes once they are loaded. They stay cached while calls continue.
-  SharedBytes Load(Digest digest);
+  // Saves a state whose bytes the caller appends as they arrive, if they have `info.digest`.
+  std::shared_ptr<StateWrite> BeginCopy(const StateInfo& info, uint64_t state_size_bytes);
+
+  // Returns null if there is no such file.
+  std::shared_ptr<StateRead> BeginRead(Digest digest);
+  // Reads `output`, a part of `buffer`, from `offset` of the state, and then calls `on_read`. After
+  // a failure the checkpoint is dropped instead. Requires that `read` is not busy.
+  void ReadBlock(const std::shared_ptr<StateRead>& read, uint64_t offset,
+                 std::shared_ptr<Buffer<uint8_t>> buffer, std::span<uint8_t> output,
+                 std::function<void()> on_read);
+
   void SetRetentionLimits(const RetentionLimits& limits) { limits_ = limits; }
-  // Starts the most urgent disk job, unless one is running.
+  // Starts the most urgent change to the disk, unless one is running.
   void Advance();
 
   bool HasFile(Digest digest) const { return entries_.contains(digest); }
-  bool IsSaved(const StateInfo& info) const;
-  bool IsBusy() const { return is_busy_; }
-  // Returns the receipts: the valid checkpoints of `stage`.
+  // Whether a state of this epoch is valid and retained, and has no valid file.
+  bool IsNeeded(const StateInfo& info) const;
+  bool IsBusy() const { return is_writing_ || read_job_count_ > 0; }
+  // Returns the receipts: the valid checkpoints of `stage`. A commit relies only on verified ones.
   std::vector<CheckpointEntry> ListValid(Stage stage) const;
+  // The retained files of an earlier process whose state has not been read yet.
+  std::vector<CheckpointEntry> ListUnverified() const;
   // Every stage of which this process has held a checkpoint.
   const std::set<Stage>& ListStages() const { return stages_; }
+  // The stages of which it holds one now.
+  std::set<Stage> ListCurrentStages() const;
 
  private:
-  struct SaveRequest {
-    CheckpointEntry entry;
-    SharedBytes bytes;
+  struct Entry {
+    CheckpointHeader header;
+    uint64_t file_version = 0;  // Changes when the file is written again.
+    bool is_verified = false;
+    std::vector<std::weak_ptr<StateRead>> reads;
   };
 
+  bool IsValid(const CheckpointEntry& entry) const;
   bool IsExpired(const CheckpointEntry& entry) const;
-  bool StartLoad();
+  // Lower ranks are written first.
+  std::pair<bool, Step> GetWriteRank(const StateInfo& info) const;
+  void AddEntry(const CheckpointHeader& header, bool is_verified);
+  // Returns null if the file has been deleted or written again since `read` began.
+  Entry* FindEntry(const StateRead& read);
+  void OnReadFailed(StateRead& read, const std::string& error, bool is_damaged);
+
+  void SubmitRemoval(std::function<void(Store&)> remove_file);
+  bool StartDiscard();
   bool StartDelete();
-  bool StartSave();
-  void OnWriteError(const std::string& error);
+  bool StartWrite();
+  void OnWriteEnded(StateWrite& write, StateWrite::Status status);
 
   Context& context_;
   Disk& disk_;
   const Ledger& ledger_;
-  bool is_store_open_ = false;
-  bool is_busy_ = false;
-  std::map<Digest, CheckpointEntry> entries_;
+  std::map<Digest, Entry> entries_;
+  std::map<Digest, StateInfo> damaged_;  // Files to delete.
   std::set<Stage> stages_;
   RetentionLimits limits_;
-  std::optional<SaveRequest> save_request_;
-  std::set<Digest> load_requests_;
-  std::map<Digest, SharedBytes> loaded_;
+  std::optional<std::pair<StateInfo, SharedBytes>> save_request_;
+  std::shared_ptr<StateWrite> resident_write_;
+  std::vector<std::shared_ptr<StateWrite>> copies_;
+  uint64_t file_count_ = 0;
+  bool is_writing_ = false;
+  int read_job_count_ = 0;
 };
 
 }  // namespace farpipe

@@ -54,7 +54,7 @@ bool Disk::IsHung() const {
 
 std::string Disk::GetError() const {
   if (!IsHung()) return write_error_;
-  return fmt::format("a disk operation has taken more than runtime.disk_timeout_ms ({})",
+  return fmt::format("the disk has made no progress for runtime.disk_timeout_ms ({})",
                      context_.options.settings.disk_timeout_ms);
 }
 

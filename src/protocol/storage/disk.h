@@ -7,7 +7,8 @@
 
 namespace farpipe {
 
-// Submits disk jobs, and tells from their results and durations whether the disk has failed.
+// Submits disk jobs, and tells from their results and durations whether the disk has failed. No
+// job moves more than NodeOptions::disk_block_bytes, so a long job means a lack of progress.
 class Disk {
  public:
   explicit Disk(Context& context) : context_(context) {}
@@ -17,6 +18,11 @@ class Disk {
               std::function<void(const std::string&)> on_error);
   // Call before the other state machines advance: completions do not know the time.
   void Advance();
+
+  void ReportOpenedStore() { is_open_ = true; }
+  bool IsOpen() const { return is_open_; }
+  // Whether it is known what the disk holds, or that it has failed.
+  bool IsReady() const { return is_open_ || !GetError().empty(); }
 
   // A failed write is retried after a delay. The error stands until a checkpoint is saved, or no
   // retry has failed for a while.
@@ -32,6 +38,7 @@ class Disk {
 
  private:
   Context& context_;
+  bool is_open_ = false;
   int pending_job_count_ = 0;
   bool made_progress_ = false;
   Time last_progress_time_{};

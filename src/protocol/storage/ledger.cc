@@ -58,7 +58,6 @@ bool Ledger::Learn(const CommitRecord& record) {
 }
 
 void Ledger::OnStoreOpened(const std::vector<CommitRecord>& recent_commits) {
-  is_store_open_ = true;
   if (recent_commits.empty()) return;
   // Records learned while the disk hung are kept only if they continue the log.
   const std::deque<CommitRecord> learned =
@@ -83,7 +82,7 @@ void Ledger::OnPeerCommitStep(const WorkerName& peer, Step commit_step) {
 }
 
 void Ledger::RequestRecords(const WorkerName& peer) {
-  if (context_.now < next_request_time_ || (!is_store_open_ && disk_.GetError().empty())) return;
+  if (context_.now < next_request_time_ || !disk_.IsReady()) return;
   next_request_time_ = context_.now + kRequestInterval;
   overlay_.Send(peer, CommitRequest{GetCommitStep() + 1});
 }
@@ -93,7 +92,7 @@ void Ledger::OnRequest(const WorkerName& peer, const CommitRequest& request) {
   if (first_step < Step(1) || first_step > GetCommitStep()) return;
   if (FindRecord(first_step) != nullptr) {
     overlay_.Send(peer, CommitUpdate{ListRecordsAfter(first_step - 1, kMaxRecordsPerUpdate)});
-  } else if (is_store_open_ && !disk_.IsHung()) {
+  } else if (disk_.IsOpen() && !disk_.IsHung()) {
     disk_.Submit(
         [this, peer, first_step](Store& store) -> Completion {
           return [this, peer, records = store.ReadCommits(first_step, kMaxRecordsPerUpdate)] {
@@ -146,7 +145,7 @@ void Ledger::Advance() {
     announced_step_ = GetCommitStep();
   }
   // After a conflict, the known records may not continue the local log.
-  if (is_store_open_ && !is_appending_ && !has_conflict_ && disk_.IsRetryDue()) AppendRecords();
+  if (disk_.IsOpen() && !is_appending_ && !has_conflict_ && disk_.IsRetryDue()) AppendRecords();
   // A proposal is repeated for as long as it holds; a kept one could outlive its epoch.
   proposal_.reset();
   while (records_.size() > kMaxRecordsInMemory && records_.front().step < durable_step_) {

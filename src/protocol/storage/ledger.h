@@ -50,7 +50,6 @@ class Ledger {
   Disk& disk_;
   std::deque<CommitRecord> records_;
   std::optional<CommitRecord> proposal_;
-  bool is_store_open_ = false;
   bool is_appending_ = false;
   bool has_conflict_ = false;
   Step durable_step_;

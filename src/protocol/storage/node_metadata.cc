@@ -12,7 +12,6 @@ constexpr Duration kAddressInterval = milliseconds(500);
 }  // namespace
 
 void NodeMetadata::OnStoreOpened(ByteSpan bytes) {
-  is_store_open_ = true;
   if (bytes.empty()) return;
   saved_ = Deserialize<Contents>(bytes, "worker metadata");
   verdicts_.Merge(saved_.verdicts);
@@ -20,7 +19,7 @@ void NodeMetadata::OnStoreOpened(ByteSpan bytes) {
 }
 
 void NodeMetadata::Advance() {
-  if (!is_store_open_ || is_saving_ || !disk_.IsRetryDue()) return;
+  if (!disk_.IsOpen() || is_saving_ || !disk_.IsRetryDue()) return;
   if (context_.now < next_address_time_ && verdicts_.List() == saved_.verdicts) return;
   next_address_time_ = context_.now + kAddressInterval;
   Contents contents{verdicts_.List()};

@@ -34,7 +34,6 @@ class NodeMetadata {
   Disk& disk_;
   Verdicts& verdicts_;
   Contents saved_;
-  bool is_store_open_ = false;
   bool is_saving_ = false;
   Time next_address_time_ = Time::min();
 };

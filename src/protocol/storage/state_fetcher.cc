@@ -5,70 +5,157 @@ namespace {
 
 constexpr Duration kMinDonorTimeout = seconds(2);
 constexpr Duration kMaxDonorTimeout = seconds(60);
+// A partial copy outlasts its order, which lapses with every change of leader.
+constexpr Duration kPartialCopyLifetime = seconds(30);
 
 }  // namespace
 
-SharedBytes StateFetcher::Fetch(const StateSource& source) {
-  const StateInfo& info = source.info;
-  if (archive_.HasFile(info.digest) && !disk_.IsHung()) return archive_.Load(info.digest);
-  Transfer& transfer = transfers_[{
-      .step = info.step, .kind = ObjectKind::kState, .stage = info.stage, .digest = info.digest}];
+uint64_t StateFetcher::Transfer::GetReceivedSize() const {
+  if (write) return write->GetAppendedSize();
+  return assembly ? assembly->GetAppendedSize() : 0;
+}
+
+void StateFetcher::Transfer::DiscardChunks() {
+  if (write) write->Close(StateWrite::Status::kCancelled);
+  write.reset();
+  assembly.reset();
+  is_verified = false;
+}
+
+StateFetcher::Transfer& StateFetcher::RequestTransfer(const StateSource& source, bool is_copy) {
+  Transfer& transfer = transfers_[GetStateKey(source.info)];
+  if (std::exchange(transfer.is_copy, is_copy) != is_copy) transfer.DiscardChunks();
   transfer.source = source;
   transfer.is_requested = true;
-  return transfer.bytes;
+  transfer.request_time = context_.now;
+  return transfer;
 }
 
-void StateFetcher::OnObject(const ReceivedObject& object) {
-  Transfer* transfer = FindOrNull(transfers_, object.key);
+SharedBytes StateFetcher::Fetch(const StateSource& source, uint64_t max_size_bytes) {
+  if (archive_.HasFile(source.info.digest) && !disk_.IsHung()) {
+    return loader_.Load(source.info.digest);
+  }
+  Transfer& transfer = RequestTransfer(source, false);
+  transfer.max_size_bytes = max_size_bytes;
+  CheckResult(transfer);
+  return transfer.is_verified ? transfer.assembly->GetBytes() : SharedBytes();
+}
+
+void StateFetcher::Copy(const StateSource& source) {
+  const Transfer* existing = FindOrNull(transfers_, GetStateKey(source.info));
+  if ((existing != nullptr && existing->is_requested) || !archive_.IsNeeded(source.info)) return;
+  RequestTransfer(source, true).max_size_bytes = UINT64_MAX;
+}
+
+uint64_t StateFetcher::GetReceivedSize(const ObjectKey& key) const {
+  const Transfer* transfer = FindOrNull(transfers_, key);
+  return transfer != nullptr ? transfer->GetReceivedSize() : 0;
+}
+
+bool StateFetcher::IsBacklogged(const ObjectKey& key) const {
+  const Transfer* transfer = FindOrNull(transfers_, key);
+  return transfer != nullptr && transfer->write &&
+         transfer->write->GetQueuedSize() > 2 * context_.options.GetTransferBlockBytes();
+}
+
+void StateFetcher::AppendChunk(const ObjectKey& key, uint64_t object_size,
+                               const SharedBytes& bytes) {
+  Transfer* transfer = FindOrNull(transfers_, key);
   if (transfer == nullptr) return;
   const StateInfo& info = transfer->source.info;
-  if (ComputeDigest(object.bytes.span()) == info.digest) {
-    transfer->bytes = object.bytes;
-    context_.RecordStateEvent(EventKind::kLoad, info, object.source);
-  } else {
-    context_.RecordStateEvent(EventKind::kRefuse, info,
-                              fmt::format("the state from {} has another digest", object.source));
-    transfer->last_progress_time = context_.now - 2 * kMaxDonorTimeout;
-    transfer->received_size = 0;
+  if (object_size > transfer->max_size_bytes) {
+    throw Error("the state of stage {} has {} bytes, above the model's {}", info.stage, object_size,
+                transfer->max_size_bytes);
   }
+  if (transfer->GetReceivedSize() == 0) {
+    transfer->state_size_bytes = object_size;
+    if (transfer->is_copy) {
+      transfer->write = archive_.BeginCopy(info, object_size);
+    } else {
+      transfer->assembly = std::make_shared<StateAssembly>(context_, info.step, object_size);
+    }
+  } else if (object_size != transfer->state_size_bytes) {
+    return transfer->DiscardChunks();
+  }
+  transfer->last_progress_time = transfer->last_arrival_time = context_.now;
+  if (transfer->assembly) return transfer->assembly->Append(bytes.span());
+  const size_t block_bytes = context_.options.GetTransferBlockBytes();
+  const bool had_block = transfer->write->HasBlock(block_bytes);
+  transfer->write->Append(bytes);
+  context_.has_completion |= !had_block && transfer->write->HasBlock(block_bytes);
 }
 
-void StateFetcher::SelectDonor(Transfer& transfer, size_t received_size) const {
+void StateFetcher::DiscardChunks(const ObjectKey& key) {
+  if (Transfer* transfer = FindOrNull(transfers_, key)) transfer->DiscardChunks();
+}
+
+void StateFetcher::CheckResult(Transfer& transfer) {
+  using Status = StateWrite::Status;
+  const StateInfo& info = transfer.source.info;
+  Status status = transfer.write ? transfer.write->status() : Status::kOpen;
+  if (transfer.assembly && transfer.assembly->digest()) {
+    status = transfer.assembly->digest() == info.digest ? Status::kSaved : Status::kRefused;
+  }
+  if (status == Status::kOpen || transfer.is_verified) return;
+  if (status == Status::kSaved) {
+    transfer.is_verified = true;
+    context_.RecordStateEvent(EventKind::kLoad, info, transfer.donor);
+    return;
+  }
+  transfer.DiscardChunks();
+  if (status != Status::kRefused) return;
+  context_.RecordStateEvent(EventKind::kRefuse, info,
+                            fmt::format("the state from {} has another digest", transfer.donor));
+  transfer.last_progress_time = context_.now - 2 * kMaxDonorTimeout;
+}
+
+bool StateFetcher::IsAbandoned(const Transfer& transfer) const {
+  if (!transfer.write) return !transfer.is_requested;
+  return transfer.is_verified || !archive_.IsNeeded(transfer.source.info) ||
+         context_.now > transfer.request_time + kPartialCopyLifetime;
+}
+
+void StateFetcher::SelectDonor(Transfer& transfer, bool has_backlog) const {
   const std::vector<WorkerName>& donors = transfer.source.donors;
   // Leaving a donor behind a congested link would send the same bytes over that link again.
-  const bool has_backlog = receiver_.HasBacklog(transfer.donor);
-  if (std::exchange(transfer.received_size, received_size) != received_size || has_backlog) {
-    transfer.last_progress_time = transfer.last_arrival_time = context_.now;
-  }
-  // A donor that has begun keeps the bytes in memory, even if it has deleted its checkpoint since.
+  if (has_backlog) transfer.last_progress_time = transfer.last_arrival_time = context_.now;
+  // A donor that has begun keeps the state, even if it no longer reports it.
   const auto current = std::find(donors.begin(), donors.end(), transfer.donor);
-  const bool is_usable = current != donors.end() || received_size > 0 || has_backlog;
+  const bool is_usable = current != donors.end() || transfer.GetReceivedSize() > 0 || has_backlog;
   if (is_usable && context_.now <= transfer.last_progress_time + transfer.timeout) return;
   if (donors.empty()) return;
   const bool has_next = current != donors.end() && current + 1 != donors.end();
   transfer.donor = has_next ? *(current + 1) : donors.front();
   transfer.last_progress_time = context_.now;
-  // The timeout grows, because a donor may need long to read a large checkpoint.
+  // The timeout grows, because every donor may be slow to begin.
   transfer.timeout = std::clamp(2 * transfer.timeout, kMinDonorTimeout, kMaxDonorTimeout);
 }
 
 std::vector<Digest> StateFetcher::ListIncomingStates() const {
   std::vector<Digest> digests;
   for (const auto& [key, transfer] : transfers_) {
-    if (!transfer.bytes.empty() || context_.now < transfer.last_arrival_time + kMessageLifetime) {
+    if (transfer.IsReceived() || context_.now < transfer.last_arrival_time + kMessageLifetime) {
       digests.push_back(transfer.source.info.digest);
     }
   }
   return digests;
 }
 
-void StateFetcher::AddRequests(ObjectSources& requests) {
-  std::erase_if(transfers_, [](const auto& entry) { return !entry.second.is_requested; });
-  for (auto& [key, transfer] : transfers_) {
-    transfer.is_requested = false;
-    if (!transfer.bytes.empty()) continue;
-    SelectDonor(transfer, receiver_.GetReceivedSize(key));
-    if (!transfer.donor.empty()) requests[key] = transfer.donor;
+void StateFetcher::AddRequests(const ObjectReceiver& receiver, ObjectSources& requests) {
+  for (auto entry = transfers_.begin(); entry != transfers_.end();) {
+    auto& [key, transfer] = *entry;
+    CheckResult(transfer);
+    if (IsAbandoned(transfer)) {
+      transfer.DiscardChunks();
+      entry = transfers_.erase(entry);
+      continue;
+    }
+    const bool can_begin = !transfer.is_copy || transfer.write || disk_.IsRetryDue();
+    if (std::exchange(transfer.is_requested, false) && !transfer.IsReceived() && can_begin) {
+      SelectDonor(transfer, receiver.HasBacklog(transfer.donor));
+      if (!transfer.donor.empty()) requests[key] = transfer.donor;
+    }
+    ++entry;
   }
 }
 

@@ -3,44 +3,72 @@
 #include <map>
 
 #include "protocol/network/object_receiver.h"
-#include "protocol/storage/archive.h"
+#include "protocol/storage/checkpoint_loader.h"
+#include "protocol/storage/state_assembly.h"
 
 namespace farpipe {
 
-// Gets verified state bytes from the local disk or from donors. A donor that makes no progress is
-// replaced by the next one, which resumes the transfer.
-class StateFetcher {
+// Gets verified states from donors: the replica's into memory, and copies onto the disk, block by
+// block. A donor that makes no progress is replaced by the next one, which resumes the transfer.
+class StateFetcher final : public StateSink {
  public:
-  StateFetcher(Context& context, Archive& archive, const Disk& disk, const ObjectReceiver& receiver)
-      : context_(context), archive_(archive), disk_(disk), receiver_(receiver) {}
+  StateFetcher(Context& context, Archive& archive, CheckpointLoader& loader, const Disk& disk)
+      : context_(context), archive_(archive), loader_(loader), disk_(disk) {}
 
-  // Returns the bytes once they are here. A fetch continues while it is asked for before each
-  // AddRequests.
-  SharedBytes Fetch(const StateSource& source);
-  void OnObject(const ReceivedObject& object);
-  void AddRequests(ObjectSources& requests);
+  // A transfer continues while one of these asks for it before each AddRequests.
+  // Returns the bytes once they are here, from the local disk if it has them.
+  SharedBytes Fetch(const StateSource& source, uint64_t max_size_bytes);
+  // Stores the state if the archive needs it. Call it after Fetch, which takes precedence.
+  void Copy(const StateSource& source);
+  void AddRequests(const ObjectReceiver& receiver, ObjectSources& requests);
   // The states that have arrived, or of which bytes are arriving.
   std::vector<Digest> ListIncomingStates() const;
+
+  uint64_t GetReceivedSize(const ObjectKey& key) const override;
+  bool IsBacklogged(const ObjectKey& key) const override;
+  void AppendChunk(const ObjectKey& key, uint64_t object_size, const SharedBytes& bytes) override;
+  void DiscardChunks(const ObjectKey& key) override;
 
  private:
   struct Transfer {
     StateSource source;
-    bool is_requested = true;
+    bool is_copy = false;
+    uint64_t max_size_bytes = 0;
+    bool is_requested = false;
+    Time request_time{};
+
+    // From the first chunk on, `write` or `assembly` is set, according to `is_copy`.
+    uint64_t state_size_bytes = 0;
+    std::shared_ptr<StateWrite> write;
+    std::shared_ptr<StateAssembly> assembly;
+    bool is_verified = false;
+
     WorkerName donor;
-    size_t received_size = 0;
     Time last_progress_time{};
     Time last_arrival_time = Time::min();  // Unlike the above, not reset by a change of donor.
     Duration timeout{};
-    SharedBytes bytes;
+
+    uint64_t GetReceivedSize() const;
+    bool IsReceived() const { return (write || assembly) && GetReceivedSize() == state_size_bytes; }
+    void DiscardChunks();
   };
 
-  void SelectDonor(Transfer& transfer, size_t received_size) const;
+  Transfer& RequestTransfer(const StateSource& source, bool is_copy);
+  // Acts on the result of the hash or of the write, if there is one.
+  void CheckResult(Transfer& transfer);
+  bool IsAbandoned(const Transfer& transfer) const;
+  void SelectDonor(Transfer& transfer, bool has_backlog) const;
 
   Context& context_;
   Archive& archive_;
+  CheckpointLoader& loader_;
   const Disk& disk_;
-  const ObjectReceiver& receiver_;
   std::map<ObjectKey, Transfer> transfers_;
 };
+
+inline ObjectKey GetStateKey(const StateInfo& info) {
+  return {
+      .step = info.step, .kind = ObjectKind::kState, .stage = info.stage, .digest = info.digest};
+}
 
 }  // namespace farpipe

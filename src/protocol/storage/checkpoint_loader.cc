@@ -1,0 +1,71 @@
+#include "protocol/storage/checkpoint_loader.h"
+
+namespace farpipe {
+
+SharedBytes CheckpointLoader::Load(Digest digest) {
+  Pass* pass = FindOrNull(passes_, digest);
+  if (pass == nullptr || !pass->keeps_state) pass = BeginPass(digest, true);
+  if (pass == nullptr) return {};
+  pass->is_requested = true;
+  if (!pass->IsComplete() || !pass->read->reader->IsVerified()) return {};
+  return {pass->buffer, pass->buffer->span()};
+}
+
+bool CheckpointLoader::IsResumeState(const StateInfo& info) const {
+  const Step commit_step = ledger_.GetCommitStep();
+  return info.stage == context_.options.stage && info.step >= commit_step &&
+         info.step <= commit_step + kMaxUncommittedSteps;
+}
+
+CheckpointLoader::Pass* CheckpointLoader::BeginPass(Digest digest, bool keeps_state) {
+  const std::shared_ptr<StateRead> read = archive_.BeginRead(digest);
+  if (!read) return nullptr;
+  const uint64_t block_bytes = std::min(read->GetStateSize(), context_.options.disk_block_bytes);
+  auto buffer = std::make_shared<Buffer<uint8_t>>(keeps_state ? read->GetStateSize() : block_bytes);
+  return &(passes_[digest] = {read, keeps_state, std::move(buffer)});
+}
+
+CheckpointLoader::Pass* CheckpointLoader::SelectPass() {
+  Pass* selected = nullptr;
+  for (auto& [digest, pass] : passes_) {
+    if (!pass.IsComplete() && (selected == nullptr || pass.is_requested)) selected = &pass;
+  }
+  if (selected != nullptr) return selected;
+  const std::vector<CheckpointEntry> unverified = archive_.ListUnverified();
+  if (unverified.empty()) return nullptr;
+  // The replica's states in the order of their use, then the others from the newest.
+  const auto get_rank = [&](const CheckpointEntry& entry) {
+    const int64_t step = entry.info.step.value();
+    return IsResumeState(entry.info) ? std::pair(0, step) : std::pair(1, -step);
+  };
+  const StateInfo& info = std::min_element(unverified.begin(), unverified.end(),
+                                           [&](const auto& left, const auto& right) {
+                                             return get_rank(left) < get_rank(right);
+                                           })
+                              ->info;
+  return BeginPass(info.digest, IsResumeState(info));
+}
+
+void CheckpointLoader::ReadNextBlock(Pass& pass) {
+  const uint64_t size_bytes =
+      std::min(pass.read->GetStateSize() - pass.offset, context_.options.disk_block_bytes);
+  archive_.ReadBlock(pass.read, pass.offset, pass.buffer,
+                     pass.buffer->span().subspan(pass.keeps_state ? pass.offset : 0, size_bytes),
+                     [] {});
+  pass.offset += size_bytes;
+}
+
+void CheckpointLoader::Advance() {
+  std::erase_if(passes_, [&](const auto& entry) {
+    const Pass& pass = entry.second;
+    if (pass.read->has_failed) return true;
+    if (!pass.keeps_state) return pass.IsComplete();
+    return !pass.is_requested && !IsResumeState(pass.read->GetInfo());
+  });
+  const bool is_busy = std::any_of(passes_.begin(), passes_.end(),
+                                   [](const auto& entry) { return entry.second.read->is_busy; });
+  if (Pass* pass = is_busy ? nullptr : SelectPass()) ReadNextBlock(*pass);
+  for (auto& [digest, pass] : passes_) pass.is_requested = false;
+}
+
+}  // namespace farpipe

@@ -1,0 +1,10 @@
+#pragma once
+
+#include "simulation/network.h"
+
+namespace farpipe::simulation {
+
+// Flips a bit in the first chunk of a state with `probability`, as a donor's faulty memory would.
+Network::FrameFilter CreateDamagedStateFilter(SeededRandom& random, double probability);
+
+}  // namespace farpipe::simulation
