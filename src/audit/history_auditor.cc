@@ -1,5 +1,8 @@
 #include "audit/history_auditor.h"
 
+#include <algorithm>
+#include <filesystem>
+
 #include "store/event_json.h"
 
 namespace farpipe {
@@ -30,11 +33,11 @@ void HistoryAuditor::AddEvent(const std::string& worker, const Event& event) {
     return findings_.violations.Add("{} logged an incomplete \"{}\" event for step {}", worker,
                                     GetEventKindName(event.kind), event.step);
   }
-  // A worker enters another epoch only after an audit has found wrong bits.
-  has_exclusion_ |= event.kind == EventKind::kExclude || event.epoch != Digest();
+  AddEpoch(worker, event);
   switch (event.kind) {
     case EventKind::kStart:
       log_ends_[worker] = event.step;
+      if (!event.detail.empty()) names_[worker] = event.detail;
       break;
     case EventKind::kCommit:
       return AddCommit(worker, event);
@@ -49,16 +52,44 @@ void HistoryAuditor::AddEvent(const std::string& worker, const Event& event) {
     case EventKind::kDecode:
       return AddMessage(worker, event);
     case EventKind::kAdd:
-      return AddResult({event.step, event.stage, event.microbatch, std::nullopt},
+      return AddResult({event.step, event.stage, event.microbatch, std::nullopt}, event.epoch,
                        {worker, *event.digest}, "the gradient of a microbatch");
     case EventKind::kRefuse:
       ++refusal_count_;
       break;
     case EventKind::kExclude:
+      excluded_names_.insert(event.detail);
+      break;
     case EventKind::kSubtract:
     case EventKind::kWarning:
       break;
   }
+}
+
+// Verdicts only accumulate, so a worker that leaves an epoch shows that it has ended. The start of
+// a process precedes the loading of its verdicts, and says nothing.
+void HistoryAuditor::AddEpoch(const std::string& worker, const Event& event) {
+  if (event.epoch == Digest()) {
+    current_epochs_.erase(worker);
+    return;
+  }
+  const Digest previous = std::exchange(current_epochs_[worker], event.epoch);
+  if (previous != event.epoch) ended_epochs_.insert(previous);
+}
+
+bool HistoryAuditor::IsRepeated(Step step, Digest epoch) const {
+  const auto epochs = work_epochs_.find(step);
+  return ended_epochs_.contains(epoch) && epochs != work_epochs_.end() &&
+         epochs->second.size() > epochs->second.count(epoch);
+}
+
+// After its start event has been rotated out, a worker is known by the name of its directory.
+bool HistoryAuditor::IsExcluded(const std::string& worker) const {
+  const auto name = names_.find(worker);
+  return excluded_names_.contains(
+      name != names_.end()
+          ? name->second
+          : (std::filesystem::path(worker) / "").parent_path().filename().string());
 }
 
 void HistoryAuditor::AddCheckpoint(const std::string& worker, const StateInfo& info) {
@@ -84,9 +115,9 @@ void HistoryAuditor::AddCommit(const std::string& worker, const Event& event) {
 }
 
 void HistoryAuditor::AddStateEvent(const std::string& worker, const Event& event) {
-  StateHistory& state =
-      states_.try_emplace({event.step, event.stage, *event.digest}, StateHistory{worker})
-          .first->second;
+  StateHistory& state = states_[{event.step, event.stage, *event.digest}];
+  state.origins.insert({worker, event.epoch});
+  if (event.kind == EventKind::kUpdate) work_epochs_[event.step].insert(event.epoch);
   state.is_saved |= event.kind == EventKind::kSave;
   state.is_updated |= event.kind == EventKind::kUpdate;
   const auto log_end = log_ends_.find(worker);
@@ -112,12 +143,12 @@ void HistoryAuditor::AddMessage(const std::string& worker, const Event& event) {
     findings_.violations.Add("promise 2: {} and {} used message {} for different tasks",
                              message.worker, worker, event.digest->ToHex());
   }
-  AddResult(task, {worker, *event.digest}, "a message");
+  AddResult(task, event.epoch, {worker, *event.digest}, "a message");
   // The forward and backward passes of a step share one version.
   const bool is_validation = event.message_kind == MessageKind::kValidation;
   AddResult({event.step, event.stage, std::nullopt,
              is_validation ? MessageKind::kValidation : MessageKind::kActivation},
-            {worker, *event.codec_digest}, "the codec version");
+            event.epoch, {worker, *event.codec_digest}, "the codec version");
 }
 
 void HistoryAuditor::CheckParts(const std::string& worker, const Event& event) {
@@ -137,12 +168,13 @@ void HistoryAuditor::CheckParts(const std::string& worker, const Event& event) {
   }
 }
 
-void HistoryAuditor::AddResult(const TaskKey& task, const Observation& observation,
+void HistoryAuditor::AddResult(const TaskKey& task, Digest epoch, const Observation& observation,
                                std::string_view description) {
-  const Observation& first = results_.try_emplace(task, observation).first->second;
+  work_epochs_[std::get<Step>(task)].insert(epoch);
+  const Observation& first = results_.try_emplace({task, epoch}, observation).first->second;
   if (first.digest == observation.digest) return;
   divergences_.try_emplace(
-      std::get<Step>(task),
+      {std::get<Step>(task), epoch},
       fmt::format("{} and {} disagree on {} in step {} of stage {}", first.worker,
                   observation.worker, description, std::get<Step>(task), std::get<Stage>(task)));
 }
@@ -162,9 +194,28 @@ void HistoryAuditor::CheckStates(const std::vector<CommitRecord>& commits,
           "promise 1: {} deleted the state of stage {} at step {} before a later commit",
           state.early_deleter, stage, step);
     } else {
-      divergences_.try_emplace(
-          step, fmt::format("{} had a state of stage {} at step {} that is not the committed one",
-                            state.worker, stage, step));
+      const std::string description =
+          fmt::format("{} had a state of stage {} at step {} that is not the committed one",
+                      state.origins.begin()->worker, stage, step);
+      const auto is_void = [this, step = step](const Origin& origin) {
+        return IsExcluded(origin.worker) || IsRepeated(step, origin.epoch);
+      };
+      if (std::any_of(state.origins.begin(), state.origins.end(), is_void)) {
+        findings_.notes.Add("{}; an audit's verdict discarded it", description);
+      } else {
+        findings_.violations.Add("divergence: {}", description);
+      }
+    }
+  }
+}
+
+void HistoryAuditor::CheckDivergences(Step last_step) {
+  for (const auto& [key, description] : divergences_) {
+    const auto& [step, epoch] = key;
+    if (step > last_step || IsRepeated(step, epoch)) {
+      findings_.notes.Add("{}; that work was discarded", description);
+    } else {
+      findings_.violations.Add("divergence: {}, yet the step was committed", description);
     }
   }
 }
@@ -183,13 +234,7 @@ AuditCoverage HistoryAuditor::Finish(const std::vector<CommitRecord>& commits) {
   }
   AuditCoverage coverage{.refusal_count = refusal_count_};
   CheckStates(commits, coverage);
-  for (const auto& [step, description] : divergences_) {
-    if (has_exclusion_ || step > last_step) {
-      findings_.notes.Add("{}; that work was discarded", description);
-    } else {
-      findings_.violations.Add("divergence: {}, yet the step was committed", description);
-    }
-  }
+  CheckDivergences(last_step);
   for (const auto& [digest, message] : messages_) {
     if (!message.is_decoded) continue;
     ++(message.is_encoded ? coverage.matched_message_count : coverage.unmatched_message_count);

@@ -48,8 +48,14 @@ class HistoryAuditor {
     std::string worker;
     Digest digest;
   };
+  // Who reported a result, and under which set of verdicts.
+  struct Origin {
+    std::string worker;
+    Digest epoch;
+    auto operator<=>(const Origin&) const = default;
+  };
   struct StateHistory {
-    std::string worker;  // The first that reported the state.
+    std::set<Origin> origins;
     bool is_saved = false;
     bool is_updated = false;
     std::string early_deleter;  // A worker that deleted it before logging a later commit.
@@ -66,8 +72,14 @@ class HistoryAuditor {
   void AddStateEvent(const std::string& worker, const Event& event);
   void AddMessage(const std::string& worker, const Event& event);
   void CheckParts(const std::string& worker, const Event& event);
-  // Records a divergence if `task` has been observed with another digest.
-  void AddResult(const TaskKey& task, const Observation& observation, std::string_view description);
+  // Records a divergence if `task` has been observed with another digest in `epoch`.
+  void AddResult(const TaskKey& task, Digest epoch, const Observation& observation,
+                 std::string_view description);
+  void AddEpoch(const std::string& worker, const Event& event);
+  // Whether a verdict ended `epoch`, and `step` was computed again in another.
+  bool IsRepeated(Step step, Digest epoch) const;
+  bool IsExcluded(const std::string& worker) const;
+  void CheckDivergences(Step last_step);
   void CheckStates(const std::vector<CommitRecord>& commits, AuditCoverage& coverage);
 
   VerificationFindings& findings_;
@@ -76,9 +88,13 @@ class HistoryAuditor {
   std::map<Step, Observation> commits_;
   std::map<StateKey, StateHistory> states_;
   std::map<Digest, MessageHistory> messages_;
-  std::map<TaskKey, Observation> results_;
-  std::map<Step, std::string> divergences_;  // The first of each step.
-  bool has_exclusion_ = false;
+  std::map<std::pair<TaskKey, Digest>, Observation> results_;   // By epoch.
+  std::map<std::pair<Step, Digest>, std::string> divergences_;  // The first of each step and epoch.
+  std::map<Step, std::set<Digest>> work_epochs_;
+  std::map<std::string, Digest> current_epochs_;  // By worker.
+  std::set<Digest> ended_epochs_;
+  std::map<std::string, std::string> names_;  // By worker, from its start event.
+  std::set<std::string> excluded_names_;
   size_t refusal_count_ = 0;
 };
 

@@ -39,12 +39,7 @@ void AddStopCommand(CLI::App& app) {
   command.callback([options] {
     RunLocator locator(options->target, options->secret_file);
     const StatusReport status = locator.client().StopRun(locator.FindWorker().address);
-    fmt::print("Stopped after step {}.\n", status.GetCommittedStep());
-    for (const WorkerStatus& worker : status.run.workers) {
-      if (worker.state != "unreachable") continue;
-      fmt::print("Worker {} at {} was unreachable, and may still be running.\n", worker.name,
-                 worker.address);
-    }
+    fmt::print("{}", FormatStopResult(status));
   });
 }
 

@@ -113,7 +113,8 @@ void ReadJsonLines(std::istream& input, const std::string& name, const std::stri
     try {
       record = nlohmann::json::parse(line);
     } catch (const nlohmann::json::exception& error) {
-      throw Error("{}:{}: invalid JSON: {:.200}", name, line_number, error.what());
+      throw Error("{}:{}: invalid JSON (expected one object per line): {:.200}", name, line_number,
+                  error.what());
     }
     const auto field = record.find(text_field);
     if (field == record.end() || !field->is_string()) {

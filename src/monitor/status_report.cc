@@ -12,6 +12,7 @@ namespace {
 using Json = nlohmann::ordered_json;
 
 constexpr int kJsonFormatVersion = 1;
+constexpr int kMaxNamedAbsenceMinutes = 10;
 
 using farpipe::ConvertToJson;
 
@@ -39,6 +40,7 @@ Json ConvertToJson(const WorkerStatus& worker) {
           {"address", worker.address},
           {"state", worker.state},
           {"error", worker.error},
+          {"unreachable_seconds", worker.unreachable_seconds},
           {"state_step", worker.state_step ? Json(worker.state_step->value()) : Json()},
           {"microbatch_seconds", worker.microbatch_seconds},
           {"assigned_microbatches", worker.assigned_microbatches},
@@ -159,6 +161,23 @@ std::string FormatStatusJson(const StatusReport& report) {
                      {"workers", ConvertToJson(run.workers)}};
   // An error text may quote a path that is not UTF-8.
   return json.dump(2, ' ', /*ensure_ascii=*/false, Json::error_handler_t::replace) + "\n";
+}
+
+std::string FormatStopResult(const StatusReport& report) {
+  std::string text = fmt::format("Stopped after step {}.\n", report.GetCommittedStep());
+  int absent_count = 0;
+  for (const WorkerStatus& worker : report.run.workers) {
+    if (worker.state != "unreachable") continue;
+    if (worker.unreachable_seconds > kMaxNamedAbsenceMinutes * 60) {
+      ++absent_count;
+    } else {
+      text += fmt::format("Worker {} at {} was unreachable, and may still be running.\n",
+                          worker.name, worker.address);
+    }
+  }
+  if (absent_count == 0) return text;
+  return text + fmt::format("Not listed: {} worker(s) unreachable for more than {} minutes.\n",
+                            absent_count, kMaxNamedAbsenceMinutes);
 }
 
 std::string FormatStatus(const StatusReport& report) {

@@ -29,5 +29,7 @@ struct StatusReport {
 std::string FormatStatusJson(const StatusReport& report);
 // The output of `farpipe status`.
 std::string FormatStatus(const StatusReport& report);
+// Names the workers that the request to stop may have missed.
+std::string FormatStopResult(const StatusReport& report);
 
 }  // namespace farpipe

@@ -102,8 +102,10 @@ void Node::Implementation::OnStoreOpened(const StoreContents& contents) {
   ledger.OnStoreOpened(contents.recent_commits);
   archive.OnStoreOpened(contents.checkpoints);
   metadata.OnStoreOpened(contents.metadata);
-  context.RecordEvent(
-      {.kind = EventKind::kStart, .stage = context.options.stage, .step = ledger.GetDurableStep()});
+  context.RecordEvent({.kind = EventKind::kStart,
+                       .stage = context.options.stage,
+                       .step = ledger.GetDurableStep(),
+                       .detail = context.GetName()});
   for (const std::string& report : contents.damage_reports) context.RecordWarning(report);
 }
 

@@ -41,8 +41,10 @@ struct WorkerStatus {
   int finished_microbatches = 0;
   TrafficCounters sent_bytes;  // Since the worker started.
   TaskCounts task_counts;
+  double unreachable_seconds = 0;  // At least; as seen by the reporting worker.
   FARPIPE_FIELDS(name, stage, site, address, state, error, state_step, microbatch_seconds,
-                 assigned_microbatches, finished_microbatches, sent_bytes, task_counts)
+                 assigned_microbatches, finished_microbatches, sent_bytes, task_counts,
+                 unreachable_seconds)
   bool operator==(const WorkerStatus&) const = default;
 };
 

@@ -9,10 +9,22 @@ namespace {
 
 constexpr Duration kPollInterval = milliseconds(500);
 constexpr Duration kPollDuration = seconds(10);
+constexpr Duration kTrackingInterval = seconds(10);
+// Otherwise weeks of preemptions would fill the status with machines that no longer exist.
+constexpr Duration kMaxListedAbsence = std::chrono::hours(24);
 
 }  // namespace
 
+void StatusService::TrackUnreachableWorkers() {
+  next_tracking_time_ = context_.now + kTrackingInterval;
+  std::map<WorkerName, Time> previous = std::exchange(unreachable_since_, {});
+  for (const Presence* worker : overlay_.membership().ListUnreachable()) {
+    unreachable_since_.insert(*previous.try_emplace(worker->name, context_.now).first);
+  }
+}
+
 void StatusService::Advance() {
+  if (context_.now >= next_tracking_time_) TrackUnreachableWorkers();
   const Membership& membership = overlay_.membership();
   const Presence* own_leader = membership.FindLeader(context_.options.stage);
   if (own_leader != nullptr && context_.now >= next_statistics_time_) {
@@ -36,19 +48,27 @@ void StatusService::AddSilentWorkers(RunStatus& status) const {
     return membership.FindReachable(worker.name) == nullptr;
   });
   std::set<WorkerName> described;
+  std::set<std::string> used_addresses;
   for (const WorkerStatus& worker : status.workers) described.insert(worker.name);
   for (const Presence* worker : membership.ListReachable()) {
+    used_addresses.insert(worker->address);
     if (described.contains(worker->name)) continue;
     status.workers.push_back({worker->name, worker->stage, worker->site, worker->address,
                               "catching_up", worker->disk_error});
   }
   const std::set<WorkerName> excluded = verdicts_.ListExcluded();
   for (const Presence* worker : membership.ListUnreachable()) {
+    const Time* since = FindOrNull(unreachable_since_, worker->name);
+    const Duration absence = since != nullptr ? context_.now - *since : Duration(0);
+    const bool is_replaced =
+        used_addresses.contains(worker->address) || absence > kMaxListedAbsence;
+    if (is_replaced && membership.FindLeader(worker->stage) != nullptr) continue;
     const bool is_excluded = excluded.contains(worker->name);
     status.workers.push_back({worker->name, worker->stage, worker->site, worker->address,
                               is_excluded ? "excluded" : "unreachable",
                               is_excluded ? "its results differed from those of two other replicas"
                                           : overlay_.dialer().GetFailure(worker->address)});
+    status.workers.back().unreachable_seconds = std::chrono::duration<double>(absence).count();
   }
   std::sort(status.workers.begin(), status.workers.end(), [](const auto& left, const auto& right) {
     return std::tie(left.stage, left.name) < std::tie(right.stage, right.name);

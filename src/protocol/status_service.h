@@ -33,6 +33,7 @@ class StatusService {
   RunStatus GetStatus();
 
  private:
+  void TrackUnreachableWorkers();
   void AddSilentWorkers(RunStatus& status) const;
 
   Context& context_;
@@ -42,6 +43,8 @@ class StatusService {
   const Verdicts& verdicts_;
   Inbox<StatusReply> replies_;
   std::set<WorkerName> requesters_;
+  std::map<WorkerName, Time> unreachable_since_;
+  Time next_tracking_time_ = Time::min();
   Time poll_until_ = Time::min();
   Time next_poll_time_ = Time::min();
   Time next_statistics_time_ = Time::min();

@@ -10,7 +10,7 @@
 namespace farpipe {
 
 enum class EventKind : uint8_t {
-  kStart,     // The worker opened its store; `step` is the end of its commit log.
+  kStart,     // The worker `detail` opened its store; `step` is the end of its commit log.
   kSave,      // The checkpoint (`stage`, `step`, `digest`) is durable.
   kLoad,      // The state (`stage`, `step`, `digest`) was read; `detail` is "disk" or the donor.
   kDelete,    // The checkpoint (`stage`, `step`, `digest`) is about to be deleted.

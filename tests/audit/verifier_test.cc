@@ -211,11 +211,34 @@ TEST_F(VerifierTest, FindsAnOmittedMicrobatch) {
   ExpectViolation("from 1 microbatches");
 }
 
-TEST_F(VerifierTest, FindsDivergenceUnlessAWorkerWasExcluded) {
+TEST_F(VerifierTest, FindsADivergentStateUnlessItsWorkerWasExcluded) {
+  FindLine(1, EventKind::kStart, 0)->event.detail = "faulty";
   FindLine(1, EventKind::kSave, 2)->event.digest = Digest{9, 9};
   ExpectViolation("divergence");
-  AddEvent(0, {.kind = EventKind::kExclude, .detail = "s1"});
+  AddEvent(0, {.kind = EventKind::kExclude, .detail = "other", .epoch = Digest{1, 1}});
+  ExpectViolation("divergence");
+  AddEvent(0, {.kind = EventKind::kExclude, .detail = "faulty", .epoch = Digest{2, 2}});
   EXPECT_THAT(ListViolations(), IsEmpty());
+}
+
+TEST_F(VerifierTest, VerdictExplainsOnlyTheResultsThatWereComputedAgain) {
+  const auto add_gradient = [&](int step, Digest epoch, Digest result) {
+    AddEvent(1, {.kind = EventKind::kAdd,
+                 .step = Step(step),
+                 .microbatch = Microbatch(0),
+                 .digest = result,
+                 .epoch = epoch});
+  };
+  const Digest epoch{1, 1};
+  add_gradient(2, Digest(), {5, 5});
+  add_gradient(2, Digest(), {6, 6});
+  AddEvent(1, {.kind = EventKind::kExclude, .detail = "s1", .epoch = epoch});
+  add_gradient(3, epoch, {7, 7});
+  ExpectViolation("in step 2 of stage 0, yet the step was committed");
+  add_gradient(2, epoch, {5, 5});
+  EXPECT_THAT(ListViolations(), IsEmpty());
+  add_gradient(3, epoch, {8, 8});
+  ExpectViolation("in step 3 of stage 0, yet the step was committed");
 }
 
 TEST_F(VerifierTest, FindsARemovedLine) {

@@ -160,7 +160,14 @@ void SafetyChecker::FinishAudit() {
 }
 
 void SafetyChecker::CheckFindings() const {
-  if (findings_.violations.count > 0) throw Violation("{}", findings_.violations.messages.front());
+  const std::string& faulty_worker = world_.scenario.faulty_worker;
+  for (const std::string& message : findings_.violations.messages) {
+    // `verify` is right to report a faulty worker's results that no verdict discarded. Only the
+    // oracle can tell that no commit used them.
+    const bool is_expected = !faulty_worker.empty() && message.starts_with("divergence") &&
+                             message.find(" " + faulty_worker + " ") != std::string::npos;
+    if (!is_expected) throw Violation("{}", message);
+  }
 }
 
 }  // namespace farpipe::simulation

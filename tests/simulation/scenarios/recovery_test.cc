@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "monitor/status_report.h"
 #include "simulation/fenmark_scenario.h"
 #include "simulation/stale_codec_filter.h"
 #include "store/store_reader.h"
@@ -68,6 +69,19 @@ class RecoveryTest : public testing::Test {
   const Oracle oracle_ = ComputeFenmarkOracle(24, 8);
   std::optional<Cluster> cluster_;
 };
+
+TEST_F(RecoveryTest, StopNamesOnlyWorkersThatWereLostRecently) {
+  Cluster& cluster = StartCluster("fenmark", Step(2));
+  for (const char* name : {"s7a", "s7b", "s7c", "s7d"})
+    cluster.KillWorker(cluster.GetMachine(name));
+  cluster.RunFor(660s);
+  cluster.KillWorker(cluster.GetMachine("s1b"));
+  cluster.RunFor(30s);
+  const std::string text = FormatStopResult({.run = GetStatus("s0a")});
+  EXPECT_THAT(text, HasSubstr("Worker s1b"));
+  EXPECT_THAT(text, testing::Not(HasSubstr("s7")));
+  EXPECT_THAT(text, HasSubstr("4 worker(s) unreachable for more than 10 minutes"));
+}
 
 // In fenmark-spread the stages with two replicas have none in the west, so it gets one of each.
 TEST_F(RecoveryTest, BothSidesOfAPartitionGoOnAndMerge) {
