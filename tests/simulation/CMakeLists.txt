@@ -9,6 +9,7 @@ target_link_libraries(simulate PRIVATE simulation)
 if(NOT FARPIPE_SANITIZERS)
   # A quarter of a seed's time is glibc's malloc.
   target_link_libraries(simulation PUBLIC mimalloc)
+  target_compile_definitions(simulation PRIVATE FARPIPE_USES_MIMALLOC)
 endif()
 
 add_subdirectory(scenarios)

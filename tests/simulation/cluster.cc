@@ -183,6 +183,11 @@ void Cluster::CutPaths(const MachineList& sources, const MachineList& targets) {
   }
 }
 
+void Cluster::IsolateSite(const std::string& site) {
+  RecordFault(site, "is cut off");
+  network_.IsolateSite(site);
+}
+
 void Cluster::BlockInbound(Machine& machine) {
   RecordFault(machine.worker.name, "accepts no connections");
   network_.BlockInbound(machine.worker.name);

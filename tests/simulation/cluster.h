@@ -46,6 +46,7 @@ class Cluster : private ProcessObserver {
   void DamageFile(Machine& machine);
   // Drops the packets from each of `sources` to each of `targets`.
   void CutPaths(const MachineList& sources, const MachineList& targets);
+  void IsolateSite(const std::string& site);
   void BlockInbound(Machine& machine);
   void HealNetwork();
   void ResetSession(Machine& machine);

@@ -28,6 +28,7 @@ struct Network::Interface {
   bool has_power = true;
   bool is_paused = false;
   bool accepts_connections = true;
+  double control_bytes = 0;
   std::set<std::string> pending_addresses;
   std::map<WorkerName, EndPtr> ends;  // Those that are not closed, by peer.
 };
@@ -39,6 +40,7 @@ struct Network::Link {
   Duration latency = kSiteLatency;
   std::list<EndPtr> senders;
   bool is_busy = false;
+  NetworkTraffic::LinkBytes traffic;
 };
 
 struct Network::SessionEnd {
@@ -87,12 +89,18 @@ void Network::CutPath(const WorkerName& source, const WorkerName& target) {
   RefreshSessions(*interfaces_.at(source));
 }
 
+void Network::IsolateSite(const std::string& site) {
+  isolated_site_ = site;
+  for (const auto& entry : interfaces_) RefreshSessions(*entry.second);
+}
+
 void Network::BlockInbound(const WorkerName& name) {
   interfaces_.at(name)->accepts_connections = false;
 }
 
 void Network::Heal() {
   cuts_.clear();
+  isolated_site_.reset();
   for (const auto& entry : interfaces_) {
     entry.second->accepts_connections = true;
     RefreshSessions(*entry.second);
@@ -100,7 +108,8 @@ void Network::Heal() {
 }
 
 bool Network::IsCut(const Interface& source, const Interface& target) const {
-  return cuts_.contains({&source, &target});
+  return (source.site == isolated_site_) != (target.site == isolated_site_) ||
+         cuts_.contains({&source, &target});
 }
 
 bool Network::CanConnect(const WorkerName& source, const WorkerName& target) const {
@@ -113,6 +122,17 @@ std::vector<WorkerName> Network::ListPeers(const WorkerName& name) const {
   std::vector<WorkerName> peers;
   for (const auto& entry : interfaces_.at(name)->ends) peers.push_back(entry.first);
   return peers;
+}
+
+NetworkTraffic Network::TakeTraffic() {
+  NetworkTraffic traffic;
+  for (const auto& [name, interface] : interfaces_) {
+    traffic.control_bytes[name] = std::exchange(interface->control_bytes, 0);
+  }
+  for (const auto& [ends, link] : links_) {
+    if (!interfaces_.contains(ends.first)) traffic.links[ends] = std::exchange(link->traffic, {});
+  }
+  return traffic;
 }
 
 Network::Link& Network::GetLink(const Interface& source, const Interface& target) {
@@ -212,13 +232,17 @@ void Network::Send(const WorkerName& source, const WorkerName& peer, Priority pr
     world_.Trace(source, "frame to {}: {}", peer, text.str());
   }
   if (frame_filter_) frame_filter_(source, frame);
+  const auto header_bytes = static_cast<double>(frame.header.size());
+  const double payload_bytes =
+      static_cast<double>(frame.payload.size()) * world_.scenario.costs.payload_scale;
+  end->local.control_bytes += header_bytes;
+  end->remote.control_bytes += header_bytes;
+  end->outbound_link.traffic.control_bytes += header_bytes;
+  end->outbound_link.traffic.payload_bytes += payload_bytes;
   if (priority == Priority::kControl) {
     return ScheduleFrame(end->other.lock(), priority, std::move(frame));
   }
-  const double size_bytes =
-      static_cast<double>(frame.header.size()) +
-      static_cast<double>(frame.payload.size()) * world_.scenario.costs.payload_scale;
-  end->send_queues[static_cast<size_t>(priority)].push_back({std::move(frame), size_bytes});
+  end->send_queues[static_cast<size_t>(priority)].push_back({std::move(frame), header_bytes + payload_bytes});
   if (!std::exchange(end->is_waiting_for_link, true)) end->outbound_link.senders.push_back(end);
   if (!end->outbound_link.is_busy) TransmitNextSlice(end->outbound_link);
 }

@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 #include <set>
+#include <unordered_map>
 #include <vector>
 
 #include "protocol/node.h"
@@ -16,6 +17,16 @@ class Endpoint {
   virtual ~Endpoint() = default;
   // Runs `input` now, or when the process resumes.
   virtual void DeliverInput(std::function<void(Node&)> input) = 0;
+};
+
+// Control bytes are the headers of all frames; payload bytes are scaled by the cost model.
+struct NetworkTraffic {
+  struct LinkBytes {
+    double control_bytes = 0;
+    double payload_bytes = 0;
+  };
+  std::unordered_map<WorkerName, double> control_bytes;  // Sent and received, relays included.
+  std::map<std::pair<std::string, std::string>, LinkBytes> links;  // From one site to another.
 };
 
 // Sessions between machines, with the transport's guarantees and no more: frames of one priority
@@ -42,6 +53,8 @@ class Network {
 
   // Drops packets from `source` to `target`. Frames are retransmitted if the session outlives it.
   void CutPath(const WorkerName& source, const WorkerName& target);
+  // Drops all packets between `site` and the other sites.
+  void IsolateSite(const std::string& site);
   // The machine can open connections but not accept them, as behind a NAT.
   void BlockInbound(const WorkerName& name);
   // Ends all cuts and blocks.
@@ -51,6 +64,8 @@ class Network {
   // Whether packets pass in both directions, and `target` accepts connections.
   bool CanConnect(const WorkerName& source, const WorkerName& target) const;
   std::vector<WorkerName> ListPeers(const WorkerName& name) const;
+  // Returns the traffic since the previous call.
+  NetworkTraffic TakeTraffic();
 
  private:
   struct Interface;
@@ -76,6 +91,7 @@ class Network {
   std::map<WorkerName, std::unique_ptr<Interface>> interfaces_;
   std::map<std::pair<std::string, std::string>, std::unique_ptr<Link>> links_;
   std::set<std::pair<const Interface*, const Interface*>> cuts_;  // Never iterated.
+  std::optional<std::string> isolated_site_;
   FrameFilter frame_filter_;
 };
 

@@ -1,14 +1,23 @@
 #include "simulation/scale_scenario.h"
 
 #include "simulation/fenmark_scenario.h"
+#include "simulation/heap_usage.h"
 
 namespace farpipe::simulation {
 namespace {
 
 constexpr int kStageCount = 8;
+constexpr int kMicrobatchesPerReplica = 16;
+// The first by name, so that it has the leaders.
+constexpr const char* kLeaderSite = "central";
+constexpr Step kWarmStep(3);
+constexpr Step kSteadyStep(7);
+// A fault may delay the step after its own, which has started by then.
+constexpr int kStepsPerFault = 2;
+constexpr int kFaultCount = 4;
 
 WorkerConfig CreateWorker(int index) {
-  constexpr std::array kSites = {"east", "central", "west"};
+  constexpr std::array kSites = {"east", kLeaderSite, "west"};
   const int replica = index / kStageCount;
   return {.name = fmt::format("w{}", index),
           .stage = index % kStageCount,
@@ -16,85 +25,169 @@ WorkerConfig CreateWorker(int index) {
           .speed = (replica + replica / 3) % 3 == 2 ? 0.5 : 1};
 }
 
-std::vector<size_t> ListControlBytes(const MachineList& machines) {
-  std::vector<size_t> totals;
-  for (const Machine* machine : machines) {
-    size_t& total = totals.emplace_back();
-    for (const auto& [site, by_kind] : machine->process->GetNode().GetSentBytes()) {
-      if (by_kind.contains("control")) total += by_kind.at("control");
-    }
-  }
-  return totals;
-}
-
-double ComputeStepLimitSeconds(const Scenario& scenario) {
-  std::vector<double> speeds(kStageCount);
-  for (const WorkerConfig& worker : scenario.config.cluster.workers) {
-    speeds[worker.stage] += worker.speed;
-  }
-  const auto& durations = scenario.costs.job_durations;
-  return ConvertToSeconds(durations.at("forward") + durations.at("backward") +
-                          durations.at("weight_gradient")) *
-         scenario.config.definition.training.microbatches /
-         *std::min_element(speeds.begin(), speeds.end());
-}
-
-// Covers steps 3 and 4.
-void MeasureSteadyState(Cluster& cluster, ScaleReport& report) {
-  const MachineList machines = cluster.ListMachines();
-  cluster.RunUntilCommit(Step(2));
-  const std::vector<size_t> earlier_bytes = ListControlBytes(machines);
-  report.step_seconds = GetMeanStepSeconds(cluster, Step(2), Step(4));
-  report.efficiency = ComputeStepLimitSeconds(cluster.world().scenario) / report.step_seconds;
-  std::vector<size_t> rates = ListControlBytes(machines);
-  std::vector<size_t> session_counts;
-  for (size_t index = 0; index < machines.size(); ++index) {
-    rates[index] = static_cast<size_t>(static_cast<double>(rates[index] - earlier_bytes[index]) /
-                                       (2 * report.step_seconds));
-    session_counts.push_back(cluster.network().ListPeers(machines[index]->worker.name).size());
-  }
-  std::sort(rates.begin(), rates.end());
-  std::sort(session_counts.begin(), session_counts.end());
-  report.median_control_bytes_per_second = rates[rates.size() / 2];
-  report.max_control_bytes_per_second = rates.back();
-  report.median_session_count = session_counts[rates.size() / 2];
-  report.max_session_count = session_counts.back();
-}
-
-}  // namespace
-
-std::string ScaleReport::Format() const {
-  return fmt::format(
-      "first commit {:.1f} s; step {:.2f} s, {:.0f}% of the compute limit; commit gap {:.1f} s "
-      "after replacing a tenth; sessions per worker: median {}, maximum {}; control bytes per "
-      "second per worker: median {}, maximum {}",
-      first_commit_seconds, step_seconds, 100 * efficiency, fault_gap_seconds, median_session_count,
-      max_session_count, median_control_bytes_per_second, max_control_bytes_per_second);
-}
-
-ScaleReport MeasureScale(int worker_count) {
-  const Oracle oracle = ComputeFenmarkOracle(6, 16 * worker_count / kStageCount);
+Scenario CreateScaleScenario(const Oracle& oracle, int worker_count) {
   Scenario scenario = CreateFenmarkScenario(oracle);
   scenario.config.cluster.workers.clear();
   for (int index = 0; index < worker_count; ++index) {
     scenario.config.cluster.workers.push_back(CreateWorker(index));
   }
-  Cluster cluster(std::move(scenario), oracle, 1);
-  cluster.StartAllWorkers();
-  ScaleReport report;
-  MeasureSteadyState(cluster, report);
-  report.first_commit_seconds = ConvertToSeconds(cluster.checker().GetCommitTimes().front());
+  return scenario;
+}
 
-  cluster.RunFor(ScaleDuration(1s, report.step_seconds / 2));
-  for (int index = 0; index < worker_count / 10; ++index) {
-    cluster.RetireMachine(*cluster.world().random.DrawElement(cluster.ListMachines()), true);
+Distribution Summarize(std::vector<double> values) {
+  std::sort(values.begin(), values.end());
+  return {values[values.size() / 2], values.back()};
+}
+
+class ScaleRun {
+ public:
+  ScaleRun(int worker_count, int microbatch_count, Step final_step)
+      : worker_count_(worker_count),
+        oracle_(ComputeFenmarkOracle(static_cast<int>(final_step.value()) + 1, microbatch_count)),
+        cluster_(CreateScaleScenario(oracle_, worker_count), oracle_, 1) {
+    for (Machine* machine : cluster_.ListMachines()) StartWorker(*machine);
   }
-  for (int index = 0; index < worker_count / 10; ++index) {
-    cluster.StartWorker(cluster.AddMachine(CreateWorker(worker_count + index)));
+
+  SteadyState MeasureSteadyState();
+  double MeasureSlowSite();
+  double MeasureKill();
+  double MeasureJoin();
+  double MeasureIsolation();
+  // Ends all processes.
+  Distribution MeasureHeaps();
+
+ private:
+  void StartWorker(Machine& machine);
+  void FluctuateSpeed(Machine& machine, double factor);
+  // Runs to the middle of the next step, injects the fault, and returns the longest commit gap.
+  double MeasureGap(const std::function<void()>& inject_fault);
+  double GetCommitGapSeconds(Step step) { return GetMeanStepSeconds(cluster_, step - 1, step); }
+
+  int worker_count_;
+  Oracle oracle_;
+  Cluster cluster_;
+  // Apart from the cluster's stream, so that every version of the protocol meets the same speeds.
+  SeededRandom random_{{2}};
+  double step_seconds_ = 0;
+};
+
+void ScaleRun::StartWorker(Machine& machine) {
+  cluster_.StartWorker(machine);
+  FluctuateSpeed(machine, 1);
+}
+
+// Replaces `factor` in the machine's speed, now and every 10 s on average.
+void ScaleRun::FluctuateSpeed(Machine& machine, double factor) {
+  const double new_factor = random_.DrawInteger(70, 130) / 100.0;
+  machine.worker.speed *= new_factor / factor;
+  cluster_.world().queue.Schedule(
+      1ms * random_.DrawInteger(1, 20'000),
+      [this, &machine, new_factor] { FluctuateSpeed(machine, new_factor); });
+}
+
+SteadyState ScaleRun::MeasureSteadyState() {
+  const MachineList machines = cluster_.ListMachines();
+  cluster_.RunUntilCommit(kWarmStep);
+  cluster_.network().TakeTraffic();
+  std::vector<double> session_counts(machines.size());
+  for (Step step = kWarmStep + 1; step <= kSteadyStep; ++step) {
+    cluster_.RunUntilCommit(step);
+    for (size_t index = 0; index < machines.size(); ++index) {
+      const size_t count = cluster_.network().ListPeers(machines[index]->worker.name).size();
+      session_counts[index] = std::max(session_counts[index], static_cast<double>(count));
+    }
   }
-  report.fault_gap_seconds = std::max(GetMeanStepSeconds(cluster, Step(4), Step(5)),
-                                      GetMeanStepSeconds(cluster, Step(5), Step(6)));
-  return report;
+  step_seconds_ = GetMeanStepSeconds(cluster_, kWarmStep, kSteadyStep);
+  const double seconds = step_seconds_ * static_cast<double>(kSteadyStep - kWarmStep);
+  double total_speed = 0;
+  for (int index = 0; index < worker_count_; ++index) total_speed += CreateWorker(index).speed;
+  const NetworkTraffic traffic = cluster_.network().TakeTraffic();
+  std::vector<double> control_rates;
+  for (const auto& entry : traffic.control_bytes) control_rates.push_back(entry.second / seconds);
+
+  SteadyState steady{
+      .first_commit_seconds = ConvertToSeconds(cluster_.checker().GetCommitTimes().front()),
+      .step_seconds = step_seconds_,
+      .goodput_per_speed = oracle_.definition->training.microbatches / step_seconds_ / total_speed,
+      .session_count = Summarize(std::move(session_counts)),
+      .control_bytes_per_second = Summarize(std::move(control_rates))};
+  for (const auto& [sites, link] : traffic.links) {
+    steady.link_control_bytes_per_second =
+        std::max(steady.link_control_bytes_per_second, link.control_bytes / seconds);
+    steady.link_bytes_per_second =
+        std::max(steady.link_bytes_per_second, (link.control_bytes + link.payload_bytes) / seconds);
+  }
+  return steady;
+}
+
+double ScaleRun::MeasureSlowSite() {
+  const Step step = cluster_.checker().GetCommitStep() + 1;
+  const MachineList machines =
+      cluster_.ListMachines([](const Machine& machine) { return machine.worker.site == "west"; });
+  for (Machine* machine : machines) machine->worker.speed /= 2;
+  const double seconds = GetCommitGapSeconds(step);
+  for (Machine* machine : machines) machine->worker.speed *= 2;
+  cluster_.RunUntilCommit(step + kStepsPerFault - 1);
+  return seconds;
+}
+
+double ScaleRun::MeasureGap(const std::function<void()>& inject_fault) {
+  const Step last_step = cluster_.checker().GetCommitStep() + kStepsPerFault;
+  cluster_.RunFor(ScaleDuration(1s, step_seconds_ / 3));
+  inject_fault();
+  double seconds = 0;
+  for (Step step = last_step - kStepsPerFault + 1; step <= last_step; ++step) {
+    seconds = std::max(seconds, GetCommitGapSeconds(step));
+  }
+  return seconds;
+}
+
+double ScaleRun::MeasureKill() {
+  return MeasureGap([&] {
+    for (int count = 0; count < worker_count_ / 10; ++count) {
+      cluster_.RetireMachine(*random_.DrawElement(cluster_.ListMachines()), true);
+    }
+  });
+}
+
+double ScaleRun::MeasureJoin() {
+  return MeasureGap([&] {
+    for (int count = 0; count < worker_count_ / 10; ++count) {
+      StartWorker(cluster_.AddMachine(CreateWorker(worker_count_ + count)));
+    }
+  });
+}
+
+double ScaleRun::MeasureIsolation() {
+  return MeasureGap([&] { cluster_.IsolateSite(kLeaderSite); });
+}
+
+Distribution ScaleRun::MeasureHeaps() {
+  std::vector<double> sizes;
+  auto heap_bytes = static_cast<double>(MeasureHeapBytes());
+  for (Machine* machine : cluster_.ListMachines()) {
+    machine->process.reset();
+    const auto remaining_bytes = static_cast<double>(MeasureHeapBytes());
+    sizes.push_back(std::exchange(heap_bytes, remaining_bytes) - remaining_bytes);
+  }
+  return Summarize(std::move(sizes));
+}
+
+}  // namespace
+
+SteadyState MeasureSteadyState(int worker_count, int microbatch_count) {
+  return ScaleRun(worker_count, microbatch_count, kSteadyStep).MeasureSteadyState();
+}
+
+ScaleReport MeasureScale(int worker_count) {
+  ScaleRun run(worker_count, kMicrobatchesPerReplica * worker_count / kStageCount,
+               kSteadyStep + int64_t{kFaultCount} * kStepsPerFault);
+  return {.steady = run.MeasureSteadyState(),
+          .slow_site_seconds = run.MeasureSlowSite(),
+          .kill_gap_seconds = run.MeasureKill(),
+          .join_gap_seconds = run.MeasureJoin(),
+          .isolation_gap_seconds = run.MeasureIsolation(),
+          .heap_bytes = run.MeasureHeaps()};
 }
 
 }  // namespace farpipe::simulation

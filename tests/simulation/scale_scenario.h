@@ -1,28 +1,46 @@
 #pragma once
 
-#include <cstddef>
-#include <string>
+// Eight stages in three sites with `fenmark`'s links. Every stage is spread over the sites, a third
+// of the workers run at half speed, and every worker's speed fluctuates by 30% around that. All
+// times are simulated, and all functions throw Violation.
+
+#include <optional>
 
 namespace farpipe::simulation {
 
-// Times are simulated.
-struct ScaleReport {
-  std::string Format() const;
-
-  double first_commit_seconds = 0;
-  double step_seconds = 0;
-  // The slowest stage's work divided by the sum of its replicas' speeds, over `step_seconds`.
-  double efficiency = 0;
-  // The longest time between two commits after a tenth of the workers is replaced at once.
-  double fault_gap_seconds = 0;
-  size_t median_session_count = 0;
-  size_t max_session_count = 0;
-  size_t median_control_bytes_per_second = 0;
-  size_t max_control_bytes_per_second = 0;
+// Of a quantity over the workers.
+struct Distribution {
+  double median = 0;
+  double maximum = 0;
 };
 
-// Trains eight stages on `worker_count` workers in three sites, a third of them at half speed, with
-// each stage spread over the sites and 16 microbatches per replica. Throws Violation.
+// Without faults.
+struct SteadyState {
+  double first_commit_seconds = 0;
+  double step_seconds = 0;
+  // Microbatches per second, divided by the sum of the workers' nominal speeds.
+  double goodput_per_speed = 0;
+  Distribution session_count;             // Each worker's peak.
+  Distribution control_bytes_per_second;  // Sent and received.
+  double link_control_bytes_per_second = 0;  // The maximum over the directions between sites.
+  double link_bytes_per_second = 0;          // The same, with payloads.
+};
+
+struct ScaleReport {
+  SteadyState steady;
+  // The step in which all workers of one site drop to half speed.
+  double slow_site_seconds = 0;
+  // The longest time between two commits after each fault.
+  double kill_gap_seconds = 0;
+  double join_gap_seconds = 0;
+  double isolation_gap_seconds = 0;
+  Distribution heap_bytes;  // With the minimal model, so nearly all of it is the protocol's.
+};
+
+SteadyState MeasureSteadyState(int worker_count, int microbatch_count);
+
+// With 16 microbatches per replica. After the steady state one site slows down for a step, a tenth
+// of the workers is killed, as many join, and the site of all leaders is cut off.
 ScaleReport MeasureScale(int worker_count);
 
 }  // namespace farpipe::simulation

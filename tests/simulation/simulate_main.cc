@@ -4,7 +4,7 @@
 #include <thread>
 
 #include "model/fingerprint.h"
-#include "simulation/scale_scenario.h"
+#include "simulation/scale_table.h"
 #include "simulation/seed_runner.h"
 #include "simulation/world.h"
 #include "store/event_json.h"
@@ -17,22 +17,23 @@ int RunCommand(int argc, char** argv) {
   uint64_t seed_count = 1;
   auto thread_count = static_cast<int>(std::thread::hardware_concurrency());
   int trace_count = 0;
-  int worker_count = 0;
+  std::vector<int> worker_counts;
   CLI::App app("Runs farpipe's protocol under a seeded clock, network and disk, with faults.");
-  app.footer("Examples:\n  simulate --count 2000\n  simulate --seed 1234 --trace | less");
+  app.footer("Examples:\n  simulate --count 2000\n  simulate --seed 1234 --trace | less\n"
+             "  simulate --scale 100 400 1000");
   app.add_option("--seed", first_seed, "The first seed");
   CLI::Option* count_option = app.add_option("--count", seed_count, "The number of seeds");
   app.add_option("--threads", thread_count, "Default: every CPU")->check(CLI::PositiveNumber);
   app.add_flag("--trace", trace_count,
                "Print every event and the final status; twice adds every frame")
       ->excludes(count_option);
-  app.add_option("--scale", worker_count, "Measure a cluster of this many workers instead")
+  app.add_option("--scale", worker_counts, "Measure clusters of these numbers of workers instead")
       ->check(CLI::Range(24, 10'000));
   CLI11_PARSE(app, argc, argv);
 
   SelectVerifiedIsa();
-  if (worker_count > 0) {
-    fmt::print("{} workers: {}\n", worker_count, MeasureScale(worker_count).Format());
+  if (!worker_counts.empty()) {
+    fmt::print("{}", TabulateScale(worker_counts, thread_count));
     return 0;
   }
   const auto results = RunSeeds(first_seed, seed_count, thread_count,

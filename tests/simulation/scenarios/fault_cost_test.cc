@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 
 #include "simulation/fenmark_scenario.h"
-#include "simulation/scale_scenario.h"
 
 namespace farpipe::simulation {
 namespace {
@@ -87,13 +86,6 @@ TEST(GoodputTest, AStragglerIsAbsorbedWithinTwoSteps) {
                adapted_seconds);
     EXPECT_GE(adapted_seconds / step_seconds, 0.95);
   }
-}
-
-TEST(ScaleTest, AHundredWorkersStartAndRecoverInTime) {
-  const ScaleReport report = MeasureScale(100);
-  fmt::print("{}\n", report.Format());
-  EXPECT_LE(report.first_commit_seconds, 60);
-  EXPECT_LE(report.fault_gap_seconds, 3 * report.step_seconds);
 }
 
 }  // namespace
