@@ -1,19 +1,19 @@
 #pragma once
 
+#include "protocol/context.h"
 #include "protocol/network/membership.h"
 
 namespace farpipe {
 
 // In a stage with many replicas, reports and orders are batched for this long per replica.
-inline constexpr size_t kMaxUnbatchedReplicas = 8;
 inline constexpr Duration kReportBatching = std::chrono::milliseconds(8);
 inline constexpr Duration kOrderBatching = std::chrono::milliseconds(4);
 
-inline Duration ComputeBatchingDelay(const Membership& membership, Stage stage,
+inline Duration ComputeBatchingDelay(const Context& context, const Membership& membership,
                                      Duration per_replica) {
-  const size_t replica_count = membership.ListReplicas(stage).size();
-  return replica_count > kMaxUnbatchedReplicas ? per_replica * static_cast<int64_t>(replica_count)
-                                               : Duration();
+  const size_t replica_count = membership.ListReplicas(context.options.stage).size();
+  if (replica_count <= context.options.thresholds.max_small_stage_replicas) return {};
+  return per_replica * static_cast<int64_t>(replica_count);
 }
 
 }  // namespace farpipe

@@ -48,6 +48,12 @@ struct PresenceUpdate {
   FARPIPE_MESSAGE(PresenceUpdate, records, is_snapshot)
 };
 
+// Asks for the reachable records that the sender lacks.
+struct PresenceRequest {
+  std::vector<uint64_t> known_checksums;  // Of the records that the sender has.
+  FARPIPE_MESSAGE(PresenceRequest, known_checksums)
+};
+
 // The finding that uncommitted work may be wrong. Each new verdict starts a new epoch.
 struct Verdict {
   WorkerName excluded;  // Empty if the culprit is unknown and the work is only repeated.
@@ -351,9 +357,24 @@ struct StatusReply {
   FARPIPE_MESSAGE(StatusReply, stage, base_step, is_replaying, is_blocked, workers)
 };
 
-using Message = std::variant<PresenceUpdate, Gossip, CommitUpdate, CommitRequest, Shutdown,
-                             Subscription, Chunk, ChunkAck, Holdings, Progress, Statistics, Orders,
-                             CopyOrders, StageSummary, StatusRequest, StatusReply, ChunkBacklog>;
+// Any level-triggered message, compressed against the previous one of its type.
+struct Delta {
+  size_t type = 0;             // The index in Message.
+  uint64_t base_checksum = 0;  // 0 if it needs no previous message.
+  Bytes bytes;
+  FARPIPE_MESSAGE(Delta, type, base_checksum, bytes)
+};
+
+// The sender lacks the base of a delta, and needs the whole message.
+struct DeltaRefusal {
+  size_t type = 0;
+  FARPIPE_MESSAGE(DeltaRefusal, type)
+};
+
+using Message =
+    std::variant<PresenceUpdate, Gossip, CommitUpdate, CommitRequest, Shutdown, Subscription, Chunk,
+                 ChunkAck, Holdings, Progress, Statistics, Orders, CopyOrders, StageSummary,
+                 StatusRequest, StatusReply, ChunkBacklog, PresenceRequest, Delta, DeltaRefusal>;
 
 template <typename... Types>
 bool HoldsAnyOf(const Message& message) {
@@ -367,7 +388,8 @@ struct Packet {
   WorkerName destination;
   int hop_count = 0;
   Message message;
-  FARPIPE_FIELDS(source, incarnation, destination, hop_count, message)
+  std::vector<WorkerName> waypoints;  // To pass on the way, in order, as far as they are reachable.
+  FARPIPE_FIELDS(source, incarnation, destination, hop_count, message, waypoints)
 };
 
 }  // namespace farpipe

@@ -116,7 +116,11 @@ void Node::Implementation::DispatchPacket(Packet packet, const SharedBytes& payl
     needs_leader = true;
   };
   const Overloaded handlers{
-      [](const PresenceUpdate&) {},  // The overlay consumes these.
+      // The overlay consumes these four.
+      [](const PresenceUpdate&) {},
+      [](const PresenceRequest&) {},
+      [](const Delta&) {},
+      [](const DeltaRefusal&) {},
       [&](const Gossip& gossip) {
         verdicts.Merge(gossip.verdicts);
         termination.OnPeerCommitStep(source, gossip.commit_step);
@@ -143,7 +147,7 @@ void Node::Implementation::DispatchPacket(Packet packet, const SharedBytes& payl
       [&](StatusReply& reply) { status.OnReply(packet, std::move(reply)); },
   };
   std::visit(handlers, packet.message);
-  needs_reconcile |= HoldsAnyOf<Gossip, CommitUpdate, CommitRequest, Shutdown, Subscription, Orders,
+  needs_reconcile |= HoldsAnyOf<CommitUpdate, CommitRequest, Shutdown, Subscription, Orders,
                                 CopyOrders, StatusRequest>(packet.message);
 }
 
@@ -181,8 +185,7 @@ void Node::Implementation::Reconcile() {
     leader.reset();
     needs_reconcile = true;
   }
-  const Gossip gossip{membership.GetDigest(), ledger.GetCommitStep(), verdicts.List()};
-  for (const WorkerName& peer : overlay.ListNeighbors()) overlay.Publish(peer, gossip);
+  overlay.PublishGossip(ledger.GetCommitStep(), verdicts.List());
   status.Advance();
 }
 
@@ -193,13 +196,13 @@ void Node::Implementation::AdvanceLeader() {
   if (elected == nullptr || elected->name != context.GetName()) return leader.reset();
   if (!leader) leader.emplace(context, overlay, ledger, verdicts, leader_inboxes);
   leader->Advance(requesters);
-  next_leader_time =
-      context.now + ComputeBatchingDelay(membership, context.options.stage, kOrderBatching);
+  next_leader_time = context.now + ComputeBatchingDelay(context, membership, kOrderBatching);
 }
 
 Time Node::Implementation::RunRound() {
   if (std::exchange(epoch, context.epoch) != context.epoch) {
     leader.reset();
+    needs_reconcile = true;
     overlay.SetExcluded(verdicts.ListExcluded());
   }
   overlay.SetOwnCondition(disk.IsReady(), disk.GetError());

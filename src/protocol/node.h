@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "protocol/host.h"
+#include "protocol/scale_thresholds.h"
 #include "protocol/status.h"
 #include "stage/runtime_settings.h"
 
@@ -27,6 +28,7 @@ struct NodeOptions {
   RuntimeSettings settings;
   // The most compute jobs that are submitted to the host and not yet complete.
   int max_concurrent_jobs = 1;
+  ScaleThresholds thresholds;
   // The most bytes of a state that one disk job moves. The simulator lowers it to fit its states.
   size_t disk_block_bytes = size_t{32} << 20;
 

@@ -29,7 +29,7 @@ void StatusService::Advance() {
   const Presence* own_leader = membership.FindLeader(context_.options.stage);
   if (own_leader != nullptr && context_.now >= next_statistics_time_) {
     next_statistics_time_ = context_.now + kRefreshInterval;
-    overlay_.Send(own_leader->name, Statistics{overlay_.sent_bytes(), context_.task_counts});
+    overlay_.Publish(own_leader->name, Statistics{overlay_.sent_bytes(), context_.task_counts});
     replies_.DropExpired();
   }
   if (context_.now >= poll_until_ || context_.now < next_poll_time_) return;

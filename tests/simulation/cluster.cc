@@ -92,6 +92,7 @@ void Cluster::StartWorker(Machine& machine) {
                           .dataset = has_data ? oracle_.dataset : nullptr,
                           .run_id = oracle_.run_id,
                           .settings = world_.scenario.config.runtime,
+                          .thresholds = world_.scenario.thresholds,
                           .disk_block_bytes = world_.scenario.disk_block_bytes});
 }
 

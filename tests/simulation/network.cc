@@ -242,7 +242,8 @@ void Network::Send(const WorkerName& source, const WorkerName& peer, Priority pr
   if (priority == Priority::kControl) {
     return ScheduleFrame(end->other.lock(), priority, std::move(frame));
   }
-  end->send_queues[static_cast<size_t>(priority)].push_back({std::move(frame), header_bytes + payload_bytes});
+  end->send_queues[static_cast<size_t>(priority)].push_back(
+      {std::move(frame), header_bytes + payload_bytes});
   if (!std::exchange(end->is_waiting_for_link, true)) end->outbound_link.senders.push_back(end);
   if (!end->outbound_link.is_busy) TransmitNextSlice(end->outbound_link);
 }

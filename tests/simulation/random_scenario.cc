@@ -57,6 +57,16 @@ size_t DrawDiskBlockBytes(const RunDefinition& definition, SeededRandom& random)
   return static_cast<size_t>(state_count * static_cast<double>(engine.GetStateSizeBytes()));
 }
 
+// Half of the clusters behave as large ones in some respects.
+ScaleThresholds DrawThresholds(SeededRandom& random) {
+  if (random.DrawBool(0.5)) return {};
+  return {.max_small_cluster_workers = random.DrawElement<size_t>({2, 5, 32}),
+          .max_idle_sessions = random.DrawElement<size_t>({0, 4, 24}),
+          .max_small_stage_replicas = random.DrawElement<size_t>({1, 2, 8}),
+          .max_plain_message_bytes = random.DrawElement<size_t>({0, 128}),
+          .min_lane_replicas = random.DrawElement<int>({1, 1, 8})};
+}
+
 }  // namespace
 
 RunInputs DrawRun(SeededRandom& random) {
@@ -88,6 +98,7 @@ Scenario DrawScenario(const RunDefinition& definition, SeededRandom& random) {
                      .cluster = DrawCluster(definition.GetStageCount(), random),
                      .runtime = runtime},
           .costs = DrawCosts(random),
+          .thresholds = DrawThresholds(random),
           .disk_block_bytes = DrawDiskBlockBytes(definition, random)};
 }
 

@@ -20,8 +20,8 @@ struct SteadyState {
   double step_seconds = 0;
   // Microbatches per second, divided by the sum of the workers' nominal speeds.
   double goodput_per_speed = 0;
-  Distribution session_count;             // Each worker's peak.
-  Distribution control_bytes_per_second;  // Sent and received.
+  Distribution session_count;                // Each worker's peak.
+  Distribution control_bytes_per_second;     // Sent and received.
   double link_control_bytes_per_second = 0;  // The maximum over the directions between sites.
   double link_bytes_per_second = 0;          // The same, with payloads.
 };

@@ -19,8 +19,9 @@ int RunCommand(int argc, char** argv) {
   int trace_count = 0;
   std::vector<int> worker_counts;
   CLI::App app("Runs farpipe's protocol under a seeded clock, network and disk, with faults.");
-  app.footer("Examples:\n  simulate --count 2000\n  simulate --seed 1234 --trace | less\n"
-             "  simulate --scale 100 400 1000");
+  app.footer(
+      "Examples:\n  simulate --count 2000\n  simulate --seed 1234 --trace | less\n"
+      "  simulate --scale 100 400 1000");
   app.add_option("--seed", first_seed, "The first seed");
   CLI::Option* count_option = app.add_option("--count", seed_count, "The number of seeds");
   app.add_option("--threads", thread_count, "Default: every CPU")->check(CLI::PositiveNumber);

@@ -39,6 +39,7 @@ struct CostModel {
 struct Scenario {
   Config config;  // Sites without an entry in `cluster.links` are joined as one site is.
   CostModel costs;
+  ScaleThresholds thresholds;
   // A worker is given the addresses of this many machines, the oldest first.
   size_t join_address_count = SIZE_MAX;
   size_t disk_block_bytes = NodeOptions().disk_block_bytes;

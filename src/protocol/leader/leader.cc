@@ -91,7 +91,8 @@ void Leader::UpdatePlans(const StageView& view, const std::vector<Capacities>& c
   for (auto& [step, plan] : plans_) {
     SiteShares shares = plan.site_shares();
     if (context_.IsFirstStage() && (!plan.is_imminent() || shares.empty())) {
-      shares = ChooseSiteShares(capacities, context_.GetTraining().microbatches, shares);
+      shares = ChooseSiteShares(capacities, context_.GetTraining().microbatches, shares,
+                                context_.options.thresholds);
     } else if (first_stage != nullptr && first_stage->site_shares.contains(step)) {
       shares = first_stage->site_shares.at(step);
     }

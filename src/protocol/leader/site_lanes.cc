@@ -4,27 +4,23 @@
 #include <cstdlib>
 #include <numeric>
 
-#include "protocol/context.h"
-
 namespace farpipe {
 namespace {
 
-// With fewer replicas of a stage in a site, equal shares would leave too much speed unused.
-constexpr int kMinLaneReplicas = 8;
 constexpr int kMaxMicrobatchesPerReplicaInOneSite = 4;
 // Shares change only by more than this part of the step.
 constexpr int kShareToleranceDivisor = 50;
 
 // Returns the least count and speed of each site over the stages; empty unless all sites are large
 // in all stages.
-Capacities FindSlowestStages(std::span<const Capacities> stages) {
+Capacities FindSlowestStages(std::span<const Capacities> stages, int min_replica_count) {
   if (stages.empty() || stages.front().size() < 2) return {};
   Capacities least = stages.front();
   for (const Capacities& stage : stages) {
     if (stage.size() != least.size()) return {};
     for (const auto& [site, capacity] : stage) {
       SiteCapacity* minimum = FindOrNull(least, site);
-      if (minimum == nullptr || capacity.replica_count < kMinLaneReplicas ||
+      if (minimum == nullptr || capacity.replica_count < min_replica_count ||
           !std::isnormal(capacity.microbatches_per_second) ||
           capacity.microbatches_per_second < 0) {
         return {};
@@ -56,9 +52,9 @@ Lane CreatePooledLane(std::span<const Presence* const> replicas, int microbatch_
 }  // namespace
 
 SiteShares ChooseSiteShares(std::span<const Capacities> stages, int microbatch_count,
-                            const SiteShares& previous) {
+                            const SiteShares& previous, const ScaleThresholds& thresholds) {
   if (stages.empty()) return previous;
-  const Capacities sites = FindSlowestStages(stages);
+  const Capacities sites = FindSlowestStages(stages, thresholds.min_lane_replicas);
   double total_speed = 0;
   for (const auto& [site, capacity] : sites) {
     if (capacity.replica_count >= microbatch_count / kMaxMicrobatchesPerReplicaInOneSite) {

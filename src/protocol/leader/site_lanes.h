@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "protocol/context.h"
 #include "protocol/leader/balancing.h"
 
 namespace farpipe {
@@ -14,7 +15,7 @@ namespace farpipe {
 // same. One site takes everything if it has a replica for every few microbatches, since the others
 // would save less time than their sums need to cross the links. Empty for a small cluster.
 SiteShares ChooseSiteShares(std::span<const Capacities> stages, int microbatch_count,
-                            const SiteShares& previous);
+                            const SiteShares& previous, const ScaleThresholds& thresholds = {});
 
 // In both functions, `replicas` is sorted by site, and null where a replica takes no microbatches.
 

@@ -22,6 +22,7 @@ void Dialer::AddSeedAddresses(const std::vector<std::string>& addresses) {
   for (const std::string& address : addresses) {
     if (!ContainsValue(seed_addresses_, address)) seed_addresses_.push_back(address);
   }
+  listed_version_.reset();
 }
 
 void Dialer::Dial(const std::string& address) {
@@ -42,7 +43,10 @@ std::vector<std::string> Dialer::ListUnreachableAddresses() const {
 void Dialer::DialUnreachable() {
   if (context_.now < next_search_time_) return;
   next_search_time_ = context_.now + kSearchInterval;
-  const std::vector<std::string> addresses = ListUnreachableAddresses();
+  if (std::exchange(listed_version_, membership_.GetVersion()) != membership_.GetVersion()) {
+    unreachable_addresses_ = ListUnreachableAddresses();
+  }
+  const std::vector<std::string>& addresses = unreachable_addresses_;
   for (size_t count = 0; count < std::min<size_t>(kMaxDialsPerSearch, addresses.size()); ++count) {
     Dial(addresses[search_cursor_++ % addresses.size()]);
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -39,6 +40,8 @@ class Dialer {
   const Membership& membership_;
   std::vector<std::string> seed_addresses_;
   std::map<std::string, Attempt> attempts_;
+  std::vector<std::string> unreachable_addresses_;
+  std::optional<uint64_t> listed_version_;  // Of the membership, for `unreachable_addresses_`.
   Time next_search_time_ = Time::min();
   uint64_t search_cursor_;
 };

@@ -1,6 +1,7 @@
 #include "protocol/network/membership.h"
 
 #include <algorithm>
+#include <limits>
 #include <queue>
 #include <tuple>
 
@@ -14,12 +15,11 @@ constexpr int kCrossSiteHopCost = 16;
 constexpr size_t kMinRememberedCount = 128;
 constexpr Duration kMinRememberedTime = std::chrono::minutes(10);
 
-void SortRecords(std::vector<const Presence*>& records) {
-  std::sort(records.begin(), records.end(), [](const Presence* left, const Presence* right) {
-    return std::tie(left->site, left->stage, left->name) <
-           std::tie(right->site, right->stage, right->name);
-  });
+int GetHopCost(const Presence& from, const Presence& to) {
+  return from.site == to.site ? 1 : kCrossSiteHopCost;
 }
+
+auto GetSortKey(const Presence& record) { return std::tie(record.site, record.stage, record.name); }
 
 }  // namespace
 
@@ -33,84 +33,145 @@ bool Membership::Merge(const Presence& record) {
                        std::tie(member.record.sequence, member.record.incarnation)) {
     return false;
   }
+  if (inserted || GetSortKey(record) != GetSortKey(member.record)) {
+    if (!inserted) std::erase(sorted_members_, &member);
+    const auto is_earlier = [&](const Member* other) {
+      return GetSortKey(other->record) < GetSortKey(record);
+    };
+    sorted_members_.insert(
+        std::partition_point(sorted_members_.begin(), sorted_members_.end(), is_earlier), &member);
+  }
+  RemoveEdges(member);
   member.record = record;
   member.record_digest = ComputeDigest(Serialize(record));
+  AddEdges(member);
   return true;
 }
 
-// Dijkstra's algorithm over the edges that both ends announce. This worker's own edges are open
-// sessions, so they need no confirmation.
+void Membership::RemoveEdges(Member& member) {
+  for (const Edge& edge : std::exchange(member.edges, {})) {
+    std::erase_if(edge.target->edges, [&](const Edge& back) { return back.target == &member; });
+  }
+}
+
+void Membership::AddEdges(Member& member) {
+  for (const WorkerName& name : member.record.neighbors) {
+    Member* neighbor = FindOrNull(members_, name);
+    if (neighbor == nullptr || neighbor == &member) continue;
+    const std::vector<WorkerName>& names = neighbor->record.neighbors;
+    if (!std::binary_search(names.begin(), names.end(), member.record.name)) continue;
+    const int cost = GetHopCost(member.record, neighbor->record);
+    member.edges.push_back({neighbor, cost});
+    neighbor->edges.push_back({&member, cost});
+  }
+}
+
+// Dijkstra's algorithm. This worker's own edges are open sessions, so they need no confirmation.
 void Membership::ComputeRoutes(const std::set<WorkerName>& excluded) {
-  for (auto& entry : members_) entry.second.next_hop = nullptr;
-  struct Path {
-    int cost;
-    int order;  // Breaks ties independently of addresses.
-    Member* member;
-    const WorkerName* next_hop;
-    bool operator<(const Path& other) const {
-      return std::tie(cost, order) > std::tie(other.cost, other.order);
-    }
+  for (Member* member : sorted_members_) {
+    member->next_hop = nullptr;
+    member->path_cost = std::numeric_limits<int>::max();
+  }
+  for (const WorkerName& name : excluded) {
+    if (Member* member = FindOrNull(members_, name)) member->path_cost = 0;
+  }
+  // The cost, a sequence number that breaks ties independently of addresses, and the path's end.
+  using Path = std::tuple<int, int, const Member*>;
+  std::priority_queue<Path, std::vector<Path>, std::greater<>> frontier;
+  int path_count = 0;
+  const auto relax = [&](Member& member, int cost, const WorkerName* next_hop) {
+    if (cost >= member.path_cost) return;
+    member.path_cost = cost;
+    member.next_hop = next_hop;
+    frontier.emplace(cost, path_count++, &member);
   };
   Member& self = members_.at(own_name_);
-  std::priority_queue<Path> frontier;
-  int path_count = 0;
-  frontier.push({0, path_count++, &self, &own_name_});
-  while (!frontier.empty()) {
-    const Path path = frontier.top();
-    frontier.pop();
-    if (path.member->next_hop != nullptr) continue;
-    path.member->next_hop = path.next_hop;
-    const Presence& from = path.member->record;
-    for (const WorkerName& name : from.neighbors) {
-      Member* neighbor = FindOrNull(members_, name);
-      if (neighbor == nullptr || neighbor->next_hop != nullptr || excluded.contains(name)) continue;
-      const Presence& to = neighbor->record;
-      const bool is_first_hop = path.member == &self;
-      if (is_first_hop || std::binary_search(to.neighbors.begin(), to.neighbors.end(), from.name)) {
-        frontier.push({path.cost + (to.site == from.site ? 1 : kCrossSiteHopCost), path_count++,
-                       neighbor, is_first_hop ? &to.name : path.next_hop});
-      }
+  self.path_cost = 0;
+  self.next_hop = &own_name_;
+  for (const WorkerName& name : self.record.neighbors) {
+    if (Member* neighbor = FindOrNull(members_, name)) {
+      relax(*neighbor, GetHopCost(self.record, neighbor->record), &neighbor->record.name);
     }
+  }
+  while (!frontier.empty()) {
+    const auto [cost, order, member] = frontier.top();
+    frontier.pop();
+    if (cost > member->path_cost) continue;
+    for (const Edge& edge : member->edges) relax(*edge.target, cost + edge.cost, member->next_hop);
   }
 }
 
 // Unreachable workers are remembered in order to dial them, but a run of weeks must not grow.
 void Membership::EvictUnreachable(Time now) {
   std::vector<std::pair<Time, WorkerName>> candidates;
-  for (const auto& [name, member] : members_) {
-    if (now - member.last_reachable > kMinRememberedTime) {
-      candidates.emplace_back(member.last_reachable, name);
+  for (Member* member : sorted_members_) {
+    // A record that has just arrived may be ahead of the records that connect it.
+    if (member->next_hop != nullptr || member->last_reachable == Time{})
+      member->last_reachable = now;
+    if (now - member->last_reachable > kMinRememberedTime) {
+      candidates.emplace_back(member->last_reachable, member->record.name);
     }
   }
   std::sort(candidates.rbegin(), candidates.rend());
   for (size_t index = kMinRememberedCount; index < candidates.size(); ++index) {
+    Member& member = members_.at(candidates[index].second);
+    RemoveEdges(member);
+    std::erase(sorted_members_, &member);
     members_.erase(candidates[index].second);
   }
+}
+
+bool Membership::CheckRing() const {
+  const Presence* previous = reachable_.back();
+  for (const Member* member : sorted_members_) {
+    if (member->next_hop == nullptr) continue;
+    const auto leads_back = [&](const Edge& edge) { return &edge.target->record == previous; };
+    if (std::none_of(member->edges.begin(), member->edges.end(), leads_back)) return false;
+    previous = &member->record;
+  }
+  return true;
 }
 
 void Membership::Recompute(const std::set<WorkerName>& excluded, Time now) {
   ++version_;
   ComputeRoutes(excluded);
-  reachable_.clear();
-  digest_ = {};
-  for (auto& [name, member] : members_) {
-    // A record that has just arrived may be ahead of the records that connect it.
-    if (member.next_hop != nullptr || member.last_reachable == Time{}) member.last_reachable = now;
-    if (member.next_hop == nullptr) continue;
-    reachable_.push_back(&member.record);
-    digest_ = digest_ + member.record_digest;
-  }
   EvictUnreachable(now);
+  reachable_.clear();
   unreachable_.clear();
-  for (const auto& [name, member] : members_) {
-    if (member.next_hop == nullptr) unreachable_.push_back(&member.record);
-  }
-  SortRecords(reachable_);
-  SortRecords(unreachable_);
   for (auto& replicas : replicas_) replicas.clear();
-  for (const Presence* record : reachable_) {
-    if (record->ready) replicas_[record->stage.value()].push_back(record);
+  digest_ = {};
+  for (const Member* member : sorted_members_) {
+    const Presence& record = member->record;
+    if (member->next_hop == nullptr) {
+      unreachable_.push_back(&record);
+      continue;
+    }
+    reachable_.push_back(&record);
+    if (record.ready) replicas_[record.stage.value()].push_back(&record);
+    digest_ = digest_ + member->record_digest;
   }
+  is_ring_closed_ = CheckRing();
+}
+
+std::vector<uint64_t> Membership::ListChecksums() const {
+  std::vector<uint64_t> checksums;
+  checksums.reserve(sorted_members_.size());
+  for (const Member* member : sorted_members_) checksums.push_back(member->record_digest.low);
+  return checksums;
+}
+
+std::vector<const Presence*> Membership::ListMissingRecords(
+    std::vector<uint64_t> known_checksums) const {
+  std::sort(known_checksums.begin(), known_checksums.end());
+  std::vector<const Presence*> records;
+  for (const Member* member : sorted_members_) {
+    if (member->next_hop != nullptr &&
+        !std::binary_search(known_checksums.begin(), known_checksums.end(),
+                            member->record_digest.low)) {
+      records.push_back(&member->record);
+    }
+  }
+  return records;
 }
 
 const Presence* Membership::FindRecord(const WorkerName& name) const {

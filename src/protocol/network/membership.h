@@ -25,6 +25,13 @@ class Membership {
   // Covers the records of the reachable workers.
   Digest GetDigest() const { return digest_; }
 
+  // Whether each worker of ListReachable has an advertised session with the next.
+  bool IsRingClosed() const { return is_ring_closed_; }
+
+  std::vector<uint64_t> ListChecksums() const;
+  // Returns the reachable records whose checksums are not among `known_checksums`.
+  std::vector<const Presence*> ListMissingRecords(std::vector<uint64_t> known_checksums) const;
+
   const Presence* FindRecord(const WorkerName& name) const;
   const Presence* FindReachable(const WorkerName& name) const;
   // Returns the first hop of the best path to `name`, or null.
@@ -39,23 +46,35 @@ class Membership {
   const Presence* FindLeader(Stage stage) const;
 
  private:
+  struct Member;
+  struct Edge {
+    Member* target;
+    int cost;
+  };
   struct Member {
     Presence record;
     Digest record_digest;
+    std::vector<Edge> edges;  // The sessions that both ends advertise.
+    int path_cost = 0;
     const WorkerName* next_hop = nullptr;
     Time last_reachable{};
   };
 
+  void RemoveEdges(Member& member);
+  void AddEdges(Member& member);
   void ComputeRoutes(const std::set<WorkerName>& excluded);
   void EvictUnreachable(Time now);
+  bool CheckRing() const;
 
   WorkerName own_name_;
   std::unordered_map<WorkerName, Member> members_;
+  std::vector<Member*> sorted_members_;  // By site, stage and name.
   std::vector<const Presence*> reachable_;
   std::vector<const Presence*> unreachable_;
   std::vector<std::vector<const Presence*>> replicas_;
   uint64_t version_ = 0;
   Digest digest_;
+  bool is_ring_closed_ = false;
 };
 
 }  // namespace farpipe

@@ -62,6 +62,8 @@ class Validator {
     Require(key.kind <= ObjectKind::kState, "an object kind is unknown");
   }
 
+  void Check(const Delta& /*delta*/) const { Require(false, "a delta holds another delta"); }
+
   void Check(const StateInfo& info) const {
     // The initial state is ordered without a description.
     Require(info.run_id == context_.options.run_id || info == StateInfo(),

@@ -7,20 +7,18 @@
 namespace farpipe {
 namespace {
 
-constexpr size_t kRingDegree = 2;
 constexpr size_t kMinAdvertisedSessions = 6;
 constexpr size_t kMaxFloodPeers = 12;
 constexpr int kMaxHopCount = 128;
-// With more sessions than this, the unused ones are closed.
-constexpr size_t kMaxIdleSessions = 24;
-constexpr Duration kIdleSessionTimeout = seconds(20);
+// Longer than the refresh interval of subscriptions and publications, with one of them lost.
+constexpr Duration kIdleSessionTimeout = 3 * kRefreshInterval;
 constexpr Duration kMaintenanceInterval = milliseconds(200);
 // A membership digest that differs this often in a row is not explained by a flood in progress.
-constexpr int kMaxMismatchCount = 3;
+constexpr int kMaxMismatchCount = 2;
+constexpr Duration kRequestInterval = milliseconds(500);
 constexpr size_t kMaxRecordsPerUpdate = 256;
 // In a large cluster, changes are batched for this long per worker.
 constexpr Duration kBatchingPerWorker = std::chrono::microseconds(250);
-constexpr size_t kMaxUnbatchedWorkers = 64;
 
 Priority GetPriority(const Message& message) {
   const auto* chunk = std::get_if<Chunk>(&message);
@@ -56,30 +54,59 @@ void Overlay::OnSessionClosed(const WorkerName& peer) {
 
 std::optional<Packet> Overlay::OnFrame(const WorkerName& peer, const Frame& frame) {
   auto packet = Deserialize<Packet>(frame.header.span(), "frame header");
-  const bool is_flood = HoldsAnyOf<PresenceUpdate, Gossip, CommitUpdate>(packet.message);
+  const bool is_flood =
+      HoldsAnyOf<PresenceUpdate, PresenceRequest, Gossip, CommitUpdate>(packet.message);
   if (Session* session = FindOrNull(sessions_, peer); session != nullptr && !is_flood) {
     session->last_use = context_.now;
   }
   if (packet.destination != context_.GetName()) {
     if (packet.hop_count >= 0 && packet.hop_count < kMaxHopCount) {
       ++packet.hop_count;
-      Forward(packet, frame.payload, frame.payload.empty() ? "control" : "relay");
+      Forward(std::move(packet), frame.payload, frame.payload.empty() ? "control" : "relay");
     }
     return std::nullopt;
   }
+  if (!ExpandDelta(packet)) return std::nullopt;
   ValidateMessage(context_, packet.message);
+  if (ConsumePacket(peer, packet)) return std::nullopt;
+  return packet;
+}
+
+bool Overlay::ExpandDelta(Packet& packet) {
+  const auto* delta = std::get_if<Delta>(&packet.message);
+  if (delta == nullptr) return true;
+  std::optional<Message> message = delta_decoder_.Decode(packet.source, *delta, context_.now);
+  if (!message) {
+    Send(packet.source, DeltaRefusal{delta->type});
+    return false;
+  }
+  packet.message = std::move(*message);
+  return true;
+}
+
+bool Overlay::ConsumePacket(const WorkerName& peer, const Packet& packet) {
   if (const auto* update = std::get_if<PresenceUpdate>(&packet.message)) {
     const Session* session = FindOrNull(sessions_, peer);
     if (update->is_snapshot && session != nullptr && !session->has_snapshot) {
       SendReachableRecords(peer);
     }
     MergeRecords(peer, update->records);
-    return std::nullopt;
+  } else if (const auto* request = std::get_if<PresenceRequest>(&packet.message)) {
+    SendRecords(peer, membership_.ListMissingRecords(request->known_checksums), false);
+  } else if (const auto* refusal = std::get_if<DeltaRefusal>(&packet.message)) {
+    if (Publication* publication = FindOrNull(publications_, {packet.source, refusal->type})) {
+      publication->base.clear();
+      SendPublication(packet.source, *publication);
+    }
+  } else {
+    return false;
   }
-  return packet;
+  return true;
 }
 
 void Overlay::MergeRecords(const WorkerName& peer, const std::vector<Presence>& records) {
+  const Session* session = FindOrNull(sessions_, peer);
+  const uint64_t session_id = session != nullptr ? session->id : 0;
   for (const Presence& record : records) {
     if (record.name == context_.GetName()) {
       // A record of an earlier incarnation is superseded by outnumbering it; no clock is involved.
@@ -89,12 +116,15 @@ void Overlay::MergeRecords(const WorkerName& peer, const std::vector<Presence>& 
         own_record_changed_ = true;
       }
     } else if (membership_.Merge(record)) {
-      unflooded_records_[record.name] = peer;
+      unflooded_records_[record.name] = {session_id};
       routes_outdated_ = true;
     } else if (const Presence* stored = membership_.FindRecord(record.name);
                stored->incarnation != record.incarnation) {
       // If the stored record is the obsolete one, it must travel to its worker to be superseded.
       Send(peer, PresenceUpdate{{*stored}});
+    } else if (auto* origins = FindOrNull(unflooded_records_, record.name);
+               origins != nullptr && stored->sequence == record.sequence) {
+      origins->push_back(session_id);
     }
   }
 }
@@ -106,23 +136,35 @@ void Overlay::OnMembershipDigest(const WorkerName& peer, Digest digest) {
     session->mismatch_count = 0;
   } else if (context_.now >= session->last_mismatch_time + kRefreshInterval / 2) {
     session->last_mismatch_time = context_.now;
-    if (++session->mismatch_count == kMaxMismatchCount) {
+    if (++session->mismatch_count >= kMaxMismatchCount && context_.now >= next_request_time_) {
       session->mismatch_count = 0;
-      SendReachableRecords(peer);
+      RequestMissingRecords(peer);
     }
+  }
+}
+
+void Overlay::RequestMissingRecords(const WorkerName& peer) {
+  next_request_time_ = context_.now + kRequestInterval;
+  Send(peer, PresenceRequest{membership_.ListChecksums()});
+}
+
+void Overlay::SendRecords(const WorkerName& peer, const std::vector<const Presence*>& records,
+                          bool is_snapshot) {
+  for (size_t begin = 0; begin < records.size(); begin += kMaxRecordsPerUpdate) {
+    PresenceUpdate update{.is_snapshot = is_snapshot};
+    const size_t end = std::min(begin + kMaxRecordsPerUpdate, records.size());
+    for (size_t index = begin; index < end; ++index) update.records.push_back(*records[index]);
+    Send(peer, std::move(update));
   }
 }
 
 void Overlay::SendReachableRecords(const WorkerName& peer) {
   sessions_.at(peer).has_snapshot = true;
-  PresenceUpdate update{.is_snapshot = true};
-  for (const Presence* record : membership_.ListReachable()) {
-    update.records.push_back(*record);
-    if (update.records.size() < kMaxRecordsPerUpdate) continue;
-    Send(peer, update);
-    update.records.clear();
-  }
-  if (!update.records.empty()) Send(peer, std::move(update));
+  SendRecords(peer, membership_.ListReachable(), true);
+}
+
+bool Overlay::IsLargeCluster() const {
+  return membership_.ListReachable().size() > context_.options.thresholds.max_small_cluster_workers;
 }
 
 void Overlay::SetOwnCondition(bool ready, const std::string& disk_error) {
@@ -143,21 +185,21 @@ void Overlay::SetExcluded(std::set<WorkerName> excluded) {
 }
 
 // Every change of a record is flooded to all workers, and data sessions come and go with the plans.
-// So beyond the first few, a session is advertised only if the overlay needs it.
+// So a session is advertised only if the overlay may need it.
 void Overlay::AdvertiseSessions() {
   auto advertised_count =
       static_cast<size_t>(std::count_if(sessions_.begin(), sessions_.end(), [](const auto& entry) {
         return entry.second.is_advertised;
       }));
   for (auto& [peer, session] : sessions_) {
-    if (session.is_advertised) continue;
     const Presence* record = membership_.FindReachable(peer);
-    if (advertised_count < kMinAdvertisedSessions || record == nullptr ||
-        ContainsValue(ring_neighbors_, peer) ||
-        ContainsValue(record->neighbors, own_record_.name)) {
-      session.is_advertised = own_record_changed_ = true;
-      ++advertised_count;
-    }
+    const bool is_needed = record == nullptr || ContainsValue(ring_.neighbors, peer) ||
+                           (!ring_.is_sufficient &&
+                            (session.is_advertised || advertised_count < kMinAdvertisedSessions ||
+                             ContainsValue(record->neighbors, own_record_.name)));
+    if (std::exchange(session.is_advertised, is_needed) == is_needed) continue;
+    own_record_changed_ = true;
+    advertised_count += is_needed ? 1 : 0;
   }
 }
 
@@ -169,18 +211,23 @@ void Overlay::PublishOwnRecord() {
     if (session.is_advertised) own_record_.neighbors.push_back(peer);
   }
   membership_.Merge(own_record_);
-  unflooded_records_[own_record_.name] = "";
+  unflooded_records_[own_record_.name] = {};
   routes_outdated_ = true;
 }
 
 void Overlay::FloodRecords() {
+  std::vector<const Presence*> records;
+  for (const auto& entry : unflooded_records_)
+    records.push_back(membership_.FindRecord(entry.first));
   for (const WorkerName& peer : ListFloodPeers()) {
-    PresenceUpdate update;
-    for (const auto& [name, origin] : unflooded_records_) {
-      if (origin != peer) update.records.push_back(*membership_.FindRecord(name));
-      if (update.records.size() == kMaxRecordsPerUpdate) Send(peer, std::exchange(update, {}));
+    const uint64_t session_id = sessions_.at(peer).id;
+    std::vector<const Presence*> unknown_records;
+    auto record = records.begin();
+    for (const auto& [name, origins] : unflooded_records_) {
+      if (!ContainsValue(origins, session_id)) unknown_records.push_back(*record);
+      ++record;
     }
-    if (!update.records.empty()) Send(peer, std::move(update));
+    SendRecords(peer, unknown_records, false);
   }
   unflooded_records_.clear();
   for (auto& [peer, session] : sessions_) {
@@ -194,30 +241,16 @@ void Overlay::FloodRecords() {
   }
 }
 
-void Overlay::UpdateRing() {
-  const std::vector<const Presence*>& ring = membership_.ListReachable();
-  const size_t own_index =
-      std::find(ring.begin(), ring.end(), membership_.FindRecord(context_.GetName())) -
-      ring.begin();
-  ring_successors_.clear();
-  ring_neighbors_.clear();
-  for (size_t distance = 1; distance <= std::min(kRingDegree, ring.size() - 1); ++distance) {
-    ring_successors_.push_back(ring[(own_index + distance) % ring.size()]->name);
-    ring_neighbors_.push_back(ring_successors_.back());
-    ring_neighbors_.push_back(ring[(own_index + ring.size() - distance) % ring.size()]->name);
-  }
-}
-
 void Overlay::MaintainSessions() {
-  for (const WorkerName& name : ring_successors_) {
+  for (const WorkerName& name : ring_.successors) {
     if (!sessions_.contains(name)) dialer_.Dial(membership_.FindRecord(name)->address);
   }
   for (const auto& [peer, session] : sessions_) {
     if (const Presence* record = membership_.FindRecord(peer)) dialer_.OnConnected(record->address);
     const bool is_needed =
         session.is_advertised &&
-        (own_record_.neighbors.size() <= kMaxFloodPeers || ContainsValue(ring_neighbors_, peer));
-    if (sessions_.size() > kMaxIdleSessions && !is_needed &&
+        (own_record_.neighbors.size() <= kMaxFloodPeers || ContainsValue(ring_.neighbors, peer));
+    if (sessions_.size() > context_.options.thresholds.max_idle_sessions && !is_needed &&
         context_.now > session.last_use + kIdleSessionTimeout) {
       context_.host.Disconnect(peer);
     }
@@ -225,6 +258,7 @@ void Overlay::MaintainSessions() {
   std::erase_if(publications_, [&](const auto& entry) {
     return context_.now > entry.second.timer.sent_time + kMessageLifetime;
   });
+  delta_decoder_.DropExpired(context_.now);
 }
 
 Time Overlay::Advance() {
@@ -233,11 +267,10 @@ Time Overlay::Advance() {
     FloodRecords();
     membership_.Recompute(excluded_, context_.now);
     routes_outdated_ = false;
-    UpdateRing();
+    ring_ = FindRingPosition(context_, membership_);
     AdvertiseSessions();
-    const size_t worker_count = membership_.ListReachable().size();
-    if (worker_count > kMaxUnbatchedWorkers) {
-      next_recompute_time_ = context_.now + kBatchingPerWorker * worker_count;
+    if (IsLargeCluster()) {
+      next_recompute_time_ = context_.now + kBatchingPerWorker * membership_.ListReachable().size();
     }
   }
   if (context_.now >= next_maintenance_time_) {
@@ -252,12 +285,18 @@ Packet Overlay::CreatePacket(const WorkerName& destination, Message message) con
   return {context_.GetName(), context_.options.incarnation, destination, 0, std::move(message)};
 }
 
-void Overlay::Forward(const Packet& packet, SharedBytes payload, const char* traffic_kind) {
-  auto session = sessions_.find(packet.destination);
+void Overlay::Forward(Packet packet, SharedBytes payload, const char* traffic_kind) {
+  std::vector<WorkerName>& waypoints = packet.waypoints;
+  // A relay that is no waypoint must not open a session for other workers' messages.
+  const bool may_dial = std::erase(waypoints, context_.GetName()) > 0 || packet.hop_count == 0;
+  std::erase_if(waypoints,
+                [&](const WorkerName& name) { return membership_.FindReachable(name) == nullptr; });
+  const WorkerName& target = waypoints.empty() ? packet.destination : waypoints.front();
+  auto session = sessions_.find(target);
   if (session == sessions_.end()) {
-    const WorkerName* next_hop = membership_.FindNextHop(packet.destination);
+    const WorkerName* next_hop = membership_.FindNextHop(target);
     if (next_hop == nullptr) return;
-    if (packet.hop_count == 0) dialer_.Dial(membership_.FindRecord(packet.destination)->address);
+    if (may_dial) dialer_.Dial(membership_.FindRecord(target)->address);
     session = sessions_.find(*next_hop);
     if (session == sessions_.end()) return;
   }
@@ -273,7 +312,7 @@ void Overlay::Send(const WorkerName& destination, Message message) {
   if (destination == context_.GetName()) {
     loopback_.push_back(std::move(packet));
   } else {
-    Forward(packet, {}, "control");
+    Forward(std::move(packet), {}, "control");
   }
 }
 
@@ -284,12 +323,45 @@ void Overlay::SendChunk(const WorkerName& destination, const Chunk& chunk, Share
 
 void Overlay::Publish(const WorkerName& destination, Message message) {
   Publication& publication = publications_[{destination, message.index()}];
-  const uint64_t route_version = GetRouteVersion(destination);
+  const uint64_t version = membership_.GetVersion();
+  if (std::exchange(publication.membership_version, version) != version) {
+    publication.waypoints = ListWaypoints(context_, membership_, destination);
+  }
+  const bool is_direct = publication.waypoints.empty() && sessions_.contains(destination);
+  const uint64_t route_version =
+      publication.waypoints.empty() ? GetRouteVersion(destination) : 2 * version + 1;
   if (!publication.timer.IsDue(context_.now, route_version) && publication.message == message) {
     return;
   }
-  publication = {message, {context_.now, route_version}};
-  Send(destination, std::move(message));
+  // After a new session the receiver probably lacks the base, and a refusal would cost a round
+  // trip.
+  if (is_direct && route_version != publication.timer.route_version) publication.base.clear();
+  publication.message = std::move(message);
+  publication.timer = {context_.now, route_version};
+  SendPublication(destination, publication);
+}
+
+void Overlay::SendPublication(const WorkerName& destination, Publication& publication) {
+  if (destination == context_.GetName()) return Send(destination, publication.message);
+  Bytes encoding = Serialize(publication.message);
+  const bool is_plain = encoding.size() <= context_.options.thresholds.max_plain_message_bytes;
+  Packet packet = CreatePacket(
+      destination, is_plain ? publication.message
+                            : EncodeDelta(publication.message.index(), encoding, publication.base));
+  if (!is_plain) publication.base = std::move(encoding);
+  packet.waypoints = publication.waypoints;
+  Forward(std::move(packet), {}, "control");
+}
+
+// A change of the digest alone is not urgent, because the flood that caused it is on its way.
+void Overlay::PublishGossip(Step commit_step, const std::set<Verdict>& verdicts) {
+  const bool has_changed = gossip_.commit_step != commit_step || gossip_.verdicts != verdicts;
+  gossip_ = {membership_.GetDigest(), commit_step, verdicts};
+  for (auto& [peer, session] : sessions_) {
+    if (!has_changed && context_.now < session.next_gossip_time) continue;
+    session.next_gossip_time = context_.now + kRefreshInterval;
+    Send(peer, gossip_);
+  }
 }
 
 uint64_t Overlay::GetRouteVersion(const WorkerName& destination) const {
@@ -305,15 +377,26 @@ std::vector<WorkerName> Overlay::ListNeighbors() const {
   return neighbors;
 }
 
-// The ring keeps the flood graph connected, and a fixed random sample keeps its diameter small.
+// The rings keep the flood graph connected. Until they are complete, a fixed random sample of the
+// other sessions adds to them, without the workers that many have joined through: those would
+// receive each record from everyone.
 std::vector<WorkerName> Overlay::ListFloodPeers() const {
   const RandomStream random{context_.options.incarnation};
   std::vector<std::pair<uint64_t, const WorkerName*>> ranking;
+  std::vector<const WorkerName*> hubs;
   for (const auto& [peer, session] : sessions_) {
     if (!session.is_advertised) continue;
-    const bool is_on_ring = ContainsValue(ring_neighbors_, peer);
-    ranking.emplace_back(is_on_ring ? session.id : random.GetBits(session.id), &peer);
+    const Presence* record = membership_.FindRecord(peer);
+    if (ContainsValue(ring_.neighbors, peer)) {
+      ranking.emplace_back(session.id, &peer);
+    } else if (record != nullptr &&
+               record->neighbors.size() > context_.options.thresholds.max_small_cluster_workers) {
+      hubs.push_back(&peer);
+    } else {
+      ranking.emplace_back(random.GetBits(session.id), &peer);
+    }
   }
+  if (ranking.empty() && !hubs.empty()) return {*hubs.front()};
   std::sort(ranking.begin(), ranking.end());
   ranking.resize(std::min(ranking.size(), kMaxFloodPeers));
   std::vector<WorkerName> peers;

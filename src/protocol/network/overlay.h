@@ -7,8 +7,10 @@
 #include <vector>
 
 #include "protocol/context.h"
+#include "protocol/network/delta_coding.h"
 #include "protocol/network/dialer.h"
 #include "protocol/network/membership.h"
+#include "protocol/network/topology.h"
 
 namespace farpipe {
 
@@ -47,6 +49,8 @@ class Overlay {
   // Sends `message` if it differs from the last one of its type to `destination`, or may have been
   // lost. Call it on every reconciliation, for as long as the value holds.
   void Publish(const WorkerName& destination, Message message);
+  // Publishes the membership digest and these values to all neighbours.
+  void PublishGossip(Step commit_step, const std::set<Verdict>& verdicts);
   std::vector<Packet> TakeLoopbackPackets() { return std::exchange(loopback_, {}); }
 
   // Changes whenever a message to `destination` may have been lost or forgotten.
@@ -66,6 +70,7 @@ class Overlay {
     Time last_use{};
     int mismatch_count = 0;  // Consecutive membership digests that differ from this worker's.
     Time last_mismatch_time{};
+    Time next_gossip_time = Time::min();
     bool is_new = true;
     bool is_advertised = false;  // In this worker's record, so that it can carry relays and floods.
     bool has_snapshot = false;   // SendReachableRecords was called for it.
@@ -73,16 +78,27 @@ class Overlay {
   struct Publication {
     Message message;
     RefreshTimer timer;
+    Bytes base;  // The encoding of the last message that was sent as a delta.
+    std::vector<WorkerName> waypoints;
+    std::optional<uint64_t> membership_version;  // That of `waypoints`.
   };
 
   Packet CreatePacket(const WorkerName& destination, Message message) const;
-  void Forward(const Packet& packet, SharedBytes payload, const char* traffic_kind);
+  void Forward(Packet packet, SharedBytes payload, const char* traffic_kind);
+  void SendPublication(const WorkerName& destination, Publication& publication);
+  // Replaces a delta by its message. Returns false if that needs a message that was lost.
+  bool ExpandDelta(Packet& packet);
+  // Returns whether `packet` was one of the overlay's own.
+  bool ConsumePacket(const WorkerName& peer, const Packet& packet);
+  bool IsLargeCluster() const;
+  void SendRecords(const WorkerName& peer, const std::vector<const Presence*>& records,
+                   bool is_snapshot);
+  void RequestMissingRecords(const WorkerName& peer);
   void MergeRecords(const WorkerName& peer, const std::vector<Presence>& records);
   void SendReachableRecords(const WorkerName& peer);
   void AdvertiseSessions();
   void PublishOwnRecord();
   void FloodRecords();
-  void UpdateRing();
   void MaintainSessions();
 
   Context& context_;
@@ -96,9 +112,12 @@ class Overlay {
   std::set<WorkerName> excluded_;
   std::map<WorkerName, Session> sessions_;
   uint64_t session_count_ = 0;
-  std::vector<WorkerName> ring_successors_;
-  std::vector<WorkerName> ring_neighbors_;              // Successors and predecessors.
-  std::map<WorkerName, WorkerName> unflooded_records_;  // To the neighbour that each came from.
+  RingPosition ring_;
+  // To the IDs of the sessions that each has arrived on.
+  std::map<WorkerName, std::vector<uint64_t>> unflooded_records_;
+  Time next_request_time_ = Time::min();
+  Gossip gossip_;
+  DeltaDecoder delta_decoder_;
   std::map<std::pair<WorkerName, size_t>, Publication> publications_;
   std::vector<Packet> loopback_;
   TrafficCounters sent_bytes_;

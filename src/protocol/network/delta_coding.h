@@ -1,0 +1,35 @@
+#pragma once
+
+// Consecutive values of a level-triggered message differ little, so each is compressed with the
+// previous one as the dictionary. An unchanged value takes about 30 bytes, whatever its size.
+
+#include <map>
+#include <optional>
+
+#include "protocol/context.h"
+#include "protocol/messages.h"
+
+namespace farpipe {
+
+// Codes `encoding`, a serialized Message of alternative `type`, against an earlier one. `base` may
+// be empty.
+Delta EncodeDelta(size_t type, ByteSpan encoding, ByteSpan base);
+
+// Remembers the last delta-coded message of each type from each sender.
+class DeltaDecoder {
+ public:
+  // Returns nothing if `delta` has another base than the remembered one, because a message was lost
+  // or overtaken. Throws Error if it is malformed.
+  std::optional<Message> Decode(const WorkerName& sender, const Delta& delta, Time now);
+  void DropExpired(Time now);
+
+ private:
+  struct Base {
+    Bytes encoding;
+    Time receive_time{};
+  };
+
+  std::map<std::pair<WorkerName, size_t>, Base> bases_;
+};
+
+}  // namespace farpipe

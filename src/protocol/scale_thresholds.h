@@ -1,0 +1,23 @@
+#pragma once
+
+#include <cstddef>
+
+namespace farpipe {
+
+// The sizes beyond which the protocol takes its paths for large clusters. Workers use these
+// defaults; the simulator lowers them, so that its small clusters take those paths too.
+struct ScaleThresholds {
+  // With more workers, the overlay adds shortcuts, batches its floods and advertises no data
+  // session.
+  size_t max_small_cluster_workers = 32;
+  // With more sessions, a worker closes the unused ones.
+  size_t max_idle_sessions = 24;
+  // With more replicas in a stage, reports and orders are batched and travel along a tree.
+  size_t max_small_stage_replicas = 8;
+  // A longer level-triggered message is sent as its difference from the previous one.
+  size_t max_plain_message_bytes = 128;
+  // With fewer replicas of a stage in a site, equal shares would leave too much speed unused.
+  int min_lane_replicas = 8;
+};
+
+}  // namespace farpipe
