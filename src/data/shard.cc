@@ -79,19 +79,7 @@ Shard ParseMegatronShard(const std::string& name, const SharedBytes& file,
   return {name, file, token_size_bytes};
 }
 
-}  // namespace
-
-void Shard::ReadTokens(int64_t position, std::span<int32_t> output) const {
-  FARPIPE_CHECK(position >= 0 && position + std::ssize(output) <= GetTokenCount());
-  const uint8_t* data = tokens.span().data();
-  if (token_size_bytes == 2) {
-    std::copy_n(reinterpret_cast<const uint16_t*>(data) + position, output.size(), output.begin());
-  } else {
-    std::copy_n(reinterpret_cast<const int32_t*>(data) + position, output.size(), output.begin());
-  }
-}
-
-Shard OpenShard(const std::filesystem::path& path) {
+Shard ParseShard(const std::filesystem::path& path) {
   const std::string name = path.string();
   if (path.extension() == ".idx") {
     throw Error("{} is a Megatron index: the pattern must match only the .bin files", name);
@@ -110,6 +98,28 @@ Shard OpenShard(const std::filesystem::path& path) {
         name, file.size());
   }
   return {name, file, sizeof(uint16_t)};
+}
+
+}  // namespace
+
+void Shard::ReadTokens(int64_t position, std::span<int32_t> output) const {
+  FARPIPE_CHECK(position >= 0 && position + std::ssize(output) <= GetTokenCount());
+  const uint8_t* data = tokens.span().data();
+  if (token_size_bytes == 2) {
+    std::copy_n(reinterpret_cast<const uint16_t*>(data) + position, output.size(), output.begin());
+  } else {
+    std::copy_n(reinterpret_cast<const int32_t*>(data) + position, output.size(), output.begin());
+  }
+  if (is_mapped) {
+    ReleaseMappedPages(tokens.span(), tokens.span().subspan(position * token_size_bytes,
+                                                            output.size() * token_size_bytes));
+  }
+}
+
+Shard OpenShard(const std::filesystem::path& path) {
+  Shard shard = ParseShard(path);
+  shard.is_mapped = true;
+  return shard;
 }
 
 LlmcHeader CreateLlmcHeader(int token_size_bytes, int32_t token_count) {

@@ -18,6 +18,7 @@ struct Shard {
   std::string name;  // for error messages
   SharedBytes tokens;
   int token_size_bytes = 2;  // 2 (unsigned) or 4 (signed)
+  bool is_mapped = false;    // `tokens` is a mapped file, whose pages do not stay resident
 
   int64_t GetTokenCount() const { return static_cast<int64_t>(tokens.size()) / token_size_bytes; }
   void ReadTokens(int64_t position, std::span<int32_t> output) const;

@@ -97,10 +97,8 @@ class StepSimulation {
     for (const int owner : owners_[stage]) ++stages_[stage][owner].microbatch_count;
 
     // Beyond its memory budget, a replica keeps the later stages busy by repeating forward tasks.
-    const double slot_count =
-        std::clamp(std::floor(std::ldexp(config_.runtime.activation_memory_mib, 20) /
-                              profile.activation_bytes),
-                   1.0, 1e6);
+    const double slot_count = config_.runtime.CountActivationSlots(
+        static_cast<size_t>(profile.activation_bytes), GetStageCount());
     for (Replica& replica : stages_[stage]) {
       const int needed_count =
           std::min(2 * (GetStageCount() - 1 - stage), replica.microbatch_count);

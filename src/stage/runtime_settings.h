@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <string>
 
@@ -15,10 +16,12 @@ struct RuntimeSettings {
   int keep_snapshots = 4;    // Snapshots that are kept.
 
   // [runtime]
-  int activation_memory_mib = 512;  // Stored activations per worker; beyond it they are recomputed.
-  int peer_timeout_ms = 1500;       // A connection that delivers no byte for this long is closed.
-  int disk_timeout_ms = 10000;      // A disk that makes no progress for this long has failed.
-  int replay_delay_ms = 10000;      // How long the last commit must be unreachable before replay.
+  // Stored activations per worker; beyond it they are recomputed. -1 means 768, or one microbatch
+  // per stage if that is more.
+  int activation_memory_mib = -1;
+  int peer_timeout_ms = 1500;   // A connection that delivers no byte for this long is closed.
+  int disk_timeout_ms = 10000;  // A disk that makes no progress for this long has failed.
+  int replay_delay_ms = 10000;  // How long the last commit must be unreachable before replay.
   // Steps between audits, in which each replica has one microbatch recomputed by another before the
   // step commits. 0 turns audits off.
   int audit_every = 1;
@@ -33,6 +36,18 @@ struct RuntimeSettings {
 
   // A snapshot is kept until it is this many steps old.
   int64_t GetSnapshotSpan() const { return int64_t{keep_snapshots} * snapshot_every; }
+
+  // Returns how many microbatches of `microbatch_size_bytes` a worker may store; at least 1.
+  int CountActivationSlots(size_t microbatch_size_bytes, int stage_count) const {
+    constexpr size_t kDefaultMib = 768;
+    constexpr size_t kMaxSlotCount = size_t{1} << 20;
+    const bool is_derived = activation_memory_mib < 0;
+    const size_t budget_bytes = (is_derived ? kDefaultMib : activation_memory_mib) << 20;
+    return static_cast<int>(
+        std::clamp<size_t>(budget_bytes / std::max<size_t>(microbatch_size_bytes, 1),
+                           is_derived ? stage_count : 1, kMaxSlotCount));
+  }
+
   // Whether the checkpoints of `step` are kept once `committed_step` is the last commit.
   bool IsRetainedStep(Step step, Step committed_step) const {
     const int64_t age = committed_step - step;

@@ -85,7 +85,7 @@ std::vector<Setting> ListSettings(Config& config) {
           {"checkpoint.snapshot_every", &runtime.snapshot_every, 1},
           {"checkpoint.keep_snapshots", &runtime.keep_snapshots, 1, 100000},
 
-          {"runtime.activation_memory_mib", &runtime.activation_memory_mib},
+          {"runtime.activation_memory_mib", &runtime.activation_memory_mib, -1},
           {"runtime.peer_timeout_ms", &runtime.peer_timeout_ms, 1},
           {"runtime.disk_timeout_ms", &runtime.disk_timeout_ms, 1},
           {"runtime.replay_delay_ms", &runtime.replay_delay_ms},

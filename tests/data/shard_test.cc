@@ -1,5 +1,6 @@
 #include "data/shard.h"
 
+#include <fstream>
 #include <numeric>
 
 #include "base/random.h"
@@ -145,6 +146,30 @@ TEST_F(ShardTest, WriterSplitsShardsAndWidensTokensAbove16Bits) {
               vocab_size == 65536 ? PackLlmcShard<uint16_t>({65534, 65535})
                                   : PackLlmcShard<int32_t>({65535, 65536}));
   }
+}
+
+// Returns the resident KiB of the process's mappings of `path`.
+int64_t GetResidentKib(const std::string& path) {
+  std::ifstream mappings("/proc/self/smaps");
+  int64_t resident_kib = 0;
+  bool is_selected = false;
+  for (std::string line; std::getline(mappings, line);) {
+    is_selected = is_selected || line.ends_with(path);
+    if (is_selected && line.starts_with("Rss:")) {
+      resident_kib += std::stoll(line.substr(4));
+      is_selected = false;
+    }
+  }
+  return resident_kib;
+}
+
+TEST_F(ShardTest, TokensDoNotStayResident) {
+  const std::string path = WriteFile("large.bin", PackLlmcShard(std::vector<uint16_t>(8 << 20, 7)));
+  const Dataset dataset = OpenDataset("large.bin");
+  for (Step step(1); step < Step(200); ++step) {
+    ASSERT_THAT(dataset.ReadTrainingMicrobatch(step, Microbatch(0)), testing::Each(7));
+  }
+  EXPECT_LT(GetResidentKib(std::filesystem::canonical(path)), 1024);
 }
 
 }  // namespace

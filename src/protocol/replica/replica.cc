@@ -3,15 +3,6 @@
 #include <limits>
 
 namespace farpipe {
-namespace {
-
-int CountActivationSlots(const StageEngine& engine, const RuntimeSettings& settings) {
-  const size_t budget_bytes = static_cast<size_t>(settings.activation_memory_mib) << 20;
-  return static_cast<int>(std::clamp<size_t>(
-      budget_bytes / std::max<size_t>(engine.GetActivationSizeBytes(), 1), 1, size_t{1} << 20));
-}
-
-}  // namespace
 
 Replica::Replica(Context& context, ObjectReceiver& receiver, StateFetcher& fetcher,
                  const Ledger& ledger)
@@ -20,7 +11,8 @@ Replica::Replica(Context& context, ObjectReceiver& receiver, StateFetcher& fetch
                                              context.options.stage, context.options.dataset)},
       fetcher_(fetcher),
       ledger_(ledger),
-      activation_slot_count_(CountActivationSlots(*context_.engine, context.options.settings)),
+      activation_slot_count_(context.options.settings.CountActivationSlots(
+          context_.engine->GetActivationSizeBytes(), context.GetStageCount())),
       runner_(context),
       states_(context_),
       codecs_(context_) {}
@@ -176,7 +168,8 @@ std::optional<ComputeJob> Replica::CreateTaskJob() {
       if (std::optional<ComputeJob> job = work.validation.CreateJob(state)) return job;
     }
     if (const StatePtr state = states_.FindForTasks(step)) {
-      if (std::optional<ComputeJob> job = work.training.CreateJob(state, free_slot_count)) {
+      if (std::optional<ComputeJob> job =
+              work.training.CreateJob(state, free_slot_count, runner_.EstimateCosts())) {
         return job;
       }
     }

@@ -101,7 +101,12 @@ SharedBytes& StepTasks::GetMessage(const ObjectKey& key) {
 }
 
 void StepTasks::OnObject(const ReceivedObject& object) {
-  if (work_.contains(object.key.microbatch)) GetMessage(object.key) = object.bytes;
+  const Work* work = FindOrNull(work_, object.key.microbatch);
+  if (work == nullptr) return;
+  GetMessage(object.key) = object.bytes;
+  if (object.key.kind == ObjectKind::kGradient && work->start_time && !round_trip_) {
+    round_trip_ = context_.node.now - *work->start_time;
+  }
 }
 
 SharedBytes StepTasks::FindObject(const ObjectKey& key) {
@@ -123,45 +128,71 @@ int StepTasks::CountStoredActivations() const {
   }));
 }
 
-// A stored microbatch waits only for later stages, and the last stage waits for none, so a full
-// budget cannot deadlock.
-StepTasks::Rank StepTasks::GetRank(const Duty& duty, const Work& work, int free_slot_count,
-                                   bool is_filling) const {
-  if (duty.goal == Goal::kAudit) {
-    return HasInput(work) && HasGradient(work) ? Rank::kAudit : Rank::kBlocked;
+// When its forward tasks have run out, a replica takes one gradient per backward task. It never
+// waits for one if the microbatches in flight cover a round trip through the later stages.
+bool StepTasks::NeedsMoreInFlight(const TaskCosts& costs) const {
+  constexpr double kRoundTripMargin = 1.25;
+  if (!round_trip_) return false;
+  int in_flight_count = 0;
+  bool has_waiting_input = false;
+  for (const auto& [route, goal] : duties_) {
+    const Work& work = work_.at(route.microbatch);
+    if (goal == Goal::kAudit) continue;
+    const bool is_started = work.activations != nullptr || work.running_task;
+    in_flight_count += is_started && !work.backward_done ? 1 : 0;
+    has_waiting_input = has_waiting_input || (!is_started && HasInput(work));
   }
-  if (work.activations != nullptr && duty.goal != Goal::kForward) {
-    if (work.backward_done) return Rank::kWeightGradient;
-    return HasGradient(work) ? Rank::kBackward : Rank::kBlocked;
-  }
-  if (!HasInput(work)) return Rank::kBlocked;
-  if (free_slot_count > 0 || duty.goal == Goal::kForward) return Rank::kForward;
-  if (HasGradient(work)) return Rank::kForwardOverBudget;
-  return work.output.empty() && is_filling ? Rank::kForwardUnstored : Rank::kBlocked;
+  return has_waiting_input && static_cast<double>(in_flight_count * costs.backward_us) <
+                                  kRoundTripMargin * static_cast<double>(round_trip_->count());
 }
 
-std::optional<ComputeJob> StepTasks::CreateJob(const StatePtr& state, int free_slot_count) {
-  const std::optional<CodecPtr> codec = codecs_.Find(step_);
-  if (!codec || is_restart_pending_) return std::nullopt;
-  // Beyond the budget, a forward task is repeated later. That pays only while the later stages do
-  // not have enough microbatches in flight.
+// Beyond the budget, a forward task is repeated later. That pays only while the later stages do not
+// have enough microbatches in flight.
+bool StepTasks::IsFilling() const {
   const auto in_flight_count = std::count_if(duties_.begin(), duties_.end(), [&](const Duty& duty) {
     const Work& work = work_.at(duty.route.microbatch);
     return !work.output.empty() && !HasGradient(work);
   });
-  const int later_stage_count =
-      context_.node.GetStageCount() - 1 - context_.node.options.stage.value();
-  const bool is_filling = in_flight_count < 2 * later_stage_count;
+  return in_flight_count <
+         2 * (Stage(context_.node.GetStageCount() - 1) - context_.node.options.stage);
+}
 
+// A stored microbatch waits only for later stages, and the last stage waits for none, so a full
+// budget cannot deadlock.
+StepTasks::Rank StepTasks::GetRank(const Duty& duty, const Work& work,
+                                   const RankInputs& inputs) const {
+  if (duty.goal == Goal::kAudit) {
+    return HasInput(work) && HasGradient(work) ? Rank::kAudit : Rank::kBlocked;
+  }
+  if (work.activations != nullptr && duty.goal != Goal::kForward) {
+    if (!work.backward_done) return HasGradient(work) ? Rank::kBackward : Rank::kBlocked;
+    const bool blocks_forward = inputs.needs_more_in_flight && !inputs.has_free_slot;
+    return blocks_forward ? Rank::kFeedsPipeline : Rank::kWeightGradient;
+  }
+  if (!HasInput(work)) return Rank::kBlocked;
+  if (inputs.has_free_slot || duty.goal == Goal::kForward) {
+    return inputs.needs_more_in_flight ? Rank::kFeedsPipeline : Rank::kForward;
+  }
+  if (HasGradient(work)) return Rank::kForwardOverBudget;
+  return work.output.empty() && inputs.is_filling ? Rank::kForwardUnstored : Rank::kBlocked;
+}
+
+std::optional<ComputeJob> StepTasks::CreateJob(const StatePtr& state, int free_slot_count,
+                                               const TaskCosts& costs) {
+  const std::optional<CodecPtr> codec = codecs_.Find(step_);
+  if (!codec || is_restart_pending_) return std::nullopt;
+  const RankInputs inputs{.has_free_slot = free_slot_count > 0,
+                          .is_filling = IsFilling(),
+                          .needs_more_in_flight = NeedsMoreInFlight(costs)};
   // Concurrent tasks never add to the one microbatch by which the budget may be exceeded.
-  const bool may_allocate = free_slot_count > 0 || !HasRunningTask();
+  const bool may_allocate = inputs.has_free_slot || !HasRunningTask();
 
   const Duty* best = nullptr;
   Rank best_rank = Rank::kBlocked;
   for (const Duty& duty : duties_) {
     const Work& work = work_.at(duty.route.microbatch);
     if (work.running_task || (work.activations == nullptr && !may_allocate)) continue;
-    const Rank rank = GetRank(duty, work, free_slot_count, is_filling);
+    const Rank rank = GetRank(duty, work, inputs);
     if (rank < best_rank) {
       best = &duty;
       best_rank = rank;
@@ -197,6 +228,8 @@ ComputeJob StepTasks::MarkRunning(ComputeJob job) {
 
 ComputeJob StepTasks::CreateForwardJob(const StatePtr& state, const CodecPtr& codec,
                                        Microbatch microbatch, bool stores) {
+  std::optional<Time>& start_time = work_.at(microbatch).start_time;
+  if (!start_time) start_time = context_.node.now;
   const ObjectKey input_key =
       GetKey(ObjectKind::kActivation, context_.GetInputBoundary(), microbatch);
   const auto run =

@@ -29,7 +29,8 @@ class StepTasks {
 
   // Returns the most urgent task of a microbatch that has none running; the caller must start it.
   // `free_slot_count` more activations fit in the memory budget.
-  std::optional<ComputeJob> CreateJob(const StatePtr& state, int free_slot_count);
+  std::optional<ComputeJob> CreateJob(const StatePtr& state, int free_slot_count,
+                                      const TaskCosts& costs);
   // Includes those of running tasks.
   int CountStoredActivations() const;
 
@@ -52,11 +53,13 @@ class StepTasks {
     std::shared_ptr<Activations> activations;
     bool backward_done = false;  // On `activations`.
     std::optional<TaskKind> running_task;
+    std::optional<Time> start_time;  // Of its first forward task.
     Digest output_codec_digest;
     Digest inputs_digest;
   };
   // From the most urgent. Within a rank, the lowest microbatch comes first.
   enum class Rank : uint8_t {
+    kFeedsPipeline,  // A forward task, or a weight gradient that frees a slot for one.
     kBackward,
     kForward,
     kWeightGradient,
@@ -64,6 +67,11 @@ class StepTasks {
     kForwardUnstored,
     kAudit,
     kBlocked
+  };
+  struct RankInputs {
+    bool has_free_slot;
+    bool is_filling;
+    bool needs_more_in_flight;
   };
 
   ObjectKey GetKey(ObjectKind kind, Stage boundary, Microbatch microbatch) const {
@@ -74,7 +82,9 @@ class StepTasks {
   bool HasRunningTask() const;
   bool HasInput(const Work& work) const;
   bool HasGradient(const Work& work) const;
-  Rank GetRank(const Duty& duty, const Work& work, int free_slot_count, bool is_filling) const;
+  bool NeedsMoreInFlight(const TaskCosts& costs) const;
+  bool IsFilling() const;
+  Rank GetRank(const Duty& duty, const Work& work, const RankInputs& inputs) const;
   ComputeJob MarkRunning(ComputeJob job);
   ComputeJob CreateForwardJob(const StatePtr& state, const CodecPtr& codec, Microbatch microbatch,
                               bool stores);
@@ -91,7 +101,8 @@ class StepTasks {
   std::map<Microbatch, Work> work_;
   std::shared_ptr<GradientSum> sum_;
   MicrobatchSet summed_;
-  bool is_restart_pending_ = false;  // The sum is discarded once no task is running.
+  bool is_restart_pending_ = false;     // The sum is discarded once no task is running.
+  std::optional<Duration> round_trip_;  // From a start_time to the arrival of the first gradient.
   std::optional<Microbatch> sample_;
   std::map<Microbatch, TaskResult> results_;
 };
