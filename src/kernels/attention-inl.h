@@ -19,41 +19,31 @@
 HWY_BEFORE_NAMESPACE();
 namespace farpipe::HWY_NAMESPACE {
 
-inline constexpr size_t kQueryBlockSize = kPanelWidth;
 // 4 rows leave half of the AVX-512 registers to the softmax.
 inline constexpr size_t kTileKeyCount = 4;
 using ScoreTile = Tile<kTileKeyCount, kTileVectorCount>;
-// One value per query of a block.
-using QueryValues = std::array<float, kQueryBlockSize>;
 
-// A contiguous copy, padded with zero rows to whole tiles. One head's slice of a wide matrix would
-// fall into a fraction of the cache sets.
-inline Matrix<Bf16> CopyHead(MatrixView<const Bf16> rows) {
-  Matrix<Bf16> copy(RoundUp(rows.row_count, kTileKeyCount), rows.column_count);
-  constexpr size_t kPrefetchRowCount = 16;
-  for (size_t row = 0; row < rows.row_count; ++row) {
-    for (size_t column = 0; column < rows.column_count; column += 64 / sizeof(Bf16)) {
-      __builtin_prefetch(&rows(std::min(row + kPrefetchRowCount, rows.row_count - 1), column));
-    }
-    std::copy_n(rows.GetRow(row), rows.column_count, &copy(row, 0));
-  }
-  std::ranges::fill(copy.span().subspan(rows.row_count * rows.column_count), Bf16{});
-  return copy;
+// Storage for a contiguous copy of one head, padded with zero rows to whole tiles. Its slice of a
+// wide matrix would fall into a fraction of the cache sets.
+inline Matrix<Bf16> CreateKeyRows(MatrixView<const Bf16> head) {
+  Matrix<Bf16> rows(RoundUp(head.row_count, kTileKeyCount), head.column_count);
+  std::ranges::fill(rows.span().subspan(head.row_count * head.column_count), Bf16{});
+  return rows;
 }
 
-inline PackedMatrix PackHead(const Operand& source) {
+inline PackedMatrix PackOnThisThread(const Operand& source) {
   PackedMatrix packed(source.GetRowCount(), source.GetColumnCount());
   packed.PackRows(0, source);
   return packed;
 }
 
-// tile[i][lane] = keys[first_key + i] . transposed_queries[:, first_query + lane]
+// tile[i][lane] = keys[first_key + i] . transposed_queries[:, first_column + lane]
 HWY_INLINE void MultiplyKeyTile(const Matrix<Bf16>& keys, size_t first_key,
-                                const PackedMatrix& transposed_queries, size_t first_query,
+                                const PackedMatrix& transposed_queries, size_t first_column,
                                 ScoreTile& tile) {
   const size_t depth = keys.column_count() / 2;
-  const size_t lane = first_query % kPanelWidth;
-  const uint32_t* right = transposed_queries.GetPanel(0, first_query - lane) + lane;
+  const size_t lane = first_column % kPanelWidth;
+  const uint32_t* right = transposed_queries.GetPanel(0, first_column - lane) + lane;
   LeftWords left = LeftWords::ViewRows(keys.view()).Advance(first_key, 0);
   ClearTile(tile);
 #pragma GCC unroll 4
@@ -63,11 +53,8 @@ HWY_INLINE void MultiplyKeyTile(const Matrix<Bf16>& keys, size_t first_key,
   }
 }
 
-// MultiplyKeyTile, with -infinity where the key is after the query.
-HWY_INLINE void ComputeScores(const Matrix<Bf16>& keys, size_t first_key,
-                              const PackedMatrix& transposed_queries, size_t first_query,
-                              ScoreTile& tile) {
-  MultiplyKeyTile(keys, first_key, transposed_queries, first_query, tile);
+// Sets the scores to -infinity where the key is after the query.
+HWY_INLINE void MaskLaterKeys(size_t first_key, size_t first_query, ScoreTile& tile) {
   if (HWY_LIKELY(first_key + kTileKeyCount <= first_query)) return;
   const auto offset = static_cast<int32_t>(first_key - first_query);
   FARPIPE_UNROLL

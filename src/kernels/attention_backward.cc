@@ -15,111 +15,133 @@ HWY_BEFORE_NAMESPACE();
 namespace farpipe::HWY_NAMESPACE {
 namespace {
 
-constexpr size_t kKeyBlockSize = kQueryBlockSize;
+// Blocks of scores give the three products their depth. They consist of squares of kPanelWidth, of
+// which those above the diagonal are skipped.
+constexpr size_t kQueryBlockSize = 256;
+constexpr size_t kKeyBlockSize = 256;
 
 class BackwardKernel {
  public:
   BackwardKernel(const AttentionInputs& inputs, MatrixView<const Bf16> output,
                  std::span<const float> log_sums, MatrixView<const Bf16> output_gradient)
-      : length_(output.row_count),
-        keys_(CopyHead(inputs.key)),
-        values_(CopyHead(inputs.value)),
-        packed_keys_(PackHead(keys_.view().SliceRows(0, length_))),
-        log_sums_(RoundUp(length_, kQueryBlockSize)),
-        mean_weight_gradients_(log_sums_.size()),
-        gradients_{{length_, output.column_count},
-                   {length_, output.column_count},
-                   {length_, output.column_count}} {
-    PackBothWays(CopyHead(inputs.query), queries_, transposed_queries_);
-    const Matrix<Bf16> gradient = CopyHead(output_gradient);
-    PackBothWays(gradient, output_gradients_, transposed_output_gradients_);
-    std::fill(std::ranges::copy(log_sums, log_sums_.data()).out,
-              log_sums_.data() + log_sums_.size(), 0.0F);
-    ComputeMeanWeightGradients(CopyHead(output), gradient);
-  }
+      : inputs_(inputs),
+        output_(output),
+        all_log_sums_(log_sums),
+        output_gradient_(output_gradient),
+        keys_(CreateKeyRows(inputs.key)),
+        values_(CreateKeyRows(inputs.value)),
+        packed_keys_(output.row_count, output.column_count),
+        gradients_{{output.row_count, output.column_count},
+                   {output.row_count, output.column_count},
+                   {output.row_count, output.column_count}} {}
 
   AttentionGradients Run() && {
-    for (size_t query = 0; query < length_; query += kQueryBlockSize) {
-      for (size_t key = 0; key <= query; key += kKeyBlockSize) RunBlock(key, query);
+    for (first_query_ = 0; first_query_ < output_.row_count; first_query_ = end_query_) {
+      end_query_ = std::min(first_query_ + kQueryBlockSize, output_.row_count);
+      LoadQueryBlock();
+      for (size_t key = 0; key < end_query_; key += kKeyBlockSize) {
+        RunKeyBlock(key, std::min(key + kKeyBlockSize, end_query_));
+      }
     }
     return std::move(gradients_);
   }
 
  private:
-  void PackBothWays(const Matrix<Bf16>& padded, PackedMatrix& packed,
-                    PackedMatrix& transposed) const {
-    packed = PackHead(padded.view().SliceRows(0, length_));
-    transposed = PackHead(Transpose(padded.view().SliceRows(0, length_)));
-  }
-
-  void ComputeMeanWeightGradients(const Matrix<Bf16>& output, const Matrix<Bf16>& gradient) {
-    std::ranges::fill(mean_weight_gradients_.span().subspan(length_), 0.0F);
-    for (size_t query = 0; query < length_; ++query) {
+  // Converts the rows of the current block, which are the first to need its keys and values.
+  void LoadQueryBlock() {
+    const auto slice = [&](auto rows) { return rows.SliceRows(first_query_, kQueryBlockSize); };
+    CopyMatrix(slice(inputs_.key), slice(keys_.view()));
+    CopyMatrix(slice(inputs_.value), slice(values_.view()));
+    packed_keys_.PackRows(first_query_, slice(keys_.view().SliceRows(0, end_query_)));
+    queries_ = PackOnThisThread(slice(inputs_.query));
+    transposed_queries_ = PackOnThisThread(Transpose(slice(inputs_.query)));
+    output_gradients_ = PackOnThisThread(slice(output_gradient_));
+    transposed_output_gradients_ = PackOnThisThread(Transpose(slice(output_gradient_)));
+    log_sums_.fill(0);
+    mean_weight_gradients_.fill(0);
+    for (size_t query = first_query_; query < end_query_; ++query) {
       LaneSum sum;
-      for (size_t i = 0; i < output.column_count(); i += kLaneCount) {
-        const size_t count = output.column_count() - i;
-        sum.AddProduct(LoadFloats(&output(query, i), count),
-                       LoadFloats(&gradient(query, i), count));
+      for (size_t i = 0; i < output_.column_count; i += kLaneCount) {
+        const size_t count = output_.column_count - i;
+        sum.AddProduct(LoadFloats(&output_(query, i), count),
+                       LoadFloats(&output_gradient_(query, i), count));
       }
-      mean_weight_gradients_[query] = sum.ComputeTotal();
+      mean_weight_gradients_[query - first_query_] = sum.ComputeTotal();
+      log_sums_[query - first_query_] = all_log_sums_[query];
     }
   }
 
-  void RunBlock(size_t first_key, size_t first_query) {
-    const size_t key_count = std::min(kKeyBlockSize, length_ - first_key);
-    const size_t query_count = std::min(kQueryBlockSize, length_ - first_query);
+  void RunKeyBlock(size_t first_key, size_t end_key) {
+    for (size_t key = first_key; key < end_key; key += kPanelWidth) {
+      AddKeyGradients(key, std::min(kPanelWidth, end_key - key));
+    }
+    for (size_t query = std::max(first_query_, first_key); query < end_query_;
+         query += kPanelWidth) {
+      MultiplyByRows(LeftWords::ViewTransposedPanel(GetPanelWords(first_key, query)), packed_keys_,
+                     first_key, std::min(end_key, query + kPanelWidth) - first_key,
+                     gradients_.query.view().SliceRows(query, kPanelWidth), first_key != 0);
+    }
+  }
+
+  // Handles at most kPanelWidth keys, and leaves their part of `score_gradient_panels_`.
+  void AddKeyGradients(size_t first_key, size_t key_count) {
+    const size_t first_query = std::max(first_query_, first_key);
     // Products over queries read whole pairs, which never straddle a tile.
-    for (size_t lane = 0; lane < query_count; lane += kTileWidth) {
-      ComputeScoreGradients(first_key, key_count, first_query, lane);
+    for (size_t query = first_query; query < end_query_; query += kTileWidth) {
+      ComputeScoreGradients(first_key, key_count, query);
     }
-    const bool has_earlier_queries = first_query != first_key;
-    MultiplyByRows(ViewKeyRows(weights_), output_gradients_, first_query, query_count,
-                   gradients_.value.view().SliceRows(first_key, key_count), has_earlier_queries);
-    MultiplyByRows(ViewKeyRows(score_gradients_), queries_, first_query, query_count,
-                   gradients_.key.view().SliceRows(first_key, key_count), has_earlier_queries);
-    MultiplyByRows(LeftWords::ViewTransposedPanel(score_gradient_panel_.data()), packed_keys_,
-                   first_key, key_count,
-                   gradients_.query.view().SliceRows(first_query, query_count), first_key != 0);
+    const size_t column = first_query - first_query_;
+    const auto add_product = [&](const Matrix<Bf16>& left, const PackedMatrix& right,
+                                 Matrix<float>& gradient) {
+      MultiplyByRows(LeftWords::ViewRows(left.view()).Advance(0, column / 2), right, column,
+                     end_query_ - first_query, gradient.view().SliceRows(first_key, key_count),
+                     first_query != first_key);
+    };
+    add_product(weights_, output_gradients_, gradients_.value);
+    add_product(score_gradients_, queries_, gradients_.key);
   }
 
-  HWY_NOINLINE void ComputeScoreGradients(size_t first_key, size_t key_count, size_t first_query,
-                                          size_t first_lane) {
-    const size_t query = first_query + first_lane;
+  // The word of `score_gradient_panels_` that holds an even key.
+  uint32_t* GetPanelWords(size_t key, size_t query) {
+    return &score_gradient_panels_(
+        query % kQueryBlockSize / kPanelWidth * (kKeyBlockSize / 2) + key % kKeyBlockSize / 2,
+        query % kPanelWidth);
+  }
+
+  HWY_NOINLINE void ComputeScoreGradients(size_t first_key, size_t key_count, size_t first_query) {
+    const size_t column = first_query - first_query_;
+    Bf16* const weight_rows = &weights_(0, column);
+    Bf16* const gradient_rows = &score_gradients_(0, column);
+    uint32_t* const panel = GetPanelWords(first_key, first_query);
     for (size_t key = 0; key < key_count; key += kTileKeyCount) {
       ScoreTile weights;
-      ComputeScores(keys_, first_key + key, transposed_queries_, query, weights);
+      MultiplyKeyTile(keys_, first_key + key, transposed_queries_, column, weights);
+      MaskLaterKeys(first_key + key, first_query, weights);
       FARPIPE_UNROLL
       for (size_t v = 0; v < kTileVectorCount; ++v) {
-        const FloatVector log_sum = LoadFloats(&log_sums_[query + v * kLaneCount]);
+        const FloatVector log_sum = LoadFloats(&log_sums_[column + v * kLaneCount]);
         FARPIPE_UNROLL
         for (auto& row : weights) row[v] = ComputeExp2<true>(row[v] - log_sum);
       }
-      StoreKeyRows(weights, &weights_[key * kQueryBlockSize + first_lane]);
+      StoreKeyRows(weights, weight_rows + key * kRowStride);
 
       ScoreTile gradients;
-      MultiplyKeyTile(values_, first_key + key, transposed_output_gradients_, query, gradients);
+      MultiplyKeyTile(values_, first_key + key, transposed_output_gradients_, column, gradients);
       FARPIPE_UNROLL
       for (size_t v = 0; v < kTileVectorCount; ++v) {
-        const FloatVector mean = LoadFloats(&mean_weight_gradients_[query + v * kLaneCount]);
+        const FloatVector mean = LoadFloats(&mean_weight_gradients_[column + v * kLaneCount]);
         FARPIPE_UNROLL
         for (size_t row = 0; row < kTileKeyCount; ++row) {
           gradients[row][v] = (gradients[row][v] - mean) * weights[row][v];
         }
         FARPIPE_UNROLL
         for (size_t row = 0; row < kTileKeyCount; row += 2) {
-          hn::StoreU(
-              RoundToPairs(gradients[row][v], gradients[row + 1][v]), kUint32Tag,
-              &score_gradient_panel_[(key + row) / 2 * kPanelWidth + first_lane + v * kLaneCount]);
+          hn::StoreU(RoundToPairs(gradients[row][v], gradients[row + 1][v]), kUint32Tag,
+                     panel + (key + row) / 2 * kPanelWidth + v * kLaneCount);
         }
       }
-      StoreKeyRows(gradients, &score_gradients_[key * kQueryBlockSize + first_lane]);
+      StoreKeyRows(gradients, gradient_rows + key * kRowStride);
     }
-  }
-
-  using KeyRows = std::array<Bf16, kKeyBlockSize * kQueryBlockSize>;
-
-  static LeftWords ViewKeyRows(const KeyRows& rows) {
-    return LeftWords::ViewRows(MatrixView<const Bf16>{rows.data(), kKeyBlockSize, kQueryBlockSize});
   }
 
   static HWY_INLINE void StoreKeyRows(const ScoreTile& tile, Bf16* destination) {
@@ -128,28 +150,41 @@ class BackwardKernel {
       FARPIPE_UNROLL
       for (size_t v = 0; v < kTileVectorCount; v += 2) {
         StoreTwoVectors(tile[row][v], tile[row][v + 1],
-                        destination + row * kQueryBlockSize + v * kLaneCount);
+                        destination + row * kRowStride + v * kLaneCount);
       }
     }
   }
 
-  const size_t length_;
-  const Matrix<Bf16> keys_;
-  const Matrix<Bf16> values_;
-  const PackedMatrix packed_keys_;
+  // One more cache line spreads the rows over all cache sets.
+  static constexpr size_t kRowStride = kQueryBlockSize + 32;
+
+  const AttentionInputs inputs_;
+  const MatrixView<const Bf16> output_;
+  const std::span<const float> all_log_sums_;
+  const MatrixView<const Bf16> output_gradient_;
+  // Filled up to `end_query_`.
+  Matrix<Bf16> keys_;
+  Matrix<Bf16> values_;
+  PackedMatrix packed_keys_;
+  AttentionGradients gradients_;
+
+  // The current block of queries.
+  size_t first_query_ = 0;
+  size_t end_query_ = 0;
   PackedMatrix queries_;
   PackedMatrix transposed_queries_;
   PackedMatrix output_gradients_;
   PackedMatrix transposed_output_gradients_;
-  // Per query, padded with zeros to whole blocks.
-  Buffer<float> log_sums_;
-  Buffer<float> mean_weight_gradients_;  // rowsum(dO * O)
-  AttentionGradients gradients_;
+  // Per query, padded with zeros.
+  alignas(64) std::array<float, kQueryBlockSize> log_sums_;
+  alignas(64) std::array<float, kQueryBlockSize> mean_weight_gradients_;  // rowsum(dO * O)
 
-  // The current block, [key, query]. dS is needed with pairs along both dimensions.
-  alignas(64) KeyRows weights_;
-  alignas(64) KeyRows score_gradients_;
-  alignas(64) std::array<uint32_t, kKeyBlockSize / 2 * kPanelWidth> score_gradient_panel_;
+  // [key, query]. dS is needed with pairs along both dimensions: in rows for the current
+  // kPanelWidth keys, and in panels for the whole block of keys.
+  Matrix<Bf16> weights_{kPanelWidth, kRowStride};
+  Matrix<Bf16> score_gradients_{kPanelWidth, kRowStride};
+  Matrix<uint32_t> score_gradient_panels_{kQueryBlockSize / kPanelWidth * kKeyBlockSize / 2,
+                                          kPanelWidth};
 };
 
 }  // namespace

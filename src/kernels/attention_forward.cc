@@ -11,33 +11,31 @@ HWY_BEFORE_NAMESPACE();
 namespace farpipe::HWY_NAMESPACE {
 namespace {
 
-constexpr size_t kKeyBlockSize = 128;
+constexpr size_t kQueryBlockSize = kPanelWidth;
+constexpr size_t kKeyBlockSize = 256;
 
 // The exponent range of fp32 and bf16 usually holds 2^score without subtracting the maximum, which
 // saves the running maximum and all rescaling. A query whose sum of weights leaves this range has
-// its weights recomputed from the stored scores, with their maximum subtracted.
+// its weights recomputed from the scores, with their maximum subtracted. Scores are stored only
+// from the first block that needs them, because they would take half of L2.
 constexpr float kMinWeightSum = 0x1p-80F;
 constexpr float kMaxWeightSum = 0x1p100F;
 
 class ForwardKernel {
  public:
   explicit ForwardKernel(const AttentionInputs& inputs)
-      : length_(inputs.query.row_count),
-        transposed_queries_(PackHead(Transpose(CopyHead(inputs.query)).SliceColumns(0, length_))),
-        keys_(CopyHead(inputs.key)),
-        values_(PackHead(CopyHead(inputs.value).view().SliceRows(0, length_))),
-        scores_(keys_.row_count(), kQueryBlockSize),
+      : inputs_(inputs),
+        keys_(CreateKeyRows(inputs.key)),
+        values_(inputs.value.row_count, inputs.value.column_count),
         weights_(keys_.row_count() / 2, kPanelWidth),
-        weighted_sums_(std::min(length_, kQueryBlockSize), inputs.value.column_count) {}
+        weighted_sums_(std::min(inputs.query.row_count, kQueryBlockSize),
+                       inputs.value.column_count) {}
 
   void RunQueryBlock(size_t first_query, MatrixView<Bf16> output, std::span<float> log_sums) {
     first_query_ = first_query;
     query_count_ = output.row_count;
-    offsets_.fill(0);
-    sums_.fill(0);
-    for (size_t lane = 0; lane < query_count_; lane += kTileWidth) ComputeWeights(lane);
-    for (size_t lane = 0; lane < query_count_; lane += kLaneCount)
-      RecomputeWeightsIfOutOfRange(lane);
+    LoadBlock();
+    ComputeBlockWeights();
     for (size_t key = 0; key < GetKeyCount(); key += kKeyBlockSize) {
       MultiplyByRows(LeftWords::ViewTransposedPanel(&weights_(key / 2, 0)), values_, key,
                      std::min(kKeyBlockSize, GetKeyCount() - key),
@@ -60,6 +58,37 @@ class ForwardKernel {
  private:
   size_t GetKeyCount() const { return first_query_ + query_count_; }
 
+  // Converts the rows of the current block, which are the first to need its keys and values.
+  void LoadBlock() {
+    const auto slice = [&](auto rows) { return rows.SliceRows(first_query_, query_count_); };
+    transposed_queries_ = PackOnThisThread(Transpose(slice(inputs_.query)));
+    CopyMatrix(slice(inputs_.key), slice(keys_.view()));
+    values_.PackRows(first_query_, slice(inputs_.value));
+  }
+
+  bool HasScores() const { return scores_.row_count() != 0; }
+
+  void ComputeBlockWeights() {
+    offsets_.fill(0);
+    sums_.fill(0);
+    for (size_t lane = 0; lane < query_count_; lane += kTileWidth) {
+      HasScores() ? ComputeWeights<true>(lane) : ComputeWeights<false>(lane);
+    }
+    for (size_t lane = 0; lane < query_count_; lane += kLaneCount) {
+      if (hn::AllTrue(kFloatTag, FindSumsInRange(lane))) continue;
+      if (!HasScores()) {
+        scores_ = Matrix<float>(keys_.row_count(), kQueryBlockSize);
+        return ComputeBlockWeights();
+      }
+      RecomputeWeights(lane);
+    }
+  }
+
+  HWY_INLINE hn::Mask<hn::ScalableTag<float>> FindSumsInRange(size_t lane) const {
+    const FloatVector sum = LoadFloats(&sums_[lane]);
+    return hn::And(sum >= Broadcast(kMinWeightSum), sum <= Broadcast(kMaxWeightSum));
+  }
+
   // Writes the weights of two consecutive keys, and returns their sum.
   static HWY_INLINE FloatVector StoreWeights(FloatVector even_exponent, FloatVector odd_exponent,
                                              uint32_t* destination) {
@@ -69,11 +98,12 @@ class ForwardKernel {
     return even + odd;
   }
 
+  template <bool kStoresScores>
   HWY_NOINLINE void ComputeWeights(size_t first_lane) {
     for (size_t key = 0; key < GetKeyCount(); key += kTileKeyCount) {
       ScoreTile tile;
-      ComputeScores(keys_, key, transposed_queries_, first_query_ + first_lane, tile);
-      float* const scores = &scores_(key, 0);
+      MultiplyKeyTile(keys_, key, transposed_queries_, first_lane, tile);
+      MaskLaterKeys(key, first_query_ + first_lane, tile);
       uint32_t* const weights = &weights_(key / 2, 0);
       FARPIPE_UNROLL
       for (size_t v = 0; v < kTileVectorCount; ++v) {
@@ -81,8 +111,10 @@ class ForwardKernel {
         FloatVector sum = LoadFloats(&sums_[lane]);
         FARPIPE_UNROLL
         for (size_t row = 0; row < kTileKeyCount; row += 2) {
-          StoreFloats(tile[row][v], scores + row * kQueryBlockSize + lane);
-          StoreFloats(tile[row + 1][v], scores + (row + 1) * kQueryBlockSize + lane);
+          if constexpr (kStoresScores) {
+            StoreFloats(tile[row][v], &scores_(key + row, lane));
+            StoreFloats(tile[row + 1][v], &scores_(key + row + 1, lane));
+          }
           sum +=
               StoreWeights(tile[row][v], tile[row + 1][v], weights + row / 2 * kPanelWidth + lane);
         }
@@ -92,17 +124,14 @@ class ForwardKernel {
   }
 
   // Handles one vector of queries. Those in range keep offset 0, and so their bits.
-  void RecomputeWeightsIfOutOfRange(size_t lane) {
-    FloatVector sum = LoadFloats(&sums_[lane]);
-    const auto in_range = hn::And(sum >= Broadcast(kMinWeightSum), sum <= Broadcast(kMaxWeightSum));
-    if (hn::AllTrue(kFloatTag, in_range)) return;
+  void RecomputeWeights(size_t lane) {
     const MatrixView<const float> scores = scores_.view().SliceRows(0, RoundUp(GetKeyCount(), 2));
     const MatrixView<uint32_t> weights = weights_.view();
     FloatVector maximum = LoadFloats(&scores(0, lane));
     for (size_t key = 1; key < scores.row_count; ++key)
       maximum = hn::Max(maximum, LoadFloats(&scores(key, lane)));
-    const FloatVector offset = hn::IfThenZeroElse(in_range, maximum);
-    sum = hn::Zero(kFloatTag);
+    const FloatVector offset = hn::IfThenZeroElse(FindSumsInRange(lane), maximum);
+    FloatVector sum = hn::Zero(kFloatTag);
     for (size_t key = 0; key < scores.row_count; key += 2) {
       sum += StoreWeights(LoadFloats(&scores(key, lane)) - offset,
                           LoadFloats(&scores(key + 1, lane)) - offset, &weights(key / 2, lane));
@@ -111,16 +140,17 @@ class ForwardKernel {
     StoreFloats(sum, &sums_[lane]);
   }
 
-  const size_t length_;
-  const PackedMatrix transposed_queries_;
-  const Matrix<Bf16> keys_;
-  const PackedMatrix values_;
+  const AttentionInputs inputs_;
+  // Filled up to the end of the current block.
+  Matrix<Bf16> keys_;
+  PackedMatrix values_;
 
   // The current block of queries. A weight is 2^(score - offset).
   size_t first_query_ = 0;
   size_t query_count_ = 0;
-  alignas(64) QueryValues offsets_;
-  alignas(64) QueryValues sums_;
+  PackedMatrix transposed_queries_;
+  alignas(64) std::array<float, kQueryBlockSize> offsets_;
+  alignas(64) std::array<float, kQueryBlockSize> sums_;
   Matrix<float> scores_;      // [key, query]
   Matrix<uint32_t> weights_;  // [key, query] as a panel.
   Matrix<float> weighted_sums_;
