@@ -8,8 +8,6 @@
 namespace farpipe {
 namespace {
 
-constexpr size_t kColumnsPerTask = 128;
-
 // Fills in `distinct_tokens` and `row_to_distinct`.
 AnchorOffsets IndexTokens(const PipelineShape& shape, std::span<const int32_t> tokens) {
   FARPIPE_CHECK(std::ssize(tokens) == shape.GetTokenCount());
@@ -26,31 +24,32 @@ AnchorOffsets IndexTokens(const PipelineShape& shape, std::span<const int32_t> t
   return offsets;
 }
 
-// Adds sign * (row i of `gradient`) to the row of `sums` for the token of row i.
-void AccumulateRows(const AnchorOffsets& offsets, std::span<const float> gradient, float sign,
-                    MatrixView<float> sums, ThreadPool& pool) {
+// Returns, for each distinct token, the rows that have it, in ascending order.
+std::vector<std::vector<size_t>> ListTokenRows(const AnchorOffsets& offsets) {
+  std::vector<std::vector<size_t>> token_rows(offsets.distinct_tokens.size());
+  for (size_t row = 0; row < offsets.row_to_distinct.size(); ++row) {
+    token_rows[offsets.row_to_distinct[row]].push_back(row);
+  }
+  return token_rows;
+}
+
+// Adds sign * (each of the `rows` of `gradient`) to `sum`, unless `gradient` is empty.
+void AddRows(std::span<const float> gradient, std::span<const size_t> rows, float sign,
+             std::span<float> sum) {
   if (gradient.empty()) return;
-  FARPIPE_CHECK(gradient.size() == offsets.row_to_distinct.size() * sums.column_count);
-  pool.ParallelForRanges(sums.column_count, kColumnsPerTask, [&](size_t begin, size_t end) {
-    for (size_t row = 0; row < offsets.row_to_distinct.size(); ++row) {
-      float* sum = sums.GetRow(offsets.row_to_distinct[row]);
-      const float* source = &gradient[row * sums.column_count];
-      for (size_t i = begin; i < end; ++i) sum[i] += sign * source[i];
-    }
-  });
+  for (const size_t row : rows) AddScaledRow(&gradient[row * sum.size()], sign, sum);
 }
 
 }  // namespace
 
-void AnchorOffsets::AddTo(std::span<float> hidden, float sign) const {
-  const ScopedFlushToZero flush_to_zero;
-  const size_t hidden_size = values.column_count();
-  FARPIPE_CHECK(hidden.size() == row_to_distinct.size() * hidden_size);
-  for (size_t row = 0; row < row_to_distinct.size(); ++row) {
-    const float* offset = &values(row_to_distinct[row], 0);
-    float* destination = &hidden[row * hidden_size];
-    for (size_t i = 0; i < hidden_size; ++i) destination[i] += sign * offset[i];
-  }
+void AnchorOffsets::AddTo(std::span<float> hidden, float sign, ThreadPool& pool) const {
+  const size_t size = values.column_count();
+  FARPIPE_CHECK(hidden.size() == row_to_distinct.size() * size);
+  pool.ParallelForRanges(row_to_distinct.size(), kRowsPerTask, [&](size_t begin, size_t end) {
+    for (size_t row = begin; row < end; ++row) {
+      AddScaledRow(&values(row_to_distinct[row], 0), sign, hidden.subspan(row * size, size));
+    }
+  });
 }
 
 Anchors::Anchors(const PipelineShape& shape, int anchor_rank)
@@ -59,14 +58,19 @@ Anchors::Anchors(const PipelineShape& shape, int anchor_rank)
       expansion_(anchor_rank == shape.hidden_size
                      ? CreateIdentityMatrix(anchor_rank)
                      : CreateBasisColumns(shape.hidden_size, shape.hidden_size - anchor_rank,
-                                          anchor_rank)) {}
+                                          anchor_rank)) {
+  if (anchor_rank == shape.hidden_size) return;
+  ThreadPool pool;
+  to_table_ = PackedMatrix(expansion_, pool);
+  to_hidden_ = PackedMatrix(Transpose(expansion_), pool);
+}
 
 void Anchors::ProjectRows(ConstMatrixView<float> rows, std::span<float> table,
                           ThreadPool& pool) const {
   const size_t rank = anchor_rank_;
   FARPIPE_CHECK(table.size() == rows.row_count * rank);
   if (anchor_rank_ < shape_.hidden_size) {
-    return MultiplyBf16(rows, expansion_, {table.data(), rows.row_count, rank}, pool);
+    return MultiplyBf16(rows, to_table_, {table.data(), rows.row_count, rank}, pool);
   }
   for (size_t row = 0; row < rows.row_count; ++row)
     std::copy_n(rows.GetRow(row), rank, &table[row * rank]);
@@ -86,7 +90,7 @@ AnchorOffsets Anchors::ComputeOffsets(std::span<const float> table, std::span<co
     return offsets;
   }
   offsets.values = Matrix<float>(rows.row_count(), shape_.hidden_size);
-  MultiplyBf16(rows, Transpose(GetExpansion()), offsets.values.view(), pool);
+  MultiplyBf16(rows, to_hidden_, offsets.values.view(), pool);
   return offsets;
 }
 
@@ -94,11 +98,21 @@ std::vector<float> Anchors::ComputeTableGradient(const AnchorOffsets& offsets,
                                                  std::span<const float> input_gradient,
                                                  std::span<const float> output_gradient,
                                                  ThreadPool& pool) const {
-  Matrix<float> sums = CreateZeroMatrix(offsets.distinct_tokens.size(), shape_.hidden_size);
-  AccumulateRows(offsets, input_gradient, 1, sums.view(), pool);
-  AccumulateRows(offsets, output_gradient, -1, sums.view(), pool);
-  std::vector<float> gradient(sums.row_count() * anchor_rank_);
-  ProjectRows(sums.view(), gradient, pool);
+  const size_t size = shape_.hidden_size;
+  for (const std::span<const float> gradient : {input_gradient, output_gradient}) {
+    FARPIPE_CHECK(gradient.empty() || gradient.size() == offsets.row_to_distinct.size() * size);
+  }
+  const std::vector<std::vector<size_t>> token_rows = ListTokenRows(offsets);
+  std::vector<float> gradient(token_rows.size() * anchor_rank_);
+  pool.ParallelForRanges(token_rows.size(), kRowsPerTask, [&](size_t begin, size_t end) {
+    Matrix<float> sums = CreateZeroMatrix(end - begin, size);
+    for (size_t token = begin; token < end; ++token) {
+      const std::span<float> sum = sums.view().GetRowSpan(token - begin);
+      AddRows(input_gradient, token_rows[token], 1, sum);
+      AddRows(output_gradient, token_rows[token], -1, sum);
+    }
+    ProjectRows(sums.view(), {&gradient[begin * anchor_rank_], (end - begin) * anchor_rank_}, pool);
+  });
   return gradient;
 }
 

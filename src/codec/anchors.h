@@ -6,6 +6,7 @@
 
 #include "base/ids.h"
 #include "codec/layout.h"
+#include "kernels/gemm.h"
 #include "kernels/matrix.h"
 #include "kernels/thread_pool.h"
 
@@ -19,7 +20,7 @@ struct AnchorOffsets {
 
   // hidden += sign * offsets. A stage adds them (+1) to what it decodes and subtracts them (-1)
   // from what it encodes, on each boundary with BoundaryLayout::uses_anchors.
-  void AddTo(std::span<float> hidden, float sign) const;
+  void AddTo(std::span<float> hidden, float sign, ThreadPool& pool) const;
 };
 
 // A stage's token-dependent offsets. The table E (vocab_size x anchor_rank) is an ordinary
@@ -53,6 +54,9 @@ class Anchors {
   PipelineShape shape_;
   int anchor_rank_;
   Matrix<float> expansion_;
+  // P transposed and P, unless they are the identity.
+  PackedMatrix to_table_;
+  PackedMatrix to_hidden_;
 };
 
 }  // namespace farpipe

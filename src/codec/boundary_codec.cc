@@ -4,12 +4,12 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 #include <utility>
 
 #include "codec/codec_context.h"
 #include "codec/codec_version.h"
 #include "codec/matrix_util.h"
-#include "kernels/convert.h"
 
 namespace farpipe {
 
@@ -19,8 +19,8 @@ struct CodecPass {
   CodecPtr version;
   Step step;
   Microbatch microbatch;
-  Matrix<Bf16> sent;                 // Before projection. Kept only if the projector learns.
-  Matrix<Bf16> received;             // Along the forward axes. Kept only if the projector learns.
+  PackedMatrix sent;                 // Before projection. Kept only if the projector learns.
+  PackedMatrix received;             // Along the forward axes. Kept only if the projector learns.
   ScaleDependence scale_dependence;  // Of the sent activations.
   Terms terms;                       // All but the projector's.
 };
@@ -52,14 +52,30 @@ QuantizerInputs GetQuantizerInputs(const CodecContext& context, const CodecPass&
       context.shape.GetRowTokens(tokens)};
 }
 
-Matrix<Bf16> RoundMatrix(ConstMatrixView<float> matrix, ThreadPool& pool) {
-  Matrix<Bf16> rounded(matrix.row_count, matrix.column_count);
-  pool.ParallelForRanges(matrix.row_count, kRowsPerTask, [&](size_t begin, size_t end) {
+// Everything that encoding needs of its input.
+struct Projection {
+  double input_energy = 0;
+  Matrix<float> values;
+  PackedMatrix input;  // If requested.
+};
+
+// The input is larger than L2, so each block of rows is read once. Its product comes first, which
+// hides the time to load it.
+Projection ProjectRows(ConstMatrixView<float> input, const PackedMatrix& basis, bool keeps_input,
+                       ThreadPool& pool) {
+  Projection projection{.values = {input.row_count, basis.column_count()}};
+  if (keeps_input) projection.input = PackedMatrix(input.row_count, input.column_count);
+  std::vector<float> energies(input.row_count);
+  pool.ParallelForRanges(input.row_count, kRowsPerTask, [&](size_t begin, size_t end) {
+    const ConstMatrixView<float> rows = input.SliceRows(begin, end - begin);
+    MultiplyFp32(rows, basis, projection.values.view().SliceRows(begin, end - begin), pool);
     for (size_t row = begin; row < end; ++row) {
-      RoundToBf16(matrix.GetRowSpan(row), rounded.view().GetRowSpan(row));
+      energies[row] = ComputeDot(input.GetRowSpan(row), input.GetRowSpan(row));
     }
+    if (keeps_input) projection.input.PackRows(begin, rows);
   });
-  return rounded;
+  projection.input_energy = std::accumulate(energies.begin(), energies.end(), 0.0);
+  return projection;
 }
 
 // Returns Z^T Z of a sample of rows, scaled to trace 1.
@@ -113,9 +129,13 @@ SharedBytes EncodeMessage(const CodecContext& context, CodecPass& pass, MessageK
   const ConstMatrixView<float> input{
       values.data(), static_cast<size_t>(context.shape.GetRowCount()), context.hidden_size()};
   FARPIPE_CHECK(values.size() == input.row_count * input.column_count);
+  const bool is_training = kind != MessageKind::kValidation;
+  Projection projection = context.layout.IsCompressed()
+                              ? ProjectRows(input, pass.version->GetProjection(index),
+                                            is_training && context.layout.learn_projector, pool)
+                              : Projection{ComputeEnergy(input, pool)};
   // The margin keeps every later sum of squares finite in fp32.
-  const double energy = ComputeEnergy(input, pool);
-  if (!(energy < 1e32)) {
+  if (!(projection.input_energy < 1e32)) {
     throw NonFiniteError(
         "stage {} produced a non-finite or overflowing {} in step {}, microbatch {}",
         context.boundary + index, index == kForward ? "activation" : "gradient", pass.step,
@@ -130,13 +150,14 @@ SharedBytes EncodeMessage(const CodecContext& context, CodecPass& pass, MessageK
   PackBits(tokens, token_bit_count, bytes.data() + kEnvelopeSizeBytes);
 
   if (context.layout.IsCompressed()) {
-    const Matrix<float> projected = ComputeProduct(input, pass.version->GetBasis(index), pool);
+    const ConstMatrixView<float> projected = projection.values.view();
     QuantizationResult result = direction.quantizer->Encode(
-        projected.view(), GetQuantizerInputs(context, pass, index, tokens), bytes, pool);
-    if (kind != MessageKind::kValidation) {
-      pass.terms = CollectStatistics(context, direction, energy, projected.view(), result, pool);
+        projected, GetQuantizerInputs(context, pass, index, tokens), bytes, pool);
+    if (is_training) {
+      pass.terms =
+          CollectStatistics(context, direction, projection.input_energy, projected, result, pool);
       pass.scale_dependence = std::move(result.scale_dependence);
-      if (context.layout.learn_projector) pass.sent = RoundMatrix(input, pool);
+      pass.sent = std::move(projection.input);
     }
   } else {
     direction.quantizer->Encode(input, {}, bytes, pool);
@@ -171,15 +192,17 @@ Matrix<float> DecodeMessage(const CodecContext& context, CodecPass& pass, Messag
   if (index == kBackward) {
     if (context.HasBackwardRotation()) {
       Matrix<float> rotated(values.row_count(), values.column_count());
-      MultiplyBf16(values, Transpose(pass.version->backward_rotation()), rotated.view(), pool);
+      MultiplyBf16(values, pass.version->gradient_rotation(), rotated.view(), pool);
       values = std::move(rotated);
     }
     std::exchange(pass.scale_dependence, {}).AddTerm(values.view(), pool);
   }
   if (context.layout.learn_projector && kind != MessageKind::kValidation) {
-    pass.received = RoundMatrix(values.view(), pool);
+    pass.received = PackedMatrix(values, pool);
   }
-  return ComputeProduct(values, Transpose(pass.version->GetBasis(kForward)), pool);
+  Matrix<float> expanded(values.row_count(), context.hidden_size());
+  MultiplyFp32(values, pass.version->expansion(), expanded.view(), pool);
+  return expanded;
 }
 
 Terms ComputeTerms(const CodecContext& context, const Direction& direction, const CodecPass& pass,
@@ -190,8 +213,10 @@ Terms ComputeTerms(const CodecContext& context, const Direction& direction, cons
     FARPIPE_CHECK(pass.received.row_count() > 0);
     std::vector<float>& gradient = terms[*direction.projector_term];
     gradient.resize(context.hidden_size() * context.rank());
-    MultiplyBf16(Transpose(pass.sent), pass.received,
-                 {gradient.data(), context.hidden_size(), context.rank()}, pool);
+    const MatrixView<float> rows{gradient.data(), context.hidden_size(), context.rank()};
+    pool.ParallelForRanges(rows.row_count, kRowsPerTask, [&](size_t begin, size_t end) {
+      MultiplyTransposedRows(pass.sent, pass.received, begin, rows.SliceRows(begin, end - begin));
+    });
   }
   return terms;
 }
@@ -265,15 +290,17 @@ std::vector<TermShape> BoundaryCodec::ListReceiverTerms() const {
 }
 
 size_t BoundaryCodec::GetOwnerPassSizeBytes() const {
+  const size_t row_count = context_->shape.GetRowCount();
   const size_t sent_column_count = layout().learn_projector ? context_->hidden_size() : 0;
   const size_t dependence_column_count = 2 * context_->rank() + 16;
   return sizeof(CodecPass) + context_->directions[kForward].CountTermElements() * sizeof(float) +
-         context_->shape.GetRowCount() * (sent_column_count + dependence_column_count) *
-             sizeof(Bf16);
+         PackedMatrix::ComputeSizeBytes(row_count, sent_column_count) +
+         row_count * dependence_column_count * sizeof(Bf16);
 }
 
 size_t BoundaryCodec::GetReceiverPassSizeBytes() const {
-  return sizeof(CodecPass) + context_->shape.GetRowCount() * context_->rank() * sizeof(Bf16);
+  return sizeof(CodecPass) +
+         PackedMatrix::ComputeSizeBytes(context_->shape.GetRowCount(), context_->rank());
 }
 
 }  // namespace farpipe

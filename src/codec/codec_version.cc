@@ -24,11 +24,16 @@ CodecVersion::CodecVersion(const CodecContext& context, Step step, SharedBytes b
   };
   if (context.layout.IsCompressed()) {
     bases_[kForward] = read_orthonormal(context.hidden_size());
-    if (context.HasBackwardRotation()) backward_rotation_ = read_orthonormal(context.rank());
-    bases_[kBackward] = context.HasBackwardRotation()
-                            ? ComputeProduct(bases_[kForward], backward_rotation_, pool)
-                            : CopyMatrix(bases_[kForward]);
+    if (context.HasBackwardRotation()) {
+      const Matrix<float> rotation = read_orthonormal(context.rank());
+      bases_[kBackward] = ComputeProduct(bases_[kForward], rotation, pool);
+      gradient_rotation_ = PackedMatrix(Transpose(rotation), pool);
+    } else {
+      bases_[kBackward] = CopyMatrix(bases_[kForward]);
+    }
+    expansion_ = PackedMatrix(Transpose(bases_[kForward]), pool, Precision::kFp32);
     for (const DirectionIndex index : kDirectionIndices) {
+      projections_.at(index) = PackedMatrix(bases_.at(index), pool, Precision::kFp32);
       const MatrixShape shape = context.directions.at(index).quantizer->GetCodebookShape();
       codebooks_.at(index) =
           ReadNarrowMatrix(reader, shape.row_count, shape.column_count, bit_count);

@@ -4,6 +4,7 @@
 
 #include "codec/boundary_codec.h"
 #include "codec/codec_context.h"
+#include "kernels/gemm.h"
 #include "kernels/matrix.h"
 
 namespace farpipe {
@@ -22,8 +23,13 @@ class CodecVersion {
   double orthogonality_error() const { return orthogonality_error_; }
   // The projector, rotated to the axes of the direction's quantizer: hidden_size x rank.
   const Matrix<float>& GetBasis(DirectionIndex direction) const { return bases_.at(direction); }
-  // GetBasis(kBackward) = GetBasis(kForward) * backward_rotation(), if the two differ.
-  const Matrix<float>& backward_rotation() const { return backward_rotation_; }
+  // The factors of each message's products: GetBasis(direction), and GetBasis(kForward) transposed.
+  const PackedMatrix& GetProjection(DirectionIndex direction) const {
+    return projections_.at(direction);
+  }
+  const PackedMatrix& expansion() const { return expansion_; }
+  // In bf16, from the backward to the forward axes, if the two differ.
+  const PackedMatrix& gradient_rotation() const { return gradient_rotation_; }
   ConstMatrixView<float> GetCodebook(DirectionIndex direction) const {
     return codebooks_.at(direction).view();
   }
@@ -34,7 +40,9 @@ class CodecVersion {
   Digest digest_;
   double orthogonality_error_ = 0;
   std::array<Matrix<float>, 2> bases_;
-  Matrix<float> backward_rotation_;
+  std::array<PackedMatrix, 2> projections_;
+  PackedMatrix expansion_;
+  PackedMatrix gradient_rotation_;
   std::array<Matrix<float>, 2> codebooks_;
 };
 

@@ -1,11 +1,15 @@
 // Value i is coded by state i % kStateCount, whatever the vector length. States lie in
 // [2^15, 2^31) and are renormalized 16 bits at a time. rANS is last in, first out: the encoder
 // takes the groups of values in descending order, and the decoder reads the words from the end.
+//
+// Each group waits for the one before it, through a table lookup that takes longer than all its
+// arithmetic. So several streams take turns, group by group.
 
 #include "codec/entropy_coder.h"
 
 #include <algorithm>
 #include <array>
+#include <type_traits>
 #include <vector>
 
 #include "codec/entropy_tables.h"
@@ -69,76 +73,166 @@ HWY_INLINE IntVector EncodeEntries(IntVector state, IntVector entry, uint16_t*& 
          (entry & SetInt(kSlotCount - 1));
 }
 
-void EncodeStream(std::span<const int16_t> values, const uint8_t* contexts, Bytes& output) {
-  const EntropyTables& tables = GetEntropyTables();
-  Buffer<uint16_t> words(values.size() + kStateCount);
-  uint16_t* cursor = words.data();
-  std::vector<int16_t> escaped;
-  std::array<IntVector, kVectorCount> states;
-  states.fill(SetInt(kMinState));
-  for (size_t end = values.size(); end > 0; end -= kStateCount) {
+// Returns `values` in whole groups: in place if possible, else in `storage`. The added zeros cost
+// almost nothing in context 0.
+template <typename T>
+std::span<T> PadToGroups(std::span<T> values, std::vector<std::remove_const_t<T>>& storage) {
+  if (values.size() % kStateCount == 0) return values;
+  storage.assign(values.begin(), values.end());
+  storage.resize(RoundUp(values.size(), kStateCount));
+  return storage;
+}
+
+class StreamEncoder {
+ public:
+  StreamEncoder(std::span<const int16_t> values, std::span<const uint8_t> contexts)
+      : values_(PadToGroups(values, padded_values_)),
+        contexts_(PadToGroups(contexts, padded_contexts_)),
+        words_(values_.size() + kStateCount) {
+    states_.fill(kMinState);
+  }
+
+  // Does nothing past the end of the values.
+  HWY_INLINE void EncodeGroup(const EntropyTables& tables, size_t group_start) {
+    if (group_start >= values_.size()) return;
+    uint16_t* cursor = cursor_;
     for (size_t i = 0; i < kVectorCount; ++i) {
-      const size_t first = end - kStateCount + i * kLaneCount;
-      const IntVector clamped = hn::Clamp(LoadInts(&values[first]), SetInt(-128), SetInt(127));
+      const size_t first = group_start + i * kLaneCount;
+      const IntVector clamped = hn::Clamp(LoadInts(&values_[first]), SetInt(-128), SetInt(127));
       const IntVector entry = hn::GatherIndex(
-          kInt32Tag, &tables.encoder[128], hn::ShiftLeft<8>(LoadInts(contexts + first)) + clamped);
+          kInt32Tag, &tables.encoder[128], hn::ShiftLeft<8>(LoadInts(&contexts_[first])) + clamped);
       if (!hn::AllFalse(kInt32Tag, hn::ShiftRight<24>(entry) == SetInt(kEscape))) [[unlikely]] {
         std::array<int32_t, kLaneCount> entries;
         hn::StoreU(entry, kInt32Tag, entries.data());
         for (size_t lane = 0; lane < kLaneCount; ++lane) {
-          if (entries[lane] >> 24 == kEscape) escaped.push_back(values[first + lane]);
+          if (entries[lane] >> 24 == kEscape) escaped_.push_back(values_[first + lane]);
         }
       }
-      states[i] = EncodeEntries(states[i], entry, cursor);
+      int32_t* const states = &states_[i * kLaneCount];
+      hn::Store(EncodeEntries(hn::Load(kInt32Tag, states), entry, cursor), kInt32Tag, states);
     }
+    cursor_ = cursor;
   }
-  AppendValue(output, static_cast<uint32_t>(cursor - words.data() + escaped.size()));
-  AppendValues(output, states);
-  AppendValues(output, escaped);
-  AppendValues(output, std::span(words.data(), cursor));
-}
 
-// Returns whether the stream held exactly these values.
-bool DecodeStream(ByteSpan stream, const uint8_t* contexts, std::span<int16_t> values) {
-  const EntropyTables& tables = GetEntropyTables();
-  ByteReader reader(stream);
-  std::array<IntVector, kVectorCount> states;
-  reader.ReadValues(states);
-  // With the padding, one bounds check covers a group.
-  const size_t word_count = (stream.size() - sizeof(states)) / sizeof(uint16_t);
-  std::vector<uint16_t> words(word_count + 2 * kStateCount);
-  reader.ReadValues(std::span(words).subspan(kStateCount, word_count));
-  const uint16_t* const begin = &words[kStateCount];
-  const uint16_t* cursor = begin + word_count;
-  std::vector<size_t> escaped;  // Indices into `values`.
-  for (size_t group = 0; group < values.size(); group += kStateCount) {
+  void AppendStream(Bytes& output) {
+    AppendValue(output, static_cast<uint32_t>(cursor_ - words_.data() + escaped_.size()));
+    AppendValues(output, states_);
+    AppendValues(output, escaped_);
+    AppendValues(output, std::span(words_.data(), cursor_));
+  }
+
+ private:
+  alignas(64) std::array<int32_t, kStateCount> states_;
+  std::vector<int16_t> padded_values_;
+  std::vector<uint8_t> padded_contexts_;
+  std::span<const int16_t> values_;
+  std::span<const uint8_t> contexts_;
+  Buffer<uint16_t> words_;
+  uint16_t* cursor_ = words_.data();
+  std::vector<int16_t> escaped_;
+};
+
+class StreamDecoder {
+ public:
+  StreamDecoder(ByteSpan stream, std::span<const uint8_t> contexts, std::span<int16_t> output)
+      : stream_size_bytes_(stream.size()),
+        output_(output),
+        values_(PadToGroups(output, padded_values_)),
+        contexts_(PadToGroups(contexts, padded_contexts_)) {
+    ByteReader reader(stream);
+    reader.ReadValues(states_);
+    // With the padding, one bounds check covers a group.
+    const size_t word_count = (stream.size() - sizeof(states_)) / sizeof(uint16_t);
+    words_.resize(word_count + 2 * kStateCount);
+    reader.ReadValues(std::span(words_).subspan(kStateCount, word_count));
+    cursor_ = &words_[kStateCount + word_count];
+  }
+
+  // Does nothing past the end of the values.
+  HWY_INLINE void DecodeGroup(const EntropyTables& tables, size_t group_start) {
+    if (group_start >= values_.size()) return;
+    const uint16_t* cursor = cursor_;
     for (size_t i = kVectorCount; i-- > 0;) {
-      const size_t first = group + i * kLaneCount;
-      const IntVector row = hn::ShiftLeft<kProbabilityBits>(LoadInts(contexts + first));
+      const size_t first = group_start + i * kLaneCount;
+      const IntVector row = hn::ShiftLeft<kProbabilityBits>(LoadInts(&contexts_[first]));
+      const IntVector previous = hn::Load(kInt32Tag, &states_[i * kLaneCount]);
       const IntVector entry = hn::GatherIndex(kInt32Tag, tables.decoder.data(),
-                                              row | (states[i] & SetInt(kSlotCount - 1)));
-      const IntVector state = GetFrequency(entry) * hn::ShiftRight<kProbabilityBits>(states[i]) +
+                                              row | (previous & SetInt(kSlotCount - 1)));
+      const IntVector state = GetFrequency(entry) * hn::ShiftRight<kProbabilityBits>(previous) +
                               (entry & SetInt(kSlotCount - 1));
       const IntMask is_empty = state < SetInt(kMinState);
       cursor -= hn::CountTrue(kInt32Tag, is_empty);
-      states[i] = hn::IfThenElse(
-          is_empty, hn::ShiftLeft<16>(state) | ExpandLanes(LoadInts(cursor), is_empty), state);
+      const IntVector refilled = hn::ShiftLeft<16>(state) | ExpandLanes(LoadInts(cursor), is_empty);
+      hn::Store(hn::IfThenElse(is_empty, refilled, state), kInt32Tag, &states_[i * kLaneCount]);
       const IntVector symbols = hn::ShiftRight<24>(entry);
-      StoreInts(symbols, &values[first]);
+      StoreInts(symbols, &values_[first]);
       if (!hn::AllFalse(kInt32Tag, symbols == SetInt(kEscape))) [[unlikely]] {
         for (size_t index = first + kLaneCount; index-- > first;) {
-          if (values[index] == kEscape) escaped.push_back(index);
+          if (values_[index] == kEscape) escaped_.push_back(index);
         }
       }
     }
-    if (cursor < begin) return false;
+    cursor_ = cursor;
+    if (cursor < &words_[kStateCount]) RefuseStream();
   }
-  if (cursor - begin != std::ssize(escaped)) return false;
-  for (const size_t index : escaped) values[index] = static_cast<int16_t>(*--cursor);
-  for (const IntVector& state : states) {
-    if (!hn::AllTrue(kInt32Tag, state == SetInt(kMinState))) return false;
+
+  void Finish() {
+    if (cursor_ - &words_[kStateCount] != std::ssize(escaped_)) RefuseStream();
+    for (const size_t index : escaped_) values_[index] = static_cast<int16_t>(*--cursor_);
+    if (std::ranges::count(states_, kMinState) != kStateCount) RefuseStream();
+    if (!padded_values_.empty()) std::copy_n(values_.begin(), output_.size(), output_.begin());
   }
-  return true;
+
+ private:
+  [[noreturn]] HWY_NOINLINE void RefuseStream() const {
+    throw RefusalError("entropy-coded stream of {} bytes does not hold exactly {} values",
+                       stream_size_bytes_, output_.size());
+  }
+
+  alignas(64) std::array<int32_t, kStateCount> states_;
+  size_t stream_size_bytes_;
+  std::span<int16_t> output_;
+  std::vector<int16_t> padded_values_;
+  std::vector<uint8_t> padded_contexts_;
+  std::span<int16_t> values_;
+  std::span<const uint8_t> contexts_;
+  std::vector<uint16_t> words_;
+  const uint16_t* cursor_;
+  std::vector<size_t> escaped_;  // Indices into `values_`.
+};
+
+template <typename T>
+std::span<T> SliceStream(std::span<T> all, size_t index, size_t stream_size) {
+  const std::span<T> rest = all.subspan(index * stream_size);
+  return rest.first(std::min(stream_size, rest.size()));
+}
+
+void EncodeStreams(std::span<const int16_t> values, std::span<const uint8_t> contexts,
+                   size_t stream_size, Bytes& output) {
+  std::vector<StreamEncoder> encoders;
+  for (size_t i = 0; i == 0 || i * stream_size < values.size(); ++i) {
+    encoders.emplace_back(SliceStream(values, i, stream_size),
+                          SliceStream(contexts, i, stream_size));
+  }
+  const EntropyTables& tables = GetEntropyTables();
+  for (size_t end = RoundUp(stream_size, kStateCount); end > 0; end -= kStateCount) {
+    for (StreamEncoder& encoder : encoders) encoder.EncodeGroup(tables, end - kStateCount);
+  }
+  for (StreamEncoder& encoder : encoders) encoder.AppendStream(output);
+}
+
+void DecodeStreams(std::span<const ByteSpan> streams, size_t stream_size,
+                   std::span<const uint8_t> contexts, std::span<int16_t> values) {
+  std::vector<StreamDecoder> decoders;
+  for (size_t i = 0; i < streams.size(); ++i) {
+    decoders.emplace_back(streams[i], SliceStream(contexts, i, stream_size),
+                          SliceStream(values, i, stream_size));
+  }
+  const EntropyTables& tables = GetEntropyTables();
+  for (size_t start = 0; start < stream_size; start += kStateCount) {
+    for (StreamDecoder& decoder : decoders) decoder.DecodeGroup(tables, start);
+  }
+  for (StreamDecoder& decoder : decoders) decoder.Finish();
 }
 
 }  // namespace farpipe::HWY_NAMESPACE
@@ -146,26 +240,12 @@ HWY_AFTER_NAMESPACE();
 
 #if HWY_ONCE
 namespace farpipe {
-namespace {
-
-// Fills the last group with zeros, which cost almost nothing in context 0.
-template <typename T>
-std::vector<T> PadToGroups(std::span<const T> values) {
-  std::vector<T> padded(RoundUp(values.size(), kStateCount));
-  std::copy(values.begin(), values.end(), padded.begin());
-  return padded;
-}
-
-}  // namespace
 
 void EncodeIntegers(std::span<const int16_t> values, std::span<const uint8_t> contexts,
-                    Bytes& output) {
-  FARPIPE_CHECK(values.size() == contexts.size());
-  if (values.size() % kStateCount == 0) {
-    FARPIPE_DISPATCH(EncodeStream)(values, contexts.data(), output);
-  } else {
-    FARPIPE_DISPATCH(EncodeStream)(PadToGroups(values), PadToGroups(contexts).data(), output);
-  }
+                    Bytes& output, size_t max_stream_size) {
+  FARPIPE_CHECK(values.size() == contexts.size() && max_stream_size > 0);
+  FARPIPE_DISPATCH(EncodeStreams)
+  (values, contexts, std::min(max_stream_size, values.size()), output);
 }
 
 ByteSpan ReadStream(ByteReader& reader) {
@@ -173,20 +253,12 @@ ByteSpan ReadStream(ByteReader& reader) {
                           reader.ReadValue<uint32_t>() * sizeof(uint16_t));
 }
 
-void DecodeIntegers(ByteSpan stream, std::span<const uint8_t> contexts, std::span<int16_t> values) {
-  FARPIPE_CHECK(values.size() == contexts.size());
-  bool is_valid = false;
-  if (values.size() % kStateCount == 0) {
-    is_valid = FARPIPE_DISPATCH(DecodeStream)(stream, contexts.data(), values);
-  } else {
-    std::vector<int16_t> padded(RoundUp(values.size(), kStateCount));
-    is_valid = FARPIPE_DISPATCH(DecodeStream)(stream, PadToGroups(contexts).data(), padded);
-    std::copy_n(padded.begin(), values.size(), values.begin());
-  }
-  if (!is_valid) {
-    throw RefusalError("entropy-coded stream of {} bytes does not hold exactly {} values",
-                       stream.size(), values.size());
-  }
+void DecodeIntegers(std::span<const ByteSpan> streams, std::span<const uint8_t> contexts,
+                    std::span<int16_t> values, size_t max_stream_size) {
+  FARPIPE_CHECK(values.size() == contexts.size() && max_stream_size > 0);
+  FARPIPE_CHECK(streams.size() == (values.empty() ? 0 : (values.size() - 1) / max_stream_size) + 1);
+  FARPIPE_DISPATCH(DecodeStreams)
+  (streams, std::min(max_stream_size, values.size()), contexts, values);
 }
 
 }  // namespace farpipe

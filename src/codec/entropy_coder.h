@@ -21,12 +21,17 @@ inline constexpr size_t kStreamOverheadBytes = (1 + kStateCount) * sizeof(uint32
 // The mean bits per value of the context's own distribution.
 double GetContextEntropy(int context);
 
-// Appends one stream. Any value is allowed; one far outside its distribution costs 28 bits.
+// One call codes this many streams faster than separate calls.
+inline constexpr size_t kInterleavedStreamCount = 4;
+
+// Appends one stream per `max_stream_size` values, and at least one. Any value is allowed; one far
+// outside its distribution costs 28 bits.
 void EncodeIntegers(std::span<const int16_t> values, std::span<const uint8_t> contexts,
-                    Bytes& output);
+                    Bytes& output, size_t max_stream_size = SIZE_MAX);
 // Returns the next stream without decoding it, so that streams can be decoded in parallel.
 ByteSpan ReadStream(ByteReader& reader);
-// Throws RefusalError unless `stream` holds exactly values.size() values.
-void DecodeIntegers(ByteSpan stream, std::span<const uint8_t> contexts, std::span<int16_t> values);
+// The inverse of EncodeIntegers. Throws RefusalError unless each stream holds exactly its values.
+void DecodeIntegers(std::span<const ByteSpan> streams, std::span<const uint8_t> contexts,
+                    std::span<int16_t> values, size_t max_stream_size = SIZE_MAX);
 
 }  // namespace farpipe

@@ -25,6 +25,16 @@ void SubtractRow(std::span<const float> left, const float* right, float* differe
   for (size_t i = 0; i < left.size(); ++i) difference[i] = left[i] - right[i];
 }
 
+template <typename T>
+void AddScaledRow(const T* source, float factor, std::span<float> destination) {
+  for (size_t i = 0; i < destination.size(); i += kLaneCount) {
+    const size_t count = destination.size() - i;
+    StoreFloats(hn::MulAdd(LoadFloats(source + i, count), Broadcast(factor),
+                           LoadFloats(&destination[i], count)),
+                &destination[i], count);
+  }
+}
+
 // Rounds `values` to multiples of the returned scale, and stores them offset by `max_code`.
 float RoundRow(std::span<const float> values, float max_code, std::span<uint16_t> codes) {
   float maximum = 0;
@@ -95,6 +105,14 @@ float ComputeDot(std::span<const float> left, std::span<const float> right) {
 
 void SubtractRow(std::span<const float> left, const float* right, float* difference) {
   FARPIPE_DISPATCH(SubtractRow)(left, right, difference);
+}
+
+void AddScaledRow(const float* source, float factor, std::span<float> destination) {
+  FARPIPE_DISPATCH(AddScaledRow<float>)(source, factor, destination);
+}
+
+void AddScaledRow(const Bf16* source, float factor, std::span<float> destination) {
+  FARPIPE_DISPATCH(AddScaledRow<Bf16>)(source, factor, destination);
 }
 
 double ComputeEnergy(ConstMatrixView<float> matrix, ThreadPool& pool) {

@@ -21,6 +21,9 @@ Matrix<float> ComputeProduct(const Operand& left, const Operand& right, ThreadPo
 
 float ComputeDot(std::span<const float> left, std::span<const float> right);
 void SubtractRow(std::span<const float> left, const float* right, float* difference);
+// destination += factor * source, with one rounding.
+void AddScaledRow(const float* source, float factor, std::span<float> destination);
+void AddScaledRow(const Bf16* source, float factor, std::span<float> destination);
 // The sum of squares. It is not finite if any element is not.
 double ComputeEnergy(ConstMatrixView<float> matrix, ThreadPool& pool);
 

@@ -13,36 +13,44 @@
 HWY_BEFORE_NAMESPACE();
 namespace farpipe::HWY_NAMESPACE {
 
-void ComputeFeatures(const float* match, const float* token_mean, MatrixView<float> features) {
-  const float* HWY_RESTRICT recent = features.GetRow(0);
-  float* HWY_RESTRICT match_offset = features.GetRow(1);
-  float* HWY_RESTRICT mean_offset = features.GetRow(2);
-  for (size_t i = 0; i < features.column_count; ++i) {
-    match_offset[i] = match[i] - recent[i];
-    mean_offset[i] = token_mean[i] - recent[i];
+using Sources = RowPredictor::Sources;
+
+HWY_INLINE FloatVector LoadOffset(const Sources& sources, const float* row, size_t column) {
+  const size_t count = sources.recent.size() - column;
+  return LoadFloats(row + column, count) - LoadFloats(&sources.recent[column], count);
+}
+
+// Moves the two averages of `sources` toward `row`. The outputs may be their storage.
+void UpdateAverages(Sources sources, const float* row, float token_rate, float recent_rate,
+                    float* token_mean, float* recent) {
+  for (size_t i = 0; i < sources.recent.size(); i += kLaneCount) {
+    const size_t count = sources.recent.size() - i;
+    const FloatVector values = LoadFloats(row + i, count);
+    const FloatVector old_mean = LoadFloats(sources.token_mean + i, count);
+    const FloatVector old_recent = LoadFloats(&sources.recent[i], count);
+    StoreFloats(old_mean + Broadcast(token_rate) * (values - old_mean), token_mean + i, count);
+    StoreFloats(old_recent + Broadcast(recent_rate) * (values - old_recent), recent + i, count);
   }
 }
 
-void UpdateAverage(const float* average, const float* row, float rate, std::span<float> updated) {
-  for (size_t i = 0; i < updated.size(); ++i)
-    updated[i] = average[i] + rate * (row[i] - average[i]);
-}
-
-void CombineFeatures(ConstMatrixView<float> features, float match_weight, float mean_weight,
-                     float* HWY_RESTRICT prediction) {
-  for (size_t i = 0; i < features.column_count; ++i) {
-    prediction[i] = features(0, i) + match_weight * features(1, i) + mean_weight * features(2, i);
+void PredictRow(Sources sources, float match_weight, float mean_weight, float* prediction) {
+  for (size_t i = 0; i < sources.recent.size(); i += kLaneCount) {
+    const size_t count = sources.recent.size() - i;
+    StoreFloats(LoadFloats(&sources.recent[i], count) +
+                    Broadcast(match_weight) * LoadOffset(sources, sources.match, i) +
+                    Broadcast(mean_weight) * LoadOffset(sources, sources.token_mean, i),
+                prediction + i, count);
   }
 }
 
-// With a and b the two offsets and x = row - recent, adds aa, ab, bb, ax, bx and xx to the rows of
-// `sums`.
-void AccumulateProducts(ConstMatrixView<float> features, const float* row, MatrixView<float> sums) {
-  for (size_t i = 0; i < features.column_count; i += kLaneCount) {
-    const size_t count = features.column_count - i;
-    const FloatVector x = LoadFloats(row + i, count) - LoadFloats(&features(0, i), count);
-    const FloatVector a = LoadFloats(&features(1, i), count);
-    const FloatVector b = LoadFloats(&features(2, i), count);
+// With a, b and x the offsets of the match, the token's mean and `row` from `recent`, adds aa, ab,
+// bb, ax, bx and xx to the rows of `sums`.
+void AccumulateProducts(Sources sources, const float* row, MatrixView<float> sums) {
+  for (size_t i = 0; i < sums.column_count; i += kLaneCount) {
+    const size_t count = sums.column_count - i;
+    const FloatVector x = LoadOffset(sources, row, i);
+    const FloatVector a = LoadOffset(sources, sources.match, i);
+    const FloatVector b = LoadOffset(sources, sources.token_mean, i);
     size_t index = 0;
     for (const FloatVector& product : {a * a, a * b, b * b, a * x, b * x, x * x}) {
       float* sum = &sums(index++, i);
@@ -99,6 +107,8 @@ RowPredictor::RowPredictor(std::span<const int32_t> row_tokens) : links_(row_tok
     Link& link = links_[row];
     link.match_row = link.previous_row =
         std::exchange(last_rows.try_emplace(row_tokens[row], row).first->second, row);
+    link.token_index =
+        link.previous_row == row ? token_count_++ : links_[link.previous_row].token_index;
     if (link.previous_row == row) continue;
     link.occurrence_count = links_[link.previous_row].occurrence_count + 1;
     size_t max_length = 0;
@@ -116,37 +126,32 @@ RowPredictor::RowPredictor(std::span<const int32_t> row_tokens) : links_(row_tok
   }
 }
 
-void RowPredictor::VisitFeatures(
-    ConstMatrixView<float> history,
-    FunctionRef<void(size_t row, ConstMatrixView<float> features)> visit) const {
+template <typename Visitor>
+void RowPredictor::VisitSources(ConstMatrixView<float> history, const Visitor& visit) const {
   FARPIPE_CHECK(history.row_count == links_.size());
-  Matrix<float> features = CreateZeroMatrix(3, history.column_count);
-  const std::span<float> recent = features.view().GetRowSpan(0);
-  // Row i holds the mean of its token up to row i.
-  Matrix<float> token_means(history.row_count, history.column_count);
-  const auto compute_features = FARPIPE_DISPATCH(ComputeFeatures);
-  const auto update_average = FARPIPE_DISPATCH(UpdateAverage);
+  Matrix<float> recent = CreateZeroMatrix(1, history.column_count);
+  Matrix<float> token_means(token_count_, history.column_count);
+  const auto update_averages = FARPIPE_DISPATCH(UpdateAverages);
   for (size_t row = 0; row < links_.size(); ++row) {
     const Link& link = links_[row];
-    const bool is_first = link.previous_row == row;
-    const float* token_mean = is_first ? recent.data() : &token_means(link.previous_row, 0);
-    compute_features(is_first ? recent.data() : history.GetRow(link.match_row), token_mean,
-                     features.view());
-    visit(row, features.view());
-    update_average(token_mean, history.GetRow(row),
-                   GetAverageRate(link.occurrence_count, kTokenMeanRate),
-                   token_means.view().GetRowSpan(row));
-    update_average(recent.data(), history.GetRow(row), GetAverageRate(row + 1, kRecentRate),
-                   recent);
+    float* const token_mean = &token_means(link.token_index, 0);
+    const Sources sources =
+        link.previous_row == row
+            ? Sources{recent.span(), &recent(0, 0), &recent(0, 0)}
+            : Sources{recent.span(), history.GetRow(link.match_row), token_mean};
+    visit(row, sources);
+    update_averages(sources, history.GetRow(row),
+                    GetAverageRate(link.occurrence_count, kTokenMeanRate),
+                    GetAverageRate(row + 1, kRecentRate), token_mean, &recent(0, 0));
   }
 }
 
 RowPredictor::Weights RowPredictor::FitWeights(ConstMatrixView<float> values) const {
   Matrix<float> sums = CreateZeroMatrix(kClassCount * kProductCount, values.column_count);
   const auto accumulate_products = FARPIPE_DISPATCH(AccumulateProducts);
-  VisitFeatures(values, [&](size_t row, ConstMatrixView<float> features) {
+  VisitSources(values, [&](size_t row, const Sources& sources) {
     accumulate_products(
-        features, values.GetRow(row),
+        sources, values.GetRow(row),
         sums.view().SliceRows(links_[row].weight_class * kProductCount, kProductCount));
   });
   std::array<std::array<double, kProductCount>, kClassCount> products{};
@@ -165,12 +170,12 @@ RowPredictor::Weights RowPredictor::FitWeights(ConstMatrixView<float> values) co
 
 void RowPredictor::PredictRows(const Weights& weights, ConstMatrixView<float> history,
                                FunctionRef<void(size_t row, const float* prediction)> visit) const {
-  std::vector<float> prediction(history.column_count);
-  const auto combine_features = FARPIPE_DISPATCH(CombineFeatures);
-  VisitFeatures(history, [&](size_t row, ConstMatrixView<float> features) {
+  Buffer<float> prediction(history.column_count);
+  const auto predict_row = FARPIPE_DISPATCH(PredictRow);
+  VisitSources(history, [&](size_t row, const Sources& sources) {
     const std::array<int8_t, 2>& pair = weights[links_[row].weight_class];
-    combine_features(features, kWeightUnit * static_cast<float>(pair[0]),
-                     kWeightUnit * static_cast<float>(pair[1]), prediction.data());
+    predict_row(sources, kWeightUnit * static_cast<float>(pair[0]),
+                kWeightUnit * static_cast<float>(pair[1]), prediction.data());
     visit(row, prediction.data());
   });
 }

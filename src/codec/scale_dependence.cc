@@ -21,15 +21,6 @@ float ComputeMixedDot(std::span<const float> left, const Bf16* right) {
   return sum.ComputeTotal();
 }
 
-void AddScaledRow(const Bf16* source, float factor, std::span<float> destination) {
-  for (size_t i = 0; i < destination.size(); i += kLaneCount) {
-    const size_t count = destination.size() - i;
-    StoreFloats(hn::MulAdd(LoadFloats(source + i, count), Broadcast(factor),
-                           LoadFloats(&destination[i], count)),
-                &destination[i], count);
-  }
-}
-
 }  // namespace farpipe::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
@@ -75,8 +66,7 @@ void ScaleDependence::AddTerm(MatrixView<float> gradient, ThreadPool& pool) cons
       const double limit = std::sqrt(products.gradient_energy / products.direction_energy);
       const double factor =
           std::clamp(products.gradient_noise / products.values_direction, -limit, limit);
-      FARPIPE_DISPATCH(AddScaledRow)
-      (&direction_(row, 0), static_cast<float>(factor), gradient.GetRowSpan(row));
+      AddScaledRow(&direction_(row, 0), static_cast<float>(factor), gradient.GetRowSpan(row));
     }
   });
 }

@@ -1,6 +1,7 @@
 #include "codec/scale_model.h"
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <numbers>
 #include <numeric>
@@ -192,7 +193,8 @@ ScaleModel ReadScaleModel(ByteReader& reader, size_t row_count, size_t column_co
   if (context > kMaxContext) {
     throw RefusalError("row scales have context {}, above {}", context, kMaxContext);
   }
-  DecodeIntegers(ReadStream(reader), std::vector<uint8_t>(row_count, context), model.row_levels);
+  DecodeIntegers(std::array{ReadStream(reader)}, std::vector<uint8_t>(row_count, context),
+                 model.row_levels);
   for (int16_t& level : model.row_levels) level *= 2;
   return model;
 }

@@ -8,6 +8,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
 #include <numeric>
 #include <optional>
 #include <vector>
@@ -32,6 +33,13 @@ size_t ComputeStreamOverheadBytes(const QuantizerShape& shape) {
   return DivideRoundingUp(shape.row_count, kRowsPerStream) * kStreamOverheadBytes;
 }
 
+// Returns how many rows one task codes: whole streams, as many as leave no thread idle.
+size_t CountRowsPerCodingTask(const QuantizerShape& shape, const ThreadPool& pool) {
+  const size_t stream_count = DivideRoundingUp(shape.row_count, kRowsPerStream);
+  return kRowsPerStream * std::min(DivideRoundingUp(stream_count, pool.GetAvailableThreadCount()),
+                                   kInterleavedStreamCount);
+}
+
 // Everything but the codes. Both ends reconstruct the rows with it in the same way.
 struct MessageModel {
   MessageModel(const QuantizerShape& shape, const QuantizerInputs& inputs) : random(inputs.random) {
@@ -51,6 +59,22 @@ struct MessageModel {
   RowGrid GetGrid(size_t row) const {
     return {scales.column_levels, scales.row_levels[row] + level_offset, step,
             predictor ? 0 : static_cast<uint32_t>(random.GetBits(row)) | 1U};
+  }
+
+  // A row's contexts depend only on its level, and there are few distinct levels.
+  Matrix<uint8_t> ComputeRowContexts(const RowSelection& rows) const {
+    Matrix<uint8_t> contexts(rows.count, scales.column_levels.size());
+    std::map<int16_t, size_t> first_indices;
+    for (size_t i = 0; i < rows.count; ++i) {
+      const size_t row = rows.first + i * rows.interval;
+      const size_t first = first_indices.try_emplace(scales.row_levels[row], i).first->second;
+      if (first == i) {
+        ComputeContexts(GetGrid(row), &contexts(i, 0));
+      } else {
+        std::copy_n(&contexts(first, 0), contexts.column_count(), &contexts(i, 0));
+      }
+    }
+    return contexts;
   }
 
   // See RowPredictor::PredictRows.
@@ -153,7 +177,7 @@ class MessageEncoder {
       const size_t row = sample.first + i * interval;
       RoundValues(model_.GetGrid(row), &residuals_(row, 0), &codes_(i, 0));
     }
-    const size_t size_bytes = EncodeStream(sample, 0).size() - kStreamOverheadBytes + kStateCount;
+    const size_t size_bytes = EncodeRows(sample, 0).size() - kStreamOverheadBytes + kStateCount;
     return static_cast<double>(size_bytes) / CreateRateModel(sample).PredictSizeBytes(step_level);
   }
 
@@ -168,23 +192,22 @@ class MessageEncoder {
   }
 
   // The codes of `rows` are consecutive in `codes_`, from `first_code_row`.
-  Bytes EncodeStream(const RowSelection& rows, size_t first_code_row) const {
-    Matrix<uint8_t> contexts(rows.count, shape_.column_count);
-    for (size_t i = 0; i < rows.count; ++i) {
-      ComputeContexts(model_.GetGrid(rows.first + i * rows.interval), &contexts(i, 0));
-    }
-    Bytes stream;
-    EncodeIntegers({&codes_(first_code_row, 0), contexts.span().size()}, contexts.span(), stream);
-    return stream;
+  Bytes EncodeRows(const RowSelection& rows, size_t first_code_row) const {
+    const Matrix<uint8_t> contexts = model_.ComputeRowContexts(rows);
+    Bytes streams;
+    EncodeIntegers({&codes_(first_code_row, 0), contexts.span().size()}, contexts.span(), streams,
+                   kRowsPerStream * shape_.column_count);
+    return streams;
   }
 
   Bytes EncodeStreams() const {
-    std::vector<Bytes> streams(DivideRoundingUp(shape_.row_count, kRowsPerStream));
-    pool_.ParallelForRanges(shape_.row_count, kRowsPerStream, [&](size_t begin, size_t end) {
-      streams[begin / kRowsPerStream] = EncodeStream({begin, end - begin}, begin);
+    const size_t task_row_count = CountRowsPerCodingTask(shape_, pool_);
+    std::vector<Bytes> parts(DivideRoundingUp(shape_.row_count, task_row_count));
+    pool_.ParallelForRanges(shape_.row_count, task_row_count, [&](size_t begin, size_t end) {
+      parts[begin / task_row_count] = EncodeRows({begin, end - begin}, begin);
     });
     Bytes bytes;
-    for (const Bytes& stream : streams) AppendValues(bytes, stream);
+    for (const Bytes& part : parts) AppendValues(bytes, part);
     return bytes;
   }
 
@@ -245,13 +268,13 @@ class TransformQuantizer : public Quantizer {
     for (ByteSpan& stream : streams) stream = ReadStream(reader);
 
     Matrix<int16_t> codes(values.row_count, values.column_count);
-    pool.ParallelForRanges(values.row_count, kRowsPerStream, [&](size_t begin, size_t end) {
-      Matrix<uint8_t> contexts(end - begin, values.column_count);
-      for (size_t row = begin; row < end; ++row) {
-        ComputeContexts(model.GetGrid(row), &contexts(row - begin, 0));
-      }
-      DecodeIntegers(streams[begin / kRowsPerStream], contexts.span(),
-                     {&codes(begin, 0), contexts.span().size()});
+    const size_t task_row_count = CountRowsPerCodingTask(shape_, pool);
+    pool.ParallelForRanges(values.row_count, task_row_count, [&](size_t begin, size_t end) {
+      const Matrix<uint8_t> contexts = model.ComputeRowContexts({begin, end - begin});
+      DecodeIntegers(
+          {&streams[begin / kRowsPerStream], DivideRoundingUp(end - begin, kRowsPerStream)},
+          contexts.span(), {&codes(begin, 0), contexts.span().size()},
+          kRowsPerStream * values.column_count);
     });
     model.PredictRows(values, pool, [&](size_t row, const float* prediction) {
       ReconstructValues(model.GetGrid(row), &codes(row, 0), prediction, values.GetRow(row));

@@ -40,16 +40,26 @@ size_t ComputePanelWordCount(Precision precision, size_t row_count, size_t colum
 }
 
 Panels ViewPanels(const PackedMatrix& matrix) {
-  return {matrix.GetPanel(0, 0), ComputeDepth(Precision::kBf16, matrix.row_count())};
+  return {matrix.GetPanel(0, 0), ComputeDepth(matrix.precision(), matrix.row_count())};
 }
 
 Buffer<uint32_t> PackOperand(Precision precision, const Operand& source, ThreadPool& pool) {
+  FARPIPE_CHECK(precision == Precision::kBf16 || !source.is_bf16());
   const size_t depth = ComputeDepth(precision, source.GetRowCount());
   Buffer<uint32_t> words(
       ComputePanelWordCount(precision, source.GetRowCount(), source.GetColumnCount()));
-  pool.ParallelForRanges(source.GetColumnCount(), kPanelWidth, [&](size_t begin, size_t end) {
-    PackPanels(precision, source.SliceColumns(begin, end - begin), words.data() + begin * depth, 0);
-  });
+  // Each task reads consecutive rows of the source's storage.
+  if (source.is_transposed()) {
+    pool.ParallelForRanges(source.GetColumnCount(), kPanelWidth, [&](size_t begin, size_t end) {
+      PackPanels(precision, source.SliceColumns(begin, end - begin), words.data() + begin * depth,
+                 0);
+    });
+  } else {
+    pool.ParallelForRanges(source.GetRowCount(), kBlockRowCount, [&](size_t begin, size_t end) {
+      PackPanels(precision, source.SliceRows(begin, end - begin),
+                 words.data() + ComputeDepth(precision, begin) * kPanelWidth, depth * kPanelWidth);
+    });
+  }
   return words;
 }
 
@@ -106,30 +116,32 @@ void MultiplyInParallel(Precision precision, const Operand& left, Panels right,
   });
 }
 
-void CheckShapes(const Operand& left, size_t right_row_count, size_t right_column_count,
-                 MatrixView<float> output) {
-  FARPIPE_CHECK(left.GetColumnCount() == right_row_count);
+void MultiplyPacked(Precision precision, const Operand& left, const PackedMatrix& right,
+                    MatrixView<float> output, ThreadPool& pool, OutputMode mode) {
+  FARPIPE_CHECK(right.precision() == precision && left.GetColumnCount() == right.row_count());
   FARPIPE_CHECK(output.row_count == left.GetRowCount());
-  FARPIPE_CHECK(output.column_count == right_column_count);
+  FARPIPE_CHECK(output.column_count == right.column_count());
+  MultiplyInParallel(precision, left, ViewPanels(right), output, pool, mode);
 }
 
 }  // namespace
 
-PackedMatrix::PackedMatrix(const Operand& source, ThreadPool& pool)
-    : row_count_(source.GetRowCount()),
+PackedMatrix::PackedMatrix(const Operand& source, ThreadPool& pool, Precision precision)
+    : precision_(precision),
+      row_count_(source.GetRowCount()),
       column_count_(source.GetColumnCount()),
-      pairs_(PackOperand(Precision::kBf16, source, pool)) {}
+      words_(PackOperand(precision, source, pool)) {}
 
 PackedMatrix::PackedMatrix(size_t row_count, size_t column_count)
     : row_count_(row_count),
       column_count_(column_count),
-      pairs_(ComputePanelWordCount(Precision::kBf16, row_count, column_count)) {}
+      words_(ComputePanelWordCount(Precision::kBf16, row_count, column_count)) {}
 
 void PackedMatrix::PackRows(size_t first_row, const Operand& rows) {
   const size_t end_row = first_row + rows.GetRowCount();
   FARPIPE_CHECK(first_row % 2 == 0 && rows.GetColumnCount() == column_count_);
   FARPIPE_CHECK(end_row == row_count_ || (end_row < row_count_ && end_row % 2 == 0));
-  PackPanels(Precision::kBf16, rows, pairs_.data() + first_row / 2 * kPanelWidth,
+  PackPanels(precision_, rows, words_.data() + ComputeDepth(precision_, first_row) * kPanelWidth,
              ViewPanels(*this).depth * kPanelWidth);
 }
 
@@ -144,12 +156,12 @@ void MultiplyBf16(const Operand& left, const Operand& right, MatrixView<float> o
 
 void MultiplyBf16(const Operand& left, const PackedMatrix& right, MatrixView<float> output,
                   ThreadPool& pool, OutputMode mode) {
-  CheckShapes(left, right.row_count(), right.column_count(), output);
-  MultiplyInParallel(Precision::kBf16, left, ViewPanels(right), output, pool, mode);
+  MultiplyPacked(Precision::kBf16, left, right, output, pool, mode);
 }
 
 void MultiplyTransposedRows(const PackedMatrix& left, const PackedMatrix& right, size_t first_row,
                             MatrixView<float> output) {
+  FARPIPE_CHECK(left.precision() == Precision::kBf16 && right.precision() == Precision::kBf16);
   FARPIPE_CHECK(left.row_count() == right.row_count() && first_row % kPanelWidth == 0);
   FARPIPE_CHECK(first_row + output.row_count <= left.column_count());
   FARPIPE_CHECK(output.column_count == right.column_count());
@@ -161,11 +173,13 @@ void MultiplyTransposedRows(const PackedMatrix& left, const PackedMatrix& right,
 
 void MultiplyFp32(const Operand& left, const Operand& right, MatrixView<float> output,
                   ThreadPool& pool, OutputMode mode) {
-  FARPIPE_CHECK(!left.is_bf16() && !right.is_bf16());
-  CheckShapes(left, right.GetRowCount(), right.GetColumnCount(), output);
-  const Buffer<uint32_t> words = PackOperand(Precision::kFp32, right, pool);
-  MultiplyInParallel(Precision::kFp32, left, {words.data(), right.GetRowCount()}, output, pool,
-                     mode);
+  MultiplyFp32(left, PackedMatrix(right, pool, Precision::kFp32), output, pool, mode);
+}
+
+void MultiplyFp32(const Operand& left, const PackedMatrix& right, MatrixView<float> output,
+                  ThreadPool& pool, OutputMode mode) {
+  FARPIPE_CHECK(!left.is_bf16());
+  MultiplyPacked(Precision::kFp32, left, right, output, pool, mode);
 }
 
 }  // namespace farpipe

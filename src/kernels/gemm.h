@@ -9,12 +9,12 @@
 
 namespace farpipe {
 
-// A right-hand factor in the microkernel's layout, rounded to bf16, for use in many products.
+// A right-hand factor in the microkernel's layout, for use in many products.
 class PackedMatrix {
  public:
   PackedMatrix() = default;
-  PackedMatrix(const Operand& source, ThreadPool& pool);
-  // Uninitialized until PackRows has covered every row.
+  PackedMatrix(const Operand& source, ThreadPool& pool, Precision precision = Precision::kBf16);
+  // Of bf16 values. Uninitialized until PackRows has covered every row.
   PackedMatrix(size_t row_count, size_t column_count);
 
   // Sets the rows from `first_row`, which must be even. Thread-safe for disjoint rows.
@@ -22,18 +22,20 @@ class PackedMatrix {
 
   static size_t ComputeSizeBytes(size_t row_count, size_t column_count);
 
+  Precision precision() const { return precision_; }
   size_t row_count() const { return row_count_; }
   size_t column_count() const { return column_count_; }
   // The words from an even `row` of the panel that starts at `column` (see kernels/panel.h).
   const uint32_t* GetPanel(size_t row, size_t column) const {
-    return pairs_.data() + column * ComputeDepth(Precision::kBf16, row_count_) +
-           row / 2 * kPanelWidth;
+    return words_.data() + column * ComputeDepth(precision_, row_count_) +
+           ComputeDepth(precision_, row) * kPanelWidth;
   }
 
  private:
+  Precision precision_ = Precision::kBf16;
   size_t row_count_ = 0;
   size_t column_count_ = 0;
-  Buffer<uint32_t> pairs_;
+  Buffer<uint32_t> words_;
 };
 
 enum class OutputMode {
@@ -58,6 +60,8 @@ void MultiplyTransposedRows(const PackedMatrix& left, const PackedMatrix& right,
 // The product of fp32 operands without rounding: one fused multiply-add per k, in ascending
 // order. Half as fast as MultiplyBf16 on AVX-512 BF16.
 void MultiplyFp32(const Operand& left, const Operand& right, MatrixView<float> output,
+                  ThreadPool& pool, OutputMode mode = OutputMode::kOverwrite);
+void MultiplyFp32(const Operand& left, const PackedMatrix& right, MatrixView<float> output,
                   ThreadPool& pool, OutputMode mode = OutputMode::kOverwrite);
 
 }  // namespace farpipe

@@ -108,12 +108,12 @@ SharedBytes ComputeForward(const StageContext& context, const Dataset* dataset,
     activations.anchor_offsets = context.anchors->ComputeOffsets(
         context.parameters.back().GetSlot(state.bytes.span(), slot), input.tokens, pool);
   }
-  if (context.HasInputAnchors()) activations.anchor_offsets.AddTo(input.hidden.span(), 1);
+  if (context.HasInputAnchors()) activations.anchor_offsets.AddTo(input.hidden.span(), 1, pool);
 
   const double loss =
       RunModelForward(*activations.model, context.shape, input.tokens, input.hidden.view(),
                       task.kind == MessageKind::kValidation ? nullptr : &activations.layers, pool);
-  if (context.HasOutputAnchors()) activations.anchor_offsets.AddTo(input.hidden.span(), -1);
+  if (context.HasOutputAnchors()) activations.anchor_offsets.AddTo(input.hidden.span(), -1, pool);
   activations.anchor_offsets.values = {};
   if (!context.output_codec) {
     activations.scalars.loss = ConvertLossToFixedPoint(loss);

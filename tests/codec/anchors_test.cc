@@ -20,7 +20,7 @@ TEST(AnchorsTest, OffsetsFollowTheInputTokensAndTheGradientIsTheirAdjoint) {
   ASSERT_EQ(offsets.distinct_tokens, (std::vector<int32_t>{2, 4, 7}));
 
   Matrix<float> hidden = CreateZeroMatrix(kShape.GetRowCount(), kShape.hidden_size);
-  offsets.AddTo(hidden.span(), 1);
+  offsets.AddTo(hidden.span(), 1, pool);
   const Matrix<float> all_offsets = ComputeProduct(table, Transpose(anchors.GetExpansion()), pool);
   const std::vector<size_t> row_tokens = {4, 2, 4, 7, 2, 2};
   for (size_t row = 0; row < hidden.row_count(); ++row) {

@@ -23,7 +23,7 @@ size_t CheckRoundTrip(const std::vector<int16_t>& values, const std::vector<uint
     EXPECT_EQ(isa_bytes, bytes) << GetIsaName(isa);
     ByteReader reader(bytes);
     std::vector<int16_t> decoded(values.size());
-    DecodeIntegers(ReadStream(reader), contexts, decoded);
+    DecodeIntegers(std::array{ReadStream(reader)}, contexts, decoded);
     reader.RequireEnd();
     EXPECT_EQ(decoded, values) << GetIsaName(isa);
   }
@@ -41,6 +41,32 @@ TEST(EntropyCoderTest, IsLosslessForAnyValueContextAndLength) {
       contexts.push_back(random.GetBelow(3 * i + 2, kMaxContext + 1));
     }
     CheckRoundTrip(values, contexts);
+  }
+}
+
+TEST(EntropyCoderTest, InterleavedStreamsEqualSeparateStreams) {
+  const RandomStream random{2};
+  std::vector<int16_t> values;
+  std::vector<uint8_t> contexts;
+  for (uint64_t i = 0; i < 1000; ++i) {
+    values.push_back(static_cast<int16_t>(20 * random.GetNormal(2 * i)));
+    contexts.push_back(random.GetBelow(2 * i + 1, kMaxContext + 1));
+  }
+  for (const size_t stream_size : {16, 250, 320, 999}) {
+    Bytes expected;
+    for (size_t first = 0; first < values.size(); first += stream_size) {
+      const size_t count = std::min(stream_size, values.size() - first);
+      EncodeIntegers({&values[first], count}, {&contexts[first], count}, expected);
+    }
+    Bytes bytes;
+    EncodeIntegers(values, contexts, bytes, stream_size);
+    EXPECT_EQ(bytes, expected) << stream_size;
+    ByteReader reader(bytes);
+    std::vector<ByteSpan> streams(DivideRoundingUp(values.size(), stream_size));
+    for (ByteSpan& stream : streams) stream = ReadStream(reader);
+    std::vector<int16_t> decoded(values.size());
+    DecodeIntegers(streams, contexts, decoded, stream_size);
+    EXPECT_EQ(decoded, values) << stream_size;
   }
 }
 
@@ -67,8 +93,9 @@ TEST(EntropyCoderTest, RefusesAStreamOfAnotherLength) {
   for (const size_t size : {90, 120, 200}) {
     ByteReader reader(bytes);
     std::vector<int16_t> values(size);
-    EXPECT_THROW(DecodeIntegers(ReadStream(reader), std::span(contexts).first(size), values),
-                 RefusalError);
+    EXPECT_THROW(
+        DecodeIntegers(std::array{ReadStream(reader)}, std::span(contexts).first(size), values),
+        RefusalError);
   }
 }
 
