@@ -68,6 +68,7 @@ struct Node::Implementation {
   uint64_t membership_version = 0;
   Step commit_step;
   Time next_tick_time = Time::min();
+  Time next_reconcile_time = Time::min();
   Time next_leader_time = Time::min();
 };
 
@@ -174,6 +175,7 @@ void Node::Implementation::MarkAllChanged() {
 }
 
 void Node::Implementation::Reconcile() {
+  next_reconcile_time = context.now + kTickInterval;
   const Stage previous_stage = context.options.stage;
   if (disk.IsReady() && executor.Advance()) {
     ledger.Advance();
@@ -229,10 +231,12 @@ Time Node::Implementation::Advance(Time now) {
   DispatchFrames();
   if (now >= next_tick_time) {
     next_tick_time = now + kTickInterval;
-    MarkAllChanged();
+    needs_leader = true;
+    reporter.MarkProgressChanged();
     leader_inboxes.DropExpired();
     executor.DropExpiredOrders();
   }
+  needs_reconcile |= now >= next_reconcile_time;
   if (std::exchange(context.has_completion, false)) {
     needs_reconcile = true;
     reporter.MarkProgressChanged();
@@ -242,7 +246,8 @@ Time Node::Implementation::Advance(Time now) {
   for (int round = 1; round < kMaxRoundCount && needs_reconcile; ++round) overlay_time = RunRound();
   termination.Advance(ledger.IsAppending() || archive.IsBusy() || metadata.IsSaving());
   if (needs_reconcile) return now + milliseconds(1);
-  return std::min({next_tick_time, overlay_time, needs_leader ? next_leader_time : Time::max()});
+  return std::min({next_tick_time, next_reconcile_time, overlay_time,
+                   needs_leader ? next_leader_time : Time::max()});
 }
 
 Node::Node(NodeOptions options, Host& host)

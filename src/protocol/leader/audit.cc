@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <limits>
+
 namespace farpipe {
 namespace {
 
@@ -15,35 +17,66 @@ double GetGradientNorm(const StateView& state) {
   return norm != nullptr ? *norm : 0;
 }
 
-// Returns the other members in ring order, ranked: those that dissent, those that agree, those of
-// the same site, the rest. One that is much slower than the target would delay its next step, so it
-// comes later.
-std::vector<size_t> ListAuditors(const StepPlan& plan, size_t target, Microbatch sample,
-                                 const TaskResult& result) {
+// By microbatch, the members that have a result for it.
+using ResultHolders = std::multimap<Microbatch, size_t>;
+
+ResultHolders ListResultHolders(const StepPlan& plan) {
+  ResultHolders holders;
+  for (size_t member = 0; member < plan.members().size(); ++member) {
+    const StepProgress* progress = plan.members()[member]->FindProgress(plan.step());
+    if (progress == nullptr) continue;
+    for (const auto& entry : progress->results) holders.emplace(entry.first, member);
+  }
+  return holders;
+}
+
+// Returns the nearest following member without a result for `sample`, in the target's site if
+// possible. One that is much slower than the target would delay its next step, so it is avoided.
+std::optional<size_t> FindNextAuditor(const StepPlan& plan, size_t target, Microbatch sample) {
   const std::vector<const ReplicaView*>& members = plan.members();
-  std::vector<std::pair<int, size_t>> ranking;
-  for (size_t distance = 1; distance < members.size(); ++distance) {
-    const ReplicaView& member = *members[(target + distance) % members.size()];
-    const TaskResult* repeated = FindResult(member, plan.step(), sample);
+  std::optional<size_t> best;
+  int best_rank = std::numeric_limits<int>::max();
+  for (size_t distance = 1; distance < members.size() && best_rank > 0; ++distance) {
+    const size_t index = (target + distance) % members.size();
+    const ReplicaView& member = *members[index];
     const bool is_remote = member.presence->site != members[target]->presence->site;
     const bool is_slow = 2 * member.costs.GetTotal() > 3 * members[target]->costs.GetTotal();
-    int rank = 2 + (is_remote ? 2 : 0) + (is_slow ? 1 : 0);
-    if (repeated != nullptr) rank = *repeated == result ? 1 : 0;
-    ranking.emplace_back(rank, distance);
+    const int rank = (is_remote ? 2 : 0) + (is_slow ? 1 : 0);
+    if (rank < best_rank && FindResult(member, plan.step(), sample) == nullptr) {
+      best = index;
+      best_rank = rank;
+    }
   }
-  std::sort(ranking.begin(), ranking.end());
+  return best;
+}
+
+// Returns the other members that dissent and then one that agrees or, failing that, the one to ask
+// next.
+std::vector<size_t> ListAuditors(const StepPlan& plan, const ResultHolders& holders, size_t target,
+                                 Microbatch sample, const TaskResult& result) {
   std::vector<size_t> auditors;
-  auditors.reserve(ranking.size());
-  for (const auto& entry : ranking) auditors.push_back((target + entry.second) % members.size());
+  std::optional<size_t> last;
+  for (auto [entry, end] = holders.equal_range(sample); entry != end; ++entry) {
+    const size_t member = entry->second;
+    if (member == target) continue;
+    if (*FindResult(*plan.members()[member], plan.step(), sample) == result) {
+      last = member;
+    } else {
+      auditors.push_back(member);
+    }
+  }
+  if (!last) last = FindNextAuditor(plan, target, sample);
+  if (last) auditors.push_back(*last);
   return auditors;
 }
 
-void AuditMember(const StepPlan& plan, size_t target, Microbatch sample, const TaskResult& result,
-                 StepAudit& audit, Findings& findings) {
+void AuditMember(const StepPlan& plan, const ResultHolders& holders, size_t target,
+                 Microbatch sample, const TaskResult& result, StepAudit& audit,
+                 Findings& findings) {
   const WorkerName& target_name = plan.members()[target]->GetName();
   std::map<Digest, WorkerName> dissenters;  // By their output, among those with the same inputs.
   WorkerName first_dissenter;
-  for (const size_t auditor : ListAuditors(plan, target, sample, result)) {
+  for (const size_t auditor : ListAuditors(plan, holders, target, sample, result)) {
     const ReplicaView& replica = *plan.members()[auditor];
     const TaskResult* repeated = FindResult(replica, plan.step(), sample);
     if (repeated == nullptr) {
@@ -85,6 +118,7 @@ StepAudit AuditStep(const Context& context, const StageView& view, const StepPla
   if (interval == 0 || (plan.step().value() - 1) % interval != 0) return audit;
   // Results from different states differ, so they say nothing about who is wrong.
   if (!view.disputes.empty() && view.disputes.begin()->first < plan.step()) return {false};
+  const ResultHolders holders = ListResultHolders(plan);
   const bool owners_have_summed = plan.HasOwnTotal(view);
   for (size_t member = 0; member < plan.members().size(); ++member) {
     const StepProgress* progress = plan.members()[member]->FindProgress(plan.step());
@@ -94,9 +128,9 @@ StepAudit AuditStep(const Context& context, const StageView& view, const StepPla
     if (result != nullptr && plan.members().size() == 1) {
       audit.has_passed = view.replica_count == 1;  // Otherwise its auditor is catching up.
     } else if (result != nullptr) {
-      AuditMember(plan, member, *progress->sample, *result, audit, findings);
-    } else if (owners_have_summed && ContainsValue(plan.owners(), static_cast<int>(member)) &&
-               (progress == nullptr || !progress->has_stopped)) {
+      AuditMember(plan, holders, member, *progress->sample, *result, audit, findings);
+    } else if (owners_have_summed && (progress == nullptr || !progress->has_stopped) &&
+               ContainsValue(plan.owners(), static_cast<int>(member))) {
       audit.has_passed = false;  // Its report is on the way.
     }
   }

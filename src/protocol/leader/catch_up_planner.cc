@@ -65,24 +65,59 @@ std::optional<StateSource> CatchUpPlanner::SelectRestart(const StageView& view,
   return base_state->CreateSource(*replica.presence);
 }
 
-void CatchUpPlanner::AddTotalSources(const StageView& view, const ReplicaView& replica,
-                                     Step state_step, Orders& orders) const {
-  const Orders* previous = FindOrNull(previous_orders_, replica.GetName());
-  for (Step step = state_step + 1; step <= view.base_step + kMaxUncommittedSteps; ++step) {
-    const ReplicaView* holder = view.FindTotalHolder(step, *replica.presence);
-    if (holder == nullptr || replica.holdings->totals.contains(step)) continue;
-    // A holder that appears later does not displace the one that is sending.
-    if (const auto* earlier =
-            previous != nullptr ? FindOrNull(previous->reductions, step) : nullptr) {
-      const ReplicaView* sender = view.FindReplica(earlier->feedback_source);
-      if (sender != nullptr && sender->holdings->totals.contains(step)) holder = sender;
+bool CatchUpPlanner::AwaitsSiteCopy(const StageView& view, const ReplicaView& replica,
+                                    const StateInfo& info) {
+  if (view.replica_count <= context_.options.thresholds.max_small_stage_replicas ||
+      info.step == Step(0)) {
+    return false;
+  }
+  const std::string& site = replica.presence->site;
+  if (const StateView* state = FindOrNull(view.states, info.step)) {
+    const auto is_local = [&](const Presence* holder) { return holder->site == site; };
+    if (std::any_of(state->memory_holders.begin(), state->memory_holders.end(), is_local) ||
+        std::any_of(state->disk_holders.begin(), state->disk_holders.end(), is_local)) {
+      return false;
     }
+  }
+  return !fetching_sites_.insert(site).second;
+}
+
+// A site's requesters form a tree below the nearest holder. Each source is a holder or an earlier
+// requester, so there is no cycle.
+const ReplicaView& CatchUpPlanner::SelectTotalSource(const StageView& view,
+                                                     const ReplicaView& replica, Step step) {
+  std::vector<const ReplicaView*>& requesters = total_requesters_[{replica.presence->site, step}];
+  const ReplicaView* source = view.FindTotalHolder(step, *replica.presence);
+  if (source->presence->site != replica.presence->site) {
+    if (!requesters.empty()) source = requesters[(requesters.size() - 1) / kTreeFanIn];
+  } else if (requesters.size() >= kTreeFanIn) {
+    source = requesters[requesters.size() / kTreeFanIn - 1];
+  }
+  // A source that appears later does not displace the one that is sending.
+  const Orders* previous = FindOrNull(previous_orders_, replica.GetName());
+  if (const auto* earlier =
+          previous != nullptr ? FindOrNull(previous->reductions, step) : nullptr) {
+    const ReplicaView* sender = view.FindReplica(earlier->feedback_source);
+    if (sender != nullptr &&
+        (sender->holdings->totals.contains(step) || ContainsValue(requesters, sender))) {
+      source = sender;
+    }
+  }
+  requesters.push_back(&replica);
+  return *source;
+}
+
+void CatchUpPlanner::AddTotalSources(const StageView& view, const ReplicaView& replica,
+                                     Step state_step, Orders& orders) {
+  for (Step step = state_step + 1; step <= view.base_step + kMaxUncommittedSteps; ++step) {
+    if (!view.totals.contains(step) || replica.holdings->totals.contains(step)) continue;
+    const WorkerName& source = SelectTotalSource(view, replica, step).GetName();
     const auto [entry, inserted] = orders.reductions.try_emplace(step);
     // The next stage may have dropped the state that the feedback came from.
-    entry->second.feedback_source = holder->GetName();
+    entry->second.feedback_source = source;
     if (inserted) {
       entry->second.peers = {
-          {holder->GetName(), MicrobatchSet::CreateFull(context_.GetTraining().microbatches)}};
+          {source, MicrobatchSet::CreateFull(context_.GetTraining().microbatches)}};
     }
   }
 }
@@ -91,18 +126,27 @@ Step CatchUpPlanner::AddOrders(const StageView& view, const ReplicaView& replica
   std::optional<Step> state_step = replica.GetUsableStep(view.base_step);
   if (!state_step || (*state_step < view.base_step && !HasTotalsAfter(view, *state_step))) {
     orders.load = SelectRestart(view, replica);
+    if (orders.load && AwaitsSiteCopy(view, replica, orders.load->info)) {
+      orders.load.reset();
+      previous_orders_.erase(replica.GetName());
+      return view.base_step + 1;
+    }
     state_step = orders.load ? orders.load->info.step : view.base_step;
   } else if (const StateView* next = FindOrNull(view.states, *state_step + 1);
              next != nullptr && *state_step < view.base_step + kMaxUncommittedSteps &&
              !view.totals.contains(*state_step + 1)) {
-    orders.load = next->CreateSource(*replica.presence);
+    if (!AwaitsSiteCopy(view, replica, next->info)) {
+      orders.load = next->CreateSource(*replica.presence);
+    }
   }
   AddTotalSources(view, replica, *state_step, orders);
   previous_orders_[replica.GetName()] = {.load = orders.load, .reductions = orders.reductions};
   return *state_step + 1;
 }
 
-void CatchUpPlanner::DropDeparted(const StageView& view) {
+void CatchUpPlanner::BeginRound(const StageView& view) {
+  total_requesters_.clear();
+  fetching_sites_.clear();
   std::erase_if(previous_orders_,
                 [&](const auto& entry) { return view.FindReplica(entry.first) == nullptr; });
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "protocol/leader/stage_view.h"
 
@@ -9,6 +10,8 @@ namespace farpipe {
 // Brings replicas to their stage's newest state. A replica without a usable state loads the oldest
 // one from which totals lead on, normally the base state. From there it applies the totals that its
 // peers keep for it, which are much smaller than states, and loads a state only where none is left.
+//
+// When a whole site lags, each total and, in a large stage, the state cross the link only once.
 class CatchUpPlanner {
  public:
   // A replica that lags by more steps starts again from a newer state.
@@ -16,10 +19,11 @@ class CatchUpPlanner {
 
   explicit CatchUpPlanner(const Context& context) : context_(context) {}
 
+  // Starts a round, in which AddOrders is called for each replica in the order of the view.
+  void BeginRound(const StageView& view);
   // Adds the state to load, and a source for each total that `orders.reductions` does not cover.
   // Returns the oldest step whose total the replica still needs.
   Step AddOrders(const StageView& view, const ReplicaView& replica, Orders& orders);
-  void DropDeparted(const StageView& view);
 
  private:
   // Whether the totals lead from the state after `step` to the base state.
@@ -28,11 +32,20 @@ class CatchUpPlanner {
   // earlier ones. Requires the base state in `view.states`.
   static const StateView* FindStateAfterGap(const StageView& view, const ReplicaView& replica);
   std::optional<StateSource> SelectRestart(const StageView& view, const ReplicaView& replica) const;
+  // Whether another replica of the site already fetches a state across a link. If not, and
+  // `replica` must, it becomes that replica.
+  bool AwaitsSiteCopy(const StageView& view, const ReplicaView& replica, const StateInfo& info);
+  // Requires a holder of the total.
+  const ReplicaView& SelectTotalSource(const StageView& view, const ReplicaView& replica,
+                                       Step step);
   void AddTotalSources(const StageView& view, const ReplicaView& replica, Step state_step,
-                       Orders& orders) const;
+                       Orders& orders);
 
   const Context& context_;
   std::map<WorkerName, Orders> previous_orders_;  // Only `load` and the sources of totals.
+  // In this round, by site: the replicas that lack each total, and whether one fetches a state.
+  std::map<std::pair<std::string, Step>, std::vector<const ReplicaView*>> total_requesters_;
+  std::set<std::string> fetching_sites_;
 };
 
 }  // namespace farpipe

@@ -169,7 +169,7 @@ bool Leader::ApplyFindings(const Findings& findings) {
 
 void Leader::PublishOrders(const StageView& view, OrdersByWorker& orders,
                            const std::optional<CommitRecord>& proposal) {
-  catch_up_planner_.DropDeparted(view);
+  catch_up_planner_.BeginRound(view);
   Step oldest_needed_total = view.base_step + 1;
   for (const ReplicaView& replica : view.replicas) {
     oldest_needed_total = std::min(

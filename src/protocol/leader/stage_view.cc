@@ -155,10 +155,10 @@ bool StageView::IsCurrent(const ReplicaView& replica, Step step) const {
 const ReplicaView* StageView::FindTotalHolder(Step step, const Presence& target) const {
   const auto* holders = FindOrNull(totals, step);
   if (holders == nullptr) return nullptr;
-
-  return *std::min_element(holders->begin(), holders->end(), [&](auto* left, auto* right) {
-    return (left->presence->site != target.site) < (right->presence->site != target.site);
+  const auto local = std::find_if(holders->begin(), holders->end(), [&](const ReplicaView* holder) {
+    return holder->presence->site == target.site;
   });
+  return local != holders->end() ? *local : holders->front();
 }
 
 }  // namespace farpipe

@@ -23,8 +23,11 @@ OrderExecutor::OrderExecutor(Context& context, Overlay& overlay, const Disk& dis
 bool OrderExecutor::OnChunk(const WorkerName& source, const Chunk& chunk,
                             const SharedBytes& payload) {
   const std::optional<ReceivedObject> object = receiver_.OnChunk(source, chunk, payload);
-  if (object) replica_->OnObject(*object);
-  return object.has_value();
+  if (!object) return false;
+  replica_->OnObject(*object);
+  const ObjectKind kind = object->key.kind;
+  return replica_->CanStartTask() ||
+         (kind != ObjectKind::kActivation && kind != ObjectKind::kGradient);
 }
 
 void OrderExecutor::DropExpiredOrders() {

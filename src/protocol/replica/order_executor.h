@@ -19,7 +19,8 @@ class OrderExecutor {
   void OnCopyOrders(const Packet& packet, CopyOrders orders) {
     copy_orders_.Store(packet, std::move(orders));
   }
-  // Returns whether `chunk` completed an object. Throws Error if it is malformed.
+  // Returns whether `chunk` completed an object that cannot wait for the next Advance. Throws Error
+  // if it is malformed.
   bool OnChunk(const WorkerName& source, const Chunk& chunk, const SharedBytes& payload);
   void DropExpiredOrders();
 

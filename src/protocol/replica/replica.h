@@ -23,6 +23,7 @@ class Replica {
   // Call first: drops the work of an old epoch. Until that is possible it returns false, and no
   // other method may be called.
   bool EnterEpoch();
+  bool CanStartTask() const { return runner_.CanStartTask(); }
   bool IsIdle() const { return !runner_.IsBusy(); }
 
   void OnObject(const ReceivedObject& object);
