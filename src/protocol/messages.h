@@ -172,9 +172,11 @@ struct Holdings {
   std::vector<HeldState> states;    // In memory, of consecutive steps.
   std::map<Step, uint64_t> totals;  // Complete update inputs, with the plan version that made them.
   std::vector<Digest> incoming_states;  // Those whose transfer to this worker is advancing.
-  bool has_excess_copies = false;       // It stores copies for kMaxCopyStageCount nearer stages.
+  // It is a poor target for copies: it stores those of kMaxCopyStageCount nearer stages, or is
+  // fetching its own state.
+  bool is_overloaded = false;
   FARPIPE_MESSAGE(Holdings, stage, epoch, commit_step, checkpoints, states, totals, incoming_states,
-                  has_excess_copies)
+                  is_overloaded)
 };
 
 struct TaskCosts {

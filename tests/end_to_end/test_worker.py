@@ -146,8 +146,9 @@ def test_terminated_worker_refuses_another_run_and_rejoins_its_own(run, cluster)
     wait_until(lambda: len(cluster.read_commits(1)) > commit_count + 5, "the run continues")
 
 
-def test_worker_with_a_hung_disk_answers_and_exits(run, cluster):
-    run.configure(create_workers([1, 1, 1]))
+@pytest.mark.parametrize("uses_signal", [True, False])
+def test_worker_with_a_hung_disk_answers_and_exits(run, cluster, uses_signal):
+    run.configure(create_workers([1, 1, 1]), ENDLESS_RUN)
     directory = run.get_worker_directory("s0")
     directory.mkdir(parents=True)
     for name in ["metadata", "events.jsonl"]:
@@ -155,8 +156,11 @@ def test_worker_with_a_hung_disk_answers_and_exits(run, cluster):
     workers = [cluster.start_worker(stage, "--set", "runtime.disk_timeout_ms=200")
                for stage in range(3)]
     wait_until(lambda: "disk" in cluster.run_client("status", 0).stdout, "the disk is reported")
-    workers[0].send_signal(signal.SIGINT)
-    assert workers[0].wait(TIMEOUT_SECONDS) == -signal.SIGINT
+    if uses_signal:
+        workers[0].send_signal(signal.SIGINT)
+    else:
+        check_success(cluster.run_client("stop", 0))
+    assert workers[0].wait(TIMEOUT_SECONDS) == (-signal.SIGINT if uses_signal else 3)
 
 
 @pytest.mark.parametrize("option, value, expected_text", [

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cmath>
 #include <memory>
 #include <optional>
 
@@ -29,6 +30,8 @@ struct Machine {
   FakeFileSystem disk;
   DiskFault disk_fault = DiskFault::kNone;
   Duration disk_delay{0};  // Added to every disk job.
+  double disk_bytes_per_second = INFINITY;
+  uint64_t read_bytes = 0;  // By the worker's disk jobs.
   Duration clock_offset{0};
 
   std::shared_ptr<Process> process;         // Null while the worker is down.

@@ -124,7 +124,10 @@ void Process::StartDiskJob() {
     return ScheduleAction(200ms, [this] { StartDiskJob(); });
   }
   ScheduleAction(world_.AddJitter(half_duration), [this, half_duration] {
-    ScheduleAction(world_.AddJitter(half_duration), [this, completion = ExecuteDiskJob(-1)] {
+    Completion completion = ExecuteDiskJob(-1);
+    const Duration transfer_duration =
+        ScaleDuration(1s, static_cast<double>(disk_job_bytes_) / machine_.disk_bytes_per_second);
+    ScheduleAction(world_.AddJitter(half_duration) + transfer_duration, [this, completion] {
       disk_jobs_.pop_front();
       if (!disk_jobs_.empty()) StartDiskJob();
       DeliverInput([completion](Node&) { completion(); });
@@ -146,6 +149,8 @@ Completion Process::ExecuteDiskJob(int crash_index) {
       throw Error("cannot access {}: Input/output error", path.string());
     }
   });
+  const uint64_t earlier_read_bytes = machine_.disk.GetReadBytes();
+  const uint64_t earlier_written_bytes = machine_.disk.GetWrittenBytes();
   Completion completion;
   try {
     completion = std::exchange(disk_jobs_.front(), nullptr)(store_);
@@ -153,6 +158,9 @@ Completion Process::ExecuteDiskJob(int crash_index) {
     world_.Trace(machine_.worker.name, "disk job interrupted at operation {}", crash_index);
   }
   machine_.disk.SetFaultHook(nullptr);
+  const uint64_t read_bytes = machine_.disk.GetReadBytes() - earlier_read_bytes;
+  machine_.read_bytes += read_bytes;
+  disk_job_bytes_ = read_bytes + machine_.disk.GetWrittenBytes() - earlier_written_bytes;
   observer_.OnDiskJobEnded(machine_);
   return completion;
 }

@@ -70,6 +70,7 @@ class Process : public Host, public Endpoint, public std::enable_shared_from_thi
   std::deque<ComputeJob> compute_jobs_;
   // The first is the current job; it is null between its execution and its completion.
   std::deque<std::function<Completion(Store&)>> disk_jobs_;
+  uint64_t disk_job_bytes_ = 0;  // Read and written by the last executed job.
   std::optional<Node> node_;
 };
 

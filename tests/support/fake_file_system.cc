@@ -59,6 +59,7 @@ class FakeFileSystem::FakeFile : public File {
     if (offset >= GetSize()) return 0;
     const size_t count = std::min(output.size(), GetSize() - offset);
     std::copy_n(&inode_->content[offset], count, output.begin());
+    owner_.read_bytes_ += count;
     return count;
   }
 
@@ -102,6 +103,7 @@ class FakeFileSystem::FakeFile : public File {
     if (end <= offset) return;
     inode_->content.resize(std::max(GetSize(), end));
     std::copy_n(bytes.begin(), end - offset, &inode_->content[offset]);
+    owner_.written_bytes_ += end - offset;
     inode_->dirty_ranges.emplace_back(offset, end);
   }
 

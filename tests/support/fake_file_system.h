@@ -50,6 +50,9 @@ class FakeFileSystem : public FileSystem {
   // A write that takes the total size of the files beyond `capacity_bytes` fails with ENOSPC.
   void SetCapacity(uint64_t capacity_bytes) { capacity_bytes_ = capacity_bytes; }
   uint64_t GetUsedBytes() const;
+  // Totals over all files.
+  uint64_t GetReadBytes() const { return read_bytes_; }
+  uint64_t GetWrittenBytes() const { return written_bytes_; }
 
   // Each unsynced sector, file size and directory entry survives or reverts, at random.
   void LosePower();
@@ -78,6 +81,8 @@ class FakeFileSystem : public FileSystem {
   InodePtr root_;
   FaultHook fault_hook_;
   uint64_t capacity_bytes_ = uint64_t{1} << 40;
+  uint64_t read_bytes_ = 0;
+  uint64_t written_bytes_ = 0;
   std::map<std::string, std::weak_ptr<void>> locks_;
 };
 

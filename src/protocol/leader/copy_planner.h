@@ -48,7 +48,7 @@ class CopyPlanner {
   const Membership& membership_;
   std::optional<Step> mirroring_step_;
   std::map<Step, SaveTimes> save_times_;
-  // When each worker last reported a disk error, and copies for too many stages.
+  // When each worker last reported a disk error, and Holdings::is_overloaded.
   std::map<WorkerName, Time> disk_error_times_;
   std::map<WorkerName, Time> overload_times_;
 };

@@ -58,7 +58,7 @@ struct StageView {
   size_t replica_count = 0;           // Including those that have not reported.
   std::vector<ReplicaView> replicas;  // Those that have reported, sorted by site and name.
   std::map<Step, std::vector<const ReplicaView*>> totals;
-  // The workers that store copies for enough other stages.
+  // See Holdings::is_overloaded.
   std::vector<WorkerName> overloaded_workers;
   // The committed or undisputed states.
   std::map<Step, StateView> states;

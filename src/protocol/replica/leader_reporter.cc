@@ -37,7 +37,8 @@ void LeaderReporter::PublishReports() {
     const Presence* leader = overlay_.membership().FindLeader(stage);
     if (leader == nullptr) continue;
     Holdings holdings{stage, context_.epoch};
-    holdings.has_excess_copies = ContainsValue(excess_stages, stage);
+    holdings.is_overloaded =
+        ContainsValue(excess_stages, stage) || executor_.fetcher().IsFetching();
     // What a hung disk holds cannot be read, and must not keep the others from replaying it.
     if (!disk_.IsHung()) holdings.checkpoints = archive_.ListValid(stage);
     if (stage == own_stage) {

@@ -131,6 +131,11 @@ void StateFetcher::SelectDonor(Transfer& transfer, bool has_backlog) const {
   transfer.timeout = std::clamp(2 * transfer.timeout, kMinDonorTimeout, kMaxDonorTimeout);
 }
 
+bool StateFetcher::IsFetching() const {
+  return std::any_of(transfers_.begin(), transfers_.end(),
+                     [](const auto& entry) { return !entry.second.is_copy; });
+}
+
 std::vector<Digest> StateFetcher::ListIncomingStates() const {
   std::vector<Digest> digests;
   for (const auto& [key, transfer] : transfers_) {

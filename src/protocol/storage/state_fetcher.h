@@ -21,6 +21,8 @@ class StateFetcher final : public StateSink {
   // Stores the state if the archive needs it. Call it after Fetch, which takes precedence.
   void Copy(const StateSource& source);
   void AddRequests(const ObjectReceiver& receiver, ObjectSources& requests);
+  // Whether the replica's own state is arriving from a donor.
+  bool IsFetching() const;
   // The states that have arrived, or of which bytes are arriving.
   std::vector<Digest> ListIncomingStates() const;
 

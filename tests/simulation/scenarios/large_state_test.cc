@@ -1,0 +1,260 @@
+// States of many blocks, on disks and links for which one state takes longer than any timeout.
+
+#include <gmock/gmock.h>
+
+#include "base/serialize.h"
+#include "protocol/messages.h"
+#include "simulation/damaged_state_filter.h"
+#include "simulation/fenmark_scenario.h"
+#include "store/free_space.h"
+#include "store/store_reader.h"
+#include "support/minimal_run.h"
+
+namespace farpipe::simulation {
+namespace {
+
+using testing::HasSubstr;
+
+class LargeStateTest : public testing::Test {
+ protected:
+  // The two sites are joined by a link that carries a state in about 30 s.
+  Cluster& CreateCluster(std::vector<WorkerConfig> workers, int audit_every = 1) {
+    Scenario scenario = CreateFenmarkScenario(GetOracle());
+    scenario.config.cluster = {std::move(workers), {{{"east", "west"}, 3, 40}}};
+    scenario.config.runtime = {.keep_last = 1, .audit_every = audit_every, .rebalance_delay_ms = 0};
+    scenario.costs.payload_scale = 1;
+    scenario.costs.disk_job_duration = 1ms;
+    scenario.disk_block_bytes = size_t{2} << 20;
+    return cluster_.emplace(std::move(scenario), GetOracle(), 1);
+  }
+
+  static const Oracle& GetOracle() {
+    static const Oracle oracle = ComputeOracle(
+        CreateMinimalRun(2, "",
+                         {"model.vocab_size=60000", "training.steps=6", "training.microbatches=1",
+                          "training.validation_microbatches=0"}));
+    return oracle;
+  }
+
+  static double GetStateBytes() {
+    const StageEngine engine(GetOracle().definition, Digest(), Stage(0), nullptr);
+    return static_cast<double>(engine.GetStateSizeBytes());
+  }
+
+  // In units of one state, since the worker's start.
+  double CountSentStates(const WorkerName& name, const std::string& site) {
+    TrafficCounters counters = cluster_->GetMachine(name).process->GetNode().GetSentBytes();
+    return static_cast<double>(counters[site]["state"]) / GetStateBytes();
+  }
+
+  std::vector<CheckpointEntry> ListCheckpoints(const WorkerName& name) {
+    return StoreReader(cluster_->GetMachine(name).disk, kStateDirectory).ListCheckpoints();
+  }
+
+  bool HasCheckpoint(const WorkerName& name, Stage stage, Step step) {
+    const std::vector<CheckpointEntry> entries = ListCheckpoints(name);
+    return std::any_of(entries.begin(), entries.end(), [&](const CheckpointEntry& entry) {
+      return entry.info.stage == stage && entry.info.step == step;
+    });
+  }
+
+  void WaitUntil(const std::function<bool()>& is_done) {
+    ASSERT_TRUE(cluster_->RunUntil(is_done, 600s));
+  }
+
+  void FinishRun() {
+    cluster_->RunUntilCommit(GetOracle().GetFinalStep(), 3600s);
+    cluster_->checker().FinishAudit();
+  }
+
+  std::optional<Cluster> cluster_;
+};
+
+TEST_F(LargeStateTest, ARestartOnASlowDiskReadsEachCheckpointOnceWithoutATimeout) {
+  Cluster& cluster = CreateCluster({{"a", 0, "east"}, {"b", 1, "east"}});
+  cluster.StartAllWorkers();
+  cluster.RunUntilCommit(Step(2));
+  Machine& machine = cluster.GetMachine("a");
+  for (Machine* victim : cluster.ListMachines()) cluster.CutPower(*victim);
+  const auto checkpoint_count = static_cast<double>(ListCheckpoints("a").size());
+  machine.disk_bytes_per_second = GetStateBytes() / 20;
+  machine.read_bytes = 0;
+  cluster.StartWorker(machine);
+  for (int second = 0; second < 200; ++second) {
+    cluster.RunFor(1s);
+    for (const WorkerStatus& worker : machine.process->GetNode().GetStatus().workers) {
+      ASSERT_FALSE(worker.name == "a" && !worker.error.empty()) << worker.error;
+    }
+  }
+  ASSERT_NE(machine.process->GetNode().GetNewestStateInfo(), nullptr);
+  EXPECT_NEAR(static_cast<double>(machine.read_bytes) / GetStateBytes(), checkpoint_count, 0.5);
+  cluster.StartAllWorkers();
+  FinishRun();
+}
+
+TEST_F(LargeStateTest, ASlowDiskLimitsTheBytesThatACopyHoldsInMemory) {
+  Cluster& cluster = CreateCluster({{"a", 0, "east"}, {"b", 1, "east"}});
+  Machine& target = cluster.GetMachine("b");
+  target.disk_bytes_per_second = GetStateBytes() / 20;
+  cluster.StartAllWorkers();
+  double max_queued_states = 0;
+  while (!HasCheckpoint("b", Stage(0), Step(1))) {
+    const double written_states = static_cast<double>(target.disk.GetUsedBytes()) / GetStateBytes();
+    max_queued_states = std::max(max_queued_states, CountSentStates("a", "east") - written_states);
+    cluster.RunFor(100ms);
+  }
+  EXPECT_LT(max_queued_states, 0.5);
+  FinishRun();
+}
+
+TEST_F(LargeStateTest, ACopyResumesAfterItsDonorAndLeaderRestarts) {
+  Cluster& cluster = CreateCluster({{"a", 0, "east"}, {"b", 1, "west"}});
+  cluster.StartAllWorkers();
+  WaitUntil([&] { return CountSentStates("a", "west") > 0.9; });
+  Machine& donor = cluster.GetMachine("a");
+  cluster.CutPower(donor);
+  cluster.RunFor(10s);
+  EXPECT_FALSE(HasCheckpoint("b", Stage(0), Step(1)));
+  uint64_t first_offset = UINT64_MAX;
+  cluster.network().SetFrameFilter([&](const WorkerName& source, const Frame& frame) {
+    if (source != "a" || frame.payload.empty() || first_offset != UINT64_MAX) return;
+    const Message message = Deserialize<Packet>(frame.header.span(), "frame header").message;
+    const auto* chunk = std::get_if<Chunk>(&message);
+    if (chunk != nullptr && chunk->background) first_offset = chunk->offset;
+  });
+  cluster.StartWorker(donor);
+  cluster.RunUntilCommit(Step(1));
+  EXPECT_GT(static_cast<double>(first_offset), GetStateBytes() / 2);
+  EXPECT_LT(static_cast<double>(first_offset), GetStateBytes());
+  FinishRun();
+}
+
+TEST_F(LargeStateTest, APartialCopyIsGoneAfterAPowerLoss) {
+  Cluster& cluster = CreateCluster({{"a", 0, "east"}, {"b", 1, "west"}});
+  cluster.StartAllWorkers();
+  WaitUntil([&] { return CountSentStates("a", "west") > 0.9; });
+  Machine& target = cluster.GetMachine("b");
+  const auto count_partial_files = [&] {
+    const auto names = target.disk.ListDirectory(std::string(kStateDirectory) + "/checkpoints");
+    return std::count_if(names.begin(), names.end(),
+                         [](const std::string& name) { return name.ends_with(".tmp"); });
+  };
+  ASSERT_GT(count_partial_files(), 0);
+  cluster.KillWorker(cluster.GetMachine("a"));
+  cluster.CutPower(target);
+  cluster.StartWorker(target);
+  cluster.RunFor(5s);
+  EXPECT_EQ(count_partial_files(), 0);
+  EXPECT_FALSE(HasCheckpoint("b", Stage(0), Step(1)));
+  cluster.StartAllWorkers();
+  FinishRun();
+}
+
+TEST_F(LargeStateTest, StatesThatAreDamagedInTransitAreFetchedAgain) {
+  Cluster& cluster = CreateCluster({{"a", 0, "east"}, {"b", 1, "east"}});
+  cluster.network().SetFrameFilter(CreateDamagedStateFilter(cluster.world().random, 0.5));
+  cluster.StartAllWorkers();
+  cluster.RunUntilCommit(Step(2));
+  cluster.StartWorker(cluster.AddMachine({"c", 0, "east"}));
+  FinishRun();
+  EXPECT_GT(cluster.checker().GetEventCounts().at(EventKind::kRefuse), 2);
+}
+
+// Worker "b" holds the only copies of stage 0, and has verified them before they are damaged.
+TEST_F(LargeStateTest, ADonorDropsACheckpointThatItFindsDamaged) {
+  Cluster& cluster = CreateCluster({{"a", 0, "east"}, {"b", 1, "east"}});
+  cluster.StartAllWorkers();
+  cluster.RunUntilCommit(Step(2));
+  cluster.ReplaceDisk(cluster.GetMachine("a"), {});
+  cluster.RunFor(5s);
+  Machine& donor = cluster.GetMachine("b");
+  for (auto& [path, content] : donor.disk.GetImage()) {
+    if (path.find("stage0") == std::string::npos) continue;
+    content[content.size() / 2] ^= 1;
+    donor.disk.SetFileContent(path, content);
+  }
+  cluster.checker().OnDiskReplaced(donor);
+  cluster.StartAllWorkers();
+  FinishRun();
+}
+
+TEST_F(LargeStateTest, AJoinerAfterARestartFetchesOneState) {
+  Cluster& cluster = CreateCluster({{"a", 0, "east"}, {"b", 1, "east"}});
+  cluster.GetMachine("b").disk_bytes_per_second = GetStateBytes() / 5;
+  cluster.StartAllWorkers();
+  WaitUntil([&] { return HasCheckpoint("a", Stage(0), Step(3)); });
+  ASSERT_EQ(cluster.checker().GetCommitStep(), Step(1));
+  for (Machine* victim : cluster.ListMachines()) cluster.CutPower(*victim);
+  Machine& joiner = cluster.AddMachine({"c", 0, "west"});
+  cluster.StartAllWorkers();
+  WaitUntil([&] { return joiner.process->GetNode().GetNewestStateInfo() != nullptr; });
+  EXPECT_LT(CountSentStates("a", "west"), 1.2);
+  EXPECT_EQ(joiner.process->GetNode().GetNewestStateInfo()->step, Step(3));
+  FinishRun();
+}
+
+// With audits, commits wait for the stage's only possible auditor.
+TEST_F(LargeStateTest, WithoutAuditsCommitsDoNotWaitForAJoiner) {
+  Cluster& cluster = CreateCluster({{"a", 0, "east"}, {"b", 1, "east"}}, 0);
+  cluster.StartAllWorkers();
+  cluster.RunUntilCommit(Step(1));
+  Machine& joiner = cluster.AddMachine({"c", 0, "east"});
+  joiner.disk_bytes_per_second = GetStateBytes() / 30;
+  joiner.worker.speed = 0.001;  // Hashing and loading a state take over 20 s.
+  cluster.StartWorker(joiner);
+  cluster.RunUntilCommit(Step(5), 20s);
+}
+
+// Every stage prefers the mirror on the worker of the most distant stage.
+TEST(CopyTargetTest, MirrorsSpreadOverTheWorkersOfTheOtherSite) {
+  const Oracle oracle = ComputeFenmarkOracle(24, 2);
+  Scenario scenario = CreateFenmarkScenario(oracle);
+  scenario.config.runtime.snapshot_every = 4;
+  scenario.config.runtime.keep_snapshots = 1;
+  scenario.config.runtime.rebalance_delay_ms = 0;
+  std::erase_if(scenario.config.cluster.workers,
+                [](const WorkerConfig& worker) { return worker.name.back() > 'b'; });
+  for (WorkerConfig& worker : scenario.config.cluster.workers) {
+    worker.site = worker.stage < 6 ? "east" : "west";
+  }
+  scenario.config.cluster.links.clear();
+  Cluster cluster(std::move(scenario), oracle, 1);
+  cluster.StartAllWorkers();
+  cluster.RunUntilCommit(Step(23));
+  std::set<Stage> mirrored_stages;
+  for (const char* name : {"s6a", "s6b", "s7a", "s7b"}) {
+    size_t mirror_count = 0;
+    for (const CheckpointEntry& entry :
+         StoreReader(cluster.GetMachine(name).disk, kStateDirectory).ListCheckpoints()) {
+      if (entry.info.step != Step(20) || entry.info.stage >= Stage(6)) continue;
+      ++mirror_count;
+      mirrored_stages.insert(entry.info.stage);
+    }
+    EXPECT_LE(mirror_count, kMaxCopyStageCount) << name;
+  }
+  EXPECT_THAT(mirrored_stages, testing::SizeIs(6));
+}
+
+TEST(HungDiskTest, ARestartedWorkerIsStartingUntilItKnowsTheLastCommitAndThenStops) {
+  const Oracle oracle = ComputeFenmarkOracle(200, 2);
+  Cluster cluster(CreateFenmarkScenario(oracle), oracle, 1);
+  cluster.StartAllWorkers();
+  cluster.RunUntilCommit(Step(3));
+  Machine& machine = cluster.GetMachine("s1b");
+  cluster.CutPower(machine);
+  cluster.SetDiskFault(machine, DiskFault::kHung);
+  cluster.StartWorker(machine);
+  cluster.RunFor(5s);
+  Node& node = machine.process->GetNode();
+  EXPECT_EQ(node.GetStatus().phase, kStartingPhase);
+  EXPECT_THAT(node.GetStatus().waiting_for, HasSubstr("state directory"));
+  cluster.RunFor(10s);
+  EXPECT_EQ(node.GetStatus().phase, "training");
+  EXPECT_GE(node.GetStatus().last_commit.value().step, Step(3));
+  machine.process->DeliverInput([](Node& stopped) { stopped.RequestStop(); });
+  cluster.RunFor(10s);
+  EXPECT_EQ(machine.outcome.value().kind, NodeOutcome::Kind::kStopped);
+}
+
+}  // namespace
+}  // namespace farpipe::simulation
