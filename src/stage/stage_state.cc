@@ -34,17 +34,23 @@ SharedBytes GetCodecBytes(const StatePtr& state, Step step) {
   return GetCodecBytes(*GetCodecVersion(*state->codec_state, step));
 }
 
-const StageModel& ModelCache::GetModel(const StageContext& context, ByteSpan state_bytes, Slot slot,
-                                       ThreadPool& pool) {
+std::shared_ptr<const StageModel> ModelCache::GetModel(const StageContext& context,
+                                                       ByteSpan state_bytes, Slot slot,
+                                                       ThreadPool& pool) {
   const std::lock_guard lock(mutex_);
   if (!model_) {
     std::vector<std::span<const float>> tensors;
     for (size_t index = 0; index < context.model_tensor_count; ++index) {
       tensors.push_back(context.parameters[index].GetSlot(state_bytes, slot));
     }
-    model_.emplace(context.shape, tensors, pool);
+    model_ = std::make_shared<const StageModel>(context.shape, tensors, pool);
   }
-  return *model_;
+  return model_;
+}
+
+void ModelCache::Release() {
+  const std::lock_guard lock(mutex_);
+  model_.reset();
 }
 
 StateBuilder::StateBuilder(const StageContext& context, CodecStatePtr codec_state,

@@ -2,7 +2,6 @@
 
 #include <memory>
 #include <mutex>
-#include <optional>
 
 #include "model/stage_model.h"
 #include "stage/stage_context.h"
@@ -15,12 +14,14 @@ namespace farpipe {
 class ModelCache {
  public:
   // Every call must name the same values.
-  const StageModel& GetModel(const StageContext& context, ByteSpan state_bytes, Slot slot,
-                             ThreadPool& pool);
+  std::shared_ptr<const StageModel> GetModel(const StageContext& context, ByteSpan state_bytes,
+                                             Slot slot, ThreadPool& pool);
+  // Frees the model once its users are done. A later GetModel prepares it again.
+  void Release();
 
  private:
   std::mutex mutex_;
-  std::optional<StageModel> model_;
+  std::shared_ptr<const StageModel> model_;
 };
 
 // The canonical encoding is the state's only copy of its tensors.

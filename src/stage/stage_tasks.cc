@@ -103,7 +103,7 @@ SharedBytes ComputeForward(const StageContext& context, const Dataset* dataset,
 
   DecodedActivations input = ReadInput(context, dataset, task, activations, pool);
   activations.receiver_pass = input.pass;
-  activations.model = {cache, &cache->GetModel(context, state.bytes.span(), slot, pool)};
+  activations.model = cache->GetModel(context, state.bytes.span(), slot, pool);
   if (context.anchors) {
     activations.anchor_offsets = context.anchors->ComputeOffsets(
         context.parameters.back().GetSlot(state.bytes.span(), slot), input.tokens, pool);

@@ -159,6 +159,9 @@ StatePtr StageEngine::ApplyUpdate(const StatePtr& parent, std::span<const Shared
         "sums contain {} microbatches",
         context.stage, step, definition.training.microbatches - 1, encoded.microbatches().size());
   }
+  // The parent stays until its successor commits, but only a repeated task needs these weights.
+  (definition.training.update_delay > 0 ? parent->previous_model_cache : parent->model_cache)
+      ->Release();
   StepTotal total(layout, encoded.ConvertToFloats(pool));
   const double schedule_factor =
       ComputeScheduleFactor(definition.optimizer, step, definition.training.steps);

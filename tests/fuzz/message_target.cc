@@ -12,6 +12,7 @@ namespace {
 
 void RunCluster(const Oracle& oracle, const Network::FrameFilter& filter) {
   Scenario scenario{.config = {.definition = *oracle.definition}, .has_malformed_frames = true};
+  scenario.disk_block_bytes = size_t{64} << 10;  // The copies of stage 1 take several blocks.
   scenario.config.cluster.workers = {{"a", 0}, {"b", 0}, {"c", 1}};
   for (const char* name :
        {"forward", "backward", "weight_gradient", "validation", "sum", "update", "load"}) {
