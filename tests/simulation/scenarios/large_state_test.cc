@@ -186,10 +186,19 @@ TEST_F(LargeStateTest, AJoinerAfterARestartFetchesOneState) {
   ASSERT_EQ(cluster.checker().GetCommitStep(), Step(1));
   for (Machine* victim : cluster.ListMachines()) cluster.CutPower(*victim);
   Machine& joiner = cluster.AddMachine({"c", 0, "west"});
+  std::set<Step> requested_steps;
+  cluster.network().SetFrameFilter([&](const WorkerName& source, const Frame& frame) {
+    const Message message = Deserialize<Packet>(frame.header.span(), "frame header").message;
+    const auto* subscription = std::get_if<Subscription>(&message);
+    if (source != "c" || subscription == nullptr) return;
+    for (const ObjectRequest& request : subscription->requests) {
+      const ObjectKey& key = request.key;
+      if (key.kind == ObjectKind::kState && key.stage == Stage(0)) requested_steps.insert(key.step);
+    }
+  });
   cluster.StartAllWorkers();
   WaitUntil([&] { return joiner.process->GetNode().GetNewestStateInfo() != nullptr; });
-  EXPECT_LT(CountSentStates("a", "west"), 1.2);
-  EXPECT_EQ(joiner.process->GetNode().GetNewestStateInfo()->step, Step(3));
+  EXPECT_THAT(requested_steps, testing::ElementsAre(Step(3)));
   FinishRun();
 }
 
