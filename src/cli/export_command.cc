@@ -28,7 +28,7 @@ void RunExport(const ExportOptions& options) {
 void AddExportCommand(CLI::App& app) {
   const auto options = std::make_shared<ExportOptions>();
   CLI::App* command =
-      app.add_subcommand("export", "Write a commit as a Hugging Face transformers model");
+      app.add_subcommand("export", "Writes a commit as a Hugging Face transformers model");
   command->footer(
       "Examples:\n  farpipe export runs/main --output models/main\n"
       "  farpipe export 10.0.0.5:7400 --secret-file secret --step 300 --output models/300");

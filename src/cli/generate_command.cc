@@ -37,7 +37,7 @@ void RunGenerate(const GenerateOptions& options) {
 void AddGenerateCommand(CLI::App& app) {
   const auto options = std::make_shared<GenerateOptions>();
   SamplingOptions& sampling = options->sampling;
-  CLI::App* command = app.add_subcommand("generate", "Sample text from a commit");
+  CLI::App* command = app.add_subcommand("generate", "Samples text from a commit");
   command->footer("Example:\n  farpipe generate runs/main --prompt 'The kernel' --max-tokens 100");
   AddModelOptions(*command, options->model);
   AddTokenizerOption(*command, options->tokenizer_path);

@@ -58,7 +58,8 @@ void RunPrepare(const PrepareOptions& options) {
 void AddPrepareCommand(CLI::App& app) {
   constexpr int kMaxInt = std::numeric_limits<int>::max();
   const auto options = std::make_shared<PrepareOptions>();
-  CLI::App* command = app.add_subcommand("prepare", "Convert text to a tokenizer and token shards");
+  CLI::App* command =
+      app.add_subcommand("prepare", "Converts text to a tokenizer and token shards");
   command->footer(
       "Example:\n  farpipe prepare books.txt web.jsonl --vocab-size 4096 --output data/corpus");
   command

@@ -54,7 +54,7 @@ void RunVerify(const VerifyOptions& options) {
 void AddVerifyCommand(CLI::App& app) {
   const auto options = std::make_shared<VerifyOptions>();
   CLI::App* command =
-      app.add_subcommand("verify", "Check a run's logs and checkpoints against the guarantees");
+      app.add_subcommand("verify", "Checks a run's logs and checkpoints against the guarantees");
   command->footer(
       "Examples:\n  farpipe verify runs/fenmark\n  farpipe verify copies/s0a copies/s1a");
   command

@@ -18,11 +18,13 @@ constexpr int kMaxVerifyThreads = 8;
 constexpr size_t kBlocksPerThread = 64;
 
 std::vector<std::string> ExpandPattern(const std::string& pattern) {
-  if (std::filesystem::is_regular_file(pattern)) return {pattern};
+  std::error_code error;
+  if (std::filesystem::is_regular_file(pattern, error)) return {pattern};
   glob_t matches{};
   const std::unique_ptr<glob_t, void (*)(glob_t*)> owner(&matches, globfree);
   if (glob(pattern.c_str(), GLOB_NOSORT, nullptr, &matches) != 0) {
-    throw Error("no file matches the data pattern {}", pattern);
+    throw Error("no file matches the data pattern {}: {}", pattern,
+                error ? error.message() : "Not a regular file");
   }
   std::vector<std::string> paths(matches.gl_pathv, matches.gl_pathv + matches.gl_pathc);
   std::sort(paths.begin(), paths.end());

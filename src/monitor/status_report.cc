@@ -171,8 +171,9 @@ std::string FormatStopResult(const StatusReport& report) {
     if (worker.unreachable_seconds > kMaxNamedAbsenceMinutes * 60) {
       ++absent_count;
     } else {
-      text += fmt::format("Worker {} at {} was unreachable, and may still be running.\n",
-                          worker.name, worker.address);
+      text +=
+          fmt::format("Worker {} at {} was unreachable{}, and may still be running.\n", worker.name,
+                      worker.address, worker.error.empty() ? "" : " (" + worker.error + ")");
     }
   }
   if (absent_count == 0) return text;

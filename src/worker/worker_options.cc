@@ -47,7 +47,8 @@ std::string GetAdvertisedAddress(const WorkerOptions& options, uint16_t listen_p
 
 std::string GetLocalAddress(const WorkerOptions& options, uint16_t listen_port) {
   const std::string host = ParseAddress(options.listen_address).host;
-  return FormatAddress({IsWildcardHost(host) ? "localhost" : host, listen_port});
+  const char* loopback_host = host == "::" ? "::1" : "127.0.0.1";
+  return FormatAddress({IsWildcardHost(host) ? loopback_host : host, listen_port});
 }
 
 }  // namespace farpipe

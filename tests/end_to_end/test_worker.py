@@ -78,6 +78,17 @@ def test_any_start_order_and_only_stage_0_needs_the_data(run, cluster, order):
                 == [commit["digest"] for commit in expected_commits])
 
 
+def test_later_stage_ignores_a_data_path_that_it_cannot_resolve(run, cluster):
+    run.configure(create_workers([1, 1, 1]))
+    (run.directory / "loop").symlink_to("loop")  # Fails for root too, unlike a lack of permission.
+    override = f'data.train=["{run.directory}/loop/train.bin"]'
+    assert cluster.start_worker(0, "--set", override).wait(TIMEOUT_SECONDS) == 1
+    assert "loop/train.bin: Too many levels of symbolic links" in cluster.read_log("s0")
+    workers = [cluster.start_worker(0), *(cluster.start_worker(stage, "--set", override)
+                                          for stage in [1, 2])]
+    assert [worker.wait(TIMEOUT_SECONDS) for worker in workers] == [0, 0, 0]
+
+
 def test_status_and_stop_by_address(run, cluster):
     workers = cluster.start_long_run()
 

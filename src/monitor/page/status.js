@@ -41,7 +41,8 @@ function fillTable(id, headings, rows, emptyText) {
 }
 
 const formatOptional = (value, format) => (value == null ? MISSING : format(value));
-const formatPercent = value => formatOptional(value, x => `${(100 * x).toFixed(x < 0.1 ? 1 : 0)}%`);
+const formatPercent = value =>
+  formatOptional(value, x => `${x < 0.1 ? Number((100 * x).toPrecision(2)) : Math.round(100 * x)}%`);
 const formatRatio = value => formatOptional(value, x => `${x.toFixed(1)}×`);
 const formatNumber = value => formatOptional(value, x =>
   x.toLocaleString("en-US", {notation: "compact", maximumSignificantDigits: 3}));
