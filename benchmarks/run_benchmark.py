@@ -29,6 +29,15 @@ def run_launch(config_path: pathlib.Path, output_directory: pathlib.Path, step_c
     return summary
 
 
+def read_mean_step_seconds(output_directory: pathlib.Path, first_step: int,
+                           last_step: int) -> float:
+    """Returns the mean gap between the commits of `first_step` and `last_step`."""
+    lines = (output_directory / "commits.jsonl").read_text().splitlines()
+    first_time, last_time = (float(json.loads(lines[step - 1])["time"])
+                             for step in (first_step, last_step))
+    return (last_time - first_time) / (last_step - first_step)
+
+
 def format_figures(summary: dict[str, Any]) -> dict[str, str]:
     median_seconds = summary["median_step_seconds"]
     return {

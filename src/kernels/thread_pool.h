@@ -1,6 +1,8 @@
 #pragma once
 
+#include <atomic>
 #include <cstddef>
+#include <cstdint>
 #include <memory>
 
 #include "kernels/function_ref.h"
@@ -20,16 +22,22 @@ class ScopedFlushToZero {
   unsigned previous_mode_;
 };
 
-// Fork-join parallelism. The caller is one of the `thread_count` threads, so a pool of 1 starts no
-// thread, allocates nothing and may be shared freely.
+class JobScheduler;
+
+// Fork-join parallelism, on threads of its own or on those of a JobScheduler. The caller is one of
+// the `thread_count` threads, so a pool of 1 starts no thread, allocates nothing and may be shared
+// freely.
 class ThreadPool {
  public:
   explicit ThreadPool(int thread_count = 1);
   ~ThreadPool();
 
-  int thread_count() const { return thread_count_; }
-  // The threads that ParallelFor would use now: 1 while the pool is busy.
-  int GetAvailableThreadCount() const;
+  int thread_count() const;
+  // The most threads that ParallelFor would use now: 1 while the pool is busy.
+  int GetAvailableThreadCount() const { return is_busy_ ? 1 : thread_count(); }
+  // The CPU time of this pool's tasks on other threads, minus that of other pools' tasks on the
+  // calling thread. Adding the calling thread's CPU time gives the job's.
+  double GetBorrowedCpuSeconds() const { return borrowed_cpu_seconds_; }
 
   // Calls task(index) once for each index in [0, task_count), starting them in ascending order, and
   // returns when all have finished. Rethrows the exception of the lowest index that threw; later
@@ -42,9 +50,14 @@ class ThreadPool {
   void ParallelForRanges(size_t count, size_t range_size, FunctionRef<void(size_t, size_t)> task);
 
  private:
-  class Workers;
-  int thread_count_;
-  std::unique_ptr<Workers> workers_;
+  friend class JobScheduler;
+  ThreadPool(JobScheduler& scheduler, int64_t priority);
+
+  std::unique_ptr<JobScheduler> own_scheduler_;
+  JobScheduler* scheduler_;  // Null for a pool of 1.
+  int64_t priority_ = 0;
+  std::atomic<bool> is_busy_ = false;
+  std::atomic<double> borrowed_cpu_seconds_ = 0;
 };
 
 }  // namespace farpipe

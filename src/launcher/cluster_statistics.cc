@@ -51,8 +51,7 @@ void ClusterStatistics::AddReport(const WorkerConfig& worker, const WorkerReport
   for (const auto& [name, totals] : report.jobs) {
     const JobTotals previous_totals = GetOrZero(previous.jobs, name);
     const uint64_t count = totals.count - previous_totals.count;
-    // A job occupies all of its worker's threads.
-    const double cpu_seconds = (totals.cpu_seconds - previous_totals.cpu_seconds) * worker.threads;
+    const double cpu_seconds = totals.cpu_seconds - previous_totals.cpu_seconds;
     for (JobTotals* sum : {&stage_totals.jobs[name], &worker_totals.jobs[name]}) {
       sum->count += count;
       sum->cpu_seconds += cpu_seconds;

@@ -39,6 +39,8 @@ struct JobLabel {
   const char* name = "";
   Step step;
   Microbatch microbatch;
+  // Another stage may be waiting for it, so it takes the threads of later and of other jobs.
+  bool is_urgent = false;
 };
 
 // Everything that a Node asks of the outside world; implemented by the worker and by the simulator.

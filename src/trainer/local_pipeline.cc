@@ -60,8 +60,8 @@ struct LocalPipeline::StepWork {
 LocalPipeline::LocalPipeline(int thread_count, RunInputs inputs)
     : inputs_(std::move(inputs)),
       engines_(CreateEngines(inputs_)),
-      stage_pool_(thread_count, engines_.size()),
-      microbatch_pool_(thread_count, GetMicrobatchConcurrency(*inputs_.definition, engines_)),
+      scheduler_(thread_count),
+      microbatch_concurrency_(GetMicrobatchConcurrency(*inputs_.definition, engines_)),
       states_(engines_.size()),
       traffic_(engines_.size() - 1) {}
 
@@ -74,7 +74,7 @@ LocalPipeline::LocalPipeline(RunInputs inputs, int thread_count, const CommitRec
 LocalPipeline::LocalPipeline(RunInputs inputs, int thread_count)
     : LocalPipeline(thread_count, std::move(inputs)) {
   CheckMemorySize(engines_);
-  stage_pool_.ParallelFor(engines_.size(), [&](size_t stage, ThreadPool& pool) {
+  ForEachStage([&](size_t stage, ThreadPool& pool) {
     states_[stage] = engines_[stage].CreateInitialState(pool);
   });
 }
@@ -83,7 +83,7 @@ void LocalPipeline::Restore(const CommitRecord& record, std::vector<SharedBytes>
   FARPIPE_CHECK(state_bytes.size() == engines_.size() &&
                 record.state_digests.size() == engines_.size());
   std::vector<StatePtr> states(engines_.size());
-  stage_pool_.ParallelFor(engines_.size(), [&](size_t stage, ThreadPool& pool) {
+  ForEachStage([&](size_t stage, ThreadPool& pool) {
     states[stage] = engines_[stage].DecodeState(std::move(state_bytes[stage]), pool);
     if (GetStateInfo(*states[stage]).digest != record.state_digests[stage]) {
       throw Error("the state of stage {} is not the one that step {} committed", stage,
@@ -92,6 +92,10 @@ void LocalPipeline::Restore(const CommitRecord& record, std::vector<SharedBytes>
   });
   states_ = std::move(states);
   last_record_ = record;
+}
+
+void LocalPipeline::ForEachStage(FunctionRef<void(size_t, ThreadPool&)> job) {
+  scheduler_.RunJobs(engines_.size(), engines_.size(), job);
 }
 
 CommitRecord LocalPipeline::RunStep() {
@@ -110,10 +114,10 @@ CommitRecord LocalPipeline::ComputeStep() {
                 .gradient_bytes = std::vector<std::atomic<uint64_t>>(engines_.size())};
   work.codecs = DecodeCodecs(states_, work.step);
   for (const StageEngine& engine : engines_) work.sums.push_back(engine.CreateSum(work.step));
-  microbatch_pool_.ParallelFor(definition.training.microbatches,
-                               [&](size_t index, ThreadPool& pool) {
-                                 RunMicrobatch(work, Microbatch(static_cast<int>(index)), pool);
-                               });
+  scheduler_.RunJobs(definition.training.microbatches, microbatch_concurrency_,
+                     [&](size_t index, ThreadPool& pool) {
+                       RunMicrobatch(work, Microbatch(static_cast<int>(index)), pool);
+                     });
   std::vector<StatePtr> states = ApplyUpdates(work);
 
   std::optional<double> validation_loss;
@@ -130,8 +134,9 @@ CommitRecord LocalPipeline::ComputeStep() {
 
 std::vector<CodecPtr> LocalPipeline::DecodeCodecs(const std::vector<StatePtr>& states, Step step) {
   std::vector<CodecPtr> codecs(engines_.size());
-  stage_pool_.ParallelFor(engines_.size() - 1, [&](size_t owner, ThreadPool&) {
-    codecs[owner + 1] = engines_[owner + 1].DecodeCodec(step, GetCodecBytes(states[owner], step));
+  ForEachStage([&](size_t stage, ThreadPool&) {
+    if (stage == 0) return;
+    codecs[stage] = engines_[stage].DecodeCodec(step, GetCodecBytes(states[stage - 1], step));
   });
   return codecs;
 }
@@ -155,7 +160,7 @@ void LocalPipeline::RunMicrobatch(StepWork& work, Microbatch microbatch, ThreadP
 
 std::vector<StatePtr> LocalPipeline::ApplyUpdates(StepWork& work) {
   std::vector<StatePtr> states(engines_.size());
-  stage_pool_.ParallelFor(engines_.size(), [&](size_t stage, ThreadPool& pool) {
+  ForEachStage([&](size_t stage, ThreadPool& pool) {
     const SharedBytes sum = engines_[stage].EncodeSum(*work.sums[stage], /*compact=*/false, pool);
     work.sums[stage].reset();
     const SharedBytes feedback =
@@ -170,15 +175,16 @@ double LocalPipeline::ComputeValidation(const std::vector<StatePtr>& states) {
   const std::vector<CodecPtr> codecs =
       DecodeCodecs(states, GetStateInfo(*states.front()).step + 1 + training.update_delay);
   std::atomic<int64_t> loss_sum = 0;
-  microbatch_pool_.ParallelFor(
-      training.validation_microbatches, [&](size_t index, ThreadPool& pool) {
-        ValidationResult result;
-        for (size_t stage = 0; stage < engines_.size(); ++stage) {
-          result = engines_[stage].RunValidation(states[stage], Microbatch(static_cast<int>(index)),
-                                                 {codecs[stage], result.message}, pool);
-        }
-        loss_sum += result.loss_sum;
-      });
+  scheduler_.RunJobs(training.validation_microbatches, microbatch_concurrency_,
+                     [&](size_t index, ThreadPool& pool) {
+                       ValidationResult result;
+                       for (size_t stage = 0; stage < engines_.size(); ++stage) {
+                         result = engines_[stage].RunValidation(
+                             states[stage], Microbatch(static_cast<int>(index)),
+                             {codecs[stage], result.message}, pool);
+                       }
+                       loss_sum += result.loss_sum;
+                     });
   return ComputeValidationLoss(*inputs_.definition, loss_sum);
 }
 

@@ -4,10 +4,9 @@
 #include <optional>
 #include <vector>
 
-#include "kernels/thread_pool.h"
+#include "kernels/job_scheduler.h"
 #include "stage/run_inputs.h"
 #include "stage/stage_engine.h"
-#include "trainer/nested_pool.h"
 
 namespace farpipe {
 
@@ -54,6 +53,7 @@ class LocalPipeline {
 
   // Leaves the states null.
   LocalPipeline(int thread_count, RunInputs inputs);
+  void ForEachStage(FunctionRef<void(size_t, ThreadPool&)> job);
   CommitRecord ComputeStep();
   std::vector<CodecPtr> DecodeCodecs(const std::vector<StatePtr>& states, Step step);
   void RunMicrobatch(StepWork& work, Microbatch microbatch, ThreadPool& pool) const;
@@ -63,8 +63,8 @@ class LocalPipeline {
 
   RunInputs inputs_;
   std::vector<StageEngine> engines_;
-  NestedPool stage_pool_;
-  NestedPool microbatch_pool_;
+  JobScheduler scheduler_;
+  size_t microbatch_concurrency_;
   std::vector<StatePtr> states_;
   std::optional<CommitRecord> last_record_;
   std::vector<BoundaryTraffic> traffic_;

@@ -12,7 +12,7 @@ constexpr Duration kMaxAdvanceInterval = std::chrono::minutes(1);
 
 NodeRunner::NodeRunner(Dependencies dependencies, NodeOptions node_options)
     : dependencies_(std::move(dependencies)),
-      pool_(dependencies_.options.thread_count),
+      scheduler_(dependencies_.options.thread_count),
       store_(GetPosixFileSystem(), dependencies_.options.state_directory, node_options.run_id),
       event_log_(std::make_unique<EventLogWriter>(
           GetPosixFileSystem(), dependencies_.options.state_directory,
@@ -30,6 +30,8 @@ NodeRunner::NodeRunner(Dependencies dependencies, NodeOptions node_options)
       return [this, error] { dependencies_.console.PrintWarning(error.what()); };
     }
   });
+  compute_thread_.Submit([this] { scheduler_.ServeUntil([] { return false; }); });
+  node_options.max_concurrent_jobs = scheduler_.thread_count();
   node_.emplace(std::move(node_options), static_cast<Host&>(*this));
   ScheduleAdvance();
 }
@@ -57,15 +59,19 @@ void NodeRunner::Send(const WorkerName& peer, Priority priority, Frame frame) {
 }
 
 void NodeRunner::SubmitCompute(JobLabel label, std::function<Completion(ThreadPool&)> job) {
-  SubmitJob(compute_thread_, TraceWriter::Track::kCompute, label, [this, job = std::move(job)] {
-    const ScopedFlushToZero flush_to_zero;
-    return job(pool_);
+  // Urgent jobs finish one after the other. The rest get one thread each, which costs the least.
+  const int64_t priority = label.is_urgent ? ++urgent_job_count_ : INT64_MAX;
+  scheduler_.Submit(priority, [this, label, job = std::move(job)](ThreadPool& pool) {
+    RunJob(
+        label, [&] { return job(pool); }, &pool);
   });
 }
 
 void NodeRunner::SubmitDisk(std::function<Completion(Store&)> job) {
-  SubmitJob(disk_thread_, TraceWriter::Track::kDisk, {.name = "disk"},
-            [this, job = std::move(job)] { return job(store_); });
+  disk_thread_.Submit([this, job = std::move(job)] {
+    RunJob(
+        {.name = "disk"}, [&] { return job(store_); }, nullptr);
+  });
 }
 
 void NodeRunner::RecordEvent(const Event& event) {
@@ -73,28 +79,26 @@ void NodeRunner::RecordEvent(const Event& event) {
   event_log_->RecordEvent(event);
 }
 
-void NodeRunner::SubmitJob(JobThread& thread, TraceWriter::Track track, JobLabel label,
-                           std::function<Completion()> job) {
-  thread.Submit([this, track, label, job = std::move(job)] {
-    const Clock::time_point start = Clock::now();
-    const double start_cpu_seconds = GetThreadCpuSeconds();
-    Completion completion;
-    try {
-      completion = job();
-    } catch (...) {
-      completion = [exception = std::current_exception()] { std::rethrow_exception(exception); };
-    }
-    asio::post(dependencies_.io_context,
-               [this, track, label, start, end = Clock::now(), completion = std::move(completion),
-                cpu_seconds = GetThreadCpuSeconds() - start_cpu_seconds] {
-                 reporter_.AddJob(label, cpu_seconds);
-                 if (dependencies_.trace != nullptr) {
-                   dependencies_.trace->AddJob(track, label, start, end);
-                 }
-                 if (completion && !has_ended_) completion();
-                 // Not scheduled: the compute thread is idle until the node submits its next job.
-                 AdvanceNode();
-               });
+void NodeRunner::RunJob(const JobLabel& label, FunctionRef<Completion()> job,
+                        const ThreadPool* pool) {
+  const Clock::time_point start = Clock::now();
+  const double start_cpu_seconds = GetThreadCpuSeconds();
+  Completion completion;
+  try {
+    completion = job();
+  } catch (...) {
+    completion = [exception = std::current_exception()] { std::rethrow_exception(exception); };
+  }
+  const double cpu_seconds = GetThreadCpuSeconds() - start_cpu_seconds +
+                             (pool != nullptr ? pool->GetBorrowedCpuSeconds() : 0);
+  const auto track = pool != nullptr ? TraceWriter::Track::kCompute : TraceWriter::Track::kDisk;
+  asio::post(dependencies_.io_context, [this, track, label, start, end = Clock::now(), cpu_seconds,
+                                        completion = std::move(completion)] {
+    reporter_.AddJob(label, cpu_seconds);
+    if (dependencies_.trace != nullptr) dependencies_.trace->AddJob(track, label, start, end);
+    if (completion && !has_ended_) completion();
+    // Not scheduled: a compute thread may be idle until the node submits its next job.
+    AdvanceNode();
   });
 }
 

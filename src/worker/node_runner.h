@@ -4,7 +4,7 @@
 #include <memory>
 #include <optional>
 
-#include "kernels/thread_pool.h"
+#include "kernels/job_scheduler.h"
 #include "protocol/node.h"
 #include "store/event_log.h"
 #include "store/store.h"
@@ -49,15 +49,17 @@ class NodeRunner final : private Host {
   void SubmitDisk(std::function<Completion(Store&)> job) override;
   void RecordEvent(const Event& event) override;
 
-  void SubmitJob(JobThread& thread, TraceWriter::Track track, JobLabel label,
-                 std::function<Completion()> job);
+  // Runs `job` on the calling thread, and its completion on the event loop. `pool` is null for a
+  // disk job.
+  void RunJob(const JobLabel& label, FunctionRef<Completion()> job, const ThreadPool* pool);
   void ScheduleAdvance();
   void AdvanceNode();
 
   const Dependencies dependencies_;
   const Clock::time_point start_time_ = Clock::now();
-  ThreadPool pool_;  // Used by `compute_thread_` only.
-  Store store_;      // Used by `disk_thread_` only.
+  JobScheduler scheduler_;
+  int64_t urgent_job_count_ = 0;
+  Store store_;  // Used by `disk_thread_` only.
   JobThread compute_thread_{"compute"};
   JobThread disk_thread_{"disk"};
   std::unique_ptr<EventLogWriter> event_log_;

@@ -17,7 +17,7 @@ inline constexpr int kWorkerStoppedExitStatus = 3;
 
 struct JobTotals {
   uint64_t count = 0;
-  double cpu_seconds = 0;  // CLOCK_THREAD_CPUTIME_ID of the thread that ran the jobs.
+  double cpu_seconds = 0;  // Summed over the threads that worked on the jobs.
   FARPIPE_FIELDS(count, cpu_seconds)
 };
 

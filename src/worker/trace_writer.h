@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <fstream>
 #include <string>
+#include <vector>
 
 #include "protocol/host.h"
 #include "worker/job_thread.h"
@@ -21,6 +22,7 @@ class TraceWriter {
   // Throws Error if `path` cannot be created.
   TraceWriter(const std::filesystem::path& path, const WorkerName& name, Stage stage);
 
+  // Compute jobs that overlap in time get separate tracks.
   void AddJob(Track track, const JobLabel& label, Clock::time_point start, Clock::time_point end);
   // In a merged trace an arrow joins a frame's send and receive events. Ignores frames without a
   // payload.
@@ -28,11 +30,14 @@ class TraceWriter {
   void Flush(Clock::time_point deadline);
 
  private:
-  void AddEvent(Track track, std::string_view fields);
+  int AssignComputeTrack(Clock::time_point start, Clock::time_point end);
+  void AddName(int track_id, std::string_view kind, std::string_view name);
+  void AddEvent(int track_id, std::string_view fields);
   void SubmitPendingEvents();
 
   const WorkerName name_;
   const uint32_t process_id_;
+  std::vector<Clock::time_point> compute_end_times_;  // Of the last job of each compute track.
   std::string pending_events_;
   Clock::time_point next_write_time_;
   std::ofstream file_;  // Used by `thread_` only.

@@ -21,7 +21,8 @@ void JobRunner::Start(ComputeJob job) {
   StartedJob* started = &jobs_.emplace_back(StartedJob{job.task});
   context_.task_counts.forward += job.task == TaskKind::kForward ? 1 : 0;
   context_.task_counts.backward += job.task == TaskKind::kBackward ? 1 : 0;
-  const JobLabel label = job.label;
+  JobLabel label = job.label;
+  label.is_urgent = job.task != TaskKind::kWeightGradient && context_.GetStageCount() > 1;
   context_.host.SubmitCompute(
       label,
       [this, started, job = std::move(job),

@@ -66,6 +66,27 @@ TEST(GoodputTest, OnePreemptionAMinuteKeepsNinetyPercent) {
   EXPECT_GE(goodput, 0.9);
 }
 
+// A simulated worker's speed does not depend on how many jobs it runs at once.
+TEST(GoodputTest, ConcurrentJobsDoNotChangeTheMeasuredSpeed) {
+  const Oracle oracle = ComputeFenmarkOracle(4);
+  Scenario scenario = CreateFenmarkScenario(oracle);
+  for (WorkerConfig& worker : scenario.config.cluster.workers) {
+    if (worker.name == "s2b") worker.threads = 4;
+  }
+  Cluster cluster(scenario, oracle, 1);
+  cluster.StartAllWorkers();
+  cluster.RunUntilCommit(Step(2));
+  Node& node = cluster.GetMachine("s2a").process->GetNode();
+  node.GetStatus();
+  cluster.RunFor(2s);
+  std::map<WorkerName, double> seconds;
+  for (const WorkerStatus& worker : node.GetStatus().workers) {
+    seconds[worker.name] = worker.microbatch_seconds;
+  }
+  EXPECT_GT(seconds.at("s2a"), 0);
+  EXPECT_NEAR(seconds.at("s2b"), seconds.at("s2a"), 0.2 * seconds.at("s2a"));
+}
+
 // The comparison is a cluster in which the replica has been slow from the start.
 TEST(GoodputTest, AStragglerIsAbsorbedWithinTwoSteps) {
   const Oracle oracle = ComputeFenmarkOracle(8);

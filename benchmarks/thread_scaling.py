@@ -1,0 +1,70 @@
+#!/usr/bin/python3
+"""Measures how much faster workers with several threads are than workers with one.
+
+Each workload is configs/fenmark.toml cut down to one worker per stage in one site: `worker` has one
+stage, and `pipeline` has four. The ceiling is the total speed of as many independent one-thread
+runs as there are threads; it shows what the machine's shared cores, caches and memory allow.
+Needs a free core per stage and thread.
+
+Example: benchmarks/thread_scaling.py worker pipeline --repeats 3
+"""
+
+import argparse
+import concurrent.futures
+import pathlib
+import statistics
+import tempfile
+
+from run_benchmark import REPOSITORY, read_mean_step_seconds, run_launch
+
+# The head costs about as much as a layer, so the last stage of the pipeline has none.
+LAYERS_PER_STAGE = {"worker": [1], "pipeline": [1, 1, 1, 0]}
+
+
+def measure_step(workload: str, thread_count: int, step_count: int,
+                 extra_arguments: list[str]) -> tuple[float, str]:
+    """Returns the mean step in seconds, and the final digest."""
+    layers = LAYERS_PER_STAGE[workload]
+    workers = ", ".join(f'{{ name = "s{stage}", stage = {stage} }}' for stage in range(len(layers)))
+    arguments = [f"--threads={thread_count}", f"--set=model.layers_per_stage={layers}",
+                 f"--set=cluster.workers=[{workers}]", "--set=cluster.links=[]",
+                 "--set=training.microbatches=32", *extra_arguments]
+    with tempfile.TemporaryDirectory() as directory:
+        summary = run_launch(REPOSITORY / "configs" / "fenmark.toml", pathlib.Path(directory),
+                             step_count, arguments)
+        return read_mean_step_seconds(pathlib.Path(directory), 1, step_count - 1), summary["digest"]
+
+
+def compare_thread_counts(workload: str, thread_count: int, step_count: int,
+                          extra_arguments: list[str]) -> list[str]:
+    single_seconds, digest = measure_step(workload, 1, step_count, extra_arguments)
+    threaded_seconds, threaded_digest = measure_step(workload, thread_count, step_count,
+                                                     extra_arguments)
+    if threaded_digest != digest:
+        raise RuntimeError(f"{thread_count} threads gave digest {threaded_digest}, not {digest}")
+    with concurrent.futures.ThreadPoolExecutor(thread_count) as executor:
+        copy_seconds = statistics.harmonic_mean(list(executor.map(
+            lambda _: measure_step(workload, 1, step_count, extra_arguments)[0],
+            range(thread_count))))
+    return [workload, f"{single_seconds:.2f}", f"{threaded_seconds:.2f}",
+            f"{single_seconds / threaded_seconds:.2f}",
+            f"{thread_count * single_seconds / copy_seconds:.2f}"]
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False,
+                                     formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("workloads", nargs="+", choices=list(LAYERS_PER_STAGE))
+    parser.add_argument("--threads", type=int, default=4)
+    parser.add_argument("--steps", type=int, default=4, help="the first and the last are not timed")
+    parser.add_argument("--repeats", type=int, default=1, help="the workloads alternate")
+    options, extra_arguments = parser.parse_known_args()
+    header = ["workload", "1 thread, s", f"{options.threads} threads, s", "speedup", "ceiling"]
+    rows = [compare_thread_counts(workload, options.threads, options.steps, extra_arguments)
+            for _ in range(options.repeats) for workload in options.workloads]
+    for cells in [header, ["---"] * len(header), *rows]:
+        print("| " + " | ".join(cells) + " |")
+
+
+if __name__ == "__main__":
+    main()
