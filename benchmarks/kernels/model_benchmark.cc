@@ -104,11 +104,13 @@ void RunAttention(benchmark::State& state, bool is_backward) {
   const AttentionInputs inputs{operands[0].view(), operands[1].view(), operands[2].view()};
   Matrix<Bf16> output(kLength, head_size);
   Buffer<float> log_sums(kLength);
+  Buffer<float> means(kLength);
   const ScopedFlushToZero flush_to_zero;
   RunAttentionForward(inputs, output.view(), log_sums.span());
   while (state.KeepRunning()) {
     if (is_backward) {
-      RunAttentionBackward(inputs, output.view(), log_sums.span(), operands[3].view());
+      ComputeMeanWeightGradients(output.view(), operands[3].view(), means.span());
+      RunAttentionBackward(inputs, log_sums.span(), means.span(), operands[3].view());
     } else {
       RunAttentionForward(inputs, output.view(), log_sums.span());
     }

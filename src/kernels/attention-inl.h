@@ -23,8 +23,7 @@ namespace farpipe::HWY_NAMESPACE {
 inline constexpr size_t kTileKeyCount = 4;
 using ScoreTile = Tile<kTileKeyCount, kTileVectorCount>;
 
-// Storage for a contiguous copy of one head, padded with zero rows to whole tiles. Its slice of a
-// wide matrix would fall into a fraction of the cache sets.
+// Storage for a contiguous copy of `head`, padded with zero rows to whole tiles.
 inline Matrix<Bf16> CreateKeyRows(MatrixView<const Bf16> head) {
   Matrix<Bf16> rows(RoundUp(head.row_count, kTileKeyCount), head.column_count);
   std::ranges::fill(rows.span().subspan(head.row_count * head.column_count), Bf16{});

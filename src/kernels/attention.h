@@ -29,9 +29,14 @@ struct AttentionGradients {
   Matrix<float> value;
 };
 
+// means[query] = output[query] . output_gradient[query]: the weighted mean of the gradients of the
+// query's weights. This is all that the backward pass needs of the output.
+void ComputeMeanWeightGradients(MatrixView<const Bf16> output,
+                                MatrixView<const Bf16> output_gradient, std::span<float> means);
+
 AttentionGradients RunAttentionBackward(const AttentionInputs& inputs,
-                                        MatrixView<const Bf16> output,
                                         std::span<const float> log_sums,
+                                        std::span<const float> mean_weight_gradients,
                                         MatrixView<const Bf16> output_gradient);
 
 }  // namespace farpipe

@@ -3,6 +3,7 @@
 // dQ accumulates over ascending keys, and dK and dV over ascending queries.
 
 #include <algorithm>
+#include <vector>
 
 #include "kernels/attention.h"
 
@@ -20,24 +21,32 @@ namespace {
 constexpr size_t kQueryBlockSize = 256;
 constexpr size_t kKeyBlockSize = 256;
 
+std::vector<float> PadToPanels(std::span<const float> values) {
+  std::vector<float> padded(RoundUp(values.size(), kPanelWidth));
+  std::ranges::copy(values, padded.begin());
+  return padded;
+}
+
 class BackwardKernel {
  public:
-  BackwardKernel(const AttentionInputs& inputs, MatrixView<const Bf16> output,
-                 std::span<const float> log_sums, MatrixView<const Bf16> output_gradient)
-      : inputs_(inputs),
-        output_(output),
-        all_log_sums_(log_sums),
+  BackwardKernel(const AttentionInputs& inputs, std::span<const float> log_sums,
+                 std::span<const float> mean_weight_gradients,
+                 MatrixView<const Bf16> output_gradient)
+      : length_(output_gradient.row_count),
+        inputs_(inputs),
         output_gradient_(output_gradient),
+        log_sums_(PadToPanels(log_sums)),
+        mean_weight_gradients_(PadToPanels(mean_weight_gradients)),
         keys_(CreateKeyRows(inputs.key)),
         values_(CreateKeyRows(inputs.value)),
-        packed_keys_(output.row_count, output.column_count),
-        gradients_{{output.row_count, output.column_count},
-                   {output.row_count, output.column_count},
-                   {output.row_count, output.column_count}} {}
+        packed_keys_(length_, inputs.key.column_count),
+        gradients_{{length_, inputs.query.column_count},
+                   {length_, inputs.key.column_count},
+                   {length_, inputs.value.column_count}} {}
 
   AttentionGradients Run() && {
-    for (first_query_ = 0; first_query_ < output_.row_count; first_query_ = end_query_) {
-      end_query_ = std::min(first_query_ + kQueryBlockSize, output_.row_count);
+    for (first_query_ = 0; first_query_ < length_; first_query_ = end_query_) {
+      end_query_ = std::min(first_query_ + kQueryBlockSize, length_);
       LoadQueryBlock();
       for (size_t key = 0; key < end_query_; key += kKeyBlockSize) {
         RunKeyBlock(key, std::min(key + kKeyBlockSize, end_query_));
@@ -57,18 +66,6 @@ class BackwardKernel {
     transposed_queries_ = PackOnThisThread(Transpose(slice(inputs_.query)));
     output_gradients_ = PackOnThisThread(slice(output_gradient_));
     transposed_output_gradients_ = PackOnThisThread(Transpose(slice(output_gradient_)));
-    log_sums_.fill(0);
-    mean_weight_gradients_.fill(0);
-    for (size_t query = first_query_; query < end_query_; ++query) {
-      LaneSum sum;
-      for (size_t i = 0; i < output_.column_count; i += kLaneCount) {
-        const size_t count = output_.column_count - i;
-        sum.AddProduct(LoadFloats(&output_(query, i), count),
-                       LoadFloats(&output_gradient_(query, i), count));
-      }
-      mean_weight_gradients_[query - first_query_] = sum.ComputeTotal();
-      log_sums_[query - first_query_] = all_log_sums_[query];
-    }
   }
 
   void RunKeyBlock(size_t first_key, size_t end_key) {
@@ -119,7 +116,7 @@ class BackwardKernel {
       MaskLaterKeys(first_key + key, first_query, weights);
       FARPIPE_UNROLL
       for (size_t v = 0; v < kTileVectorCount; ++v) {
-        const FloatVector log_sum = LoadFloats(&log_sums_[column + v * kLaneCount]);
+        const FloatVector log_sum = LoadFloats(&log_sums_[first_query + v * kLaneCount]);
         FARPIPE_UNROLL
         for (auto& row : weights) row[v] = ComputeExp2<true>(row[v] - log_sum);
       }
@@ -129,7 +126,7 @@ class BackwardKernel {
       MultiplyKeyTile(values_, first_key + key, transposed_output_gradients_, column, gradients);
       FARPIPE_UNROLL
       for (size_t v = 0; v < kTileVectorCount; ++v) {
-        const FloatVector mean = LoadFloats(&mean_weight_gradients_[column + v * kLaneCount]);
+        const FloatVector mean = LoadFloats(&mean_weight_gradients_[first_query + v * kLaneCount]);
         FARPIPE_UNROLL
         for (size_t row = 0; row < kTileKeyCount; ++row) {
           gradients[row][v] = (gradients[row][v] - mean) * weights[row][v];
@@ -158,10 +155,11 @@ class BackwardKernel {
   // One more cache line spreads the rows over all cache sets.
   static constexpr size_t kRowStride = kQueryBlockSize + 32;
 
+  const size_t length_;
   const AttentionInputs inputs_;
-  const MatrixView<const Bf16> output_;
-  const std::span<const float> all_log_sums_;
   const MatrixView<const Bf16> output_gradient_;
+  const std::vector<float> log_sums_;
+  const std::vector<float> mean_weight_gradients_;
   // Filled up to `end_query_`.
   Matrix<Bf16> keys_;
   Matrix<Bf16> values_;
@@ -175,9 +173,6 @@ class BackwardKernel {
   PackedMatrix transposed_queries_;
   PackedMatrix output_gradients_;
   PackedMatrix transposed_output_gradients_;
-  // Per query, padded with zeros.
-  alignas(64) std::array<float, kQueryBlockSize> log_sums_;
-  alignas(64) std::array<float, kQueryBlockSize> mean_weight_gradients_;  // rowsum(dO * O)
 
   // [key, query]. dS is needed with pairs along both dimensions: in rows for the current
   // kPanelWidth keys, and in panels for the whole block of keys.
@@ -189,11 +184,24 @@ class BackwardKernel {
 
 }  // namespace
 
+void ComputeMeanWeightGradients(MatrixView<const Bf16> output,
+                                MatrixView<const Bf16> output_gradient, std::span<float> means) {
+  for (size_t query = 0; query < output.row_count; ++query) {
+    LaneSum sum;
+    for (size_t i = 0; i < output.column_count; i += kLaneCount) {
+      const size_t count = output.column_count - i;
+      sum.AddProduct(LoadFloats(&output(query, i), count),
+                     LoadFloats(&output_gradient(query, i), count));
+    }
+    means[query] = sum.ComputeTotal();
+  }
+}
+
 AttentionGradients RunAttentionBackward(const AttentionInputs& inputs,
-                                        MatrixView<const Bf16> output,
                                         std::span<const float> log_sums,
+                                        std::span<const float> mean_weight_gradients,
                                         MatrixView<const Bf16> output_gradient) {
-  return BackwardKernel(inputs, output, log_sums, output_gradient).Run();
+  return BackwardKernel(inputs, log_sums, mean_weight_gradients, output_gradient).Run();
 }
 
 }  // namespace farpipe::HWY_NAMESPACE
@@ -202,11 +210,17 @@ HWY_AFTER_NAMESPACE();
 #if HWY_ONCE
 namespace farpipe {
 
+void ComputeMeanWeightGradients(MatrixView<const Bf16> output,
+                                MatrixView<const Bf16> output_gradient, std::span<float> means) {
+  FARPIPE_DISPATCH(ComputeMeanWeightGradients)(output, output_gradient, means);
+}
+
 AttentionGradients RunAttentionBackward(const AttentionInputs& inputs,
-                                        MatrixView<const Bf16> output,
                                         std::span<const float> log_sums,
+                                        std::span<const float> mean_weight_gradients,
                                         MatrixView<const Bf16> output_gradient) {
-  return FARPIPE_DISPATCH(RunAttentionBackward)(inputs, output, log_sums, output_gradient);
+  return FARPIPE_DISPATCH(RunAttentionBackward)(inputs, log_sums, mean_weight_gradients,
+                                                output_gradient);
 }
 
 }  // namespace farpipe

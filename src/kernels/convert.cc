@@ -9,10 +9,14 @@ HWY_BEFORE_NAMESPACE();
 namespace farpipe::HWY_NAMESPACE {
 
 template <typename Source, typename Destination>
-void Convert(std::span<const Source> source, std::span<Destination> destination) {
-  FARPIPE_CHECK(source.size() == destination.size());
-  for (size_t i = 0; i < source.size(); i += kLaneCount) {
-    StoreFloats(LoadFloats(&source[i], source.size() - i), &destination[i], source.size() - i);
+void Convert(MatrixView<const Source> source, MatrixView<Destination> destination) {
+  FARPIPE_CHECK(source.row_count == destination.row_count &&
+                source.column_count == destination.column_count);
+  for (size_t row = 0; row < source.row_count; ++row) {
+    for (size_t i = 0; i < source.column_count; i += kLaneCount) {
+      const size_t count = source.column_count - i;
+      StoreFloats(LoadFloats(&source(row, i), count), &destination(row, i), count);
+    }
   }
 }
 constexpr auto kRoundToBf16 = Convert<float, Bf16>;
@@ -25,17 +29,17 @@ HWY_AFTER_NAMESPACE();
 namespace farpipe {
 
 void RoundToBf16(std::span<const float> source, std::span<Bf16> destination) {
-  FARPIPE_DISPATCH(kRoundToBf16)(source, destination);
+  FARPIPE_DISPATCH(kRoundToBf16)
+  ({source.data(), 1, source.size()}, {destination.data(), 1, destination.size()});
 }
 
 void ConvertToFloat(std::span<const Bf16> source, std::span<float> destination) {
-  FARPIPE_DISPATCH(kConvertToFloat)(source, destination);
+  FARPIPE_DISPATCH(kConvertToFloat)
+  ({source.data(), 1, source.size()}, {destination.data(), 1, destination.size()});
 }
 
 void RoundToBf16(MatrixView<const float> source, MatrixView<Bf16> destination) {
-  for (size_t row = 0; row < source.row_count; ++row) {
-    RoundToBf16(source.GetRowSpan(row), destination.GetRowSpan(row));
-  }
+  FARPIPE_DISPATCH(kRoundToBf16)(source, destination);
 }
 
 Matrix<Bf16> RoundToBf16(MatrixView<const float> source) {

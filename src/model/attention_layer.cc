@@ -11,28 +11,45 @@ namespace {
 
 // One head of one sequence: the unit of work of the attention kernels.
 struct Head {
-  size_t index;  // sequence * head_count + head
+  size_t index;  // Within the sequence.
+  size_t first_token;
   size_t sequence_length;
-  size_t head_size;
 
+  template <typename Heads>
+  auto Slice(Heads& all) const {
+    return all.ViewHead(index).SliceRows(first_token, sequence_length);
+  }
+
+  // `all` is [heads, tokens].
   template <typename T>
-  MatrixView<T> Slice(MatrixView<T> all) const {
-    const size_t head_count = all.column_count / head_size;
-    return all.SliceRows(index / head_count * sequence_length, sequence_length)
-        .SliceColumns(index % head_count * head_size, head_size);
+  std::span<T> SliceStatistics(MatrixView<T> all) const {
+    return all.GetRowSpan(index).subspan(first_token, sequence_length);
   }
 
   AttentionInputs SliceInputs(const AttentionLayer::Activations& activations) const {
-    return {Slice(activations.query.view()), Slice(activations.key.view()),
-            Slice(activations.value.view())};
+    return {Slice(activations.query), Slice(activations.key), Slice(activations.value)};
   }
 };
+
+void ForEachHead(const AttentionLayer::Activations& activations, ThreadPool& pool,
+                 FunctionRef<void(const Head&)> task) {
+  const size_t length = activations.sequence_length;
+  const size_t head_count = activations.log_sums.row_count();
+  pool.ParallelFor(activations.log_sums.span().size() / length, [&](size_t index) {
+    task({index % head_count, index / head_count * length, length});
+  });
+}
+
+void RoundHead(MatrixView<const float> source, MatrixView<Bf16> destination) {
+  RoundToBf16(source, destination);
+}
 
 }  // namespace
 
 AttentionLayer::AttentionLayer(const StageShape& shape, const RotaryTable& rotary,
                                ParameterReader& parameters, ThreadPool& pool)
-    : head_size_(shape.GetHeadSize()),
+    : head_count_(shape.head_count),
+      head_size_(shape.GetHeadSize()),
       score_scale_(1 / std::sqrt(static_cast<float>(head_size_))),
       rotary_(&rotary),
       norm_(parameters.ReadNext(), shape.norm_epsilon),
@@ -45,29 +62,32 @@ AttentionLayer::Activations AttentionLayer::RunForward(size_t sequence_length,
                                                        MatrixView<float> hidden,
                                                        ThreadPool& pool) const {
   const size_t token_count = hidden.row_count;
-  const auto create_matrix = [&] { return Matrix<Bf16>(token_count, hidden.column_count); };
-  const size_t head_count = token_count / sequence_length * hidden.column_count / head_size_;
+  const auto create_heads = [&] { return HeadMatrix(token_count, head_count_, head_size_); };
   Activations activations{sequence_length,
                           {token_count, hidden.column_count},
-                          create_matrix(),
-                          create_matrix(),
-                          create_matrix(),
-                          create_matrix(),
-                          {head_count, sequence_length}};
+                          create_heads(),
+                          create_heads(),
+                          create_heads(),
+                          {token_count, hidden.column_count},
+                          {head_count_, token_count}};
   ForEachTokenBlock(token_count, pool, [&](TokenBlock block) {
+    const auto create_rotation = [&](float scale) {
+      return [&, scale](MatrixView<const float> source, MatrixView<Bf16> destination) {
+        rotary_->Rotate(source, {sequence_length, block.GetFirstToken(), scale}, destination);
+      };
+    };
     const Matrix<Bf16> input = norm_.RunForward(block, hidden, activations.norm);
-    rotary_->Rotate(
-        query_.ComputeOutput(input, pool).view(),
-        {sequence_length, block.GetFirstToken(), score_scale_ * std::numbers::log2e_v<float>},
-        block.Slice(activations.query.view()));
-    rotary_->Rotate(key_.ComputeOutput(input, pool).view(),
-                    {sequence_length, block.GetFirstToken()}, block.Slice(activations.key.view()));
-    RoundToBf16(value_.ComputeOutput(input, pool).view(), block.Slice(activations.value.view()));
+    activations.query.SetBlock(block, query_.ComputeOutput(input, pool),
+                               create_rotation(score_scale_ * std::numbers::log2e_v<float>));
+    activations.key.SetBlock(block, key_.ComputeOutput(input, pool), create_rotation(1));
+    activations.value.SetBlock(block, value_.ComputeOutput(input, pool), RoundHead);
   });
-  pool.ParallelFor(head_count, [&](size_t index) {
-    const Head head{index, sequence_length, head_size_};
-    RunAttentionForward(head.SliceInputs(activations), head.Slice(activations.output.view()),
-                        activations.log_sums.view().GetRowSpan(index));
+  ForEachHead(activations, pool, [&](const Head& head) {
+    RunAttentionForward(head.SliceInputs(activations),
+                        activations.output.view()
+                            .SliceRows(head.first_token, sequence_length)
+                            .SliceColumns(head.index * head_size_, head_size_),
+                        head.SliceStatistics(activations.log_sums.view()));
   });
   output_.AddOutput(activations.output, hidden, pool);
   return activations;
@@ -80,40 +100,46 @@ void AttentionLayer::RunBackward(Activations activations, MatrixView<float> grad
   BackpropagateInputProjections(activations, gradient, deferred, pool);
 }
 
-Matrix<Bf16> AttentionLayer::BackpropagateOutputProjection(const Activations& activations,
-                                                           MatrixView<const float> gradient,
-                                                           DeferredGradients& deferred,
-                                                           ThreadPool& pool) const {
+AttentionLayer::OutputGradient AttentionLayer::BackpropagateOutputProjection(
+    const Activations& activations, MatrixView<const float> gradient, DeferredGradients& deferred,
+    ThreadPool& pool) const {
   PackedMatrix& input_factor = deferred.AddFactor({gradient.row_count, gradient.column_count});
   PackedMatrix& gradient_factor = output_.DeferWeightGradient(input_factor, deferred);
-  Matrix<Bf16> input_gradient(gradient.row_count, gradient.column_count);
+  OutputGradient result{{gradient.row_count, head_count_, head_size_},
+                        {head_count_, gradient.row_count}};
   ForEachTokenBlock(gradient.row_count, pool, [&](TokenBlock block) {
     const Matrix<Bf16> rounded = RoundToBf16(block.Slice(gradient));
     gradient_factor.PackRows(block.GetFirstToken(), rounded);
-    input_factor.PackRows(block.GetFirstToken(), block.Slice(activations.output.view()));
-    RoundToBf16(output_.ComputeInputGradient(rounded, pool).view(),
-                block.Slice(input_gradient.view()));
+    result.values.SetBlock(block, output_.ComputeInputGradient(rounded, pool), RoundHead);
+    const MatrixView<const Bf16> output = block.Slice(activations.output.view());
+    input_factor.PackRows(block.GetFirstToken(), output);
+    for (size_t head = 0; head < head_count_; ++head) {
+      ComputeMeanWeightGradients(
+          output.SliceColumns(head * head_size_, head_size_),
+          block.Slice(result.values.ViewHead(head)),
+          result.mean_weight_gradients.view().GetRowSpan(head).subspan(block.GetFirstToken()));
+    }
   });
-  return input_gradient;
+  return result;
 }
 
-void AttentionLayer::BackpropagateHeads(const Matrix<Bf16>& output_gradient,
+void AttentionLayer::BackpropagateHeads(const OutputGradient& output_gradient,
                                         Activations& activations, ThreadPool& pool) const {
   const size_t length = activations.sequence_length;
-  pool.ParallelFor(activations.log_sums.row_count(), [&](size_t index) {
-    const Head head{index, length, head_size_};
+  ForEachHead(activations, pool, [&](const Head& head) {
     const AttentionGradients gradients = RunAttentionBackward(
-        head.SliceInputs(activations), head.Slice(activations.output.view()),
-        activations.log_sums.view().GetRowSpan(index), head.Slice(output_gradient.view()));
+        head.SliceInputs(activations), head.SliceStatistics(activations.log_sums.view()),
+        head.SliceStatistics(output_gradient.mean_weight_gradients.view()),
+        head.Slice(output_gradient.values));
     // The kernel's missing ln(2) cancels the log2(e) in the query's scale.
     rotary_->Rotate(gradients.query.view(),
                     {.sequence_length = length, .scale = score_scale_, .inverse = true},
-                    head.Slice(activations.query.view()));
+                    head.Slice(activations.query));
     rotary_->Rotate(
         gradients.key.view(),
         {.sequence_length = length, .scale = std::numbers::ln2_v<float>, .inverse = true},
-        head.Slice(activations.key.view()));
-    RoundToBf16(gradients.value.view(), head.Slice(activations.value.view()));
+        head.Slice(activations.key));
+    RoundToBf16(gradients.value.view(), head.Slice(activations.value));
   });
 }
 
@@ -126,9 +152,10 @@ void AttentionLayer::BackpropagateInputProjections(const Activations& activation
   PackedMatrix& key_factor = key_.DeferWeightGradient(norm.output, deferred);
   PackedMatrix& value_factor = value_.DeferWeightGradient(norm.output, deferred);
   ForEachTokenBlock(gradient.row_count, pool, [&](TokenBlock block) {
-    const auto pack_block = [&](const Matrix<Bf16>& source, PackedMatrix& factor) {
-      factor.PackRows(block.GetFirstToken(), block.Slice(source.view()));
-      return block.Slice(source.view());
+    const auto pack_block = [&](const HeadMatrix& source, PackedMatrix& factor) {
+      Matrix<Bf16> rows = source.GatherBlock(block);
+      factor.PackRows(block.GetFirstToken(), rows);
+      return rows;
     };
     Matrix<float> sum =
         query_.ComputeInputGradient(pack_block(activations.query, query_factor), pool);

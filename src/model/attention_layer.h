@@ -1,6 +1,7 @@
 #pragma once
 
 #include "kernels/rotary.h"
+#include "model/head_matrix.h"
 #include "model/linear.h"
 #include "model/norm.h"
 
@@ -13,11 +14,11 @@ class AttentionLayer {
     size_t sequence_length;
     Norm::Activations norm;
     // [tokens, hidden_size]. `query` and `key` are rotated, and `query` is scaled.
-    Matrix<Bf16> query;
-    Matrix<Bf16> key;
-    Matrix<Bf16> value;
+    HeadMatrix query;
+    HeadMatrix key;
+    HeadMatrix value;
     Matrix<Bf16> output;
-    Matrix<float> log_sums;  // [sequences * heads, sequence_length]
+    Matrix<float> log_sums;  // [heads, tokens]
   };
 
   // `rotary` must outlive the layer.
@@ -29,15 +30,22 @@ class AttentionLayer {
                    ThreadPool& pool) const;
 
  private:
-  Matrix<Bf16> BackpropagateOutputProjection(const Activations& activations,
-                                             MatrixView<const float> gradient,
-                                             DeferredGradients& deferred, ThreadPool& pool) const;
+  // What the heads need of the output's gradient.
+  struct OutputGradient {
+    HeadMatrix values;
+    Matrix<float> mean_weight_gradients;  // [heads, tokens]
+  };
+
+  OutputGradient BackpropagateOutputProjection(const Activations& activations,
+                                               MatrixView<const float> gradient,
+                                               DeferredGradients& deferred, ThreadPool& pool) const;
   // Replaces `query`, `key` and `value` by the gradients of their projections' outputs.
-  void BackpropagateHeads(const Matrix<Bf16>& output_gradient, Activations& activations,
+  void BackpropagateHeads(const OutputGradient& output_gradient, Activations& activations,
                           ThreadPool& pool) const;
   void BackpropagateInputProjections(const Activations& activations, MatrixView<float> gradient,
                                      DeferredGradients& deferred, ThreadPool& pool) const;
 
+  size_t head_count_;
   size_t head_size_;
   float score_scale_;  // 1 / sqrt(head_size)
   const RotaryTable* rotary_;

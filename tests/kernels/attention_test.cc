@@ -90,8 +90,10 @@ TEST_P(AttentionTest, MatchesFp64ReferenceWithSameBitsEverywhere) {
     Matrix<Bf16> output(length_, head_size_);
     Matrix<float> log_sums(1, length_);
     RunAttentionForward(inputs, output.view(), log_sums.span());
+    std::vector<float> means(length_);
+    ComputeMeanWeightGradients(output.view(), output_gradient_.view(), means);
     const AttentionGradients gradients =
-        RunAttentionBackward(inputs, output.view(), log_sums.span(), output_gradient_.view());
+        RunAttentionBackward(inputs, log_sums.span(), means, output_gradient_.view());
     for (size_t i = 0; i < length_; ++i) EXPECT_NEAR(log_sums(0, i), expected.log_sums[i], 3e-4);
     EXPECT_LT(ComputeRelativeError(output.span(), expected.output), 0.004);
     EXPECT_LT(ComputeRelativeError(gradients.value.span(), expected.value_gradient), 0.004);
