@@ -36,19 +36,49 @@ inline PackedMatrix PackOnThisThread(const Operand& source) {
   return packed;
 }
 
+// A finished tile waits here, so that its softmax can run between the next tile's multiplications.
+// The softmax alone is bound by latency and would leave the multipliers half idle.
+class StoredTile {
+ public:
+  HWY_INLINE void Store(const ScoreTile& tile) {
+    FARPIPE_UNROLL
+    for (size_t row = 0; row < kTileKeyCount; ++row) {
+      FARPIPE_UNROLL
+      for (size_t v = 0; v < kTileVectorCount; ++v) {
+        StoreFloats(tile[row][v], &values_[row * kTileWidth + v * kLaneCount]);
+      }
+    }
+  }
+
+  HWY_INLINE FloatVector Load(size_t row, size_t v) const {
+    return LoadFloats(&values_[row * kTileWidth + v * kLaneCount]);
+  }
+
+ private:
+  alignas(64) std::array<float, kTileKeyCount * kTileWidth> values_;
+};
+
 // tile[i][lane] = keys[first_key + i] . transposed_queries[:, first_column + lane]
+// The product has kPartCount parts, and `interleave(part)` is called before each.
+template <size_t kPartCount, typename Interleave>
 HWY_INLINE void MultiplyKeyTile(const Matrix<Bf16>& keys, size_t first_key,
                                 const PackedMatrix& transposed_queries, size_t first_column,
-                                ScoreTile& tile) {
+                                ScoreTile& tile, const Interleave& interleave) {
   const size_t depth = keys.column_count() / 2;
   const size_t lane = first_column % kPanelWidth;
-  const uint32_t* right = transposed_queries.GetPanel(0, first_column - lane) + lane;
+  const uint32_t* const panel = transposed_queries.GetPanel(0, first_column - lane) + lane;
+  const uint32_t* right = panel;
   LeftWords left = LeftWords::ViewRows(keys.view()).Advance(first_key, 0);
   ClearTile(tile);
-#pragma GCC unroll 4
-  for (const uint32_t* end = right + depth * kPanelWidth; right != end; right += kPanelWidth) {
-    AccumulateWord<Precision::kBf16>(left, right, tile);
-    left.data += kWordBytes;
+  FARPIPE_UNROLL
+  for (size_t part = 0; part < kPartCount; ++part) {
+    interleave(part);
+    const uint32_t* const end = panel + depth * (part + 1) / kPartCount * kPanelWidth;
+#pragma GCC unroll 2
+    for (; right != end; right += kPanelWidth) {
+      AccumulateWord<Precision::kBf16>(left, right, tile);
+      left.data += kWordBytes;
+    }
   }
 }
 

@@ -105,50 +105,74 @@ class BackwardKernel {
         query % kPanelWidth);
   }
 
-  HWY_NOINLINE void ComputeScoreGradients(size_t first_key, size_t key_count, size_t first_query) {
-    const size_t column = first_query - first_query_;
-    Bf16* const weight_rows = &weights_(0, column);
-    Bf16* const gradient_rows = &score_gradients_(0, column);
-    uint32_t* const panel = GetPanelWords(first_key, first_query);
-    for (size_t key = 0; key < key_count; key += kTileKeyCount) {
-      ScoreTile weights;
-      MultiplyKeyTile(keys_, first_key + key, transposed_queries_, column, weights);
-      MaskLaterKeys(first_key + key, first_query, weights);
-      FARPIPE_UNROLL
-      for (size_t v = 0; v < kTileVectorCount; ++v) {
-        const FloatVector log_sum = LoadFloats(&log_sums_[first_query + v * kLaneCount]);
-        FARPIPE_UNROLL
-        for (auto& row : weights) row[v] = ComputeExp2<true>(row[v] - log_sum);
-      }
-      StoreKeyRows(weights, weight_rows + key * kRowStride);
+  // A column of tiles: its queries' statistics, and the storage of its results.
+  struct TileColumn {
+    const float* log_sums;
+    const float* mean_weight_gradients;
+    Bf16* weight_rows;
+    Bf16* gradient_rows;
+    uint32_t* gradient_panel;
+  };
 
-      ScoreTile gradients;
-      MultiplyKeyTile(values_, first_key + key, transposed_output_gradients_, column, gradients);
+  // A tile is finished in squares of two keys by two vectors.
+  static constexpr size_t kSquaresPerKeyPair = kTileVectorCount / 2;
+
+  static HWY_INLINE void FinishSquare(const TileColumn& column, size_t key,
+                                      const StoredTile& scores, const StoredTile& weight_gradients,
+                                      size_t first_row, size_t first_vector) {
+    const size_t lane = first_vector * kLaneCount;
+    Tile<2, 2> gradients;
+    FARPIPE_UNROLL
+    for (size_t i = 0; i < 2; ++i) {
+      std::array<FloatVector, 2> weights;
       FARPIPE_UNROLL
-      for (size_t v = 0; v < kTileVectorCount; ++v) {
-        const FloatVector mean = LoadFloats(&mean_weight_gradients_[first_query + v * kLaneCount]);
-        FARPIPE_UNROLL
-        for (size_t row = 0; row < kTileKeyCount; ++row) {
-          gradients[row][v] = (gradients[row][v] - mean) * weights[row][v];
-        }
-        FARPIPE_UNROLL
-        for (size_t row = 0; row < kTileKeyCount; row += 2) {
-          hn::StoreU(RoundToPairs(gradients[row][v], gradients[row + 1][v]), kUint32Tag,
-                     panel + (key + row) / 2 * kPanelWidth + v * kLaneCount);
-        }
+      for (size_t v = 0; v < 2; ++v) {
+        weights[v] = ComputeExp2<true>(scores.Load(first_row + i, first_vector + v) -
+                                       LoadFloats(column.log_sums + lane + v * kLaneCount));
+        gradients[i][v] = (weight_gradients.Load(first_row + i, first_vector + v) -
+                           LoadFloats(column.mean_weight_gradients + lane + v * kLaneCount)) *
+                          weights[v];
       }
-      StoreKeyRows(gradients, gradient_rows + key * kRowStride);
+      const size_t offset = (key + first_row + i) * kRowStride + lane;
+      StoreTwoVectors(weights[0], weights[1], column.weight_rows + offset);
+      StoreTwoVectors(gradients[i][0], gradients[i][1], column.gradient_rows + offset);
+    }
+    FARPIPE_UNROLL
+    for (size_t v = 0; v < 2; ++v) {
+      hn::StoreU(
+          RoundToPairs(gradients[0][v], gradients[1][v]), kUint32Tag,
+          column.gradient_panel + (key + first_row) / 2 * kPanelWidth + lane + v * kLaneCount);
     }
   }
 
-  static HWY_INLINE void StoreKeyRows(const ScoreTile& tile, Bf16* destination) {
-    FARPIPE_UNROLL
-    for (size_t row = 0; row < kTileKeyCount; ++row) {
-      FARPIPE_UNROLL
-      for (size_t v = 0; v < kTileVectorCount; v += 2) {
-        StoreTwoVectors(tile[row][v], tile[row][v + 1],
-                        destination + row * kRowStride + v * kLaneCount);
-      }
+  HWY_NOINLINE void ComputeScoreGradients(size_t first_key, size_t key_count, size_t first_query) {
+    const size_t lane = first_query - first_query_;
+    const TileColumn column{&log_sums_[first_query], &mean_weight_gradients_[first_query],
+                            &weights_(0, lane), &score_gradients_(0, lane),
+                            GetPanelWords(first_key, first_query)};
+    std::array<StoredTile, 2> scores;  // Of the current and the previous tile, in turns.
+    StoredTile weight_gradients;
+    size_t key = 0;
+    const auto finish_previous = [&](size_t first_row) HWY_ATTR {
+      return [&, first_row ](size_t square) HWY_ATTR __attribute__((always_inline)) {
+        if (key == 0) return;
+        FinishSquare(column, key - kTileKeyCount, scores[(key / kTileKeyCount + 1) % 2],
+                     weight_gradients, first_row, 2 * square);
+      };
+    };
+    for (; key < key_count; key += kTileKeyCount) {
+      ScoreTile tile;
+      MultiplyKeyTile<kSquaresPerKeyPair>(keys_, first_key + key, transposed_queries_, lane, tile,
+                                          finish_previous(0));
+      MaskLaterKeys(first_key + key, first_query, tile);
+      scores[key / kTileKeyCount % 2].Store(tile);
+      MultiplyKeyTile<kSquaresPerKeyPair>(values_, first_key + key, transposed_output_gradients_,
+                                          lane, tile, finish_previous(2));
+      weight_gradients.Store(tile);
+    }
+    for (size_t square = 0; square < kSquaresPerKeyPair; ++square) {
+      finish_previous(0)(square);
+      finish_previous(2)(square);
     }
   }
 

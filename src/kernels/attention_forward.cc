@@ -99,28 +99,37 @@ class ForwardKernel {
   }
 
   template <bool kStoresScores>
-  HWY_NOINLINE void ComputeWeights(size_t first_lane) {
-    for (size_t key = 0; key < GetKeyCount(); key += kTileKeyCount) {
-      ScoreTile tile;
-      MultiplyKeyTile(keys_, key, transposed_queries_, first_lane, tile);
-      MaskLaterKeys(key, first_query_ + first_lane, tile);
-      uint32_t* const weights = &weights_(key / 2, 0);
-      FARPIPE_UNROLL
-      for (size_t v = 0; v < kTileVectorCount; ++v) {
-        const size_t lane = first_lane + v * kLaneCount;
-        FloatVector sum = LoadFloats(&sums_[lane]);
-        FARPIPE_UNROLL
-        for (size_t row = 0; row < kTileKeyCount; row += 2) {
-          if constexpr (kStoresScores) {
-            StoreFloats(tile[row][v], &scores_(key + row, lane));
-            StoreFloats(tile[row + 1][v], &scores_(key + row + 1, lane));
-          }
-          sum +=
-              StoreWeights(tile[row][v], tile[row + 1][v], weights + row / 2 * kPanelWidth + lane);
-        }
-        StoreFloats(sum, &sums_[lane]);
+  HWY_INLINE void AddWeights(const StoredTile& tile, size_t key, size_t first_lane, size_t v) {
+    const size_t lane = first_lane + v * kLaneCount;
+    uint32_t* const weights = &weights_(key / 2, lane);
+    FloatVector sum = LoadFloats(&sums_[lane]);
+    FARPIPE_UNROLL
+    for (size_t row = 0; row < kTileKeyCount; row += 2) {
+      if constexpr (kStoresScores) {
+        StoreFloats(tile.Load(row, v), &scores_(key + row, lane));
+        StoreFloats(tile.Load(row + 1, v), &scores_(key + row + 1, lane));
       }
+      sum +=
+          StoreWeights(tile.Load(row, v), tile.Load(row + 1, v), weights + row / 2 * kPanelWidth);
     }
+    StoreFloats(sum, &sums_[lane]);
+  }
+
+  template <bool kStoresScores>
+  HWY_NOINLINE void ComputeWeights(size_t first_lane) {
+    StoredTile previous;
+    size_t key = 0;
+    const auto finish_previous = [&](size_t v) HWY_ATTR __attribute__((always_inline)) {
+      if (key > 0) AddWeights<kStoresScores>(previous, key - kTileKeyCount, first_lane, v);
+    };
+    for (; key < GetKeyCount(); key += kTileKeyCount) {
+      ScoreTile tile;
+      MultiplyKeyTile<kTileVectorCount>(keys_, key, transposed_queries_, first_lane, tile,
+                                        finish_previous);
+      MaskLaterKeys(key, first_query_ + first_lane, tile);
+      previous.Store(tile);
+    }
+    for (size_t v = 0; v < kTileVectorCount; ++v) finish_previous(v);
   }
 
   // Handles one vector of queries. Those in range keep offset 0, and so their bits.
