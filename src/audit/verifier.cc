@@ -5,6 +5,7 @@
 #include <sstream>
 
 #include "kernels/thread_pool.h"
+#include "stage/state_format.h"
 #include "store/event_log.h"
 #include "store/files.h"
 #include "store/state_directories.h"
@@ -106,10 +107,13 @@ class Verifier {
   // Thread-safe.
   void VerifyCheckpoint(const std::string& worker, const Path& path) {
     try {
-      const Checkpoint checkpoint = ReadCheckpointFile(file_system_, path);
-      const StateInfo& info = checkpoint.entry.info;
+      const CheckpointHeader header = ReadCheckpointHeader(file_system_, path);
+      const SharedBytes first_block = VerifyCheckpointFile(file_system_, path, header);
+      const StateInfo& info = header.entry.info;
       CheckRunId(info.run_id, report_.run_id, path.native());
-      if (ParseStateInfo(checkpoint.state_bytes.span()) != info) {
+      StateInfo described = ParseStateHeader(first_block.span(), header.state_size_bytes);
+      described.digest = info.digest;
+      if (described != info) {
         throw DamageError("{} has a header that does not describe its state", path.string());
       }
       const std::lock_guard lock(mutex_);

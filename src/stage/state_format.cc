@@ -38,7 +38,7 @@ Digest WriteStateHeader(const StateInfo& info, std::span<uint8_t> state_bytes) {
   return ComputeDigest(state_bytes);
 }
 
-StateInfo ParseStateInfo(ByteSpan state_bytes) {
+StateInfo ParseStateHeader(ByteSpan state_bytes, uint64_t state_size_bytes) {
   if (state_bytes.size() < kStateHeaderBytes) {
     throw Error("the state is truncated: {} bytes are less than its header", state_bytes.size());
   }
@@ -49,16 +49,24 @@ StateInfo ParseStateInfo(ByteSpan state_bytes) {
     throw Error("the state has format version {}, but this program reads version {}",
                 prefix.format_version, kFormatVersion);
   }
-  if (prefix.total_size_bytes != state_bytes.size()) {
+  if (prefix.total_size_bytes != state_size_bytes) {
     throw Error("the state is truncated or damaged: expected {} bytes, found {}",
-                prefix.total_size_bytes, state_bytes.size());
+                prefix.total_size_bytes, state_size_bytes);
   }
-  if (prefix.info_size_bytes > kStateHeaderBytes - sizeof(prefix) ||
-      prefix.checksum != ComputeDigest(state_bytes.subspan(sizeof(Digest)))) {
+  if (prefix.info_size_bytes > kStateHeaderBytes - sizeof(prefix)) {
+    throw Error("the state is damaged: its description has {} bytes", prefix.info_size_bytes);
+  }
+  return Deserialize<StateInfo>(state_bytes.subspan(sizeof(prefix), prefix.info_size_bytes),
+                                "state header");
+}
+
+StateInfo ParseStateInfo(ByteSpan state_bytes) {
+  StateInfo info = ParseStateHeader(state_bytes, state_bytes.size());
+  Digest checksum;
+  std::memcpy(&checksum, state_bytes.data(), sizeof(checksum));
+  if (checksum != ComputeDigest(state_bytes.subspan(sizeof(checksum)))) {
     throw Error("the state is damaged: its checksum is wrong");
   }
-  auto info = Deserialize<StateInfo>(state_bytes.subspan(sizeof(prefix), prefix.info_size_bytes),
-                                     "state header");
   info.digest = ComputeDigest(state_bytes);
   return info;
 }

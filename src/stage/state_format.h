@@ -17,4 +17,8 @@ inline constexpr size_t kStateHeaderBytes = 1024;
 // `info.digest` is ignored.
 Digest WriteStateHeader(const StateInfo& info, std::span<uint8_t> state_bytes);
 
+// Like ParseStateInfo, but `state_bytes` may be a prefix of the state, so nothing is hashed and the
+// result has no digest.
+StateInfo ParseStateHeader(ByteSpan state_bytes, uint64_t state_size_bytes);
+
 }  // namespace farpipe

@@ -9,6 +9,7 @@ namespace farpipe {
 namespace {
 
 constexpr size_t kMaxHeaderBytes = size_t{64} << 10;
+constexpr uint64_t kVerifyBlockBytes = uint64_t{4} << 20;
 
 CheckpointHeader ReadHeader(File& file, const std::filesystem::path& path) {
   const Bytes prefix = ReadFilePrefix(file, kMaxHeaderBytes);
@@ -57,6 +58,18 @@ Checkpoint ReadCheckpointFile(FileSystem& file_system, const std::filesystem::pa
   Buffer<uint8_t> buffer(reader.header().state_size_bytes);
   reader.ReadBlock(file_system, path, 0, buffer.span());
   return {reader.header().entry, ShareBuffer(std::move(buffer))};
+}
+
+SharedBytes VerifyCheckpointFile(FileSystem& file_system, const std::filesystem::path& path,
+                                 const CheckpointHeader& header) {
+  CheckpointReader reader(header);
+  SharedBytes first_block;
+  for (uint64_t offset = 0; !reader.IsVerified(); offset += kVerifyBlockBytes) {
+    Buffer<uint8_t> block(std::min(kVerifyBlockBytes, header.state_size_bytes - offset));
+    reader.ReadBlock(file_system, path, offset, block.span());
+    if (offset == 0) first_block = ShareBuffer(std::move(block));
+  }
+  return first_block;
 }
 
 void CheckpointReader::ReadBlock(FileSystem& file_system, const std::filesystem::path& path,

@@ -46,6 +46,9 @@ Bytes EncodeCheckpointHeader(const CheckpointHeader& header, const uint8_t* stat
 // Verifies only the header.
 CheckpointHeader ReadCheckpointHeader(FileSystem& file_system, const std::filesystem::path& path);
 Checkpoint ReadCheckpointFile(FileSystem& file_system, const std::filesystem::path& path);
+// Reads the state in blocks, and returns only the first.
+SharedBytes VerifyCheckpointFile(FileSystem& file_system, const std::filesystem::path& path,
+                                 const CheckpointHeader& header);
 
 // Reads one checkpoint's state in blocks, and verifies it if they cover it in order. It holds no
 // open file between calls, so any thread may destroy it.

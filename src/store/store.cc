@@ -4,13 +4,10 @@
 #include <deque>
 
 #include "base/serialize.h"
-#include "kernels/buffer.h"
 #include "store/files.h"
 
 namespace farpipe {
 namespace {
-
-constexpr size_t kVerifyBlockBytes = size_t{4} << 20;
 
 enum class ReadResult : uint8_t {
   kIntact,
@@ -102,14 +99,9 @@ std::vector<std::filesystem::path> Store::ReadCheckpointHeaders(StoreContents& c
 }
 
 void Store::VerifyCheckpoints(StoreContents& contents) {
-  Buffer<uint8_t> block(kVerifyBlockBytes);
   std::erase_if(contents.checkpoints, [&](const CheckpointHeader& header) {
     const auto read_state = [&] {
-      CheckpointReader reader(header);
-      for (uint64_t offset = 0; !reader.IsVerified(); offset += block.size()) {
-        const size_t size_bytes = std::min(block.size(), header.state_size_bytes - offset);
-        ReadCheckpointBlock(reader, offset, block.span().first(size_bytes));
-      }
+      VerifyCheckpointFile(file_system_, reader_.GetCheckpointPath(header.entry.info), header);
     };
     const ReadResult result = ClassifyRead(read_state, contents.damage_reports);
     if (result == ReadResult::kDamaged) DeleteCheckpoint(header.entry.info);

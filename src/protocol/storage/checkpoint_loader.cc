@@ -20,9 +20,10 @@ bool CheckpointLoader::IsResumeState(const StateInfo& info) const {
 CheckpointLoader::Pass* CheckpointLoader::BeginPass(Digest digest, bool keeps_state) {
   const std::shared_ptr<StateRead> read = archive_.BeginRead(digest);
   if (!read) return nullptr;
-  const uint64_t block_bytes = std::min(read->GetStateSize(), context_.options.disk_block_bytes);
-  auto buffer = std::make_shared<Buffer<uint8_t>>(keeps_state ? read->GetStateSize() : block_bytes);
-  return &(passes_[digest] = {read, keeps_state, std::move(buffer)});
+  // Verification takes small blocks, so that it shares the disk evenly with transfers.
+  const uint64_t buffer_bytes = std::min(
+      read->GetStateSize(), keeps_state ? UINT64_MAX : context_.options.GetTransferBlockBytes());
+  return &(passes_[digest] = {read, keeps_state, std::make_shared<Buffer<uint8_t>>(buffer_bytes)});
 }
 
 CheckpointLoader::Pass* CheckpointLoader::SelectPass() {
@@ -47,8 +48,8 @@ CheckpointLoader::Pass* CheckpointLoader::SelectPass() {
 }
 
 void CheckpointLoader::ReadNextBlock(Pass& pass) {
-  const uint64_t size_bytes =
-      std::min(pass.read->GetStateSize() - pass.offset, context_.options.disk_block_bytes);
+  const uint64_t size_bytes = std::min({pass.read->GetStateSize() - pass.offset,
+                                        pass.buffer->size(), context_.options.disk_block_bytes});
   archive_.ReadBlock(pass.read, pass.offset, pass.buffer,
                      pass.buffer->span().subspan(pass.keeps_state ? pass.offset : 0, size_bytes),
                      [] {});
