@@ -92,6 +92,11 @@ def test_page_marks_a_straggler_and_shows_errors_as_text(run, browser):
     assert slow_text.startswith("s0b30% speedstraggler")
     assert error_text.endswith(markup)
 
+    status["workers"] += [{**status["workers"][0], "name": f"w{index}"} for index in range(98)]
+    assert browser.execute_script(
+        "renderPipeline(arguments[0]); return ['.marker', '.marker.straggler', '.worker.straggler']"
+        ".map(selector => document.querySelectorAll(selector).length)", status) == [100, 1, 1]
+
 
 def test_launch_and_worker_serve_prometheus_metrics(run):
     run.configure(create_workers([1, 1, 1]), ENDLESS_RUN)

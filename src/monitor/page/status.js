@@ -5,7 +5,7 @@ const POLL_INTERVAL_MS = 1000;
 const REQUEST_TIMEOUT_MS = 15000;
 const LINK_WINDOW_MS = 30000;
 const SLOW_SPEED = 0.4;  // Half-speed replicas are ordinary.
-const MAX_CARDS_PER_CELL = 12;
+const MAX_CARDS_PER_CELL = 5;
 const MAX_ERRORS = 10;
 const MISSING = "–";
 
@@ -93,11 +93,22 @@ function renderSummary(status, history) {
   document.title = `${status.phase} ${step}/${status.final_step} · farpipe`;
 }
 
+function getDisplayedState(worker, speed, isStalled) {
+  if (worker.state !== "computing") return worker.state;
+  return isStalled ? "waiting" : speed > 0 && speed < SLOW_SPEED ? "straggler" : "computing";
+}
+
+function createWorkerMarker(worker, fastestRate, isStalled) {
+  const speed = getRate(worker) / fastestRate;
+  const state = getDisplayedState(worker, speed, isStalled);
+  const marker = createElement("span", `marker ${state}`);
+  marker.title = `${worker.name}: ${state}${speed > 0 ? `, ${formatPercent(speed)} speed` : ""}`;
+  return marker;
+}
+
 function createWorkerCard(worker, fastestRate, isStalled) {
   const speed = getRate(worker) / fastestRate;
-  const isSlow = worker.state === "computing" && speed > 0 && speed < SLOW_SPEED;
-  const isWaiting = worker.state === "computing" && isStalled;
-  const state = isWaiting ? "waiting" : isSlow ? "straggler" : worker.state;
+  const state = getDisplayedState(worker, speed, isStalled);
   const share = worker.assigned_microbatches > 0
     ? `${worker.finished_microbatches}/${worker.assigned_microbatches}` : "";
   const card = createElement("div", `worker ${state}`,
@@ -112,14 +123,13 @@ function createWorkerCard(worker, fastestRate, isStalled) {
   return card;
 }
 
-// A large cell shows the workers that are down or slowest.
+// A large cell has a marker for each worker, and a card for the one that is down or slowest.
 function createWorkerCell(workers, fastestRate, isStalled) {
-  const hiddenCount = workers.length - MAX_CARDS_PER_CELL;
-  if (hiddenCount > 0) workers.sort((left, right) => getRate(left) - getRate(right));
-  return createElement("div", "",
-    ...workers.slice(0, MAX_CARDS_PER_CELL).map(
-      worker => createWorkerCard(worker, fastestRate, isStalled)),
-    hiddenCount > 0 ? createElement("small", "", `and ${hiddenCount} faster`) : "");
+  const createCard = worker => createWorkerCard(worker, fastestRate, isStalled);
+  if (workers.length <= MAX_CARDS_PER_CELL) return createElement("div", "", ...workers.map(createCard));
+  const slowest = workers.reduce((left, right) => (getRate(right) < getRate(left) ? right : left));
+  return createElement("div", "", createCard(slowest), createElement("div", "markers",
+    ...workers.map(worker => createWorkerMarker(worker, fastestRate, isStalled))));
 }
 
 // Spans the columns of the site's stages, so sites with different stages share a row.
