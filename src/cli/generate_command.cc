@@ -23,7 +23,7 @@ void RunGenerate(const GenerateOptions& options) {
   if (!tokenizer_path) throw Error("found no tokenizer.model for this run; pass --tokenizer");
   const auto tokenizer = LoadTokenizer(*tokenizer_path);
   ThreadPool pool(options.thread_count);
-  const LanguageModel model(CollectModelTensors(step), pool);
+  LanguageModel model(CollectModelTensors(step), pool);
   GenerateText(model, *tokenizer, options.prompt, options.sampling, pool,
                [](std::string_view text) {
                  fmt::print("{}", text);

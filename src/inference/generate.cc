@@ -37,7 +37,7 @@ int32_t SampleToken(std::span<const float> logits, const SamplingOptions& option
 }  // namespace
 
 LanguageModel::LanguageModel(ModelTensors tensors, ThreadPool& pool)
-    : tensors_(std::move(tensors)) {
+    : tensors_(std::move(tensors)), caches_(tensors_.definition.GetStageCount()) {
   for (Stage stage; stage.value() < tensors_.definition.GetStageCount(); ++stage) {
     const StageShape shape = tensors_.definition.GetStageShape(stage);
     std::vector<std::span<const float>> parameters;
@@ -89,15 +89,24 @@ void LanguageModel::CrossBoundary(Stage boundary, std::span<const uint32_t> toke
 }
 
 std::vector<float> LanguageModel::ComputeNextLogits(std::span<const int32_t> tokens,
-                                                    ThreadPool& pool) const {
-  FARPIPE_CHECK(!tokens.empty());
+                                                    ThreadPool& pool) {
+  FARPIPE_CHECK(tokens.size() > context_end_);
   const RunDefinition& definition = tensors_.definition;
-  tokens = tokens.last(std::min<size_t>(tokens.size(), definition.training.sequence_length));
-  const std::vector<uint32_t> inputs(tokens.begin(), tokens.end());
+  const size_t max_length = definition.training.sequence_length;
+  if (tokens.size() - context_begin_ > max_length) {
+    const size_t kept_count =
+        context_end_ == 0 ? max_length : DivideRoundingUp(max_length, size_t{2});
+    context_begin_ = context_end_ = tokens.size() - kept_count;
+  }
+  const size_t first_token = context_end_ - context_begin_;
+  const std::vector<uint32_t> inputs(tokens.begin() + static_cast<ptrdiff_t>(context_end_),
+                                     tokens.end());
+  context_end_ = tokens.size();
   Matrix<float> hidden(inputs.size(), definition.model.hidden_size);
   for (Stage stage; stage.value() < definition.GetStageCount(); ++stage) {
     if (stage > Stage(0)) CrossBoundary(stage - 1, inputs, hidden.view(), pool);
-    stages_[stage.value()].RunLayers({inputs.size(), inputs}, hidden.view(), pool);
+    stages_[stage.value()].ExtendSequence(first_token, inputs, hidden.view(),
+                                          caches_[stage.value()], pool);
   }
   std::vector<float> logits(definition.model.vocab_size);
   stages_.back().ComputeLogits(hidden.view().SliceRows(inputs.size() - 1, 1),
@@ -105,7 +114,7 @@ std::vector<float> LanguageModel::ComputeNextLogits(std::span<const int32_t> tok
   return logits;
 }
 
-void GenerateText(const LanguageModel& model, const Tokenizer& tokenizer, std::string_view prompt,
+void GenerateText(LanguageModel& model, const Tokenizer& tokenizer, std::string_view prompt,
                   const SamplingOptions& options, ThreadPool& pool,
                   FunctionRef<void(std::string_view)> emit_text) {
   if (!(options.temperature >= 0)) {

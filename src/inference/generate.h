@@ -11,16 +11,18 @@
 
 namespace farpipe {
 
-// A whole model for inference. Compressed boundaries project but do not quantize, as in the export.
+// A whole model that continues one sequence. Compressed boundaries project but do not quantize, as
+// in the export.
 class LanguageModel {
  public:
   LanguageModel(ModelTensors tensors, ThreadPool& pool);
 
   int GetVocabSize() const { return tensors_.definition.model.vocab_size; }
 
-  // The logits of the token after `tokens`, of which the last training.sequence_length are used.
-  // No keys or values are cached, so the time grows with that length.
-  std::vector<float> ComputeNextLogits(std::span<const int32_t> tokens, ThreadPool& pool) const;
+  // Returns the logits of the token after `tokens`, which must extend those of the previous call.
+  // Only the new tokens are computed. Once the context exceeds training.sequence_length, its older
+  // half is dropped.
+  std::vector<float> ComputeNextLogits(std::span<const int32_t> tokens, ThreadPool& pool);
 
  private:
   ConstMatrixView<float> GetMatrix(const std::string& name) const;
@@ -31,6 +33,10 @@ class LanguageModel {
 
   ModelTensors tensors_;
   std::deque<StageModel> stages_;
+  // The keys and values of the tokens from `context_begin_` to `context_end_`, by stage.
+  std::vector<ModelActivations> caches_;
+  size_t context_begin_ = 0;
+  size_t context_end_ = 0;
 };
 
 struct SamplingOptions {
@@ -42,7 +48,7 @@ struct SamplingOptions {
 
 // Passes the prompt and then its continuation to `emit_text`, in pieces of whole characters, until
 // the document ends or the token limit is reached. The text does not depend on `pool`.
-void GenerateText(const LanguageModel& model, const Tokenizer& tokenizer, std::string_view prompt,
+void GenerateText(LanguageModel& model, const Tokenizer& tokenizer, std::string_view prompt,
                   const SamplingOptions& options, ThreadPool& pool,
                   FunctionRef<void(std::string_view)> emit_text);
 

@@ -18,9 +18,10 @@ struct AttentionInputs {
   MatrixView<const Bf16> value;
 };
 
-// `log_sums` receives log2 of each query's sum of weights, for the backward pass.
+// `log_sums` receives log2 of each query's sum of weights, for the backward pass. The rows of
+// `output` and `log_sums` before `first_query` may be left unwritten.
 void RunAttentionForward(const AttentionInputs& inputs, MatrixView<Bf16> output,
-                         std::span<float> log_sums);
+                         std::span<float> log_sums, size_t first_query = 0);
 
 // `query` and `key` lack the factor ln(2) from the derivative of 2^x.
 struct AttentionGradients {

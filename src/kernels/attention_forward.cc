@@ -31,10 +31,18 @@ class ForwardKernel {
         weighted_sums_(std::min(inputs.query.row_count, kQueryBlockSize),
                        inputs.value.column_count) {}
 
-  void RunQueryBlock(size_t first_query, MatrixView<Bf16> output, std::span<float> log_sums) {
+  // Converts the rows of the next block, which are the first to need its keys and values.
+  void LoadBlock(size_t first_query) {
+    const auto slice = [&](auto rows) { return rows.SliceRows(first_query, kQueryBlockSize); };
     first_query_ = first_query;
-    query_count_ = output.row_count;
-    LoadBlock();
+    query_count_ = slice(inputs_.query).row_count;
+    CopyMatrix(slice(inputs_.key), keys_.view().SliceRows(first_query, query_count_));
+    values_.PackRows(first_query, slice(inputs_.value));
+  }
+
+  void RunQueryBlock(MatrixView<Bf16> output, std::span<float> log_sums) {
+    transposed_queries_ =
+        PackOnThisThread(Transpose(inputs_.query.SliceRows(first_query_, query_count_)));
     ComputeBlockWeights();
     for (size_t key = 0; key < GetKeyCount(); key += kKeyBlockSize) {
       MultiplyByRows(LeftWords::ViewTransposedPanel(&weights_(key / 2, 0)), values_, key,
@@ -57,14 +65,6 @@ class ForwardKernel {
 
  private:
   size_t GetKeyCount() const { return first_query_ + query_count_; }
-
-  // Converts the rows of the current block, which are the first to need its keys and values.
-  void LoadBlock() {
-    const auto slice = [&](auto rows) { return rows.SliceRows(first_query_, query_count_); };
-    transposed_queries_ = PackOnThisThread(Transpose(slice(inputs_.query)));
-    CopyMatrix(slice(inputs_.key), slice(keys_.view()));
-    values_.PackRows(first_query_, slice(inputs_.value));
-  }
 
   bool HasScores() const { return scores_.row_count() != 0; }
 
@@ -168,10 +168,12 @@ class ForwardKernel {
 }  // namespace
 
 void RunAttentionForward(const AttentionInputs& inputs, MatrixView<Bf16> output,
-                         std::span<float> log_sums) {
+                         std::span<float> log_sums, size_t first_query) {
   ForwardKernel kernel(inputs);
   for (size_t query = 0; query < output.row_count; query += kQueryBlockSize) {
-    kernel.RunQueryBlock(query, output.SliceRows(query, kQueryBlockSize), log_sums.subspan(query));
+    kernel.LoadBlock(query);
+    if (query + kQueryBlockSize <= first_query) continue;
+    kernel.RunQueryBlock(output.SliceRows(query, kQueryBlockSize), log_sums.subspan(query));
   }
 }
 
@@ -182,8 +184,8 @@ HWY_AFTER_NAMESPACE();
 namespace farpipe {
 
 void RunAttentionForward(const AttentionInputs& inputs, MatrixView<Bf16> output,
-                         std::span<float> log_sums) {
-  FARPIPE_DISPATCH(RunAttentionForward)(inputs, output, log_sums);
+                         std::span<float> log_sums, size_t first_query) {
+  FARPIPE_DISPATCH(RunAttentionForward)(inputs, output, log_sums, first_query);
 }
 
 }  // namespace farpipe

@@ -31,11 +31,11 @@ struct Head {
   }
 };
 
-void ForEachHead(const AttentionLayer::Activations& activations, ThreadPool& pool,
-                 FunctionRef<void(const Head&)> task) {
+void ForEachHead(const AttentionLayer::Activations& activations, size_t token_count,
+                 ThreadPool& pool, FunctionRef<void(const Head&)> task) {
   const size_t length = activations.sequence_length;
   const size_t head_count = activations.log_sums.row_count();
-  pool.ParallelFor(activations.log_sums.span().size() / length, [&](size_t index) {
+  pool.ParallelFor(token_count / length * head_count, [&](size_t index) {
     task({index % head_count, index / head_count * length, length});
   });
 }
@@ -58,39 +58,60 @@ AttentionLayer::AttentionLayer(const StageShape& shape, const RotaryTable& rotar
       value_(parameters.ReadNext(), pool),
       output_(parameters.ReadNext(), pool) {}
 
+AttentionLayer::Activations AttentionLayer::AllocateActivations(size_t sequence_length,
+                                                                size_t token_count) const {
+  const size_t hidden_size = head_count_ * head_size_;
+  const auto create_heads = [&] { return HeadMatrix(token_count, head_count_, head_size_); };
+  return {sequence_length,
+          {token_count, hidden_size},
+          create_heads(),
+          create_heads(),
+          create_heads(),
+          {token_count, hidden_size},
+          {head_count_, token_count}};
+}
+
 AttentionLayer::Activations AttentionLayer::RunForward(size_t sequence_length,
                                                        MatrixView<float> hidden,
                                                        ThreadPool& pool) const {
-  const size_t token_count = hidden.row_count;
-  const auto create_heads = [&] { return HeadMatrix(token_count, head_count_, head_size_); };
-  Activations activations{sequence_length,
-                          {token_count, hidden.column_count},
-                          create_heads(),
-                          create_heads(),
-                          create_heads(),
-                          {token_count, hidden.column_count},
-                          {head_count_, token_count}};
-  ForEachTokenBlock(token_count, pool, [&](TokenBlock block) {
+  Activations activations = AllocateActivations(sequence_length, hidden.row_count);
+  RunTokens(0, hidden, activations, pool);
+  return activations;
+}
+
+void AttentionLayer::ExtendSequence(size_t first_token, MatrixView<float> hidden,
+                                    Activations& cache, ThreadPool& pool) const {
+  cache.sequence_length = first_token + hidden.row_count;
+  FARPIPE_CHECK(cache.sequence_length <= cache.output.row_count());
+  cache.norm = {hidden.row_count, hidden.column_count};
+  RunTokens(first_token, hidden, cache, pool);
+}
+
+void AttentionLayer::RunTokens(size_t first_token, MatrixView<float> hidden,
+                               Activations& activations, ThreadPool& pool) const {
+  const size_t sequence_length = activations.sequence_length;
+  ForEachTokenBlock(hidden.row_count, pool, [&](TokenBlock block) {
+    const size_t token = first_token + block.GetFirstToken();
     const auto create_rotation = [&](float scale) {
       return [&, scale](MatrixView<const float> source, MatrixView<Bf16> destination) {
-        rotary_->Rotate(source, {sequence_length, block.GetFirstToken(), scale}, destination);
+        rotary_->Rotate(source, {sequence_length, token, scale}, destination);
       };
     };
     const Matrix<Bf16> input = norm_.RunForward(block, hidden, activations.norm);
-    activations.query.SetBlock(block, query_.ComputeOutput(input, pool),
-                               create_rotation(score_scale_ * std::numbers::log2e_v<float>));
-    activations.key.SetBlock(block, key_.ComputeOutput(input, pool), create_rotation(1));
-    activations.value.SetBlock(block, value_.ComputeOutput(input, pool), RoundHead);
+    activations.query.SetRows(token, query_.ComputeOutput(input, pool),
+                              create_rotation(score_scale_ * std::numbers::log2e_v<float>));
+    activations.key.SetRows(token, key_.ComputeOutput(input, pool), create_rotation(1));
+    activations.value.SetRows(token, value_.ComputeOutput(input, pool), RoundHead);
   });
-  ForEachHead(activations, pool, [&](const Head& head) {
+  ForEachHead(activations, first_token + hidden.row_count, pool, [&](const Head& head) {
     RunAttentionForward(head.SliceInputs(activations),
                         activations.output.view()
                             .SliceRows(head.first_token, sequence_length)
                             .SliceColumns(head.index * head_size_, head_size_),
-                        head.SliceStatistics(activations.log_sums.view()));
+                        head.SliceStatistics(activations.log_sums.view()), first_token);
   });
-  output_.AddOutput(activations.output, hidden, pool);
-  return activations;
+  output_.AddOutput(activations.output.view().SliceRows(first_token, hidden.row_count), hidden,
+                    pool);
 }
 
 void AttentionLayer::RunBackward(Activations activations, MatrixView<float> gradient,
@@ -110,7 +131,8 @@ AttentionLayer::OutputGradient AttentionLayer::BackpropagateOutputProjection(
   ForEachTokenBlock(gradient.row_count, pool, [&](TokenBlock block) {
     const Matrix<Bf16> rounded = RoundToBf16(block.Slice(gradient));
     gradient_factor.PackRows(block.GetFirstToken(), rounded);
-    result.values.SetBlock(block, output_.ComputeInputGradient(rounded, pool), RoundHead);
+    result.values.SetRows(block.GetFirstToken(), output_.ComputeInputGradient(rounded, pool),
+                          RoundHead);
     const MatrixView<const Bf16> output = block.Slice(activations.output.view());
     input_factor.PackRows(block.GetFirstToken(), output);
     for (size_t head = 0; head < head_count_; ++head) {
@@ -126,7 +148,7 @@ AttentionLayer::OutputGradient AttentionLayer::BackpropagateOutputProjection(
 void AttentionLayer::BackpropagateHeads(const OutputGradient& output_gradient,
                                         Activations& activations, ThreadPool& pool) const {
   const size_t length = activations.sequence_length;
-  ForEachHead(activations, pool, [&](const Head& head) {
+  ForEachHead(activations, activations.log_sums.column_count(), pool, [&](const Head& head) {
     const AttentionGradients gradients = RunAttentionBackward(
         head.SliceInputs(activations), head.SliceStatistics(activations.log_sums.view()),
         head.SliceStatistics(output_gradient.mean_weight_gradients.view()),

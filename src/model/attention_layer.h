@@ -26,6 +26,11 @@ class AttentionLayer {
                  ThreadPool& pool);
 
   Activations RunForward(size_t sequence_length, MatrixView<float> hidden, ThreadPool& pool) const;
+  // For inference: RunForward of the tokens of one sequence from `first_token` on. `cache` holds
+  // the earlier tokens, and has room for the new ones.
+  void ExtendSequence(size_t first_token, MatrixView<float> hidden, Activations& cache,
+                      ThreadPool& pool) const;
+  Activations AllocateActivations(size_t sequence_length, size_t token_count) const;
   void RunBackward(Activations activations, MatrixView<float> gradient, DeferredGradients& deferred,
                    ThreadPool& pool) const;
 
@@ -36,6 +41,8 @@ class AttentionLayer {
     Matrix<float> mean_weight_gradients;  // [heads, tokens]
   };
 
+  void RunTokens(size_t first_token, MatrixView<float> hidden, Activations& activations,
+                 ThreadPool& pool) const;
   OutputGradient BackpropagateOutputProjection(const Activations& activations,
                                                MatrixView<const float> gradient,
                                                DeferredGradients& deferred, ThreadPool& pool) const;

@@ -23,12 +23,13 @@ class HeadMatrix {
     return rows_.view().SliceRows(head * token_count_, token_count_);
   }
 
-  // Calls convert(source, destination) for each head. `rows` holds only the block's rows.
+  // Calls convert(source, destination) for each head. `rows` begins with `first_token`.
   template <typename Convert>
-  void SetBlock(TokenBlock block, const Matrix<float>& rows, const Convert& convert) {
+  void SetRows(size_t first_token, const Matrix<float>& rows, const Convert& convert) {
     const size_t size = rows_.column_count();
     for (size_t head = 0; head < head_count_; ++head) {
-      convert(rows.view().SliceColumns(head * size, size), block.Slice(ViewHead(head)));
+      convert(rows.view().SliceColumns(head * size, size),
+              ViewHead(head).SliceRows(first_token, rows.row_count()));
     }
   }
 

@@ -53,6 +53,7 @@ struct ModelActivations::Contents {
   // Set by it.
   std::optional<DeferredGradients> deferred;
   Matrix<float> embedding_output_gradient;
+  std::vector<AttentionLayer::Activations> caches;  // Only for ExtendSequence.
 };
 
 ModelActivations::ModelActivations() = default;
@@ -160,9 +161,24 @@ void StageModel::RunWeightGradient(const ModelActivations& activations, Gradient
       pool);
 }
 
-void StageModel::RunLayers(const TokenBatch& batch, MatrixView<float> hidden,
-                           ThreadPool& pool) const {
-  weights_->RunLayers(batch, hidden, nullptr, pool);
+void StageModel::ExtendSequence(size_t first_token, std::span<const uint32_t> inputs,
+                                MatrixView<float> hidden, ModelActivations& cache,
+                                ThreadPool& pool) const {
+  const StageShape& shape = weights_->shape;
+  if (!cache.contents_) cache.contents_ = std::make_unique<ModelActivations::Contents>();
+  ModelActivations::Contents& contents = *cache.contents_;
+  FARPIPE_CHECK(first_token <= contents.token_count && hidden.column_count == shape.hidden_size);
+  contents.token_count = first_token + hidden.row_count;
+  if (shape.has_embedding) weights_->LookUpEmbeddings(inputs, hidden, pool);
+  for (size_t index = 0; index < shape.layer_count; ++index) {
+    const DecoderLayer& layer = weights_->layers[index];
+    if (index == contents.caches.size()) {
+      contents.caches.push_back(
+          layer.attention.AllocateActivations(shape.sequence_length, shape.sequence_length));
+    }
+    layer.attention.ExtendSequence(first_token, hidden, contents.caches[index], pool);
+    layer.feed_forward.RunForward(hidden, pool);
+  }
 }
 
 void StageModel::ComputeLogits(MatrixView<const float> hidden, MatrixView<float> logits,

@@ -61,8 +61,10 @@ class StageModel {
   void RunWeightGradient(const ModelActivations& activations, GradientSink sink,
                          ThreadPool& pool) const;
 
-  // For inference: RunForward without the loss, so `batch.targets` is not read.
-  void RunLayers(const TokenBatch& batch, MatrixView<float> hidden, ThreadPool& pool) const;
+  // For inference: RunForward without the loss, of the tokens of one sequence from `first_token`
+  // on. `cache` carries the keys and values of the earlier tokens between calls, and starts empty.
+  void ExtendSequence(size_t first_token, std::span<const uint32_t> inputs,
+                      MatrixView<float> hidden, ModelActivations& cache, ThreadPool& pool) const;
   // Applies the head to any rows of the last layer's output. `logits` is [rows, vocab_size].
   void ComputeLogits(MatrixView<const float> hidden, MatrixView<float> logits,
                      ThreadPool& pool) const;

@@ -46,9 +46,11 @@ std::string GetAdvertisedAddress(const WorkerOptions& options, uint16_t listen_p
 }
 
 std::string GetLocalAddress(const WorkerOptions& options, uint16_t listen_port) {
-  const std::string host = ParseAddress(options.listen_address).host;
-  const char* loopback_host = host == "::" ? "::1" : "127.0.0.1";
-  return FormatAddress({IsWildcardHost(host) ? loopback_host : host, listen_port});
+  Address address = ParseAddress(options.listen_address);
+  address.port = listen_port;
+  if (IsWildcardHost(address.host))
+    address.host = address.host.starts_with(':') ? "::1" : "127.0.0.1";
+  return FormatAddress(address);
 }
 
 }  // namespace farpipe

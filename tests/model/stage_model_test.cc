@@ -141,7 +141,8 @@ TEST_F(WholeModelTest, LogitsOfPrefixEqualThoseOfWholeSequence) {
   const auto compute_logits = [&](size_t length, size_t position) {
     Matrix<float> hidden(length, shape_.hidden_size);
     Matrix<float> logits(1, shape_.vocab_size);
-    model.RunLayers({length, stage_.batch.inputs.first(length)}, hidden.view(), pool_);
+    ModelActivations cache;
+    model.ExtendSequence(0, stage_.batch.inputs.first(length), hidden.view(), cache, pool_);
     model.ComputeLogits(hidden.view().SliceRows(position, 1), logits.view(), pool_);
     return logits;
   };
@@ -155,6 +156,25 @@ TEST_F(WholeModelTest, LogitsOfPrefixEqualThoseOfWholeSequence) {
     loss += std::log(sum) - logits(0, stage_.batch.targets[position]);
   }
   EXPECT_NEAR(RunStage(shape_, stage_, pool_).loss, loss, 1e-3);
+}
+
+TEST(ExtendSequenceTest, CachedTokensGiveTheBitsOfTheWholeSequence) {
+  const StageShape shape = CreateShape(16, 2, 300, 2, true, true);
+  const RandomStage stage(shape, 1);
+  ThreadPool pool(2);
+  const StageModel model(shape, stage.parameters, pool);
+  Matrix<float> expected(shape.sequence_length, shape.hidden_size);
+  ModelActivations cache;
+  model.ExtendSequence(0, stage.batch.inputs, expected.view(), cache, pool);
+  for (const size_t chunk_size : {1, 7, 140}) {
+    Matrix<float> hidden(shape.sequence_length, shape.hidden_size);
+    for (size_t first = 0; first < shape.sequence_length; first += chunk_size) {
+      const MatrixView<float> rows = hidden.view().SliceRows(first, chunk_size);
+      model.ExtendSequence(first, stage.batch.inputs.subspan(first, rows.row_count), rows, cache,
+                           pool);
+    }
+    EXPECT_EQ(ComputeMatrixDigest(hidden), ComputeMatrixDigest(expected)) << chunk_size;
+  }
 }
 
 TEST_F(WholeModelTest, RefusesTokenOutsideVocabulary) {
