@@ -2,7 +2,10 @@
 
 #include <xxhash.h>
 
+#include <array>
 #include <charconv>
+
+#include "base/digest_avx2.h"
 
 namespace farpipe {
 
@@ -20,7 +23,13 @@ Digest Digest::ParseHex(std::string_view hex) {
   return digest;
 }
 
+// Commands that run no kernels also work without AVX2, and the others must be able to say so.
 Digest ComputeDigest(ByteSpan bytes) {
+  if (__builtin_cpu_supports("avx2")) {
+    std::array<uint64_t, 2> words{};
+    HashWithAvx2(bytes.data(), bytes.size(), words.data());
+    return {words[0], words[1]};
+  }
   const XXH128_hash_t hash = XXH3_128bits(bytes.data(), bytes.size());
   return {hash.high64, hash.low64};
 }
@@ -33,7 +42,11 @@ DigestBuilder::DigestBuilder() : state_(XXH3_createState()) {
 void DigestBuilder::Deleter::operator()(XXH3_state_s* state) const { XXH3_freeState(state); }
 
 void DigestBuilder::Append(ByteSpan bytes) {
-  XXH3_128bits_update(state_.get(), bytes.data(), bytes.size());
+  if (__builtin_cpu_supports("avx2")) {
+    UpdateHashWithAvx2(state_.get(), bytes.data(), bytes.size());
+  } else {
+    XXH3_128bits_update(state_.get(), bytes.data(), bytes.size());
+  }
   size_bytes_ += bytes.size();
 }
 
