@@ -6,8 +6,8 @@
 namespace farpipe {
 
 // In a stage with many replicas, reports and orders are batched for this long per replica.
-inline constexpr Duration kReportBatching = std::chrono::milliseconds(8);
-inline constexpr Duration kOrderBatching = std::chrono::milliseconds(4);
+inline constexpr Duration kReportBatching = std::chrono::milliseconds(2);
+inline constexpr Duration kOrderBatching = std::chrono::milliseconds(2);
 
 inline Duration ComputeBatchingDelay(const Context& context, const Membership& membership,
                                      Duration per_replica) {

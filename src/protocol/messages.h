@@ -305,6 +305,14 @@ struct CopyOrders {
 
 // How many microbatches of a step stay in each site through all stages; empty if none do.
 using SiteShares = std::map<std::string, int>;
+// The microbatches that have moved to each site since.
+using LaneMoves = std::map<std::string, MicrobatchSet>;
+
+struct SiteLanes {
+  SiteShares shares;
+  LaneMoves moves;
+  FARPIPE_MESSAGE(SiteLanes, shares, moves)
+};
 
 // Which replica sends each microbatch's message to the neighbouring stage that receives this.
 struct Placement {
@@ -338,9 +346,9 @@ struct StageSummary {
   std::map<Step, StageReceipt> receipts;
   std::map<Step, Placement> placements;  // Only for the neighbouring stages.
   Capacities capacities;
-  std::map<Step, SiteShares> site_shares;  // Only from stage 0.
+  std::map<Step, SiteLanes> lanes;  // Only from stage 0.
   FARPIPE_MESSAGE(StageSummary, stage, epoch, commit_step, replaying, available_steps,
-                  mirrored_steps, receipts, placements, capacities, site_shares)
+                  mirrored_steps, receipts, placements, capacities, lanes)
 };
 
 // Status.

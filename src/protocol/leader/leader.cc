@@ -10,6 +10,7 @@ namespace {
 
 // How long a new leader waits for reports before it plans without them.
 constexpr Duration kReportTimeout = seconds(1);
+constexpr float kSpeedTolerance = 0.08F;
 
 const Placement* FindPlacement(const StageSummary* summary, Step step) {
   return summary != nullptr ? FindOrNull(summary->placements, step) : nullptr;
@@ -50,7 +51,7 @@ StageSummary Leader::SummarizeHoldings(const StageView& view) const {
   return summary;
 }
 
-// Speeds are sampled once per step, so that their noise causes no traffic.
+// Speeds are sampled once per step and after a large change, so that their noise causes no traffic.
 std::vector<Capacities> Leader::UpdateCapacities(const StageView& view) {
   Capacities current;
   for (const ReplicaView& replica : view.replicas) {
@@ -59,12 +60,14 @@ std::vector<Capacities> Leader::UpdateCapacities(const StageView& view) {
     ++capacity.replica_count;
     capacity.microbatches_per_second += replica.GetMicrobatchesPerSecond();
   }
-  const auto has_same_count = [](const auto& left, const auto& right) {
-    return left.first == right.first && left.second.replica_count == right.second.replica_count;
+  const auto is_similar = [](const auto& left, const auto& right) {
+    const float speed = right.second.microbatches_per_second;
+    return left.first == right.first && left.second.replica_count == right.second.replica_count &&
+           std::abs(left.second.microbatches_per_second - speed) <= kSpeedTolerance * speed;
   };
   if (std::exchange(capacities_step_, view.front_step) != view.front_step ||
       !std::equal(current.begin(), current.end(), capacities_.begin(), capacities_.end(),
-                  has_same_count)) {
+                  is_similar)) {
     capacities_ = std::move(current);
   }
   std::vector<Capacities> all;
@@ -88,15 +91,19 @@ void Leader::UpdatePlans(const StageView& view, const std::vector<Capacities>& c
     plans_.try_emplace(step, context_, step);
   }
   const StageSummary* first_stage = run_.FindSummary(Stage(0));
+  const ScaleThresholds& thresholds = context_.options.thresholds;
+  const Capacities site_speeds = context_.IsFirstStage()
+                                     ? FindSlowestStages(capacities, thresholds.min_lane_replicas)
+                                     : Capacities();
   for (auto& [step, plan] : plans_) {
-    SiteShares shares = plan.site_shares();
-    if (context_.IsFirstStage() && (!plan.is_imminent() || shares.empty())) {
-      shares = ChooseSiteShares(capacities, context_.GetTraining().microbatches, shares,
-                                context_.options.thresholds);
-    } else if (first_stage != nullptr && first_stage->site_shares.contains(step)) {
-      shares = first_stage->site_shares.at(step);
+    SiteLanes lanes = plan.lanes();
+    if (context_.IsFirstStage() && (!plan.is_imminent() || lanes.shares.empty())) {
+      lanes.shares = ChooseSiteShares(capacities, context_.GetTraining().microbatches, lanes.shares,
+                                      thresholds);
+    } else if (first_stage != nullptr && first_stage->lanes.contains(step)) {
+      lanes = first_stage->lanes.at(step);
     }
-    plan.Update(view, shares, rebalancer_.GetLeaver());
+    plan.Update(view, lanes, site_speeds, rebalancer_.GetLeaver());
   }
 }
 
@@ -202,7 +209,7 @@ void Leader::PublishSummary(const StageView& view, StageSummary summary) {
   summary.replaying = run_.IsReplaying();
   summary.capacities = capacities_;
   for (const auto& [step, plan] : plans_) {
-    if (context_.IsFirstStage()) summary.site_shares[step] = plan.site_shares();
+    if (context_.IsFirstStage()) summary.lanes[step] = plan.lanes();
   }
   for (Stage stage; stage < Stage(context_.GetStageCount()); ++stage) {
     const Presence* leader = overlay_.membership().FindLeader(stage);

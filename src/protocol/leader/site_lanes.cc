@@ -11,8 +11,24 @@ constexpr int kMaxMicrobatchesPerReplicaInOneSite = 4;
 // Shares change only by more than this part of the step.
 constexpr int kShareToleranceDivisor = 50;
 
-// Returns the least count and speed of each site over the stages; empty unless all sites are large
-// in all stages.
+std::map<std::string, Lane> GroupBySite(std::span<const Presence* const> replicas) {
+  std::map<std::string, Lane> lanes;
+  for (size_t index = 0; index < replicas.size(); ++index) {
+    if (replicas[index] != nullptr) {
+      lanes[replicas[index]->site].replicas.push_back(static_cast<int>(index));
+    }
+  }
+  return lanes;
+}
+
+Lane CreatePooledLane(std::span<const Presence* const> replicas, int microbatch_count) {
+  Lane lane = CreateFullLane(replicas.size(), microbatch_count);
+  std::erase_if(lane.replicas, [&](int index) { return replicas[index] == nullptr; });
+  return lane;
+}
+
+}  // namespace
+
 Capacities FindSlowestStages(std::span<const Capacities> stages, int min_replica_count) {
   if (stages.empty() || stages.front().size() < 2) return {};
   Capacities least = stages.front();
@@ -32,24 +48,6 @@ Capacities FindSlowestStages(std::span<const Capacities> stages, int min_replica
   }
   return least;
 }
-
-std::map<std::string, Lane> GroupBySite(std::span<const Presence* const> replicas) {
-  std::map<std::string, Lane> lanes;
-  for (size_t index = 0; index < replicas.size(); ++index) {
-    if (replicas[index] != nullptr) {
-      lanes[replicas[index]->site].replicas.push_back(static_cast<int>(index));
-    }
-  }
-  return lanes;
-}
-
-Lane CreatePooledLane(std::span<const Presence* const> replicas, int microbatch_count) {
-  Lane lane = CreateFullLane(replicas.size(), microbatch_count);
-  std::erase_if(lane.replicas, [&](int index) { return replicas[index] == nullptr; });
-  return lane;
-}
-
-}  // namespace
 
 SiteShares ChooseSiteShares(std::span<const Capacities> stages, int microbatch_count,
                             const SiteShares& previous, const ScaleThresholds& thresholds) {

@@ -11,6 +11,10 @@
 
 namespace farpipe {
 
+// Returns the least count and speed of each site over the stages; empty unless there are several
+// sites, and each has `min_replica_count` replicas of every stage.
+Capacities FindSlowestStages(std::span<const Capacities> stages, int min_replica_count);
+
 // Returns each site's share by the speed of its slowest stage, or `previous` if that is nearly the
 // same. One site takes everything if it has a replica for every few microbatches, since the others
 // would save less time than their sums need to cross the links. Empty for a small cluster.

@@ -1,6 +1,7 @@
 #include "protocol/leader/step_plan.h"
 
 #include "base/random.h"
+#include "protocol/leader/lane_moves.h"
 #include "protocol/leader/site_lanes.h"
 
 namespace farpipe {
@@ -8,6 +9,8 @@ namespace {
 
 constexpr Duration kMinTreeWait = seconds(2);
 constexpr Duration kMaxTreeWait = seconds(120);
+// A large stage deals a started step again when it has grown by this part.
+constexpr size_t kGrowthDivisor = 4;
 
 }  // namespace
 
@@ -56,7 +59,9 @@ void StepPlan::UpdateSenders(MicrobatchSet StepProgress::*messages, Owners& send
     const StepProgress* progress =
         sender != kNoOwner ? members_[sender]->FindProgress(step_) : nullptr;
     if (progress == nullptr ||
-        !(progress->*messages).Contains(Microbatch(static_cast<int>(index)))) {
+        !(progress->*messages).Contains(Microbatch(static_cast<int>(index))) ||
+        (!lanes_.shares.empty() &&
+         members_[sender]->presence->site != members_[owners_[index]]->presence->site)) {
       sender = owners_[index];
     }
   }
@@ -109,8 +114,8 @@ std::vector<Lane> StepPlan::CreateLanes(const WorkerName& leaver, LaneUse use) c
     const bool is_leaving = member->GetName() == leaver && members_.size() > 1;
     candidates.push_back(is_leaving ? nullptr : member->presence);
   }
-  if (use == LaneUse::kRebalancing) return GroupForRebalancing(candidates, site_shares_);
-  return SplitIntoLanes(candidates, site_shares_, static_cast<int>(owners_.size()));
+  if (use == LaneUse::kRebalancing) return GroupForRebalancing(candidates, lanes_.shares);
+  return SplitIntoLanes(candidates, lanes_.shares, static_cast<int>(owners_.size()));
 }
 
 void StepPlan::AssignLanes(const std::vector<ReplicaLoad>& loads, const WorkerName& leaver,
@@ -118,6 +123,36 @@ void StepPlan::AssignLanes(const std::vector<ReplicaLoad>& loads, const WorkerNa
   if (!ContainsValue(owners, kNoOwner)) return;
   for (const Lane& lane : CreateLanes(leaver, LaneUse::kDealing))
     AssignOrphans(loads, lane, owners);
+}
+
+// While a cluster starts, the first replicas take the whole step. Moving its microbatches one at a
+// time would leave every replica with neighbours all over the other stages and sites.
+bool StepPlan::HasOutgrownDeal() const {
+  return members_.size() > context_.options.thresholds.max_small_stage_replicas &&
+         members_.size() > dealt_member_count_ + dealt_member_count_ / kGrowthDivisor;
+}
+
+void StepPlan::ReleaseUnstartedWork(const std::vector<ReplicaLoad>& loads) {
+  dealt_member_count_ = members_.size();
+  for (size_t index = 0; index < owners_.size(); ++index) {
+    const Microbatch microbatch(static_cast<int>(index));
+    const StepProgress* progress =
+        owners_[index] != kNoOwner ? loads[owners_[index]].progress : nullptr;
+    if (progress == nullptr || !(progress->forward_started.Contains(microbatch) ||
+                                 progress->summed.Contains(microbatch))) {
+      owners_[index] = kNoOwner;
+    }
+  }
+}
+
+void StepPlan::MoveBetweenLanes(const std::vector<ReplicaLoad>& loads,
+                                std::span<const Lane> sites) {
+  std::vector<const std::string*> member_sites;
+  member_sites.reserve(members_.size());
+  for (const ReplicaView* member : members_) member_sites.push_back(&member->presence->site);
+  const LanePlan plan{member_sites, loads, owners_};
+  ExtendLaneMoves(plan, site_speeds_, context_.GetStageCount(), lanes_.moves);
+  ApplyLaneMoves(plan, sites, lanes_.moves);
 }
 
 // Until the step starts, the microbatches are dealt anew when the conditions change, and once more
@@ -137,22 +172,26 @@ void StepPlan::Balance(const StageView& view, const std::vector<ReplicaLoad>& lo
         IsSignificantGain(EstimateFinishUs(loads, owners_), EstimateFinishUs(loads, dealt))) {
       owners_ = dealt;
     }
+    dealt_member_count_ = members_.size();
     return;
   }
   AdoptReportedWork(loads);
+  if (HasOutgrownDeal()) ReleaseUnstartedWork(loads);
   AssignLanes(loads, leaver, owners_);
   if (context_.options.settings.routing == "dynamic" && has_started && step_ > view.base_step) {
-    for (const Lane& lane : CreateLanes(leaver, LaneUse::kRebalancing)) {
-      RebalanceOwners(loads, lane.replicas, owners_);
-    }
+    const std::vector<Lane> groups = CreateLanes(leaver, LaneUse::kRebalancing);
+    if (lanes_.shares.size() > 1) MoveBetweenLanes(loads, groups);
+    for (const Lane& group : groups) RebalanceOwners(loads, group.replicas, owners_);
   }
 }
 
-void StepPlan::Update(const StageView& view, const SiteShares& site_shares,
+void StepPlan::Update(const StageView& view, const SiteLanes& lanes, const Capacities& site_speeds,
                       const WorkerName& leaver) {
   const Owners previous_owners = owners_;
   const bool members_changed = UpdateMembers(view);
-  const bool shares_changed = std::exchange(site_shares_, site_shares) != site_shares;
+  const bool shares_changed = std::exchange(lanes_, lanes).shares != lanes.shares;
+  if (shares_changed) dealt_member_count_ = 0;
+  site_speeds_ = site_speeds;
   duplicates_.assign(members_.size(), {});
   if (!members_.empty()) {
     if (!open_time_ && view.front_step >= step_ - 1 - context_.GetTraining().update_delay) {

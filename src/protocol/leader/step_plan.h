@@ -17,7 +17,9 @@ class StepPlan {
 
   // Replaces lost members and, until the stage has its total, admits and rebalances. The
   // worker `leaver`, if any, is moving to another stage and gets no further microbatches.
-  void Update(const StageView& view, const SiteShares& site_shares, const WorkerName& leaver);
+  // `site_speeds` is empty except in stage 0, which adds moves to `lanes` by them.
+  void Update(const StageView& view, const SiteLanes& lanes, const Capacities& site_speeds,
+              const WorkerName& leaver);
 
   Step step() const { return step_; }
   // The current replicas, sorted by site and name; some may own nothing. Valid with the view.
@@ -28,7 +30,7 @@ class StepPlan {
   // The microbatches that a member has summed although their owner has too.
   const MicrobatchSet& GetDuplicates(size_t member) const { return duplicates_.at(member); }
 
-  const SiteShares& site_shares() const { return site_shares_; }
+  const SiteLanes& lanes() const { return lanes_; }
   // Whether the step is about to start, or has.
   bool is_imminent() const { return is_imminent_; }
   bool HasWork(const WorkerName& worker) const;
@@ -56,6 +58,9 @@ class StepPlan {
   std::vector<Lane> CreateLanes(const WorkerName& leaver, LaneUse use) const;
   void AssignLanes(const std::vector<ReplicaLoad>& loads, const WorkerName& leaver,
                    Owners& owners) const;
+  bool HasOutgrownDeal() const;
+  void ReleaseUnstartedWork(const std::vector<ReplicaLoad>& loads);
+  void MoveBetweenLanes(const std::vector<ReplicaLoad>& loads, std::span<const Lane> sites);
   void Balance(const StageView& view, const std::vector<ReplicaLoad>& loads,
                const WorkerName& leaver, bool must_deal);
 
@@ -68,7 +73,9 @@ class StepPlan {
   Owners backward_senders_;
   std::vector<MicrobatchSet> duplicates_;
   uint64_t version_;
-  SiteShares site_shares_;
+  SiteLanes lanes_;
+  Capacities site_speeds_;
+  size_t dealt_member_count_ = 0;  // At the last deal by the current shares.
   bool is_imminent_ = false;
   std::optional<Time> open_time_;      // When the first replica could start the step.
   std::optional<Time> tree_deadline_;  // Set while the step is finished.

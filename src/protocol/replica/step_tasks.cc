@@ -38,6 +38,13 @@ void StepTasks::SetOrders(const TaskOrders& orders, bool has_total,
   for (auto& [microbatch, work] : work_) {
     if (!active.Contains(microbatch)) work.activations.reset();
   }
+  // While a cluster starts, a replica may own thousands of microbatches for a moment.
+  std::erase_if(work_, [&](const auto& entry) {
+    const auto& [microbatch, work] = entry;
+    return !assigned_.Contains(microbatch) && !active.Contains(microbatch) &&
+           !summed_.Contains(microbatch) && !work.running_task && work.input.empty() &&
+           work.output.empty() && work.output_gradient.empty() && work.input_gradient.empty();
+  });
 }
 
 // Subtracting a microbatch recomputes it from the kept inputs. Starting again is cheaper if most of
