@@ -5,12 +5,28 @@
 
 #include "cli/commands.h"
 
+namespace {
+
+// A usage error has status 1 like any other, so that a supervisor does not restart the command.
+int RunCommand(CLI::App& app, int argc, char** argv) {
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : 1;
+  }
+  if (!app.get_subcommands().empty()) return 0;
+  fmt::print(stderr, "{}", app.help());
+  return 1;
+}
+
+}  // namespace
+
 int main(int argc, char** argv) {
   try {
     CLI::App app("Trains one language model as a pipeline across machines joined by slow links.",
                  "farpipe");
     app.set_version_flag("--version", FARPIPE_VERSION);
-    app.require_subcommand(1);
+    app.require_subcommand(0, 1);
     farpipe::AddPrepareCommand(app);
     farpipe::AddTrainCommand(app);
     farpipe::AddLaunchCommand(app);
@@ -23,8 +39,7 @@ int main(int argc, char** argv) {
     farpipe::AddEvaluateCommand(app);
     farpipe::AddGenerateCommand(app);
     farpipe::AddExportCommand(app);
-    CLI11_PARSE(app, argc, argv);
-    return 0;
+    return RunCommand(app, argc, argv);
   } catch (const std::exception& error) {
     fmt::print(stderr, "farpipe: error: {}\n", error.what());
     return 1;

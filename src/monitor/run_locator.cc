@@ -19,6 +19,12 @@ std::string ReadSecret(const std::string& target, const fs::path& secret_file) {
   if (!fs::is_directory(target) && target.find(':') == std::string::npos) {
     throw Error("'{}' is neither a directory nor an address of the form HOST:PORT", target);
   }
+  if (fs::exists(fs::path(target) / kRunName) &&
+      fs::is_directory(fs::path(target) / kTrainerStateDirectoryName)) {
+    throw Error(
+        "{} is the output directory of `train`, which has no workers; its progress is in {}",
+        target, kCommitsName);
+  }
   const fs::path launch_secret = fs::path(target) / kSecretName;
   if (secret_file.empty() && !fs::exists(launch_secret)) {
     throw Error("--secret-file is required, because {} is not the output directory of `launch`",

@@ -5,7 +5,7 @@ import socket
 import pytest
 
 from launched_run import (TIMEOUT_SECONDS, VOCAB_SIZE, create_fault, create_worker, create_workers,
-                          generate_tokens, read_tree, wait_until, write_shard)
+                          generate_tokens, read_tree, run_farpipe, wait_until, write_shard)
 
 
 def check_refusal(run, expected_text, *arguments):
@@ -26,6 +26,16 @@ def check_refusal(run, expected_text, *arguments):
 def test_bad_configuration(run, override, expected_text):
     run.configure(create_workers([1, 1, 1]))
     check_refusal(run, expected_text, "--set", override)
+
+
+@pytest.mark.parametrize("arguments, expected_text", [
+    ([], "Subcommands:"),
+    (["lunch"], "lunch"),
+    (["worker", "run.toml"], "--name"),
+])
+def test_usage_error_has_status_1(arguments, expected_text):
+    result = run_farpipe(*arguments)
+    assert result.returncode == 1 and expected_text in result.stderr
 
 
 def test_bad_fault_file(run):

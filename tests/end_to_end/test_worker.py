@@ -138,6 +138,7 @@ def test_output_directory_of_train_is_refused_as_a_state_directory(run, cluster)
                          "--secret-file", cluster.secret_path, "--set", "training.seed=5")
     assert read_tree(directory) == tree
     assert result.returncode == 1 and "is the output directory" in result.stderr
+    assert "has no workers" in run_farpipe("status", directory).stderr
 
 
 def test_terminated_worker_refuses_another_run_and_rejoins_its_own(run, cluster):
