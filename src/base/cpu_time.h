@@ -4,10 +4,12 @@
 
 namespace farpipe {
 
-inline double GetThreadCpuSeconds() {
+inline double ReadClockSeconds(clockid_t clock) {
   timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  clock_gettime(clock, &time);
   return static_cast<double>(time.tv_sec) + static_cast<double>(time.tv_nsec) * 1e-9;
 }
+
+inline double GetThreadCpuSeconds() { return ReadClockSeconds(CLOCK_THREAD_CPUTIME_ID); }
 
 }  // namespace farpipe

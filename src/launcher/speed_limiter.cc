@@ -2,6 +2,10 @@
 
 #include <algorithm>
 #include <csignal>
+#include <utility>
+
+#include "base/cpu_count.h"
+#include "base/cpu_time.h"
 
 namespace farpipe {
 namespace {
@@ -13,6 +17,12 @@ using Seconds = std::chrono::duration<double>;
 constexpr Seconds kPeriod{0.01};
 // Bounds the compensation for a late wake-up of the limiter's thread.
 constexpr Seconds kMaxCredit{0.05};
+
+// Returns the CPU time of all threads of `process`, or 0 if it has exited.
+Seconds ReadCpuTime(pid_t process) {
+  clockid_t clock{};
+  return Seconds(clock_getcpuclockid(process, &clock) == 0 ? ReadClockSeconds(clock) : 0);
+}
 
 }  // namespace
 
@@ -53,17 +63,25 @@ void SpeedLimiter::RunDutyCycle(double running_fraction, std::unique_lock<std::m
   // The running time that the group is owed. A running phase lasts until it is used up.
   Seconds credit{0};
   const Seconds stopped_duration = kPeriod * (1 - running_fraction);
+  Seconds cpu_time = ReadCpuTime(process_group_);
+  Seconds running_duration{0};
   for (Clock::time_point stop_time = Clock::now(); !has_changed();) {
     killpg(process_group_, SIGSTOP);
     const Seconds debt = -std::min(credit, Seconds{0});
     changed_.wait_until(lock, stop_time + stopped_duration + debt / running_fraction, has_changed);
     const Clock::time_point continue_time = Clock::now();
+    // A process stops only once its main thread gets a core, which a busy thread can delay by
+    // milliseconds. The CPU time shows for how long it ran on.
+    const Seconds previous_cpu_time = std::exchange(cpu_time, ReadCpuTime(process_group_));
+    const Seconds busy_duration =
+        (cpu_time - previous_cpu_time) / CountAvailableCpus(process_group_);
+    credit -= std::max(busy_duration - running_duration, Seconds{0});
     killpg(process_group_, SIGCONT);
     credit = std::min<Seconds>(credit + (continue_time - stop_time) * running_fraction, kMaxCredit);
     changed_.wait_until(lock, continue_time + credit / (1 - running_fraction), has_changed);
     stop_time = Clock::now();
-    credit = std::max<Seconds>(credit - (stop_time - continue_time) * (1 - running_fraction),
-                               -kMaxCredit);
+    running_duration = stop_time - continue_time;
+    credit = std::max<Seconds>(credit - running_duration * (1 - running_fraction), -kMaxCredit);
   }
 }
 
