@@ -1,4 +1,5 @@
 #include <CLI/CLI.hpp>
+#include <cmath>
 #include <memory>
 #include <nlohmann/json.hpp>
 
@@ -27,13 +28,24 @@ Config ProposeConfig(Config config, const PlanOptions& options, CostModel& cost_
   return ProposeRatios(ProposePlacement(config, cost_model), options.max_ratio, cost_model);
 }
 
+// The cores that `launch` would keep busy.
+int CountBusyCores(const ClusterConfig& cluster) {
+  double core_count = 0;
+  for (const WorkerConfig& worker : cluster.workers) {
+    core_count += std::min(worker.speed, 1.0) * worker.threads;
+  }
+  return static_cast<int>(std::lround(core_count));
+}
+
 void RunPlan(const PlanOptions& options) {
   if (std::filesystem::exists(options.output_path)) {
     throw Error("{} exists; remove it or choose another --output", options.output_path);
   }
   Config config = options.config.Load();
   SelectVerifiedIsa();
-  CostModel cost_model(options.hardware);
+  Hardware hardware = options.hardware;
+  hardware.busy_core_count = CountBusyCores(config.cluster);
+  CostModel cost_model(hardware);
   if (options.predicts_only) {
     ValidateCluster(config);
   } else {

@@ -5,7 +5,7 @@
 namespace farpipe {
 namespace {
 
-constexpr int kMeasuredMicrobatchCount = 6;
+constexpr int kMeasuredMicrobatchCount = 4;
 
 // Derived settings would depend on the number of microbatches, which the measured step changes.
 BoundarySettings GetExplicitSettings(const BoundaryLayout& boundary) {
@@ -34,7 +34,7 @@ const CostModel::Components& CostModel::GetComponents(const RunDefinition& defin
   sample.compression.boundaries.clear();
   const std::vector<StageProfile> profiles =
       hardware_.teraflops ? EstimateStageProfiles(sample, *hardware_.teraflops * 1e12)
-                          : MeasureStageProfiles(sample);
+                          : MeasureStageProfiles(sample, hardware_.busy_core_count);
   // Sharing all but the codec's cost keeps noise out of the comparison of codecs.
   components = first_components_.value_or(Components{profiles[0], profiles[3], profiles[1]});
   components.boundary_side = {};

@@ -13,6 +13,7 @@ namespace farpipe {
 struct Hardware {
   // The sustained rate of one thread of speed 1. Empty measures this machine's cores instead.
   std::optional<double> teraflops;
+  int busy_core_count = 1;             // While this machine's cores are measured.
   double lan_mbit_per_second = 10000;  // From each machine to the others of its site.
   double disk_megabytes_per_second = 1000;
 };

@@ -7,7 +7,6 @@
 #include "protocol/leader/site_lanes.h"
 
 namespace farpipe {
-namespace {
 
 TaskCosts ComputeTaskCosts(const StageCost& cost, const WorkerConfig& worker) {
   const auto convert_seconds = [&](double seconds) {
@@ -16,8 +15,6 @@ TaskCosts ComputeTaskCosts(const StageCost& cost, const WorkerConfig& worker) {
   return {convert_seconds(cost.forward_seconds), convert_seconds(cost.backward_seconds),
           convert_seconds(cost.weight_gradient_seconds)};
 }
-
-}  // namespace
 
 std::vector<Owners> DealAllStages(const std::vector<WorkerConfig>& workers,
                                   const std::vector<StageProfile>& profiles, int microbatch_count) {

@@ -8,6 +8,9 @@
 
 namespace farpipe {
 
+// Returns the task times that `worker` would measure.
+TaskCosts ComputeTaskCosts(const StageCost& cost, const WorkerConfig& worker);
+
 // Returns, for each stage, the owners that the scheduler would choose once it knows the speeds.
 // `workers` is sorted by site, and an owner is an index among those of the stage.
 std::vector<Owners> DealAllStages(const std::vector<WorkerConfig>& workers,

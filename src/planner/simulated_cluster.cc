@@ -26,7 +26,7 @@ SimulatedCluster::Machine SimulatedCluster::AddMachine(const WorkerConfig& worke
 }
 
 SimulatedCluster::TaskId SimulatedCluster::AddCompute(const Machine& machine, double seconds,
-                                                      int priority,
+                                                      int64_t priority,
                                                       const std::vector<TaskId>& dependencies) {
   return graph_.AddTask({machine.core, std::max(seconds, 0.0) / machine.speed, priority},
                         dependencies);
@@ -34,7 +34,7 @@ SimulatedCluster::TaskId SimulatedCluster::AddCompute(const Machine& machine, do
 
 SimulatedCluster::TaskId SimulatedCluster::AddTransfer(const Machine& source,
                                                        const Machine& destination, double bytes,
-                                                       TaskId dependency, int priority) {
+                                                       TaskId dependency, int64_t priority) {
   bytes *= kWireOverhead;
   const SitePair sites{source.site, destination.site};
   if (source.site != destination.site) link_bytes_[sites] += bytes;
@@ -60,6 +60,13 @@ SimulatedCluster::TaskId SimulatedCluster::AddBackgroundTransfer(const Machine& 
     last_part = AddTransfer(source, destination, bytes / kPartCount, dependency, /*priority=*/1);
   }
   return last_part;
+}
+
+double SimulatedCluster::EstimateTransferSeconds(const Machine& first, const Machine& second,
+                                                 double bytes) const {
+  const auto link = links_.find({first.site, second.site});
+  if (link == links_.end()) return bytes * 8e-6 / hardware_.lan_mbit_per_second;
+  return bytes / link->second.bytes_per_second + 2 * link->second.delay_seconds;
 }
 
 SimulatedCluster::TaskId SimulatedCluster::AddSave(const Machine& machine, double bytes,

@@ -29,17 +29,20 @@ class SimulatedCluster {
   Machine AddMachine(const WorkerConfig& worker);
 
   // `seconds` is the time at speed 1.
-  TaskId AddCompute(const Machine& machine, double seconds, int priority,
+  TaskId AddCompute(const Machine& machine, double seconds, int64_t priority,
                     const std::vector<TaskId>& dependencies);
   // Ready transfers of one priority are sent in the order in which they were added.
   TaskId AddTransfer(const Machine& source, const Machine& destination, double bytes,
-                     TaskId dependency, int priority = 0);
+                     TaskId dependency, int64_t priority = 0);
   // Sends the bytes in small parts, each of which yields to all other transfers.
   TaskId AddBackgroundTransfer(const Machine& source, const Machine& destination, double bytes,
                                TaskId dependency);
   TaskId AddSave(const Machine& machine, double bytes, TaskId dependency);
   // Finishes when all dependencies have, and the news has crossed the slowest link.
   TaskId AddBarrier(const std::vector<TaskId>& dependencies);
+
+  // The time of a round trip between idle machines that carries `bytes` in all.
+  double EstimateTransferSeconds(const Machine& first, const Machine& second, double bytes) const;
 
   const TaskGraph& graph() const { return graph_; }
   const std::map<SitePair, double>& link_bytes() const { return link_bytes_; }

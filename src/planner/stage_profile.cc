@@ -3,27 +3,29 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
-#include <ctime>
 
+#include "base/cpu_count.h"
+#include "base/cpu_time.h"
+#include "base/memory_size.h"
 #include "base/random.h"
 #include "kernels/thread_pool.h"
 #include "stage/run_inputs.h"
 #include "stage/stage_context.h"
 #include "stage/stage_engine.h"
+#include "trainer/local_pipeline.h"
 
 namespace farpipe {
 namespace {
 
-template <typename Function>
-double MeasureCpuSeconds(const Function& function) {
-  const std::clock_t start = std::clock();
+double MeasureCpuSeconds(FunctionRef<void()> function) {
+  const double start_seconds = GetThreadCpuSeconds();
   function();
-  return static_cast<double>(std::clock() - start) / CLOCKS_PER_SEC;
+  return GetThreadCpuSeconds() - start_seconds;
 }
 
 double ComputeMedian(std::vector<double> values) {
   std::sort(values.begin(), values.end());
-  return values[(values.size() - 1) / 2];
+  return (values[(values.size() - 1) / 2] + values[values.size() / 2]) / 2;
 }
 
 StageProfile GetSizes(const StageEngine& engine) {
@@ -52,13 +54,13 @@ struct MeasuredStage {
   std::vector<double> weight_gradient_seconds;
 };
 
-void MeasureMicrobatch(std::vector<MeasuredStage>& stages, Microbatch microbatch,
+void MeasureMicrobatch(std::vector<MeasuredStage>& stages, Step step, Microbatch microbatch,
                        ThreadPool& pool) {
   std::vector<std::shared_ptr<Activations>> activations;
   SharedBytes message;
   for (MeasuredStage& stage : stages) {
     stage.forward_seconds.push_back(MeasureCpuSeconds([&] {
-      const ForwardResult result = stage.engine.RunForward(stage.state, Step(1), microbatch,
+      const ForwardResult result = stage.engine.RunForward(stage.state, step, microbatch,
                                                            {stage.input_codec, message}, pool);
       activations.push_back(result.activations);
       message = result.message;
@@ -73,7 +75,7 @@ void MeasureMicrobatch(std::vector<MeasuredStage>& stages, Microbatch microbatch
   }
 }
 
-StageProfile MeasureUpdate(const MeasuredStage& stage, const SharedBytes& feedback,
+StageProfile MeasureUpdate(MeasuredStage& stage, Step step, const SharedBytes& feedback,
                            ThreadPool& pool) {
   const StageEngine& engine = stage.engine;
   StageProfile profile = GetSizes(engine);
@@ -85,13 +87,49 @@ StageProfile MeasureUpdate(const MeasuredStage& stage, const SharedBytes& feedba
       MeasureCpuSeconds([&] { sums[1] = engine.EncodeSum(*stage.sums[1], false, pool); });
   SharedBytes total;
   const double merge_seconds =
-      MeasureCpuSeconds([&] { total = engine.MergeSums(Step(1), sums, false, pool); });
+      MeasureCpuSeconds([&] { total = engine.MergeSums(step, sums, false, pool); });
   profile.merge_seconds = std::max(merge_seconds - profile.encode_seconds, 0.0) / sums.size();
   profile.tasks = {ComputeMedian(stage.forward_seconds), ComputeMedian(stage.backward_seconds),
                    ComputeMedian(stage.weight_gradient_seconds), MeasureCpuSeconds([&] {
-                     engine.ApplyUpdate(stage.state, {&total, 1}, feedback, pool);
+                     stage.state = engine.ApplyUpdate(stage.state, {&total, 1}, feedback, pool);
                    })};
   return profile;
+}
+
+// Replaces `states` with those after the next step.
+std::vector<StageProfile> MeasureStep(const std::vector<StageEngine>& engines,
+                                      std::vector<StatePtr>& states, ThreadPool& pool) {
+  const Step step = GetStateInfo(*states.front()).step + 1;
+  std::vector<MeasuredStage> stages;
+  for (size_t index = 0; index < engines.size(); ++index) {
+    const StageEngine& engine = engines[index];
+    const CodecPtr codec =
+        index == 0 ? nullptr : engine.DecodeCodec(step, GetCodecBytes(states[index - 1], step));
+    stages.push_back(
+        {engine, states[index], codec, {engine.CreateSum(step), engine.CreateSum(step)}});
+  }
+  const int microbatch_count = engines.front().context().definition->training.microbatches;
+  for (Microbatch microbatch; microbatch.value() < microbatch_count; ++microbatch) {
+    MeasureMicrobatch(stages, step, microbatch, pool);
+  }
+  std::vector<StageProfile> profiles;
+  for (size_t index = 0; index < stages.size(); ++index) {
+    const bool is_last = index + 1 == stages.size();
+    profiles.push_back(MeasureUpdate(
+        stages[index], step, is_last ? SharedBytes() : GetFeedbackBytes(states[index + 1]), pool));
+    states[index] = stages[index].state;
+  }
+  return profiles;
+}
+
+// The first step maps memory and initializes the codecs, so the second is the one that counts.
+std::vector<StageProfile> MeasureSecondStep(const std::vector<StageEngine>& engines) {
+  ThreadPool pool;
+  std::vector<StatePtr> states;
+  states.reserve(engines.size());
+  for (const StageEngine& engine : engines) states.push_back(engine.CreateInitialState(pool));
+  MeasureStep(engines, states, pool);
+  return MeasureStep(engines, states, pool);
 }
 
 // Newton-Schulz iterations on each matrix that Muon updates.
@@ -135,38 +173,32 @@ double EstimateSumBitsPerValue(int gradient_bits, int microbatch_count, bool is_
   return gradient_bits + std::max(std::log2(microbatch_count) - 1, 0.0) - (is_compact ? 0.8 : 0);
 }
 
-std::vector<StageProfile> MeasureStageProfiles(const RunDefinition& definition) {
-  const RunInputs inputs = CreateRunInputs(definition, CreateRandomDataset(definition));
-  ThreadPool pool;
-  std::vector<MeasuredStage> stages;
-  for (Stage index; index.value() < definition.GetStageCount(); ++index) {
-    MeasuredStage stage{StageEngine(inputs.definition, inputs.run_id, index, inputs.dataset)};
-    stage.state = stage.engine.CreateInitialState(pool);
-    stage.sums = {stage.engine.CreateSum(Step(1)), stage.engine.CreateSum(Step(1))};
-    if (!stages.empty()) {
-      stage.input_codec =
-          stage.engine.DecodeCodec(Step(1), GetCodecBytes(stages.back().state, Step(1)));
+std::vector<StageProfile> MeasureStageProfiles(const RunDefinition& definition,
+                                               int busy_core_count) {
+  const std::vector<StageEngine> engines =
+      CreateEngines(CreateRunInputs(definition, CreateRandomDataset(definition)));
+  const size_t affordable_count = GetMemorySizeBytes() / 4 / EstimateStepSizeBytes(engines);
+  const int copy_count = static_cast<int>(std::clamp<size_t>(
+      affordable_count, 1, std::clamp(busy_core_count, 1, CountAvailableCpus())));
+  std::vector<std::vector<StageProfile>> copies(copy_count);
+  ThreadPool(copy_count).ParallelFor(copy_count, [&](size_t index) {
+    copies[index] = MeasureSecondStep(engines);
+  });
+  std::vector<StageProfile> profiles(engines.size());
+  for (const std::vector<StageProfile>& copy : copies) {
+    for (size_t stage = 0; stage < copy.size(); ++stage) {
+      profiles[stage].AddMultiple(copy[stage], 1.0 / copy_count);
     }
-    stages.push_back(std::move(stage));
-  }
-  for (Microbatch microbatch; microbatch.value() < definition.training.microbatches; ++microbatch) {
-    MeasureMicrobatch(stages, microbatch, pool);
-  }
-  std::vector<StageProfile> profiles;
-  for (size_t index = 0; index < stages.size(); ++index) {
-    const bool is_last = index + 1 == stages.size();
-    profiles.push_back(MeasureUpdate(
-        stages[index], is_last ? SharedBytes() : GetFeedbackBytes(stages[index + 1].state), pool));
   }
   return profiles;
 }
 
 std::vector<StageProfile> EstimateStageProfiles(const RunDefinition& definition,
                                                 double flops_per_second) {
-  const RunInputs inputs = CreateRunInputs(definition, CreateRandomDataset(definition));
   std::vector<StageProfile> profiles;
-  for (Stage stage; stage.value() < definition.GetStageCount(); ++stage) {
-    const StageEngine engine(inputs.definition, inputs.run_id, stage, inputs.dataset);
+  for (const StageEngine& engine :
+       CreateEngines(CreateRunInputs(definition, CreateRandomDataset(definition)))) {
+    const Stage stage = engine.context().stage;
     const double task_seconds =
         (CountStageFlops(definition, stage.value()) + CountCodecFlops(engine.context())) / 3 /
         flops_per_second;

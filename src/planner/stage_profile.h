@@ -23,8 +23,10 @@ struct StageProfile {
 // The size of an encoded sum over `microbatch_count` microbatches. See journal/planner.md.
 double EstimateSumBitsPerValue(int gradient_bits, int microbatch_count, bool is_compact);
 
-// Times one real step of `definition` on random tokens, on one core of this machine.
-std::vector<StageProfile> MeasureStageProfiles(const RunDefinition& definition);
+// Times a real step of `definition` on random tokens, on one core of this machine. Up to
+// `busy_core_count` copies run at once, because cores share caches, memory and execution units.
+std::vector<StageProfile> MeasureStageProfiles(const RunDefinition& definition,
+                                               int busy_core_count = 1);
 
 // Takes the times from the operations of the matrix products, at a sustained `flops_per_second`.
 // Encoding and merging sums take no time.

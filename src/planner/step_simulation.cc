@@ -2,10 +2,12 @@
 
 #include <algorithm>
 #include <cmath>
+#include <limits>
 
 #include "planner/microbatch_owners.h"
 #include "planner/simulated_cluster.h"
-#include "protocol/context.h"
+#include "protocol/leader/audit.h"
+#include "protocol/replica/step_tasks.h"
 
 namespace farpipe {
 namespace {
@@ -18,13 +20,21 @@ constexpr int kStepCount = 6;
 constexpr int kFirstTimedCommit = 2;
 constexpr int kLastTimedCommit = 4;
 
-// The order in which a replica chooses among the tasks of one step.
-enum class Rank : uint8_t { kReduction, kBackward, kForward, kWeightGradient, kAudit, kCount };
+// A replica runs the ready task of the earliest step, phase and position.
+enum class Phase : uint8_t { kReduction, kPipeline, kDeferred, kAudit, kCount };
+struct Rank {
+  Phase phase;
+  int position = 0;
+};
+constexpr Rank kReductionRank{Phase::kReduction};
+constexpr int64_t kPositionCount = int64_t{1} << 32;
 
 struct Replica {
   SimulatedCluster::Machine machine;
+  TaskCosts costs;
   int microbatch_count = 0;
-  int in_flight_limit = 0;
+  int in_flight_target = 0;  // Forward tasks run this many microbatches ahead of backward tasks.
+  int in_flight_limit = 0;   // And at most this many ahead of weight gradients.
   double recomputed_fraction = 0;        // Of its forward tasks, for lack of activation memory.
   std::vector<TaskId> updates;           // By step.
   std::vector<TaskId> weight_gradients;  // Of the step that is being added.
@@ -57,10 +67,12 @@ class StepSimulation {
       return std::tie(left.site, left.name) < std::tie(right.site, right.name);
     });
     for (const WorkerConfig& worker : workers) {
-      stages_[worker.stage].push_back({cluster_.AddMachine(worker)});
+      stages_[worker.stage].push_back(
+          {cluster_.AddMachine(worker), ComputeTaskCosts(profiles[worker.stage].tasks, worker)});
     }
     owners_ = DealAllStages(workers, profiles, training_.microbatches);
     for (int stage = 0; stage < GetStageCount(); ++stage) CountMicrobatches(stage);
+    for (int stage = 0; stage < GetStageCount(); ++stage) SetInFlightTargets(stage);
   }
 
   SimulatedStep RunSteps() {
@@ -81,14 +93,10 @@ class StepSimulation {
   static TaskId GetTaskOfStep(const std::vector<TaskId>& tasks, int step) {
     return step >= 0 ? tasks[step] : kNoTask;
   }
-  // The microbatches that a replica recomputes per step to audit another.
-  double GetAuditRate(int stage) const {
-    const int interval = config_.runtime.audit_every;
-    return interval > 0 && stages_[stage].size() > 1 ? 1.0 / interval : 0;
-  }
   TaskId AddCompute(const Replica& replica, double seconds, Rank rank,
                     const std::vector<TaskId>& dependencies) {
-    const int priority = step_ * static_cast<int>(Rank::kCount) + static_cast<int>(rank);
+    const int phase_index = step_ * static_cast<int>(Phase::kCount) + static_cast<int>(rank.phase);
+    const int64_t priority = phase_index * kPositionCount + rank.position;
     return cluster_.AddCompute(replica.machine, seconds, priority, dependencies);
   }
 
@@ -104,6 +112,32 @@ class StepSimulation {
           std::min(2 * (GetStageCount() - 1 - stage), replica.microbatch_count);
       replica.in_flight_limit = std::max(static_cast<int>(slot_count), needed_count);
       replica.recomputed_fraction = 1 - slot_count / replica.in_flight_limit;
+    }
+  }
+
+  // The time from the start of a forward task until its gradient arrives, if nothing else runs.
+  double EstimateRoundTripSeconds(int first_stage, int microbatch) {
+    double seconds = 1e-6 * static_cast<double>(GetOwner(first_stage, microbatch).costs.forward_us);
+    for (int stage = first_stage + 1; stage < GetStageCount(); ++stage) {
+      const Replica& sender = GetOwner(stage - 1, microbatch);
+      const Replica& receiver = GetOwner(stage, microbatch);
+      seconds +=
+          1e-6 * static_cast<double>(receiver.costs.forward_us + receiver.costs.backward_us) +
+          cluster_.EstimateTransferSeconds(
+              sender.machine, receiver.machine,
+              GetMessageBytes(stage - 1, stage) + GetMessageBytes(stage, stage - 1));
+    }
+    return seconds;
+  }
+
+  void SetInFlightTargets(int stage) {
+    if (stage + 1 == GetStageCount()) return;
+    for (int microbatch = 0; microbatch < training_.microbatches; ++microbatch) {
+      Replica& replica = GetOwner(stage, microbatch);
+      if (replica.in_flight_target > 0) continue;
+      const Duration round_trip(std::llround(1e6 * EstimateRoundTripSeconds(stage, microbatch)));
+      replica.in_flight_target = static_cast<int>(std::min<double>(
+          std::ceil(ComputeInFlightTarget(round_trip, replica.costs)), replica.in_flight_limit));
     }
   }
 
@@ -126,54 +160,91 @@ class StepSimulation {
     return arrivals;
   }
 
-  // The message's size includes its share of the copies that auditors receive.
-  TaskId AddMessage(int source_stage, int stage, int microbatch, TaskId dependency) {
+  // Activations go to a later stage, and gradients to an earlier one.
+  double GetMessageBytes(int source_stage, int stage) const {
+    if (source_stage < 0 || source_stage >= GetStageCount()) return 0;
     const BoundaryLayout& boundary = boundaries_[std::min(source_stage, stage)];
     const DirectionLayout& direction = stage > source_stage ? boundary.forward : boundary.backward;
-    const double replica_count = std::min<int>(std::ssize(stages_[stage]), training_.microbatches);
-    const double copy_count = 1 + GetAuditRate(stage) * replica_count / training_.microbatches;
-    return cluster_.AddTransfer(
-        GetOwner(source_stage, microbatch).machine, GetOwner(stage, microbatch).machine,
-        copy_count * static_cast<double>(direction.message_size_bytes), dependency);
+    return static_cast<double>(direction.message_size_bytes);
   }
 
-  void AddMicrobatch(int microbatch, std::vector<Arrivals>& codecs) {
+  TaskId AddMessage(int source_stage, int stage, int microbatch, TaskId dependency) {
+    return cluster_.AddTransfer(GetOwner(source_stage, microbatch).machine,
+                                GetOwner(stage, microbatch).machine,
+                                GetMessageBytes(source_stage, stage), dependency);
+  }
+
+  // Returns the last stage's task.
+  TaskId AddForwardPass(int microbatch, const std::vector<Arrivals>& codecs) {
     TaskId previous = kNoTask;
     for (int stage = 0; stage < GetStageCount(); ++stage) {
       const Replica& replica = GetOwner(stage, microbatch);
+      const auto index = static_cast<int>(replica.weight_gradients.size());
       std::vector<TaskId> dependencies = {
           GetTaskOfStep(replica.updates, step_ - 1 - training_.update_delay),
-          GetTaskOfStep(
-              replica.weight_gradients,
-              static_cast<int>(replica.weight_gradients.size()) - replica.in_flight_limit)};
+          GetTaskOfStep(replica.weight_gradients, index - replica.in_flight_limit)};
       if (stage > 0) {
         dependencies.push_back(codecs[stage].at(replica.machine.site));
         dependencies.push_back(AddMessage(stage - 1, stage, microbatch, previous));
       }
-      previous =
-          AddCompute(replica, profiles_[stage].tasks.forward_seconds, Rank::kForward, dependencies);
+      previous = AddCompute(replica, profiles_[stage].tasks.forward_seconds,
+                            {Phase::kPipeline, index}, dependencies);
     }
+    return previous;
+  }
+
+  // A weight gradient is deferred unless a forward task needs its memory.
+  void AddBackwardPass(int microbatch, TaskId previous) {
     for (int stage = GetStageCount() - 1; stage >= 0; --stage) {
       Replica& replica = GetOwner(stage, microbatch);
+      const auto index = static_cast<int>(replica.weight_gradients.size());
       const StageCost& cost = profiles_[stage].tasks;
-      if (stage + 1 < GetStageCount())
+      if (stage + 1 < GetStageCount()) {
         previous = AddMessage(stage + 1, stage, microbatch, previous);
+      }
       previous = AddCompute(
           replica, cost.backward_seconds + replica.recomputed_fraction * cost.forward_seconds,
-          Rank::kBackward, {previous});
+          {Phase::kPipeline, index + replica.in_flight_target}, {previous});
+      const int blocked_index = index + replica.in_flight_limit;
+      const Phase phase =
+          blocked_index < replica.microbatch_count ? Phase::kPipeline : Phase::kDeferred;
       replica.weight_gradients.push_back(
-          AddCompute(replica, cost.weight_gradient_seconds, Rank::kWeightGradient, {previous}));
+          AddCompute(replica, cost.weight_gradient_seconds, {phase, blocked_index}, {previous}));
     }
   }
 
-  void AddAudit(int stage, const Replica& replica) {
-    if (replica.weight_gradients.empty()) return;
+  // Returns null if the target is its stage's only replica.
+  const Replica* FindAuditor(int stage, size_t target_index) const {
+    const std::vector<Replica>& replicas = stages_[stage];
+    const Replica& target = replicas[target_index];
+    const Replica* best = nullptr;
+    int best_rank = std::numeric_limits<int>::max();
+    for (size_t distance = 1; distance < replicas.size() && best_rank > 0; ++distance) {
+      const Replica& other = replicas[(target_index + distance) % replicas.size()];
+      const int rank =
+          RankAuditor(other.costs, target.costs, other.machine.site != target.machine.site);
+      if (rank < best_rank) best = &other;
+      best_rank = std::min(best_rank, rank);
+    }
+    return best;
+  }
+
+  // Returns the last task of the audit of a replica's first microbatch. Each step bears an equal
+  // part of an audit that is not due every step.
+  TaskId AddAudit(int stage, size_t target_index) {
+    const Replica& target = stages_[stage][target_index];
+    const Replica* auditor = FindAuditor(stage, target_index);
+    const int interval = config_.runtime.audit_every;
+    if (auditor == nullptr || target.weight_gradients.empty() || interval == 0) return kNoTask;
+    const double bytes = GetMessageBytes(stage - 1, stage) + GetMessageBytes(stage + 1, stage);
+    TaskId previous = cluster_.AddTransfer(target.machine, auditor->machine, bytes / interval,
+                                           target.weight_gradients.front());
     const StageCost& cost = profiles_[stage].tasks;
-    TaskId previous = replica.weight_gradients.front();
     for (const double seconds :
          {cost.forward_seconds, cost.backward_seconds, cost.weight_gradient_seconds}) {
-      previous = AddCompute(replica, GetAuditRate(stage) * seconds, Rank::kAudit, {previous});
+      previous = AddCompute(*auditor, seconds / interval, {Phase::kAudit}, {previous});
     }
+    return previous;
   }
 
   TaskId AddSumTransfer(int stage, const PartialSum& sum, const Replica& destination) {
@@ -194,7 +265,7 @@ class StepSimulation {
     double seconds = is_compact ? profile.compact_seconds : profile.encode_seconds;
     const size_t first_child = node * kTreeFanIn + 1;
     if (first_child < members.size()) {
-      inputs = {AddCompute(replica, profile.encode_seconds, Rank::kReduction, inputs)};
+      inputs = {AddCompute(replica, profile.encode_seconds, kReductionRank, inputs)};
       seconds += profile.merge_seconds;
     }
     for (size_t child = first_child; child < std::min(first_child + kTreeFanIn, members.size());
@@ -204,7 +275,7 @@ class StepSimulation {
       sum.microbatch_count += child_sum.microbatch_count;
       seconds += profile.merge_seconds;
     }
-    sum.task = AddCompute(replica, seconds, Rank::kReduction, inputs);
+    sum.task = AddCompute(replica, seconds, kReductionRank, inputs);
     return sum;
   }
 
@@ -230,7 +301,7 @@ class StepSimulation {
   void AddUpdate(int stage, Replica& replica, size_t sum_count, TaskId total) {
     const double seconds = profiles_[stage].tasks.update_seconds +
                            profiles_[stage].merge_seconds * static_cast<double>(sum_count - 1);
-    replica.updates.push_back(AddCompute(replica, seconds, Rank::kReduction,
+    replica.updates.push_back(AddCompute(replica, seconds, kReductionRank,
                                          {total, GetTaskOfStep(replica.updates, step_ - 1),
                                           GetTaskOfStep(commits_, step_ - kMaxUncommittedSteps)}));
   }
@@ -257,7 +328,7 @@ class StepSimulation {
           tree.size() > 1 && sums.size() > 1
               ? profile.encode_seconds + profile.merge_seconds * static_cast<double>(sums.size())
               : 0;
-      std::vector<TaskId> totals = {AddCompute(root, merge_seconds, Rank::kReduction, inputs)};
+      std::vector<TaskId> totals = {AddCompute(root, merge_seconds, kReductionRank, inputs)};
       AddUpdate(stage, root, sums.size(), totals.front());
       for (size_t node = 1; node < tree.size(); ++node) {
         const size_t parent = (node - 1) / kTreeFanIn;
@@ -300,18 +371,18 @@ class StepSimulation {
                                           boundaries_[stage - 1].forward.sync_size_bytes));
     }
     for (int microbatch = 0; microbatch < training_.microbatches; ++microbatch) {
-      AddMicrobatch(microbatch, codecs);
+      AddBackwardPass(microbatch, AddForwardPass(microbatch, codecs));
     }
-    std::vector<TaskId> saves = {GetTaskOfStep(commits_, step_ - 1)};
+    std::vector<TaskId> prerequisites = {GetTaskOfStep(commits_, step_ - 1)};
     for (int stage = 0; stage < GetStageCount(); ++stage) {
       AddUpdates(stage);
-      for (const TaskId save : AddSaves(stage)) saves.push_back(save);
-      for (Replica& replica : stages_[stage]) {
-        AddAudit(stage, replica);
-        replica.weight_gradients.clear();
+      for (const TaskId save : AddSaves(stage)) prerequisites.push_back(save);
+      for (size_t index = 0; index < stages_[stage].size(); ++index) {
+        prerequisites.push_back(AddAudit(stage, index));
+        stages_[stage][index].weight_gradients.clear();
       }
     }
-    commits_.push_back(cluster_.AddBarrier(saves));
+    commits_.push_back(cluster_.AddBarrier(prerequisites));
   }
 
   const Config& config_;

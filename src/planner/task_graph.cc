@@ -28,7 +28,7 @@ TaskGraph::TaskId TaskGraph::AddTask(const Task& task, const std::vector<TaskId>
 std::vector<double> TaskGraph::ComputeFinishTimes() const {
   std::vector<double> finish_times(nodes_.size());
   std::vector<int> missing_counts;
-  std::vector<MinHeap<std::pair<int, TaskId>>> ready_tasks(resource_count_);
+  std::vector<MinHeap<std::pair<int64_t, TaskId>>> ready_tasks(resource_count_);
   std::vector<bool> is_idle(resource_count_, true);
   MinHeap<std::tuple<double, EventKind, int>> events;  // With the task's or the resource's ID.
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <vector>
 
 namespace farpipe {
@@ -15,7 +16,7 @@ class TaskGraph {
   struct Task {
     ResourceId resource = 0;
     double seconds = 0;
-    int priority = 0;
+    int64_t priority = 0;
     double latency_seconds = 0;  // From releasing the resource until the task counts as finished.
   };
 

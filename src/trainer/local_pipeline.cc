@@ -1,33 +1,16 @@
 #include "trainer/local_pipeline.h"
 
-#include <unistd.h>
-
 #include <algorithm>
 #include <atomic>
 
+#include "base/memory_size.h"
 #include "kernels/bf16.h"
 
 namespace farpipe {
 namespace {
 
-std::vector<StageEngine> CreateEngines(const RunInputs& inputs) {
-  std::vector<StageEngine> engines;
-  for (Stage stage; stage.value() < inputs.definition->GetStageCount(); ++stage) {
-    engines.emplace_back(inputs.definition, inputs.run_id, stage, inputs.dataset);
-  }
-  return engines;
-}
-
-size_t GetMemorySizeBytes() {
-  return static_cast<size_t>(sysconf(_SC_PHYS_PAGES)) * static_cast<size_t>(sysconf(_SC_PAGESIZE));
-}
-
-// An update holds two states of every stage, and its sums are about as large as a third.
 void CheckMemorySize(const std::vector<StageEngine>& engines) {
-  size_t size_bytes = 0;
-  for (const StageEngine& engine : engines) {
-    size_bytes += 3 * engine.GetStateSizeBytes() + engine.GetActivationSizeBytes();
-  }
+  const size_t size_bytes = EstimateStepSizeBytes(engines);
   if (size_bytes <= GetMemorySizeBytes()) return;
   throw Error(
       "training every stage in one process needs about {} MiB of memory, but this machine "
@@ -47,6 +30,23 @@ size_t GetMicrobatchConcurrency(const RunDefinition& definition,
 }
 
 }  // namespace
+
+std::vector<StageEngine> CreateEngines(const RunInputs& inputs) {
+  std::vector<StageEngine> engines;
+  for (Stage stage; stage.value() < inputs.definition->GetStageCount(); ++stage) {
+    engines.emplace_back(inputs.definition, inputs.run_id, stage, inputs.dataset);
+  }
+  return engines;
+}
+
+// An update holds two states of every stage, and its sums are about as large as a third.
+size_t EstimateStepSizeBytes(const std::vector<StageEngine>& engines) {
+  size_t size_bytes = 0;
+  for (const StageEngine& engine : engines) {
+    size_bytes += 3 * engine.GetStateSizeBytes() + engine.GetActivationSizeBytes();
+  }
+  return size_bytes;
+}
 
 struct LocalPipeline::StepWork {
   Step step;

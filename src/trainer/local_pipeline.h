@@ -10,6 +10,11 @@
 
 namespace farpipe {
 
+// Returns one engine per stage.
+std::vector<StageEngine> CreateEngines(const RunInputs& inputs);
+// The memory for a step of all `engines` in one process, with one microbatch in flight.
+size_t EstimateStepSizeBytes(const std::vector<StageEngine>& engines);
+
 // The bytes of the messages, codec versions and feedback that crossed one boundary.
 struct BoundaryTraffic {
   uint64_t activation_bytes = 0;

@@ -30,8 +30,7 @@ ResultHolders ListResultHolders(const StepPlan& plan) {
   return holders;
 }
 
-// Returns the nearest following member without a result for `sample`, in the target's site if
-// possible. One that is much slower than the target would delay its next step, so it is avoided.
+// Returns the nearest following member of the best rank that has no result for `sample`.
 std::optional<size_t> FindNextAuditor(const StepPlan& plan, size_t target, Microbatch sample) {
   const std::vector<const ReplicaView*>& members = plan.members();
   std::optional<size_t> best;
@@ -40,8 +39,7 @@ std::optional<size_t> FindNextAuditor(const StepPlan& plan, size_t target, Micro
     const size_t index = (target + distance) % members.size();
     const ReplicaView& member = *members[index];
     const bool is_remote = member.presence->site != members[target]->presence->site;
-    const bool is_slow = 2 * member.costs.GetTotal() > 3 * members[target]->costs.GetTotal();
-    const int rank = (is_remote ? 2 : 0) + (is_slow ? 1 : 0);
+    const int rank = RankAuditor(member.costs, members[target]->costs, is_remote);
     if (rank < best_rank && FindResult(member, plan.step(), sample) == nullptr) {
       best = index;
       best_rank = rank;
@@ -109,6 +107,11 @@ void Findings::AddDispute(Step step, std::string description) {
   if (disputed_step && *disputed_step <= step) return;
   disputed_step = step;
   dispute = std::move(description);
+}
+
+int RankAuditor(const TaskCosts& auditor, const TaskCosts& target, bool is_remote) {
+  const bool is_slow = 2 * auditor.GetTotal() > 3 * target.GetTotal();
+  return (is_remote ? 2 : 0) + (is_slow ? 1 : 0);
 }
 
 StepAudit AuditStep(const Context& context, const StageView& view, const StepPlan& plan,

@@ -25,6 +25,10 @@ struct StepAudit {
   std::map<size_t, std::vector<Route>> tasks;  // By the member that runs them.
 };
 
+// 0 is the best: an auditor in the target's site. One that is much slower than the target would
+// delay its own next step, so it ranks behind one that is not.
+int RankAuditor(const TaskCosts& auditor, const TaskCosts& target, bool is_remote);
+
 // Has one microbatch of each member recomputed by another, from the same inputs. After a mismatch,
 // further members recompute it until two agree.
 StepAudit AuditStep(const Context& context, const StageView& view, const StepPlan& plan,

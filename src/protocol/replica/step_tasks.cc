@@ -2,6 +2,14 @@
 
 namespace farpipe {
 
+// When its forward tasks have run out, a replica takes one gradient per backward task. It never
+// waits for one if the microbatches in flight cover a round trip through the later stages.
+double ComputeInFlightTarget(Duration round_trip, const TaskCosts& costs) {
+  constexpr double kRoundTripMargin = 1.25;
+  return kRoundTripMargin * static_cast<double>(round_trip.count()) /
+         static_cast<double>(std::max<int64_t>(costs.backward_us, 1));
+}
+
 void StepTasks::SetOrders(const TaskOrders& orders, bool has_total,
                           const std::set<ObjectKey>& demand) {
   const bool contributes = orders.contribute && !has_total;
@@ -135,10 +143,7 @@ int StepTasks::CountStoredActivations() const {
   }));
 }
 
-// When its forward tasks have run out, a replica takes one gradient per backward task. It never
-// waits for one if the microbatches in flight cover a round trip through the later stages.
 bool StepTasks::NeedsMoreInFlight(const TaskCosts& costs) const {
-  constexpr double kRoundTripMargin = 1.25;
   if (!round_trip_) return false;
   int in_flight_count = 0;
   bool has_waiting_input = false;
@@ -149,8 +154,7 @@ bool StepTasks::NeedsMoreInFlight(const TaskCosts& costs) const {
     in_flight_count += is_started && !work.backward_done ? 1 : 0;
     has_waiting_input = has_waiting_input || (!is_started && HasInput(work));
   }
-  return has_waiting_input && static_cast<double>(in_flight_count * costs.backward_us) <
-                                  kRoundTripMargin * static_cast<double>(round_trip_->count());
+  return has_waiting_input && in_flight_count < ComputeInFlightTarget(*round_trip_, costs);
 }
 
 // Beyond the budget, a forward task is repeated later. That pays only while the later stages do not

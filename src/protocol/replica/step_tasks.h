@@ -12,6 +12,10 @@
 
 namespace farpipe {
 
+// Forward tasks precede backward tasks while fewer microbatches than this are between the two.
+// `round_trip` is from the start of a forward task until its gradient arrives.
+double ComputeInFlightTarget(Duration round_trip, const TaskCosts& costs);
+
 // One replica's microbatches of one step. It keeps every message that it has received or produced
 // until the step commits, and computes whatever its orders or its subscribers lack.
 class StepTasks {
