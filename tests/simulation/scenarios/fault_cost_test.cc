@@ -88,6 +88,22 @@ TEST(GoodputTest, ConcurrentJobsDoNotChangeTheMeasuredSpeed) {
 }
 
 // The comparison is a cluster in which the replica has been slow from the start.
+// Stages 2 and 5 are the slowest, with two replicas of speed 1.
+TEST(GoodputTest, AStepIsCloseToTheLimitOfTheSlowestStage) {
+  const Oracle oracle = ComputeFenmarkOracle(6);
+  const Scenario scenario = CreateFenmarkScenario(oracle);
+  const auto& durations = scenario.costs.job_durations;
+  const Duration stage_work =
+      64 * (durations.at("forward") + durations.at("backward") + durations.at("weight_gradient")) +
+      durations.at("update");
+  Cluster cluster(scenario, oracle, 1);
+  cluster.StartAllWorkers();
+  const double limit_fraction =
+      ConvertToSeconds(stage_work) / 2 / GetMeanStepSeconds(cluster, Step(2), Step(6));
+  fmt::print("limit / step: {:.3f}\n", limit_fraction);
+  EXPECT_GE(limit_fraction, 0.85);
+}
+
 TEST(GoodputTest, AStragglerIsAbsorbedWithinTwoSteps) {
   const Oracle oracle = ComputeFenmarkOracle(8);
   for (const char* straggler : {"s1a", "s5b"}) {
