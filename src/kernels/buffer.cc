@@ -109,7 +109,8 @@ BlockCache& GetBlockCache() {
 // Over-allocates from malloc, which is several times faster than aligned_alloc. The byte before the
 // block holds its offset.
 void* AllocateSmallBlock(size_t size_bytes) {
-  auto* allocation = new uint8_t[size_bytes + kAlignmentBytes];
+  // An empty block must still point into its allocation, or LeakSanitizer reports a leak.
+  auto* allocation = new uint8_t[std::max<size_t>(size_bytes, 1) + kAlignmentBytes];
   const size_t offset = kAlignmentBytes - reinterpret_cast<uintptr_t>(allocation) % kAlignmentBytes;
   allocation[offset - 1] = static_cast<uint8_t>(offset);
   return allocation + offset;

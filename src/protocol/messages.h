@@ -175,8 +175,9 @@ struct Holdings {
   // It is a poor target for copies: it stores those of kMaxCopyStageCount nearer stages, or is
   // fetching its own state.
   bool is_overloaded = false;
+  bool has_slow_copy = false;  // Its disk has held up a copy for runtime.disk_timeout_ms in all.
   FARPIPE_MESSAGE(Holdings, stage, epoch, commit_step, checkpoints, states, totals, incoming_states,
-                  is_overloaded)
+                  is_overloaded, has_slow_copy)
 };
 
 struct TaskCosts {

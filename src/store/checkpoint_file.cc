@@ -8,7 +8,8 @@
 namespace farpipe {
 namespace {
 
-constexpr size_t kMaxHeaderBytes = size_t{64} << 10;
+// Four times the header of a state, which holds the same description. Every block reads it again.
+constexpr size_t kMaxHeaderBytes = kPageBytes;
 constexpr uint64_t kVerifyBlockBytes = uint64_t{4} << 20;
 
 CheckpointHeader ReadHeader(File& file, const std::filesystem::path& path) {

@@ -86,6 +86,19 @@ const Presence* CopyPlanner::FindTarget(const Holders& holders, bool mirrors,
   return best;
 }
 
+// The slow target keeps its order: if every disk is slow, replacing targets would complete no copy.
+const Presence* CopyPlanner::FindHedgeTarget(const StageView& view, const StateView& state,
+                                             Holders holders, Holders skipped) const {
+  const auto is_slow = [&](const Presence* holder) {
+    return ContainsValue(view.slow_copy_targets, holder) &&
+           !ContainsValue(state.disk_holders, holder);
+  };
+  if (std::erase_if(holders, is_slow) == 0) return nullptr;
+  skipped.insert(skipped.end(), view.slow_copy_targets.begin(), view.slow_copy_targets.end());
+  const Presence* target = FindTarget(holders, false, skipped);
+  return target != nullptr && GetPenaltyTime(target->name) == Time::min() ? target : nullptr;
+}
+
 bool CopyPlanner::IsDurable(const StageView& view, const StateView& state) const {
   const Holders& holders = state.disk_holders;
   return !holders.empty() && FindTarget(holders, false) == nullptr &&
@@ -138,6 +151,10 @@ std::map<WorkerName, std::vector<StateSource>> CopyPlanner::PlanCopies(const Sta
     while (const Presence* target = FindTarget(holders, mirrors, slow_holders)) {
       copies[target->name].push_back(state.CreateSource(*target));
       holders.push_back(target);
+    }
+    if (step <= view.commit_step) continue;
+    if (const Presence* target = FindHedgeTarget(view, state, holders, slow_holders)) {
+      copies[target->name].push_back(state.CreateSource(*target));
     }
   }
   return copies;

@@ -40,6 +40,10 @@ class CopyPlanner {
   // Returns the best worker for the next copy, or null if `holders` suffice or nobody can help.
   const Presence* FindTarget(const Holders& holders, bool mirrors,
                              const Holders& skipped = {}) const;
+  // Returns one more target if the disk of one of the planned `holders` holds up its copy, and a
+  // worker without a penalty can help.
+  const Presence* FindHedgeTarget(const StageView& view, const StateView& state, Holders holders,
+                                  Holders skipped) const;
   // Whether the further saves of a state take much longer than the first one did.
   bool IsOverdue(const StateView& state);
   void SelectSnapshot(const StageView& view, Step mirrored_step);

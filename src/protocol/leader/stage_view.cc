@@ -74,6 +74,7 @@ void StageView::CollectStates(const Context& context, const Ledger& ledger,
   reports.ForEach([&](const Presence& holder, const Holdings& holdings) {
     reported_commit_step = std::max(reported_commit_step, holdings.commit_step);
     if (holdings.stage != stage || holdings.epoch != context.epoch) return;
+    if (holdings.has_slow_copy) slow_copy_targets.push_back(&holder);
     if (holdings.is_overloaded) overloaded_workers.push_back(holder.name);
     for (const CheckpointEntry& entry : holdings.checkpoints) {
       if (entry.info.stage == stage && ledger.IsValid(entry.info, entry.epoch)) {

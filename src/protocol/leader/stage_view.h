@@ -58,7 +58,8 @@ struct StageView {
   size_t replica_count = 0;           // Including those that have not reported.
   std::vector<ReplicaView> replicas;  // Those that have reported, sorted by site and name.
   std::map<Step, std::vector<const ReplicaView*>> totals;
-  // See Holdings::is_overloaded.
+  // See Holdings::has_slow_copy and Holdings::is_overloaded.
+  std::vector<const Presence*> slow_copy_targets;
   std::vector<WorkerName> overloaded_workers;
   // The committed or undisputed states.
   std::map<Step, StateView> states;

@@ -37,6 +37,7 @@ void LeaderReporter::PublishReports() {
     const Presence* leader = overlay_.membership().FindLeader(stage);
     if (leader == nullptr) continue;
     Holdings holdings{stage, context_.epoch};
+    holdings.has_slow_copy = executor_.fetcher().HasSlowCopy(stage);
     holdings.is_overloaded =
         ContainsValue(excess_stages, stage) || executor_.fetcher().IsFetching();
     // What a hung disk holds cannot be read, and must not keep the others from replaying it.

@@ -136,6 +136,13 @@ bool StateFetcher::IsFetching() const {
                      [](const auto& entry) { return !entry.second.is_copy; });
 }
 
+bool StateFetcher::HasSlowCopy(Stage stage) const {
+  const Duration timeout = milliseconds(context_.options.settings.disk_timeout_ms);
+  return std::any_of(transfers_.begin(), transfers_.end(), [&](const auto& entry) {
+    return entry.first.stage == stage && entry.second.backlog_duration > timeout;
+  });
+}
+
 std::vector<Digest> StateFetcher::ListIncomingStates() const {
   std::vector<Digest> digests;
   for (const auto& [key, transfer] : transfers_) {
@@ -147,6 +154,7 @@ std::vector<Digest> StateFetcher::ListIncomingStates() const {
 }
 
 void StateFetcher::AddRequests(const ObjectReceiver& receiver, ObjectSources& requests) {
+  const Duration elapsed = context_.now - std::exchange(previous_round_time_, context_.now);
   for (auto entry = transfers_.begin(); entry != transfers_.end();) {
     auto& [key, transfer] = *entry;
     CheckResult(transfer);
@@ -155,6 +163,7 @@ void StateFetcher::AddRequests(const ObjectReceiver& receiver, ObjectSources& re
       entry = transfers_.erase(entry);
       continue;
     }
+    if (IsBacklogged(key)) transfer.backlog_duration += elapsed;
     const bool can_begin = !transfer.is_copy || transfer.write || disk_.IsRetryDue();
     if (std::exchange(transfer.is_requested, false) && !transfer.IsReceived() && can_begin) {
       SelectDonor(transfer, receiver.HasBacklog(transfer.donor));

@@ -23,6 +23,8 @@ class StateFetcher final : public StateSink {
   void AddRequests(const ObjectReceiver& receiver, ObjectSources& requests);
   // Whether the replica's own state is arriving from a donor.
   bool IsFetching() const;
+  // Whether the disk has held up a copy of `stage` for runtime.disk_timeout_ms in all.
+  bool HasSlowCopy(Stage stage) const;
   // The states that have arrived, or of which bytes are arriving.
   std::vector<Digest> ListIncomingStates() const;
 
@@ -44,6 +46,7 @@ class StateFetcher final : public StateSink {
     std::shared_ptr<StateWrite> write;
     std::shared_ptr<StateAssembly> assembly;
     bool is_verified = false;
+    Duration backlog_duration{};
 
     WorkerName donor;
     Time last_progress_time{};
@@ -66,6 +69,7 @@ class StateFetcher final : public StateSink {
   CheckpointLoader& loader_;
   const Disk& disk_;
   std::map<ObjectKey, Transfer> transfers_;
+  Time previous_round_time_{};
 };
 
 inline ObjectKey GetStateKey(const StateInfo& info) {

@@ -107,6 +107,16 @@ TEST_F(LargeStateTest, ASlowDiskLimitsTheBytesThatACopyHoldsInMemory) {
   FinishRun();
 }
 
+// Either worker of stage 1 may be the first choice for the copies of stage 0.
+TEST_F(LargeStateTest, ACopyToASlowDiskIsAlsoSentElsewhere) {
+  for (const char* slow_worker : {"b", "c"}) {
+    Cluster& cluster = CreateCluster({{"a", 0, "east"}, {"b", 1, "east"}, {"c", 1, "east"}});
+    cluster.GetMachine(slow_worker).disk_bytes_per_second = GetStateBytes() / 40;
+    cluster.StartAllWorkers();
+    EXPECT_LT(GetMeanStepSeconds(cluster, Step(1), Step(5)), 20) << slow_worker;
+  }
+}
+
 TEST_F(LargeStateTest, ACopyResumesAfterItsDonorAndLeaderRestarts) {
   Cluster& cluster = CreateCluster({{"a", 0, "east"}, {"b", 1, "west"}});
   cluster.StartAllWorkers();
