@@ -41,10 +41,13 @@ class RecoveryTest : public testing::Test {
   }
 
   RunStatus GetStatus(const WorkerName& name) {
-    Node& node = cluster_->GetMachine(name).process->GetNode();
-    node.GetStatus();
+    const auto query_status = [&machine = cluster_->GetMachine(name)] {
+      FARPIPE_CHECK(machine.process != nullptr);
+      return machine.process->GetNode().GetStatus();
+    };
+    query_status();
     cluster_->RunFor(1s);
-    return node.GetStatus();
+    return query_status();
   }
 
   void ReplaceMachine(Machine& machine) {
@@ -66,7 +69,7 @@ class RecoveryTest : public testing::Test {
     cluster_->checker().FinishAudit();
   }
 
-  const Oracle oracle_ = ComputeFenmarkOracle(24, 8);
+  Oracle oracle_ = ComputeFenmarkOracle(24, 8);
   std::optional<Cluster> cluster_;
 };
 
@@ -85,6 +88,7 @@ TEST_F(RecoveryTest, StopNamesOnlyWorkersThatWereLostRecently) {
 
 // In fenmark-spread the stages with two replicas have none in the west, so it gets one of each.
 TEST_F(RecoveryTest, BothSidesOfAPartitionGoOnAndMerge) {
+  oracle_ = ComputeFenmarkOracle(40, 8);  // The faster side must not finish before the merge.
   Cluster& cluster = StartCluster("fenmark-spread", Step(1));
   for (int stage = 0; stage < 8; ++stage) {
     cluster.StartWorker(cluster.AddMachine({fmt::format("west{}", stage), stage, "west"}));
