@@ -18,6 +18,8 @@ struct ScaleThresholds {
   size_t max_plain_message_bytes = 128;
   // With fewer replicas of a stage in a site, equal shares would leave too much speed unused.
   int min_lane_replicas = 8;
+  // With more microbatches, the first step waits for workers that are still joining.
+  int max_small_step_microbatches = 128;
 };
 
 }  // namespace farpipe

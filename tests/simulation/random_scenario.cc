@@ -64,7 +64,8 @@ ScaleThresholds DrawThresholds(SeededRandom& random) {
           .max_idle_sessions = random.DrawElement<size_t>({0, 4, 24}),
           .max_small_stage_replicas = random.DrawElement<size_t>({1, 2, 8}),
           .max_plain_message_bytes = random.DrawElement<size_t>({0, 128}),
-          .min_lane_replicas = random.DrawElement<int>({1, 1, 8})};
+          .min_lane_replicas = random.DrawElement<int>({1, 1, 8}),
+          .max_small_step_microbatches = random.DrawElement<int>({0, 128})};
 }
 
 }  // namespace

@@ -29,6 +29,7 @@ Leader::Leader(Context& context, Overlay& overlay, const Ledger& ledger, Verdict
       copy_planner_(context, overlay.membership()),
       catch_up_planner_(context),
       rebalancer_(context),
+      start_gate_(context),
       start_time_(context.now) {}
 
 // Orders from an old commit, or from a part of the stage, would make replicas discard good work.
@@ -88,7 +89,10 @@ void Leader::UpdatePlans(const StageView& view, const std::vector<Capacities>& c
     return entry.first < view.base_step || entry.first > last_step;
   });
   for (Step step = view.base_step + 1; step <= last_step; ++step) {
-    plans_.try_emplace(step, context_, step);
+    // Stage 0 may plan the step later, and will probably keep its shares.
+    const StepPlan* previous = FindOrNull(plans_, step - 1);
+    plans_.try_emplace(step, context_, step,
+                       previous != nullptr ? previous->lanes().shares : SiteShares());
   }
   const StageSummary* first_stage = run_.FindSummary(Stage(0));
   const ScaleThresholds& thresholds = context_.options.thresholds;
@@ -232,7 +236,8 @@ void Leader::Advance(const std::set<WorkerName>& status_requesters) {
   view.SetBaseStep(run_.GetBaseStep());
   const std::vector<Capacities> capacities = UpdateCapacities(view);
   rebalancer_.Update(view, capacities);
-  UpdatePlans(view, capacities);
+  const bool may_plan = start_gate_.Update(view, capacities, run_.FindSummary(Stage(0)));
+  if (may_plan) UpdatePlans(view, capacities);
 
   Findings findings;
   AuditStates(context_, view, ledger_, findings);
@@ -244,8 +249,10 @@ void Leader::Advance(const std::set<WorkerName>& status_requesters) {
     if (!audit.has_passed) unaudited_steps.insert(step);
     AddPlanOrders(view, plan, audit, orders);
   }
-  std::string missing_for_receipt;
-  for (Step step = view.commit_step + 1; step <= view.commit_step + kMaxUncommittedSteps; ++step) {
+  std::string missing_for_receipt = may_plan ? "" : "the workers that are still joining";
+  // Without plans there are no audits, and so no receipts.
+  const Step last_step = view.commit_step + (may_plan ? kMaxUncommittedSteps : 0);
+  for (Step step = view.commit_step + 1; step <= last_step; ++step) {
     auto receipt = CreateReceipt(view, step, !unaudited_steps.contains(step));
     if (auto* complete = std::get_if<StageReceipt>(&receipt)) {
       summary.receipts[step] = std::move(*complete);

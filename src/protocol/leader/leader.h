@@ -10,6 +10,7 @@
 #include "protocol/leader/copy_planner.h"
 #include "protocol/leader/run_tracker.h"
 #include "protocol/leader/stage_rebalancer.h"
+#include "protocol/leader/start_gate.h"
 #include "protocol/leader/step_plan.h"
 #include "protocol/verdicts.h"
 
@@ -56,6 +57,7 @@ class Leader {
   CopyPlanner copy_planner_;
   CatchUpPlanner catch_up_planner_;
   StageRebalancer rebalancer_;
+  StartGate start_gate_;
   std::map<Step, StepPlan> plans_;
   Capacities capacities_;
   Step capacities_step_;

@@ -14,13 +14,14 @@ constexpr size_t kGrowthDivisor = 4;
 
 }  // namespace
 
-StepPlan::StepPlan(const Context& context, Step step)
+StepPlan::StepPlan(const Context& context, Step step, SiteShares shares)
     : context_(context),
       step_(step),
       owners_(context.GetTraining().microbatches, kNoOwner),
       forward_senders_(owners_),
       backward_senders_(owners_),
-      version_(RandomStream{context.options.incarnation}.GetBits(context.now.count())) {}
+      version_(RandomStream{context.options.incarnation}.GetBits(context.now.count())),
+      lanes_{std::move(shares)} {}
 
 bool StepPlan::UpdateMembers(const StageView& view) {
   std::map<Identity, int> previous_indices;

@@ -13,7 +13,7 @@ namespace farpipe {
 // a new leader recovers it from the replicas' reports.
 class StepPlan {
  public:
-  StepPlan(const Context& context, Step step);
+  StepPlan(const Context& context, Step step, SiteShares shares);
 
   // Replaces lost members and, until the stage has its total, admits and rebalances. The
   // worker `leaver`, if any, is moving to another stage and gets no further microbatches.

@@ -10,6 +10,8 @@ constexpr Duration kMaxBackoff = seconds(2);
 constexpr Duration kSearchInterval = milliseconds(200);
 // Limits the sessions that a worker opens when two large partitions merge.
 constexpr int kMaxDialsPerSearch = 3;
+// In a larger partition, the workers search less often, so that together they dial no more.
+constexpr int64_t kMaxSearcherCount = 32;
 
 }  // namespace
 
@@ -42,7 +44,10 @@ std::vector<std::string> Dialer::ListUnreachableAddresses() const {
 
 void Dialer::DialUnreachable() {
   if (context_.now < next_search_time_) return;
-  next_search_time_ = context_.now + kSearchInterval;
+  next_search_time_ =
+      context_.now + kSearchInterval *
+                         std::max(std::ssize(membership_.ListReachable()), kMaxSearcherCount) /
+                         kMaxSearcherCount;
   if (std::exchange(listed_version_, membership_.GetVersion()) != membership_.GetVersion()) {
     unreachable_addresses_ = ListUnreachableAddresses();
   }
