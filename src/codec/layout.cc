@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <initializer_list>
 #include <optional>
 
 #include "codec/codec_context.h"
@@ -144,19 +145,34 @@ class BoundaryResolver {
     return std::min(layout.forward.ratio, layout.backward.ratio) >= settings_.ratio;
   }
 
+  // Raises the bits of `directions` by equal amounts as far as the ratio allows, unless the
+  // settings fix one of them.
+  void RaiseBits(int rank, std::initializer_list<DirectionIndex> directions, Bits& bits) const {
+    double min_increment = 0;
+    for (const DirectionIndex index : directions) {
+      if ((index == kForward ? settings_.bits : settings_.backward_bits) != 0) return;
+      min_increment = std::max(min_increment, types_.at(index)->bits_increment);
+    }
+    for (double increment = 8; increment >= min_increment; increment /= 2) {
+      Bits trial = bits;
+      bool is_allowed = true;
+      for (const DirectionIndex index : directions) {
+        trial.at(index) += increment;
+        is_allowed &= trial.at(index) <= types_.at(index)->max_bits;
+      }
+      if (is_allowed && MeetsRatio(rank, trial)) bits = trial;
+    }
+  }
+
   // Returns the layout with the most bits that meet the ratio at `rank`, if any do.
   std::optional<BoundaryLayout> FitBits(int rank) const {
     Bits bits = GetMinBits();
     if (!MeetsRatio(rank, bits)) return std::nullopt;
-    for (const DirectionIndex index : kDirectionIndices) {
-      if ((index == kForward ? settings_.bits : settings_.backward_bits) != 0) continue;
-      const QuantizerType& type = *types_.at(index);
-      for (double increment = 8; increment >= type.bits_increment; increment /= 2) {
-        Bits trial = bits;
-        trial.at(index) += increment;
-        if (trial.at(index) <= type.max_bits && MeetsRatio(rank, trial)) bits = trial;
-      }
-    }
+    // Backward codebooks grow with their bits and travel forward, so the forward direction must not
+    // take its whole budget first.
+    RaiseBits(rank, {kForward, kBackward}, bits);
+    RaiseBits(rank, {kForward}, bits);
+    RaiseBits(rank, {kBackward}, bits);
     return CreateLayout(rank, bits, kCompactSyncBits);
   }
 

@@ -39,6 +39,23 @@ TEST(LayoutTest, BytesSentMeetTheRatioInEachDirection) {
   }
 }
 
+// Backward codebooks are sent forward. The backward messages have no token IDs, so at these shapes
+// they can afford at least the forward bits.
+TEST(LayoutTest, ForwardBitsLeaveRoomForBackwardCodebooks) {
+  constexpr PipelineShape kHalfWidthShape{4, 256, 4096, 32, 1, 1024};
+  for (const char* quantizer : {"rvq", "transform_rvq"}) {
+    for (const PipelineShape& shape : {kShape, kHalfWidthShape}) {
+      for (const double ratio : {8.0, 32.0}) {
+        const BoundaryLayout layout =
+            ResolveCompression({.defaults = {ratio, quantizer}}, shape).boundaries.at(0);
+        SCOPED_TRACE(fmt::format("{} at {}x, hidden size {}", quantizer, ratio, shape.hidden_size));
+        EXPECT_GE(layout.backward.bits, layout.forward.bits);
+        EXPECT_GE(std::min(layout.forward.ratio, layout.backward.ratio), ratio);
+      }
+    }
+  }
+}
+
 TEST(LayoutTest, DefaultRecipeUsesTheWholeBudgetAtAnyWidth) {
   for (const int hidden_size : {200, 512, 2048}) {
     for (const double ratio : {4.0, 8.0, 16.0, 32.0, 64.0}) {
