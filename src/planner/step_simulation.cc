@@ -339,6 +339,25 @@ class StepSimulation {
     }
   }
 
+  // The protocol draws among the nearest workers of other stages, so the likeliest site is taken.
+  const Replica& FindCopyHolder(int stage) const {
+    const std::string& site = stages_[stage].front().machine.site;
+    std::map<std::pair<bool, int>, std::vector<const Replica*>> candidates_by_distance;
+    for (int other = 0; other < GetStageCount(); ++other) {
+      if (other == stage) continue;
+      for (const Replica& replica : stages_[other]) {
+        candidates_by_distance[{replica.machine.site != site, std::abs(other - stage)}].push_back(
+            &replica);
+      }
+    }
+    const std::vector<const Replica*>& nearest = candidates_by_distance.begin()->second;
+    std::map<std::string, int> counts_by_site;
+    for (const Replica* replica : nearest) ++counts_by_site[replica->machine.site];
+    return **std::max_element(nearest.begin(), nearest.end(), [&](auto* left, auto* right) {
+      return counts_by_site.at(left->machine.site) < counts_by_site.at(right->machine.site);
+    });
+  }
+
   // Returns the saves that the commit waits for. The only replica of a stage also sends its state
   // to the nearest worker of another stage.
   std::vector<TaskId> AddSaves(int stage) {
@@ -349,15 +368,7 @@ class StepSimulation {
     }
     if (saves.size() > 1 || GetStageCount() == 1) return saves;
     const Replica& source = stages_[stage].front();
-    std::map<std::pair<bool, int>, const Replica*> holders_by_distance;
-    for (int other = 0; other < GetStageCount(); ++other) {
-      for (const Replica& replica : stages_[other]) {
-        if (other == stage) continue;
-        holders_by_distance.try_emplace(
-            {replica.machine.site != source.machine.site, std::abs(other - stage)}, &replica);
-      }
-    }
-    const SimulatedCluster::Machine& holder = holders_by_distance.begin()->second->machine;
+    const SimulatedCluster::Machine& holder = FindCopyHolder(stage).machine;
     saves.push_back(cluster_.AddSave(
         holder, bytes,
         cluster_.AddBackgroundTransfer(source.machine, holder, bytes, source.updates.back())));
