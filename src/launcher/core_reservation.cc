@@ -1,10 +1,11 @@
 #include "launcher/core_reservation.h"
 
 #include <fcntl.h>
-#include <sched.h>
 
 #include <filesystem>
 #include <utility>
+
+#include "base/cpu_count.h"
 
 namespace farpipe {
 
@@ -15,16 +16,14 @@ CoreReservation::CoreReservation(int core_count) {
   FileDescriptor lock_file(
       CheckSystemCall(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC | O_NOFOLLOW, 0600),
                       "open " + path.string()));
-  cpu_set_t allowed_cores;
-  CheckSystemCall(sched_getaffinity(0, sizeof allowed_cores, &allowed_cores), "get CPU affinity");
 
   // The highest cores come first, because core 0 tends to serve the interrupts.
   std::vector<int> cores;
-  for (int core = CPU_SETSIZE - 1; core >= 0 && std::cmp_less(cores.size(), core_count); --core) {
+  for (std::vector<int> candidates = ListAvailableCpus();
+       !candidates.empty() && std::cmp_less(cores.size(), core_count); candidates.pop_back()) {
+    const int core = candidates.back();
     struct flock range = {.l_type = F_WRLCK, .l_whence = SEEK_SET, .l_start = core, .l_len = 1};
-    if (CPU_ISSET(core, &allowed_cores) && fcntl(lock_file.get(), F_OFD_SETLK, &range) == 0) {
-      cores.push_back(core);
-    }
+    if (fcntl(lock_file.get(), F_OFD_SETLK, &range) == 0) cores.push_back(core);
   }
   if (std::cmp_less(cores.size(), core_count)) return;
   lock_file_ = std::move(lock_file);

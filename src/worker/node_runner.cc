@@ -2,6 +2,7 @@
 
 #include "base/cpu_time.h"
 #include "worker/state_directory.h"
+#include "worker/thread_affinity.h"
 
 namespace farpipe {
 namespace {
@@ -30,7 +31,10 @@ NodeRunner::NodeRunner(Dependencies dependencies, NodeOptions node_options)
       return [this, error] { dependencies_.console.PrintWarning(error.what()); };
     }
   });
-  compute_thread_.Submit([this] { scheduler_.ServeUntil([] { return false; }); });
+  compute_thread_.Submit([this] {
+    PinThreads(scheduler_);
+    scheduler_.ServeUntil([] { return false; });
+  });
   node_options.max_concurrent_jobs = scheduler_.thread_count();
   node_.emplace(std::move(node_options), static_cast<Host&>(*this));
   ScheduleAdvance();
