@@ -3,61 +3,122 @@
 ## Problem
 
 Everything was tuned on states of 30 to 50 MB. At the 1.3B shapes they have 1.7 to 2.4 GB, so any pass over a state takes about as long as
-a timeout. [docs/benchmarks.md](../docs/benchmarks.md#13b-shapes) has the setup and the figures; this entry has what failed. No fault changed
-a digest.
+a timeout, and any spare copy in memory costs gigabytes. [docs/benchmarks.md](../docs/benchmarks.md#13b-shapes) has the setups and the current
+figures. No fault changed a digest, before or after the changes below.
 
-The reference is an unbroken run on other machines. `farpipe train` asks for disk space for four copies of 14.4 GB of state, and the machines
-had 24 GB.
+## What the first runs showed
 
-## Fixed: a state over 2 GiB never arrived
+Eight machines, one per stage, at commits b3762aa to 38e0871.
 
-The first two runs committed nothing in over 3 minutes. Stage 7's state has 2.25 GiB, and needs a second copy. The receiver reserved at most
-2 GiB for an object, so near the end its vector doubled. Copying 2 GiB into fresh pages blocked the protocol thread for 6.5 s, both neighbours
-closed their sessions ("no input for 1502 ms"), and the transfer started again from zero. The receiver took in 4,117 MiB without completing
-a state of 2,303 MiB.
+- **A state over 2 GiB never arrived.** The receiver reserved at most 2 GiB, so near the end its vector doubled. Copying 2 GiB into fresh pages
+  blocked the protocol thread for 6.5 s, both neighbours closed their sessions, and the transfer started again from zero: 4,117 MiB received
+  without completing a state of 2,303 MiB. Reserving the announced size fixed that, and still serves sums.
+- **A restart looked like a disk failure.** `Store::Open` read and hashed every checkpoint in one disk job, 11 to 25 s on 7 of 8 workers, against
+  a timeout of 10 s. Copies go to the worker with the oldest disk error, so all stages chose the one without: 18.7 GiB of memory there. A
+  joiner then got 7 states at once over 200 Mbit/s, and nothing committed in 310 s. `disk_timeout_ms = 120000` hid this.
+- **A restart read a checkpoint up to three times,** 8 s each.
+- **A joiner dropped two transfers** that were three quarters done, 121 s in all.
+- **A commit waited 92 s for a joiner** as its second disk, where a neighbouring stage needed 11 s.
+- **Memory was 7 states, plus one for each copy in transit.** The free-space check asked for 6.2 GiB where a worker used 15.0.
+- **Copies set the step time of a stage with one replica:** 40 s of computing, commits every 50 to 77 s. That is the network, and remains. A
+  second replica needs only the gradient sum, 223 MB on a middle stage, so stages of this size should have two.
 
-The receiver now reserves 64 MiB, and the announced size once that much has arrived. A false size still reserves little, and the one copy is
-small. No session timed out in the two later runs. No automated test covers this: it needs an object over 2 GiB and slow page faults.
+A wrong guess: stages 6 and 7 exchanged states at only 25 MB/s, the only pair that sent in both directions, so acknowledgements queued behind
+data were suspected. Plain TCP between the same machines gave 24 MB/s.
 
-A wrong guess on the way: stages 6 and 7 exchanged states at only 25 MB/s, the only pair that sent in both directions, so acknowledgements
-queued behind data were suspected. Plain TCP between the same two machines gave 24 MB/s. It was the network.
+## Timeouts that measure progress
 
-## Open: a restart looks like a disk failure, which is never forgotten
-
-`Store::Open` reads and hashes every checkpoint in one disk operation. With empty page caches, the longest operation took 11 to 25 s on 7 of 8
-workers, over the 10 s of `runtime.disk_timeout_ms`. `CopyPlanner` ranks a copy's targets by the time of their last disk error before their
-distance, and keeps that time for as long as the worker is reachable. So all stages chose the same target:
-
-| target | effect |
+| option | verdict |
 | --- | --- |
-| `s0a`, the one worker without a timeout | Copies of all 7 other stages: 18.7 GiB of memory and 18.8 GiB of disk |
-| The joiner, as soon as it appeared | 7 states at once over 200 Mbit/s. No commit and no complete state in 310 s, when the run was killed; by arithmetic it needed over 500 s |
+| A timeout that grows with the state | Needs a guess of the disk's speed, and finds a hung disk after minutes |
+| Long jobs that report progress through a shared counter | A commit record still waits behind 2 GB, and the simulator, whose jobs are atomic, would never run the new path |
+| **One job per block of at most 32 MiB** | A finished job is progress, so `Disk` is unchanged. Commit records pass between blocks, and the simulator crashes between them |
 
-With `runtime.disk_timeout_ms = 120000`, copies went to neighbouring stages again, and the joiner received only its own stage's state.
-`configs/1300m.toml` sets that value. The fix is to report progress after each checkpoint or each block that is read, to let error times
-expire, and to limit the copies per target.
+Reader and writer keep no file open between blocks. The last `close` of a deleted file frees its extents, which took about 0.5 s for 2 GB as an
+`unlink`, and on a hung disk never returns; the protocol thread must be able to drop a transfer. An error of a delayed write might not be
+reported to a later descriptor, so every block is synced, which also keeps the last `fsync` short.
 
-## Open: smaller costs
+The block's header is read again each time. At first that was 64 KiB, which a test of the bytes read caught once verification used small
+blocks (4.8 states for 4 checkpoints). Headers are now limited to 4 KiB.
 
-- **A joiner starts again when a total is missing.** After a restart the donor had states 3 to 5 from its disk, but not the totals between them.
-  At commits 4 and 5 the joiner therefore dropped its transfer, with more than three quarters received, and began the newer state: 121 s lost.
-  The transfer of state 5 was kept, since total 6 existed.
-- **A commit waits for a joiner.** A stage with one replica prefers its joiner as the second disk. Commit 6 came 92 s after commit 5, where
-  those before and after it mostly took 50 to 63 s, although a neighbouring stage could have stored the copy in 11 s. The later rule that copies elsewhere when a save
-  is overdue was not in this build, and has not been run at this size.
-- **Copies set the step time of a stage with one replica.** On 8 cores a step computed in 40 s, but commits came every 50 to 77 s, the time for
-  stage 7's state over its 30 to 48 MB/s path. A second replica needs only the gradient sum, 223 MB on a middle stage. Stages of this size should have two.
-- **A restart reads a checkpoint up to three times:** when the store opens, and again whenever an order names it after it was dropped from
-  memory. Each read took about 8 s.
-- **States are not streamed to disk.** A received copy stays in memory until it is complete, and a partial copy is dropped when its order
-  lapses. Memory is 6 to 7 times the state: three states, the 64-bit sums, the rounded gradient and the packed weights.
-- **The check of free space ignores copies.** It asks for 6.2 GiB on a middle stage. A worker with both neighbours' copies used 15.0 GiB.
-- **The default activation memory holds one microbatch.** That costs 7 more forward passes for 8 microbatches, and limits how many are in flight.
+**The price:** a slow disk no longer fails, so as the target of a copy it set the rate of commits: 80 s a step in simulation, on a disk that
+writes a state in 40 s. Replacing a slow target was rejected on paper: if every disk is slower than the network, each is tried for 10 s and no
+copy completes. A target now reports when its disk has held up a copy for the timeout, keeps its order, and one more worker gets the same
+order: under 20 s a step. The first version chose a joiner for that, which another test caught.
 
-The update, with the projector's retraction and both hashes, took about 5 s on 8 cores and ran beside the protocol without any timeout. Hashing
-a received state does run on the protocol thread. It stayed under the timeout at 2.4 GB, but grows with the state.
+## Opening without reading
+
+| option | verdict |
+| --- | --- |
+| Verify everything in blocks, then join | No false timeout, but the run waits for snapshots and other stages' copies |
+| Offer only verified checkpoints | Until its turn comes, a snapshot looks unmirrored and the last commit lost, which starts copies and a replay |
+| Offer everything at once | A file damaged while the worker was down could be one of the two copies of a new commit |
+| **Offer committed checkpoints at once, uncommitted ones once verified** | A committed checkpoint had its receipt before, so offering it permits no deletion that was not permitted already |
+
+The background pass starts with the worker's own stage from the last commit on, and keeps those bytes. They become the replica's states without
+a copy, so each checkpoint is read once, whenever the leader's order comes.
+
+Serving from disk without loading first opened a hole: a donor with a damaged file would be refused for ever and, as it still listed the file,
+prevent the replay. The donor therefore hashes what it sends, and deletes the file instead of sending its last block.
+
+## Streaming
+
+Chunks of a copy queue up for the disk thread, which hashes them and writes them with direct I/O. The receiver holds the donor back while
+8 MiB are queued. Mirroring a state of 4 GiB between two nodes in one process peaks at 29 MB of resident memory, the test program included.
+
+A joiner's state does not go through its disk. It needs the state in memory anyway, must work with a failed disk, and would have to read
+2 GB back. So its chunks go into the buffer that becomes the state, and a compute thread hashes every 32 MiB.
+
+A partial file is not resumed after a restart. It would have to be read and hashed again, to save a transfer of about 80 s after a crash.
+
+`farpipe verify` read whole states too, one per thread: 6.3 GB and 4.9 s on a two-stage run, now 38 MB and 2.5 s.
+
+## Where copies go
+
+Leaders choose independently, so none knows a worker's load. The worker says so itself: it is *overloaded* for a stage if it stores copies for
+two nearer ones, or is fetching its own state. It still obeys, so safety and progress do not depend on the flag. An overloaded worker ranks
+like one whose disk error is 60 s old: ranking it below every error could make commits cycle through full disks, and above them is the
+original failure. Both conditions expire after 120 s.
+
+Ranking a stage's own joiner last was not enough. A test with a slow joiner still committed nothing, because the *other* stage had chosen it.
+
+With audits on, commits still wait for the joiner of a stage that has one replica: it is the only possible auditor
+([simulation.md](simulation.md)). That is the gap of about 2 minutes in the two-stage run.
+
+A stage whose two replicas are in two sites has two snapshot copies. That was listed as a defect, and is none: the design asks for a copy in a
+second site.
+
+## The joiner that started again
+
+The first idea was to let a nearly complete transfer finish. It gains nothing: after a restart the donor has states 3, 4 and 5 from its disk but
+no totals between them, so a joiner with state 3 must fetch 4 and 5 whole. The mistake was the first choice. A joiner now starts with the
+newest state that no total leads to, if another replica has the base state and no audit waits for it.
+
+## Memory of a computing worker
+
+Peak resident GiB in the two-stage run, one run each on a loaded machine:
+
+| build | stage 0 (state 1.91) | last stage (2.25) | joiner of stage 0 |
+| --- | --- | --- | --- |
+| Before streaming | 12.9 | 14.5 | 8.1 |
+| Streaming alone | 11.1 | 13.9 | 8.4 |
+| Also: a step's packed weights freed at its update, and the block cache's slack capped at 256 MiB | 9.2 | 11.4 | 9.2 |
+
+The last two changes were measured only together. By arithmetic, the first saves two sets of packed weights (1.6 GiB on the last stage) and the
+second 1.2 GiB. The joiner's peak depends on how many states it computes before the commit passes, and was not investigated. What remains of the
+5 states: three states, the 64-bit sum (0.7), one set of packed weights (0.4), and rounded gradients, encoded sums and activations.
+
+Dropping the committed state from memory would save one more. It is needed only to repeat a task of the next step, but the leader's view of who
+is current rests on it, and a repeat would first wait for the disk. Mapping the checkpoint instead would turn a disk error into `SIGBUS`. Neither
+was built.
+
+## A hung disk at restart
+
+Such a worker said `training`, with no commit, for 10 s. It now says `starting` until it has read or fetched the commit log. It had also not
+exited on `stop`, on a frozen file system. With a disk thread that blocks on a FIFO it does exit, which is now a test. The likely cause is a
+thread in an uninterruptible wait, which keeps the process until the call returns; that was not confirmed.
 
 ## Not measured
 
-Power loss at this size (the crashes were `SIGKILL`, then a dropped page cache), a joiner that takes a share of the microbatches (it only
-audited one), `update_delay = 1`, vector quantization, and snapshots mirrored to another site.
+Eight stages with streaming. On real disks at this size: power loss, a cold and slow disk at restart (the simulator covers both), and mirrors.
+`update_delay = 1` and vector quantization at this size.

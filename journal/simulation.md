@@ -64,17 +64,19 @@ limit was left as it is; the check should count a replayed step as progress.
 
 ## Planted bugs
 
-`tests/simulation/plant_bugs.py --count 300` edits a copy of the sources; the product has no test hooks.
+`tests/simulation/plant_bugs.py` edits a copy of the sources; the product has no test hooks.
 
-| planted bug | seeds that fail, of 300 | first report |
+| planted bug | seeds that fail, of 400 | first report |
 | --- | --- | --- |
-| No fsync of a checkpoint | 300 | A receipt for a state that is not durable |
-| No fsync of its directory | 300 | The same |
-| No fsync of the commit log | 300 | A commit announced beyond the durable log |
-| A checkpoint deleted before the later commit is durable on the same disk | 112 | Step 1 deleted while the durable log ends at step 1 |
-| One copy suffices for a commit | 54 | A stage on 1 disk among 4 settled workers |
-| The codec's version checks removed | 17 | Encoder and decoder used different codecs |
-| A duplicate leaves a sum's set but not its values, so it counts twice | 7 | Another record than the single-process trainer's |
+| No fsync of a checkpoint | 400 | A receipt for a state that is not durable |
+| No fsync of its directory | 400 | The same |
+| A received copy is not compared with its digest | 10 | The same |
+| A partial copy counts as saved | 211 | The same |
+| No fsync of the commit log | 400 | A commit announced beyond the durable log |
+| A checkpoint deleted before the later commit is durable on the same disk | 152 | Step 1 deleted before a later commit |
+| One copy suffices for a commit | 82 | A stage on 1 disk among 7 settled workers |
+| The codec's version checks removed | 18 | Encoder and decoder used different codecs |
+| A duplicate leaves a sum's set but not its values, so it counts twice | 16 | Another record than the single-process trainer's |
 
 ## Rebalancing
 

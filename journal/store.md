@@ -18,7 +18,8 @@ would have been fragile, so the file adapts instead: the header is padded until 
 as in memory. The whole pages go directly, and the two partial ones through the cache. The price is that two copies of a checkpoint can
 differ in their padding, and that serving an old checkpoint reads the disk.
 
-The store does not hash on save: the digest is computed once, when the state is made, and checked on every load.
+The store does not hash on save: the digest is computed once, when the state is made, and checked on every load. Copies from other workers are
+hashed as they are written, and all states move in blocks ([large-model.md](large-model.md)).
 
 ## The commit log
 
