@@ -175,7 +175,9 @@ void Node::Implementation::MarkAllChanged() {
 }
 
 void Node::Implementation::Reconcile() {
-  next_reconcile_time = context.now + kTickInterval;
+  next_reconcile_time =
+      context.now +
+      std::max(kTickInterval, ComputeBatchingDelay(context, membership, kReportBatching));
   const Stage previous_stage = context.options.stage;
   if (disk.IsReady() && executor.Advance()) {
     ledger.Advance();
@@ -246,7 +248,7 @@ Time Node::Implementation::Advance(Time now) {
   for (int round = 1; round < kMaxRoundCount && needs_reconcile; ++round) overlay_time = RunRound();
   termination.Advance(ledger.IsAppending() || archive.IsBusy() || metadata.IsSaving());
   if (needs_reconcile) return now + milliseconds(1);
-  return std::min({next_tick_time, next_reconcile_time, overlay_time,
+  return std::min({leader ? next_tick_time : Time::max(), next_reconcile_time, overlay_time,
                    needs_leader ? next_leader_time : Time::max()});
 }
 

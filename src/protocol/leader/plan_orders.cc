@@ -7,7 +7,7 @@ namespace {
 
 struct TreeNode {
   size_t member = 0;
-  std::optional<size_t> parent;  // An earlier node.
+  std::optional<size_t> parent;
   std::optional<size_t> feeder;  // The node that passes on the codec and the feedback.
   MicrobatchSet subtree;
 };
@@ -72,6 +72,22 @@ std::vector<TreeNode> BuildTree(const StepPlan& plan, const std::vector<MemberOr
   return nodes;
 }
 
+// If n sites exchange their sums, n (n - 1) sums cross the links; through one site, only 2 (n - 1)
+// do, but in two rounds. The stages use different sites, so that all links carry the same.
+void GatherInOneSite(Stage stage, std::vector<TreeNode>& nodes) {
+  std::vector<size_t> roots;
+  for (size_t index = 0; index < nodes.size(); ++index) {
+    if (!nodes[index].parent && !nodes[index].subtree.empty()) roots.push_back(index);
+  }
+  if (roots.size() < 3) return;
+  const size_t hub = roots[stage.value() % roots.size()];
+  for (const size_t root : roots) {
+    if (root == hub) continue;
+    nodes[root].parent = hub;
+    nodes[hub].subtree.InsertAll(nodes[root].subtree);
+  }
+}
+
 // A microbatch that has moved gets its messages from a replica in the same site that has them, so
 // that they cross the boundary only once.
 void RedirectToLocalCopies(const StepPlan& plan, std::vector<MemberOrders>& orders) {
@@ -125,7 +141,11 @@ std::vector<MemberOrders> CreateMemberOrders(const Context& context, const Membe
   if (orders.empty()) return orders;
   AddRoutes(context, view, plan, neighbors, orders);
   RedirectToLocalCopies(plan, orders);
-  const std::vector<TreeNode> nodes = BuildTree(plan, orders);
+  std::vector<TreeNode> nodes = BuildTree(plan, orders);
+  // In a small stage, the second round costs as much as the bytes save.
+  if (nodes.size() > context.options.thresholds.max_small_stage_replicas) {
+    GatherInOneSite(context.options.stage, nodes);
+  }
   const auto get_presence = [&](const TreeNode& node) -> const Presence& {
     return *plan.members()[node.member]->presence;
   };
@@ -146,6 +166,9 @@ std::vector<MemberOrders> CreateMemberOrders(const Context& context, const Membe
       const TreeNode& parent = nodes[*node.parent];
       reduction.peers.push_back({get_presence(parent).name, all});
       if (node.subtree.empty()) continue;
+      if (get_presence(parent).site != presence.site) {
+        reduction.compact = orders[parent.member].reduction.compact = true;
+      }
       orders[parent.member].reduction.children.push_back({presence.name, node.subtree});
       continue;
     }

@@ -19,6 +19,15 @@ int GetHopCost(const Presence& from, const Presence& to) {
   return from.site == to.site ? 1 : kCrossSiteHopCost;
 }
 
+// Both lists are sorted.
+std::vector<WorkerName> ListDifference(const std::vector<WorkerName>& names,
+                                       const std::vector<WorkerName>& removed) {
+  std::vector<WorkerName> difference;
+  std::set_difference(names.begin(), names.end(), removed.begin(), removed.end(),
+                      std::back_inserter(difference));
+  return difference;
+}
+
 auto GetSortKey(const Presence& record) { return std::tie(record.site, record.stage, record.name); }
 
 }  // namespace
@@ -41,25 +50,31 @@ bool Membership::Merge(const Presence& record) {
     sorted_members_.insert(
         std::partition_point(sorted_members_.begin(), sorted_members_.end(), is_earlier), &member);
   }
-  RemoveEdges(member);
+  if (record.site != member.record.site)
+    RemoveEdges(member, std::exchange(member.record.neighbors, {}));
+  RemoveEdges(member, ListDifference(member.record.neighbors, record.neighbors));
+  const std::vector<WorkerName> added = ListDifference(record.neighbors, member.record.neighbors);
   member.record = record;
   member.record_digest = ComputeDigest(Serialize(record));
-  AddEdges(member);
+  AddEdges(member, added);
   return true;
 }
 
-void Membership::RemoveEdges(Member& member) {
-  for (const Edge& edge : std::exchange(member.edges, {})) {
-    std::erase_if(edge.target->edges, [&](const Edge& back) { return back.target == &member; });
+void Membership::RemoveEdges(Member& member, const std::vector<WorkerName>& names) {
+  for (const WorkerName& name : names) {
+    Member* neighbor = FindOrNull(members_, name);
+    if (neighbor == nullptr) continue;
+    std::erase_if(member.edges, [&](const Edge& edge) { return edge.target == neighbor; });
+    std::erase_if(neighbor->edges, [&](const Edge& edge) { return edge.target == &member; });
   }
 }
 
-void Membership::AddEdges(Member& member) {
-  for (const WorkerName& name : member.record.neighbors) {
+void Membership::AddEdges(Member& member, const std::vector<WorkerName>& names) {
+  for (const WorkerName& name : names) {
     Member* neighbor = FindOrNull(members_, name);
     if (neighbor == nullptr || neighbor == &member) continue;
-    const std::vector<WorkerName>& names = neighbor->record.neighbors;
-    if (!std::binary_search(names.begin(), names.end(), member.record.name)) continue;
+    const std::vector<WorkerName>& confirmed = neighbor->record.neighbors;
+    if (!std::binary_search(confirmed.begin(), confirmed.end(), member.record.name)) continue;
     const int cost = GetHopCost(member.record, neighbor->record);
     member.edges.push_back({neighbor, cost});
     neighbor->edges.push_back({&member, cost});
@@ -115,7 +130,7 @@ void Membership::EvictUnreachable(Time now) {
   std::sort(candidates.rbegin(), candidates.rend());
   for (size_t index = kMinRememberedCount; index < candidates.size(); ++index) {
     Member& member = members_.at(candidates[index].second);
-    RemoveEdges(member);
+    RemoveEdges(member, member.record.neighbors);
     std::erase(sorted_members_, &member);
     members_.erase(candidates[index].second);
   }

@@ -60,8 +60,8 @@ class Membership {
     Time last_reachable{};
   };
 
-  void RemoveEdges(Member& member);
-  void AddEdges(Member& member);
+  void RemoveEdges(Member& member, const std::vector<WorkerName>& names);
+  void AddEdges(Member& member, const std::vector<WorkerName>& names);
   void ComputeRoutes(const std::set<WorkerName>& excluded);
   void EvictUnreachable(Time now);
   bool CheckRing() const;

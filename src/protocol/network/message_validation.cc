@@ -58,6 +58,12 @@ class Validator {
     Require(set.IsWithin(context_.GetTraining().microbatches), "a microbatch set is out of range");
   }
 
+  void Check(const Presence& record) const {
+    const std::vector<WorkerName>& names = record.neighbors;
+    Require(std::adjacent_find(names.begin(), names.end(), std::greater_equal<>()) == names.end(),
+            "the neighbours of a record are not in ascending order");
+  }
+
   void Check(const ObjectKey& key) const {
     Require(key.kind <= ObjectKind::kState, "an object kind is unknown");
   }
