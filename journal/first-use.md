@@ -5,6 +5,7 @@ Everything ran from `debootstrap --variant=minbase` roots of Debian 12, on a loa
 | trial | result |
 | --- | --- |
 | `git clone git://...`, `make demo`, `make package`, `make install`, with only `git` and `make` installed | Passed; the demo took 4 minutes on 8 cores, packages and build included |
+| `make test` as an ordinary user with `sudo` | Passed, except that Chromium did not start without `chromium-sandbox`, which is now installed |
 | The main job from the .deb (2 steps), and from the tarball without root (11 steps of shorter sequences) | Passed, and `verify` too |
 | The deployment guide: four `systemd-nspawn` containers, each with its own systemd and network namespace, in three subnets at 200 Mbit/s | Start in any order, add, retire, `SIGKILL`, reboot, remote export, `stop` and resume all worked after the fixes below |
 | The same tokens as llm.c (16 and 32 bits), nanoGPT and Megatron files written with NumPy | One digest |

@@ -4,10 +4,12 @@
 set -euo pipefail
 
 missing_packages=()
-while read -r group package; do
+declare -A flags
+while read -r group package flag; do
   if [[ -n $group && " $* " == *" $group "* ]] &&
     [[ $(dpkg-query --show --showformat='${db:Status-Status}' "$package" 2>&1) != installed ]]; then
     missing_packages+=("$package")
+    flags[$package]=$flag
   fi
 done <"$(dirname "$0")/../packages.txt"
 ((${#missing_packages[@]})) || exit 0
@@ -16,4 +18,10 @@ echo "Installing ${missing_packages[*]}"
 apt_get=(env DEBIAN_FRONTEND=noninteractive apt-get -qq -o DPkg::Lock::Timeout=300)
 ((EUID == 0)) || apt_get=(sudo "${apt_get[@]}")
 "${apt_get[@]}" update
-"${apt_get[@]}" install --yes --no-install-recommends "${missing_packages[@]}"
+selected_packages=()
+for package in "${missing_packages[@]}"; do
+  if [[ ${flags[$package]} != optional || -n $(apt-cache madison "$package") ]]; then
+    selected_packages+=("$package")
+  fi
+done
+"${apt_get[@]}" install --yes --no-install-recommends "${selected_packages[@]}"
