@@ -108,6 +108,9 @@ The last two changes were measured only together. By arithmetic, the first saves
 second 1.2 GiB. The joiner's peak depends on how many states it computes before the commit passes, and was not investigated. What remains of the
 5 states: three states, the 64-bit sum (0.7), one set of packed weights (0.4), and rounded gradients, encoded sums and activations.
 
+Five states looked like the bound, until a run with a small vocabulary and full microbatches took 5.9 beside its activations. A Muon matrix has
+8 bytes of state per parameter and an AdamW table 12, while sums and packed weights cost the same for both. The documented bound is 6.
+
 Dropping the committed state from memory would save one more. It is needed only to repeat a task of the next step, but the leader's view of who
 is current rests on it, and a repeat would first wait for the disk. Mapping the checkpoint instead would turn a disk error into `SIGBUS`. Neither
 was built.
