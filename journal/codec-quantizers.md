@@ -114,3 +114,17 @@ uncompressed, 135, 138 and 137 s at 8x, and 130, 135 and 132 s at 32x (run side 
 of the work, and misses the target of 10% for codec, hashing, saving and TLS together.
 bf16 operands would halve the 8 ms, and a sample of rows would remove most of the 2 ms. Neither was taken, because the
 design fixes fp32 for applying the projector, and the exact formula for its gradient.
+
+## Backward bits that the forward budget capped
+
+When the transport reserve rose from 0.2% to 2%, `transform_rvq`'s backward error in the codec benchmark went from 0.0027 at 5.08 bits to 0.0232 at 5.00.
+The first suspects were the number of codebook levels, which falls from 8 to 7 there, and the level that learns in the last step. But with `bits = 5` set
+explicitly, the error was 0.0029 and steady. The benchmark printed only the forward bits: the backward direction had 3.
+
+The layout fitted the forward bits first, with the backward bits at their minimum. Each further backward bit adds a level of codebooks to the version, and
+versions travel forward, where the budget was already spent. So the backward bits stopped wherever the remainder happened to run out. Both RVQ quantizers were affected,
+most at small batches; at half width and 32x, gradients got 1 bit, and `rvq`'s validation loss at step 100 was 4.70 instead of 3.69.
+
+Now both directions rise together first, and then each alone. Fitting the backward direction first was the one-line alternative, but its codebooks could then take
+the forward direction's bits in the same way. Of 750 layouts over five quantizers, six widths, six ratios and six batch sizes, 148 changed, all with RVQ. At `fenmark`'s
+shape only `transform_rvq` at 8x did.

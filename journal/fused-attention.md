@@ -50,3 +50,5 @@ kept groups of 256 keys resident while the queries streamed past. It gained noth
 block reads 56 KB in 20,000 cycles, which L3 delivers. The grouping was removed.
 
 Not built: skipping the masked half of the diagonal blocks, which is 3% of attention's products.
+
+Larger backward blocks, scores that are stored only on demand, and a softmax that overlaps the next tile came later: see `microbatch-roofline.md`.

@@ -48,5 +48,4 @@ Two rules remove most of this: inputs come from a replica of the same site that 
 They were not measured separately. A message that is in flight at the moment of a move can still be sent twice.
 
 With 0.2% of the budget in reserve, one boundary of a ten-step run still measured 7.99. The reserve is now 2%, which costs 0.1 of 5.16 bits
-at 8x and 0.05 of 2.38 at 32x. One side effect is unexplained: in the codec benchmark, `transform_rvq`'s backward error at 8x went from 0.0027
-at 5.08 bits to 0.0232 at 5.00.
+at 8x and 0.05 of 2.38 at 32x. It also exposed [a bug in how bits were fitted](codec-quantizers.md#backward-bits-that-the-forward-budget-capped).
