@@ -4,8 +4,8 @@
 
 namespace farpipe::simulation {
 
-Oracle ComputeFenmarkOracle(int step_count, int microbatch_count) {
-  return ComputeOracle(CreateMinimalRun(8, "scalar",
+Oracle ComputeFenmarkOracle(int step_count, int microbatch_count, int stage_count) {
+  return ComputeOracle(CreateMinimalRun(stage_count, "scalar",
                                         {fmt::format("training.steps={}", step_count),
                                          fmt::format("training.microbatches={}", microbatch_count),
                                          "training.validation_microbatches=0"}));

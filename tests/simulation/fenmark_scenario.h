@@ -6,8 +6,8 @@
 
 namespace farpipe::simulation {
 
-// Eight minimal stages, with the minimal model standing in for the 20M one.
-Oracle ComputeFenmarkOracle(int step_count, int microbatch_count = 64);
+// The minimal model stands in for the 20M one.
+Oracle ComputeFenmarkOracle(int step_count, int microbatch_count = 64, int stage_count = 8);
 
 // The workers, links and runtime settings of configs/`config_name`.toml, with the job durations and
 // transfer sizes of the 20M model.

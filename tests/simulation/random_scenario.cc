@@ -8,11 +8,15 @@
 namespace farpipe::simulation {
 namespace {
 
-ClusterConfig DrawCluster(int stage_count, SeededRandom& random) {
+// A run with more microbatches is wide: it has enough replicas for site lanes and for trees with
+// inner nodes, and always takes the paths of a large cluster.
+constexpr int kMaxNarrowMicrobatches = 12;
+
+ClusterConfig DrawCluster(int stage_count, bool is_wide, SeededRandom& random) {
   ClusterConfig cluster;
-  const int site_count = random.DrawInteger(1, 3);
-  const int max_replica_count = random.DrawInteger(1, 4);
-  const bool spreads_stages = random.DrawBool(0.5);
+  const int site_count = random.DrawInteger(is_wide && random.DrawBool(0.7) ? 2 : 1, 3);
+  const int max_replica_count = is_wide ? random.DrawInteger(6, 8) : random.DrawInteger(1, 4);
+  const bool spreads_stages = is_wide || random.DrawBool(0.5);
   const auto get_site = [](int index) { return fmt::format("site{}", index); };
   for (int stage = 0; stage < stage_count; ++stage) {
     const int replica_count = random.DrawInteger((max_replica_count + 1) / 2, max_replica_count);
@@ -58,7 +62,14 @@ size_t DrawDiskBlockBytes(const RunDefinition& definition, SeededRandom& random)
 }
 
 // Half of the clusters behave as large ones in some respects.
-ScaleThresholds DrawThresholds(SeededRandom& random) {
+ScaleThresholds DrawThresholds(bool is_wide, SeededRandom& random) {
+  if (is_wide) {
+    return {.max_small_cluster_workers = 5,
+            .max_idle_sessions = 4,
+            .max_small_stage_replicas = 2,
+            .min_lane_replicas = 1,
+            .max_small_step_microbatches = 0};
+  }
   if (random.DrawBool(0.5)) return {};
   return {.max_small_cluster_workers = random.DrawElement<size_t>({2, 5, 32}),
           .max_idle_sessions = random.DrawElement<size_t>({0, 4, 24}),
@@ -71,17 +82,21 @@ ScaleThresholds DrawThresholds(SeededRandom& random) {
 }  // namespace
 
 RunInputs DrawRun(SeededRandom& random) {
+  const bool is_wide = random.DrawBool(0.08);
+  const int microbatch_count =
+      is_wide ? random.DrawInteger(kMaxNarrowMicrobatches + 1, 32)
+              : random.DrawInteger(1, random.DrawBool(0.5) ? 4 : kMaxNarrowMicrobatches);
   const std::vector<std::string> overrides = {
       fmt::format("training.seed={}", random.DrawInteger(1, 1'000'000)),
       // With the larger vocabulary, a state of the first or last stage takes several frames.
       fmt::format("model.vocab_size={}", random.DrawBool(0.1) ? 1500 : 16),
       fmt::format("training.steps={}", random.DrawInteger(6, 14)),
-      fmt::format("training.microbatches={}", random.DrawInteger(1, random.DrawBool(0.5) ? 4 : 12)),
+      fmt::format("training.microbatches={}", microbatch_count),
       fmt::format("training.update_delay={}", random.DrawInteger(0, 1)),
       fmt::format("training.validate_every={}", random.DrawElement<int>({0, 1, 3, 4})),
       fmt::format("training.validation_microbatches={}", random.DrawInteger(0, 3))};
   const std::string quantizer = random.DrawElement(ListMinimalQuantizers());
-  return CreateMinimalRun(random.DrawInteger(1, 4), quantizer, overrides);
+  return CreateMinimalRun(random.DrawInteger(1, is_wide ? 3 : 4), quantizer, overrides);
 }
 
 Scenario DrawScenario(const RunDefinition& definition, SeededRandom& random) {
@@ -95,11 +110,12 @@ Scenario DrawScenario(const RunDefinition& definition, SeededRandom& random) {
                                 .audit_every = random.DrawElement<int>({0, 1, 1, 3}),
                                 .routing = random.DrawElement<std::string>({"dynamic", "planned"}),
                                 .rebalance_delay_ms = random.DrawElement<int>({0, 0, 100, 1000})};
+  const bool is_wide = definition.training.microbatches > kMaxNarrowMicrobatches;
   return {.config = {.definition = definition,
-                     .cluster = DrawCluster(definition.GetStageCount(), random),
+                     .cluster = DrawCluster(definition.GetStageCount(), is_wide, random),
                      .runtime = runtime},
           .costs = DrawCosts(random),
-          .thresholds = DrawThresholds(random),
+          .thresholds = DrawThresholds(is_wide, random),
           .disk_block_bytes = DrawDiskBlockBytes(definition, random)};
 }
 

@@ -6,8 +6,6 @@
 namespace farpipe::simulation {
 namespace {
 
-constexpr int kStageCount = 8;
-constexpr int kMicrobatchesPerReplica = 16;
 // The first by name, so that it has the leaders.
 constexpr const char* kLeaderSite = "central";
 constexpr Step kWarmStep(3);
@@ -16,20 +14,20 @@ constexpr Step kSteadyStep(7);
 constexpr int kStepsPerFault = 2;
 constexpr int kFaultCount = 4;
 
-WorkerConfig CreateWorker(int index) {
+WorkerConfig CreateWorker(int index, int stage_count) {
   constexpr std::array kSites = {"east", kLeaderSite, "west"};
-  const int replica = index / kStageCount;
+  const int replica = index / stage_count;
   return {.name = fmt::format("w{}", index),
-          .stage = index % kStageCount,
-          .site = kSites.at((index % kStageCount + replica) % 3),
+          .stage = index % stage_count,
+          .site = kSites.at((index % stage_count + replica) % 3),
           .speed = (replica + replica / 3) % 3 == 2 ? 0.5 : 1};
 }
 
-Scenario CreateScaleScenario(const Oracle& oracle, int worker_count) {
+Scenario CreateScaleScenario(const Oracle& oracle, const ScaleShape& shape) {
   Scenario scenario = CreateFenmarkScenario(oracle);
   scenario.config.cluster.workers.clear();
-  for (int index = 0; index < worker_count; ++index) {
-    scenario.config.cluster.workers.push_back(CreateWorker(index));
+  for (int index = 0; index < shape.worker_count; ++index) {
+    scenario.config.cluster.workers.push_back(CreateWorker(index, shape.stage_count));
   }
   return scenario;
 }
@@ -41,10 +39,11 @@ Distribution Summarize(std::vector<double> values) {
 
 class ScaleRun {
  public:
-  ScaleRun(int worker_count, int microbatch_count, Step final_step)
-      : worker_count_(worker_count),
-        oracle_(ComputeFenmarkOracle(static_cast<int>(final_step.value()) + 1, microbatch_count)),
-        cluster_(CreateScaleScenario(oracle_, worker_count), oracle_, 1) {
+  ScaleRun(const ScaleShape& shape, Step final_step)
+      : shape_(shape),
+        oracle_(ComputeFenmarkOracle(static_cast<int>(final_step.value()) + 1,
+                                     shape.microbatch_count, shape.stage_count)),
+        cluster_(CreateScaleScenario(oracle_, shape), oracle_, 1) {
     for (Machine* machine : cluster_.ListMachines()) StartWorker(*machine);
   }
 
@@ -63,7 +62,7 @@ class ScaleRun {
   double MeasureGap(const std::function<void()>& inject_fault);
   double GetCommitGapSeconds(Step step) { return GetMeanStepSeconds(cluster_, step - 1, step); }
 
-  int worker_count_;
+  ScaleShape shape_;
   Oracle oracle_;
   Cluster cluster_;
   // Apart from the cluster's stream, so that every version of the protocol meets the same speeds.
@@ -100,7 +99,9 @@ SteadyState ScaleRun::MeasureSteadyState() {
   step_seconds_ = GetMeanStepSeconds(cluster_, kWarmStep, kSteadyStep);
   const double seconds = step_seconds_ * static_cast<double>(kSteadyStep - kWarmStep);
   double total_speed = 0;
-  for (int index = 0; index < worker_count_; ++index) total_speed += CreateWorker(index).speed;
+  for (const WorkerConfig& worker : cluster_.world().scenario.config.cluster.workers) {
+    total_speed += worker.speed;
+  }
   const NetworkTraffic traffic = cluster_.network().TakeTraffic();
   std::vector<double> control_rates;
   for (const auto& entry : traffic.control_bytes) control_rates.push_back(entry.second / seconds);
@@ -108,7 +109,7 @@ SteadyState ScaleRun::MeasureSteadyState() {
   SteadyState steady{
       .first_commit_seconds = ConvertToSeconds(cluster_.checker().GetCommitTimes().front()),
       .step_seconds = step_seconds_,
-      .goodput_per_speed = oracle_.definition->training.microbatches / step_seconds_ / total_speed,
+      .goodput_per_speed = shape_.microbatch_count / step_seconds_ / total_speed,
       .session_count = Summarize(std::move(session_counts)),
       .control_bytes_per_second = Summarize(std::move(control_rates))};
   for (const auto& [sites, link] : traffic.links) {
@@ -144,7 +145,7 @@ double ScaleRun::MeasureGap(const std::function<void()>& inject_fault) {
 
 double ScaleRun::MeasureKill() {
   return MeasureGap([&] {
-    for (int count = 0; count < worker_count_ / 10; ++count) {
+    for (int count = 0; count < shape_.worker_count / 10; ++count) {
       cluster_.RetireMachine(*random_.DrawElement(cluster_.ListMachines()), true);
     }
   });
@@ -152,8 +153,9 @@ double ScaleRun::MeasureKill() {
 
 double ScaleRun::MeasureJoin() {
   return MeasureGap([&] {
-    for (int count = 0; count < worker_count_ / 10; ++count) {
-      StartWorker(cluster_.AddMachine(CreateWorker(worker_count_ + count)));
+    for (int count = 0; count < shape_.worker_count / 10; ++count) {
+      StartWorker(
+          cluster_.AddMachine(CreateWorker(shape_.worker_count + count, shape_.stage_count)));
     }
   });
 }
@@ -175,13 +177,12 @@ Distribution ScaleRun::MeasureHeaps() {
 
 }  // namespace
 
-SteadyState MeasureSteadyState(int worker_count, int microbatch_count) {
-  return ScaleRun(worker_count, microbatch_count, kSteadyStep).MeasureSteadyState();
+SteadyState MeasureSteadyState(const ScaleShape& shape) {
+  return ScaleRun(shape, kSteadyStep).MeasureSteadyState();
 }
 
-ScaleReport MeasureScale(int worker_count) {
-  ScaleRun run(worker_count, kMicrobatchesPerReplica * worker_count / kStageCount,
-               kSteadyStep + int64_t{kFaultCount} * kStepsPerFault);
+ScaleReport MeasureScale(const ScaleShape& shape) {
+  ScaleRun run(shape, kSteadyStep + int64_t{kFaultCount} * kStepsPerFault);
   return {.steady = run.MeasureSteadyState(),
           .slow_site_seconds = run.MeasureSlowSite(),
           .kill_gap_seconds = run.MeasureKill(),

@@ -1,12 +1,16 @@
 #pragma once
 
-// Eight stages in three sites with `fenmark`'s links. Every stage is spread over the sites, a third
+// Clusters in three sites with `fenmark`'s links. Every stage is spread over the sites, a third
 // of the workers run at half speed, and every worker's speed fluctuates by 30% around that. All
 // times are simulated, and all functions throw Violation.
 
-#include <optional>
-
 namespace farpipe::simulation {
+
+struct ScaleShape {
+  int worker_count = 0;
+  int stage_count = 8;
+  int microbatch_count = 16 * worker_count / stage_count;
+};
 
 // Of a quantity over the workers.
 struct Distribution {
@@ -37,10 +41,10 @@ struct ScaleReport {
   Distribution heap_bytes;  // With the minimal model, so nearly all of it is the protocol's.
 };
 
-SteadyState MeasureSteadyState(int worker_count, int microbatch_count);
+SteadyState MeasureSteadyState(const ScaleShape& shape);
 
-// With 16 microbatches per replica. After the steady state one site slows down for a step, a tenth
-// of the workers is killed, as many join, and the site of all leaders is cut off.
-ScaleReport MeasureScale(int worker_count);
+// After the steady state one site slows down for a step, a tenth of the workers is killed, as many
+// join, and the site of all leaders is cut off.
+ScaleReport MeasureScale(const ScaleShape& shape);
 
 }  // namespace farpipe::simulation

@@ -66,9 +66,10 @@ std::string TabulateScale(std::vector<int> worker_counts, int thread_count) {
   ThreadPool(thread_count).ParallelFor(2 * columns.size(), [&](size_t index) {
     Column& column = columns[columns.size() - 1 - index / 2];
     if (index % 2 == 0) {
-      column.report = MeasureScale(column.worker_count);
+      column.report = MeasureScale({column.worker_count});
     } else {
-      column.fixed_batch = MeasureSteadyState(column.worker_count, kFixedMicrobatchCount);
+      column.fixed_batch = MeasureSteadyState(
+          {.worker_count = column.worker_count, .microbatch_count = kFixedMicrobatchCount});
     }
   });
   std::vector<std::string> rows;

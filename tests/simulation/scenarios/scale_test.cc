@@ -1,0 +1,128 @@
+// Two stages keep these clusters affordable; `simulate --scale` measures eight. All times are
+// simulated.
+
+#include <gtest/gtest.h>
+
+#include "simulation/fenmark_scenario.h"
+#include "simulation/scale_scenario.h"
+#include "stage/stage_engine.h"
+
+namespace farpipe::simulation {
+namespace {
+
+// Nine replicas of each stage in each site, so that the sites have lanes.
+constexpr int kLaneWorkerCount = 54;
+
+TEST(ScaleTest, SessionsAndTheMedianControlTrafficDoNotGrowWithTheCluster) {
+  const auto measure = [](int worker_count) {
+    const SteadyState steady = MeasureSteadyState({worker_count, 2, 2 * worker_count});
+    fmt::print("{} workers: {} sessions at most; control bytes per second {:.0f}, at most {:.0f}\n",
+               worker_count, steady.session_count.maximum, steady.control_bytes_per_second.median,
+               steady.control_bytes_per_second.maximum);
+    return steady;
+  };
+  const SteadyState small = measure(kLaneWorkerCount);
+  const SteadyState large = measure(3 * kLaneWorkerCount);
+  // A stage has 81 replicas, and its leader must not need a session with each.
+  EXPECT_LE(large.session_count.maximum, 64);
+  EXPECT_LE(large.control_bytes_per_second.median, 1.5 * small.control_bytes_per_second.median);
+  // A leader's traffic follows the size of its stage.
+  EXPECT_LE(large.control_bytes_per_second.maximum, 3 * small.control_bytes_per_second.maximum);
+  EXPECT_LE(large.control_bytes_per_second.maximum, 81 * 2000);
+}
+
+TEST(ScaleTest, ALargeClusterStartsAndRecoversWithinThreeSteps) {
+  const ScaleReport report = MeasureScale({kLaneWorkerCount, 2, 3 * kLaneWorkerCount});
+  const double step_seconds = report.steady.step_seconds;
+  fmt::print("step {:.2f} s; slow site {:.2f}; gaps {:.2f}, {:.2f}, {:.2f}\n", step_seconds,
+             report.slow_site_seconds, report.kill_gap_seconds, report.join_gap_seconds,
+             report.isolation_gap_seconds);
+  EXPECT_LE(report.steady.first_commit_seconds, 60);
+  EXPECT_LE(report.kill_gap_seconds, 3 * step_seconds);
+  EXPECT_LE(report.join_gap_seconds, 3 * step_seconds);
+  EXPECT_LE(report.isolation_gap_seconds, 3 * step_seconds);
+  EXPECT_GT(report.heap_bytes.median, 0);
+}
+
+// Two stages, with the thresholds of a large cluster at two replicas in each site.
+class SiteTest : public testing::Test {
+ protected:
+  static constexpr int kMicrobatchCount = 96;
+
+  static Scenario CreateScenario(const Oracle& oracle) {
+    Scenario scenario = CreateFenmarkScenario(oracle);
+    scenario.thresholds = {.max_small_stage_replicas = 2, .min_lane_replicas = 2};
+    scenario.config.cluster.workers.clear();
+    for (const char* site : {"central", "east", "west"}) {
+      for (int index = 0; index < 4; ++index) {
+        scenario.config.cluster.workers.push_back(
+            {fmt::format("{}{}", site, index), index % 2, site});
+      }
+    }
+    return scenario;
+  }
+
+  SiteTest() {
+    cluster_.StartAllWorkers();
+    cluster_.RunUntilCommit(Step(2));
+  }
+
+  // Returns the bytes of `kind` that have gone to another site, or within the sender's.
+  double CountSentBytes(const std::string& kind, bool crosses_link) {
+    double size_bytes = 0;
+    for (const Machine* machine : cluster_.ListMachines()) {
+      for (const auto& [site, by_kind] : machine->process->GetNode().GetSentBytes()) {
+        if ((site != machine->worker.site) == crosses_link && by_kind.contains(kind)) {
+          size_bytes += static_cast<double>(by_kind.at(kind));
+        }
+      }
+    }
+    return size_bytes;
+  }
+
+  const Oracle oracle_ = ComputeFenmarkOracle(12, kMicrobatchCount, 2);
+  Cluster cluster_{CreateScenario(oracle_), oracle_, 1};
+};
+
+TEST_F(SiteTest, ASlowSitePassesWorkOnWithFewMessagesAcrossLinks) {
+  const double step_seconds = GetMeanStepSeconds(cluster_, Step(2), Step(3));
+  const auto count_message_bytes = [&](bool crosses_link) {
+    return CountSentBytes("activation", crosses_link) + CountSentBytes("gradient", crosses_link);
+  };
+  const double earlier_crossing_bytes = count_message_bytes(true);
+  const double earlier_local_bytes = count_message_bytes(false);
+  for (Machine* machine : cluster_.ListMachines()) {
+    if (machine->worker.site == "west") machine->worker.speed = 0.3;
+  }
+  const double slow_seconds = GetMeanStepSeconds(cluster_, Step(3), Step(4));
+  const double crossing_part = (count_message_bytes(true) - earlier_crossing_bytes) /
+                               (count_message_bytes(false) - earlier_local_bytes);
+  fmt::print("step {:.2f} s, then {:.2f} s; {:.3f} of the messages cross a link\n", step_seconds,
+             slow_seconds, crossing_part);
+  // Without moves, the site's 16 microbatches per replica would take 4.1 s longer.
+  EXPECT_LE(slow_seconds, step_seconds + 2);
+  EXPECT_LE(crossing_part, 0.05);
+}
+
+TEST_F(SiteTest, ANewSiteFetchesTheStateAcrossTheLinkOnce) {
+  const double earlier_bytes = CountSentBytes("state", true);
+  MachineList joiners;
+  for (int index = 0; index < 8; ++index) {
+    joiners.push_back(&cluster_.AddMachine({fmt::format("north{}", index), 1, "north"}));
+    cluster_.StartWorker(*joiners.back());
+  }
+  cluster_.RunUntilCommit(Step(8));
+  for (const Machine* joiner : joiners) {
+    const StateInfo* state = joiner->process->GetNode().GetNewestStateInfo();
+    ASSERT_NE(state, nullptr);
+    EXPECT_GE(state->step, Step(7));
+  }
+  const StageEngine engine(oracle_.definition, oracle_.run_id, Stage(1), nullptr);
+  const double state_count = (CountSentBytes("state", true) - earlier_bytes) /
+                             static_cast<double>(engine.GetStateSizeBytes());
+  EXPECT_GT(state_count, 0.9);
+  EXPECT_LT(state_count, 2.5);
+}
+
+}  // namespace
+}  // namespace farpipe::simulation
