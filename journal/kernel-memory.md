@@ -4,7 +4,7 @@
 
 A block allocates about 45 MB of activations per microbatch, and scratch matrices in every task. On
 virtual machines a first touch of fresh memory is so slow that it showed as the largest
-non-arithmetic entry in the first profiles. A worker must also hold 12 to 25 microbatches in 512 MiB.
+non-arithmetic entry in the first profiles. A worker must also hold as many microbatches as possible ([scheduling.md](scheduling.md)).
 
 ## Buffers
 

@@ -21,9 +21,10 @@ constexpr size_t kAlignmentBytes = 64;
 constexpr size_t kHugePageBytes = size_t{2} << 20;
 // malloc serves smaller blocks from its own caches, without system calls.
 constexpr size_t kMinCachedBytes = size_t{32} << 10;
-// Used and cached bytes together may exceed the peak of used bytes by a sixteenth, within these
-// limits.
-constexpr size_t kMinCacheSlackBytes = size_t{64} << 20;
+// Used and cached bytes together may exceed the peak of used bytes by an eighth plus
+// kMinCacheSlackBytes, up to kMaxCacheSlackBytes. A step's phases use different block sizes, so
+// with less a worker maps memory again in every step (journal/scheduling.md).
+constexpr size_t kMinCacheSlackBytes = size_t{32} << 20;
 constexpr size_t kMaxCacheSlackBytes = size_t{256} << 20;
 
 void* MapBlock(size_t size_bytes) {
@@ -57,7 +58,7 @@ class BlockCache {
     used_bytes_ += size_bytes;
     peak_used_bytes_ = std::max(peak_used_bytes_, used_bytes_);
     const size_t slack_bytes =
-        std::clamp(peak_used_bytes_ / 16, kMinCacheSlackBytes, kMaxCacheSlackBytes);
+        std::min(peak_used_bytes_ / 8 + kMinCacheSlackBytes, kMaxCacheSlackBytes);
     while (mapped_bytes_ > peak_used_bytes_ + slack_bytes) UnmapOldestBlock();
     return address;
   }

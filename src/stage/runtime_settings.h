@@ -16,7 +16,7 @@ struct RuntimeSettings {
   int keep_snapshots = 4;    // Snapshots that are kept.
 
   // [runtime]
-  // Stored activations per worker; beyond it they are recomputed. -1 means 768, or one microbatch
+  // Stored activations per worker; beyond it they are recomputed. -1 means 736, or one microbatch
   // per stage if that is more.
   int activation_memory_mib = -1;
   int peer_timeout_ms = 1500;   // A connection that delivers no byte for this long is closed.
@@ -39,7 +39,7 @@ struct RuntimeSettings {
 
   // Returns how many microbatches of `microbatch_size_bytes` a worker may store; at least 1.
   int CountActivationSlots(size_t microbatch_size_bytes, int stage_count) const {
-    constexpr size_t kDefaultMib = 768;
+    constexpr size_t kDefaultMib = 736;
     constexpr size_t kMaxSlotCount = size_t{1} << 20;
     const bool is_derived = activation_memory_mib < 0;
     const size_t budget_bytes = (is_derived ? kDefaultMib : activation_memory_mib) << 20;
