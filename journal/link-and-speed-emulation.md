@@ -54,6 +54,11 @@ the next. A busy loop got 0.999, 0.454 and 0.294 of a core at speeds 1, 0.5 and 
 19; the shortfall is time lost to other processes on its core. The cost is about 0.2% of a core per
 limited worker, and up to one stopped phase of extra latency for its messages.
 
+A busy loop was the wrong test. A real worker of speed 0.3 ran its tasks at up to 0.39, and one of 0.5 at 0.52, which
+showed when their traces were compared with `plan`. The main thread receives `SIGSTOP`, and on a pinned core it first has
+to wait for the compute thread's time slice. The limiter now also reads the process's CPU clock, and charges whatever
+exceeds the running phase. The same workers then ran at 0.29 and 0.48; their event loops get the rest.
+
 ## What 300 workers showed
 
 - The launcher wrote each `pid` file with an fsync. Behind the workers' own fsyncs, worker 214 started
