@@ -15,7 +15,7 @@ import random
 import subprocess
 import tempfile
 
-from run_benchmark import BINARY, REPOSITORY, run_launch
+from run_benchmark import BINARY, REPOSITORY, read_mean_step_seconds, run_launch
 
 SITES = ["east", "central", "west"]
 
@@ -54,12 +54,11 @@ def compare_prediction(name: str, step_count: int, extra_arguments: list[str]) -
         [BINARY, "plan", str(config_path), "--predict-only", "--json", *arguments]))
     with tempfile.TemporaryDirectory() as directory:
         summary = run_launch(config_path, pathlib.Path(directory), step_count, arguments)
-        lines = pathlib.Path(directory, "commits.jsonl").read_text().splitlines()
-    # Commits can come in bursts, so the mean is taken. It leaves out the first two steps, which
-    # measure the speeds, and the last, which has no successor to compete with.
-    times = [json.loads(line)["time"] for line in lines[1:-1]]
+        # Commits can come in bursts, so the mean is taken. It leaves out the first two steps, which
+        # measure the speeds, and the last, which has no successor to compete with.
+        step_seconds = read_mean_step_seconds(pathlib.Path(directory), 2, step_count - 1)
     link = max(plan["links"], key=lambda name: plan["links"][name]["limit_seconds"])
-    pairs = [(plan["step_seconds"], (times[-1] - times[0]) / (len(times) - 1)),
+    pairs = [(plan["step_seconds"], step_seconds),
              (plan["step_limit_seconds"], summary["step_limit_seconds"]),
              (plan["links"][link]["limit_seconds"], summary["links"][link]["limit_seconds"])]
     return [name, f"{pairs[0][0] / pairs[0][1] - 1:+.0%}",

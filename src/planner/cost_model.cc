@@ -6,6 +6,11 @@ namespace farpipe {
 namespace {
 
 constexpr int kMeasuredMicrobatchCount = 4;
+// The CPU time of a worker's event loop per task: the protocol, TLS and TCP. It shares the core
+// with the tasks, and is too irregular to be profiled without a cluster. See journal/planner.md.
+constexpr double kEventLoopSeconds = 0.002;
+constexpr StageProfile kEventLoopProfile{
+    .tasks = {kEventLoopSeconds, kEventLoopSeconds, kEventLoopSeconds}};
 
 // Derived settings would depend on the number of microbatches, which the measured step changes.
 BoundarySettings GetExplicitSettings(const BoundaryLayout& boundary) {
@@ -62,6 +67,7 @@ std::vector<StageProfile> CostModel::GetStageProfiles(const RunDefinition& defin
   profiles.back().AddMultiple(shared.head, 1);
   for (size_t stage = 0; stage < profiles.size(); ++stage) {
     profiles[stage].AddMultiple(shared.layer, definition.model.layers_per_stage[stage]);
+    if (!hardware_.teraflops) profiles[stage].AddMultiple(kEventLoopProfile, 1);
   }
   return profiles;
 }

@@ -78,9 +78,13 @@ class StepSimulation {
   SimulatedStep RunSteps() {
     for (; step_ < kStepCount; ++step_) AddStep();
     const std::vector<double> times = cluster_.graph().ComputeFinishTimes();
-    SimulatedStep result{(times[commits_[kLastTimedCommit]] - times[commits_[kFirstTimedCommit]]) /
-                             (kLastTimedCommit - kFirstTimedCommit),
-                         cluster_.link_bytes(), cluster_.disk_bytes() / kStepCount};
+    const double gap_seconds =
+        (times[commits_[kLastTimedCommit]] - times[commits_[kFirstTimedCommit]]) /
+        (kLastTimedCommit - kFirstTimedCommit);
+    // Within the commit window, a few steps can outrun a saturated link or disk.
+    const double busy_seconds = cluster_.graph().ComputeMaxBusySeconds() / kStepCount;
+    SimulatedStep result{std::max(gap_seconds, busy_seconds), cluster_.link_bytes(),
+                         cluster_.disk_bytes() / kStepCount};
     for (auto& [sites, bytes] : result.link_bytes) bytes /= kStepCount;
     return result;
   }

@@ -1,5 +1,6 @@
 #include "planner/task_graph.h"
 
+#include <algorithm>
 #include <queue>
 #include <tuple>
 
@@ -61,6 +62,15 @@ std::vector<double> TaskGraph::ComputeFinishTimes() const {
     }
   }
   return finish_times;
+}
+
+double TaskGraph::ComputeMaxBusySeconds() const {
+  std::vector<double> busy_seconds(resource_count_);
+  double max_seconds = 0;
+  for (const Node& node : nodes_) {
+    max_seconds = std::max(max_seconds, busy_seconds[node.task.resource] += node.task.seconds);
+  }
+  return max_seconds;
 }
 
 }  // namespace farpipe

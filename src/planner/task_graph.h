@@ -25,6 +25,8 @@ class TaskGraph {
 
   // Returns each task's finish time, indexed by TaskId.
   std::vector<double> ComputeFinishTimes() const;
+  // Returns the total time of the busiest resource's tasks.
+  double ComputeMaxBusySeconds() const;
 
  private:
   struct Node {

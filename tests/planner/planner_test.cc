@@ -82,6 +82,17 @@ TEST(PredictionTest, SlowLinkBoundsTheStepUntilCompressionRelievesIt) {
   EXPECT_LT(PredictStepSeconds(CreateConfig(1, 8), cost_model), uncompressed.step_seconds / 4);
 }
 
+// The only replica of a stage that is alone in its site sends its state across the link.
+TEST(PredictionTest, StateCopiesAndMessagesShareALink) {
+  Config config = CreateConfig(1, 1);
+  config.definition.model.layers_per_stage = {2, 2};
+  config.cluster.workers = {{"first", 0, "east"}, {"second", 1, "west"}};
+  CostModel cost_model(kHardware);
+  const Prediction prediction = PredictRun(config, cost_model);
+  const double message_bytes = 16 * 512 * 64 * 2;
+  EXPECT_GE(prediction.step_seconds, (message_bytes + prediction.profiles[0].state_bytes) * 8e-6);
+}
+
 TEST(PredictionTest, UpdateDelayHidesFillAndDrain) {
   Config config = CreateConfig(100, 8);
   CostModel synchronous_model(kHardware);

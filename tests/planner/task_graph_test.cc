@@ -15,6 +15,7 @@ TEST(TaskGraphTest, RunsByPriorityAndReleasesTheResourceBeforeTheLatency) {
   graph.AddTask({.resource = core, .seconds = 4}, {urgent});
   graph.AddTask({.resource = core, .seconds = 5, .priority = 9}, {});
   EXPECT_THAT(graph.ComputeFinishTimes(), ::testing::ElementsAre(3, 11, 15, 5));
+  EXPECT_EQ(graph.ComputeMaxBusySeconds(), 9);
 }
 
 }  // namespace
