@@ -7,6 +7,7 @@
 #include "planner/microbatch_owners.h"
 #include "planner/simulated_cluster.h"
 #include "protocol/leader/audit.h"
+#include "protocol/leader/copy_planner.h"
 #include "protocol/replica/step_tasks.h"
 
 namespace farpipe {
@@ -30,6 +31,7 @@ constexpr Rank kReductionRank{Phase::kReduction};
 constexpr int64_t kPositionCount = int64_t{1} << 32;
 
 struct Replica {
+  WorkerName name;
   SimulatedCluster::Machine machine;
   TaskCosts costs;
   int microbatch_count = 0;
@@ -67,8 +69,8 @@ class StepSimulation {
       return std::tie(left.site, left.name) < std::tie(right.site, right.name);
     });
     for (const WorkerConfig& worker : workers) {
-      stages_[worker.stage].push_back(
-          {cluster_.AddMachine(worker), ComputeTaskCosts(profiles[worker.stage].tasks, worker)});
+      stages_[worker.stage].push_back({worker.name, cluster_.AddMachine(worker),
+                                       ComputeTaskCosts(profiles[worker.stage].tasks, worker)});
     }
     owners_ = DealAllStages(workers, profiles, training_.microbatches);
     for (int stage = 0; stage < GetStageCount(); ++stage) CountMicrobatches(stage);
@@ -310,6 +312,18 @@ class StepSimulation {
                                           GetTaskOfStep(commits_, step_ - kMaxUncommittedSteps)}));
   }
 
+  // Replaces the sums of three or more sites with their total in one site.
+  void GatherSums(int stage, std::vector<PartialSum>& sums) {
+    std::erase_if(sums, [](const PartialSum& sum) { return sum.microbatch_count == 0; });
+    if (sums.size() < 3) return;
+    Replica* hub = sums[stage % sums.size()].holder;
+    std::vector<TaskId> inputs;
+    inputs.reserve(sums.size());
+    for (const PartialSum& sum : sums) inputs.push_back(AddSumTransfer(stage, sum, *hub));
+    const double seconds = profiles_[stage].merge_seconds * static_cast<double>(sums.size() - 1);
+    sums = {{hub, AddCompute(*hub, seconds, kReductionRank, inputs), training_.microbatches, true}};
+  }
+
   void AddUpdates(int stage) {
     const StageProfile& profile = profiles_[stage];
     const std::vector<std::vector<Replica*>> trees = ListTrees(stage);
@@ -317,6 +331,7 @@ class StepSimulation {
     std::vector<PartialSum> sums;
     sums.reserve(trees.size());
     for (const auto& tree : trees) sums.push_back(AddSubtreeSum(stage, tree, 0, spans_sites));
+    if (stages_[stage].size() > ScaleThresholds().max_small_stage_replicas) GatherSums(stage, sums);
     Arrivals feedback;
     if (stage + 1 < GetStageCount()) {
       feedback = AddSynchronization(stage + 1, step_ - 1, stage,
@@ -343,23 +358,18 @@ class StepSimulation {
     }
   }
 
-  // The protocol draws among the nearest workers of other stages, so the likeliest site is taken.
+  // Returns the nearest worker of another stage.
   const Replica& FindCopyHolder(int stage) const {
     const std::string& site = stages_[stage].front().machine.site;
-    std::map<std::pair<bool, int>, std::vector<const Replica*>> candidates_by_distance;
+    std::map<std::tuple<bool, int, uint64_t>, const Replica*> candidates;
     for (int other = 0; other < GetStageCount(); ++other) {
       if (other == stage) continue;
       for (const Replica& replica : stages_[other]) {
-        candidates_by_distance[{replica.machine.site != site, std::abs(other - stage)}].push_back(
-            &replica);
+        candidates[{replica.machine.site != site, std::abs(other - stage),
+                    HashCopyTarget(replica.name, Stage(stage))}] = &replica;
       }
     }
-    const std::vector<const Replica*>& nearest = candidates_by_distance.begin()->second;
-    std::map<std::string, int> counts_by_site;
-    for (const Replica* replica : nearest) ++counts_by_site[replica->machine.site];
-    return **std::max_element(nearest.begin(), nearest.end(), [&](auto* left, auto* right) {
-      return counts_by_site.at(left->machine.site) < counts_by_site.at(right->machine.site);
-    });
+    return *candidates.begin()->second;
   }
 
   // Returns the saves that the commit waits for. The only replica of a stage also sends its state

@@ -23,6 +23,10 @@ bool SpansSites(const std::vector<const Presence*>& holders) {
 
 }  // namespace
 
+uint64_t HashCopyTarget(const WorkerName& worker, Stage stage) {
+  return RandomStream{ComputeDigest(AsBytes(worker)).low}.GetBits(stage.value());
+}
+
 CopyPlanner::Holders CopyPlanner::ListExpectedHolders(const StageView& view,
                                                       const StateView& state) {
   Holders holders = state.disk_holders;
@@ -77,7 +81,7 @@ const Presence* CopyPlanner::FindTarget(const Holders& holders, bool mirrors,
     const int distance = std::abs(worker->stage - own.stage);
     const std::tuple rank(needs_site == is_local, GetPenaltyTime(worker->name), !worker->ready,
                           (distance == 0) != needs_site, needs_site ? -distance : distance,
-                          RandomStream{worker->incarnation}.GetBits(own.stage.value()));
+                          HashCopyTarget(worker->name, own.stage));
     if (best == nullptr || rank < best_rank) {
       best = worker;
       best_rank = rank;

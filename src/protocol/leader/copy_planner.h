@@ -8,6 +8,10 @@
 
 namespace farpipe {
 
+// Among equally good targets for a copy of a state of `stage`, the lowest hash is chosen. That
+// spreads the copies, and is the same in every run, so `plan` knows which link carries them.
+uint64_t HashCopyTarget(const WorkerName& worker, Stage stage);
+
 // Decides whether a stage's states are on enough disks, and where further copies go.
 class CopyPlanner {
  public:
