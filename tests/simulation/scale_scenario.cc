@@ -8,11 +8,11 @@ namespace {
 
 // The first by name, so that it has the leaders.
 constexpr const char* kLeaderSite = "central";
-constexpr Step kWarmStep(3);
-constexpr Step kSteadyStep(7);
+constexpr Step kWarmStep(2);
+constexpr Step kSteadyStep(6);
 // A fault may delay the step after its own, which has started by then.
 constexpr int kStepsPerFault = 2;
-constexpr int kFaultCount = 4;
+constexpr int kFaultCount = 3;
 
 WorkerConfig CreateWorker(int index, int stage_count) {
   constexpr std::array kSites = {"east", kLeaderSite, "west"};
@@ -58,7 +58,7 @@ class ScaleRun {
  private:
   void StartWorker(Machine& machine);
   void FluctuateSpeed(Machine& machine, double factor);
-  // Runs to the middle of the next step, injects the fault, and returns the longest commit gap.
+  // Runs a third of the next step, injects the fault, and returns the longest commit gap.
   double MeasureGap(const std::function<void()>& inject_fault);
   double GetCommitGapSeconds(Step step) { return GetMeanStepSeconds(cluster_, step - 1, step); }
 
@@ -67,7 +67,6 @@ class ScaleRun {
   Cluster cluster_;
   // Apart from the cluster's stream, so that every version of the protocol meets the same speeds.
   SeededRandom random_{{2}};
-  double step_seconds_ = 0;
 };
 
 void ScaleRun::StartWorker(Machine& machine) {
@@ -96,8 +95,8 @@ SteadyState ScaleRun::MeasureSteadyState() {
       session_counts[index] = std::max(session_counts[index], static_cast<double>(count));
     }
   }
-  step_seconds_ = GetMeanStepSeconds(cluster_, kWarmStep, kSteadyStep);
-  const double seconds = step_seconds_ * static_cast<double>(kSteadyStep - kWarmStep);
+  const double step_seconds = GetMeanStepSeconds(cluster_, kWarmStep, kSteadyStep);
+  const double seconds = step_seconds * static_cast<double>(kSteadyStep - kWarmStep);
   double total_speed = 0;
   for (const WorkerConfig& worker : cluster_.world().scenario.config.cluster.workers) {
     total_speed += worker.speed;
@@ -108,8 +107,8 @@ SteadyState ScaleRun::MeasureSteadyState() {
 
   SteadyState steady{
       .first_commit_seconds = ConvertToSeconds(cluster_.checker().GetCommitTimes().front()),
-      .step_seconds = step_seconds_,
-      .goodput_per_speed = shape_.microbatch_count / step_seconds_ / total_speed,
+      .step_seconds = step_seconds,
+      .goodput_per_speed = shape_.microbatch_count / step_seconds / total_speed,
       .session_count = Summarize(std::move(session_counts)),
       .control_bytes_per_second = Summarize(std::move(control_rates))};
   for (const auto& [sites, link] : traffic.links) {
@@ -123,18 +122,16 @@ SteadyState ScaleRun::MeasureSteadyState() {
 
 double ScaleRun::MeasureSlowSite() {
   const Step step = cluster_.checker().GetCommitStep() + 1;
-  const MachineList machines =
-      cluster_.ListMachines([](const Machine& machine) { return machine.worker.site == "west"; });
-  for (Machine* machine : machines) machine->worker.speed /= 2;
-  const double seconds = GetCommitGapSeconds(step);
-  for (Machine* machine : machines) machine->worker.speed *= 2;
-  cluster_.RunUntilCommit(step + kStepsPerFault - 1);
-  return seconds;
+  for (Machine* machine : cluster_.ListMachines()) {
+    if (machine->worker.site == "west") machine->worker.speed /= 2;
+  }
+  return GetCommitGapSeconds(step);
 }
 
 double ScaleRun::MeasureGap(const std::function<void()>& inject_fault) {
+  const double step_seconds = GetCommitGapSeconds(kWarmStep);
   const Step last_step = cluster_.checker().GetCommitStep() + kStepsPerFault;
-  cluster_.RunFor(ScaleDuration(1s, step_seconds_ / 3));
+  cluster_.RunFor(ScaleDuration(1s, step_seconds / 3));
   inject_fault();
   double seconds = 0;
   for (Step step = last_step - kStepsPerFault + 1; step <= last_step; ++step) {
@@ -178,17 +175,16 @@ Distribution ScaleRun::MeasureHeaps() {
 }  // namespace
 
 SteadyState MeasureSteadyState(const ScaleShape& shape) {
-  return ScaleRun(shape, kSteadyStep).MeasureSteadyState();
+  ScaleRun run(shape, kSteadyStep + 1);
+  SteadyState steady = run.MeasureSteadyState();
+  steady.slow_site_seconds = run.MeasureSlowSite();
+  steady.heap_bytes = run.MeasureHeaps();
+  return steady;
 }
 
-ScaleReport MeasureScale(const ScaleShape& shape) {
-  ScaleRun run(shape, kSteadyStep + int64_t{kFaultCount} * kStepsPerFault);
-  return {.steady = run.MeasureSteadyState(),
-          .slow_site_seconds = run.MeasureSlowSite(),
-          .kill_gap_seconds = run.MeasureKill(),
-          .join_gap_seconds = run.MeasureJoin(),
-          .isolation_gap_seconds = run.MeasureIsolation(),
-          .heap_bytes = run.MeasureHeaps()};
+FaultGaps MeasureFaultGaps(const ScaleShape& shape) {
+  ScaleRun run(shape, kWarmStep + int64_t{kFaultCount} * kStepsPerFault);
+  return {run.MeasureKill(), run.MeasureJoin(), run.MeasureIsolation()};
 }
 
 }  // namespace farpipe::simulation

@@ -18,7 +18,7 @@ struct Distribution {
   double maximum = 0;
 };
 
-// Without faults.
+// Of four steps without faults.
 struct SteadyState {
   double first_commit_seconds = 0;
   double step_seconds = 0;
@@ -28,23 +28,21 @@ struct SteadyState {
   Distribution control_bytes_per_second;     // Sent and received.
   double link_control_bytes_per_second = 0;  // The maximum over the directions between sites.
   double link_bytes_per_second = 0;          // The same, with payloads.
+  // The step after these, in which all workers of one site drop to half speed.
+  double slow_site_seconds = 0;
+  Distribution heap_bytes;  // With the minimal model, so nearly all of it is the protocol's.
 };
 
-struct ScaleReport {
-  SteadyState steady;
-  // The step in which all workers of one site drop to half speed.
-  double slow_site_seconds = 0;
-  // The longest time between two commits after each fault.
-  double kill_gap_seconds = 0;
-  double join_gap_seconds = 0;
-  double isolation_gap_seconds = 0;
-  Distribution heap_bytes;  // With the minimal model, so nearly all of it is the protocol's.
+// The longest time between two commits after each fault.
+struct FaultGaps {
+  double kill_seconds = 0;
+  double join_seconds = 0;
+  double isolation_seconds = 0;
 };
 
 SteadyState MeasureSteadyState(const ScaleShape& shape);
 
-// After the steady state one site slows down for a step, a tenth of the workers is killed, as many
-// join, and the site of all leaders is cut off.
-ScaleReport MeasureScale(const ScaleShape& shape);
+// A tenth of the workers is killed, as many join, and the site of all leaders is cut off.
+FaultGaps MeasureFaultGaps(const ScaleShape& shape);
 
 }  // namespace farpipe::simulation

@@ -15,7 +15,8 @@ constexpr int kFixedMicrobatchCount = 64;
 
 struct Column {
   int worker_count = 0;
-  ScaleReport report;
+  SteadyState steady;
+  FaultGaps gaps;
   SteadyState fixed_batch;
 };
 
@@ -26,13 +27,12 @@ std::string FormatDistribution(const Distribution& distribution, double unit) {
 // Returns pairs of a row's title and the cell of `column`.
 std::vector<std::pair<std::string, std::string>> FormatCells(const Column& column,
                                                              const Column& reference) {
-  const ScaleReport& report = column.report;
-  const SteadyState& steady = report.steady;
+  const SteadyState& steady = column.steady;
   const auto format_seconds = [](double seconds) { return fmt::format("{:.2f}", seconds); };
   const auto format_steps = [&](double seconds) {
     return fmt::format("{:.2f}", seconds / steady.step_seconds);
   };
-  const double goodput_ratio = steady.goodput_per_speed / reference.report.steady.goodput_per_speed;
+  const double goodput_ratio = steady.goodput_per_speed / reference.steady.goodput_per_speed;
   return {
       {"workers", std::to_string(column.worker_count)},
       {"---", "---"},
@@ -41,14 +41,14 @@ std::vector<std::pair<std::string, std::string>> FormatCells(const Column& colum
       {"first commit, s", format_seconds(steady.first_commit_seconds)},
       {"sessions, median / maximum", FormatDistribution(steady.session_count, 1)},
       {"control kB/s, median / maximum", FormatDistribution(steady.control_bytes_per_second, 1e3)},
-      {"heap kB, median / maximum", FormatDistribution(report.heap_bytes, 1e3)},
+      {"heap kB, median / maximum", FormatDistribution(steady.heap_bytes, 1e3)},
       {"busiest link, MB/s", fmt::format("{:.1f}", steady.link_bytes_per_second / 1e6)},
       {"most control on a link, kB/s",
        fmt::format("{:.0f}", steady.link_control_bytes_per_second / 1e3)},
-      {"a site at half speed, steps", format_steps(report.slow_site_seconds)},
-      {"commit gap, 10% killed, steps", format_steps(report.kill_gap_seconds)},
-      {"commit gap, 10% join, steps", format_steps(report.join_gap_seconds)},
-      {"commit gap, a site cut off, steps", format_steps(report.isolation_gap_seconds)},
+      {"a site at half speed, steps", format_steps(steady.slow_site_seconds)},
+      {"commit gap, 10% killed, steps", format_steps(column.gaps.kill_seconds)},
+      {"commit gap, 10% join, steps", format_steps(column.gaps.join_seconds)},
+      {"commit gap, a site cut off, steps", format_steps(column.gaps.isolation_seconds)},
       {fmt::format("step with {} microbatches, s", kFixedMicrobatchCount),
        format_seconds(column.fixed_batch.step_seconds)}};
 }
@@ -63,10 +63,12 @@ std::string TabulateScale(std::vector<int> worker_counts, int thread_count) {
   columns.reserve(worker_counts.size());
   for (const int worker_count : worker_counts) columns.push_back({worker_count});
   // The longest runs start first.
-  ThreadPool(thread_count).ParallelFor(2 * columns.size(), [&](size_t index) {
-    Column& column = columns[columns.size() - 1 - index / 2];
-    if (index % 2 == 0) {
-      column.report = MeasureScale({column.worker_count});
+  ThreadPool(thread_count).ParallelFor(3 * columns.size(), [&](size_t index) {
+    Column& column = columns[columns.size() - 1 - index / 3];
+    if (index % 3 == 0) {
+      column.gaps = MeasureFaultGaps({column.worker_count});
+    } else if (index % 3 == 1) {
+      column.steady = MeasureSteadyState({column.worker_count});
     } else {
       column.fixed_batch = MeasureSteadyState(
           {.worker_count = column.worker_count, .microbatch_count = kFixedMicrobatchCount});

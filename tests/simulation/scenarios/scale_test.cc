@@ -29,19 +29,20 @@ TEST(ScaleTest, SessionsAndTheMedianControlTrafficDoNotGrowWithTheCluster) {
   // A leader's traffic follows the size of its stage.
   EXPECT_LE(large.control_bytes_per_second.maximum, 3 * small.control_bytes_per_second.maximum);
   EXPECT_LE(large.control_bytes_per_second.maximum, 81 * 2000);
+  // Each worker has the link-state record of every other.
+  EXPECT_LE(large.heap_bytes.median - small.heap_bytes.median, 2 * kLaneWorkerCount * 2000);
 }
 
 TEST(ScaleTest, ALargeClusterStartsAndRecoversWithinThreeSteps) {
-  const ScaleReport report = MeasureScale({kLaneWorkerCount, 2, 3 * kLaneWorkerCount});
-  const double step_seconds = report.steady.step_seconds;
-  fmt::print("step {:.2f} s; slow site {:.2f}; gaps {:.2f}, {:.2f}, {:.2f}\n", step_seconds,
-             report.slow_site_seconds, report.kill_gap_seconds, report.join_gap_seconds,
-             report.isolation_gap_seconds);
-  EXPECT_LE(report.steady.first_commit_seconds, 60);
-  EXPECT_LE(report.kill_gap_seconds, 3 * step_seconds);
-  EXPECT_LE(report.join_gap_seconds, 3 * step_seconds);
-  EXPECT_LE(report.isolation_gap_seconds, 3 * step_seconds);
-  EXPECT_GT(report.heap_bytes.median, 0);
+  const ScaleShape shape{kLaneWorkerCount, 2, 4 * kLaneWorkerCount};
+  const SteadyState steady = MeasureSteadyState(shape);
+  const FaultGaps gaps = MeasureFaultGaps(shape);
+  fmt::print("step {:.2f} s; gaps {:.2f}, {:.2f} and {:.2f} s\n", steady.step_seconds,
+             gaps.kill_seconds, gaps.join_seconds, gaps.isolation_seconds);
+  EXPECT_LE(steady.first_commit_seconds, 60);
+  EXPECT_LE(gaps.kill_seconds, 3 * steady.step_seconds);
+  EXPECT_LE(gaps.join_seconds, 3 * steady.step_seconds);
+  EXPECT_LE(gaps.isolation_seconds, 3 * steady.step_seconds);
 }
 
 // Two stages, with the thresholds of a large cluster at two replicas in each site.
