@@ -8,8 +8,10 @@ namespace {
 
 // The first by name, so that it has the leaders.
 constexpr const char* kLeaderSite = "central";
-constexpr Step kWarmStep(2);
-constexpr Step kSteadyStep(6);
+// By then the sessions through which the workers joined are closed.
+constexpr Step kWarmStep(3);
+constexpr Step kLastFaultlessStep(2);
+constexpr Step kSteadyStep(7);
 // A fault may delay the step after its own, which has started by then.
 constexpr int kStepsPerFault = 2;
 constexpr int kFaultCount = 3;
@@ -129,7 +131,7 @@ double ScaleRun::MeasureSlowSite() {
 }
 
 double ScaleRun::MeasureGap(const std::function<void()>& inject_fault) {
-  const double step_seconds = GetCommitGapSeconds(kWarmStep);
+  const double step_seconds = GetCommitGapSeconds(kLastFaultlessStep);
   const Step last_step = cluster_.checker().GetCommitStep() + kStepsPerFault;
   cluster_.RunFor(ScaleDuration(1s, step_seconds / 3));
   inject_fault();
@@ -183,7 +185,7 @@ SteadyState MeasureSteadyState(const ScaleShape& shape) {
 }
 
 FaultGaps MeasureFaultGaps(const ScaleShape& shape) {
-  ScaleRun run(shape, kWarmStep + int64_t{kFaultCount} * kStepsPerFault);
+  ScaleRun run(shape, kLastFaultlessStep + int64_t{kFaultCount} * kStepsPerFault);
   return {run.MeasureKill(), run.MeasureJoin(), run.MeasureIsolation()};
 }
 
