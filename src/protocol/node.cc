@@ -216,6 +216,7 @@ Time Node::Implementation::RunRound() {
   }
   if (std::exchange(commit_step, ledger.GetCommitStep()) != ledger.GetCommitStep()) {
     MarkAllChanged();
+    next_leader_time = context.now;  // Updates may be waiting for the new base step.
   }
   if (std::exchange(needs_reconcile, false)) Reconcile();
   DispatchLoopbackPackets();

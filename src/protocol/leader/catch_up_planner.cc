@@ -97,7 +97,8 @@ const ReplicaView& CatchUpPlanner::SelectTotalSource(const StageView& view,
   const Orders* previous = FindOrNull(previous_orders_, replica.GetName());
   if (const auto* earlier =
           previous != nullptr ? FindOrNull(previous->reductions, step) : nullptr) {
-    const ReplicaView* sender = view.FindReplica(earlier->feedback_source);
+    const ReplicaView* sender = view.FindReplica(
+        earlier->peers.size() == 1 ? earlier->peers.front().worker : earlier->feedback_source);
     if (sender != nullptr &&
         (sender->holdings->totals.contains(step) || ContainsValue(requesters, sender))) {
       source = sender;

@@ -73,18 +73,26 @@ std::vector<TreeNode> BuildTree(const StepPlan& plan, const std::vector<MemberOr
 }
 
 // If n sites exchange their sums, n (n - 1) sums cross the links; through one site, only 2 (n - 1)
-// do, but in two rounds. The stages use different sites, so that all links carry the same.
-void GatherInOneSite(Stage stage, std::vector<TreeNode>& nodes) {
+// do, but in two rounds. Sites of standbys pass the total on to each other. The stages take the
+// sites in different orders, so that all links carry the same.
+void JoinSiteTrees(Stage stage, std::vector<TreeNode>& nodes) {
   std::vector<size_t> roots;
+  std::vector<size_t> standby_roots;
   for (size_t index = 0; index < nodes.size(); ++index) {
-    if (!nodes[index].parent && !nodes[index].subtree.empty()) roots.push_back(index);
+    if (!nodes[index].parent)
+      (nodes[index].subtree.empty() ? standby_roots : roots).push_back(index);
   }
-  if (roots.size() < 3) return;
+  if (roots.size() == 2) return;
   const size_t hub = roots[stage.value() % roots.size()];
   for (const size_t root : roots) {
     if (root == hub) continue;
     nodes[root].parent = hub;
     nodes[hub].subtree.InsertAll(nodes[root].subtree);
+  }
+  size_t parent = hub;
+  for (size_t offset = 0; offset < standby_roots.size(); ++offset) {
+    const size_t root = standby_roots[(stage.value() + offset) % standby_roots.size()];
+    nodes[root].parent = std::exchange(parent, root);
   }
 }
 
@@ -144,7 +152,7 @@ std::vector<MemberOrders> CreateMemberOrders(const Context& context, const Membe
   std::vector<TreeNode> nodes = BuildTree(plan, orders);
   // In a small stage, the second round costs as much as the bytes save.
   if (nodes.size() > context.options.thresholds.max_small_stage_replicas) {
-    GatherInOneSite(context.options.stage, nodes);
+    JoinSiteTrees(context.options.stage, nodes);
   }
   const auto get_presence = [&](const TreeNode& node) -> const Presence& {
     return *plan.members()[node.member]->presence;
@@ -165,10 +173,10 @@ std::vector<MemberOrders> CreateMemberOrders(const Context& context, const Membe
     if (node.parent) {
       const TreeNode& parent = nodes[*node.parent];
       reduction.peers.push_back({get_presence(parent).name, all});
-      if (node.subtree.empty()) continue;
       if (get_presence(parent).site != presence.site) {
         reduction.compact = orders[parent.member].reduction.compact = true;
       }
+      if (node.subtree.empty()) continue;
       orders[parent.member].reduction.children.push_back({presence.name, node.subtree});
       continue;
     }
