@@ -115,6 +115,9 @@ Dropping the committed state from memory would save one more. It is needed only 
 is current rests on it, and a repeat would first wait for the disk. Mapping the checkpoint instead would turn a disk error into `SIGBUS`. Neither
 was built.
 
+A repeat with link pacing, at a load average of 126, had the same digests and peaks, and the joiner's state took 96 s. No timeout fired, although
+one copy took 33 s instead of 5 to 10.
+
 ## A hung disk at restart
 
 Such a worker said `training`, with no commit, for 10 s. It now says `starting` until it has read or fetched the commit log. It had also not
