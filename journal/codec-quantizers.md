@@ -128,3 +128,12 @@ most at small batches; at half width and 32x, gradients got 1 bit, and `rvq`'s v
 Now both directions rise together first, and then each alone. Fitting the backward direction first was the one-line alternative, but its codebooks could then take
 the forward direction's bits in the same way. Of 750 layouts over five quantizers, six widths, six ratios and six batch sizes, 148 changed, all with RVQ. At `fenmark`'s
 shape only `transform_rvq` at 8x did.
+
+The two half-width runs at 32x were repeated with the fix, one seed each. The earlier ones predate the larger reserve, and had escaped the worst of the bug:
+
+| quantizer | earlier: rank, forward and backward bits | gap | now | gap |
+| --- | --- | --- | --- | --- |
+| `rvq` | 40, 2, 2.6 | +7.0% | 32, 2.5, 3 | +5.7% |
+| `transform_rvq` | 40, 2, 2 | +7.2% | 32, 2.5, 3 | +4.4% |
+
+`transform` is at +1.2% there, so it stays the default.

@@ -144,7 +144,7 @@ learning rate tuned for the compressed run.
 
 At equal bytes (half width, 32x) the transform coder is at +1.2%, and vector quantization at +7.0%, or
 +7.2% along the principal axes. The plain scalar code is at +5.4% with 9% fewer bytes. So `transform`
-is the default at every ratio.
+is the default at every ratio. (The two RVQ runs were repeated after a fix to their layout: see `codec-quantizers.md`.)
 
 Two settings outside the codec cost more at half width than the smaller trials in `update-delay.md`
 and `gradient-sums.md` suggest: the update delay costs 8.3% at 8x and 10.4% uncompressed, and 4-bit
