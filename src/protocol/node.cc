@@ -4,6 +4,7 @@
 
 #include "protocol/batching.h"
 #include "protocol/leader/leader.h"
+#include "protocol/network/link_arbiter.h"
 #include "protocol/replica/leader_reporter.h"
 #include "protocol/replica/order_executor.h"
 #include "protocol/status_service.h"
@@ -47,6 +48,7 @@ struct Node::Implementation {
   Context context;
   Overlay overlay{context};
   const Membership& membership = overlay.membership();
+  LinkArbiter arbiter{context, overlay};
   Disk disk{context};
   Verdicts verdicts{context};
   NodeMetadata metadata{context, overlay, disk, verdicts};
@@ -134,6 +136,8 @@ void Node::Implementation::DispatchPacket(Packet packet, const SharedBytes& payl
       [&](const Subscription& request) { executor.sender().OnSubscription(packet, request); },
       [&](const Chunk& chunk) { needs_reconcile |= executor.OnChunk(source, chunk, payload); },
       [&](const ChunkAck& ack) { executor.sender().OnAck(source, ack); },
+      [&](LinkDemand& demand) { arbiter.OnDemand(packet, std::move(demand)); },
+      [&](const LinkGrant& grant) { executor.sender().OnGrant(source, grant); },
       [&](const ChunkBacklog& backlog) { executor.receiver().OnBacklog(source, backlog); },
       [&](Orders& orders) { executor.OnOrders(packet, std::move(orders)); },
       [&](CopyOrders& orders) { executor.OnCopyOrders(packet, std::move(orders)); },
@@ -166,7 +170,11 @@ void Node::Implementation::DispatchFrames() {
 }
 
 void Node::Implementation::DispatchLoopbackPackets() {
-  for (Packet& packet : overlay.TakeLoopbackPackets()) DispatchPacket(std::move(packet), {});
+  // A link's arbiter and its own sender answer each other.
+  for (auto packets = overlay.TakeLoopbackPackets(); !packets.empty();
+       packets = overlay.TakeLoopbackPackets()) {
+    for (Packet& packet : packets) DispatchPacket(std::move(packet), {});
+  }
 }
 
 void Node::Implementation::MarkAllChanged() {
@@ -232,6 +240,7 @@ Time Node::Implementation::Advance(Time now) {
   if (termination.outcome()) return Time::max();
   disk.Advance();
   DispatchFrames();
+  arbiter.Advance();
   if (now >= next_tick_time) {
     next_tick_time = now + kTickInterval;
     needs_leader = true;
@@ -250,7 +259,7 @@ Time Node::Implementation::Advance(Time now) {
   termination.Advance(ledger.IsAppending() || archive.IsBusy() || metadata.IsSaving());
   if (needs_reconcile) return now + milliseconds(1);
   return std::min({leader ? next_tick_time : Time::max(), next_reconcile_time, overlay_time,
-                   needs_leader ? next_leader_time : Time::max()});
+                   arbiter.GetNextGrantTime(), needs_leader ? next_leader_time : Time::max()});
 }
 
 Node::Node(NodeOptions options, Host& host)

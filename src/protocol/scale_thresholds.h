@@ -1,11 +1,12 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 
 namespace farpipe {
 
-// The sizes beyond which the protocol takes its paths for large clusters. Workers use these
-// defaults; the simulator lowers them, so that its small clusters take those paths too.
+// The sizes beyond which the protocol takes its paths for large clusters and objects. Workers use
+// these defaults; the simulator lowers them, so that its small clusters take those paths too.
 struct ScaleThresholds {
   // With more workers, the overlay adds shortcuts, batches its floods and advertises no data
   // session.
@@ -20,6 +21,12 @@ struct ScaleThresholds {
   int min_lane_replicas = 8;
   // With more microbatches, the first step waits for workers that are still joining.
   int max_small_step_microbatches = 128;
+  // A larger object needs credit to cross a link between sites.
+  size_t max_uncredited_bytes = 4 << 10;
+  // The least window of such a link. Its initial window and its chunks are in proportion.
+  uint32_t min_link_window_bytes = 16 << 10;
+  // After this many round trips in which a small window was full, chunks pass the link's gateways.
+  int min_slow_link_rounds = 24;
 };
 
 }  // namespace farpipe

@@ -25,6 +25,13 @@ bool IsSecretMismatch(int openssl_reason) {
          openssl_reason == SSL_R_TLSV1_ALERT_DECRYPT_ERROR;
 }
 
+tcp_info GetTcpInfo(tcp::socket& socket) {
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  getsockopt(socket.native_handle(), IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info;
+}
+
 }  // namespace
 
 Connection::Connection(tcp::socket socket)
@@ -140,12 +147,9 @@ Task<> Connection::Flush() {
 
 uint64_t Connection::GetReceivedBytes() const { return BIO_number_read(SSL_get_rbio(ssl_.get())); }
 
-Duration Connection::GetRoundTripTime() {
-  tcp_info info{};
-  socklen_t size = sizeof(info);
-  getsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_INFO, &info, &size);
-  return Duration(info.tcpi_rtt);
-}
+Duration Connection::GetRoundTripTime() { return Duration(GetTcpInfo(socket_).tcpi_rtt); }
+
+bool Connection::IsRetransmitting() { return GetTcpInfo(socket_).tcpi_ca_state >= TCP_CA_Recovery; }
 
 void Connection::ShutDownOutput() {
   asio::error_code ignored;

@@ -60,6 +60,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   uint64_t GetReceivedBytes() const;
   // The kernel's smoothed estimate, which includes the time in the link's queue.
   Duration GetRoundTripTime();
+  // Whether the kernel is repairing a loss, behind which later bytes wait.
+  bool IsRetransmitting();
   bool IsOpen() const { return close_reason_.empty(); }
   // The peer reads end of file after the bytes that were flushed.
   void ShutDownOutput();

@@ -51,6 +51,11 @@ void Session::CheckLiveness(Duration elapsed) {
       EnqueueFrame(*channel, 0, Frame());
     }
   }
+  // A few lost retransmissions in a row silence a connection for longer than the timeout.
+  if (bulk_.time_since_output >= control_.timeout / kHeartbeatsPerTimeout &&
+      bulk_.queues[0].empty() && control_.connection->IsRetransmitting()) {
+    EnqueueFrame(bulk_, 0, Frame());
+  }
   const auto [shorter, longer] = std::minmax(control_.time_since_input, bulk_.time_since_input);
   if (shorter >= control_.timeout && shorter >= GetTimeout()) {
     Close(fmt::format("no input for {} ms", shorter.count() / 1000));

@@ -76,7 +76,10 @@ ScaleThresholds DrawThresholds(bool is_wide, SeededRandom& random) {
           .max_small_stage_replicas = random.DrawElement<size_t>({1, 2, 8}),
           .max_plain_message_bytes = random.DrawElement<size_t>({0, 128}),
           .min_lane_replicas = random.DrawElement<int>({1, 1, 8}),
-          .max_small_step_microbatches = random.DrawElement<int>({0, 128})};
+          .max_small_step_microbatches = random.DrawElement<int>({0, 128}),
+          .max_uncredited_bytes = random.DrawElement<size_t>({0, 200, 4096}),
+          .min_link_window_bytes = random.DrawElement<uint32_t>({512, 16384}),
+          .min_slow_link_rounds = random.DrawElement<int>({0, 1, 24})};
 }
 
 }  // namespace

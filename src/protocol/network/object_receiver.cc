@@ -1,5 +1,7 @@
 #include "protocol/network/object_receiver.h"
 
+#include "protocol/network/link_rate.h"
+
 namespace farpipe {
 namespace {
 
@@ -87,7 +89,8 @@ void ObjectReceiver::Acknowledge(const WorkerName& name, Source& source, bool ba
       });
   if (stream.is_acknowledgement_withheld) return;
   stream.acknowledged_position = stream.position;
-  overlay_.Send(name, ChunkAck{source.generation, background, stream.position});
+  overlay_.Send(name, ChunkAck{source.generation, background, stream.position,
+                               ConvertToMilliseconds(context_.now)});
 }
 
 bool ObjectReceiver::HasBacklog(const WorkerName& name) const {
@@ -126,7 +129,8 @@ std::optional<ReceivedObject> ObjectReceiver::OnChunk(const WorkerName& source_n
   }
   stream.id = chunk.stream_id;
   stream.position += payload.size();
-  if (payload.empty() || stream.position - stream.acknowledged_position >= kAcknowledgeEveryBytes) {
+  if (payload.empty() || chunk.uses_credit ||
+      stream.position - stream.acknowledged_position >= kAcknowledgeEveryBytes) {
     Acknowledge(source_name, *source, chunk.background);
   }
   if (request == nullptr) return std::nullopt;

@@ -3,136 +3,97 @@
 namespace farpipe {
 namespace {
 
-// Above the bandwidth-delay product of 200 Mbit/s and 90 ms, plus one acknowledgement interval.
-constexpr uint64_t kWindowBytes = uint64_t{4} << 20;
-constexpr Duration kProbeInterval = milliseconds(500);
+constexpr size_t kMaxPendingTransfers = 32;
 
 }  // namespace
 
-ObjectPart GetObjectPart(const SharedBytes& object, uint64_t offset, size_t max_size_bytes) {
-  const size_t start = std::min(offset, object.size());
-  return {object.GetSlice(start,
-                          std::min({max_size_bytes, kMaxFramePayloadBytes, object.size() - start})),
-          object.size()};
-}
-
-ObjectReader CreateMemoryReader(SharedBytes object) {
-  if (object.empty()) return nullptr;
-  return [object = std::move(object)](uint64_t offset) { return GetObjectPart(object, offset); };
-}
-
 void ObjectSender::OnSubscription(const Packet& packet, const Subscription& subscription) {
-  Subscriber& subscriber = subscribers_[packet.source];
-  if (subscriber.incarnation != packet.incarnation) {
-    subscriber = {packet.incarnation, context_.options.incarnation + ++subscriber_count_};
+  auto entry = subscribers_.find(packet.source);
+  if (entry == subscribers_.end() || entry->second.incarnation() != packet.incarnation) {
+    subscribers_.erase(packet.source);
+    const uint64_t stream_id = context_.options.incarnation + ++subscriber_count_;
+    entry = subscribers_.try_emplace(packet.source, context_, overlay_, packet, stream_id).first;
   }
-  if (subscription.sequence < subscriber.sequence) return;
-  const bool restarts = subscription.generation != subscriber.generation;
-  if (restarts || subscription.requests.empty()) subscriber.streams = {};
-  subscriber.sequence = subscription.sequence;
-  subscriber.generation = subscription.generation;
-  subscriber.epoch = subscription.epoch;
-  subscriber.refresh_time = context_.now;
-
-  std::map<ObjectKey, Transfer> transfers;
-  for (const ObjectRequest& request : subscription.requests) {
-    Transfer* previous = FindOrNull(subscriber.transfers, request.key);
-    Transfer& transfer = transfers[request.key];
-    if (previous != nullptr && previous->request_id == request.id) {
-      transfer = std::move(*previous);
-      if (restarts) transfer = {request.id, request.offset, std::move(transfer.reader)};
-    } else {
-      transfer = {request.id, request.offset};
-      if (request.recompute) refused_keys_.push_back(request.key);
-    }
-  }
-  subscriber.transfers = std::move(transfers);
+  entry->second.OnSubscription(subscription, refused_keys_);
 }
 
 void ObjectSender::OnAck(const WorkerName& name, const ChunkAck& ack) {
   Subscriber* subscriber = FindOrNull(subscribers_, name);
-  if (subscriber == nullptr || subscriber->generation != ack.generation) return;
-  Stream& stream = subscriber->streams[ack.background ? 1 : 0];
-  stream.acknowledged_position =
-      std::clamp(ack.position, stream.acknowledged_position, stream.position);
-  SendChunks(name, *subscriber);
+  if (subscriber == nullptr) return;
+  const std::optional<DelaySample> sample = subscriber->OnAck(ack);
+  const std::optional<std::string>& site = subscriber->remote_site();
+  if (!site) return;
+  const LinkQueue queue{*site, ack.background};
+  if (sample) GetCredit(queue).AddSample(*sample);
+  ServeQueue(queue, 0);
 }
 
-std::set<ObjectKey> ObjectSender::Serve(
-    const std::function<ObjectReader(const ObjectKey&)>& open_object) {
-  std::erase_if(subscribers_, [&](const auto& entry) {
-    return context_.now > entry.second.refresh_time + kMessageLifetime;
-  });
-  std::set<ObjectKey> missing;
-  for (auto& [name, subscriber] : subscribers_) {
-    if (subscriber.epoch != context_.epoch) continue;
-    if (overlay_.membership().FindReachable(name) == nullptr) continue;
-    for (auto& [key, transfer] : subscriber.transfers) {
-      if (transfer.is_sent || transfer.reader) continue;
-      transfer.reader = open_object(key);
-      if (!transfer.reader) missing.insert(key);
-    }
-    SendChunks(name, subscriber);
+void ObjectSender::OnGrant(const WorkerName& arbiter, const LinkGrant& grant) {
+  if (LinkCredit* credit = FindOrNull(credits_, grant.queue)) {
+    ServeQueue(grant.queue, credit->OnGrant(arbiter, grant));
   }
+}
+
+std::set<ObjectKey> ObjectSender::Serve(const ObjectOpener& open_object) {
+  std::erase_if(subscribers_, [](const auto& entry) { return entry.second.HasExpired(); });
+  std::set<ObjectKey> missing;
+  std::set<LinkQueue> active_queues;
+  for (auto& [name, subscriber] : subscribers_) {
+    subscriber.Serve(open_object, missing);
+    const std::optional<std::string>& site = subscriber.remote_site();
+    for (const bool background : {false, true}) {
+      if (site && subscriber.IsWaitingForCredit(background))
+        active_queues.insert({*site, background});
+    }
+  }
+  for (const auto& [queue, credit] : credits_) {
+    if (!credit.IsIdle()) active_queues.insert(queue);
+  }
+  for (const LinkQueue& queue : active_queues) ServeQueue(queue, 0);
   return missing;
 }
 
-void ObjectSender::SendChunks(const WorkerName& name, Subscriber& subscriber) {
-  for (auto& [key, transfer] : subscriber.transfers) {
-    const bool background = key.kind == ObjectKind::kState;
-    Stream& stream = subscriber.streams[background ? 1 : 0];
-    while (transfer.reader && stream.position - stream.acknowledged_position < kWindowBytes) {
-      std::optional<ObjectPart> part = transfer.reader(transfer.offset);
-      if (!part) break;
-      // An offset past the end yields an empty chunk, which makes the subscriber start again.
-      const uint64_t size = part->object_size;
-      const uint64_t offset = std::min(transfer.offset, size);
-      const uint64_t length = part->bytes.size();
-      overlay_.SendChunk(name,
-                         {subscriber.generation, background, stream.position, transfer.request_id,
-                          offset, size, subscriber.stream_id},
-                         std::move(part->bytes), GetTrafficKind(key));
-      stream.position += length;
-      stream.last_send_time = context_.now;
-      transfer.offset = offset + length;
-      if (transfer.offset == size) transfer = {transfer.request_id, size, {}, true};
-    }
-  }
-  for (const bool background : {false, true}) {
-    Stream& stream = subscriber.streams[background ? 1 : 0];
-    if (stream.acknowledged_position < stream.position &&
-        context_.now >= stream.last_send_time + kProbeInterval) {
-      stream.last_send_time = context_.now;
-      overlay_.SendChunk(name,
-                         {.generation = subscriber.generation,
-                          .background = background,
-                          .position = stream.position,
-                          .stream_id = subscriber.stream_id},
-                         {}, "control");
-      if (background) overlay_.Send(name, ChunkBacklog{subscriber.generation});
-    }
-  }
+LinkCredit& ObjectSender::GetCredit(const LinkQueue& queue) {
+  return credits_.try_emplace(queue, context_, overlay_, queue).first->second;
 }
 
-const char* ObjectSender::GetTrafficKind(const ObjectKey& key) const {
-  const bool is_output_boundary = key.stage == context_.options.stage;
-  switch (key.kind) {
-    case ObjectKind::kActivation:
-      return is_output_boundary ? "activation" : "relay";
-    case ObjectKind::kCodec:
-      return is_output_boundary ? "codec" : "relay";
-    case ObjectKind::kGradient:
-      return is_output_boundary ? "relay" : "gradient";
-    case ObjectKind::kFeedback:
-      return is_output_boundary ? "relay" : "feedback";
-    case ObjectKind::kValidation:
-      return "validation";
-    case ObjectKind::kSum:
-      return "sum";
-    case ObjectKind::kState:
-      break;
+ObjectSender::QueueContents ObjectSender::CollectQueue(const LinkQueue& queue,
+                                                       const LinkCredit& credit) {
+  QueueContents contents;
+  for (auto& [name, subscriber] : subscribers_) {
+    if (subscriber.remote_site() != queue.site) continue;
+    contents.in_flight_bytes +=
+        subscriber.CollectWaiting(queue.background, credit, contents.waiting);
   }
-  return "state";
+  // Subscribers with the same deadline take turns.
+  std::stable_sort(contents.waiting.begin(), contents.waiting.end(),
+                   [](const auto& left, const auto& right) {
+                     return std::pair(left.pending.deadline, left.last_send_time) <
+                            std::pair(right.pending.deadline, right.last_send_time);
+                   });
+  return contents;
+}
+
+void ObjectSender::ServeQueue(const LinkQueue& queue, uint64_t credit_bytes) {
+  LinkCredit& credit = GetCredit(queue);
+  credit.SelectGateways();
+  // The first chunk after a pause needs no grant, and hides the round trip to the arbiter.
+  if (credit.IsIdle()) credit_bytes += credit.GetChunkBytes();
+  QueueContents contents = CollectQueue(queue, credit);
+  if (credit_bytes > 0 && !contents.waiting.empty()) {
+    for (const Subscriber::WaitingTransfer& transfer : contents.waiting) {
+      const uint64_t size_bytes = std::min(transfer.pending.size_bytes, credit_bytes);
+      if (size_bytes == 0) break;
+      transfer.subscriber->SendCreditedChunks(*transfer.key, size_bytes, credit);
+      credit_bytes -= size_bytes;
+    }
+    contents = CollectQueue(queue, credit);
+  }
+  std::vector<PendingTransfer> pending;
+  for (size_t index = 0; index < std::min(contents.waiting.size(), kMaxPendingTransfers); ++index) {
+    pending.push_back(contents.waiting[index].pending);
+  }
+  credit.PublishDemand(std::move(pending), contents.in_flight_bytes);
 }
 
 }  // namespace farpipe

@@ -1,72 +1,45 @@
 #pragma once
 
-#include <array>
-#include <functional>
 #include <map>
-#include <optional>
 #include <set>
 #include <vector>
 
-#include "protocol/network/overlay.h"
+#include "protocol/network/subscriber.h"
 
 namespace farpipe {
 
-struct ObjectPart {
-  SharedBytes bytes;  // At most one frame's payload; empty for an offset at or past the end.
-  uint64_t object_size = 0;
-};
-
-// Returns the part of one object that begins at `offset`, or nothing while it is not available.
-using ObjectReader = std::function<std::optional<ObjectPart>(uint64_t offset)>;
-
-ObjectPart GetObjectPart(const SharedBytes& object, uint64_t offset,
-                         size_t max_size_bytes = kMaxFramePayloadBytes);
-// Keeps `object` in memory, even if its owner drops it. Returns null if `object` is empty.
-ObjectReader CreateMemoryReader(SharedBytes object);
-
-// Serves subscriptions in chunks, most urgent object first, within a window per subscriber.
+// Serves subscriptions in chunks. Chunks for another site need credit from the link's arbiter, and
+// leave in the order of their deadlines.
 class ObjectSender {
  public:
   ObjectSender(Context& context, Overlay& overlay) : context_(context), overlay_(overlay) {}
 
   void OnSubscription(const Packet& packet, const Subscription& subscription);
   void OnAck(const WorkerName& name, const ChunkAck& ack);
+  void OnGrant(const WorkerName& arbiter, const LinkGrant& grant);
 
   // Returns the keys whose previous copy a subscriber has refused since the last call.
   std::vector<ObjectKey> TakeRefusedKeys() { return std::exchange(refused_keys_, {}); }
   // Sends what `open_object` has a reader for (it returns null otherwise). Returns the keys that
-  // are requested and missing.
-  std::set<ObjectKey> Serve(const std::function<ObjectReader(const ObjectKey&)>& open_object);
+  // are requested and missing. Call it every kDemandRefreshInterval while transfers are waiting.
+  std::set<ObjectKey> Serve(const ObjectOpener& open_object);
 
  private:
-  struct Transfer {
-    uint64_t request_id = 0;
-    uint64_t offset = 0;
-    ObjectReader reader;
-    bool is_sent = false;
-  };
-  struct Stream {
-    uint64_t position = 0;
-    uint64_t acknowledged_position = 0;
-    Time last_send_time{};
-  };
-  struct Subscriber {
-    uint64_t incarnation = 0;
-    uint64_t stream_id = 0;
-    uint64_t sequence = 0;
-    uint64_t generation = 0;
-    Digest epoch;
-    Time refresh_time{};
-    std::map<ObjectKey, Transfer> transfers;
-    std::array<Stream, 2> streams;
+  // What this worker has for one link queue.
+  struct QueueContents {
+    std::vector<Subscriber::WaitingTransfer> waiting;  // By deadline.
+    uint64_t in_flight_bytes = 0;
   };
 
-  void SendChunks(const WorkerName& name, Subscriber& subscriber);
-  const char* GetTrafficKind(const ObjectKey& key) const;
+  LinkCredit& GetCredit(const LinkQueue& queue);
+  QueueContents CollectQueue(const LinkQueue& queue, const LinkCredit& credit);
+  // Spends `credit_bytes`, and tells the arbiter what is left to send.
+  void ServeQueue(const LinkQueue& queue, uint64_t credit_bytes);
 
   Context& context_;
   Overlay& overlay_;
   std::map<WorkerName, Subscriber> subscribers_;
+  std::map<LinkQueue, LinkCredit> credits_;
   std::vector<ObjectKey> refused_keys_;
   uint64_t subscriber_count_ = 0;
 };

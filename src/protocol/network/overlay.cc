@@ -287,6 +287,7 @@ Packet Overlay::CreatePacket(const WorkerName& destination, Message message) con
 
 void Overlay::Forward(Packet packet, SharedBytes payload, const char* traffic_kind) {
   std::vector<WorkerName>& waypoints = packet.waypoints;
+  const bool passes_gateways = !payload.empty() && !waypoints.empty();
   // A relay that is no waypoint must not open a session for other workers' messages.
   const bool may_dial = std::erase(waypoints, context_.GetName()) > 0 || packet.hop_count == 0;
   std::erase_if(waypoints,
@@ -301,7 +302,11 @@ void Overlay::Forward(Packet packet, SharedBytes payload, const char* traffic_ki
     if (session == sessions_.end()) return;
   }
   Frame frame{SharedBytes(Serialize(packet)), std::move(payload)};
-  if (const Presence* record = membership_.FindRecord(session->first)) {
+  // A gateway counts a chunk for its own site, because the source has counted it for the link.
+  const WorkerName& counted_name = !passes_gateways        ? session->first
+                                   : packet.hop_count == 0 ? packet.destination
+                                                           : context_.GetName();
+  if (const Presence* record = membership_.FindRecord(counted_name)) {
     sent_bytes_[record->site][traffic_kind] += frame.header.size() + frame.payload.size();
   }
   context_.host.Send(session->first, GetPriority(packet.message), std::move(frame));
@@ -316,9 +321,11 @@ void Overlay::Send(const WorkerName& destination, Message message) {
   }
 }
 
-void Overlay::SendChunk(const WorkerName& destination, const Chunk& chunk, SharedBytes payload,
-                        const char* traffic_kind) {
-  Forward(CreatePacket(destination, chunk), std::move(payload), traffic_kind);
+void Overlay::SendChunk(const WorkerName& destination, std::vector<WorkerName> gateways,
+                        const Chunk& chunk, SharedBytes payload, const char* traffic_kind) {
+  Packet packet = CreatePacket(destination, chunk);
+  packet.waypoints = std::move(gateways);
+  Forward(std::move(packet), std::move(payload), traffic_kind);
 }
 
 void Overlay::Publish(const WorkerName& destination, Message message) {

@@ -44,8 +44,10 @@ class Overlay {
 
   // Best effort. A message to this worker is queued for TakeLoopbackPackets.
   void Send(const WorkerName& destination, Message message);
-  void SendChunk(const WorkerName& destination, const Chunk& chunk, SharedBytes payload,
-                 const char* traffic_kind);
+  // The chunk passes `gateways`, and is counted as sent to the site of `destination` by this
+  // worker.
+  void SendChunk(const WorkerName& destination, std::vector<WorkerName> gateways,
+                 const Chunk& chunk, SharedBytes payload, const char* traffic_kind);
   // Sends `message` if it differs from the last one of its type to `destination`, or may have been
   // lost. Call it on every reconciliation, for as long as the value holds.
   void Publish(const WorkerName& destination, Message message);
