@@ -9,6 +9,9 @@ namespace {
 
 // Frame headers and TLS records.
 constexpr double kWireOverhead = 1.005;
+// Parts stand for the chunks of a transfer; they are larger, to keep the graph small.
+constexpr double kPartSeconds = 0.1;
+constexpr double kMaxPartCount = 128;
 
 }  // namespace
 
@@ -34,32 +37,22 @@ SimulatedCluster::TaskId SimulatedCluster::AddCompute(const Machine& machine, do
 
 SimulatedCluster::TaskId SimulatedCluster::AddTransfer(const Machine& source,
                                                        const Machine& destination, double bytes,
-                                                       TaskId dependency, int64_t priority) {
+                                                       int64_t deadline, TaskId dependency) {
   bytes *= kWireOverhead;
   const SitePair sites{source.site, destination.site};
   if (source.site != destination.site) link_bytes_[sites] += bytes;
   const auto link = links_.find(sites);
   if (link == links_.end()) {
     return graph_.AddTask(
-        {source.network_interface, bytes * 8e-6 / hardware_.lan_mbit_per_second, priority},
+        {source.network_interface, bytes * 8e-6 / hardware_.lan_mbit_per_second, deadline},
         {dependency});
   }
-  return graph_.AddTask({.resource = link_resources_.at(sites),
-                         .seconds = bytes / link->second.bytes_per_second,
-                         .priority = priority,
-                         .latency_seconds = link->second.delay_seconds},
-                        {dependency});
-}
-
-SimulatedCluster::TaskId SimulatedCluster::AddBackgroundTransfer(const Machine& source,
-                                                                 const Machine& destination,
-                                                                 double bytes, TaskId dependency) {
-  constexpr int kPartCount = 128;
-  TaskId last_part = TaskGraph::kNoTask;
-  for (int part = 0; part < kPartCount; ++part) {
-    last_part = AddTransfer(source, destination, bytes / kPartCount, dependency, /*priority=*/1);
-  }
-  return last_part;
+  const double seconds = bytes / link->second.bytes_per_second;
+  const auto part_count = static_cast<int>(std::clamp(seconds / kPartSeconds, 1.0, kMaxPartCount));
+  const TaskGraph::Task part{link_resources_.at(sites), seconds / part_count, deadline,
+                             link->second.delay_seconds};
+  for (int index = 1; index < part_count; ++index) graph_.AddTask(part, {dependency});
+  return graph_.AddTask(part, {dependency});
 }
 
 double SimulatedCluster::EstimateTransferSeconds(const Machine& first, const Machine& second,

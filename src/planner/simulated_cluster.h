@@ -31,12 +31,10 @@ class SimulatedCluster {
   // `seconds` is the time at speed 1.
   TaskId AddCompute(const Machine& machine, double seconds, int64_t priority,
                     const std::vector<TaskId>& dependencies);
-  // Ready transfers of one priority are sent in the order in which they were added.
+  // A link sends the ready transfer of the earliest deadline. A long one goes in parts, so that a
+  // more urgent one can overtake it.
   TaskId AddTransfer(const Machine& source, const Machine& destination, double bytes,
-                     TaskId dependency, int64_t priority = 0);
-  // Sends the bytes in small parts, each of which yields to all other transfers.
-  TaskId AddBackgroundTransfer(const Machine& source, const Machine& destination, double bytes,
-                               TaskId dependency);
+                     int64_t deadline, TaskId dependency);
   TaskId AddSave(const Machine& machine, double bytes, TaskId dependency);
   // Finishes when all dependencies have, and the news has crossed the slowest link.
   TaskId AddBarrier(const std::vector<TaskId>& dependencies);
