@@ -33,3 +33,5 @@ lower bounds of the time that the rest of the run takes. The snapshot test gives
 the mirror's disk and more round trips than the copy does.
 
 The Python suites then passed twice with six test processes on two cores of a loaded machine.
+A later pass with eight processes found a bug in `plan`: with task times distorted by the load, it proposed a middle stage
+without a layer, which no command accepts. Very unequal speeds do the same on an idle machine.

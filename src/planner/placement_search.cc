@@ -105,6 +105,9 @@ class PlacementSearch {
     EvaluateCandidate(candidate);
   }
 
+  // The first and the last stage may hold only the embedding or the head.
+  int GetMinLayerCount(int stage) const { return stage == 0 || stage == stage_count_ - 1 ? 0 : 1; }
+
   // Gives each layer to the stage that is then the fastest.
   void SplitLayers(Config& candidate, const std::vector<double>& stage_speeds) {
     std::vector<int>& layers = candidate.definition.model.layers_per_stage;
@@ -113,7 +116,9 @@ class PlacementSearch {
     const auto one_layer = cost_model_.GetStageProfiles(candidate.definition);
     layers.assign(stage_count_, 0);
     const auto no_layer = cost_model_.GetStageProfiles(candidate.definition);
-    for (int layer = 0; layer < layer_count; ++layer) {
+    for (int stage = 0; stage < stage_count_; ++stage) layers[stage] = GetMinLayerCount(stage);
+    for (int layer = std::accumulate(layers.begin(), layers.end(), 0); layer < layer_count;
+         ++layer) {
       std::vector<double> seconds;
       seconds.reserve(stage_count_);
       for (int stage = 0; stage < stage_count_; ++stage) {
@@ -160,7 +165,7 @@ class PlacementSearch {
       for (int target = 0; target < stage_count_; ++target) {
         Config candidate = best_;
         std::vector<int>& layers = candidate.definition.model.layers_per_stage;
-        if (source == target || layers[source]-- == 0) continue;
+        if (source == target || layers[source]-- == GetMinLayerCount(source)) continue;
         ++layers[target];
         if (EvaluateCandidate(candidate)) return true;
       }

@@ -60,6 +60,18 @@ TEST(CostModelTest, MeasuresEveryTaskOfARealStep) {
   }
 }
 
+TEST(PlacementTest, EveryMiddleStageKeepsALayer) {
+  Config config = CreateConfig(100, 1);
+  config.cluster.workers.resize(4);
+  for (int index = 1; index < 4; ++index) config.cluster.workers[index].speed = 0.01;
+  config.cluster.links.clear();
+  CostModel cost_model(kHardware);
+  const std::vector<int> layers =
+      ProposePlacement(config, cost_model).definition.model.layers_per_stage;
+  EXPECT_GE(layers[1], 1);
+  EXPECT_GE(layers[2], 1);
+}
+
 TEST(PredictionTest, OneWorkerTakesTheSumOfItsTasks) {
   Config config = CreateConfig(100, 1);
   config.definition.model.layers_per_stage = {2};
