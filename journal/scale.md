@@ -1,4 +1,4 @@
-# From 24 to 400 machines
+# From 24 to 1,000 workers
 
 ## What had to change before any run
 
@@ -49,4 +49,78 @@ machines were released before the commit was observed, so that gap is unknown.
 The six commits of that run, and the first three of the run with 2,400 microbatches, have the digests of `farpipe train`; the
 reference for the fourth was not computed.
 
-1,000 machines were not run: the run at 400 is not yet clean.
+## Making the simulator show it
+
+The old scale scenario had constant speeds, so plans hardly changed and it hid most of the growth. With speeds that fluctuate by 30% it
+showed what the real machines had, and one thing more. All figures from here on are simulated, one seed each, unless they say otherwise.
+
+| before the redesign | 24 | 100 | 200 | 400 |
+| --- | --- | --- | --- | --- |
+| Step, s | 5.39 | 6.16 | 6.35 | 6.60 |
+| Sessions, median / maximum | 15 / 23 | 24 / 50 | 23 / 92 | 29 / 189 |
+| Control kB/s, median / maximum | 11 / 18 | 30 / 144 | 40 / 340 | 47 / 720 |
+| Step with 64 microbatches, s | 6.01 | 4.30 | 3.90 | **53** |
+
+## Control traffic and sessions
+
+| option | result |
+| --- | --- |
+| A leader per site, or per group of replicas | Not built. Sites only divide the growth by three. Groups of bounded size would remove it, but plans, audits and receipts would all need a second level, to save a leader 0.1 MB/s at 1,000 workers |
+| Routes per step, sent on change | Replaced by the next row, which needs no acknowledgements per field and covers every message |
+| Each level-triggered message compressed against its previous value | Built, with zstd's dictionaries. A receiver without the base refuses it and gets the whole |
+| Reports and orders along the reduction tree | Built, as source routes, so that differing views cannot form a loop |
+| Shortcut rings over the whole cluster | Rejected by arithmetic: each record would cross each link about 440 times at 1,000 workers, 80 MB when a tenth dies. The shortcuts stay inside a site |
+| Repair of the membership by snapshots | During a start, digests differ for seconds, so every session exchanged the whole table. Now one list of checksums at a time |
+| Deals that start from the previous step's | Not needed. The guess that shifting intervals pile up sessions was wrong: the median stayed at 23 to 29, and the maximum was the leader's |
+
+The built changes landed together. At 400 workers they took the maximum of the sessions from 189 to 40, control traffic from 47 / 720 to
+5 / 39 kB/s, and that of the busiest link from 494 to 41 kB/s, with the same step (6.69 s). Only the tree affects the sessions.
+
+Cheap reports allowed shorter batching: 2 ms per replica instead of 8 and 4 took the step at 240 workers from 6.56 to 6.24 s, and a
+leader's traffic from 31 to 44 kB/s. A tolerance of 0.5% instead of 2% for the sites' shares gained nothing, and so did lanes from 2
+replicas per site (72 workers: 5.49 s against 5.12; 100: 5.56 against 5.67).
+
+## The collapse with 64 microbatches
+
+One site computes, and the step is then as short as the links need for the totals. The standby sites fell two steps behind and left
+the tree, and each of their replicas fetched each total across the link, 17 times the bytes. With one requester per site and a tree
+below it, the step took 3.5 s instead of 55. States follow the same rule.
+
+At 1,000 workers that step still took 3.6 s against 3.3 at 400: when the tree timed out, a site's root changed its source and lost the
+part that it had received. It now keeps the source (3.25 s).
+
+## Moves between lanes
+
+The step in which one site drops to half speed, at 200 workers, where 6.2 s is normal:
+
+| option | step, s |
+| --- | --- |
+| Strict lanes | 8.4 |
+| Each stage moves by itself, within a budget of bytes | Not built: the 270 moves that 1,000 workers need would cross the links 7,500 times, and these carry 2,900 messages per step |
+| Stage 0 moves what it has not begun, and all stages follow | 9.2 (at 240 workers, where strict lanes took 8.7) |
+| It also moves what awaits its gradient, and nothing near the end of the step | 6.5 |
+
+The first attempt failed because stage 0 has begun most of its microbatches before a slowdown can be measured, and the few late moves
+each added a whole pass through the pipeline. Repeating the forward tasks in the new site is cheaper than any crossing. The thresholds
+hardly matter (6.5 to 6.8 s), and steps without a slowdown are unchanged. The budget is a quarter of the step's microbatches.
+
+## Sums between sites
+
+With lanes, all stages finish together and the exchange of their sums took 2.6 of 6.3 s. Sending them to one site per stage, which returns
+the total, moves four sums instead of six: 6.25 to 5.48 s at 240 workers, and 6.05 to 5.53 at 100. At 24 it was 5.31 against 5.40, so small
+stages still exchange.
+
+## Starting
+
+A launch of 300 processes ran the link proxy out of its 20,000 descriptors, and the simulator spent minutes on the first second. The
+first replicas took the whole step, each later one changed the deal, and every worker dialed every record that arrived ahead of those
+that connect it. Now the first step waits until workers stop joining, a stage that still grows deals again by lanes, and a large
+partition dials no more in all than one of 32 workers.
+
+## CPU time
+
+The guess that `Node::Advance` does too much on every event was half right. A reconciliation takes 60 to 150 microseconds, mostly cache
+misses, and does not depend on the cluster's size; at about 25 per second that is under 0.5% of a core. What grew was the start
+(snapshots, and a shortest-path search over strings), a replica's entries for microbatches that it had owned for a moment, and the
+choice of auditors, which sorted the stage for each replica. A leader of 125 replicas now takes about 3% of a core. Incremental
+reconciliation was not built: it would only speed up the simulator, at the price of the rule that all actions follow from the latest values.
