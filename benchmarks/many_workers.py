@@ -58,8 +58,8 @@ training.sequence_length = 32
 compression.quantizer = "scalar"
 compression.rank = 16
 compression.bits = 4
-""" + format_tables("cluster.workers", [create_worker(index) for index in range(worker_count)])
-        + format_tables("cluster.links", links))
+{format_tables("cluster.workers", [create_worker(index) for index in range(worker_count)])}
+{format_tables("cluster.links", links)}""")
 
 
 def write_faults(path: pathlib.Path, worker_count: int) -> None:
