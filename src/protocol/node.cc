@@ -184,8 +184,7 @@ void Node::Implementation::MarkAllChanged() {
 
 void Node::Implementation::Reconcile() {
   next_reconcile_time =
-      context.now +
-      std::max(kTickInterval, ComputeBatchingDelay(context, membership, kReportBatching));
+      context.now + std::max(kTickInterval, ComputeBatchingDelay(context, membership));
   const Stage previous_stage = context.options.stage;
   if (disk.IsReady() && executor.Advance()) {
     ledger.Advance();
@@ -208,7 +207,7 @@ void Node::Implementation::AdvanceLeader() {
   if (elected == nullptr || elected->name != context.GetName()) return leader.reset();
   if (!leader) leader.emplace(context, overlay, ledger, verdicts, leader_inboxes);
   leader->Advance(requesters);
-  next_leader_time = context.now + ComputeBatchingDelay(context, membership, kOrderBatching);
+  next_leader_time = context.now + ComputeBatchingDelay(context, membership);
 }
 
 Time Node::Implementation::RunRound() {

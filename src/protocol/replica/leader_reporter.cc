@@ -21,8 +21,7 @@ std::vector<Stage> ListExcessStages(const std::set<Stage>& stages, Stage own_sta
 
 void LeaderReporter::PublishProgress(const WorkerName& leader) {
   if (context_.now < next_progress_time_ || !std::exchange(has_progress_changed_, false)) return;
-  next_progress_time_ =
-      context_.now + ComputeBatchingDelay(context_, overlay_.membership(), kReportBatching);
+  next_progress_time_ = context_.now + ComputeBatchingDelay(context_, overlay_.membership());
   overlay_.Publish(leader, executor_.replica().GetProgress());
 }
 
