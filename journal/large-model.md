@@ -69,6 +69,10 @@ Chunks of a copy queue up for the disk thread, which hashes them and writes them
 A joiner's state does not go through its disk. It needs the state in memory anyway, must work with a failed disk, and would have to read
 2 GB back. So its chunks go into the buffer that becomes the state, and a compute thread hashes every 32 MiB.
 
+A review found a bug that 30,000 seeds had not. State chunks left the receiver before its check of the epoch. So a copy that was ordered before
+an audit's verdict, and began to arrive just after it, was stored under the new epoch: a valid receipt for void work. The check now comes first,
+and has a test.
+
 A partial file is not resumed after a restart. It would have to be read and hashed again, to save a transfer of about 80 s after a crash.
 
 `farpipe verify` read whole states too, one per thread: 6.3 GB and 4.9 s on a two-stage run, now 38 MB and 2.5 s.

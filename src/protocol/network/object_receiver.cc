@@ -133,7 +133,8 @@ std::optional<ReceivedObject> ObjectReceiver::OnChunk(const WorkerName& source_n
       stream.position - stream.acknowledged_position >= kAcknowledgeEveryBytes) {
     Acknowledge(source_name, *source, chunk.background);
   }
-  if (request == nullptr) return std::nullopt;
+  // What was requested before a verdict may be void, and must not be stored under the new epoch.
+  if (request == nullptr || epoch_ != context_.epoch) return std::nullopt;
   if (key->second.kind == ObjectKind::kState) {
     states_.AppendChunk(key->second, chunk.object_size, payload);
     if (chunk.offset + payload.size() == chunk.object_size) {
@@ -155,7 +156,6 @@ std::optional<ReceivedObject> ObjectReceiver::OnChunk(const WorkerName& source_n
   ReceivedObject object{std::move(key->second), source_name, std::move(bytes)};
   source->keys.erase(key);
   requests_.erase(object.key);
-  if (epoch_ != context_.epoch) return std::nullopt;
   return object;
 }
 
