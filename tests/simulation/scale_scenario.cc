@@ -16,24 +16,6 @@ constexpr Step kSteadyStep(7);
 constexpr int kStepsPerFault = 2;
 constexpr int kFaultCount = 3;
 
-WorkerConfig CreateWorker(int index, int stage_count) {
-  constexpr std::array kSites = {"east", kLeaderSite, "west"};
-  const int replica = index / stage_count;
-  return {.name = fmt::format("w{}", index),
-          .stage = index % stage_count,
-          .site = kSites.at((index % stage_count + replica) % 3),
-          .speed = (replica + replica / 3) % 3 == 2 ? 0.5 : 1};
-}
-
-Scenario CreateScaleScenario(const Oracle& oracle, const ScaleShape& shape) {
-  Scenario scenario = CreateFenmarkScenario(oracle);
-  scenario.config.cluster.workers.clear();
-  for (int index = 0; index < shape.worker_count; ++index) {
-    scenario.config.cluster.workers.push_back(CreateWorker(index, shape.stage_count));
-  }
-  return scenario;
-}
-
 Distribution Summarize(std::vector<double> values) {
   std::sort(values.begin(), values.end());
   return {values[values.size() / 2], values.back()};
@@ -154,7 +136,7 @@ double ScaleRun::MeasureJoin() {
   return MeasureGap([&] {
     for (int count = 0; count < shape_.worker_count / 10; ++count) {
       StartWorker(
-          cluster_.AddMachine(CreateWorker(shape_.worker_count + count, shape_.stage_count)));
+          cluster_.AddMachine(CreateScaleWorker(shape_.worker_count + count, shape_.stage_count)));
     }
   });
 }
@@ -175,6 +157,24 @@ Distribution ScaleRun::MeasureHeaps() {
 }
 
 }  // namespace
+
+WorkerConfig CreateScaleWorker(int index, int stage_count) {
+  constexpr std::array kSites = {"east", kLeaderSite, "west"};
+  const int replica = index / stage_count;
+  return {.name = fmt::format("w{}", index),
+          .stage = index % stage_count,
+          .site = kSites.at((index % stage_count + replica) % 3),
+          .speed = (replica + replica / 3) % 3 == 2 ? 0.5 : 1};
+}
+
+Scenario CreateScaleScenario(const Oracle& oracle, const ScaleShape& shape) {
+  Scenario scenario = CreateFenmarkScenario(oracle);
+  scenario.config.cluster.workers.clear();
+  for (int index = 0; index < shape.worker_count; ++index) {
+    scenario.config.cluster.workers.push_back(CreateScaleWorker(index, shape.stage_count));
+  }
+  return scenario;
+}
 
 SteadyState MeasureSteadyState(const ScaleShape& shape) {
   ScaleRun run(shape, kSteadyStep + 1);

@@ -4,6 +4,9 @@
 // of the workers run at half speed, and every worker's speed fluctuates by 30% around that. All
 // times are simulated, and all functions throw Violation.
 
+#include "simulation/oracle.h"
+#include "simulation/world.h"
+
 namespace farpipe::simulation {
 
 struct ScaleShape {
@@ -11,6 +14,10 @@ struct ScaleShape {
   int stage_count = 8;
   int microbatch_count = 16 * worker_count / stage_count;
 };
+
+// These two give the nominal speeds, without fluctuation.
+WorkerConfig CreateScaleWorker(int index, int stage_count);
+Scenario CreateScaleScenario(const Oracle& oracle, const ScaleShape& shape);
 
 // Of a quantity over the workers.
 struct Distribution {

@@ -1,8 +1,10 @@
-// Two stages keep these clusters affordable; `simulate --scale` measures eight. All times are
-// simulated.
+// Two stages keep most of these clusters affordable; `simulate --scale` measures eight. All times
+// are simulated.
 
 #include <gtest/gtest.h>
 
+#include "base/serialize.h"
+#include "protocol/messages.h"
 #include "simulation/fenmark_scenario.h"
 #include "simulation/scale_scenario.h"
 #include "stage/stage_engine.h"
@@ -33,8 +35,28 @@ TEST(ScaleTest, SessionsAndTheMedianControlTrafficDoNotGrowWithTheCluster) {
   EXPECT_LE(large.heap_bytes.median - small.heap_bytes.median, 2 * kLaneWorkerCount * 2000);
 }
 
+// A tenth of the workers is replaced at one instant, in the middle of step 5.
+TEST(ScaleTest, AHundredWorkersStartAndRecoverInTime) {
+  const ScaleShape shape{100};
+  const Oracle oracle = ComputeFenmarkOracle(6, shape.microbatch_count);
+  Cluster cluster(CreateScaleScenario(oracle, shape), oracle, 1);
+  cluster.StartAllWorkers();
+  const double step_seconds = GetMeanStepSeconds(cluster, Step(2), Step(4));
+  EXPECT_LE(ConvertToSeconds(cluster.checker().GetCommitTimes().front()), 60);
+  cluster.RunFor(ScaleDuration(1s, step_seconds / 2));
+  for (int count = 0; count < shape.worker_count / 10; ++count) {
+    cluster.RetireMachine(*cluster.world().random.DrawElement(cluster.ListMachines()), true);
+  }
+  for (int count = 0; count < shape.worker_count / 10; ++count) {
+    cluster.StartWorker(
+        cluster.AddMachine(CreateScaleWorker(shape.worker_count + count, shape.stage_count)));
+  }
+  EXPECT_LE(GetMeanStepSeconds(cluster, Step(4), Step(5)), 3 * step_seconds);
+  EXPECT_LE(GetMeanStepSeconds(cluster, Step(5), Step(6)), 3 * step_seconds);
+}
+
 TEST(ScaleTest, ALargeClusterStartsAndRecoversWithinThreeSteps) {
-  const ScaleShape shape{kLaneWorkerCount, 2, 4 * kLaneWorkerCount};
+  const ScaleShape shape{kLaneWorkerCount, 2, 3 * kLaneWorkerCount};
   const SteadyState steady = MeasureSteadyState(shape);
   const FaultGaps gaps = MeasureFaultGaps(shape);
   fmt::print("step {:.2f} s; gaps {:.2f}, {:.2f} and {:.2f} s\n", steady.step_seconds,
@@ -106,7 +128,16 @@ TEST_F(SiteTest, ASlowSitePassesWorkOnWithFewMessagesAcrossLinks) {
 }
 
 TEST_F(SiteTest, ANewSiteFetchesTheStateAcrossTheLinkOnce) {
-  const double earlier_bytes = CountSentBytes("state", true);
+  // Counted at the source, because the first chunks may take a path through other workers.
+  size_t state_bytes = 0;
+  cluster_.network().SetFrameFilter([&](const WorkerName& sender, const Frame& frame) {
+    const auto packet = Deserialize<Packet>(frame.header.span(), "frame header");
+    const auto* chunk = std::get_if<Chunk>(&packet.message);
+    if (chunk != nullptr && chunk->background && sender == packet.source &&
+        !sender.starts_with("north") && packet.destination.starts_with("north")) {
+      state_bytes += frame.payload.size();
+    }
+  });
   MachineList joiners;
   for (int index = 0; index < 8; ++index) {
     joiners.push_back(&cluster_.AddMachine({fmt::format("north{}", index), 1, "north"}));
@@ -119,8 +150,8 @@ TEST_F(SiteTest, ANewSiteFetchesTheStateAcrossTheLinkOnce) {
     EXPECT_GE(state->step, Step(7));
   }
   const StageEngine engine(oracle_.definition, oracle_.run_id, Stage(1), nullptr);
-  const double state_count = (CountSentBytes("state", true) - earlier_bytes) /
-                             static_cast<double>(engine.GetStateSizeBytes());
+  const double state_count =
+      static_cast<double>(state_bytes) / static_cast<double>(engine.GetStateSizeBytes());
   EXPECT_GT(state_count, 0.9);
   EXPECT_LT(state_count, 2.5);
 }
