@@ -20,7 +20,7 @@ method in `gemm-microkernel.md`.
 
 The first cache held at most half of the peak use. By arithmetic that refaults half of all
 activations every step, because a step ends by releasing all of them. Now used and cached bytes
-together may reach the peak use plus an eighth, so memory stays flat and bounded. The cache prefers
+together may reach the peak use plus an eighth and 32 MiB, so memory stays flat and bounded. The cache prefers
 a block that the same thread released, which should still be in that core's L2; this was not
 measured on its own. Blocks under 32 KiB come from malloc, so a block of hidden size 8 and 3 tokens
 takes 11 microseconds for all three passes.

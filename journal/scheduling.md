@@ -6,7 +6,7 @@ The first run of `fenmark` on 24 separate machines (tag `baseline`) took 10.4 s 
 that time. The trace showed the pipeline moving in waves: stage 0 ran ten forward passes, stopped at its activation
 budget, and waited 2.4 s for the first gradient. It also repeated a quarter of its forward passes.
 
-## Experiments
+## First round: task order and memory
 
 All in the simulator, on `fenmark`'s topology with forward, input-gradient and weight-gradient tasks of 45, 68 and 30 ms, an
 update of 120 ms and 15% jitter. Each figure is step limit / step over six steps of one seed; seeds differ by about 0.5 points.
@@ -33,6 +33,95 @@ slots in the default budget and 88.2%. Forward passes beyond the budget gain not
 With 19 slots: routes planned before the step and never changed give 82.3%, and a one-step delay gives 95.0%.
 `fenmark-spread` gives 66.4%. There all eight stages exchange their sums across the links at nearly the same time, and stage 0's, which
 the next step waits for, gets only its fair share of the link.
+
+## Second round: from a real trace
+
+`fenmark` stayed at 75 to 81% of its limit on real machines, where the simulator had promised 88%.
+
+### Where the time goes
+
+In a `launch` trace, forward, input-gradient and weight-gradient tasks (F, B, W) took 53, 78 and 25 ms, and an update 90 ms. Each replica of
+stage 5 has 32 microbatches. Between its last B and its first F of the next step, the gradient must reach stage 0, stage 0 must update,
+and an activation must come back. In this *bubble* the replica can only run W tasks, its audit and its own update. So
+
+    step = 32 (F + B) + bubble + W x (32 - stored microbatches) + idle time between its first F and its last B
+
+The bubble is at least 0.84 s and measured 1.3 s. Two other terms were avoidable:
+
+- With 19 stored microbatches, 13 W tasks ran outside the bubble.
+- Running B first keeps only as many microbatches in flight as the steady state needs, one per F + B + W. When the forward tasks run out,
+  the replica could take one gradient per B, but they arrive at half that rate. It fills the gaps with the very W tasks that it should keep for the bubble.
+
+The network thread also takes 3.5 to 5% of a worker's core, and an audit 3% of a two-replica stage's work. The limit counts neither, so
+about 92.5% is the most that any order can reach.
+
+### Calibration
+
+The experiments ran the real protocol in the simulator, with these changes to `fenmark_scenario.cc`, which are not committed: the measured
+task times (doubled F and W on the last stage) plus 4% for the network thread, 25% jitter per task, speeds 3 to 6% off their nominal values
+and drifting every 2 s, real sizes for each kind of object, and a real slot count. The earlier optimism came from a W that was 21% of a microbatch
+instead of 16%, and from the missing network thread. For the old code this gives 82.4% on `fenmark` and 74.3% on `fenmark-spread`; `launch` gave 83.0% and 70.4%.
+
+### What each change gains
+
+Limit / step, as the mean of 10 seeds of 7 steps, with tasks 15% shorter than above. Differences under 0.5 points are noise.
+
+| | `fenmark` | `fenmark-spread` | `fenmark-linkbound`, ratio 32 |
+| --- | --- | --- | --- |
+| Before: 19 slots, B first | 80.5% | 69.9% | 76.3% |
+| Only: F first until 1.3 round trips are in flight | 83.3% | 73.0% | 78.3% |
+| Only: 28 slots | 84.7% | 72.9% | 79.6% |
+| Both | 86.9% | 74.9% | 80.8% |
+| Both, and each link sends sums one at a time, lowest stage first | 86.9% | 79.5% | 80.8% |
+
+**The round trip is measured**, from the start of a forward task to the arrival of the step's first gradient, and divided by the replica's own B. So the
+target follows links, depth and speed. A fixed 3 microbatches per later stage, or F first for the last 4 to 8 microbatches, gained about
+as much on `fenmark` but would need tuning elsewhere. Margins of 1.0, 1.3 and 1.7 are within 0.5 points on `fenmark`. Always running F first is about 1 point worse than
+the rule: the final run of B tasks gets so long that stage 0, which must also keep up with its W tasks, falls behind.
+
+**The memory came from the corpus.** Every worker kept all 113 MiB of it resident after hashing it at the start, and a larger corpus would have
+taken more. Pages are now released after each read. The rest of a full worker is about 100 MiB of state, sum and scratch, 100 MiB of messages and
+other small allocations, and cached blocks. One slot is worth 0.25 points.
+
+| slots | block cache's slack | peak MiB | |
+| --- | --- | --- | --- |
+| 28 | an eighth plus 64 MiB | 982 to 996 | Nothing kept it under 1 GiB |
+| 28 | 64 MiB | 925 to 944 | About 70 MB mapped again in every step: F, B and the update use different block sizes |
+| 27 (kept) | an eighth plus 32 MiB | 950 to 982 | 800 to 3,400 page faults per step instead of 5,000 to 6,000 |
+
+Charging a slot its real size (21 MiB after F, 25 MiB after B) was not built: at the end of a step every slot of the slowest stage has the larger size.
+
+### What did not help
+
+Each against the same configuration without it; the figures are points on `fenmark`, then on `fenmark-spread`.
+
+| idea | gain |
+| --- | --- |
+| The last 10 microbatches go to whichever replica would finish them first, and do not move to slow ones | +0.9, +0.9 with B first; -0.7, -0.1 with the new order |
+| The same for the first 10 | +0.1, -0.3 |
+| The same for all 64 | -1.1, -2.7 |
+| Slow replicas finish 1, 2 or 4 of their extra task times early | +0.5 to -0.7, +0.1 to -0.9 |
+| A stage moves work only if it is behind the slowest stage's pace | +0.3, +0.5 |
+| A penalty for moving queued microbatches, and slower speed averages | +0.2, +0.3 |
+| Never moving a started microbatch | -3.0, -1.6 |
+| Stopping F at 1.3 round trips in flight, so that more work can still move | -0.7, -0.6 |
+| No audits | +0.5 on `fenmark`: they already run in the bubble |
+| Progress reports only every 100 ms, which would save about 0.5% of a core | -0.6, -0.1 |
+| Activations pass sums on a link, without an order among the sums | 0 on `fenmark-spread` |
+| Sums for half-speed replicas go last | -1.3 on `fenmark-spread` |
+
+The guess was that slow replicas at the two ends of a step explain the 0.45 s by which the bubble exceeds its minimum; the trace shows them there. But two fast replicas
+of stage 0 need 52 ms per gradient for B and W, and stage 5's last gradients come every 40 ms. Without the slow replica a queue forms that costs as much as its longer tasks.
+
+Rejected by arithmetic: sending most of a sum early (one microbatch's gradient is nearly as large as the sum of 26); recomputing operands in W to shrink a slot
+(17% less memory for about 5% more work on every stage); one audit for both replicas of a pair (it would halve the sample).
+
+### Why 85% stays out of reach on the other two
+
+- **`fenmark-spread`** gives 84.4% even with sums of 100 kB, with the longer tasks, where `fenmark` gives 86.7%. Its fast replicas rotate through the sites, so a microbatch crosses at least three links
+  on its way to stage 5, and stage 0's sums add at least 0.25 s to the bubble. In real traces they take 0.3 to 0.35 s, because two or three sums still share a link.
+- **`fenmark-linkbound` at ratio 16** is bound by its links: 5.4 s in each direction. The last activation to cross must still make the rest of its round trip, about 1.4 s, and no
+  task can hide that. The bound is about 79%.
 
 ## Stragglers
 
