@@ -59,7 +59,7 @@ about 92.5% is the most that any order can reach.
 
 The experiments ran the real protocol in the simulator, with these changes to `fenmark_scenario.cc`, which are not committed: the measured
 task times (doubled F and W on the last stage) plus 4% for the network thread, 25% jitter per task, speeds 3 to 6% off their nominal values
-and drifting every 2 s, real sizes for each kind of object, and a real slot count. The earlier optimism came from a W that was 21% of a microbatch
+and drifting every 2 s, real sizes for each kind of object, and a real slot count. The earlier optimism probably came from a W that was 21% of a microbatch
 instead of 16%, and from the missing network thread. For the old code this gives 82.4% on `fenmark` and 74.3% on `fenmark-spread`; `launch` gave 83.0% and 70.4%.
 
 ### What each change gains
@@ -76,7 +76,7 @@ Limit / step, as the mean of 10 seeds of 7 steps, with tasks 15% shorter than ab
 
 **The round trip is measured**, from the start of a forward task to the arrival of the step's first gradient, and divided by the replica's own B. So the
 target follows links, depth and speed. A fixed 3 microbatches per later stage, or F first for the last 4 to 8 microbatches, gained about
-as much on `fenmark` but would need tuning elsewhere. Margins of 1.0, 1.3 and 1.7 are within 0.5 points on `fenmark`. Always running F first is about 1 point worse than
+as much on `fenmark` but would need tuning elsewhere. Margins of 1.0, 1.3 and 1.7 are within 0.5 points on `fenmark`. Always running F first is 1 to 2 points worse than
 the rule: the final run of B tasks gets so long that stage 0, which must also keep up with its W tasks, falls behind.
 
 **The memory came from the corpus.** Every worker kept all 113 MiB of it resident after hashing it at the start, and a larger corpus would have
