@@ -17,7 +17,8 @@ TaskCosts ComputeTaskCosts(const StageCost& cost, const WorkerConfig& worker) {
 }
 
 std::vector<Owners> DealAllStages(const std::vector<WorkerConfig>& workers,
-                                  const std::vector<StageProfile>& profiles, int microbatch_count) {
+                                  const std::vector<StageProfile>& profiles, int microbatch_count,
+                                  const StartDelays& delays) {
   std::deque<Presence> presences;
   std::vector<std::vector<const Presence*>> replicas(profiles.size());
   std::vector<std::vector<ReplicaLoad>> loads(profiles.size());
@@ -26,7 +27,8 @@ std::vector<Owners> DealAllStages(const std::vector<WorkerConfig>& workers,
     const TaskCosts costs = ComputeTaskCosts(profiles[worker.stage].tasks, worker);
     presences.emplace_back().site = worker.site;
     replicas[worker.stage].push_back(&presences.back());
-    loads[worker.stage].push_back({costs});
+    const Duration* delay = FindOrNull(delays, worker.name);
+    loads[worker.stage].push_back({costs, delay != nullptr ? delay->count() : 0});
     SiteCapacity& capacity = capacities[worker.stage][worker.site];
     ++capacity.replica_count;
     capacity.microbatches_per_second += 1e6F / static_cast<float>(costs.GetTotal());

@@ -4,8 +4,8 @@
 #include <string>
 #include <vector>
 
+#include "planner/microbatch_owners.h"
 #include "planner/simulated_cluster.h"
-#include "protocol/leader/balancing.h"
 
 namespace farpipe {
 
@@ -37,7 +37,7 @@ struct StepGraph {
 
   // Deals the microbatches. `config` and `profiles` must outlive the graph.
   StepGraph(const Config& config, const std::vector<StageProfile>& profiles,
-            const Hardware& hardware);
+            const Hardware& hardware, const StartDelays& delays);
 
   int GetStageCount() const { return static_cast<int>(stages.size()); }
   SimulatedReplica& GetOwner(int stage, int microbatch) {

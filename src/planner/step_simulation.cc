@@ -1,6 +1,7 @@
 #include "planner/step_simulation.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "planner/simulated_passes.h"
 #include "planner/simulated_updates.h"
@@ -21,14 +22,31 @@ void AddStep(StepGraph& graph) {
   ++graph.step;
 }
 
-}  // namespace
-
-SimulatedStep SimulateStep(const Config& config, const std::vector<StageProfile>& profiles,
-                           const Hardware& hardware) {
-  StepGraph graph(config, profiles, hardware);
+// Returns the finish time of each task.
+std::vector<double> RunSteps(StepGraph& graph) {
   SetInFlightCounts(graph);
   while (graph.step < kStepCount) AddStep(graph);
-  const std::vector<double> times = graph.cluster.graph().ComputeFinishTimes();
+  return graph.cluster.graph().ComputeFinishTimes();
+}
+
+// Lists the replicas whose update ends after the first of their stage, in another site.
+StartDelays ComputeStartDelays(const StepGraph& graph, const std::vector<double>& times) {
+  const auto get_update_time = [&](const SimulatedReplica& replica) {
+    return times[replica.updates[kFirstTimedCommit]];
+  };
+  StartDelays delays;
+  for (const std::vector<SimulatedReplica>& replicas : graph.stages) {
+    const SimulatedReplica& first = *std::ranges::min_element(replicas, {}, get_update_time);
+    for (const SimulatedReplica& replica : replicas) {
+      if (replica.machine.site == first.machine.site) continue;
+      const double seconds = get_update_time(replica) - get_update_time(first);
+      delays[replica.name] = Duration(std::llround(1e6 * seconds));
+    }
+  }
+  return delays;
+}
+
+SimulatedStep SummarizeSteps(const StepGraph& graph, const std::vector<double>& times) {
   const double gap_seconds =
       (times[graph.commits[kLastTimedCommit]] - times[graph.commits[kFirstTimedCommit]]) /
       (kLastTimedCommit - kFirstTimedCommit);
@@ -38,6 +56,19 @@ SimulatedStep SimulateStep(const Config& config, const std::vector<StageProfile>
                        graph.cluster.disk_bytes() / kStepCount};
   for (auto& [sites, bytes] : result.link_bytes) bytes /= kStepCount;
   return result;
+}
+
+}  // namespace
+
+// The scheduler moves microbatches away from a replica whose total arrives late, so they are dealt
+// a second time with the delays of the first.
+SimulatedStep SimulateStep(const Config& config, const std::vector<StageProfile>& profiles,
+                           const Hardware& hardware) {
+  StepGraph graph(config, profiles, hardware, {});
+  const std::vector<double> times = RunSteps(graph);
+  StepGraph adapted_graph(config, profiles, hardware, ComputeStartDelays(graph, times));
+  if (adapted_graph.owners == graph.owners) return SummarizeSteps(graph, times);
+  return SummarizeSteps(adapted_graph, RunSteps(adapted_graph));
 }
 
 }  // namespace farpipe

@@ -105,6 +105,17 @@ TEST(PredictionTest, StateCopiesAndMessagesShareALink) {
   EXPECT_GE(prediction.step_seconds, (message_bytes + prediction.profiles[0].state_bytes) * 8e-6);
 }
 
+// Its total takes longer to arrive than the other replicas need for the whole step.
+TEST(PredictionTest, ARemoteReplicaBehindASlowLinkComputesNothing) {
+  Config config = CreateConfig(0.1, 1);
+  config.definition.model.layers_per_stage = {2};
+  config.cluster.workers = {{"first", 0, "east"}, {"second", 0, "east"}, {"remote", 0, "west"}};
+  CostModel cost_model(kHardware);
+  Prediction prediction = PredictRun(config, cost_model);
+  EXPECT_GT((prediction.link_bytes[{"east", "west"}]), 0);
+  EXPECT_EQ((prediction.link_bytes[{"west", "east"}]), 0);
+}
+
 TEST(PredictionTest, UpdateDelayHidesFillAndDrain) {
   Config config = CreateConfig(100, 8);
   CostModel synchronous_model(kHardware);
