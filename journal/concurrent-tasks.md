@@ -46,10 +46,21 @@ quiet machine pinning made no difference (0.83 against 0.84 s). A worker pins it
 
 ## Result
 
-RESULT
+`benchmarks/thread_scaling.py`, on the same machine with 70 to 160 runnable threads of other jobs, at a higher priority than theirs. The ceiling is the total speed of
+four independent one-thread runs. It varies with the load, and so do the other columns; a speedup above the ceiling only shows that.
+
+| workload | 1 thread, s | 4 threads, s | speedup | ceiling |
+| --- | --- | --- | --- | --- |
+| one worker | 6.06, 6.59, 6.37 | 1.71, 1.87, 1.74 | 3.54, 3.52, 3.67 | 3.47, 4.01, 3.13 |
+| four stages | 5.15, 7.00 | 1.37, 2.64 | 3.76, 2.65 | 4.29, 3.19 |
+| one worker, without pinning | 5.97 | 2.65 | 2.25 | 3.87 |
+| four stages, without pinning | 4.74 | 2.38 | 1.99 | 3.12 |
+
+Before the change, 4 threads took 1.89 and 4.15 s for one worker, and 3.3 and 3.5 s for four stages, at different loads. In the first of these series, without pinning,
+the new scheduler took 1.73 s with one job at a time and 1.64 s with four, against 6.03 s with one thread. The serial sections inside tasks were left as they are.
 
 `farpipe train` with 12 threads and 20 microbatches, under the same load, took 8.9 and 9.1 s for two steps instead of 12.3 and 11.4 s, with the same digest. The kernels'
-own gains of that day, about 5%, are included.
+own gains over the same period, about 5%, are included.
 
 ## What concurrency changed in the protocol
 
