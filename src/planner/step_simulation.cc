@@ -29,12 +29,14 @@ std::vector<double> RunSteps(StepGraph& graph) {
   return graph.cluster.graph().ComputeFinishTimes();
 }
 
-// Lists the replicas whose update ends after the first of their stage, in another site.
+// Lists the replicas whose update ends after the first of their stage, in another site. With
+// training.update_delay, a step starts from an older state, so no replica is late.
 StartDelays ComputeStartDelays(const StepGraph& graph, const std::vector<double>& times) {
   const auto get_update_time = [&](const SimulatedReplica& replica) {
     return times[replica.updates[kFirstTimedCommit]];
   };
   StartDelays delays;
+  if (graph.config.definition.training.update_delay > 0) return delays;
   for (const std::vector<SimulatedReplica>& replicas : graph.stages) {
     const SimulatedReplica& first = *std::ranges::min_element(replicas, {}, get_update_time);
     for (const SimulatedReplica& replica : replicas) {
