@@ -1,5 +1,7 @@
 # From 24 to 1,000 workers
 
+The first four sections describe the first design and its runs on 100 and 400 machines; the rest, the redesign.
+
 ## What had to change before any run
 
 | problem, by arithmetic | options | choice |
@@ -77,7 +79,7 @@ The built changes landed together. At 400 workers they took the maximum of the s
 5 / 39 kB/s, and that of the busiest link from 494 to 41 kB/s, with the same step (6.69 s). Only the tree affects the sessions.
 
 Cheap reports allowed shorter batching: 2 ms per replica instead of 8 and 4 took the step at 240 workers from 6.56 to 6.24 s, and a
-leader's traffic from 31 to 44 kB/s. A tolerance of 0.5% instead of 2% for the sites' shares gained nothing, and so did lanes from 2
+leader's traffic from 31 to 44 kB/s. At 1,000 workers, 100 ms instead of 250 gave 6.27 s instead of 7.06 (89 to 138 kB/s), so it is now 1 ms. A tolerance of 0.5% instead of 2% for the sites' shares gained nothing, and so did lanes from 2
 replicas per site (72 workers: 5.49 s against 5.12; 100: 5.56 against 5.67).
 
 ## The collapse with 64 microbatches
@@ -87,7 +89,12 @@ the tree, and each of their replicas fetched each total across the link, 17 time
 below it, the step took 3.5 s instead of 55. States follow the same rule.
 
 At 1,000 workers that step still took 3.6 s against 3.3 at 400: when the tree timed out, a site's root changed its source and lost the
-part that it had received. It now keeps the source (3.25 s).
+part that it had received. It now keeps the source (3.25 s). Standby sites also pass the total on to each other, which should halve the links' load,
+but the links stayed full: standbys that lag by two steps are outside the tree, and fetch directly.
+
+With the links' arbiter the figures became 3.17 s at 200 workers, 3.39 at 400 and 3.62 at 1,000, so this target is still missed. The cause of that last
+rise was not traced. Three lanes instead of one might be faster here, but put the links on the critical path, which should lose on the slower real
+machines; that was not tried. Next: chain the sites in catch-up too.
 
 ## Moves between lanes
 
@@ -122,5 +129,22 @@ partition dials no more in all than one of 32 workers.
 The guess that `Node::Advance` does too much on every event was half right. A reconciliation takes 60 to 150 microseconds, mostly cache
 misses, and does not depend on the cluster's size; at about 25 per second that is under 0.5% of a core. What grew was the start
 (snapshots, and a shortest-path search over strings), a replica's entries for microbatches that it had owned for a moment, and the
-choice of auditors, which sorted the stage for each replica. A leader of 125 replicas now takes about 3% of a core. Incremental
+choice of auditors, which sorted the stage for each replica. A leader of 125 replicas took about 3% of a core with 250 ms of batching. Incremental
 reconciliation was not built: it would only speed up the simulator, at the price of the rule that all actions follow from the latest values.
+
+## Result
+
+[docs/benchmarks.md](../docs/benchmarks.md#scale) has the figures. On 96 machines, goodput per nominal speed was 82% of that of 24 of them, where the simulator
+says 95% at 100. The slowest stage's measured work was 7.0 and 6.9 s, so the difference is in waiting; it was not traced. That size has no lanes, so moves between
+lanes have run only in the simulator and, if at all, among the 300 processes. The runs on 400 and 1,000 machines remain.
+
+The random scenarios reach the new paths, except the slower dialing and probably the start gate's limit of 30 s. In 1,500 seeds there were
+1,520 moves between lanes, 11,189 refused deltas, 1,994 repeated deals and 1,455 routes with two or more waypoints. Of 20,000 seeds, two fail, and both remain open:
+
+| seed | failure | cause |
+| --- | --- | --- |
+| 8474 | No commit for 300 s, during a catch-up at 4 kB/s | The latency varies between 45 and 135 ms. The link's rate control appears to take that for a queue, and keeps its least window |
+| 8099 | The check of `farpipe verify` reports a divergence; the commits are right | A correct worker's uncommitted state differs in a step in which a worker took part that is excluded later. Excusing every such state would also excuse a committed wrong gradient |
+
+The first version of the new tests dropped the case that replaces a tenth of 100 workers at one instant, and gave another a longer step. A review
+found both; they are restored and pass.
