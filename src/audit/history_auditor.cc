@@ -92,6 +92,17 @@ bool HistoryAuditor::IsExcluded(const std::string& worker) const {
           : (std::filesystem::path(worker) / "").parent_path().filename().string());
 }
 
+// A faulty worker's results enter the sums and messages of sound ones, which then differ too.
+std::string HistoryAuditor::DescribeCause(Step step, Digest epoch) const {
+  for (const auto& [origin, first_step] : first_result_steps_) {
+    if (origin.epoch == epoch && first_step <= step && IsExcluded(origin.worker)) {
+      return fmt::format("; {} had contributed since step {}, and was excluded later",
+                         origin.worker, first_step);
+    }
+  }
+  return "";
+}
+
 void HistoryAuditor::AddCheckpoint(const std::string& worker, const StateInfo& info) {
   AddStateEvent(
       worker,
@@ -170,13 +181,16 @@ void HistoryAuditor::CheckParts(const std::string& worker, const Event& event) {
 
 void HistoryAuditor::AddResult(const TaskKey& task, Digest epoch, const Observation& observation,
                                std::string_view description) {
-  work_epochs_[std::get<Step>(task)].insert(epoch);
+  const Step step = std::get<Step>(task);
+  work_epochs_[step].insert(epoch);
+  Step& first_step =
+      first_result_steps_.try_emplace({observation.worker, epoch}, step).first->second;
+  first_step = std::min(first_step, step);
   const Observation& first = results_.try_emplace({task, epoch}, observation).first->second;
   if (first.digest == observation.digest) return;
   divergences_.try_emplace(
-      {std::get<Step>(task), epoch},
-      fmt::format("{} and {} disagree on {} in step {} of stage {}", first.worker,
-                  observation.worker, description, std::get<Step>(task), std::get<Stage>(task)));
+      {step, epoch}, fmt::format("{} and {} disagree on {} in step {} of stage {}", first.worker,
+                                 observation.worker, description, step, std::get<Stage>(task)));
 }
 
 void HistoryAuditor::CheckStates(const std::vector<CommitRecord>& commits,
@@ -203,7 +217,8 @@ void HistoryAuditor::CheckStates(const std::vector<CommitRecord>& commits,
       if (std::any_of(state.origins.begin(), state.origins.end(), is_void)) {
         findings_.notes.Add("{}; an audit's verdict discarded it", description);
       } else {
-        findings_.violations.Add("divergence: {}", description);
+        findings_.violations.Add("divergence: {}{}", description,
+                                 DescribeCause(step, state.origins.begin()->epoch));
       }
     }
   }
@@ -215,7 +230,8 @@ void HistoryAuditor::CheckDivergences(Step last_step) {
     if (step > last_step || IsRepeated(step, epoch)) {
       findings_.notes.Add("{}; that work was discarded", description);
     } else {
-      findings_.violations.Add("divergence: {}, yet the step was committed", description);
+      findings_.violations.Add("divergence: {}, yet the step was committed{}", description,
+                               DescribeCause(step, epoch));
     }
   }
 }

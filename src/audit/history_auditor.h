@@ -79,6 +79,8 @@ class HistoryAuditor {
   // Whether a verdict ended `epoch`, and `step` was computed again in another.
   bool IsRepeated(Step step, Digest epoch) const;
   bool IsExcluded(const std::string& worker) const;
+  // Returns a clause that names an excluded worker with results in `epoch` up to `step`, or "".
+  std::string DescribeCause(Step step, Digest epoch) const;
   void CheckDivergences(Step last_step);
   void CheckStates(const std::vector<CommitRecord>& commits, AuditCoverage& coverage);
 
@@ -91,6 +93,7 @@ class HistoryAuditor {
   std::map<std::pair<TaskKey, Digest>, Observation> results_;   // By epoch.
   std::map<std::pair<Step, Digest>, std::string> divergences_;  // The first of each step and epoch.
   std::map<Step, std::set<Digest>> work_epochs_;
+  std::map<Origin, Step> first_result_steps_;
   std::map<std::string, Digest> current_epochs_;  // By worker.
   std::set<Digest> ended_epochs_;
   std::map<std::string, std::string> names_;  // By worker, from its start event.

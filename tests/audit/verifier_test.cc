@@ -221,6 +221,13 @@ TEST_F(VerifierTest, FindsADivergentStateUnlessItsWorkerWasExcluded) {
   EXPECT_THAT(ListViolations(), IsEmpty());
 }
 
+TEST_F(VerifierTest, DivergentStateOfASoundWorkerIsAViolationThatNamesTheExcludedOne) {
+  FindLine(0, EventKind::kStart, 0)->event.detail = "faulty";
+  FindLine(1, EventKind::kSave, 2)->event.digest = Digest{9, 9};
+  AddEvent(1, {.kind = EventKind::kExclude, .detail = "faulty", .epoch = Digest{1, 1}});
+  ExpectViolation("had contributed since step 1, and was excluded later");
+}
+
 TEST_F(VerifierTest, VerdictExplainsOnlyTheResultsThatWereComputedAgain) {
   const auto add_gradient = [&](int step, Digest epoch, Digest result) {
     AddEvent(1, {.kind = EventKind::kAdd,
