@@ -5,8 +5,9 @@
 namespace farpipe {
 namespace {
 
-// A client that has stopped holds its part of the window for this long.
-constexpr Duration kDemandLifetime = 5 * kDemandRefreshInterval;
+// A client that has stopped holds its part of the window for this long. A replica of a large stage
+// repeats its demand only twice a second.
+constexpr Duration kDemandLifetime = 10 * kDemandRefreshInterval;
 
 }  // namespace
 

@@ -15,14 +15,14 @@ constexpr double kTargetQueueingMs = 40;
 // only one and a half round trips later, so higher gains oscillate.
 constexpr double kProportionalGain = 0.4;
 constexpr double kIntegralGain = 0.08;
-// After two rounds without a queue, the integral gain doubles in each further one, up to this
-// count.
-constexpr int kMaxEmptyRoundCount = 6;
-// A queue of this many targets in two consecutive rounds halves the rate.
-constexpr double kOverloadFactor = 4;
+// The integral gain doubles in each round without a queue, between these two counts.
+constexpr int kSteadyEmptyRoundCount = 5;
+constexpr int kMaxEmptyRoundCount = 9;
+// A queue of this many targets in two consecutive rounds cuts the rate to what was delivered.
+constexpr double kOverloadFactor = 3;
 // Short bursts build no lasting queue at any rate, so the rate also stays within these multiples of
 // the peak that the link has delivered. The peak decays in each round that is above the target.
-constexpr double kStartingPeakFactor = 2;
+constexpr double kSearchPeakFactor = 2;
 constexpr double kPeakFactor = 1.25;
 constexpr double kPeakDecay = 0.98;
 constexpr double kMinRoundTripMs = 50;
@@ -82,13 +82,14 @@ void LinkRate::RecordChunk(uint64_t size_bytes, Time now) {
       std::max(pacing_time_, now - kMaxBurst) + std::chrono::duration_cast<Duration>(duration);
 }
 
-void LinkRate::UpdatePeakRate(Time now) {
+void LinkRate::MeasureDeliveredRate(Time now) {
   double size_bytes = 0;
   for (size_t index = 1; index < samples_.size(); ++index) {
     size_bytes += static_cast<double>(samples_[index].size_bytes);
   }
   const uint32_t duration_ms = std::max(ConvertToMilliseconds(now - round_start_time_), 1U);
-  peak_bytes_per_ms_ = std::max(peak_bytes_per_ms_, size_bytes / duration_ms);
+  delivered_bytes_per_ms_ = {size_bytes / duration_ms, delivered_bytes_per_ms_[0]};
+  peak_bytes_per_ms_ = std::max(peak_bytes_per_ms_, delivered_bytes_per_ms_[0]);
 }
 
 DelaySample LinkRate::TakeTypicalSample() {
@@ -106,7 +107,7 @@ void LinkRate::AddSample(const DelaySample& sample, Time now) {
   samples_.push_back(sample);
   const bool has_round_ended = now > round_start_time_ + milliseconds(sample.round_trip_ms);
   if (!has_round_ended && samples_.size() < kMaxSamplesPerRound) return;
-  UpdatePeakRate(now);
+  MeasureDeliveredRate(now);
   const DelaySample typical = TakeTypicalSample();
   pacing_factor_ = 1;
   const bool has_waited = has_waited_for_pacing_ || has_waited_for_acknowledgement_;
@@ -114,34 +115,45 @@ void LinkRate::AddSample(const DelaySample& sample, Time now) {
   has_waited_for_pacing_ = has_waited_for_acknowledgement_ = false;
 }
 
-void LinkRate::AdjustRate(const DelaySample& sample) {
-  const double queueing_ms = std::min(sample.queueing_ms, sample.round_trip_ms);
-  const double error =
-      (kTargetQueueingMs - queueing_ms) / std::max<double>(sample.round_trip_ms, kMinRoundTripMs);
-  // A queue in one round only may be a connection's slow start or a retransmission.
-  const double lasting_queueing_ms =
-      std::min(queueing_ms, std::exchange(previous_queueing_ms_, queueing_ms));
+// The gain grows while the queue stays empty, to find a faster link soon.
+double LinkRate::UpdateIntegralGain(double queueing_ms, double lasting_queueing_ms) {
   is_starting_ = is_starting_ && lasting_queueing_ms < kTargetQueueingMs / 2;
   const bool is_queue_empty = queueing_ms < kTargetQueueingMs / 4;
   empty_round_count_ = is_queue_empty ? std::min(empty_round_count_ + 1, kMaxEmptyRoundCount) : 0;
   if (is_starting_ && queueing_ms < kTargetQueueingMs / 2) empty_round_count_ = kMaxEmptyRoundCount;
+  return std::ldexp(kIntegralGain, std::max(empty_round_count_ - kSteadyEmptyRoundCount, 0));
+}
+
+void LinkRate::AdjustRate(const DelaySample& sample) {
+  const double queueing_ms = std::min(sample.queueing_ms, sample.round_trip_ms);
+  // A queue in one round only may be a connection's slow start or a retransmission.
+  const double lasting_queueing_ms =
+      std::min(queueing_ms, std::exchange(previous_queueing_ms_, queueing_ms));
+  const double error =
+      (kTargetQueueingMs - queueing_ms) / std::max<double>(sample.round_trip_ms, kMinRoundTripMs);
+  const double gain = UpdateIntegralGain(queueing_ms, lasting_queueing_ms);
   const bool is_window_small = CountLargeWindows() < 1;
-  if (is_window_small && lasting_queueing_ms > kOverloadFactor * kTargetQueueingMs) {
-    bytes_per_ms_ /= 2;
-    small_round_count_ += thresholds_.min_slow_link_rounds;
-  } else if (error < 0 || is_window_small || !has_waited_for_acknowledgement_) {
-    // With several large windows in flight, a connection has stalled, and the link is not free.
-    bytes_per_ms_ *= 1 + std::ldexp(kIntegralGain, std::max(empty_round_count_ - 2, 0)) * error;
+  // With several large windows in flight, a connection has stalled, and the link is not free.
+  if (error < 0 || is_window_small || !has_waited_for_acknowledgement_) {
+    bytes_per_ms_ *= 1 + gain * error;
+  }
+  if (lasting_queueing_ms > kOverloadFactor * kTargetQueueingMs) {
+    const double delivered = std::max(delivered_bytes_per_ms_[0], delivered_bytes_per_ms_[1]);
+    bytes_per_ms_ = std::clamp(delivered, bytes_per_ms_ / 2, bytes_per_ms_);
+    if (is_window_small) small_round_count_ += thresholds_.min_slow_link_rounds;
   }
   if (error < 0) peak_bytes_per_ms_ *= kPeakDecay;
-  const double peak_factor = is_starting_ ? kStartingPeakFactor : kPeakFactor;
-  bytes_per_ms_ = std::min(bytes_per_ms_, peak_factor * peak_bytes_per_ms_);
+  const bool is_searching = empty_round_count_ == kMaxEmptyRoundCount;
+  bytes_per_ms_ = std::min(bytes_per_ms_,
+                           (is_searching ? kSearchPeakFactor : kPeakFactor) * peak_bytes_per_ms_);
   pacing_factor_ = 1 + kProportionalGain * error;
+  UpdateWindow(sample.round_trip_ms - queueing_ms + kTargetQueueingMs);
+}
 
-  const double target_round_trip_ms = sample.round_trip_ms - queueing_ms + kTargetQueueingMs;
+void LinkRate::UpdateWindow(double round_trip_ms) {
   const double window_bytes = std::clamp<double>(
-      bytes_per_ms_ * target_round_trip_ms, thresholds_.min_link_window_bytes, kMaxWindowBytes);
-  bytes_per_ms_ = window_bytes / target_round_trip_ms;
+      bytes_per_ms_ * round_trip_ms, thresholds_.min_link_window_bytes, kMaxWindowBytes);
+  bytes_per_ms_ = window_bytes / round_trip_ms;
   window_bytes_ = static_cast<uint32_t>(window_bytes);
   small_round_count_ = CountLargeWindows() < 1 ? small_round_count_ + 1 : 0;
 }

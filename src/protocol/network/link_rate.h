@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <optional>
 #include <vector>
 
@@ -35,14 +36,17 @@ class LinkRate {
   bool IsLinkSlow() const;
 
  private:
-  void UpdatePeakRate(Time now);
+  void MeasureDeliveredRate(Time now);
   DelaySample TakeTypicalSample();
   void AdjustRate(const DelaySample& sample);
+  double UpdateIntegralGain(double queueing_ms, double lasting_queueing_ms);
+  void UpdateWindow(double round_trip_ms);
   double CountLargeWindows() const;
 
   ScaleThresholds thresholds_;
   uint32_t window_bytes_;
   double bytes_per_ms_;
+  std::array<double, 2> delivered_bytes_per_ms_{};  // In the last two rounds.
   double peak_bytes_per_ms_;  // The most that was acknowledged in a recent round.
   double pacing_factor_ = 1;  // Steers the queue to its target within a few round trips.
   Time pacing_time_ = Time::min();

@@ -1,0 +1,1 @@
+farpipe_add_test(protocol farpipe_protocol test_support)
