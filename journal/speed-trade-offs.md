@@ -93,7 +93,7 @@ quantizer; the two were not measured separately.
 in six steps after 1.7 s or more without input (12 for the baseline; also 12 in `fenmark-spread` at ratio 1). The guess was that these closures
 caused the stalls. With `runtime.peer_timeout_ms = 8000` the step was 18.2 s with no closure, so they are mostly a symptom. TCP retransmission timeouts are the next
 suspect: the workers on either side of a link counted 150 to 760 each over all runs, and one 60,000-byte packet occupies this link for 38 ms.
-That is not confirmed, and no run had an MTU of 1,500. With the delay, commits came in bursts, 4 to 36 s apart.
+That was [confirmed and fixed later](link-scheduling.md). With the delay, commits came in bursts, 4 to 36 s apart.
 
 **Packet loss.** Uncompressed `fenmark` is limited by these cores, not by its 200 Mbit/s links, so the light variant was used, with 0.1% loss on the
 90 ms link. Its mean step was 7.1 s with and without loss: 151 Mbit/s of activations, and as much of gradients. The compute limit was still the

@@ -67,7 +67,7 @@ A wrong guess: that the peer's segments were arriving, but behind a gap. Countin
 runs at 3 Mbit/s with 32 sessions, against 70 without. The flows really are silent.
 
 What remains: at 3 Mbit/s, 9 sessions had 2 closes in 8 runs, and 32 sessions have about one every 4 s. A timeout of 4 s removes them at 16
-sessions, and 8 s leaves 2 to 5 per run at 32. A close costs a handshake, since transfers resume. The real cure is fewer flows per slow link.
+sessions, and 8 s leaves 2 to 5 per run at 32. A close costs a handshake, since transfers resume. The real cure is [fewer flows per slow link](link-scheduling.md).
 
 The longer timeout exposed a bug, found by reading: a restarted worker counted as a duplicate if its predecessor's session outlived twice
 the *configured* timeout. It now waits for twice that session's own.

@@ -31,7 +31,7 @@ constexpr double kMaxWindowBytes = 1 << 30;
 // A late arbiter, or one that was idle, may send this much of the rate at once.
 constexpr Duration kMaxBurst = milliseconds(20);
 constexpr uint32_t kChunksPerWindow = 8;
-constexpr size_t kMaxSamplesPerRound = 1024;
+constexpr size_t kMaxSamplesPerRound = 16384;
 // Multiples of the least window. A large window is that of about 60 Mbit/s at 90 ms.
 constexpr uint32_t kInitialWindowFactor = 2;
 constexpr double kLargeWindowFactor = 64;

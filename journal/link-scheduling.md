@@ -1,0 +1,94 @@
+# Slow links: one arbiter, one rate and one connection per link
+
+## Problem
+
+On 24 real machines `fenmark-linkbound` took 19.5 s per step against 10.8 s of link time, and live sessions timed out.
+
+Most trials below use a *light* model: `fenmark-linkbound`'s workers and 256 KiB messages with almost no computation (hidden size 128, 8
+sequences of 128 tokens, uncompressed). They ran on virtual machines, or in three network namespaces joined by a tail-drop packet emulator with
+a 115 ms queue, on a loaded host. Each figure is one run of one to three steps, so differences under 5% mean nothing.
+
+## Cause
+
+The light model reproduced it on six machines: 16.9 and 19.8 s, and 24 sessions closed in 70 s. `ss -ti` showed bulk connections that had
+retransmitted 33 to 40% of their bytes, and idle control connections at `cwnd:1 backoff:2`. A UDP burst measured the link's queue at 115 ms.
+Each BBR flow keeps two of its own bandwidth-delay products in flight, and at least four packets; half a dozen flows overflow the queue all
+the time. A heartbeat that is lost three times is a timeout. The median chunk took 5.3 s from its sender to its receiver, in no useful order,
+so microbatches were moved while in flight, and the first link carried 21.9 MB instead of 16.9.
+
+Packets of 60,000 bytes make it worse but are not the cause: at an MTU of 1,500 the step was 16.4 s, with 139 retransmission timeouts in 48 s.
+
+## Roofline
+
+A synchronous step cannot be shorter than the busiest link's time plus the trip of the last microbatch:
+
+| part, at ratio 8 | s |
+| --- | --- |
+| 64 messages and the codec on one link, the step limit | 10.7 |
+| Headers, acknowledgements and control traffic: 3% at an MTU of 60,000, 8% at 1,500 | 0.3 to 0.9 |
+| Three more links to cross, store and forward, and four latencies | 0.6 |
+| Forward and backward through 8 stages, on full-speed replicas | 0.9 |
+| Stage 0's weight gradient, sum and update | 0.3 |
+
+That is 12.8 s at best, or 84% of the limit: 85% is out of reach for the real model without the update delay. It also needs strict order.
+With k flows sharing a link, each crossing takes k message times.
+
+## What was tried, in order
+
+| design | light model, step | what it showed |
+| --- | --- | --- |
+| None | 16.4 to 19.8 s | |
+| An arbiter per link grants a window by deadline; the window follows the least delay of each round trip | 16.6, 16.9 s | No message crosses twice. The minimum ignores bursts, so the window grew to 500 to 800 KB, and the queue still overflowed |
+| A second window per sender (removed) | 15.8 to 17.6 s | Few timeouts, but idle links. A BBR flow that takes turns with others keeps a stale estimate; one paced at 0.7 Mbit/s for seconds after a loss |
+| All chunks pass two gateways, so that the link carries one connection | 13.7 to 15.0 s | That connection's estimate is the link's rate |
+| The median delay instead of the minimum | 13.5 to 14.1 s | Drops fell from thousands to under ten. With a target of 70 ms or more they came back |
+| The arbiter paces at a rate, and the window is only a bound (kept) | 12.2 to 12.6 s; 13.2 s at MTU 1,500 | A window idles the link whenever a busy worker returns credit late |
+
+With the real model, the window without pacing gave 15.4 and 16.6 s on three machines. Pacing gave 14.4 to 14.7 s on 24, with no session
+closed: 73% of the limit, from 60%. At ratio 16 it gave 8.9 to 10.2 s, from 11.0; there the cores are the limit. At ratio 8, the first gradient
+leaves the last site after 1.5 s, the link then idles about 1 s in gaps, and the drain takes 1.2 s. Fill and drain exceed the roofline's because those
+cores were slower and half-speed replicas were on the path.
+
+The delay is one-way, against the least seen to the same worker. With round trips, the two directions of a link would control the sum of their
+queues, and either could starve the other.
+
+The machines' emulator gives each sending machine its own queue and adapts their shares slowly: two that alternated got half of the rate each.
+Strict order among machines would lose there, which the gateways also avoid. They cost two more hops and the gateways' CPU time, and limit a link to
+one machine's rate, so only links with a window under 1 MiB use them. A silent gateway cost 1.6 s in the simulator.
+
+## The controller's failures
+
+- **Starting at 10 Mbit/s** overloaded 3 Mbit/s links for two minutes, with 175 sessions closed. It starts at 2.6 Mbit/s now. The price is paid on
+  fast links: a first step that fills 200 Mbit/s takes 20 to 25 s instead of 15.
+- **Bursts wound the rate up** to 3,800 Mbit/s on a 200 Mbit/s link of `fenmark-spread`, because they end before a queue shows. Everything was
+  granted at once, and the order was lost. The rate now stays within 1.25 times the delivered peak, or twice while it searches. Two or three sums
+  still interleave there: stage 0's takes 0.3 s, where 0.2 s is possible and fair sharing took 0.6 s.
+- **Halving on overload** formed a cycle with the search at a 200 ms round trip, which left 30% unused. Only the model link of the unit test found
+  it. An overload now cuts the rate to what was delivered.
+
+No run on real machines had the last of these changes. Those at 3 Mbit/s had only the first, and those of `fenmark-linkbound` none.
+
+## 3 Mbit/s
+
+`fenmark-spread`, full size, on three machines at an MTU of 1,500: commits after 206 s and 218 s more, and one session closed in 9 minutes. The
+arbiters paced at about 2.6 Mbit/s; small packets take another 11% of a link. In namespaces, the light model had 0 closures in 45 s, against 33 before.
+
+Short overloads remain, so a control connection that is retransmitting sends heartbeats on the bulk connection too. The run without that had 3
+closures in 4 minutes, which is weak evidence. It does nothing in the transport benchmark, whose bulk connections are never idle.
+
+## 200 Mbit/s at 90 ms: not full
+
+Two machines at an MTU of 1,500, two workers on each, 268 MB per step in each direction at once. Headers leave 191 Mbit/s, and fill and drain about 184.
+
+| build | loss | steps, s | payload, Mbit/s |
+| --- | --- | --- | --- |
+| Before | 0.1% | 13.5, 14.3, 15.3 | 140 to 160 |
+| Paced, four runs | 0.1% | 15.0, 12.8; 13.6, 16.0; 13.2, 13.1; 14.6, 14.2 | 134 to 168 |
+| Paced | none | 16.2, 13.5 | 133 to 159 |
+| Paced, one worker on each | 0.1% | 15.4, 14.6 | 140 to 147 |
+
+Random loss is not what limits it, and pacing gains nothing measurable. Flows that the application limits never leave BBR's start-up phase, and
+pace at three times their estimate. After each stall (a loss, or probably BBR's periodic 200 ms at four packets) the backlog leaves as one burst
+and overflows the queue; 1 to 4% of the segments were retransmitted. A window without pacing grew to 20 MB here, and lost 10%. A target of 20 ms cut
+retransmissions to 0.5% with no faster steps. Ignoring single rounds of delay, limiting the decrease and allowing less in flight made no
+difference or were worse. Not tried: capping the sockets' pacing rate at the arbiter's rate, and datagrams instead of TCP.
