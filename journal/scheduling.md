@@ -123,6 +123,36 @@ Rejected by arithmetic: sending most of a sum early (one microbatch's gradient i
 - **`fenmark-linkbound` at ratio 16** is bound by its links: 5.4 s in each direction. The last activation to cross must still make the rest of its round trip, about 1.4 s, and no
   task can hide that. The bound is about 79%.
 
+### Real runs
+
+`launch` on a 32-core Zen 5 machine that other jobs kept at a load of 30 to 140. Task times varied by 30% between runs and by 10% between the cores of one run, so these
+runs do not confirm the simulated gain; each row is one run, and they were not alternated. Later builds also have faster kernels, the link arbiter, and a throttle that no longer gives
+half-speed workers 0.52. Runs of one definition had equal digests.
+
+| benchmark | build | steps | limit, s | median, s | limit / median | peak MiB |
+| --- | --- | --- | --- | --- | --- | --- |
+| `fenmark` | before | 7 | 5.26 | 6.34 | 83.0% | 861 in another run |
+| `fenmark` | both changes, 28 slots | 7 | 4.92 | 5.84 | 84.1% | 982 |
+| `fenmark` | the same, faster kernels | 7 | 4.85 | 5.76 | 84.1% | 996 |
+| `fenmark`, with one of stage 2's cores shared with another job | e7fe361 | 13 | 5.07 | 7.78 | 65.3% | 982 |
+| `fenmark` | c3c3410 | 12 | 6.30 | 7.59 | 82.9% | 985 |
+| `fenmark-spread` | before | 6 | 5.06 | 7.19 | 70.4% | |
+| `fenmark-spread` | 5c4b8a1 | 7 | 5.91 | 7.94 | 74.4% | 950 |
+| `fenmark-spread` | c3c3410 | 10 | 5.98 | 7.78 | 76.9% | 981 |
+| `fenmark-linkbound`, ratio 32 | c3c3410 | 9 | 5.12 | 6.49 | 79.0% | 967 |
+| `fenmark`, `update_delay = 1` | 5c4b8a1 | 10 | 6.26 | 7.17 | 87.4% | 1,070 |
+| Not tuned on: width 256, 5 stages, 14 workers of speeds 0.4 to 1, 40 microbatches | before | 12 | 1.08 | 1.30 | 83.1% | 702 |
+| The same | both changes | 12 | 1.08 | 1.23 | 87.3% | 580 |
+
+On an otherwise idle Zen 3 machine, whose tasks take four times as long, e7fe361 gave 88.1% and 89.1% on `fenmark` (6 steps, synthetic tokens). A third run and all
+three runs of the old build exceeded a limit of 150 s, so there is no comparison.
+
+- **Straggler.** One of stage 5's replicas dropped to 30% in step 6. Steps 6 to 10 took 11.5, 10.2, 9.5, 9.8 and 10.7 s against a new limit of 9.5 s: 93% in the next step, and 94% over
+  the last four. The simulator gives 93 to 94%. The audits and the network thread account for the rest.
+- **Delay.** The simulator gives 91%, and 93.6% without audits, so 95% would also need a second core for the network thread. Two steps in flight can exceed the activation budget.
+- **Memory over 220 steps** (one `fenmark` layer on two replicas, between an embedding stage and a head stage): the two full workers peaked at 928 and 944 MiB by step 3, 950 and 962 by
+  step 83, and 951 and 963 at the end. The head's replicas, which seldom fill their slots, rose in jumps to 774 and 814. That run shared its cores at low priority, so its step times say nothing about p99.
+
 ## Stragglers
 
 With a replica slowed to 30%, the second step after the slowdown reached only 94% of an adapted cluster's goodput. The slow replica
