@@ -42,7 +42,7 @@ With k flows sharing a link, each crossing takes k message times.
 | A second window per sender (removed) | 15.8 to 17.6 s | Few timeouts, but idle links. A BBR flow that takes turns with others keeps a stale estimate; one paced at 0.7 Mbit/s for seconds after a loss |
 | All chunks pass two gateways, so that the link carries one connection | 13.7 to 15.0 s | That connection's estimate is the link's rate |
 | The median delay instead of the minimum | 13.5 to 14.1 s | Drops fell from thousands to under ten. With a target of 70 ms or more they came back |
-| The arbiter paces at a rate, and the window is only a bound (kept) | 12.2 to 12.6 s; 13.2 s at MTU 1,500 | A window idles the link whenever a busy worker returns credit late |
+| The arbiter paces at a rate, and the window is only a bound (kept) | 12.0 to 12.6 s; 13.2 s at MTU 1,500 | A window idles the link whenever a busy worker returns credit late |
 
 With the real model, the window without pacing gave 15.4 and 16.6 s on three machines. Pacing gave 14.4 to 14.7 s on 24, with no session
 closed: 73% of the limit, from 60%. At ratio 16 it gave 8.9 to 10.2 s, from 11.0; there the cores are the limit. At ratio 8, the first gradient
@@ -65,8 +65,12 @@ one machine's rate, so only links with a window under 1 MiB use them. A silent g
   still interleave there: stage 0's takes 0.3 s, where 0.2 s is possible and fair sharing took 0.6 s.
 - **Halving on overload** formed a cycle with the search at a 200 ms round trip, which left 30% unused. Only the model link of the unit test found
   it. An overload now cuts the rate to what was delivered.
+- **Jitter pinned the rate** at its least for minutes, in one of 20,000 simulator seeds: 45 to 135 ms of latency looked like a queue. Resetting
+  the base delay at the least window only made it hover there. Subtracting the delay seen at the least window freed it, but when the foreign delay
+  ended, the site's own queue replaced it (up to 217 ms). So the foreign delay is measured in a probe at half of the rate, repeated while it is
+  above zero. The model link then carries over 80% with up to 200 ms of jitter. Jitter whose median is close to the target still stops the search.
 
-No run on real machines had the last of these changes. Those at 3 Mbit/s had only the first, and those of `fenmark-linkbound` none.
+No run on real machines had the last two of these changes. Those at 3 Mbit/s had only the first, and those of `fenmark-linkbound` none.
 
 ## 3 Mbit/s
 

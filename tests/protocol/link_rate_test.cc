@@ -7,6 +7,7 @@
 
 #include "protocol/network/link_credit.h"
 #include "support/minimal_run.h"
+#include "support/seeded_random.h"
 
 namespace farpipe {
 namespace {
@@ -43,6 +44,8 @@ class ModelLink {
   }
 
   double mbit_per_second;
+  Duration extra_delay{};
+  int max_jitter_ms = 0;
   LinkRate rate{ScaleThresholds()};
 
  private:
@@ -51,10 +54,11 @@ class ModelLink {
     const Duration transmission(std::lround(8 * static_cast<double>(size_bytes) / mbit_per_second));
     const Duration queueing = std::max(idle_time_ - now_, Duration());
     idle_time_ = now_ + queueing + transmission;
-    const Time acknowledgement_time = idle_time_ + round_trip_;
+    const Duration foreign_delay = extra_delay + 1ms * random_.DrawInteger(0, max_jitter_ms);
+    const Time acknowledgement_time = idle_time_ + round_trip_ + foreign_delay;
     chunks_.emplace_back(
         acknowledgement_time,
-        DelaySample{ConvertToMilliseconds(queueing),
+        DelaySample{ConvertToMilliseconds(queueing + foreign_delay),
                     ConvertToMilliseconds(acknowledgement_time - now_), size_bytes});
     in_flight_bytes_ += size_bytes;
     rate.RecordChunk(size_bytes, now_);
@@ -62,6 +66,7 @@ class ModelLink {
   }
 
   Duration round_trip_;
+  SeededRandom random_{1};
   Time now_{};
   Time idle_time_{};
   uint64_t in_flight_bytes_ = 0;
@@ -100,6 +105,33 @@ TEST_P(LinkRateTest, FollowsAChangeOfTheRate) {
 INSTANTIATE_TEST_SUITE_P(Links, LinkRateTest,
                          testing::Combine(testing::Values(3, 12.5, 200, 2000),
                                           testing::Values(2, 40, 90, 200)));
+
+class ForeignDelayTest : public testing::TestWithParam<std::tuple<double, int>> {
+ protected:
+  ModelLink link_{std::get<0>(GetParam()), 90ms};
+  const int delay_ms_ = std::get<1>(GetParam());
+};
+
+TEST_P(ForeignDelayTest, JitterDoesNotPinTheRate) {
+  link_.max_jitter_ms = delay_ms_;
+  link_.RunFor(120s);
+  EXPECT_GT(link_.RunFor(60s).utilization, 0.8);
+}
+
+TEST_P(ForeignDelayTest, ALongerRouteIsLearnedAndForgotten) {
+  for (const int delay_ms : {0, delay_ms_, 0}) {
+    link_.extra_delay = 1ms * delay_ms;
+    link_.RunFor(120s);
+    const ModelLink::Result result = link_.RunFor(20s);
+    // While the delay lasts, the 20 s can hold a probe of 8 long rounds at half of the rate.
+    EXPECT_GT(result.utilization, delay_ms > 0 ? 0.88 : 0.97) << delay_ms;
+    EXPECT_LT(result.max_queueing / 1ms, 100) << delay_ms;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Links, ForeignDelayTest,
+                         testing::Combine(testing::Values(3, 12.5, 200),
+                                          testing::Values(60, 90, 200)));
 
 TEST(LinkRateBurstTest, ShortBurstsDoNotRaiseTheWindowFarBeyondTheLinks) {
   ModelLink link(200, 90ms);

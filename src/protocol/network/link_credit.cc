@@ -85,10 +85,6 @@ uint64_t LinkCredit::GetChunkBytes() const {
   return ComputeChunkBytes(grant_.window_bytes, context_.options.thresholds);
 }
 
-bool LinkCredit::IsWindowMinimal() const {
-  return grant_.window_bytes <= context_.options.thresholds.min_link_window_bytes;
-}
-
 Duration LinkCredit::GetChunkTimeout() const {
   return 2 * smoothed_round_trip_ + kChunkTimeoutMargin;
 }

@@ -30,7 +30,6 @@ class LinkCredit {
   void PublishDemand(std::vector<PendingTransfer> pending, uint64_t in_flight_bytes);
 
   uint64_t GetChunkBytes() const;
-  bool IsWindowMinimal() const;
   // The workers that chunks should pass, so that a slow link carries them in one connection: TCP
   // misjudges the rate of a link that it uses only in turn with others.
   std::vector<WorkerName> ListGateways() const;

@@ -25,6 +25,8 @@ constexpr double kOverloadFactor = 3;
 constexpr double kSearchPeakFactor = 2;
 constexpr double kPeakFactor = 1.25;
 constexpr double kPeakDecay = 0.98;
+constexpr double kNearlyLeastWindowFactor = 1.25;
+constexpr double kProbePacingFactor = 0.5;
 constexpr double kMinRoundTripMs = 50;
 constexpr double kInitialRoundTripMs = 100;
 constexpr double kMaxWindowBytes = 1 << 30;
@@ -125,7 +127,14 @@ double LinkRate::UpdateIntegralGain(double queueing_ms, double lasting_queueing_
 }
 
 void LinkRate::AdjustRate(const DelaySample& sample) {
-  const double queueing_ms = std::min(sample.queueing_ms, sample.round_trip_ms);
+  const double delay_ms = std::min(sample.queueing_ms, sample.round_trip_ms);
+  const bool is_window_least =
+      window_bytes_ <= kNearlyLeastWindowFactor * thresholds_.min_link_window_bytes;
+  if (foreign_delay_.AddRound(delay_ms, is_window_least)) {
+    pacing_factor_ = kProbePacingFactor;
+    return;
+  }
+  const double queueing_ms = std::max(delay_ms - foreign_delay_.delay_ms(), 0.0);
   // A queue in one round only may be a connection's slow start or a retransmission.
   const double lasting_queueing_ms =
       std::min(queueing_ms, std::exchange(previous_queueing_ms_, queueing_ms));

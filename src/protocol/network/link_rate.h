@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "protocol/messages.h"
+#include "protocol/network/foreign_delay.h"
 #include "protocol/scale_thresholds.h"
 
 namespace farpipe {
@@ -51,6 +52,7 @@ class LinkRate {
   double pacing_factor_ = 1;  // Steers the queue to its target within a few round trips.
   Time pacing_time_ = Time::min();
   int empty_round_count_ = 0;  // Consecutive rounds without a queue.
+  ForeignDelay foreign_delay_;
   double previous_queueing_ms_ = 0;
   bool is_starting_ = true;        // No queue has lasted for two rounds yet.
   int64_t small_round_count_ = 0;  // Rounds since the window was last large.

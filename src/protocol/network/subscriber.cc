@@ -212,8 +212,6 @@ uint64_t Subscriber::CollectWaiting(bool background, const LinkCredit& credit,
 
 void Subscriber::SendCreditedChunks(const ObjectKey& key, uint64_t size_bytes,
                                     const LinkCredit& credit) {
-  // If the smallest window still finds a queue, the route has become longer or others fill it.
-  if (credit.IsWindowMinimal()) queueing_ = {};
   Transfer& transfer = transfers_.at(key);
   while (size_bytes > 0 && transfer.reader) {
     std::optional<ObjectPart> part = transfer.reader(transfer.offset);
