@@ -161,12 +161,17 @@ void SafetyChecker::FinishAudit() {
 
 void SafetyChecker::CheckFindings() const {
   const std::string& faulty_worker = world_.scenario.faulty_worker;
-  for (const std::string& message : findings_.violations.messages) {
-    // `verify` is right to report a faulty worker's results that no verdict discarded. Only the
-    // oracle can tell that no commit used them.
+  const MessageList& violations = findings_.violations;
+  for (const std::string& message : violations.messages) {
+    // `verify` is right to report a faulty worker's results that the verdicts did not discard. Only
+    // the oracle can tell that no commit used them.
     const bool is_expected = !faulty_worker.empty() && message.starts_with("divergence") &&
                              message.find(" " + faulty_worker + " ") != std::string::npos;
     if (!is_expected) throw Violation("{}", message);
+  }
+  if (violations.count > violations.messages.size()) {
+    throw Violation("the audit found {} violations, but only {} messages are kept for checking",
+                    violations.count, violations.messages.size());
   }
 }
 

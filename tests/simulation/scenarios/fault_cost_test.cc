@@ -87,7 +87,6 @@ TEST(GoodputTest, ConcurrentJobsDoNotChangeTheMeasuredSpeed) {
   EXPECT_NEAR(seconds.at("s2b"), seconds.at("s2a"), 0.2 * seconds.at("s2a"));
 }
 
-// The comparison is a cluster in which the replica has been slow from the start.
 // Stages 2 and 5 are the slowest, with two replicas of speed 1.
 TEST(GoodputTest, AStepIsCloseToTheLimitOfTheSlowestStage) {
   const Oracle oracle = ComputeFenmarkOracle(6);
@@ -104,6 +103,7 @@ TEST(GoodputTest, AStepIsCloseToTheLimitOfTheSlowestStage) {
   EXPECT_GE(limit_fraction, 0.85);
 }
 
+// The comparison is a cluster in which the replica has been slow from the start.
 TEST(GoodputTest, AStragglerIsAbsorbedWithinTwoSteps) {
   const Oracle oracle = ComputeFenmarkOracle(8);
   for (const char* straggler : {"s1a", "s5b"}) {

@@ -196,19 +196,30 @@ TEST_F(LargeStateTest, AJoinerAfterARestartFetchesOneState) {
   ASSERT_EQ(cluster.checker().GetCommitStep(), Step(1));
   for (Machine* victim : cluster.ListMachines()) cluster.CutPower(*victim);
   Machine& joiner = cluster.AddMachine({"c", 0, "west"});
+  // Only the states of stage 0 count; the joiner may also be asked for copies of stage 1.
   std::set<Step> requested_steps;
+  std::set<uint64_t> request_ids;
+  size_t sent_bytes = 0;
   cluster.network().SetFrameFilter([&](const WorkerName& source, const Frame& frame) {
-    const Message message = Deserialize<Packet>(frame.header.span(), "frame header").message;
-    const auto* subscription = std::get_if<Subscription>(&message);
+    const auto packet = Deserialize<Packet>(frame.header.span(), "frame header");
+    if (source != packet.source) return;
+    const auto* chunk = std::get_if<Chunk>(&packet.message);
+    if (chunk != nullptr && packet.destination == "c" && request_ids.contains(chunk->request_id)) {
+      sent_bytes += frame.payload.size();
+    }
+    const auto* subscription = std::get_if<Subscription>(&packet.message);
     if (source != "c" || subscription == nullptr) return;
     for (const ObjectRequest& request : subscription->requests) {
-      const ObjectKey& key = request.key;
-      if (key.kind == ObjectKind::kState && key.stage == Stage(0)) requested_steps.insert(key.step);
+      if (request.key.kind != ObjectKind::kState || request.key.stage != Stage(0)) continue;
+      requested_steps.insert(request.key.step);
+      request_ids.insert(request.id);
     }
   });
   cluster.StartAllWorkers();
   WaitUntil([&] { return joiner.process->GetNode().GetNewestStateInfo() != nullptr; });
   EXPECT_THAT(requested_steps, testing::ElementsAre(Step(3)));
+  EXPECT_NEAR(static_cast<double>(sent_bytes) / GetStateBytes(), 1, 0.2);
+  EXPECT_EQ(joiner.process->GetNode().GetNewestStateInfo()->step, Step(3));
   FinishRun();
 }
 
