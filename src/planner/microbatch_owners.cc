@@ -16,9 +16,9 @@ TaskCosts ComputeTaskCosts(const StageCost& cost, const WorkerConfig& worker) {
           convert_seconds(cost.weight_gradient_seconds)};
 }
 
-std::vector<Owners> DealAllStages(const std::vector<WorkerConfig>& workers,
-                                  const std::vector<StageProfile>& profiles, int microbatch_count,
-                                  const StartDelays& delays) {
+std::vector<Owners> AssignAllStages(const std::vector<WorkerConfig>& workers,
+                                    const std::vector<StageProfile>& profiles, int microbatch_count,
+                                    const StartDelays& delays) {
   std::deque<Presence> presences;
   std::vector<std::vector<const Presence*>> replicas(profiles.size());
   std::vector<std::vector<ReplicaLoad>> loads(profiles.size());

@@ -17,8 +17,8 @@ TaskCosts ComputeTaskCosts(const StageCost& cost, const WorkerConfig& worker);
 
 // Returns, for each stage, the owners that the scheduler would choose once it knows the speeds.
 // `workers` is sorted by site, and an owner is an index among those of the stage.
-std::vector<Owners> DealAllStages(const std::vector<WorkerConfig>& workers,
-                                  const std::vector<StageProfile>& profiles, int microbatch_count,
-                                  const StartDelays& delays);
+std::vector<Owners> AssignAllStages(const std::vector<WorkerConfig>& workers,
+                                    const std::vector<StageProfile>& profiles, int microbatch_count,
+                                    const StartDelays& delays);
 
 }  // namespace farpipe

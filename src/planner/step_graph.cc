@@ -23,7 +23,7 @@ StepGraph::StepGraph(const Config& config, const std::vector<StageProfile>& prof
     stages[worker.stage].push_back({worker.name, cluster.AddMachine(worker),
                                     ComputeTaskCosts(profiles[worker.stage].tasks, worker)});
   }
-  owners = DealAllStages(workers, profiles, config.definition.training.microbatches, delays);
+  owners = AssignAllStages(workers, profiles, config.definition.training.microbatches, delays);
   for (int stage = 0; stage < GetStageCount(); ++stage) {
     for (const int owner : owners[stage]) ++stages[stage][owner].microbatch_count;
   }

@@ -35,7 +35,7 @@ struct StepGraph {
     int position = 0;
   };
 
-  // Deals the microbatches. `config` and `profiles` must outlive the graph.
+  // Assigns the microbatches. `config` and `profiles` must outlive the graph.
   StepGraph(const Config& config, const std::vector<StageProfile>& profiles,
             const Hardware& hardware, const StartDelays& delays);
 

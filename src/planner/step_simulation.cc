@@ -62,8 +62,8 @@ SimulatedStep SummarizeSteps(const StepGraph& graph, const std::vector<double>& 
 
 }  // namespace
 
-// The scheduler moves microbatches away from a replica whose total arrives late, so they are dealt
-// a second time with the delays of the first.
+// The scheduler moves microbatches away from a replica whose total arrives late, so they are
+// assigned a second time with the delays of the first.
 SimulatedStep SimulateStep(const Config& config, const std::vector<StageProfile>& profiles,
                            const Hardware& hardware) {
   StepGraph graph(config, profiles, hardware, {});

@@ -43,8 +43,8 @@ struct Presence {
 
 struct PresenceUpdate {
   std::vector<Presence> records;
-  bool is_snapshot =
-      false;  // Part of all that the sender can reach; it expects the same in return.
+  // `records` is part of all that the sender can reach, and it expects the same in return.
+  bool is_snapshot = false;
   FARPIPE_MESSAGE(PresenceUpdate, records, is_snapshot)
 };
 

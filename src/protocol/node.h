@@ -26,7 +26,7 @@ struct NodeOptions {
   std::shared_ptr<const Dataset> dataset;  // Required on stage 0 only.
   Digest run_id;
   RuntimeSettings settings;
-  // The most compute jobs that are submitted to the host and not yet complete.
+  // The most jobs of the replica that are submitted to the host and not yet complete.
   int max_concurrent_jobs = 1;
   ScaleThresholds thresholds;
   // The most bytes of a state that one disk job moves. The simulator lowers it to fit its states.

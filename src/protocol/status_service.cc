@@ -75,13 +75,9 @@ void StatusService::AddSilentWorkers(RunStatus& status) const {
   });
 }
 
-RunStatus StatusService::GetStatus() {
-  poll_until_ = context_.now + kPollDuration;
+const StatusReply* StatusService::AddStageReplies(RunStatus& status,
+                                                  std::vector<Stage>& missing_stages) const {
   const Step commit_step = ledger_.GetCommitStep();
-  RunStatus status{context_.GetName(), context_.options.run_id, context_.GetFinalStep()};
-  if (const CommitRecord* record = ledger_.FindRecord(commit_step)) status.last_commit = *record;
-
-  std::vector<Stage> missing_stages;
   // A stage that is blocked explains the others' waits. Otherwise gradients flow backwards, so the
   // last stage that is waiting does.
   const StatusReply* cause = nullptr;
@@ -104,6 +100,17 @@ RunStatus StatusService::GetStatus() {
       }
     }
   }
+  return cause;
+}
+
+RunStatus StatusService::GetStatus() {
+  poll_until_ = context_.now + kPollDuration;
+  const Step commit_step = ledger_.GetCommitStep();
+  RunStatus status{context_.GetName(), context_.options.run_id, context_.GetFinalStep()};
+  if (const CommitRecord* record = ledger_.FindRecord(commit_step)) status.last_commit = *record;
+
+  std::vector<Stage> missing_stages;
+  const StatusReply* cause = AddStageReplies(status, missing_stages);
   AddSilentWorkers(status);
 
   status.phase = "training";

@@ -34,6 +34,9 @@ class StatusService {
 
  private:
   void TrackUnreachableWorkers();
+  // Appends the stages without a leader to `missing_stages`. Returns the reply that explains what
+  // the run is waiting for, or null.
+  const StatusReply* AddStageReplies(RunStatus& status, std::vector<Stage>& missing_stages) const;
   void AddSilentWorkers(RunStatus& status) const;
 
   Context& context_;

@@ -31,12 +31,13 @@ NodeRunner::NodeRunner(Dependencies dependencies, NodeOptions node_options)
       return [this, error] { dependencies_.console.PrintWarning(error.what()); };
     }
   });
+  node_options.max_concurrent_jobs = scheduler_.thread_count();
+  node_.emplace(std::move(node_options), static_cast<Host&>(*this));
+  // This job never ends, so an exception after it would block in the destructor of its thread.
   compute_thread_.Submit([this] {
     PinThreads(scheduler_);
     scheduler_.ServeUntil([] { return false; });
   });
-  node_options.max_concurrent_jobs = scheduler_.thread_count();
-  node_.emplace(std::move(node_options), static_cast<Host&>(*this));
   ScheduleAdvance();
 }
 

@@ -43,7 +43,7 @@ std::pair<std::vector<int>, int64_t> CountShares(std::span<const ReplicaLoad> lo
   }
   std::vector<int> shares(loads.size());
   int64_t last_us = 0;
-  for (size_t dealt_count = 0; dealt_count < count; ++dealt_count) {
+  for (size_t assigned_count = 0; assigned_count < count; ++assigned_count) {
     const int replica = candidates.top().second;
     last_us = candidates.top().first;
     candidates.pop();

@@ -24,16 +24,17 @@ struct ReplicaLoad {
 // Some microbatches, and the indices of the replicas that share them.
 struct Lane {
   std::vector<int> replicas;
-  std::vector<int> microbatches;  // A range of the deal order.
+  std::vector<int> microbatches;  // A range of the assignment order.
 };
 
 // Returns all replicas, and all microbatches in a fixed low-discrepancy order: any range of it is
 // spread evenly over the step.
 Lane CreateFullLane(size_t replica_count, int microbatch_count);
 
-// Deals the lane's microbatches that have no owner, so that its last replica finishes as early as
-// possible, and with no more replicas than that needs. Each gets one range of the deal order. Since
-// all stages list their replicas by site, a replica talks to few neighbours, mostly in its site.
+// Assigns the lane's microbatches that have no owner, so that its last replica finishes as early as
+// possible, and with no more replicas than that needs. Each gets one range of the assignment order.
+// Since all stages list their replicas by site, a replica talks to few neighbours, mostly in its
+// site.
 void AssignOrphans(std::span<const ReplicaLoad> loads, const Lane& lane, Owners& owners);
 
 // Moves microbatches off the last of `replicas` to finish, to others of them, while that is a gain.

@@ -11,8 +11,8 @@ namespace {
 constexpr size_t kCopyCount = 2;
 // Without a limit, all copies would go to the one worker that has never had an error.
 constexpr Duration kConditionLifetime = seconds(120);
-// An overloaded worker ranks like one whose disk error is this old. So it is
-// avoided while there is any other, but a commit does not wait long for disks that keep failing.
+// An overloaded worker ranks like one whose disk error is this old. So it is avoided while there is
+// any other, but a commit does not wait long for disks that keep failing.
 constexpr Duration kOverloadAge = kConditionLifetime / 2;
 constexpr Duration kMinSaveWait = seconds(1);
 

@@ -23,7 +23,7 @@ struct LanePlan {
 void ExtendLaneMoves(const LanePlan& plan, const Capacities& speeds, int stage_count,
                      LaneMoves& moves);
 
-// Deals each moved microbatch whose gradient has not reached its owner to the replicas of its new
+// Assigns each moved microbatch whose gradient has not reached its owner to the replicas of its new
 // site, which are those of one of `lanes`.
 void ApplyLaneMoves(const LanePlan& plan, std::span<const Lane> lanes, const LaneMoves& moves);
 

@@ -62,13 +62,13 @@ SiteShares ChooseSiteShares(std::span<const Capacities> stages, int microbatch_c
   }
   SiteShares shares;
   double cumulative_speed = 0;
-  int dealt_count = 0;
+  int assigned_count = 0;
   bool is_similar = previous.size() == sites.size();
   for (const auto& [site, capacity] : sites) {
     cumulative_speed += capacity.microbatches_per_second;
     const auto end =
         static_cast<int>(std::lround(microbatch_count * cumulative_speed / total_speed));
-    const int share = shares[site] = end - std::exchange(dealt_count, end);
+    const int share = shares[site] = end - std::exchange(assigned_count, end);
     const int* previous_share = FindOrNull(previous, site);
     is_similar = is_similar && previous_share != nullptr &&
                  std::abs(share - *previous_share) <= microbatch_count / kShareToleranceDivisor;

@@ -24,7 +24,7 @@ bool StartGate::HasStoppedGrowing(std::span<const Capacities> stages) {
   return context_.now >= growth_time_ + std::min(quiet_time, kMaxQuietTime);
 }
 
-// Stage 0 decides, because the other stages deal by its shares.
+// Stage 0 decides, because the other stages assign by its shares.
 bool StartGate::Update(const StageView& view, std::span<const Capacities> stages,
                        const StageSummary* first_stage) {
   const auto has_work = [](const ReplicaView& replica) {

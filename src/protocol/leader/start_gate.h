@@ -8,8 +8,8 @@
 namespace farpipe {
 
 // Delays the first plan of a step with many microbatches while workers are still joining. Otherwise
-// the first few replicas would take all of it, and every later deal would open new sessions, most
-// of them across sites.
+// the first few replicas would take all of it, and every later assignment would open new sessions,
+// most of them across sites.
 class StartGate {
  public:
   explicit StartGate(const Context& context) : context_(context), creation_time_(context.now) {}

@@ -9,7 +9,7 @@ namespace {
 
 constexpr Duration kMinTreeWait = seconds(2);
 constexpr Duration kMaxTreeWait = seconds(120);
-// A large stage deals a started step again when it has grown by this part.
+// A large stage assigns a started step again when it has grown by this part.
 constexpr size_t kGrowthDivisor = 4;
 
 }  // namespace
@@ -122,19 +122,19 @@ std::vector<Lane> StepPlan::CreateLanes(const WorkerName& leaver, LaneUse use) c
 void StepPlan::AssignLanes(const std::vector<ReplicaLoad>& loads, const WorkerName& leaver,
                            Owners& owners) const {
   if (!ContainsValue(owners, kNoOwner)) return;
-  for (const Lane& lane : CreateLanes(leaver, LaneUse::kDealing))
+  for (const Lane& lane : CreateLanes(leaver, LaneUse::kAssignment))
     AssignOrphans(loads, lane, owners);
 }
 
 // While a cluster starts, the first replicas take the whole step. Moving its microbatches one at a
 // time would leave every replica with neighbours all over the other stages and sites.
-bool StepPlan::HasOutgrownDeal() const {
+bool StepPlan::HasOutgrownAssignment() const {
   return members_.size() > context_.options.thresholds.max_small_stage_replicas &&
-         members_.size() > dealt_member_count_ + dealt_member_count_ / kGrowthDivisor;
+         members_.size() > assignment_member_count_ + assignment_member_count_ / kGrowthDivisor;
 }
 
 void StepPlan::ReleaseUnstartedWork(const std::vector<ReplicaLoad>& loads) {
-  dealt_member_count_ = members_.size();
+  assignment_member_count_ = members_.size();
   for (size_t index = 0; index < owners_.size(); ++index) {
     const Microbatch microbatch(static_cast<int>(index));
     const StepProgress* progress =
@@ -156,28 +156,28 @@ void StepPlan::MoveBetweenLanes(const std::vector<ReplicaLoad>& loads,
   ApplyLaneMoves(plan, sites, lanes_.moves);
 }
 
-// Until the step starts, the microbatches are dealt anew when the conditions change, and once more
-// with the latest speeds just before it does.
+// Until the step starts, the microbatches are assigned anew when the conditions change, and once
+// more with the latest speeds just before it does.
 void StepPlan::Balance(const StageView& view, const std::vector<ReplicaLoad>& loads,
-                       const WorkerName& leaver, bool must_deal) {
+                       const WorkerName& leaver, bool must_reassign) {
   const bool has_started = std::any_of(loads.begin(), loads.end(), [](const ReplicaLoad& load) {
     return load.progress != nullptr &&
            !(load.progress->forward_started.empty() && load.progress->summed.empty());
   });
   const bool was_imminent = is_imminent_;
   is_imminent_ = open_time_ || view.IsFinished(step_ - 1 - context_.GetTraining().update_delay);
-  if (!has_started && (must_deal || is_imminent_ != was_imminent)) {
-    Owners dealt(owners_.size(), kNoOwner);
-    AssignLanes(loads, leaver, dealt);
-    if (must_deal ||
-        IsSignificantGain(EstimateFinishUs(loads, owners_), EstimateFinishUs(loads, dealt))) {
-      owners_ = dealt;
+  if (!has_started && (must_reassign || is_imminent_ != was_imminent)) {
+    Owners candidate(owners_.size(), kNoOwner);
+    AssignLanes(loads, leaver, candidate);
+    if (must_reassign ||
+        IsSignificantGain(EstimateFinishUs(loads, owners_), EstimateFinishUs(loads, candidate))) {
+      owners_ = candidate;
     }
-    dealt_member_count_ = members_.size();
+    assignment_member_count_ = members_.size();
     return;
   }
   AdoptReportedWork(loads);
-  if (HasOutgrownDeal()) ReleaseUnstartedWork(loads);
+  if (HasOutgrownAssignment()) ReleaseUnstartedWork(loads);
   AssignLanes(loads, leaver, owners_);
   if (context_.options.settings.routing == "dynamic" && has_started && step_ > view.base_step) {
     const std::vector<Lane> groups = CreateLanes(leaver, LaneUse::kRebalancing);
@@ -191,7 +191,7 @@ void StepPlan::Update(const StageView& view, const SiteLanes& lanes, const Capac
   const Owners previous_owners = owners_;
   const bool members_changed = UpdateMembers(view);
   const bool shares_changed = std::exchange(lanes_, lanes).shares != lanes.shares;
-  if (shares_changed) dealt_member_count_ = 0;
+  if (shares_changed) assignment_member_count_ = 0;
   site_speeds_ = site_speeds;
   duplicates_.assign(members_.size(), {});
   if (!members_.empty()) {

@@ -48,7 +48,7 @@ class StepPlan {
 
  private:
   using Identity = std::pair<WorkerName, uint64_t>;  // With the incarnation.
-  enum class LaneUse : uint8_t { kDealing, kRebalancing };
+  enum class LaneUse : uint8_t { kAssignment, kRebalancing };
 
   // Returns whether the members changed. The microbatches of a lost member have no owner.
   bool UpdateMembers(const StageView& view);
@@ -58,11 +58,11 @@ class StepPlan {
   std::vector<Lane> CreateLanes(const WorkerName& leaver, LaneUse use) const;
   void AssignLanes(const std::vector<ReplicaLoad>& loads, const WorkerName& leaver,
                    Owners& owners) const;
-  bool HasOutgrownDeal() const;
+  bool HasOutgrownAssignment() const;
   void ReleaseUnstartedWork(const std::vector<ReplicaLoad>& loads);
   void MoveBetweenLanes(const std::vector<ReplicaLoad>& loads, std::span<const Lane> sites);
   void Balance(const StageView& view, const std::vector<ReplicaLoad>& loads,
-               const WorkerName& leaver, bool must_deal);
+               const WorkerName& leaver, bool must_reassign);
 
   const Context& context_;
   Step step_;
@@ -75,7 +75,7 @@ class StepPlan {
   uint64_t version_;
   SiteLanes lanes_;
   Capacities site_speeds_;
-  size_t dealt_member_count_ = 0;  // At the last deal by the current shares.
+  size_t assignment_member_count_ = 0;  // At the last assignment by the current shares.
   bool is_imminent_ = false;
   std::optional<Time> open_time_;      // When the first replica could start the step.
   std::optional<Time> tree_deadline_;  // Set while the step is finished.

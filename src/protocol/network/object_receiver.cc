@@ -11,6 +11,17 @@ constexpr uint64_t kMaxObjectBytes = uint64_t{64} << 30;
 // buffer of gigabytes instead would block the protocol for longer than runtime.peer_timeout_ms.
 constexpr uint64_t kInitialReservedBytes = uint64_t{64} << 20;
 
+// Returns the object if `payload`, which is not empty, completes it. Otherwise it is kept in
+// `received`, and the result is empty.
+SharedBytes AssembleObject(Bytes& received, uint64_t object_size, const SharedBytes& payload) {
+  if (payload.size() == object_size) return payload;
+  const bool exceeds_initial_size = received.size() + payload.size() > kInitialReservedBytes;
+  received.reserve(exceeds_initial_size ? object_size
+                                        : std::min(object_size, kInitialReservedBytes));
+  received.insert(received.end(), payload.span().begin(), payload.span().end());
+  return received.size() < object_size ? SharedBytes() : SharedBytes(std::move(received));
+}
+
 }  // namespace
 
 void ObjectReceiver::AddRequest(const ObjectKey& key, Request& request) {
@@ -143,16 +154,8 @@ std::optional<ReceivedObject> ObjectReceiver::OnChunk(const WorkerName& source_n
     return std::nullopt;
   }
 
-  SharedBytes bytes = payload;
-  if (payload.size() < chunk.object_size) {
-    Bytes& received = request->received;
-    const bool exceeds_initial_size = received.size() + payload.size() > kInitialReservedBytes;
-    received.reserve(exceeds_initial_size ? chunk.object_size
-                                          : std::min(chunk.object_size, kInitialReservedBytes));
-    received.insert(received.end(), payload.span().begin(), payload.span().end());
-    if (received.size() < chunk.object_size) return std::nullopt;
-    bytes = SharedBytes(std::move(received));
-  }
+  SharedBytes bytes = AssembleObject(request->received, chunk.object_size, payload);
+  if (bytes.empty()) return std::nullopt;
   ReceivedObject object{std::move(key->second), source_name, std::move(bytes)};
   source->keys.erase(key);
   requests_.erase(object.key);
