@@ -114,8 +114,9 @@ RunStatus StatusService::GetStatus() {
   AddSilentWorkers(status);
 
   status.phase = "training";
-  if (!disk_.IsOpen() && commit_step == Step(0)) {
+  if (!disk_.IsOpen() && (commit_step == Step(0) || ledger_.IsFetching())) {
     // The last commit is unknown until the log has been read, or fetched from a peer.
+    status.last_commit.reset();
     status.phase = kStartingPhase;
     status.waiting_for =
         fmt::format("worker {} is opening its state directory{}{}", context_.GetName(),

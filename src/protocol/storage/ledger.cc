@@ -71,7 +71,9 @@ void Ledger::OnUpdate(const WorkerName& peer, const CommitUpdate& update) {
   for (const CommitRecord& record : update.records) {
     if (!Learn(record)) return RequestRecords(peer);
   }
-  if (update.records.size() == kMaxRecordsPerUpdate && GetCommitStep() > previous_step) {
+  if (GetCommitStep() == previous_step) return;
+  is_fetching_ = update.records.size() == kMaxRecordsPerUpdate;
+  if (is_fetching_) {
     next_request_time_ = context_.now;
     RequestRecords(peer);
   }

@@ -30,6 +30,8 @@ class Ledger {
   Step GetCommitStep() const { return records_.empty() ? Step(0) : records_.back().step; }
   Step GetDurableStep() const { return durable_step_; }
   bool IsAppending() const { return is_appending_; }
+  // Whether the newest known record ended a full batch, so that the peer may have later ones.
+  bool IsFetching() const { return is_fetching_; }
   // Returns null if `step` is uncommitted or too old.
   const CommitRecord* FindRecord(Step step) const;
   std::vector<CommitRecord> ListRecordsAfter(Step step, size_t max_count) const;
@@ -51,6 +53,7 @@ class Ledger {
   std::deque<CommitRecord> records_;
   std::optional<CommitRecord> proposal_;
   bool is_appending_ = false;
+  bool is_fetching_ = false;
   bool has_conflict_ = false;
   Step durable_step_;
   Step announced_step_;

@@ -251,5 +251,28 @@ TEST(LongRunTest, AWipedWorkerFetchesTheWholeLog) {
   EXPECT_EQ(StoreReader(wiped.disk, kStateDirectory).ReadCommits(Step(1)), oracle.commits);
 }
 
+TEST(LongRunTest, AWorkerWithAHungDiskReportsNoEarlierCommitWhileItFetchesTheLog) {
+  const Oracle oracle = ComputeOracle(CreateMinimalRun(
+      1, "", {"training.steps=2400", "training.microbatches=1", "training.validate_every=0"}));
+  Scenario scenario = CreateFenmarkScenario(oracle);
+  scenario.config.cluster.workers = {{"a"}, {"b"}};
+  Cluster cluster(std::move(scenario), oracle, 1);
+  cluster.StartAllWorkers();
+  cluster.RunUntilCommit(Step(600), 3600s);
+  Machine& machine = cluster.GetMachine("b");
+  cluster.CutPower(machine);
+  cluster.SetDiskFault(machine, DiskFault::kHung);
+  cluster.StartWorker(machine);
+  RunStatus status;
+  ASSERT_TRUE(cluster.RunUntil(
+      [&] {
+        status = machine.process->GetNode().GetStatus();
+        return status.phase != kStartingPhase || status.last_commit.has_value();
+      },
+      60s));
+  EXPECT_EQ(status.phase, "training");
+  EXPECT_GE(status.last_commit.value().step, Step(600));
+}
+
 }  // namespace
 }  // namespace farpipe::simulation
