@@ -70,3 +70,26 @@ One 32-core virtual machine on a shared host, with nothing else running in it. R
 Both targets are missed, on two rounds where three were intended. A block is 2.8 times as fast as PyTorch's, so 3x on `fenmark` would need farpipe to lose less
 around its blocks than the peer does. It loses more: the codec takes 11 to 14% of the CPU and audits 3%, and the peer moves workers to the stages that need them. The 12x target assumed a
 link-bound peer (1,045 tokens/s), but eight stages fit inside one site, and that pipeline is 2.3 times as fast.
+
+## After the second round of speed work
+
+Commit 788de73, with [the new task order and 27 stored microbatches](scheduling.md), [5.5% faster tasks](microbatch-roofline.md) and
+[the link arbiter](link-scheduling.md). The same machine, otherwise idle; rows are in order.
+
+| benchmark | system | tokens/s | steps |
+| --- | --- | --- | --- |
+| `fenmark` | farpipe | 20,461 | 5.31 to 7.19 |
+| | `pytorch:by-speed:overlapped-2` | 8,595 | 14.90 to 15.60 |
+| | farpipe | 18,284 | 5.34 to 8.32 |
+| | `pytorch:by-speed:overlapped-2` | 6,703 | 19.13 to 19.98 |
+| | farpipe | 16,479 | 7.27 to 8.63 |
+| | `pytorch:by-speed:overlapped-2` | 6,921 | 18.87 to 19.01 |
+| `fenmark-linkbound` | farpipe, ratio 16 | 18,305 | 7.00 to 7.45 |
+| | `pytorch:one-site:overlapped-1` | 2,263 | 57.91 |
+| | farpipe, ratio 32 | 19,444 | 6.09 to 7.71 |
+
+The host slowed during the second round, so 2.7 flatters and 2.4 is the figure to trust. At 100% of its step limit farpipe would reach about 2.9.
+So scheduling cannot close the gap, and the tasks are within 25% of the multipliers' limit. What remains is the codec's 13.7%, of which the fp32
+projector products are half; bf16 products would halve those, but change every digest and void the loss measurements.
+
+A ratio of 24 would probably be within 3% of the loss, and worth at most the 6% between the last rows. Its loss run was stopped at step 114 of 400 for lack of cores.

@@ -147,6 +147,9 @@ half-speed workers 0.52. Runs of one definition had equal digests.
 On an otherwise idle Zen 3 machine, whose tasks take four times as long, e7fe361 gave 88.1% and 89.1% on `fenmark` (6 steps, synthetic tokens). A third run and all
 three runs of the old build exceeded a limit of 150 s, so there is no comparison.
 
+- **101 steps of `fenmark`** at 788de73: limit 5.94 s, median 7.44 s (80%), 17,067 tokens/s, ratio 8.15, peak memory 531 to 999 MiB, and `verify` passes. Steps 11 to 17 took 10 to 14.5 s
+  while a compiler ran on three of the machine's cores, which gave a p99 / median of 1.90, and another build ran during the last 7. Steps 20 to 94 had the machine to themselves: 5.4 to 9.4 s,
+  median 7.46 s. They drifted slowly, as PyTorch's steps did on this host; against the median of its 11 neighbours, no step exceeded 1.21.
 - **Straggler.** One of stage 5's replicas dropped to 30% in step 6. Steps 6 to 10 took 11.5, 10.2, 9.5, 9.8 and 10.7 s against a new limit of 9.5 s: 93% in the next step, and 94% over
   the last four. The simulator gives 93 to 94%. The audits and the network thread account for the rest.
 - **Delay.** The simulator gives 91%, and 93.6% without audits, so 95% would also need a second core for the network thread. Two steps in flight can exceed the activation budget.
