@@ -84,8 +84,10 @@ Also: `ObjectReceiver::OnChunk` and `StatusService::GetStatus` are split, the af
 | --- | --- |
 | `overlay.cc` (416 lines) routes packets, floods records and publishes deltas | Publications could be a class of their own. They share the sessions and route versions, so it is more than a move |
 | The planner also restates the choice of an auditor and of the site that gathers the sums | It shares the ranks and deadlines, but the loops need a live `StepPlan` |
-| A pause takes effect when the speed limiter's thread wakes, which may be after the fault is logged | Stopping the process in the caller would lose the SIGCONT of a pause that ends before the thread wakes. A test would be affected only if that thread alone were starved for many steps |
 | Under `launch`, a worker's event loop waits until its previous report has been read | It keeps a run from outpacing its fault schedule. So a stopped launcher stops its run |
 | A thread that waits in `ParallelFor` runs tasks of other jobs, also while it holds the lock of a `ModelCache` | Safe while no task of a parallel loop calls `GetModel`, and none does. Nothing enforces that |
 | A link's arbiter keeps an entry for every site name in a demand, and zstd contexts are created in two files | Peers are authenticated, and each context is two lines |
 | After a verdict, `verify` can report a violation for a sound worker's uncommitted state | It names the excluded worker as the cause. Only the single-process trainer can tell that no commit used it |
+
+The review also found that a pause took effect only when the speed limiter's thread woke, possibly after the fault was logged. Stopping the process in the
+caller alone would lose the SIGCONT of a pause that ends before the thread wakes, so the caller now sends both signals.

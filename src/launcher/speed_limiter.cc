@@ -43,6 +43,9 @@ SpeedLimiter::~SpeedLimiter() {
 
 void SpeedLimiter::SetRunningFraction(double running_fraction) {
   const std::lock_guard lock(mutex_);
+  // A pause starts and ends here: the limiter's thread may wake late, or only after both.
+  const bool is_paused = running_fraction <= 0;
+  if (is_paused != (running_fraction_ <= 0)) killpg(process_group_, is_paused ? SIGSTOP : SIGCONT);
   running_fraction_ = running_fraction;
   changed_.notify_one();
 }
@@ -69,6 +72,7 @@ void SpeedLimiter::RunDutyCycle(double running_fraction, std::unique_lock<std::m
     killpg(process_group_, SIGSTOP);
     const Seconds debt = -std::min(credit, Seconds{0});
     changed_.wait_until(lock, stop_time + stopped_duration + debt / running_fraction, has_changed);
+    if (running_fraction_ <= 0) return;
     const Clock::time_point continue_time = Clock::now();
     // A process stops only once its main thread gets a core, which a busy thread can delay by
     // milliseconds. The CPU time shows for how long it ran on.

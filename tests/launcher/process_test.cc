@@ -47,6 +47,18 @@ TEST(SpeedLimiterTest, StretchesComputation) {
   sched_setaffinity(0, sizeof original_cores, &original_cores);
 }
 
+// A stopped process would not act on SIGTERM.
+TEST(SpeedLimiterTest, ResumesAfterAPauseThatItsThreadDidNotSee) {
+  const ChildProcess sleeper(ProcessOptions{.arguments = {"sleep", "100"}});
+  SpeedLimiter limiter(sleeper.pid(), 1);
+  for (int pause_index = 0; pause_index < 100; ++pause_index) {
+    limiter.SetRunningFraction(0);
+    limiter.SetRunningFraction(1);
+  }
+  kill(sleeper.pid(), SIGTERM);
+  EXPECT_EQ(sleeper.WaitForExit().signal_number, SIGTERM);
+}
+
 TEST(CoreReservationTest, NeverReservesACoreTwice) {
   const CoreReservation first(1);
   const CoreReservation second(1);
