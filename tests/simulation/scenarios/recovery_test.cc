@@ -234,37 +234,41 @@ TEST_F(RecoveryTest, RetentionKeepsTheLastStepsAndSpacedSnapshots) {
 }
 
 // Longer than a segment of the commit log, and than the records that a worker keeps in memory.
-TEST(LongRunTest, AWipedWorkerFetchesTheWholeLog) {
-  const Oracle oracle = ComputeOracle(CreateMinimalRun(
+// Two replicas of one stage, and more steps than a ledger keeps in memory.
+class LongRunTest : public testing::Test {
+ protected:
+  void SetUp() override { cluster_.StartAllWorkers(); }
+
+  static Scenario CreateScenario(const Oracle& oracle) {
+    Scenario scenario = CreateFenmarkScenario(oracle);
+    scenario.config.cluster.workers = {{"a"}, {"b"}};
+    return scenario;
+  }
+
+  const Oracle oracle_ = ComputeOracle(CreateMinimalRun(
       1, "", {"training.steps=2400", "training.microbatches=1", "training.validate_every=0"}));
-  Scenario scenario = CreateFenmarkScenario(oracle);
-  scenario.config.cluster.workers = {{"a"}, {"b"}};
-  Cluster cluster(std::move(scenario), oracle, 1);
-  cluster.StartAllWorkers();
-  cluster.RunUntilCommit(Step(2350), 3600s);
-  Machine& wiped = cluster.GetMachine("a");
-  cluster.ReplaceDisk(wiped, {});
-  cluster.StartWorker(wiped);
-  cluster.RunUntilCommit(Step(2380));
-  cluster.RetireMachine(cluster.GetMachine("b"), true);
-  cluster.RunUntilCommit(oracle.GetFinalStep());
-  EXPECT_EQ(StoreReader(wiped.disk, kStateDirectory).ReadCommits(Step(1)), oracle.commits);
+  Cluster cluster_{CreateScenario(oracle_), oracle_, 1};
+};
+
+TEST_F(LongRunTest, AWipedWorkerFetchesTheWholeLog) {
+  cluster_.RunUntilCommit(Step(2350), 3600s);
+  Machine& wiped = cluster_.GetMachine("a");
+  cluster_.ReplaceDisk(wiped, {});
+  cluster_.StartWorker(wiped);
+  cluster_.RunUntilCommit(Step(2380));
+  cluster_.RetireMachine(cluster_.GetMachine("b"), true);
+  cluster_.RunUntilCommit(oracle_.GetFinalStep());
+  EXPECT_EQ(StoreReader(wiped.disk, kStateDirectory).ReadCommits(Step(1)), oracle_.commits);
 }
 
-TEST(LongRunTest, AWorkerWithAHungDiskReportsNoEarlierCommitWhileItFetchesTheLog) {
-  const Oracle oracle = ComputeOracle(CreateMinimalRun(
-      1, "", {"training.steps=2400", "training.microbatches=1", "training.validate_every=0"}));
-  Scenario scenario = CreateFenmarkScenario(oracle);
-  scenario.config.cluster.workers = {{"a"}, {"b"}};
-  Cluster cluster(std::move(scenario), oracle, 1);
-  cluster.StartAllWorkers();
-  cluster.RunUntilCommit(Step(600), 3600s);
-  Machine& machine = cluster.GetMachine("b");
-  cluster.CutPower(machine);
-  cluster.SetDiskFault(machine, DiskFault::kHung);
-  cluster.StartWorker(machine);
+TEST_F(LongRunTest, AWorkerWithAHungDiskReportsNoEarlierCommitWhileItFetchesTheLog) {
+  cluster_.RunUntilCommit(Step(600), 3600s);
+  Machine& machine = cluster_.GetMachine("b");
+  cluster_.CutPower(machine);
+  cluster_.SetDiskFault(machine, DiskFault::kHung);
+  cluster_.StartWorker(machine);
   RunStatus status;
-  ASSERT_TRUE(cluster.RunUntil(
+  ASSERT_TRUE(cluster_.RunUntil(
       [&] {
         status = machine.process->GetNode().GetStatus();
         return status.phase != kStartingPhase || status.last_commit.has_value();
