@@ -140,7 +140,7 @@ could be copied. The workers on full disks exited with status 1 at the space che
 
 6. **A worker that restarts on a hung disk reports a wrong status for about `disk_timeout_ms`:** phase `training`, no last commit and, in S,
    "step 1 is in progress", although it had reported step 19 before the power loss. This fails check C. It should report `starting` until it has
-   read or fetched the commit log. Nothing on disk is affected, and other workers answer correctly. **Not fixed.**
+   read or fetched the commit log. Nothing on disk is affected, and other workers answer correctly. Fixed later, in two parts; see finding 8.
 7. That disk stayed frozen to the end, because the harness blocked on it. Its two workers caught up from their peers and computed for 90 s
    without a disk, but their processes did not exit after `farpipe stop`, presumably because a thread was blocked in the kernel.
 
@@ -178,3 +178,124 @@ name started 1 s later. The replacement was computing within one step, so the mi
 The noise exceeds the effect, hence the 104%. In the second run (29 steps, the first 21 compared with the reference), steps took 15 to 18 s for two
 minutes. That began one step before the second preemption, so the hosts are the likely cause, but this was not established. The single steps say
 more: the worst preemptions, both in a stage with two replicas, lengthened one step by 3.5 and 5 s, which is 6 and 8% of a minute.
+
+## Fourth pass (commits f92b34c and 788de73)
+
+After streamed states, delta-coded control messages, the link arbiter, concurrent tasks and the new scheduling. The manual adds these promises:
+
+| | promise | how it was checked |
+| --- | --- | --- |
+| M | A copy counts only when it is complete and has its digest; a restart deletes a partial one | B and H, with power losses that left 6 partial copies on the disks |
+| N | A link's arbiter holds only soft state | F, with all arbiters killed, paused, or cut from their own site |
+| O | Results do not depend on `--threads` | A, with 9 of 24 workers at `--threads 2` |
+| P | A worker that does not know the last commit reports `starting` | C, with restarts on hung disks |
+| Q | `stop` ends every reachable worker, also one with a hung disk, and the run resumes | Exit statuses, B, A |
+
+The method is as above, with new seeds and states of 4 to 18 MB, so that each takes several blocks. S had `update_delay = 1` and
+`activation_memory_mib = 8`. Median steps: 0.76 s (F) and 0.64 s (S). Each reference ran on the machine that its own run does not use.
+
+| fault, at f92b34c | gap in F, s | gap in S, s | remarks |
+| --- | --- | --- | --- |
+| Power loss of one machine | - | - | |
+| Power loss of central for 8 s | 12.3 | - | |
+| Power loss of all, twice within 5 s | 11.7 | 13.5 | Logs end at the last reported step; every state is on two or more disks, in S in two or more sites |
+| Power loss of all, 12 s later | 7.1 | 9.8 | The same |
+| 3 workers (S: 2) paused for 128 s, across the next four rows | - | - | |
+| East cut off for 18 s | 20.5 | 4.4 | |
+| East and central cut from each other only | 4.4 | - | |
+| One-way: nothing from west arrives for 12 s | 13.5 | - | |
+| All sites cut from one another for 20 s | 22.0 | 4.5, 5.1 | S: east and west advance |
+| 8 machines cut from the other 17 for 12 s | - | 4.5 | |
+| East's arbiters cut from the rest of east only | - | - | |
+| All leaders killed; then paused for 8 s | -; 6.1 | -; 5.5 | |
+| All arbiters killed; then paused for 8 s | -; 4.2 | 5.0; 5.6 | |
+| Clocks: east +1 h, west -1 day, three machines -30 s, then back | - | - | |
+| Both replicas of stage 5 killed for 12 s | 13.1 | 14.8 | Status names stage 5 |
+| West paused for 10 s | 12.0 | 5.6 | |
+| 3 disks wiped, 3 stale, 3 damaged in every file; checkpoints damaged under 3 running workers | - | - | |
+| 2 disks full; then all for 13 s | -; 9.9 | -; 9.0 | |
+| Both disks of F's stage 2 frozen for 20 s | 9.8 | - | |
+| 2 machines' workers restarted on frozen disks | - | - | Finding 8 |
+| One disk at 1 MiB/s and 20 operations per second | - | - | |
+| Central wiped and replaced by empty workers | 24.0 | - | F replays |
+| Links at 25 Mbit/s: 7 joiners, power loss of two donors, arbiters killed and paused | 4.1 | up to 13.0 | S commits 10 steps in 60 s |
+| Power loss of all on those links, 5 s after three joiners started | 7.5 | 21.4 | |
+| Every worker replaced, in three waves 14 s apart | 4.6 | 6.0, 7.8 | |
+| 80 s of random, overlapping faults, 36 in all | 4.3 | 8.4 | |
+| `stop` with one disk frozen, resumption, `stop` | | | One process remained until the thaw, as documented |
+
+The same two runs then resumed with 788de73, which changes the link's rate control:
+
+| fault, at 788de73 | gap in F, s | gap in S, s | remarks |
+| --- | --- | --- | --- |
+| Power loss of all | 7.5 | 7.2 | |
+| All sites cut from one another for 10 s | 12.3 | 4.6, 5.8 | |
+| Restarts on 2 frozen disks, while all arbiters are killed and then paused | - | 5.7 | |
+| Power loss of east, and every checkpoint of F's stage 2 damaged | 22.0 | 5.8 | F replays |
+| One link at 25 Mbit/s with 60 ms of jitter, 3 joiners, then power loss of all | 7.2 | 10.8 | |
+
+F committed 908 steps and S 1,081. The 277,476 lines of `commits.jsonl`, 28,315 status replies, 3,002 checkpoint files and the event logs agree with
+the references. F's last 13 steps were compared only through the last commit's digest, which covers its parents. The events show the update of
+15,894 of the 15,912 committed states. Every stop ended all 48 workers with status 3. Before the change of binary, `farpipe verify --all-workers`
+passed on the 23 directories of each run that could be copied.
+
+Promises 1 to 4 held. Findings:
+
+8. **A worker that restarted on a hung disk reported an earlier commit,** 256 after 461, in phase `training`. This fails C and P. It fetches the log in batches
+   of 256 records, and left `starting` after the first. One reply showed it. Fixed in a34dfac, and checked by polling every 30 ms while eight workers
+   restarted on frozen disks after step 908: all four with 788de73 reported step 256, 512 or 768, and none of the four with the fix.
+9. `farpipe stop` once printed "Stopped after step 939" although step 940 also committed. Nothing is lost. Not changed.
+10. **A restart of all machines takes longer than in the second pass:** 7 to 10 s, against 5.6 s and under 4 s. The states are larger, and each link's
+    rate now starts low; the two were not separated.
+11. Most of S's gaps are "waiting for the audit" in a stage whose second replica is catching up across a link. That is the documented price of auditing.
+
+Mistakes of the check:
+
+- In a trial at fb3a777, the loop that fills a disk outlived its cleanup on one machine, whose workers then exited at the space check. That trial
+  found nothing else in the 304 (F) and 465 (S) steps that were compared.
+- At f92b34c, damaging both replicas of stage 2 again failed to force a replay (a gap of 4.9 s), probably because the machines acted seconds apart.
+  A power loss of their site did.
+
+## Goodput after the fourth pass
+
+The same machines, the full model and corpus, commit 788de73, in the order of measurement. The method is that of
+[speed-trade-offs.md](speed-trade-offs.md), except that the first two steps are omitted and each run keeps `training.steps = 400` and is ended
+from outside. Memory is the largest `VmHWM`.
+
+| benchmark | build | ratio | steps 1 and 2, s | timed steps | tokens/s | median, s | longest, s | compute limit, s | link limit, s | limit / median | peak MiB |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `fenmark` | current | 8 | 15.8, 9.5 | 6 | 14,670 | 8.83 | 9.99 | 7.58 | 0.67 | 86% | 984 |
+| `fenmark` | baseline | 8 | 16.0, 10.9 | 6 | 12,340 | 10.54 | 11.30 | 8.45 | 0.66 | 80% | 773 |
+| `fenmark` | current | 8 | 14.7, 12.0 | 6 | 13,090 | 10.12 | 10.47 | 9.14 | 0.66 | 90% | 963 |
+| `fenmark` | baseline | 8 | 15.1, 10.6 | 6 | 12,260 | 10.82 | 11.10 | 8.34 | 0.67 | 77% | 729 |
+| `fenmark-spread` | current | 8 | 19.7, 12.8 | 6 | 11,530 | 11.26 | 12.09 | 9.85 | 2.69 | 87% | 954 |
+| `fenmark-linkbound` | current | 16 | 14.4, 9.6 | 6 | 13,130 | 9.75 | 10.84 | 8.39 | 5.25 | 86% | 940 |
+| `fenmark-linkbound` | current | 8 | 19.7, 14.7 | 5 | 8,860 | 14.74 | 15.07 | 8.45 | 10.59 | 72% | 922 |
+| `fenmark-linkbound` | current | 32 | 13.0, 8.2 | 5 | 14,580 | 8.81 | 9.91 | 7.59 | 2.64 | 86% | 965 |
+| `fenmark` | current | 1 | 20.5, 14.4 | 5 | 9,920 | 13.40 | 14.25 | 11.30 | 5.59 | 84% | 1,206 |
+| `fenmark` | current | 8 | 15.0, 9.4 | 6 | 13,450 | 9.53 | 10.92 | 8.69 | 0.66 | 91% | 961 |
+| `fenmark` | baseline | 8 | 15.3, 11.3 | 6 | 11,690 | 11.20 | 11.63 | 8.51 | 0.66 | 76% | 739 |
+
+All workers of a run agreed on every digest, and the current build's runs at ratio 8 agree with `farpipe train`. No session timed out.
+
+The gain over the baseline is in limit / median, not in the limit, and it costs about 220 MiB. The limit uses wall times, so whatever interrupts a
+task raises both it and the quotient: the two slower `fenmark` runs have the higher quotients. Compare tokens/s first.
+
+## Cost of a fault after the fourth pass
+
+One `fenmark` run of 28 steps at 788de73, whose first 11 were compared with `farpipe train`. The fault-free steps 3 and 4 took 9.4 and 9.1 s. Every third step
+had a fault, and the replica returned after two commits, so each trial but the first follows a step in which another replica caught up.
+
+| fault | replica | time into the step, s | step before, s | step at the fault, s | next step, s | cost, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| crash | s3b | 3.2 | 9.1 | 11.8 | 10.6 | 1.2 |
+| silent | s4a, leader | 5.4 | 10.7 | 13.2 | 13.8 | -0.6 |
+| crash | s5a, leader, one of two | 7.2 | 11.7 | 13.4 | 15.7 | -2.3 |
+| silent | s0b | 0.9 | 11.8 | 11.2 | 12.7 | -1.6 |
+| crash | s1a, leader | 5.0 | 10.5 | 13.5 | 12.1 | 1.4 |
+| silent | s5b, one of two | 7.3 | 10.2 | 19.9 | 16.4 | 3.5 |
+| crash | s7c | 7.3 | 13.9 | 9.4 | 9.7 | -0.3 |
+| silent | s6a, leader | 3.2 | 9.7 | 12.2 | 13.4 | -1.2 |
+
+The targets are 4.6 and 6.6 s. The late loss of one of two replicas, which the earlier trials lacked, is the worst case, and doubles the step. Steps differ
+by 1 to 2 s without any fault, so the smaller costs are noise. A worker peaked at 993 MiB. Preemptions were not repeated.
