@@ -220,8 +220,10 @@ struct Holdings {
   // fetching its own state.
   bool is_overloaded = false;
   bool has_slow_copy = false;  // Its disk has held up a copy for runtime.disk_timeout_ms in all.
+  // The last commit after which it was its stage's only reachable replica, in this epoch.
+  std::optional<Step> solo_commit_step;
   FARPIPE_MESSAGE(Holdings, stage, epoch, commit_step, checkpoints, states, totals, incoming_states,
-                  is_overloaded, has_slow_copy)
+                  is_overloaded, has_slow_copy, solo_commit_step)
 };
 
 struct TaskCosts {

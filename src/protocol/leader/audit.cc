@@ -4,6 +4,8 @@
 
 #include <limits>
 
+#include "protocol/leader/catch_up_planner.h"
+
 namespace farpipe {
 namespace {
 
@@ -101,6 +103,22 @@ void AuditMember(const StepPlan& plan, const ResultHolders& holders, size_t targ
                                   target_name, first_dissenter, sample, plan.step()));
 }
 
+// Whether `step` may commit although `member`, its only current replica, has no auditor. A stage
+// that was running on that replica alone goes on while others catch up. It may advance by
+// kMaxLagSteps, for which the totals are kept, plus one step for every two that a joiner applies.
+// So the lag shrinks however slow the joiner is, and audits resume within 2 * kMaxLagSteps steps.
+bool MayCommitUnaudited(const StageView& view, const ReplicaView& member, Step step) {
+  if (view.replica_count == 1) return true;
+  const std::optional<Step> solo_step = member.holdings->solo_commit_step;
+  if (!solo_step) return false;
+  Step joiner_step = *solo_step;
+  for (const ReplicaView& replica : view.replicas) {
+    if (&replica == &member) continue;
+    joiner_step = std::max(joiner_step, replica.GetUsableStep(view.base_step).value_or(Step(0)));
+  }
+  return step - *solo_step <= CatchUpPlanner::kMaxLagSteps + (joiner_step - *solo_step) / 2;
+}
+
 }  // namespace
 
 void Findings::AddDispute(Step step, std::string description) {
@@ -129,7 +147,7 @@ StepAudit AuditStep(const Context& context, const StageView& view, const StepPla
                                    ? FindOrNull(progress->results, *progress->sample)
                                    : nullptr;
     if (result != nullptr && plan.members().size() == 1) {
-      audit.has_passed = view.replica_count == 1;  // Otherwise its auditor is catching up.
+      audit.has_passed = MayCommitUnaudited(view, *plan.members()[member], plan.step());
     } else if (result != nullptr) {
       AuditMember(plan, holders, member, *progress->sample, *result, audit, findings);
     } else if (owners_have_summed && (progress == nullptr || !progress->has_stopped) &&

@@ -98,6 +98,7 @@ void OrderExecutor::AdvanceReplica() {
   const std::set<ObjectKey> demand =
       sender_.Serve([&](const ObjectKey& key) { return OpenObject(key); });
   ObjectSources requests;
+  replica_->ObserveReplicaCount(membership_.ListReplicas(context_.options.stage).size());
   replica_->Advance(demand, archive_, requests);
   SaveOrderedCopies();
   loader_.Advance();

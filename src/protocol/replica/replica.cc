@@ -23,6 +23,7 @@ bool Replica::EnterEpoch() {
   if (runner_.IsBusy()) return false;
   epoch_ = context_.node.epoch;
   orders_ = {.base_step = orders_.base_step};
+  first_commit_step_ = solo_commit_step_ = std::nullopt;
   steps_.clear();
   reductions_.clear();
   codecs_.DropThrough(Step(std::numeric_limits<int64_t>::max()));
@@ -177,6 +178,14 @@ std::optional<ComputeJob> Replica::CreateTaskJob() {
   return std::nullopt;
 }
 
+// Every worker is alone until it has met its peers, so that counts only after a further commit.
+void Replica::ObserveReplicaCount(size_t replica_count) {
+  const Step commit_step = ledger_.GetCommitStep();
+  if (states_.Find(commit_step) == nullptr) return;
+  if (!first_commit_step_) first_commit_step_ = commit_step;
+  if (replica_count == 1 && commit_step > *first_commit_step_) solo_commit_step_ = commit_step;
+}
+
 void Replica::Advance(const std::set<ObjectKey>& demand, Archive& archive,
                       ObjectSources& requests) {
   states_.SaveAll(archive);
@@ -200,6 +209,7 @@ void Replica::StartJobs(const std::set<ObjectKey>& demand) {
 
 void Replica::AddHoldings(Holdings& holdings) const {
   holdings.states = states_.ListHeld();
+  holdings.solo_commit_step = solo_commit_step_;
   for (const auto& [step, reduction] : reductions_) {
     if (reduction.IsComplete()) holdings.totals[step] = reduction.GetPlanVersion();
   }

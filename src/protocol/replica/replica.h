@@ -30,6 +30,8 @@ class Replica {
   SharedBytes FindObject(const ObjectKey& key);
   void Discard(const ObjectKey& key);
 
+  // Maintains Holdings::solo_commit_step.
+  void ObserveReplicaCount(size_t replica_count);
   // Starts the next jobs and adds the objects that it lacks to `requests`.
   void Advance(const std::set<ObjectKey>& demand, Archive& archive, ObjectSources& requests);
 
@@ -56,6 +58,9 @@ class Replica {
   const Ledger& ledger_;
   int activation_slot_count_;
   Digest epoch_;
+  // The last commit when it first had the committed state in this epoch.
+  std::optional<Step> first_commit_step_;
+  std::optional<Step> solo_commit_step_;
   Orders orders_;
   JobRunner runner_;
   StateChain states_;

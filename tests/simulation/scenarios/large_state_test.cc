@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "base/serialize.h"
+#include "protocol/leader/catch_up_planner.h"
 #include "protocol/messages.h"
 #include "simulation/damaged_state_filter.h"
 #include "simulation/fenmark_scenario.h"
@@ -223,7 +224,6 @@ TEST_F(LargeStateTest, AJoinerAfterARestartFetchesOneState) {
   FinishRun();
 }
 
-// With audits, commits wait for the stage's only possible auditor.
 TEST_F(LargeStateTest, WithoutAuditsCommitsDoNotWaitForAJoiner) {
   Cluster& cluster = CreateCluster({{"a", 0, "east"}, {"b", 1, "east"}}, 0);
   cluster.StartAllWorkers();
@@ -233,6 +233,61 @@ TEST_F(LargeStateTest, WithoutAuditsCommitsDoNotWaitForAJoiner) {
   joiner.worker.speed = 0.001;  // Hashing and loading a state take over 20 s.
   cluster.StartWorker(joiner);
   cluster.RunUntilCommit(Step(5), 20s);
+}
+
+// Stage 0 has committed with one replica, and gets a second in another site.
+class JoinerTest : public testing::Test {
+ protected:
+  // A step takes about 0.9 s, and a state about 50 MB of the link.
+  Machine& StartJoiner(const std::string& site, double link_mbit_per_second, double speed = 1) {
+    Scenario scenario = CreateFenmarkScenario(oracle_);
+    scenario.config.cluster = {{{"m", 0, "east"}, {"n", 1, "east"}},
+                               {{{"east", site}, link_mbit_per_second, 40}}};
+    scenario.config.runtime.rebalance_delay_ms = 0;
+    cluster_.emplace(std::move(scenario), oracle_, 1);
+    cluster_->StartAllWorkers();
+    cluster_->RunUntilCommit(kJoinStep);
+    Machine& joiner = cluster_->AddMachine({"joiner", 0, site});
+    joiner.worker.speed = speed;
+    cluster_->StartWorker(joiner);
+    return joiner;
+  }
+
+  static Step GetStateStep(const Machine& machine) {
+    const StateInfo* info = machine.process->GetNode().GetNewestStateInfo();
+    return info != nullptr ? info->step : Step(0);
+  }
+
+  Step GetCommitStep() { return cluster_->checker().GetCommitStep(); }
+
+  static constexpr Step kJoinStep{3};
+  const Oracle oracle_ = ComputeFenmarkOracle(40, 6, 2);
+  std::optional<Cluster> cluster_;
+};
+
+// In the site that sorts first, the joiner becomes the stage's leader.
+TEST_F(JoinerTest, CommitsGoOnDuringTheTransferOfItsState) {
+  for (const char* site : {"central", "west"}) {
+    SCOPED_TRACE(site);
+    Machine& joiner = StartJoiner(site, 100);
+    ASSERT_TRUE(cluster_->RunUntil([&] { return GetStateStep(joiner) > Step(0); }, 600s));
+    EXPECT_GE(GetCommitStep(), kJoinStep + 4);
+    cluster_->RunUntilCommit(oracle_.GetFinalStep());
+    cluster_->checker().FinishAudit();
+  }
+}
+
+// Its updates take longer than a step, so its lag shrinks only if commits slow down.
+TEST_F(JoinerTest, CommitsSlowDownUntilASlowJoinerIsCurrent) {
+  constexpr int kMaxLagSteps = CatchUpPlanner::kMaxLagSteps;
+  Machine& joiner = StartJoiner("west", 20, 0.05);
+  ASSERT_TRUE(cluster_->RunUntil([&] { return GetStateStep(joiner) > Step(0); }, 600s));
+  EXPECT_EQ(GetCommitStep() - kJoinStep, kMaxLagSteps);
+  ASSERT_TRUE(cluster_->RunUntil([&] { return GetStateStep(joiner) >= GetCommitStep(); }, 600s));
+  EXPECT_GT(GetCommitStep() - kJoinStep, kMaxLagSteps + 4);
+  EXPECT_LE(GetCommitStep() - kJoinStep, 2 * kMaxLagSteps);
+  cluster_->RunUntilCommit(oracle_.GetFinalStep());
+  cluster_->checker().FinishAudit();
 }
 
 // Every stage prefers the mirror on the worker of the most distant stage.
