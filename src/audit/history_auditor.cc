@@ -1,7 +1,6 @@
 #include "audit/history_auditor.h"
 
 #include <algorithm>
-#include <filesystem>
 
 #include "store/event_json.h"
 
@@ -37,7 +36,7 @@ void HistoryAuditor::AddEvent(const std::string& worker, const Event& event) {
   switch (event.kind) {
     case EventKind::kStart:
       log_ends_[worker] = event.step;
-      if (!event.detail.empty()) names_[worker] = event.detail;
+      if (!event.detail.empty()) SetName(worker, event.detail);
       break;
     case EventKind::kCommit:
       return AddCommit(worker, event);
@@ -49,9 +48,12 @@ void HistoryAuditor::AddEvent(const std::string& worker, const Event& event) {
     case EventKind::kDelete:
       return AddStateEvent(worker, event);
     case EventKind::kEncode:
+      AddContribution(worker, event);
+      [[fallthrough]];
     case EventKind::kDecode:
       return AddMessage(worker, event);
     case EventKind::kAdd:
+      AddContribution(worker, event);
       return AddResult({event.step, event.stage, event.microbatch, std::nullopt}, event.epoch,
                        {worker, *event.digest}, "the gradient of a microbatch");
     case EventKind::kRefuse:
@@ -83,18 +85,20 @@ bool HistoryAuditor::IsRepeated(Step step, Digest epoch) const {
          epochs->second.size() > epochs->second.count(epoch);
 }
 
-// After its start event has been rotated out, a worker is known by the name of its directory.
 bool HistoryAuditor::IsExcluded(const std::string& worker) const {
   const auto name = names_.find(worker);
-  return excluded_names_.contains(
-      name != names_.end()
-          ? name->second
-          : (std::filesystem::path(worker) / "").parent_path().filename().string());
+  return name != names_.end() && excluded_names_.contains(name->second);
+}
+
+void HistoryAuditor::AddContribution(const std::string& worker, const Event& event) {
+  Step& first_step =
+      first_contribution_steps_.try_emplace({worker, event.epoch}, event.step).first->second;
+  first_step = std::min(first_step, event.step);
 }
 
 // A faulty worker's results enter the sums and messages of sound ones, which then differ too.
 std::string HistoryAuditor::DescribeCause(Step step, Digest epoch) const {
-  for (const auto& [origin, first_step] : first_result_steps_) {
+  for (const auto& [origin, first_step] : first_contribution_steps_) {
     if (origin.epoch == epoch && first_step <= step && IsExcluded(origin.worker)) {
       return fmt::format("; {} had contributed since step {}, and was excluded later",
                          origin.worker, first_step);
@@ -183,9 +187,6 @@ void HistoryAuditor::AddResult(const TaskKey& task, Digest epoch, const Observat
                                std::string_view description) {
   const Step step = std::get<Step>(task);
   work_epochs_[step].insert(epoch);
-  Step& first_step =
-      first_result_steps_.try_emplace({observation.worker, epoch}, step).first->second;
-  first_step = std::min(first_step, step);
   const Observation& first = results_.try_emplace({task, epoch}, observation).first->second;
   if (first.digest == observation.digest) return;
   divergences_.try_emplace(

@@ -31,6 +31,8 @@ class HistoryAuditor {
   HistoryAuditor(VerificationFindings& findings, std::optional<int> microbatch_count)
       : findings_(findings), microbatch_count_(microbatch_count) {}
 
+  // Sets the name by which verdicts refer to `worker`. A start event replaces it.
+  void SetName(const std::string& worker, std::string name) { names_[worker] = std::move(name); }
   // Each worker's events come in order.
   void AddEvent(const std::string& worker, const Event& event);
   // Events of `worker` are missing before its next one.
@@ -75,11 +77,13 @@ class HistoryAuditor {
   // Records a divergence if `task` has been observed with another digest in `epoch`.
   void AddResult(const TaskKey& task, Digest epoch, const Observation& observation,
                  std::string_view description);
+  // `event` produced a message or gradient that others may have used.
+  void AddContribution(const std::string& worker, const Event& event);
   void AddEpoch(const std::string& worker, const Event& event);
   // Whether a verdict ended `epoch`, and `step` was computed again in another.
   bool IsRepeated(Step step, Digest epoch) const;
   bool IsExcluded(const std::string& worker) const;
-  // Returns a clause that names an excluded worker with results in `epoch` up to `step`, or "".
+  // Returns a clause that names an excluded worker that contributed to `epoch` up to `step`, or "".
   std::string DescribeCause(Step step, Digest epoch) const;
   void CheckDivergences(Step last_step);
   void CheckStates(const std::vector<CommitRecord>& commits, AuditCoverage& coverage);
@@ -93,10 +97,10 @@ class HistoryAuditor {
   std::map<std::pair<TaskKey, Digest>, Observation> results_;   // By epoch.
   std::map<std::pair<Step, Digest>, std::string> divergences_;  // The first of each step and epoch.
   std::map<Step, std::set<Digest>> work_epochs_;
-  std::map<Origin, Step> first_result_steps_;
+  std::map<Origin, Step> first_contribution_steps_;
   std::map<std::string, Digest> current_epochs_;  // By worker.
   std::set<Digest> ended_epochs_;
-  std::map<std::string, std::string> names_;  // By worker, from its start event.
+  std::map<std::string, std::string> names_;  // By worker.
   std::set<std::string> excluded_names_;
   size_t refusal_count_ = 0;
 };

@@ -31,6 +31,11 @@ class Verifier {
 
   // Thread-safe.
   void ReadEvents(const std::string& worker) {
+    {
+      // If its start event has been rotated out, a worker is known by the name of its directory.
+      const std::lock_guard lock(mutex_);
+      auditor_.SetName(worker, (Path(worker) / "").parent_path().filename());
+    }
     LoggedEvent previous;
     std::optional<double> commit_seconds;
     const size_t malformed_count = ReadEventLog(file_system_, worker, [&](const LoggedEvent& line) {
