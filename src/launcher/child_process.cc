@@ -38,8 +38,12 @@ ChildProcess::ChildProcess(const ProcessOptions& options) {
   const std::string failure_message =
       fmt::format("farpipe: error: cannot execute {}\n", options.arguments.at(0));
 
+  // Both sides set the affinity, so it holds whichever runs first.
+  const auto set_affinity = [&](pid_t process) {
+    if (!options.cores.empty()) sched_setaffinity(process, sizeof cores, &cores);
+  };
   Fork([&] {
-    if (!options.cores.empty()) sched_setaffinity(0, sizeof cores, &cores);
+    set_affinity(0);
     setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + options.nice_increment);
     if (options.output_descriptor >= 0) {
       dup2(options.output_descriptor, STDOUT_FILENO);
@@ -51,6 +55,7 @@ ChildProcess::ChildProcess(const ProcessOptions& options) {
         write(STDERR_FILENO, failure_message.data(), failure_message.size());
     return kCannotExecuteExitCode;
   });
+  set_affinity(pid_);
 }
 
 ChildProcess::ChildProcess(const std::function<int()>& function) { Fork(function); }

@@ -15,6 +15,7 @@ namespace farpipe {
 class SpeedLimiter {
  public:
   // The group's leader must not be reaped while the limiter exists, or its ID could be reused.
+  // Its CPU affinity must be set already.
   SpeedLimiter(pid_t process_group, double running_fraction);
   // Leaves the group running.
   ~SpeedLimiter();
@@ -27,9 +28,10 @@ class SpeedLimiter {
   void RunUntilDestroyed();
 
   const pid_t process_group_;
+  const int cpu_count_;
   std::mutex mutex_;
   std::condition_variable changed_;
-  double running_fraction_;
+  double running_fraction_ = 1;
   bool is_destroyed_ = false;
   std::thread thread_;
 };
