@@ -187,6 +187,8 @@ void Node::Implementation::Reconcile() {
       context.now + std::max(kTickInterval, ComputeBatchingDelay(context, membership));
   const Stage previous_stage = context.options.stage;
   if (disk.IsReady() && executor.Advance()) {
+    // The worker that answers `stop` names the last commit, and may exit before this one.
+    if (termination.IsStopping()) ledger.WithdrawProposal();
     ledger.Advance();
     metadata.Advance();
     archive.Advance();

@@ -25,6 +25,7 @@ class Ledger {
   void OnPeerCommitStep(const WorkerName& peer, Step commit_step);
   // Makes the complete record of the next step durable, and only then announces it.
   void Propose(const CommitRecord& record);
+  void WithdrawProposal() { proposal_.reset(); }
   void Advance();
 
   Step GetCommitStep() const { return records_.empty() ? Step(0) : records_.back().step; }

@@ -86,6 +86,21 @@ TEST_F(RecoveryTest, StopNamesOnlyWorkersThatWereLostRecently) {
   EXPECT_THAT(text, HasSubstr("4 worker(s) unreachable for more than 10 minutes"));
 }
 
+// The stop is requested at every phase of a step.
+TEST_F(RecoveryTest, TheWorkerThatIsAskedToStopKnowsTheLastCommit) {
+  oracle_ = ComputeFenmarkOracle(6, 1);
+  for (Duration delay = 0ms; delay < 1600ms; delay += 40ms) {
+    Cluster& cluster = StartCluster("fenmark", Step(1));
+    cluster.RunFor(delay);
+    Machine& machine = cluster.GetMachine("s0b");
+    machine.process->DeliverInput([](Node& node) { node.RequestStop(); });
+    ASSERT_TRUE(cluster.RunUntil([&] { return machine.outcome.has_value(); }, 10s));
+    const Step reported_step = machine.process->GetNode().GetStatus().last_commit.value().step;
+    cluster.RunFor(10s);
+    EXPECT_EQ(reported_step, cluster.checker().GetCommitStep()) << ConvertToSeconds(delay);
+  }
+}
+
 // In fenmark-spread the stages with two replicas have none in the west, so it gets one of each.
 TEST_F(RecoveryTest, BothSidesOfAPartitionGoOnAndMerge) {
   oracle_ = ComputeFenmarkOracle(40, 8);  // The faster side must not finish before the merge.
