@@ -1,14 +1,15 @@
 #pragma once
 
-#include <unistd.h>
-
 #include <cstddef>
+#include <filesystem>
 
 namespace farpipe {
 
-// Returns the size of this machine's physical memory.
-inline size_t GetMemorySizeBytes() {
-  return static_cast<size_t>(sysconf(_SC_PHYS_PAGES)) * static_cast<size_t>(sysconf(_SC_PAGESIZE));
-}
+// Returns the least memory limit of this process's control group (version 1 or 2) and its
+// ancestors, or SIZE_MAX if there is none. `root` is the directory that contains proc/ and sys/.
+size_t ReadCgroupMemoryLimitBytes(const std::filesystem::path& root = "/");
+
+// Returns the memory that this process may use: the machine's, or its control group's if less.
+size_t GetMemorySizeBytes();
 
 }  // namespace farpipe

@@ -8,13 +8,11 @@
 namespace farpipe {
 
 uint64_t EstimateStoreSizeBytes(const RuntimeSettings& settings, Step final_step,
-                                uint64_t state_size_bytes) {
-  // Two states ahead of the last commit, and one that waits for its deletion.
-  constexpr int64_t kTransientCount = 3;
+                                uint64_t state_size_bytes, int64_t transient_step_count) {
   const int64_t snapshot_count = std::min<int64_t>(
       settings.keep_snapshots, final_step.value() / std::max(settings.snapshot_every, 1));
   const int64_t checkpoint_count =
-      std::min(settings.keep_last + kTransientCount + snapshot_count, final_step.value() + 1);
+      std::min(settings.keep_last + transient_step_count + snapshot_count, final_step.value() + 1);
   return checkpoint_count * state_size_bytes +
          (static_cast<uint64_t>(settings.event_log_mib) << 20);
 }

@@ -13,8 +13,8 @@ void CheckMemorySize(const std::vector<StageEngine>& engines) {
   const size_t size_bytes = EstimateStepSizeBytes(engines);
   if (size_bytes <= GetMemorySizeBytes()) return;
   throw Error(
-      "training every stage in one process needs about {} MiB of memory, but this machine "
-      "has {} MiB",
+      "training every stage in one process needs about {} MiB of memory, but this process "
+      "may use only {} MiB",
       size_bytes >> 20, GetMemorySizeBytes() >> 20);
 }
 

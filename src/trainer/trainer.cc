@@ -43,8 +43,10 @@ class Trainer {
     }
     RuntimeSettings settings = config_.runtime;
     settings.event_log_mib = 0;
+    // CommitStep deletes the expired step before the next one is saved.
     CheckFreeSpace(GetPosixFileSystem(), state_directory_,
-                   EstimateStoreSizeBytes(settings, GetFinalStep(), state_size_bytes));
+                   EstimateStoreSizeBytes(settings, GetFinalStep(), state_size_bytes,
+                                          /*transient_step_count=*/1));
   }
 
   void OpenStore() {

@@ -4,12 +4,15 @@
 #include <random>
 
 #include "base/descriptor_limit.h"
+#include "base/memory_size.h"
 #include "model/fingerprint.h"
 #include "monitor/monitor.h"
+#include "protocol/context.h"
 #include "stage/run_inputs.h"
 #include "stage/stage_engine.h"
 #include "store/free_space.h"
 #include "worker/admission.h"
+#include "worker/memory_check.h"
 #include "worker/node_runner.h"
 #include "worker/query_server.h"
 #include "worker/state_directory.h"
@@ -33,6 +36,7 @@ struct StartupState {
   TransportOptions transport;
   NodeOptions node;  // Without the address and the run ID.
   bool can_work_alone = false;
+  std::optional<std::string> memory_warning;
 };
 
 // Lets a worker of another stage move to stage 0. Its data has no say in the run's identity.
@@ -71,15 +75,20 @@ StartupState LoadStartupState(const WorkerOptions& options) {
   } else if (config.runtime.rebalance_delay_ms > 0) {
     state.node.dataset = OpenDatasetIfPresent(config);
   }
+  const auto create_engine = [&](Stage stage) {
+    return StageEngine(state.node.definition, Digest(), stage, state.node.dataset);
+  };
+  state.memory_warning = CheckWorkerMemory(
+      EstimateWorkerMemory(create_engine(state.node.stage), config.runtime, options.thread_count),
+      state.node.stage, GetMemorySizeBytes());
   std::vector<uint64_t> state_sizes_bytes;
   for (Stage stage; stage < Stage(config.definition.GetStageCount()); ++stage) {
-    state_sizes_bytes.push_back(
-        StageEngine(state.node.definition, Digest(), stage, state.node.dataset)
-            .GetStateSizeBytes());
+    state_sizes_bytes.push_back(create_engine(stage).GetStateSizeBytes());
   }
-  const uint64_t required_bytes =
-      EstimateStoreSizeBytes(config.runtime, Step(config.definition.training.steps),
-                             SumOwnAndCopiedStateBytes(state_sizes_bytes, state.node.stage));
+  // Two steps ahead of the last commit, and one that waits for its deletion.
+  const uint64_t required_bytes = EstimateStoreSizeBytes(
+      config.runtime, Step(config.definition.training.steps),
+      SumOwnAndCopiedStateBytes(state_sizes_bytes, state.node.stage), kMaxUncommittedSteps + 1);
   state.can_work_alone =
       InspectStateDirectory(options.state_directory, required_bytes, state.transport.run) ||
       config.definition.GetStageCount() == 1;
@@ -147,6 +156,7 @@ Worker::Worker(const WorkerOptions& options, StartupState state)
       RunLocator(GetLocalAddress(options, transport_.GetListenPort()), options.secret_file),
       options.state_directory, options.config);
   if (!monitor_.url().empty()) console_.PrintLine("Status page: " + monitor_.url());
+  if (state.memory_warning) console_.PrintWarning(*state.memory_warning);
   if (state.transport.secret.size() < kMinSafeSecretBytes) {
     console_.PrintWarning(fmt::format("the secret has fewer than {} characters and can be guessed",
                                       kMinSafeSecretBytes));

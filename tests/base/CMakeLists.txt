@@ -1,1 +1,1 @@
-farpipe_add_test(base farpipe_base)
+farpipe_add_test(base farpipe_base test_support)

@@ -70,6 +70,13 @@ def test_insufficient_disk_space_is_reported_at_start(run):
     assert not list(run.output_directory.glob("workers/*/checkpoints/*"))
 
 
+def test_insufficient_memory_is_reported_at_start(run):
+    run.configure(create_workers([1]), {"model.hidden_size": 32768, "model.layers_per_stage": [200]})
+    assert run.launch() == 1
+    assert "MiB of memory" in run.log_path.read_text()
+    assert not list(run.output_directory.glob("workers/*/checkpoints/*"))
+
+
 @pytest.mark.parametrize("update_delay", [0, 1])
 def test_non_finite_value_stops_the_run_and_is_not_committed(run, update_delay):
     run.configure(create_workers([2, 2, 2]),
