@@ -82,6 +82,32 @@ bool CatchUpPlanner::AwaitsSiteCopy(const StageView& view, const ReplicaView& re
   return !fetching_sites_.insert(site).second;
 }
 
+// The sites form a ring, whose direction alternates with the stage. So the links out of a computing
+// site carry each total once, half of the stages on either side. The search ends at the first site
+// with a holder, so there is no cycle.
+const ReplicaView& CatchUpPlanner::FindRingSource(const StageView& view, const ReplicaView& replica,
+                                                  Step step) const {
+  const std::string& own_site = replica.presence->site;
+  const std::optional<Step> own_step = replica.GetUsableStep(view.base_step);
+  const size_t own_index = std::find(sites_.begin(), sites_.end(), own_site) - sites_.begin();
+  const size_t stride = context_.options.stage.value() % 2 == 0 ? 1 : sites_.size() - 1;
+  for (size_t distance = 1;; ++distance) {
+    FARPIPE_CHECK(distance < sites_.size());
+    const std::string& site = sites_[(own_index + distance * stride) % sites_.size()];
+    const ReplicaView* requester = nullptr;
+    for (const ReplicaView& other : view.replicas) {
+      if (other.presence->site != site) continue;
+      if (other.holdings->totals.contains(step)) return other;
+      // A replica that lags behind `replica` would delay it.
+      const std::optional<Step> other_step = other.GetUsableStep(view.base_step);
+      if (requester == nullptr && own_step && other_step >= own_step && other_step < step) {
+        requester = &other;
+      }
+    }
+    if (requester != nullptr) return *requester;
+  }
+}
+
 // A site's requesters form a tree below the nearest holder. Each source is a holder or an earlier
 // requester, so there is no cycle.
 const ReplicaView& CatchUpPlanner::SelectTotalSource(const StageView& view,
@@ -89,7 +115,11 @@ const ReplicaView& CatchUpPlanner::SelectTotalSource(const StageView& view,
   std::vector<const ReplicaView*>& requesters = total_requesters_[{replica.presence->site, step}];
   const ReplicaView* source = view.FindTotalHolder(step, *replica.presence);
   if (source->presence->site != replica.presence->site) {
-    if (!requesters.empty()) source = requesters[(requesters.size() - 1) / kTreeFanIn];
+    if (!requesters.empty()) {
+      source = requesters[(requesters.size() - 1) / kTreeFanIn];
+    } else if (view.replica_count > context_.options.thresholds.max_small_stage_replicas) {
+      source = &FindRingSource(view, replica, step);
+    }
   } else if (requesters.size() >= kTreeFanIn) {
     source = requesters[requesters.size() / kTreeFanIn - 1];
   }
@@ -148,6 +178,11 @@ Step CatchUpPlanner::AddOrders(const StageView& view, const ReplicaView& replica
 void CatchUpPlanner::BeginRound(const StageView& view) {
   total_requesters_.clear();
   fetching_sites_.clear();
+  sites_.clear();
+  for (const ReplicaView& replica : view.replicas) {
+    const std::string& site = replica.presence->site;
+    if (sites_.empty() || sites_.back() != site) sites_.push_back(site);
+  }
   std::erase_if(previous_orders_,
                 [&](const auto& entry) { return view.FindReplica(entry.first) == nullptr; });
 }

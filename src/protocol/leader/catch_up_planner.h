@@ -35,6 +35,10 @@ class CatchUpPlanner {
   // Whether another replica of the site already fetches a state across a link. If not, and
   // `replica` must, it becomes that replica.
   bool AwaitsSiteCopy(const StageView& view, const ReplicaView& replica, const StateInfo& info);
+  // Returns a replica of the nearest site in the ring that holds the total of `step` or requests
+  // it. Requires a holder in another site than that of `replica`.
+  const ReplicaView& FindRingSource(const StageView& view, const ReplicaView& replica,
+                                    Step step) const;
   // Requires a holder of the total.
   const ReplicaView& SelectTotalSource(const StageView& view, const ReplicaView& replica,
                                        Step step);
@@ -43,6 +47,7 @@ class CatchUpPlanner {
 
   const Context& context_;
   std::map<WorkerName, Orders> previous_orders_;  // Only `load` and the sources of totals.
+  std::vector<std::string> sites_;                // Those of this round's replicas, sorted.
   // In this round, by site: the replicas that lack each total, and whether one fetches a state.
   std::map<std::pair<std::string, Step>, std::vector<const ReplicaView*>> total_requesters_;
   std::set<std::string> fetching_sites_;

@@ -158,6 +158,8 @@ std::vector<MemberOrders> CreateMemberOrders(const Context& context, const Membe
     return *plan.members()[node.member]->presence;
   };
   const MicrobatchSet all = MicrobatchSet::CreateFull(context.GetTraining().microbatches);
+  const bool spans_sites =
+      view.replicas.front().presence->site != view.replicas.back().presence->site;
   for (const TreeNode& node : nodes) {
     auto& [tasks, reduction] = orders[node.member];
     const Presence& presence = get_presence(node);
@@ -181,11 +183,11 @@ std::vector<MemberOrders> CreateMemberOrders(const Context& context, const Membe
       continue;
     }
     for (const TreeNode& other : nodes) {
-      if (other.parent || &other == &node) continue;
-      if (!other.subtree.empty())
-        reduction.peers.push_back({get_presence(other).name, other.subtree});
-      reduction.compact = reduction.compact || get_presence(other).site != presence.site;
+      if (other.parent || &other == &node || other.subtree.empty()) continue;
+      reduction.peers.push_back({get_presence(other).name, other.subtree});
     }
+    // Replicas of other sites that are no members fetch the root's sum too.
+    reduction.compact = spans_sites;
   }
   return orders;
 }

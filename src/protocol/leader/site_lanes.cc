@@ -2,7 +2,9 @@
 
 #include <cmath>
 #include <cstdlib>
+#include <limits>
 #include <numeric>
+#include <optional>
 
 namespace farpipe {
 namespace {
@@ -25,6 +27,30 @@ Lane CreatePooledLane(std::span<const Presence* const> replicas, int microbatch_
   Lane lane = CreateFullLane(replicas.size(), microbatch_count);
   std::erase_if(lane.replicas, [&](int index) { return replicas[index] == nullptr; });
   return lane;
+}
+
+// Returns the fewest replicas that any stage has in `site`.
+int CountLeastReplicas(std::span<const Capacities> stages, const std::string& site) {
+  int count = std::numeric_limits<int>::max();
+  for (const Capacities& stage : stages) {
+    const SiteCapacity* capacity = FindOrNull(stage, site);
+    count = std::min(count, capacity != nullptr ? capacity->replica_count : 0);
+  }
+  return count;
+}
+
+// The other sites' capacities do not count, because their standbys lag and so are often not
+// current. The previous site stays until it has lost a quarter of `min_replica_count`.
+std::optional<std::string> SelectComputingSite(std::span<const Capacities> stages,
+                                               int min_replica_count, const SiteShares& previous) {
+  if (previous.size() == 1 &&
+      4 * CountLeastReplicas(stages, previous.begin()->first) >= 3 * min_replica_count) {
+    return previous.begin()->first;
+  }
+  for (const auto& entry : stages.front()) {
+    if (CountLeastReplicas(stages, entry.first) >= min_replica_count) return entry.first;
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -52,14 +78,14 @@ Capacities FindSlowestStages(std::span<const Capacities> stages, int min_replica
 SiteShares ChooseSiteShares(std::span<const Capacities> stages, int microbatch_count,
                             const SiteShares& previous, const ScaleThresholds& thresholds) {
   if (stages.empty()) return previous;
+  const int min_replica_count = std::max(microbatch_count / kMaxMicrobatchesPerReplicaInOneSite,
+                                         thresholds.min_lane_replicas);
+  if (const auto site = SelectComputingSite(stages, min_replica_count, previous)) {
+    return {{*site, microbatch_count}};
+  }
   const Capacities sites = FindSlowestStages(stages, thresholds.min_lane_replicas);
   double total_speed = 0;
-  for (const auto& [site, capacity] : sites) {
-    if (capacity.replica_count >= microbatch_count / kMaxMicrobatchesPerReplicaInOneSite) {
-      return {{site, microbatch_count}};
-    }
-    total_speed += capacity.microbatches_per_second;
-  }
+  for (const auto& entry : sites) total_speed += entry.second.microbatches_per_second;
   SiteShares shares;
   double cumulative_speed = 0;
   int assigned_count = 0;

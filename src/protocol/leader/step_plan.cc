@@ -11,6 +11,10 @@ constexpr Duration kMinTreeWait = seconds(2);
 constexpr Duration kMaxTreeWait = seconds(120);
 // A large stage assigns a started step again when it has grown by this part.
 constexpr size_t kGrowthDivisor = 4;
+// A site computes alone only while it has the members for a majority in an audit, and one member
+// for this many microbatches.
+constexpr size_t kMinAuditMemberCount = 3;
+constexpr size_t kMaxMicrobatchesPerSiteMember = 8;
 
 }  // namespace
 
@@ -23,6 +27,18 @@ StepPlan::StepPlan(const Context& context, Step step, SiteShares shares)
       version_(RandomStream{context.options.incarnation}.GetBits(context.now.count())),
       lanes_{std::move(shares)} {}
 
+const std::string* StepPlan::FindComputingSite(const StageView& view) const {
+  if (lanes_.shares.size() != 1) return nullptr;
+  const std::string& site = lanes_.shares.begin()->first;
+  const size_t replica_count =
+      std::count_if(view.replicas.begin(), view.replicas.end(), [&](const ReplicaView& replica) {
+        return replica.presence->site == site && view.IsCurrent(replica, step_);
+      });
+  const size_t min_replica_count =
+      std::max(kMinAuditMemberCount, owners_.size() / kMaxMicrobatchesPerSiteMember);
+  return replica_count >= min_replica_count ? &site : nullptr;
+}
+
 bool StepPlan::UpdateMembers(const StageView& view) {
   std::map<Identity, int> previous_indices;
   for (const Identity& identity : identities_) {
@@ -30,12 +46,21 @@ bool StepPlan::UpdateMembers(const StageView& view) {
   }
   std::vector<Identity> identities;
   std::vector<int> new_indices(identities_.size(), kNoOwner);
+  const std::string* computing_site = FindComputingSite(view);
+  // Work that a replica of another site has taken under earlier shares remains, and is audited.
+  const auto is_remote_standby = [&](const ReplicaView& replica, const int* previous_index) {
+    if (computing_site == nullptr || replica.presence->site == *computing_site) return false;
+    const StepProgress* progress = replica.FindProgress(step_);
+    return (progress == nullptr || progress->results.empty()) &&
+           (previous_index == nullptr || !ContainsValue(owners_, *previous_index));
+  };
   const auto collect = [&](bool admits) {
     members_.clear();
     for (const ReplicaView& replica : view.replicas) {
       Identity identity(replica.GetName(), replica.presence->incarnation);
       const int* previous_index = FindOrNull(previous_indices, identity);
       if (!view.IsCurrent(replica, step_) || (previous_index == nullptr && !admits)) continue;
+      if (is_remote_standby(replica, previous_index)) continue;
       if (previous_index != nullptr)
         new_indices[*previous_index] = static_cast<int>(members_.size());
       members_.push_back(&replica);
@@ -189,8 +214,8 @@ void StepPlan::Balance(const StageView& view, const std::vector<ReplicaLoad>& lo
 void StepPlan::Update(const StageView& view, const SiteLanes& lanes, const Capacities& site_speeds,
                       const WorkerName& leaver) {
   const Owners previous_owners = owners_;
-  const bool members_changed = UpdateMembers(view);
   const bool shares_changed = std::exchange(lanes_, lanes).shares != lanes.shares;
+  const bool members_changed = UpdateMembers(view);
   if (shares_changed) assignment_member_count_ = 0;
   site_speeds_ = site_speeds;
   duplicates_.assign(members_.size(), {});

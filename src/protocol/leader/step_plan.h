@@ -23,6 +23,7 @@ class StepPlan {
 
   Step step() const { return step_; }
   // The current replicas, sorted by site and name; some may own nothing. Valid with the view.
+  // While one site computes, the others have no members, and CatchUpPlanner supplies their totals.
   const std::vector<const ReplicaView*>& members() const { return members_; }
   const Owners& owners() const { return owners_; }
   // Changes with the members and owners, and differs between leaders.
@@ -50,6 +51,8 @@ class StepPlan {
   using Identity = std::pair<WorkerName, uint64_t>;  // With the incarnation.
   enum class LaneUse : uint8_t { kAssignment, kRebalancing };
 
+  // Returns the site that has the only share and enough current replicas for it, or null.
+  const std::string* FindComputingSite(const StageView& view) const;
   // Returns whether the members changed. The microbatches of a lost member have no owner.
   bool UpdateMembers(const StageView& view);
   void UpdateSenders(MicrobatchSet StepProgress::*messages, Owners& senders) const;
