@@ -192,6 +192,7 @@ void Network::CreateSession(Interface& source, Interface& target) {
     EndPtr end = std::make_shared<SessionEnd>(
         SessionEnd{local, remote, GetLink(local, remote), GetLink(remote, local).latency});
     local.ends[remote.name] = end;
+    peak_session_count_ = std::max(peak_session_count_, local.ends.size());
     ScheduleArrival(end, Priority::kControl, [this, end = end.get()] {
       end->is_open = true;
       end->local.pending_addresses.erase(end->remote.name);

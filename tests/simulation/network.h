@@ -64,6 +64,8 @@ class Network {
   // Whether packets pass in both directions, and `target` accepts connections.
   bool CanConnect(const WorkerName& source, const WorkerName& target) const;
   std::vector<WorkerName> ListPeers(const WorkerName& name) const;
+  // The most sessions that any machine has had at one time.
+  size_t peak_session_count() const { return peak_session_count_; }
   // Returns the traffic since the previous call.
   NetworkTraffic TakeTraffic();
 
@@ -93,6 +95,7 @@ class Network {
   std::set<std::pair<const Interface*, const Interface*>> cuts_;  // Never iterated.
   std::optional<std::string> isolated_site_;
   FrameFilter frame_filter_;
+  size_t peak_session_count_ = 0;
 };
 
 }  // namespace farpipe::simulation

@@ -27,7 +27,8 @@ class ScaleRun {
       : shape_(shape),
         oracle_(ComputeFenmarkOracle(static_cast<int>(final_step.value()) + 1,
                                      shape.microbatch_count, shape.stage_count)),
-        cluster_(CreateScaleScenario(oracle_, shape), oracle_, 1) {
+        cluster_(CreateScaleScenario(oracle_, shape), oracle_, 2 * shape.seed + 1),
+        random_({2 * shape.seed + 2}) {
     for (Machine* machine : cluster_.ListMachines()) StartWorker(*machine);
   }
 
@@ -36,6 +37,7 @@ class ScaleRun {
   double MeasureKill();
   double MeasureJoin();
   double MeasureIsolation();
+  size_t GetPeakSessionCount() { return cluster_.network().peak_session_count(); }
   // Ends all processes.
   Distribution MeasureHeaps();
 
@@ -50,7 +52,7 @@ class ScaleRun {
   Oracle oracle_;
   Cluster cluster_;
   // Apart from the cluster's stream, so that every version of the protocol meets the same speeds.
-  SeededRandom random_{{2}};
+  SeededRandom random_;
 };
 
 void ScaleRun::StartWorker(Machine& machine) {
@@ -186,7 +188,7 @@ SteadyState MeasureSteadyState(const ScaleShape& shape) {
 
 FaultGaps MeasureFaultGaps(const ScaleShape& shape) {
   ScaleRun run(shape, kLastFaultlessStep + int64_t{kFaultCount} * kStepsPerFault);
-  return {run.MeasureKill(), run.MeasureJoin(), run.MeasureIsolation()};
+  return {run.MeasureKill(), run.MeasureJoin(), run.MeasureIsolation(), run.GetPeakSessionCount()};
 }
 
 }  // namespace farpipe::simulation

@@ -13,6 +13,7 @@ struct ScaleShape {
   int worker_count = 0;
   int stage_count = 8;
   int microbatch_count = 16 * worker_count / stage_count;
+  uint64_t seed = 0;
 };
 
 // These two give the nominal speeds, without fluctuation.
@@ -45,6 +46,7 @@ struct FaultGaps {
   double kill_seconds = 0;
   double join_seconds = 0;
   double isolation_seconds = 0;
+  size_t peak_session_count = 0;  // Of any worker, from the start through all faults.
 };
 
 SteadyState MeasureSteadyState(const ScaleShape& shape);

@@ -40,6 +40,7 @@ std::vector<std::pair<std::string, std::string>> FormatCells(const Column& colum
       {"goodput per unit of speed", fmt::format("{:.0f}%", 100 * goodput_ratio)},
       {"first commit, s", format_seconds(steady.first_commit_seconds)},
       {"sessions, median / maximum", FormatDistribution(steady.session_count, 1)},
+      {"peak sessions, with start and faults", std::to_string(column.gaps.peak_session_count)},
       {"control kB/s, median / maximum", FormatDistribution(steady.control_bytes_per_second, 1e3)},
       {"heap kB, median / maximum", FormatDistribution(steady.heap_bytes, 1e3)},
       {"busiest link, MB/s", fmt::format("{:.1f}", steady.link_bytes_per_second / 1e6)},
@@ -55,7 +56,7 @@ std::vector<std::pair<std::string, std::string>> FormatCells(const Column& colum
 
 }  // namespace
 
-std::string TabulateScale(std::vector<int> worker_counts, int thread_count) {
+std::string TabulateScale(std::vector<int> worker_counts, uint64_t seed, int thread_count) {
   worker_counts.push_back(kReferenceWorkerCount);
   std::sort(worker_counts.begin(), worker_counts.end());
   worker_counts.erase(std::unique(worker_counts.begin(), worker_counts.end()), worker_counts.end());
@@ -65,13 +66,14 @@ std::string TabulateScale(std::vector<int> worker_counts, int thread_count) {
   // The longest runs start first.
   ThreadPool(thread_count).ParallelFor(3 * columns.size(), [&](size_t index) {
     Column& column = columns[columns.size() - 1 - index / 3];
+    ScaleShape shape{.worker_count = column.worker_count, .seed = seed};
     if (index % 3 == 0) {
-      column.gaps = MeasureFaultGaps({column.worker_count});
+      column.gaps = MeasureFaultGaps(shape);
     } else if (index % 3 == 1) {
-      column.steady = MeasureSteadyState({column.worker_count});
+      column.steady = MeasureSteadyState(shape);
     } else {
-      column.fixed_batch = MeasureSteadyState(
-          {.worker_count = column.worker_count, .microbatch_count = kFixedMicrobatchCount});
+      shape.microbatch_count = kFixedMicrobatchCount;
+      column.fixed_batch = MeasureSteadyState(shape);
     }
   });
   std::vector<std::string> rows;

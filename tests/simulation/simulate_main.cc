@@ -34,7 +34,7 @@ int RunCommand(int argc, char** argv) {
 
   SelectVerifiedIsa();
   if (!worker_counts.empty()) {
-    fmt::print("{}", TabulateScale(worker_counts, thread_count));
+    fmt::print("{}", TabulateScale(worker_counts, first_seed, thread_count));
     return 0;
   }
   const auto results = RunSeeds(first_seed, seed_count, thread_count,
