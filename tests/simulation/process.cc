@@ -94,8 +94,12 @@ void Process::StartComputeJob() {
               compute_jobs_[world_.random.DrawInteger<size_t>(0, compute_jobs_.size() - 1)]);
   }
   const JobLabel label = compute_jobs_.front().label;
-  const Duration duration = world_.AddJitter(
-      ScaleDuration(world_.scenario.costs.job_durations.at(label.name), 1 / machine_.worker.speed));
+  const CostModel& costs = world_.scenario.costs;
+  const bool is_last_stage =
+      node_->GetStage() + 1 == Stage(world_.scenario.config.definition.GetStageCount());
+  const double factor = (is_last_stage ? costs.last_stage_factor : 1) / machine_.worker.speed;
+  const Duration duration =
+      world_.AddJitter(ScaleDuration(costs.job_durations.at(label.name), factor));
   world_.Trace(machine_.worker.name, "job {} step {} microbatch {}, for {} us", label.name,
                label.step, label.microbatch, duration.count());
   const auto execute_job = [this] {

@@ -29,6 +29,8 @@ class Violation : public std::logic_error {
 struct CostModel {
   // By JobLabel::name, on a worker of speed 1.
   std::map<std::string, Duration, std::less<>> job_durations;
+  // Multiplies the job durations of a worker while it serves the last stage.
+  double last_stage_factor = 1;
   Duration disk_job_duration = 5ms;
   // Every duration and latency is multiplied by a random factor from 1 to 1 + `jitter`.
   double jitter = 0;

@@ -30,6 +30,7 @@ Leader::Leader(Context& context, Overlay& overlay, const Ledger& ledger, Verdict
       catch_up_planner_(context),
       rebalancer_(context),
       start_gate_(context),
+      exchange_timer_(context),
       start_time_(context.now) {}
 
 // Orders from an old commit, or from a part of the stage, would make replicas discard good work.
@@ -94,6 +95,7 @@ void Leader::UpdatePlans(const StageView& view, const std::vector<Capacities>& c
     plans_.try_emplace(step, context_, step,
                        previous != nullptr ? previous->lanes().shares : SiteShares());
   }
+  if (context_.IsFirstStage()) exchange_timer_.Update(view);
   const StageSummary* first_stage = run_.FindSummary(Stage(0));
   const ScaleThresholds& thresholds = context_.options.thresholds;
   const Capacities site_speeds = context_.IsFirstStage()
@@ -103,7 +105,7 @@ void Leader::UpdatePlans(const StageView& view, const std::vector<Capacities>& c
     SiteLanes lanes = plan.lanes();
     if (context_.IsFirstStage() && (!plan.is_imminent() || lanes.shares.empty())) {
       lanes.shares = ChooseSiteShares(capacities, context_.GetTraining().microbatches, lanes.shares,
-                                      thresholds);
+                                      thresholds, exchange_timer_.EstimateDuration());
     } else if (first_stage != nullptr && first_stage->lanes.contains(step)) {
       lanes = first_stage->lanes.at(step);
     }

@@ -8,6 +8,7 @@
 #include "protocol/leader/audit.h"
 #include "protocol/leader/catch_up_planner.h"
 #include "protocol/leader/copy_planner.h"
+#include "protocol/leader/exchange_timer.h"
 #include "protocol/leader/run_tracker.h"
 #include "protocol/leader/stage_rebalancer.h"
 #include "protocol/leader/start_gate.h"
@@ -58,6 +59,7 @@ class Leader {
   CatchUpPlanner catch_up_planner_;
   StageRebalancer rebalancer_;
   StartGate start_gate_;
+  ExchangeTimer exchange_timer_;
   std::map<Step, StepPlan> plans_;
   Capacities capacities_;
   Step capacities_step_;

@@ -76,16 +76,22 @@ Capacities FindSlowestStages(std::span<const Capacities> stages, int min_replica
 }
 
 SiteShares ChooseSiteShares(std::span<const Capacities> stages, int microbatch_count,
-                            const SiteShares& previous, const ScaleThresholds& thresholds) {
+                            const SiteShares& previous, const ScaleThresholds& thresholds,
+                            Duration exchange_duration) {
   if (stages.empty()) return previous;
   const int min_replica_count = std::max(microbatch_count / kMaxMicrobatchesPerReplicaInOneSite,
                                          thresholds.min_lane_replicas);
-  if (const auto site = SelectComputingSite(stages, min_replica_count, previous)) {
-    return {{*site, microbatch_count}};
-  }
   const Capacities sites = FindSlowestStages(stages, thresholds.min_lane_replicas);
   double total_speed = 0;
   for (const auto& entry : sites) total_speed += entry.second.microbatches_per_second;
+  if (const auto site = SelectComputingSite(stages, min_replica_count, previous)) {
+    const SiteCapacity* capacity = FindOrNull(sites, *site);
+    const std::chrono::duration<double> time_saved_by_lanes(
+        capacity == nullptr ? 0
+                            : microbatch_count / capacity->microbatches_per_second -
+                                  microbatch_count / total_speed);
+    if (time_saved_by_lanes <= exchange_duration) return {{*site, microbatch_count}};
+  }
   SiteShares shares;
   double cumulative_speed = 0;
   int assigned_count = 0;

@@ -16,10 +16,12 @@ namespace farpipe {
 Capacities FindSlowestStages(std::span<const Capacities> stages, int min_replica_count);
 
 // Returns each site's share by the speed of its slowest stage, or `previous` if that is nearly the
-// same. One site takes everything if it has a replica for every few microbatches, since the others
-// would save less time than their sums need to cross the links. Empty for a small cluster.
+// same. One site takes everything if it has a replica for every few microbatches, unless the others
+// would save more time than `exchange_duration`, which their sums need to cross the links. Empty for
+// a small cluster.
 SiteShares ChooseSiteShares(std::span<const Capacities> stages, int microbatch_count,
-                            const SiteShares& previous, const ScaleThresholds& thresholds = {});
+                            const SiteShares& previous, const ScaleThresholds& thresholds = {},
+                            Duration exchange_duration = Duration::max());
 
 // In both functions, `replicas` is sorted by site, and null where a replica takes no microbatches.
 
