@@ -383,6 +383,15 @@ struct SiteCapacity {
 };
 using Capacities = std::map<std::string, SiteCapacity>;
 
+// A replica that its stage would give up first.
+struct SpareReplica {
+  WorkerName name;
+  float microbatches_per_second = 0;
+  FARPIPE_MESSAGE(SpareReplica, name, microbatches_per_second)
+};
+// The new stage of each worker that is to move.
+using StageMoves = std::map<WorkerName, Stage>;
+
 struct StageSummary {
   Stage stage;
   Digest epoch;
@@ -393,9 +402,11 @@ struct StageSummary {
   std::map<Step, StageReceipt> receipts;
   std::map<Step, Placement> placements;  // Only for the neighbouring stages.
   Capacities capacities;
-  std::map<Step, SiteLanes> lanes;  // Only from stage 0.
+  std::map<Step, SiteLanes> lanes;           // Only from stage 0.
+  std::vector<SpareReplica> spare_replicas;  // Only for stage 0.
+  StageMoves moves;                          // Only from stage 0.
   FARPIPE_MESSAGE(StageSummary, stage, epoch, commit_step, replaying, available_steps,
-                  mirrored_steps, receipts, placements, capacities, lanes)
+                  mirrored_steps, receipts, placements, capacities, lanes, spare_replicas, moves)
 };
 
 // Status.

@@ -41,8 +41,9 @@ void ExchangeTimer::Update(const StageView& view) {
     start_times_[next_step] = context_.now;
   }
   // A site that lags by more steps is catching up, and its delay is only bounded from below.
-  while (!start_times_.empty() && (start_times_.begin()->first < view.base_step - kMaxUncommittedSteps ||
-                                   HasReachedAllSites(view, start_times_.begin()->first))) {
+  while (!start_times_.empty() &&
+         (start_times_.begin()->first < view.base_step - kMaxUncommittedSteps ||
+          HasReachedAllSites(view, start_times_.begin()->first))) {
     durations_.push_back(context_.now - start_times_.extract(start_times_.begin()).mapped());
     if (durations_.size() > kSampleCount) durations_.pop_front();
   }

@@ -28,7 +28,8 @@ Leader::Leader(Context& context, Overlay& overlay, const Ledger& ledger, Verdict
       run_(context, overlay.membership(), ledger, inboxes.summaries),
       copy_planner_(context, overlay.membership()),
       catch_up_planner_(context),
-      rebalancer_(context),
+      rebalancer_(context, overlay.membership(), run_),
+      donor_(context),
       start_gate_(context),
       exchange_timer_(context),
       start_time_(context.now) {}
@@ -81,6 +82,15 @@ std::vector<Capacities> Leader::UpdateCapacities(const StageView& view) {
   return all;
 }
 
+void Leader::UpdateMoves(const StageView& view, const std::vector<Capacities>& capacities) {
+  if (context_.IsFirstStage() && !plans_.empty()) {
+    rebalancer_.Update(capacities, plans_.rbegin()->second.lanes().shares, donor_.spare_replicas());
+  }
+  const StageSummary* first_stage = run_.FindSummary(Stage(0));
+  donor_.Update(view, first_stage != nullptr && !context_.IsFirstStage() ? first_stage->moves
+                                                                         : rebalancer_.moves());
+}
+
 // Plans exist one step ahead of the work, so that subscriptions are in place when it starts. The
 // plan of the base step remains for replicas that are still receiving its sums.
 void Leader::UpdatePlans(const StageView& view, const std::vector<Capacities>& capacities) {
@@ -109,7 +119,7 @@ void Leader::UpdatePlans(const StageView& view, const std::vector<Capacities>& c
     } else if (first_stage != nullptr && first_stage->lanes.contains(step)) {
       lanes = first_stage->lanes.at(step);
     }
-    plan.Update(view, lanes, site_speeds, rebalancer_.GetLeaver());
+    plan.Update(view, lanes, site_speeds, donor_.leavers());
   }
 }
 
@@ -196,7 +206,7 @@ void Leader::PublishOrders(const StageView& view, OrdersByWorker& orders,
     std::erase_if(worker_orders.reductions,
                   [&](const auto& entry) { return entry.first < oldest_needed_total; });
     worker_orders.proposal = proposal;
-    worker_orders.move_to = rebalancer_.FindMove(worker, plans_);
+    worker_orders.move_to = donor_.FindMove(worker, plans_);
     worker_orders.retention = run_.GetRetentionLimits();
     overlay_.Publish(worker, std::move(worker_orders));
   }
@@ -214,12 +224,15 @@ void Leader::PublishCopyOrders(const StageView& view) {
 void Leader::PublishSummary(const StageView& view, StageSummary summary) {
   summary.replaying = run_.IsReplaying();
   summary.capacities = capacities_;
+  summary.moves = rebalancer_.moves();
   for (const auto& [step, plan] : plans_) {
     if (context_.IsFirstStage()) summary.lanes[step] = plan.lanes();
   }
   for (Stage stage; stage < Stage(context_.GetStageCount()); ++stage) {
     const Presence* leader = overlay_.membership().FindLeader(stage);
     if (leader == nullptr || stage == summary.stage) continue;
+    summary.spare_replicas =
+        stage == Stage(0) ? donor_.spare_replicas() : std::vector<SpareReplica>();
     summary.placements.clear();
     for (const auto& [step, plan] : plans_) {
       if (step > view.base_step && std::abs(stage - summary.stage) == 1) {
@@ -237,7 +250,7 @@ void Leader::Advance(const std::set<WorkerName>& status_requesters) {
   run_.Update(summary);
   view.SetBaseStep(run_.GetBaseStep());
   const std::vector<Capacities> capacities = UpdateCapacities(view);
-  rebalancer_.Update(view, capacities);
+  UpdateMoves(view, capacities);
   const bool may_plan = start_gate_.Update(view, capacities, run_.FindSummary(Stage(0)));
   if (may_plan) UpdatePlans(view, capacities);
 

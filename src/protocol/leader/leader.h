@@ -10,6 +10,7 @@
 #include "protocol/leader/copy_planner.h"
 #include "protocol/leader/exchange_timer.h"
 #include "protocol/leader/run_tracker.h"
+#include "protocol/leader/stage_donor.h"
 #include "protocol/leader/stage_rebalancer.h"
 #include "protocol/leader/start_gate.h"
 #include "protocol/leader/step_plan.h"
@@ -35,6 +36,7 @@ class Leader {
   StageSummary SummarizeHoldings(const StageView& view) const;
   // Returns the capacities of all stages, or none while one is unknown.
   std::vector<Capacities> UpdateCapacities(const StageView& view);
+  void UpdateMoves(const StageView& view, const std::vector<Capacities>& capacities);
   void UpdatePlans(const StageView& view, const std::vector<Capacities>& capacities);
   void AddPlanOrders(const StageView& view, const StepPlan& plan, const StepAudit& audit,
                      OrdersByWorker& orders) const;
@@ -57,7 +59,8 @@ class Leader {
   RunTracker run_;
   CopyPlanner copy_planner_;
   CatchUpPlanner catch_up_planner_;
-  StageRebalancer rebalancer_;
+  StageRebalancer rebalancer_;  // Idle except in stage 0.
+  StageDonor donor_;
   StartGate start_gate_;
   ExchangeTimer exchange_timer_;
   std::map<Step, StepPlan> plans_;

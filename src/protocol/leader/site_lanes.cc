@@ -75,12 +75,16 @@ Capacities FindSlowestStages(std::span<const Capacities> stages, int min_replica
   return least;
 }
 
+int CountReplicasForOneSite(int microbatch_count, const ScaleThresholds& thresholds) {
+  return std::max(microbatch_count / kMaxMicrobatchesPerReplicaInOneSite,
+                  thresholds.min_lane_replicas);
+}
+
 SiteShares ChooseSiteShares(std::span<const Capacities> stages, int microbatch_count,
                             const SiteShares& previous, const ScaleThresholds& thresholds,
                             Duration exchange_duration) {
   if (stages.empty()) return previous;
-  const int min_replica_count = std::max(microbatch_count / kMaxMicrobatchesPerReplicaInOneSite,
-                                         thresholds.min_lane_replicas);
+  const int min_replica_count = CountReplicasForOneSite(microbatch_count, thresholds);
   const Capacities sites = FindSlowestStages(stages, thresholds.min_lane_replicas);
   double total_speed = 0;
   for (const auto& entry : sites) total_speed += entry.second.microbatches_per_second;

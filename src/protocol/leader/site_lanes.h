@@ -15,10 +15,13 @@ namespace farpipe {
 // sites, and each has `min_replica_count` replicas of every stage.
 Capacities FindSlowestStages(std::span<const Capacities> stages, int min_replica_count);
 
+// Returns the replicas of each stage that a site needs in order to take the whole step.
+int CountReplicasForOneSite(int microbatch_count, const ScaleThresholds& thresholds);
+
 // Returns each site's share by the speed of its slowest stage, or `previous` if that is nearly the
 // same. One site takes everything if it has a replica for every few microbatches, unless the others
-// would save more time than `exchange_duration`, which their sums need to cross the links. Empty for
-// a small cluster.
+// would save more time than `exchange_duration`, which their sums need to cross the links. Empty
+// for a small cluster.
 SiteShares ChooseSiteShares(std::span<const Capacities> stages, int microbatch_count,
                             const SiteShares& previous, const ScaleThresholds& thresholds = {},
                             Duration exchange_duration = Duration::max());

@@ -1,99 +1,113 @@
 #include "protocol/leader/stage_rebalancer.h"
 
-#include <tuple>
+#include "protocol/leader/site_lanes.h"
 
 namespace farpipe {
 namespace {
 
-// The donor must remain this much faster than the recipient is, so that no move is undone.
-constexpr float kMinSpeedRatio = 1.15F;
+constexpr int kSamplesPerDelay = 10;
+// A worker leaves within four steps, unless its leader can no longer spare it.
+constexpr int kDelaysPerMoveTimeout = 10;
 
-SiteCapacity SumSites(const Capacities& capacities) {
-  SiteCapacity total;
-  for (const auto& [site, capacity] : capacities) {
-    total.replica_count += capacity.replica_count;
-    total.microbatches_per_second += capacity.microbatches_per_second;
+std::set<size_t> ListStagesWithoutSpare(std::span<const Capacities> stages) {
+  std::set<size_t> indices;
+  for (size_t index = 0; index < stages.size(); ++index) {
+    int replica_count = 0;
+    for (const auto& entry : stages[index]) replica_count += entry.second.replica_count;
+    if (replica_count < 2) indices.insert(index);
   }
-  return total;
-}
-
-// Returns the stage with the greatest need, unless a stage has no current replica.
-std::optional<Stage> FindRecipient(std::span<const Capacities> stages) {
-  const auto get_need = [](const Capacities& stage) {
-    const SiteCapacity total = SumSites(stage);
-    return std::tuple(std::min(total.replica_count, 2), total.microbatches_per_second);
-  };
-  const auto neediest =
-      std::min_element(stages.begin(), stages.end(),
-                       [&](auto& left, auto& right) { return get_need(left) < get_need(right); });
-  if (neediest == stages.end() || neediest->empty()) return std::nullopt;
-  return Stage(static_cast<int>(neediest - stages.begin()));
-}
-
-// Returns the fastest stage that has a spare replica in a site of `recipient`.
-std::optional<Stage> FindDonor(std::span<const Capacities> stages, Stage recipient) {
-  std::optional<Stage> donor;
-  float donor_speed = 0;
-  for (int index = 0; index < static_cast<int>(stages.size()); ++index) {
-    const SiteCapacity total = SumSites(stages[index]);
-    const bool shares_site = std::any_of(
-        stages[index].begin(), stages[index].end(),
-        [&](const auto& entry) { return stages[recipient.value()].contains(entry.first); });
-    if (Stage(index) != recipient && total.replica_count > 2 && shares_site &&
-        total.microbatches_per_second > donor_speed) {
-      donor = Stage(index);
-      donor_speed = total.microbatches_per_second;
-    }
-  }
-  return donor;
+  return indices;
 }
 
 }  // namespace
 
-const ReplicaView* StageRebalancer::FindSpareReplica(const StageView& view,
-                                                     std::span<const Capacities> stages,
-                                                     Stage recipient) const {
-  const Capacities& needy = stages[recipient.value()];
-  const SiteCapacity needy_total = SumSites(needy);
-  const float own_speed = SumSites(stages[context_.options.stage.value()]).microbatches_per_second;
-  const bool lacks_spare = needy_total.replica_count == 1;
-  const float min_speed = needy_total.microbatches_per_second * kMinSpeedRatio;
-  const ReplicaView* slowest = nullptr;
-  for (const ReplicaView& replica : view.replicas) {
-    const Presence& presence = *replica.presence;
-    if (presence.name == context_.GetName() || !needy.contains(presence.site) ||
-        (recipient == Stage(0) && !presence.has_data) ||
-        !view.IsCurrent(replica, view.front_step + 1)) {
-      continue;
+std::vector<MoveCandidate> StageRebalancer::ListCandidates(
+    std::span<const SpareReplica> own_spare_replicas) const {
+  std::vector<MoveCandidate> candidates;
+  for (Stage stage; stage < Stage(context_.GetStageCount()); ++stage) {
+    const StageSummary* summary = run_.FindSummary(stage);
+    const bool is_own = stage == context_.options.stage;
+    if (!is_own && summary == nullptr) continue;
+    for (const auto& [name, speed] : is_own ? own_spare_replicas : summary->spare_replicas) {
+      const Presence* presence = membership_.FindReachable(name);
+      if (presence != nullptr && presence->stage == stage) candidates.push_back({presence, speed});
     }
-    if (presence.name == leaver_ && is_draining_) return &replica;
-    if (slowest == nullptr || replica.costs.GetTotal() > slowest->costs.GetTotal())
-      slowest = &replica;
   }
-  if (slowest == nullptr) return nullptr;
-  return lacks_spare || own_speed - slowest->GetMicrobatchesPerSecond() >= min_speed ? slowest
-                                                                                     : nullptr;
+  return candidates;
 }
 
-void StageRebalancer::Update(const StageView& view, std::span<const Capacities> stages) {
+// Each lane is as fast as its own slowest stage, and a site without a share needs no balance.
+StageMoves StageRebalancer::SelectMoves(std::span<const Capacities> stages,
+                                        const SiteShares& shares,
+                                        const std::vector<MoveCandidate>& candidates) const {
+  if (shares.empty()) {
+    SitePool pool;
+    for (const Capacities& stage : stages) {
+      for (const auto& entry : stage) pool.sites.insert(entry.first);
+    }
+    return SelectStageMoves(stages, pool, candidates);
+  }
+  const ScaleThresholds& thresholds = context_.options.thresholds;
+  const int min_replica_count =
+      shares.size() == 1 ? CountReplicasForOneSite(context_.GetTraining().microbatches, thresholds)
+                         : thresholds.min_lane_replicas;
+  StageMoves moves;
+  for (const auto& entry : shares) {
+    const SitePool lane{{entry.first}, std::max(min_replica_count, kMinDonorReplicaCount)};
+    moves.merge(SelectStageMoves(stages, lane, candidates));
+  }
+  return moves;
+}
+
+// A mean of the speeds would be dominated by those that are assumed before the first measurement.
+std::vector<Capacities> StageRebalancer::AverageSamples() const {
+  std::vector<Capacities> stages = samples_.back();
+  for (size_t index = 0; index < stages.size(); ++index) {
+    for (auto& [site, capacity] : stages[index]) {
+      float total_seconds = 0;
+      int sample_count = 0;
+      for (const std::vector<Capacities>& sample : samples_) {
+        const SiteCapacity* sampled = FindOrNull(sample[index], site);
+        if (sampled == nullptr) continue;
+        total_seconds +=
+            static_cast<float>(sampled->replica_count) / sampled->microbatches_per_second;
+        ++sample_count;
+      }
+      capacity.microbatches_per_second =
+          static_cast<float>(capacity.replica_count * sample_count) / total_seconds;
+    }
+  }
+  return stages;
+}
+
+void StageRebalancer::DropFinishedMoves(Duration delay) {
+  std::erase_if(moves_, [&](const auto& entry) {
+    const Presence* presence = membership_.FindReachable(entry.first);
+    return presence == nullptr || presence->stage == entry.second ||
+           context_.now > decision_time_ + kDelaysPerMoveTimeout * delay;
+  });
+}
+
+void StageRebalancer::Update(std::span<const Capacities> stages, const SiteShares& shares,
+                             std::span<const SpareReplica> own_spare_replicas) {
   const Duration delay = milliseconds(context_.options.settings.rebalance_delay_ms);
-  std::optional<Stage> recipient = delay > Duration() ? FindRecipient(stages) : std::nullopt;
-  const ReplicaView* spare = nullptr;
-  if (recipient && FindDonor(stages, *recipient) == context_.options.stage) {
-    spare = FindSpareReplica(view, stages, *recipient);
+  if (delay == Duration()) return;
+  DropFinishedMoves(delay);
+  // A stage's capacities are unknown for a moment when its leader changes.
+  if (stages.empty() || context_.now < next_sample_time_) return;
+  next_sample_time_ = context_.now + delay / kSamplesPerDelay;
+  const std::set<size_t> stages_without_spare = ListStagesWithoutSpare(stages);
+  if (std::exchange(stages_without_spare_, stages_without_spare) != stages_without_spare) {
+    samples_.clear();
+    moves_.clear();
   }
-  const bool has_left = is_draining_ && view.FindReplica(leaver_) == nullptr;
-  if (spare == nullptr || has_left) recipient.reset();
-  if (std::exchange(recipient_, recipient) != recipient) imbalance_start_time_ = context_.now;
-  is_draining_ = recipient && context_.now >= imbalance_start_time_ + delay;
-  leaver_ = recipient ? spare->GetName() : "";
-}
-
-std::optional<Stage> StageRebalancer::FindMove(const WorkerName& worker,
-                                               const std::map<Step, StepPlan>& plans) const {
-  if (!is_draining_ || worker != leaver_) return std::nullopt;
-  const auto has_work = [&](const auto& entry) { return entry.second.HasWork(worker); };
-  return std::none_of(plans.begin(), plans.end(), has_work) ? recipient_ : std::nullopt;
+  const std::vector<MoveCandidate> candidates = ListCandidates(own_spare_replicas);
+  if (!moves_.empty() || SelectMoves(stages, shares, candidates).empty()) return samples_.clear();
+  samples_.emplace_back(stages.begin(), stages.end());
+  if (samples_.size() <= kSamplesPerDelay) return;
+  moves_ = SelectMoves(AverageSamples(), shares, candidates);
+  decision_time_ = context_.now;
+  samples_.erase(samples_.begin());
 }
 
 }  // namespace farpipe

@@ -1,37 +1,44 @@
 #pragma once
 
-#include <map>
-#include <optional>
+#include <set>
 #include <span>
+#include <vector>
 
-#include "protocol/leader/step_plan.h"
+#include "protocol/leader/run_tracker.h"
+#include "protocol/leader/stage_moves.h"
 
 namespace farpipe {
 
-// Decides whether one of a leader's replicas moves to another stage: to one that is down to a
-// single replica, or else to the slowest. Every leader finds the same recipient and the same donor,
-// so one worker moves at a time. It moves only inside its site, and finishes its work first.
+// Decides, in stage 0's leader, when workers move between stages. An imbalance must show in every
+// sample of the capacities for runtime.rebalance_delay_ms. The moves then follow from the samples'
+// mean, and the next measurement begins when they are complete.
 class StageRebalancer {
  public:
-  explicit StageRebalancer(const Context& context) : context_(context) {}
+  StageRebalancer(const Context& context, const Membership& membership, const RunTracker& run)
+      : context_(context), membership_(membership), run_(run) {}
 
-  void Update(const StageView& view, std::span<const Capacities> stages);
-  // Returns the replica that is to get no further microbatches, or an empty name.
-  WorkerName GetLeaver() const { return is_draining_ ? leaver_ : WorkerName(); }
-  // Returns the new stage of `worker` once no uncommitted step has work of it.
-  std::optional<Stage> FindMove(const WorkerName& worker,
-                                const std::map<Step, StepPlan>& plans) const;
+  // `stages` is empty while a stage's capacities are unknown. `own_spare_replicas` are stage 0's.
+  void Update(std::span<const Capacities> stages, const SiteShares& shares,
+              std::span<const SpareReplica> own_spare_replicas);
+  // The moves that are not complete.
+  const StageMoves& moves() const { return moves_; }
 
  private:
-  // Returns the slowest replica that this stage can spare for `recipient`, or null.
-  const ReplicaView* FindSpareReplica(const StageView& view, std::span<const Capacities> stages,
-                                      Stage recipient) const;
+  std::vector<MoveCandidate> ListCandidates(std::span<const SpareReplica> own_spare_replicas) const;
+  StageMoves SelectMoves(std::span<const Capacities> stages, const SiteShares& shares,
+                         const std::vector<MoveCandidate>& candidates) const;
+  // Returns the last sample's replicas at each stage's and site's mean time per microbatch.
+  std::vector<Capacities> AverageSamples() const;
+  void DropFinishedMoves(Duration delay);
 
   const Context& context_;
-  std::optional<Stage> recipient_;
-  Time imbalance_start_time_{};
-  WorkerName leaver_;
-  bool is_draining_ = false;
+  const Membership& membership_;
+  const RunTracker& run_;
+  Time next_sample_time_{};
+  std::vector<std::vector<Capacities>> samples_;
+  std::set<size_t> stages_without_spare_;
+  StageMoves moves_;
+  Time decision_time_{};
 };
 
 }  // namespace farpipe

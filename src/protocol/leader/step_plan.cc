@@ -134,20 +134,21 @@ void StepPlan::AdoptReportedWork(const std::vector<ReplicaLoad>& loads) {
   }
 }
 
-std::vector<Lane> StepPlan::CreateLanes(const WorkerName& leaver, LaneUse use) const {
+std::vector<Lane> StepPlan::CreateLanes(const StageMoves& leavers, LaneUse use) const {
+  const auto is_leaving = [&](const auto* member) { return leavers.contains(member->GetName()); };
+  const bool has_staying_member = !std::all_of(members_.begin(), members_.end(), is_leaving);
   std::vector<const Presence*> candidates;
   for (const ReplicaView* member : members_) {
-    const bool is_leaving = member->GetName() == leaver && members_.size() > 1;
-    candidates.push_back(is_leaving ? nullptr : member->presence);
+    candidates.push_back(has_staying_member && is_leaving(member) ? nullptr : member->presence);
   }
   if (use == LaneUse::kRebalancing) return GroupForRebalancing(candidates, lanes_.shares);
   return SplitIntoLanes(candidates, lanes_.shares, static_cast<int>(owners_.size()));
 }
 
-void StepPlan::AssignLanes(const std::vector<ReplicaLoad>& loads, const WorkerName& leaver,
+void StepPlan::AssignLanes(const std::vector<ReplicaLoad>& loads, const StageMoves& leavers,
                            Owners& owners) const {
   if (!ContainsValue(owners, kNoOwner)) return;
-  for (const Lane& lane : CreateLanes(leaver, LaneUse::kAssignment))
+  for (const Lane& lane : CreateLanes(leavers, LaneUse::kAssignment))
     AssignOrphans(loads, lane, owners);
 }
 
@@ -184,7 +185,7 @@ void StepPlan::MoveBetweenLanes(const std::vector<ReplicaLoad>& loads,
 // Until the step starts, the microbatches are assigned anew when the conditions change, and once
 // more with the latest speeds just before it does.
 void StepPlan::Balance(const StageView& view, const std::vector<ReplicaLoad>& loads,
-                       const WorkerName& leaver, bool must_reassign) {
+                       const StageMoves& leavers, bool must_reassign) {
   const bool has_started = std::any_of(loads.begin(), loads.end(), [](const ReplicaLoad& load) {
     return load.progress != nullptr &&
            !(load.progress->forward_started.empty() && load.progress->summed.empty());
@@ -193,7 +194,7 @@ void StepPlan::Balance(const StageView& view, const std::vector<ReplicaLoad>& lo
   is_imminent_ = open_time_ || view.IsFinished(step_ - 1 - context_.GetTraining().update_delay);
   if (!has_started && (must_reassign || is_imminent_ != was_imminent)) {
     Owners candidate(owners_.size(), kNoOwner);
-    AssignLanes(loads, leaver, candidate);
+    AssignLanes(loads, leavers, candidate);
     if (must_reassign ||
         IsSignificantGain(EstimateFinishUs(loads, owners_), EstimateFinishUs(loads, candidate))) {
       owners_ = candidate;
@@ -203,16 +204,16 @@ void StepPlan::Balance(const StageView& view, const std::vector<ReplicaLoad>& lo
   }
   AdoptReportedWork(loads);
   if (HasOutgrownAssignment()) ReleaseUnstartedWork(loads);
-  AssignLanes(loads, leaver, owners_);
+  AssignLanes(loads, leavers, owners_);
   if (context_.options.settings.routing == "dynamic" && has_started && step_ > view.base_step) {
-    const std::vector<Lane> groups = CreateLanes(leaver, LaneUse::kRebalancing);
+    const std::vector<Lane> groups = CreateLanes(leavers, LaneUse::kRebalancing);
     if (lanes_.shares.size() > 1) MoveBetweenLanes(loads, groups);
     for (const Lane& group : groups) RebalanceOwners(loads, group.replicas, owners_);
   }
 }
 
 void StepPlan::Update(const StageView& view, const SiteLanes& lanes, const Capacities& site_speeds,
-                      const WorkerName& leaver) {
+                      const StageMoves& leavers) {
   const Owners previous_owners = owners_;
   const bool shares_changed = std::exchange(lanes_, lanes).shares != lanes.shares;
   const bool members_changed = UpdateMembers(view);
@@ -225,10 +226,10 @@ void StepPlan::Update(const StageView& view, const SiteLanes& lanes, const Capac
     }
     const std::vector<ReplicaLoad> loads = EstimateLoads(view);
     if (!view.IsFinished(step_)) {
-      Balance(view, loads, leaver, members_changed || shares_changed);
+      Balance(view, loads, leavers, members_changed || shares_changed);
     } else if (ContainsValue(owners_, kNoOwner)) {
       AdoptReportedWork(loads);
-      AssignLanes(loads, leaver, owners_);
+      AssignLanes(loads, leavers, owners_);
     }
   }
   UpdateSenders(&StepProgress::outputs, forward_senders_);

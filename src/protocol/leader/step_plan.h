@@ -16,10 +16,10 @@ class StepPlan {
   StepPlan(const Context& context, Step step, SiteShares shares);
 
   // Replaces lost members and, until the stage has its total, admits and rebalances. The
-  // worker `leaver`, if any, is moving to another stage and gets no further microbatches.
+  // `leavers` are moving to other stages and get no further microbatches.
   // `site_speeds` is empty except in stage 0, which adds moves to `lanes` by them.
   void Update(const StageView& view, const SiteLanes& lanes, const Capacities& site_speeds,
-              const WorkerName& leaver);
+              const StageMoves& leavers);
 
   Step step() const { return step_; }
   // The current replicas, sorted by site and name; some may own nothing. Valid with the view.
@@ -58,14 +58,14 @@ class StepPlan {
   void UpdateSenders(MicrobatchSet StepProgress::*messages, Owners& senders) const;
   std::vector<ReplicaLoad> EstimateLoads(const StageView& view) const;
   void AdoptReportedWork(const std::vector<ReplicaLoad>& loads);
-  std::vector<Lane> CreateLanes(const WorkerName& leaver, LaneUse use) const;
-  void AssignLanes(const std::vector<ReplicaLoad>& loads, const WorkerName& leaver,
+  std::vector<Lane> CreateLanes(const StageMoves& leavers, LaneUse use) const;
+  void AssignLanes(const std::vector<ReplicaLoad>& loads, const StageMoves& leavers,
                    Owners& owners) const;
   bool HasOutgrownAssignment() const;
   void ReleaseUnstartedWork(const std::vector<ReplicaLoad>& loads);
   void MoveBetweenLanes(const std::vector<ReplicaLoad>& loads, std::span<const Lane> sites);
   void Balance(const StageView& view, const std::vector<ReplicaLoad>& loads,
-               const WorkerName& leaver, bool must_reassign);
+               const StageMoves& leavers, bool must_reassign);
 
   const Context& context_;
   Step step_;
