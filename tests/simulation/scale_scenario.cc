@@ -15,6 +15,10 @@ constexpr Step kSteadyStep(7);
 // A fault may delay the step after its own, which has started by then.
 constexpr int kStepsPerFault = 2;
 constexpr int kFaultCount = 3;
+// By the first, the leaders have chosen between lanes and one computing site.
+constexpr Step kSettledStep(6);
+constexpr Step kSiteLossStep(18);
+constexpr int kStepsAfterSiteLoss = 3;
 
 Distribution Summarize(std::vector<double> values) {
   std::sort(values.begin(), values.end());
@@ -37,12 +41,14 @@ class ScaleRun {
   double MeasureKill();
   double MeasureJoin();
   double MeasureIsolation();
+  SiteLoss MeasureSiteLoss();
   size_t GetPeakSessionCount() { return cluster_.network().peak_session_count(); }
   // Ends all processes.
   Distribution MeasureHeaps();
 
  private:
   void StartWorker(Machine& machine);
+  std::map<std::string, uint64_t> CountActivationBytesBySite();
   void FluctuateSpeed(Machine& machine, double factor);
   // Runs a third of the next step, injects the fault, and returns the longest commit gap.
   double MeasureGap(const std::function<void()>& inject_fault);
@@ -147,6 +153,37 @@ double ScaleRun::MeasureIsolation() {
   return MeasureGap([&] { cluster_.IsolateSite(kLeaderSite); });
 }
 
+std::map<std::string, uint64_t> ScaleRun::CountActivationBytesBySite() {
+  std::map<std::string, uint64_t> sizes;
+  for (const Machine* machine : cluster_.ListMachines()) {
+    for (const auto& [destination, by_kind] : machine->process->GetNode().GetSentBytes()) {
+      if (by_kind.contains("activation")) sizes[machine->worker.site] += by_kind.at("activation");
+    }
+  }
+  return sizes;
+}
+
+SiteLoss ScaleRun::MeasureSiteLoss() {
+  cluster_.RunUntilCommit(kSiteLossStep - 1);
+  std::map<std::string, uint64_t> earlier_sizes = CountActivationBytesBySite();
+  SiteLoss result{GetMeanStepSeconds(cluster_, kSettledStep, kSiteLossStep)};
+  std::pair<uint64_t, std::string> busiest;
+  for (const auto& [site, size_bytes] : CountActivationBytesBySite()) {
+    busiest = std::max(busiest, {size_bytes - earlier_sizes[site], site});
+  }
+  result.gap_seconds = MeasureGap([&] {
+    for (Machine* machine : cluster_.ListMachines()) {
+      if (machine->worker.site == busiest.second) cluster_.RetireMachine(*machine, false);
+    }
+  });
+  const Step step = kSiteLossStep + kStepsPerFault;
+  for (Step later = step + 1; later <= step + kStepsAfterSiteLoss; ++later) {
+    result.gap_seconds = std::max(result.gap_seconds, GetCommitGapSeconds(later));
+  }
+  result.later_step_seconds = GetMeanStepSeconds(cluster_, step, step + kStepsAfterSiteLoss);
+  return result;
+}
+
 Distribution ScaleRun::MeasureHeaps() {
   std::vector<double> sizes;
   auto heap_bytes = static_cast<double>(MeasureHeapBytes());
@@ -171,6 +208,10 @@ WorkerConfig CreateScaleWorker(int index, int stage_count) {
 
 Scenario CreateScaleScenario(const Oracle& oracle, const ScaleShape& shape) {
   Scenario scenario = CreateFenmarkScenario(oracle);
+  for (auto& [job, duration] : scenario.costs.job_durations) {
+    duration = ScaleDuration(duration, shape.task_factor);
+  }
+  scenario.costs.payload_scale *= shape.transfer_factor;
   scenario.config.cluster.workers.clear();
   for (int index = 0; index < shape.worker_count; ++index) {
     scenario.config.cluster.workers.push_back(CreateScaleWorker(index, shape.stage_count));
@@ -184,6 +225,10 @@ SteadyState MeasureSteadyState(const ScaleShape& shape) {
   steady.slow_site_seconds = run.MeasureSlowSite();
   steady.heap_bytes = run.MeasureHeaps();
   return steady;
+}
+
+SiteLoss MeasureSiteLoss(const ScaleShape& shape) {
+  return ScaleRun(shape, kSiteLossStep + kStepsPerFault + kStepsAfterSiteLoss).MeasureSiteLoss();
 }
 
 FaultGaps MeasureFaultGaps(const ScaleShape& shape) {

@@ -9,11 +9,16 @@
 
 namespace farpipe::simulation {
 
+inline constexpr int kFixedMicrobatchCount = 64;
+
 struct ScaleShape {
   int worker_count = 0;
   int stage_count = 8;
   int microbatch_count = 16 * worker_count / stage_count;
   uint64_t seed = 0;
+  // Multiply the job durations and the transfer sizes of the 20M model.
+  double task_factor = 1;
+  double transfer_factor = 1;
 };
 
 // These two give the nominal speeds, without fluctuation.
@@ -49,7 +54,16 @@ struct FaultGaps {
   size_t peak_session_count = 0;  // Of any worker, from the start through all faults.
 };
 
+struct SiteLoss {
+  double earlier_step_seconds = 0;  // The mean of twelve steps.
+  double gap_seconds = 0;           // The longest time between two commits after the loss.
+  double later_step_seconds = 0;    // The mean of three steps.
+};
+
 SteadyState MeasureSteadyState(const ScaleShape& shape);
+
+// The site that computes the most loses power, so the others learn of it only by their timeout.
+SiteLoss MeasureSiteLoss(const ScaleShape& shape);
 
 // A tenth of the workers is killed, as many join, and the site of all leaders is cut off.
 FaultGaps MeasureFaultGaps(const ScaleShape& shape);

@@ -11,7 +11,6 @@ namespace farpipe::simulation {
 namespace {
 
 constexpr int kReferenceWorkerCount = 24;
-constexpr int kFixedMicrobatchCount = 64;
 
 struct Column {
   int worker_count = 0;

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "model/fingerprint.h"
+#include "simulation/fixed_batch_table.h"
 #include "simulation/scale_table.h"
 #include "simulation/seed_runner.h"
 #include "simulation/world.h"
@@ -18,23 +19,40 @@ int RunCommand(int argc, char** argv) {
   auto thread_count = static_cast<int>(std::thread::hardware_concurrency());
   int trace_count = 0;
   std::vector<int> worker_counts;
+  std::vector<int> fixed_batch_worker_counts;
+  double task_factor = 1;
   CLI::App app("Runs farpipe's protocol under a seeded clock, network and disk, with faults.");
   app.footer(
       "Examples:\n  simulate --count 2000\n  simulate --seed 1234 --trace | less\n"
       "  simulate --scale 100 400 1000");
   app.add_option("--seed", first_seed, "The first seed");
-  CLI::Option* count_option = app.add_option("--count", seed_count, "The number of seeds");
+  CLI::Option* count_option =
+      app.add_option("--count", seed_count, "The number of seeds")->check(CLI::PositiveNumber);
   app.add_option("--threads", thread_count, "Default: every CPU")->check(CLI::PositiveNumber);
   app.add_flag("--trace", trace_count,
                "Print every event and the final status; twice adds every frame")
       ->excludes(count_option);
   app.add_option("--scale", worker_counts, "Measure clusters of these numbers of workers instead")
       ->check(CLI::Range(24, 10'000));
+  CLI::Option* fixed_batch_option =
+      app.add_option(
+             "--fixed-batch", fixed_batch_worker_counts,
+             "Measure these numbers of workers with 64 microbatches instead, for --count seeds")
+          ->check(CLI::Range(24, 10'000))
+          ->excludes("--scale");
+  app.add_option("--task-factor", task_factor, "Multiplies the job durations of --fixed-batch")
+      ->check(CLI::Range(0.1, 10.0))
+      ->needs(fixed_batch_option);
   CLI11_PARSE(app, argc, argv);
 
   SelectVerifiedIsa();
   if (!worker_counts.empty()) {
     fmt::print("{}", TabulateScale(worker_counts, first_seed, thread_count));
+    return 0;
+  }
+  if (!fixed_batch_worker_counts.empty()) {
+    fmt::print("{}", TabulateFixedBatch({.seed = first_seed, .task_factor = task_factor},
+                                        fixed_batch_worker_counts, seed_count, thread_count));
     return 0;
   }
   const auto results = RunSeeds(first_seed, seed_count, thread_count,

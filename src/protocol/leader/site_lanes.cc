@@ -10,6 +10,9 @@ namespace farpipe {
 namespace {
 
 constexpr int kMaxMicrobatchesPerReplicaInOneSite = 4;
+// Lanes save up to this multiple of what their speed alone suggests, because their slowest replicas
+// become standbys (journal/standbys.md).
+constexpr double kLaneGainFactor = 1.6;
 // Shares change only by more than this part of the step.
 constexpr int kShareToleranceDivisor = 50;
 
@@ -94,7 +97,8 @@ SiteShares ChooseSiteShares(std::span<const Capacities> stages, int microbatch_c
         capacity == nullptr ? 0
                             : microbatch_count / capacity->microbatches_per_second -
                                   microbatch_count / total_speed);
-    if (time_saved_by_lanes <= exchange_duration) return {{*site, microbatch_count}};
+    if (kLaneGainFactor * time_saved_by_lanes <= exchange_duration)
+      return {{*site, microbatch_count}};
   }
   SiteShares shares;
   double cumulative_speed = 0;

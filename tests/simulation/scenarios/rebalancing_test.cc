@@ -61,6 +61,15 @@ TEST_F(RebalancingTest, ALastingBottleneckGetsAnotherWorker) {
   ExpectSmoothMove(Stage(5));
 }
 
+// The last stage could spare a worker, but the other six would remain as slow as the recipient was.
+TEST_F(RebalancingTest, NoWorkerMovesUnlessTheSlowestStageGains) {
+  for (Machine* machine : cluster_.ListMachines()) {
+    if (machine->worker.stage == 5) machine->worker.speed = 0.99;
+  }
+  cluster_.RunUntilCommit(Step(18));
+  EXPECT_TRUE(ListMovedWorkers().empty());
+}
+
 TEST_F(RebalancingTest, AMovedWorkerReturnsToAStageWithoutReplicas) {
   cluster_.RetireMachine(cluster_.GetMachine("s5a"), true);
   cluster_.RunUntilCommit(Step(12));

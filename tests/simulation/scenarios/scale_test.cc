@@ -67,6 +67,37 @@ TEST(ScaleTest, ALargeClusterStartsAndRecoversWithinThreeSteps) {
   EXPECT_LE(gaps.isolation_seconds, 3 * steady.step_seconds);
 }
 
+// Each site has 12 replicas of each of three stages, and would be balanced with 9, 9 and 18.
+TEST(ScaleTest, ASlowLastStageGainsWorkersInEveryLaneAndKeepsThem) {
+  const ScaleShape shape{108, 3, 288};
+  const Oracle oracle = ComputeFenmarkOracle(32, shape.microbatch_count, shape.stage_count);
+  Scenario scenario = CreateScaleScenario(oracle, shape);
+  scenario.costs.last_stage_factor = 2;
+  scenario.config.runtime.rebalance_delay_ms = 10'000;
+  Cluster cluster(std::move(scenario), oracle, 1);
+  cluster.StartAllWorkers();
+  const auto has_moved = [](const Machine& machine) {
+    return machine.process->GetNode().GetStage() != Stage(machine.worker.stage);
+  };
+  const double earlier_seconds = GetMeanStepSeconds(cluster, Step(2), Step(4));
+  MachineList moved_workers;
+  for (Step step(4); step < Step(30); ++step) {
+    EXPECT_LE(GetMeanStepSeconds(cluster, step, step + 1), 1.2 * earlier_seconds) << step.value();
+    for (const Machine* machine : moved_workers) EXPECT_TRUE(has_moved(*machine)) << step.value();
+    moved_workers = cluster.ListMachines(has_moved);
+  }
+  std::map<std::string, int> moved_counts;
+  for (const Machine* machine : moved_workers) {
+    EXPECT_EQ(machine->process->GetNode().GetStage(), Stage(2));
+    ++moved_counts[machine->worker.site];
+  }
+  for (const char* site : {"central", "east", "west"}) EXPECT_GE(moved_counts[site], 5) << site;
+  const double later_seconds = GetMeanStepSeconds(cluster, Step(27), Step(30));
+  fmt::print("step {:.2f} s, and {:.2f} s after {} moves\n", earlier_seconds, later_seconds,
+             moved_workers.size());
+  EXPECT_LE(later_seconds, 0.9 * earlier_seconds);
+}
+
 // Two stages, with the thresholds of a large cluster at two replicas in each site.
 class SiteTest : public testing::Test {
  protected:

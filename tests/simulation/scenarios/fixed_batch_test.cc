@@ -1,0 +1,53 @@
+// Clusters that grow while the step keeps 64 microbatches. Two stages with sums of four times the
+// size load the links as eight stages do; `simulate --fixed-batch` measures eight. All times are
+// simulated.
+
+#include <gtest/gtest.h>
+
+#include "simulation/scale_scenario.h"
+
+namespace farpipe::simulation {
+namespace {
+
+// Lanes begin at 48 workers, and one site can take the whole step from 96.
+constexpr std::array kWorkerCounts = {24, 54, 90, 102, 150};
+// The mean step of two seeds differs by up to this factor.
+constexpr double kNoiseFactor = 1.05;
+
+ScaleShape CreateShape(int worker_count, double task_factor, double transfer_factor) {
+  return {.worker_count = worker_count,
+          .stage_count = 2,
+          .microbatch_count = kFixedMicrobatchCount,
+          .task_factor = task_factor,
+          .transfer_factor = transfer_factor};
+}
+
+// Returns the result of the largest cluster.
+SiteLoss ExpectNoSlowerStep(double task_factor, double transfer_factor) {
+  double least_seconds = std::numeric_limits<double>::infinity();
+  SiteLoss result;
+  for (const int worker_count : kWorkerCounts) {
+    result = MeasureSiteLoss(CreateShape(worker_count, task_factor, transfer_factor));
+    fmt::print("{} workers: step {:.2f} s; without a site, a gap of {:.2f} s and then {:.2f} s\n",
+               worker_count, result.earlier_step_seconds, result.gap_seconds,
+               result.later_step_seconds);
+    EXPECT_LE(result.earlier_step_seconds, kNoiseFactor * least_seconds) << worker_count;
+    least_seconds = std::min(least_seconds, result.earlier_step_seconds);
+  }
+  return result;
+}
+
+TEST(FixedBatchTest, ALargerClusterIsNoSlowerIfLinksLimitTheStep) {
+  const SiteLoss largest = ExpectNoSlowerStep(1, 4);
+  // A total takes 1.5 s of a link, so no link may carry two per step.
+  EXPECT_LE(largest.earlier_step_seconds, 2);
+  EXPECT_LE(largest.gap_seconds, 3 * largest.later_step_seconds);
+}
+
+TEST(FixedBatchTest, ALargerClusterIsNoSlowerIfTasksLimitTheStep) {
+  const SiteLoss largest = ExpectNoSlowerStep(4, 0.5);
+  EXPECT_LE(largest.gap_seconds, 3 * largest.earlier_step_seconds);
+}
+
+}  // namespace
+}  // namespace farpipe::simulation
