@@ -107,7 +107,7 @@ void StageRebalancer::Update(std::span<const Capacities> stages, const SiteShare
   if (samples_.size() <= kSamplesPerDelay) return;
   moves_ = SelectMoves(AverageSamples(), shares, candidates);
   decision_time_ = context_.now;
-  samples_.erase(samples_.begin());
+  samples_.erase(samples_.begin(), moves_.empty() ? samples_.begin() + 1 : samples_.end());
 }
 
 }  // namespace farpipe

@@ -86,6 +86,10 @@ class Validator {
       Require(receipt.info.step == step && receipt.info.stage == summary.stage,
               "a receipt is filed under another step or stage");
     }
+    for (const auto& [site, capacity] : summary.capacities) {
+      Require(capacity.replica_count >= 0 && capacity.replica_count <= UINT16_MAX,
+              "a site's replica_count is outside 0 to 65535");
+    }
   }
 
   void Check(const ReductionOrders& orders) const {
