@@ -6,8 +6,8 @@ namespace farpipe {
 namespace {
 
 constexpr int kSamplesPerDelay = 10;
-// A worker leaves within four steps, unless its leader can no longer spare it.
-constexpr int kDelaysPerMoveTimeout = 10;
+// A worker leaves within about four steps, unless its leader can no longer spare it.
+constexpr int kMoveTimeoutSteps = 12;
 
 std::set<size_t> ListStagesWithoutSpare(std::span<const Capacities> stages) {
   std::set<size_t> indices;
@@ -80,11 +80,11 @@ std::vector<Capacities> StageRebalancer::AverageSamples() const {
   return stages;
 }
 
-void StageRebalancer::DropFinishedMoves(Duration delay) {
+void StageRebalancer::DropFinishedMoves() {
   std::erase_if(moves_, [&](const auto& entry) {
     const Presence* presence = membership_.FindReachable(entry.first);
     return presence == nullptr || presence->stage == entry.second ||
-           context_.now > decision_time_ + kDelaysPerMoveTimeout * delay;
+           run_.GetBaseStep() > decision_step_ + kMoveTimeoutSteps;
   });
 }
 
@@ -92,7 +92,7 @@ void StageRebalancer::Update(std::span<const Capacities> stages, const SiteShare
                              std::span<const SpareReplica> own_spare_replicas) {
   const Duration delay = milliseconds(context_.options.settings.rebalance_delay_ms);
   if (delay == Duration()) return;
-  DropFinishedMoves(delay);
+  DropFinishedMoves();
   // A stage's capacities are unknown for a moment when its leader changes.
   if (stages.empty() || context_.now < next_sample_time_) return;
   next_sample_time_ = context_.now + delay / kSamplesPerDelay;
@@ -106,7 +106,7 @@ void StageRebalancer::Update(std::span<const Capacities> stages, const SiteShare
   samples_.emplace_back(stages.begin(), stages.end());
   if (samples_.size() <= kSamplesPerDelay) return;
   moves_ = SelectMoves(AverageSamples(), shares, candidates);
-  decision_time_ = context_.now;
+  decision_step_ = run_.GetBaseStep();
   samples_.erase(samples_.begin(), moves_.empty() ? samples_.begin() + 1 : samples_.end());
 }
 

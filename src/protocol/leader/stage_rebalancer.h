@@ -29,7 +29,7 @@ class StageRebalancer {
                          const std::vector<MoveCandidate>& candidates) const;
   // Returns the last sample's replicas at each stage's and site's mean time per microbatch.
   std::vector<Capacities> AverageSamples() const;
-  void DropFinishedMoves(Duration delay);
+  void DropFinishedMoves();
 
   const Context& context_;
   const Membership& membership_;
@@ -38,7 +38,7 @@ class StageRebalancer {
   std::vector<std::vector<Capacities>> samples_;
   std::set<size_t> stages_without_spare_;
   StageMoves moves_;
-  Time decision_time_{};
+  Step decision_step_;
 };
 
 }  // namespace farpipe

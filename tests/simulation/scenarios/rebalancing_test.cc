@@ -7,9 +7,9 @@ namespace {
 
 class RebalancingTest : public testing::Test {
  protected:
-  static Scenario CreateScenario(const Oracle& oracle) {
+  static Scenario CreateScenario(const Oracle& oracle, int rebalance_delay_ms) {
     Scenario scenario = CreateFenmarkScenario(oracle);
-    scenario.config.runtime.rebalance_delay_ms = 10'000;
+    scenario.config.runtime.rebalance_delay_ms = rebalance_delay_ms;
     scenario.config.cluster.workers.clear();
     for (int stage = 0; stage < 8; ++stage) {
       for (int replica = 0; replica < (stage == 7 ? 4 : 2); ++replica) {
@@ -20,7 +20,8 @@ class RebalancingTest : public testing::Test {
     return scenario;
   }
 
-  RebalancingTest() {
+  explicit RebalancingTest(int rebalance_delay_ms = 10'000)
+      : cluster_(CreateScenario(oracle_, rebalance_delay_ms), oracle_, 1) {
     cluster_.StartAllWorkers();
     cluster_.RunUntilCommit(Step(2));
   }
@@ -48,7 +49,7 @@ class RebalancingTest : public testing::Test {
   }
 
   const Oracle oracle_ = ComputeFenmarkOracle(20, 24);
-  Cluster cluster_{CreateScenario(oracle_), oracle_, 1};
+  Cluster cluster_;
 };
 
 TEST_F(RebalancingTest, AStageThatLosesItsSpareGetsAnother) {
@@ -79,6 +80,19 @@ TEST_F(RebalancingTest, AMovedWorkerReturnsToAStageWithoutReplicas) {
     if (machine->worker.stage == 7 && machine != moved) cluster_.RetireMachine(*machine, true);
   }
   cluster_.RunUntilCommit(oracle_.GetFinalStep());
+}
+
+class ShortRebalanceDelayTest : public RebalancingTest {
+ protected:
+  ShortRebalanceDelayTest() : RebalancingTest(100) {}
+};
+
+// The move takes a hundred times rebalance_delay_ms, as with steps of many minutes.
+TEST_F(ShortRebalanceDelayTest, OneWorkerMovesAlthoughAStepIsLongerThanTheDelay) {
+  cluster_.RetireMachine(cluster_.GetMachine("s5a"), true);
+  cluster_.RunUntilCommit(Step(12));
+  ASSERT_EQ(ListMovedWorkers().size(), 1);
+  EXPECT_EQ(ListMovedWorkers().front()->process->GetNode().GetStage(), Stage(5));
 }
 
 }  // namespace
