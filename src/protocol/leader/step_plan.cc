@@ -239,8 +239,9 @@ void StepPlan::Update(const StageView& view, const SiteLanes& lanes, const Capac
     tree_deadline_.reset();
   } else if (!tree_deadline_) {
     // The time until the first total includes a transfer of sums, so it scales with the links.
+    // A new leader has seen only a part of it, and a transfer that the deadline cancels is lost.
     const Duration step_duration = context_.now - open_time_.value_or(context_.now);
-    tree_deadline_ = context_.now + std::clamp(step_duration, kMinTreeWait, kMaxTreeWait);
+    tree_deadline_ = context_.now + std::clamp(2 * step_duration, kMinTreeWait, kMaxTreeWait);
   }
 }
 
