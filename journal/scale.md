@@ -84,17 +84,7 @@ replicas per site (72 workers: 5.49 s against 5.12; 100: 5.56 against 5.67).
 
 ## The collapse with 64 microbatches
 
-One site computes, and the step is then as short as the links need for the totals. The standby sites fell two steps behind and left
-the tree, and each of their replicas fetched each total across the link, 17 times the bytes. With one requester per site and a tree
-below it, the step took 3.5 s instead of 55. States follow the same rule.
-
-At 1,000 workers that step still took 3.6 s against 3.3 at 400: when the tree timed out, a site's root changed its source and lost the
-part that it had received. It now keeps the source (3.25 s). Standby sites also pass the total on to each other, which should halve the links' load,
-but the links stayed full: standbys that lag by two steps are outside the tree, and fetch directly.
-
-With the links' arbiter the figures became 3.17 s at 200 workers, 3.39 at 400 and 3.62 at 1,000, so this target is still missed. The cause of that last
-rise was not traced. Three lanes instead of one might be faster here, but put the links on the critical path, which should lose on the slower real
-machines; that was not tried. Next: chain the sites in catch-up too.
+See [standbys.md](standbys.md).
 
 ## Moves between lanes
 
