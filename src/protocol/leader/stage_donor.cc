@@ -7,12 +7,30 @@ namespace {
 
 constexpr int kSpareReplicaDivisor = 4;
 
+// Whether the stage's commits would no longer reach two sites without `replica` and `leavers`.
+bool IsNeededForSecondSite(const ReplicaView& replica,
+                           const std::vector<const ReplicaView*>& replicas,
+                           const StageMoves& leavers) {
+  const std::string* remaining_site = nullptr;
+  for (const ReplicaView* other : replicas) {
+    if (other == &replica || leavers.contains(other->GetName())) continue;
+    const std::string& site = other->presence->site;
+    if (site == replica.presence->site || (remaining_site != nullptr && site != *remaining_site)) {
+      return false;
+    }
+    remaining_site = &site;
+  }
+  return true;
+}
+
 }  // namespace
 
 // Workers with the data are counted separately, because only they can serve stage 0.
 void StageDonor::SelectSpareReplicas(std::vector<const ReplicaView*> replicas) {
-  std::erase_if(replicas,
-                [&](const auto* other) { return other->GetName() == context_.GetName(); });
+  std::erase_if(replicas, [this, all_replicas = replicas](const ReplicaView* replica) {
+    return replica->GetName() == context_.GetName() ||
+           IsNeededForSecondSite(*replica, all_replicas, {});
+  });
   std::stable_sort(replicas.begin(), replicas.end(), [](const auto* left, const auto* right) {
     return left->costs.GetTotal() > right->costs.GetTotal();
   });
@@ -39,7 +57,8 @@ void StageDonor::Update(const StageView& view, const StageMoves& moves) {
   for (const ReplicaView* replica : replicas) {
     const Stage* recipient = FindOrNull(moves, replica->GetName());
     if (recipient != nullptr && *recipient != context_.options.stage &&
-        replicas.size() - leavers_.size() > kMinDonorReplicaCount) {
+        replicas.size() - leavers_.size() > kMinDonorReplicaCount &&
+        !IsNeededForSecondSite(*replica, replicas, leavers_)) {
       leavers_[replica->GetName()] = *recipient;
     }
   }

@@ -15,10 +15,12 @@ class StageDonor {
  public:
   explicit StageDonor(const Context& context) : context_(context) {}
 
-  // Ignores those of `moves` that would leave the stage fewer than two current replicas.
+  // Ignores those of `moves` that would leave the stage fewer than two current replicas, or take
+  // its second site.
   void Update(const StageView& view, const StageMoves& moves);
 
-  // The slowest quarter of each site's current replicas, slowest first, without the leader.
+  // The slowest quarter of each site's current replicas, slowest first, without the leader or
+  // the only replica of a second site.
   const std::vector<SpareReplica>& spare_replicas() const { return spare_replicas_; }
   // The replicas that get no further microbatches.
   const StageMoves& leavers() const { return leavers_; }

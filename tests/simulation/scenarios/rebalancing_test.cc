@@ -82,6 +82,19 @@ TEST_F(RebalancingTest, AMovedWorkerReturnsToAStageWithoutReplicas) {
   cluster_.RunUntilCommit(oracle_.GetFinalStep());
 }
 
+// Stage 1 lacks a spare replica, and the only other worker of its site holds stage 0's second site.
+TEST(SpreadRebalancingTest, ADonorKeepsItsOnlyReplicaInASecondSite) {
+  const Oracle oracle = ComputeFenmarkOracle(20, 24, 2);
+  Scenario scenario = CreateFenmarkScenario(oracle);
+  scenario.config.runtime.rebalance_delay_ms = 5'000;
+  scenario.config.cluster.workers = {
+      {"a", 0, "east"}, {"b", 0, "east"}, {"c", 0, "west"}, {"d", 1, "west"}};
+  Cluster cluster(std::move(scenario), oracle, 1);
+  cluster.StartAllWorkers();
+  cluster.RunUntilCommit(Step(16));
+  EXPECT_EQ(cluster.GetMachine("c").process->GetNode().GetStage(), Stage(0));
+}
+
 class ShortRebalanceDelayTest : public RebalancingTest {
  protected:
   ShortRebalanceDelayTest() : RebalancingTest(100) {}
