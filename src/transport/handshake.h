@@ -10,7 +10,7 @@
 namespace farpipe {
 
 // Covers the handshake, the frames of protocol/ and the queries.
-inline constexpr uint32_t kProtocolVersion = 2;
+inline constexpr uint32_t kProtocolVersion = 3;
 
 // The first message of every connection, from the client.
 struct Greeting {
