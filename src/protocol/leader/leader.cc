@@ -166,6 +166,7 @@ std::variant<StageReceipt, std::string> Leader::CreateReceipt(const StageView& v
   if (!copy_planner_.IsDurable(view, *state)) {
     return fmt::format("more durable copies of its state (it has {})", state->disk_holders.size());
   }
+  if (!second_site_gate_.is_open()) return "a replica in a second site to catch up";
   StageReceipt receipt{state->info};
   if (context_.IsLastStage() && context_.NeedsValidation(step)) {
     receipt.validation_loss = FindValidationLoss(view, step);
@@ -251,6 +252,7 @@ void Leader::Advance(const std::set<WorkerName>& status_requesters) {
   view.SetBaseStep(run_.GetBaseStep());
   const std::vector<Capacities> capacities = UpdateCapacities(view);
   UpdateMoves(view, capacities);
+  second_site_gate_.Update(view);
   const bool may_plan = start_gate_.Update(view, capacities, run_.FindSummary(Stage(0)));
   if (may_plan) UpdatePlans(view, capacities);
 

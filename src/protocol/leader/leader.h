@@ -10,6 +10,7 @@
 #include "protocol/leader/copy_planner.h"
 #include "protocol/leader/exchange_timer.h"
 #include "protocol/leader/run_tracker.h"
+#include "protocol/leader/second_site_gate.h"
 #include "protocol/leader/stage_donor.h"
 #include "protocol/leader/stage_rebalancer.h"
 #include "protocol/leader/start_gate.h"
@@ -59,6 +60,7 @@ class Leader {
   RunTracker run_;
   CopyPlanner copy_planner_;
   CatchUpPlanner catch_up_planner_;
+  SecondSiteGate second_site_gate_;
   StageRebalancer rebalancer_;  // Idle except in stage 0.
   StageDonor donor_;
   StartGate start_gate_;

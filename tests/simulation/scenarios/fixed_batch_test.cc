@@ -4,6 +4,7 @@
 
 #include <gtest/gtest.h>
 
+#include "simulation/fenmark_scenario.h"
 #include "simulation/scale_scenario.h"
 
 namespace farpipe::simulation {
@@ -47,6 +48,29 @@ TEST(FixedBatchTest, ALargerClusterIsNoSlowerIfLinksLimitTheStep) {
 TEST(FixedBatchTest, ALargerClusterIsNoSlowerIfTasksLimitTheStep) {
   const SiteLoss largest = ExpectNoSlowerStep(4, 0.5);
   EXPECT_LE(largest.gap_seconds, 3 * largest.earlier_step_seconds);
+}
+
+// A state takes as long to cross a link as 13 or more steps of the computing site alone.
+TEST(FixedBatchTest, EveryStageIsCurrentInASecondSiteAgainAfterAPartition) {
+  const ScaleShape shape = CreateShape(102, 1, 4);
+  const Oracle oracle = ComputeFenmarkOracle(40, shape.microbatch_count, shape.stage_count);
+  Cluster cluster(CreateScaleScenario(oracle, shape), oracle, 1);
+  cluster.StartAllWorkers();
+  cluster.RunUntilCommit(Step(7));
+  cluster.IsolateSite("central");
+  cluster.RunUntilCommit(Step(18));
+  cluster.HealNetwork();
+  for (Step step(31); step <= Step(34); ++step) {
+    cluster.RunUntilCommit(step);
+    std::set<Stage> standby_stages;
+    for (const Machine* machine : cluster.ListMachines()) {
+      const StateInfo* state = machine->process->GetNode().GetNewestStateInfo();
+      if (machine->worker.site != "central" && state != nullptr && state->step >= step) {
+        standby_stages.insert(state->stage);
+      }
+    }
+    EXPECT_EQ(standby_stages.size(), shape.stage_count) << step.value();
+  }
 }
 
 }  // namespace
