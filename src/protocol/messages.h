@@ -54,6 +54,18 @@ struct PresenceRequest {
   FARPIPE_MESSAGE(PresenceRequest, known_checksums)
 };
 
+// The first message on a session through which a new worker joins. It accepts a referral.
+struct JoinRequest {
+  std::string address;  // The sender's.
+  FARPIPE_MESSAGE(JoinRequest, address)
+};
+
+// The sender ignores this session. The receiver closes it, and joins through `address`.
+struct Referral {
+  std::string address;
+  FARPIPE_MESSAGE(Referral, address)
+};
+
 // The finding that uncommitted work may be wrong. Each new verdict starts a new epoch.
 struct Verdict {
   WorkerName excluded;  // Empty if the culprit is unknown and the work is only repeated.
@@ -439,10 +451,18 @@ struct DeltaRefusal {
   FARPIPE_MESSAGE(DeltaRefusal, type)
 };
 
-using Message = std::variant<PresenceUpdate, Gossip, CommitUpdate, CommitRequest, Shutdown,
-                             Subscription, Chunk, ChunkAck, Holdings, Progress, Statistics, Orders,
-                             CopyOrders, StageSummary, StatusRequest, StatusReply, ChunkBacklog,
-                             PresenceRequest, Delta, DeltaRefusal, LinkDemand, LinkGrant>;
+// Packets that share a hop, compressed against the earlier bundles of the session.
+struct Bundle {
+  uint64_t position = 0;  // The size of those bundles before compression.
+  Bytes bytes;
+  FARPIPE_MESSAGE(Bundle, position, bytes)
+};
+
+using Message =
+    std::variant<PresenceUpdate, Gossip, CommitUpdate, CommitRequest, Shutdown, Subscription, Chunk,
+                 ChunkAck, Holdings, Progress, Statistics, Orders, CopyOrders, StageSummary,
+                 StatusRequest, StatusReply, ChunkBacklog, PresenceRequest, Delta, DeltaRefusal,
+                 LinkDemand, LinkGrant, JoinRequest, Referral, Bundle>;
 
 template <typename... Types>
 bool HoldsAnyOf(const Message& message) {

@@ -119,9 +119,12 @@ void Node::Implementation::DispatchPacket(Packet packet, const SharedBytes& payl
     needs_leader = true;
   };
   const Overloaded handlers{
-      // The overlay consumes these four.
+      // The overlay consumes these.
       [](const PresenceUpdate&) {},
       [](const PresenceRequest&) {},
+      [](const JoinRequest&) {},
+      [](const Referral&) {},
+      [](const Bundle&) {},
       [](const Delta&) {},
       [](const DeltaRefusal&) {},
       [&](const Gossip& gossip) {
@@ -159,8 +162,8 @@ void Node::Implementation::DispatchPacket(Packet packet, const SharedBytes& payl
 void Node::Implementation::DispatchFrames() {
   for (const auto& [peer, frame] : std::exchange(frames, {})) {
     try {
-      if (std::optional<Packet> packet = overlay.OnFrame(peer, frame)) {
-        DispatchPacket(std::move(*packet), frame.payload);
+      for (Packet& packet : overlay.OnFrame(peer, frame)) {
+        DispatchPacket(std::move(packet), frame.payload);
       }
     } catch (const Error& error) {
       context.RecordWarning(fmt::format("closing the session with {}: {}", peer, error.what()));
@@ -258,6 +261,7 @@ Time Node::Implementation::Advance(Time now) {
   Time overlay_time = RunRound();
   for (int round = 1; round < kMaxRoundCount && needs_reconcile; ++round) overlay_time = RunRound();
   termination.Advance(ledger.IsAppending() || archive.IsBusy() || metadata.IsSaving());
+  overlay_time = std::min(overlay_time, overlay.FlushBundles());
   if (needs_reconcile) return now + milliseconds(1);
   return std::min({leader ? next_tick_time : Time::max(), next_reconcile_time, overlay_time,
                    arbiter.GetNextGrantTime(), needs_leader ? next_leader_time : Time::max()});

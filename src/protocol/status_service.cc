@@ -4,12 +4,16 @@
 
 #include <tuple>
 
+#include "protocol/batching.h"
+
 namespace farpipe {
 namespace {
 
 constexpr Duration kPollInterval = milliseconds(500);
 constexpr Duration kPollDuration = seconds(10);
 constexpr Duration kTrackingInterval = seconds(10);
+// A leader receives at most about 10 changed statistics per second, whatever its stage's size.
+constexpr int kBatchingDelaysPerSample = 100;
 // Otherwise weeks of preemptions would fill the status with machines that no longer exist.
 constexpr Duration kMaxListedAbsence = std::chrono::hours(24);
 
@@ -29,7 +33,12 @@ void StatusService::Advance() {
   const Presence* own_leader = membership.FindLeader(context_.options.stage);
   if (own_leader != nullptr && context_.now >= next_statistics_time_) {
     next_statistics_time_ = context_.now + kRefreshInterval;
-    overlay_.Publish(own_leader->name, Statistics{overlay_.sent_bytes(), context_.task_counts});
+    if (context_.now >= next_sample_time_) {
+      next_sample_time_ =
+          context_.now + kBatchingDelaysPerSample * ComputeBatchingDelay(context_, membership);
+      statistics_ = {overlay_.sent_bytes(), context_.task_counts};
+    }
+    overlay_.Publish(own_leader->name, statistics_);
     replies_.DropExpired();
   }
   if (context_.now >= poll_until_ || context_.now < next_poll_time_) return;

@@ -50,6 +50,8 @@ class StatusService {
   Time next_tracking_time_ = Time::min();
   Time poll_until_ = Time::min();
   Time next_poll_time_ = Time::min();
+  Statistics statistics_;
+  Time next_sample_time_ = Time::min();
   Time next_statistics_time_ = Time::min();
 };
 

@@ -11,6 +11,7 @@ namespace {
 
 constexpr double kSiteMbitPerSecond = 10'000;
 constexpr Duration kSiteLatency = 100us;
+constexpr Duration kMinCountedSessionAge = 1s;
 constexpr size_t kPriorityCount = 3;
 
 struct QueuedFrame {
@@ -56,6 +57,7 @@ struct Network::SessionEnd {
   std::array<Time, kPriorityCount> last_arrival_times{};
   std::list<std::function<void()>> held_arrivals;
   std::optional<Time> silence_deadline;
+  Time count_time{};  // From then on it counts towards the peak.
 };
 
 Network::Network(World& world) : world_(world) {}
@@ -192,7 +194,8 @@ void Network::CreateSession(Interface& source, Interface& target) {
     EndPtr end = std::make_shared<SessionEnd>(
         SessionEnd{local, remote, GetLink(local, remote), GetLink(remote, local).latency});
     local.ends[remote.name] = end;
-    peak_session_count_ = std::max(peak_session_count_, local.ends.size());
+    end->count_time = world_.queue.GetTime() + kMinCountedSessionAge;
+    world_.queue.Schedule(kMinCountedSessionAge, [this, &local] { RecordSessionCount(local); });
     ScheduleArrival(end, Priority::kControl, [this, end = end.get()] {
       end->is_open = true;
       end->local.pending_addresses.erase(end->remote.name);
@@ -207,6 +210,13 @@ void Network::CreateSession(Interface& source, Interface& target) {
   const EndPtr target_end = create_end(target, source);
   source_end->other = target_end;
   target_end->other = source_end;
+}
+
+void Network::RecordSessionCount(const Interface& interface) {
+  const size_t count = std::count_if(
+      interface.ends.begin(), interface.ends.end(),
+      [&](const auto& entry) { return entry.second->count_time <= world_.queue.GetTime(); });
+  peak_session_count_ = std::max(peak_session_count_, count);
 }
 
 void Network::Disconnect(const WorkerName& source, const WorkerName& peer) {

@@ -64,7 +64,8 @@ class Network {
   // Whether packets pass in both directions, and `target` accepts connections.
   bool CanConnect(const WorkerName& source, const WorkerName& target) const;
   std::vector<WorkerName> ListPeers(const WorkerName& name) const;
-  // The most sessions that any machine has had at one time.
+  // The most sessions older than 1 s that any machine has had at one time. No protocol can limit
+  // the younger ones of a seed, because any number of workers can dial it at one instant.
   size_t peak_session_count() const { return peak_session_count_; }
   // Returns the traffic since the previous call.
   NetworkTraffic TakeTraffic();
@@ -80,6 +81,7 @@ class Network {
   void FinishHandshake(Interface& source, Interface& target, Time deadline);
   void FailConnect(Interface& source, const std::string& address, const char* reason);
   void CreateSession(Interface& source, Interface& target);
+  void RecordSessionCount(const Interface& interface);
   void TransmitNextSlice(Link& link);
   // Runs `arrival` at `receiver` after the latency, in order within `priority`, unless it closes.
   void ScheduleArrival(const EndPtr& receiver, Priority priority, std::function<void()> arrival);

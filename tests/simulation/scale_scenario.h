@@ -51,7 +51,7 @@ struct FaultGaps {
   double kill_seconds = 0;
   double join_seconds = 0;
   double isolation_seconds = 0;
-  size_t peak_session_count = 0;  // Of any worker, from the start through all faults.
+  size_t peak_session_count = 0;  // See Network; from the start through all faults.
 };
 
 struct SiteLoss {

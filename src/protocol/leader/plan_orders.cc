@@ -165,7 +165,7 @@ std::vector<MemberOrders> CreateMemberOrders(const Context& context, const Membe
     const Presence& presence = get_presence(node);
     tasks.contribute = !view.IsFinished(plan.step());
     tasks.subtract = plan.GetDuplicates(node.member);
-    reduction.plan_version = plan.version();
+    reduction.plan_version = node.parent ? plan.member_version() : plan.version();
     if (node.feeder) {
       tasks.codec_source = reduction.feedback_source = get_presence(nodes[*node.feeder]).name;
     } else {

@@ -235,6 +235,7 @@ void StepPlan::Update(const StageView& view, const SiteLanes& lanes, const Capac
   UpdateSenders(&StepProgress::outputs, forward_senders_);
   UpdateSenders(&StepProgress::input_gradients, backward_senders_);
   if (members_changed || owners_ != previous_owners) ++version_;
+  if (members_changed) member_version_ = ~version_;
   if (!view.IsFinished(step_)) {
     tree_deadline_.reset();
   } else if (!tree_deadline_) {
@@ -259,7 +260,8 @@ bool StepPlan::HasOwnTotal(const StageView& view) const {
   const auto* holders = FindOrNull(view.totals, step_);
   return holders != nullptr &&
          std::any_of(holders->begin(), holders->end(), [&](const ReplicaView* holder) {
-           return holder->holdings->totals.at(step_) == version_;
+           const uint64_t version = holder->holdings->totals.at(step_);
+           return version == version_ || version == member_version_;
          });
 }
 

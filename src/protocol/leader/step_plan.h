@@ -28,6 +28,9 @@ class StepPlan {
   const Owners& owners() const { return owners_; }
   // Changes with the members and owners, and differs between leaders.
   uint64_t version() const { return version_; }
+  // Changes only with the members. It stands for the version in the orders of a replica that gets
+  // the total from its parent, so that a move does not change every replica's orders.
+  uint64_t member_version() const { return member_version_; }
   // The microbatches that a member has summed although their owner has too.
   const MicrobatchSet& GetDuplicates(size_t member) const { return duplicates_.at(member); }
 
@@ -76,6 +79,7 @@ class StepPlan {
   Owners backward_senders_;
   std::vector<MicrobatchSet> duplicates_;
   uint64_t version_;
+  uint64_t member_version_ = ~version_;
   SiteLanes lanes_;
   Capacities site_speeds_;
   size_t assignment_member_count_ = 0;  // At the last assignment by the current shares.

@@ -11,6 +11,8 @@ constexpr int kZstdLevel = 1;
 
 uint64_t ComputeChecksum(ByteSpan base) { return base.empty() ? 0 : ComputeDigest(base).low; }
 
+}  // namespace
+
 Bytes Decompress(ByteSpan compressed, ByteSpan base) {
   static thread_local const std::unique_ptr<ZSTD_DCtx, size_t (*)(ZSTD_DCtx*)> context(
       ZSTD_createDCtx(), ZSTD_freeDCtx);
@@ -23,22 +25,24 @@ Bytes Decompress(ByteSpan compressed, ByteSpan base) {
       return encoding;
     }
   }
-  throw Error("malformed message: a delta is not a zstd frame of at most {} bytes",
+  throw Error("malformed message: a delta or bundle is not a zstd frame of at most {} bytes",
               kMaxFrameHeaderBytes);
 }
 
-}  // namespace
-
-Delta EncodeDelta(size_t type, ByteSpan encoding, ByteSpan base) {
+Bytes Compress(ByteSpan encoding, ByteSpan base) {
   static thread_local const std::unique_ptr<ZSTD_CCtx, size_t (*)(ZSTD_CCtx*)> context(
       ZSTD_createCCtx(), ZSTD_freeCCtx);
-  Delta delta{type, ComputeChecksum(base), Bytes(ZSTD_compressBound(encoding.size()))};
-  const size_t size = ZSTD_compress_usingDict(context.get(), delta.bytes.data(), delta.bytes.size(),
-                                              encoding.data(), encoding.size(), base.data(),
-                                              base.size(), kZstdLevel);
+  Bytes compressed(ZSTD_compressBound(encoding.size()));
+  const size_t size =
+      ZSTD_compress_usingDict(context.get(), compressed.data(), compressed.size(), encoding.data(),
+                              encoding.size(), base.data(), base.size(), kZstdLevel);
   FARPIPE_CHECK(ZSTD_isError(size) == 0);
-  delta.bytes.resize(size);
-  return delta;
+  compressed.resize(size);
+  return compressed;
+}
+
+Delta EncodeDelta(size_t type, ByteSpan encoding, ByteSpan base) {
+  return {type, ComputeChecksum(base), Compress(encoding, base)};
 }
 
 std::optional<Message> DeltaDecoder::Decode(const WorkerName& sender, const Delta& delta,

@@ -11,6 +11,11 @@
 
 namespace farpipe {
 
+// Compresses with `base`, which may be empty, as the dictionary.
+Bytes Compress(ByteSpan encoding, ByteSpan base);
+// Throws Error if `compressed` is malformed, or expands to more than kMaxFrameHeaderBytes.
+Bytes Decompress(ByteSpan compressed, ByteSpan base);
+
 // Codes `encoding`, a serialized Message of alternative `type`, against an earlier one. `base` may
 // be empty.
 Delta EncodeDelta(size_t type, ByteSpan encoding, ByteSpan base);

@@ -21,6 +21,8 @@ class Dialer {
   // Dials `address` unless it is in backoff.
   void Dial(const std::string& address);
   void DialUnreachable();
+  // DialUnreachable does nothing before `time`.
+  void PostponeSearch(Time time) { next_search_time_ = std::max(next_search_time_, time); }
 
   void OnConnected(const std::string& address);
   void OnConnectFailed(const std::string& address, const std::string& reason);

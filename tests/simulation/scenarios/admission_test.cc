@@ -1,0 +1,48 @@
+#include <gtest/gtest.h>
+
+#include "simulation/fenmark_scenario.h"
+#include "simulation/scale_scenario.h"
+
+namespace farpipe::simulation {
+namespace {
+
+// All workers start at one instant and name the same three seeds.
+size_t MeasurePeakSessionsOfStart(int worker_count) {
+  const ScaleShape shape{worker_count, 2, 16};
+  const Oracle oracle = ComputeFenmarkOracle(2, shape.microbatch_count, shape.stage_count);
+  Cluster cluster(CreateScaleScenario(oracle, shape), oracle, 1);
+  cluster.StartAllWorkers();
+  cluster.RunUntilCommit(Step(1));
+  fmt::print("{} workers: {} sessions\n", worker_count, cluster.network().peak_session_count());
+  return cluster.network().peak_session_count();
+}
+
+TEST(AdmissionTest, TheSessionsOfASeedDoNotGrowWithTheJoiners) {
+  EXPECT_LE(MeasurePeakSessionsOfStart(120), 80);
+  EXPECT_LE(MeasurePeakSessionsOfStart(240), 80);
+}
+
+TEST(AdmissionTest, AFullSeedAdmitsAJoinerThatCanReachNoOtherWorker) {
+  const Oracle oracle = ComputeFenmarkOracle(4, 8, 2);
+  Scenario scenario = CreateFenmarkScenario(oracle);
+  scenario.thresholds.max_small_cluster_workers = 2;
+  scenario.join_address_count = 1;
+  scenario.config.cluster.workers = {{"seed", 0}, {"a", 0}, {"b", 0}, {"c", 0}};
+  Cluster cluster(std::move(scenario), oracle, 1);
+  cluster.StartAllWorkers();
+  cluster.RunFor(5s);
+  Machine& joiner = cluster.AddMachine({"joiner", 1});
+  for (const char* name : {"a", "b", "c"}) {
+    cluster.network().CutPath(name, "joiner");
+    cluster.network().CutPath("joiner", name);
+  }
+  cluster.StartWorker(joiner);
+  cluster.RunFor(1s);
+  EXPECT_TRUE(cluster.network().ListPeers("joiner").empty()) << "the joiner was not referred";
+  cluster.RunFor(3s);
+  EXPECT_EQ(cluster.network().ListPeers("joiner"), std::vector<WorkerName>{"seed"});
+  cluster.RunUntilCommit(Step(2));
+}
+
+}  // namespace
+}  // namespace farpipe::simulation
