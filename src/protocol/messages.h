@@ -25,7 +25,7 @@ namespace farpipe {
 
 // Between neighbours.
 
-// A worker's link-state record, flooded to everyone when it changes.
+// What every worker knows about each worker.
 struct Presence {
   WorkerName name;
   uint64_t sequence = 0;
@@ -33,16 +33,22 @@ struct Presence {
   Stage stage;
   std::string site;
   std::string address;
-  std::vector<WorkerName> neighbors;  // The peers of its advertised sessions, sorted.
-  bool ready = false;                 // It knows what its disk holds, or that the disk has failed.
+  bool ready = false;  // It knows what its disk holds, or that the disk has failed.
   std::string disk_error;
   bool has_data = false;  // It could serve stage 0.
-  FARPIPE_MESSAGE(Presence, name, sequence, incarnation, stage, site, address, neighbors, ready,
-                  disk_error, has_data)
+  FARPIPE_MESSAGE(Presence, name, sequence, incarnation, stage, site, address, ready, disk_error,
+                  has_data)
+};
+
+// Flooded to everyone when it changes.
+struct LinkStateRecord {
+  Presence presence;
+  std::vector<WorkerName> neighbors;  // The peers of its advertised sessions, sorted.
+  FARPIPE_MESSAGE(LinkStateRecord, presence, neighbors)
 };
 
 struct PresenceUpdate {
-  std::vector<Presence> records;
+  std::vector<LinkStateRecord> records;
   // `records` is part of all that the sender can reach, and it expects the same in return.
   bool is_snapshot = false;
   FARPIPE_MESSAGE(PresenceUpdate, records, is_snapshot)

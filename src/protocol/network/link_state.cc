@@ -52,10 +52,11 @@ void LinkState::OnRequest(const WorkerName& peer, const PresenceRequest& request
   SendRecords(peer, membership_.ListMissingRecords(request.known_checksums), false);
 }
 
-void LinkState::MergeRecords(const WorkerName& peer, const std::vector<Presence>& records) {
+void LinkState::MergeRecords(const WorkerName& peer, const std::vector<LinkStateRecord>& records) {
   const Neighbor* neighbor = FindOrNull(neighbors_, peer);
   const uint64_t session_id = neighbor != nullptr ? neighbor->session_id : 0;
-  for (const Presence& record : records) {
+  for (const LinkStateRecord& link_state : records) {
+    const Presence& record = link_state.presence;
     if (record.name == context_.GetName()) {
       // A record of an earlier incarnation is superseded by outnumbering it; no clock is involved.
       if (record.incarnation != own_record_.incarnation &&
@@ -63,13 +64,13 @@ void LinkState::MergeRecords(const WorkerName& peer, const std::vector<Presence>
         own_record_.sequence = record.sequence;
         own_record_changed_ = true;
       }
-    } else if (membership_.Merge(record)) {
+    } else if (membership_.Merge(link_state)) {
       unflooded_records_[record.name] = {session_id};
       routes_outdated_ = true;
     } else if (const Presence* stored = membership_.FindRecord(record.name);
                stored->incarnation != record.incarnation) {
       // If the stored record is the obsolete one, it must travel to its worker to be superseded.
-      router_.Send(peer, PresenceUpdate{{*stored}});
+      SendRecords(peer, {stored}, false);
     } else if (auto* origins = FindOrNull(unflooded_records_, record.name);
                origins != nullptr && stored->sequence == record.sequence) {
       origins->push_back(session_id);
@@ -97,7 +98,9 @@ void LinkState::SendRecords(const WorkerName& peer, const std::vector<const Pres
   for (size_t begin = 0; begin < records.size(); begin += kMaxRecordsPerUpdate) {
     PresenceUpdate update{.is_snapshot = is_snapshot};
     const size_t end = std::min(begin + kMaxRecordsPerUpdate, records.size());
-    for (size_t index = begin; index < end; ++index) update.records.push_back(*records[index]);
+    for (size_t index = begin; index < end; ++index) {
+      update.records.push_back(membership_.ExportRecord(records[index]->name));
+    }
     router_.Send(peer, std::move(update));
   }
 }
@@ -133,7 +136,7 @@ void LinkState::AdvertiseSessions() {
     const bool is_needed = record == nullptr || ContainsValue(ring_.neighbors, peer) ||
                            (!ring_.is_sufficient &&
                             (neighbor.is_advertised || advertised_count < kMinAdvertisedSessions ||
-                             ContainsValue(record->neighbors, own_record_.name)));
+                             ContainsValue(membership_.ListNeighbors(peer), own_record_.name)));
     if (std::exchange(neighbor.is_advertised, is_needed) == is_needed) continue;
     own_record_changed_ = true;
     advertised_count += is_needed ? 1 : 0;
@@ -143,11 +146,11 @@ void LinkState::AdvertiseSessions() {
 void LinkState::PublishOwnRecord() {
   own_record_changed_ = false;
   ++own_record_.sequence;
-  own_record_.neighbors.clear();
+  LinkStateRecord record{own_record_};
   for (const auto& [peer, neighbor] : neighbors_) {
-    if (neighbor.is_advertised) own_record_.neighbors.push_back(peer);
+    if (neighbor.is_advertised) record.neighbors.push_back(peer);
   }
-  membership_.Merge(own_record_);
+  membership_.Merge(record);
   unflooded_records_[own_record_.name] = {};
   routes_outdated_ = true;
 }
@@ -173,7 +176,7 @@ void LinkState::FloodRecords() {
     if (membership_.FindReachable(peer) == nullptr && !neighbor.has_snapshot) {
       SendReachableRecords(peer);
     } else {
-      router_.Send(peer, PresenceUpdate{{own_record_}});
+      SendRecords(peer, {&own_record_}, false);
     }
   }
 }
@@ -190,8 +193,8 @@ std::vector<WorkerName> LinkState::ListFloodPeers() const {
     const Presence* record = membership_.FindRecord(peer);
     if (ContainsValue(ring_.neighbors, peer)) {
       ranking.emplace_back(neighbor.session_id, &peer);
-    } else if (record != nullptr &&
-               record->neighbors.size() >= context_.options.thresholds.max_small_cluster_workers) {
+    } else if (record != nullptr && membership_.ListNeighbors(peer).size() >=
+                                        context_.options.thresholds.max_small_cluster_workers) {
       hubs.push_back(&peer);
     } else {
       ranking.emplace_back(random.GetBits(neighbor.session_id), &peer);
@@ -230,7 +233,7 @@ size_t LinkState::CountAdvertisedSessions() const {
 bool LinkState::NeedsSession(const WorkerName& peer) const {
   const Neighbor* neighbor = FindOrNull(neighbors_, peer);
   return neighbor != nullptr && neighbor->is_advertised &&
-         (own_record_.neighbors.size() <= kMaxFloodPeers || ContainsValue(ring_.neighbors, peer));
+         (CountAdvertisedSessions() <= kMaxFloodPeers || ContainsValue(ring_.neighbors, peer));
 }
 
 }  // namespace farpipe

@@ -46,7 +46,7 @@ class LinkState {
 
   void SendRecords(const WorkerName& peer, const std::vector<const Presence*>& records,
                    bool is_snapshot);
-  void MergeRecords(const WorkerName& peer, const std::vector<Presence>& records);
+  void MergeRecords(const WorkerName& peer, const std::vector<LinkStateRecord>& records);
   void SendReachableRecords(const WorkerName& peer);
   size_t CountAdvertisedSessions() const;
   void AdvertiseSessions();

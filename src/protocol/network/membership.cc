@@ -19,15 +19,6 @@ int GetHopCost(const Presence& from, const Presence& to) {
   return from.site == to.site ? 1 : kCrossSiteHopCost;
 }
 
-// Both lists are sorted.
-std::vector<WorkerName> ListDifference(const std::vector<WorkerName>& names,
-                                       const std::vector<WorkerName>& removed) {
-  std::vector<WorkerName> difference;
-  std::set_difference(names.begin(), names.end(), removed.begin(), removed.end(),
-                      std::back_inserter(difference));
-  return difference;
-}
-
 auto GetSortKey(const Presence& record) { return std::tie(record.site, record.stage, record.name); }
 
 }  // namespace
@@ -35,50 +26,64 @@ auto GetSortKey(const Presence& record) { return std::tie(record.site, record.st
 Membership::Membership(WorkerName own_name, int stage_count)
     : own_name_(std::move(own_name)), replicas_(stage_count) {}
 
-bool Membership::Merge(const Presence& record) {
-  const auto [entry, inserted] = members_.try_emplace(record.name);
-  Member& member = entry->second;
-  if (!inserted && std::tie(record.sequence, record.incarnation) <=
-                       std::tie(member.record.sequence, member.record.incarnation)) {
+Membership::Member* Membership::FindMember(std::string_view name) const {
+  const auto* member = FindOrNull(members_, name);
+  return member != nullptr ? member->get() : nullptr;
+}
+
+Membership::Member& Membership::InternMember(const WorkerName& name) {
+  if (Member* member = FindMember(name)) return *member;
+  auto member = std::make_unique<Member>(Member{.record = {.name = name}});
+  const std::string_view key = member->record.name;
+  return *members_.emplace(key, std::move(member)).first->second;
+}
+
+bool Membership::Merge(const LinkStateRecord& link_state) {
+  const Presence& record = link_state.presence;
+  Member& member = InternMember(record.name);
+  if (member.has_record && std::tie(record.sequence, record.incarnation) <=
+                               std::tie(member.record.sequence, member.record.incarnation)) {
     return false;
   }
-  if (inserted || GetSortKey(record) != GetSortKey(member.record)) {
-    if (!inserted) std::erase(sorted_members_, &member);
+  if (!member.has_record || GetSortKey(record) != GetSortKey(member.record)) {
+    if (member.has_record) std::erase(sorted_members_, &member);
     const auto is_earlier = [&](const Member* other) {
       return GetSortKey(other->record) < GetSortKey(record);
     };
     sorted_members_.insert(
         std::partition_point(sorted_members_.begin(), sorted_members_.end(), is_earlier), &member);
   }
-  if (record.site != member.record.site)
-    RemoveEdges(member, std::exchange(member.record.neighbors, {}));
-  RemoveEdges(member, ListDifference(member.record.neighbors, record.neighbors));
-  const std::vector<WorkerName> added = ListDifference(record.neighbors, member.record.neighbors);
+  // The assignment may move the characters that the key refers to.
+  auto entry = members_.extract(record.name);
   member.record = record;
-  member.record_digest = ComputeDigest(Serialize(record));
-  AddEdges(member, added);
+  entry.key() = member.record.name;
+  members_.insert(std::move(entry));
+  member.has_record = true;
+  member.record_digest = ComputeDigest(Serialize(link_state));
+  ReplaceEdges(member, link_state.neighbors);
   return true;
 }
 
-void Membership::RemoveEdges(Member& member, const std::vector<WorkerName>& names) {
-  for (const WorkerName& name : names) {
-    Member* neighbor = FindOrNull(members_, name);
-    if (neighbor == nullptr) continue;
-    std::erase_if(member.edges, [&](const Edge& edge) { return edge.target == neighbor; });
-    std::erase_if(neighbor->edges, [&](const Edge& edge) { return edge.target == &member; });
+void Membership::ReplaceEdges(Member& member, const std::vector<WorkerName>& names) {
+  const auto find_reverse = [&](const Edge& edge) -> Edge* {
+    for (Edge& reverse : edge.target->edges) {
+      if (reverse.target == &member) return &reverse;
+    }
+    return nullptr;
+  };
+  for (const Edge& edge : member.edges) {
+    if (Edge* reverse = find_reverse(edge)) reverse->cost = 0;
   }
-}
-
-void Membership::AddEdges(Member& member, const std::vector<WorkerName>& names) {
+  // A new vector, because the sessions of a start would leave the old one with twice the capacity.
+  std::vector<Edge> edges;
+  edges.reserve(names.size());
   for (const WorkerName& name : names) {
-    Member* neighbor = FindOrNull(members_, name);
-    if (neighbor == nullptr || neighbor == &member) continue;
-    const std::vector<WorkerName>& confirmed = neighbor->record.neighbors;
-    if (!std::binary_search(confirmed.begin(), confirmed.end(), member.record.name)) continue;
-    const int cost = GetHopCost(member.record, neighbor->record);
-    member.edges.push_back({neighbor, cost});
-    neighbor->edges.push_back({&member, cost});
+    Edge& edge = edges.emplace_back(Edge{&InternMember(name)});
+    if (Edge* reverse = find_reverse(edge)) {
+      edge.cost = reverse->cost = GetHopCost(member.record, edge.target->record);
+    }
   }
+  member.edges = std::move(edges);
 }
 
 // Dijkstra's algorithm. This worker's own edges are open sessions, so they need no confirmation.
@@ -88,7 +93,7 @@ void Membership::ComputeRoutes(const std::set<WorkerName>& excluded) {
     member->path_cost = std::numeric_limits<int>::max();
   }
   for (const WorkerName& name : excluded) {
-    if (Member* member = FindOrNull(members_, name)) member->path_cost = 0;
+    if (Member* member = FindMember(name)) member->path_cost = 0;
   }
   // The cost, a sequence number that breaks ties independently of addresses, and the path's end.
   using Path = std::tuple<int, int, const Member*>;
@@ -100,19 +105,22 @@ void Membership::ComputeRoutes(const std::set<WorkerName>& excluded) {
     member.next_hop = next_hop;
     frontier.emplace(cost, path_count++, &member);
   };
-  Member& self = members_.at(own_name_);
+  Member& self = *members_.at(own_name_);
   self.path_cost = 0;
   self.next_hop = &own_name_;
-  for (const WorkerName& name : self.record.neighbors) {
-    if (Member* neighbor = FindOrNull(members_, name)) {
-      relax(*neighbor, GetHopCost(self.record, neighbor->record), &neighbor->record.name);
+  for (const Edge& edge : self.edges) {
+    Member& neighbor = *edge.target;
+    if (neighbor.has_record) {
+      relax(neighbor, GetHopCost(self.record, neighbor.record), &neighbor.record.name);
     }
   }
   while (!frontier.empty()) {
     const auto [cost, order, member] = frontier.top();
     frontier.pop();
     if (cost > member->path_cost) continue;
-    for (const Edge& edge : member->edges) relax(*edge.target, cost + edge.cost, member->next_hop);
+    for (const Edge& edge : member->edges) {
+      if (edge.cost > 0) relax(*edge.target, cost + edge.cost, member->next_hop);
+    }
   }
 }
 
@@ -129,18 +137,30 @@ void Membership::EvictUnreachable(Time now) {
   }
   std::sort(candidates.rbegin(), candidates.rend());
   for (size_t index = kMinRememberedCount; index < candidates.size(); ++index) {
-    Member& member = members_.at(candidates[index].second);
-    RemoveEdges(member, member.record.neighbors);
+    Member& member = *members_.at(candidates[index].second);
+    ReplaceEdges(member, {});
     std::erase(sorted_members_, &member);
-    members_.erase(candidates[index].second);
+    member.has_record = false;
+    member.last_reachable = {};
   }
+}
+
+void Membership::DropUnusedNames() {
+  if (members_.size() <= 2 * sorted_members_.size()) return;
+  std::set<const Member*> used(sorted_members_.begin(), sorted_members_.end());
+  for (const Member* member : sorted_members_) {
+    for (const Edge& edge : member->edges) used.insert(edge.target);
+  }
+  std::erase_if(members_, [&](const auto& entry) { return !used.contains(entry.second.get()); });
 }
 
 bool Membership::CheckRing() const {
   const Presence* previous = reachable_.back();
   for (const Member* member : sorted_members_) {
     if (member->next_hop == nullptr) continue;
-    const auto leads_back = [&](const Edge& edge) { return &edge.target->record == previous; };
+    const auto leads_back = [&](const Edge& edge) {
+      return edge.cost > 0 && &edge.target->record == previous;
+    };
     if (std::none_of(member->edges.begin(), member->edges.end(), leads_back)) return false;
     previous = &member->record;
   }
@@ -151,6 +171,7 @@ void Membership::Recompute(const std::set<WorkerName>& excluded, Time now) {
   ++version_;
   ComputeRoutes(excluded);
   EvictUnreachable(now);
+  DropUnusedNames();
   reachable_.clear();
   unreachable_.clear();
   for (auto& replicas : replicas_) replicas.clear();
@@ -190,17 +211,27 @@ std::vector<const Presence*> Membership::ListMissingRecords(
 }
 
 const Presence* Membership::FindRecord(const WorkerName& name) const {
-  const Member* member = FindOrNull(members_, name);
-  return member != nullptr ? &member->record : nullptr;
+  const Member* member = FindMember(name);
+  return member != nullptr && member->has_record ? &member->record : nullptr;
+}
+
+LinkStateRecord Membership::ExportRecord(const WorkerName& name) const {
+  return {members_.at(name)->record, ListNeighbors(name)};
+}
+
+std::vector<WorkerName> Membership::ListNeighbors(const WorkerName& name) const {
+  std::vector<WorkerName> names;
+  for (const Edge& edge : members_.at(name)->edges) names.push_back(edge.target->record.name);
+  return names;
 }
 
 const Presence* Membership::FindReachable(const WorkerName& name) const {
-  const Member* member = FindOrNull(members_, name);
+  const Member* member = FindMember(name);
   return member != nullptr && member->next_hop != nullptr ? &member->record : nullptr;
 }
 
 const WorkerName* Membership::FindNextHop(const WorkerName& name) const {
-  const Member* member = FindOrNull(members_, name);
+  const Member* member = FindMember(name);
   return member != nullptr ? member->next_hop : nullptr;
 }
 

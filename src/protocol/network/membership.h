@@ -1,6 +1,8 @@
 #pragma once
 
+#include <memory>
 #include <set>
+#include <string_view>
 #include <unordered_map>
 #include <vector>
 
@@ -17,7 +19,7 @@ class Membership {
   Membership(WorkerName own_name, int stage_count);
 
   // Stores `record` if it is newer than the stored one, and returns whether it was.
-  bool Merge(const Presence& record);
+  bool Merge(const LinkStateRecord& record);
   void Recompute(const std::set<WorkerName>& excluded, Time now);
 
   // Increases with each Recompute.
@@ -33,6 +35,9 @@ class Membership {
   std::vector<const Presence*> ListMissingRecords(std::vector<uint64_t> known_checksums) const;
 
   const Presence* FindRecord(const WorkerName& name) const;
+  // These two require a stored record of `name`.
+  LinkStateRecord ExportRecord(const WorkerName& name) const;
+  std::vector<WorkerName> ListNeighbors(const WorkerName& name) const;
   const Presence* FindReachable(const WorkerName& name) const;
   // Returns the first hop of the best path to `name`, or null.
   const WorkerName* FindNextHop(const WorkerName& name) const;
@@ -48,27 +53,32 @@ class Membership {
  private:
   struct Member;
   struct Edge {
-    Member* target;
-    int cost;
+    Member* target = nullptr;
+    int cost = 0;  // 0 unless both ends advertise the session.
   };
+  // Every worker stores one per worker, so a name is stored once and edges point to it.
   struct Member {
-    Presence record;
+    Presence record;  // Only its name is set unless `has_record`.
     Digest record_digest;
-    std::vector<Edge> edges;  // The sessions that both ends advertise.
+    std::vector<Edge> edges;  // The sessions that it advertises, sorted by the target's name.
     int path_cost = 0;
+    bool has_record = false;  // Otherwise other records only name it as a neighbour.
     const WorkerName* next_hop = nullptr;
     Time last_reachable{};
   };
 
-  void RemoveEdges(Member& member, const std::vector<WorkerName>& names);
-  void AddEdges(Member& member, const std::vector<WorkerName>& names);
+  Member* FindMember(std::string_view name) const;
+  Member& InternMember(const WorkerName& name);
+  void ReplaceEdges(Member& member, const std::vector<WorkerName>& names);
   void ComputeRoutes(const std::set<WorkerName>& excluded);
   void EvictUnreachable(Time now);
+  void DropUnusedNames();
   bool CheckRing() const;
 
   WorkerName own_name_;
-  std::unordered_map<WorkerName, Member> members_;
-  std::vector<Member*> sorted_members_;  // By site, stage and name.
+  // Each key refers to its member's name.
+  std::unordered_map<std::string_view, std::unique_ptr<Member>> members_;
+  std::vector<Member*> sorted_members_;  // Those with records, by site, stage and name.
   std::vector<const Presence*> reachable_;
   std::vector<const Presence*> unreachable_;
   std::vector<std::vector<const Presence*>> replicas_;

@@ -58,7 +58,7 @@ class Validator {
     Require(set.IsWithin(context_.GetTraining().microbatches), "a microbatch set is out of range");
   }
 
-  void Check(const Presence& record) const {
+  void Check(const LinkStateRecord& record) const {
     const std::vector<WorkerName>& names = record.neighbors;
     Require(std::adjacent_find(names.begin(), names.end(), std::greater_equal<>()) == names.end(),
             "the neighbours of a record are not in ascending order");

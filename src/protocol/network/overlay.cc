@@ -7,6 +7,9 @@ namespace {
 
 // Longer than the refresh interval of subscriptions and publications, with one of them lost.
 constexpr Duration kIdleSessionTimeout = 3 * kRefreshInterval;
+// Most sessions through which workers joined are never used. They close before the first step opens
+// its own.
+constexpr Duration kUnusedSessionTimeout = 5 * kRefreshInterval / 4;
 constexpr Duration kMaintenanceInterval = milliseconds(200);
 
 }  // namespace
@@ -54,8 +57,11 @@ void Overlay::MaintainSessions() {
   }
   for (const auto& [peer, session] : sessions) {
     if (const Presence* record = membership_.FindRecord(peer)) dialer_.OnConnected(record->address);
+    const Duration timeout = session.is_used || !link_state_.ring().is_sufficient
+                                 ? kIdleSessionTimeout
+                                 : kUnusedSessionTimeout;
     if (sessions.size() > context_.options.thresholds.max_idle_sessions &&
-        context_.now > session.last_use + kIdleSessionTimeout && !link_state_.NeedsSession(peer)) {
+        context_.now > session.last_use + timeout && !link_state_.NeedsSession(peer)) {
       context_.host.Disconnect(peer);
     }
   }

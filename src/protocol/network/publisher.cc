@@ -40,7 +40,9 @@ bool Publisher::ExpandDelta(Packet& packet) {
   if (delta == nullptr) return true;
   std::optional<Message> message = delta_decoder_.Decode(packet.source, *delta, context_.now);
   if (!message) {
-    router_.Send(packet.source, DeltaRefusal{delta->type});
+    // A new leader refuses a delta from every replica, and must not dial them all.
+    router_.Send(packet.source, DeltaRefusal{delta->type},
+                 ListWaypoints(context_, membership_, packet.source));
     return false;
   }
   packet.message = std::move(*message);

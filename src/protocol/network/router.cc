@@ -50,7 +50,9 @@ std::vector<Packet> Router::OnFrame(const WorkerName& peer, const Frame& frame) 
   std::vector<Packet> own_packets;
   for (Packet& packet : packets) {
     if (session != nullptr &&
-        !HoldsAnyOf<PresenceUpdate, PresenceRequest, Gossip, CommitUpdate>(packet.message)) {
+        !HoldsAnyOf<PresenceUpdate, PresenceRequest, Gossip, CommitUpdate, JoinRequest, Referral>(
+            packet.message)) {
+      session->is_used = true;
       session->last_use = context_.now;
     }
     if (packet.destination == context_.GetName()) {

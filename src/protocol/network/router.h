@@ -18,6 +18,7 @@ class Router {
   struct Session {
     uint64_t id = 0;  // Increases with each session that opens.
     Time last_use{};
+    bool is_used = false;  // A message other than those of floods and admission has arrived.
     std::vector<Packet> queued_packets;  // For the next bundle.
     Time next_report_time = Time::min();
     BundleCodec encoder;

@@ -68,10 +68,11 @@ std::vector<WorkerName> ListWaypoints(const Context& context, const Membership& 
   const bool is_leader = leader->name == context.GetName();
   if (!is_leader && leader->name != destination) return {};
   const Presence* replica = membership.FindRecord(is_leader ? destination : context.GetName());
-  if (replica == nullptr) return {};
+  if (replica == nullptr || replica->stage != context.options.stage) return {};
   const Records site = FindSite(replicas, replica->site);
-  size_t index = std::find(site.begin(), site.end(), replica) - site.begin();
-  if (index == site.size()) return {};
+  // A worker that is not ready yet takes the index that it will have.
+  const auto is_earlier = [&](const Presence* other) { return other->name < replica->name; };
+  size_t index = std::partition_point(site.begin(), site.end(), is_earlier) - site.begin();
   std::vector<WorkerName> waypoints;
   while (index > 0) {
     index = (index - 1) / kTreeFanIn;

@@ -6,13 +6,16 @@
 namespace farpipe::simulation {
 namespace {
 
-// All workers start at one instant and name the same three seeds.
+// All workers start at one instant and name the same three seeds. Stage 1 has no worker, so there
+// are no sessions for data.
 size_t MeasurePeakSessionsOfStart(int worker_count) {
-  const ScaleShape shape{worker_count, 2, 16};
+  const ScaleShape shape{worker_count, 2};
   const Oracle oracle = ComputeFenmarkOracle(2, shape.microbatch_count, shape.stage_count);
-  Cluster cluster(CreateScaleScenario(oracle, shape), oracle, 1);
+  Scenario scenario = CreateScaleScenario(oracle, shape);
+  for (WorkerConfig& worker : scenario.config.cluster.workers) worker.stage = 0;
+  Cluster cluster(std::move(scenario), oracle, 1);
   cluster.StartAllWorkers();
-  cluster.RunUntilCommit(Step(1));
+  cluster.RunFor(3s);
   fmt::print("{} workers: {} sessions\n", worker_count, cluster.network().peak_session_count());
   return cluster.network().peak_session_count();
 }
