@@ -31,7 +31,8 @@ struct Network::Interface {
   bool accepts_connections = true;
   double control_bytes = 0;
   std::set<std::string> pending_addresses;
-  std::map<WorkerName, EndPtr> ends;  // Those that are not closed, by peer.
+  std::set<const Interface*> dialed_targets;  // Never iterated.
+  std::map<WorkerName, EndPtr> ends;          // Those that are not closed, by peer.
 };
 
 // One direction between two sites, or from one machine into its site. The sessions with queued
@@ -57,7 +58,7 @@ struct Network::SessionEnd {
   std::array<Time, kPriorityCount> last_arrival_times{};
   std::list<std::function<void()>> held_arrivals;
   std::optional<Time> silence_deadline;
-  Time count_time{};  // From then on it counts towards the peak.
+  Time count_time{};  // From then on it counts towards SessionCounts::lasting_peak.
 };
 
 Network::Network(World& world) : world_(world) {}
@@ -159,10 +160,14 @@ void Network::Connect(const WorkerName& source, const std::string& address) {
   if (!from.pending_addresses.insert(address).second) return;
   // TCP, TLS and the hello take about three round trips, and the last half is the session's own.
   const Time deadline = world_.queue.GetTime() + world_.GetPeerTimeout();
-  world_.queue.Schedule(world_.AddJitter(5 * GetLink(from, to).latency),
-                        [this, &from, &to, deadline, index = from.process_index] {
-                          if (from.process_index == index) FinishHandshake(from, to, deadline);
-                        });
+  Duration delay = world_.AddJitter(5 * GetLink(from, to).latency);
+  const Duration max_first_delay = world_.scenario.costs.max_first_dial_delay;
+  if (max_first_delay > 0s && from.dialed_targets.insert(&to).second) {
+    delay += world_.DrawDuration(0s, max_first_delay);
+  }
+  world_.queue.Schedule(delay, [this, &from, &to, deadline, index = from.process_index] {
+    if (from.process_index == index) FinishHandshake(from, to, deadline);
+  });
 }
 
 void Network::FinishHandshake(Interface& source, Interface& target, Time deadline) {
@@ -194,6 +199,7 @@ void Network::CreateSession(Interface& source, Interface& target) {
     EndPtr end = std::make_shared<SessionEnd>(
         SessionEnd{local, remote, GetLink(local, remote), GetLink(remote, local).latency});
     local.ends[remote.name] = end;
+    session_counts_.peak = std::max(session_counts_.peak, local.ends.size());
     end->count_time = world_.queue.GetTime() + kMinCountedSessionAge;
     world_.queue.Schedule(kMinCountedSessionAge, [this, &local] { RecordSessionCount(local); });
     ScheduleArrival(end, Priority::kControl, [this, end = end.get()] {
@@ -206,6 +212,7 @@ void Network::CreateSession(Interface& source, Interface& target) {
     end->last_arrival_times.fill(end->last_arrival_times[0]);
     return end;
   };
+  ++session_counts_.opened;
   const EndPtr source_end = create_end(source, target);
   const EndPtr target_end = create_end(target, source);
   source_end->other = target_end;
@@ -216,7 +223,7 @@ void Network::RecordSessionCount(const Interface& interface) {
   const size_t count = std::count_if(
       interface.ends.begin(), interface.ends.end(),
       [&](const auto& entry) { return entry.second->count_time <= world_.queue.GetTime(); });
-  peak_session_count_ = std::max(peak_session_count_, count);
+  session_counts_.lasting_peak = std::max(session_counts_.lasting_peak, count);
 }
 
 void Network::Disconnect(const WorkerName& source, const WorkerName& peer) {

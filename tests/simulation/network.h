@@ -29,6 +29,14 @@ struct NetworkTraffic {
   std::map<std::pair<std::string, std::string>, LinkBytes> links;  // From one site to another.
 };
 
+// Since the start of the simulation.
+struct SessionCounts {
+  size_t opened = 0;
+  // The most that any machine has had at one time. Any number of workers can dial a seed at once.
+  size_t peak = 0;
+  size_t lasting_peak = 0;  // The same, of the sessions that are older than 1 s.
+};
+
 // Sessions between machines, with the transport's guarantees and no more: frames of one priority
 // arrive in order, frames are lost only when the session closes, and each end learns of that at its
 // own time, by a reset or after peer_timeout_ms of silence. A machine's address is its name.
@@ -64,9 +72,7 @@ class Network {
   // Whether packets pass in both directions, and `target` accepts connections.
   bool CanConnect(const WorkerName& source, const WorkerName& target) const;
   std::vector<WorkerName> ListPeers(const WorkerName& name) const;
-  // The most sessions older than 1 s that any machine has had at one time. No protocol can limit
-  // the younger ones of a seed, because any number of workers can dial it at one instant.
-  size_t peak_session_count() const { return peak_session_count_; }
+  const SessionCounts& session_counts() const { return session_counts_; }
   // Returns the traffic since the previous call.
   NetworkTraffic TakeTraffic();
 
@@ -97,7 +103,7 @@ class Network {
   std::set<std::pair<const Interface*, const Interface*>> cuts_;  // Never iterated.
   std::optional<std::string> isolated_site_;
   FrameFilter frame_filter_;
-  size_t peak_session_count_ = 0;
+  SessionCounts session_counts_;
 };
 
 }  // namespace farpipe::simulation

@@ -42,7 +42,7 @@ class ScaleRun {
   double MeasureJoin();
   double MeasureIsolation();
   SiteLoss MeasureSiteLoss();
-  size_t GetPeakSessionCount() { return cluster_.network().peak_session_count(); }
+  SessionCounts GetSessionCounts() { return cluster_.network().session_counts(); }
   // Ends all processes.
   Distribution MeasureHeaps();
 
@@ -79,6 +79,7 @@ SteadyState ScaleRun::MeasureSteadyState() {
   const MachineList machines = cluster_.ListMachines();
   cluster_.RunUntilCommit(kWarmStep);
   cluster_.network().TakeTraffic();
+  const size_t earlier_opened_count = GetSessionCounts().opened;
   std::vector<double> session_counts(machines.size());
   for (Step step = kWarmStep + 1; step <= kSteadyStep; ++step) {
     cluster_.RunUntilCommit(step);
@@ -102,6 +103,9 @@ SteadyState ScaleRun::MeasureSteadyState() {
       .step_seconds = step_seconds,
       .goodput_per_speed = shape_.microbatch_count / step_seconds / total_speed,
       .session_count = Summarize(std::move(session_counts)),
+      .opened_session_count =
+          static_cast<double>(GetSessionCounts().opened - earlier_opened_count) /
+          static_cast<double>(shape_.worker_count * (kSteadyStep - kWarmStep)),
       .control_bytes_per_second = Summarize(std::move(control_rates))};
   for (const auto& [sites, link] : traffic.links) {
     steady.link_control_bytes_per_second =
@@ -212,6 +216,7 @@ Scenario CreateScaleScenario(const Oracle& oracle, const ScaleShape& shape) {
     duration = ScaleDuration(duration, shape.task_factor);
   }
   scenario.costs.payload_scale *= shape.transfer_factor;
+  scenario.costs.max_first_dial_delay = shape.max_first_dial_delay;
   scenario.config.cluster.workers.clear();
   for (int index = 0; index < shape.worker_count; ++index) {
     scenario.config.cluster.workers.push_back(CreateScaleWorker(index, shape.stage_count));
@@ -233,7 +238,7 @@ SiteLoss MeasureSiteLoss(const ScaleShape& shape) {
 
 FaultGaps MeasureFaultGaps(const ScaleShape& shape) {
   ScaleRun run(shape, kLastFaultlessStep + int64_t{kFaultCount} * kStepsPerFault);
-  return {run.MeasureKill(), run.MeasureJoin(), run.MeasureIsolation(), run.GetPeakSessionCount()};
+  return {run.MeasureKill(), run.MeasureJoin(), run.MeasureIsolation(), run.GetSessionCounts()};
 }
 
 }  // namespace farpipe::simulation

@@ -4,6 +4,7 @@
 // of the workers run at half speed, and every worker's speed fluctuates by 30% around that. All
 // times are simulated, and all functions throw Violation.
 
+#include "simulation/network.h"
 #include "simulation/oracle.h"
 #include "simulation/world.h"
 
@@ -19,6 +20,7 @@ struct ScaleShape {
   // Multiply the job durations and the transfer sizes of the 20M model.
   double task_factor = 1;
   double transfer_factor = 1;
+  Duration max_first_dial_delay{};  // See CostModel.
 };
 
 // These two give the nominal speeds, without fluctuation.
@@ -38,6 +40,7 @@ struct SteadyState {
   // Microbatches per second, divided by the sum of the workers' nominal speeds.
   double goodput_per_speed = 0;
   Distribution session_count;                // Each worker's peak.
+  double opened_session_count = 0;           // Per worker and step.
   Distribution control_bytes_per_second;     // Sent and received.
   double link_control_bytes_per_second = 0;  // The maximum over the directions between sites.
   double link_bytes_per_second = 0;          // The same, with payloads.
@@ -51,7 +54,7 @@ struct FaultGaps {
   double kill_seconds = 0;
   double join_seconds = 0;
   double isolation_seconds = 0;
-  size_t peak_session_count = 0;  // See Network; from the start through all faults.
+  SessionCounts session_counts;  // From the start through all faults.
 };
 
 struct SiteLoss {

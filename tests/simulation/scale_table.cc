@@ -39,8 +39,10 @@ std::vector<std::pair<std::string, std::string>> FormatCells(const Column& colum
       {"goodput per unit of speed", fmt::format("{:.0f}%", 100 * goodput_ratio)},
       {"first commit, s", format_seconds(steady.first_commit_seconds)},
       {"sessions, median / maximum", FormatDistribution(steady.session_count, 1)},
-      {"most sessions older than 1 s, with start and faults",
-       std::to_string(column.gaps.peak_session_count)},
+      {"sessions opened per worker and step", fmt::format("{:.1f}", steady.opened_session_count)},
+      {"peak sessions with start and faults, all / older than 1 s",
+       fmt::format("{} / {}", column.gaps.session_counts.peak,
+                   column.gaps.session_counts.lasting_peak)},
       {"control kB/s, median / maximum", FormatDistribution(steady.control_bytes_per_second, 1e3)},
       {"heap kB, median / maximum", FormatDistribution(steady.heap_bytes, 1e3)},
       {"busiest link, MB/s", fmt::format("{:.1f}", steady.link_bytes_per_second / 1e6)},
@@ -56,7 +58,8 @@ std::vector<std::pair<std::string, std::string>> FormatCells(const Column& colum
 
 }  // namespace
 
-std::string TabulateScale(std::vector<int> worker_counts, uint64_t seed, int thread_count) {
+std::string TabulateScale(const ScaleShape& base_shape, std::vector<int> worker_counts,
+                          int thread_count) {
   worker_counts.push_back(kReferenceWorkerCount);
   std::sort(worker_counts.begin(), worker_counts.end());
   worker_counts.erase(std::unique(worker_counts.begin(), worker_counts.end()), worker_counts.end());
@@ -66,7 +69,10 @@ std::string TabulateScale(std::vector<int> worker_counts, uint64_t seed, int thr
   // The longest runs start first.
   ThreadPool(thread_count).ParallelFor(3 * columns.size(), [&](size_t index) {
     Column& column = columns[columns.size() - 1 - index / 3];
-    ScaleShape shape{.worker_count = column.worker_count, .seed = seed};
+    ScaleShape shape{.worker_count = column.worker_count,
+                     .seed = base_shape.seed,
+                     .task_factor = base_shape.task_factor,
+                     .max_first_dial_delay = base_shape.max_first_dial_delay};
     if (index % 3 == 0) {
       column.gaps = MeasureFaultGaps(shape);
     } else if (index % 3 == 1) {

@@ -21,6 +21,7 @@ int RunCommand(int argc, char** argv) {
   std::vector<int> worker_counts;
   std::vector<int> fixed_batch_worker_counts;
   double task_factor = 1;
+  int dial_delay_ms = 0;
   CLI::App app("Runs farpipe's protocol under a seeded clock, network and disk, with faults.");
   app.footer(
       "Examples:\n  simulate --count 2000\n  simulate --seed 1234 --trace | less\n"
@@ -32,27 +33,35 @@ int RunCommand(int argc, char** argv) {
   app.add_flag("--trace", trace_count,
                "Print every event and the final status; twice adds every frame")
       ->excludes(count_option);
-  app.add_option("--scale", worker_counts, "Measure clusters of these numbers of workers instead")
-      ->check(CLI::Range(24, 10'000));
-  CLI::Option* fixed_batch_option =
-      app.add_option(
-             "--fixed-batch", fixed_batch_worker_counts,
-             "Measure these numbers of workers with 64 microbatches instead, for --count seeds")
-          ->check(CLI::Range(24, 10'000))
-          ->excludes("--scale");
-  app.add_option("--task-factor", task_factor, "Multiplies the job durations of --fixed-batch")
-      ->check(CLI::Range(0.1, 10.0))
-      ->needs(fixed_batch_option);
+  CLI::Option* scale_option = app.add_option("--scale", worker_counts,
+                                             "Measure clusters of these numbers of workers instead")
+                                  ->check(CLI::Range(24, 10'000));
+  app.add_option("--fixed-batch", fixed_batch_worker_counts,
+                 "Measure these numbers of workers with 64 microbatches instead, for --count seeds")
+      ->check(CLI::Range(24, 10'000))
+      ->excludes("--scale");
+  app.add_option("--task-factor", task_factor,
+                 "Multiplies the job durations of --scale or --fixed-batch")
+      ->check(CLI::Range(0.1, 10.0));
+  app.add_option("--dial-delay-ms", dial_delay_ms, "The longest extra time of a first connection")
+      ->check(CLI::Range(0, 60'000))
+      ->needs(scale_option);
   CLI11_PARSE(app, argc, argv);
+  if (app.count("--task-factor") > 0 && worker_counts.empty() &&
+      fixed_batch_worker_counts.empty()) {
+    throw Error("--task-factor requires --scale or --fixed-batch");
+  }
+  const ScaleShape shape{
+      .seed = first_seed, .task_factor = task_factor, .max_first_dial_delay = 1ms * dial_delay_ms};
 
   SelectVerifiedIsa();
   if (!worker_counts.empty()) {
-    fmt::print("{}", TabulateScale(worker_counts, first_seed, thread_count));
+    fmt::print("{}", TabulateScale(shape, worker_counts, thread_count));
     return 0;
   }
   if (!fixed_batch_worker_counts.empty()) {
-    fmt::print("{}", TabulateFixedBatch({.seed = first_seed, .task_factor = task_factor},
-                                        fixed_batch_worker_counts, seed_count, thread_count));
+    fmt::print("{}",
+               TabulateFixedBatch(shape, fixed_batch_worker_counts, seed_count, thread_count));
     return 0;
   }
   const auto results = RunSeeds(first_seed, seed_count, thread_count,

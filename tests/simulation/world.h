@@ -34,6 +34,8 @@ struct CostModel {
   Duration disk_job_duration = 5ms;
   // Every duration and latency is multiplied by a random factor from 1 to 1 + `jitter`.
   double jitter = 0;
+  // A connection to a machine that the source has not dialed before takes up to this much longer.
+  Duration max_first_dial_delay{};
   // A payload byte occupies a link as this many bytes, to stand for a larger model.
   double payload_scale = 1;
 };

@@ -160,12 +160,16 @@ std::vector<MemberOrders> CreateMemberOrders(const Context& context, const Membe
   const MicrobatchSet all = MicrobatchSet::CreateFull(context.GetTraining().microbatches);
   const bool spans_sites =
       view.replicas.front().presence->site != view.replicas.back().presence->site;
+  // With several roots, a total below one of them does not show that the others can complete
+  // theirs.
+  const bool has_one_root = std::count_if(nodes.begin(), nodes.end(),
+                                          [](const TreeNode& node) { return !node.parent; }) == 1;
   for (const TreeNode& node : nodes) {
     auto& [tasks, reduction] = orders[node.member];
     const Presence& presence = get_presence(node);
     tasks.contribute = !view.IsFinished(plan.step());
     tasks.subtract = plan.GetDuplicates(node.member);
-    reduction.plan_version = node.parent ? plan.member_version() : plan.version();
+    reduction.plan_version = has_one_root && node.parent ? plan.member_version() : plan.version();
     if (node.feeder) {
       tasks.codec_source = reduction.feedback_source = get_presence(nodes[*node.feeder]).name;
     } else {

@@ -28,8 +28,8 @@ class StepPlan {
   const Owners& owners() const { return owners_; }
   // Changes with the members and owners, and differs between leaders.
   uint64_t version() const { return version_; }
-  // Changes only with the members. It stands for the version in the orders of a replica that gets
-  // the total from its parent, so that a move does not change every replica's orders.
+  // Changes only with the members. It stands for the version in the orders of a replica below
+  // the only root, so that a move does not change every replica's orders.
   uint64_t member_version() const { return member_version_; }
   // The microbatches that a member has summed although their owner has too.
   const MicrobatchSet& GetDuplicates(size_t member) const { return duplicates_.at(member); }

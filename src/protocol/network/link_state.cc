@@ -136,7 +136,7 @@ void LinkState::AdvertiseSessions() {
     const bool is_needed = record == nullptr || ContainsValue(ring_.neighbors, peer) ||
                            (!ring_.is_sufficient &&
                             (neighbor.is_advertised || advertised_count < kMinAdvertisedSessions ||
-                             ContainsValue(membership_.ListNeighbors(peer), own_record_.name)));
+                             membership_.HasNeighbor(peer, own_record_.name)));
     if (std::exchange(neighbor.is_advertised, is_needed) == is_needed) continue;
     own_record_changed_ = true;
     advertised_count += is_needed ? 1 : 0;
@@ -193,7 +193,7 @@ std::vector<WorkerName> LinkState::ListFloodPeers() const {
     const Presence* record = membership_.FindRecord(peer);
     if (ContainsValue(ring_.neighbors, peer)) {
       ranking.emplace_back(neighbor.session_id, &peer);
-    } else if (record != nullptr && membership_.ListNeighbors(peer).size() >=
+    } else if (record != nullptr && membership_.CountNeighbors(peer) >=
                                         context_.options.thresholds.max_small_cluster_workers) {
       hubs.push_back(&peer);
     } else {

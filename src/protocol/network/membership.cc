@@ -216,13 +216,18 @@ const Presence* Membership::FindRecord(const WorkerName& name) const {
 }
 
 LinkStateRecord Membership::ExportRecord(const WorkerName& name) const {
-  return {members_.at(name)->record, ListNeighbors(name)};
+  const Member& member = *members_.at(name);
+  LinkStateRecord record{member.record};
+  record.neighbors.reserve(member.edges.size());
+  for (const Edge& edge : member.edges) record.neighbors.push_back(edge.target->record.name);
+  return record;
 }
 
-std::vector<WorkerName> Membership::ListNeighbors(const WorkerName& name) const {
-  std::vector<WorkerName> names;
-  for (const Edge& edge : members_.at(name)->edges) names.push_back(edge.target->record.name);
-  return names;
+bool Membership::HasNeighbor(const WorkerName& name, const WorkerName& neighbor) const {
+  const std::vector<Edge>& edges = members_.at(name)->edges;
+  const Member* target = FindMember(neighbor);
+  return std::any_of(edges.begin(), edges.end(),
+                     [&](const Edge& edge) { return edge.target == target; });
 }
 
 const Presence* Membership::FindReachable(const WorkerName& name) const {

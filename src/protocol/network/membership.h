@@ -35,9 +35,10 @@ class Membership {
   std::vector<const Presence*> ListMissingRecords(std::vector<uint64_t> known_checksums) const;
 
   const Presence* FindRecord(const WorkerName& name) const;
-  // These two require a stored record of `name`.
+  // These three require a stored record of `name`.
   LinkStateRecord ExportRecord(const WorkerName& name) const;
-  std::vector<WorkerName> ListNeighbors(const WorkerName& name) const;
+  size_t CountNeighbors(const WorkerName& name) const { return members_.at(name)->edges.size(); }
+  bool HasNeighbor(const WorkerName& name, const WorkerName& neighbor) const;
   const Presence* FindReachable(const WorkerName& name) const;
   // Returns the first hop of the best path to `name`, or null.
   const WorkerName* FindNextHop(const WorkerName& name) const;

@@ -16,13 +16,13 @@ constexpr Duration kMaintenanceInterval = milliseconds(200);
 
 void Overlay::OnSessionOpened(const WorkerName& peer) {
   router_.OnSessionOpened(peer);
-  admission_.OnSessionOpened(peer);
+  referrals_.OnSessionOpened(peer);
   next_gossip_times_[peer] = Time::min();
 }
 
 void Overlay::OnSessionClosed(const WorkerName& peer) {
   router_.OnSessionClosed(peer);
-  admission_.OnSessionClosed(peer);
+  referrals_.OnSessionClosed(peer);
   next_gossip_times_.erase(peer);
 }
 
@@ -31,7 +31,7 @@ std::vector<Packet> Overlay::OnFrame(const WorkerName& peer, const Frame& frame)
   for (Packet& packet : router_.OnFrame(peer, frame)) {
     if (!publisher_.ExpandDelta(packet)) continue;
     ValidateMessage(context_, packet.message);
-    if (!admission_.FilterMessage(peer, packet.message) || ConsumePacket(peer, packet)) continue;
+    if (!referrals_.FilterMessage(peer, packet.message) || ConsumePacket(peer, packet)) continue;
     packets.push_back(std::move(packet));
   }
   return packets;

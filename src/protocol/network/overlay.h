@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "protocol/network/admission.h"
+#include "protocol/network/join_referrals.h"
 #include "protocol/network/link_state.h"
 #include "protocol/network/publisher.h"
 #include "protocol/network/router.h"
@@ -77,7 +77,7 @@ class Overlay {
   Dialer dialer_{context_, membership_};
   Router router_{context_, membership_, dialer_};
   LinkState link_state_{context_, membership_, router_};
-  Admission admission_{context_, membership_, dialer_, router_, link_state_};
+  JoinReferrals referrals_{context_, membership_, dialer_, router_, link_state_};
   Publisher publisher_{context_, membership_, router_};
   Time next_maintenance_time_ = Time::min();
   Gossip gossip_;

@@ -39,6 +39,16 @@ void Router::OnSessionClosed(const WorkerName& peer) {
   flush_times_.erase(peer);
 }
 
+// Sent messages count too: a subscriber may receive nothing from its source for most of a step.
+void Router::RecordUse(Session& session, const Message& message) const {
+  if (HoldsAnyOf<PresenceUpdate, PresenceRequest, Gossip, CommitUpdate, JoinRequest, Referral>(
+          message)) {
+    return;
+  }
+  session.is_used = true;
+  session.last_use = context_.now;
+}
+
 std::vector<Packet> Router::OnFrame(const WorkerName& peer, const Frame& frame) {
   std::vector<Packet> packets;
   packets.push_back(Deserialize<Packet>(frame.header.span(), "frame header"));
@@ -49,12 +59,7 @@ std::vector<Packet> Router::OnFrame(const WorkerName& peer, const Frame& frame) 
   }
   std::vector<Packet> own_packets;
   for (Packet& packet : packets) {
-    if (session != nullptr &&
-        !HoldsAnyOf<PresenceUpdate, PresenceRequest, Gossip, CommitUpdate, JoinRequest, Referral>(
-            packet.message)) {
-      session->is_used = true;
-      session->last_use = context_.now;
-    }
+    if (session != nullptr) RecordUse(*session, packet.message);
     if (packet.destination == context_.GetName()) {
       own_packets.push_back(std::move(packet));
     } else if (packet.hop_count >= 0 && packet.hop_count < kMaxHopCount) {
@@ -105,6 +110,7 @@ void Router::Forward(Packet packet, SharedBytes payload, const char* traffic_kin
     session = sessions_.find(*next_hop);
     if (session == sessions_.end()) return;
   }
+  RecordUse(session->second, packet.message);
   if ((IsReport(packet.message) || EncodesAnyOf<Orders, PresenceUpdate>(packet.message)) &&
       IsLargeStage(context_, membership_)) {
     return QueuePacket(session->first, session->second, std::move(packet));

@@ -18,7 +18,7 @@ class Router {
   struct Session {
     uint64_t id = 0;  // Increases with each session that opens.
     Time last_use{};
-    bool is_used = false;  // A message other than those of floods and admission has arrived.
+    bool is_used = false;  // It has carried a message other than those of floods and referrals.
     std::vector<Packet> queued_packets;  // For the next bundle.
     Time next_report_time = Time::min();
     BundleCodec encoder;
@@ -49,6 +49,7 @@ class Router {
   const TrafficCounters& sent_bytes() const { return sent_bytes_; }
 
  private:
+  void RecordUse(Session& session, const Message& message) const;
   Packet CreatePacket(const WorkerName& destination, Message message,
                       std::vector<WorkerName> waypoints) const;
   void Forward(Packet packet, SharedBytes payload, const char* traffic_kind);

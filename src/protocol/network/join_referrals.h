@@ -13,10 +13,10 @@ namespace farpipe {
 //
 // A joiner may be unable to connect to any other member. It therefore accepts referrals only for a
 // limited time, and only one from each worker; a second dial is admitted.
-class Admission {
+class JoinReferrals {
  public:
-  Admission(Context& context, const Membership& membership, Dialer& dialer, Router& router,
-            LinkState& link_state)
+  JoinReferrals(Context& context, const Membership& membership, Dialer& dialer, Router& router,
+                LinkState& link_state)
       : context_(context),
         membership_(membership),
         dialer_(dialer),

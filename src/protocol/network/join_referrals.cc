@@ -1,4 +1,4 @@
-#include "protocol/network/admission.h"
+#include "protocol/network/join_referrals.h"
 
 #include "base/random.h"
 
@@ -12,20 +12,20 @@ constexpr Duration kJoinTimeout = seconds(3);
 }  // namespace
 
 // Any other session of a new worker is one of the ring, or carries data.
-bool Admission::IsJoiningThrough(const WorkerName& peer) const {
+bool JoinReferrals::IsJoiningThrough(const WorkerName& peer) const {
   const Presence* record = membership_.FindReachable(peer);
   return context_.now < *join_deadline_ && !referrers_.contains(peer) &&
          (record == nullptr || ContainsValue(context_.options.join_addresses, record->address));
 }
 
-bool Admission::IsFull() const {
+bool JoinReferrals::IsFull() const {
   return router_.sessions().size() - pending_peers_.size() - referred_peers_.size() >
          context_.options.thresholds.max_small_cluster_workers;
 }
 
 // A joiner's request is the first message of its session, so any other message admits the peer.
 // Every worker sends its gossip at once.
-void Admission::OnSessionOpened(const WorkerName& peer) {
+void JoinReferrals::OnSessionOpened(const WorkerName& peer) {
   if (!join_deadline_) join_deadline_ = context_.now + kJoinTimeout;
   if (IsJoiningThrough(peer)) router_.Send(peer, JoinRequest{context_.options.address});
   if (IsFull() && !ContainsValue(link_state_.ring().neighbors, peer)) {
@@ -35,7 +35,7 @@ void Admission::OnSessionOpened(const WorkerName& peer) {
   }
 }
 
-void Admission::OnSessionClosed(const WorkerName& peer) {
+void JoinReferrals::OnSessionClosed(const WorkerName& peer) {
   pending_peers_.erase(peer);
   referred_peers_.erase(peer);
   joiner_addresses_.erase(peer);
@@ -43,7 +43,7 @@ void Admission::OnSessionClosed(const WorkerName& peer) {
 }
 
 // Many requests can arrive before the first joiner's record does.
-const std::string* Admission::SelectMemberAddress(const WorkerName& joiner) {
+const std::string* JoinReferrals::SelectMemberAddress(const WorkerName& joiner) {
   std::vector<const std::string*> addresses;
   for (const auto& entry : joiner_addresses_) addresses.push_back(&entry.second);
   for (const Presence* member : membership_.ListReachable()) {
@@ -56,14 +56,14 @@ const std::string* Admission::SelectMemberAddress(const WorkerName& joiner) {
 }
 
 // A worker that has joined the same partition through another member needs no further session.
-void Admission::FollowReferral(const WorkerName& peer, const Referral& referral) {
+void JoinReferrals::FollowReferral(const WorkerName& peer, const Referral& referral) {
   context_.host.Disconnect(peer);
   referrers_.insert(peer);
   if (join_deadline_) dialer_.PostponeSearch(*join_deadline_);
   if (membership_.FindReachable(peer) == nullptr) dialer_.Dial(referral.address);
 }
 
-bool Admission::FilterMessage(const WorkerName& peer, const Message& message) {
+bool JoinReferrals::FilterMessage(const WorkerName& peer, const Message& message) {
   if (const auto* referral = std::get_if<Referral>(&message)) FollowReferral(peer, *referral);
   const auto* request = std::get_if<JoinRequest>(&message);
   if (pending_peers_.erase(peer) > 0) {

@@ -16,16 +16,17 @@ size_t MeasurePeakSessionsOfStart(int worker_count) {
   Cluster cluster(std::move(scenario), oracle, 1);
   cluster.StartAllWorkers();
   cluster.RunFor(3s);
-  fmt::print("{} workers: {} sessions\n", worker_count, cluster.network().peak_session_count());
-  return cluster.network().peak_session_count();
+  fmt::print("{} workers: {} sessions\n", worker_count,
+             cluster.network().session_counts().lasting_peak);
+  return cluster.network().session_counts().lasting_peak;
 }
 
-TEST(AdmissionTest, TheSessionsOfASeedDoNotGrowWithTheJoiners) {
+TEST(JoinReferralsTest, TheSessionsOfASeedDoNotGrowWithTheJoiners) {
   EXPECT_LE(MeasurePeakSessionsOfStart(120), 80);
   EXPECT_LE(MeasurePeakSessionsOfStart(240), 80);
 }
 
-TEST(AdmissionTest, AFullSeedAdmitsAJoinerThatCanReachNoOtherWorker) {
+TEST(JoinReferralsTest, AFullSeedAdmitsAJoinerThatCanReachNoOtherWorker) {
   const Oracle oracle = ComputeFenmarkOracle(4, 8, 2);
   Scenario scenario = CreateFenmarkScenario(oracle);
   scenario.thresholds.max_small_cluster_workers = 2;
