@@ -66,10 +66,11 @@ struct JoinRequest {
   FARPIPE_MESSAGE(JoinRequest, address)
 };
 
-// The sender ignores this session. The receiver closes it, and joins through `address`.
+// The sender ignores this session. The receiver closes it, and joins through `member`.
 struct Referral {
+  WorkerName member;
   std::string address;
-  FARPIPE_MESSAGE(Referral, address)
+  FARPIPE_MESSAGE(Referral, member, address)
 };
 
 // The finding that uncommitted work may be wrong. Each new verdict starts a new epoch.

@@ -43,7 +43,7 @@ std::vector<std::string> Dialer::ListUnreachableAddresses() const {
 }
 
 void Dialer::DialUnreachable() {
-  if (context_.now < next_search_time_) return;
+  if (context_.now < std::max(next_search_time_, resume_time_)) return;
   next_search_time_ =
       context_.now + kSearchInterval *
                          std::max(std::ssize(membership_.ListReachable()), kMaxSearcherCount) /

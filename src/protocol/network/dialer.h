@@ -21,8 +21,8 @@ class Dialer {
   // Dials `address` unless it is in backoff.
   void Dial(const std::string& address);
   void DialUnreachable();
-  // DialUnreachable does nothing before `time`.
-  void PostponeSearch(Time time) { next_search_time_ = std::max(next_search_time_, time); }
+  // DialUnreachable does nothing before `time`, which replaces that of an earlier call.
+  void SuspendSearchUntil(Time time) { resume_time_ = time; }
 
   void OnConnected(const std::string& address);
   void OnConnectFailed(const std::string& address, const std::string& reason);
@@ -45,6 +45,7 @@ class Dialer {
   std::vector<std::string> unreachable_addresses_;
   std::optional<uint64_t> listed_version_;  // Of the membership, for `unreachable_addresses_`.
   Time next_search_time_ = Time::min();
+  Time resume_time_ = Time::min();
   uint64_t search_cursor_;
 };
 

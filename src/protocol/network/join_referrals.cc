@@ -43,32 +43,42 @@ void JoinReferrals::OnSessionClosed(const WorkerName& peer) {
 }
 
 // Many requests can arrive before the first joiner's record does.
-const std::string* JoinReferrals::SelectMemberAddress(const WorkerName& joiner) {
-  std::vector<const std::string*> addresses;
-  for (const auto& entry : joiner_addresses_) addresses.push_back(&entry.second);
+std::optional<Referral> JoinReferrals::CreateReferral(const WorkerName& joiner) {
+  std::vector<std::pair<const WorkerName*, const std::string*>> members;
+  for (const auto& [name, address] : joiner_addresses_) members.emplace_back(&name, &address);
   for (const Presence* member : membership_.ListReachable()) {
     if (member->name != joiner && member->name != context_.GetName()) {
-      addresses.push_back(&member->address);
+      members.emplace_back(&member->name, &member->address);
     }
   }
+  if (members.empty()) return std::nullopt;
   const uint64_t bits = RandomStream{context_.options.incarnation}.GetBits(++referral_count_);
-  return addresses.empty() ? nullptr : addresses[bits % addresses.size()];
+  const auto [name, address] = members[bits % members.size()];
+  return Referral{*name, *address};
 }
 
-// A worker that has joined the same partition through another member needs no further session.
 void JoinReferrals::FollowReferral(const WorkerName& peer, const Referral& referral) {
   context_.host.Disconnect(peer);
   referrers_.insert(peer);
-  if (join_deadline_) dialer_.PostponeSearch(*join_deadline_);
-  if (membership_.FindReachable(peer) == nullptr) dialer_.Dial(referral.address);
+  referral_targets_.erase(peer);
+  // A worker that has joined the same partition through another member needs no further session.
+  if (membership_.FindReachable(peer) != nullptr) return;
+  if (!referrers_.contains(referral.member) &&
+      membership_.FindReachable(referral.member) == nullptr) {
+    referral_targets_.insert(referral.member);
+    dialer_.Dial(referral.address);
+  }
+  // The search dials `peer` again, which is the only way to join it once no target is left.
+  dialer_.SuspendSearchUntil(referral_targets_.empty() ? context_.now
+                                                       : join_deadline_.value_or(context_.now));
 }
 
 bool JoinReferrals::FilterMessage(const WorkerName& peer, const Message& message) {
   if (const auto* referral = std::get_if<Referral>(&message)) FollowReferral(peer, *referral);
   const auto* request = std::get_if<JoinRequest>(&message);
   if (pending_peers_.erase(peer) > 0) {
-    if (const std::string* address = request != nullptr ? SelectMemberAddress(peer) : nullptr) {
-      router_.Send(peer, Referral{*address});
+    if (const auto referral = request != nullptr ? CreateReferral(peer) : std::nullopt) {
+      router_.Send(peer, *referral);
       referred_peers_.insert(peer);
     } else {
       link_state_.AddNeighbor(peer);

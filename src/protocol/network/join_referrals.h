@@ -31,8 +31,8 @@ class JoinReferrals {
  private:
   bool IsJoiningThrough(const WorkerName& peer) const;
   bool IsFull() const;
-  // Returns null if no other member is known.
-  const std::string* SelectMemberAddress(const WorkerName& joiner);
+  // Returns nothing if no other member is known.
+  std::optional<Referral> CreateReferral(const WorkerName& joiner);
   void FollowReferral(const WorkerName& peer, const Referral& referral);
 
   Context& context_;
@@ -44,8 +44,9 @@ class JoinReferrals {
   std::set<WorkerName> referred_peers_;  // Until they close the session.
   std::map<WorkerName, std::string> joiner_addresses_;  // Of the admitted, connected joiners.
   uint64_t referral_count_ = 0;
-  std::set<WorkerName> referrers_;     // The workers that have referred this one.
-  std::optional<Time> join_deadline_;  // Until then, this worker accepts referrals.
+  std::set<WorkerName> referrers_;         // The workers that have referred this one.
+  std::set<WorkerName> referral_targets_;  // The members that they named, unless in `referrers_`.
+  std::optional<Time> join_deadline_;      // Until then, this worker accepts referrals.
 };
 
 }  // namespace farpipe

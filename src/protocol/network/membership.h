@@ -18,8 +18,8 @@ class Membership {
  public:
   Membership(WorkerName own_name, int stage_count);
 
-  // Stores `record` if it is newer than the stored one, and returns whether it was.
-  bool Merge(const LinkStateRecord& record);
+  // Stores `link_state` if it is newer than the stored record, and returns whether it was.
+  bool Merge(const LinkStateRecord& link_state);
   void Recompute(const std::set<WorkerName>& excluded, Time now);
 
   // Increases with each Recompute.

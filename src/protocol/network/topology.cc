@@ -21,6 +21,16 @@ Records FindSite(Records records, const std::string& site) {
           })};
 }
 
+// `records` is sorted by stage.
+Records FindStage(Records records, Stage stage) {
+  const auto begin =
+      std::partition_point(records.begin(), records.end(),
+                           [&](const Presence* record) { return record->stage < stage; });
+  return {begin, std::partition_point(begin, records.end(), [&](const Presence* record) {
+            return record->stage == stage;
+          })};
+}
+
 void AddShortcuts(Records site, const Presence& own, int rotation, RingPosition& position) {
   // Subtraction wraps around, so this worker is at 0 and its predecessor is the farthest.
   const auto get_distance = [&](const Presence* record) {
@@ -69,14 +79,17 @@ std::vector<WorkerName> ListWaypoints(const Context& context, const Membership& 
   if (!is_leader && leader->name != destination) return {};
   const Presence* replica = membership.FindRecord(is_leader ? destination : context.GetName());
   if (replica == nullptr || replica->stage != context.options.stage) return {};
-  const Records site = FindSite(replicas, replica->site);
-  // A worker that is not ready yet takes the index that it will have.
-  const auto is_earlier = [&](const Presence* other) { return other->name < replica->name; };
-  size_t index = std::partition_point(site.begin(), site.end(), is_earlier) - site.begin();
+  // Workers that are not ready count too. During a start, each replica knows that it is ready
+  // before it knows that of the others, and would take itself for its site's root.
+  const Records site =
+      FindStage(FindSite(membership.ListReachable(), replica->site), replica->stage);
+  size_t index = std::find(site.begin(), site.end(), replica) - site.begin();
+  if (index == site.size()) return {};
   std::vector<WorkerName> waypoints;
   while (index > 0) {
     index = (index - 1) / kTreeFanIn;
-    if (site[index] != leader) waypoints.push_back(site[index]->name);
+    if (site[index] == leader) break;
+    waypoints.push_back(site[index]->name);
   }
   if (is_leader) std::reverse(waypoints.begin(), waypoints.end());
   return waypoints;

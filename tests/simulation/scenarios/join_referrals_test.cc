@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include "base/serialize.h"
+#include "protocol/messages.h"
 #include "simulation/fenmark_scenario.h"
 #include "simulation/scale_scenario.h"
 
@@ -46,6 +48,26 @@ TEST(JoinReferralsTest, AFullSeedAdmitsAJoinerThatCanReachNoOtherWorker) {
   cluster.RunFor(3s);
   EXPECT_EQ(cluster.network().ListPeers("joiner"), std::vector<WorkerName>{"seed"});
   cluster.RunUntilCommit(Step(2));
+}
+
+// Each site forms a partition of full workers before the first session between the sites opens.
+TEST(JoinReferralsTest, PartitionsThatReferEachOtherMergeBeforeTheJoinTimeout) {
+  const Oracle oracle = ComputeFenmarkOracle(4, 8, 2);
+  Scenario scenario = CreateFenmarkScenario(oracle);
+  scenario.thresholds.max_small_cluster_workers = 1;
+  scenario.join_address_count = 4;
+  scenario.config.cluster.workers = {
+      {"a", 0, "east"}, {"b", 0, "east"}, {"c", 1, "west"}, {"d", 1, "west"}};
+  Cluster cluster(std::move(scenario), oracle, 1);
+  int referral_count = 0;
+  cluster.network().SetFrameFilter([&](const WorkerName&, const Frame& frame) {
+    const auto packet = Deserialize<Packet>(frame.header.span(), "frame header");
+    referral_count += HoldsAnyOf<Referral>(packet.message) ? 1 : 0;
+  });
+  cluster.StartAllWorkers();
+  cluster.RunFor(2s);
+  EXPECT_GT(referral_count, 0);
+  EXPECT_EQ(cluster.network().ListPeers("a").size(), 3);
 }
 
 }  // namespace
