@@ -35,6 +35,12 @@ void Dialer::Dial(const std::string& address) {
   context_.host.Connect(address);
 }
 
+void Dialer::DialAfterDelay(const std::string& address, Duration delay) {
+  std::optional<Time>& request_time = attempts_[address].request_time;
+  if (!request_time) request_time = context_.now;
+  if (context_.now >= *request_time + delay) Dial(address);
+}
+
 std::vector<std::string> Dialer::ListUnreachableAddresses() const {
   std::set<std::string> addresses(seed_addresses_.begin(), seed_addresses_.end());
   for (const Presence* record : membership_.ListUnreachable()) addresses.insert(record->address);
@@ -56,7 +62,9 @@ void Dialer::DialUnreachable() {
     Dial(addresses[search_cursor_++ % addresses.size()]);
   }
   std::erase_if(attempts_, [&](const auto& entry) {
-    return context_.now > entry.second.next_time + std::chrono::minutes(1);
+    const Attempt& attempt = entry.second;
+    return context_.now > std::max(attempt.next_time, attempt.request_time.value_or(Time::min())) +
+                              std::chrono::minutes(1);
   });
 }
 

@@ -20,6 +20,8 @@ class Dialer {
   void AddSeedAddresses(const std::vector<std::string>& addresses);
   // Dials `address` unless it is in backoff.
   void Dial(const std::string& address);
+  // Dials `address` only if it was requested `delay` or more ago too.
+  void DialAfterDelay(const std::string& address, Duration delay);
   void DialUnreachable();
   // DialUnreachable does nothing before `time`, which replaces that of an earlier call.
   void SuspendSearchUntil(Time time) { resume_time_ = time; }
@@ -34,6 +36,7 @@ class Dialer {
     Time next_time = Time::min();
     Duration backoff{};
     std::string failure;
+    std::optional<Time> request_time;  // Of the first DialAfterDelay since the last session.
   };
 
   std::vector<std::string> ListUnreachableAddresses() const;

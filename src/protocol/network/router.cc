@@ -9,6 +9,9 @@ namespace {
 constexpr int kMaxHopCount = 128;
 // A hop of the control tree sends this many bundles of reports per batching delay.
 constexpr int kBundlesPerBatchingDelay = 4;
+// A hop of the control tree is relayed for this long before it gets a session. Workers that join
+// together do not know each other at first, so they all compute the same parent.
+constexpr Duration kTreeDialDelay = seconds(1);
 
 Priority GetPriority(const Message& message) {
   const auto* chunk = std::get_if<Chunk>(&message);
@@ -102,19 +105,22 @@ void Router::Forward(Packet packet, SharedBytes payload, const char* traffic_kin
   std::erase_if(waypoints,
                 [&](const WorkerName& name) { return membership_.FindReachable(name) == nullptr; });
   const WorkerName& target = waypoints.empty() ? packet.destination : waypoints.front();
+  const bool is_bundled =
+      (IsReport(packet.message) || EncodesAnyOf<Orders, PresenceUpdate>(packet.message)) &&
+      IsLargeStage(context_, membership_);
   auto session = sessions_.find(target);
   if (session == sessions_.end()) {
     const WorkerName* next_hop = membership_.FindNextHop(target);
     if (next_hop == nullptr) return;
-    if (may_dial) dialer_.Dial(membership_.FindRecord(target)->address);
+    if (may_dial) {
+      dialer_.DialAfterDelay(membership_.FindRecord(target)->address,
+                             is_bundled ? kTreeDialDelay : Duration());
+    }
     session = sessions_.find(*next_hop);
     if (session == sessions_.end()) return;
   }
   RecordUse(session->second, packet.message);
-  if ((IsReport(packet.message) || EncodesAnyOf<Orders, PresenceUpdate>(packet.message)) &&
-      IsLargeStage(context_, membership_)) {
-    return QueuePacket(session->first, session->second, std::move(packet));
-  }
+  if (is_bundled) return QueuePacket(session->first, session->second, std::move(packet));
   // A gateway counts a chunk for its own site, because the source has counted it for the link.
   const WorkerName& counted_name = !passes_gateways        ? session->first
                                    : packet.hop_count == 0 ? packet.destination
