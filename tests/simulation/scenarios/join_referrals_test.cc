@@ -9,23 +9,32 @@ namespace farpipe::simulation {
 namespace {
 
 // All workers start at one instant and name the same three seeds. Stage 1 has no worker, so there
-// are no sessions for data.
-size_t MeasurePeakSessionsOfStart(int worker_count) {
+// are no sessions for data. The seeds are not first on the ring: until the joiners of a site know
+// each other, each takes those workers for its successors. Returns the peak after the first second.
+size_t MeasurePeakSessionsOfSeeds(int worker_count) {
   const ScaleShape shape{worker_count, 2};
   const Oracle oracle = ComputeFenmarkOracle(2, shape.microbatch_count, shape.stage_count);
   Scenario scenario = CreateScaleScenario(oracle, shape);
-  for (WorkerConfig& worker : scenario.config.cluster.workers) worker.stage = 0;
+  std::vector<WorkerConfig>& workers = scenario.config.cluster.workers;
+  for (WorkerConfig& worker : workers) worker.stage = 0;
+  std::rotate(workers.begin(), workers.begin() + 50, workers.end());
   Cluster cluster(std::move(scenario), oracle, 1);
   cluster.StartAllWorkers();
-  cluster.RunFor(3s);
-  fmt::print("{} workers: {} sessions\n", worker_count,
-             cluster.network().session_counts().lasting_peak);
-  return cluster.network().session_counts().lasting_peak;
+  cluster.RunFor(1s);
+  size_t session_count = 0;
+  for (int sample = 0; sample < 40; ++sample) {
+    cluster.RunFor(100ms);
+    for (const WorkerName& seed : cluster.GetMachine("w0").join_addresses) {
+      session_count = std::max(session_count, cluster.network().ListPeers(seed).size());
+    }
+  }
+  fmt::print("{} workers: {} sessions\n", worker_count, session_count);
+  return session_count;
 }
 
 TEST(JoinReferralsTest, TheSessionsOfASeedDoNotGrowWithTheJoiners) {
-  EXPECT_LE(MeasurePeakSessionsOfStart(120), 80);
-  EXPECT_LE(MeasurePeakSessionsOfStart(240), 80);
+  EXPECT_LE(MeasurePeakSessionsOfSeeds(120), 80);
+  EXPECT_LE(MeasurePeakSessionsOfSeeds(240), 80);
 }
 
 TEST(JoinReferralsTest, AFullSeedAdmitsAJoinerThatCanReachNoOtherWorker) {
