@@ -244,10 +244,15 @@ Promises 1 to 4 held. Findings:
 8. **A worker that restarted on a hung disk reported an earlier commit,** 256 after 461, in phase `training`. This fails C and P. It fetches the log in batches
    of 256 records, and left `starting` after the first. One reply showed it. Fixed in a34dfac, and checked by polling every 30 ms while eight workers
    restarted on frozen disks after step 908: all four with 788de73 reported step 256, 512 or 768, and none of the four with the fix.
-9. `farpipe stop` once printed "Stopped after step 939" although step 940 also committed. Nothing is lost. Not changed.
+9. `farpipe stop` once printed "Stopped after step 939" although step 940 also committed. Workers went on committing while they lingered, and the one that
+   answered exited first. A sweep of 40 stop times in the simulator reproduced it once. A stopping worker now starts no commit.
 10. **A restart of all machines takes longer than in the second pass:** 7 to 10 s, against 5.6 s and under 4 s. The states are larger, and each link's
-    rate now starts low; the two were not separated.
-11. Most of S's gaps are "waiting for the audit" in a stage whose second replica is catching up across a link. That is the documented price of auditing.
+    rate now starts low. Neither explains it, and it did not reproduce on one machine. In the simulator, states of 1.5 to 6 MB commit 0.8 to 1.5 s after the
+    restart, and no sooner with 64 times the initial rate. Under `launch`, with this run's F and all workers down for 2 s, the gap is 3.4 s, against 3.1 to
+    3.4 s for `baseline`; with the sites restarting 0.6 s apart, 4.4 to 4.6 against 3.8 to 4.5 s (three kills each). The records of the second and third
+    pass give 4.6 to 6.9 s for F: 2.1 to 2.8 s down, about 1 s between the first and the last start, and 0.7 to 3.4 s after it. So 5.6 s was one draw from a wide range.
+11. Most of S's gaps are "waiting for the audit" in a stage whose second replica is catching up across a link. That was the documented price of auditing; it is now
+    paid only by a stage that has not run on one replica ([large-model.md](large-model.md#commits-while-a-joiner-catches-up)).
 
 Mistakes of the check:
 

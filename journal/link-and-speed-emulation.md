@@ -57,7 +57,8 @@ limited worker, and up to one stopped phase of extra latency for its messages.
 A busy loop was the wrong test. A real worker of speed 0.3 ran its tasks at up to 0.39, and one of 0.5 at 0.52, which
 showed when their traces were compared with `plan`. The main thread receives `SIGSTOP`, and on a pinned core it first has
 to wait for the compute thread's time slice. The limiter now also reads the process's CPU clock, and charges whatever
-exceeds the running phase. The same workers then ran at 0.29 and 0.48; their event loops get the rest.
+exceeds the running phase. The same workers then ran at 0.29 and 0.48; their event loops get the rest. The accounting is now a class without a clock,
+`DutyCycle`, whose test simulates stops that take effect up to 3 ms late.
 
 ## What 300 workers showed
 
