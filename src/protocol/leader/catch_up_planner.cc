@@ -52,9 +52,10 @@ std::optional<StateSource> CatchUpPlanner::SelectRestart(const StageView& view,
     if (const StateView* state = FindOrNull(view.states, source.info.step)) {
       return state->CreateSource(*replica.presence);
     }
-    // Only the donor that is sending the state still has it.
-    std::erase_if(source.donors,
-                  [&](const WorkerName& donor) { return view.FindReplica(donor) == nullptr; });
+    // Only the donor that is sending the state still has it. It may belong to another stage.
+    std::erase_if(source.donors, [&](const WorkerName& donor) {
+      return membership_.FindReachable(donor) == nullptr;
+    });
     if (!source.donors.empty() &&
         ContainsValue(replica.holdings->incoming_states, source.info.digest)) {
       return source;

@@ -17,7 +17,8 @@ class CatchUpPlanner {
   // A replica that lags by more steps starts again from a newer state.
   static constexpr int kMaxLagSteps = 8;
 
-  explicit CatchUpPlanner(const Context& context) : context_(context) {}
+  CatchUpPlanner(const Context& context, const Membership& membership)
+      : context_(context), membership_(membership) {}
 
   // Starts a round, in which AddOrders is called for each replica in the order of the view.
   void BeginRound(const StageView& view);
@@ -46,6 +47,7 @@ class CatchUpPlanner {
                        Orders& orders);
 
   const Context& context_;
+  const Membership& membership_;
   std::map<WorkerName, Orders> previous_orders_;  // Only `load` and the sources of totals.
   std::vector<std::string> sites_;                // Those of this round's replicas, sorted.
   // In this round, by site: the replicas that lack each total, and whether one fetches a state.

@@ -27,7 +27,7 @@ Leader::Leader(Context& context, Overlay& overlay, const Ledger& ledger, Verdict
       inboxes_(inboxes),
       run_(context, overlay.membership(), ledger, inboxes.summaries),
       copy_planner_(context, overlay.membership()),
-      catch_up_planner_(context),
+      catch_up_planner_(context, overlay.membership()),
       rebalancer_(context, overlay.membership(), run_),
       donor_(context),
       start_gate_(context),

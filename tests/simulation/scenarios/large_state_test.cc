@@ -244,7 +244,7 @@ class JoinerTest : public testing::Test {
     scenario.config.cluster = {{{"m", 0, "east"}, {"n", 1, "east"}},
                                {{{"east", site}, link_mbit_per_second, 40}}};
     scenario.config.runtime.rebalance_delay_ms = 0;
-    cluster_.emplace(std::move(scenario), oracle_, 1);
+    cluster_.emplace(std::move(scenario), oracle_, seed_);
     cluster_->StartAllWorkers();
     cluster_->RunUntilCommit(kJoinStep);
     Machine& joiner = cluster_->AddMachine({"joiner", 0, site});
@@ -262,6 +262,7 @@ class JoinerTest : public testing::Test {
 
   static constexpr Step kJoinStep{3};
   const Oracle oracle_ = ComputeFenmarkOracle(40, 6, 2);
+  uint64_t seed_ = 1;
   std::optional<Cluster> cluster_;
 };
 
@@ -275,6 +276,20 @@ TEST_F(JoinerTest, CommitsGoOnDuringTheTransferOfItsState) {
     cluster_->RunUntilCommit(oracle_.GetFinalStep());
     cluster_->checker().FinishAudit();
   }
+}
+
+// Worker "n" stores the copies of stage 0, and deletes the expired checkpoint after its last chunk,
+// while the joiner is still hashing it. The seed determines the donor.
+TEST_F(JoinerTest, KeepsAStateThatADonorOfAnotherStageHasDeleted) {
+  int matching_run_count = 0;
+  for (seed_ = 1; seed_ <= 8; ++seed_) {
+    Machine& joiner = StartJoiner("west", 100, 0.05);
+    ASSERT_TRUE(cluster_->RunUntil([&] { return GetStateStep(joiner) > Step(0); }, 600s));
+    EXPECT_EQ(GetStateStep(joiner), kJoinStep) << "seed " << seed_;
+    TrafficCounters sent_bytes = cluster_->GetMachine("n").process->GetNode().GetSentBytes();
+    if (sent_bytes["west"]["state"] > 0) ++matching_run_count;
+  }
+  EXPECT_GT(matching_run_count, 0);
 }
 
 // Its updates take longer than a step, so its lag shrinks only if commits slow down.
