@@ -66,6 +66,15 @@ void Reduction::DiscardInputs() {
   context_.receiver.MarkRefused(GetFeedbackKey());
 }
 
+void Reduction::DropPartialSums() {
+  needs_merged_total_ = true;
+  if (sums_.size() <= 1 && total_.size() <= 1) return;
+  if (const std::optional<Sums> total = Collect(all_microbatches_, {})) {
+    sums_ = total_ = *total;
+    total_version_ = 0;  // No tree can complete with this node any more.
+  }
+}
+
 std::optional<Reduction::Sums> Reduction::Collect(const MicrobatchSet& first,
                                                   const std::vector<SumSource>& sources) const {
   Sums collected;
@@ -112,7 +121,7 @@ std::optional<ComputeJob> Reduction::CreateJob(const std::shared_ptr<const Gradi
     }
   }
   if (!total_.empty() && !sums_.contains(all_microbatches_) &&
-      demand.contains(GetSumKey(all_microbatches_))) {
+      (needs_merged_total_ || demand.contains(GetSumKey(all_microbatches_)))) {
     return CreateMergeJob(total_, all_microbatches_, false);
   }
   return std::nullopt;

@@ -25,6 +25,8 @@ class Reduction {
   SharedBytes FindObject(const ObjectKey& key) const;
   // Forgets every input after a refusal, so that each is fetched or encoded again.
   void DiscardInputs();
+  // Keeps only the merged total. If there is none yet, the next job merges it for a later call.
+  void DropPartialSums();
 
   // `own_sum` is null until it holds exactly the ordered microbatches.
   std::optional<ComputeJob> CreateJob(const std::shared_ptr<const GradientSum>& own_sum,
@@ -58,6 +60,7 @@ class Reduction {
   Sums sums_;
   Sums total_;
   uint64_t total_version_ = 0;
+  bool needs_merged_total_ = false;
   SharedBytes feedback_;
 };
 

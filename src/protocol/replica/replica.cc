@@ -100,6 +100,10 @@ void Replica::DropUnneeded() {
   std::erase_if(reductions_, [&](const auto& entry) {
     return entry.first < orders_.oldest_needed_total || entry.first > last_step;
   });
+  // These steps have no plan, and remain only for replicas that are catching up.
+  for (auto& [step, reduction] : reductions_) {
+    if (step < base_step) reduction.DropPartialSums();
+  }
   codecs_.DropThrough(base_step);
   states_.DropUnneeded(base_step);
 }
