@@ -12,7 +12,7 @@ namespace farpipe {
 // The resident memory of a worker that computes its stage.
 struct WorkerMemory {
   size_t min_bytes = 0;  // No step finishes with less.
-  size_t max_bytes = 0;  // The bound of docs/benchmarks.md, reached only while commits lag.
+  size_t max_bytes = 0;  // The bound of docs/benchmarks.md, for a stall with a lagging replica.
 };
 
 WorkerMemory EstimateWorkerMemory(const StageEngine& engine, const RuntimeSettings& settings,
