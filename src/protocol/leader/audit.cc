@@ -32,22 +32,11 @@ ResultHolders ListResultHolders(const StepPlan& plan) {
   return holders;
 }
 
-// Returns the nearest following member of the best rank that has no result for `sample`.
-std::optional<size_t> FindNextAuditor(const StepPlan& plan, size_t target, Microbatch sample) {
-  const std::vector<const ReplicaView*>& members = plan.members();
-  std::optional<size_t> best;
-  int best_rank = std::numeric_limits<int>::max();
-  for (size_t distance = 1; distance < members.size() && best_rank > 0; ++distance) {
-    const size_t index = (target + distance) % members.size();
-    const ReplicaView& member = *members[index];
-    const bool is_remote = member.presence->site != members[target]->presence->site;
-    const int rank = RankAuditor(member.costs, members[target]->costs, is_remote);
-    if (rank < best_rank && FindResult(member, plan.step(), sample) == nullptr) {
-      best = index;
-      best_rank = rank;
-    }
-  }
-  return best;
+// 0 is the best: an auditor in the target's site. One that is much slower than the target would
+// delay its own next step, so it ranks behind one that is not.
+int RankAuditor(const TaskCosts& auditor, const TaskCosts& target, bool is_remote) {
+  const bool is_slow = 2 * auditor.GetTotal() > 3 * target.GetTotal();
+  return (is_remote ? 2 : 0) + (is_slow ? 1 : 0);
 }
 
 // Returns the other members that dissent and then one that agrees or, failing that, the one to ask
@@ -65,7 +54,7 @@ std::vector<size_t> ListAuditors(const StepPlan& plan, const ResultHolders& hold
       auditors.push_back(member);
     }
   }
-  if (!last) last = FindNextAuditor(plan, target, sample);
+  if (!last) last = FindNextAuditor(plan.members(), target, plan.step(), sample);
   if (last) auditors.push_back(*last);
   return auditors;
 }
@@ -127,9 +116,21 @@ void Findings::AddDispute(Step step, std::string description) {
   dispute = std::move(description);
 }
 
-int RankAuditor(const TaskCosts& auditor, const TaskCosts& target, bool is_remote) {
-  const bool is_slow = 2 * auditor.GetTotal() > 3 * target.GetTotal();
-  return (is_remote ? 2 : 0) + (is_slow ? 1 : 0);
+std::optional<size_t> FindNextAuditor(std::span<const ReplicaView* const> members, size_t target,
+                                      Step step, Microbatch sample) {
+  std::optional<size_t> best;
+  int best_rank = std::numeric_limits<int>::max();
+  for (size_t distance = 1; distance < members.size() && best_rank > 0; ++distance) {
+    const size_t index = (target + distance) % members.size();
+    const ReplicaView& member = *members[index];
+    const bool is_remote = member.presence->site != members[target]->presence->site;
+    const int rank = RankAuditor(member.costs, members[target]->costs, is_remote);
+    if (rank < best_rank && FindResult(member, step, sample) == nullptr) {
+      best = index;
+      best_rank = rank;
+    }
+  }
+  return best;
 }
 
 StepAudit AuditStep(const Context& context, const StageView& view, const StepPlan& plan,

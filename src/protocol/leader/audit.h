@@ -25,9 +25,10 @@ struct StepAudit {
   std::map<size_t, std::vector<Route>> tasks;  // By the member that runs them.
 };
 
-// 0 is the best: an auditor in the target's site. One that is much slower than the target would
-// delay its own next step, so it ranks behind one that is not.
-int RankAuditor(const TaskCosts& auditor, const TaskCosts& target, bool is_remote);
+// Returns the member that audits `members[target]`: the nearest following one of the best rank that
+// has no result for `sample` of `step`.
+std::optional<size_t> FindNextAuditor(std::span<const ReplicaView* const> members, size_t target,
+                                      Step step, Microbatch sample);
 
 // Has one microbatch of each member recomputed by another, from the same inputs. After a mismatch,
 // further members recompute it until two agree.

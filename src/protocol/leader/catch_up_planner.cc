@@ -2,6 +2,11 @@
 
 namespace farpipe {
 
+size_t GetRingPredecessor(Stage stage, size_t site_count, size_t site_index, size_t distance) {
+  const size_t stride = stage.value() % 2 == 0 ? 1 : site_count - 1;
+  return (site_index + distance * stride) % site_count;
+}
+
 bool CatchUpPlanner::HasTotalsAfter(const StageView& view, Step step) {
   if (step > view.base_step || step < view.base_step - kMaxLagSteps) return false;
   for (Step next = step + 1; next <= view.base_step; ++next) {
@@ -83,18 +88,16 @@ bool CatchUpPlanner::AwaitsSiteCopy(const StageView& view, const ReplicaView& re
   return !fetching_sites_.insert(site).second;
 }
 
-// The sites form a ring, whose direction alternates with the stage. So the links out of a computing
-// site carry each total once, half of the stages on either side. The search ends at the first site
-// with a holder, so there is no cycle.
+// The search ends at the first site with a holder, so there is no cycle.
 const ReplicaView& CatchUpPlanner::FindRingSource(const StageView& view, const ReplicaView& replica,
                                                   Step step) const {
   const std::string& own_site = replica.presence->site;
   const std::optional<Step> own_step = replica.GetUsableStep(view.base_step);
   const size_t own_index = std::find(sites_.begin(), sites_.end(), own_site) - sites_.begin();
-  const size_t stride = context_.options.stage.value() % 2 == 0 ? 1 : sites_.size() - 1;
   for (size_t distance = 1;; ++distance) {
     FARPIPE_CHECK(distance < sites_.size());
-    const std::string& site = sites_[(own_index + distance * stride) % sites_.size()];
+    const std::string& site =
+        sites_[GetRingPredecessor(context_.options.stage, sites_.size(), own_index, distance)];
     const ReplicaView* requester = nullptr;
     for (const ReplicaView& other : view.replicas) {
       if (other.presence->site != site) continue;

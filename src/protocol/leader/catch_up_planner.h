@@ -7,6 +7,11 @@
 
 namespace farpipe {
 
+// A stage's sorted sites form a ring, whose direction alternates with the stage. So the links out
+// of a computing site carry each total once, half of the stages on either side. Returns the index
+// of the site that is `distance` links before `site_index`.
+size_t GetRingPredecessor(Stage stage, size_t site_count, size_t site_index, size_t distance);
+
 // Brings replicas to their stage's newest state. A replica without a usable state loads the oldest
 // one from which totals lead on, normally the base state. From there it applies the totals that its
 // peers keep for it, which are much smaller than states, and loads a state only where none is left.

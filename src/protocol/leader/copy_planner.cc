@@ -1,7 +1,6 @@
 #include "protocol/leader/copy_planner.h"
 
 #include <cstdlib>
-#include <tuple>
 
 #include "base/random.h"
 
@@ -23,8 +22,19 @@ bool SpansSites(const std::vector<const Presence*>& holders) {
 
 }  // namespace
 
-uint64_t HashCopyTarget(const WorkerName& worker, Stage stage) {
-  return RandomStream{ComputeDigest(AsBytes(worker)).low}.GetBits(stage.value());
+// A replica of this stage that is no expected holder is catching up, and its link is busy with an
+// older state. A mirror goes to this stage, or else to a distant one, whose link is the least
+// likely to carry activations. The hash spreads the copies over equal targets, and is the same in
+// every run.
+CopyTargetRank RankCopyTarget(const Presence& worker, Stage stage, const std::string& site,
+                              bool needs_site, Time penalty_time) {
+  const int distance = std::abs(worker.stage - stage);
+  return {needs_site == (worker.site == site),
+          penalty_time,
+          !worker.ready,
+          (distance == 0) != needs_site,
+          needs_site ? -distance : distance,
+          RandomStream{ComputeDigest(AsBytes(worker.name)).low}.GetBits(stage.value())};
 }
 
 CopyPlanner::Holders CopyPlanner::ListExpectedHolders(const StageView& view,
@@ -68,20 +78,15 @@ const Presence* CopyPlanner::FindTarget(const Holders& holders, bool mirrors,
   const NodeOptions& own = context_.options;
   const std::string& site = holders.empty() ? own.site : holders.front()->site;
   const Presence* best = nullptr;
-  std::tuple<bool, Time, bool, bool, int, uint64_t> best_rank;
+  CopyTargetRank best_rank;
   for (const Presence* worker : membership_.ListReachable()) {
     const bool is_local = worker->site == site;
     if (!worker->disk_error.empty() || (holders.size() >= kCopyCount && is_local) ||
         ContainsValue(holders, worker) || ContainsValue(skipped, worker)) {
       continue;
     }
-    // A replica of this stage that is no expected holder is catching up, and its link is busy with
-    // an older state. A mirror goes to this stage, or else to a distant one, whose link is the
-    // least likely to carry activations.
-    const int distance = std::abs(worker->stage - own.stage);
-    const std::tuple rank(needs_site == is_local, GetPenaltyTime(worker->name), !worker->ready,
-                          (distance == 0) != needs_site, needs_site ? -distance : distance,
-                          HashCopyTarget(worker->name, own.stage));
+    const CopyTargetRank rank =
+        RankCopyTarget(*worker, own.stage, site, needs_site, GetPenaltyTime(worker->name));
     if (best == nullptr || rank < best_rank) {
       best = worker;
       best_rank = rank;

@@ -2,15 +2,19 @@
 
 #include <map>
 #include <optional>
+#include <tuple>
 #include <vector>
 
 #include "protocol/leader/stage_view.h"
 
 namespace farpipe {
 
-// Among equally good targets for a copy of a state of `stage`, the lowest hash is chosen. That
-// spreads the copies, and is the same in every run, so `plan` knows which link carries them.
-uint64_t HashCopyTarget(const WorkerName& worker, Stage stage);
+using CopyTargetRank = std::tuple<bool, Time, bool, bool, int, uint64_t>;
+
+// The worker of the lowest rank gets the next copy of a state that `stage` holds in `site`.
+// `needs_site` asks for a copy in another site.
+CopyTargetRank RankCopyTarget(const Presence& worker, Stage stage, const std::string& site,
+                              bool needs_site, Time penalty_time = Time::min());
 
 // Decides whether a stage's states are on enough disks, and where further copies go.
 class CopyPlanner {

@@ -1,16 +1,9 @@
 #include "protocol/leader/plan_orders.h"
 
-#include <numeric>
+#include "protocol/leader/reduction_tree.h"
 
 namespace farpipe {
 namespace {
-
-struct TreeNode {
-  size_t member = 0;
-  std::optional<size_t> parent;
-  std::optional<size_t> feeder;  // The node that passes on the codec and the feedback.
-  MicrobatchSet subtree;
-};
 
 // Returns an empty name if the owner is unknown.
 WorkerName FindOwner(const Placement* placement, size_t microbatch) {
@@ -35,65 +28,6 @@ WorkerName FindNearestOwner(const Placement* placement, const std::string& site,
     if (nearest.empty()) nearest = presence->name;
   }
   return nearest;
-}
-
-std::vector<TreeNode> BuildTree(const StepPlan& plan, const std::vector<MemberOrders>& orders) {
-  const auto get_site = [&](size_t member) -> const std::string& {
-    return plan.members()[member]->presence->site;
-  };
-  std::vector<size_t> members(orders.size());
-  std::iota(members.begin(), members.end(), size_t{0});
-  // A site's standbys form a tree of their own below its last contributor, so they delay no sum.
-  std::stable_sort(members.begin(), members.end(), [&](size_t left, size_t right) {
-    if (get_site(left) != get_site(right)) return get_site(left) < get_site(right);
-    return !orders[left].reduction.own.empty() && orders[right].reduction.own.empty();
-  });
-  const bool is_flat =
-      members.size() <= kTreeFanIn && get_site(members.front()) == get_site(members.back());
-  std::vector<TreeNode> nodes;
-  size_t site_root = 0;
-  size_t heap_root = 0;
-  for (size_t index = 0; index < members.size(); ++index) {
-    TreeNode node{.member = members[index], .subtree = orders[members[index]].reduction.own};
-    if (get_site(node.member) != get_site(members[site_root])) {
-      site_root = heap_root = index;
-    } else if (!is_flat && index > 0 && node.subtree.empty() && !nodes.back().subtree.empty()) {
-      heap_root = index;
-      node.feeder = index - 1;
-    } else if (index != heap_root) {
-      node.feeder = heap_root + (index - heap_root - 1) / kTreeFanIn;
-    }
-    if (!is_flat) node.parent = node.feeder;
-    nodes.push_back(std::move(node));
-  }
-  for (auto node = nodes.rbegin(); node != nodes.rend(); ++node) {
-    if (node->parent) nodes[*node->parent].subtree.InsertAll(node->subtree);
-  }
-  return nodes;
-}
-
-// If n sites exchange their sums, n (n - 1) sums cross the links; through one site, only 2 (n - 1)
-// do, but in two rounds. Sites of standbys pass the total on to each other. The stages take the
-// sites in different orders, so that all links carry the same.
-void JoinSiteTrees(Stage stage, std::vector<TreeNode>& nodes) {
-  std::vector<size_t> roots;
-  std::vector<size_t> standby_roots;
-  for (size_t index = 0; index < nodes.size(); ++index) {
-    if (!nodes[index].parent)
-      (nodes[index].subtree.empty() ? standby_roots : roots).push_back(index);
-  }
-  if (roots.size() == 2) return;
-  const size_t hub = roots[stage.value() % roots.size()];
-  for (const size_t root : roots) {
-    if (root == hub) continue;
-    nodes[root].parent = hub;
-    nodes[hub].subtree.InsertAll(nodes[root].subtree);
-  }
-  size_t parent = hub;
-  for (size_t offset = 0; offset < standby_roots.size(); ++offset) {
-    const size_t root = standby_roots[(stage.value() + offset) % standby_roots.size()];
-    nodes[root].parent = std::exchange(parent, root);
-  }
 }
 
 // A microbatch that has moved gets its messages from a replica in the same site that has them, so
@@ -149,11 +83,8 @@ std::vector<MemberOrders> CreateMemberOrders(const Context& context, const Membe
   if (orders.empty()) return orders;
   AddRoutes(context, view, plan, neighbors, orders);
   RedirectToLocalCopies(plan, orders);
-  std::vector<TreeNode> nodes = BuildTree(plan, orders);
-  // In a small stage, the second round costs as much as the bytes save.
-  if (nodes.size() > context.options.thresholds.max_small_stage_replicas) {
-    JoinSiteTrees(context.options.stage, nodes);
-  }
+  const std::vector<TreeNode> nodes = BuildReductionTree(
+      plan.members(), plan.owners(), context.options.stage, context.options.thresholds);
   const auto get_presence = [&](const TreeNode& node) -> const Presence& {
     return *plan.members()[node.member]->presence;
   };

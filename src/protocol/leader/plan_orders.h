@@ -19,10 +19,6 @@ struct MemberOrders {
 };
 
 // Returns the orders of each member of `plan`, without audits.
-//
-// Sums are reduced in a tree inside each site, and the roots exchange theirs; a few replicas in one
-// site are all roots. In a large stage, one root adds the others' sums and returns the total. The
-// codec and the feedback enter each site once and descend the same tree.
 std::vector<MemberOrders> CreateMemberOrders(const Context& context, const Membership& membership,
                                              const StageView& view, const StepPlan& plan,
                                              const NeighborPlacements& neighbors);

@@ -26,10 +26,10 @@ bool IsNeededForSecondSite(const ReplicaView& replica,
 }  // namespace
 
 // Workers with the data are counted separately, because only they can serve stage 0.
-void StageDonor::SelectSpareReplicas(std::vector<const ReplicaView*> replicas) {
-  std::erase_if(replicas, [this, all_replicas = replicas](const ReplicaView* replica) {
-    return replica->GetName() == context_.GetName() ||
-           IsNeededForSecondSite(*replica, all_replicas, {});
+std::vector<SpareReplica> SelectSpareReplicas(std::vector<const ReplicaView*> replicas,
+                                              const WorkerName& leader) {
+  std::erase_if(replicas, [&leader, all_replicas = replicas](const ReplicaView* replica) {
+    return replica->GetName() == leader || IsNeededForSecondSite(*replica, all_replicas, {});
   });
   std::stable_sort(replicas.begin(), replicas.end(), [](const auto* left, const auto* right) {
     return left->costs.GetTotal() > right->costs.GetTotal();
@@ -39,13 +39,14 @@ void StageDonor::SelectSpareReplicas(std::vector<const ReplicaView*> replicas) {
   };
   std::map<std::pair<std::string_view, bool>, int> uncovered_counts;
   for (const ReplicaView* replica : replicas) ++uncovered_counts[get_group(replica)];
-  spare_replicas_.clear();
+  std::vector<SpareReplica> spare_replicas;
   for (const ReplicaView* replica : replicas) {
     int& uncovered_count = uncovered_counts[get_group(replica)];
     if (uncovered_count <= 0) continue;
     uncovered_count -= kSpareReplicaDivisor;
-    spare_replicas_.push_back({replica->GetName(), replica->GetMicrobatchesPerSecond()});
+    spare_replicas.push_back({replica->GetName(), replica->GetMicrobatchesPerSecond()});
   }
+  return spare_replicas;
 }
 
 void StageDonor::Update(const StageView& view, const StageMoves& moves) {
@@ -65,7 +66,7 @@ void StageDonor::Update(const StageView& view, const StageMoves& moves) {
   // Speeds are sampled once per step, so that their noise causes no traffic.
   const std::pair version(view.front_step, replicas.size());
   if (std::exchange(selection_version_, version) != version) {
-    SelectSpareReplicas(std::move(replicas));
+    spare_replicas_ = SelectSpareReplicas(std::move(replicas), context_.GetName());
   }
 }
 

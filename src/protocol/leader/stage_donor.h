@@ -9,6 +9,11 @@
 
 namespace farpipe {
 
+// Returns the slowest quarter of each site's `replicas`, slowest first, without `leader` or the
+// only replica of a second site.
+std::vector<SpareReplica> SelectSpareReplicas(std::vector<const ReplicaView*> replicas,
+                                              const WorkerName& leader);
+
 // A leader's part in moves between stages: it offers its slowest replicas to StageRebalancer, and
 // releases the selected ones once they have finished their work.
 class StageDonor {
@@ -19,8 +24,6 @@ class StageDonor {
   // its second site.
   void Update(const StageView& view, const StageMoves& moves);
 
-  // The slowest quarter of each site's current replicas, slowest first, without the leader or
-  // the only replica of a second site.
   const std::vector<SpareReplica>& spare_replicas() const { return spare_replicas_; }
   // The replicas that get no further microbatches.
   const StageMoves& leavers() const { return leavers_; }
@@ -29,8 +32,6 @@ class StageDonor {
                                 const std::map<Step, StepPlan>& plans) const;
 
  private:
-  void SelectSpareReplicas(std::vector<const ReplicaView*> replicas);
-
   const Context& context_;
   std::vector<SpareReplica> spare_replicas_;
   // The front step and the number of current replicas when `spare_replicas_` was selected.

@@ -21,6 +21,28 @@ std::set<size_t> ListStagesWithoutSpare(std::span<const Capacities> stages) {
 
 }  // namespace
 
+// Each lane is as fast as its own slowest stage, and a site without a share needs no balance.
+StageMoves SelectMovesInLanes(std::span<const Capacities> stages, const SiteShares& shares,
+                              const std::vector<MoveCandidate>& candidates, int microbatch_count,
+                              const ScaleThresholds& thresholds) {
+  if (shares.empty()) {
+    SitePool pool;
+    for (const Capacities& stage : stages) {
+      for (const auto& entry : stage) pool.sites.insert(entry.first);
+    }
+    return SelectStageMoves(stages, pool, candidates);
+  }
+  const int min_replica_count = shares.size() == 1
+                                    ? CountReplicasForOneSite(microbatch_count, thresholds)
+                                    : thresholds.min_lane_replicas;
+  StageMoves moves;
+  for (const auto& entry : shares) {
+    const SitePool lane{{entry.first}, std::max(min_replica_count, kMinDonorReplicaCount)};
+    moves.merge(SelectStageMoves(stages, lane, candidates));
+  }
+  return moves;
+}
+
 std::vector<MoveCandidate> StageRebalancer::ListCandidates(
     std::span<const SpareReplica> own_spare_replicas) const {
   std::vector<MoveCandidate> candidates;
@@ -34,29 +56,6 @@ std::vector<MoveCandidate> StageRebalancer::ListCandidates(
     }
   }
   return candidates;
-}
-
-// Each lane is as fast as its own slowest stage, and a site without a share needs no balance.
-StageMoves StageRebalancer::SelectMoves(std::span<const Capacities> stages,
-                                        const SiteShares& shares,
-                                        const std::vector<MoveCandidate>& candidates) const {
-  if (shares.empty()) {
-    SitePool pool;
-    for (const Capacities& stage : stages) {
-      for (const auto& entry : stage) pool.sites.insert(entry.first);
-    }
-    return SelectStageMoves(stages, pool, candidates);
-  }
-  const ScaleThresholds& thresholds = context_.options.thresholds;
-  const int min_replica_count =
-      shares.size() == 1 ? CountReplicasForOneSite(context_.GetTraining().microbatches, thresholds)
-                         : thresholds.min_lane_replicas;
-  StageMoves moves;
-  for (const auto& entry : shares) {
-    const SitePool lane{{entry.first}, std::max(min_replica_count, kMinDonorReplicaCount)};
-    moves.merge(SelectStageMoves(stages, lane, candidates));
-  }
-  return moves;
 }
 
 // A mean of the speeds would be dominated by those that are assumed before the first measurement.
@@ -102,10 +101,14 @@ void StageRebalancer::Update(std::span<const Capacities> stages, const SiteShare
     moves_.clear();
   }
   const std::vector<MoveCandidate> candidates = ListCandidates(own_spare_replicas);
-  if (!moves_.empty() || SelectMoves(stages, shares, candidates).empty()) return samples_.clear();
+  const auto select_moves = [&](std::span<const Capacities> capacities) {
+    return SelectMovesInLanes(capacities, shares, candidates, context_.GetTraining().microbatches,
+                              context_.options.thresholds);
+  };
+  if (!moves_.empty() || select_moves(stages).empty()) return samples_.clear();
   samples_.emplace_back(stages.begin(), stages.end());
   if (samples_.size() <= kSamplesPerDelay) return;
-  moves_ = SelectMoves(AverageSamples(), shares, candidates);
+  moves_ = select_moves(AverageSamples());
   decision_step_ = run_.GetBaseStep();
   samples_.erase(samples_.begin(), moves_.empty() ? samples_.begin() + 1 : samples_.end());
 }

@@ -9,6 +9,11 @@
 
 namespace farpipe {
 
+// Returns one batch of moves inside each site that has a share, or across all sites if none has.
+StageMoves SelectMovesInLanes(std::span<const Capacities> stages, const SiteShares& shares,
+                              const std::vector<MoveCandidate>& candidates, int microbatch_count,
+                              const ScaleThresholds& thresholds);
+
 // Decides, in stage 0's leader, when workers move between stages. An imbalance must show in every
 // sample of the capacities for runtime.rebalance_delay_ms. The moves then follow from the samples'
 // mean, and the next measurement begins when they are complete.
@@ -25,8 +30,6 @@ class StageRebalancer {
 
  private:
   std::vector<MoveCandidate> ListCandidates(std::span<const SpareReplica> own_spare_replicas) const;
-  StageMoves SelectMoves(std::span<const Capacities> stages, const SiteShares& shares,
-                         const std::vector<MoveCandidate>& candidates) const;
   // Returns the last sample's replicas at each stage's and site's mean time per microbatch.
   std::vector<Capacities> AverageSamples() const;
   void DropFinishedMoves();
