@@ -14,6 +14,7 @@ import pathlib
 import random
 import subprocess
 import tempfile
+from typing import Any
 
 from run_benchmark import BINARY, REPOSITORY, read_mean_step_seconds, run_launch
 
@@ -47,18 +48,27 @@ def generate_overrides(seed: int) -> list[str]:
     return [f"--set={key}={value}" for key, value in settings.items()]
 
 
+def sum_task_seconds(report: dict[str, Any]) -> float:
+    """Returns the CPU time of one microbatch over all stages, from a plan or a summary."""
+    return sum(float(stage[f"{task}_seconds"]) for stage in report["stages"]
+               for task in ("forward", "backward", "weight_gradient"))
+
+
 def compare_prediction(name: str, step_count: int, extra_arguments: list[str]) -> list[str]:
     config_path = REPOSITORY / "configs" / f"{'fenmark' if name.isdigit() else name}.toml"
-    arguments = (generate_overrides(int(name)) if name.isdigit() else []) + extra_arguments
+    # "step_seconds" is for the configured stages, so no worker may move during the measurement.
+    arguments = ["--set=runtime.rebalance_delay_ms=0",
+                 *(generate_overrides(int(name)) if name.isdigit() else []), *extra_arguments]
     plan = json.loads(subprocess.check_output(
         [BINARY, "plan", str(config_path), "--predict-only", "--json", *arguments]))
     with tempfile.TemporaryDirectory() as directory:
         summary = run_launch(config_path, pathlib.Path(directory), step_count, arguments)
-        # Commits can come in bursts, so the mean is taken. It leaves out the first two steps, which
-        # measure the speeds, and the last, which has no successor to compete with.
-        step_seconds = read_mean_step_seconds(pathlib.Path(directory), 2, step_count - 1)
+        # Commits can come in bursts, so the mean is taken. It leaves out the first three steps, in
+        # which speeds and link rates are measured, and the last, which has no successor.
+        step_seconds = read_mean_step_seconds(pathlib.Path(directory), 3, step_count - 1)
     link = max(plan["links"], key=lambda name: plan["links"][name]["limit_seconds"])
     pairs = [(plan["step_seconds"], step_seconds),
+             (sum_task_seconds(plan), sum_task_seconds(summary)),
              (plan["step_limit_seconds"], summary["step_limit_seconds"]),
              (plan["links"][link]["limit_seconds"], summary["links"][link]["limit_seconds"])]
     return [name, f"{pairs[0][0] / pairs[0][1] - 1:+.0%}",
@@ -70,10 +80,10 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False,
                                      formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("benchmarks", nargs="+", help="a name in configs/, or a seed")
-    parser.add_argument("--steps", type=int, default=9)
+    parser.add_argument("--steps", type=int, default=12)
     options, extra_arguments = parser.parse_known_args()
-    header = ["predicted / measured", "error", "step, s", "step limit, s", "busiest link, s",
-              "bottleneck"]
+    header = ["predicted / measured", "error", "step, s", "tasks of a microbatch, s",
+              "step limit, s", "busiest link, s", "bottleneck"]
     rows = [compare_prediction(name, options.steps, extra_arguments) for name in options.benchmarks]
     for cells in [header, ["---"] * len(header), *rows]:
         print("| " + " | ".join(cells) + " |")

@@ -1,5 +1,4 @@
 #include <CLI/CLI.hpp>
-#include <cmath>
 #include <memory>
 #include <nlohmann/json.hpp>
 
@@ -28,29 +27,17 @@ Config ProposeConfig(Config config, const PlanOptions& options, CostModel& cost_
   return ProposeRatios(ProposePlacement(config, cost_model), options.max_ratio, cost_model);
 }
 
-// The cores that `launch` would keep busy.
-int CountBusyCores(const ClusterConfig& cluster) {
-  double core_count = 0;
-  for (const WorkerConfig& worker : cluster.workers) {
-    core_count += std::min(worker.speed, 1.0) * worker.threads;
-  }
-  return static_cast<int>(std::lround(core_count));
-}
-
 void RunPlan(const PlanOptions& options) {
   if (std::filesystem::exists(options.output_path)) {
     throw Error("{} exists; remove it or choose another --output", options.output_path);
   }
   Config config = options.config.Load();
+  if (options.predicts_only) ValidateCluster(config);
   SelectVerifiedIsa();
   Hardware hardware = options.hardware;
-  hardware.busy_core_count = CountBusyCores(config.cluster);
+  hardware.busy_core_count = CountBusyCores(config, options.predicts_only);
   CostModel cost_model(hardware);
-  if (options.predicts_only) {
-    ValidateCluster(config);
-  } else {
-    config = ProposeConfig(config, options, cost_model);
-  }
+  if (!options.predicts_only) config = ProposeConfig(config, options, cost_model);
   const nlohmann::json plan = DescribePlan(config, PredictRun(config, cost_model));
   if (options.prints_json) {
     fmt::print("{}\n", plan.dump(2));

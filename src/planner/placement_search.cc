@@ -13,12 +13,15 @@ namespace {
 
 constexpr int kMaxSiteOrderCount = 24;
 // Bounds each phase of the search, in simulated microbatches x stages: a few seconds.
-constexpr int64_t kSimulationBudget = 400'000;
+constexpr int64_t kSimulationBudget = 100'000;
 constexpr double kMinGain = 0.002;
 constexpr double kRatioTolerance = 0.02;
 
 // For each stage, the sites whose workers it may use.
 using SiteAssignment = std::vector<std::set<std::string>>;
+
+// A lane is as fast as its own slowest stage, so lanes need equal stages inside each site.
+enum class Balance : uint8_t { kAcrossSites, kPerSite };
 
 double GetSpeed(const WorkerConfig& worker) { return worker.speed * worker.threads; }
 
@@ -52,9 +55,12 @@ class PlacementSearch {
 
   Config FindPlacement() {
     EvaluateCandidate(input_);
+    spent_budget_ = 0;
     std::vector<std::string> order;
     for (const auto& [site, speed] : site_speeds_) order.push_back(site);
-    EvaluateAssignment(SiteAssignment(stage_count_, {order.begin(), order.end()}));
+    const SiteAssignment spread(stage_count_, {order.begin(), order.end()});
+    EvaluateAssignment(spread, Balance::kPerSite);
+    EvaluateAssignment(spread);
     for (const std::string& site : order) EvaluateAssignment(SiteAssignment(stage_count_, {site}));
     int order_count = 0;
     do {
@@ -68,10 +74,18 @@ class PlacementSearch {
   }
 
  private:
+  // A lower bound of the step that needs no simulation.
+  double ComputeTaskLimitSeconds(const Config& candidate) {
+    return ComputeStepLimit(candidate,
+                            ListTaskCosts(cost_model_.GetStageProfiles(candidate.definition)), {})
+        .seconds_with_fill_and_drain;
+  }
+
   // Returns whether `candidate` is the new best.
   bool EvaluateCandidate(const Config& candidate) {
     const bool has_best = best_seconds_ < std::numeric_limits<double>::infinity();
     if (!HasValidStages(candidate) || (has_best && spent_budget_ > kSimulationBudget)) return false;
+    if (ComputeTaskLimitSeconds(candidate) > best_seconds_) return false;
     spent_budget_ += int64_t{stage_count_} * input_.definition.training.microbatches;
     const double seconds = PredictStepSeconds(candidate, cost_model_);
     if (seconds > best_seconds_ * (1 - kMinGain)) return false;
@@ -95,12 +109,13 @@ class PlacementSearch {
   }
 
   // Workers and layers are fitted to each other in turn.
-  void EvaluateAssignment(const SiteAssignment& assignment) {
+  void EvaluateAssignment(const SiteAssignment& assignment,
+                          Balance balance = Balance::kAcrossSites) {
     if (spent_budget_ > kSimulationBudget) return;
     Config candidate = input_;
     SplitLayers(candidate, std::vector<double>(stage_count_, 1));
-    SplitLayers(candidate, AssignWorkers(candidate, assignment));
-    AssignWorkers(candidate, assignment);
+    SplitLayers(candidate, AssignWorkers(candidate, assignment, balance));
+    AssignWorkers(candidate, assignment, balance);
     RemoveUnusedLinks(candidate.cluster);
     EvaluateCandidate(candidate);
   }
@@ -132,7 +147,8 @@ class PlacementSearch {
 
   // Gives each worker, fastest first, to the permitted stage that lacks a replica or is slowest.
   // Returns the stages' total speeds.
-  std::vector<double> AssignWorkers(Config& candidate, const SiteAssignment& assignment) {
+  std::vector<double> AssignWorkers(Config& candidate, const SiteAssignment& assignment,
+                                    Balance balance) {
     const std::vector<StageProfile> profiles = cost_model_.GetStageProfiles(candidate.definition);
     std::vector<WorkerConfig> workers = input_.cluster.workers;
     std::stable_sort(workers.begin(), workers.end(), [](const auto& left, const auto& right) {
@@ -140,12 +156,16 @@ class PlacementSearch {
     });
     std::vector<double> speeds(stage_count_);
     std::vector<int> counts(stage_count_);
-    const auto get_need = [&](int stage) {
-      return std::pair(-std::min(counts[stage], 2),
-                       GetMicrobatchSeconds(profiles[stage]) / std::max(speeds[stage], 1e-9));
-    };
+    std::map<std::string, std::vector<double>> speeds_by_site;
     candidate.cluster.workers.clear();
     for (WorkerConfig& worker : workers) {
+      std::vector<double>& site_speeds =
+          speeds_by_site.try_emplace(worker.site, stage_count_).first->second;
+      const auto get_need = [&](int stage) {
+        const double speed = (balance == Balance::kPerSite ? site_speeds : speeds)[stage];
+        return std::pair(-std::min(counts[stage], 2),
+                         GetMicrobatchSeconds(profiles[stage]) / std::max(speed, 1e-9));
+      };
       std::optional<int> best_stage;
       for (int stage = 0; stage < stage_count_; ++stage) {
         if (!assignment[stage].contains(worker.site)) continue;
@@ -154,6 +174,7 @@ class PlacementSearch {
       if (!best_stage) continue;
       worker.stage = *best_stage;
       speeds[worker.stage] += GetSpeed(worker);
+      site_speeds[worker.stage] += GetSpeed(worker);
       ++counts[worker.stage];
       candidate.cluster.workers.push_back(worker);
     }

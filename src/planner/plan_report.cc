@@ -47,6 +47,29 @@ Json DescribeSiteLosses(const Prediction& prediction) {
   return losses;
 }
 
+Json DescribeRebalancing(const std::optional<Rebalancing>& rebalancing) {
+  if (!rebalancing) return nullptr;
+  return {{"new_stages", rebalancing->new_stages},
+          {"delay_seconds", rebalancing->delay_seconds},
+          {"step_seconds", rebalancing->step_seconds}};
+}
+
+std::string FormatScheduling(const Json& plan) {
+  std::string text;
+  std::vector<std::string> shares;
+  for (const auto& share : plan["microbatches_by_site"].items()) {
+    shares.push_back(fmt::format("{} in {}", share.value().get<int>(), share.key()));
+  }
+  if (!shares.empty()) text += fmt::format("  microbatches: {}\n", fmt::join(shares, ", "));
+  if (const Json& rebalancing = plan["rebalancing"]; !rebalancing.is_null()) {
+    text += fmt::format(
+        "  after about {:.0f} s, rebalancing has moved {} of the workers: {:.2f} s per step\n",
+        rebalancing["delay_seconds"].get<double>(), rebalancing["new_stages"].size(),
+        rebalancing["step_seconds"].get<double>());
+  }
+  return text;
+}
+
 std::string FormatStages(const Json& stages) {
   constexpr size_t kMaxListedWorkers = 6;
   std::string text = "  stage  layers  limit, s  state, MB  ratio  workers\n";
@@ -100,6 +123,8 @@ Json DescribePlan(const Config& config, const Prediction& prediction) {
           {"disk_bytes_per_step", prediction.disk_bytes},
           {"stages", DescribeStages(config, prediction)},
           {"links", links},
+          {"microbatches_by_site", prediction.site_shares},
+          {"rebalancing", DescribeRebalancing(prediction.rebalancing)},
           {"site_losses", DescribeSiteLosses(prediction)}};
 }
 
@@ -113,7 +138,7 @@ std::string FormatPlan(const Json& plan) {
       days >= 1 ? fmt::format("{:.1f} days", days) : fmt::format("{:.2f} hours", days * 24),
       plan["steps"].get<int64_t>(), plan["bottleneck"].get<std::string>(),
       get_number("step_limit_seconds"));
-  text += FormatStages(plan["stages"]);
+  text += FormatScheduling(plan) + FormatStages(plan["stages"]);
   for (const auto& link : plan["links"].items()) {
     text += fmt::format("  link {}: {:.1f} MB per step, busy for {:.2f} s\n", link.key(),
                         link.value()["bytes_per_step"].get<double>() / 1e6,

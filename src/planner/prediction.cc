@@ -1,9 +1,11 @@
 #include "planner/prediction.h"
 
 #include <algorithm>
+#include <cmath>
 #include <set>
 
 #include "launcher/local_network.h"
+#include "planner/cluster_view.h"
 #include "planner/step_simulation.h"
 
 namespace farpipe {
@@ -15,21 +17,18 @@ std::vector<std::set<std::string>> ListSitesByStage(const Config& config) {
   return sites;
 }
 
-// A stage inside one site mirrors its snapshots to the most distant stage in another.
+// A stage inside one site mirrors its snapshots to another site.
 std::map<SitePair, double> CountMirrorBytes(const Config& config,
                                             const std::vector<StageProfile>& profiles) {
   std::map<SitePair, double> bytes;
+  const ClusterView view(config, profiles);
   const std::vector<std::set<std::string>> sites = ListSitesByStage(config);
   for (int stage = 0; stage < std::ssize(sites); ++stage) {
     if (sites[stage].size() > 1) continue;
     const std::string& site = *sites[stage].begin();
-    const auto get_rank = [&](const WorkerConfig& worker) {
-      return std::pair(worker.site != site, std::abs(worker.stage - stage));
-    };
-    const WorkerConfig& mirror = *std::max_element(
-        config.cluster.workers.begin(), config.cluster.workers.end(),
-        [&](const auto& left, const auto& right) { return get_rank(left) < get_rank(right); });
-    if (mirror.site != site) bytes[{site, mirror.site}] += profiles[stage].state_bytes;
+    const Presence* mirror = view.FindCopyTarget(stage, true);
+    if (mirror == nullptr || mirror->site == site) continue;
+    bytes[{site, mirror->site}] += profiles[stage].state_bytes;
   }
   return bytes;
 }
@@ -93,8 +92,7 @@ Prediction PredictRun(const Config& config, CostModel& cost_model) {
     prediction.link_bytes[sites] += bytes / config.runtime.snapshot_every;
     prediction.disk_bytes += bytes / config.runtime.snapshot_every;
   }
-  std::vector<StageCost> costs;
-  for (const StageProfile& profile : prediction.profiles) costs.push_back(profile.tasks);
+  const std::vector<StageCost> costs = ListTaskCosts(prediction.profiles);
   // Mirrors use only the time in which a link is idle, so they do not limit the step.
   prediction.limit = ComputeStepLimit(config, costs, step.link_bytes);
   for (size_t stage = 0; stage < costs.size(); ++stage) {
@@ -104,6 +102,14 @@ Prediction PredictRun(const Config& config, CostModel& cost_model) {
   }
   prediction.step_seconds = step.seconds;
   prediction.total_seconds = step.seconds * CountEquivalentSteps(config.definition.training);
+  prediction.site_shares = step.site_shares;
+  const std::optional<Rebalancing> rebalancing =
+      PredictRebalancing(config, prediction.profiles, cost_model.hardware(), step);
+  if (rebalancing && rebalancing->delay_seconds < prediction.total_seconds) {
+    prediction.rebalancing = rebalancing;
+    prediction.total_seconds = std::lerp(rebalancing->delay_seconds, prediction.total_seconds,
+                                         rebalancing->step_seconds / step.seconds);
+  }
 
   std::set<std::string> sites;
   for (const WorkerConfig& worker : config.cluster.workers) sites.insert(worker.site);

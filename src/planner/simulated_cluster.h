@@ -36,6 +36,9 @@ class SimulatedCluster {
   TaskId AddTransfer(const Machine& source, const Machine& destination, double bytes,
                      int64_t deadline, TaskId dependency);
   TaskId AddSave(const Machine& machine, double bytes, TaskId dependency);
+  TaskId AddQuorum(int count, const std::vector<TaskId>& dependencies) {
+    return graph_.AddQuorum(count, dependencies);
+  }
   // Finishes when all dependencies have, and the news has crossed the slowest link.
   TaskId AddBarrier(const std::vector<TaskId>& dependencies);
 

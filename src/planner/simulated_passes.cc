@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <limits>
 
 #include "protocol/leader/audit.h"
 #include "protocol/replica/step_tasks.h"
@@ -78,7 +77,7 @@ TaskId AddMessage(StepGraph& graph, int source_stage, int stage, int microbatch,
 TaskId AddForwardPass(StepGraph& graph, int microbatch, const std::vector<Arrivals>& codecs) {
   TaskId previous = kNoTask;
   for (int stage = 0; stage < graph.GetStageCount(); ++stage) {
-    const SimulatedReplica& replica = graph.GetOwner(stage, microbatch);
+    SimulatedReplica& replica = graph.GetOwner(stage, microbatch);
     const auto index = static_cast<int>(replica.weight_gradients.size());
     std::vector<TaskId> dependencies = {
         FindTask(replica.updates, graph.step - 1 - graph.config.definition.training.update_delay),
@@ -89,6 +88,8 @@ TaskId AddForwardPass(StepGraph& graph, int microbatch, const std::vector<Arriva
     }
     previous = graph.AddCompute(replica, graph.profiles[stage].tasks.forward_seconds,
                                 {Phase::kPipeline, index}, dependencies);
+    graph.passes.back()[stage].push_back({previous});
+    if (index == 0) replica.first_forwards.push_back(previous);
   }
   return previous;
 }
@@ -110,41 +111,30 @@ void AddBackwardPass(StepGraph& graph, int microbatch, TaskId previous) {
         blocked_index < replica.microbatch_count ? Phase::kPipeline : Phase::kDeferred;
     replica.weight_gradients.push_back(graph.AddCompute(replica, cost.weight_gradient_seconds,
                                                         {phase, blocked_index}, {previous}));
+    MicrobatchTasks& tasks = graph.passes.back()[stage][microbatch];
+    tasks.backward = previous;
+    tasks.weight_gradient = replica.weight_gradients.back();
   }
-}
-
-// Returns null if the target is its stage's only replica.
-const SimulatedReplica* FindAuditor(const StepGraph& graph, int stage, size_t target_index) {
-  const std::vector<SimulatedReplica>& replicas = graph.stages[stage];
-  const SimulatedReplica& target = replicas[target_index];
-  const SimulatedReplica* best = nullptr;
-  int best_rank = std::numeric_limits<int>::max();
-  for (size_t distance = 1; distance < replicas.size() && best_rank > 0; ++distance) {
-    const SimulatedReplica& other = replicas[(target_index + distance) % replicas.size()];
-    const int rank =
-        RankAuditor(other.costs, target.costs, other.machine.site != target.machine.site);
-    if (rank < best_rank) best = &other;
-    best_rank = std::min(best_rank, rank);
-  }
-  return best;
 }
 
 // Returns the last task of the audit of a replica's first microbatch. Each step bears an equal
 // part of an audit that is not due every step.
 TaskId AddAudit(StepGraph& graph, int stage, size_t target_index) {
   const SimulatedReplica& target = graph.stages[stage][target_index];
-  const SimulatedReplica* auditor = FindAuditor(graph, stage, target_index);
+  const std::optional<size_t> auditor_index =
+      FindNextAuditor(graph.view.GetReplicas(stage), target_index, Step(graph.step), {});
   const int interval = graph.config.runtime.audit_every;
-  if (auditor == nullptr || target.weight_gradients.empty() || interval == 0) return kNoTask;
+  if (!auditor_index || target.weight_gradients.empty() || interval == 0) return kNoTask;
+  const SimulatedReplica& auditor = graph.stages[stage][*auditor_index];
   const double bytes =
       GetMessageBytes(graph, stage - 1, stage) + GetMessageBytes(graph, stage + 1, stage);
-  TaskId previous = graph.cluster.AddTransfer(target.machine, auditor->machine, bytes / interval,
+  TaskId previous = graph.cluster.AddTransfer(target.machine, auditor.machine, bytes / interval,
                                               graph.GetDeadline(ObjectKind::kGradient, stage),
                                               target.weight_gradients.front());
   const StageCost& cost = graph.profiles[stage].tasks;
   for (const double seconds :
        {cost.forward_seconds, cost.backward_seconds, cost.weight_gradient_seconds}) {
-    previous = graph.AddCompute(*auditor, seconds / interval, {Phase::kAudit}, {previous});
+    previous = graph.AddCompute(auditor, seconds / interval, {Phase::kAudit}, {previous});
   }
   return previous;
 }
@@ -163,6 +153,7 @@ std::vector<TaskId> AddPasses(StepGraph& graph) {
   for (std::vector<SimulatedReplica>& replicas : graph.stages) {
     for (SimulatedReplica& replica : replicas) replica.weight_gradients.clear();
   }
+  graph.passes.emplace_back(graph.GetStageCount());
   std::vector<Arrivals> codecs(1);
   for (int stage = 1; stage < graph.GetStageCount(); ++stage) {
     codecs.push_back(graph.AddSynchronization(stage - 1, graph.step - 1 - training.update_delay,

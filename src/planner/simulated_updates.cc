@@ -1,183 +1,176 @@
 #include "planner/simulated_updates.h"
 
 #include <algorithm>
-#include <limits>
 
-#include "protocol/leader/copy_planner.h"
+#include "protocol/leader/catch_up_planner.h"
+#include "protocol/leader/reduction_tree.h"
 
 namespace farpipe {
 namespace {
 
 using TaskId = TaskGraph::TaskId;
-using Arrivals = StepGraph::Arrivals;
-constexpr TaskId kNoTask = TaskGraph::kNoTask;
-constexpr StepGraph::Rank kReductionRank{StepGraph::Phase::kReduction};
-// Here states yield to all other transfers. A real link shares its rate between the two.
-constexpr int64_t kStateDeadline = std::numeric_limits<int64_t>::max();
 
 // A gradient sum, which `holder` has encoded once `task` is finished.
-struct PartialSum {
+struct EncodedSum {
   SimulatedReplica* holder = nullptr;
-  TaskId task = kNoTask;
+  TaskId task = TaskGraph::kNoTask;
   int microbatch_count = 0;
   bool is_compact = false;
 };
 
-TaskId AddSumTransfer(StepGraph& graph, int stage, const PartialSum& sum,
-                      const SimulatedReplica& destination) {
-  if (sum.holder == &destination || sum.microbatch_count == 0) return sum.task;
-  const double bits = EstimateSumBitsPerValue(graph.config.definition.optimizer.gradient_bits,
-                                              sum.microbatch_count, sum.is_compact);
-  return graph.cluster.AddTransfer(sum.holder->machine, destination.machine,
-                                   graph.profiles[stage].summed_value_count * bits / 8,
-                                   graph.GetDeadline(ObjectKind::kSum, stage), sum.task);
-}
-
-// Merges the subtree of `members[node]`, where the members form a heap of fan-in kTreeFanIn.
-PartialSum AddSubtreeSum(StepGraph& graph, int stage, const std::vector<SimulatedReplica*>& members,
-                         size_t node, bool is_compact) {
-  const StageProfile& profile = graph.profiles[stage];
-  SimulatedReplica& replica = *members[node];
-  PartialSum sum{&replica, kNoTask, replica.microbatch_count, is_compact};
-  std::vector<TaskId> inputs = replica.weight_gradients;
-  double seconds = is_compact ? profile.compact_seconds : profile.encode_seconds;
-  const size_t first_child = node * kTreeFanIn + 1;
-  if (first_child < members.size()) {
-    inputs = {graph.AddCompute(replica, profile.encode_seconds, kReductionRank, inputs)};
-    seconds += profile.merge_seconds;
-  }
-  for (size_t child = first_child; child < std::min(first_child + kTreeFanIn, members.size());
-       ++child) {
-    const PartialSum child_sum = AddSubtreeSum(graph, stage, members, child, false);
-    inputs.push_back(AddSumTransfer(graph, stage, child_sum, replica));
-    sum.microbatch_count += child_sum.microbatch_count;
-    seconds += profile.merge_seconds;
-  }
-  sum.task = graph.AddCompute(replica, seconds, kReductionRank, inputs);
-  return sum;
-}
-
-// Each site is one tree, except that a few replicas in one site all exchange their sums.
-std::vector<std::vector<SimulatedReplica*>> ListTrees(StepGraph& graph, int stage) {
-  std::vector<SimulatedReplica>& replicas = graph.stages[stage];
-  const bool is_flat = replicas.size() <= kTreeFanIn &&
-                       replicas.front().machine.site == replicas.back().machine.site;
-  std::vector<std::vector<SimulatedReplica*>> trees;
-  for (SimulatedReplica& replica : replicas) {
-    if (is_flat || trees.empty() || trees.back().front()->machine.site != replica.machine.site) {
-      trees.emplace_back();
+class ReductionBuilder {
+ public:
+  ReductionBuilder(StepGraph& graph, int stage)
+      : graph_(graph), stage_(stage), profile_(graph.profiles[stage]) {
+    for (SimulatedReplica& replica : graph.stages[stage]) {
+      if (sites_.empty() || sites_.back().front()->machine.site != replica.machine.site) {
+        sites_.emplace_back();
+      }
+      sites_.back().push_back(&replica);
     }
-    trees.back().push_back(&replica);
+    BuildTree();
   }
-  for (std::vector<SimulatedReplica*>& tree : trees) {
-    std::stable_partition(tree.begin(), tree.end(), [](const SimulatedReplica* replica) {
-      return replica->microbatch_count > 0;
-    });
+
+  void AddTasks() {
+    if (stage_ + 1 < graph_.GetStageCount()) {
+      feedback_ = graph_.AddSynchronization(stage_ + 1, graph_.step - 1, stage_,
+                                            graph_.boundaries[stage_].backward.sync_size_bytes);
+    }
+    std::vector<EncodedSum> sums;
+    for (const size_t root : roots_) {
+      if (!nodes_[root].subtree.empty()) sums.push_back(AddSubtreeSum(root));
+    }
+    for (const size_t root : roots_) AddRootUpdate(root, sums);
+    // With one computing site, the tree has a single root.
+    if (members_.size() < graph_.stages[stage_].size()) AddStandbySiteUpdates(sums.front());
   }
-  return trees;
-}
 
-void AddUpdate(StepGraph& graph, int stage, SimulatedReplica& replica, size_t sum_count,
-               TaskId total) {
-  const double seconds = graph.profiles[stage].tasks.update_seconds +
-                         graph.profiles[stage].merge_seconds * static_cast<double>(sum_count - 1);
-  replica.updates.push_back(
-      graph.AddCompute(replica, seconds, kReductionRank,
-                       {total, FindTask(replica.updates, graph.step - 1),
-                        FindTask(graph.commits, graph.step - kMaxUncommittedSteps)}));
-}
-
-// Replaces the sums of three or more sites with their total in one site.
-void GatherSums(StepGraph& graph, int stage, std::vector<PartialSum>& sums) {
-  std::erase_if(sums, [](const PartialSum& sum) { return sum.microbatch_count == 0; });
-  if (sums.size() < 3) return;
-  SimulatedReplica* hub = sums[stage % sums.size()].holder;
-  std::vector<TaskId> inputs;
-  inputs.reserve(sums.size());
-  for (const PartialSum& sum : sums) inputs.push_back(AddSumTransfer(graph, stage, sum, *hub));
-  const double seconds = graph.profiles[stage].merge_seconds * static_cast<double>(sums.size() - 1);
-  sums = {{hub, graph.AddCompute(*hub, seconds, kReductionRank, inputs),
-           graph.config.definition.training.microbatches, true}};
-}
-
-void AddUpdates(StepGraph& graph, int stage) {
-  const StageProfile& profile = graph.profiles[stage];
-  const std::vector<std::vector<SimulatedReplica*>> trees = ListTrees(graph, stage);
-  const bool spans_sites = trees.front()[0]->machine.site != trees.back()[0]->machine.site;
-  std::vector<PartialSum> sums;
-  sums.reserve(trees.size());
-  for (const auto& tree : trees) sums.push_back(AddSubtreeSum(graph, stage, tree, 0, spans_sites));
-  if (graph.stages[stage].size() > ScaleThresholds().max_small_stage_replicas)
-    GatherSums(graph, stage, sums);
-  Arrivals feedback;
-  if (stage + 1 < graph.GetStageCount()) {
-    feedback = graph.AddSynchronization(stage + 1, graph.step - 1, stage,
-                                        graph.boundaries[stage].backward.sync_size_bytes);
+ private:
+  // While one site computes, the other sites have no members.
+  void BuildTree() {
+    const SiteShares& shares = graph_.assignment.shares;
+    std::vector<const ReplicaView*> views;
+    std::vector<int> member_indices;
+    for (SimulatedReplica& replica : graph_.stages[stage_]) {
+      member_indices.push_back(static_cast<int>(members_.size()));
+      if (shares.size() == 1 && !shares.contains(replica.machine.site)) continue;
+      members_.push_back(&replica);
+      views.push_back(graph_.view.GetReplicas(stage_)[member_indices.size() - 1]);
+    }
+    Owners owners = graph_.assignment.owners[stage_];
+    for (int& owner : owners) owner = member_indices[owner];
+    nodes_ = BuildReductionTree(views, owners, Stage(stage_), {});
+    children_.resize(nodes_.size());
+    for (size_t node = 0; node < nodes_.size(); ++node) {
+      const std::optional<size_t> parent = nodes_[node].parent;
+      (parent ? children_[*parent] : roots_).push_back(node);
+    }
   }
-  for (const std::vector<SimulatedReplica*>& tree : trees) {
-    SimulatedReplica& root = *tree.front();
+
+  SimulatedReplica& GetReplica(size_t node) const { return *members_[nodes_[node].member]; }
+
+  TaskId AddCompute(const SimulatedReplica& replica, double seconds,
+                    const std::vector<TaskId>& dependencies) {
+    return graph_.AddCompute(replica, seconds, {StepGraph::Phase::kReduction}, dependencies);
+  }
+
+  EncodedSum AddTransfer(EncodedSum sum, SimulatedReplica& destination) {
+    if (sum.holder == &destination) return sum;
+    const double bits = EstimateSumBitsPerValue(graph_.config.definition.optimizer.gradient_bits,
+                                                sum.microbatch_count, sum.is_compact);
+    sum.task = graph_.cluster.AddTransfer(sum.holder->machine, destination.machine,
+                                          profile_.summed_value_count * bits / 8,
+                                          graph_.GetDeadline(ObjectKind::kSum, stage_), sum.task);
+    sum.holder = &destination;
+    return sum;
+  }
+
+  EncodedSum AddSubtreeSum(size_t node) {
+    SimulatedReplica& replica = GetReplica(node);
+    const std::optional<size_t> parent = nodes_[node].parent;
+    const bool is_compact =
+        parent ? GetReplica(*parent).machine.site != replica.machine.site : sites_.size() > 1;
     std::vector<TaskId> inputs;
-    inputs.reserve(sums.size() + 1);
-    for (const PartialSum& sum : sums) inputs.push_back(AddSumTransfer(graph, stage, sum, root));
-    if (!feedback.empty()) inputs.push_back(feedback.at(root.machine.site));
+    for (const size_t child : children_[node]) {
+      if (nodes_[child].subtree.empty()) continue;
+      inputs.push_back(AddTransfer(AddSubtreeSum(child), replica).task);
+    }
+    double seconds = is_compact ? profile_.compact_seconds : profile_.encode_seconds;
+    if (inputs.empty()) {
+      inputs = replica.weight_gradients;
+    } else {
+      inputs.push_back(AddCompute(replica, profile_.encode_seconds, replica.weight_gradients));
+      seconds += profile_.merge_seconds * static_cast<double>(inputs.size());
+    }
+    return {&replica, AddCompute(replica, seconds, inputs), nodes_[node].subtree.size(),
+            is_compact};
+  }
+
+  // `total` finishes when `replica` has `sum_count` sums that partition the step.
+  void AddUpdate(SimulatedReplica& replica, size_t sum_count, TaskId total) {
+    const double seconds =
+        profile_.tasks.update_seconds + profile_.merge_seconds * static_cast<double>(sum_count - 1);
+    replica.totals.push_back(total);
+    replica.updates.push_back(AddCompute(
+        replica, seconds,
+        {total, feedback_.empty() ? TaskGraph::kNoTask : feedback_.at(replica.machine.site),
+         FindTask(replica.updates, graph_.step - 1),
+         FindTask(graph_.commits, graph_.step - kMaxUncommittedSteps)}));
+  }
+
+  void AddRootUpdate(size_t root, const std::vector<EncodedSum>& sums) {
+    SimulatedReplica& replica = GetReplica(root);
+    std::vector<TaskId> inputs;
+    inputs.reserve(sums.size());
+    for (const EncodedSum& sum : sums) inputs.push_back(AddTransfer(sum, replica).task);
     const double merge_seconds =
-        tree.size() > 1 && sums.size() > 1
-            ? profile.encode_seconds + profile.merge_seconds * static_cast<double>(sums.size())
+        !children_[root].empty() && sums.size() > 1
+            ? profile_.encode_seconds + profile_.merge_seconds * static_cast<double>(sums.size())
             : 0;
-    std::vector<TaskId> totals = {graph.AddCompute(root, merge_seconds, kReductionRank, inputs)};
-    AddUpdate(graph, stage, root, sums.size(), totals.front());
-    for (size_t node = 1; node < tree.size(); ++node) {
-      const size_t parent = (node - 1) / kTreeFanIn;
-      totals.push_back(AddSumTransfer(
-          graph, stage,
-          {tree[parent], totals[parent], graph.config.definition.training.microbatches},
-          *tree[node]));
-      AddUpdate(graph, stage, *tree[node], 1, totals.back());
+    const EncodedSum total{&replica, AddCompute(replica, merge_seconds, inputs),
+                           graph_.config.definition.training.microbatches,
+                           sums.size() == 1 && sums.front().is_compact};
+    AddUpdate(replica, sums.size(), total.task);
+    AddDescendantUpdates(root, total);
+  }
+
+  void AddDescendantUpdates(size_t node, const EncodedSum& total) {
+    for (const size_t child : children_[node]) {
+      const EncodedSum copy = AddTransfer(total, GetReplica(child));
+      AddUpdate(*copy.holder, 1, copy.task);
+      AddDescendantUpdates(child, copy);
     }
   }
-}
 
-// Returns the nearest worker of another stage.
-const SimulatedReplica& FindCopyHolder(const StepGraph& graph, int stage) {
-  const std::string& site = graph.stages[stage].front().machine.site;
-  std::map<std::tuple<bool, int, uint64_t>, const SimulatedReplica*> candidates;
-  for (int other = 0; other < graph.GetStageCount(); ++other) {
-    if (other == stage) continue;
-    for (const SimulatedReplica& replica : graph.stages[other]) {
-      candidates[{replica.machine.site != site, std::abs(other - stage),
-                  HashCopyTarget(replica.name, Stage(stage))}] = &replica;
+  // The total passes along the ring of sites, and down a tree inside each.
+  void AddStandbySiteUpdates(EncodedSum total) {
+    size_t computing_site = 0;
+    while (!ContainsValue(sites_[computing_site], total.holder)) ++computing_site;
+    for (size_t distance = sites_.size() - 1; distance > 0; --distance) {
+      std::vector<EncodedSum> copies;
+      for (SimulatedReplica* replica :
+           sites_[GetRingPredecessor(Stage(stage_), sites_.size(), computing_site, distance)]) {
+        copies.push_back(AddTransfer(
+            copies.empty() ? total : copies[(copies.size() - 1) / kTreeFanIn], *replica));
+        AddUpdate(*replica, 1, copies.back().task);
+      }
+      total = copies.front();
     }
   }
-  return *candidates.begin()->second;
-}
 
-// Returns the saves that the commit waits for. The only replica of a stage also sends its state
-// to the nearest worker of another stage.
-std::vector<TaskId> AddSaves(StepGraph& graph, int stage) {
-  const double bytes = graph.profiles[stage].state_bytes;
-  std::vector<TaskId> saves;
-  for (const SimulatedReplica& replica : graph.stages[stage]) {
-    saves.push_back(graph.cluster.AddSave(replica.machine, bytes, replica.updates.back()));
-  }
-  if (saves.size() > 1 || graph.GetStageCount() == 1) return saves;
-  const SimulatedReplica& source = graph.stages[stage].front();
-  const SimulatedCluster::Machine& holder = FindCopyHolder(graph, stage).machine;
-  saves.push_back(
-      graph.cluster.AddSave(holder, bytes,
-                            graph.cluster.AddTransfer(source.machine, holder, bytes, kStateDeadline,
-                                                      source.updates.back())));
-  return saves;
-}
+  StepGraph& graph_;
+  const int stage_;
+  const StageProfile& profile_;
+  std::vector<std::vector<SimulatedReplica*>> sites_;
+  std::vector<SimulatedReplica*> members_;
+  std::vector<TreeNode> nodes_;
+  std::vector<size_t> roots_;
+  std::vector<std::vector<size_t>> children_;  // By node.
+  StepGraph::Arrivals feedback_;
+};
 
 }  // namespace
 
-std::vector<TaskId> AddUpdatesAndSaves(StepGraph& graph) {
-  std::vector<TaskId> saves;
-  for (int stage = 0; stage < graph.GetStageCount(); ++stage) {
-    AddUpdates(graph, stage);
-    for (const TaskId save : AddSaves(graph, stage)) saves.push_back(save);
-  }
-  return saves;
-}
+void AddUpdates(StepGraph& graph, int stage) { ReductionBuilder(graph, stage).AddTasks(); }
 
 }  // namespace farpipe

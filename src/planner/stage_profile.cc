@@ -122,14 +122,32 @@ std::vector<StageProfile> MeasureStep(const std::vector<StageEngine>& engines,
   return profiles;
 }
 
-// The first step maps memory and initializes the codecs, so the second is the one that counts.
-std::vector<StageProfile> MeasureSecondStep(const std::vector<StageEngine>& engines) {
+std::vector<StageProfile> AverageProfiles(const std::vector<std::vector<StageProfile>>& samples) {
+  std::vector<StageProfile> profiles(samples.front().size());
+  for (const std::vector<StageProfile>& sample : samples) {
+    for (size_t stage = 0; stage < sample.size(); ++stage) {
+      profiles[stage].AddMultiple(sample[stage], 1 / static_cast<double>(samples.size()));
+    }
+  }
+  return profiles;
+}
+
+// The first step maps memory and initializes the codecs, so it does not count. A virtual core's
+// speed changes within seconds, so one further step is too short a sample.
+std::vector<StageProfile> MeasureSteadySteps(const std::vector<StageEngine>& engines) {
+  constexpr double kSampleCpuSeconds = 6;
+  constexpr size_t kMaxStepCount = 24;
   ThreadPool pool;
   std::vector<StatePtr> states;
   states.reserve(engines.size());
   for (const StageEngine& engine : engines) states.push_back(engine.CreateInitialState(pool));
   MeasureStep(engines, states, pool);
-  return MeasureStep(engines, states, pool);
+  const double end_seconds = GetThreadCpuSeconds() + kSampleCpuSeconds;
+  std::vector<std::vector<StageProfile>> samples;
+  do {
+    samples.push_back(MeasureStep(engines, states, pool));
+  } while (samples.size() < kMaxStepCount && GetThreadCpuSeconds() < end_seconds);
+  return AverageProfiles(samples);
 }
 
 // Newton-Schulz iterations on each matrix that Muon updates.
@@ -169,6 +187,12 @@ void StageProfile::AddMultiple(const StageProfile& other, double factor) {
   }
 }
 
+std::vector<StageCost> ListTaskCosts(const std::vector<StageProfile>& profiles) {
+  std::vector<StageCost> costs(profiles.size());
+  std::ranges::transform(profiles, costs.begin(), &StageProfile::tasks);
+  return costs;
+}
+
 double EstimateSumBitsPerValue(int gradient_bits, int microbatch_count, bool is_compact) {
   return gradient_bits + std::max(std::log2(microbatch_count) - 1, 0.0) - (is_compact ? 0.8 : 0);
 }
@@ -182,15 +206,9 @@ std::vector<StageProfile> MeasureStageProfiles(const RunDefinition& definition,
       affordable_count, 1, std::clamp(busy_core_count, 1, CountAvailableCpus())));
   std::vector<std::vector<StageProfile>> copies(copy_count);
   ThreadPool(copy_count).ParallelFor(copy_count, [&](size_t index) {
-    copies[index] = MeasureSecondStep(engines);
+    copies[index] = MeasureSteadySteps(engines);
   });
-  std::vector<StageProfile> profiles(engines.size());
-  for (const std::vector<StageProfile>& copy : copies) {
-    for (size_t stage = 0; stage < copy.size(); ++stage) {
-      profiles[stage].AddMultiple(copy[stage], 1.0 / copy_count);
-    }
-  }
-  return profiles;
+  return AverageProfiles(copies);
 }
 
 std::vector<StageProfile> EstimateStageProfiles(const RunDefinition& definition,

@@ -20,10 +20,12 @@ struct StageProfile {
   void AddMultiple(const StageProfile& other, double factor);
 };
 
+std::vector<StageCost> ListTaskCosts(const std::vector<StageProfile>& profiles);
+
 // The size of an encoded sum over `microbatch_count` microbatches. See journal/planner.md.
 double EstimateSumBitsPerValue(int gradient_bits, int microbatch_count, bool is_compact);
 
-// Times a real step of `definition` on random tokens, on one core of this machine. Up to
+// Times real steps of `definition` on random tokens, on one core of this machine. Up to
 // `busy_core_count` copies run at once, because cores share caches, memory and execution units.
 std::vector<StageProfile> MeasureStageProfiles(const RunDefinition& definition,
                                                int busy_core_count = 1);

@@ -7,25 +7,23 @@
 namespace farpipe {
 
 StepGraph::StepGraph(const Config& config, const std::vector<StageProfile>& profiles,
-                     const Hardware& hardware, const StartDelays& delays)
+                     const Hardware& hardware, const ClusterView& view,
+                     const Assignment& assignment)
     : config(config),
       profiles(profiles),
+      view(view),
+      assignment(assignment),
       boundaries(
           ResolveCompression(config.definition.compression, config.definition.GetPipelineShape())
               .boundaries),
       cluster(config.cluster.links, hardware),
       stages(profiles.size()) {
-  std::vector<WorkerConfig> workers = config.cluster.workers;
-  std::sort(workers.begin(), workers.end(), [](const auto& left, const auto& right) {
-    return std::tie(left.site, left.name) < std::tie(right.site, right.name);
-  });
-  for (const WorkerConfig& worker : workers) {
-    stages[worker.stage].push_back({worker.name, cluster.AddMachine(worker),
-                                    ComputeTaskCosts(profiles[worker.stage].tasks, worker)});
-  }
-  owners = AssignAllStages(workers, profiles, config.definition.training.microbatches, delays);
   for (int stage = 0; stage < GetStageCount(); ++stage) {
-    for (const int owner : owners[stage]) ++stages[stage][owner].microbatch_count;
+    for (const WorkerConfig& worker : view.GetWorkers(stage)) {
+      const TaskCosts& costs = view.GetReplicas(stage)[stages[stage].size()]->costs;
+      stages[stage].push_back({worker.name, cluster.AddMachine(worker), costs});
+    }
+    for (const int owner : assignment.owners[stage]) ++stages[stage][owner].microbatch_count;
   }
 }
 
@@ -38,7 +36,8 @@ StepGraph::TaskId StepGraph::AddCompute(const SimulatedReplica& replica, double 
                                         const std::vector<TaskId>& dependencies) {
   constexpr int64_t kPositionCount = int64_t{1} << 32;
   const int phase_index = step * static_cast<int>(Phase::kCount) + static_cast<int>(rank.phase);
-  const int64_t priority = phase_index * kPositionCount + rank.position;
+  const int64_t priority =
+      rank.phase == Phase::kReduction ? step : phase_index * kPositionCount + rank.position;
   return cluster.AddCompute(replica.machine, seconds, priority, dependencies);
 }
 

@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "planner/microbatch_owners.h"
+#include "planner/cluster_view.h"
 #include "planner/simulated_cluster.h"
 
 namespace farpipe {
@@ -19,8 +19,16 @@ struct SimulatedReplica {
   int in_flight_target = 0;  // Forward tasks run this many microbatches ahead of backward tasks.
   int in_flight_limit = 0;   // And at most this many ahead of weight gradients.
   double recomputed_fraction = 0;        // Of its forward tasks, for lack of activation memory.
+  std::vector<TaskId> first_forwards;    // By step, if it has microbatches.
+  std::vector<TaskId> totals;            // By step.
   std::vector<TaskId> updates;           // By step.
   std::vector<TaskId> weight_gradients;  // Of the step that is being added.
+};
+
+struct MicrobatchTasks {
+  TaskGraph::TaskId forward = TaskGraph::kNoTask;
+  TaskGraph::TaskId backward = TaskGraph::kNoTask;
+  TaskGraph::TaskId weight_gradient = TaskGraph::kNoTask;
 };
 
 // The tasks of consecutive steps, while they are being added to a SimulatedCluster.
@@ -28,20 +36,21 @@ struct StepGraph {
   using TaskId = TaskGraph::TaskId;
   using Arrivals = std::map<std::string, TaskId>;  // By site.
 
-  // A replica runs the ready task of the earliest step, phase and position.
+  // A replica runs a ready task of a reduction first, and else that of the earliest step, phase and
+  // position.
   enum class Phase : uint8_t { kReduction, kPipeline, kDeferred, kAudit, kCount };
   struct Rank {
     Phase phase;
     int position = 0;
   };
 
-  // Assigns the microbatches. `config` and `profiles` must outlive the graph.
+  // The arguments must outlive the graph.
   StepGraph(const Config& config, const std::vector<StageProfile>& profiles,
-            const Hardware& hardware, const StartDelays& delays);
+            const Hardware& hardware, const ClusterView& view, const Assignment& assignment);
 
   int GetStageCount() const { return static_cast<int>(stages.size()); }
   SimulatedReplica& GetOwner(int stage, int microbatch) {
-    return stages[stage][owners[stage][microbatch]];
+    return stages[stage][assignment.owners[stage][microbatch]];
   }
   // `stage` and `microbatch` are those of the object's key.
   int64_t GetDeadline(ObjectKind kind, int stage, int microbatch = 0) const;
@@ -53,12 +62,14 @@ struct StepGraph {
 
   const Config& config;
   const std::vector<StageProfile>& profiles;
+  const ClusterView& view;
+  const Assignment& assignment;
   const std::vector<BoundaryLayout> boundaries;
   SimulatedCluster cluster;
-  std::vector<std::vector<SimulatedReplica>> stages;  // Each sorted by site and name.
-  std::vector<Owners> owners;                         // By stage.
-  std::vector<TaskId> commits;                        // By step.
-  int step = 0;                                       // The one that is being added, from 0.
+  std::vector<std::vector<SimulatedReplica>> stages;              // Each sorted by site and name.
+  std::vector<std::vector<std::vector<MicrobatchTasks>>> passes;  // By step, stage and microbatch.
+  std::vector<TaskId> commits;                                    // By step.
+  int step = 0;  // The one that is being added, from 0.
 };
 
 // Returns kNoTask for a negative `index`.

@@ -12,7 +12,8 @@ namespace farpipe {
 struct SimulatedStep {
   double seconds = 0;  // Between two commits, in the steady state.
   std::map<SitePair, double> link_bytes;
-  double disk_bytes = 0;  // Written by all workers together.
+  double disk_bytes = 0;                   // Written by all workers together.
+  std::map<std::string, int> site_shares;  // Microbatches by site; empty without lanes.
 };
 
 // Plays a few steps of `config`, whose cluster must be valid, as the scheduler would run them

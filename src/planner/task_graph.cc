@@ -26,6 +26,12 @@ TaskGraph::TaskId TaskGraph::AddTask(const Task& task, const std::vector<TaskId>
   return id;
 }
 
+TaskGraph::TaskId TaskGraph::AddQuorum(int count, const std::vector<TaskId>& dependencies) {
+  const TaskId id = AddTask({AddResource()}, dependencies);
+  nodes_[id].dependency_count = count;
+  return id;
+}
+
 std::vector<double> TaskGraph::ComputeFinishTimes() const {
   std::vector<double> finish_times(nodes_.size());
   std::vector<int> missing_counts;

@@ -22,6 +22,8 @@ class TaskGraph {
 
   ResourceId AddResource() { return resource_count_++; }
   TaskId AddTask(const Task& task, const std::vector<TaskId>& dependencies);
+  // Adds a task that finishes when `count` of `dependencies` have.
+  TaskId AddQuorum(int count, const std::vector<TaskId>& dependencies);
 
   // Returns each task's finish time, indexed by TaskId.
   std::vector<double> ComputeFinishTimes() const;

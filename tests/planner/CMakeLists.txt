@@ -1,1 +1,1 @@
-farpipe_add_test(planner farpipe_planner)
+farpipe_add_test(planner farpipe_planner simulation)

@@ -166,6 +166,39 @@ TEST(PlacementSearchTest, KeepsStagesInsideSitesAndGivesFastMachinesMoreLayers) 
   EXPECT_GT(layers_by_site["east"], layers_by_site["west"]);
 }
 
+TEST(PredictionTest, RebalancingMovesASpareWorkerToTheBottleneck) {
+  Config config = CreateConfig(100, 8);
+  config.definition.model.layers_per_stage = {1, 4, 1, 1};
+  config.definition.training.steps = 100'000;
+  config.cluster.workers.push_back({"w8", 0, "east", 0.9});
+  CostModel cost_model(kHardware);
+  const Prediction moved = PredictRun(config, cost_model);
+  const Rebalancing rebalancing = moved.rebalancing.value_or(Rebalancing());
+  EXPECT_THAT(rebalancing.new_stages, ElementsAre(::testing::Pair("w8", 1)));
+  EXPECT_LT(rebalancing.step_seconds, 0.9 * moved.step_seconds);
+
+  config.runtime.rebalance_delay_ms = 0;
+  const Prediction fixed = PredictRun(config, cost_model);
+  EXPECT_FALSE(fixed.rebalancing);
+  EXPECT_EQ(fixed.step_seconds, moved.step_seconds);
+  EXPECT_LT(moved.total_seconds, 0.9 * fixed.total_seconds);
+}
+
+// The link can carry the sums but not the activations, so each site needs every stage.
+TEST(PlacementSearchTest, BalancesTheStagesOfEachLane) {
+  Config config = CreateConfig(50, 1);
+  config.definition.training.microbatches = 1024;
+  config.cluster.workers.clear();
+  for (int index = 0; index < 80; ++index) {
+    config.cluster.workers.push_back(
+        {fmt::format("w{}", index), 0, index % 2 == 0 ? "east" : "west"});
+  }
+  CostModel cost_model(kHardware);
+  const Prediction prediction = PredictRun(ProposePlacement(config, cost_model), cost_model);
+  EXPECT_THAT(prediction.site_shares,
+              ElementsAre(::testing::Pair("east", 512), ::testing::Pair("west", 512)));
+}
+
 TEST(PlacementSearchTest, NeedsAWorkerPerStage) {
   Config config = CreateConfig(5, 8);
   config.cluster = {.workers = {{"only"}}};

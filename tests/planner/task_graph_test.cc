@@ -18,5 +18,14 @@ TEST(TaskGraphTest, RunsByPriorityAndReleasesTheResourceBeforeTheLatency) {
   EXPECT_EQ(graph.ComputeMaxBusySeconds(), 9);
 }
 
+TEST(TaskGraphTest, QuorumIgnoresTheSlowestDependencies) {
+  TaskGraph graph;
+  std::vector<TaskGraph::TaskId> tasks;
+  for (const double seconds : {5, 1, 3})
+    tasks.push_back(graph.AddTask({graph.AddResource(), seconds}, {}));
+  const TaskGraph::TaskId quorum = graph.AddQuorum(2, tasks);
+  EXPECT_EQ(graph.ComputeFinishTimes()[quorum], 3);
+}
+
 }  // namespace
 }  // namespace farpipe

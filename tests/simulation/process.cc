@@ -1,6 +1,7 @@
 #include "simulation/process.h"
 
 #include "kernels/thread_pool.h"
+#include "protocol/context.h"
 
 namespace farpipe::simulation {
 
@@ -98,8 +99,9 @@ void Process::StartComputeJob() {
   const bool is_last_stage =
       node_->GetStage() + 1 == Stage(world_.scenario.config.definition.GetStageCount());
   const double factor = (is_last_stage ? costs.last_stage_factor : 1) / machine_.worker.speed;
-  const Duration duration =
-      world_.AddJitter(ScaleDuration(costs.job_durations.at(label.name), factor));
+  const auto* stage_durations = FindOrNull(costs.job_durations_by_stage, node_->GetStage());
+  const auto& durations = stage_durations != nullptr ? *stage_durations : costs.job_durations;
+  const Duration duration = world_.AddJitter(ScaleDuration(durations.at(label.name), factor));
   world_.Trace(machine_.worker.name, "job {} step {} microbatch {}, for {} us", label.name,
                label.step, label.microbatch, duration.count());
   const auto execute_job = [this] {

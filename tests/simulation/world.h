@@ -28,7 +28,10 @@ class Violation : public std::logic_error {
 // How long things take. The tiny model does the arithmetic; these values set the clock.
 struct CostModel {
   // By JobLabel::name, on a worker of speed 1.
-  std::map<std::string, Duration, std::less<>> job_durations;
+  using JobDurations = std::map<std::string, Duration, std::less<>>;
+
+  JobDurations job_durations;
+  std::map<Stage, JobDurations> job_durations_by_stage;  // Overrides `job_durations`.
   // Multiplies the job durations of a worker while it serves the last stage.
   double last_stage_factor = 1;
   Duration disk_job_duration = 5ms;
