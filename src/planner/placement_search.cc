@@ -74,20 +74,22 @@ class PlacementSearch {
   }
 
  private:
-  // A lower bound of the step that needs no simulation.
-  double ComputeTaskLimitSeconds(const Config& candidate) {
-    return ComputeStepLimit(candidate,
-                            ListTaskCosts(cost_model_.GetStageProfiles(candidate.definition)), {})
-        .seconds_with_fill_and_drain;
-  }
-
   // Returns whether `candidate` is the new best.
   bool EvaluateCandidate(const Config& candidate) {
     const bool has_best = best_seconds_ < std::numeric_limits<double>::infinity();
     if (!HasValidStages(candidate) || (has_best && spent_budget_ > kSimulationBudget)) return false;
-    if (ComputeTaskLimitSeconds(candidate) > best_seconds_) return false;
+    const std::vector<StageProfile> profiles = cost_model_.GetStageProfiles(candidate.definition);
+    // This lower bound rejects most candidates without a simulation.
+    const StepLimit limit = ComputeStepLimit(candidate, ListTaskCosts(profiles), {});
+    if (limit.seconds_with_fill_and_drain > best_seconds_) return false;
     spent_budget_ += int64_t{stage_count_} * input_.definition.training.microbatches;
-    const double seconds = PredictStepSeconds(candidate, cost_model_);
+    const SimulatedStep step = SimulateStep(candidate, profiles, cost_model_.hardware());
+    if (step.seconds > best_seconds_) return false;
+    // The leaders balance only task times, so their moves can lengthen a step that has another
+    // limit.
+    const std::optional<Rebalancing> rebalancing =
+        PredictRebalancing(candidate, profiles, cost_model_.hardware(), step);
+    const double seconds = std::max(step.seconds, rebalancing ? rebalancing->step_seconds : 0);
     if (seconds > best_seconds_ * (1 - kMinGain)) return false;
     best_ = candidate;
     best_seconds_ = seconds;

@@ -117,13 +117,12 @@ SimulatedStep SimulateStep(const Config& config, const std::vector<StageProfile>
   // The leaders start with lanes, until they have measured the exchange.
   try_assignment(view.AssignMicrobatches(view.ChooseShares({}), {}));
   const SiteShares shares = view.ChooseShares(trial.exchange_duration);
-  std::vector steps = {try_assignment(view.AssignMicrobatches(shares, {}))};
+  try_assignment(view.AssignMicrobatches(shares, {}));
   // The replicas of a lane get their totals together, so few microbatches move.
-  if (config.runtime.routing == "dynamic" && shares.empty()) {
-    steps.push_back(try_assignment(view.AssignMicrobatches(shares, trial.delays)));
-    for (int round = 0; round < kMoveRoundCount; ++round) {
-      steps.push_back(try_assignment(trial.assignment_after_moves));
-    }
+  if (config.runtime.routing != "dynamic" || !shares.empty()) return trial.step;
+  std::vector steps = {try_assignment(view.AssignMicrobatches(shares, trial.delays))};
+  for (int round = 0; round < kMoveRoundCount; ++round) {
+    steps.push_back(try_assignment(trial.assignment_after_moves));
   }
   return std::ranges::min(steps, {}, &SimulatedStep::seconds);
 }
