@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "protocol/leader/site_lanes.h"
 #include "stage/stage_engine.h"
 #include "support/minimal_run.h"
 
@@ -12,31 +13,42 @@ namespace {
 // inner nodes, and always takes the paths of a large cluster.
 constexpr int kMaxNarrowMicrobatches = 12;
 
+std::string GetSiteName(int index) { return fmt::format("site{}", index); }
+
+std::vector<LinkConfig> DrawLinks(int site_count, SeededRandom& random) {
+  std::vector<LinkConfig> links;
+  for (int first = 0; first < site_count; ++first) {
+    for (int second = first + 1; second < site_count; ++second) {
+      links.push_back({{GetSiteName(first), GetSiteName(second)},
+                       random.DrawElement<double>({1, 10, 200}),
+                       random.DrawElement<double>({2, 40, 90})});
+    }
+  }
+  return links;
+}
+
+WorkerConfig DrawWorker(int stage, int replica, int site_index, SeededRandom& random) {
+  return {.name = fmt::format("s{}{:c}", stage, 'a' + replica),
+          .stage = stage,
+          .site = GetSiteName(site_index),
+          .speed = random.DrawElement<double>({1, 1, 1, 0.5, 0.3}),
+          .threads = random.DrawElement<int>({1, 1, 2, 4})};
+}
+
 ClusterConfig DrawCluster(int stage_count, bool is_wide, SeededRandom& random) {
   ClusterConfig cluster;
   const int site_count = random.DrawInteger(is_wide && random.DrawBool(0.7) ? 2 : 1, 3);
   const int max_replica_count = is_wide ? random.DrawInteger(6, 8) : random.DrawInteger(1, 4);
   const bool spreads_stages = is_wide || random.DrawBool(0.5);
-  const auto get_site = [](int index) { return fmt::format("site{}", index); };
   for (int stage = 0; stage < stage_count; ++stage) {
     const int replica_count = random.DrawInteger((max_replica_count + 1) / 2, max_replica_count);
     for (int replica = 0; replica < replica_count; ++replica) {
-      cluster.workers.push_back(
-          {.name = fmt::format("s{}{:c}", stage, 'a' + replica),
-           .stage = stage,
-           .site = get_site(spreads_stages ? (stage + replica) % site_count
-                                           : stage * site_count / stage_count),
-           .speed = random.DrawElement<double>({1, 1, 1, 0.5, 0.3}),
-           .threads = random.DrawElement<int>({1, 1, 2, 4})});
+      const int site_index =
+          spreads_stages ? (stage + replica) % site_count : stage * site_count / stage_count;
+      cluster.workers.push_back(DrawWorker(stage, replica, site_index, random));
     }
   }
-  for (int first = 0; first < site_count; ++first) {
-    for (int second = first + 1; second < site_count; ++second) {
-      cluster.links.push_back({{get_site(first), get_site(second)},
-                               random.DrawElement<double>({1, 10, 200}),
-                               random.DrawElement<double>({2, 40, 90})});
-    }
-  }
+  cluster.links = DrawLinks(site_count, random);
   return cluster;
 }
 
@@ -120,6 +132,29 @@ Scenario DrawScenario(const RunDefinition& definition, SeededRandom& random) {
           .costs = DrawCosts(random),
           .thresholds = DrawThresholds(is_wide, random),
           .disk_block_bytes = DrawDiskBlockBytes(definition, random)};
+}
+
+void UseStandbySites(Scenario& scenario, SeededRandom& random) {
+  scenario.thresholds.max_small_stage_replicas = 2;
+  scenario.thresholds.min_lane_replicas = 2;
+  const RunDefinition& definition = scenario.config.definition;
+  const int computing_replica_count =
+      CountReplicasForOneSite(definition.training.microbatches, scenario.thresholds);
+  const int site_count = random.DrawElement<int>({3, 3, 4});
+  const int computing_site = random.DrawInteger(0, site_count - 1);
+  ClusterConfig& cluster = scenario.config.cluster;
+  cluster.links = DrawLinks(site_count, random);
+  cluster.workers.clear();
+  for (int stage = 0; stage < definition.GetStageCount(); ++stage) {
+    int replica = 0;
+    for (int site = 0; site < site_count; ++site) {
+      const int replica_count =
+          site == computing_site ? computing_replica_count : random.DrawElement<int>({1, 1, 2});
+      for (int count = 0; count < replica_count; ++count) {
+        cluster.workers.push_back(DrawWorker(stage, replica++, site, random));
+      }
+    }
+  }
 }
 
 }  // namespace farpipe::simulation

@@ -9,5 +9,8 @@ RunInputs DrawRun(SeededRandom& random);
 
 // Draws the workers, links, runtime settings and costs.
 Scenario DrawScenario(const RunDefinition& definition, SeededRandom& random);
+// Replaces the cluster by one in which a site has enough replicas for the whole step, so that two
+// or three other sites are standbys and pass the totals on to each other.
+void UseStandbySites(Scenario& scenario, SeededRandom& random);
 
 }  // namespace farpipe::simulation

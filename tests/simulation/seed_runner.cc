@@ -14,6 +14,7 @@ namespace {
 // Consecutive seeds share a definition, and so the cost of the oracle.
 constexpr uint64_t kSeedsPerDefinition = 8;
 constexpr uint64_t kWrongBitsSeedInterval = 13;
+constexpr uint64_t kStandbySitesSeedInterval = 17;
 
 enum StreamKey : uint64_t { kDefinitionStream, kScenarioStream };
 
@@ -41,6 +42,7 @@ void RunSeed(uint64_t seed, const Oracle& oracle, TraceLevel trace_level, std::m
   current_seed = seed;
   SeededRandom random({kScenarioStream, seed});
   Scenario scenario = DrawScenario(*oracle.definition, random);
+  if (seed % kStandbySitesSeedInterval == 0) UseStandbySites(scenario, random);
   if (seed % kWrongBitsSeedInterval == 0) AddFaultyWorker(scenario, random);
   if (trace_level != TraceLevel::kNone) fmt::print("{}\n", FormatConfig(scenario.config));
   Cluster cluster(std::move(scenario), oracle, seed, trace_level);

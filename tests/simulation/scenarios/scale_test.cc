@@ -18,9 +18,11 @@ constexpr int kLaneWorkerCount = 54;
 TEST(ScaleTest, SessionsAndTheMedianControlTrafficDoNotGrowWithTheCluster) {
   const auto measure = [](int worker_count) {
     const SteadyState steady = MeasureSteadyState({worker_count, 2, 2 * worker_count});
-    fmt::print("{} workers: {} sessions at most; control bytes per second {:.0f}, at most {:.0f}\n",
-               worker_count, steady.session_count.maximum, steady.control_bytes_per_second.median,
-               steady.control_bytes_per_second.maximum);
+    fmt::print(
+        "{} workers: {} sessions at most; control bytes per second {:.0f}, at most {:.0f}; median "
+        "heap {:.0f}\n",
+        worker_count, steady.session_count.maximum, steady.control_bytes_per_second.median,
+        steady.control_bytes_per_second.maximum, steady.heap_bytes.median);
     return steady;
   };
   const SteadyState small = measure(kLaneWorkerCount);
@@ -33,6 +35,21 @@ TEST(ScaleTest, SessionsAndTheMedianControlTrafficDoNotGrowWithTheCluster) {
   EXPECT_LE(large.control_bytes_per_second.maximum, 81 * 2000);
   // Each worker has the link-state record of every other.
   EXPECT_LE(large.heap_bytes.median - small.heap_bytes.median, 2 * kLaneWorkerCount * 2000);
+}
+
+// A subscriber waits several idle timeouts for its first object.
+TEST(ScaleTest, AWaitingSubscriberKeepsItsSessions) {
+  const Oracle oracle = ComputeFenmarkOracle(2);
+  Scenario scenario = CreateScaleScenario(oracle, {.worker_count = 24, .task_factor = 2000});
+  scenario.thresholds.max_small_cluster_workers = 5;
+  scenario.thresholds.max_idle_sessions = 0;
+  scenario.costs.job_durations["load"] = 10ms;
+  Cluster cluster(std::move(scenario), oracle, 1);
+  cluster.StartAllWorkers();
+  cluster.RunFor(20s);
+  const size_t opened_count = cluster.network().session_counts().opened;
+  cluster.RunFor(30s);
+  EXPECT_EQ(cluster.network().session_counts().opened, opened_count);
 }
 
 // A tenth of the workers is replaced at one instant, in the middle of step 5.
@@ -55,8 +72,7 @@ TEST(ScaleTest, AHundredWorkersStartAndRecoverInTime) {
   EXPECT_LE(GetMeanStepSeconds(cluster, Step(5), Step(6)), 3 * step_seconds);
 }
 
-TEST(ScaleTest, ALargeClusterStartsAndRecoversWithinThreeSteps) {
-  const ScaleShape shape{kLaneWorkerCount, 2, 3 * kLaneWorkerCount};
+void ExpectRecoveryWithinThreeSteps(const ScaleShape& shape) {
   const SteadyState steady = MeasureSteadyState(shape);
   const FaultGaps gaps = MeasureFaultGaps(shape);
   fmt::print("step {:.2f} s; gaps {:.2f}, {:.2f} and {:.2f} s\n", steady.step_seconds,
@@ -65,6 +81,16 @@ TEST(ScaleTest, ALargeClusterStartsAndRecoversWithinThreeSteps) {
   EXPECT_LE(gaps.kill_seconds, 3 * steady.step_seconds);
   EXPECT_LE(gaps.join_seconds, 3 * steady.step_seconds);
   EXPECT_LE(gaps.isolation_seconds, 3 * steady.step_seconds);
+}
+
+TEST(ScaleTest, ALargeClusterStartsAndRecoversWithinThreeSteps) {
+  ExpectRecoveryWithinThreeSteps({kLaneWorkerCount, 2, 3 * kLaneWorkerCount});
+}
+
+TEST(ScaleTest, ALargeClusterRecoversAlthoughFirstConnectionsTakeSeconds) {
+  ScaleShape shape{kLaneWorkerCount, 2, 3 * kLaneWorkerCount};
+  shape.max_first_dial_delay = 4s;
+  ExpectRecoveryWithinThreeSteps(shape);
 }
 
 // Each site has 12 replicas of each of three stages, and would be balanced with 9, 9 and 18.
