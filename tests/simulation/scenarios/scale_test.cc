@@ -32,9 +32,9 @@ TEST(ScaleTest, SessionsAndTheMedianControlTrafficDoNotGrowWithTheCluster) {
   EXPECT_LE(large.control_bytes_per_second.median, 1.5 * small.control_bytes_per_second.median);
   // A leader's traffic follows the size of its stage.
   EXPECT_LE(large.control_bytes_per_second.maximum, 3 * small.control_bytes_per_second.maximum);
-  EXPECT_LE(large.control_bytes_per_second.maximum, 81 * 2000);
+  EXPECT_LE(large.control_bytes_per_second.maximum, 81 * 900);
   // Each worker has the link-state record of every other.
-  EXPECT_LE(large.heap_bytes.median - small.heap_bytes.median, 2 * kLaneWorkerCount * 2000);
+  EXPECT_LE(large.heap_bytes.median - small.heap_bytes.median, 2 * kLaneWorkerCount * 900);
 }
 
 // A subscriber waits several idle timeouts for its first object.
