@@ -37,9 +37,9 @@ TEST(ScaleTest, SessionsAndTheMedianControlTrafficDoNotGrowWithTheCluster) {
   EXPECT_LE(large.heap_bytes.median - small.heap_bytes.median, 2 * kLaneWorkerCount * 900);
 }
 
-// A subscriber waits several idle timeouts for its first object.
+// A standby waits several idle timeouts for the feedback, and its source requests nothing from it.
 TEST(ScaleTest, AWaitingSubscriberKeepsItsSessions) {
-  const Oracle oracle = ComputeFenmarkOracle(2);
+  const Oracle oracle = ComputeFenmarkOracle(2, 1);
   Scenario scenario = CreateScaleScenario(oracle, {.worker_count = 24, .task_factor = 2000});
   scenario.thresholds.max_small_cluster_workers = 5;
   scenario.thresholds.max_idle_sessions = 0;
