@@ -86,6 +86,8 @@ void Session::Close(const std::string& reason) {
 }
 
 Task<> Session::ReadFrames(std::shared_ptr<Session> /*self*/, Channel& channel) {
+  // A task starts inline, and a frame may be waiting. It must not be delivered inside Start.
+  co_await asio::post(executor_, asio::use_awaitable);
   size_t batch_bytes = 0;
   while (true) {
     Frame frame;

@@ -146,5 +146,26 @@ TEST_F(QueryTest, ReportsErrorsAndNeedsTheSecret) {
               testing::ThrowsMessage<MismatchError>(HasSubstr("the secrets differ")));
 }
 
+// One side completes the handshake first, and its frame arrives with its last handshake message.
+TEST_F(TransportTest, ASessionIsReportedBeforeAFrameThatIsAlreadyWaiting) {
+  TestPeer& client = AddPeer("a");
+  TestPeer& server = AddPeer("b");
+  client.transport.Connect(server.GetAddress());
+  client.is_paused = server.is_paused = true;
+  TestPeer* first = &client;
+  TestPeer* second = &server;
+  ASSERT_TRUE(RunUntil([&] {
+    std::swap(first, second);
+    first->io_context.poll_one();
+    return !first->open_peers.empty();
+  }));
+  ASSERT_TRUE(second->open_peers.empty());
+  first->transport.Send(*first->open_peers.begin(), Priority::kControl, {SharedBytes(Bytes{1})});
+  first->io_context.poll();
+  client.is_paused = server.is_paused = false;
+  // TestPeer::OnFrame expects an open session.
+  EXPECT_TRUE(RunUntil([&] { return !second->frames.empty(); }));
+}
+
 }  // namespace
 }  // namespace farpipe
