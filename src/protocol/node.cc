@@ -273,6 +273,8 @@ Node::Node(NodeOptions options, Host& host)
 Node::~Node() = default;
 
 void Node::OnSessionOpened(const WorkerName& peer) {
+  // The bundles of an earlier session cannot be decoded in this one.
+  std::erase_if(implementation_->frames, [&](const auto& entry) { return entry.first == peer; });
   implementation_->overlay.OnSessionOpened(peer);
   implementation_->termination.OnSessionOpened(peer);
   implementation_->needs_reconcile = true;

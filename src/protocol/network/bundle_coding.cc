@@ -34,8 +34,10 @@ std::vector<Bundle> BundleCodec::Encode(const std::vector<Packet>& packets) {
 }
 
 std::vector<Packet> BundleCodec::Decode(const Bundle& bundle) {
-  if (bundle.position == 0) *this = {};
-  if (bundle.position != position_) return {};
+  if (bundle.position != position_) {
+    throw Error("malformed message: a bundle has position {}, expected {}", bundle.position,
+                position_);
+  }
   const Bytes encoding = Decompress(bundle.bytes, history_);
   ExtendHistory(encoding);
   return Deserialize<std::vector<Packet>>(encoding, "bundle");

@@ -12,7 +12,7 @@ class BundleCodec {
  public:
   // Returns several bundles if one would be too large for a frame.
   std::vector<Bundle> Encode(const std::vector<Packet>& packets);
-  // Returns no packets if `bundle` belongs to an earlier session. Throws Error if it is malformed.
+  // Throws Error if `bundle` is malformed, or does not follow the previous one.
   std::vector<Packet> Decode(const Bundle& bundle);
 
  private:

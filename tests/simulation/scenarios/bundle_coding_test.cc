@@ -45,14 +45,15 @@ TEST(BundleCodingTest, PacketsBeyondTheSizeOfAFrameTakeSeveralBundles) {
   EXPECT_TRUE(Serialize(decoded) == Serialize(packets));
 }
 
-TEST(BundleCodingTest, ABundleOfAnEarlierSessionDoesNotAffectTheNextSession) {
+// The error closes the session. No later bundle of it could be decoded.
+TEST(BundleCodingTest, AMissingOrRepeatedBundleIsAnError) {
   const std::vector<Packet> packets = CreatePackets(2, 100);
-  BundleCodec earlier_encoder;
-  const Bundle first = earlier_encoder.Encode(packets).at(0);
+  BundleCodec encoder;
+  const Bundle first = encoder.Encode(packets).at(0);
   BundleCodec decoder;
-  EXPECT_TRUE(decoder.Decode(earlier_encoder.Encode(packets).at(0)).empty());
-  decoder.Decode(first);
-  EXPECT_EQ(decoder.Decode(BundleCodec().Encode(CreatePackets(3, 50)).at(0)).size(), 3);
+  EXPECT_THROW(decoder.Decode(encoder.Encode(packets).at(0)), Error);
+  EXPECT_EQ(decoder.Decode(first).size(), 2);
+  EXPECT_THROW(decoder.Decode(first), Error);
 }
 
 TEST(BundleCodingTest, AMalformedBundleIsAnError) {
