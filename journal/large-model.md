@@ -8,7 +8,9 @@ figures. No fault changed a digest, before or after the changes below.
 
 ## What the first runs showed
 
-Eight machines, one per stage, at commits b3762aa to 38e0871.
+Eight machines, one per stage, at commits b3762aa to 38e0871, before streaming. A step took 54 s (43 to 65) on 4 cores per worker and 8 for the
+last stage, with `activation_memory_mib = 512`. On 8 cores with 4,096 MiB, one step took 28 s without its commit, and an update 4.5 to 6.4 s. A copy
+took 5 to 75 s. A run with two crashes and a joiner had the 9 digests of an unbroken one; neither was compared with `farpipe train`.
 
 - **A state over 2 GiB never arrived.** The receiver reserved at most 2 GiB, so near the end its vector doubled. Copying 2 GiB into fresh pages
   blocked the protocol thread for 6.5 s, both neighbours closed their sessions, and the transfer started again from zero: 4,117 MiB received
@@ -86,9 +88,6 @@ original failure. Both conditions expire after 120 s.
 
 Ranking a stage's own joiner last was not enough. A test with a slow joiner still committed nothing, because the *other* stage had chosen it.
 
-With audits on, commits still wait for the joiner of a stage that has one replica: it is the only possible auditor
-([simulation.md](simulation.md)). That is the gap of about 2 minutes in the two-stage run.
-
 A stage whose two replicas are in two sites has two snapshot copies. That was listed as a defect, and is none: the design asks for a copy in a
 second site.
 
@@ -97,6 +96,38 @@ second site.
 The first idea was to let a nearly complete transfer finish. It gains nothing: after a restart the donor has states 3, 4 and 5 from its disk but
 no totals between them, so a joiner with state 3 must fetch 4 and 5 whole. The mistake was the first choice. A joiner now starts with the
 newest state that no total leads to, if another replica has the base state and no audit waits for it.
+
+## Commits while a joiner catches up
+
+Commits waited for the joiner of a stage with one replica, because it is the only possible auditor ([simulation.md](simulation.md)). In the
+two-stage run at ad67165 that was a gap of 122 s, of which the state took 97. (That run saved a state in 0.6 to 1.6 s, copied it in 5 to 10 s,
+and committed 33 s after the kill.)
+
+| option | verdict |
+| --- | --- |
+| Always wait | Protects nothing if the stage's earlier steps were not audited either |
+| Never wait | A faulty worker that starts before its peers commits its first work, and a slow joiner never becomes current |
+| **Go on if the replica has committed alone: 8 steps, then one for every two that the joiner applies** | The lag shrinks at any speed of the joiner, and audits resume within 16 steps |
+
+The two-stage run then had gaps of 21 to 31 s during the transfer, which took 116 s, and at most 47 s until the joiner computed, 356 s after its
+start. It has 2 short microbatches, so a step is mostly its update and the joiner gains little per step. The load average was 39 to 355.
+
+## The joiner that discarded two complete states
+
+The first run of eight stages with streaming, at dbe8d70, had the 10 digests of `farpipe train` when it was ended. All workers were killed while
+step 4 was being copied; stage 2 had not saved it and computed it again, so the next commit came after 86 s. Then a replica of stage 7 joined, and
+315 s later it had received 7.2 GB and had no state. Its memory had fallen twice, each time within a second of a `delete` event on stage 6.
+
+The donor was stage 6's worker, which holds stage 7's copies. Since commits now went on, the checkpoint had expired, and only the open transfer
+kept the file. After the last chunk the donor deleted it. The leader kept the order for a state that nobody lists only if its donor was a
+*replica*, so it ordered a newer state while the joiner was hashing the last block. Any reachable donor now counts.
+
+No test had seen it: the donor is drawn at random, and a simulated hash took 10 ms, less than the order's way across the link. With a slow
+joiner, 2 of 8 seeds reproduce it. The second run, which docs/benchmarks.md reports, had the same donor, and its joiner loaded the first state
+that it fetched. It received 3.29 GB in 146 s, 180 Mbit/s, of which 0.87 GB were totals.
+
+Most commits of both runs waited for the copies from stage 6 to 5 or from 4 to 3, at 17 to 68 s each in the second. Plain TCP on those pairs gave 20 and
+51 MB/s in 4 s, which is 85 and 33 s for a state.
 
 ## Memory of a computing worker
 
@@ -113,7 +144,23 @@ second 1.2 GiB. The joiner's peak depends on how many states it computes before 
 5 states: three states, the 64-bit sum (0.7), one set of packed weights (0.4), and rounded gradients, encoded sums and activations.
 
 Five states looked like the bound, until a run with a small vocabulary and full microbatches took 5.9 beside its activations. A Muon matrix has
-8 bytes of state per parameter and an AdamW table 12, while sums and packed weights cost the same for both. The documented bound is 6.
+8 bytes of state per parameter and an AdamW table 12, while sums and packed weights cost the same for both. (Its states had 1.26 and
+1.29 GiB, and its peaks were 8.1 to 8.6.) The bound became 6 states, plus activations and a rounded gradient per thread.
+
+The run whose joiner never caught up stayed within that: 12.4 GiB of 17.0 on stage 0, 11.7 to 12.6 of 14.2 on the middle stages, and 17.2 of 20.8
+on stage 7. But every run so far had one computing replica per stage. A `Reduction` holds its own sum, each peer's and the merged total, and all of
+them stayed for up to 8 steps while any replica lagged. `benchmarks/large_model/lagging_replica.toml` has four replicas, and a bound of 3.09 GiB by
+that formula. Alternating runs, at load averages of 35 to 115, with equal digests:
+
+| build | the largest worker's peak, GiB | median step, s |
+| --- | --- | --- |
+| All sums kept | 4.49, 4.33, 4.45 | 5.8, 6.0, 6.8 |
+| **Only the merged total kept for steps before the base step** | 3.53, 3.42, 3.52 | 5.6, 7.0, 7.0 |
+
+It costs each replica one merge per step while another lags; on that machine the step times cannot resolve it. The base step keeps its partial sums,
+because its plan still has replicas that are receiving them. Even 3.5 GiB is above 6 states, so the bound is now the sum of the buffers that can
+exist, with no fitted factor. It is loose for a stage with one replica, about twice the peak, but a worker cannot know at start how many peers it
+will have. For that reason it only warns, and refuses to start only below what one update needs.
 
 Dropping the committed state from memory would save one more. It is needed only to repeat a task of the next step, but the leader's view of who
 is current rests on it, and a repeat would first wait for the disk. Mapping the checkpoint instead would turn a disk error into `SIGBUS`. Neither
@@ -130,5 +177,5 @@ thread in an uninterruptible wait, which keeps the process until the call return
 
 ## Not measured
 
-Eight stages with streaming. On real disks at this size: power loss, a cold and slow disk at restart (the simulator covers both), and mirrors.
-`update_delay = 1` and vector quantization at this size.
+On real disks at this size: power loss, a slow disk at restart (the simulator covers both), and mirrors. At this size: more than two replicas of a
+stage, 64 microbatches, `update_delay = 1` and vector quantization.
