@@ -59,7 +59,7 @@ class ReductionBuilder {
     }
     Owners owners = graph_.assignment.owners[stage_];
     for (int& owner : owners) owner = member_indices[owner];
-    nodes_ = BuildReductionTree(views, owners, Stage(stage_), {});
+    nodes_ = BuildReductionTree(views, owners, FindSlowMembers(views), Stage(stage_), {});
     children_.resize(nodes_.size());
     for (size_t node = 0; node < nodes_.size(); ++node) {
       const std::optional<size_t> parent = nodes_[node].parent;

@@ -83,8 +83,9 @@ std::vector<MemberOrders> CreateMemberOrders(const Context& context, const Membe
   if (orders.empty()) return orders;
   AddRoutes(context, view, plan, neighbors, orders);
   RedirectToLocalCopies(plan, orders);
-  const std::vector<TreeNode> nodes = BuildReductionTree(
-      plan.members(), plan.owners(), context.options.stage, context.options.thresholds);
+  const std::vector<TreeNode> nodes =
+      BuildReductionTree(plan.members(), plan.owners(), plan.slow_members(), context.options.stage,
+                         context.options.thresholds);
   const auto get_presence = [&](const TreeNode& node) -> const Presence& {
     return *plan.members()[node.member]->presence;
   };

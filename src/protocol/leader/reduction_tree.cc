@@ -5,8 +5,23 @@
 namespace farpipe {
 namespace {
 
+// A member is slow if its microbatches take more than this multiple of the median.
+constexpr double kSlowCostFactor = 1.3;
+
+// An inner node sends the total once per child, so a slow one delays its whole subtree's next step.
+// Swaps, unlike a sort by speed, keep the other nodes' sessions.
+void SwapSlowNodesWithLeaves(std::span<size_t> heap, const auto& is_slow) {
+  const auto first_leaf = heap.begin() + (std::ssize(heap) + kTreeFanIn - 2) / kTreeFanIn;
+  for (auto node = heap.begin(); node != first_leaf; ++node) {
+    if (!is_slow(*node)) continue;
+    const auto leaf = std::find_if_not(first_leaf, heap.end(), is_slow);
+    if (leaf != heap.end()) std::iter_swap(node, leaf);
+  }
+}
+
 std::vector<TreeNode> BuildSiteTrees(std::span<const ReplicaView* const> replicas,
-                                     const Owners& owners) {
+                                     const Owners& owners,
+                                     const std::set<WorkerName>& slow_members) {
   std::vector<MicrobatchSet> owned_sets(replicas.size());
   for (int index = 0; index < std::ssize(owners); ++index) {
     owned_sets[owners[index]].Insert(Microbatch(index));
@@ -17,27 +32,31 @@ std::vector<TreeNode> BuildSiteTrees(std::span<const ReplicaView* const> replica
   std::vector<size_t> members(replicas.size());
   std::iota(members.begin(), members.end(), size_t{0});
   // A site's standbys form a tree of their own below its last contributor, so they delay no sum.
-  std::stable_sort(members.begin(), members.end(), [&](size_t left, size_t right) {
+  const auto is_in_earlier_heap = [&](size_t left, size_t right) {
     if (get_site(left) != get_site(right)) return get_site(left) < get_site(right);
     return !owned_sets[left].empty() && owned_sets[right].empty();
-  });
+  };
+  std::stable_sort(members.begin(), members.end(), is_in_earlier_heap);
   const bool is_flat =
       members.size() <= kTreeFanIn && get_site(members.front()) == get_site(members.back());
   std::vector<TreeNode> nodes;
-  size_t site_root = 0;
-  size_t heap_root = 0;
-  for (size_t index = 0; index < members.size(); ++index) {
-    TreeNode node{.member = members[index], .subtree = owned_sets[members[index]]};
-    if (get_site(node.member) != get_site(members[site_root])) {
-      site_root = heap_root = index;
-    } else if (!is_flat && index > 0 && node.subtree.empty() && !nodes.back().subtree.empty()) {
-      heap_root = index;
-      node.feeder = index - 1;
-    } else if (index != heap_root) {
-      node.feeder = heap_root + (index - heap_root - 1) / kTreeFanIn;
+  for (auto begin = members.begin(); begin != members.end();) {
+    const auto end = std::upper_bound(begin, members.end(), *begin, is_in_earlier_heap);
+    const std::span heap(std::exchange(begin, end), end);
+    SwapSlowNodesWithLeaves(
+        heap, [&](size_t member) { return slow_members.contains(replicas[member]->GetName()); });
+    const size_t root = nodes.size();
+    for (size_t index = 0; index < heap.size(); ++index) {
+      TreeNode node{.member = heap[index], .subtree = owned_sets[heap[index]]};
+      if (index > 0) {
+        node.feeder = root + (index - 1) / kTreeFanIn;
+      } else if (root > 0 && get_site(nodes.back().member) == get_site(node.member)) {
+        node.feeder = root - 1;
+      }
+      if (is_flat && node.feeder) node.feeder = 0;
+      if (!is_flat) node.parent = node.feeder;
+      nodes.push_back(std::move(node));
     }
-    if (!is_flat) node.parent = node.feeder;
-    nodes.push_back(std::move(node));
   }
   for (auto node = nodes.rbegin(); node != nodes.rend(); ++node) {
     if (node->parent) nodes[*node->parent].subtree.InsertAll(node->subtree);
@@ -71,12 +90,33 @@ void JoinSiteTrees(Stage stage, std::vector<TreeNode>& nodes) {
 
 }  // namespace
 
+std::set<WorkerName> FindSlowMembers(std::span<const ReplicaView* const> members) {
+  std::map<std::string, std::vector<int64_t>> costs_by_site;
+  for (const ReplicaView* member : members) {
+    costs_by_site[member->presence->site].push_back(member->costs.GetTotal());
+  }
+  for (auto& [site, costs] : costs_by_site) std::sort(costs.begin(), costs.end());
+  std::set<WorkerName> names;
+  for (const ReplicaView* member : members) {
+    const std::vector<int64_t>& costs = costs_by_site.at(member->presence->site);
+    if (static_cast<double>(member->costs.GetTotal()) >
+        kSlowCostFactor * static_cast<double>(costs[(costs.size() - 1) / 2])) {
+      names.insert(member->GetName());
+    }
+  }
+  return names;
+}
+
 std::vector<TreeNode> BuildReductionTree(std::span<const ReplicaView* const> members,
-                                         const Owners& owners, Stage stage,
+                                         const Owners& owners,
+                                         const std::set<WorkerName>& slow_members, Stage stage,
                                          const ScaleThresholds& thresholds) {
-  std::vector<TreeNode> nodes = BuildSiteTrees(members, owners);
   // In a small stage, the second round costs as much as the bytes save.
-  if (nodes.size() > thresholds.max_small_stage_replicas) JoinSiteTrees(stage, nodes);
+  if (members.size() <= thresholds.max_small_stage_replicas) {
+    return BuildSiteTrees(members, owners, {});
+  }
+  std::vector<TreeNode> nodes = BuildSiteTrees(members, owners, slow_members);
+  JoinSiteTrees(stage, nodes);
   return nodes;
 }
 

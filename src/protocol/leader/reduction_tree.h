@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -18,13 +19,18 @@ struct TreeNode {
   MicrobatchSet subtree;
 };
 
+// Returns those of `members` that are much slower than the median of their site.
+std::set<WorkerName> FindSlowMembers(std::span<const ReplicaView* const> members);
+
 // Returns one node for each of `members`, which are sorted by site and which `owners` indexes.
 //
 // Sums are reduced in a tree inside each site, and the roots exchange theirs; a few replicas in one
-// site are all roots. In a large stage, one root adds the others' sums and returns the total. The
-// codec and the feedback enter each site once and descend the same tree.
+// site are all roots. In a large stage, one root adds the others' sums and returns the total, and
+// `slow_members` are leaves where possible. The codec and the feedback enter each site once and
+// descend the same tree.
 std::vector<TreeNode> BuildReductionTree(std::span<const ReplicaView* const> members,
-                                         const Owners& owners, Stage stage,
+                                         const Owners& owners,
+                                         const std::set<WorkerName>& slow_members, Stage stage,
                                          const ScaleThresholds& thresholds);
 
 }  // namespace farpipe

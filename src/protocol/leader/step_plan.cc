@@ -2,6 +2,7 @@
 
 #include "base/random.h"
 #include "protocol/leader/lane_moves.h"
+#include "protocol/leader/reduction_tree.h"
 #include "protocol/leader/site_lanes.h"
 
 namespace farpipe {
@@ -192,6 +193,7 @@ void StepPlan::Balance(const StageView& view, const std::vector<ReplicaLoad>& lo
   });
   const bool was_imminent = is_imminent_;
   is_imminent_ = open_time_ || view.IsFinished(step_ - 1 - context_.GetTraining().update_delay);
+  if (!was_imminent && (must_reassign || is_imminent_)) slow_members_ = FindSlowMembers(members_);
   if (!has_started && (must_reassign || is_imminent_ != was_imminent)) {
     Owners candidate(owners_.size(), kNoOwner);
     AssignLanes(loads, leavers, candidate);

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "protocol/leader/balancing.h"
@@ -26,6 +27,8 @@ class StepPlan {
   // While one site computes, the others have no members, and CatchUpPlanner supplies their totals.
   const std::vector<const ReplicaView*>& members() const { return members_; }
   const Owners& owners() const { return owners_; }
+  // Fixed once the step is imminent, so that changing speeds do not rebuild the reduction tree.
+  const std::set<WorkerName>& slow_members() const { return slow_members_; }
   // Changes with the members and owners, and differs between leaders.
   uint64_t version() const { return version_; }
   // Changes only with the members. It stands for the version in the orders of a replica below
@@ -74,6 +77,7 @@ class StepPlan {
   Step step_;
   std::vector<Identity> identities_;
   std::vector<const ReplicaView*> members_;
+  std::set<WorkerName> slow_members_;
   Owners owners_;
   Owners forward_senders_;
   Owners backward_senders_;
