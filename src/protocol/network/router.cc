@@ -7,8 +7,9 @@ namespace farpipe {
 namespace {
 
 constexpr int kMaxHopCount = 128;
-// A hop of the control tree sends this many bundles of reports per batching delay.
-constexpr int kBundlesPerBatchingDelay = 4;
+// A hop of the control tree sends this many bundles of reports per batching delay. Fewer bundles
+// save bytes and lengthen the step (journal/control-growth.md).
+constexpr int kBundlesPerBatchingDelay = 16;
 // A hop of the control tree is relayed for this long before it gets a session. Workers that join
 // together do not know each other at first, so they all compute the same parent.
 constexpr Duration kTreeDialDelay = seconds(1);
