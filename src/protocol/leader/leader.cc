@@ -1,5 +1,6 @@
 #include "protocol/leader/leader.h"
 
+#include "protocol/batching.h"
 #include "protocol/leader/plan_orders.h"
 #include "protocol/leader/site_lanes.h"
 #include "protocol/leader/stage_status.h"
@@ -8,8 +9,6 @@
 namespace farpipe {
 namespace {
 
-// How long a new leader waits for reports before it plans without them.
-constexpr Duration kReportTimeout = seconds(1);
 constexpr float kSpeedTolerance = 0.08F;
 
 const Placement* FindPlacement(const StageSummary* summary, Step step) {
@@ -32,15 +31,16 @@ Leader::Leader(Context& context, Overlay& overlay, const Ledger& ledger, Verdict
       donor_(context),
       start_gate_(context),
       exchange_timer_(context),
-      start_time_(context.now) {}
+      report_gate_(context.now) {}
 
 // Orders from an old commit, or from a part of the stage, would make replicas discard good work.
 bool Leader::IsInformed(const StageView& view) {
   const bool is_alone =
       overlay_.membership().ListReachable().size() == 1 && !context_.options.join_addresses.empty();
-  has_started_ = has_started_ || (view.has_all_reports && !is_alone) ||
-                 context_.now >= start_time_ + kReportTimeout;
-  return has_started_ && view.reported_commit_step <= view.commit_step;
+  const bool has_reports =
+      report_gate_.Update(context_.now, view.replica_count, view.has_all_reports && !is_alone,
+                          ComputeBatchingDelay(context_, overlay_.membership()));
+  return has_reports && view.reported_commit_step <= view.commit_step;
 }
 
 StageSummary Leader::SummarizeHoldings(const StageView& view) const {

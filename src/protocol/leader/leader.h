@@ -9,6 +9,7 @@
 #include "protocol/leader/catch_up_planner.h"
 #include "protocol/leader/copy_planner.h"
 #include "protocol/leader/exchange_timer.h"
+#include "protocol/leader/report_gate.h"
 #include "protocol/leader/run_tracker.h"
 #include "protocol/leader/second_site_gate.h"
 #include "protocol/leader/stage_donor.h"
@@ -65,12 +66,11 @@ class Leader {
   StageDonor donor_;
   StartGate start_gate_;
   ExchangeTimer exchange_timer_;
+  ReportGate report_gate_;
   std::map<Step, StepPlan> plans_;
   Capacities capacities_;
   Step capacities_step_;
   std::set<WorkerName> copy_targets_;
-  Time start_time_;
-  bool has_started_ = false;
   std::optional<Time> dispute_since_;
 };
 
