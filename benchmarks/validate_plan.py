@@ -19,9 +19,12 @@ from typing import Any
 from run_benchmark import BINARY, REPOSITORY, read_mean_step_seconds, run_launch
 
 SITES = ["east", "central", "west"]
+# A worker that `launch` stops for a fraction f of the time needs 1 + 0.18 f times as long per task
+# as its speed implies. See journal/planner.md.
+THROTTLE_OVERHEAD = 0.18
 
 
-def generate_overrides(seed: int) -> list[str]:
+def generate_overrides(seed: int, throttle_overhead: float = 0) -> list[str]:
     """Returns the --set options that turn configs/fenmark.toml into a random job."""
     generator = random.Random(seed)
     stage_count = generator.randint(3, 6)
@@ -31,8 +34,9 @@ def generate_overrides(seed: int) -> list[str]:
             is_remote = replica > 0 and generator.random() < 0.2
             home_site = SITES[stage * len(SITES) // stage_count]
             site = generator.choice(SITES) if is_remote else home_site
+            speed = generator.choice([1.0, 1.0, 0.7, 0.5, 0.3])
             workers.append(f'{{ name = "s{stage}r{replica}", stage = {stage}, site = "{site}", '
-                           f'speed = {generator.choice([1.0, 1.0, 0.7, 0.5, 0.3])} }}')
+                           f'speed = {speed / (1 + throttle_overhead * (1 - speed))} }}')
     links = [f'{{ sites = ["{first}", "{second}"], round_trip_ms = {generator.randint(10, 120)}, '
              f'mbit_per_second = {generator.choice([25, 50, 100, 300])} }}'
              for first, second in itertools.combinations(SITES, 2)]
@@ -54,13 +58,21 @@ def sum_task_seconds(report: dict[str, Any]) -> float:
                for task in ("forward", "backward", "weight_gradient"))
 
 
+def run_plan(config_path: pathlib.Path, arguments: list[str]) -> dict[str, Any]:
+    plan: dict[str, Any] = json.loads(subprocess.check_output(
+        [BINARY, "plan", str(config_path), "--predict-only", "--json", *arguments]))
+    return plan
+
+
 def compare_prediction(name: str, step_count: int, extra_arguments: list[str]) -> list[str]:
     config_path = REPOSITORY / "configs" / f"{'fenmark' if name.isdigit() else name}.toml"
     # "step_seconds" is for the configured stages, so no worker may move during the measurement.
-    arguments = ["--set=runtime.rebalance_delay_ms=0",
-                 *(generate_overrides(int(name)) if name.isdigit() else []), *extra_arguments]
-    plan = json.loads(subprocess.check_output(
-        [BINARY, "plan", str(config_path), "--predict-only", "--json", *arguments]))
+    common_arguments = ["--set=runtime.rebalance_delay_ms=0", *extra_arguments]
+    arguments = (generate_overrides(int(name)) if name.isdigit() else []) + common_arguments
+    plan = nominal_plan = run_plan(config_path, arguments)
+    if name.isdigit():
+        plan = run_plan(config_path,
+                        generate_overrides(int(name), THROTTLE_OVERHEAD) + common_arguments)
     with tempfile.TemporaryDirectory() as directory:
         summary = run_launch(config_path, pathlib.Path(directory), step_count, arguments)
         # Commits can come in bursts, so the mean is taken. It leaves out the first three steps, in
@@ -72,6 +84,7 @@ def compare_prediction(name: str, step_count: int, extra_arguments: list[str]) -
              (plan["step_limit_seconds"], summary["step_limit_seconds"]),
              (plan["links"][link]["limit_seconds"], summary["links"][link]["limit_seconds"])]
     return [name, f"{pairs[0][0] / pairs[0][1] - 1:+.0%}",
+            f"{nominal_plan['step_seconds'] / step_seconds - 1:+.0%}",
             *(f"{predicted:.2f} / {measured:.2f}" for predicted, measured in pairs),
             f"{plan['bottleneck']} / {summary['bottleneck']}"]
 
@@ -82,8 +95,8 @@ def main() -> None:
     parser.add_argument("benchmarks", nargs="+", help="a name in configs/, or a seed")
     parser.add_argument("--steps", type=int, default=12)
     options, extra_arguments = parser.parse_known_args()
-    header = ["predicted / measured", "error", "step, s", "tasks of a microbatch, s",
-              "step limit, s", "busiest link, s", "bottleneck"]
+    header = ["predicted / measured", "error", "at nominal speeds", "step, s",
+              "tasks of a microbatch, s", "step limit, s", "busiest link, s", "bottleneck"]
     rows = [compare_prediction(name, options.steps, extra_arguments) for name in options.benchmarks]
     for cells in [header, ["---"] * len(header), *rows]:
         print("| " + " | ".join(cells) + " |")
