@@ -304,3 +304,29 @@ had a fault, and the replica returned after two commits, so each trial but the f
 
 The targets are 4.6 and 6.6 s. The late loss of one of two replicas, which the earlier trials lacked, is the worst case, and doubles the step. Steps differ
 by 1 to 2 s without any fault, so the smaller costs are noise. A worker peaked at 993 MiB. Preemptions were not repeated.
+
+## Review before the fifth pass
+
+Standby sites, batches of moves, referrals and bundles were read against the promises. Each doubt became a simulated scenario or a run of 72 real processes.
+
+12. **Standby sites never caught up after a partition.** Alone, the computing site commits faster than its links could carry the totals, and a state
+    transfer that takes over 8 steps starts again. With 102 simulated workers, 64 microbatches and a cut of 10 s, both standby sites were 92 steps behind
+    84 steps after the merge. No rule was broken, since they were not current, but every commit stayed in one site. The step even looked better: 1.14 s against 1.55.
+
+    | option | result after the merge, at 102 and at 400 workers |
+    | --- | --- |
+    | No limit | Never current again (not run at 400) |
+    | The audit's limit: 8 steps, then one for every two that the joiner applies | Current after 119 and 92 s, in which 8 and 6 steps commit. The links carry a state and every total since |
+    | **Once 9 steps have outrun a transfer, wait for the next one** (`SecondSiteGate`) | Current after one gap of 34 and 36 s |
+
+    The gap is about 20 of these short steps, and does not occur where a state crosses the link within 8 steps. A replica behind a slow link now paces its
+    stage if it is the only one in a second site, as it already did if it was there from the start.
+13. **A move could take a stage's only replica in a second site,** because the donor counted replicas and not sites. It now keeps two sites.
+14. **A worker could lose every bundle of its first session.** In one rehearsal a commit waited for an audit until the run was stopped 4 s later, while the auditor
+    was idle. The transport delivered a frame that had arrived with the handshake's last message before it reported the session, and a worker has no node until its first session
+    opens. That had always cost one repeatable message. A bundle, however, is compressed against its predecessors, and the decoder silently skipped all that followed the gap.
+    A transport test reproduces the order; that it caused this stall is inferred from the event logs. The order is fixed, and a gap now closes the session.
+    The simulator could not find it, because its network keeps the contract that the transport broke.
+15. Two messages had gained fields without a new protocol version. Raised.
+16. Of seeds 7,300,000 to 7,319,999 at 0c5434f, none broke a safety rule, and seed 7318136 made no progress for 300 s. The fault that damages codec versions draws
+    for each chunk, with probability 1/2, and that version had 9 chunks: all of about 660 attempts were refused, rightly. The test is unchanged.
