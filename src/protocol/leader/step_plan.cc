@@ -270,9 +270,20 @@ bool StepPlan::HasOwnTotal(const StageView& view) const {
 Placement StepPlan::CreatePlacement(bool is_forward) const {
   Placement placement;
   if (members_.empty()) return placement;
-  for (const Identity& identity : identities_) placement.members.push_back(identity.first);
-  const Owners& senders = is_forward ? forward_senders_ : backward_senders_;
-  placement.owners.assign(senders.begin(), senders.end());
+  // The neighbours get the codec and the feedback from a site's first member. A slow one is a leaf
+  // of the reduction tree, and so the last to have them.
+  std::vector<int> positions(identities_.size());
+  for (const bool is_slow : {false, true}) {
+    for (size_t member = 0; member < identities_.size(); ++member) {
+      const WorkerName& name = identities_[member].first;
+      if (slow_members_.contains(name) != is_slow) continue;
+      positions[member] = static_cast<int>(placement.members.size());
+      placement.members.push_back(name);
+    }
+  }
+  for (const int sender : is_forward ? forward_senders_ : backward_senders_) {
+    placement.owners.push_back(positions.at(sender));
+  }
   return placement;
 }
 
