@@ -141,6 +141,16 @@ TEST(LinkRateBurstTest, ShortBurstsDoNotRaiseTheWindowFarBeyondTheLinks) {
   EXPECT_LT(link.rate.window_bytes(), 2.1 * kLinkWindowBytes);
 }
 
+TEST(LinkRateGatewayTest, AFastLinkIsSlowAfterALastingDropButNotAfterABriefOne) {
+  ModelLink link(200, 90ms);
+  link.RunFor(30s);
+  link.mbit_per_second = 12.5;
+  link.RunFor(5s);
+  EXPECT_FALSE(link.rate.IsLinkSlow());
+  link.RunFor(60s);
+  EXPECT_TRUE(link.rate.IsLinkSlow());
+}
+
 TEST(QueueingEstimatorTest, IgnoresTheOffsetDriftAndWrapAroundOfTheReceiversClock) {
   QueueingEstimator estimator;
   for (uint32_t second = 0; second < 10'000; ++second) {

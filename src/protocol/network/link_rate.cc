@@ -37,6 +37,10 @@ constexpr size_t kMaxSamplesPerRound = 16384;
 // Multiples of the least window. A large window is that of about 60 Mbit/s at 90 ms.
 constexpr uint32_t kInitialWindowFactor = 2;
 constexpr double kLargeWindowFactor = 64;
+// Busy machines can shrink a fast link's window for seconds, and gateways, which add their own
+// delays, would keep it small. So a link that has had a large window needs this multiple of the
+// rounds to count as slow.
+constexpr int kFastLinkRoundFactor = 8;
 // The base delay rises by 1 ms in this time, which covers the drift between two clocks.
 constexpr Duration kBaseDelayDriftInterval = std::chrono::seconds(2);
 
@@ -165,9 +169,13 @@ void LinkRate::UpdateWindow(double round_trip_ms) {
   bytes_per_ms_ = window_bytes / round_trip_ms;
   window_bytes_ = static_cast<uint32_t>(window_bytes);
   small_round_count_ = CountLargeWindows() < 1 ? small_round_count_ + 1 : 0;
+  has_had_large_window_ |= small_round_count_ == 0;
 }
 
-bool LinkRate::IsLinkSlow() const { return small_round_count_ >= thresholds_.min_slow_link_rounds; }
+bool LinkRate::IsLinkSlow() const {
+  return small_round_count_ >=
+         thresholds_.min_slow_link_rounds * (has_had_large_window_ ? kFastLinkRoundFactor : 1);
+}
 
 uint32_t QueueingEstimator::EstimateQueueingMs(Time send_time, uint32_t receive_time_ms) {
   const uint32_t delay_ms = receive_time_ms - ConvertToMilliseconds(send_time);

@@ -54,6 +54,7 @@ class LinkRate {
   int empty_round_count_ = 0;  // Consecutive rounds without a queue.
   ForeignDelay foreign_delay_;
   double previous_queueing_ms_ = 0;
+  bool has_had_large_window_ = false;
   bool is_starting_ = true;        // No queue has lasted for two rounds yet.
   int64_t small_round_count_ = 0;  // Rounds since the window was last large.
 
