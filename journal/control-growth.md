@@ -78,4 +78,4 @@ Seeds 0 to 2,999 pass. Seed 3491 exceeds the limit of 300 s between commits with
 ## What still grows
 
 [docs/architecture.md](../docs/architecture.md#large-clusters) lists it. Referrals end 3 s after a joiner's first session, so slow connections partly defeat them: with
-`--dial-delay-ms 4000` the peak was 135 sessions at 400 workers and 287 at 1,000.
+`--dial-delay-ms 4000` the peak was 135 sessions at 400 workers and 290 at 1,000. There, the gap after the join is still 2.43 steps with `ReportGate`; its cause was not traced.
