@@ -95,7 +95,7 @@ def main() -> None:
     parser.add_argument("benchmarks", nargs="+", help="a name in configs/, or a seed")
     parser.add_argument("--steps", type=int, default=12)
     options, extra_arguments = parser.parse_known_args()
-    header = ["predicted / measured", "error", "at nominal speeds", "step, s",
+    header = ["predicted / measured", "error at delivered speeds", "error", "step, s",
               "tasks of a microbatch, s", "step limit, s", "busiest link, s", "bottleneck"]
     rows = [compare_prediction(name, options.steps, extra_arguments) for name in options.benchmarks]
     for cells in [header, ["---"] * len(header), *rows]:

@@ -38,7 +38,7 @@ from reading.
 | The estimate of disk space omits the copies that a worker stores for other stages | They depend on the cluster, which a worker does not know at start. A full disk is bypassed |
 | `Ledger::IsValid` accepts a checkpoint that is older than the 2,048 records in memory without comparing its digest | Its own checksum is verified, and a replay from a wrong state is detected when it reaches those records. The default retention spans 400 steps |
 | The compression ratio is computed in three places (`train`, `launch`, `status`) | Each has other inputs: message sizes, reports since the launch, and the counters of live workers. They share one multiplication |
-| The planner restates the scheduler's reduction tree, task ranks and choice of mirror | It shares the dealing of microbatches. The rest needs a live `StageView`, so the two can drift apart |
+| The planner restates the scheduler's reduction tree, task ranks and choice of mirror | The tree and the mirror have since been shared. The task ranks remain, and `planner_test` compares the model with the protocol |
 | `commits.jsonl` has three readers, and retention has two rules (`IsRetainedStep`, `Archive::IsExpired`) | The readers repair, follow and audit, and differ at the first bad line. A worker's rule must also wait for other stages |
 | Worker states and run phases are strings that three commands compare with literals | They are the wire and JSON format; an enum would change the former |
 | `Frame` and `Duration` are in `protocol/host.h`, so `transport` includes a header of a library that it does not link | The order of the layers allows it, and the types are the contract between the two |
@@ -83,7 +83,7 @@ Also: `ObjectReceiver::OnChunk` and `StatusService::GetStatus` are split, the af
 | finding | why |
 | --- | --- |
 | `overlay.cc` (416 lines) routes packets, floods records and publishes deltas | Publications could be a class of their own. They share the sessions and route versions, so it is more than a move |
-| The planner also restates the choice of an auditor and of the site that gathers the sums | It shares the ranks and deadlines, but the loops need a live `StepPlan` |
+| The planner also restates the choice of an auditor and of the site that gathers the sums | Since shared: `FindNextAuditor` and `BuildReductionTree` |
 | Under `launch`, a worker's event loop waits until its previous report has been read | It keeps a run from outpacing its fault schedule. So a stopped launcher stops its run |
 | A thread that waits in `ParallelFor` runs tasks of other jobs, also while it holds the lock of a `ModelCache` | Safe while no task of a parallel loop calls `GetModel`, and none does. Nothing enforces that |
 | A link's arbiter keeps an entry for every site name in a demand, and zstd contexts are created in two files | Peers are authenticated, and each context is two lines |

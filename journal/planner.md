@@ -10,7 +10,7 @@ has the current figures.
 | --- | --- |
 | The step limit, a closed formula | Leaves out fill, drain and the reduction. The measured mean step was 1.0 to 1.7 times the limit, so no constant factor fits |
 | The protocol under `tests/simulation` | Exact, but one `fenmark` scenario takes seconds, and a search needs hundreds |
-| **A task graph with list scheduling** (chosen) | A whole search of `fenmark` takes seconds. It calls the protocol's code for the deal, the memory budget, the in-flight target, auditors, copy holders and link deadlines. It restates the reduction trees, and has no rebalancing within a step |
+| **A task graph with list scheduling** (chosen) | A whole search of `fenmark` takes seconds. It calls the protocol's code for the deal, the memory budget, the in-flight target, auditors, copy holders and link deadlines. At first it restated the reduction trees, and had no rebalancing within a step |
 
 Task times come from real steps of the stages `[0, 1, 0, 0]` layers, which separates the embedding, a
 layer, a boundary and the head. Profiling the real stages would need the whole model in memory.
@@ -48,7 +48,31 @@ scheduler's newer task order, the unchanged model was 9% too slow on `fenmark`, 
   schedule can sustain. The script takes the mean between the second and the second-last commit.
 - **A state copy as one FIFO transfer** delayed the next step, and seed 2 was predicted 36% too slow. Long transfers now go in parts.
 
-## Open
+## The first validation
+
+Single runs of 6 or 7 steps on a loaded Zen 5 machine; cells are predicted / measured.
+
+| cluster | error | step, s | step limit, s | cause of a miss |
+| --- | --- | --- | --- | --- |
+| `fenmark` | +17% | 7.93 / 6.80 | 7.03 / 5.47 | The cores were 28% slower during the profile than during the run |
+| `fenmark-spread` | +2% | 8.15 / 8.00 | 6.66 / 6.16 | |
+| `fenmark-linkbound` | -6% | 13.21 / 14.11 | 10.57 / 10.89 | |
+| 21 | +5% | 2.80 / 2.67 | 2.21 / 2.11 | |
+| 22 | -2% | 4.58 / 4.68 | 4.58 / 4.53 | |
+| 23 | +1% | 2.39 / 2.37 | 2.39 / 2.39 | |
+| 24 | +41% | 2.99 / 2.13 | 2.14 / 2.08 | A late remote replica. The model was corrected on it: +5% with the run's task times |
+| 25 | +32% | 11.56 / 8.78 | 11.55 / 10.70 | Not established; the run beat its own limit, so a worker may have moved to the bottleneck |
+| 26 | -28% | 4.48 / 6.22 | 4.22 / 4.34 | `update_delay = 1` and a stage in two sites |
+| 28 | -1% | 4.26 / 4.30 | 2.91 / 2.90 | |
+| 30 | +12% | 13.06 / 11.65 | 13.04 / 10.47 | |
+| 31 | -6% | 2.88 / 3.05 | 2.08 / 2.47 | |
+| 41 | -50% | 1.81 / 3.65 | 1.81 / 3.21 | The same as 26. After a correction on it, the prediction is 2.64 s, or -28% |
+| 42 | -14% | 20.83 / 24.14 | 20.83 / 20.78 | |
+| 43 | +3% | 2.29 / 2.23 | 2.29 / 2.18 | |
+| 45 | +2% | 10.56 / 10.40 | 10.56 / 10.52 | |
+| 46 | -9% | 1.70 / 1.87 | 1.07 / 1.02 | |
+
+What was open after it:
 
 - **`update_delay = 1` with a stage in two sites** is predicted 22 to 28% too fast (seeds 26 and 41). The second deal at first applied there too, and
   made seed 41 -50%: a delayed step starts from an older state, so a late total costs the replica nothing. It is now limited to synchronous runs. Seed 26's
@@ -56,3 +80,58 @@ scheduler's newer task order, the unchanged model was 9% too slow on `fenmark`, 
 - **The cores' speed.** A layer's forward task was profiled at 48 to 77 ms within one hour. On the newest models, `fenmark` gave -14%, -11% and +17% in three runs, and in
   each the predicted step limit was 14 to 28% above the measured one. In the second, a worker also shared its core with another job.
 - Seeds 21 to 31 were run before the second deal, which changes none of their predictions by more than 1%, except seed 24's. Seeds 27, 29, 44, 47 and 48 were not run.
+
+## The protocol as the reference
+
+A real run takes minutes and mixes both kinds of error. `tests/planner/protocol_agreement_test.cc` runs the protocol under the simulator with a model 256 times smaller, whose bytes count 256 times,
+in about 3 s per cluster. Seeds 0 to 399 were used for tuning. The old model missed 29 of them, with a mean absolute error of 4.7%.
+
+Part of that was the test's own error: the small model's sums are 0.66 to 1.34 times the estimated size, so it now measures them. The rows below include that, the
+protocol's reduction tree, and a commit that waits for two disks instead of all.
+
+| model | mean absolute error | misses of 400 |
+| --- | --- | --- |
+| Six steps, a second assignment for late remote replicas of synchronous runs | 5.0% | 29 |
+| Nine steps, four of them timed | 4.5% | 26 |
+| The same without any second assignment | 4.4% | 25 |
+| Any replica is late that gets its state after the stage's first forward task, also with `update_delay` | 3.5% | 16 |
+| The same, and states get half of a contended link (rejected: no gain) | 3.4% | 15 |
+| Three rounds of damped delays, the shortest counts | 3.4% | 15 |
+| **One round of delays and two of `RebalanceOwners` on the simulated progress, the shortest counts** | 2.8% | 9 |
+| The same with four rounds of moves | 2.8% | 10 |
+
+- The wrong guess was that only remote replicas are late. A worker at speed 0.3 also takes 3.3 times as long for the update, and the scheduler moves its work.
+- The rounds of moves do not converge. With the estimated sum sizes, the last of four rounds missed 38, their median 31 and the shortest 14. So the shortest is a heuristic, about 1% optimistic on average.
+- Counting the first assignment too was as accurate, but kept work on a remote replica that the scheduler would leave idle.
+- An event-driven model with changing owners was not built: it would restate most of the replica and the leader.
+
+Seeds 1000 to 1299 were then run once: 3.3%, with 13 misses (1023 -21%, 1045 +16%, 1054 -22%, 1061 +15%, 1062 +22%, 1065 +25%, 1077 +23%, 1146 +42%, 1176 +20%, 1202 -26%, 1215 +16%, 1229 +15%, 1263 -22%).
+
+Seed 363 showed a cost in the scheduler, which the model reproduces. A remote standby's total has an earlier deadline than the next step's activations on the same link, so the next stage waited about 2 s of a 3.6 s step for a replica that computed nothing.
+
+## Large clusters
+
+The old model always chose one computing site where it could, and sent both standby sites their totals directly. The new one simulates lanes, passes the exchange time to `ChooseSiteShares`, and follows the ring.
+These use the same test with equal task times; the rows of 400 and 1,000 workers have eight stages.
+
+| workers, microbatches, s per microbatch | protocol, s | old, s | new, s |
+| --- | --- | --- | --- |
+| 72, 32, 0.03 | 0.49 | 0.58 | 0.47 |
+| 72, 32, 1 | 5.21 (5.49 at the old commit) | 8.27 | 5.28 |
+| 400, 64, 0.44 | 4.95 | 5.80 | 4.72 |
+| 400, 64, 0.11 | 1.62 | 1.66 | 1.61 |
+| 400, 800, 0.11 | 4.03 | 3.84 | 3.83 |
+| 1,000, 64, 0.11 | 1.43 | | 1.42 |
+| 1,000, 2,000, 0.11 | 4.21 | | 4.20 |
+
+With lanes, a link carried up to 1.5 times the predicted bytes; moves between lanes are not modelled.
+
+The search balanced stages over all sites, which gave one stage 32 to 49 of 1,000 workers per site and 5.22 s. Balancing each site gives 4.92 s. A proposal for the 1.3B job took 1.33 s, and 1.52 s after the leaders' moves, so a candidate now counts with the longer of the two.
+
+## Task times on an idle machine
+
+Seven earlier seeds were traced on an idle virtual machine whose cores were about four times slower, with the old model. The profile of one step gave 0.8 to 1.27 times the run's task times, and
+its update took either 323 or 430 ms. It now averages 6 s, and counts only the cores that the slowest stage keeps busy. Neither change was measured by itself, and the noise remains: 0.84 to 1.21 in the last validation.
+
+In the same traces, a throttled worker's tasks took 1.10 to 1.18 times as long as speed 0.3 implies, 0.99 to 1.18 at 0.5, and 1.01 to 1.11 at 0.7. Most of that is CPU time, probably for cold caches. It accounts for up to 13 points of the misses on seeds 102 and 103.
+A slow machine has no such cost, so `plan` does not model it. After those two misses, the script got a second prediction with the factor 1 + 0.18 (1 - speed), fitted on the traces and then run on seeds 201 to 204. Seed 205 was stopped after three steps for lack of time.

@@ -59,7 +59,7 @@ The fixed rule, a replica for every 4 microbatches, was right only for these tas
 Stage 0's leader now measures the exchange, and compares it with the microbatches' time in one site less that in all. The first four rows agreed with that
 comparison, and the fifth did not: it made 600 workers slower than 400 (6.65 s against 6.38). There the true gain is 1.6 times the estimate. Lanes have more replicas than
 microbatches and drop their slow ones, while one site must use them. The estimate is therefore multiplied by 1.6. Erring towards lanes is safe, because lanes alone are
-monotonic. A leader starts with lanes, until it has three measurements. `farpipe plan` has no such measurement and always assumes one site.
+monotonic. A leader starts with lanes, until it has three measurements. `farpipe plan` takes the exchange time from its simulation ([planner.md](planner.md#large-clusters)).
 
 ## Takeover
 

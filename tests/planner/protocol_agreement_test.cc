@@ -130,7 +130,7 @@ ClusterConfig DrawCluster(SeededRandom& random, int stage_count) {
   return cluster;
 }
 
-// FARPIPE_PLANNER_SEEDS="FIRST END" selects other seeds; about 3% of them miss the tolerance.
+// FARPIPE_PLANNER_SEEDS="FIRST END" selects other seeds; about 4% of them miss the tolerance.
 auto GetSeedRange() {
   uint64_t first = 0;
   uint64_t end = 8;
