@@ -1,6 +1,7 @@
 #include "transport/socket.h"
 
 #include <netinet/tcp.h>
+#include <poll.h>
 #include <sys/socket.h>
 
 #include <fstream>
@@ -44,10 +45,23 @@ tcp::acceptor OpenListener(const asio::any_io_executor& executor, const Address&
     ConfigureSocket(acceptor.native_handle(), socket_buffer_bytes);
     acceptor.bind(endpoint);
     acceptor.listen();
+    acceptor.non_blocking(true);
     return acceptor;
   } catch (const asio::system_error& error) {
     throw Error("cannot listen on {}: {}", FormatAddress(address), error.code().message());
   }
+}
+
+std::vector<tcp::socket> AcceptQueuedConnections(tcp::acceptor& acceptor, int max_count) {
+  std::vector<tcp::socket> sockets;
+  for (int count = 0; count < max_count; ++count) {
+    asio::error_code error;
+    tcp::socket socket = acceptor.accept(error);
+    if (error) break;
+    pollfd hangup{.fd = socket.native_handle(), .events = POLLRDHUP};
+    if (poll(&hangup, 1, 0) <= 0) sockets.push_back(std::move(socket));
+  }
+  return sockets;
 }
 
 void ConfigureSocket(int descriptor, int socket_buffer_bytes) {

@@ -12,6 +12,11 @@ namespace farpipe {
 asio::ip::tcp::acceptor OpenListener(const asio::any_io_executor& executor, const Address& address,
                                      int socket_buffer_bytes);
 
+// Takes up to `max_count` connections from the listen queue without blocking, and returns those
+// that their clients have not closed meanwhile.
+std::vector<asio::ip::tcp::socket> AcceptQueuedConnections(asio::ip::tcp::acceptor& acceptor,
+                                                           int max_count);
+
 // Sets the options of every connection. `socket_buffer_bytes` 0 leaves the sizes to the kernel.
 void ConfigureSocket(int descriptor, int socket_buffer_bytes);
 

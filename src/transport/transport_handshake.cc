@@ -13,6 +13,7 @@ using asio::ip::tcp;
 
 // Beyond this the oldest is closed, so clients without the secret cannot lock others out.
 constexpr size_t kMaxUnauthenticatedConnections = 1024;
+constexpr int kMaxAcceptBatch = 32;
 constexpr Duration kRetryInterval = std::chrono::milliseconds(100);
 // The session of a dead process closes within its timeout; one that outlasts this many belongs
 // to a live process.
@@ -32,8 +33,13 @@ Task<> Transport::AcceptConnections() {
         co_await acceptor_.async_accept(asio::redirect_error(asio::use_awaitable, error));
     if (error) {
       co_await SleepFor(kRetryInterval);  // For example, no descriptor is free.
-    } else {
-      SpawnTask(executor_, ServeConnection(std::move(socket)));
+      continue;
+    }
+    SpawnTask(executor_, ServeConnection(std::move(socket)));
+    // At one connection per iteration of a busy event loop, the queue would grow until every
+    // client has timed out before it is accepted.
+    for (tcp::socket& queued : AcceptQueuedConnections(acceptor_, kMaxAcceptBatch)) {
+      SpawnTask(executor_, ServeConnection(std::move(queued)));
     }
   }
 }

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <random>
 #include <string>
 #include <vector>
 
@@ -14,8 +15,13 @@ namespace farpipe {
 class Admission {
  public:
   // `can_work_alone`: the worker holds state or the only stage, so it starts even if every join
-  // address is unreachable.
-  Admission(const std::vector<std::string>& join_addresses, bool can_work_alone);
+  // address is unreachable. `random_seed` must differ between workers.
+  Admission(const std::vector<std::string>& join_addresses, bool can_work_alone,
+            uint64_t random_seed = 0);
+
+  // Returns the address to dial now, if any. Hundreds of workers may name the same addresses, so
+  // each takes them in its own order, and backs off exponentially while attempts get no answer.
+  std::optional<std::string> SelectAddress(Time now);
 
   // Throws Error once a mismatch has persisted.
   void OnConnectFailed(const std::string& address, ConnectFailure failure,
@@ -27,6 +33,8 @@ class Admission {
 
  private:
   struct Attempts {
+    Time start_time{};  // Of the last attempt.
+    bool is_pending = false;
     std::optional<ConnectFailure> last_failure;
     std::string reason;
     Time mismatch_deadline{};
@@ -34,6 +42,9 @@ class Admission {
 
   std::map<std::string, Attempts> attempts_by_address_;
   bool can_work_alone_;
+  std::mt19937_64 random_;
+  int unanswered_count_ = 0;
+  Time next_attempt_time_ = Time::min();
 };
 
 }  // namespace farpipe

@@ -22,7 +22,7 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 
-constexpr std::chrono::milliseconds kJoinRetryInterval{200};
+constexpr std::chrono::milliseconds kJoinPollInterval{10};
 // How long an exiting worker waits for its peers, and again for its files.
 constexpr std::chrono::seconds kExitTimeout{2};
 constexpr size_t kMinSafeSecretBytes = 16;
@@ -142,7 +142,7 @@ Worker::Worker(const WorkerOptions& options, StartupState state)
     : options_(options),
       node_options_(std::move(state.node)),
       transport_(io_context_, state.transport, *this),
-      admission_(options.join_addresses, state.can_work_alone),
+      admission_(options.join_addresses, state.can_work_alone, std::random_device()()),
       query_server_(io_context_, options.state_directory,
                     {[this] { return GetStatus(); }, [this] { RequestStop(); }}),
       monitor_(options.monitor_address) {
@@ -229,8 +229,10 @@ Task<> Worker::JoinRun() {
   while (true) {
     StartNodeIfAdmitted();
     if (runner_ || outcome_) co_return;  // From here on the node dials.
-    for (const std::string& address : options_.join_addresses) transport_.Connect(address);
-    co_await SleepFor(kJoinRetryInterval);
+    if (const auto address = admission_.SelectAddress(GetMonotonicTime())) {
+      transport_.Connect(*address);
+    }
+    co_await SleepFor(kJoinPollInterval);
   }
 }
 

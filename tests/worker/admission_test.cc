@@ -47,5 +47,53 @@ TEST(AdmissionTest, OfTwoMismatchedWorkersTheLaterOneFailsFirst) {
                "cannot join later:1");
 }
 
+// Dials for `duration`, with each attempt failing after `failure_delay`. Returns the attempts.
+std::vector<std::pair<Time, std::string>> ListFailingAttempts(uint64_t random_seed,
+                                                              Duration duration,
+                                                              Duration failure_delay) {
+  Admission admission({"a:1", "b:1", "c:1", "d:1"}, /*can_work_alone=*/false, random_seed);
+  std::vector<std::pair<Time, std::string>> attempts;
+  size_t failed_count = 0;
+  for (Time now{}; now < duration; now += 10ms) {
+    for (; failed_count < attempts.size() && attempts[failed_count].first + failure_delay <= now;
+         ++failed_count) {
+      admission.OnConnectFailed(attempts[failed_count].second, ConnectFailure::kUnreachable, "",
+                                now);
+    }
+    if (const auto address = admission.SelectAddress(now)) attempts.emplace_back(now, *address);
+  }
+  return attempts;
+}
+
+TEST(AdmissionTest, SimultaneousWorkersSpreadTheirFirstAttemptsOverTheAddresses) {
+  std::map<std::string, int> counts;
+  for (uint64_t worker = 0; worker < 1000; ++worker) {
+    for (const auto& attempt : ListFailingAttempts(worker, 250ms, 2s)) ++counts[attempt.second];
+  }
+  ASSERT_EQ(counts.size(), 4);
+  for (const auto& [address, count] : counts) EXPECT_NEAR(count, 250, 50) << address;
+}
+
+TEST(AdmissionTest, AttemptsThatTimeOutBackOffButContinue) {
+  const auto attempts = ListFailingAttempts(1, 120s, 2s);
+  ASSERT_GT(attempts.size(), 12);
+  for (size_t index = 5; index < attempts.size(); ++index) {
+    EXPECT_NEAR((attempts[index].first - attempts[index - 1].first) / 1.0s, 8, 4.01);
+    EXPECT_EQ(attempts[index].second, attempts[index - 4].second);
+  }
+}
+
+TEST(AdmissionTest, RefusedAttemptsAreRepeatedFiveTimesPerSecond) {
+  EXPECT_EQ(ListFailingAttempts(1, 10s, 10ms).size(), 4 * 50);
+}
+
+TEST(AdmissionTest, AMismatchIsRetriedDuringTheBackoff) {
+  Admission admission({"a:1", "b:1"}, /*can_work_alone=*/false);
+  const std::string address = admission.SelectAddress(0s).value();
+  admission.OnConnectFailed(address, ConnectFailure::kMismatch, "secret", 10ms);
+  EXPECT_NE(admission.SelectAddress(10ms).value(), address);
+  EXPECT_EQ(admission.SelectAddress(200ms), address);
+}
+
 }  // namespace
 }  // namespace farpipe
