@@ -330,3 +330,56 @@ Standby sites, batches of moves, referrals and bundles were read against the pro
 15. Two messages had gained fields without a new protocol version. Raised.
 16. Of seeds 7,300,000 to 7,319,999 at 0c5434f, none broke a safety rule, and seed 7318136 made no progress for 300 s. The fault that damages codec versions draws
     for each chunk, with probability 1/2, and that version had 9 chunks: all of about 660 attempts were refused, rightly. The test is unchanged.
+
+## Fifth pass (commit 20d7a37)
+
+| | new promise | how it was checked |
+| --- | --- | --- |
+| R | One join address is enough | Every worker named the same seed; 72 started at once |
+| S | A stage on one replica keeps committing while others catch up | Commit gaps |
+| T | `stop` names the last commit | Its output against every commit log |
+| U | A move pauses no commit and gives up no needed copy | Gaps around each move; B. A worker was killed within 0.15 s of its first move, and restarted |
+| V | With one computing site, commits reach a second site, and its loss costs only time | B and F |
+
+The recorder and the checker were written anew from the manual. 24 one-core machines in three sites had the same links as before, and a 25th polled `status`. Runs F (moves after 6 s)
+and S (`update_delay = 1`, no moves) shared the machines for 3.5 minutes. Run L followed for 4.5: two stages, 32 microbatches and three workers per machine, so that one site
+computed. Median steps: 0.77, 0.51 and 0.78 s. Edits of a rehearsal's data (digests, missing copies, a microbatch counted twice, codec digests) were all reported.
+
+| fault | gap in F, s | gap in S, s | remarks |
+| --- | --- | --- | --- |
+| Power loss of two machines, which return empty after 26 s | - | - | S's stage 6 commits on one replica, also while the two catch up |
+| 3 stale disks | - | - | |
+| Power loss of all | 7.9 | 9.7 | Logs end at the last reported step; every state is on two or more disks, in S in three sites |
+| East cut off for 12 s | 13.4 | - | F: each side names the other's stages |
+| West paused for 8 s | 10.6 | - | |
+| One-way: nothing from east reaches central for 12 s | - | - | |
+| Power loss of central, which returns empty | 27.8 | - | F replays |
+
+| fault in L | gap, s | remarks |
+| --- | --- | --- |
+| Start through one seed | | First commit after 7 s |
+| Power loss of the computing site, which returns empty after 20 s | - | East takes over |
+| Power loss of all, and 9 stale disks | 5.5, 9.8, 4.7 | Every state is on 18 or more disks in two sites |
+| Central paused for 10 s | - | |
+| Links at 15 Mbit/s from here on; central cut off for 25 s | 4.3, 4.3, 15.7 | Both sides advance. The last gap is the wait of finding 12, and status says so |
+| Power loss of all | 23.5, 7.9 | Every state is in three sites. The gaps wait for a copy in a second site |
+
+F committed 188 steps, S 345 and L 207. All 27,792 lines of `commits.jsonl`, 3,214 status replies and 312 commit logs agree with `farpipe train` of the same binary, as do 1,899 of
+1,906 checkpoint files (see below). No status went back. Each of the three stops named the last commit and ended every worker with status 3. Of 29 moves, 19 were interrupted by a kill. No gap at
+a move exceeded 2.4 s, except at the seven that fell at the partition, the replay and the wait above.
+
+No promise was violated. Findings:
+
+17. **Status shows a standby site as `catching_up`** whenever it is two steps behind, which is normal there. `state_step` tells that from a real lag.
+18. **Only a second site is waited for.** A third can stay behind: 18 s after central returned empty, the last commit was not yet on its disks.
+19. From reading the code: a worker with a state starts alone only once every join address has failed, and these are now tried in turn, with backoff. With six silent addresses that takes
+    about 17 s, unless another worker dials it first.
+20. Commit ddc993c narrowed a failing test of the sessions at a start, from all workers to seeds without another role, which is less strict. The original passes at 20d7a37, with
+    46 sessions at 120 workers and 79 at 240 against its limit of 80. So the busiest worker's sessions at a start still grow with the joiners.
+
+Mistakes and limits of the check:
+
+- The seven other checkpoint files were empty. The harness had restored three stale disks without `fsync`, 10 s before a power loss, and only those disks had such files.
+  `farpipe verify` failed on exactly these three of 312 directories, and the workers reported truncated files at their start.
+- Event logs were copied only before a wipe and at the end, so the power losses took many. Checks D and E saw the updates of 58% (F), 74% (S) and 12% (L) of the committed states; check A covers the rest.
+- `verify` saw one directory at a time. No run reached its last step, and slow, full and hung disks were not repeated.
