@@ -124,12 +124,12 @@ reconciliation was not built: it would only speed up the simulator, at the price
 
 ## Result
 
-[docs/benchmarks.md](../docs/benchmarks.md#scale) has the figures. On 96 machines, goodput per nominal speed was 82% of that of 24 of them, where the simulator
-says 95% at 100. The slowest stage's measured work was 7.0 and 6.9 s, so the difference is in waiting; it was not traced. That size has no lanes, so moves between
-lanes have run only in the simulator and, if at all, among the 300 processes. The runs on 400 and 1,000 machines remain.
+[docs/benchmarks.md](../docs/benchmarks.md#scale) has the current figures. At commit 2c215b8, on 96 machines, goodput per nominal speed was 82% of that of 24 of them, where the simulator
+says 95% at 100. The slowest stage's measured work was 7.0 and 6.9 s, so the difference is in waiting; it was not traced. The steps took 9.4 and 11.5 s, and the gaps
+after killing 10 workers, adding 10 and cutting off a site 12.3, 13.3 and 15.7 s.
 
 The random scenarios reach the new paths, except the slower dialing and probably the start gate's limit of 30 s. In 1,500 seeds there were
-1,520 moves between lanes, 11,189 refused deltas, 1,994 repeated deals and 1,455 routes with two or more waypoints. Of 20,000 seeds, two fail, and both remain open:
+1,520 moves between lanes, 11,189 refused deltas, 1,994 repeated deals and 1,455 routes with two or more waypoints. Of 20,000 seeds, two failed; both were fixed later:
 
 | seed | failure | cause |
 | --- | --- | --- |
@@ -138,3 +138,35 @@ The random scenarios reach the new paths, except the slower dialing and probably
 
 The first version of the new tests dropped the case that replaces a tenth of 100 workers at one instant, and gave another a longer step. A review
 found both; they are restored and pass.
+
+## 400 machines with the second design
+
+The simulator promised 93% of the 24-worker goodput. The first run gave 79% by measured speed and 57% by nominal speed, with a step of 17.3 s.
+
+One lane started every step 6 s late. The root of stage 1's tree in that site was chosen by its name, and it took 1.58 s per microbatch, where the other
+replicas there took 0.33 to 0.94. It sent its four children 0.8 MB/s each. Moves between lanes then did what they were built for, and left that site 143
+forward passes of the last stage against 366 and 364. The fault injection happened to kill that worker, and the next steps took 18.2, 16.0, 13.8 and 15.4 s; workers had also moved
+to the last stage by then. The simulator cannot show this: its slow workers send at full speed.
+
+| option | result |
+| --- | --- |
+| Sort each site's tree by speed | Not built: noise would rebuild the tree, and its sessions, in every step |
+| Reduce-scatter and all-gather | Not built: every replica would then be on the critical path, the slowest too |
+| **Swap slow inner nodes with leaves, once per step** | Simulated at 200 workers: 5.61 s against 5.54. On machines, see below |
+
+The second run, with that change and on other machines, was worse: 19.9 s, 70% and 50%. Its late sums were between sites:
+
+| seen in the traces | change |
+| --- | --- |
+| A 200 Mbit/s link was classed as slow, and totals passed a half-speed gateway at 1.7 MB/s for 9 s. That lane started 9.5 s late | A link that has had a large window needs 8 times the rounds to count as slow |
+| A sum crossed at 0.5 to 0.8 MB/s for 4 s, while others crossed the same link at 4 MB/s. The stage's total was 5.5 s late | None. The cause is unknown |
+| Nothing; found by reading. The next stage takes its codec from a site's first replica by name, which the swap could make a slow leaf | Placements list slow replicas last |
+
+The tunnels of two or three machines were also reported as unresponsive. So the two runs do not measure the swap's gain, and the two later changes have run only
+in the failed run on 1,000 machines ([joining.md](joining.md)).
+
+The best step, 13.8 s, divides into 9.8 s of the last stage's tasks (7.9 s at its mean speed, without the audits' 6%), 0.5 s of draining, and 3.5 s from stage 0's last task to
+the commit. A target of 80% by nominal speed means 12.3 s. More microbatches per replica would hide the sums, and were not tried.
+
+With 64 microbatches, 400 machines took 9.3 and 8.8 s over steps 3 to 7, and 96 took 8.0. The first run's steps 8 and 9 took 5.8 and 5.0 s. All three sites
+computed in the traced steps, so the runs ended before the leaders chose one site, if they would have.
