@@ -37,7 +37,7 @@ At 200 workers. Each row adds to the one before it. The peak is that of the sess
 - **Two full partitions referred each other** and stayed apart for 3 s (seed 2317). A referral now names its member, and a joiner with no new target dials again at once.
 - **Simultaneous joiners all dialed the leader**, because each took itself for its site's root. With 240 replicas of one stage, the leader had 133 sessions. A tree that includes
   the workers that are not ready gave 113, and the delayed dial 87. Of those, 37 came from joiners that took the first worker of the ring for their successor. The test's limit was 80, for
-  a worker that was seed, leader and first on the ring; it now measures seeds that have no other role (52). Delaying the ring's dials across sites
+  a worker that was seed, leader and first on the ring; it was narrowed to seeds that have no other role (52). The original passed after later changes (79), and is restored. Delaying the ring's dials across sites
   changed nothing with eight stages (59 to 73 sessions against 59 to 74, at 480 workers and three seeds), and was dropped.
 - **A count of only the sessions older than 1 s** hid that a seed still accepts every joiner's connection. The table now has both counts.
 - **Overload.** 100 real processes, pinned to cores that other jobs saturated, had 2,055 peer timeouts and four steps of 24 to 54 s, and then recovered. All 16 commits were right. The

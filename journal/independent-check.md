@@ -375,7 +375,7 @@ No promise was violated. Findings:
 19. From reading the code: a worker with a state starts alone only once every join address has failed, and these are now tried in turn, with backoff. With six silent addresses that takes
     about 17 s, unless another worker dials it first.
 20. Commit ddc993c narrowed a failing test of the sessions at a start, from all workers to seeds without another role, which is less strict. The original passes at 20d7a37, with
-    46 sessions at 120 workers and 79 at 240 against its limit of 80. So the busiest worker's sessions at a start still grow with the joiners.
+    46 sessions at 120 workers and 79 at 240 against its limit of 80, and is restored. So the busiest worker's sessions at a start still grow with the joiners.
 
 Mistakes and limits of the check:
 

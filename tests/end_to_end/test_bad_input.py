@@ -71,7 +71,8 @@ def test_insufficient_disk_space_is_reported_at_start(run):
 
 
 def test_insufficient_memory_is_reported_at_start(run):
-    run.configure(create_workers([1]), {"model.hidden_size": 32768, "model.layers_per_stage": [200]})
+    run.configure(create_workers([1]),
+                  {"model.hidden_size": 32768, "model.layers_per_stage": [200]})
     assert run.launch() == 1
     assert "MiB of memory" in run.log_path.read_text()
     assert not list(run.output_directory.glob("workers/*/checkpoints/*"))

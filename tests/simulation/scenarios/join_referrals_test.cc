@@ -8,15 +8,37 @@
 namespace farpipe::simulation {
 namespace {
 
+Oracle ComputeStartOracle(int worker_count) {
+  return ComputeFenmarkOracle(2, ScaleShape{worker_count, 2}.microbatch_count, 2);
+}
+
 // All workers start at one instant and name the same three seeds. Stage 1 has no worker, so there
-// are no sessions for data. The seeds are not first on the ring: until the joiners of a site know
-// each other, each takes those workers for its successors. Returns the peak after the first second.
+// are no sessions for data.
+Scenario CreateStartScenario(const Oracle& oracle, int worker_count) {
+  Scenario scenario = CreateScaleScenario(oracle, {worker_count, 2});
+  for (WorkerConfig& worker : scenario.config.cluster.workers) worker.stage = 0;
+  return scenario;
+}
+
+size_t MeasurePeakSessionsOfStart(int worker_count) {
+  const Oracle oracle = ComputeStartOracle(worker_count);
+  Cluster cluster(CreateStartScenario(oracle, worker_count), oracle, 1);
+  cluster.StartAllWorkers();
+  cluster.RunFor(3s);
+  return cluster.network().session_counts().lasting_peak;
+}
+
+TEST(JoinReferralsTest, NoWorkerKeepsMoreThanEightySessionsAtAStart) {
+  EXPECT_LE(MeasurePeakSessionsOfStart(120), 80);
+  EXPECT_LE(MeasurePeakSessionsOfStart(240), 80);
+}
+
+// The seeds are not first on the ring: until the joiners of a site know each other, each takes
+// those workers for its successors. Returns the peak after the first second.
 size_t MeasurePeakSessionsOfSeeds(int worker_count) {
-  const ScaleShape shape{worker_count, 2};
-  const Oracle oracle = ComputeFenmarkOracle(2, shape.microbatch_count, shape.stage_count);
-  Scenario scenario = CreateScaleScenario(oracle, shape);
+  const Oracle oracle = ComputeStartOracle(worker_count);
+  Scenario scenario = CreateStartScenario(oracle, worker_count);
   std::vector<WorkerConfig>& workers = scenario.config.cluster.workers;
-  for (WorkerConfig& worker : workers) worker.stage = 0;
   std::rotate(workers.begin(), workers.begin() + 50, workers.end());
   Cluster cluster(std::move(scenario), oracle, 1);
   cluster.StartAllWorkers();
