@@ -31,7 +31,7 @@ Workers that had a session, the eight included, with a tiny model on 32 cores. O
 | 1,000 | 0.5 | 246 | | 1,000 within 26 s |
 
 - **Backoff.** A worker takes the addresses in its own random order. The next attempt follows a quick failure at once, and an unanswered one after 0.5 s, doubling to 8 s.
-  The price: a worker that has never had a session notices a healed network up to 12 s late, and silent addresses delay its start by seconds.
+  The price: a worker that has never had a session notices a healed network up to 12 s late, and silent addresses delay its start: by arithmetic, about 17 s for six.
 - **Batches.** A worker accepts up to 32 queued connections per iteration, and drops those that their clients have closed. Batches alone were not measured.
 
 ## What remains
