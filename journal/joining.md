@@ -36,6 +36,7 @@ Workers that had a session, the eight included, with a tiny model on 32 cores. O
 
 ## What remains
 
-- None of these runs reached a commit in its 20 to 52 s. The throttled workers were also the leaders, and the machine was saturated. They measure admission only.
+- The table measures admission only, with the eight on cores of their own and started 3 s earlier. With all 1,000 started together on the same 32 cores and no throttle,
+  827 were admitted after 32 s and the last after 107 s. By 112 s all had steps 1 and 2, with the digests of `farpipe train`.
 - Workers that have a session dial through `Dialer`, whose backoff ends at 2 s so that partitions heal quickly. At speed 0.1 they made 40% of the unanswered attempts.
 - The changes have not run on 1,000 machines.
