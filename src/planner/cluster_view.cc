@@ -3,10 +3,10 @@
 #include <algorithm>
 #include <cmath>
 
-#include "protocol/leader/copy_planner.h"
-#include "protocol/leader/site_lanes.h"
-#include "protocol/leader/stage_donor.h"
-#include "protocol/leader/stage_rebalancer.h"
+#include "protocol/scheduling/copy_planner.h"
+#include "protocol/scheduling/site_lanes.h"
+#include "protocol/scheduling/stage_donor.h"
+#include "protocol/scheduling/stage_rebalancer.h"
 
 namespace farpipe {
 namespace {

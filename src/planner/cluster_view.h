@@ -5,8 +5,8 @@
 #include <vector>
 
 #include "planner/stage_profile.h"
-#include "protocol/leader/balancing.h"
-#include "protocol/leader/stage_view.h"
+#include "protocol/scheduling/balancing.h"
+#include "protocol/scheduling/stage_view.h"
 #include "stage/config.h"
 
 namespace farpipe {

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "protocol/leader/audit.h"
+#include "protocol/commit/audit.h"
 #include "protocol/replica/step_tasks.h"
 
 namespace farpipe {

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "protocol/leader/catch_up_planner.h"
-#include "protocol/leader/reduction_tree.h"
+#include "protocol/scheduling/catch_up_planner.h"
+#include "protocol/scheduling/reduction_tree.h"
 
 namespace farpipe {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "protocol/network/link_credit.h"
+#include "protocol/transfer/link_credit.h"
 
 namespace farpipe {
 

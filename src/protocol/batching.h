@@ -1,7 +1,7 @@
 #pragma once
 
 #include "protocol/context.h"
-#include "protocol/network/membership.h"
+#include "protocol/membership/membership.h"
 
 namespace farpipe {
 

@@ -3,7 +3,7 @@
 #include <map>
 
 #include "protocol/context.h"
-#include "protocol/network/membership.h"
+#include "protocol/membership/membership.h"
 
 namespace farpipe {
 

@@ -3,13 +3,13 @@
 #include <limits>
 
 #include "protocol/batching.h"
-#include "protocol/leader/leader.h"
-#include "protocol/network/link_arbiter.h"
 #include "protocol/replica/leader_reporter.h"
 #include "protocol/replica/order_executor.h"
+#include "protocol/scheduling/leader.h"
 #include "protocol/status_service.h"
 #include "protocol/storage/node_metadata.h"
 #include "protocol/termination.h"
+#include "protocol/transfer/link_arbiter.h"
 #include "store/store.h"
 
 namespace farpipe {

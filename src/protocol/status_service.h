@@ -3,9 +3,9 @@
 #include <optional>
 #include <set>
 
+#include "protocol/commit/verdicts.h"
 #include "protocol/inbox.h"
 #include "protocol/storage/ledger.h"
-#include "protocol/verdicts.h"
 
 namespace farpipe {
 

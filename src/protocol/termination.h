@@ -4,8 +4,8 @@
 #include <optional>
 #include <string>
 
+#include "protocol/commit/verdicts.h"
 #include "protocol/storage/ledger.h"
-#include "protocol/verdicts.h"
 
 namespace farpipe {
 

@@ -1,11 +1,11 @@
-#include "protocol/network/link_rate.h"
+#include "protocol/transfer/link_rate.h"
 
 #include <gtest/gtest.h>
 
 #include <cmath>
 #include <deque>
 
-#include "protocol/network/link_credit.h"
+#include "protocol/transfer/link_credit.h"
 #include "support/minimal_run.h"
 #include "support/seeded_random.h"
 

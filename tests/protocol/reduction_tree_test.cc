@@ -1,4 +1,4 @@
-#include "protocol/leader/reduction_tree.h"
+#include "protocol/scheduling/reduction_tree.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>

@@ -1,4 +1,4 @@
-#include "protocol/leader/report_gate.h"
+#include "protocol/scheduling/report_gate.h"
 
 #include <gtest/gtest.h>
 

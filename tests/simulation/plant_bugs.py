@@ -34,7 +34,7 @@ BUGS = {
          "limits_.common_step")
     ],
     "a commit with one copy": [
-        ("src/protocol/leader/copy_planner.cc", "kCopyCount = 2", "kCopyCount = 1")
+        ("src/protocol/scheduling/copy_planner.cc", "kCopyCount = 2", "kCopyCount = 1")
     ],
     # A microbatch that two replicas have summed leaves the set of one, but not its values.
     "a microbatch counted twice": [

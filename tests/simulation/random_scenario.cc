@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "protocol/leader/site_lanes.h"
+#include "protocol/scheduling/site_lanes.h"
 #include "stage/stage_engine.h"
 #include "support/minimal_run.h"
 

@@ -3,8 +3,8 @@
 #include <optional>
 
 #include "protocol/inbox.h"
-#include "protocol/network/object_sender.h"
 #include "protocol/replica/replica.h"
+#include "protocol/transfer/object_sender.h"
 
 namespace farpipe {
 

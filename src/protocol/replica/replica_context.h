@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "protocol/context.h"
-#include "protocol/network/object_receiver.h"
+#include "protocol/transfer/object_receiver.h"
 #include "stage/stage_engine.h"
 
 namespace farpipe {

@@ -4,7 +4,7 @@
 #include <optional>
 #include <vector>
 
-#include "protocol/network/overlay.h"
+#include "protocol/membership/overlay.h"
 #include "protocol/storage/disk.h"
 
 namespace farpipe {

@@ -4,9 +4,9 @@
 #include <string>
 #include <vector>
 
-#include "protocol/network/overlay.h"
+#include "protocol/commit/verdicts.h"
+#include "protocol/membership/overlay.h"
 #include "protocol/storage/disk.h"
-#include "protocol/verdicts.h"
 
 namespace farpipe {
 

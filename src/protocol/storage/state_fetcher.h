@@ -2,9 +2,9 @@
 
 #include <map>
 
-#include "protocol/network/object_receiver.h"
 #include "protocol/storage/checkpoint_loader.h"
 #include "protocol/storage/state_assembly.h"
+#include "protocol/transfer/object_receiver.h"
 
 namespace farpipe {
 

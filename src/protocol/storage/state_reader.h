@@ -2,8 +2,8 @@
 
 #include <functional>
 
-#include "protocol/network/object_sender.h"
 #include "protocol/storage/archive.h"
+#include "protocol/transfer/object_sender.h"
 
 namespace farpipe {
 

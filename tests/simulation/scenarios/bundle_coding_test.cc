@@ -1,4 +1,4 @@
-#include "protocol/network/bundle_coding.h"
+#include "protocol/membership/bundle_coding.h"
 
 #include <gtest/gtest.h>
 

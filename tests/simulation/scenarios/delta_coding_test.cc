@@ -1,4 +1,4 @@
-#include "protocol/network/delta_coding.h"
+#include "protocol/membership/delta_coding.h"
 
 #include <gtest/gtest.h>
 

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "protocol/network/object_receiver.h"
+#include "protocol/transfer/object_receiver.h"
 #include "support/minimal_run.h"
 
 namespace farpipe {

@@ -1,0 +1,67 @@
+#include "protocol/membership/delta_coding.h"
+
+#include <zstd.h>
+
+#include "base/serialize.h"
+
+namespace farpipe {
+namespace {
+
+constexpr int kZstdLevel = 1;
+
+uint64_t ComputeChecksum(ByteSpan base) { return base.empty() ? 0 : ComputeDigest(base).low; }
+
+}  // namespace
+
+Bytes Decompress(ByteSpan compressed, ByteSpan base) {
+  static thread_local const std::unique_ptr<ZSTD_DCtx, size_t (*)(ZSTD_DCtx*)> context(
+      ZSTD_createDCtx(), ZSTD_freeDCtx);
+  // The error values exceed the limit too.
+  const auto size = ZSTD_getFrameContentSize(compressed.data(), compressed.size());
+  if (size <= kMaxFrameHeaderBytes) {
+    Bytes encoding(size);
+    if (ZSTD_decompress_usingDict(context.get(), encoding.data(), size, compressed.data(),
+                                  compressed.size(), base.data(), base.size()) == size) {
+      return encoding;
+    }
+  }
+  throw Error("malformed message: a delta or bundle is not a zstd frame of at most {} bytes",
+              kMaxFrameHeaderBytes);
+}
+
+Bytes Compress(ByteSpan encoding, ByteSpan base) {
+  static thread_local const std::unique_ptr<ZSTD_CCtx, size_t (*)(ZSTD_CCtx*)> context(
+      ZSTD_createCCtx(), ZSTD_freeCCtx);
+  Bytes compressed(ZSTD_compressBound(encoding.size()));
+  const size_t size =
+      ZSTD_compress_usingDict(context.get(), compressed.data(), compressed.size(), encoding.data(),
+                              encoding.size(), base.data(), base.size(), kZstdLevel);
+  FARPIPE_CHECK(ZSTD_isError(size) == 0);
+  compressed.resize(size);
+  return compressed;
+}
+
+Delta EncodeDelta(size_t type, ByteSpan encoding, ByteSpan base) {
+  return {type, ComputeChecksum(base), Compress(encoding, base)};
+}
+
+std::optional<Message> DeltaDecoder::Decode(const WorkerName& sender, const Delta& delta,
+                                            Time now) {
+  Base& base = bases_[{sender, delta.type}];
+  if (delta.base_checksum == 0) base.encoding.clear();
+  if (delta.base_checksum != ComputeChecksum(base.encoding)) return std::nullopt;
+  base = {Decompress(delta.bytes, base.encoding), now};
+  auto message = Deserialize<Message>(base.encoding, "delta-coded message");
+  if (message.index() != delta.type) {
+    throw Error("malformed message: a delta of type {} holds type {}", delta.type, message.index());
+  }
+  return message;
+}
+
+void DeltaDecoder::DropExpired(Time now) {
+  std::erase_if(bases_, [&](const auto& entry) {
+    return now > entry.second.receive_time + kMessageLifetime;
+  });
+}
+
+}  // namespace farpipe

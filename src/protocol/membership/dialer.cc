@@ -1,0 +1,84 @@
+#include "protocol/membership/dialer.h"
+
+#include <set>
+
+namespace farpipe {
+namespace {
+
+constexpr Duration kMinBackoff = milliseconds(100);
+constexpr Duration kMaxBackoff = seconds(2);
+constexpr Duration kSearchInterval = milliseconds(200);
+// Limits the sessions that a worker opens when two large partitions merge.
+constexpr int kMaxDialsPerSearch = 3;
+// In a larger partition, the workers search less often, so that together they dial no more.
+constexpr int64_t kMaxSearcherCount = 32;
+
+}  // namespace
+
+Dialer::Dialer(Context& context, const Membership& membership)
+    : context_(context), membership_(membership), search_cursor_(context.options.incarnation) {
+  AddSeedAddresses(context.options.join_addresses);
+}
+
+void Dialer::AddSeedAddresses(const std::vector<std::string>& addresses) {
+  for (const std::string& address : addresses) {
+    if (!ContainsValue(seed_addresses_, address)) seed_addresses_.push_back(address);
+  }
+  listed_version_.reset();
+}
+
+void Dialer::Dial(const std::string& address) {
+  Attempt& attempt = attempts_[address];
+  if (context_.now < attempt.next_time) return;
+  attempt.backoff = std::clamp(2 * attempt.backoff, kMinBackoff, kMaxBackoff);
+  attempt.next_time = context_.now + attempt.backoff;
+  context_.host.Connect(address);
+}
+
+void Dialer::DialAfterDelay(const std::string& address, Duration delay) {
+  std::optional<Time>& request_time = attempts_[address].request_time;
+  if (!request_time) request_time = context_.now;
+  if (context_.now >= *request_time + delay) Dial(address);
+}
+
+std::vector<std::string> Dialer::ListUnreachableAddresses() const {
+  std::set<std::string> addresses(seed_addresses_.begin(), seed_addresses_.end());
+  for (const Presence* record : membership_.ListUnreachable()) addresses.insert(record->address);
+  for (const Presence* record : membership_.ListReachable()) addresses.erase(record->address);
+  return {addresses.begin(), addresses.end()};
+}
+
+void Dialer::DialUnreachable() {
+  if (context_.now < std::max(next_search_time_, resume_time_)) return;
+  next_search_time_ =
+      context_.now + kSearchInterval *
+                         std::max(std::ssize(membership_.ListReachable()), kMaxSearcherCount) /
+                         kMaxSearcherCount;
+  if (std::exchange(listed_version_, membership_.GetVersion()) != membership_.GetVersion()) {
+    unreachable_addresses_ = ListUnreachableAddresses();
+  }
+  const std::vector<std::string>& addresses = unreachable_addresses_;
+  for (size_t count = 0; count < std::min<size_t>(kMaxDialsPerSearch, addresses.size()); ++count) {
+    Dial(addresses[search_cursor_++ % addresses.size()]);
+  }
+  std::erase_if(attempts_, [&](const auto& entry) {
+    const Attempt& attempt = entry.second;
+    return context_.now > std::max(attempt.next_time, attempt.request_time.value_or(Time::min())) +
+                              std::chrono::minutes(1);
+  });
+}
+
+void Dialer::OnConnected(const std::string& address) {
+  if (Attempt* attempt = FindOrNull(attempts_, address)) *attempt = {attempt->next_time};
+}
+
+void Dialer::OnConnectFailed(const std::string& address, const std::string& reason) {
+  if (Attempt* attempt = FindOrNull(attempts_, address)) attempt->failure = reason;
+}
+
+std::string Dialer::GetFailure(const std::string& address) const {
+  const Attempt* attempt = FindOrNull(attempts_, address);
+  return attempt != nullptr ? attempt->failure : "";
+}
+
+}  // namespace farpipe

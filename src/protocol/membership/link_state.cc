@@ -1,0 +1,239 @@
+#include "protocol/membership/link_state.h"
+
+#include "base/random.h"
+
+namespace farpipe {
+namespace {
+
+constexpr size_t kMinAdvertisedSessions = 6;
+constexpr size_t kMaxFloodPeers = 12;
+// A membership digest that differs this often in a row is not explained by a flood in progress.
+constexpr int kMaxMismatchCount = 2;
+constexpr Duration kRequestInterval = milliseconds(500);
+constexpr size_t kMaxRecordsPerUpdate = 256;
+// In a large cluster, changes are batched for this long per worker.
+constexpr Duration kBatchingPerWorker = std::chrono::microseconds(250);
+
+}  // namespace
+
+LinkState::LinkState(Context& context, Membership& membership, Router& router)
+    : context_(context),
+      membership_(membership),
+      router_(router),
+      own_record_{.name = context.GetName(),
+                  .incarnation = context.options.incarnation,
+                  .stage = context.options.stage,
+                  .site = context.options.site,
+                  .address = context.options.address,
+                  .has_data = context.options.dataset != nullptr} {
+  PublishOwnRecord();
+  membership_.Recompute(excluded_, context.now);
+}
+
+void LinkState::AddNeighbor(const WorkerName& peer) {
+  neighbors_[peer] = {.session_id = router_.sessions().at(peer).id};
+  AdvertiseSessions();
+}
+
+void LinkState::RemoveNeighbor(const WorkerName& peer) {
+  const auto removed = neighbors_.extract(peer);
+  if (removed && removed.mapped().is_advertised) own_record_changed_ = true;
+}
+
+void LinkState::OnUpdate(const WorkerName& peer, const PresenceUpdate& update) {
+  const Neighbor* neighbor = FindOrNull(neighbors_, peer);
+  if (update.is_snapshot && neighbor != nullptr && !neighbor->has_snapshot) {
+    SendReachableRecords(peer);
+  }
+  MergeRecords(peer, update.records);
+}
+
+void LinkState::OnRequest(const WorkerName& peer, const PresenceRequest& request) {
+  SendRecords(peer, membership_.ListMissingRecords(request.known_checksums), false);
+}
+
+void LinkState::MergeRecords(const WorkerName& peer, const std::vector<LinkStateRecord>& records) {
+  const Neighbor* neighbor = FindOrNull(neighbors_, peer);
+  const uint64_t session_id = neighbor != nullptr ? neighbor->session_id : 0;
+  for (const LinkStateRecord& link_state : records) {
+    const Presence& record = link_state.presence;
+    if (record.name == context_.GetName()) {
+      // A record of an earlier incarnation is superseded by outnumbering it; no clock is involved.
+      if (record.incarnation != own_record_.incarnation &&
+          record.sequence >= own_record_.sequence) {
+        own_record_.sequence = record.sequence;
+        own_record_changed_ = true;
+      }
+    } else if (membership_.Merge(link_state)) {
+      unflooded_records_[record.name] = {session_id};
+      routes_outdated_ = true;
+    } else if (const Presence* stored = membership_.FindRecord(record.name);
+               stored->incarnation != record.incarnation) {
+      // If the stored record is the obsolete one, it must travel to its worker to be superseded.
+      SendRecords(peer, {stored}, false);
+    } else if (auto* origins = FindOrNull(unflooded_records_, record.name);
+               origins != nullptr && stored->sequence == record.sequence) {
+      origins->push_back(session_id);
+    }
+  }
+}
+
+void LinkState::OnDigest(const WorkerName& peer, Digest digest) {
+  Neighbor* neighbor = FindOrNull(neighbors_, peer);
+  if (neighbor == nullptr) return;
+  if (digest == membership_.GetDigest()) {
+    neighbor->mismatch_count = 0;
+  } else if (context_.now >= neighbor->last_mismatch_time + kRefreshInterval / 2) {
+    neighbor->last_mismatch_time = context_.now;
+    if (++neighbor->mismatch_count >= kMaxMismatchCount && context_.now >= next_request_time_) {
+      neighbor->mismatch_count = 0;
+      next_request_time_ = context_.now + kRequestInterval;
+      router_.Send(peer, PresenceRequest{membership_.ListChecksums()});
+    }
+  }
+}
+
+void LinkState::SendRecords(const WorkerName& peer, const std::vector<const Presence*>& records,
+                            bool is_snapshot) {
+  for (size_t begin = 0; begin < records.size(); begin += kMaxRecordsPerUpdate) {
+    PresenceUpdate update{.is_snapshot = is_snapshot};
+    const size_t end = std::min(begin + kMaxRecordsPerUpdate, records.size());
+    for (size_t index = begin; index < end; ++index) {
+      update.records.push_back(membership_.ExportRecord(records[index]->name));
+    }
+    router_.Send(peer, std::move(update));
+  }
+}
+
+void LinkState::SendReachableRecords(const WorkerName& peer) {
+  neighbors_.at(peer).has_snapshot = true;
+  SendRecords(peer, membership_.ListReachable(), true);
+}
+
+void LinkState::SetOwnCondition(bool ready, const std::string& disk_error) {
+  const Stage stage = context_.options.stage;
+  if (std::tie(own_record_.ready, own_record_.disk_error, own_record_.stage) ==
+      std::tie(ready, disk_error, stage)) {
+    return;
+  }
+  own_record_.stage = stage;
+  own_record_.ready = ready;
+  own_record_.disk_error = disk_error;
+  own_record_changed_ = true;
+}
+
+void LinkState::SetExcluded(std::set<WorkerName> excluded) {
+  excluded_ = std::move(excluded);
+  routes_outdated_ = true;
+}
+
+// Every change of a record is flooded to all workers, and data sessions come and go with the plans.
+// So a session is advertised only if the overlay may need it.
+void LinkState::AdvertiseSessions() {
+  size_t advertised_count = CountAdvertisedSessions();
+  for (auto& [peer, neighbor] : neighbors_) {
+    const Presence* record = membership_.FindReachable(peer);
+    const bool is_needed = record == nullptr || ContainsValue(ring_.neighbors, peer) ||
+                           (!ring_.is_sufficient &&
+                            (neighbor.is_advertised || advertised_count < kMinAdvertisedSessions ||
+                             membership_.HasNeighbor(peer, own_record_.name)));
+    if (std::exchange(neighbor.is_advertised, is_needed) == is_needed) continue;
+    own_record_changed_ = true;
+    advertised_count += is_needed ? 1 : 0;
+  }
+}
+
+void LinkState::PublishOwnRecord() {
+  own_record_changed_ = false;
+  ++own_record_.sequence;
+  LinkStateRecord record{own_record_};
+  for (const auto& [peer, neighbor] : neighbors_) {
+    if (neighbor.is_advertised) record.neighbors.push_back(peer);
+  }
+  membership_.Merge(record);
+  unflooded_records_[own_record_.name] = {};
+  routes_outdated_ = true;
+}
+
+void LinkState::FloodRecords() {
+  std::vector<const Presence*> records;
+  for (const auto& entry : unflooded_records_)
+    records.push_back(membership_.FindRecord(entry.first));
+  for (const WorkerName& peer : ListFloodPeers()) {
+    const uint64_t session_id = neighbors_.at(peer).session_id;
+    std::vector<const Presence*> unknown_records;
+    auto record = records.begin();
+    for (const auto& [name, origins] : unflooded_records_) {
+      if (!ContainsValue(origins, session_id)) unknown_records.push_back(*record);
+      ++record;
+    }
+    SendRecords(peer, unknown_records, false);
+  }
+  unflooded_records_.clear();
+  for (auto& [peer, neighbor] : neighbors_) {
+    if (!neighbor.is_advertised || !std::exchange(neighbor.is_new, false)) continue;
+    // A peer that was reachable already has received the floods.
+    if (membership_.FindReachable(peer) == nullptr && !neighbor.has_snapshot) {
+      SendReachableRecords(peer);
+    } else {
+      SendRecords(peer, {&own_record_}, false);
+    }
+  }
+}
+
+// The rings keep the flood graph connected. Until they are complete, a fixed random sample of the
+// other sessions adds to them, without the workers that many have joined through: those would
+// receive each record from everyone.
+std::vector<WorkerName> LinkState::ListFloodPeers() const {
+  const RandomStream random{context_.options.incarnation};
+  std::vector<std::pair<uint64_t, const WorkerName*>> ranking;
+  std::vector<const WorkerName*> hubs;
+  for (const auto& [peer, neighbor] : neighbors_) {
+    if (!neighbor.is_advertised) continue;
+    const Presence* record = membership_.FindRecord(peer);
+    if (ContainsValue(ring_.neighbors, peer)) {
+      ranking.emplace_back(neighbor.session_id, &peer);
+    } else if (record != nullptr && membership_.CountNeighbors(peer) >=
+                                        context_.options.thresholds.max_small_cluster_workers) {
+      hubs.push_back(&peer);
+    } else {
+      ranking.emplace_back(random.GetBits(neighbor.session_id), &peer);
+    }
+  }
+  if (ranking.empty() && !hubs.empty()) return {*hubs.front()};
+  std::sort(ranking.begin(), ranking.end());
+  ranking.resize(std::min(ranking.size(), kMaxFloodPeers));
+  std::vector<WorkerName> peers;
+  peers.reserve(ranking.size());
+  for (const auto& entry : ranking) peers.push_back(*entry.second);
+  return peers;
+}
+
+Time LinkState::Advance() {
+  if ((own_record_changed_ || routes_outdated_) && context_.now >= next_recompute_time_) {
+    if (own_record_changed_) PublishOwnRecord();
+    FloodRecords();
+    membership_.Recompute(excluded_, context_.now);
+    routes_outdated_ = false;
+    ring_ = FindRingPosition(context_, membership_);
+    AdvertiseSessions();
+    const size_t worker_count = membership_.ListReachable().size();
+    if (worker_count > context_.options.thresholds.max_small_cluster_workers) {
+      next_recompute_time_ = context_.now + kBatchingPerWorker * worker_count;
+    }
+  }
+  return own_record_changed_ || routes_outdated_ ? next_recompute_time_ : Time::max();
+}
+
+size_t LinkState::CountAdvertisedSessions() const {
+  return std::count_if(neighbors_.begin(), neighbors_.end(),
+                       [](const auto& entry) { return entry.second.is_advertised; });
+}
+
+bool LinkState::NeedsSession(const WorkerName& peer) const {
+  const Neighbor* neighbor = FindOrNull(neighbors_, peer);
+  return neighbor != nullptr && neighbor->is_advertised &&
+         (CountAdvertisedSessions() <= kMaxFloodPeers || ContainsValue(ring_.neighbors, peer));
+}
+
+}  // namespace farpipe

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "protocol/membership/router.h"
+#include "protocol/membership/topology.h"
+
+namespace farpipe {
+
+// Keeps the membership equal to that of the other workers: it advertises the sessions that the
+// overlay needs in this worker's record, floods the records that change, and repairs lost floods.
+class LinkState {
+ public:
+  LinkState(Context& context, Membership& membership, Router& router);
+
+  // The session takes part in floods from now on.
+  void AddNeighbor(const WorkerName& peer);
+  void RemoveNeighbor(const WorkerName& peer);
+  void OnUpdate(const WorkerName& peer, const PresenceUpdate& update);
+  void OnRequest(const WorkerName& peer, const PresenceRequest& request);
+  void OnDigest(const WorkerName& peer, Digest digest);
+
+  void SetOwnCondition(bool ready, const std::string& disk_error);
+  void SetExcluded(std::set<WorkerName> excluded);
+  // Floods changes and recomputes the membership. Returns the time at which it has more to do.
+  Time Advance();
+
+  // The bounded subset of neighbours that floods go to.
+  std::vector<WorkerName> ListFloodPeers() const;
+  // Whether the session with `peer` must stay open although no message uses it.
+  bool NeedsSession(const WorkerName& peer) const;
+  const RingPosition& ring() const { return ring_; }
+
+ private:
+  struct Neighbor {
+    uint64_t session_id = 0;
+    int mismatch_count = 0;  // Consecutive membership digests that differ from this worker's.
+    Time last_mismatch_time{};
+    bool is_new = true;
+    bool is_advertised = false;  // In this worker's record, so that it can carry relays and floods.
+    bool has_snapshot = false;   // SendReachableRecords was called for it.
+  };
+
+  void SendRecords(const WorkerName& peer, const std::vector<const Presence*>& records,
+                   bool is_snapshot);
+  void MergeRecords(const WorkerName& peer, const std::vector<LinkStateRecord>& records);
+  void SendReachableRecords(const WorkerName& peer);
+  size_t CountAdvertisedSessions() const;
+  void AdvertiseSessions();
+  void PublishOwnRecord();
+  void FloodRecords();
+
+  Context& context_;
+  Membership& membership_;
+  Router& router_;
+  Presence own_record_;
+  bool own_record_changed_ = true;
+  bool routes_outdated_ = true;
+  Time next_recompute_time_ = Time::min();
+  Time next_request_time_ = Time::min();
+  std::set<WorkerName> excluded_;
+  std::map<WorkerName, Neighbor> neighbors_;
+  RingPosition ring_;
+  // To the IDs of the sessions that each has arrived on.
+  std::map<WorkerName, std::vector<uint64_t>> unflooded_records_;
+};
+
+}  // namespace farpipe

@@ -1,0 +1,252 @@
+#include "protocol/membership/membership.h"
+
+#include <algorithm>
+#include <limits>
+#include <queue>
+#include <tuple>
+
+#include "base/serialize.h"
+#include "protocol/context.h"
+
+namespace farpipe {
+namespace {
+
+constexpr int kCrossSiteHopCost = 16;
+constexpr size_t kMinRememberedCount = 128;
+constexpr Duration kMinRememberedTime = std::chrono::minutes(10);
+
+int GetHopCost(const Presence& from, const Presence& to) {
+  return from.site == to.site ? 1 : kCrossSiteHopCost;
+}
+
+auto GetSortKey(const Presence& record) { return std::tie(record.site, record.stage, record.name); }
+
+}  // namespace
+
+Membership::Membership(WorkerName own_name, int stage_count)
+    : own_name_(std::move(own_name)), replicas_(stage_count) {}
+
+Membership::Member* Membership::FindMember(std::string_view name) const {
+  const auto* member = FindOrNull(members_, name);
+  return member != nullptr ? member->get() : nullptr;
+}
+
+Membership::Member& Membership::InternMember(const WorkerName& name) {
+  if (Member* member = FindMember(name)) return *member;
+  auto member = std::make_unique<Member>(Member{.record = {.name = name}});
+  const std::string_view key = member->record.name;
+  return *members_.emplace(key, std::move(member)).first->second;
+}
+
+bool Membership::Merge(const LinkStateRecord& link_state) {
+  const Presence& record = link_state.presence;
+  Member& member = InternMember(record.name);
+  if (member.has_record && std::tie(record.sequence, record.incarnation) <=
+                               std::tie(member.record.sequence, member.record.incarnation)) {
+    return false;
+  }
+  if (!member.has_record || GetSortKey(record) != GetSortKey(member.record)) {
+    if (member.has_record) std::erase(sorted_members_, &member);
+    const auto is_earlier = [&](const Member* other) {
+      return GetSortKey(other->record) < GetSortKey(record);
+    };
+    sorted_members_.insert(
+        std::partition_point(sorted_members_.begin(), sorted_members_.end(), is_earlier), &member);
+  }
+  // The assignment may move the characters that the key refers to.
+  auto entry = members_.extract(record.name);
+  member.record = record;
+  entry.key() = member.record.name;
+  members_.insert(std::move(entry));
+  member.has_record = true;
+  member.record_digest = ComputeDigest(Serialize(link_state));
+  ReplaceEdges(member, link_state.neighbors);
+  return true;
+}
+
+void Membership::ReplaceEdges(Member& member, const std::vector<WorkerName>& names) {
+  const auto find_reverse = [&](const Edge& edge) -> Edge* {
+    for (Edge& reverse : edge.target->edges) {
+      if (reverse.target == &member) return &reverse;
+    }
+    return nullptr;
+  };
+  for (const Edge& edge : member.edges) {
+    if (Edge* reverse = find_reverse(edge)) reverse->cost = 0;
+  }
+  // A new vector, because the sessions of a start would leave the old one with twice the capacity.
+  std::vector<Edge> edges;
+  edges.reserve(names.size());
+  for (const WorkerName& name : names) {
+    Edge& edge = edges.emplace_back(Edge{&InternMember(name)});
+    if (Edge* reverse = find_reverse(edge)) {
+      edge.cost = reverse->cost = GetHopCost(member.record, edge.target->record);
+    }
+  }
+  member.edges = std::move(edges);
+}
+
+// Dijkstra's algorithm. This worker's own edges are open sessions, so they need no confirmation.
+void Membership::ComputeRoutes(const std::set<WorkerName>& excluded) {
+  for (Member* member : sorted_members_) {
+    member->next_hop = nullptr;
+    member->path_cost = std::numeric_limits<int>::max();
+  }
+  for (const WorkerName& name : excluded) {
+    if (Member* member = FindMember(name)) member->path_cost = 0;
+  }
+  // The cost, a sequence number that breaks ties independently of addresses, and the path's end.
+  using Path = std::tuple<int, int, const Member*>;
+  std::priority_queue<Path, std::vector<Path>, std::greater<>> frontier;
+  int path_count = 0;
+  const auto relax = [&](Member& member, int cost, const WorkerName* next_hop) {
+    if (cost >= member.path_cost) return;
+    member.path_cost = cost;
+    member.next_hop = next_hop;
+    frontier.emplace(cost, path_count++, &member);
+  };
+  Member& self = *members_.at(own_name_);
+  self.path_cost = 0;
+  self.next_hop = &own_name_;
+  for (const Edge& edge : self.edges) {
+    Member& neighbor = *edge.target;
+    if (neighbor.has_record) {
+      relax(neighbor, GetHopCost(self.record, neighbor.record), &neighbor.record.name);
+    }
+  }
+  while (!frontier.empty()) {
+    const auto [cost, order, member] = frontier.top();
+    frontier.pop();
+    if (cost > member->path_cost) continue;
+    for (const Edge& edge : member->edges) {
+      if (edge.cost > 0) relax(*edge.target, cost + edge.cost, member->next_hop);
+    }
+  }
+}
+
+// Unreachable workers are remembered in order to dial them, but a run of weeks must not grow.
+void Membership::EvictUnreachable(Time now) {
+  std::vector<std::pair<Time, WorkerName>> candidates;
+  for (Member* member : sorted_members_) {
+    // A record that has just arrived may be ahead of the records that connect it.
+    if (member->next_hop != nullptr || member->last_reachable == Time{})
+      member->last_reachable = now;
+    if (now - member->last_reachable > kMinRememberedTime) {
+      candidates.emplace_back(member->last_reachable, member->record.name);
+    }
+  }
+  std::sort(candidates.rbegin(), candidates.rend());
+  for (size_t index = kMinRememberedCount; index < candidates.size(); ++index) {
+    Member& member = *members_.at(candidates[index].second);
+    ReplaceEdges(member, {});
+    std::erase(sorted_members_, &member);
+    member.has_record = false;
+    member.last_reachable = {};
+  }
+}
+
+void Membership::DropUnusedNames() {
+  if (members_.size() <= 2 * sorted_members_.size()) return;
+  std::set<const Member*> used(sorted_members_.begin(), sorted_members_.end());
+  for (const Member* member : sorted_members_) {
+    for (const Edge& edge : member->edges) used.insert(edge.target);
+  }
+  std::erase_if(members_, [&](const auto& entry) { return !used.contains(entry.second.get()); });
+}
+
+bool Membership::CheckRing() const {
+  const Presence* previous = reachable_.back();
+  for (const Member* member : sorted_members_) {
+    if (member->next_hop == nullptr) continue;
+    const auto leads_back = [&](const Edge& edge) {
+      return edge.cost > 0 && &edge.target->record == previous;
+    };
+    if (std::none_of(member->edges.begin(), member->edges.end(), leads_back)) return false;
+    previous = &member->record;
+  }
+  return true;
+}
+
+void Membership::Recompute(const std::set<WorkerName>& excluded, Time now) {
+  ++version_;
+  ComputeRoutes(excluded);
+  EvictUnreachable(now);
+  DropUnusedNames();
+  reachable_.clear();
+  unreachable_.clear();
+  for (auto& replicas : replicas_) replicas.clear();
+  digest_ = {};
+  for (const Member* member : sorted_members_) {
+    const Presence& record = member->record;
+    if (member->next_hop == nullptr) {
+      unreachable_.push_back(&record);
+      continue;
+    }
+    reachable_.push_back(&record);
+    if (record.ready) replicas_[record.stage.value()].push_back(&record);
+    digest_ = digest_ + member->record_digest;
+  }
+  is_ring_closed_ = CheckRing();
+}
+
+std::vector<uint64_t> Membership::ListChecksums() const {
+  std::vector<uint64_t> checksums;
+  checksums.reserve(sorted_members_.size());
+  for (const Member* member : sorted_members_) checksums.push_back(member->record_digest.low);
+  return checksums;
+}
+
+std::vector<const Presence*> Membership::ListMissingRecords(
+    std::vector<uint64_t> known_checksums) const {
+  std::sort(known_checksums.begin(), known_checksums.end());
+  std::vector<const Presence*> records;
+  for (const Member* member : sorted_members_) {
+    if (member->next_hop != nullptr &&
+        !std::binary_search(known_checksums.begin(), known_checksums.end(),
+                            member->record_digest.low)) {
+      records.push_back(&member->record);
+    }
+  }
+  return records;
+}
+
+const Presence* Membership::FindRecord(const WorkerName& name) const {
+  const Member* member = FindMember(name);
+  return member != nullptr && member->has_record ? &member->record : nullptr;
+}
+
+LinkStateRecord Membership::ExportRecord(const WorkerName& name) const {
+  const Member& member = *members_.at(name);
+  LinkStateRecord record{member.record};
+  record.neighbors.reserve(member.edges.size());
+  for (const Edge& edge : member.edges) record.neighbors.push_back(edge.target->record.name);
+  return record;
+}
+
+bool Membership::HasNeighbor(const WorkerName& name, const WorkerName& neighbor) const {
+  const std::vector<Edge>& edges = members_.at(name)->edges;
+  const Member* target = FindMember(neighbor);
+  return std::any_of(edges.begin(), edges.end(),
+                     [&](const Edge& edge) { return edge.target == target; });
+}
+
+const Presence* Membership::FindReachable(const WorkerName& name) const {
+  const Member* member = FindMember(name);
+  return member != nullptr && member->next_hop != nullptr ? &member->record : nullptr;
+}
+
+const WorkerName* Membership::FindNextHop(const WorkerName& name) const {
+  const Member* member = FindMember(name);
+  return member != nullptr ? member->next_hop : nullptr;
+}
+
+const std::vector<const Presence*>& Membership::ListReplicas(Stage stage) const {
+  return replicas_.at(stage.value());
+}
+
+const Presence* Membership::FindLeader(Stage stage) const {
+  const std::vector<const Presence*>& replicas = ListReplicas(stage);
+  return replicas.empty() ? nullptr : replicas.front();
+}
+
+}  // namespace farpipe

@@ -1,0 +1,121 @@
+#include "protocol/membership/message_validation.h"
+
+#include "base/serialize.h"
+
+namespace farpipe {
+namespace {
+
+// Codec versions are named by steps shortly after the final one.
+constexpr int64_t kMaxStepsAfterFinal = 4;
+
+void Require(bool condition, const char* description) {
+  if (!condition) throw Error("malformed message: {}", description);
+}
+
+// Visits every field, so a new message type is covered without a change here.
+class Validator {
+ public:
+  explicit Validator(const Context& context) : context_(context) {}
+
+  template <typename T>
+  void Visit(const T& value) const {
+    if constexpr (HasFields<T>) {
+      std::apply([this](const auto&... fields) { (Visit(fields), ...); }, value.GetFields());
+    } else if constexpr (requires { value.has_value(); }) {
+      if (value) Visit(*value);
+    } else if constexpr (requires { value.second; }) {
+      Visit(value.first);
+      Visit(value.second);
+    } else if constexpr (requires { value.begin(); }) {
+      for (const auto& element : value) Visit(element);
+    }
+    Check(value);
+  }
+
+ private:
+  template <typename T>
+  void Check(const T& /*unconstrained*/) const {}
+
+  void Check(const Stage& stage) const {
+    Require(stage >= Stage(0) && stage < Stage(context_.GetStageCount()),
+            "a stage is out of range");
+  }
+
+  void Check(const Step& step) const {
+    Require(step >= Step(0) && step <= context_.GetFinalStep() + kMaxStepsAfterFinal,
+            "a step is out of range");
+  }
+
+  void Check(const Microbatch& microbatch) const {
+    const TrainingSettings& training = context_.GetTraining();
+    Require(
+        microbatch >= Microbatch(0) &&
+            microbatch.value() < std::max(training.microbatches, training.validation_microbatches),
+        "a microbatch is out of range");
+  }
+
+  void Check(const MicrobatchSet& set) const {
+    Require(set.IsWithin(context_.GetTraining().microbatches), "a microbatch set is out of range");
+  }
+
+  void Check(const LinkStateRecord& record) const {
+    const std::vector<WorkerName>& names = record.neighbors;
+    Require(std::adjacent_find(names.begin(), names.end(), std::greater_equal<>()) == names.end(),
+            "the neighbours of a record are not in ascending order");
+  }
+
+  void Check(const ObjectKey& key) const {
+    Require(key.kind <= ObjectKind::kState, "an object kind is unknown");
+  }
+
+  void Check(const Delta& /*delta*/) const { Require(false, "a delta holds another delta"); }
+
+  void Check(const Bundle& /*bundle*/) const { Require(false, "a bundle is nested"); }
+
+  void Check(const StateInfo& info) const {
+    // The initial state is ordered without a description.
+    Require(info.run_id == context_.options.run_id || info == StateInfo(),
+            "a state belongs to another run");
+  }
+
+  void Check(const CommitRecord& record) const {
+    Require(record.step >= Step(1) && std::ssize(record.state_digests) == context_.GetStageCount(),
+            "a commit record does not fit the run");
+  }
+
+  void Check(const StageSummary& summary) const {
+    for (const auto& [step, receipt] : summary.receipts) {
+      Require(receipt.info.step == step && receipt.info.stage == summary.stage,
+              "a receipt is filed under another step or stage");
+    }
+    for (const auto& [site, capacity] : summary.capacities) {
+      Require(capacity.replica_count >= 0 && capacity.replica_count <= UINT16_MAX,
+              "a site's replica_count is outside 0 to 65535");
+    }
+  }
+
+  void Check(const ReductionOrders& orders) const {
+    MicrobatchSet covered = orders.own;
+    for (const auto* sources : {&orders.children, &orders.peers}) {
+      for (const SumSource& source : *sources) {
+        // A parent's total includes this replica's own sum.
+        if (sources == &orders.peers &&
+            source.microbatches.size() == context_.GetTraining().microbatches) {
+          continue;
+        }
+        Require(!covered.Intersects(source.microbatches), "the sums of a reduction overlap");
+        covered.InsertAll(source.microbatches);
+      }
+    }
+  }
+
+  const Context& context_;
+};
+
+}  // namespace
+
+void ValidateMessage(const Context& context, const Message& message) {
+  std::visit([&](const auto& alternative) { Validator(context).Visit(alternative); }, message);
+}
+
+}  // namespace farpipe

@@ -1,0 +1,99 @@
+#include "protocol/membership/overlay.h"
+
+#include "protocol/membership/message_validation.h"
+
+namespace farpipe {
+namespace {
+
+// Longer than the refresh interval of subscriptions and publications, with one of them lost.
+constexpr Duration kIdleSessionTimeout = 3 * kRefreshInterval;
+// Most sessions through which workers joined are never used. They close before the first step opens
+// its own.
+constexpr Duration kUnusedSessionTimeout = 5 * kRefreshInterval / 4;
+constexpr Duration kMaintenanceInterval = milliseconds(200);
+
+}  // namespace
+
+void Overlay::OnSessionOpened(const WorkerName& peer) {
+  router_.OnSessionOpened(peer);
+  referrals_.OnSessionOpened(peer);
+  next_gossip_times_[peer] = Time::min();
+}
+
+void Overlay::OnSessionClosed(const WorkerName& peer) {
+  router_.OnSessionClosed(peer);
+  referrals_.OnSessionClosed(peer);
+  next_gossip_times_.erase(peer);
+}
+
+std::vector<Packet> Overlay::OnFrame(const WorkerName& peer, const Frame& frame) {
+  std::vector<Packet> packets;
+  for (Packet& packet : router_.OnFrame(peer, frame)) {
+    if (!publisher_.ExpandDelta(packet)) continue;
+    ValidateMessage(context_, packet.message);
+    if (!referrals_.FilterMessage(peer, packet.message) || ConsumePacket(peer, packet)) continue;
+    packets.push_back(std::move(packet));
+  }
+  return packets;
+}
+
+bool Overlay::ConsumePacket(const WorkerName& peer, const Packet& packet) {
+  if (const auto* update = std::get_if<PresenceUpdate>(&packet.message)) {
+    link_state_.OnUpdate(peer, *update);
+  } else if (const auto* request = std::get_if<PresenceRequest>(&packet.message)) {
+    link_state_.OnRequest(peer, *request);
+  } else if (const auto* refusal = std::get_if<DeltaRefusal>(&packet.message)) {
+    publisher_.OnRefusal(packet.source, *refusal);
+  } else {
+    return false;
+  }
+  return true;
+}
+
+void Overlay::MaintainSessions() {
+  const auto& sessions = router_.sessions();
+  for (const WorkerName& name : link_state_.ring().successors) {
+    if (!sessions.contains(name)) dialer_.Dial(membership_.FindRecord(name)->address);
+  }
+  for (const auto& [peer, session] : sessions) {
+    if (const Presence* record = membership_.FindRecord(peer)) dialer_.OnConnected(record->address);
+    const Duration timeout = session.is_used || !link_state_.ring().is_sufficient
+                                 ? kIdleSessionTimeout
+                                 : kUnusedSessionTimeout;
+    if (sessions.size() > context_.options.thresholds.max_idle_sessions &&
+        context_.now > session.last_use + timeout && !link_state_.NeedsSession(peer)) {
+      context_.host.Disconnect(peer);
+    }
+  }
+}
+
+Time Overlay::Advance() {
+  const Time next_time = link_state_.Advance();
+  if (context_.now >= next_maintenance_time_) {
+    next_maintenance_time_ = context_.now + kMaintenanceInterval;
+    MaintainSessions();
+    publisher_.DropExpired();
+  }
+  dialer_.DialUnreachable();
+  return next_time;
+}
+
+// A change of the digest alone is not urgent, because the flood that caused it is on its way.
+void Overlay::PublishGossip(Step commit_step, const std::set<Verdict>& verdicts) {
+  const bool has_changed = gossip_.commit_step != commit_step || gossip_.verdicts != verdicts;
+  gossip_ = {membership_.GetDigest(), commit_step, verdicts};
+  for (auto& [peer, next_time] : next_gossip_times_) {
+    if (!has_changed && context_.now < next_time) continue;
+    next_time = context_.now + kRefreshInterval;
+    Send(peer, gossip_);
+  }
+}
+
+std::vector<WorkerName> Overlay::ListNeighbors() const {
+  std::vector<WorkerName> neighbors;
+  neighbors.reserve(router_.sessions().size());
+  for (const auto& entry : router_.sessions()) neighbors.push_back(entry.first);
+  return neighbors;
+}
+
+}  // namespace farpipe

@@ -1,0 +1,87 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "protocol/membership/join_referrals.h"
+#include "protocol/membership/link_state.h"
+#include "protocol/membership/publisher.h"
+#include "protocol/membership/router.h"
+
+namespace farpipe {
+
+// Delivers messages to any reachable worker. A worker keeps sessions to its successors on a ring
+// and to the workers that it exchanges messages with, so their number does not grow with the
+// cluster.
+class Overlay {
+ public:
+  explicit Overlay(Context& context) : context_(context) {}
+
+  void OnSessionOpened(const WorkerName& peer);
+  void OnSessionClosed(const WorkerName& peer);
+  // Returns the packets for the state machines above. Throws Error if the frame is malformed.
+  std::vector<Packet> OnFrame(const WorkerName& peer, const Frame& frame);
+  void OnMembershipDigest(const WorkerName& peer, Digest digest) {
+    link_state_.OnDigest(peer, digest);
+  }
+
+  void SetOwnCondition(bool ready, const std::string& disk_error) {
+    link_state_.SetOwnCondition(ready, disk_error);
+  }
+  void SetExcluded(std::set<WorkerName> excluded) { link_state_.SetExcluded(std::move(excluded)); }
+  // Floods changes and opens and closes sessions. Returns the time at which it has more to do.
+  Time Advance();
+
+  // Best effort. A message to this worker is queued for TakeLoopbackPackets.
+  void Send(const WorkerName& destination, Message message) {
+    router_.Send(destination, std::move(message));
+  }
+  // See Router::SendChunk.
+  void SendChunk(const WorkerName& destination, std::vector<WorkerName> gateways,
+                 const Chunk& chunk, SharedBytes payload, const char* traffic_kind) {
+    router_.SendChunk(destination, std::move(gateways), chunk, std::move(payload), traffic_kind);
+  }
+  // Sends `message` if it differs from the last one of its type to `destination`, or may have been
+  // lost. Call it on every reconciliation, for as long as the value holds.
+  void Publish(const WorkerName& destination, Message message) {
+    publisher_.Publish(destination, std::move(message));
+  }
+  // Publishes the membership digest and these values to all neighbours.
+  void PublishGossip(Step commit_step, const std::set<Verdict>& verdicts);
+  // Call it after all that may send. Returns the time at which it has more to do.
+  Time FlushBundles() { return router_.FlushBundles(); }
+  std::vector<Packet> TakeLoopbackPackets() { return router_.TakeLoopbackPackets(); }
+
+  // Changes whenever a message to `destination` may have been lost or forgotten.
+  uint64_t GetRouteVersion(const WorkerName& destination) const {
+    return router_.GetRouteVersion(destination);
+  }
+  // The bounded subset of neighbours that floods go to.
+  std::vector<WorkerName> ListFloodPeers() const { return link_state_.ListFloodPeers(); }
+  std::vector<WorkerName> ListNeighbors() const;
+
+  const Membership& membership() const { return membership_; }
+  Dialer& dialer() { return dialer_; }
+  const Dialer& dialer() const { return dialer_; }
+  const TrafficCounters& sent_bytes() const { return router_.sent_bytes(); }
+
+ private:
+  // Returns whether `packet` was one of the overlay's own.
+  bool ConsumePacket(const WorkerName& peer, const Packet& packet);
+  void MaintainSessions();
+
+  Context& context_;
+  Membership membership_{context_.GetName(), context_.GetStageCount()};
+  Dialer dialer_{context_, membership_};
+  Router router_{context_, membership_, dialer_};
+  LinkState link_state_{context_, membership_, router_};
+  JoinReferrals referrals_{context_, membership_, dialer_, router_, link_state_};
+  Publisher publisher_{context_, membership_, router_};
+  Time next_maintenance_time_ = Time::min();
+  Gossip gossip_;
+  std::map<WorkerName, Time> next_gossip_times_;  // Of every session.
+};
+
+}  // namespace farpipe

@@ -1,0 +1,177 @@
+#include "protocol/membership/router.h"
+
+#include "base/serialize.h"
+#include "protocol/batching.h"
+
+namespace farpipe {
+namespace {
+
+constexpr int kMaxHopCount = 128;
+// A hop of the control tree sends this many bundles of reports per batching delay. Fewer bundles
+// save bytes and lengthen the step (journal/control-growth.md).
+constexpr int kBundlesPerBatchingDelay = 16;
+// A hop of the control tree is relayed for this long before it gets a session. Workers that join
+// together do not know each other at first, so they all compute the same parent.
+constexpr Duration kTreeDialDelay = seconds(1);
+
+Priority GetPriority(const Message& message) {
+  const auto* chunk = std::get_if<Chunk>(&message);
+  if (chunk == nullptr) return Priority::kControl;
+  return chunk->background ? Priority::kBackground : Priority::kData;
+}
+
+// Whether `message` is one of `Types`, or the delta of one.
+template <typename... Types>
+bool EncodesAnyOf(const Message& message) {
+  static const std::array kTypes{Message(Types()).index()...};
+  const auto* delta = std::get_if<Delta>(&message);
+  return ContainsValue(kTypes, delta != nullptr ? delta->type : message.index());
+}
+
+bool IsReport(const Message& message) {
+  return EncodesAnyOf<Holdings, Progress, Statistics>(message);
+}
+
+}  // namespace
+
+void Router::OnSessionOpened(const WorkerName& peer) {
+  sessions_[peer] = {.id = ++session_count_, .last_use = context_.now};
+}
+
+void Router::OnSessionClosed(const WorkerName& peer) {
+  sessions_.erase(peer);
+  flush_times_.erase(peer);
+}
+
+// Sent messages count too: a subscriber may receive nothing from its source for most of a step.
+void Router::RecordUse(Session& session, const Message& message) const {
+  if (HoldsAnyOf<PresenceUpdate, PresenceRequest, Gossip, CommitUpdate, JoinRequest, Referral>(
+          message)) {
+    return;
+  }
+  session.is_used = true;
+  session.last_use = context_.now;
+}
+
+std::vector<Packet> Router::OnFrame(const WorkerName& peer, const Frame& frame) {
+  std::vector<Packet> packets;
+  packets.push_back(Deserialize<Packet>(frame.header.span(), "frame header"));
+  Session* session = FindOrNull(sessions_, peer);
+  if (const auto* bundle = std::get_if<Bundle>(&packets.front().message)) {
+    if (session == nullptr) return {};
+    packets = session->decoder.Decode(*bundle);
+  }
+  std::vector<Packet> own_packets;
+  for (Packet& packet : packets) {
+    if (session != nullptr) RecordUse(*session, packet.message);
+    if (packet.destination == context_.GetName()) {
+      own_packets.push_back(std::move(packet));
+    } else if (packet.hop_count >= 0 && packet.hop_count < kMaxHopCount) {
+      ++packet.hop_count;
+      Forward(std::move(packet), frame.payload, frame.payload.empty() ? "control" : "relay");
+    }
+  }
+  return own_packets;
+}
+
+Packet Router::CreatePacket(const WorkerName& destination, Message message,
+                            std::vector<WorkerName> waypoints) const {
+  return {.source = context_.GetName(),
+          .incarnation = context_.options.incarnation,
+          .destination = destination,
+          .message = std::move(message),
+          .waypoints = std::move(waypoints)};
+}
+
+void Router::Send(const WorkerName& destination, Message message,
+                  std::vector<WorkerName> waypoints) {
+  Packet packet = CreatePacket(destination, std::move(message), std::move(waypoints));
+  if (destination == context_.GetName()) {
+    loopback_.push_back(std::move(packet));
+  } else {
+    Forward(std::move(packet), {}, "control");
+  }
+}
+
+void Router::SendChunk(const WorkerName& destination, std::vector<WorkerName> gateways,
+                       const Chunk& chunk, SharedBytes payload, const char* traffic_kind) {
+  Forward(CreatePacket(destination, chunk, std::move(gateways)), std::move(payload), traffic_kind);
+}
+
+void Router::Forward(Packet packet, SharedBytes payload, const char* traffic_kind) {
+  std::vector<WorkerName>& waypoints = packet.waypoints;
+  const bool passes_gateways = !payload.empty() && !waypoints.empty();
+  // A relay that is no waypoint must not open a session for other workers' messages.
+  const bool may_dial = std::erase(waypoints, context_.GetName()) > 0 || packet.hop_count == 0;
+  std::erase_if(waypoints,
+                [&](const WorkerName& name) { return membership_.FindReachable(name) == nullptr; });
+  const WorkerName& target = waypoints.empty() ? packet.destination : waypoints.front();
+  const bool is_bundled =
+      (IsReport(packet.message) || EncodesAnyOf<Orders, PresenceUpdate>(packet.message)) &&
+      IsLargeStage(context_, membership_);
+  auto session = sessions_.find(target);
+  if (session == sessions_.end()) {
+    const WorkerName* next_hop = membership_.FindNextHop(target);
+    if (next_hop == nullptr) return;
+    if (may_dial) {
+      dialer_.DialAfterDelay(membership_.FindRecord(target)->address,
+                             is_bundled ? kTreeDialDelay : Duration());
+    }
+    session = sessions_.find(*next_hop);
+    if (session == sessions_.end()) return;
+  }
+  RecordUse(session->second, packet.message);
+  if (is_bundled) return QueuePacket(session->first, session->second, std::move(packet));
+  // A gateway counts a chunk for its own site, because the source has counted it for the link.
+  const WorkerName& counted_name = !passes_gateways        ? session->first
+                                   : packet.hop_count == 0 ? packet.destination
+                                                           : context_.GetName();
+  Transmit(session->first, packet, std::move(payload), traffic_kind, counted_name);
+}
+
+void Router::Transmit(const WorkerName& peer, const Packet& packet, SharedBytes payload,
+                      const char* traffic_kind, const WorkerName& counted_name) {
+  Frame frame{SharedBytes(Serialize(packet)), std::move(payload)};
+  if (const Presence* record = membership_.FindRecord(counted_name)) {
+    sent_bytes_[record->site][traffic_kind] += frame.header.size() + frame.payload.size();
+  }
+  context_.host.Send(peer, GetPriority(packet.message), std::move(frame));
+}
+
+// A leader issues all orders at once, so they need no delay to share a bundle.
+void Router::QueuePacket(const WorkerName& peer, Session& session, Packet packet) {
+  const Time time = IsReport(packet.message) ? session.next_report_time : context_.now;
+  Time& flush_time = flush_times_.try_emplace(peer, time).first->second;
+  flush_time = std::min(flush_time, time);
+  session.queued_packets.push_back(std::move(packet));
+}
+
+void Router::SendBundles(const WorkerName& peer, Session& session) {
+  session.next_report_time =
+      context_.now + ComputeBatchingDelay(context_, membership_) / kBundlesPerBatchingDelay;
+  for (Bundle& bundle : session.encoder.Encode(std::exchange(session.queued_packets, {}))) {
+    Transmit(peer, Packet{.message = std::move(bundle)}, {}, "control", peer);
+  }
+}
+
+Time Router::FlushBundles() {
+  Time next_time = Time::max();
+  std::erase_if(flush_times_, [&](const auto& entry) {
+    const bool is_due = entry.second <= context_.now;
+    if (is_due) {
+      SendBundles(entry.first, sessions_.at(entry.first));
+    } else {
+      next_time = std::min(next_time, entry.second);
+    }
+    return is_due;
+  });
+  return next_time;
+}
+
+uint64_t Router::GetRouteVersion(const WorkerName& destination) const {
+  if (destination == context_.GetName()) return 0;
+  if (const Session* session = FindOrNull(sessions_, destination)) return 2 * session->id;
+  return 2 * membership_.GetVersion() + 1;
+}
+
+}  // namespace farpipe

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "protocol/context.h"
+#include "protocol/membership/bundle_coding.h"
+#include "protocol/membership/dialer.h"
+#include "protocol/membership/membership.h"
+
+namespace farpipe {
+
+// Sends packets over this worker's sessions: directly where a session can be opened, otherwise
+// through other workers. In a large stage, the reports, orders and records that share a hop share
+// a frame.
+class Router {
+ public:
+  struct Session {
+    uint64_t id = 0;  // Increases with each session that opens.
+    Time last_use{};
+    bool is_used = false;  // It has carried a message other than those of floods and referrals.
+    std::vector<Packet> queued_packets;  // For the next bundle.
+    Time next_report_time = Time::min();
+    BundleCodec encoder;
+    BundleCodec decoder;
+  };
+
+  Router(Context& context, const Membership& membership, Dialer& dialer)
+      : context_(context), membership_(membership), dialer_(dialer) {}
+
+  void OnSessionOpened(const WorkerName& peer);
+  void OnSessionClosed(const WorkerName& peer);
+  // Relays the frame's packets, and returns those for this worker. Throws Error if it is malformed.
+  std::vector<Packet> OnFrame(const WorkerName& peer, const Frame& frame);
+
+  // Best effort. A message to this worker is queued for TakeLoopbackPackets.
+  void Send(const WorkerName& destination, Message message, std::vector<WorkerName> waypoints = {});
+  // The chunk passes `gateways`, and is counted as sent to the site of `destination` by this
+  // worker.
+  void SendChunk(const WorkerName& destination, std::vector<WorkerName> gateways,
+                 const Chunk& chunk, SharedBytes payload, const char* traffic_kind);
+  // Sends the bundles that are due. Returns the time of the next one.
+  Time FlushBundles();
+  std::vector<Packet> TakeLoopbackPackets() { return std::exchange(loopback_, {}); }
+
+  // Changes whenever a message to `destination` may have been lost or forgotten.
+  uint64_t GetRouteVersion(const WorkerName& destination) const;
+  const std::map<WorkerName, Session>& sessions() const { return sessions_; }
+  const TrafficCounters& sent_bytes() const { return sent_bytes_; }
+
+ private:
+  void RecordUse(Session& session, const Message& message) const;
+  Packet CreatePacket(const WorkerName& destination, Message message,
+                      std::vector<WorkerName> waypoints) const;
+  void Forward(Packet packet, SharedBytes payload, const char* traffic_kind);
+  void Transmit(const WorkerName& peer, const Packet& packet, SharedBytes payload,
+                const char* traffic_kind, const WorkerName& counted_name);
+  void QueuePacket(const WorkerName& peer, Session& session, Packet packet);
+  void SendBundles(const WorkerName& peer, Session& session);
+
+  Context& context_;
+  const Membership& membership_;
+  Dialer& dialer_;
+  std::map<WorkerName, Session> sessions_;
+  uint64_t session_count_ = 0;
+  std::map<WorkerName, Time> flush_times_;  // Of the sessions with queued packets.
+  std::vector<Packet> loopback_;
+  TrafficCounters sent_bytes_;
+};
+
+}  // namespace farpipe

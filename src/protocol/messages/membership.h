@@ -1,0 +1,61 @@
+#pragma once
+
+// Messages that establish which workers exist and how they are connected.
+
+#include <string>
+#include <vector>
+
+#include "protocol/host.h"
+#include "protocol/messages/message_fields.h"
+
+namespace farpipe {
+
+// What every worker knows about each worker.
+struct Presence {
+  WorkerName name;
+  uint64_t sequence = 0;
+  uint64_t incarnation = 0;
+  Stage stage;
+  std::string site;
+  std::string address;
+  bool ready = false;  // It knows what its disk holds, or that the disk has failed.
+  std::string disk_error;
+  bool has_data = false;  // It could serve stage 0.
+  FARPIPE_MESSAGE(Presence, name, sequence, incarnation, stage, site, address, ready, disk_error,
+                  has_data)
+};
+
+// Flooded to everyone when it changes.
+struct LinkStateRecord {
+  Presence presence;
+  std::vector<WorkerName> neighbors;  // The peers of its advertised sessions, sorted.
+  FARPIPE_MESSAGE(LinkStateRecord, presence, neighbors)
+};
+
+struct PresenceUpdate {
+  std::vector<LinkStateRecord> records;
+  // `records` is part of all that the sender can reach, and it expects the same in return.
+  bool is_snapshot = false;
+  FARPIPE_MESSAGE(PresenceUpdate, records, is_snapshot)
+};
+
+// Asks for the reachable records that the sender lacks.
+struct PresenceRequest {
+  std::vector<uint64_t> known_checksums;  // Of the records that the sender has.
+  FARPIPE_MESSAGE(PresenceRequest, known_checksums)
+};
+
+// The first message on a session through which a new worker joins. It accepts a referral.
+struct JoinRequest {
+  std::string address;  // The sender's.
+  FARPIPE_MESSAGE(JoinRequest, address)
+};
+
+// The sender ignores this session. The receiver closes it, and joins through `member`.
+struct Referral {
+  WorkerName member;
+  std::string address;
+  FARPIPE_MESSAGE(Referral, member, address)
+};
+
+}  // namespace farpipe

@@ -1,0 +1,91 @@
+#pragma once
+
+// Messages from a stage's leader.
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "base/microbatch_set.h"
+#include "protocol/host.h"
+#include "protocol/messages/message_fields.h"
+#include "stage/state_info.h"
+#include "store/checkpoint_file.h"
+
+namespace farpipe {
+
+// A microbatch and the replicas of the neighbouring stages that own it; empty while unknown.
+struct Route {
+  Microbatch microbatch;
+  WorkerName upstream;
+  WorkerName downstream;
+  FARPIPE_MESSAGE(Route, microbatch, upstream, downstream)
+};
+
+struct SumSource {
+  WorkerName worker;
+  MicrobatchSet microbatches;
+  FARPIPE_MESSAGE(SumSource, worker, microbatches)
+};
+
+// One node of the reduction tree. It merges its own sum with its children's and serves the result.
+// With its peers' sums, or with one peer's sum of all microbatches, it has the total.
+struct ReductionOrders {
+  uint64_t plan_version = 0;
+  MicrobatchSet own;
+  std::vector<SumSource> children;
+  std::vector<SumSource> peers;
+  bool compact = false;  // Its sum crosses a link between sites.
+  WorkerName feedback_source;
+  FARPIPE_MESSAGE(ReductionOrders, plan_version, own, children, peers, compact, feedback_source)
+};
+
+struct TaskOrders {
+  // Whether the routes' gradients are still to be summed. Otherwise the stage has its total, and
+  // they only say which messages to recompute if a neighbouring stage asks.
+  bool contribute = false;
+  std::vector<Route> routes;
+  MicrobatchSet subtract;  // Summed here and by their owner too.
+  std::vector<Route> audits;
+  std::vector<Route> validation_routes;
+  WorkerName codec_source;
+  FARPIPE_MESSAGE(TaskOrders, contribute, routes, subtract, audits, validation_routes, codec_source)
+};
+
+struct StateSource {
+  StateInfo info;
+  std::vector<WorkerName> donors;  // Nearest first.
+  FARPIPE_MESSAGE(StateSource, info, donors)
+};
+
+// How far every stage has come; a worker deletes no checkpoint that is still needed by this.
+struct RetentionLimits {
+  Step common_step;    // The newest committed step whose state every stage holds.
+  Step mirrored_step;  // The newest snapshot that is mirrored for every stage.
+  FARPIPE_MESSAGE(RetentionLimits, common_step, mirrored_step)
+};
+
+struct Orders {
+  Digest epoch;
+  Step base_step;  // Work continues from this state: the last commit, or an older one in replay.
+  std::optional<StateSource> load;  // A state to load or fetch. State 0 is computed.
+  std::map<Step, TaskOrders> tasks;
+  std::map<Step, ReductionOrders> reductions;
+  Step oldest_needed_total;
+  std::optional<CommitRecord> proposal;  // Complete; whoever makes it durable announces it.
+  RetentionLimits retention;
+  std::optional<Stage> move_to;  // The worker has no work left here, and serves this stage next.
+  Stage stage;                   // Sender and receiver may both have moved since.
+  FARPIPE_MESSAGE(Orders, epoch, base_step, load, tasks, reductions, oldest_needed_total, proposal,
+                  retention, move_to, stage)
+};
+
+// Asks a worker of any stage to store states of the sender's stage.
+struct CopyOrders {
+  Stage stage;
+  Digest epoch;
+  std::vector<StateSource> states;
+  FARPIPE_MESSAGE(CopyOrders, stage, epoch, states)
+};
+
+}  // namespace farpipe

@@ -1,0 +1,88 @@
+#pragma once
+
+// Messages to a stage's leader.
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "base/microbatch_set.h"
+#include "protocol/messages/message_fields.h"
+#include "protocol/status.h"
+#include "stage/state_info.h"
+#include "store/checkpoint_file.h"
+
+namespace farpipe {
+
+struct HeldState {
+  StateInfo info;
+  bool computed = false;  // By this worker, rather than loaded.
+  FARPIPE_MESSAGE(HeldState, info, computed)
+};
+
+// What a worker holds of the receiver's stage. Each checkpoint is a receipt.
+struct Holdings {
+  Stage stage;
+  Digest epoch;
+  Step commit_step;
+  std::vector<CheckpointEntry> checkpoints;
+  std::vector<HeldState> states;    // In memory, of consecutive steps.
+  std::map<Step, uint64_t> totals;  // Complete update inputs, with the plan version that made them.
+  std::vector<Digest> incoming_states;  // Those whose transfer to this worker is advancing.
+  // It is a poor target for copies: it stores those of kMaxCopyStageCount nearer stages, or is
+  // fetching its own state.
+  bool is_overloaded = false;
+  bool has_slow_copy = false;  // Its disk has held up a copy for runtime.disk_timeout_ms in all.
+  // The last commit after which it was its stage's only reachable replica, in this epoch.
+  std::optional<Step> solo_commit_step;
+  FARPIPE_MESSAGE(Holdings, stage, epoch, commit_step, checkpoints, states, totals, incoming_states,
+                  is_overloaded, has_slow_copy, solo_commit_step)
+};
+
+struct TaskCosts {
+  int64_t forward_us = 0;
+  int64_t backward_us = 0;
+  int64_t weight_gradient_us = 0;
+  FARPIPE_MESSAGE(TaskCosts, forward_us, backward_us, weight_gradient_us)
+  int64_t GetTotal() const { return forward_us + backward_us + weight_gradient_us; }
+};
+
+struct TaskResult {
+  Digest inputs;
+  Digest outputs;
+  FARPIPE_MESSAGE(TaskResult, inputs, outputs)
+};
+
+struct StepProgress {
+  MicrobatchSet assigned;
+  MicrobatchSet forward_started;
+  MicrobatchSet backward_started;
+  MicrobatchSet summed;
+  MicrobatchSet inputs;           // Whose activation from the previous stage it holds.
+  MicrobatchSet gradients;        // Whose gradient from the next stage it holds.
+  MicrobatchSet outputs;          // Whose activation for the next stage it holds or is computing.
+  MicrobatchSet input_gradients;  // Whose gradient for the previous stage it holds.
+  std::optional<Microbatch> sample;          // The microbatch that it offers for audit.
+  std::map<Microbatch, TaskResult> results;  // Of the sample and of the audits that it ran.
+  std::map<Microbatch, int64_t> validation_losses;
+  bool has_stopped = false;  // It knows that the stage has its total, and sums nothing more.
+  FARPIPE_MESSAGE(StepProgress, assigned, forward_started, backward_started, summed, inputs,
+                  gradients, outputs, input_gradients, sample, results, validation_losses,
+                  has_stopped)
+};
+
+struct Progress {
+  Digest epoch;
+  TaskCosts costs;  // Zero until measured.
+  std::map<Step, StepProgress> steps;
+  Stage stage;
+  FARPIPE_MESSAGE(Progress, epoch, costs, steps, stage)
+};
+
+struct Statistics {
+  TrafficCounters sent_bytes;
+  TaskCounts task_counts;
+  FARPIPE_MESSAGE(Statistics, sent_bytes, task_counts)
+};
+
+}  // namespace farpipe

@@ -1,0 +1,194 @@
+#include "protocol/scheduling/catch_up_planner.h"
+
+namespace farpipe {
+
+size_t GetRingPredecessor(Stage stage, size_t site_count, size_t site_index, size_t distance) {
+  const size_t stride = stage.value() % 2 == 0 ? 1 : site_count - 1;
+  return (site_index + distance * stride) % site_count;
+}
+
+bool CatchUpPlanner::HasTotalsAfter(const StageView& view, Step step) {
+  if (step > view.base_step || step < view.base_step - kMaxLagSteps) return false;
+  for (Step next = step + 1; next <= view.base_step; ++next) {
+    if (!view.totals.contains(next)) return false;
+  }
+  return true;
+}
+
+// After a restart, a stage has its uncommitted states but not the totals between them. Whoever
+// fetched the base state would have to fetch each of them too.
+const StateView* CatchUpPlanner::FindStateAfterGap(const StageView& view,
+                                                   const ReplicaView& replica) {
+  const StateView& base_state = view.states.at(view.base_step);
+  const auto serves_base_step = [&](const ReplicaView& other) {
+    return ContainsValue(base_state.memory_holders, other.presence) ||
+           ContainsValue(base_state.disk_holders, other.presence);
+  };
+  if (serves_base_step(replica) || !view.disputes.empty() || view.base_step < view.commit_step ||
+      std::none_of(view.replicas.begin(), view.replicas.end(), serves_base_step)) {
+    return nullptr;
+  }
+  const StateView* newest = nullptr;
+  for (Step step = view.base_step + 1; step <= view.base_step + kMaxUncommittedSteps; ++step) {
+    // The commit may need this replica as an auditor.
+    const auto awaits_audit = [&](const ReplicaView& other) {
+      const StepProgress* progress = other.FindProgress(step);
+      return progress != nullptr && progress->sample;
+    };
+    if (!view.states.contains(step) ||
+        std::any_of(view.replicas.begin(), view.replicas.end(), awaits_audit)) {
+      break;
+    }
+    if (!view.totals.contains(step)) newest = &view.states.at(step);
+  }
+  return newest;
+}
+
+// A transfer in progress continues although newer states exist, or it might never finish.
+std::optional<StateSource> CatchUpPlanner::SelectRestart(const StageView& view,
+                                                         const ReplicaView& replica) const {
+  const StateView* base_state = FindOrNull(view.states, view.base_step);
+  if (const StateView* state = base_state != nullptr ? FindStateAfterGap(view, replica) : nullptr) {
+    return state->CreateSource(*replica.presence);
+  }
+  const Orders* previous = FindOrNull(previous_orders_, replica.GetName());
+  if (previous != nullptr && previous->load && HasTotalsAfter(view, previous->load->info.step)) {
+    StateSource source = *previous->load;
+    if (const StateView* state = FindOrNull(view.states, source.info.step)) {
+      return state->CreateSource(*replica.presence);
+    }
+    // Only the donor that is sending the state still has it. It may belong to another stage.
+    std::erase_if(source.donors, [&](const WorkerName& donor) {
+      return membership_.FindReachable(donor) == nullptr;
+    });
+    if (!source.donors.empty() &&
+        ContainsValue(replica.holdings->incoming_states, source.info.digest)) {
+      return source;
+    }
+  }
+  if (view.base_step == Step(0)) return StateSource();
+  if (base_state == nullptr) return std::nullopt;
+  return base_state->CreateSource(*replica.presence);
+}
+
+bool CatchUpPlanner::AwaitsSiteCopy(const StageView& view, const ReplicaView& replica,
+                                    const StateInfo& info) {
+  if (view.replica_count <= context_.options.thresholds.max_small_stage_replicas ||
+      info.step == Step(0)) {
+    return false;
+  }
+  const std::string& site = replica.presence->site;
+  if (const StateView* state = FindOrNull(view.states, info.step)) {
+    const auto is_local = [&](const Presence* holder) { return holder->site == site; };
+    if (std::any_of(state->memory_holders.begin(), state->memory_holders.end(), is_local) ||
+        std::any_of(state->disk_holders.begin(), state->disk_holders.end(), is_local)) {
+      return false;
+    }
+  }
+  return !fetching_sites_.insert(site).second;
+}
+
+// The search ends at the first site with a holder, so there is no cycle.
+const ReplicaView& CatchUpPlanner::FindRingSource(const StageView& view, const ReplicaView& replica,
+                                                  Step step) const {
+  const std::string& own_site = replica.presence->site;
+  const std::optional<Step> own_step = replica.GetUsableStep(view.base_step);
+  const size_t own_index = std::find(sites_.begin(), sites_.end(), own_site) - sites_.begin();
+  for (size_t distance = 1;; ++distance) {
+    FARPIPE_CHECK(distance < sites_.size());
+    const std::string& site =
+        sites_[GetRingPredecessor(context_.options.stage, sites_.size(), own_index, distance)];
+    const ReplicaView* requester = nullptr;
+    for (const ReplicaView& other : view.replicas) {
+      if (other.presence->site != site) continue;
+      if (other.holdings->totals.contains(step)) return other;
+      // A replica that lags behind `replica` would delay it.
+      const std::optional<Step> other_step = other.GetUsableStep(view.base_step);
+      if (requester == nullptr && own_step && other_step >= own_step && other_step < step) {
+        requester = &other;
+      }
+    }
+    if (requester != nullptr) return *requester;
+  }
+}
+
+// A site's requesters form a tree below the nearest holder. Each source is a holder or an earlier
+// requester, so there is no cycle.
+const ReplicaView& CatchUpPlanner::SelectTotalSource(const StageView& view,
+                                                     const ReplicaView& replica, Step step) {
+  std::vector<const ReplicaView*>& requesters = total_requesters_[{replica.presence->site, step}];
+  const ReplicaView* source = view.FindTotalHolder(step, *replica.presence);
+  if (source->presence->site != replica.presence->site) {
+    if (!requesters.empty()) {
+      source = requesters[(requesters.size() - 1) / kTreeFanIn];
+    } else if (view.replica_count > context_.options.thresholds.max_small_stage_replicas) {
+      source = &FindRingSource(view, replica, step);
+    }
+  } else if (requesters.size() >= kTreeFanIn) {
+    source = requesters[requesters.size() / kTreeFanIn - 1];
+  }
+  // A source that appears later does not displace the one that is sending.
+  const Orders* previous = FindOrNull(previous_orders_, replica.GetName());
+  if (const auto* earlier =
+          previous != nullptr ? FindOrNull(previous->reductions, step) : nullptr) {
+    const ReplicaView* sender = view.FindReplica(
+        earlier->peers.size() == 1 ? earlier->peers.front().worker : earlier->feedback_source);
+    if (sender != nullptr &&
+        (sender->holdings->totals.contains(step) || ContainsValue(requesters, sender))) {
+      source = sender;
+    }
+  }
+  requesters.push_back(&replica);
+  return *source;
+}
+
+void CatchUpPlanner::AddTotalSources(const StageView& view, const ReplicaView& replica,
+                                     Step state_step, Orders& orders) {
+  for (Step step = state_step + 1; step <= view.base_step + kMaxUncommittedSteps; ++step) {
+    if (!view.totals.contains(step) || replica.holdings->totals.contains(step)) continue;
+    const WorkerName& source = SelectTotalSource(view, replica, step).GetName();
+    const auto [entry, inserted] = orders.reductions.try_emplace(step);
+    // The next stage may have dropped the state that the feedback came from.
+    entry->second.feedback_source = source;
+    if (inserted) {
+      entry->second.peers = {
+          {source, MicrobatchSet::CreateFull(context_.GetTraining().microbatches)}};
+    }
+  }
+}
+
+Step CatchUpPlanner::AddOrders(const StageView& view, const ReplicaView& replica, Orders& orders) {
+  std::optional<Step> state_step = replica.GetUsableStep(view.base_step);
+  if (!state_step || (*state_step < view.base_step && !HasTotalsAfter(view, *state_step))) {
+    orders.load = SelectRestart(view, replica);
+    if (orders.load && AwaitsSiteCopy(view, replica, orders.load->info)) {
+      orders.load.reset();
+      previous_orders_.erase(replica.GetName());
+      return view.base_step + 1;
+    }
+    state_step = orders.load ? orders.load->info.step : view.base_step;
+  } else if (const StateView* next = FindOrNull(view.states, *state_step + 1);
+             next != nullptr && *state_step < view.base_step + kMaxUncommittedSteps &&
+             !view.totals.contains(*state_step + 1)) {
+    if (!AwaitsSiteCopy(view, replica, next->info)) {
+      orders.load = next->CreateSource(*replica.presence);
+    }
+  }
+  AddTotalSources(view, replica, *state_step, orders);
+  previous_orders_[replica.GetName()] = {.load = orders.load, .reductions = orders.reductions};
+  return *state_step + 1;
+}
+
+void CatchUpPlanner::BeginRound(const StageView& view) {
+  total_requesters_.clear();
+  fetching_sites_.clear();
+  sites_.clear();
+  for (const ReplicaView& replica : view.replicas) {
+    const std::string& site = replica.presence->site;
+    if (sites_.empty() || sites_.back() != site) sites_.push_back(site);
+  }
+  std::erase_if(previous_orders_,
+                [&](const auto& entry) { return view.FindReplica(entry.first) == nullptr; });
+}
+
+}  // namespace farpipe

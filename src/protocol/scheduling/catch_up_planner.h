@@ -1,0 +1,63 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "protocol/scheduling/stage_view.h"
+
+namespace farpipe {
+
+// A stage's sorted sites form a ring, whose direction alternates with the stage. So the links out
+// of a computing site carry each total once, half of the stages on either side. Returns the index
+// of the site that is `distance` links before `site_index`.
+size_t GetRingPredecessor(Stage stage, size_t site_count, size_t site_index, size_t distance);
+
+// Brings replicas to their stage's newest state. A replica without a usable state loads the oldest
+// one from which totals lead on, normally the base state. From there it applies the totals that its
+// peers keep for it, which are much smaller than states, and loads a state only where none is left.
+//
+// When a whole site lags, each total and, in a large stage, the state cross the link only once.
+class CatchUpPlanner {
+ public:
+  // A replica that lags by more steps starts again from a newer state.
+  static constexpr int kMaxLagSteps = 8;
+
+  CatchUpPlanner(const Context& context, const Membership& membership)
+      : context_(context), membership_(membership) {}
+
+  // Starts a round, in which AddOrders is called for each replica in the order of the view.
+  void BeginRound(const StageView& view);
+  // Adds the state to load, and a source for each total that `orders.reductions` does not cover.
+  // Returns the oldest step whose total the replica still needs.
+  Step AddOrders(const StageView& view, const ReplicaView& replica, Orders& orders);
+
+ private:
+  // Whether the totals lead from the state after `step` to the base state.
+  static bool HasTotalsAfter(const StageView& view, Step step);
+  // Returns the newest uncommitted state that no total leads to, if `replica` has no need for the
+  // earlier ones. Requires the base state in `view.states`.
+  static const StateView* FindStateAfterGap(const StageView& view, const ReplicaView& replica);
+  std::optional<StateSource> SelectRestart(const StageView& view, const ReplicaView& replica) const;
+  // Whether another replica of the site already fetches a state across a link. If not, and
+  // `replica` must, it becomes that replica.
+  bool AwaitsSiteCopy(const StageView& view, const ReplicaView& replica, const StateInfo& info);
+  // Returns a replica of the nearest site in the ring that holds the total of `step` or requests
+  // it. Requires a holder in another site than that of `replica`.
+  const ReplicaView& FindRingSource(const StageView& view, const ReplicaView& replica,
+                                    Step step) const;
+  // Requires a holder of the total.
+  const ReplicaView& SelectTotalSource(const StageView& view, const ReplicaView& replica,
+                                       Step step);
+  void AddTotalSources(const StageView& view, const ReplicaView& replica, Step state_step,
+                       Orders& orders);
+
+  const Context& context_;
+  const Membership& membership_;
+  std::map<WorkerName, Orders> previous_orders_;  // Only `load` and the sources of totals.
+  std::vector<std::string> sites_;                // Those of this round's replicas, sorted.
+  // In this round, by site: the replicas that lack each total, and whether one fetches a state.
+  std::map<std::pair<std::string, Step>, std::vector<const ReplicaView*>> total_requesters_;
+  std::set<std::string> fetching_sites_;
+};
+
+}  // namespace farpipe

@@ -1,0 +1,172 @@
+#include "protocol/scheduling/copy_planner.h"
+
+#include <cstdlib>
+
+#include "base/random.h"
+
+namespace farpipe {
+namespace {
+
+constexpr size_t kCopyCount = 2;
+// Without a limit, all copies would go to the one worker that has never had an error.
+constexpr Duration kConditionLifetime = seconds(120);
+// An overloaded worker ranks like one whose disk error is this old. So it is avoided while there is
+// any other, but a commit does not wait long for disks that keep failing.
+constexpr Duration kOverloadAge = kConditionLifetime / 2;
+constexpr Duration kMinSaveWait = seconds(1);
+
+bool SpansSites(const std::vector<const Presence*>& holders) {
+  return std::any_of(holders.begin(), holders.end(),
+                     [&](const Presence* holder) { return holder->site != holders.front()->site; });
+}
+
+}  // namespace
+
+// A replica of this stage that is no expected holder is catching up, and its link is busy with an
+// older state. A mirror goes to this stage, or else to a distant one, whose link is the least
+// likely to carry activations. The hash spreads the copies over equal targets, and is the same in
+// every run.
+CopyTargetRank RankCopyTarget(const Presence& worker, Stage stage, const std::string& site,
+                              bool needs_site, Time penalty_time) {
+  const int distance = std::abs(worker.stage - stage);
+  return {needs_site == (worker.site == site),
+          penalty_time,
+          !worker.ready,
+          (distance == 0) != needs_site,
+          needs_site ? -distance : distance,
+          RandomStream{ComputeDigest(AsBytes(worker.name)).low}.GetBits(stage.value())};
+}
+
+CopyPlanner::Holders CopyPlanner::ListExpectedHolders(const StageView& view,
+                                                      const StateView& state) {
+  Holders holders = state.disk_holders;
+  const Step step = state.info.step;
+  if (step < view.base_step || step > view.base_step + kMaxUncommittedSteps) return holders;
+  for (const ReplicaView& replica : view.replicas) {
+    if (replica.presence->disk_error.empty() && replica.GetUsableStep(view.base_step) >= step - 1 &&
+        !ContainsValue(state.disk_holders, replica.presence)) {
+      holders.push_back(replica.presence);
+    }
+  }
+  return holders;
+}
+
+void CopyPlanner::UpdateTargetConditions(const StageView& view) {
+  for (auto* times : {&disk_error_times_, &overload_times_}) {
+    std::erase_if(*times, [&](const auto& entry) {
+      return membership_.FindReachable(entry.first) == nullptr ||
+             context_.now > entry.second + kConditionLifetime;
+    });
+  }
+  for (const Presence* worker : membership_.ListReachable()) {
+    if (!worker->disk_error.empty()) disk_error_times_[worker->name] = context_.now;
+  }
+  for (const WorkerName& worker : view.overloaded_workers) overload_times_[worker] = context_.now;
+}
+
+// A worker forgets a disk error that it has not met again, which does not prove the disk good.
+Time CopyPlanner::GetPenaltyTime(const WorkerName& worker) const {
+  const Time* error_time = FindOrNull(disk_error_times_, worker);
+  return std::max(error_time != nullptr ? *error_time : Time::min(),
+                  overload_times_.contains(worker) ? context_.now - kOverloadAge : Time::min());
+}
+
+const Presence* CopyPlanner::FindTarget(const Holders& holders, bool mirrors,
+                                        const Holders& skipped) const {
+  const bool needs_site = mirrors && !holders.empty() && !SpansSites(holders);
+  if (holders.size() >= kCopyCount && !needs_site) return nullptr;
+  const NodeOptions& own = context_.options;
+  const std::string& site = holders.empty() ? own.site : holders.front()->site;
+  const Presence* best = nullptr;
+  CopyTargetRank best_rank;
+  for (const Presence* worker : membership_.ListReachable()) {
+    const bool is_local = worker->site == site;
+    if (!worker->disk_error.empty() || (holders.size() >= kCopyCount && is_local) ||
+        ContainsValue(holders, worker) || ContainsValue(skipped, worker)) {
+      continue;
+    }
+    const CopyTargetRank rank =
+        RankCopyTarget(*worker, own.stage, site, needs_site, GetPenaltyTime(worker->name));
+    if (best == nullptr || rank < best_rank) {
+      best = worker;
+      best_rank = rank;
+    }
+  }
+  return best;
+}
+
+// The slow target keeps its order: if every disk is slow, replacing targets would complete no copy.
+const Presence* CopyPlanner::FindHedgeTarget(const StageView& view, const StateView& state,
+                                             Holders holders, Holders skipped) const {
+  const auto is_slow = [&](const Presence* holder) {
+    return ContainsValue(view.slow_copy_targets, holder) &&
+           !ContainsValue(state.disk_holders, holder);
+  };
+  if (std::erase_if(holders, is_slow) == 0) return nullptr;
+  skipped.insert(skipped.end(), view.slow_copy_targets.begin(), view.slow_copy_targets.end());
+  const Presence* target = FindTarget(holders, false, skipped);
+  return target != nullptr && GetPenaltyTime(target->name) == Time::min() ? target : nullptr;
+}
+
+bool CopyPlanner::IsDurable(const StageView& view, const StateView& state) const {
+  const Holders& holders = state.disk_holders;
+  return !holders.empty() && FindTarget(holders, false) == nullptr &&
+         (SpansSites(holders) || !SpansSites(ListExpectedHolders(view, state)));
+}
+
+bool CopyPlanner::IsMirrored(const StateView& state) const {
+  return !state.disk_holders.empty() && FindTarget(state.disk_holders, true) == nullptr;
+}
+
+bool CopyPlanner::IsOverdue(const StateView& state) {
+  SaveTimes& times =
+      save_times_.try_emplace(state.info.step, SaveTimes{context_.now}).first->second;
+  if (!times.deadline && !state.disk_holders.empty()) {
+    times.deadline = context_.now + kMinSaveWait + 2 * (context_.now - times.start_time);
+  }
+  return times.deadline && context_.now >= *times.deadline;
+}
+
+// Keeps to one snapshot until it is mirrored, so that a slow link completes some.
+void CopyPlanner::SelectSnapshot(const StageView& view, Step mirrored_step) {
+  const Step expired_step = mirrored_step - context_.options.settings.GetSnapshotSpan();
+  const auto needs_mirror = [&](Step step) {
+    const StateView* state = FindOrNull(view.states, step);
+    return context_.IsSnapshotStep(step) && step > expired_step && step <= view.commit_step &&
+           state != nullptr && !IsMirrored(*state);
+  };
+  if (mirroring_step_ && needs_mirror(*mirroring_step_)) return;
+  mirroring_step_.reset();
+  for (const auto& entry : view.states) {
+    if (needs_mirror(entry.first)) mirroring_step_ = entry.first;
+  }
+}
+
+std::map<WorkerName, std::vector<StateSource>> CopyPlanner::PlanCopies(const StageView& view,
+                                                                       Step mirrored_step) {
+  UpdateTargetConditions(view);
+  SelectSnapshot(view, mirrored_step);
+  save_times_.erase(save_times_.begin(), save_times_.upper_bound(view.commit_step));
+  std::map<WorkerName, std::vector<StateSource>> copies;
+  for (const auto& [step, state] : view.states) {
+    const bool mirrors = step == mirroring_step_;
+    if (step == Step(0) || (step < view.commit_step && !mirrors)) continue;
+    Holders holders = ListExpectedHolders(view, state);
+    // A disk that is slow, but within its timeout, must not set the rate of commits.
+    Holders slow_holders;
+    if (step > view.commit_step && IsOverdue(state)) {
+      slow_holders = std::exchange(holders, state.disk_holders);
+    }
+    while (const Presence* target = FindTarget(holders, mirrors, slow_holders)) {
+      copies[target->name].push_back(state.CreateSource(*target));
+      holders.push_back(target);
+    }
+    if (step <= view.commit_step) continue;
+    if (const Presence* target = FindHedgeTarget(view, state, holders, slow_holders)) {
+      copies[target->name].push_back(state.CreateSource(*target));
+    }
+  }
+  return copies;
+}
+
+}  // namespace farpipe

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <tuple>
+#include <vector>
+
+#include "protocol/scheduling/stage_view.h"
+
+namespace farpipe {
+
+using CopyTargetRank = std::tuple<bool, Time, bool, bool, int, uint64_t>;
+
+// The worker of the lowest rank gets the next copy of a state that `stage` holds in `site`.
+// `needs_site` asks for a copy in another site.
+CopyTargetRank RankCopyTarget(const Presence& worker, Stage stage, const std::string& site,
+                              bool needs_site, Time penalty_time = Time::min());
+
+// Decides whether a stage's states are on enough disks, and where further copies go.
+class CopyPlanner {
+ public:
+  CopyPlanner(const Context& context, const Membership& membership)
+      : context_(context), membership_(membership) {}
+
+  // Whether the state can be committed: it is on two disks, unless no second worker can store it,
+  // and in two sites if the stage has current replicas in two.
+  bool IsDurable(const StageView& view, const StateView& state) const;
+  // Whether the state is on two disks in two sites, as far as the reachable workers allow.
+  bool IsMirrored(const StateView& state) const;
+
+  // Returns the states that each worker must fetch and store: those that the replicas will not
+  // make durable by themselves, and one snapshot at a time.
+  std::map<WorkerName, std::vector<StateSource>> PlanCopies(const StageView& view,
+                                                            Step mirrored_step);
+
+ private:
+  using Holders = std::vector<const Presence*>;
+  struct SaveTimes {
+    Time start_time{};
+    std::optional<Time> deadline;  // Set by the first receipt.
+  };
+
+  // Returns the holders and the replicas that are about to save the state.
+  static Holders ListExpectedHolders(const StageView& view, const StateView& state);
+  void UpdateTargetConditions(const StageView& view);
+  // The later the result, the worse `worker` is as a target.
+  Time GetPenaltyTime(const WorkerName& worker) const;
+  // Returns the best worker for the next copy, or null if `holders` suffice or nobody can help.
+  const Presence* FindTarget(const Holders& holders, bool mirrors,
+                             const Holders& skipped = {}) const;
+  // Returns one more target if the disk of one of the planned `holders` holds up its copy, and a
+  // worker without a penalty can help.
+  const Presence* FindHedgeTarget(const StageView& view, const StateView& state, Holders holders,
+                                  Holders skipped) const;
+  // Whether the further saves of a state take much longer than the first one did.
+  bool IsOverdue(const StateView& state);
+  void SelectSnapshot(const StageView& view, Step mirrored_step);
+
+  const Context& context_;
+  const Membership& membership_;
+  std::optional<Step> mirroring_step_;
+  std::map<Step, SaveTimes> save_times_;
+  // When each worker last reported a disk error, and Holdings::is_overloaded.
+  std::map<WorkerName, Time> disk_error_times_;
+  std::map<WorkerName, Time> overload_times_;
+};
+
+}  // namespace farpipe

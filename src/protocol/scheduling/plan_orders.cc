@@ -1,0 +1,131 @@
+#include "protocol/scheduling/plan_orders.h"
+
+#include "protocol/scheduling/reduction_tree.h"
+
+namespace farpipe {
+namespace {
+
+// Returns an empty name if the owner is unknown.
+WorkerName FindOwner(const Placement* placement, size_t microbatch) {
+  if (placement == nullptr || microbatch >= placement->owners.size()) return "";
+  const size_t owner = placement->owners[microbatch];
+  return owner < placement->members.size() ? placement->members[owner] : "";
+}
+
+// Prefers a replica that computes, because a standby's state may be late.
+WorkerName FindNearestOwner(const Placement* placement, const std::string& site,
+                            const Membership& membership) {
+  if (placement == nullptr) return "";
+  std::vector<bool> is_owner(placement->members.size());
+  for (const size_t owner : placement->owners) {
+    if (owner < is_owner.size()) is_owner[owner] = true;
+  }
+  WorkerName nearest;
+  for (size_t index = 0; index < is_owner.size(); ++index) {
+    const Presence* presence = membership.FindReachable(placement->members[index]);
+    if (!is_owner[index] || presence == nullptr) continue;
+    if (presence->site == site) return presence->name;
+    if (nearest.empty()) nearest = presence->name;
+  }
+  return nearest;
+}
+
+// A microbatch that has moved gets its messages from a replica in the same site that has them, so
+// that they cross the boundary only once.
+void RedirectToLocalCopies(const StepPlan& plan, std::vector<MemberOrders>& orders) {
+  for (const ReplicaView* holder : plan.members()) {
+    const StepProgress* progress = holder->FindProgress(plan.step());
+    if (progress == nullptr) continue;
+    const auto redirect = [&](const MicrobatchSet& held, WorkerName Route::*source) {
+      for (const Microbatch microbatch : held.ListMembers()) {
+        if (static_cast<size_t>(microbatch.value()) >= plan.owners().size()) return;
+        const int owner = plan.owners()[microbatch.value()];
+        const ReplicaView* replica = plan.members()[owner];
+        if (replica == holder || replica->presence->site != holder->presence->site) continue;
+        std::vector<Route>& routes = orders[owner].tasks.routes;
+        const auto route = std::find_if(routes.begin(), routes.end(), [&](const Route& candidate) {
+          return candidate.microbatch == microbatch;
+        });
+        (*route).*source = holder->GetName();
+      }
+    };
+    redirect(progress->inputs, &Route::upstream);
+    redirect(progress->gradients, &Route::downstream);
+  }
+}
+
+void AddRoutes(const Context& context, const StageView& view, const StepPlan& plan,
+               const NeighborPlacements& neighbors, std::vector<MemberOrders>& orders) {
+  const size_t microbatch_count = plan.owners().size();
+  const auto create_route = [&](size_t index) {
+    return Route{Microbatch(static_cast<int>(index)),
+                 FindOwner(neighbors.upstream, index % microbatch_count),
+                 FindOwner(neighbors.downstream, index % microbatch_count)};
+  };
+  for (size_t index = 0; index < microbatch_count; ++index) {
+    MemberOrders& owner = orders[plan.owners()[index]];
+    owner.tasks.routes.push_back(create_route(index));
+    owner.reduction.own.Insert(owner.tasks.routes.back().microbatch);
+  }
+  if (!context.NeedsValidation(plan.step()) || plan.step() <= view.commit_step) return;
+  for (int index = 0; index < context.GetTraining().validation_microbatches; ++index) {
+    orders[plan.forward_senders()[index % microbatch_count]].tasks.validation_routes.push_back(
+        create_route(index));
+  }
+}
+
+}  // namespace
+
+std::vector<MemberOrders> CreateMemberOrders(const Context& context, const Membership& membership,
+                                             const StageView& view, const StepPlan& plan,
+                                             const NeighborPlacements& neighbors) {
+  std::vector<MemberOrders> orders(plan.members().size());
+  if (orders.empty()) return orders;
+  AddRoutes(context, view, plan, neighbors, orders);
+  RedirectToLocalCopies(plan, orders);
+  const std::vector<TreeNode> nodes =
+      BuildReductionTree(plan.members(), plan.owners(), plan.slow_members(), context.options.stage,
+                         context.options.thresholds);
+  const auto get_presence = [&](const TreeNode& node) -> const Presence& {
+    return *plan.members()[node.member]->presence;
+  };
+  const MicrobatchSet all = MicrobatchSet::CreateFull(context.GetTraining().microbatches);
+  const bool spans_sites =
+      view.replicas.front().presence->site != view.replicas.back().presence->site;
+  // With several roots, a total below one of them does not show that the others can complete
+  // theirs.
+  const bool has_one_root = std::count_if(nodes.begin(), nodes.end(),
+                                          [](const TreeNode& node) { return !node.parent; }) == 1;
+  for (const TreeNode& node : nodes) {
+    auto& [tasks, reduction] = orders[node.member];
+    const Presence& presence = get_presence(node);
+    tasks.contribute = !view.IsFinished(plan.step());
+    tasks.subtract = plan.GetDuplicates(node.member);
+    reduction.plan_version = has_one_root && node.parent ? plan.member_version() : plan.version();
+    if (node.feeder) {
+      tasks.codec_source = reduction.feedback_source = get_presence(nodes[*node.feeder]).name;
+    } else {
+      tasks.codec_source = FindNearestOwner(neighbors.upstream, presence.site, membership);
+      reduction.feedback_source = FindNearestOwner(neighbors.downstream, presence.site, membership);
+    }
+    if (node.parent) {
+      const TreeNode& parent = nodes[*node.parent];
+      reduction.peers.push_back({get_presence(parent).name, all});
+      if (get_presence(parent).site != presence.site) {
+        reduction.compact = orders[parent.member].reduction.compact = true;
+      }
+      if (node.subtree.empty()) continue;
+      orders[parent.member].reduction.children.push_back({presence.name, node.subtree});
+      continue;
+    }
+    for (const TreeNode& other : nodes) {
+      if (other.parent || &other == &node || other.subtree.empty()) continue;
+      reduction.peers.push_back({get_presence(other).name, other.subtree});
+    }
+    // Replicas of other sites that are no members fetch the root's sum too.
+    reduction.compact = spans_sites;
+  }
+  return orders;
+}
+
+}  // namespace farpipe

@@ -1,0 +1,89 @@
+#include "protocol/scheduling/run_tracker.h"
+
+namespace farpipe {
+namespace {
+
+// Returns the newest step up to `limit` that every summary lists, or 0: the initial state is
+// computable.
+Step FindCommonStep(const std::vector<const StageSummary*>& summaries,
+                    std::set<Step> StageSummary::*steps, Step limit) {
+  Step common_step;
+  for (const Step step : summaries.front()->*steps) {
+    const auto has_step = [&](const StageSummary* other) { return (other->*steps).contains(step); };
+    if (step <= limit && std::all_of(summaries.begin(), summaries.end(), has_step)) {
+      common_step = std::max(common_step, step);
+    }
+  }
+  return common_step;
+}
+
+}  // namespace
+
+const StageSummary* RunTracker::FindSummary(Stage stage) const {
+  if (stage < Stage(0) || stage >= Stage(context_.GetStageCount())) return nullptr;
+  const Presence* leader = membership_.FindLeader(stage);
+  const StageSummary* summary = leader != nullptr ? summaries_.Find(leader->name) : nullptr;
+  return summary != nullptr && summary->stage == stage && summary->epoch == context_.epoch
+             ? summary
+             : nullptr;
+}
+
+std::vector<const StageSummary*> RunTracker::ListSummaries(const StageSummary& own_summary) const {
+  std::vector<const StageSummary*> summaries;
+  for (Stage stage; stage < Stage(context_.GetStageCount()); ++stage) {
+    summaries.push_back(stage == own_summary.stage ? &own_summary : FindSummary(stage));
+    if (summaries.back() == nullptr) return {};
+  }
+  return summaries;
+}
+
+void RunTracker::Update(const StageSummary& own_summary) {
+  const Step commit_step = ledger_.GetCommitStep();
+  if (std::exchange(last_commit_step_, commit_step) != commit_step) unavailable_since_.reset();
+  const std::vector<const StageSummary*> summaries = ListSummaries(own_summary);
+  if (summaries.empty()) {
+    unavailable_since_.reset();
+    return;
+  }
+  const Step common_step = FindCommonStep(summaries, &StageSummary::available_steps, commit_step);
+  limits_ = {common_step, FindCommonStep(summaries, &StageSummary::mirrored_steps, commit_step)};
+
+  bool is_lagging = false;
+  bool others_replay = false;
+  for (const StageSummary* summary : summaries) {
+    is_lagging = is_lagging || summary->commit_step > commit_step;
+    others_replay = others_replay || (summary != &own_summary && summary->replaying);
+  }
+  // Going back discards work in memory, so a report that is only late must not cause it.
+  if (common_step < GetBaseStep()) {
+    if (!unavailable_since_ || is_lagging) unavailable_since_ = context_.now;
+    const bool has_waited =
+        context_.now >=
+        *unavailable_since_ + milliseconds(context_.options.settings.replay_delay_ms);
+    if (is_lagging || !(has_waited || (others_replay && !replay_step_))) return;
+  }
+  unavailable_since_.reset();
+  replay_step_ = common_step < commit_step ? std::optional(common_step) : std::nullopt;
+}
+
+std::optional<CommitRecord> RunTracker::AssembleProposal(const StageSummary& own_summary,
+                                                         Findings& findings) const {
+  const Step step = ledger_.GetCommitStep() + 1;
+  std::vector<StateInfo> states;
+  std::optional<double> validation_loss;
+  for (const StageSummary* summary : ListSummaries(own_summary)) {
+    const StageReceipt* receipt = FindOrNull(summary->receipts, step);
+    if (receipt == nullptr) return std::nullopt;
+    states.push_back(receipt->info);
+    validation_loss = receipt->validation_loss;
+  }
+  if (states.empty()) return std::nullopt;
+  try {
+    return AssembleCommitRecord(ledger_.FindRecord(step - 1), states, validation_loss);
+  } catch (const Error& error) {
+    findings.AddDispute(step, error.what());
+    return std::nullopt;
+  }
+}
+
+}  // namespace farpipe

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "protocol/commit/audit.h"
+#include "protocol/inbox.h"
+#include "protocol/storage/ledger.h"
+
+namespace farpipe {
+
+// What a leader derives from all stages' summaries. There is no leader of the run: each stage's
+// leader reaches the same conclusions by itself.
+class RunTracker {
+ public:
+  RunTracker(const Context& context, const Membership& membership, const Ledger& ledger,
+             const Inbox<StageSummary>& summaries)
+      : context_(context), membership_(membership), ledger_(ledger), summaries_(summaries) {}
+
+  // Returns the summary of another stage's current leader, or null.
+  const StageSummary* FindSummary(Stage stage) const;
+
+  // Chooses the step that work continues from, and the retention limits.
+  void Update(const StageSummary& own_summary);
+  Step GetBaseStep() const { return replay_step_.value_or(ledger_.GetCommitStep()); }
+  bool IsReplaying() const { return replay_step_.has_value(); }
+  const RetentionLimits& GetRetentionLimits() const { return limits_; }
+
+  // Returns the next commit record, once every stage has a receipt for it and they agree.
+  std::optional<CommitRecord> AssembleProposal(const StageSummary& own_summary,
+                                               Findings& findings) const;
+
+ private:
+  // Returns one summary per stage, or none.
+  std::vector<const StageSummary*> ListSummaries(const StageSummary& own_summary) const;
+
+  const Context& context_;
+  const Membership& membership_;
+  const Ledger& ledger_;
+  const Inbox<StageSummary>& summaries_;
+  std::optional<Step> replay_step_;
+  RetentionLimits limits_;
+  Step last_commit_step_;
+  std::optional<Time> unavailable_since_;  // Of the base step, in some stage.
+};
+
+}  // namespace farpipe

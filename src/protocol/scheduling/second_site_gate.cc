@@ -1,0 +1,39 @@
+#include "protocol/scheduling/second_site_gate.h"
+
+#include <algorithm>
+
+#include "protocol/scheduling/catch_up_planner.h"
+
+namespace farpipe {
+namespace {
+
+// Returns each site's newest usable state, newest first. Replicas that cannot save do not count.
+std::vector<std::optional<Step>> ListSiteSteps(const StageView& view) {
+  std::vector<std::optional<Step>> steps;
+  const std::string* site = nullptr;
+  for (const ReplicaView& replica : view.replicas) {
+    if (!replica.presence->disk_error.empty()) continue;
+    if (site == nullptr || *site != replica.presence->site) steps.emplace_back();
+    site = &replica.presence->site;
+    steps.back() = std::max(steps.back(), replica.GetUsableStep(view.base_step));
+  }
+  std::sort(steps.rbegin(), steps.rend());
+  return steps;
+}
+
+}  // namespace
+
+void SecondSiteGate::Update(const StageView& view) {
+  const std::vector<std::optional<Step>> site_steps = ListSiteSteps(view);
+  if (site_steps.size() < 2 || site_steps[1] >= view.commit_step) {
+    *this = {};
+    return;
+  }
+  if (!start_step_) start_step_ = view.commit_step;
+  // At this lag, CatchUpPlanner starts again from the committed state.
+  if (view.commit_step - *std::max(start_step_, site_steps[1]) > CatchUpPlanner::kMaxLagSteps) {
+    is_open_ = false;
+  }
+}
+
+}  // namespace farpipe

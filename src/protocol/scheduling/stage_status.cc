@@ -1,0 +1,100 @@
+#include "protocol/scheduling/stage_status.h"
+
+#include <fmt/format.h>
+
+#include "protocol/scheduling/catch_up_planner.h"
+
+namespace farpipe {
+namespace {
+
+WorkerStatus DescribeReplica(const StageView& view, const ReplicaView& replica,
+                             const StepPlan* plan) {
+  const Presence& presence = *replica.presence;
+  WorkerStatus status{presence.name, presence.stage, presence.site, presence.address};
+  status.error = presence.disk_error;
+  if (!replica.holdings->states.empty()) {
+    status.state_step = replica.holdings->states.back().info.step;
+  }
+  if (replica.progress != nullptr) {
+    status.microbatch_seconds = static_cast<double>(replica.progress->costs.GetTotal()) * 1e-6;
+  }
+  const Step step = plan != nullptr ? plan->step() : view.front_step;
+  if (const StepProgress* progress = replica.FindProgress(step)) {
+    status.assigned_microbatches = progress->assigned.size();
+    status.finished_microbatches = progress->summed.size();
+  }
+  if (view.IsCurrent(replica, step)) {
+    status.state = status.assigned_microbatches > 0 ? "computing" : "standby";
+    return status;
+  }
+  status.state = "catching_up";
+  if (status.error.empty() && status.state_step &&
+      *status.state_step < view.base_step - CatchUpPlanner::kMaxLagSteps) {
+    status.error = fmt::format("it is {} steps behind, and its link is too slow to catch up",
+                               view.base_step - *status.state_step);
+  }
+  return status;
+}
+
+void DescribeWait(const Context& context, const StageView& view, const StepPlan* plan,
+                  StatusReply& reply) {
+  std::string& waiting_for = reply.stage.waiting_for;
+  const Step step = view.base_step + 1;
+  if (step > context.GetFinalStep()) return;
+  if (std::none_of(view.replicas.begin(), view.replicas.end(), [&](const ReplicaView& replica) {
+        return replica.GetUsableStep(view.base_step) >= view.base_step;
+      })) {
+    reply.is_blocked = true;
+    waiting_for = view.states.contains(view.base_step) || view.base_step == Step(0)
+                      ? fmt::format("a replica to load the state after step {}", view.base_step)
+                      : fmt::format(
+                            "a worker that holds the state after step {}; replay starts "
+                            "after runtime.replay_delay_ms",
+                            view.base_step);
+  } else if (view.states.contains(step)) {
+    reply.is_blocked = !waiting_for.empty();
+  } else if (!waiting_for.empty()) {
+    reply.is_blocked = true;
+  } else if (view.totals.contains(step) || plan == nullptr) {
+    waiting_for = "its update";
+  } else {
+    std::vector<std::string> shares;
+    for (const WorkerStatus& worker : reply.workers) {
+      const int remaining_count = worker.assigned_microbatches - worker.finished_microbatches;
+      if (remaining_count > 0 && shares.size() < 4) {
+        shares.push_back(fmt::format("{} on {}", remaining_count, worker.name));
+      }
+    }
+    waiting_for = shares.empty() ? "the sums of its replicas"
+                                 : fmt::format("microbatches: {}", fmt::join(shares, ", "));
+  }
+}
+
+}  // namespace
+
+StatusReply DescribeStage(const Context& context, const StageView& view,
+                          const Inbox<Statistics>& statistics,
+                          const std::map<Step, StepPlan>& plans,
+                          const std::string& missing_for_receipt) {
+  StatusReply reply{{context.options.stage, context.GetName(), missing_for_receipt},
+                    view.base_step,
+                    view.base_step < view.commit_step};
+  for (const auto& [step, state] : view.states) {
+    if (step <= view.front_step) reply.stage.metrics = state.info.metrics;
+    for (const Presence* holder : state.disk_holders) {
+      reply.stage.checkpoint_holders[step].push_back(holder->name);
+    }
+  }
+  const StepPlan* plan = FindOrNull(plans, view.front_step + 1);
+  for (const ReplicaView& replica : view.replicas) {
+    reply.workers.push_back(DescribeReplica(view, replica, plan));
+    if (const Statistics* found = statistics.Find(replica.GetName())) {
+      reply.workers.back().sent_bytes = found->sent_bytes;
+      reply.workers.back().task_counts = found->task_counts;
+    }
+  }
+  DescribeWait(context, view, plan, reply);
+  return reply;
+}
+
+}  // namespace farpipe

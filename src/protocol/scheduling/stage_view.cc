@@ -1,0 +1,165 @@
+#include "protocol/scheduling/stage_view.h"
+
+#include <tuple>
+
+#include "base/random.h"
+
+namespace farpipe {
+namespace {
+
+constexpr TaskCosts kDefaultCosts{1000, 1000, 1000};
+// Bounds the estimates, whatever a report says.
+constexpr int64_t kMaxTaskUs = int64_t{1} << 36;
+
+std::optional<TaskCosts> FindMeasuredCosts(const ReplicaView& replica) {
+  if (replica.progress == nullptr || replica.progress->costs == TaskCosts()) return std::nullopt;
+  const auto clamp = [](int64_t value) { return std::clamp<int64_t>(value, 1, kMaxTaskUs); };
+  const TaskCosts& costs = replica.progress->costs;
+  return {{clamp(costs.forward_us), clamp(costs.backward_us), clamp(costs.weight_gradient_us)}};
+}
+
+// A pseudo-random order of the sources for `target`, so that targets spread over the sources.
+uint64_t GetAffinity(const Presence& source, const Presence& target) {
+  return RandomStream{source.incarnation, target.incarnation}.GetBits(0);
+}
+
+}  // namespace
+
+std::optional<Step> ReplicaView::GetUsableStep(Step base_step) const {
+  const std::vector<HeldState>& states = holdings->states;
+  if (states.empty() || states.front().info.step > base_step) return std::nullopt;
+  return states.back().info.step;
+}
+
+const StepProgress* ReplicaView::FindProgress(Step step) const {
+  return progress != nullptr ? FindOrNull(progress->steps, step) : nullptr;
+}
+
+StateSource StateView::CreateSource(const Presence& target) const {
+  constexpr size_t kMaxDonorCount = 4;
+  std::vector<const Presence*> holders = memory_holders;
+  for (const Presence* holder : disk_holders) {
+    if (!ContainsValue(memory_holders, holder)) holders.push_back(holder);
+  }
+  std::erase(holders, &target);
+  const auto get_rank = [&](const Presence* holder) {
+    return std::tuple(!holder->disk_error.empty() && !ContainsValue(memory_holders, holder),
+                      holder->site != target.site, GetAffinity(*holder, target), holder->name);
+  };
+  std::sort(holders.begin(), holders.end(),
+            [&](const auto* left, const auto* right) { return get_rank(left) < get_rank(right); });
+  holders.resize(std::min(holders.size(), kMaxDonorCount));
+  StateSource source{info};
+  for (const Presence* holder : holders) source.donors.push_back(holder->name);
+  return source;
+}
+
+StageView::StageView(const Context& context, const Membership& membership, const Ledger& ledger,
+                     const LeaderInboxes& inboxes)
+    : commit_step(ledger.GetCommitStep()) {
+  CollectStates(context, ledger, inboxes.holdings);
+  CollectReplicas(context, membership, inboxes);
+  EstimateCosts();
+}
+
+void StageView::CollectStates(const Context& context, const Ledger& ledger,
+                              const Inbox<Holdings>& reports) {
+  const Stage stage = context.options.stage;
+  std::map<Step, std::map<Digest, StateView>> variants;
+  const auto get_variant = [&](const StateInfo& info) -> StateView& {
+    const auto [entry, inserted] = variants[info.step].try_emplace(info.digest);
+    if (inserted) entry->second.info = info;
+    return entry->second;
+  };
+  reports.ForEach([&](const Presence& holder, const Holdings& holdings) {
+    reported_commit_step = std::max(reported_commit_step, holdings.commit_step);
+    if (holdings.stage != stage || holdings.epoch != context.epoch) return;
+    if (holdings.has_slow_copy) slow_copy_targets.push_back(&holder);
+    if (holdings.is_overloaded) overloaded_workers.push_back(holder.name);
+    for (const CheckpointEntry& entry : holdings.checkpoints) {
+      if (entry.info.stage == stage && ledger.IsValid(entry.info, entry.epoch)) {
+        get_variant(entry.info).disk_holders.push_back(&holder);
+      }
+    }
+    for (const HeldState& held : holdings.states) {
+      if (held.info.stage != stage) continue;
+      StateView& variant = get_variant(held.info);
+      variant.memory_holders.push_back(&holder);
+      if (held.computed) variant.computed_by.push_back(holder.name);
+    }
+  });
+  for (auto& [step, by_digest] : variants) {
+    for (auto& [digest, variant] : by_digest) {
+      const bool is_valid = ledger.IsValid(variant.info, context.epoch);
+      if (by_digest.size() > 1 || !is_valid) disputes[step].push_back(variant);
+      if (is_valid && (by_digest.size() == 1 || ledger.FindRecord(step) != nullptr)) {
+        states[step] = std::move(variant);
+      }
+    }
+  }
+}
+
+void StageView::CollectReplicas(const Context& context, const Membership& membership,
+                                const LeaderInboxes& inboxes) {
+  const Stage stage = context.options.stage;
+  replica_count = membership.ListReplicas(stage).size();
+  for (const Presence* presence : membership.ListReplicas(stage)) {
+    const Holdings* holdings = inboxes.holdings.Find(presence->name);
+    if (holdings == nullptr || holdings->stage != stage || holdings->epoch != context.epoch) {
+      has_all_reports = false;
+      continue;
+    }
+    const Progress* progress = inboxes.progress.Find(presence->name);
+    replicas.push_back(
+        {presence, holdings,
+         progress != nullptr && progress->epoch == context.epoch && progress->stage == stage
+             ? progress
+             : nullptr});
+  }
+  for (const ReplicaView& replica : replicas) {
+    replicas_by_name_[replica.GetName()] = &replica;
+    for (const auto& entry : replica.holdings->totals) totals[entry.first].push_back(&replica);
+  }
+}
+
+void StageView::EstimateCosts() {
+  std::vector<TaskCosts> measured;
+  for (const ReplicaView& replica : replicas) {
+    if (const auto costs = FindMeasuredCosts(replica)) measured.push_back(*costs);
+  }
+  std::sort(measured.begin(), measured.end(), [](const TaskCosts& left, const TaskCosts& right) {
+    return left.GetTotal() < right.GetTotal();
+  });
+  const TaskCosts median = measured.empty() ? kDefaultCosts : measured[measured.size() / 2];
+  for (ReplicaView& replica : replicas) replica.costs = FindMeasuredCosts(replica).value_or(median);
+}
+
+void StageView::SetBaseStep(Step step) {
+  base_step = step;
+  front_step = step;
+  for (const ReplicaView& replica : replicas) {
+    front_step = std::max(front_step, replica.GetUsableStep(step).value_or(step));
+  }
+  front_step = std::min(front_step, step + kMaxUncommittedSteps);
+}
+
+const ReplicaView* StageView::FindReplica(const WorkerName& name) const {
+  const auto* replica = FindOrNull(replicas_by_name_, name);
+  return replica != nullptr ? *replica : nullptr;
+}
+
+bool StageView::IsCurrent(const ReplicaView& replica, Step step) const {
+  const std::optional<Step> usable_step = replica.GetUsableStep(base_step);
+  return usable_step && *usable_step >= std::min(front_step, step) - 1;
+}
+
+const ReplicaView* StageView::FindTotalHolder(Step step, const Presence& target) const {
+  const auto* holders = FindOrNull(totals, step);
+  if (holders == nullptr) return nullptr;
+  const auto local = std::find_if(holders->begin(), holders->end(), [&](const ReplicaView* holder) {
+    return holder->presence->site == target.site;
+  });
+  return local != holders->end() ? *local : holders->front();
+}
+
+}  // namespace farpipe

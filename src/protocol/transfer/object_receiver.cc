@@ -1,0 +1,165 @@
+#include "protocol/transfer/object_receiver.h"
+
+#include "protocol/transfer/link_rate.h"
+
+namespace farpipe {
+namespace {
+
+constexpr uint64_t kAcknowledgeEveryBytes = uint64_t{512} << 10;
+constexpr uint64_t kMaxObjectBytes = uint64_t{64} << 30;
+// An object's announced size is reserved only after this many of its bytes have arrived. Growing a
+// buffer of gigabytes instead would block the protocol for longer than runtime.peer_timeout_ms.
+constexpr uint64_t kInitialReservedBytes = uint64_t{64} << 20;
+
+// Returns the object if `payload`, which is not empty, completes it. Otherwise it is kept in
+// `received`, and the result is empty.
+SharedBytes AssembleObject(Bytes& received, uint64_t object_size, const SharedBytes& payload) {
+  if (payload.size() == object_size) return payload;
+  const bool exceeds_initial_size = received.size() + payload.size() > kInitialReservedBytes;
+  received.reserve(exceeds_initial_size ? object_size
+                                        : std::min(object_size, kInitialReservedBytes));
+  received.insert(received.end(), payload.span().begin(), payload.span().end());
+  return received.size() < object_size ? SharedBytes() : SharedBytes(std::move(received));
+}
+
+}  // namespace
+
+void ObjectReceiver::AddRequest(const ObjectKey& key, Request& request) {
+  request.id = ++request_count_;
+  const auto [entry, inserted] = sources_.try_emplace(request.source);
+  Source& source = entry->second;
+  if (inserted) source.generation = ++sequence_;
+  source.keys.emplace(request.id, key);
+  source.changed = true;
+}
+
+void ObjectReceiver::SetRequests(const ObjectSources& sources) {
+  const bool epoch_changed = std::exchange(epoch_, context_.epoch) != context_.epoch;
+  for (auto entry = requests_.begin(); entry != requests_.end();) {
+    auto& [key, request] = *entry;
+    const WorkerName* source = FindOrNull(sources, key);
+    if (source != nullptr && *source == request.source && !epoch_changed) {
+      ++entry;
+      continue;
+    }
+    Source& previous_source = sources_.at(request.source);
+    previous_source.keys.erase(request.id);
+    previous_source.changed = true;
+    // Only a state is named by the digest of its bytes; a sum has two encodings.
+    if (source != nullptr && key.kind == ObjectKind::kState) {
+      request.source = *source;
+      AddRequest(key, request);
+      ++entry;
+    } else {
+      entry = requests_.erase(entry);
+    }
+  }
+  for (const auto& [key, source] : sources) {
+    const auto [entry, inserted] = requests_.try_emplace(key);
+    if (!inserted) continue;
+    entry->second = {.source = source, .recompute = refused_.contains(key)};
+    AddRequest(key, entry->second);
+  }
+  refused_.clear();
+  for (auto& [name, source] : sources_) {
+    if (source.changed || source.keys.empty() ||
+        source.timer.IsDue(context_.now, overlay_.GetRouteVersion(name))) {
+      Subscribe(name, source);
+    }
+    if (source.streams[1].is_acknowledgement_withheld) Acknowledge(name, source, true);
+  }
+  std::erase_if(sources_, [](const auto& entry) { return entry.second.keys.empty(); });
+}
+
+void ObjectReceiver::Subscribe(const WorkerName& name, Source& source) {
+  Subscription subscription{++sequence_, source.generation, epoch_};
+  for (const auto& [id, key] : source.keys) {
+    subscription.requests.push_back({id, key, GetReceivedSize(key), requests_.at(key).recompute});
+  }
+  source.changed = false;
+  source.timer = {context_.now, overlay_.GetRouteVersion(name)};
+  overlay_.Send(name, std::move(subscription));
+}
+
+void ObjectReceiver::Restart(const WorkerName& name, Source& source) {
+  source.generation = ++sequence_;
+  source.streams = {};
+  Subscribe(name, source);
+}
+
+uint64_t ObjectReceiver::GetReceivedSize(const ObjectKey& key) const {
+  return key.kind == ObjectKind::kState ? states_.GetReceivedSize(key)
+                                        : requests_.at(key).received.size();
+}
+
+void ObjectReceiver::Acknowledge(const WorkerName& name, Source& source, bool background) {
+  Stream& stream = source.streams[background ? 1 : 0];
+  stream.is_acknowledgement_withheld =
+      background && std::any_of(source.keys.begin(), source.keys.end(), [&](const auto& entry) {
+        return states_.IsBacklogged(entry.second);
+      });
+  if (stream.is_acknowledgement_withheld) return;
+  stream.acknowledged_position = stream.position;
+  overlay_.Send(name, ChunkAck{source.generation, background, stream.position,
+                               ConvertToMilliseconds(context_.now)});
+}
+
+bool ObjectReceiver::HasBacklog(const WorkerName& name) const {
+  const Source* source = FindOrNull(sources_, name);
+  return source != nullptr && context_.now < source->backlog_time + kRefreshInterval;
+}
+
+void ObjectReceiver::OnBacklog(const WorkerName& name, const ChunkBacklog& backlog) {
+  Source* source = FindOrNull(sources_, name);
+  if (source != nullptr && source->generation == backlog.generation) {
+    source->backlog_time = context_.now;
+  }
+}
+
+std::optional<ReceivedObject> ObjectReceiver::OnChunk(const WorkerName& source_name,
+                                                      const Chunk& chunk,
+                                                      const SharedBytes& payload) {
+  if (chunk.object_size > kMaxObjectBytes || chunk.offset > chunk.object_size ||
+      payload.size() > chunk.object_size - chunk.offset) {
+    throw Error("a chunk of {} bytes at offset {} does not fit an object of {} bytes (limit {})",
+                payload.size(), chunk.offset, chunk.object_size, kMaxObjectBytes);
+  }
+  Source* source = FindOrNull(sources_, source_name);
+  if (source == nullptr || chunk.generation != source->generation) return std::nullopt;
+  Stream& stream = source->streams[chunk.background ? 1 : 0];
+  const auto key = source->keys.find(chunk.request_id);
+  Request* request = key != source->keys.end() ? &requests_.at(key->second) : nullptr;
+  if (chunk.position != stream.position || (stream.position > 0 && chunk.stream_id != stream.id) ||
+      (request != nullptr && (chunk.offset != GetReceivedSize(key->second) || payload.empty()))) {
+    if (request != nullptr && payload.empty()) {
+      request->received.clear();
+      states_.DiscardChunks(key->second);
+    }
+    Restart(source_name, *source);
+    return std::nullopt;
+  }
+  stream.id = chunk.stream_id;
+  stream.position += payload.size();
+  if (payload.empty() || chunk.uses_credit ||
+      stream.position - stream.acknowledged_position >= kAcknowledgeEveryBytes) {
+    Acknowledge(source_name, *source, chunk.background);
+  }
+  // What was requested before a verdict may be void, and must not be stored under the new epoch.
+  if (request == nullptr || epoch_ != context_.epoch) return std::nullopt;
+  if (key->second.kind == ObjectKind::kState) {
+    states_.AppendChunk(key->second, chunk.object_size, payload);
+    if (chunk.offset + payload.size() == chunk.object_size) {
+      requests_.erase(source->keys.extract(key).mapped());
+    }
+    return std::nullopt;
+  }
+
+  SharedBytes bytes = AssembleObject(request->received, chunk.object_size, payload);
+  if (bytes.empty()) return std::nullopt;
+  ReceivedObject object{std::move(key->second), source_name, std::move(bytes)};
+  source->keys.erase(key);
+  requests_.erase(object.key);
+  return object;
+}
+
+}  // namespace farpipe

@@ -1,0 +1,97 @@
+#pragma once
+
+#include <array>
+#include <map>
+#include <set>
+#include <vector>
+
+#include "protocol/membership/overlay.h"
+
+namespace farpipe {
+
+// The objects that a worker lacks, each with the worker to get it from.
+using ObjectSources = std::map<ObjectKey, WorkerName>;
+
+struct ReceivedObject {
+  ObjectKey key;
+  WorkerName source;
+  SharedBytes bytes;
+};
+
+// Takes the chunks of states in order, as they arrive: a state is too large to assemble here.
+class StateSink {
+ public:
+  // The offset from which the state is needed.
+  virtual uint64_t GetReceivedSize(const ObjectKey& key) const = 0;
+  // Whether chunks arrive faster than they are stored. Their source then gets no acknowledgement.
+  virtual bool IsBacklogged(const ObjectKey& key) const = 0;
+  // Throws Error if `object_size` is too large.
+  virtual void AppendChunk(const ObjectKey& key, uint64_t object_size,
+                           const SharedBytes& bytes) = 0;
+  virtual void DiscardChunks(const ObjectKey& key) = 0;
+
+ protected:
+  ~StateSink() = default;
+};
+
+// Subscribes to objects and assembles their chunks. Lost chunks are detected by a gap in the
+// stream, never by a timeout, so a slow link causes no retransmission.
+class ObjectReceiver {
+ public:
+  ObjectReceiver(Context& context, Overlay& overlay, StateSink& states)
+      : context_(context), overlay_(overlay), states_(states) {}
+
+  // Replaces the set of requests. A partly received state resumes from its new source.
+  void SetRequests(const ObjectSources& sources);
+  // Makes the next request for `key` ask its source to recompute the object.
+  void MarkRefused(const ObjectKey& key) { refused_.insert(key); }
+  // Whether worker `name` has recently said that chunks of states are on their way.
+  bool HasBacklog(const WorkerName& name) const;
+  void OnBacklog(const WorkerName& name, const ChunkBacklog& backlog);
+
+  // Returns the object that `chunk` completes, unless it is a state. Throws Error if the chunk is
+  // malformed.
+  std::optional<ReceivedObject> OnChunk(const WorkerName& source, const Chunk& chunk,
+                                        const SharedBytes& payload);
+
+ private:
+  struct Request {
+    uint64_t id = 0;
+    WorkerName source;
+    bool recompute = false;
+    Bytes received;  // Stays empty for a state.
+  };
+  struct Stream {
+    uint64_t position = 0;
+    uint64_t acknowledged_position = 0;
+    uint64_t id = 0;  // Known once `position` is positive.
+    bool is_acknowledgement_withheld = false;
+  };
+  struct Source {
+    uint64_t generation = 0;
+    std::array<Stream, 2> streams;
+    std::map<uint64_t, ObjectKey> keys;  // By request ID.
+    bool changed = true;
+    RefreshTimer timer;
+    Time backlog_time = Time::min();
+  };
+
+  void AddRequest(const ObjectKey& key, Request& request);
+  uint64_t GetReceivedSize(const ObjectKey& key) const;
+  // Does nothing while the sink is backlogged with a state of the stream.
+  void Acknowledge(const WorkerName& name, Source& source, bool background);
+  void Subscribe(const WorkerName& name, Source& source);
+  void Restart(const WorkerName& name, Source& source);
+
+  Context& context_;
+  Overlay& overlay_;
+  StateSink& states_;
+  std::map<ObjectKey, Request> requests_;
+  std::map<WorkerName, Source> sources_;
+  std::set<ObjectKey> refused_;
+  Digest epoch_;
+  uint64_t request_count_ = 0;
+  uint64_t sequence_ = 0;
+};
+
+}  // namespace farpipe
