@@ -2,9 +2,10 @@
 """Builds a benchmark corpus from the text in Debian packages, with `farpipe prepare`.
 
 The "english" corpus is the GCIDE dictionary and the Linux and Python documentation, followed by as
-much of the Linux C source as --min-tokens requires. The "manpages" corpus is manual pages in 13
-other languages. Documents with identical content are included once. The packages are downloaded
-with apt-get and not installed, so root is not needed.
+much of the Linux C source as --min-tokens requires. The "prose" corpus is the same without the
+source. The "manpages" corpus is manual pages in 13 other languages. Documents with identical
+content are included once. The packages are downloaded with apt-get and not installed, so root is
+not needed.
 """
 
 import argparse
@@ -12,6 +13,7 @@ import gzip
 import hashlib
 import json
 import os
+import re
 import struct
 import subprocess
 import sys
@@ -24,6 +26,7 @@ from pathlib import Path
 ROOT_DIRECTORY = Path(__file__).resolve().parent.parent
 # A first estimate at vocabulary size 4096. The corpus is rebuilt if it turns out too small.
 BYTES_PER_TOKEN = 2.6
+ENTRIES_PER_DOCUMENT = 32
 MANPAGE_SUFFIXES = ["de", "de-dev", "es", "es-dev", "fr", "fr-dev", "ja", "ja-dev", "pl", "pl-dev",
                     "ru", "ru-dev", "uk", "uk-dev", "cs", "it", "nl", "pt-br", "tr", "zh"]
 
@@ -33,7 +36,8 @@ PackageExtractor = Callable[[str], Path]
 
 def resolve_package(name: str) -> str:
     """Returns the versioned package, such as linux-doc-6.1, that metapackage `name` depends on."""
-    output = subprocess.check_output(["apt-cache", "depends", "--important", name], text=True)
+    output = subprocess.check_output(["apt-cache", "depends", "--important", name], text=True,
+                                     env={**os.environ, "LC_ALL": "C"})
     return output.split("Depends:")[1].split()[0]
 
 
@@ -65,10 +69,22 @@ def read_c_sources(directory: Path) -> Iterator[bytes]:
     yield from sorted(sources, key=lambda source: hashlib.sha256(source).digest())
 
 
-def read_english_documents(extract: PackageExtractor) -> Iterator[bytes]:
-    yield from read_files(extract("dict-gcide"), "gcide.dict.dz")
+def split_dictionary(dictionary: bytes) -> Iterator[bytes]:
+    """Yields runs of entries as documents, so that validation can hold out some of them."""
+    entries = re.split(rb"(?<=\n\n)(?=\S)", dictionary)
+    for start in range(0, len(entries), ENTRIES_PER_DOCUMENT):
+        yield b"".join(entries[start:start + ENTRIES_PER_DOCUMENT])
+
+
+def read_prose_documents(extract: PackageExtractor) -> Iterator[bytes]:
+    for dictionary in read_files(extract("dict-gcide"), "gcide.dict.dz"):
+        yield from split_dictionary(dictionary)
     yield from read_files(extract(resolve_package("linux-doc")), "*.rst.txt")
     yield from read_files(extract(resolve_package("python3-doc")), "*.rst.txt")
+
+
+def read_english_documents(extract: PackageExtractor) -> Iterator[bytes]:
+    yield from read_prose_documents(extract)
     yield from read_c_sources(extract(resolve_package("linux-source")))
 
 
@@ -77,7 +93,8 @@ def read_manpage_documents(extract: PackageExtractor) -> Iterator[bytes]:
         yield from read_files(extract(f"manpages-{suffix}") / "usr/share/man", "*.gz")
 
 
-CORPORA = {"english": read_english_documents, "manpages": read_manpage_documents}
+CORPORA = {"english": read_english_documents, "prose": read_prose_documents,
+           "manpages": read_manpage_documents}
 
 
 def remove_duplicates(documents: Iterable[bytes]) -> Iterator[bytes]:

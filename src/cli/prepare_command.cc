@@ -51,6 +51,9 @@ void RunPrepare(const PrepareOptions& options) {
   fmt::print("{}: {} training and {} validation tokens from {} bytes of text; vocabulary size {}\n",
              options.output_directory.string(), result.train_token_count,
              result.validation_token_count, result.text_bytes, result.vocab_size);
+  if (result.has_cut_document) {
+    fmt::print("one document is most of the input, so its end is validation text\n");
+  }
 }
 
 }  // namespace

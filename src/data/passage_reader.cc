@@ -9,17 +9,16 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 
+#include "base/digest.h"
 #include "base/error.h"
 #include "data/characters.h"
 
 namespace farpipe {
 namespace {
 
-// Passages start short and grow with the text read so far, so that a small input still has enough
-// of them for a validation split.
-constexpr size_t kMinPassageBytes = 64;
 constexpr size_t kMaxPassageBytes = 32 << 10;
-constexpr size_t kPassageGrowthDivisor = 16;
+// Hashing a prefix lets a document of any size be assigned before it ends.
+constexpr size_t kHashedBytes = 1 << 20;
 
 constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
 
@@ -36,8 +35,22 @@ class PassageSplitter {
       if (!text.starts_with('\n')) pending_ += '\n';
     }
     pending_.append(text);
+    if (pending_.size() > kHashedBytes) EmitPassages();
+  }
+
+  void EndDocument() {
+    if (pending_.empty()) return;
+    EmitPassages();
+    EmitPassage(pending_, true);
+    pending_.clear();
+  }
+
+ private:
+  // Emits all but the last passage of pending_.
+  void EmitPassages() {
     std::string_view rest = pending_;
-    while (rest.size() > GetMaxPassageBytes()) {
+    if (starts_document_) document_hash_ = ComputeDigest(AsBytes(rest.substr(0, kHashedBytes))).low;
+    while (rest.size() > kMaxPassageBytes) {
       const size_t size = FindCut(rest);
       EmitPassage(rest.substr(0, size), false);
       rest.remove_prefix(size);
@@ -45,37 +58,32 @@ class PassageSplitter {
     pending_.erase(0, pending_.size() - rest.size());
   }
 
-  void EndDocument() {
-    if (!pending_.empty()) EmitPassage(pending_, true);
-    pending_.clear();
-  }
-
- private:
-  size_t GetMaxPassageBytes() const {
-    return std::clamp(emitted_bytes_ / kPassageGrowthDivisor, kMinPassageBytes, kMaxPassageBytes);
-  }
-
-  // Prefers a line end, then a space, because tokens seldom span them.
-  size_t FindCut(std::string_view text) const {
-    size_t limit = GetMaxPassageBytes();
-    const size_t line_end = text.substr(0, limit).rfind('\n');
-    if (line_end != std::string_view::npos && line_end >= limit / 2) return line_end + 1;
-    const size_t space = text.substr(0, limit).rfind(' ');
-    if (space != std::string_view::npos && space >= limit / 2) return space;
-    while (IsUtf8ContinuationByte(text[limit])) --limit;
-    return limit;
+  // Prefers the start of a run of whitespace, where tokenizers start a word: first one that begins
+  // with a space, because a token may span a line end.
+  static size_t FindCut(std::string_view text) {
+    constexpr std::string_view kWhitespace = " \t\n";
+    for (const std::string_view separators : {kWhitespace.substr(0, 1), kWhitespace}) {
+      for (size_t cut = kMaxPassageBytes; cut > kMaxPassageBytes / 2; --cut) {
+        if (separators.find(text[cut]) != std::string_view::npos &&
+            kWhitespace.find(text[cut - 1]) == std::string_view::npos) {
+          return cut;
+        }
+      }
+    }
+    size_t cut = kMaxPassageBytes;
+    while (IsUtf8ContinuationByte(text[cut])) --cut;
+    return cut;
   }
 
   void EmitPassage(std::string_view text, bool ends_document) {
-    visit_({std::string(text), starts_document_, ends_document});
+    visit_({std::string(text), document_hash_, starts_document_, ends_document});
     starts_document_ = ends_document;
-    emitted_bytes_ += text.size();
   }
 
   const std::function<void(Passage)>& visit_;
   std::string pending_;
   bool starts_document_ = true;
-  size_t emitted_bytes_ = 0;
+  uint64_t document_hash_ = 0;
 };
 
 // Reads in blocks, so that memory does not grow with the length of a line.

@@ -8,9 +8,10 @@
 
 namespace farpipe {
 
-// Up to 32 KiB of one document: the unit of parallel encoding and of the validation split.
+// Up to 32 KiB of one document: the unit of parallel encoding.
 struct Passage {
-  std::string text;  // valid UTF-8 with LF line ends; not empty
+  std::string text;            // valid UTF-8 with LF line ends; not empty
+  uint64_t document_hash = 0;  // of the document's first MiB
   bool starts_document = false;
   bool ends_document = false;
 };

@@ -7,8 +7,8 @@
 
 #include "base/error.h"
 #include "base/text_file.h"
+#include "data/corpus_writer.h"
 #include "data/passage_reader.h"
-#include "data/shard_writer.h"
 #include "data/tokenizer.h"
 #include "kernels/thread_pool.h"
 
@@ -20,30 +20,6 @@ namespace fs = std::filesystem;
 constexpr size_t kMaxSampleBytes = 16 << 20;
 constexpr size_t kBatchBytesPerThread = 1 << 20;
 constexpr const char* kTokenizerFileName = "tokenizer.model";
-
-// Holds out a passage whenever validation has less than its share of the bytes so far, which
-// spreads the validation text evenly over the input.
-class ValidationSplitter {
- public:
-  explicit ValidationSplitter(double fraction) : fraction_(fraction) {}
-
-  int64_t total_bytes() const { return total_bytes_; }
-  int64_t validation_bytes() const { return validation_bytes_; }
-
-  // Returns whether the next passage is validation text.
-  bool AssignPassage(const Passage& passage) {
-    const bool is_validation =
-        static_cast<double>(validation_bytes_) < fraction_ * static_cast<double>(total_bytes_);
-    total_bytes_ += std::ssize(passage.text);
-    if (is_validation) validation_bytes_ += std::ssize(passage.text);
-    return is_validation;
-  }
-
- private:
-  double fraction_;
-  int64_t total_bytes_ = 0;
-  int64_t validation_bytes_ = 0;
-};
 
 // Keeps every stride-th text, and doubles the stride whenever the texts exceed kMaxSampleBytes.
 class TextSampler {
@@ -78,11 +54,11 @@ class CorpusEncoder {
                 const fs::path& directory)
       : tokenizer_(tokenizer),
         pool_(options.thread_count),
-        splitter_(options.validation_fraction),
-        train_writer_(directory / "train", tokenizer.GetVocabSize(), options.max_shard_tokens),
-        validation_writer_(directory / "val", tokenizer.GetVocabSize(), options.max_shard_tokens) {}
+        writer_(directory, tokenizer.GetVocabSize(), options.max_shard_tokens,
+                options.validation_fraction) {}
 
   void AddPassage(Passage passage) {
+    text_bytes_ += std::ssize(passage.text);
     batch_bytes_ += passage.text.size() + sizeof(passage);
     batch_.push_back(std::move(passage));
     if (batch_bytes_ >= kBatchBytesPerThread * pool_.thread_count()) StartBatch();
@@ -91,10 +67,9 @@ class CorpusEncoder {
   PrepareResult FinishShards() {
     StartBatch();
     running_batch_.get();
-    train_writer_.CloseShard();
-    validation_writer_.CloseShard();
-    return {tokenizer_.GetVocabSize(), splitter_.total_bytes(), train_writer_.token_count(),
-            validation_writer_.token_count()};
+    const bool has_cut_document = writer_.Finish();
+    return {tokenizer_.GetVocabSize(), text_bytes_, writer_.train_token_count(),
+            writer_.validation_token_count(), has_cut_document};
   }
 
  private:
@@ -109,8 +84,8 @@ class CorpusEncoder {
     std::vector<std::vector<int32_t>> tokens(batch.size());
     pool_.ParallelFor(batch.size(), [&](size_t i) { tokens[i] = EncodePassage(batch[i]); });
     for (size_t i = 0; i < batch.size(); ++i) {
-      (splitter_.AssignPassage(batch[i]) ? validation_writer_ : train_writer_)
-          .AppendTokens(tokens[i]);
+      if (batch[i].starts_document) writer_.StartDocument(batch[i].document_hash);
+      writer_.AppendTokens(tokens[i]);
     }
   }
 
@@ -125,9 +100,8 @@ class CorpusEncoder {
 
   const Tokenizer& tokenizer_;
   ThreadPool pool_;
-  ValidationSplitter splitter_;
-  ShardWriter train_writer_;
-  ShardWriter validation_writer_;
+  CorpusWriter writer_;
+  int64_t text_bytes_ = 0;
   std::vector<Passage> batch_;
   size_t batch_bytes_ = 0;
   std::future<void> running_batch_;  // last, so that destruction waits for it first
@@ -184,16 +158,20 @@ std::unique_ptr<Tokenizer> LoadExistingTokenizer(const PrepareOptions& options) 
 // Checks the whole input, offers the training text to `sampler`, and returns the size of the text.
 int64_t ScanInput(const PrepareOptions& options, TextSampler& sampler,
                   const ProgressCallback& report_progress) {
-  ValidationSplitter splitter(options.validation_fraction);
+  int64_t total_bytes = 0;
+  TextSampler held_out_sampler;  // for an input whose documents are all held out at first
   VisitPassages(options.input_paths, options.text_field, [&](Passage passage) {
-    if (!splitter.AssignPassage(passage)) sampler.OfferText(std::move(passage.text));
-    report_progress("checking the input", splitter.total_bytes(), 0);
+    total_bytes += std::ssize(passage.text);
+    if (!IsHeldOut(passage.document_hash, options.validation_fraction)) {
+      sampler.OfferText(std::move(passage.text));
+    } else if (sampler.samples().empty()) {
+      held_out_sampler.OfferText(std::move(passage.text));
+    }
+    report_progress("checking the input", total_bytes, 0);
   });
-  if (splitter.validation_bytes() == 0) {
-    throw Error("the input has {} bytes of text, too few for both training and validation",
-                splitter.total_bytes());
-  }
-  return splitter.total_bytes();
+  if (total_bytes == 0) throw Error("the input has 0 bytes of text");
+  if (sampler.samples().empty()) sampler = std::move(held_out_sampler);
+  return total_bytes;
 }
 
 }  // namespace

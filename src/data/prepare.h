@@ -28,6 +28,7 @@ struct PrepareResult {
   int64_t text_bytes = 0;
   int64_t train_token_count = 0;
   int64_t validation_token_count = 0;
+  bool has_cut_document = false;  // see CorpusWriter
 };
 
 // Receives the name of the current phase and the bytes of text that it has processed.

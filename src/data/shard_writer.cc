@@ -41,8 +41,8 @@ void ShardWriter::CloseShard() {
 }
 
 void ShardWriter::OpenNextShard() {
-  path_ = fmt::format("{}_{:06}.bin", prefix_.string(), shard_count_++);
-  file_.open(path_, std::ios::binary);
+  paths_.push_back(fmt::format("{}_{:06}.bin", prefix_.string(), paths_.size()));
+  file_.open(paths_.back(), std::ios::binary);
   shard_token_count_ = 0;
   WriteHeader();
 }
@@ -53,7 +53,7 @@ void ShardWriter::WriteHeader() {
 }
 
 void ShardWriter::ThrowIfFailed() const {
-  if (!file_) throw Error("cannot write {}: {}", path_, std::strerror(errno));
+  if (!file_) throw Error("cannot write {}: {}", paths_.back(), std::strerror(errno));
 }
 
 }  // namespace farpipe

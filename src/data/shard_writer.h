@@ -5,6 +5,7 @@
 #include <fstream>
 #include <span>
 #include <string>
+#include <vector>
 
 namespace farpipe {
 
@@ -16,6 +17,7 @@ class ShardWriter {
   ShardWriter(std::filesystem::path prefix, int vocab_size, int32_t max_shard_tokens);
 
   int64_t token_count() const { return token_count_; }
+  const std::vector<std::string>& paths() const { return paths_; }
 
   void AppendTokens(std::span<const int32_t> tokens);
   // Completes the current shard, if there is one. Call it after the last token.
@@ -29,9 +31,8 @@ class ShardWriter {
   std::filesystem::path prefix_;
   int token_size_bytes_;
   int32_t max_shard_tokens_;
-  std::string path_;
+  std::vector<std::string> paths_;
   std::ofstream file_;
-  int shard_count_ = 0;
   int32_t shard_token_count_ = 0;
   int64_t token_count_ = 0;
 };

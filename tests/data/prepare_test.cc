@@ -4,6 +4,7 @@
 
 #include <map>
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "base/random.h"
 #include "data/passage_reader.h"
@@ -56,6 +57,19 @@ class PrepareTest : public FileTest {
     return ReadOutput(options);
   }
 
+  // Returns the text of each document in the shards of `side`.
+  std::multiset<std::string> ReadDocuments(const std::string& output_name, const char* side) const {
+    const auto tokenizer = LoadTokenizer(GetPath(output_name + "/tokenizer.model"));
+    const std::vector<int32_t> tokens = ReadAllTokens(output_name + "/" + side + "_*.bin");
+    std::multiset<std::string> texts;
+    for (auto start = tokens.begin(); start != tokens.end();) {
+      const auto end = std::find(start, tokens.end(), tokenizer->GetEndOfDocumentId());
+      texts.insert(tokenizer->Decode({start, end}));
+      start = end == tokens.end() ? end : end + 1;
+    }
+    return texts;
+  }
+
   void ExpectRejection(std::string_view name, std::string_view content, const std::string& regex) {
     const PrepareOptions options = CreateOptions(WriteFile(name, content), "rejected");
     EXPECT_THAT([&] { RunPrepare(options); }, ThrowsError(regex));
@@ -63,26 +77,41 @@ class PrepareTest : public FileTest {
   }
 };
 
-TEST_F(PrepareTest, ShardsDecodeToTheInputWithValidationHeldOut) {
-  const std::string text = GenerateText(1, 50'000);
-  PrepareOptions options = CreateOptions(WriteFile("input.txt", text), "output");
-  options.max_shard_tokens = 5000;
-  options.validation_fraction = 0.1;
-  RunPrepare(options);
-  const auto tokenizer = LoadTokenizer(GetPath("output/tokenizer.model"));
-  EXPECT_EQ(tokenizer->GetVocabSize(), 330);
-  std::string train = tokenizer->Decode(ReadAllTokens("output/train_*.bin"));
-  std::string validation = tokenizer->Decode(ReadAllTokens("output/val_*.bin"));
-  EXPECT_NEAR(validation.size(), 5000, 3200);
-  std::string joined;
-  for (const std::string& passage : ReadPassages(GetPath("input.txt"))) {
-    std::string& split = validation.starts_with(passage) ? validation : train;
-    ASSERT_TRUE(split.starts_with(passage)) << passage;
-    split.erase(0, passage.size());
-    joined += passage;
+TEST_F(PrepareTest, WholeDocumentsAreHeldOutTogetherWithTheirDuplicates) {
+  for (const int distinct_count : {2, 3, 20, 400}) {
+    std::multiset<std::string> expected;
+    std::string lines;
+    for (int i = 0; i < 2 * distinct_count; ++i) {
+      const std::string text = GenerateText(i % distinct_count, 100'000 / distinct_count);
+      expected.insert(text);
+      lines += nlohmann::json({{"text", text}}).dump() + "\n";
+    }
+    PrepareOptions options = CreateOptions(WriteFile("input.jsonl", lines), "output");
+    options.max_shard_tokens = 5000;
+    options.validation_fraction = 0.05;
+    options.overwrite = true;
+    RunPrepare(options);
+    std::multiset<std::string> train = ReadDocuments("output", "train");
+    const std::multiset<std::string> validation = ReadDocuments("output", "val");
+    EXPECT_GE(validation.size(), std::max(2, distinct_count / 20));
+    EXPECT_LE(validation.size(), std::max(2, distinct_count / 5));
+    for (const std::string& text : validation) EXPECT_FALSE(train.contains(text));
+    train.insert(validation.begin(), validation.end());
+    EXPECT_TRUE(train == expected) << distinct_count;
   }
-  EXPECT_EQ(joined, text);
-  EXPECT_EQ(train + validation, "");
+}
+
+TEST_F(PrepareTest, OnlyDocumentIsCutWhateverItsHash) {
+  for (int seed = 0; seed < 4; ++seed) {
+    const std::string text = GenerateText(seed, seed == 0 ? 1'100'000 : 5000);
+    PrepareOptions options = CreateOptions(WriteFile("input.txt", text), "output");
+    options.validation_fraction = 0.5;
+    options.overwrite = true;
+    RunPrepare(options);
+    const std::vector<int32_t> tokens = ReadAllTokens("output/*.bin");
+    EXPECT_TRUE(LoadTokenizer(GetPath("output/tokenizer.model"))->Decode(tokens) == text);
+    EXPECT_EQ(ReadAllTokens("output/train_*.bin").size(), tokens.size() / 2);
+  }
 }
 
 TEST_F(PrepareTest, OutputIsIndependentOfThreadsLineEndsAndByteOrderMark) {
