@@ -47,7 +47,7 @@ double CountTrainingFlops(const StageShape& shape) {
   double flops =
       CountAttentionForwardFlops(shape.sequence_length, shape.layer_count * shape.hidden_size);
   for (const TensorSpec& tensor : ListTensors(shape)) {
-    if (tensor.role == TensorRole::kGain) continue;
+    if (tensor.IsVector()) continue;
     flops +=
         2 * static_cast<double>(shape.sequence_length * tensor.row_count * tensor.column_count);
   }

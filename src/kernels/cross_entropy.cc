@@ -22,7 +22,8 @@ HWY_INLINE FloatVector LoadLogits(std::span<const float> logits, size_t index) {
 
 }  // namespace
 
-double ComputeCrossEntropy(std::span<float> logits, size_t target, std::span<Bf16> gradient) {
+double ComputeCrossEntropy(std::span<float> logits, size_t target, std::span<Bf16> gradient,
+                           double z_loss) {
   const size_t size = logits.size();
   FloatVector maximum = LoadLogits(logits, 0);
   for (size_t i = kLaneCount; i < size; i += kLaneCount) {
@@ -40,12 +41,15 @@ double ComputeCrossEntropy(std::span<float> logits, size_t target, std::span<Bf1
   }
   const float total = sum.ComputeTotal();
 
-  logits[target] -= total;
-  const FloatVector inverse = Broadcast(1 / total);
+  // gradient = factor * softmax - onehot
+  const double log_total = ComputeLog(total);
+  const auto factor = static_cast<float>(1 + 2 * z_loss * (log_total + hn::GetLane(maximum)));
+  const FloatVector scale = Broadcast(factor / total);
   for (size_t i = 0; i < size; i += kLaneCount) {
-    StoreFloats(LoadFloats(&logits[i], size - i) * inverse, &gradient[i], size - i);
+    StoreFloats(LoadFloats(&logits[i], size - i) * scale, &gradient[i], size - i);
   }
-  return ComputeLog(total) - target_logit;
+  StoreFloats(Broadcast((logits[target] * factor - total) * (1 / total)), &gradient[target], 1);
+  return log_total - target_logit;
 }
 
 }  // namespace farpipe::HWY_NAMESPACE
@@ -54,8 +58,9 @@ HWY_AFTER_NAMESPACE();
 #if HWY_ONCE
 namespace farpipe {
 
-double ComputeCrossEntropy(std::span<float> logits, size_t target, std::span<Bf16> gradient) {
-  return FARPIPE_DISPATCH(ComputeCrossEntropy)(logits, target, gradient);
+double ComputeCrossEntropy(std::span<float> logits, size_t target, std::span<Bf16> gradient,
+                           double z_loss) {
+  return FARPIPE_DISPATCH(ComputeCrossEntropy)(logits, target, gradient, z_loss);
 }
 
 }  // namespace farpipe

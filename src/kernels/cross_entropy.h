@@ -6,8 +6,9 @@
 
 namespace farpipe {
 
-// Returns -log(softmax(logits)[target]), and sets `gradient` to softmax(logits) - onehot(target).
-// Overwrites `logits`. Requires flush-to-zero.
-double ComputeCrossEntropy(std::span<float> logits, size_t target, std::span<Bf16> gradient);
+// Returns -log(softmax(logits)[target]), and sets `gradient` to the gradient of that plus
+// z_loss * logsumexp(logits)^2. Overwrites `logits`. Requires flush-to-zero.
+double ComputeCrossEntropy(std::span<float> logits, size_t target, std::span<Bf16> gradient,
+                           double z_loss = 0);
 
 }  // namespace farpipe

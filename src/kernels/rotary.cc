@@ -1,5 +1,7 @@
 #include "kernels/rotary.h"
 
+#include <algorithm>
+#include <numbers>
 #include <vector>
 
 #include "base/error.h"
@@ -38,16 +40,30 @@ HWY_AFTER_NAMESPACE();
 
 #if HWY_ONCE
 namespace farpipe {
+namespace {
+
+double ScaleFrequency(double frequency, const RopeScaling& scaling) {
+  if (scaling.factor == 1) return frequency;
+  const double turn_count = scaling.original_length * frequency / (2 * std::numbers::pi);
+  const double unscaled_share =
+      std::clamp((turn_count - scaling.low_frequency_factor) /
+                     (scaling.high_frequency_factor - scaling.low_frequency_factor),
+                 0.0, 1.0);
+  return frequency * (unscaled_share + (1 - unscaled_share) / scaling.factor);
+}
+
+}  // namespace
 
 // Advances each angle by a complex multiplication in fp64, whose error of about 1e-16 per position
 // is far below the rounding to fp32.
-RotaryTable::RotaryTable(size_t position_count, size_t head_size, double theta)
+RotaryTable::RotaryTable(size_t position_count, size_t head_size, double theta,
+                         const RopeScaling& scaling)
     : table_(position_count, head_size) {
   const size_t half = head_size / 2;
   std::vector<SinCos> increments;
   for (size_t i = 0; i < half; ++i) {
-    increments.push_back(
-        ComputeSinCos(ComputePow(theta, -static_cast<double>(i) / static_cast<double>(half))));
+    increments.push_back(ComputeSinCos(ScaleFrequency(
+        ComputePow(theta, -static_cast<double>(i) / static_cast<double>(half)), scaling)));
   }
   std::vector<SinCos> angles(half, {.sin = 0, .cos = 1});
   for (size_t position = 0; position < position_count; ++position) {

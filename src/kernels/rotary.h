@@ -2,6 +2,7 @@
 
 #include "kernels/bf16.h"
 #include "kernels/matrix.h"
+#include "kernels/rope_scaling.h"
 
 namespace farpipe {
 
@@ -13,10 +14,11 @@ struct RotaryOptions {
 };
 
 // Rotary position embedding in Hugging Face's layout: within each head, elements i and
-// i + head_size / 2 are rotated by position * theta^(-2 i / head_size).
+// i + head_size / 2 are rotated by position * theta^(-2 i / head_size), before `scaling`.
 class RotaryTable {
  public:
-  RotaryTable(size_t position_count, size_t head_size, double theta);
+  RotaryTable(size_t position_count, size_t head_size, double theta,
+              const RopeScaling& scaling = {});
 
   // Each row holds any number of heads. Requires flush-to-zero.
   void Rotate(MatrixView<const float> input, const RotaryOptions& options,

@@ -1,43 +1,72 @@
 #include "model/attention_layer.h"
 
+#include <algorithm>
+#include <atomic>
 #include <cmath>
+#include <functional>
 #include <numbers>
 
+#include "base/error.h"
 #include "kernels/attention.h"
 #include "kernels/convert.h"
 
 namespace farpipe {
 namespace {
 
-// One head of one sequence: the unit of work of the attention kernels.
+// One query head of one segment: the unit of work of the attention kernels.
 struct Head {
-  size_t index;  // Within the sequence.
-  size_t first_token;
-  size_t sequence_length;
+  size_t task_index;  // Heads that share their keys have consecutive ones.
+  size_t index;       // Within the segment.
+  size_t key_value_index;
+  Segment segment;
 
+  template <typename T>
+  MatrixView<T> SliceTokens(MatrixView<T> all) const {
+    return all.SliceRows(segment.first_token, segment.token_count);
+  }
   template <typename Heads>
-  auto Slice(Heads& all) const {
-    return all.ViewHead(index).SliceRows(first_token, sequence_length);
+  auto SliceQueries(Heads& all) const {
+    return SliceTokens(all.ViewHead(index));
+  }
+  template <typename Heads>
+  auto SliceKeys(Heads& all) const {
+    return SliceTokens(all.ViewHead(key_value_index));
   }
 
   // `all` is [heads, tokens].
   template <typename T>
   std::span<T> SliceStatistics(MatrixView<T> all) const {
-    return all.GetRowSpan(index).subspan(first_token, sequence_length);
+    return all.GetRowSpan(index).subspan(segment.first_token, segment.token_count);
   }
 
   AttentionInputs SliceInputs(const AttentionLayer::Activations& activations) const {
-    return {Slice(activations.query), Slice(activations.key), Slice(activations.value)};
+    return {SliceQueries(activations.query.heads), SliceKeys(activations.key.heads),
+            SliceKeys(activations.value.heads)};
   }
 };
 
-void ForEachHead(const AttentionLayer::Activations& activations, size_t token_count,
+void ForEachHead(const AttentionLayer::Activations& activations, size_t group_size,
                  ThreadPool& pool, FunctionRef<void(const Head&)> task) {
-  const size_t length = activations.sequence_length;
   const size_t head_count = activations.log_sums.row_count();
-  pool.ParallelFor(token_count / length * head_count, [&](size_t index) {
-    task({index % head_count, index / head_count * length, length});
+  pool.ParallelFor(activations.segments.size() * head_count, [&](size_t task_index) {
+    const size_t index = task_index % head_count;
+    task({task_index, index, index / group_size, activations.segments[task_index / head_count]});
   });
+}
+
+// Returns the key and value gradients of a group of heads, added in ascending order, and frees
+// them.
+AttentionGradients SumKeyValueGradients(std::span<AttentionGradients> group) {
+  AttentionGradients sum = std::move(group.front());
+  const auto add_matrix = [](const Matrix<float>& term, Matrix<float>& total) {
+    std::ranges::transform(total.span(), term.span(), total.span().begin(), std::plus());
+  };
+  for (AttentionGradients& term : group.subspan(1)) {
+    add_matrix(term.key, sum.key);
+    add_matrix(term.value, sum.value);
+    term = {};
+  }
+  return sum;
 }
 
 void RoundHead(MatrixView<const float> source, MatrixView<Bf16> destination) {
@@ -47,34 +76,36 @@ void RoundHead(MatrixView<const float> source, MatrixView<Bf16> destination) {
 }  // namespace
 
 AttentionLayer::AttentionLayer(const StageShape& shape, const RotaryTable& rotary,
-                               ParameterReader& parameters, ThreadPool& pool)
+                               const StageParameters& parameters, size_t layer, ThreadPool& pool)
     : head_count_(shape.head_count),
-      head_size_(shape.GetHeadSize()),
+      group_size_(shape.head_count / shape.key_value_head_count),
+      head_size_(shape.head_size),
       score_scale_(1 / std::sqrt(static_cast<float>(head_size_))),
       rotary_(&rotary),
-      norm_(parameters.ReadNext(), shape.norm_epsilon),
-      query_(parameters.ReadNext(), pool),
-      key_(parameters.ReadNext(), pool),
-      value_(parameters.ReadNext(), pool),
-      output_(parameters.ReadNext(), pool) {}
+      norm_(parameters.GetModule(Module::kAttentionNorm, layer), shape.norm_epsilon),
+      query_(shape, parameters, layer, Module::kQuery, Module::kQueryNorm, pool),
+      key_(shape, parameters, layer, Module::kKey, Module::kKeyNorm, pool),
+      value_(shape, parameters, layer, Module::kValue, std::nullopt, pool),
+      output_(parameters.GetModule(Module::kAttentionOutput, layer), pool) {}
 
 AttentionLayer::Activations AttentionLayer::AllocateActivations(size_t sequence_length,
                                                                 size_t token_count) const {
-  const size_t hidden_size = head_count_ * head_size_;
-  const auto create_heads = [&] { return HeadMatrix(token_count, head_count_, head_size_); };
   return {sequence_length,
-          {token_count, hidden_size},
-          create_heads(),
-          create_heads(),
-          create_heads(),
-          {token_count, hidden_size},
+          {},
+          {token_count, output_.GetOutputSize()},
+          query_.AllocateActivations(token_count),
+          key_.AllocateActivations(token_count),
+          value_.AllocateActivations(token_count),
+          {token_count, head_count_ * head_size_},
           {head_count_, token_count}};
 }
 
 AttentionLayer::Activations AttentionLayer::RunForward(size_t sequence_length,
+                                                       const std::vector<Segment>& segments,
                                                        MatrixView<float> hidden,
                                                        ThreadPool& pool) const {
   Activations activations = AllocateActivations(sequence_length, hidden.row_count);
+  activations.segments = segments;
   RunTokens(0, hidden, activations, pool);
   return activations;
 }
@@ -83,6 +114,7 @@ void AttentionLayer::ExtendSequence(size_t first_token, MatrixView<float> hidden
                                     Activations& cache, ThreadPool& pool) const {
   cache.sequence_length = first_token + hidden.row_count;
   FARPIPE_CHECK(cache.sequence_length <= cache.output.row_count());
+  cache.segments = {{0, cache.sequence_length}};
   cache.norm = {hidden.row_count, hidden.column_count};
   RunTokens(first_token, hidden, cache, pool);
 }
@@ -98,15 +130,18 @@ void AttentionLayer::RunTokens(size_t first_token, MatrixView<float> hidden,
       };
     };
     const Matrix<Bf16> input = norm_.RunForward(block, hidden, activations.norm);
-    activations.query.SetRows(token, query_.ComputeOutput(input, pool),
-                              create_rotation(score_scale_ * std::numbers::log2e_v<float>));
-    activations.key.SetRows(token, key_.ComputeOutput(input, pool), create_rotation(1));
-    activations.value.SetRows(token, value_.ComputeOutput(input, pool), RoundHead);
+    const auto project_input = [&](const HeadProjection& projection,
+                                   HeadProjection::Activations& kept, const auto& convert) {
+      kept.heads.SetRows(token, projection.RunForward(block, input, kept, pool), convert);
+    };
+    project_input(query_, activations.query,
+                  create_rotation(score_scale_ * std::numbers::log2e_v<float>));
+    project_input(key_, activations.key, create_rotation(1));
+    project_input(value_, activations.value, RoundHead);
   });
-  ForEachHead(activations, first_token + hidden.row_count, pool, [&](const Head& head) {
+  ForEachHead(activations, group_size_, pool, [&](const Head& head) {
     RunAttentionForward(head.SliceInputs(activations),
-                        activations.output.view()
-                            .SliceRows(head.first_token, sequence_length)
+                        head.SliceTokens(activations.output.view())
                             .SliceColumns(head.index * head_size_, head_size_),
                         head.SliceStatistics(activations.log_sums.view()), first_token);
   });
@@ -124,7 +159,7 @@ void AttentionLayer::RunBackward(Activations activations, MatrixView<float> grad
 AttentionLayer::OutputGradient AttentionLayer::BackpropagateOutputProjection(
     const Activations& activations, MatrixView<const float> gradient, DeferredGradients& deferred,
     ThreadPool& pool) const {
-  PackedMatrix& input_factor = deferred.AddFactor({gradient.row_count, gradient.column_count});
+  PackedMatrix& input_factor = deferred.AddFactor({gradient.row_count, head_count_ * head_size_});
   PackedMatrix& gradient_factor = output_.DeferWeightGradient(input_factor, deferred);
   OutputGradient result{{gradient.row_count, head_count_, head_size_},
                         {head_count_, gradient.row_count}};
@@ -147,21 +182,31 @@ AttentionLayer::OutputGradient AttentionLayer::BackpropagateOutputProjection(
 
 void AttentionLayer::BackpropagateHeads(const OutputGradient& output_gradient,
                                         Activations& activations, ThreadPool& pool) const {
-  const size_t length = activations.sequence_length;
-  ForEachHead(activations, activations.log_sums.column_count(), pool, [&](const Head& head) {
-    const AttentionGradients gradients = RunAttentionBackward(
-        head.SliceInputs(activations), head.SliceStatistics(activations.log_sums.view()),
-        head.SliceStatistics(output_gradient.mean_weight_gradients.view()),
-        head.Slice(output_gradient.values));
+  const size_t task_count = activations.segments.size() * head_count_;
+  std::vector<AttentionGradients> gradients(task_count);
+  std::vector<std::atomic<size_t>> finished_counts(task_count / group_size_);
+  ForEachHead(activations, group_size_, pool, [&](const Head& head) {
+    const auto rotate_back = [&](Matrix<float> source, float scale, MatrixView<Bf16> destination) {
+      rotary_->Rotate(
+          source.view(),
+          {activations.sequence_length, head.segment.first_token, scale, /*inverse=*/true},
+          destination);
+    };
+    AttentionGradients& own = gradients[head.task_index];
+    own = RunAttentionBackward(head.SliceInputs(activations),
+                               head.SliceStatistics(activations.log_sums.view()),
+                               head.SliceStatistics(output_gradient.mean_weight_gradients.view()),
+                               head.SliceQueries(output_gradient.values));
     // The kernel's missing ln(2) cancels the log2(e) in the query's scale.
-    rotary_->Rotate(gradients.query.view(),
-                    {.sequence_length = length, .scale = score_scale_, .inverse = true},
-                    head.Slice(activations.query));
-    rotary_->Rotate(
-        gradients.key.view(),
-        {.sequence_length = length, .scale = std::numbers::ln2_v<float>, .inverse = true},
-        head.Slice(activations.key));
-    RoundToBf16(gradients.value.view(), head.Slice(activations.value));
+    rotate_back(std::move(own.query), score_scale_, head.SliceQueries(activations.query.heads));
+    // The head that finishes last in its group is the last to read the shared keys and values.
+    const size_t group = head.task_index / group_size_;
+    if (++finished_counts[group] < group_size_) return;
+    AttentionGradients sum =
+        SumKeyValueGradients(std::span(gradients).subspan(group * group_size_, group_size_));
+    rotate_back(std::move(sum.key), std::numbers::ln2_v<float>,
+                head.SliceKeys(activations.key.heads));
+    RoundToBf16(sum.value.view(), head.SliceKeys(activations.value.heads));
   });
 }
 
@@ -170,19 +215,16 @@ void AttentionLayer::BackpropagateInputProjections(const Activations& activation
                                                    DeferredGradients& deferred,
                                                    ThreadPool& pool) const {
   const Norm::Deferred norm = norm_.DeferWeightGradient(gradient.row_count, deferred);
-  PackedMatrix& query_factor = query_.DeferWeightGradient(norm.output, deferred);
-  PackedMatrix& key_factor = key_.DeferWeightGradient(norm.output, deferred);
-  PackedMatrix& value_factor = value_.DeferWeightGradient(norm.output, deferred);
+  const HeadProjection::Deferred query = query_.DeferWeightGradient(norm.output, deferred);
+  const HeadProjection::Deferred key = key_.DeferWeightGradient(norm.output, deferred);
+  const HeadProjection::Deferred value = value_.DeferWeightGradient(norm.output, deferred);
   ForEachTokenBlock(gradient.row_count, pool, [&](TokenBlock block) {
-    const auto pack_block = [&](const HeadMatrix& source, PackedMatrix& factor) {
-      Matrix<Bf16> rows = source.GatherBlock(block);
-      factor.PackRows(block.GetFirstToken(), rows);
-      return rows;
-    };
-    Matrix<float> sum =
-        query_.ComputeInputGradient(pack_block(activations.query, query_factor), pool);
-    key_.AddInputGradient(pack_block(activations.key, key_factor), sum.view(), pool);
-    value_.AddInputGradient(pack_block(activations.value, value_factor), sum.view(), pool);
+    Matrix<float> sum = query_.linear().ComputeInputGradient(
+        query_.ComputeLinearGradient(block, activations.query, query), pool);
+    key_.linear().AddInputGradient(key_.ComputeLinearGradient(block, activations.key, key),
+                                   sum.view(), pool);
+    value_.linear().AddInputGradient(value_.ComputeLinearGradient(block, activations.value, value),
+                                     sum.view(), pool);
     norm_.RunBackward(block, sum.view(), activations.norm, norm, gradient);
   });
 }

@@ -1,31 +1,36 @@
 #pragma once
 
+#include <vector>
+
 #include "kernels/rotary.h"
-#include "model/head_matrix.h"
-#include "model/linear.h"
+#include "model/head_projection.h"
 #include "model/norm.h"
+#include "model/segments.h"
 
 namespace farpipe {
 
 // hidden += o_proj(attention(rotary(q_proj(x)), rotary(k_proj(x)), v_proj(x))), x = norm(hidden)
+// Consecutive query heads may share one key and value head.
 class AttentionLayer {
  public:
   struct Activations {
     size_t sequence_length;
+    std::vector<Segment> segments;
     Norm::Activations norm;
-    // [tokens, hidden_size]. `query` and `key` are rotated, and `query` is scaled.
-    HeadMatrix query;
-    HeadMatrix key;
-    HeadMatrix value;
-    Matrix<Bf16> output;
+    // `query` and `key` are rotated, and `query` is scaled.
+    HeadProjection::Activations query;
+    HeadProjection::Activations key;
+    HeadProjection::Activations value;
+    Matrix<Bf16> output;     // [tokens, heads * head_size]
     Matrix<float> log_sums;  // [heads, tokens]
   };
 
   // `rotary` must outlive the layer.
-  AttentionLayer(const StageShape& shape, const RotaryTable& rotary, ParameterReader& parameters,
-                 ThreadPool& pool);
+  AttentionLayer(const StageShape& shape, const RotaryTable& rotary,
+                 const StageParameters& parameters, size_t layer, ThreadPool& pool);
 
-  Activations RunForward(size_t sequence_length, MatrixView<float> hidden, ThreadPool& pool) const;
+  Activations RunForward(size_t sequence_length, const std::vector<Segment>& segments,
+                         MatrixView<float> hidden, ThreadPool& pool) const;
   // For inference: RunForward of the tokens of one sequence from `first_token` on. `cache` holds
   // the earlier tokens, and has room for the new ones.
   void ExtendSequence(size_t first_token, MatrixView<float> hidden, Activations& cache,
@@ -46,21 +51,21 @@ class AttentionLayer {
   OutputGradient BackpropagateOutputProjection(const Activations& activations,
                                                MatrixView<const float> gradient,
                                                DeferredGradients& deferred, ThreadPool& pool) const;
-  // Replaces `query`, `key` and `value` by the gradients of their projections' outputs.
+  // Replaces `query`, `key` and `value` by the gradients of their HeadProjections' outputs.
   void BackpropagateHeads(const OutputGradient& output_gradient, Activations& activations,
                           ThreadPool& pool) const;
   void BackpropagateInputProjections(const Activations& activations, MatrixView<float> gradient,
                                      DeferredGradients& deferred, ThreadPool& pool) const;
 
   size_t head_count_;
+  size_t group_size_;  // Query heads per key and value head.
   size_t head_size_;
   float score_scale_;  // 1 / sqrt(head_size)
   const RotaryTable* rotary_;
-  // In the order of ListTensors.
   Norm norm_;
-  Linear query_;
-  Linear key_;
-  Linear value_;
+  HeadProjection query_;
+  HeadProjection key_;
+  HeadProjection value_;
   Linear output_;
 };
 

@@ -20,6 +20,16 @@ void DeferredGradients::AddProduct(size_t tensor_index, const PackedMatrix& outp
   }
 }
 
+void DeferredGradients::AddColumnSums(size_t tensor_index, const PackedMatrix& output_gradient) {
+  if (ones_ == nullptr) {
+    const std::vector<float> values(output_gradient.row_count(), 1);
+    PackedMatrix& ones = AddFactor({values.size(), 1});
+    ones.PackRows(0, MatrixView<const float>{values.data(), values.size(), 1});
+    ones_ = &ones;
+  }
+  AddProduct(tensor_index, *ones_, output_gradient);
+}
+
 MatrixView<float> DeferredGradients::AddPartialSums(size_t tensor_index, size_t token_count,
                                                     size_t column_count) {
   partial_sums_.push_back({tensor_index, {CountTokenBlocks(token_count), column_count}});

@@ -20,6 +20,9 @@ class DeferredGradients {
   void AddProduct(size_t tensor_index, const PackedMatrix& output_gradient,
                   const PackedMatrix& input, float scale = 1);
 
+  // Declares that a tensor's gradient is the sum of the rows of `output_gradient`.
+  void AddColumnSums(size_t tensor_index, const PackedMatrix& output_gradient);
+
   // Returns storage for one row per token block. The tensor's gradient is the sum of the rows.
   MatrixView<float> AddPartialSums(size_t tensor_index, size_t token_count, size_t column_count);
 
@@ -44,6 +47,7 @@ class DeferredGradients {
   static void EmitTotal(const PartialSums& sums, GradientSink sink);
 
   std::deque<PackedMatrix> factors_;
+  const PackedMatrix* ones_ = nullptr;  // A factor [tokens, 1], once AddColumnSums has needed it.
   std::vector<ProductRows> products_;
   std::vector<PartialSums> partial_sums_;
 };

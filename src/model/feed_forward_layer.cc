@@ -5,12 +5,12 @@
 
 namespace farpipe {
 
-FeedForwardLayer::FeedForwardLayer(const StageShape& shape, ParameterReader& parameters,
-                                   ThreadPool& pool)
-    : norm_(parameters.ReadNext(), shape.norm_epsilon),
-      gate_(parameters.ReadNext(), pool),
-      up_(parameters.ReadNext(), pool),
-      down_(parameters.ReadNext(), pool) {}
+FeedForwardLayer::FeedForwardLayer(const StageShape& shape, const StageParameters& parameters,
+                                   size_t layer, ThreadPool& pool)
+    : norm_(parameters.GetModule(Module::kFeedForwardNorm, layer), shape.norm_epsilon),
+      gate_(parameters.GetModule(Module::kGate, layer), pool),
+      up_(parameters.GetModule(Module::kUp, layer), pool),
+      down_(parameters.GetModule(Module::kDown, layer), pool) {}
 
 FeedForwardLayer::Activations FeedForwardLayer::RunForward(MatrixView<float> hidden,
                                                            ThreadPool& pool) const {

@@ -15,14 +15,14 @@ class FeedForwardLayer {
     Matrix<Bf16> up;
   };
 
-  FeedForwardLayer(const StageShape& shape, ParameterReader& parameters, ThreadPool& pool);
+  FeedForwardLayer(const StageShape& shape, const StageParameters& parameters, size_t layer,
+                   ThreadPool& pool);
 
   Activations RunForward(MatrixView<float> hidden, ThreadPool& pool) const;
   void RunBackward(Activations activations, MatrixView<float> gradient, DeferredGradients& deferred,
                    ThreadPool& pool) const;
 
  private:
-  // In the order of ListTensors.
   Norm norm_;
   Linear gate_;
   Linear up_;

@@ -4,9 +4,9 @@
 
 namespace farpipe {
 
-Norm::Norm(const ParameterView& gain, double epsilon)
-    : tensor_index_(gain.tensor_index),
-      gain_(gain.values.data, gain.values.data + gain.values.column_count),
+Norm::Norm(const ModuleParameters& parameters, double epsilon)
+    : tensor_index_(parameters.weight.tensor_index),
+      gain_(parameters.weight.values.data, parameters.weight.values.GetRow(1)),
       epsilon_(static_cast<float>(epsilon)) {}
 
 Matrix<Bf16> Norm::RunForward(TokenBlock block, MatrixView<const float> hidden,

@@ -4,7 +4,7 @@
 
 #include "kernels/gemm.h"
 #include "model/deferred_gradients.h"
-#include "model/parameter_reader.h"
+#include "model/stage_parameters.h"
 #include "model/token_block.h"
 
 namespace farpipe {
@@ -25,7 +25,7 @@ class Norm {
     MatrixView<float> gain_gradients;
   };
 
-  Norm(const ParameterView& gain, double epsilon);
+  Norm(const ModuleParameters& parameters, double epsilon);
 
   // Returns the block's output.
   Matrix<Bf16> RunForward(TokenBlock block, MatrixView<const float> hidden,

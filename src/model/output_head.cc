@@ -7,8 +7,10 @@
 
 namespace farpipe {
 
-OutputHead::OutputHead(const StageShape& shape, ParameterReader& parameters, ThreadPool& pool)
-    : norm_(parameters.ReadNext(), shape.norm_epsilon), projection_(parameters.ReadNext(), pool) {}
+OutputHead::OutputHead(const StageShape& shape, const StageParameters& parameters, ThreadPool& pool)
+    : norm_(parameters.GetModule(Module::kFinalNorm), shape.norm_epsilon),
+      projection_(parameters.GetModule(Module::kHead), pool),
+      z_loss_(shape.z_loss) {}
 
 double OutputHead::RunForward(MatrixView<const float> hidden, std::span<const uint32_t> targets,
                               std::optional<Activations>* activations, ThreadPool& pool) const {
@@ -26,7 +28,7 @@ double OutputHead::RunForward(MatrixView<const float> hidden, std::span<const ui
     for (size_t row = 0; row < logits.row_count(); ++row) {
       const size_t token = block.GetFirstToken() + row;
       losses[token] = ComputeCrossEntropy(logits.view().GetRowSpan(row), targets[token],
-                                          gradient.view().GetRowSpan(row));
+                                          gradient.view().GetRowSpan(row), z_loss_);
     }
     if (activations == nullptr) return;
     kept.logit_gradient.PackRows(block.GetFirstToken(), gradient);

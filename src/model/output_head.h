@@ -11,6 +11,7 @@
 namespace farpipe {
 
 // loss = sum over tokens of cross_entropy(lm_head(norm(hidden)), target)
+// The gradient includes the z-loss, but the returned loss does not.
 class OutputHead {
  public:
   // The logits exist only per token block, so the forward pass already backpropagates them.
@@ -20,7 +21,7 @@ class OutputHead {
     std::vector<Matrix<float>> norm_output_gradients;  // Per token block.
   };
 
-  OutputHead(const StageShape& shape, ParameterReader& parameters, ThreadPool& pool);
+  OutputHead(const StageShape& shape, const StageParameters& parameters, ThreadPool& pool);
 
   // Returns the loss. Fills `activations` unless it is null.
   double RunForward(MatrixView<const float> hidden, std::span<const uint32_t> targets,
@@ -33,9 +34,9 @@ class OutputHead {
                      ThreadPool& pool) const;
 
  private:
-  // In the order of ListTensors.
   Norm norm_;
   Linear projection_;
+  double z_loss_;
 };
 
 }  // namespace farpipe

@@ -62,11 +62,13 @@ ModelActivations& ModelActivations::operator=(ModelActivations&&) noexcept = def
 ModelActivations::~ModelActivations() = default;
 
 struct StageModel::Weights {
-  Weights(const StageShape& stage_shape, ParameterReader parameters, ThreadPool& pool)
-      : shape(stage_shape), rotary(shape.sequence_length, shape.GetHeadSize(), shape.rope_theta) {
-    if (shape.has_embedding) embedding = CloneMatrix(parameters.ReadNext().values, pool);
+  Weights(const StageShape& stage_shape, const StageParameters& parameters, ThreadPool& pool)
+      : shape(stage_shape),
+        rotary(shape.sequence_length, shape.head_size, shape.rope_theta, shape.rope_scaling) {
+    if (shape.has_embedding)
+      embedding = CloneMatrix(parameters.GetModule(Module::kEmbedding).weight.values, pool);
     for (size_t i = 0; i < shape.layer_count; ++i) {
-      layers.push_back({{shape, rotary, parameters, pool}, {shape, parameters, pool}});
+      layers.push_back({{shape, rotary, parameters, i, pool}, {shape, parameters, i, pool}});
     }
     if (shape.has_head) head.emplace(shape, parameters, pool);
   }
@@ -88,9 +90,11 @@ struct StageModel::Weights {
     FARPIPE_CHECK(hidden.row_count % batch.sequence_length == 0);
     FARPIPE_CHECK(hidden.column_count == shape.hidden_size);
     if (shape.has_embedding) LookUpEmbeddings(batch.inputs, hidden, pool);
+    const std::vector<Segment> segments = ListSegments(hidden.row_count, batch.sequence_length,
+                                                       batch.inputs, shape.document_end_token);
     for (const DecoderLayer& layer : layers) {
       DecoderActivations activations{
-          layer.attention.RunForward(batch.sequence_length, hidden, pool),
+          layer.attention.RunForward(batch.sequence_length, segments, hidden, pool),
           layer.feed_forward.RunForward(hidden, pool)};
       if (kept != nullptr) kept->push_back(std::move(activations));
     }
@@ -105,8 +109,8 @@ struct StageModel::Weights {
 
 StageModel::StageModel(const StageShape& shape, std::span<const std::span<const float>> parameters,
                        ThreadPool& pool) {
-  FARPIPE_CHECK(shape.head_count >= 1 && shape.hidden_size % (2 * shape.head_count) == 0);
-  weights_ = std::make_unique<const Weights>(shape, ParameterReader(shape, parameters), pool);
+  FARPIPE_CHECK(shape.head_size % 2 == 0 && shape.head_count % shape.key_value_head_count == 0);
+  weights_ = std::make_unique<const Weights>(shape, StageParameters(shape, parameters), pool);
 }
 
 StageModel::~StageModel() = default;
@@ -187,37 +191,6 @@ void StageModel::ComputeLogits(MatrixView<const float> hidden, MatrixView<float>
   FARPIPE_CHECK(shape.has_head && hidden.column_count == shape.hidden_size);
   FARPIPE_CHECK(logits.row_count == hidden.row_count && logits.column_count == shape.vocab_size);
   weights_->head->ComputeLogits(hidden, logits, pool);
-}
-
-ActivationSizes ComputeActivationSizes(const StageShape& shape, size_t token_count) {
-  const auto compute_size = [&](size_t column_count, size_t element_bytes) {
-    return ComputeBlockSize(token_count * column_count * element_bytes);
-  };
-  const auto compute_factor_size = [&](size_t column_count) {
-    return ComputeBlockSize(PackedMatrix::ComputeSizeBytes(token_count, column_count));
-  };
-  const size_t hidden = shape.hidden_size;
-  const size_t norm_bytes = compute_size(hidden, sizeof(Bf16)) + compute_size(1, sizeof(float));
-  const size_t deferred_norm_bytes =
-      compute_factor_size(hidden) +
-      ComputeBlockSize(CountTokenBlocks(token_count) * hidden * sizeof(float));
-  ActivationSizes sizes{
-      shape.layer_count * (2 * norm_bytes + 4 * compute_size(hidden, sizeof(Bf16)) +
-                           2 * compute_size(shape.intermediate_size, sizeof(Bf16)) +
-                           compute_size(shape.head_count, sizeof(float))),
-      shape.layer_count * (2 * deferred_norm_bytes + 6 * compute_factor_size(hidden) +
-                           3 * compute_factor_size(shape.intermediate_size))};
-  if (shape.has_embedding) {
-    sizes.after_forward_bytes += compute_size(1, sizeof(uint32_t));
-    sizes.after_input_gradient_bytes +=
-        compute_size(1, sizeof(uint32_t)) + compute_size(hidden, sizeof(float));
-  }
-  if (shape.has_head) {
-    sizes.after_forward_bytes +=
-        norm_bytes + compute_factor_size(shape.vocab_size) + compute_size(hidden, sizeof(float));
-    sizes.after_input_gradient_bytes += deferred_norm_bytes + compute_factor_size(shape.vocab_size);
-  }
-  return sizes;
 }
 
 }  // namespace farpipe

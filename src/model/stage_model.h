@@ -14,7 +14,7 @@ namespace farpipe {
 // Whole sequences of equal length, concatenated. A token outside the vocabulary is an Error.
 struct TokenBatch {
   size_t sequence_length = 0;         // At most StageShape::sequence_length.
-  std::span<const uint32_t> inputs;   // Read only if the stage has the embedding.
+  std::span<const uint32_t> inputs;   // Read only with the embedding or a document_end_token.
   std::span<const uint32_t> targets;  // Read only if the stage has the head.
 };
 
@@ -63,6 +63,7 @@ class StageModel {
 
   // For inference: RunForward without the loss, of the tokens of one sequence from `first_token`
   // on. `cache` carries the keys and values of the earlier tokens between calls, and starts empty.
+  // All tokens count as one document.
   void ExtendSequence(size_t first_token, std::span<const uint32_t> inputs,
                       MatrixView<float> hidden, ModelActivations& cache, ThreadPool& pool) const;
   // Applies the head to any rows of the last layer's output. `logits` is [rows, vocab_size].

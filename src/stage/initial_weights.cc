@@ -72,8 +72,8 @@ void CheckModelConfig(const Path& path, const ModelSettings& model) {
 // Grouped-query attention shares each key and value head among several query heads. Repeating the
 // shared heads gives the same function.
 void RepeatSharedHeads(const StageShape& shape, StoredTensor& tensor) {
-  if (tensor.shape.size() != 2 || tensor.shape[0] % shape.GetHeadSize() != 0) return;
-  const size_t shared_count = tensor.shape[0] / shape.GetHeadSize();
+  if (tensor.shape.size() != 2 || tensor.shape[0] % shape.head_size != 0) return;
+  const size_t shared_count = tensor.shape[0] / shape.head_size;
   if (shared_count == 0 || shared_count == shape.head_count ||
       shape.head_count % shared_count != 0) {
     return;

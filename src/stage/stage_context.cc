@@ -21,8 +21,8 @@ Parameter DescribeModelTensor(const TensorSpec& tensor, const OptimizerSettings&
   if (tensor.role == TensorRole::kEmbedding) {
     parameter.initial_deviation = 1;
     parameter.peak_learning_rate = scale_rate(optimizer.embedding_rate_scale);
-  } else if (tensor.role == TensorRole::kGain) {
-    parameter.initial_mean = 1;
+  } else if (tensor.IsVector()) {
+    parameter.initial_mean = tensor.role == TensorRole::kGain ? 1 : 0;
     parameter.peak_learning_rate = scale_rate(optimizer.gain_rate_scale);
   } else {
     const bool is_head = tensor.role == TensorRole::kHead;

@@ -83,7 +83,7 @@ double RunModelForward(const StageModel& model, const StageShape& shape,
   std::vector<uint32_t> targets;
   for (size_t first = 0; first < tokens.size(); first += length + 1) {
     const std::span<const int32_t> sequence = tokens.subspan(first, length + 1);
-    if (shape.has_embedding) inputs.insert(inputs.end(), sequence.begin(), sequence.end() - 1);
+    inputs.insert(inputs.end(), sequence.begin(), sequence.end() - 1);
     if (shape.has_head) targets.insert(targets.end(), sequence.begin() + 1, sequence.end());
   }
   return model.RunForward({length, inputs, targets}, hidden, activations, pool) /

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numbers>
+#include <utility>
 
 namespace farpipe {
 namespace {
@@ -85,8 +87,10 @@ class ReferenceModel {
                  const TokenBatch& batch)
       : shape_(shape), batch_(batch) {
     for (const TensorSpec& tensor : ListTensors(shape)) {
+      is_bias_.push_back(tensor.role == TensorRole::kBias);
       tensors_.push_back(RecordRows(parameters[tensors_.size()], tensor.column_count));
     }
+    is_bias_.push_back(false);
   }
 
   ReferenceResult Run(std::span<const float> input_values, std::span<const float> output_gradient) {
@@ -110,7 +114,7 @@ class ReferenceModel {
                                Flatten(RecordRows(output_gradient, shape_.hidden_size)));
     tape_.Backpropagate(objective);
 
-    ReferenceResult result{shape_.has_head ? tape_.GetValue(objective) : 0};
+    ReferenceResult result{cross_entropy_};
     for (const Variable x : Flatten(hidden)) result.output.push_back(tape_.GetValue(x));
     result.input_gradient = GetGradients(input);
     for (const Rows& tensor : tensors_) result.parameter_gradients.push_back(GetGradients(tensor));
@@ -146,6 +150,7 @@ class ReferenceModel {
     for (size_t token = 0; token < input.size(); ++token) {
       for (const Row& row : weight) output[token].push_back(tape_.ComputeDot(input[token], row));
     }
+    if (is_bias_[next_tensor_]) AddResidual(Rows(input.size(), ReadTensor()[0]), output);
     return output;
   }
 
@@ -161,14 +166,42 @@ class ReferenceModel {
     return rows;
   }
 
+  Rows NormalizeHeads(Rows rows) {
+    if (!shape_.has_qk_norm) return rows;
+    const Row values = Flatten(rows);
+    Rows heads(values.size() / shape_.head_size);
+    for (size_t i = 0; i < values.size(); ++i) heads[i / shape_.head_size].push_back(values[i]);
+    const Row normalized = Flatten(Normalize(heads));
+    for (size_t index = 0; Row & row : rows) {
+      for (Variable& x : row) x = normalized[index++];
+    }
+    return rows;
+  }
+
+  double ComputeFrequency(size_t pair) const {
+    const double frequency = std::pow(shape_.rope_theta, -2.0 * static_cast<double>(pair) /
+                                                             static_cast<double>(shape_.head_size));
+    const auto [factor, low, high, length] = shape_.rope_scaling;
+    const double wavelength = 2 * std::numbers::pi / frequency;
+    if (wavelength < length / high) return frequency;
+    if (wavelength > length / low) return frequency / factor;
+    return std::lerp(frequency / factor, frequency, (length / wavelength - low) / (high - low));
+  }
+
+  size_t FindFirstVisibleToken(size_t token) const {
+    while (token % batch_.sequence_length != 0 &&
+           batch_.inputs[token - 1] != shape_.document_end_token)
+      --token;
+    return token;
+  }
+
   Rows Rotate(const Rows& rows) {
-    const size_t half = shape_.GetHeadSize() / 2;
+    const size_t half = shape_.head_size / 2;
     Rows rotated = rows;
     for (size_t token = 0; token < rows.size(); ++token) {
-      for (size_t i = 0; i < shape_.hidden_size; ++i) {
+      for (size_t i = 0; i < rows[token].size(); ++i) {
         const double angle =
-            static_cast<double>(token % batch_.sequence_length) *
-            std::pow(shape_.rope_theta, -static_cast<double>(i % half) / static_cast<double>(half));
+            static_cast<double>(token % batch_.sequence_length) * ComputeFrequency(i % half);
         const bool is_first_half = i / half % 2 == 0;
         rotated[token][i] =
             tape_.Combine(std::cos(angle), rows[token][i], std::sin(is_first_half ? -angle : angle),
@@ -186,31 +219,41 @@ class ReferenceModel {
   }
 
   Rows RunAttention(const Rows& input) {
-    const Rows query = Rotate(Project(input));
-    const Rows key = Rotate(Project(input));
+    Rows query = Project(input);
+    Rows key = Project(input);
     const Rows value = Project(input);
-    const size_t size = shape_.GetHeadSize();
+    // The norms' gains follow o_proj in ListTensors.
+    const size_t output_tensor = next_tensor_;
+    next_tensor_ += shape_.has_output_bias ? 2 : 1;
+    query = Rotate(NormalizeHeads(query));
+    key = Rotate(NormalizeHeads(key));
+    const size_t end_tensor = std::exchange(next_tensor_, output_tensor);
+    const size_t size = shape_.head_size;
     Rows output(input.size());
     for (size_t token = 0; token < input.size(); ++token) {
-      const size_t first = token - token % batch_.sequence_length;
-      for (size_t head = 0; head < shape_.hidden_size; head += size) {
-        const auto slice = [&](const Row& row) {
-          return Row(row.data() + head, row.data() + head + size);
+      const size_t first = FindFirstVisibleToken(token);
+      for (size_t head = 0; head < shape_.head_count; ++head) {
+        const size_t shared_head = head * shape_.key_value_head_count / shape_.head_count;
+        const auto slice = [&](const Row& row, size_t index) {
+          return Row(row.data() + index * size, row.data() + (index + 1) * size);
         };
         Row scores;
         for (size_t other = first; other <= token; ++other) {
           scores.push_back(tape_.ApplyAffine(
-              1 / std::sqrt(size), tape_.ComputeDot(slice(query[token]), slice(key[other]))));
+              1 / std::sqrt(size),
+              tape_.ComputeDot(slice(query[token], head), slice(key[other], shared_head))));
         }
         const Row weights = ComputeSoftmax(scores);
-        for (size_t i = head; i < head + size; ++i) {
+        for (size_t i = shared_head * size; i < (shared_head + 1) * size; ++i) {
           Row column;
           for (size_t other = first; other <= token; ++other) column.push_back(value[other][i]);
           output[token].push_back(tape_.ComputeDot(weights, column));
         }
       }
     }
-    return Project(output);
+    output = Project(output);
+    next_tensor_ = end_tensor;
+    return output;
   }
 
   Rows RunFeedForward(const Rows& input) {
@@ -227,18 +270,24 @@ class ReferenceModel {
   }
 
   Variable ComputeLoss(const Rows& logits) {
-    Row log_probabilities;
+    Row losses;
     for (size_t token = 0; token < logits.size(); ++token) {
-      log_probabilities.push_back(
-          tape_.ComputeLog(ComputeSoftmax(logits[token])[batch_.targets[token]]));
+      const size_t target = batch_.targets[token];
+      const Variable loss =
+          tape_.ApplyAffine(-1, tape_.ComputeLog(ComputeSoftmax(logits[token])[target]));
+      cross_entropy_ += tape_.GetValue(loss);
+      const Variable log_sum = tape_.Combine(1, loss, 1, logits[token][target]);
+      losses.push_back(tape_.Combine(1, loss, shape_.z_loss, tape_.Multiply(log_sum, log_sum)));
     }
-    return tape_.ApplyAffine(-1, tape_.ComputeSum(log_probabilities));
+    return tape_.ComputeSum(losses);
   }
 
   StageShape shape_;
   TokenBatch batch_;
   Tape tape_;
   std::vector<Rows> tensors_;
+  std::vector<bool> is_bias_;  // With one entry past the last tensor.
+  double cross_entropy_ = 0;
   size_t next_tensor_ = 0;
 };
 

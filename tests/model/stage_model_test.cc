@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <functional>
 #include <limits>
 
 #include "kernels/test_matrices.h"
@@ -28,6 +29,25 @@ StageShape CreateShape(size_t hidden_size, size_t head_count, size_t sequence_le
           .layer_count = layer_count,
           .has_embedding = has_embedding,
           .has_head = has_head};
+}
+
+StageShape CreateModifiedShape(const std::function<void(StageShape&)>& modify_shape) {
+  StageShape shape = CreateShape(24, 4, 70, 1, true, true);
+  modify_shape(shape);
+  return shape;
+}
+
+void EnableAttentionFeatures(StageShape& shape) {
+  shape.key_value_head_count = 2;
+  shape.head_size = 10;
+  shape.has_qk_norm = shape.has_qkv_bias = shape.has_output_bias = true;
+  shape.rope_scaling = {.factor = 8, .original_length = 64};
+}
+
+// Documents of 5 tokens on average, some of a single token.
+void EnableShortDocuments(StageShape& shape) {
+  shape.vocab_size = 5;
+  shape.document_end_token = 3;
 }
 
 Matrix<float> CloneMatrix(const Matrix<float>& source) {
@@ -129,6 +149,31 @@ INSTANTIATE_TEST_SUITE_P(Shapes, StageModelTest,
                                          Case{CreateShape(6, 1, 300, 0, true, true), 1},
                                          Case{CreateShape(6, 1, 5, 0, false, false), 1}));
 
+std::vector<Case> ListFeatureCases() {
+  const std::vector<std::function<void(StageShape&)>> modifiers = {
+      [](StageShape& shape) { shape.key_value_head_count = 2; },
+      [](StageShape& shape) { shape.key_value_head_count = 1; },
+      [](StageShape& shape) { shape.head_size = 16; },
+      [](StageShape& shape) { shape.has_qk_norm = true; },
+      [](StageShape& shape) { shape.has_qkv_bias = true; },
+      [](StageShape& shape) { shape.has_output_bias = true; },
+      [](StageShape& shape) { shape.rope_scaling = {.factor = 8, .original_length = 16}; },
+      [](StageShape& shape) { shape.z_loss = 0.1; },
+      EnableShortDocuments,
+      [](StageShape& shape) {
+        EnableAttentionFeatures(shape);
+        shape.layer_count = 2;
+        shape.document_end_token = 3;
+        shape.has_embedding = false;
+      }};
+  std::vector<Case> cases;
+  cases.reserve(modifiers.size());
+  for (const auto& modifier : modifiers) cases.push_back({CreateModifiedShape(modifier), 2});
+  return cases;
+}
+
+INSTANTIATE_TEST_SUITE_P(Features, StageModelTest, testing::ValuesIn(ListFeatureCases()));
+
 class WholeModelTest : public testing::Test {
  protected:
   const StageShape shape_ = CreateShape(16, 2, 70, 1, true, true);
@@ -159,7 +204,8 @@ TEST_F(WholeModelTest, LogitsOfPrefixEqualThoseOfWholeSequence) {
 }
 
 TEST(ExtendSequenceTest, CachedTokensGiveTheBitsOfTheWholeSequence) {
-  const StageShape shape = CreateShape(16, 2, 300, 2, true, true);
+  StageShape shape = CreateShape(16, 4, 300, 2, true, true);
+  EnableAttentionFeatures(shape);
   const RandomStage stage(shape, 1);
   ThreadPool pool(2);
   const StageModel model(shape, stage.parameters, pool);

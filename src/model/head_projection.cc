@@ -1,0 +1,45 @@
+#include "model/head_projection.h"
+
+namespace farpipe {
+
+HeadProjection::HeadProjection(const StageShape& shape, const StageParameters& parameters,
+                               size_t layer, Module module, std::optional<Module> norm_module,
+                               ThreadPool& pool)
+    : linear_(parameters.GetModule(module, layer), pool),
+      head_size_(shape.head_size),
+      head_count_(linear_.GetOutputSize() / head_size_) {
+  if (shape.has_qk_norm && norm_module) {
+    norm_.emplace(parameters.GetModule(*norm_module, layer), head_count_, shape.norm_epsilon);
+  }
+}
+
+HeadProjection::Activations HeadProjection::AllocateActivations(size_t token_count) const {
+  Activations activations{{token_count, head_count_, head_size_}};
+  if (norm_) activations.norm = norm_->AllocateActivations(token_count);
+  return activations;
+}
+
+Matrix<float> HeadProjection::RunForward(TokenBlock block, const Operand& input,
+                                         Activations& activations, ThreadPool& pool) const {
+  Matrix<float> output = linear_.ComputeOutput(input, pool);
+  if (norm_ && activations.norm) norm_->RunForward(block, output, *activations.norm);
+  return output;
+}
+
+HeadProjection::Deferred HeadProjection::DeferWeightGradient(const PackedMatrix& input,
+                                                             DeferredGradients& deferred) const {
+  return {linear_.DeferWeightGradient(input, deferred),
+          norm_ ? norm_->DeferWeightGradient(input.row_count(), deferred) : MatrixView<float>()};
+}
+
+Matrix<Bf16> HeadProjection::ComputeLinearGradient(TokenBlock block, const Activations& activations,
+                                                   const Deferred& deferred) const {
+  Matrix<Bf16> gradient = activations.heads.GatherBlock(block);
+  if (norm_ && activations.norm) {
+    norm_->RunBackward(block, gradient, *activations.norm, deferred.gain_gradients);
+  }
+  deferred.output_gradient.PackRows(block.GetFirstToken(), gradient);
+  return gradient;
+}
+
+}  // namespace farpipe

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <optional>
+
+#include "model/head_matrix.h"
+#include "model/head_norm.h"
+#include "model/linear.h"
+
+namespace farpipe {
+
+// q_proj, k_proj or v_proj, with its QK-norm if it has one.
+class HeadProjection {
+ public:
+  struct Activations {
+    // The caller stores the output here, and replaces it by the output's gradient.
+    HeadMatrix heads;
+    std::optional<HeadNorm::Activations> norm;
+  };
+
+  // Storage in a DeferredGradients that ComputeLinearGradient fills.
+  struct Deferred {
+    PackedMatrix& output_gradient;
+    MatrixView<float> gain_gradients;
+  };
+
+  // `norm_module` is ignored unless the shape has QK-norm.
+  HeadProjection(const StageShape& shape, const StageParameters& parameters, size_t layer,
+                 Module module, std::optional<Module> norm_module, ThreadPool& pool);
+
+  const Linear& linear() const { return linear_; }
+
+  Activations AllocateActivations(size_t token_count) const;
+  // `input` and the result hold only the block's rows.
+  Matrix<float> RunForward(TokenBlock block, const Operand& input, Activations& activations,
+                           ThreadPool& pool) const;
+
+  // `input` is a factor in `deferred`.
+  Deferred DeferWeightGradient(const PackedMatrix& input, DeferredGradients& deferred) const;
+  // Returns the block's gradient of the output of linear().
+  Matrix<Bf16> ComputeLinearGradient(TokenBlock block, const Activations& activations,
+                                     const Deferred& deferred) const;
+
+ private:
+  Linear linear_;
+  size_t head_size_;
+  size_t head_count_;
+  std::optional<HeadNorm> norm_;
+};
+
+}  // namespace farpipe
