@@ -1,17 +1,19 @@
 #pragma once
 
-// MessagePack encoding of plain structs that declare FARPIPE_FIELDS, and of enums, variants and
-// standard containers of them. With ordered containers, equal values have equal encodings.
+// The canonical encoding of plain structs that declare FARPIPE_FIELDS, and of numbers, enums,
+// strings, variants and standard containers of them. With ordered containers, equal values have
+// equal encodings. Digests cover these bytes, so they never change; docs/formats.md defines them.
 
-#include <algorithm>
-#include <msgpack.hpp>
+#include <array>
+#include <optional>
+#include <string>
 #include <string_view>
 #include <tuple>
 #include <type_traits>
+#include <utility>
 #include <variant>
 
-#include "base/bytes.h"
-#include "base/error.h"
+#include "base/encoding.h"
 #include "base/fields.h"
 #include "base/ids.h"
 #include "base/microbatch_set.h"
@@ -23,135 +25,148 @@ concept HasFields = requires(T value) {
   value.GetFields();
 };
 
-template <typename T>
-Bytes Serialize(const T& value) {
-  msgpack::sbuffer buffer(256);
-  msgpack::pack(buffer, value);
-  return {buffer.data(), buffer.data() + buffer.size()};
-}
+namespace serialization {
 
-// Throws Error, naming `description`, if `bytes` is not the encoding of a T. No declared length may
-// exceed the size of the input, which bounds the memory that malformed input can claim.
+template <typename T, template <typename...> class Template>
+inline constexpr bool kIsInstance = false;
+template <template <typename...> class Template, typename... Arguments>
+inline constexpr bool kIsInstance<Template<Arguments...>, Template> = true;
+
 template <typename T>
-T Deserialize(ByteSpan bytes, std::string_view description) {
-  constexpr size_t kMaxDepth = 16;
-  const size_t size = bytes.size();
-  try {
-    size_t offset = 0;
-    const msgpack::object_handle handle =
-        msgpack::unpack(AsText(bytes).data(), size, offset, nullptr, nullptr,
-                        msgpack::unpack_limit(size, size, size, size, 0, kMaxDepth));
-    if (offset != size) throw msgpack::unpack_error("trailing bytes");
-    T value{};
-    handle.get().convert(value);
-    return value;
-  } catch (const msgpack::unpack_error& error) {
-    throw Error("malformed {}: {}", description, error.what());
-  } catch (const msgpack::type_error&) {
-    throw Error("malformed {}: a field has an unexpected type", description);
+concept IsTuple = kIsInstance<T, std::tuple> || kIsInstance<T, std::pair>;
+template <typename T>
+concept IsMap = requires {
+  typename T::mapped_type;
+};
+
+template <typename T>
+void WriteValue(Encoder& encoder, const T& value) {
+  if constexpr (HasFields<T>) {
+    WriteValue(encoder, value.GetFields());
+  } else if constexpr (IsTuple<T>) {
+    encoder.WriteArraySize(std::tuple_size_v<T>);
+    std::apply([&](const auto&... fields) { (WriteValue(encoder, fields), ...); }, value);
+  } else if constexpr (std::is_same_v<T, bool>) {
+    encoder.WriteBool(value);
+  } else if constexpr (std::is_enum_v<T>) {
+    WriteValue(encoder, static_cast<std::underlying_type_t<T>>(value));
+  } else if constexpr (std::is_floating_point_v<T>) {
+    encoder.WriteReal(value);
+  } else if constexpr (std::is_unsigned_v<T>) {
+    encoder.WriteUnsigned(value);
+  } else if constexpr (std::is_signed_v<T>) {
+    encoder.WriteSigned(value);
+  } else if constexpr (kIsInstance<T, TypedIndex>) {
+    WriteValue(encoder, value.value());
+  } else if constexpr (std::is_convertible_v<T, std::string_view>) {
+    encoder.WriteString(value);
+  } else if constexpr (std::is_same_v<T, Bytes>) {
+    encoder.WriteBinary(value);
+  } else if constexpr (std::is_same_v<T, MicrobatchSet>) {
+    encoder.WriteBinary(value.Encode());
+  } else if constexpr (kIsInstance<T, std::optional>) {
+    value ? WriteValue(encoder, *value) : encoder.WriteNil();
+  } else if constexpr (kIsInstance<T, std::variant>) {
+    encoder.WriteArraySize(2);
+    encoder.WriteUnsigned(value.index());
+    std::visit([&](const auto& alternative) { WriteValue(encoder, alternative); }, value);
+  } else if constexpr (IsMap<T>) {
+    encoder.WriteMapSize(value.size());
+    for (const auto& [key, element] : value) {
+      WriteValue(encoder, key);
+      WriteValue(encoder, element);
+    }
+  } else {
+    encoder.WriteArraySize(value.size());
+    for (const auto& element : value) WriteValue(encoder, element);
   }
 }
 
-}  // namespace farpipe
+template <typename T>
+void ReadValue(Decoder& decoder, T& value);
 
-namespace msgpack {
-MSGPACK_API_VERSION_NAMESPACE(MSGPACK_DEFAULT_API_NS) {
-  namespace adaptor {
-
-  template <typename T>
-  struct pack<T, std::enable_if_t<farpipe::HasFields<T>>> {
-    template <typename Stream>
-    packer<Stream>& operator()(packer<Stream>& output, const T& value) const {
-      return output.pack(value.GetFields());
-    }
-  };
-
-  template <typename T>
-  struct convert<T, std::enable_if_t<farpipe::HasFields<T>>> {
-    const msgpack::object& operator()(const msgpack::object& input, T& value) const {
-      auto fields = value.GetFields();
-      input.convert(fields);
-      return input;
-    }
-  };
-
-  template <typename T>
-  struct pack<T, std::enable_if_t<std::is_enum_v<T>>> {
-    template <typename Stream>
-    packer<Stream>& operator()(packer<Stream>& output, const T& value) const {
-      return output.pack(static_cast<std::underlying_type_t<T>>(value));
-    }
-  };
-
-  template <typename T>
-  struct convert<T, std::enable_if_t<std::is_enum_v<T>>> {
-    const msgpack::object& operator()(const msgpack::object& input, T& value) const {
-      value = static_cast<T>(input.as<std::underlying_type_t<T>>());
-      return input;
-    }
-  };
-
-  template <typename Tag, typename Integer>
-  struct pack<farpipe::TypedIndex<Tag, Integer>> {
-    template <typename Stream>
-    packer<Stream>& operator()(packer<Stream>& output,
-                               farpipe::TypedIndex<Tag, Integer> index) const {
-      return output.pack(index.value());
-    }
-  };
-
-  template <typename Tag, typename Integer>
-  struct convert<farpipe::TypedIndex<Tag, Integer>> {
-    const msgpack::object& operator()(const msgpack::object& input,
-                                      farpipe::TypedIndex<Tag, Integer>& index) const {
-      index = farpipe::TypedIndex<Tag, Integer>(input.as<Integer>());
-      return input;
-    }
-  };
-
-  template <>
-  struct pack<farpipe::MicrobatchSet> {
-    template <typename Stream>
-    packer<Stream>& operator()(packer<Stream>& output, const farpipe::MicrobatchSet& set) const {
-      return output.pack(set.Encode());
-    }
-  };
-
-  template <>
-  struct convert<farpipe::MicrobatchSet> {
-    const msgpack::object& operator()(const msgpack::object& input,
-                                      farpipe::MicrobatchSet& set) const {
-      set = farpipe::MicrobatchSet::Decode(input.as<farpipe::Bytes>());
-      return input;
-    }
-  };
-
-  // A variant is the pair [index of the alternative, value].
-  template <typename... Types>
-  struct pack<std::variant<Types...>> {
-    template <typename Stream>
-    packer<Stream>& operator()(packer<Stream>& output, const std::variant<Types...>& value) const {
-      output.pack_array(2).pack(value.index());
-      std::visit([&](const auto& alternative) { output.pack(alternative); }, value);
-      return output;
-    }
-  };
-
-  template <typename... Types>
-  struct convert<std::variant<Types...>> {
-    const msgpack::object& operator()(const msgpack::object& input,
-                                      std::variant<Types...>& value) const {
-      std::pair<size_t, msgpack::object> tagged;
-      input.convert(tagged);
-      if (tagged.first >= sizeof...(Types)) throw msgpack::type_error();
-      size_t index = 0;
-      ((index++ == tagged.first ? void(tagged.second.convert(value.template emplace<Types>()))
-                                : void()),
-       ...);
-      return input;
-    }
-  };
-
-  }  // namespace adaptor
+// Missing trailing fields keep their defaults, and unknown ones are skipped.
+template <typename... Fields>
+void ReadFields(Decoder& decoder, Fields&... fields) {
+  size_t count = decoder.ReadArraySize();
+  ((count > 0 ? (--count, ReadValue(decoder, fields)) : void()), ...);
+  decoder.SkipValues(count);
 }
-}  // namespace msgpack
+
+template <typename... Types>
+void ReadVariant(Decoder& decoder, std::variant<Types...>& value) {
+  decoder.Require(decoder.ReadArraySize() == 2);
+  const uint64_t selected_index = decoder.ReadUnsigned(sizeof...(Types) - 1);
+  size_t index = 0;
+  ((index++ == selected_index ? ReadValue(decoder, value.template emplace<Types>()) : void()), ...);
+}
+
+template <typename T>
+void ReadValue(Decoder& decoder, T& value) {
+  if constexpr (HasFields<T>) {
+    std::apply([&](auto&... fields) { ReadFields(decoder, fields...); }, value.GetFields());
+  } else if constexpr (IsTuple<T>) {
+    std::apply([&](auto&... fields) { ReadFields(decoder, fields...); }, value);
+  } else if constexpr (std::is_same_v<T, bool>) {
+    value = decoder.ReadBool();
+  } else if constexpr (std::is_enum_v<T>) {
+    std::underlying_type_t<T> number{};
+    ReadValue(decoder, number);
+    value = static_cast<T>(number);
+  } else if constexpr (std::is_floating_point_v<T>) {
+    value = static_cast<T>(decoder.ReadReal());
+  } else if constexpr (std::is_unsigned_v<T>) {
+    value = static_cast<T>(decoder.ReadUnsigned(std::numeric_limits<T>::max()));
+  } else if constexpr (std::is_signed_v<T>) {
+    value = static_cast<T>(decoder.ReadSigned(std::numeric_limits<T>::max()));
+  } else if constexpr (kIsInstance<T, TypedIndex>) {
+    decltype(value.value()) number{};
+    ReadValue(decoder, number);
+    value = T(number);
+  } else if constexpr (std::is_same_v<T, std::string> || std::is_same_v<T, Bytes>) {
+    const ByteSpan bytes = decoder.ReadBytes();
+    value.assign(bytes.begin(), bytes.end());
+  } else if constexpr (std::is_same_v<T, MicrobatchSet>) {
+    value = MicrobatchSet::Decode(decoder.ReadBytes());
+  } else if constexpr (kIsInstance<T, std::optional>) {
+    decoder.ConsumeNil() ? value.reset() : ReadValue(decoder, value.emplace());
+  } else if constexpr (kIsInstance<T, std::variant>) {
+    ReadVariant(decoder, value);
+  } else if constexpr (IsMap<T>) {
+    value.clear();
+    for (size_t count = decoder.ReadMapSize(); count > 0; --count) {
+      typename T::key_type key{};
+      ReadValue(decoder, key);
+      ReadValue(decoder, value.try_emplace(value.end(), std::move(key))->second);
+    }
+  } else {
+    value.clear();
+    for (size_t count = decoder.ReadArraySize(); count > 0; --count) {
+      typename T::value_type element{};
+      ReadValue(decoder, element);
+      value.insert(value.end(), std::move(element));
+    }
+  }
+}
+
+}  // namespace serialization
+
+template <typename T>
+Bytes Serialize(const T& value) {
+  Encoder encoder;
+  serialization::WriteValue(encoder, value);
+  return std::move(encoder).TakeBytes();
+}
+
+// Throws Error, naming `description`, if `bytes` is not the encoding of a T. Memory is claimed only
+// for elements that are present in the input.
+template <typename T>
+T Deserialize(ByteSpan bytes, std::string_view description) {
+  Decoder decoder(bytes, description);
+  T value{};
+  serialization::ReadValue(decoder, value);
+  decoder.CheckIsAtEnd();
+  return value;
+}
+
+}  // namespace farpipe

@@ -5,10 +5,10 @@
 
 #include <array>
 #include <asio/posix/stream_descriptor.hpp>
+#include <asio/read.hpp>
 #include <csignal>
 #include <fstream>
 
-#include "base/serialize.h"
 #include "launcher/core_reservation.h"
 #include "launcher/speed_limiter.h"
 
@@ -17,7 +17,6 @@ namespace {
 
 constexpr std::chrono::milliseconds kRestartDelay{100};  // Doubles with each consecutive crash.
 constexpr int kMaxCrashCount = 5;
-constexpr size_t kReadBytes = 16 << 10;
 
 // Other signals come from outside the worker.
 bool IsCrashSignal(int signal_number) {
@@ -50,7 +49,7 @@ struct LocalWorker::Process {
   asio::posix::stream_descriptor report_pipe;
   std::optional<ChildProcess> child;
   std::optional<SpeedLimiter> limiter;
-  msgpack::unpacker unpacker;
+  Bytes unparsed_bytes;
   WorkerReport last_report;
   int report_count = 0;
   bool is_paused = false;
@@ -122,19 +121,16 @@ void LocalWorker::WaitForReports() {
 }
 
 bool LocalWorker::ReadReports() {
-  msgpack::unpacker& unpacker = process_->unpacker;
+  Bytes& bytes = process_->unparsed_bytes;
   asio::error_code error;
-  while (!error) {
-    unpacker.reserve_buffer(kReadBytes);
-    unpacker.buffer_consumed(
-        process_->report_pipe.read_some(asio::buffer(unpacker.buffer(), kReadBytes), error));
-    for (msgpack::object_handle handle; unpacker.next(handle);) {
-      auto report = handle.get().as<WorkerReport>();
-      delegate_.OnReport(*this, process_->last_report, report);
-      process_->last_report = std::move(report);
-      ++process_->report_count;
-    }
+  asio::read(process_->report_pipe, asio::dynamic_buffer(bytes), error);
+  ByteSpan input = bytes;
+  while (std::optional<WorkerReport> report = ConsumeReport(input)) {
+    delegate_.OnReport(*this, process_->last_report, *report);
+    process_->last_report = *std::move(report);
+    ++process_->report_count;
   }
+  bytes.erase(bytes.begin(), bytes.end() - std::ssize(input));
   return error == asio::error::would_block;
 }
 

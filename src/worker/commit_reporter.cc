@@ -8,7 +8,6 @@
 #include <thread>
 
 #include "base/cpu_time.h"
-#include "base/serialize.h"
 #include "store/state_directories.h"
 #include "store/store_reader.h"
 
@@ -86,7 +85,7 @@ void CommitReporter::SubmitReport(const Node& node, std::vector<CommitRecord> co
   getrusage(RUSAGE_SELF, &usage);
   report.max_resident_bytes = usage.ru_maxrss << 10;
   if (options_.report_descriptor >= 0) {
-    WriteToPipe(options_.report_descriptor, Serialize(report));
+    WriteToPipe(options_.report_descriptor, EncodeReport(report));
     return;
   }
   thread_.SubmitUnlessBacklogged([this, report = std::move(report)] {

@@ -21,7 +21,7 @@ struct JobTotals {
   FARPIPE_FIELDS(count, cpu_seconds)
 };
 
-// What `farpipe worker --report-fd N` writes to descriptor N, as consecutive Serialize() encodings:
+// What `farpipe worker --report-fd N` writes to descriptor N, as consecutive EncodeReport results:
 // one report whenever the node learns of new commits, and one before the worker exits. Counters are
 // totals since the process started.
 struct WorkerReport {
@@ -35,5 +35,10 @@ struct WorkerReport {
   FARPIPE_FIELDS(commits, sent_bytes, jobs, max_orthogonality_error, state, event_loop_cpu_seconds,
                  max_resident_bytes)
 };
+
+// The size of the report's encoding in 8 bytes, and then that encoding.
+Bytes EncodeReport(const WorkerReport& report);
+// Advances `input` past its first report. Returns nothing if that is incomplete.
+std::optional<WorkerReport> ConsumeReport(ByteSpan& input);
 
 }  // namespace farpipe

@@ -2,9 +2,9 @@
 
 #include <array>
 #include <list>
-#include <sstream>
 
 #include "base/serialize.h"
+#include "protocol/messages.h"
 
 namespace farpipe::simulation {
 namespace {
@@ -245,9 +245,9 @@ void Network::Send(const WorkerName& source, const WorkerName& peer, Priority pr
   if (entry == interface.ends.end() || !entry->second->is_open) return;
   const EndPtr& end = entry->second;
   if (world_.trace_level == TraceLevel::kFrames) {
-    std::ostringstream text;
-    text << msgpack::unpack(AsText(frame.header.span()).data(), frame.header.size()).get();
-    world_.Trace(source, "frame to {}: {}", peer, text.str());
+    world_.Trace(source, "frame to {}: message type {}, {} + {} bytes", peer,
+                 Deserialize<Packet>(frame.header.span(), "frame header").message.index(),
+                 frame.header.size(), frame.payload.size());
   }
   if (frame_filter_) frame_filter_(source, frame);
   const auto header_bytes = static_cast<double>(frame.header.size());
