@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <map>
 #include <set>
+#include <utility>
 
 #include "base/serialize.h"
 #include "kernels/thread_pool.h"
@@ -41,25 +42,35 @@ class Catalog {
     }
   }
 
-  // Throws Error unless every stage of the result has a holder.
-  const CommitRecord& SelectCommit(std::optional<Step> step) const {
+  // Throws Error if the sources have no commit record.
+  Step GetNewestStep() const {
+    if (commits_.empty()) throw Error("found no checkpoint of a committed step");
+    return commits_.rbegin()->first;
+  }
+
+  // Returns the newest commit from `first_step` to `last_step` whose every stage has a holder, or
+  // null.
+  const CommitRecord* FindCompleteCommit(Step first_step, Step last_step) const {
+    const CommitRecord* newest = nullptr;
+    for (const auto& [step, record] : commits_) {
+      if (step >= first_step && step <= last_step && ListMissingStages(record).empty()) {
+        newest = &record;
+      }
+    }
+    return newest;
+  }
+
+  std::string DescribeIncompleteStep(Step step) const {
     std::vector<Step> complete_steps;
     for (const auto& [commit_step, record] : commits_) {
       if (ListMissingStages(record).empty()) complete_steps.push_back(commit_step);
     }
-    if (!step && !complete_steps.empty()) step = complete_steps.back();
-    if (!step && !commits_.empty()) step = commits_.rbegin()->first;
-    if (!step) throw Error("found no checkpoint of a committed step");
-
-    std::string reason = "no checkpoint of it is retained";
-    if (commits_.contains(*step)) {
-      const std::vector<size_t> missing_stages = ListMissingStages(commits_.at(*step));
-      if (missing_stages.empty()) return commits_.at(*step);
-      reason =
-          fmt::format("found no intact checkpoint of stage {}", fmt::join(missing_stages, ", "));
-    }
-    throw Error("cannot load step {}: {}; the available steps are [{}]", *step, reason,
-                fmt::join(complete_steps, ", "));
+    const std::string reason =
+        commits_.contains(step) ? fmt::format("found no intact checkpoint of stage {}",
+                                              fmt::join(ListMissingStages(commits_.at(step)), ", "))
+                                : "no checkpoint of it is retained";
+    return fmt::format("{}; the steps available to --step are [{}]", reason,
+                       fmt::join(complete_steps, ", "));
   }
 
   // Returns an empty result if no holder delivers the state.
@@ -149,10 +160,25 @@ CommittedStep LoadCommittedStep(const std::vector<CheckpointSource>& sources,
   // All stages are requested at once, so that a slow download does not outlast their retention.
   ThreadPool pool(kMaxConcurrentQueries);
   std::set<Digest> failed_states;
+  std::optional<Step> required_step = step;
+  std::optional<Step> previous_newest_step;
   for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
     Catalog catalog(sources, pool);
     for (const Digest digest : failed_states) catalog.RemoveState(digest);
-    const CommitRecord& record = catalog.SelectCommit(step);
+    const Step newest_step = catalog.GetNewestStep();
+    if (!required_step) required_step = newest_step;
+    const CommitRecord* const found =
+        catalog.FindCompleteCommit(*required_step, step.value_or(newest_step));
+    if (found == nullptr) {
+      // In a running cluster, one source may have been listed before it stored the step that
+      // another source's log names. A listing is final once the logs have stopped advancing.
+      const bool has_advanced = std::exchange(previous_newest_step, newest_step) != newest_step;
+      if (!step && has_advanced && attempt + 1 < kMaxAttemptCount) continue;
+      throw Error("cannot load step {}{}: {}", *required_step,
+                  step ? "" : ", the newest in the commit logs",
+                  catalog.DescribeIncompleteStep(*required_step));
+    }
+    const CommitRecord& record = *found;
     std::vector<SharedBytes> states(record.state_digests.size());
     pool.ParallelFor(states.size(), [&](size_t stage) {
       states[stage] = catalog.FetchState(record.state_digests[stage]);

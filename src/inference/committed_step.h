@@ -34,7 +34,7 @@ std::vector<CheckpointSource> ListDirectorySources(const std::filesystem::path& 
 std::vector<CheckpointSource> ListWorkerSources(const std::string& target,
                                                 const std::filesystem::path& secret_file);
 
-// Loads `step`, or else the newest committed step of which the sources hold every stage. A damaged
+// Loads `step`, or else the newest step in any source's commit log, never an older one. A damaged
 // or deleted copy is replaced by another. Throws Error, listing the available steps.
 CommittedStep LoadCommittedStep(const std::vector<CheckpointSource>& sources,
                                 std::optional<Step> step);

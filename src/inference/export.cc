@@ -8,6 +8,7 @@
 #include "base/text_file.h"
 #include "inference/model_tensors.h"
 #include "inference/modeling_source.h"
+#include "store/file_system.h"
 
 namespace farpipe {
 namespace {
@@ -105,7 +106,9 @@ void ExportModel(const CommittedStep& step, const Tokenizer* tokenizer,
   std::filesystem::create_directories(temporary);
   try {
     WriteFiles(step, tokenizer, temporary);
+    GetPosixFileSystem().SyncDirectory(temporary);
     std::filesystem::rename(temporary, target);
+    GetPosixFileSystem().SyncDirectory(target.parent_path());
   } catch (const std::exception&) {
     std::filesystem::remove_all(temporary);
     throw;

@@ -16,6 +16,9 @@ SharedBytes AnswerCheckpointQuery(const StoreReader& reader, const CheckpointQue
       inventory.commits.push_back(record);
     }
   }
+  const std::vector<CommitRecord> later_commits =
+      reader.ReadCommits(inventory.commits.empty() ? Step(1) : inventory.commits.back().step + 1);
+  if (!later_commits.empty()) inventory.commits.push_back(later_commits.back());
   return SharedBytes(Serialize(inventory));
 }
 

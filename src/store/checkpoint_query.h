@@ -17,7 +17,8 @@ struct CheckpointQuery {
 
 struct CheckpointInventory {
   std::vector<StateInfo> states;
-  std::vector<CommitRecord> commits;  // Of those steps of `states` that are in the commit log.
+  // Of those steps of `states` that are in the commit log, and the log's last record.
+  std::vector<CommitRecord> commits;
   FARPIPE_FIELDS(states, commits)
 };
 

@@ -57,8 +57,25 @@ def test_damaged_checkpoint_is_taken_from_another_copy(directory, commits, tmp_p
     path = min(copy.glob("state/checkpoints/*40-*"))
     path.write_bytes(path.read_bytes()[:-8] + b"damaged!")
     assert evaluate_model(copy, directory / "main")["step"] == 40
-    assert evaluate_model(copy)["step"] == 39
-    check_error(run_farpipe("evaluate", copy, "--step", 40), "no intact checkpoint of stage 0")
+    assert evaluate_model(copy, "--step", 39)["step"] == 39
+    for arguments in [[], ["--step", 40]]:
+        check_error(run_farpipe("evaluate", copy, *arguments), "no intact checkpoint of stage 0")
+
+
+@pytest.mark.parametrize("deleted_pattern", ["*0[34][09]-*", "*040-*"])
+def test_export_refuses_a_step_older_than_the_commit_log(directory, commits, tmp_path,
+                                                         deleted_pattern):
+    """One directory is stale; the other has the whole log, but lacks the newest states."""
+    stale = shutil.copytree(directory / "main/state", tmp_path / "stale")
+    shutil.rmtree(stale / "commits")
+    current = shutil.copytree(directory / "main/state", tmp_path / "current")
+    for path in tmp_path.glob(f"*/checkpoints/{deleted_pattern}"):
+        path.unlink()
+    output_directory = tmp_path / "export"
+    check_error(run_farpipe("export", stale, current, "--output", output_directory),
+                "cannot load step 40, the newest in the commit logs")
+    assert not output_directory.exists()
+    check_success(run_farpipe("export", stale, current, "--step", 35, "--output", output_directory))
 
 
 def test_generate_depends_only_on_its_arguments(directory, commits):
