@@ -40,12 +40,23 @@ bool Cluster::RunUntil(const std::function<bool()>& is_done, Duration timeout) {
   return true;
 }
 
+bool Cluster::RunUntilStalled(const std::function<bool()>& is_done, Duration timeout) {
+  recomputed_steps_.clear();
+  while (!is_done()) {
+    const size_t count = recomputed_steps_.size();
+    if (!RunUntil([&] { return is_done() || recomputed_steps_.size() > count; }, timeout)) {
+      return false;
+    }
+  }
+  return true;
+}
+
 void Cluster::RunFor(Duration duration) {
   RunUntil([] { return false; }, duration);
 }
 
 void Cluster::RunUntilCommit(Step step, Duration timeout) {
-  if (RunUntil([&] { return checker_.GetCommitStep() >= step; }, timeout)) return;
+  if (RunUntilStalled([&] { return checker_.GetCommitStep() >= step; }, timeout)) return;
   throw Violation("step {} was not committed within {} s; the last commit is step {}", step,
                   ConvertToSeconds(timeout), checker_.GetCommitStep());
 }
@@ -267,6 +278,9 @@ void Cluster::OnEvent(Machine& machine, const Event& event) {
   if (world_.trace_level != TraceLevel::kNone)
     world_.Trace(machine.worker.name, "{}", FormatEvent(event));
   if (event.kind == EventKind::kStart) machine.has_open_store = true;
+  if (event.kind == EventKind::kUpdate && event.step <= checker_.GetCommitStep()) {
+    recomputed_steps_.emplace(event.stage, event.step);
+  }
   checker_.OnEvent(machine, event);
 }
 

@@ -25,6 +25,9 @@ class Cluster : private ProcessObserver {
 
   // Throw Violation if a safety check fails. RunUntil returns false after `timeout`.
   bool RunUntil(const std::function<bool()>& is_done, Duration timeout);
+  // Like RunUntil, but `timeout` starts again when a stage recomputes a committed step for the
+  // first time since the call: a replay of many slow steps is progress, and a repeated one is not.
+  bool RunUntilStalled(const std::function<bool()>& is_done, Duration timeout);
   void RunFor(Duration duration);
   // Throws Violation unless `step` is committed within `timeout`.
   void RunUntilCommit(Step step, Duration timeout = 600s);
@@ -81,6 +84,7 @@ class Cluster : private ProcessObserver {
   SafetyChecker checker_;
   std::deque<Machine> machines_;
   Time settled_time_{0};
+  std::set<std::pair<Stage, Step>> recomputed_steps_;
 };
 
 }  // namespace farpipe::simulation

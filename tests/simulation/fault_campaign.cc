@@ -8,7 +8,7 @@
 namespace farpipe::simulation {
 namespace {
 
-// Far above any step of a random scenario, or a replay of all of them.
+// Far above any step of a random scenario.
 constexpr Duration kProgressTimeout = 300s;
 constexpr size_t kMaxMachineCount = 20;
 
@@ -207,7 +207,7 @@ class FaultCampaign {
                   return cluster_.checker().GetLogEnd(*member) >= step;
                 }));
       };
-      if (cluster_.RunUntil(has_advanced, kProgressTimeout)) continue;
+      if (cluster_.RunUntilStalled(has_advanced, kProgressTimeout)) continue;
       throw Violation("{} can reach a replica of every stage, but step {} is not committed there",
                       component.front()->worker.name, step);
     }

@@ -25,7 +25,9 @@ class StaleCodecFilter {
     if (key == keys_.end() || key->second.kind != ObjectKind::kCodec) return;
     std::map<Step, SharedBytes>& versions = versions_[key->second.stage];
     const auto version = versions.insert_or_assign(key->second.step, frame.payload).first;
-    if (!random_.DrawBool(probability_)) return;
+    // One draw per transfer, so that a version of many chunks is as likely to arrive intact.
+    const bool is_last_chunk = chunk->offset + frame.payload.size() == chunk->object_size;
+    if (!is_last_chunk || !random_.DrawBool(probability_)) return;
     if (version != versions.begin() && std::prev(version)->second.size() == frame.payload.size()) {
       frame.payload = std::prev(version)->second;
     } else {

@@ -121,10 +121,27 @@ bool CopyPlanner::IsMirrored(const StateView& state) const {
 bool CopyPlanner::IsOverdue(const StateView& state) {
   SaveTimes& times =
       save_times_.try_emplace(state.info.step, SaveTimes{context_.now}).first->second;
-  if (!times.deadline && !state.disk_holders.empty()) {
-    times.deadline = context_.now + kMinSaveWait + 2 * (context_.now - times.start_time);
+  if (!times.timeout && !state.disk_holders.empty()) {
+    times.timeout = kMinSaveWait + 3 * (context_.now - times.start_time);
   }
-  return times.deadline && context_.now >= *times.deadline;
+  return times.timeout && context_.now >= times.start_time + *times.timeout;
+}
+
+void CopyPlanner::UpdateSlowDisks(const StageView& view, const StateView& state) {
+  std::erase_if(slow_disks_, [&](const WorkerName& name) {
+    const ReplicaView* replica = view.FindReplica(name);
+    return replica == nullptr || ContainsValue(state.disk_holders, replica->presence);
+  });
+  SaveTimes* times = FindOrNull(save_times_, state.info.step);
+  if (times == nullptr || !times->timeout) return;
+  for (const Presence* holder : state.memory_holders) {
+    const Time resident_time =
+        times->resident_times.try_emplace(holder->name, context_.now).first->second;
+    if (context_.now >= resident_time + *times->timeout &&
+        !ContainsValue(state.disk_holders, holder)) {
+      slow_disks_.insert(holder->name);
+    }
+  }
 }
 
 // Keeps to one snapshot until it is mirrored, so that a slow link completes some.
@@ -154,10 +171,18 @@ std::map<WorkerName, std::vector<StateSource>> CopyPlanner::PlanCopies(const Sta
     Holders holders = ListExpectedHolders(view, state);
     // A disk that is slow, but within its timeout, must not set the rate of commits.
     Holders slow_holders;
-    if (step > view.commit_step && IsOverdue(state)) {
-      slow_holders = std::exchange(holders, state.disk_holders);
+    bool needs_site = mirrors;
+    if (step >= view.commit_step) UpdateSlowDisks(view, state);
+    if (step > view.commit_step) {
+      slow_holders = holders;
+      std::erase_if(holders, [&](const Presence* holder) {
+        return slow_disks_.contains(holder->name) && !ContainsValue(state.disk_holders, holder);
+      });
+      // A state crosses a link only for a slow disk: a replica that is late waits for that link.
+      needs_site = needs_site || (SpansSites(slow_holders) && !SpansSites(holders));
+      if (IsOverdue(state)) holders = state.disk_holders;
     }
-    while (const Presence* target = FindTarget(holders, mirrors, slow_holders)) {
+    while (const Presence* target = FindTarget(holders, needs_site, slow_holders)) {
       copies[target->name].push_back(state.CreateSource(*target));
       holders.push_back(target);
     }

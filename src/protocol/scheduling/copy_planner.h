@@ -37,7 +37,8 @@ class CopyPlanner {
   using Holders = std::vector<const Presence*>;
   struct SaveTimes {
     Time start_time{};
-    std::optional<Time> deadline;  // Set by the first receipt.
+    std::optional<Duration> timeout;            // Set by the first receipt.
+    std::map<WorkerName, Time> resident_times;  // When each replica first reported it in memory.
   };
 
   // Returns the holders and the replicas that are about to save the state.
@@ -54,12 +55,16 @@ class CopyPlanner {
                                   Holders skipped) const;
   // Whether the further saves of a state take much longer than the first one did.
   bool IsOverdue(const StateView& state);
+  // A replica's disk is slow from the time at which it has held a state in memory beyond that
+  // state's timeout, until it has saved a state before the next commit.
+  void UpdateSlowDisks(const StageView& view, const StateView& state);
   void SelectSnapshot(const StageView& view, Step mirrored_step);
 
   const Context& context_;
   const Membership& membership_;
   std::optional<Step> mirroring_step_;
   std::map<Step, SaveTimes> save_times_;
+  std::set<WorkerName> slow_disks_;
   // When each worker last reported a disk error, and Holdings::is_overloaded.
   std::map<WorkerName, Time> disk_error_times_;
   std::map<WorkerName, Time> overload_times_;
