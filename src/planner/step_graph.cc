@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "protocol/transfer/link_credit.h"
+#include "protocol/transfer/deadline.h"
 
 namespace farpipe {
 

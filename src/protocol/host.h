@@ -56,6 +56,9 @@ class Host {
   virtual void Disconnect(const WorkerName& peer) = 0;
   // A frame is delivered unless its session closes.
   virtual void Send(const WorkerName& peer, Priority priority, Frame frame) = 0;
+  // Whether no data or background frame for `peer` is waiting for the network. Node::Advance
+  // follows when that becomes true.
+  virtual bool IsWritable(const WorkerName& /*peer*/) const { return true; }
 
   // Compute jobs may run concurrently and complete in any order; disk jobs run one at a time, in
   // order. A job touches only what it captured and handles Error itself. A disk job may never

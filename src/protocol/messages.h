@@ -57,7 +57,7 @@ using Message =
     std::variant<PresenceUpdate, Gossip, CommitUpdate, CommitRequest, Shutdown, Subscription, Chunk,
                  ChunkAck, Holdings, Progress, Statistics, Orders, CopyOrders, StageSummary,
                  StatusRequest, StatusReply, ChunkBacklog, PresenceRequest, Delta, DeltaRefusal,
-                 LinkDemand, LinkGrant, JoinRequest, Referral, Bundle>;
+                 LinkCredit, JoinRequest, Referral, Bundle>;
 
 template <typename... Types>
 bool HoldsAnyOf(const Message& message) {

@@ -9,7 +9,6 @@
 #include "protocol/status_service.h"
 #include "protocol/storage/node_metadata.h"
 #include "protocol/termination.h"
-#include "protocol/transfer/link_arbiter.h"
 #include "store/store.h"
 
 namespace farpipe {
@@ -48,7 +47,6 @@ struct Node::Implementation {
   Context context;
   Overlay overlay{context};
   const Membership& membership = overlay.membership();
-  LinkArbiter arbiter{context, overlay};
   Disk disk{context};
   Verdicts verdicts{context};
   NodeMetadata metadata{context, overlay, disk, verdicts};
@@ -139,8 +137,7 @@ void Node::Implementation::DispatchPacket(Packet packet, const SharedBytes& payl
       [&](const Subscription& request) { executor.sender().OnSubscription(packet, request); },
       [&](const Chunk& chunk) { needs_reconcile |= executor.OnChunk(source, chunk, payload); },
       [&](const ChunkAck& ack) { executor.sender().OnAck(source, ack); },
-      [&](LinkDemand& demand) { arbiter.OnDemand(packet, std::move(demand)); },
-      [&](const LinkGrant& grant) { executor.sender().OnGrant(source, grant); },
+      [&](const LinkCredit& credit) { executor.sender().OnCredit(source, credit); },
       [&](const ChunkBacklog& backlog) { executor.receiver().OnBacklog(source, backlog); },
       [&](Orders& orders) { executor.OnOrders(packet, std::move(orders)); },
       [&](CopyOrders& orders) { executor.OnCopyOrders(packet, std::move(orders)); },
@@ -173,7 +170,7 @@ void Node::Implementation::DispatchFrames() {
 }
 
 void Node::Implementation::DispatchLoopbackPackets() {
-  // A link's arbiter and its own sender answer each other.
+  // A link's gateway and its own sender answer each other.
   for (auto packets = overlay.TakeLoopbackPackets(); !packets.empty();
        packets = overlay.TakeLoopbackPackets()) {
     for (Packet& packet : packets) DispatchPacket(std::move(packet), {});
@@ -244,7 +241,6 @@ Time Node::Implementation::Advance(Time now) {
   if (termination.outcome()) return Time::max();
   disk.Advance();
   DispatchFrames();
-  arbiter.Advance();
   if (now >= next_tick_time) {
     next_tick_time = now + kTickInterval;
     needs_leader = true;
@@ -264,7 +260,7 @@ Time Node::Implementation::Advance(Time now) {
   overlay_time = std::min(overlay_time, overlay.FlushBundles());
   if (needs_reconcile) return now + milliseconds(1);
   return std::min({leader ? next_tick_time : Time::max(), next_reconcile_time, overlay_time,
-                   arbiter.GetNextGrantTime(), needs_leader ? next_leader_time : Time::max()});
+                   needs_leader ? next_leader_time : Time::max()});
 }
 
 Node::Node(NodeOptions options, Host& host)

@@ -21,12 +21,8 @@ struct ScaleThresholds {
   int min_lane_replicas = 8;
   // With more microbatches, the first step waits for workers that are still joining.
   int max_small_step_microbatches = 128;
-  // A larger object needs credit to cross a link between sites.
-  size_t max_uncredited_bytes = 4 << 10;
-  // The least window of such a link. Its initial window and its chunks are in proportion.
-  uint32_t min_link_window_bytes = 16 << 10;
-  // After this many round trips in which a small window was full, chunks pass the link's gateways.
-  int min_slow_link_rounds = 24;
+  // The least that a worker may have waiting at a link's gateway, in each class of chunks.
+  uint32_t min_link_window_bytes = 64 << 10;
 };
 
 }  // namespace farpipe

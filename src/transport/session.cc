@@ -15,6 +15,8 @@ constexpr int kMinTimeoutRoundTrips = 12;
 // Bytes that a task encrypts or decrypts before other work can run.
 constexpr size_t kWriteBatchBytes = 64 << 10;
 constexpr size_t kReadBatchBytes = 256 << 10;
+// Small frames share a write; a chunk is chosen as late as possible.
+constexpr size_t kMaxWritableBytes = 16 << 10;
 
 }  // namespace
 
@@ -38,6 +40,11 @@ void Session::Send(Priority priority, Frame frame) {
   FARPIPE_CHECK(!frame.header.empty());
   EnqueueFrame(priority == Priority::kControl ? control_ : bulk_,
                priority == Priority::kBackground ? 1 : 0, std::move(frame));
+}
+
+bool Session::PollWritable() {
+  notifies_writable_ = bulk_.queued_bytes >= kMaxWritableBytes;
+  return !notifies_writable_;
 }
 
 void Session::CheckLiveness(Duration elapsed) {
@@ -110,6 +117,7 @@ Task<> Session::WriteFrames(std::shared_ptr<Session> /*self*/, Channel& channel)
   try {
     while (IsOpen()) {
       FillOutputBuffer(channel);
+      if (notifies_writable_ && PollWritable()) callbacks_.on_writable();
       if (channel.connection->GetOutputBytes() > 0) {
         channel.time_since_output = {};
         co_await channel.connection->Flush();
@@ -130,7 +138,7 @@ void Session::FillOutputBuffer(Channel& channel) {
   for (std::deque<Frame>& queue : channel.queues) {
     while (!queue.empty() && channel.connection->GetOutputBytes() < kWriteBatchBytes) {
       channel.connection->AppendFrame(queue.front());
-      queued_bytes_ -= GetEncodedSize(queue.front());
+      channel.queued_bytes -= GetEncodedSize(queue.front());
       queue.pop_front();
     }
   }
@@ -138,8 +146,8 @@ void Session::FillOutputBuffer(Channel& channel) {
 
 void Session::EnqueueFrame(Channel& channel, size_t queue_index, Frame frame) {
   if (!IsOpen()) return;
-  queued_bytes_ += GetEncodedSize(frame);
-  if (queued_bytes_ > kMaxQueuedBytes) {
+  channel.queued_bytes += GetEncodedSize(frame);
+  if (channel.queued_bytes > kMaxQueuedBytes) {
     Close(fmt::format("more than {} bytes are waiting to be sent", kMaxQueuedBytes));
     return;
   }

@@ -10,7 +10,7 @@
 
 namespace farpipe {
 
-// Frames that may wait in one session. The protocol's own flow control stays far below this.
+// Frames that may wait for one connection. The protocol's own flow control stays far below this.
 inline constexpr size_t kMaxQueuedBytes = size_t{64} << 20;
 
 // The two connections to one peer. Control frames have a connection of their own, so neither the
@@ -19,6 +19,7 @@ class Session : public std::enable_shared_from_this<Session> {
  public:
   struct Callbacks {
     std::function<void(const Frame&)> on_frame;
+    std::function<void()> on_writable;
     // Called once, possibly from inside Send or Close. No frame follows.
     std::function<void()> on_close;
   };
@@ -29,6 +30,9 @@ class Session : public std::enable_shared_from_this<Session> {
   void Start(Callbacks callbacks);
   // `frame.header` must not be empty: an empty frame is a heartbeat.
   void Send(Priority priority, Frame frame);
+  // Whether the bulk connection has almost nothing waiting. Otherwise `on_writable`
+  // follows.
+  bool PollWritable();
   // Sends heartbeats, and closes the session if the peer is silent. `elapsed` is the time since the
   // last call, without the time in which this process did not run.
   void CheckLiveness(Duration elapsed);
@@ -47,6 +51,7 @@ class Session : public std::enable_shared_from_this<Session> {
     Duration timeout;
     TaskCondition has_output;
     std::array<std::deque<Frame>, 2> queues;  // In order of priority.
+    size_t queued_bytes = 0;
     bool is_finishing = false;
     uint64_t received_bytes = 0;  // At the last CheckLiveness.
     Duration time_since_input{};
@@ -63,7 +68,7 @@ class Session : public std::enable_shared_from_this<Session> {
   Channel control_;
   Channel bulk_;
   Callbacks callbacks_;
-  size_t queued_bytes_ = 0;
+  bool notifies_writable_ = false;
   std::string close_reason_;
 };
 

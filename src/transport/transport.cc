@@ -45,6 +45,11 @@ void Transport::Send(const WorkerName& peer, Priority priority, Frame frame) {
   if (const Peer* found = FindOpenPeer(peer)) found->session->Send(priority, std::move(frame));
 }
 
+bool Transport::IsWritable(const WorkerName& peer) const {
+  const Peer* found = FindOpenPeer(peer);
+  return found == nullptr || found->session->PollWritable();
+}
+
 void Transport::Finish() {
   acceptor_.close();
   for (const auto& [name, peer] : peers_) peer.session->Finish();
@@ -90,6 +95,7 @@ void Transport::OpenSession(const WorkerName& name, Peer peer) {
   peers_.emplace(name, std::move(peer));
   session->Start({
       .on_frame = [this, name](const Frame& frame) { listener_.OnFrame(name, frame); },
+      .on_writable = [this] { listener_.OnWritable(); },
       .on_close = [this,
                    name] { asio::post(executor_, [this, name] { ReportClosedSession(name); }); },
   });

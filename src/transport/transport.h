@@ -44,6 +44,8 @@ class TransportListener {
   virtual void OnSessionOpened(const WorkerName& peer) = 0;
   virtual void OnSessionClosed(const WorkerName& peer, const std::string& reason) = 0;
   virtual void OnFrame(const WorkerName& peer, const Frame& frame) = 0;
+  // A session for which Transport::IsWritable returned false has become writable.
+  virtual void OnWritable() {}
   virtual void OnConnectFailed(const std::string& address, ConnectFailure failure,
                                const std::string& reason) = 0;
   // An incoming connection had another secret, run or protocol version.
@@ -64,6 +66,7 @@ class Transport {
   void Connect(const std::string& address);
   void Disconnect(const WorkerName& peer);
   void Send(const WorkerName& peer, Priority priority, Frame frame);
+  bool IsWritable(const WorkerName& peer) const;
 
   // Stops listening and dialling, delivers the queued control frames, and closes every session.
   void Finish();

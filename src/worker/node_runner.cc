@@ -63,6 +63,10 @@ void NodeRunner::Send(const WorkerName& peer, Priority priority, Frame frame) {
   dependencies_.transport.Send(peer, priority, std::move(frame));
 }
 
+bool NodeRunner::IsWritable(const WorkerName& peer) const {
+  return dependencies_.transport.IsWritable(peer);
+}
+
 void NodeRunner::SubmitCompute(JobLabel label, std::function<Completion(ThreadPool&)> job) {
   // Urgent jobs finish one after the other. The rest get one thread each, which costs the least.
   const int64_t priority = label.is_urgent ? ++urgent_job_count_ : INT64_MAX;

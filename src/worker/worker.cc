@@ -107,6 +107,7 @@ class Worker final : private TransportListener {
   void OnSessionOpened(const WorkerName& peer) override;
   void OnSessionClosed(const WorkerName& peer, const std::string& reason) override;
   void OnFrame(const WorkerName& peer, const Frame& frame) override;
+  void OnWritable() override { GetNodeForInput(); }
   void OnConnectFailed(const std::string& address, ConnectFailure failure,
                        const std::string& reason) override;
   void OnClientRefused(const std::string& host, const std::string& reason) override;

@@ -80,7 +80,6 @@ double ComputeStepRatio(const JobShape& shape, const ClusterConfig& cluster_conf
                     .costs = {.jitter = 0.02, .payload_scale = kPayloadScale},
                     .join_address_count = 3};
   scenario.config.runtime.rebalance_delay_ms = 0;
-  scenario.thresholds.max_uncredited_bytes /= kPayloadScale;
   scenario.thresholds.min_link_window_bytes /= kPayloadScale;
   std::vector<StageProfile> profiles = CreateSizeProfiles(oracle);
   for (int stage = 0; stage < std::ssize(profiles); ++stage) {

@@ -13,6 +13,7 @@ constexpr double kSiteMbitPerSecond = 10'000;
 constexpr Duration kSiteLatency = 100us;
 constexpr Duration kMinCountedSessionAge = 1s;
 constexpr size_t kPriorityCount = 3;
+constexpr size_t kSocketBufferFrames = 3;
 
 struct QueuedFrame {
   Frame frame;
@@ -54,6 +55,7 @@ struct Network::SessionEnd {
   bool is_open = false;  // As reported to the node.
   bool is_closed = false;
   bool is_waiting_for_link = false;
+  bool notifies_writable = false;
   std::array<std::list<QueuedFrame>, kPriorityCount> send_queues;
   std::array<Time, kPriorityCount> last_arrival_times{};
   std::list<std::function<void()>> held_arrivals;
@@ -266,6 +268,17 @@ void Network::Send(const WorkerName& source, const WorkerName& peer, Priority pr
   if (!end->outbound_link.is_busy) TransmitNextSlice(end->outbound_link);
 }
 
+bool Network::PollWritable(const WorkerName& source, const WorkerName& peer) {
+  const Interface& interface = *interfaces_.at(source);
+  const auto entry = interface.ends.find(peer);
+  if (entry == interface.ends.end()) return true;
+  SessionEnd& end = *entry->second;
+  end.notifies_writable = end.send_queues[static_cast<size_t>(Priority::kData)].size() +
+                              end.send_queues[static_cast<size_t>(Priority::kBackground)].size() >=
+                          kSocketBufferFrames;
+  return !end.notifies_writable;
+}
+
 void Network::TransmitNextSlice(Link& link) {
   link.is_busy = false;
   for (; !link.senders.empty(); link.senders.pop_front()) {
@@ -286,6 +299,9 @@ void Network::TransmitNextSlice(Link& link) {
                             if (frames.front().remaining_bytes <= 0) {
                               ScheduleFrame(end->other.lock(), priority, frames.front().frame);
                               frames.pop_front();
+                              if (std::exchange(end->notifies_writable, false) && !end->is_closed) {
+                                end->local.endpoint->DeliverInput([](Node& /*node*/) {});
+                              }
                             }
                             link.senders.splice(link.senders.end(), link.senders,
                                                 link.senders.begin());
@@ -306,8 +322,15 @@ void Network::ScheduleFrame(const EndPtr& receiver, Priority priority, Frame fra
 void Network::ScheduleArrival(const EndPtr& receiver, Priority priority,
                               std::function<void()> arrival) {
   const Time now = world_.queue.GetTime();
+  // TCP repairs a lost packet in a round trip or more, and holds back the later frames meanwhile.
+  Duration latency = receiver->inbound_latency;
+  const double loss_probability = world_.scenario.costs.frame_loss_probability;
+  while (loss_probability > 0 && receiver->local.site != receiver->remote.site &&
+         world_.random.DrawBool(loss_probability)) {
+    latency += 2 * receiver->inbound_latency;
+  }
   Time& arrival_time = receiver->last_arrival_times[static_cast<size_t>(priority)];
-  arrival_time = std::max(arrival_time, now + world_.AddJitter(receiver->inbound_latency));
+  arrival_time = std::max(arrival_time, now + world_.AddJitter(latency));
   world_.queue.Schedule(arrival_time - now, [this, receiver, arrival = std::move(arrival)] {
     if (receiver->is_closed) return;
     if (IsCut(receiver->remote, receiver->local)) {

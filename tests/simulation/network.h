@@ -58,6 +58,7 @@ class Network {
   void Connect(const WorkerName& source, const std::string& address);
   void Disconnect(const WorkerName& source, const WorkerName& peer);
   void Send(const WorkerName& source, const WorkerName& peer, Priority priority, Frame frame);
+  bool PollWritable(const WorkerName& source, const WorkerName& peer);
 
   // Drops packets from `source` to `target`. Frames are retransmitted if the session outlives it.
   void CutPath(const WorkerName& source, const WorkerName& target);

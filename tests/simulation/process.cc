@@ -79,6 +79,10 @@ void Process::Send(const WorkerName& peer, Priority priority, Frame frame) {
   network_.Send(machine_.worker.name, peer, priority, std::move(frame));
 }
 
+bool Process::IsWritable(const WorkerName& peer) const {
+  return network_.PollWritable(machine_.worker.name, peer);
+}
+
 void Process::RecordEvent(const Event& event) { observer_.OnEvent(machine_, event); }
 
 void Process::SubmitCompute(JobLabel label, std::function<Completion(ThreadPool&)> job) {

@@ -62,7 +62,8 @@ CostModel DrawCosts(SeededRandom& random) {
                             {"update", task * random.DrawInteger(1, 4)},
                             {"load", task}},
           .disk_job_duration = random.DrawElement<Duration>({1ms, 20ms, 100ms}),
-          .jitter = random.DrawElement<double>({0.05, 0.5, 2})};
+          .jitter = random.DrawElement<double>({0.05, 0.5, 2}),
+          .frame_loss_probability = random.DrawElement<double>({0, 0, 0.05, 0.2})};
 }
 
 // The first stage's state takes from a fraction of one block to three.
@@ -89,9 +90,7 @@ ScaleThresholds DrawThresholds(bool is_wide, SeededRandom& random) {
           .max_plain_message_bytes = random.DrawElement<size_t>({0, 128}),
           .min_lane_replicas = random.DrawElement<int>({1, 1, 8}),
           .max_small_step_microbatches = random.DrawElement<int>({0, 128}),
-          .max_uncredited_bytes = random.DrawElement<size_t>({0, 200, 4096}),
-          .min_link_window_bytes = random.DrawElement<uint32_t>({512, 16384}),
-          .min_slow_link_rounds = random.DrawElement<int>({0, 1, 24})};
+          .min_link_window_bytes = random.DrawElement<uint32_t>({512, 16384})};
 }
 
 }  // namespace

@@ -39,6 +39,8 @@ struct CostModel {
   double jitter = 0;
   // A connection to a machine that the source has not dialed before takes up to this much longer.
   Duration max_first_dial_delay{};
+  // The probability that a frame between sites needs a retransmission.
+  double frame_loss_probability = 0;
   // A payload byte occupies a link as this many bytes, to stand for a larger model.
   double payload_scale = 1;
 };

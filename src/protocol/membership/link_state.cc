@@ -122,6 +122,11 @@ void LinkState::SetOwnCondition(bool ready, const std::string& disk_error) {
   own_record_changed_ = true;
 }
 
+void LinkState::SetLinkThroughputs(LinkThroughputs throughputs) {
+  own_record_changed_ |= own_record_.link_throughputs != throughputs;
+  own_record_.link_throughputs = std::move(throughputs);
+}
+
 void LinkState::SetExcluded(std::set<WorkerName> excluded) {
   excluded_ = std::move(excluded);
   routes_outdated_ = true;

@@ -24,6 +24,7 @@ class LinkState {
   void OnDigest(const WorkerName& peer, Digest digest);
 
   void SetOwnCondition(bool ready, const std::string& disk_error);
+  void SetLinkThroughputs(LinkThroughputs throughputs);
   void SetExcluded(std::set<WorkerName> excluded);
   // Floods changes and recomputes the membership. Returns the time at which it has more to do.
   Time Advance();

@@ -176,6 +176,7 @@ void Membership::Recompute(const std::set<WorkerName>& excluded, Time now) {
   unreachable_.clear();
   for (auto& replicas : replicas_) replicas.clear();
   digest_ = {};
+  link_throughputs_.clear();
   for (const Member* member : sorted_members_) {
     const Presence& record = member->record;
     if (member->next_hop == nullptr) {
@@ -185,8 +186,18 @@ void Membership::Recompute(const std::set<WorkerName>& excluded, Time now) {
     reachable_.push_back(&record);
     if (record.ready) replicas_[record.stage.value()].push_back(&record);
     digest_ = digest_ + member->record_digest;
+    for (const auto& [site, throughput] : record.link_throughputs) {
+      link_throughputs_[{record.site, site}] = throughput;
+    }
   }
   is_ring_closed_ = CheckRing();
+  if (const Presence* own_record = FindRecord(own_name_)) gateways_ = {*own_record, reachable_};
+}
+
+std::optional<double> Membership::FindLinkThroughput(const std::string& source_site,
+                                                     const std::string& destination_site) const {
+  const auto entry = link_throughputs_.find({source_site, destination_site});
+  return entry != link_throughputs_.end() ? std::optional(entry->second) : std::nullopt;
 }
 
 std::vector<uint64_t> Membership::ListChecksums() const {

@@ -1,11 +1,13 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <set>
 #include <string_view>
 #include <unordered_map>
 #include <vector>
 
+#include "protocol/membership/gateways.h"
 #include "protocol/messages.h"
 
 namespace farpipe {
@@ -51,6 +53,12 @@ class Membership {
   // Returns null if the stage has no replica.
   const Presence* FindLeader(Stage stage) const;
 
+  const Gateways& gateways() const { return gateways_; }
+  // Payload bytes per second from one site to another. Empty unless the link has recently had more
+  // to send than it could take.
+  std::optional<double> FindLinkThroughput(const std::string& source_site,
+                                           const std::string& destination_site) const;
+
  private:
   struct Member;
   struct Edge {
@@ -83,6 +91,8 @@ class Membership {
   std::vector<const Presence*> reachable_;
   std::vector<const Presence*> unreachable_;
   std::vector<std::vector<const Presence*>> replicas_;
+  Gateways gateways_;
+  std::map<std::pair<std::string, std::string>, double> link_throughputs_;
   uint64_t version_ = 0;
   Digest digest_;
   bool is_ring_closed_ = false;

@@ -64,6 +64,12 @@ class Validator {
             "the neighbours of a record are not in ascending order");
   }
 
+  void Check(const Presence& record) const {
+    for (const auto& [site, throughput] : record.link_throughputs) {
+      Require(throughput >= 0, "a link's throughput is negative or NaN");
+    }
+  }
+
   void Check(const ObjectKey& key) const {
     Require(key.kind <= ObjectKind::kState, "an object kind is unknown");
   }

@@ -55,13 +55,18 @@ void Overlay::MaintainSessions() {
   for (const WorkerName& name : link_state_.ring().successors) {
     if (!sessions.contains(name)) dialer_.Dial(membership_.FindRecord(name)->address);
   }
+  const std::set<WorkerName>& gateway_peers = membership_.gateways().peers();
+  for (const WorkerName& name : gateway_peers) {
+    if (!sessions.contains(name)) dialer_.Dial(membership_.FindRecord(name)->address);
+  }
   for (const auto& [peer, session] : sessions) {
     if (const Presence* record = membership_.FindRecord(peer)) dialer_.OnConnected(record->address);
     const Duration timeout = session.is_used || !link_state_.ring().is_sufficient
                                  ? kIdleSessionTimeout
                                  : kUnusedSessionTimeout;
     if (sessions.size() > context_.options.thresholds.max_idle_sessions &&
-        context_.now > session.last_use + timeout && !link_state_.NeedsSession(peer)) {
+        context_.now > session.last_use + timeout && !link_state_.NeedsSession(peer) &&
+        !gateway_peers.contains(peer)) {
       context_.host.Disconnect(peer);
     }
   }
@@ -72,6 +77,7 @@ Time Overlay::Advance() {
   if (context_.now >= next_maintenance_time_) {
     next_maintenance_time_ = context_.now + kMaintenanceInterval;
     MaintainSessions();
+    link_state_.SetLinkThroughputs(router_.ListLinkThroughputs());
     publisher_.DropExpired();
   }
   dialer_.DialUnreachable();
@@ -87,6 +93,11 @@ void Overlay::PublishGossip(Step commit_step, const std::set<Verdict>& verdicts)
     next_time = context_.now + kRefreshInterval;
     Send(peer, gossip_);
   }
+}
+
+uint64_t Overlay::GetGatewayRouteVersion(const WorkerName& destination) const {
+  return ListGateways(destination).empty() ? GetRouteVersion(destination)
+                                           : 2 * membership_.GetVersion() + 1;
 }
 
 std::vector<WorkerName> Overlay::ListNeighbors() const {

@@ -38,6 +38,14 @@ class Overlay {
   void Send(const WorkerName& destination, Message message) {
     router_.Send(destination, std::move(message));
   }
+  // The same through the gateways of a link, for the messages of transfers. Few sessions then cross
+  // the link, however many pairs of workers use it.
+  void SendThroughGateways(const WorkerName& destination, Message message) {
+    router_.Send(destination, std::move(message), ListGateways(destination));
+  }
+  std::vector<WorkerName> ListGateways(const WorkerName& destination) const {
+    return router_.ListGateways(destination);
+  }
   // See Router::SendChunk.
   void SendChunk(const WorkerName& destination, std::vector<WorkerName> gateways,
                  const Chunk& chunk, SharedBytes payload, const char* traffic_kind) {
@@ -52,12 +60,20 @@ class Overlay {
   void PublishGossip(Step commit_step, const std::set<Verdict>& verdicts);
   // Call it after all that may send. Returns the time at which it has more to do.
   Time FlushBundles() { return router_.FlushBundles(); }
-  std::vector<Packet> TakeLoopbackPackets() { return router_.TakeLoopbackPackets(); }
+  // Serves the links first, because this worker's own chunks return credit by loopback.
+  std::vector<Packet> TakeLoopbackPackets() {
+    router_.ServeLinks();
+    return router_.TakeLoopbackPackets();
+  }
 
   // Changes whenever a message to `destination` may have been lost or forgotten.
   uint64_t GetRouteVersion(const WorkerName& destination) const {
     return router_.GetRouteVersion(destination);
   }
+  // The same for SendThroughGateways.
+  uint64_t GetGatewayRouteVersion(const WorkerName& destination) const;
+  // The last commit of PublishGossip.
+  Step GetCommitStep() const { return gossip_.commit_step; }
   // The bounded subset of neighbours that floods go to.
   std::vector<WorkerName> ListFloodPeers() const { return link_state_.ListFloodPeers(); }
   std::vector<WorkerName> ListNeighbors() const;

@@ -98,35 +98,95 @@ void Router::SendChunk(const WorkerName& destination, std::vector<WorkerName> ga
   Forward(CreatePacket(destination, chunk, std::move(gateways)), std::move(payload), traffic_kind);
 }
 
-void Router::Forward(Packet packet, SharedBytes payload, const char* traffic_kind) {
-  std::vector<WorkerName>& waypoints = packet.waypoints;
-  const bool passes_gateways = !payload.empty() && !waypoints.empty();
-  // A relay that is no waypoint must not open a session for other workers' messages.
-  const bool may_dial = std::erase(waypoints, context_.GetName()) > 0 || packet.hop_count == 0;
-  std::erase_if(waypoints,
-                [&](const WorkerName& name) { return membership_.FindReachable(name) == nullptr; });
-  const WorkerName& target = waypoints.empty() ? packet.destination : waypoints.front();
-  const bool is_bundled =
-      (IsReport(packet.message) || EncodesAnyOf<Orders, PresenceUpdate>(packet.message)) &&
-      IsLargeStage(context_, membership_);
+std::vector<WorkerName> Router::ListGateways(const WorkerName& destination) const {
+  const Presence* record = membership_.FindRecord(destination);
+  if (record == nullptr) return {};
+  std::vector<WorkerName> gateways = membership_.gateways().ListPath(record->site);
+  std::erase(gateways, destination);
+  return gateways;
+}
+
+bool Router::IsBundled(const Message& message) const {
+  return (IsReport(message) || EncodesAnyOf<Orders, PresenceUpdate>(message)) &&
+         IsLargeStage(context_, membership_);
+}
+
+std::pair<const WorkerName, Router::Session>* Router::SelectSession(const Packet& packet) {
+  const std::vector<WorkerName>& waypoints = packet.waypoints;
+  const auto waypoint = std::find_if(waypoints.begin(), waypoints.end(), [&](const auto& name) {
+    return name != context_.GetName() && membership_.FindReachable(name) != nullptr;
+  });
+  const WorkerName& target = waypoint == waypoints.end() ? packet.destination : *waypoint;
   auto session = sessions_.find(target);
-  if (session == sessions_.end()) {
-    const WorkerName* next_hop = membership_.FindNextHop(target);
-    if (next_hop == nullptr) return;
-    if (may_dial) {
-      dialer_.DialAfterDelay(membership_.FindRecord(target)->address,
-                             is_bundled ? kTreeDialDelay : Duration());
-    }
-    session = sessions_.find(*next_hop);
-    if (session == sessions_.end()) return;
+  if (session != sessions_.end()) return &*session;
+  const WorkerName* next_hop = membership_.FindNextHop(target);
+  if (next_hop == nullptr) return nullptr;
+  // A relay that is no waypoint must not open a session for other workers' messages.
+  if (packet.hop_count == 0 || ContainsValue(waypoints, context_.GetName())) {
+    dialer_.DialAfterDelay(membership_.FindRecord(target)->address,
+                           IsBundled(packet.message) ? kTreeDialDelay : Duration());
   }
-  RecordUse(session->second, packet.message);
-  if (is_bundled) return QueuePacket(session->first, session->second, std::move(packet));
+  session = sessions_.find(*next_hop);
+  return session != sessions_.end() ? &*session : nullptr;
+}
+
+void Router::Forward(Packet packet, SharedBytes payload, const char* traffic_kind) {
+  const Presence* destination = membership_.FindRecord(packet.destination);
+  if (!HoldsAnyOf<Chunk>(packet.message) || destination == nullptr ||
+      destination->site == context_.options.site ||
+      !ContainsValue(packet.waypoints, context_.GetName())) {
+    return SendToNextHop(std::move(packet), std::move(payload), traffic_kind);
+  }
+  const uint32_t min_window_bytes = context_.options.thresholds.min_link_window_bytes;
+  LinkQueue& queue = link_queues_.try_emplace(destination->site, min_window_bytes).first->second;
+  queue.Push({std::move(packet), std::move(payload), traffic_kind});
+}
+
+void Router::SendToNextHop(Packet packet, SharedBytes payload, const char* traffic_kind) {
+  auto* const next_hop = SelectSession(packet);
+  if (next_hop == nullptr) return;
+  auto& [peer, session] = *next_hop;
+  const bool passes_gateways = !payload.empty() && !packet.waypoints.empty();
+  std::erase_if(packet.waypoints, [&](const WorkerName& name) {
+    return name == context_.GetName() || membership_.FindReachable(name) == nullptr;
+  });
+  RecordUse(session, packet.message);
+  if (IsBundled(packet.message)) return QueuePacket(peer, session, std::move(packet));
   // A gateway counts a chunk for its own site, because the source has counted it for the link.
-  const WorkerName& counted_name = !passes_gateways        ? session->first
+  const WorkerName& counted_name = !passes_gateways        ? peer
                                    : packet.hop_count == 0 ? packet.destination
                                                            : context_.GetName();
-  Transmit(session->first, packet, std::move(payload), traffic_kind, counted_name);
+  Transmit(peer, packet, std::move(payload), traffic_kind, counted_name);
+}
+
+void Router::ServeLink(const std::string& site, LinkQueue& queue) {
+  while (const LinkQueue::Entry* next = queue.FindNext()) {
+    const auto* next_hop = SelectSession(next->packet);
+    if (next_hop != nullptr && !context_.host.IsWritable(next_hop->first)) {
+      return queue.RecordBlocked(context_.now);
+    }
+    LinkQueue::Entry entry = queue.Pop();
+    const Chunk& chunk = entry.GetChunk();
+    Send(entry.packet.source,
+         LinkCredit{site, chunk.background, chunk.link_position, queue.GetWindowBytes()});
+    SendToNextHop(std::move(entry.packet), std::move(entry.payload), entry.traffic_kind);
+  }
+  queue.RecordIdle();
+}
+
+void Router::ServeLinks() {
+  for (auto& [site, queue] : link_queues_) ServeLink(site, queue);
+}
+
+LinkThroughputs Router::ListLinkThroughputs() const {
+  LinkThroughputs throughputs;
+  for (const auto& [site, queue] : link_queues_) {
+    const std::optional<float> throughput = queue.GetThroughput(context_.now);
+    if (throughput && ContainsValue(membership_.gateways().ListPath(site), context_.GetName())) {
+      throughputs[site] = *throughput;
+    }
+  }
+  return throughputs;
 }
 
 void Router::Transmit(const WorkerName& peer, const Packet& packet, SharedBytes payload,

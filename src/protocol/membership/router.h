@@ -6,13 +6,14 @@
 #include "protocol/context.h"
 #include "protocol/membership/bundle_coding.h"
 #include "protocol/membership/dialer.h"
+#include "protocol/membership/link_queue.h"
 #include "protocol/membership/membership.h"
 
 namespace farpipe {
 
 // Sends packets over this worker's sessions: directly where a session can be opened, otherwise
 // through other workers. In a large stage, the reports, orders and records that share a hop share
-// a frame.
+// a frame. As the gateway of a link, it queues the chunks of its site for that link.
 class Router {
  public:
   struct Session {
@@ -35,10 +36,15 @@ class Router {
 
   // Best effort. A message to this worker is queued for TakeLoopbackPackets.
   void Send(const WorkerName& destination, Message message, std::vector<WorkerName> waypoints = {});
+  // Returns the gateways that lead to `destination`, or none if it is in this site.
+  std::vector<WorkerName> ListGateways(const WorkerName& destination) const;
   // The chunk passes `gateways`, and is counted as sent to the site of `destination` by this
   // worker.
   void SendChunk(const WorkerName& destination, std::vector<WorkerName> gateways,
                  const Chunk& chunk, SharedBytes payload, const char* traffic_kind);
+  // Passes queued chunks to the sessions that can take them.
+  void ServeLinks();
+  LinkThroughputs ListLinkThroughputs() const;
   // Sends the bundles that are due. Returns the time of the next one.
   Time FlushBundles();
   std::vector<Packet> TakeLoopbackPackets() { return std::exchange(loopback_, {}); }
@@ -52,7 +58,12 @@ class Router {
   void RecordUse(Session& session, const Message& message) const;
   Packet CreatePacket(const WorkerName& destination, Message message,
                       std::vector<WorkerName> waypoints) const;
+  // Returns the session towards the packet's next waypoint, or null, and dials that waypoint.
+  std::pair<const WorkerName, Session>* SelectSession(const Packet& packet);
   void Forward(Packet packet, SharedBytes payload, const char* traffic_kind);
+  void SendToNextHop(Packet packet, SharedBytes payload, const char* traffic_kind);
+  void ServeLink(const std::string& site, LinkQueue& queue);
+  bool IsBundled(const Message& message) const;
   void Transmit(const WorkerName& peer, const Packet& packet, SharedBytes payload,
                 const char* traffic_kind, const WorkerName& counted_name);
   void QueuePacket(const WorkerName& peer, Session& session, Packet packet);
@@ -63,7 +74,8 @@ class Router {
   Dialer& dialer_;
   std::map<WorkerName, Session> sessions_;
   uint64_t session_count_ = 0;
-  std::map<WorkerName, Time> flush_times_;  // Of the sessions with queued packets.
+  std::map<WorkerName, Time> flush_times_;        // Of the sessions with queued packets.
+  std::map<std::string, LinkQueue> link_queues_;  // By destination site.
   std::vector<Packet> loopback_;
   TrafficCounters sent_bytes_;
 };

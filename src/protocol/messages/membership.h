@@ -2,6 +2,7 @@
 
 // Messages that establish which workers exist and how they are connected.
 
+#include <map>
 #include <string>
 #include <vector>
 
@@ -9,6 +10,9 @@
 #include "protocol/messages/message_fields.h"
 
 namespace farpipe {
+
+// Payload bytes per second, by destination site.
+using LinkThroughputs = std::map<std::string, float>;
 
 // What every worker knows about each worker.
 struct Presence {
@@ -20,9 +24,10 @@ struct Presence {
   std::string address;
   bool ready = false;  // It knows what its disk holds, or that the disk has failed.
   std::string disk_error;
-  bool has_data = false;  // It could serve stage 0.
+  bool has_data = false;             // It could serve stage 0.
+  LinkThroughputs link_throughputs;  // Measured as the gateway of these links.
   FARPIPE_MESSAGE(Presence, name, sequence, incarnation, stage, site, address, ready, disk_error,
-                  has_data)
+                  has_data, link_throughputs)
 };
 
 // Flooded to everyone when it changes.

@@ -61,17 +61,18 @@ struct Chunk {
   uint64_t object_size = 0;
   // Changes when the sender has forgotten the subscriber, and so counts positions from 0 again.
   uint64_t stream_id = 0;
-  bool uses_credit = false;  // It occupies a link's window, and so is acknowledged at once.
+  // For the gateway of the sender's site, if the chunk crosses a link.
+  int64_t deadline = 0;        // See ComputeDeadline.
+  uint64_t link_position = 0;  // Payload bytes that the sender has put in this queue, inclusive.
   FARPIPE_MESSAGE(Chunk, generation, background, position, request_id, offset, object_size,
-                  stream_id, uses_credit)
+                  stream_id, deadline, link_position)
 };
 
 struct ChunkAck {
   uint64_t generation = 0;
   bool background = false;
   uint64_t position = 0;
-  uint32_t receive_time_ms = 0;  // Only the difference between two has a meaning.
-  FARPIPE_MESSAGE(ChunkAck, generation, background, position, receive_time_ms)
+  FARPIPE_MESSAGE(ChunkAck, generation, background, position)
 };
 
 // The sender has background chunks in flight. As a control message it passes them, and so tells a
@@ -81,46 +82,14 @@ struct ChunkBacklog {
   FARPIPE_MESSAGE(ChunkBacklog, generation)
 };
 
-// Between a worker and the arbiter of a link from its site to another.
-
-// One of the two classes of chunks on the link to `site`.
-struct LinkQueue {
+// From a link's gateway to a worker of its site: its chunks for `site` up to `link_position` have
+// left, and `window_bytes` more may wait at the gateway.
+struct LinkCredit {
   std::string site;
   bool background = false;
-  FARPIPE_MESSAGE(LinkQueue, site, background)
-  bool operator<(const LinkQueue& other) const { return GetFields() < other.GetFields(); }
-};
-
-struct PendingTransfer {
-  int64_t deadline = 0;  // See ComputeDeadline.
-  uint64_t size_bytes = 0;
-  FARPIPE_MESSAGE(PendingTransfer, deadline, size_bytes)
-};
-
-// The delays of an acknowledged chunk.
-struct DelaySample {
-  uint32_t queueing_ms = 0;  // One way, above the least that was seen to the same worker.
-  uint32_t round_trip_ms = 0;
-  uint64_t size_bytes = 0;  // Of all credited chunks that the acknowledgement covers.
-  FARPIPE_MESSAGE(DelaySample, queueing_ms, round_trip_ms, size_bytes)
-};
-
-struct LinkDemand {
-  LinkQueue queue;
-  uint64_t spent_bytes = 0;  // LinkGrant::total_bytes of the last grant that has arrived.
-  uint64_t in_flight_bytes = 0;
-  std::vector<PendingTransfer> pending;  // The most urgent ones, in order.
-  std::optional<DelaySample> sample;
-  FARPIPE_MESSAGE(LinkDemand, queue, spent_bytes, in_flight_bytes, pending, sample)
-};
-
-// Credit that is not spent on arrival is lost.
-struct LinkGrant {
-  LinkQueue queue;
-  uint64_t total_bytes = 0;  // Cumulative, so that a later grant replaces a lost one.
+  uint64_t link_position = 0;
   uint32_t window_bytes = 0;
-  bool uses_gateways = false;  // The link is slow; see LinkCredit::ListGateways.
-  FARPIPE_MESSAGE(LinkGrant, queue, total_bytes, window_bytes, uses_gateways)
+  FARPIPE_MESSAGE(LinkCredit, site, background, link_position, window_bytes)
 };
 
 }  // namespace farpipe

@@ -1,7 +1,5 @@
 #include "protocol/transfer/object_receiver.h"
 
-#include "protocol/transfer/link_rate.h"
-
 namespace farpipe {
 namespace {
 
@@ -63,7 +61,7 @@ void ObjectReceiver::SetRequests(const ObjectSources& sources) {
   refused_.clear();
   for (auto& [name, source] : sources_) {
     if (source.changed || source.keys.empty() ||
-        source.timer.IsDue(context_.now, overlay_.GetRouteVersion(name))) {
+        source.timer.IsDue(context_.now, overlay_.GetGatewayRouteVersion(name))) {
       Subscribe(name, source);
     }
     if (source.streams[1].is_acknowledgement_withheld) Acknowledge(name, source, true);
@@ -77,8 +75,8 @@ void ObjectReceiver::Subscribe(const WorkerName& name, Source& source) {
     subscription.requests.push_back({id, key, GetReceivedSize(key), requests_.at(key).recompute});
   }
   source.changed = false;
-  source.timer = {context_.now, overlay_.GetRouteVersion(name)};
-  overlay_.Send(name, std::move(subscription));
+  source.timer = {context_.now, overlay_.GetGatewayRouteVersion(name)};
+  overlay_.SendThroughGateways(name, std::move(subscription));
 }
 
 void ObjectReceiver::Restart(const WorkerName& name, Source& source) {
@@ -100,8 +98,7 @@ void ObjectReceiver::Acknowledge(const WorkerName& name, Source& source, bool ba
       });
   if (stream.is_acknowledgement_withheld) return;
   stream.acknowledged_position = stream.position;
-  overlay_.Send(name, ChunkAck{source.generation, background, stream.position,
-                               ConvertToMilliseconds(context_.now)});
+  overlay_.SendThroughGateways(name, ChunkAck{source.generation, background, stream.position});
 }
 
 bool ObjectReceiver::HasBacklog(const WorkerName& name) const {
@@ -140,8 +137,7 @@ std::optional<ReceivedObject> ObjectReceiver::OnChunk(const WorkerName& source_n
   }
   stream.id = chunk.stream_id;
   stream.position += payload.size();
-  if (payload.empty() || chunk.uses_credit ||
-      stream.position - stream.acknowledged_position >= kAcknowledgeEveryBytes) {
+  if (payload.empty() || stream.position - stream.acknowledged_position >= kAcknowledgeEveryBytes) {
     Acknowledge(source_name, *source, chunk.background);
   }
   // What was requested before a verdict may be void, and must not be stored under the new epoch.

@@ -8,15 +8,15 @@
 
 namespace farpipe {
 
-// Serves subscriptions in chunks. Chunks for another site need credit from the link's arbiter, and
-// leave in the order of their deadlines.
+// Serves subscriptions in chunks, in the order of their deadlines. Chunks for another site leave
+// only as fast as the link's gateway returns credit, so a later, more urgent object overtakes them.
 class ObjectSender {
  public:
   ObjectSender(Context& context, Overlay& overlay) : context_(context), overlay_(overlay) {}
 
   void OnSubscription(const Packet& packet, const Subscription& subscription);
   void OnAck(const WorkerName& name, const ChunkAck& ack);
-  void OnGrant(const WorkerName& arbiter, const LinkGrant& grant);
+  void OnCredit(const WorkerName& gateway, const LinkCredit& credit);
 
   // Returns the keys whose previous copy a subscriber has refused since the last call.
   std::vector<ObjectKey> TakeRefusedKeys() { return std::exchange(refused_keys_, {}); }
@@ -25,21 +25,14 @@ class ObjectSender {
   std::set<ObjectKey> Serve(const ObjectOpener& open_object);
 
  private:
-  // What this worker has for one link queue.
-  struct QueueContents {
-    std::vector<Subscriber::WaitingTransfer> waiting;  // By deadline.
-    uint64_t in_flight_bytes = 0;
-  };
-
-  LinkCredit& GetCredit(const LinkQueue& queue);
-  QueueContents CollectQueue(const LinkQueue& queue, const LinkCredit& credit);
-  // Spends `credit_bytes`, and tells the arbiter what is left to send.
-  void ServeQueue(const LinkQueue& queue, uint64_t credit_bytes);
+  // Returns null for this worker's own site.
+  LinkWindow* FindWindow(const std::string& site, bool background);
+  void SendChunks(const std::string& site, bool background);
 
   Context& context_;
   Overlay& overlay_;
   std::map<WorkerName, Subscriber> subscribers_;
-  std::map<LinkQueue, LinkCredit> credits_;
+  std::map<std::pair<std::string, bool>, LinkWindow> windows_;  // By site and Chunk::background.
   std::vector<ObjectKey> refused_keys_;
   uint64_t subscriber_count_ = 0;
 };

@@ -1,81 +1,69 @@
 #pragma once
 
 #include <array>
-#include <deque>
 #include <map>
 #include <set>
 #include <vector>
 
-#include "protocol/transfer/link_credit.h"
+#include "protocol/membership/overlay.h"
+#include "protocol/transfer/link_window.h"
 #include "protocol/transfer/object_reader.h"
 
 namespace farpipe {
 
 using ObjectOpener = std::function<ObjectReader(const ObjectKey&)>;
 
-// The transfers to one process, in two streams of chunks with a window each. What needs a link's
-// credit leaves only through SendCreditedChunks.
+// The transfers to one process, in two streams of chunks with a window each. The background stream
+// carries states, and whatever else only a lagging replica needs.
 class Subscriber {
  public:
-  struct WaitingTransfer {
-    PendingTransfer pending;
-    Subscriber* subscriber;
-    const ObjectKey* key;
-    Time last_send_time;  // Of its stream.
+  struct NextChunk {
+    // The deadline, and the stream's last send, so that subscribers with equal deadlines take
+    // turns.
+    std::pair<int64_t, Time> rank;
+    ObjectKey key;
+    ObjectPart part;
   };
 
   Subscriber(Context& context, Overlay& overlay, const Packet& packet, uint64_t stream_id);
 
   // Appends the keys whose previous copy the subscriber has refused.
   void OnSubscription(const Subscription& subscription, std::vector<ObjectKey>& refused_keys);
-  // Returns the delays of the newest credited chunk that `ack` covers.
-  std::optional<DelaySample> OnAck(const ChunkAck& ack);
-  // Sends what needs no credit, and appends the keys that are requested and missing.
-  void Serve(const ObjectOpener& open_object, std::set<ObjectKey>& missing);
+  void OnAck(const ChunkAck& ack);
+  // Opens the requested objects, and appends the keys of those that are missing.
+  void OpenObjects(const ObjectOpener& open_object, std::set<ObjectKey>& missing);
 
-  // Appends the transfers that could use credit now, and returns the credited bytes in flight.
-  uint64_t CollectWaiting(bool background, const LinkCredit& credit,
-                          std::vector<WaitingTransfer>& waiting);
-  // `key` and `size_bytes` are within an entry that CollectWaiting has just made.
-  void SendCreditedChunks(const ObjectKey& key, uint64_t size_bytes, const LinkCredit& credit);
+  // Returns the most urgent chunk that is ready, if the stream's window has room.
+  std::optional<NextChunk> FindNextChunk(bool background);
+  // `window` is that of the link to the subscriber, or null inside a site.
+  void SendChunk(bool background, ObjectPart part, const ObjectKey& key, LinkWindow* window);
+  // A probe reveals lost chunks, and recovers lost acknowledgements and credits.
+  void SendProbeIfDue(bool background, LinkWindow* window);
 
   uint64_t incarnation() const { return incarnation_; }
   bool HasExpired() const { return context_.now > refresh_time_ + kMessageLifetime; }
-  // Set if the last Serve found it reachable, in this epoch and in another site.
-  const std::optional<std::string>& remote_site() const { return remote_site_; }
-  // Whether a chunk of the stream is ready and needs credit.
-  bool IsWaitingForCredit(bool background) const;
+  // Set if the last OpenObjects found it reachable and in this epoch.
+  const std::optional<std::string>& site() const { return site_; }
 
  private:
   struct Transfer {
     uint64_t request_id = 0;
     uint64_t offset = 0;
     ObjectReader reader;
+    bool background = false;  // Chosen when the object is opened.
     bool is_sent = false;
-  };
-  struct CreditedChunk {
-    uint64_t end_position = 0;
-    uint64_t size_bytes = 0;
-    Time send_time{};
   };
   struct Stream {
     uint64_t position = 0;
     uint64_t acknowledged_position = 0;
     Time last_send_time{};
-    std::deque<CreditedChunk> credited_chunks;  // Unacknowledged.
-    std::vector<WorkerName> gateways;           // That all its chunks pass.
-    bool is_draining = false;                   // Before `gateways` can change.
+    std::vector<WorkerName> gateways;  // That all its chunks pass.
   };
 
   Stream& GetStream(bool background) { return streams_[background ? 1 : 0]; }
-  uint64_t GetFreeBytes(bool background);
-  // Returns the bytes of `transfer` that are left, if its next chunk is ready and needs credit.
-  uint64_t CountWaitingBytes(const Transfer& transfer) const;
-  bool NeedsCredit(const Transfer& transfer, const ObjectPart& part) const;
-  void SendChunk(const ObjectKey& key, Transfer& transfer, ObjectPart part);
-  void SendChunksWithoutCredit();
-  void SendProbe(bool background);
-  void SelectGateways(Stream& stream, const LinkCredit& credit);
+  // Returns false while the stream has chunks in flight through other gateways.
+  bool UpdateGateways(Stream& stream);
+  std::optional<NextChunk> FindReadyChunk(bool background);
 
   Context& context_;
   Overlay& overlay_;
@@ -87,9 +75,10 @@ class Subscriber {
   Digest epoch_;
   Time refresh_time_{};
   std::map<ObjectKey, Transfer> transfers_;
+  std::set<std::pair<int64_t, ObjectKey>> open_transfers_;  // Those with a reader, by deadline.
   std::array<Stream, 2> streams_;
-  std::optional<std::string> remote_site_;
-  QueueingEstimator queueing_;
+  std::optional<std::string> site_;
+  std::vector<WorkerName> gateways_;
 };
 
 }  // namespace farpipe

@@ -14,7 +14,6 @@ class SlowLinkTest : public testing::Test {
   // The thresholds shrink with the messages, so that a message is several chunks.
   static Scenario CreateScenario() {
     Scenario scenario = CreateFenmarkScenario(GetOracle(), "fenmark-linkbound");
-    scenario.thresholds.max_uncredited_bytes = 0;
     scenario.thresholds.min_link_window_bytes = 32;
     return scenario;
   }
