@@ -4,6 +4,7 @@
 
 #include <ctime>
 
+#include "stage/load_config.h"
 #include "stage/stage_context.h"
 #include "support/tiny_run.h"
 #include "trainer/local_pipeline.h"

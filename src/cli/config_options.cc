@@ -3,8 +3,16 @@
 #include <CLI/CLI.hpp>
 
 #include "base/cpu_count.h"
+#include "stage/load_config.h"
+#include "store/stored_definition.h"
 
 namespace farpipe {
+
+Config ConfigOptions::Load(const std::filesystem::path& run_directory) const {
+  const std::optional<RunDefinition> stored =
+      run_directory.empty() ? std::nullopt : ReadStoredDefinition(run_directory);
+  return CompleteConfig(ReadConfig(path, overrides), stored ? &*stored : nullptr);
+}
 
 void AddConfigOptions(CLI::App& command, ConfigOptions& options) {
   command.add_option("CONFIG", options.path, "The run's TOML configuration")->required();

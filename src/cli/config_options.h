@@ -3,7 +3,7 @@
 #include <string>
 #include <vector>
 
-#include "stage/config.h"
+#include "config/config.h"
 
 namespace CLI {
 class App;
@@ -17,7 +17,8 @@ struct ConfigOptions {
   std::vector<std::string> overrides;
   int thread_count = 1;
 
-  Config Load() const { return LoadConfig(path, overrides); }
+  // Settings that are not given take their values from the run in `run_directory`, if it has one.
+  Config Load(const std::filesystem::path& run_directory = {}) const;
 };
 
 // Each function registers options that write to its last argument, which must outlive `command`.

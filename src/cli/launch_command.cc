@@ -36,7 +36,7 @@ void AddLaunchCommand(CLI::App& app) {
   command.add_flag("--trace", options->writes_trace,
                    "Writes all tasks and transfers to DIR/trace.json, for Perfetto");
   command.callback([config_options, options] {
-    options->config = config_options->Load();
+    options->config = config_options->Load(options->output_directory);
     options->thread_multiplier = config_options->thread_count;
     options->program_path = std::filesystem::read_symlink("/proc/self/exe");
     if (const int signal_number = LaunchRun(*options)) throw CLI::RuntimeError(128 + signal_number);

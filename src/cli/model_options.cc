@@ -3,7 +3,6 @@
 #include <CLI/CLI.hpp>
 #include <regex>
 
-#include "base/text_file.h"
 #include "model/fingerprint.h"
 #include "trainer/run_report.h"
 
@@ -23,7 +22,7 @@ CommittedStep ModelOptions::Load() const {
 DataConfig ModelOptions::ReadRecordedData() const {
   for (const std::filesystem::path directory : sources) {
     const std::filesystem::path path = directory / kResolvedConfigName;
-    if (std::filesystem::exists(path)) return ParseConfig(ReadTextFile(path), directory, {}).data;
+    if (std::filesystem::exists(path)) return ReadConfig(path, {}).data;
   }
   return {};
 }

@@ -4,8 +4,8 @@
 #include <string>
 #include <vector>
 
+#include "config/config.h"
 #include "inference/committed_step.h"
-#include "stage/config.h"
 
 namespace CLI {
 class App;

@@ -24,7 +24,7 @@ void AddTrainCommand(CLI::App& app) {
       "Example:\n  farpipe train configs/fenmark.toml --output runs/reference "
       "--set training.steps=20");
   command->callback([options] {
-    const Config config = options->config.Load();
+    const Config config = options->config.Load(options->output_directory);
     SelectVerifiedIsa();
     RunTraining(config, options->output_directory, options->config.thread_count);
   });

@@ -59,7 +59,7 @@ void AddWorkerCommand(CLI::App& app) {
                   "Reports commits to this descriptor instead of commits.jsonl; used by `launch`")
       ->type_name("N");
   command.callback([config_options, options] {
-    options->config = config_options->Load();
+    options->config = config_options->Load(options->state_directory);
     options->thread_count = config_options->thread_count;
     std::erase(options->join_addresses, "");
     RunWorker(*options);

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "stage/run_definition.h"
+#include "config/run_definition.h"
 #include "store/checkpoint_query.h"
 
 namespace farpipe {

@@ -6,9 +6,9 @@
 #include <string>
 #include <vector>
 
+#include "config/config.h"
 #include "launcher/network_topology.h"
 #include "launcher/step_limit.h"
-#include "stage/config.h"
 #include "worker/report.h"
 
 namespace farpipe {

@@ -4,7 +4,7 @@
 #include <array>
 
 #include "base/error.h"
-#include "stage/settings_table.h"
+#include "config/settings_table.h"
 
 namespace farpipe {
 namespace {

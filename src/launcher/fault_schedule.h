@@ -6,8 +6,8 @@
 #include <string_view>
 #include <vector>
 
+#include "config/config.h"
 #include "launcher/network_topology.h"
-#include "stage/config.h"
 
 namespace farpipe {
 

@@ -3,7 +3,7 @@
 #include <filesystem>
 #include <string>
 
-#include "stage/config.h"
+#include "config/config.h"
 
 namespace farpipe {
 

@@ -8,8 +8,8 @@
 #include <string>
 #include <vector>
 
+#include "config/config.h"
 #include "launcher/child_process.h"
-#include "stage/config.h"
 #include "worker/report.h"
 
 namespace farpipe {

@@ -3,8 +3,8 @@
 #include <string>
 #include <vector>
 
+#include "config/config.h"
 #include "launcher/network_topology.h"
-#include "stage/config.h"
 
 namespace farpipe {
 

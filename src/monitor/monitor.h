@@ -4,9 +4,9 @@
 #include <memory>
 #include <string>
 
+#include "config/config.h"
 #include "monitor/http_server.h"
 #include "monitor/run_locator.h"
-#include "stage/config.h"
 
 namespace farpipe {
 

@@ -4,7 +4,7 @@
 #include <fstream>
 #include <sstream>
 
-#include "stage/config.h"
+#include "config/config.h"
 #include "store/state_directories.h"
 #include "store/store_reader.h"
 #include "trainer/run_report.h"
@@ -98,7 +98,7 @@ std::vector<std::string> RunLocator::ListAddresses() const {
 StatusReport RunLocator::ReadStatusFromDisk() const {
   StatusReport report;
   RunStatus& run = report.run;
-  const Config config = LoadConfig(fs::path(target_) / kResolvedConfigName, {});
+  const Config config = ReadConfig(fs::path(target_) / kResolvedConfigName, {});
   run.final_step = Step(config.definition.training.steps);
   for (const fs::path& directory : ListStateDirectories()) {
     try {

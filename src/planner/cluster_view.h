@@ -4,10 +4,10 @@
 #include <map>
 #include <vector>
 
+#include "config/config.h"
 #include "planner/stage_profile.h"
 #include "protocol/scheduling/balancing.h"
 #include "protocol/scheduling/stage_view.h"
-#include "stage/config.h"
 
 namespace farpipe {
 

@@ -1,7 +1,7 @@
 #pragma once
 
+#include "config/config.h"
 #include "planner/cost_model.h"
-#include "stage/config.h"
 
 namespace farpipe {
 

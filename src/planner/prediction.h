@@ -5,10 +5,10 @@
 #include <string>
 #include <vector>
 
+#include "config/config.h"
 #include "launcher/step_limit.h"
 #include "planner/cost_model.h"
 #include "planner/rebalancing.h"
-#include "stage/config.h"
 
 namespace farpipe {
 

@@ -4,10 +4,10 @@
 #include <string>
 #include <vector>
 
+#include "config/config.h"
 #include "launcher/network_topology.h"
 #include "planner/cost_model.h"
 #include "planner/task_graph.h"
-#include "stage/config.h"
 
 namespace farpipe {
 

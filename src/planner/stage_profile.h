@@ -2,8 +2,8 @@
 
 #include <vector>
 
+#include "config/run_definition.h"
 #include "launcher/step_limit.h"
-#include "stage/run_definition.h"
 
 namespace farpipe {
 

@@ -3,9 +3,9 @@
 #include <map>
 #include <vector>
 
+#include "config/config.h"
 #include "launcher/network_topology.h"
 #include "planner/cost_model.h"
-#include "stage/config.h"
 
 namespace farpipe {
 

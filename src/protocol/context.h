@@ -6,9 +6,9 @@
 #include <string>
 #include <utility>
 
+#include "config/run_definition.h"
 #include "protocol/host.h"
 #include "protocol/node.h"
-#include "stage/run_definition.h"
 
 namespace farpipe {
 

@@ -5,10 +5,10 @@
 #include <string>
 #include <vector>
 
+#include "config/runtime_settings.h"
 #include "protocol/host.h"
 #include "protocol/scale_thresholds.h"
 #include "protocol/status.h"
-#include "stage/runtime_settings.h"
 
 namespace farpipe {
 

@@ -1,2 +1,2 @@
 find_library(ZSTD_LIBRARY libzstd.a REQUIRED)
-farpipe_add_library(stage farpipe_codec farpipe_data farpipe_model farpipe_optimizer ${ZSTD_LIBRARY})
+farpipe_add_library(stage farpipe_config farpipe_data ${ZSTD_LIBRARY})

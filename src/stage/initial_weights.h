@@ -5,7 +5,7 @@
 #include <string>
 
 #include "base/digest.h"
-#include "stage/run_definition.h"
+#include "config/run_definition.h"
 #include "stage/safetensors.h"
 
 namespace farpipe {

@@ -2,8 +2,8 @@
 
 #include <memory>
 
+#include "config/config.h"
 #include "data/dataset.h"
-#include "stage/config.h"
 
 namespace farpipe {
 

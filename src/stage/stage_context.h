@@ -8,9 +8,9 @@
 
 #include "codec/anchors.h"
 #include "codec/boundary_codec.h"
+#include "config/run_definition.h"
 #include "model/shape.h"
 #include "optimizer/tensor_update.h"
-#include "stage/run_definition.h"
 #include "stage/sum_layout.h"
 
 namespace farpipe {

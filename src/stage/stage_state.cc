@@ -6,7 +6,7 @@
 #include <cstring>
 #include <sstream>
 
-#include "stage/config.h"
+#include "config/config.h"
 #include "stage/shared_buffer.h"
 #include "stage/state_format.h"
 

@@ -130,6 +130,13 @@ std::map<std::string, double> UpdateParameters(const StageContext& context,
 StatePtr StageEngine::CreateInitialState(ThreadPool& pool) const {
   const ScopedFlushToZero flush_to_zero;
   const StageContext& context = *context_;
+  const RunDefinition& definition = *context.definition;
+  if (!definition.origin.initial_weights_digest.empty() && !definition.initial_weights) {
+    throw Error(
+        "stage {} has no checkpoint to continue from, and data.initial_weights does not name the "
+        "weights that the run started from",
+        context.stage);
+  }
   StateBuilder builder(
       context, CreateInitialCodecState(context, pool),
       context.input_codec ? context.input_codec->EncodeFeedback(Step(0), {}) : Bytes());

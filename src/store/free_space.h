@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "base/ids.h"
-#include "stage/runtime_settings.h"
+#include "config/runtime_settings.h"
 #include "store/file_system.h"
 
 namespace farpipe {

@@ -9,15 +9,6 @@
 namespace farpipe {
 namespace {
 
-void CheckMemorySize(const std::vector<StageEngine>& engines) {
-  const size_t size_bytes = EstimateStepSizeBytes(engines);
-  if (size_bytes <= GetMemorySizeBytes()) return;
-  throw Error(
-      "training every stage in one process needs about {} MiB of memory, but this process "
-      "may use only {} MiB",
-      size_bytes >> 20, GetMemorySizeBytes() >> 20);
-}
-
 // A microbatch in flight holds the activations of every stage. Together they may take a quarter of
 // the machine's memory.
 size_t GetMicrobatchConcurrency(const RunDefinition& definition,
@@ -73,10 +64,23 @@ LocalPipeline::LocalPipeline(RunInputs inputs, int thread_count, const CommitRec
 
 LocalPipeline::LocalPipeline(RunInputs inputs, int thread_count)
     : LocalPipeline(thread_count, std::move(inputs)) {
-  CheckMemorySize(engines_);
+  CheckMemorySize();
+  CreateInitialStates();
+}
+
+void LocalPipeline::CreateInitialStates() {
   ForEachStage([&](size_t stage, ThreadPool& pool) {
     states_[stage] = engines_[stage].CreateInitialState(pool);
   });
+}
+
+void LocalPipeline::CheckMemorySize() const {
+  const size_t size_bytes = EstimateStepSizeBytes(engines_);
+  if (size_bytes <= GetMemorySizeBytes()) return;
+  throw Error(
+      "training every stage in one process needs about {} MiB of memory, but this process "
+      "may use only {} MiB",
+      size_bytes >> 20, GetMemorySizeBytes() >> 20);
 }
 
 void LocalPipeline::Restore(const CommitRecord& record, std::vector<SharedBytes> state_bytes) {

@@ -33,6 +33,12 @@ class LocalPipeline {
   LocalPipeline(RunInputs inputs, int thread_count, const CommitRecord& record,
                 std::vector<SharedBytes> state_bytes);
 
+  // Has no states until CreateInitialStates or Restore.
+  LocalPipeline(int thread_count, RunInputs inputs);
+
+  // Throws Error if a step needs more memory than the process may use.
+  void CheckMemorySize() const;
+  void CreateInitialStates();
   // Continues after `record`, from each stage's encoded state of that step. Throws Error if a state
   // is damaged or is not the one that `record` names.
   void Restore(const CommitRecord& record, std::vector<SharedBytes> state_bytes);
@@ -44,7 +50,7 @@ class LocalPipeline {
   // The loss of the current states on training.validation_microbatches, which must be positive.
   double RunValidation() { return ComputeValidation(states_); }
 
-  Step GetStep() const { return GetStateInfo(*states_.front()).step; }
+  Step GetStep() const { return last_record_ ? last_record_->step : Step(0); }
   const std::vector<StageEngine>& engines() const { return engines_; }
   const std::vector<StatePtr>& states() const { return states_; }
 
@@ -56,8 +62,6 @@ class LocalPipeline {
  private:
   struct StepWork;
 
-  // Leaves the states null.
-  LocalPipeline(int thread_count, RunInputs inputs);
   void ForEachStage(FunctionRef<void(size_t, ThreadPool&)> job);
   CommitRecord ComputeStep();
   std::vector<CodecPtr> DecodeCodecs(const std::vector<StatePtr>& states, Step step);

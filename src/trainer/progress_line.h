@@ -5,7 +5,7 @@
 #include <optional>
 #include <utility>
 
-#include "stage/run_definition.h"
+#include "config/run_definition.h"
 #include "stage/state_info.h"
 
 namespace farpipe {

@@ -7,7 +7,7 @@
 #include <optional>
 #include <vector>
 
-#include "stage/config.h"
+#include "config/config.h"
 #include "stage/state_info.h"
 #include "trainer/progress_line.h"
 #include "trainer/tensorboard_writer.h"

@@ -21,12 +21,16 @@ class Trainer {
         state_directory_(output_directory / kTrainerStateDirectoryName),
         report_(output_directory, config, inputs.run_id),
         store_(GetPosixFileSystem(), state_directory_, inputs.run_id),
-        pipeline_(inputs, thread_count) {}
+        pipeline_(thread_count, inputs) {}
 
   void Run() {
+    pipeline_.CheckMemorySize();
     CheckDiskSpace();
+    // A new run writes nothing if its initial weights turn out to be invalid.
+    const bool is_new = !std::filesystem::exists(state_directory_);
+    if (is_new) pipeline_.CreateInitialStates();
     OpenStore();
-    RestorePipeline();
+    if (!is_new) RestorePipeline();
     report_.Start();
     for (const CommitRecord& record : store_.ReadCommits(report_.GetLastStep() + 1, SIZE_MAX)) {
       report_.AddRecoveredCommit(record);
@@ -79,6 +83,7 @@ class Trainer {
       pipeline_.Restore(record, std::move(state_bytes));
       break;
     }
+    if (pipeline_.GetStep() == Step(0)) pipeline_.CreateInitialStates();
     if (committed_step_ == Step(0)) return;
     fmt::print("resuming after step {} of {}\n", committed_step_, GetFinalStep());
     if (pipeline_.GetStep() < committed_step_) {

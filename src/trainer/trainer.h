@@ -2,7 +2,7 @@
 
 #include <filesystem>
 
-#include "stage/config.h"
+#include "config/config.h"
 #include "store/state_directories.h"
 
 namespace farpipe {

@@ -1,6 +1,6 @@
 #include "transport/handshake.h"
 
-#include "stage/run_definition.h"
+#include "config/run_definition.h"
 
 namespace farpipe {
 

@@ -4,7 +4,7 @@
 #include <optional>
 #include <string>
 
-#include "stage/runtime_settings.h"
+#include "config/runtime_settings.h"
 #include "stage/stage_engine.h"
 
 namespace farpipe {

@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "stage/config.h"
+#include "config/config.h"
 
 namespace farpipe {
 

@@ -1,5 +1,6 @@
 #include "simulation/fenmark_scenario.h"
 
+#include "stage/load_config.h"
 #include "support/minimal_run.h"
 
 namespace farpipe::simulation {

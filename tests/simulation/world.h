@@ -6,9 +6,9 @@
 #include <stdexcept>
 #include <string>
 
+#include "config/config.h"
 #include "protocol/node.h"
 #include "simulation/event_queue.h"
-#include "stage/config.h"
 #include "support/seeded_random.h"
 
 namespace farpipe::simulation {

@@ -1,7 +1,12 @@
-#include "stage/settings_table.h"
+#include "config/settings_table.h"
+
+#include <charconv>
 
 namespace farpipe {
 namespace {
+
+// The settings of one boundary are named by this prefix, its index, a dot and the key.
+constexpr std::string_view kBoundaryPrefix = "compression.boundary.";
 
 void AppendBoundarySettings(const std::string& prefix, BoundarySettings& boundary,
                             std::vector<Setting>& settings) {
@@ -16,6 +21,15 @@ void AppendBoundarySettings(const std::string& prefix, BoundarySettings& boundar
 }
 
 }  // namespace
+
+void CreateBoundarySettings(RunDefinition& definition, std::string_view name) {
+  if (!name.starts_with(kBoundaryPrefix)) return;
+  name.remove_prefix(kBoundaryPrefix.size());
+  int index = 0;
+  if (std::from_chars(name.begin(), name.end(), index).ec == std::errc()) {
+    definition.compression.boundaries.try_emplace(index);
+  }
+}
 
 std::vector<Setting> ListSettings(RunDefinition& definition) {
   auto& model = definition.model;
@@ -66,7 +80,8 @@ std::vector<Setting> ListSettings(RunDefinition& definition) {
   };
   AppendBoundarySettings("compression.", compression.defaults, settings);
   for (auto& [index, boundary] : compression.boundaries) {
-    AppendBoundarySettings(kBoundaryPrefix + std::to_string(index) + ".", boundary, settings);
+    AppendBoundarySettings(std::string(kBoundaryPrefix) + std::to_string(index) + ".", boundary,
+                           settings);
   }
   return settings;
 }

@@ -1,7 +1,10 @@
-#include "stage/config.h"
+#include "config/config.h"
+
+#include <fstream>
 
 #include "base/text_file.h"
-#include "stage/settings_table.h"
+#include "config/settings_table.h"
+#include "stage/load_config.h"
 #include "support/expect_error.h"
 
 namespace farpipe {
@@ -106,6 +109,30 @@ TEST(ConfigTest, EverySettingIsDocumented) {
               std::string::npos)
         << setting.name << " is missing from docs/configuration.md";
   }
+}
+
+// A setting without a legacy value would be added to the definition of every stored run.
+TEST(ConfigTest, KeepsTheLinesOfReleasedDefinitions) {
+  std::ifstream file(FARPIPE_SOURCE_DIR "/tests/config/definition-0.1.0.txt");
+  std::vector<std::string> lines;
+  for (std::string line; std::getline(file, line);) lines.push_back(line);
+  const RunDefinition stored = ParseDefinition(lines);
+  EXPECT_EQ(ListDefinition(stored), lines);
+
+  Config config;
+  ResolveDefinition(config, &stored);
+  EXPECT_EQ(ListDefinition(config.definition), lines);
+
+  lines.emplace_back("model.later_setting = 3");
+  EXPECT_ERROR(Error, ParseDefinition(lines), "model.later_setting = 3, which needs a later");
+}
+
+TEST(ConfigTest, TakesUnsetSettingsFromTheStoredRun) {
+  const RunDefinition stored =
+      LoadConfig(kFenmarkPath, {"optimizer.beta1=0.5", "optimizer.beta2=0.6"}).definition;
+  const Config config = CompleteConfig(ReadConfig(kFenmarkPath, {"optimizer.beta2=0.7"}), &stored);
+  EXPECT_EQ(config.definition.optimizer.beta1, 0.5);
+  EXPECT_EQ(config.definition.optimizer.beta2, 0.7);
 }
 
 }  // namespace

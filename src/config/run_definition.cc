@@ -1,22 +1,34 @@
-#include "stage/run_definition.h"
+#include "config/run_definition.h"
 
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 #include <numeric>
 
 #include "base/serialize.h"
-#include "model/fingerprint.h"
-#include "stage/initial_weights.h"
-#include "stage/settings_table.h"
+#include "config/settings_table.h"
 
 namespace farpipe {
 namespace {
 
-// Increment with every change that alters the bits of a state but not the kernels' fingerprint.
-constexpr int kNumericsVersion = 2;
 constexpr size_t kMaxStageCount = 1024;
 constexpr int64_t kMaxTokensPerMicrobatch = 1 << 20;
+
+// The settings and the origin, in the order in which they are stored.
+std::vector<Setting> ListStoredSettings(RunDefinition& definition) {
+  constexpr double kMaxCount = 9e18;
+  RunOrigin& origin = definition.origin;
+  std::vector<Setting> settings = ListSettings(definition);
+  settings.insert(settings.begin(), {"numerics_version", &origin.numerics_version});
+  settings.insert(settings.end(),
+                  {{"initial_weights", &origin.initial_weights_digest, 0, 0, {}, "\"\""},
+                   {"fork_step", &origin.fork.step, 0, kMaxCount, {}, "0"},
+                   {"fork_commit", &origin.fork.commit_digest, 0, 0, {}, "\"\""},
+                   {"fork_token_count", &origin.fork.token_count, 0, kMaxCount, {}, "0"},
+                   {"fork_data_position", &origin.fork.data_position, 0, kMaxCount, {}, "0"}});
+  return settings;
+}
 
 std::vector<std::string> ListMissingLines(const std::vector<std::string>& lines,
                                           const std::vector<std::string>& reference) {
@@ -99,17 +111,37 @@ void ValidateDefinition(const RunDefinition& definition) {
 
 std::vector<std::string> ListDefinition(const RunDefinition& definition) {
   RunDefinition copy = definition;
-  std::vector<std::string> lines = {fmt::format("numerics_version = \"{}-{:016x}\"",
-                                                kNumericsVersion,
-                                                GetExpectedNumericsFingerprint().high)};
-  for (const Setting& setting : ListSettings(copy)) {
-    lines.push_back(fmt::format("{} = {}", setting.name, FormatSettingValue(setting)));
-  }
-  if (definition.initial_weights) {
-    lines.push_back(
-        fmt::format("initial_weights = \"{}\"", definition.initial_weights->digest().ToHex()));
+  std::vector<std::string> lines;
+  for (const Setting& setting : ListStoredSettings(copy)) {
+    const std::string value = FormatSettingValue(setting);
+    if (value != setting.legacy_value) lines.push_back(fmt::format("{} = {}", setting.name, value));
   }
   return lines;
+}
+
+RunDefinition ParseDefinition(const std::vector<std::string>& lines) {
+  constexpr std::string_view kSeparator = " = ";
+  RunDefinition definition;
+  std::map<std::string, std::string> values;
+  for (const std::string& line : lines) {
+    const size_t name_size = line.find(kSeparator);
+    if (name_size == std::string::npos) throw Error("the run has a malformed setting: {}", line);
+    values[line.substr(0, name_size)] = line.substr(name_size + kSeparator.size());
+    CreateBoundarySettings(definition, line);
+  }
+  for (const Setting& setting : ListStoredSettings(definition)) {
+    const auto entry = values.extract(setting.name);
+    if (!entry && setting.legacy_value.empty()) {
+      throw Error("the run's definition lacks {}", setting.name);
+    }
+    ParseSettingValue(setting, entry ? entry.mapped() : setting.legacy_value);
+  }
+  if (!values.empty()) {
+    throw Error("the run has {} = {}, which needs a later release of farpipe",
+                values.begin()->first, values.begin()->second);
+  }
+  ValidateDefinition(definition);
+  return definition;
 }
 
 std::string DescribeRunMismatch(const std::vector<std::string>& other_definition,

@@ -1,4 +1,4 @@
-#include "stage/setting.h"
+#include "config/setting.h"
 
 #include <fmt/format.h>
 
@@ -93,11 +93,16 @@ std::vector<std::string_view> ListAlternatives(const std::vector<Setting>& setti
 
 }  // namespace
 
-void AssignSetting(const std::vector<Setting>& settings, std::string_view prefix,
-                   std::string_view name, const toml::node& value) {
+const Setting* FindSetting(const std::vector<Setting>& settings, std::string_view name) {
   const auto found = std::find_if(settings.begin(), settings.end(),
                                   [&](const Setting& setting) { return setting.name == name; });
-  if (found == settings.end()) {
+  return found == settings.end() ? nullptr : &*found;
+}
+
+void AssignSetting(const std::vector<Setting>& settings, std::string_view prefix,
+                   std::string_view name, const toml::node& value) {
+  const Setting* found = FindSetting(settings, name);
+  if (found == nullptr) {
     throw Error("unknown setting {}{}; expected one of: {}", prefix, name,
                 fmt::join(ListAlternatives(settings, name), ", "));
   }
@@ -128,6 +133,12 @@ toml::table ParseToml(std::string_view text) {
     throw Error("invalid TOML at line {}, column {}: {}", error.source().begin.line,
                 error.source().begin.column, error.description());
   }
+}
+
+void ParseSettingValue(const Setting& setting, std::string_view text) {
+  const toml::table document = ParseToml(fmt::format("value = {}", text));
+  std::visit([&](auto* field) { ReadValue(setting, *document.get("value"), *field); },
+             setting.field);
 }
 
 std::string FormatSettingValue(const Setting& setting) {

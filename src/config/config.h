@@ -1,11 +1,12 @@
 #pragma once
 
 #include <filesystem>
+#include <set>
 #include <string>
 #include <vector>
 
-#include "stage/run_definition.h"
-#include "stage/runtime_settings.h"
+#include "config/run_definition.h"
+#include "config/runtime_settings.h"
 
 namespace farpipe {
 
@@ -42,20 +43,23 @@ struct Config {
   DataConfig data;
   ClusterConfig cluster;
   RuntimeSettings runtime;
+  std::set<std::string> given_settings;  // The names that the file or an override sets.
 };
 
 // Reads a TOML file and applies `overrides`, each of the form "table.key=value". The value is TOML,
 // or else a bare string. Relative paths in overrides are resolved against the working directory.
-// Throws Error, naming the setting, for an unknown key or a bad value.
-Config LoadConfig(const std::filesystem::path& path, const std::vector<std::string>& overrides);
+// Throws Error, naming the setting, for an unknown key or a bad value. The definition is incomplete
+// until ResolveDefinition.
+Config ReadConfig(const std::filesystem::path& path, const std::vector<std::string>& overrides);
 
-// The same for TOML text, with relative paths resolved against `base_directory`. It opens no file,
-// so RunDefinition::initial_weights stays null.
+// Sets the origin and every setting of the definition that is not given: to its value in `stored`,
+// or to the default of a new run if that is null. Throws Error if the result is inconsistent.
+void ResolveDefinition(Config& config, const RunDefinition* stored);
+
+// The configuration of a new run from TOML text, with relative paths resolved against
+// `base_directory`. It opens no file; LoadConfig (stage/load_config.h) reads the initial weights.
 Config ParseConfig(std::string_view text, const std::filesystem::path& base_directory,
                    const std::vector<std::string>& overrides);
-
-// The inverse of ListDefinition, except for the initial weights. Throws Error.
-RunDefinition ParseDefinition(const std::vector<std::string>& lines);
 
 // Returns TOML that states every setting and parses to an equal configuration.
 std::string FormatConfig(Config config);

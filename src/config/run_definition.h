@@ -47,13 +47,34 @@ struct TrainingSettings {
   int update_delay = 0;
 };
 
+// Names the arithmetic of release 0.1.0. Later arithmetic is selected by settings, so that earlier
+// runs continue bit for bit. A run of another version can be exported and forked, but not resumed.
+inline constexpr const char* kNumericsVersion = "2-a2a7bcca7a19cffb";
+
+// The commit that a fork starts from. All members are zero or empty if the run is not a fork.
+struct ForkPoint {
+  int64_t step = 0;
+  std::string commit_digest;
+  int64_t token_count = 0;    // Tokens trained on up to `step`.
+  int64_t data_position = 0;  // Tokens of the training data that were read or skipped up to `step`.
+};
+
+// The part of a definition that is not configured.
+struct RunOrigin {
+  std::string numerics_version = kNumericsVersion;
+  std::string initial_weights_digest;  // Empty for a random initialization.
+  ForkPoint fork;
+};
+
 // With the data's content, this determines every state of a run, bit for bit.
 struct RunDefinition {
   ModelSettings model;
   TrainingSettings training;
   OptimizerSettings optimizer;
   CompressionSettings compression;
-  std::shared_ptr<const InitialWeights> initial_weights;  // Null for a random initialization.
+  RunOrigin origin;
+  // Needed only to compute state 0, so it may be null although `origin` has a digest.
+  std::shared_ptr<const InitialWeights> initial_weights;
 
   int GetStageCount() const { return static_cast<int>(model.layers_per_stage.size()); }
   int GetTokensPerMicrobatch() const { return training.microbatch_size * training.sequence_length; }
@@ -68,9 +89,11 @@ struct RunDefinition {
 // Throws Error, naming the settings, if their values are inconsistent.
 void ValidateDefinition(const RunDefinition& definition);
 
-// Returns one canonical "table.key = value" line per setting. Lines without a table
-// give the numerics version, first, and the digest of the initial weights.
+// Returns one canonical "table.key = value" line per setting that does not have its legacy value.
+// Lines without a table give the origin.
 std::vector<std::string> ListDefinition(const RunDefinition& definition);
+// The inverse, for the lines of this and every earlier release. Throws Error.
+RunDefinition ParseDefinition(const std::vector<std::string>& lines);
 // Says how two runs with different IDs differ, given their ListDefinition: by the lines that
 // differ, or else by their data.
 std::string DescribeRunMismatch(const std::vector<std::string>& other_definition,

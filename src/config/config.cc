@@ -1,16 +1,14 @@
-#include "stage/config.h"
+#include "config/config.h"
 
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <cctype>
-#include <charconv>
 #include <set>
 
 #include "base/error.h"
 #include "base/text_file.h"
-#include "stage/initial_weights.h"
-#include "stage/settings_table.h"
+#include "config/settings_table.h"
 
 namespace farpipe {
 namespace {
@@ -28,16 +26,6 @@ std::vector<Entry> ReadEntries(std::string_view name, const toml::node& node) {
   return entries;
 }
 
-// A boundary has settings of its own from the first mention of its index.
-void CreateBoundarySettings(Config& config, std::string_view name) {
-  if (!name.starts_with(kBoundaryPrefix)) return;
-  name.remove_prefix(std::string_view(kBoundaryPrefix).size());
-  int index = 0;
-  if (std::from_chars(name.begin(), name.end(), index).ec == std::errc()) {
-    config.definition.compression.boundaries.try_emplace(index);
-  }
-}
-
 void AssignValue(Config& config, const std::string& name, const toml::node& value) {
   if (name == "cluster.workers") {
     config.cluster.workers = ReadEntries<WorkerConfig>(name, value);
@@ -48,8 +36,9 @@ void AssignValue(Config& config, const std::string& name, const toml::node& valu
       AssignValue(config, fmt::format("{}{}{}", name, name.empty() ? "" : ".", key.str()), element);
     }
   } else {
-    CreateBoundarySettings(config, name);
+    CreateBoundarySettings(config.definition, name);
     AssignSetting(ListSettings(config), "", name, value);
+    config.given_settings.insert(name);
   }
 }
 
@@ -132,6 +121,37 @@ std::string FormatEntries(std::string_view key, std::vector<Entry>& entries) {
   return text + "]\n";
 }
 
+Config ParseSettings(std::string_view text, const std::filesystem::path& base_directory,
+                     const std::vector<std::string>& overrides) {
+  Config config;
+  AssignValue(config, "", ParseToml(text));
+  ResolvePaths(config, base_directory);
+  for (const std::string& assignment : overrides) ApplyOverride(config, assignment);
+  ResolvePaths(config, ".");
+  ValidateClusterEntries(config.cluster);
+  return config;
+}
+
+void InheritSettings(Config& config, RunDefinition stored) {
+  for (const auto& entry : stored.compression.boundaries) {
+    config.definition.compression.boundaries.try_emplace(entry.first);
+  }
+  const std::vector<Setting> stored_settings = ListSettings(stored);
+  for (const Setting& setting : ListSettings(config.definition)) {
+    const Setting* source = FindSetting(stored_settings, setting.name);
+    if (source == nullptr || config.given_settings.contains(setting.name)) continue;
+    ParseSettingValue(setting, FormatSettingValue(*source));
+  }
+  config.definition.origin = stored.origin;
+}
+
+void SetDependentDefaults(Config& config) {
+  for (const Setting& setting : ListSettings(config.definition)) {
+    if (setting.set_default == nullptr || config.given_settings.contains(setting.name)) continue;
+    setting.set_default(config.definition);
+  }
+}
+
 }  // namespace
 
 // Names become directory names, so they exclude separators and a leading dot.
@@ -148,47 +168,34 @@ void ValidateName(const std::string& setting, const std::string& name) {
   }
 }
 
+Config ReadConfig(const std::filesystem::path& path, const std::vector<std::string>& overrides) {
+  const std::string text = ReadTextFile(path, kMaxConfigBytes);
+  try {
+    return ParseSettings(text, path.has_parent_path() ? path.parent_path() : ".", overrides);
+  } catch (const Error& error) {
+    throw Error("{}: {}", path.string(), error.what());
+  }
+}
+
+void ResolveDefinition(Config& config, const RunDefinition* stored) {
+  if (stored != nullptr) {
+    InheritSettings(config, *stored);
+  } else {
+    SetDependentDefaults(config);
+  }
+  if (config.data.validation.empty()) {
+    const bool is_inherited = stored != nullptr && config.data.train.empty();
+    config.definition.training.validation_microbatches =
+        is_inherited ? stored->training.validation_microbatches : 0;
+  }
+  ValidateDefinition(config.definition);
+}
+
 Config ParseConfig(std::string_view text, const std::filesystem::path& base_directory,
                    const std::vector<std::string>& overrides) {
-  Config config;
-  AssignValue(config, "", ParseToml(text));
-  ResolvePaths(config, base_directory);
-  for (const std::string& assignment : overrides) ApplyOverride(config, assignment);
-  ResolvePaths(config, ".");
-
-  if (config.data.validation.empty()) config.definition.training.validation_microbatches = 0;
-  ValidateDefinition(config.definition);
-  ValidateClusterEntries(config.cluster);
+  Config config = ParseSettings(text, base_directory, overrides);
+  ResolveDefinition(config, nullptr);
   return config;
-}
-
-Config LoadConfig(const std::filesystem::path& path, const std::vector<std::string>& overrides) {
-  const std::string text = ReadTextFile(path, kMaxConfigBytes);
-  std::string source = path;
-  try {
-    Config config = ParseConfig(text, path.has_parent_path() ? path.parent_path() : ".", overrides);
-    if (!config.data.initial_weights.empty()) {
-      source = "data.initial_weights";
-      config.definition.initial_weights =
-          std::make_shared<const InitialWeights>(config.data.initial_weights, config.definition);
-    }
-    return config;
-  } catch (const Error& error) {
-    throw Error("{}: {}", source, error.what());
-  }
-}
-
-RunDefinition ParseDefinition(const std::vector<std::string>& lines) {
-  Config config;
-  const std::string own_version = ListDefinition(config.definition).front();
-  if (lines.empty() || lines.front() != own_version) {
-    throw Error("the run was trained by another version of farpipe: this one has {}", own_version);
-  }
-  for (const std::string& line : lines) {
-    if (line.find('.') < line.find('=')) ApplyOverride(config, line);
-  }
-  ValidateDefinition(config.definition);
-  return config.definition;
 }
 
 std::string FormatConfig(Config config) {

@@ -1,0 +1,1 @@
+farpipe_add_library(config farpipe_codec farpipe_model farpipe_optimizer)
