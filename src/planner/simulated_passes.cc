@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
-#include "protocol/commit/audit.h"
 #include "protocol/replica/step_tasks.h"
+#include "protocol/scheduling/audit_planner.h"
 
 namespace farpipe {
 namespace {
@@ -122,7 +122,7 @@ void AddBackwardPass(StepGraph& graph, int microbatch, TaskId previous) {
 TaskId AddAudit(StepGraph& graph, int stage, size_t target_index) {
   const SimulatedReplica& target = graph.stages[stage][target_index];
   const std::optional<size_t> auditor_index =
-      FindNextAuditor(graph.view.GetReplicas(stage), target_index, Step(graph.step), {});
+      FindNextAuditor(graph.view.GetReplicas(stage), target_index, {});
   const int interval = graph.config.runtime.audit_every;
   if (!auditor_index || target.weight_gradients.empty() || interval == 0) return kNoTask;
   const SimulatedReplica& auditor = graph.stages[stage][*auditor_index];

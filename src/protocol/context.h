@@ -29,7 +29,7 @@ struct Context {
   NodeOptions options;
   Host& host;
   Time now{};
-  // The digest of the set of verdicts. Uncommitted work of another epoch is void.
+  // The digest of the set of invalidations. Uncommitted work of another epoch is void.
   Digest epoch;
   bool has_completion = false;  // A job has completed since the last reconciliation.
   // Set by any state machine that finds that the run cannot continue correctly.

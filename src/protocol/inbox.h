@@ -61,19 +61,19 @@ class Inbox {
 // of leader before the new leader does.
 struct LeaderInboxes {
   LeaderInboxes(const Context& context, const Membership& membership)
-      : holdings(context, membership),
+      : inventories(context, membership),
         progress(context, membership),
         statistics(context, membership),
         summaries(context, membership) {}
 
   void DropExpired() {
-    holdings.DropExpired();
+    inventories.DropExpired();
     progress.DropExpired();
     statistics.DropExpired();
     summaries.DropExpired();
   }
 
-  Inbox<Holdings> holdings;
+  Inbox<Inventory> inventories;
   Inbox<Progress> progress;
   Inbox<Statistics> statistics;
   Inbox<StageSummary> summaries;

@@ -55,7 +55,7 @@ struct Bundle {
 
 using Message =
     std::variant<PresenceUpdate, Gossip, CommitUpdate, CommitRequest, Shutdown, Subscription, Chunk,
-                 ChunkAck, Holdings, Progress, Statistics, Orders, CopyOrders, StageSummary,
+                 ChunkAck, Inventory, Progress, Statistics, Orders, CopyOrders, StageSummary,
                  StatusRequest, StatusReply, ChunkBacklog, PresenceRequest, Delta, DeltaRefusal,
                  LinkCredit, JoinRequest, Referral, Bundle>;
 

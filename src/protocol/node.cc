@@ -48,14 +48,14 @@ struct Node::Implementation {
   Overlay overlay{context};
   const Membership& membership = overlay.membership();
   Disk disk{context};
-  Verdicts verdicts{context};
-  NodeMetadata metadata{context, overlay, disk, verdicts};
+  InvalidationLog invalidations{context};
+  NodeMetadata metadata{context, overlay, disk, invalidations};
   Ledger ledger{context, overlay, disk};
   Archive archive{context, disk, ledger};
   OrderExecutor executor{context, overlay, disk, ledger, archive};
   LeaderReporter reporter{context, overlay, disk, ledger, archive, executor};
-  StatusService status{context, overlay, disk, ledger, verdicts};
-  Termination termination{context, overlay, ledger, verdicts};
+  StatusService status{context, overlay, disk, ledger, invalidations};
+  Termination termination{context, overlay, ledger, invalidations};
   LeaderInboxes leader_inboxes{context, membership};
   std::optional<Leader> leader;
 
@@ -126,7 +126,7 @@ void Node::Implementation::DispatchPacket(Packet packet, const SharedBytes& payl
       [](const Delta&) {},
       [](const DeltaRefusal&) {},
       [&](const Gossip& gossip) {
-        verdicts.Merge(gossip.verdicts);
+        invalidations.Merge(gossip.invalidations);
         termination.OnPeerCommitStep(source, gossip.commit_step);
         ledger.OnPeerCommitStep(source, gossip.commit_step);
         overlay.OnMembershipDigest(source, gossip.membership_digest);
@@ -141,7 +141,7 @@ void Node::Implementation::DispatchPacket(Packet packet, const SharedBytes& payl
       [&](const ChunkBacklog& backlog) { executor.receiver().OnBacklog(source, backlog); },
       [&](Orders& orders) { executor.OnOrders(packet, std::move(orders)); },
       [&](CopyOrders& orders) { executor.OnCopyOrders(packet, std::move(orders)); },
-      [&](Holdings& holdings) { store_for_leader(leader_inboxes.holdings, holdings); },
+      [&](Inventory& inventory) { store_for_leader(leader_inboxes.inventories, inventory); },
       [&](Progress& progress) { store_for_leader(leader_inboxes.progress, progress); },
       [&](StageSummary& summary) { store_for_leader(leader_inboxes.summaries, summary); },
       [&](Statistics& counts) { leader_inboxes.statistics.Store(packet, std::move(counts)); },
@@ -198,7 +198,7 @@ void Node::Implementation::Reconcile() {
     leader.reset();
     needs_reconcile = true;
   }
-  overlay.PublishGossip(ledger.GetCommitStep(), verdicts.List());
+  overlay.PublishGossip(ledger.GetCommitStep(), invalidations.List());
   status.Advance();
 }
 
@@ -207,7 +207,7 @@ void Node::Implementation::AdvanceLeader() {
   const std::set<WorkerName> requesters = status.TakeRequesters();
   const Presence* elected = membership.FindLeader(context.options.stage);
   if (elected == nullptr || elected->name != context.GetName()) return leader.reset();
-  if (!leader) leader.emplace(context, overlay, ledger, verdicts, leader_inboxes);
+  if (!leader) leader.emplace(context, overlay, ledger, invalidations, leader_inboxes);
   leader->Advance(requesters);
   next_leader_time = context.now + ComputeBatchingDelay(context, membership);
 }
@@ -216,7 +216,7 @@ Time Node::Implementation::RunRound() {
   if (std::exchange(epoch, context.epoch) != context.epoch) {
     leader.reset();
     needs_reconcile = true;
-    overlay.SetExcluded(verdicts.ListExcluded());
+    overlay.SetExcluded(invalidations.ListExcluded());
   }
   overlay.SetOwnCondition(disk.IsReady(), disk.GetError());
   const Time overlay_time = overlay.Advance();

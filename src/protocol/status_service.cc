@@ -65,7 +65,7 @@ void StatusService::AddSilentWorkers(RunStatus& status) const {
     status.workers.push_back({worker->name, worker->stage, worker->site, worker->address,
                               "catching_up", worker->disk_error});
   }
-  const std::set<WorkerName> excluded = verdicts_.ListExcluded();
+  const std::set<WorkerName> excluded = invalidations_.ListExcluded();
   for (const Presence* worker : membership.ListUnreachable()) {
     const Time* since = FindOrNull(unreachable_since_, worker->name);
     const Duration absence = since != nullptr ? context_.now - *since : Duration(0);

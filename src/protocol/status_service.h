@@ -3,7 +3,7 @@
 #include <optional>
 #include <set>
 
-#include "protocol/commit/verdicts.h"
+#include "protocol/commit/invalidation_log.h"
 #include "protocol/inbox.h"
 #include "protocol/storage/ledger.h"
 
@@ -13,12 +13,12 @@ namespace farpipe {
 class StatusService {
  public:
   StatusService(Context& context, Overlay& overlay, const Disk& disk, const Ledger& ledger,
-                const Verdicts& verdicts)
+                const InvalidationLog& invalidations)
       : context_(context),
         overlay_(overlay),
         disk_(disk),
         ledger_(ledger),
-        verdicts_(verdicts),
+        invalidations_(invalidations),
         replies_(context, overlay.membership()) {}
 
   void OnRequest(const WorkerName& requester) { requesters_.insert(requester); }
@@ -43,7 +43,7 @@ class StatusService {
   Overlay& overlay_;
   const Disk& disk_;
   const Ledger& ledger_;
-  const Verdicts& verdicts_;
+  const InvalidationLog& invalidations_;
   Inbox<StatusReply> replies_;
   std::set<WorkerName> requesters_;
   std::map<WorkerName, Time> unreachable_since_;

@@ -15,7 +15,7 @@ void Termination::OnPeerCommitStep(const WorkerName& peer, Step commit_step) {
 }
 
 void Termination::OnShutdown(const WorkerName& source, const Shutdown& shutdown) {
-  if (!shutdown_ && !verdicts_.ListExcluded().contains(source)) shutdown_ = shutdown;
+  if (!shutdown_ && !invalidations_.ListExcluded().contains(source)) shutdown_ = shutdown;
 }
 
 void Termination::RequestStop() {
@@ -24,7 +24,7 @@ void Termination::RequestStop() {
 
 std::optional<NodeOutcome> Termination::DecideOutcome() {
   using Kind = NodeOutcome::Kind;
-  if (verdicts_.ListExcluded().contains(context_.GetName())) {
+  if (invalidations_.ListExcluded().contains(context_.GetName())) {
     return NodeOutcome{Kind::kFailed,
                        fmt::format("worker {} is excluded from the run: its results differed from "
                                    "those of two other replicas, which means faulty hardware",

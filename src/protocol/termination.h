@@ -4,7 +4,7 @@
 #include <optional>
 #include <string>
 
-#include "protocol/commit/verdicts.h"
+#include "protocol/commit/invalidation_log.h"
 #include "protocol/storage/ledger.h"
 
 namespace farpipe {
@@ -14,8 +14,8 @@ namespace farpipe {
 class Termination {
  public:
   Termination(const Context& context, Overlay& overlay, const Ledger& ledger,
-              const Verdicts& verdicts)
-      : context_(context), overlay_(overlay), ledger_(ledger), verdicts_(verdicts) {}
+              const InvalidationLog& invalidations)
+      : context_(context), overlay_(overlay), ledger_(ledger), invalidations_(invalidations) {}
 
   void OnSessionOpened(const WorkerName& peer) { neighbor_commit_steps_[peer] = Step(0); }
   void OnSessionClosed(const WorkerName& peer) { neighbor_commit_steps_.erase(peer); }
@@ -39,7 +39,7 @@ class Termination {
   const Context& context_;
   Overlay& overlay_;
   const Ledger& ledger_;
-  const Verdicts& verdicts_;
+  const InvalidationLog& invalidations_;
   std::map<WorkerName, Step> neighbor_commit_steps_;
   std::optional<Shutdown> shutdown_;
   std::optional<NodeOutcome> pending_outcome_;  // Becomes `outcome_` when the lingering ends.

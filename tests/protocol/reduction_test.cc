@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "protocol/commit/provenance.h"
 #include "support/minimal_run.h"
 
 namespace farpipe {
@@ -52,7 +53,8 @@ TEST(ReductionTest, DropPartialSumsKeepsOneTotalThatYieldsTheSameState) {
     orders.peers.push_back({"peer", microbatches});
     ReceivedObject& object = partial_sums.emplace_back();
     object.key = {step, ObjectKind::kSum, Stage(0), {}, microbatches};
-    object.bytes = engine->EncodeSum(*sum, false, pool);
+    object.bytes =
+        AppendProvenance(engine->EncodeSum(*sum, false, pool), {{microbatch}, {0, 1}, {1, 0}});
   }
   Reduction reduction(context, step);
   reduction.SetOrders(orders);
@@ -62,16 +64,18 @@ TEST(ReductionTest, DropPartialSumsKeepsOneTotalThatYieldsTheSameState) {
         .digest;
   };
   const Digest expected_digest = compute_state_digest();
-  EXPECT_FALSE(reduction.CreateJob(nullptr, {}).has_value());
+  EXPECT_FALSE(reduction.CreateJob(std::nullopt, {}).has_value());
 
   reduction.DropPartialSums();
-  reduction.CreateJob(nullptr, {}).value().run(pool)();
+  reduction.CreateJob(std::nullopt, {}).value().run(pool)();
   reduction.DropPartialSums();
   for (const ReceivedObject& sum : partial_sums) EXPECT_TRUE(reduction.FindObject(sum.key).empty());
   EXPECT_THAT(reduction.GetTotal(), testing::SizeIs(1));
+  EXPECT_EQ(MergeProvenances(reduction.GetTotal()),
+            (SumProvenance{{Microbatch(0), Microbatch(1), Microbatch(2)}, {0, 3}, {3, 0}}));
   EXPECT_NE(reduction.GetPlanVersion(), orders.plan_version);
   EXPECT_EQ(compute_state_digest(), expected_digest);
-  EXPECT_FALSE(reduction.CreateJob(nullptr, {}).has_value());
+  EXPECT_FALSE(reduction.CreateJob(std::nullopt, {}).has_value());
 }
 
 }  // namespace

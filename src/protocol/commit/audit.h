@@ -1,42 +1,38 @@
 #pragma once
 
-#include <map>
+// Pure functions that compare results which must be equal, and find out who is wrong.
+
+#include <optional>
 #include <set>
 #include <string>
-#include <vector>
 
-#include "protocol/scheduling/step_plan.h"
+#include "protocol/commit/evidence.h"
 
 namespace farpipe {
 
-// What a leader concludes from comparing results that must be equal.
-struct Findings {
-  std::set<WorkerName> faulty_workers;  // Outvoted by two others.
-  // The first disagreement that no majority settles, if any.
-  std::optional<Step> disputed_step;
-  std::string dispute;
-  bool expects_result = false;  // A further replica is computing a result that may settle it.
-
-  void AddDispute(Step step, std::string description);
+struct Dispute {
+  Step step;
+  std::string description;
 };
 
-struct StepAudit {
-  bool has_passed = true;
-  std::map<size_t, std::vector<Route>> tasks;  // By the member that runs them.
+enum class TotalAudit : uint8_t {
+  kIncomplete,    // A sample lacks a result.
+  kContradicted,  // The results agree with each other, but not with those that the total holds.
+  kConfirmed,
 };
 
-// Returns the member that audits `members[target]`: the nearest following one of the best rank that
-// has no result for `sample` of `step`.
-std::optional<size_t> FindNextAuditor(std::span<const ReplicaView* const> members, size_t target,
-                                      Step step, Microbatch sample);
+bool AreUnanimous(const ResultsByWorker& results);
 
-// Has one microbatch of each member recomputed by another, from the same inputs. After a mismatch,
-// further members recompute it until two agree.
-StepAudit AuditStep(const Context& context, const StageView& view, const StepPlan& plan,
-                    Findings& findings);
+// Checks the total from which `state` was computed against the results for its samples. It needs no
+// report from the workers that contributed, so it also covers those that have died.
+TotalAudit AuditTotal(const StepEvidence& step, const StateEvidence& state,
+                      const WorkerName* unaudited_replica);
 
-// Settles the steps for which the stage has states with different digests.
-void AuditStates(const Context& context, const StageView& view, const Ledger& ledger,
-                 Findings& findings);
+// Returns the earliest step with two different results for a microbatch, or two different states.
+std::optional<Dispute> FindFirstDispute(const StageEvidence& evidence);
+
+// Returns the workers that computed another result from the same inputs than two others did, in the
+// step of the first dispute. In later steps, results differ because their parent states do.
+std::set<WorkerName> FindFaultyWorkers(const StageEvidence& evidence);
 
 }  // namespace farpipe

@@ -85,9 +85,10 @@ Time Overlay::Advance() {
 }
 
 // A change of the digest alone is not urgent, because the flood that caused it is on its way.
-void Overlay::PublishGossip(Step commit_step, const std::set<Verdict>& verdicts) {
-  const bool has_changed = gossip_.commit_step != commit_step || gossip_.verdicts != verdicts;
-  gossip_ = {membership_.GetDigest(), commit_step, verdicts};
+void Overlay::PublishGossip(Step commit_step, const std::set<Invalidation>& invalidations) {
+  const bool has_changed =
+      gossip_.commit_step != commit_step || gossip_.invalidations != invalidations;
+  gossip_ = {membership_.GetDigest(), commit_step, invalidations};
   for (auto& [peer, next_time] : next_gossip_times_) {
     if (!has_changed && context_.now < next_time) continue;
     next_time = context_.now + kRefreshInterval;

@@ -29,7 +29,7 @@ bool EncodesAnyOf(const Message& message) {
 }
 
 bool IsReport(const Message& message) {
-  return EncodesAnyOf<Holdings, Progress, Statistics>(message);
+  return EncodesAnyOf<Inventory, Progress, Statistics>(message);
 }
 
 }  // namespace

@@ -12,20 +12,21 @@
 
 namespace farpipe {
 
-// The finding that uncommitted work may be wrong. Each new verdict starts a new epoch.
-struct Verdict {
-  WorkerName excluded;  // Empty if the culprit is unknown and the work is only repeated.
-  Step step;            // The first step that is repeated, if no worker is excluded.
-  FARPIPE_MESSAGE(Verdict, excluded, step)
-  bool operator<(const Verdict& other) const { return GetFields() < other.GetFields(); }
+// Declares all uncommitted work void, because some of it may be wrong. Each starts a new epoch.
+struct Invalidation {
+  WorkerName excluded;  // Empty if the faulty worker is unknown and the work is only repeated.
+  Step step;            // The disputed step, if no worker is excluded.
+  int index = 0;        // The number of earlier invalidations with the same `step`.
+  FARPIPE_MESSAGE(Invalidation, excluded, step, index)
+  bool operator<(const Invalidation& other) const { return GetFields() < other.GetFields(); }
 };
 
 // Lets a neighbour find out what it has missed.
 struct Gossip {
   Digest membership_digest;
   Step commit_step;
-  std::set<Verdict> verdicts;
-  FARPIPE_MESSAGE(Gossip, membership_digest, commit_step, verdicts)
+  std::set<Invalidation> invalidations;
+  FARPIPE_MESSAGE(Gossip, membership_digest, commit_step, invalidations)
 };
 
 // Consecutive records, each durable on some worker.

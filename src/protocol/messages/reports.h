@@ -14,14 +14,30 @@
 
 namespace farpipe {
 
+// Travels with every encoded gradient sum, and is added up when sums are merged.
+struct SumProvenance {
+  // Sorted; the microbatch that each contributing worker offered for audit.
+  std::vector<Microbatch> samples;
+  Digest samples_digest;    // The sum of ComputeSampleDigest over the contributors' own results.
+  Digest gradients_digest;  // The sum of TaskResult::outputs over all microbatches of the sum.
+  FARPIPE_MESSAGE(SumProvenance, samples, samples_digest, gradients_digest)
+};
+
+// What a state was computed from, besides its parent. Empty for state 0.
+struct UpdateInputs {
+  SumProvenance total;
+  Digest feedback_digest;
+  FARPIPE_MESSAGE(UpdateInputs, total, feedback_digest)
+};
+
 struct HeldState {
   StateInfo info;
-  bool computed = false;  // By this worker, rather than loaded.
-  FARPIPE_MESSAGE(HeldState, info, computed)
+  std::optional<UpdateInputs> inputs;  // Set if this worker computed it, rather than loaded it.
+  FARPIPE_MESSAGE(HeldState, info, inputs)
 };
 
 // What a worker holds of the receiver's stage. Each checkpoint is a receipt.
-struct Holdings {
+struct Inventory {
   Stage stage;
   Digest epoch;
   Step commit_step;
@@ -35,8 +51,14 @@ struct Holdings {
   bool has_slow_copy = false;  // Its disk has held up a copy for runtime.disk_timeout_ms in all.
   // The last commit after which it was its stage's only reachable replica, in this epoch.
   std::optional<Step> solo_commit_step;
-  FARPIPE_MESSAGE(Holdings, stage, epoch, commit_step, checkpoints, states, totals, incoming_states,
-                  is_overloaded, has_slow_copy, solo_commit_step)
+  FARPIPE_MESSAGE(Inventory, stage, epoch, commit_step, checkpoints, states, totals,
+                  incoming_states, is_overloaded, has_slow_copy, solo_commit_step)
+
+  // Returns its newest state in memory, if its states begin at or before `base_step`.
+  std::optional<Step> GetUsableStep(Step base_step) const {
+    if (states.empty() || states.front().info.step > base_step) return std::nullopt;
+    return states.back().info.step;
+  }
 };
 
 struct TaskCosts {
@@ -50,7 +72,8 @@ struct TaskCosts {
 struct TaskResult {
   Digest inputs;
   Digest outputs;
-  FARPIPE_MESSAGE(TaskResult, inputs, outputs)
+  FARPIPE_FIELDS(inputs, outputs)
+  auto operator<=>(const TaskResult&) const = default;
 };
 
 struct StepProgress {

@@ -36,8 +36,8 @@ struct Placement {
 // A stage's part of a commit: the state is audited and on enough disks.
 struct StageReceipt {
   StateInfo info;
-  std::optional<double> validation_loss;
-  FARPIPE_MESSAGE(StageReceipt, info, validation_loss)
+  std::optional<int64_t> validation_loss_sum;
+  FARPIPE_MESSAGE(StageReceipt, info, validation_loss_sum)
 };
 
 // The current replicas of one stage in one site.

@@ -35,19 +35,19 @@ void LeaderReporter::PublishReports() {
   for (const Stage stage : stages) {
     const Presence* leader = overlay_.membership().FindLeader(stage);
     if (leader == nullptr) continue;
-    Holdings holdings{stage, context_.epoch};
-    holdings.has_slow_copy = executor_.fetcher().HasSlowCopy(stage);
-    holdings.is_overloaded =
+    Inventory inventory{stage, context_.epoch};
+    inventory.has_slow_copy = executor_.fetcher().HasSlowCopy(stage);
+    inventory.is_overloaded =
         ContainsValue(excess_stages, stage) || executor_.fetcher().IsFetching();
     // What a hung disk holds cannot be read, and must not keep the others from replaying it.
-    if (!disk_.IsHung()) holdings.checkpoints = archive_.ListValid(stage);
+    if (!disk_.IsHung()) inventory.checkpoints = archive_.ListValid(stage);
     if (stage == own_stage) {
-      holdings.commit_step = ledger_.GetCommitStep();
-      executor_.replica().AddHoldings(holdings);
-      holdings.incoming_states = executor_.fetcher().ListIncomingStates();
+      inventory.commit_step = ledger_.GetCommitStep();
+      executor_.replica().AddToInventory(inventory);
+      inventory.incoming_states = executor_.fetcher().ListIncomingStates();
       PublishProgress(leader->name);
     }
-    overlay_.Publish(leader->name, std::move(holdings));
+    overlay_.Publish(leader->name, std::move(inventory));
   }
 }
 

@@ -4,8 +4,8 @@
 
 namespace farpipe {
 
-// Reports this worker's holdings to the leader of every stage of which it has held a state, and its
-// progress to its own leader.
+// Reports this worker's inventory to the leader of every stage of which it has held a state, and
+// its progress to its own leader.
 class LeaderReporter {
  public:
   LeaderReporter(const Context& context, Overlay& overlay, const Disk& disk, const Ledger& ledger,

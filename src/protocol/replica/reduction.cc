@@ -1,12 +1,20 @@
 #include "protocol/replica/reduction.h"
 
+#include "protocol/commit/provenance.h"
+
 namespace farpipe {
 
 std::vector<SharedBytes> ListSumBytes(const Reduction::Sums& sums) {
   std::vector<SharedBytes> bytes;
   bytes.reserve(sums.size());
-  for (const auto& entry : sums) bytes.push_back(entry.second);
+  for (const auto& entry : sums) bytes.push_back(SplitProvenance(entry.second).sum);
   return bytes;
+}
+
+SumProvenance MergeProvenances(const Reduction::Sums& sums) {
+  SumProvenance merged;
+  for (const auto& entry : sums) AddProvenance(SplitProvenance(entry.second).provenance, merged);
+  return merged;
 }
 
 Reduction::Reduction(ReplicaContext& context, Step step)
@@ -103,16 +111,18 @@ void Reduction::UpdateTotal() {
   total_version_ = orders_.plan_version;
 }
 
-std::optional<ComputeJob> Reduction::CreateJob(const std::shared_ptr<const GradientSum>& own_sum,
+std::optional<ComputeJob> Reduction::CreateJob(const std::optional<OwnSum>& own_sum,
                                                const std::set<ObjectKey>& demand) {
   if (!sums_.contains(subtree_) && !subtree_.empty() && !IsComplete()) {
-    if (own_sum != nullptr && !orders_.own.empty() && !sums_.contains(orders_.own)) {
-      const auto run = [this, engine = context_.engine, own_sum, key = GetSumKey(orders_.own),
-                        compact = orders_.compact &&
-                                  orders_.children.empty()](ThreadPool& pool) -> Completion {
-        return [this, key, bytes = engine->EncodeSum(*own_sum, compact, pool)] {
-          OnObject({key, "", bytes});
-        };
+    if (own_sum && !orders_.own.empty() && !sums_.contains(orders_.own)) {
+      const auto run =
+          [this, engine = context_.engine, own = *own_sum, key = GetSumKey(orders_.own),
+           compact = orders_.compact && orders_.children.empty()](ThreadPool& pool) -> Completion {
+        return
+            [this, key,
+             bytes = AppendProvenance(engine->EncodeSum(*own.sum, compact, pool), own.provenance)] {
+              OnObject({key, "", bytes});
+            };
       };
       return ComputeJob{.label = {"sum", step_}, .run = run};
     }
@@ -128,9 +138,10 @@ std::optional<ComputeJob> Reduction::CreateJob(const std::shared_ptr<const Gradi
 }
 
 ComputeJob Reduction::CreateMergeJob(const Sums& sums, const MicrobatchSet& merged, bool compact) {
-  const auto run = [this, engine = context_.engine, inputs = ListSumBytes(sums),
-                    key = GetSumKey(merged), compact](ThreadPool& pool) -> Completion {
-    return [this, key, bytes = engine->MergeSums(key.step, inputs, compact, pool)] {
+  const auto run = [this, engine = context_.engine, sums, key = GetSumKey(merged),
+                    compact](ThreadPool& pool) -> Completion {
+    const SharedBytes sum = engine->MergeSums(key.step, ListSumBytes(sums), compact, pool);
+    return [this, key, bytes = AppendProvenance(sum, MergeProvenances(sums))] {
       OnObject({key, "", bytes});
     };
   };

@@ -15,7 +15,7 @@ namespace farpipe {
 // An encoded sum is named by its set of microbatches, so a change of plan cannot count one twice.
 class Reduction {
  public:
-  using Sums = std::map<MicrobatchSet, SharedBytes>;
+  using Sums = std::map<MicrobatchSet, SharedBytes>;  // Each with its provenance appended.
 
   Reduction(ReplicaContext& context, Step step);
 
@@ -28,8 +28,8 @@ class Reduction {
   // Keeps only the merged total. If there is none yet, the next job merges it for a later call.
   void DropPartialSums();
 
-  // `own_sum` is null until it holds exactly the ordered microbatches.
-  std::optional<ComputeJob> CreateJob(const std::shared_ptr<const GradientSum>& own_sum,
+  // `own_sum` is empty until it holds exactly the ordered microbatches.
+  std::optional<ComputeJob> CreateJob(const std::optional<OwnSum>& own_sum,
                                       const std::set<ObjectKey>& demand);
   const MicrobatchSet& GetOwnMicrobatches() const { return orders_.own; }
 
@@ -65,5 +65,6 @@ class Reduction {
 };
 
 std::vector<SharedBytes> ListSumBytes(const Reduction::Sums& sums);
+SumProvenance MergeProvenances(const Reduction::Sums& sums);
 
 }  // namespace farpipe

@@ -154,7 +154,7 @@ std::optional<ComputeJob> Replica::CreateReductionJob(const std::set<ObjectKey>&
   for (auto& [step, reduction] : reductions_) {
     const StepWork* work = FindOrNull(steps_, step);
     const auto own_sum =
-        work != nullptr ? work->training.FindSum(reduction.GetOwnMicrobatches()) : nullptr;
+        work != nullptr ? work->training.FindSum(reduction.GetOwnMicrobatches()) : std::nullopt;
     if (std::optional<ComputeJob> job = reduction.CreateJob(own_sum, demand)) return job;
   }
   const std::optional<Step> newest_step = states_.GetNewestStep();
@@ -211,11 +211,11 @@ void Replica::StartJobs(const std::set<ObjectKey>& demand) {
   }
 }
 
-void Replica::AddHoldings(Holdings& holdings) const {
-  holdings.states = states_.ListHeld();
-  holdings.solo_commit_step = solo_commit_step_;
+void Replica::AddToInventory(Inventory& inventory) const {
+  inventory.states = states_.ListHeld();
+  inventory.solo_commit_step = solo_commit_step_;
   for (const auto& [step, reduction] : reductions_) {
-    if (reduction.IsComplete()) holdings.totals[step] = reduction.GetPlanVersion();
+    if (reduction.IsComplete()) inventory.totals[step] = reduction.GetPlanVersion();
   }
 }
 

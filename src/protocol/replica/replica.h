@@ -30,12 +30,12 @@ class Replica {
   SharedBytes FindObject(const ObjectKey& key);
   void Discard(const ObjectKey& key);
 
-  // Maintains Holdings::solo_commit_step.
+  // Maintains Inventory::solo_commit_step.
   void ObserveReplicaCount(size_t replica_count);
   // Starts the next jobs and adds the objects that it lacks to `requests`.
   void Advance(const std::set<ObjectKey>& demand, Archive& archive, ObjectSources& requests);
 
-  void AddHoldings(Holdings& holdings) const;
+  void AddToInventory(Inventory& inventory) const;
   Progress GetProgress() const;
   const StateInfo* FindNewestStateInfo() const;
 

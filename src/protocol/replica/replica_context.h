@@ -19,6 +19,12 @@ struct ReplicaContext {
   Stage GetOutputBoundary() const { return node.options.stage; }
 };
 
+// The sum of the gradients that a replica has computed itself.
+struct OwnSum {
+  std::shared_ptr<const GradientSum> sum;
+  SumProvenance provenance;
+};
+
 // A boundary message and the digests that the audit log records of it.
 struct MessageTrace {
   Digest digest;

@@ -35,10 +35,10 @@ bool StateChain::NeedsLoad(Step step, Step base_step) const {
   return states_.empty() || states_.begin()->first > base_step || states_.rbegin()->first < step;
 }
 
-void StateChain::Add(const StatePtr& state, bool computed) {
+void StateChain::Add(const StatePtr& state, std::optional<UpdateInputs> inputs) {
   const StateInfo& info = GetStateInfo(*state);
   if (GetNewestStep() != info.step - 1) states_.clear();
-  states_[info.step] = {state, computed};
+  states_[info.step] = {state, std::move(inputs)};
 }
 
 ComputeJob StateChain::CreateLoadJob(const SharedBytes& bytes, Step step) {
@@ -46,7 +46,9 @@ ComputeJob StateChain::CreateLoadJob(const SharedBytes& bytes, Step step) {
     const bool is_initial = bytes.empty();
     const StatePtr state =
         is_initial ? engine->CreateInitialState(pool) : engine->DecodeState(bytes, pool);
-    return [this, state, is_initial] { Add(state, is_initial); };
+    return [this, state, is_initial] {
+      Add(state, is_initial ? std::optional(UpdateInputs()) : std::nullopt);
+    };
   };
   return {.label = {"load", step}, .run = run};
 }
@@ -56,7 +58,8 @@ ComputeJob StateChain::CreateUpdateJob(Reduction& reduction) {
                     total = reduction.GetTotal(),
                     feedback = reduction.GetFeedback()](ThreadPool& pool) -> Completion {
     const StatePtr state = engine->ApplyUpdate(parent, ListSumBytes(total), feedback, pool);
-    return [this, state, total] {
+    return [this, state, total,
+            inputs = UpdateInputs{MergeProvenances(total), ComputeDigest(feedback.span())}] {
       const StateInfo& info = GetStateInfo(*state);
       Event event{.kind = EventKind::kUpdate,
                   .stage = info.stage,
@@ -64,7 +67,7 @@ ComputeJob StateChain::CreateUpdateJob(Reduction& reduction) {
                   .digest = info.digest};
       for (const auto& entry : total) event.parts.push_back(entry.first);
       context_.node.RecordEvent(std::move(event));
-      Add(state, true);
+      Add(state, inputs);
     };
   };
   const auto on_failure = [&reduction](bool was_refused) {
@@ -83,7 +86,7 @@ std::vector<HeldState> StateChain::ListHeld() const {
   std::vector<HeldState> held;
   held.reserve(states_.size());
   for (const auto& [step, entry] : states_) {
-    held.push_back({GetStateInfo(*entry.state), entry.computed});
+    held.push_back({GetStateInfo(*entry.state), entry.inputs});
   }
   return held;
 }

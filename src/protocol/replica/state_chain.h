@@ -39,10 +39,10 @@ class StateChain {
  private:
   struct Entry {
     StatePtr state;
-    bool computed = false;
+    std::optional<UpdateInputs> inputs;  // See HeldState.
   };
 
-  void Add(const StatePtr& state, bool computed);
+  void Add(const StatePtr& state, std::optional<UpdateInputs> inputs);
 
   ReplicaContext& context_;
   std::map<Step, Entry> states_;

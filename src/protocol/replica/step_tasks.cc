@@ -1,5 +1,7 @@
 #include "protocol/replica/step_tasks.h"
 
+#include "protocol/commit/provenance.h"
+
 namespace farpipe {
 
 // When its forward tasks have run out, a replica takes one gradient per backward task. It never
@@ -77,6 +79,7 @@ void StepTasks::AddSubtractions(const TaskOrders& orders) {
   duties_.clear();
   sum_.reset();
   summed_ = {};
+  gradients_digest_ = {};
 }
 
 bool StepTasks::HasRunningTask() const {
@@ -326,8 +329,10 @@ void StepTasks::OnWeightGradient(Microbatch microbatch, Goal goal, Digest digest
   }
   if (goal == Goal::kAdd) {
     summed_.Insert(microbatch);
+    gradients_digest_ = gradients_digest_ + digest;
   } else if (goal == Goal::kSubtract) {
     summed_.Erase(microbatch);
+    gradients_digest_ = gradients_digest_ - digest;
   } else {
     return;
   }
@@ -338,8 +343,10 @@ void StepTasks::OnWeightGradient(Microbatch microbatch, Goal goal, Digest digest
                              .digest = digest});
 }
 
-std::shared_ptr<const GradientSum> StepTasks::FindSum(const MicrobatchSet& microbatches) const {
-  return summed_ == microbatches ? sum_ : nullptr;
+std::optional<OwnSum> StepTasks::FindSum(const MicrobatchSet& microbatches) const {
+  if (summed_ != microbatches || sum_ == nullptr || !sample_) return std::nullopt;
+  return OwnSum{
+      sum_, {{*sample_}, ComputeSampleDigest(*sample_, results_.at(*sample_)), gradients_digest_}};
 }
 
 StepProgress StepTasks::GetProgress() const {

@@ -39,7 +39,7 @@ class StepTasks {
   int CountStoredActivations() const;
 
   // Returns the sum if it holds exactly `microbatches`.
-  std::shared_ptr<const GradientSum> FindSum(const MicrobatchSet& microbatches) const;
+  std::optional<OwnSum> FindSum(const MicrobatchSet& microbatches) const;
   StepProgress GetProgress() const;
 
  private:
@@ -105,6 +105,7 @@ class StepTasks {
   std::map<Microbatch, Work> work_;
   std::shared_ptr<GradientSum> sum_;
   MicrobatchSet summed_;
+  Digest gradients_digest_;             // See SumProvenance.
   bool is_restart_pending_ = false;     // The sum is discarded once no task is running.
   std::optional<Duration> round_trip_;  // From a start_time to the arrival of the first gradient.
   std::optional<Microbatch> sample_;

@@ -15,42 +15,10 @@ bool CatchUpPlanner::HasTotalsAfter(const StageView& view, Step step) {
   return true;
 }
 
-// After a restart, a stage has its uncommitted states but not the totals between them. Whoever
-// fetched the base state would have to fetch each of them too.
-const StateView* CatchUpPlanner::FindStateAfterGap(const StageView& view,
-                                                   const ReplicaView& replica) {
-  const StateView& base_state = view.states.at(view.base_step);
-  const auto serves_base_step = [&](const ReplicaView& other) {
-    return ContainsValue(base_state.memory_holders, other.presence) ||
-           ContainsValue(base_state.disk_holders, other.presence);
-  };
-  if (serves_base_step(replica) || !view.disputes.empty() || view.base_step < view.commit_step ||
-      std::none_of(view.replicas.begin(), view.replicas.end(), serves_base_step)) {
-    return nullptr;
-  }
-  const StateView* newest = nullptr;
-  for (Step step = view.base_step + 1; step <= view.base_step + kMaxUncommittedSteps; ++step) {
-    // The commit may need this replica as an auditor.
-    const auto awaits_audit = [&](const ReplicaView& other) {
-      const StepProgress* progress = other.FindProgress(step);
-      return progress != nullptr && progress->sample;
-    };
-    if (!view.states.contains(step) ||
-        std::any_of(view.replicas.begin(), view.replicas.end(), awaits_audit)) {
-      break;
-    }
-    if (!view.totals.contains(step)) newest = &view.states.at(step);
-  }
-  return newest;
-}
-
 // A transfer in progress continues although newer states exist, or it might never finish.
 std::optional<StateSource> CatchUpPlanner::SelectRestart(const StageView& view,
                                                          const ReplicaView& replica) const {
   const StateView* base_state = FindOrNull(view.states, view.base_step);
-  if (const StateView* state = base_state != nullptr ? FindStateAfterGap(view, replica) : nullptr) {
-    return state->CreateSource(*replica.presence);
-  }
   const Orders* previous = FindOrNull(previous_orders_, replica.GetName());
   if (previous != nullptr && previous->load && HasTotalsAfter(view, previous->load->info.step)) {
     StateSource source = *previous->load;
@@ -62,7 +30,7 @@ std::optional<StateSource> CatchUpPlanner::SelectRestart(const StageView& view,
       return membership_.FindReachable(donor) == nullptr;
     });
     if (!source.donors.empty() &&
-        ContainsValue(replica.holdings->incoming_states, source.info.digest)) {
+        ContainsValue(replica.inventory->incoming_states, source.info.digest)) {
       return source;
     }
   }
@@ -101,7 +69,7 @@ const ReplicaView& CatchUpPlanner::FindRingSource(const StageView& view, const R
     const ReplicaView* requester = nullptr;
     for (const ReplicaView& other : view.replicas) {
       if (other.presence->site != site) continue;
-      if (other.holdings->totals.contains(step)) return other;
+      if (other.inventory->totals.contains(step)) return other;
       // A replica that lags behind `replica` would delay it.
       const std::optional<Step> other_step = other.GetUsableStep(view.base_step);
       if (requester == nullptr && own_step && other_step >= own_step && other_step < step) {
@@ -134,7 +102,7 @@ const ReplicaView& CatchUpPlanner::SelectTotalSource(const StageView& view,
     const ReplicaView* sender = view.FindReplica(
         earlier->peers.size() == 1 ? earlier->peers.front().worker : earlier->feedback_source);
     if (sender != nullptr &&
-        (sender->holdings->totals.contains(step) || ContainsValue(requesters, sender))) {
+        (sender->inventory->totals.contains(step) || ContainsValue(requesters, sender))) {
       source = sender;
     }
   }
@@ -145,7 +113,7 @@ const ReplicaView& CatchUpPlanner::SelectTotalSource(const StageView& view,
 void CatchUpPlanner::AddTotalSources(const StageView& view, const ReplicaView& replica,
                                      Step state_step, Orders& orders) {
   for (Step step = state_step + 1; step <= view.base_step + kMaxUncommittedSteps; ++step) {
-    if (!view.totals.contains(step) || replica.holdings->totals.contains(step)) continue;
+    if (!view.totals.contains(step) || replica.inventory->totals.contains(step)) continue;
     const WorkerName& source = SelectTotalSource(view, replica, step).GetName();
     const auto [entry, inserted] = orders.reductions.try_emplace(step);
     // The next stage may have dropped the state that the feedback came from.
@@ -168,8 +136,10 @@ Step CatchUpPlanner::AddOrders(const StageView& view, const ReplicaView& replica
     }
     state_step = orders.load ? orders.load->info.step : view.base_step;
   } else if (const StateView* next = FindOrNull(view.states, *state_step + 1);
-             next != nullptr && *state_step < view.base_step + kMaxUncommittedSteps &&
+             next != nullptr &&
+             *state_step < std::min(view.commit_step, view.base_step + kMaxUncommittedSteps) &&
              !view.totals.contains(*state_step + 1)) {
+    // Only committed states are loaded: the commit rule counts the replicas that compute a state.
     if (!AwaitsSiteCopy(view, replica, next->info)) {
       orders.load = next->CreateSource(*replica.presence);
     }

@@ -34,9 +34,6 @@ class CatchUpPlanner {
  private:
   // Whether the totals lead from the state after `step` to the base state.
   static bool HasTotalsAfter(const StageView& view, Step step);
-  // Returns the newest uncommitted state that no total leads to, if `replica` has no need for the
-  // earlier ones. Requires the base state in `view.states`.
-  static const StateView* FindStateAfterGap(const StageView& view, const ReplicaView& replica);
   std::optional<StateSource> SelectRestart(const StageView& view, const ReplicaView& replica) const;
   // Whether another replica of the site already fetches a state across a link. If not, and
   // `replica` must, it becomes that replica.

@@ -108,12 +108,6 @@ const Presence* CopyPlanner::FindHedgeTarget(const StageView& view, const StateV
   return target != nullptr && GetPenaltyTime(target->name) == Time::min() ? target : nullptr;
 }
 
-bool CopyPlanner::IsDurable(const StageView& view, const StateView& state) const {
-  const Holders& holders = state.disk_holders;
-  return !holders.empty() && FindTarget(holders, false) == nullptr &&
-         (SpansSites(holders) || !SpansSites(ListExpectedHolders(view, state)));
-}
-
 bool CopyPlanner::IsMirrored(const StateView& state) const {
   return !state.disk_holders.empty() && FindTarget(state.disk_holders, true) == nullptr;
 }

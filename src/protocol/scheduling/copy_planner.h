@@ -16,15 +16,12 @@ using CopyTargetRank = std::tuple<bool, Time, bool, bool, int, uint64_t>;
 CopyTargetRank RankCopyTarget(const Presence& worker, Stage stage, const std::string& site,
                               bool needs_site, Time penalty_time = Time::min());
 
-// Decides whether a stage's states are on enough disks, and where further copies go.
+// Decides where the further copies of a stage's states go.
 class CopyPlanner {
  public:
   CopyPlanner(const Context& context, const Membership& membership)
       : context_(context), membership_(membership) {}
 
-  // Whether the state can be committed: it is on two disks, unless no second worker can store it,
-  // and in two sites if the stage has current replicas in two.
-  bool IsDurable(const StageView& view, const StateView& state) const;
   // Whether the state is on two disks in two sites, as far as the reachable workers allow.
   bool IsMirrored(const StateView& state) const;
 
@@ -65,7 +62,7 @@ class CopyPlanner {
   std::optional<Step> mirroring_step_;
   std::map<Step, SaveTimes> save_times_;
   std::set<WorkerName> slow_disks_;
-  // When each worker last reported a disk error, and Holdings::is_overloaded.
+  // When each worker last reported a disk error, and Inventory::is_overloaded.
   std::map<WorkerName, Time> disk_error_times_;
   std::map<WorkerName, Time> overload_times_;
 };

@@ -14,7 +14,7 @@ bool HasReachedAllSites(const StageView& view, Step step) {
   for (const ReplicaView& replica : view.replicas) {
     if (const std::optional<Step> usable_step = replica.GetUsableStep(view.base_step)) {
       has_total_by_site[replica.presence->site] |=
-          *usable_step >= step || replica.holdings->totals.contains(step);
+          *usable_step >= step || replica.inventory->totals.contains(step);
     }
   }
   return std::all_of(has_total_by_site.begin(), has_total_by_site.end(),

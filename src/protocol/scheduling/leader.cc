@@ -4,7 +4,6 @@
 #include "protocol/scheduling/plan_orders.h"
 #include "protocol/scheduling/site_lanes.h"
 #include "protocol/scheduling/stage_status.h"
-#include "stage/stage_engine.h"
 
 namespace farpipe {
 namespace {
@@ -17,13 +16,14 @@ const Placement* FindPlacement(const StageSummary* summary, Step step) {
 
 }  // namespace
 
-Leader::Leader(Context& context, Overlay& overlay, const Ledger& ledger, Verdicts& verdicts,
-               const LeaderInboxes& inboxes)
+Leader::Leader(Context& context, Overlay& overlay, const Ledger& ledger,
+               InvalidationLog& invalidations, const LeaderInboxes& inboxes)
     : context_(context),
       overlay_(overlay),
       ledger_(ledger),
-      verdicts_(verdicts),
       inboxes_(inboxes),
+      committer_(context, context.options.stage, overlay.membership(), ledger, invalidations,
+                 inboxes),
       run_(context, overlay.membership(), ledger, inboxes.summaries),
       copy_planner_(context, overlay.membership()),
       catch_up_planner_(context, overlay.membership()),
@@ -43,7 +43,7 @@ bool Leader::IsInformed(const StageView& view) {
   return has_reports && view.reported_commit_step <= view.commit_step;
 }
 
-StageSummary Leader::SummarizeHoldings(const StageView& view) const {
+StageSummary Leader::SummarizeStates(const StageView& view) const {
   StageSummary summary{context_.options.stage, context_.epoch, view.commit_step};
   for (const auto& [step, state] : view.states) {
     summary.available_steps.insert(step);
@@ -123,7 +123,7 @@ void Leader::UpdatePlans(const StageView& view, const std::vector<Capacities>& c
   }
 }
 
-void Leader::AddPlanOrders(const StageView& view, const StepPlan& plan, const StepAudit& audit,
+bool Leader::AddPlanOrders(const StageView& view, const StepPlan& plan,
                            OrdersByWorker& orders) const {
   const Step step = plan.step();
   const Stage stage = context_.options.stage;
@@ -131,64 +131,17 @@ void Leader::AddPlanOrders(const StageView& view, const StepPlan& plan, const St
       CreateMemberOrders(context_, overlay_.membership(), view, plan,
                          {FindPlacement(run_.FindSummary(stage - 1), step),
                           FindPlacement(run_.FindSummary(stage + 1), step)});
+  const bool breaks_tie = step > view.base_step && committer_.NeedsAudit(step) &&
+                          AddAuditOrders(committer_.evidence(), plan, member_orders);
   // Once a total exists that this tree did not produce, the replicas get that one instead.
   const bool uses_tree = plan.UsesTree(view);
   for (size_t member = 0; member < member_orders.size(); ++member) {
     auto& [tasks, reduction] = member_orders[member];
     Orders& worker_orders = orders[plan.members()[member]->GetName()];
-    if (const auto* audits = FindOrNull(audit.tasks, member)) tasks.audits = *audits;
     if (step > view.base_step) worker_orders.tasks[step] = std::move(tasks);
     if (uses_tree) worker_orders.reductions[step] = std::move(reduction);
   }
-}
-
-std::optional<double> Leader::FindValidationLoss(const StageView& view, Step step) const {
-  std::map<Microbatch, int64_t> losses;
-  for (const ReplicaView& replica : view.replicas) {
-    if (const StepProgress* progress = replica.FindProgress(step)) {
-      losses.insert(progress->validation_losses.begin(), progress->validation_losses.end());
-    }
-  }
-  uint64_t loss_sum = 0;
-  for (int index = 0; index < context_.GetTraining().validation_microbatches; ++index) {
-    const int64_t* loss = FindOrNull(losses, Microbatch(index));
-    if (loss == nullptr) return std::nullopt;
-    loss_sum += static_cast<uint64_t>(*loss);
-  }
-  return ComputeValidationLoss(*context_.options.definition, static_cast<int64_t>(loss_sum));
-}
-
-std::variant<StageReceipt, std::string> Leader::CreateReceipt(const StageView& view, Step step,
-                                                              bool passed_audit) const {
-  const StateView* state = FindOrNull(view.states, step);
-  if (state == nullptr) return "";
-  if (!passed_audit || !view.disputes.empty()) return "the audit of its replicas' results";
-  if (!copy_planner_.IsDurable(view, *state)) {
-    return fmt::format("more durable copies of its state (it has {})", state->disk_holders.size());
-  }
-  if (!second_site_gate_.is_open()) return "a replica in a second site to catch up";
-  StageReceipt receipt{state->info};
-  if (context_.IsLastStage() && context_.NeedsValidation(step)) {
-    receipt.validation_loss = FindValidationLoss(view, step);
-    if (!receipt.validation_loss) return "the validation microbatches";
-  }
-  return receipt;
-}
-
-// A dispute blocks the commit while a third result may still settle it, however slow that is.
-bool Leader::ApplyFindings(const Findings& findings) {
-  const Digest epoch = context_.epoch;
-  for (const WorkerName& worker : findings.faulty_workers) verdicts_.Merge({{worker}});
-  if (!findings.disputed_step || findings.expects_result) {
-    dispute_since_.reset();
-  } else if (!dispute_since_) {
-    dispute_since_ = context_.now;
-  } else if (epoch == context_.epoch &&
-             context_.now >=
-                 *dispute_since_ + milliseconds(context_.options.settings.replay_delay_ms)) {
-    verdicts_.RepeatWork(*findings.disputed_step, findings.dispute);
-  }
-  return epoch == context_.epoch;
+  return breaks_tie;
 }
 
 void Leader::PublishOrders(const StageView& view, OrdersByWorker& orders,
@@ -247,7 +200,7 @@ void Leader::PublishSummary(const StageView& view, StageSummary summary) {
 void Leader::Advance(const std::set<WorkerName>& status_requesters) {
   StageView view(context_, overlay_.membership(), ledger_, inboxes_);
   if (!IsInformed(view)) return;
-  StageSummary summary = SummarizeHoldings(view);
+  StageSummary summary = SummarizeStates(view);
   run_.Update(summary);
   view.SetBaseStep(run_.GetBaseStep());
   const std::vector<Capacities> capacities = UpdateCapacities(view);
@@ -256,37 +209,29 @@ void Leader::Advance(const std::set<WorkerName>& status_requesters) {
   const bool may_plan = start_gate_.Update(view, capacities, run_.FindSummary(Stage(0)));
   if (may_plan) UpdatePlans(view, capacities);
 
-  Findings findings;
-  AuditStates(context_, view, ledger_, findings);
+  committer_.CollectEvidence(view.base_step);
   OrdersByWorker orders;
-  std::set<Step> unaudited_steps;
-  for (const auto& [step, plan] : plans_) {
-    const StepAudit audit =
-        step > view.base_step ? AuditStep(context_, view, plan, findings) : StepAudit();
-    if (!audit.has_passed) unaudited_steps.insert(step);
-    AddPlanOrders(view, plan, audit, orders);
+  bool is_tie_break_ordered = false;
+  for (const auto& [step, plan] : plans_) is_tie_break_ordered |= AddPlanOrders(view, plan, orders);
+  // Withholding receipts only delays a commit.
+  std::string waiting_for;
+  if (!may_plan) {
+    waiting_for = "the workers that are still joining";
+  } else if (!second_site_gate_.is_open()) {
+    waiting_for = "a replica in a second site to catch up";
+  } else {
+    summary.receipts = committer_.IssueReceipts();
   }
-  std::string missing_for_receipt = may_plan ? "" : "the workers that are still joining";
-  // Without plans there are no audits, and so no receipts.
-  const Step last_step = view.commit_step + (may_plan ? kMaxUncommittedSteps : 0);
-  for (Step step = view.commit_step + 1; step <= last_step; ++step) {
-    auto receipt = CreateReceipt(view, step, !unaudited_steps.contains(step));
-    if (auto* complete = std::get_if<StageReceipt>(&receipt)) {
-      summary.receipts[step] = std::move(*complete);
-    } else if (step == view.commit_step + 1) {
-      missing_for_receipt = std::get<std::string>(receipt);
-    }
-  }
-  const std::optional<CommitRecord> proposal = run_.AssembleProposal(summary, findings);
-  if (!ApplyFindings(findings)) return;
+  const std::optional<CommitRecord> proposal =
+      committer_.ProposeCommit(run_.ListNextReceipts(summary));
+  if (!committer_.ResolveDisputes(is_tie_break_ordered)) return;
 
   PublishOrders(view, orders, proposal);
   PublishCopyOrders(view);
   PublishSummary(view, std::move(summary));
   if (status_requesters.empty()) return;
-  const StatusReply reply = DescribeStage(
-      context_, view, inboxes_.statistics, plans_,
-      findings.disputed_step ? "a third result, because " + findings.dispute : missing_for_receipt);
+  if (waiting_for.empty()) waiting_for = committer_.DescribeWait();
+  const StatusReply reply = DescribeStage(context_, view, inboxes_.statistics, plans_, waiting_for);
   for (const WorkerName& requester : status_requesters) overlay_.Send(requester, reply);
 }
 

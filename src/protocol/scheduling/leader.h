@@ -5,8 +5,8 @@
 #include <set>
 #include <string>
 
-#include "protocol/commit/audit.h"
-#include "protocol/commit/verdicts.h"
+#include "protocol/commit/stage_committer.h"
+#include "protocol/scheduling/audit_planner.h"
 #include "protocol/scheduling/catch_up_planner.h"
 #include "protocol/scheduling/copy_planner.h"
 #include "protocol/scheduling/exchange_timer.h"
@@ -25,7 +25,7 @@ namespace farpipe {
 // result.
 class Leader {
  public:
-  Leader(Context& context, Overlay& overlay, const Ledger& ledger, Verdicts& verdicts,
+  Leader(Context& context, Overlay& overlay, const Ledger& ledger, InvalidationLog& invalidations,
          const LeaderInboxes& inboxes);
 
   // Also answers the status requests of `status_requesters`.
@@ -35,19 +35,13 @@ class Leader {
   using OrdersByWorker = std::map<WorkerName, Orders>;
 
   bool IsInformed(const StageView& view);
-  StageSummary SummarizeHoldings(const StageView& view) const;
+  StageSummary SummarizeStates(const StageView& view) const;
   // Returns the capacities of all stages, or none while one is unknown.
   std::vector<Capacities> UpdateCapacities(const StageView& view);
   void UpdateMoves(const StageView& view, const std::vector<Capacities>& capacities);
   void UpdatePlans(const StageView& view, const std::vector<Capacities>& capacities);
-  void AddPlanOrders(const StageView& view, const StepPlan& plan, const StepAudit& audit,
-                     OrdersByWorker& orders) const;
-  // Returns the stage's part of the commit of `step`, or what it is waiting for.
-  std::variant<StageReceipt, std::string> CreateReceipt(const StageView& view, Step step,
-                                                        bool passed_audit) const;
-  std::optional<double> FindValidationLoss(const StageView& view, Step step) const;
-  // Returns whether the epoch continues.
-  bool ApplyFindings(const Findings& findings);
+  // Returns whether it ordered an audit that may settle a dispute.
+  bool AddPlanOrders(const StageView& view, const StepPlan& plan, OrdersByWorker& orders) const;
   void PublishOrders(const StageView& view, OrdersByWorker& orders,
                      const std::optional<CommitRecord>& proposal);
   void PublishCopyOrders(const StageView& view);
@@ -56,8 +50,8 @@ class Leader {
   Context& context_;
   Overlay& overlay_;
   const Ledger& ledger_;
-  Verdicts& verdicts_;
   const LeaderInboxes& inboxes_;
+  StageCommitter committer_;
   RunTracker run_;
   CopyPlanner copy_planner_;
   CatchUpPlanner catch_up_planner_;
@@ -71,7 +65,6 @@ class Leader {
   Capacities capacities_;
   Step capacities_step_;
   std::set<WorkerName> copy_targets_;
-  std::optional<Time> dispute_since_;
 };
 
 }  // namespace farpipe

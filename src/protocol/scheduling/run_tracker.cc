@@ -66,24 +66,13 @@ void RunTracker::Update(const StageSummary& own_summary) {
   replay_step_ = common_step < commit_step ? std::optional(common_step) : std::nullopt;
 }
 
-std::optional<CommitRecord> RunTracker::AssembleProposal(const StageSummary& own_summary,
-                                                         Findings& findings) const {
-  const Step step = ledger_.GetCommitStep() + 1;
-  std::vector<StateInfo> states;
-  std::optional<double> validation_loss;
+std::vector<const StageReceipt*> RunTracker::ListNextReceipts(
+    const StageSummary& own_summary) const {
+  std::vector<const StageReceipt*> receipts;
   for (const StageSummary* summary : ListSummaries(own_summary)) {
-    const StageReceipt* receipt = FindOrNull(summary->receipts, step);
-    if (receipt == nullptr) return std::nullopt;
-    states.push_back(receipt->info);
-    validation_loss = receipt->validation_loss;
+    receipts.push_back(FindOrNull(summary->receipts, ledger_.GetCommitStep() + 1));
   }
-  if (states.empty()) return std::nullopt;
-  try {
-    return AssembleCommitRecord(ledger_.FindRecord(step - 1), states, validation_loss);
-  } catch (const Error& error) {
-    findings.AddDispute(step, error.what());
-    return std::nullopt;
-  }
+  return receipts;
 }
 
 }  // namespace farpipe

@@ -4,7 +4,6 @@
 #include <set>
 #include <vector>
 
-#include "protocol/commit/audit.h"
 #include "protocol/inbox.h"
 #include "protocol/storage/ledger.h"
 
@@ -27,9 +26,8 @@ class RunTracker {
   bool IsReplaying() const { return replay_step_.has_value(); }
   const RetentionLimits& GetRetentionLimits() const { return limits_; }
 
-  // Returns the next commit record, once every stage has a receipt for it and they agree.
-  std::optional<CommitRecord> AssembleProposal(const StageSummary& own_summary,
-                                               Findings& findings) const;
+  // Returns each stage's receipt for the next commit or null, or none while a stage is unknown.
+  std::vector<const StageReceipt*> ListNextReceipts(const StageSummary& own_summary) const;
 
  private:
   // Returns one summary per stage, or none.

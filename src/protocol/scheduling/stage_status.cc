@@ -12,8 +12,8 @@ WorkerStatus DescribeReplica(const StageView& view, const ReplicaView& replica,
   const Presence& presence = *replica.presence;
   WorkerStatus status{presence.name, presence.stage, presence.site, presence.address};
   status.error = presence.disk_error;
-  if (!replica.holdings->states.empty()) {
-    status.state_step = replica.holdings->states.back().info.step;
+  if (!replica.inventory->states.empty()) {
+    status.state_step = replica.inventory->states.back().info.step;
   }
   if (replica.progress != nullptr) {
     status.microbatch_seconds = static_cast<double>(replica.progress->costs.GetTotal()) * 1e-6;

@@ -26,9 +26,7 @@ uint64_t GetAffinity(const Presence& source, const Presence& target) {
 }  // namespace
 
 std::optional<Step> ReplicaView::GetUsableStep(Step base_step) const {
-  const std::vector<HeldState>& states = holdings->states;
-  if (states.empty() || states.front().info.step > base_step) return std::nullopt;
-  return states.back().info.step;
+  return inventory->GetUsableStep(base_step);
 }
 
 const StepProgress* ReplicaView::FindProgress(Step step) const {
@@ -57,13 +55,13 @@ StateSource StateView::CreateSource(const Presence& target) const {
 StageView::StageView(const Context& context, const Membership& membership, const Ledger& ledger,
                      const LeaderInboxes& inboxes)
     : commit_step(ledger.GetCommitStep()) {
-  CollectStates(context, ledger, inboxes.holdings);
+  CollectStates(context, ledger, inboxes.inventories);
   CollectReplicas(context, membership, inboxes);
   EstimateCosts();
 }
 
 void StageView::CollectStates(const Context& context, const Ledger& ledger,
-                              const Inbox<Holdings>& reports) {
+                              const Inbox<Inventory>& reports) {
   const Stage stage = context.options.stage;
   std::map<Step, std::map<Digest, StateView>> variants;
   const auto get_variant = [&](const StateInfo& info) -> StateView& {
@@ -71,27 +69,23 @@ void StageView::CollectStates(const Context& context, const Ledger& ledger,
     if (inserted) entry->second.info = info;
     return entry->second;
   };
-  reports.ForEach([&](const Presence& holder, const Holdings& holdings) {
-    reported_commit_step = std::max(reported_commit_step, holdings.commit_step);
-    if (holdings.stage != stage || holdings.epoch != context.epoch) return;
-    if (holdings.has_slow_copy) slow_copy_targets.push_back(&holder);
-    if (holdings.is_overloaded) overloaded_workers.push_back(holder.name);
-    for (const CheckpointEntry& entry : holdings.checkpoints) {
+  reports.ForEach([&](const Presence& holder, const Inventory& inventory) {
+    reported_commit_step = std::max(reported_commit_step, inventory.commit_step);
+    if (inventory.stage != stage || inventory.epoch != context.epoch) return;
+    if (inventory.has_slow_copy) slow_copy_targets.push_back(&holder);
+    if (inventory.is_overloaded) overloaded_workers.push_back(holder.name);
+    for (const CheckpointEntry& entry : inventory.checkpoints) {
       if (entry.info.stage == stage && ledger.IsValid(entry.info, entry.epoch)) {
         get_variant(entry.info).disk_holders.push_back(&holder);
       }
     }
-    for (const HeldState& held : holdings.states) {
-      if (held.info.stage != stage) continue;
-      StateView& variant = get_variant(held.info);
-      variant.memory_holders.push_back(&holder);
-      if (held.computed) variant.computed_by.push_back(holder.name);
+    for (const HeldState& held : inventory.states) {
+      if (held.info.stage == stage) get_variant(held.info).memory_holders.push_back(&holder);
     }
   });
   for (auto& [step, by_digest] : variants) {
     for (auto& [digest, variant] : by_digest) {
       const bool is_valid = ledger.IsValid(variant.info, context.epoch);
-      if (by_digest.size() > 1 || !is_valid) disputes[step].push_back(variant);
       if (is_valid && (by_digest.size() == 1 || ledger.FindRecord(step) != nullptr)) {
         states[step] = std::move(variant);
       }
@@ -104,21 +98,21 @@ void StageView::CollectReplicas(const Context& context, const Membership& member
   const Stage stage = context.options.stage;
   replica_count = membership.ListReplicas(stage).size();
   for (const Presence* presence : membership.ListReplicas(stage)) {
-    const Holdings* holdings = inboxes.holdings.Find(presence->name);
-    if (holdings == nullptr || holdings->stage != stage || holdings->epoch != context.epoch) {
+    const Inventory* inventory = inboxes.inventories.Find(presence->name);
+    if (inventory == nullptr || inventory->stage != stage || inventory->epoch != context.epoch) {
       has_all_reports = false;
       continue;
     }
     const Progress* progress = inboxes.progress.Find(presence->name);
     replicas.push_back(
-        {presence, holdings,
+        {presence, inventory,
          progress != nullptr && progress->epoch == context.epoch && progress->stage == stage
              ? progress
              : nullptr});
   }
   for (const ReplicaView& replica : replicas) {
     replicas_by_name_[replica.GetName()] = &replica;
-    for (const auto& entry : replica.holdings->totals) totals[entry.first].push_back(&replica);
+    for (const auto& entry : replica.inventory->totals) totals[entry.first].push_back(&replica);
   }
 }
 

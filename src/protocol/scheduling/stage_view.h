@@ -11,7 +11,7 @@ namespace farpipe {
 
 struct ReplicaView {
   const Presence* presence = nullptr;
-  const Holdings* holdings = nullptr;
+  const Inventory* inventory = nullptr;
   const Progress* progress = nullptr;  // May be null.
   TaskCosts costs;                     // The stage's median until it has been measured.
 
@@ -27,7 +27,6 @@ struct StateView {
   StateInfo info;
   std::vector<const Presence*> disk_holders;
   std::vector<const Presence*> memory_holders;
-  std::vector<WorkerName> computed_by;
 
   // Orders the holders for `target`: nearest first, and differently for each target.
   StateSource CreateSource(const Presence& target) const;
@@ -46,8 +45,11 @@ struct StageView {
   bool IsCurrent(const ReplicaView& replica, Step step) const;
   // Returns the replica nearest to `target` that holds the inputs of the update of `step`, or null.
   const ReplicaView* FindTotalHolder(Step step, const Presence& target) const;
-  // Whether the stage needs no more gradients for `step`.
-  bool IsFinished(Step step) const { return totals.contains(step) || states.contains(step); }
+  // Whether the stage needs no more gradients for `step`. An uncommitted state does not suffice:
+  // without its total, no second replica could confirm it.
+  bool IsFinished(Step step) const {
+    return totals.contains(step) || (step <= commit_step && states.contains(step));
+  }
 
   Step commit_step;
   Step base_step;
@@ -58,16 +60,14 @@ struct StageView {
   size_t replica_count = 0;           // Including those that have not reported.
   std::vector<ReplicaView> replicas;  // Those that have reported, sorted by site and name.
   std::map<Step, std::vector<const ReplicaView*>> totals;
-  // See Holdings::has_slow_copy and Holdings::is_overloaded.
+  // See Inventory::has_slow_copy and Inventory::is_overloaded.
   std::vector<const Presence*> slow_copy_targets;
   std::vector<WorkerName> overloaded_workers;
   // The committed or undisputed states.
   std::map<Step, StateView> states;
-  // All variants of each step that has a state with another digest than a peer's or the commit's.
-  std::map<Step, std::vector<StateView>> disputes;
 
  private:
-  void CollectStates(const Context& context, const Ledger& ledger, const Inbox<Holdings>& reports);
+  void CollectStates(const Context& context, const Ledger& ledger, const Inbox<Inventory>& reports);
   void CollectReplicas(const Context& context, const Membership& membership,
                        const LeaderInboxes& inboxes);
   void EstimateCosts();

@@ -262,7 +262,7 @@ bool StepPlan::HasOwnTotal(const StageView& view) const {
   const auto* holders = FindOrNull(view.totals, step_);
   return holders != nullptr &&
          std::any_of(holders->begin(), holders->end(), [&](const ReplicaView* holder) {
-           const uint64_t version = holder->holdings->totals.at(step_);
+           const uint64_t version = holder->inventory->totals.at(step_);
            return version == version_ || version == member_version_;
          });
 }

@@ -12,9 +12,7 @@ SharedBytes CheckpointLoader::Load(Digest digest) {
 }
 
 bool CheckpointLoader::IsResumeState(const StateInfo& info) const {
-  const Step commit_step = ledger_.GetCommitStep();
-  return info.stage == context_.options.stage && info.step >= commit_step &&
-         info.step <= commit_step + kMaxUncommittedSteps;
+  return info.stage == context_.options.stage && info.step == ledger_.GetCommitStep();
 }
 
 CheckpointLoader::Pass* CheckpointLoader::BeginPass(Digest digest, bool keeps_state) {
@@ -34,7 +32,7 @@ CheckpointLoader::Pass* CheckpointLoader::SelectPass() {
   if (selected != nullptr) return selected;
   const std::vector<CheckpointEntry> unverified = archive_.ListUnverified();
   if (unverified.empty()) return nullptr;
-  // The replica's states in the order of their use, then the others from the newest.
+  // The replica's state, then the others from the newest.
   const auto get_rank = [&](const CheckpointEntry& entry) {
     const int64_t step = entry.info.step.value();
     return IsResumeState(entry.info) ? std::pair(0, step) : std::pair(1, -step);

@@ -14,15 +14,23 @@ constexpr Duration kAddressInterval = milliseconds(500);
 void NodeMetadata::OnStoreOpened(ByteSpan bytes) {
   if (bytes.empty()) return;
   saved_ = Deserialize<Contents>(bytes, "worker metadata");
-  verdicts_.Merge(saved_.verdicts);
+  std::set<Invalidation> stored;
+  for (const auto& [excluded, step] : saved_.invalidations) {
+    Invalidation invalidation{excluded, step};
+    while (!stored.insert(invalidation).second) ++invalidation.index;
+  }
+  invalidations_.Merge(stored);
   overlay_.dialer().AddSeedAddresses(saved_.addresses);
 }
 
 void NodeMetadata::Advance() {
   if (!disk_.IsOpen() || is_saving_ || !disk_.IsRetryDue()) return;
-  if (context_.now < next_address_time_ && verdicts_.List() == saved_.verdicts) return;
+  Contents contents;
+  for (const Invalidation& invalidation : invalidations_.List()) {
+    contents.invalidations.push_back({invalidation.excluded, invalidation.step});
+  }
+  if (context_.now < next_address_time_ && contents.invalidations == saved_.invalidations) return;
   next_address_time_ = context_.now + kAddressInterval;
-  Contents contents{verdicts_.List()};
   for (const WorkerName& peer : overlay_.ListFloodPeers()) {
     if (const Presence* record = overlay_.membership().FindRecord(peer)) {
       contents.addresses.push_back(record->address);
@@ -31,7 +39,7 @@ void NodeMetadata::Advance() {
   const auto is_saved = [&](const auto& address) {
     return ContainsValue(saved_.addresses, address);
   };
-  if (contents.verdicts == saved_.verdicts &&
+  if (contents.invalidations == saved_.invalidations &&
       std::all_of(contents.addresses.begin(), contents.addresses.end(), is_saved)) {
     return;
   }

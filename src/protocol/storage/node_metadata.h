@@ -4,18 +4,18 @@
 #include <string>
 #include <vector>
 
-#include "protocol/commit/verdicts.h"
+#include "protocol/commit/invalidation_log.h"
 #include "protocol/membership/overlay.h"
 #include "protocol/storage/disk.h"
 
 namespace farpipe {
 
-// Keeps on disk what a worker must remember besides checkpoints and commits: the verdicts, and some
-// addresses through which to rejoin after the workers in its `--join` list have left.
+// Keeps on disk what a worker must remember besides checkpoints and commits: the invalidations, and
+// some addresses through which to rejoin after the workers in its `--join` list have left.
 class NodeMetadata {
  public:
-  NodeMetadata(Context& context, Overlay& overlay, Disk& disk, Verdicts& verdicts)
-      : context_(context), overlay_(overlay), disk_(disk), verdicts_(verdicts) {}
+  NodeMetadata(Context& context, Overlay& overlay, Disk& disk, InvalidationLog& invalidations)
+      : context_(context), overlay_(overlay), disk_(disk), invalidations_(invalidations) {}
 
   // Throws Error if `bytes` is malformed.
   void OnStoreOpened(ByteSpan bytes);
@@ -23,16 +23,22 @@ class NodeMetadata {
   bool IsSaving() const { return is_saving_; }
 
  private:
+  // An entry's Invalidation::index is the number of equal entries before it.
+  struct StoredInvalidation {
+    WorkerName excluded;
+    Step step;
+    FARPIPE_MESSAGE(StoredInvalidation, excluded, step)
+  };
   struct Contents {
-    std::set<Verdict> verdicts;
-    std::vector<std::string> addresses;  // The most recent neighbours first.
-    FARPIPE_MESSAGE(Contents, verdicts, addresses)
+    std::vector<StoredInvalidation> invalidations;  // Sorted.
+    std::vector<std::string> addresses;             // The most recent neighbours first.
+    FARPIPE_MESSAGE(Contents, invalidations, addresses)
   };
 
   Context& context_;
   Overlay& overlay_;
   Disk& disk_;
-  Verdicts& verdicts_;
+  InvalidationLog& invalidations_;
   Contents saved_;
   bool is_saving_ = false;
   Time next_address_time_ = Time::min();

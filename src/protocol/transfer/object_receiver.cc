@@ -140,7 +140,8 @@ std::optional<ReceivedObject> ObjectReceiver::OnChunk(const WorkerName& source_n
   if (payload.empty() || stream.position - stream.acknowledged_position >= kAcknowledgeEveryBytes) {
     Acknowledge(source_name, *source, chunk.background);
   }
-  // What was requested before a verdict may be void, and must not be stored under the new epoch.
+  // What was requested before an invalidation may be void, and must not be stored under the new
+  // epoch.
   if (request == nullptr || epoch_ != context_.epoch) return std::nullopt;
   if (key->second.kind == ObjectKind::kState) {
     states_.AppendChunk(key->second, chunk.object_size, payload);

@@ -1,0 +1,45 @@
+#pragma once
+
+// The facts from which a stage's part of a commit is decided. They are plain values, keyed by
+// worker name: a worker counts once, however many stages it hosts and however often it restarts.
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "protocol/messages/reports.h"
+
+namespace farpipe {
+
+using WorkerSites = std::map<WorkerName, std::string>;
+using ResultsByWorker = std::map<WorkerName, TaskResult>;
+
+// A reachable replica of the stage.
+struct ReplicaEvidence {
+  WorkerName name;
+  std::optional<Step> state_step;        // Its newest usable state; empty if it has reported none.
+  std::optional<Step> solo_commit_step;  // See Inventory::solo_commit_step.
+};
+
+// One candidate for the stage's state after a step.
+struct StateEvidence {
+  StateInfo info;
+  std::map<WorkerName, UpdateInputs> authors;  // The workers that computed it in this epoch.
+  WorkerSites disk_holders;                    // The reachable workers that have fsynced it.
+};
+
+struct StepEvidence {
+  std::map<Digest, StateEvidence> states;
+  std::optional<Digest> committed_digest;
+  std::map<Microbatch, ResultsByWorker> results;
+  std::map<Microbatch, int64_t> validation_losses;
+};
+
+struct StageEvidence {
+  std::vector<ReplicaEvidence> replicas;
+  WorkerSites working_disks;  // The reachable workers, of any stage, that report no disk error.
+  std::map<Step, StepEvidence> steps;
+};
+
+}  // namespace farpipe

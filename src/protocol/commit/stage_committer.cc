@@ -1,0 +1,138 @@
+#include "protocol/commit/stage_committer.h"
+
+namespace farpipe {
+
+// Checkpoints of committed steps are valid only with the committed digest, so they prove nothing.
+void StageCommitter::CollectStates() {
+  const auto get_state = [&](const StateInfo& info) -> StateEvidence& {
+    StepEvidence& step = evidence_.steps[info.step];
+    if (const CommitRecord* record = ledger_.FindRecord(info.step)) {
+      step.committed_digest = record->state_digests.at(stage_.value());
+    }
+    const auto [entry, is_new] = step.states.try_emplace(info.digest);
+    if (is_new) entry->second.info = info;
+    return entry->second;
+  };
+  inboxes_.inventories.ForEach([&](const Presence& worker, const Inventory& inventory) {
+    if (inventory.stage != stage_ || inventory.epoch != context_.epoch) return;
+    for (const auto& [info, epoch] : inventory.checkpoints) {
+      if (info.stage == stage_ && info.step > ledger_.GetCommitStep() && epoch == context_.epoch) {
+        get_state(info).disk_holders[worker.name] = worker.site;
+      }
+    }
+    for (const auto& [info, inputs] : inventory.states) {
+      if (info.stage != stage_) continue;
+      StateEvidence& state = get_state(info);
+      if (inputs) state.authors[worker.name] = *inputs;
+    }
+  });
+}
+
+void StageCommitter::CollectReplicas() {
+  evidence_.replicas.clear();
+  for (const Presence* worker : membership_.ListReplicas(stage_)) {
+    ReplicaEvidence& replica = evidence_.replicas.emplace_back(ReplicaEvidence{worker->name});
+    const Inventory* inventory = inboxes_.inventories.Find(worker->name);
+    if (inventory != nullptr && inventory->stage == stage_ && inventory->epoch == context_.epoch) {
+      replica.state_step = inventory->GetUsableStep(base_step_);
+      replica.solo_commit_step = inventory->solo_commit_step;
+    }
+    const Progress* progress = inboxes_.progress.Find(worker->name);
+    if (progress == nullptr || progress->stage != stage_ || progress->epoch != context_.epoch)
+      continue;
+    for (const auto& [step, reported] : progress->steps) {
+      if (step <= base_step_) continue;
+      StepEvidence& step_evidence = evidence_.steps[step];
+      for (const auto& [microbatch, result] : reported.results) {
+        step_evidence.results[microbatch][worker->name] = result;
+      }
+      step_evidence.validation_losses.insert(reported.validation_losses.begin(),
+                                             reported.validation_losses.end());
+    }
+  }
+}
+
+void StageCommitter::CollectEvidence(Step base_step) {
+  base_step_ = base_step;
+  std::map<Step, StepEvidence>& steps = evidence_.steps;
+  steps.erase(steps.begin(), steps.upper_bound(ledger_.GetCommitStep()));
+  for (auto& [step, step_evidence] : steps) {
+    for (auto& [digest, state] : step_evidence.states) state.disk_holders.clear();
+  }
+  if (std::exchange(membership_version_, membership_.GetVersion()) != membership_.GetVersion()) {
+    evidence_.working_disks.clear();
+    for (const Presence* worker : membership_.ListReachable()) {
+      if (worker->disk_error.empty()) evidence_.working_disks[worker->name] = worker->site;
+    }
+  }
+  CollectStates();
+  CollectReplicas();
+  dispute_ = FindFirstDispute(evidence_);
+}
+
+bool StageCommitter::NeedsAudit(Step step) const {
+  const int interval = context_.options.settings.audit_every;
+  return interval != 0 && (step.value() - 1) % interval == 0;
+}
+
+ReceiptDecision StageCommitter::DecideStep(Step step) const {
+  const bool validates =
+      stage_ == Stage(context_.GetStageCount() - 1) && context_.NeedsValidation(step);
+  return DecideReceipt(evidence_, {step, NeedsAudit(step),
+                                   validates ? context_.GetTraining().validation_microbatches : 0});
+}
+
+std::map<Step, StageReceipt> StageCommitter::IssueReceipts() const {
+  std::map<Step, StageReceipt> receipts;
+  const Step commit_step = ledger_.GetCommitStep();
+  for (Step step = commit_step + 1; step <= commit_step + kMaxUncommittedSteps; ++step) {
+    ReceiptDecision decision = DecideStep(step);
+    if (auto* receipt = std::get_if<StageReceipt>(&decision)) receipts[step] = std::move(*receipt);
+  }
+  return receipts;
+}
+
+std::optional<CommitRecord> StageCommitter::ProposeCommit(
+    const std::vector<const StageReceipt*>& receipts) {
+  const Step commit_step = ledger_.GetCommitStep();
+  try {
+    return DecideCommit(*context_.options.definition, ledger_.FindRecord(commit_step), receipts);
+  } catch (const Error& error) {
+    dispute_ = {commit_step + 1, error.what()};
+    return std::nullopt;
+  }
+}
+
+bool StageCommitter::ExpectsState(const Dispute& dispute) const {
+  const StepEvidence* step = FindOrNull(evidence_.steps, dispute.step);
+  return dispute.step > base_step_ && step != nullptr && step->states.size() > 1 &&
+         std::any_of(evidence_.replicas.begin(), evidence_.replicas.end(),
+                     [&](const auto& replica) { return replica.state_step < dispute.step; });
+}
+
+bool StageCommitter::ResolveDisputes(bool is_tie_break_ordered) {
+  if (!dispute_) {
+    dispute_start_time_.reset();
+    return true;
+  }
+  const Digest epoch = context_.epoch;
+  for (const WorkerName& worker : FindFaultyWorkers(evidence_)) invalidations_.Merge({{worker}});
+  if (!dispute_start_time_ || is_tie_break_ordered || ExpectsState(*dispute_)) {
+    dispute_start_time_ = context_.now;
+  } else if (epoch == context_.epoch &&
+             context_.now >=
+                 *dispute_start_time_ + milliseconds(context_.options.settings.replay_delay_ms)) {
+    invalidations_.RepeatWork(dispute_->step, dispute_->description);
+  }
+  return epoch == context_.epoch;
+}
+
+std::string StageCommitter::DescribeWait() const {
+  if (dispute_) return "a third result, because " + dispute_->description;
+  const ReceiptDecision decision = DecideStep(ledger_.GetCommitStep() + 1);
+  const auto* missing = std::get_if<MissingEvidence>(&decision);
+  if (missing == nullptr || *missing == MissingEvidence::kState) return "";
+  return std::string(DescribeMissingEvidence(*missing));
+}
+
+}  // namespace farpipe

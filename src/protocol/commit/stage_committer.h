@@ -1,0 +1,65 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "protocol/commit/audit.h"
+#include "protocol/commit/commit_rule.h"
+#include "protocol/commit/invalidation_log.h"
+#include "protocol/inbox.h"
+#include "protocol/storage/ledger.h"
+
+namespace farpipe {
+
+// Applies the commit rule for the leader of one stage, during one epoch. It remembers the results
+// of uncommitted steps after their workers are lost; copies count only while they are reachable.
+// Call the methods of a round in the order of their declaration.
+class StageCommitter {
+ public:
+  StageCommitter(const Context& context, Stage stage, const Membership& membership,
+                 const Ledger& ledger, InvalidationLog& invalidations, const LeaderInboxes& inboxes)
+      : context_(context),
+        stage_(stage),
+        membership_(membership),
+        ledger_(ledger),
+        invalidations_(invalidations),
+        inboxes_(inboxes) {}
+
+  // Reads the latest reports. Work continues from the state of `base_step`.
+  void CollectEvidence(Step base_step);
+  const StageEvidence& evidence() const { return evidence_; }
+  bool NeedsAudit(Step step) const;
+
+  std::map<Step, StageReceipt> IssueReceipts() const;
+  // `receipts` holds each stage's receipt for the next step, or null.
+  std::optional<CommitRecord> ProposeCommit(const std::vector<const StageReceipt*>& receipts);
+  // Excludes outvoted workers, and has the work repeated if a dispute outlasts
+  // runtime.replay_delay_ms with no further result to come. Returns whether the epoch continues.
+  bool ResolveDisputes(bool is_tie_break_ordered);
+
+  // What the next receipt lacks; empty if it is complete, or its state is still being computed.
+  std::string DescribeWait() const;
+
+ private:
+  void CollectStates();
+  void CollectReplicas();
+  ReceiptDecision DecideStep(Step step) const;
+  // Whether a replica is still to compute a state that may settle `dispute`.
+  bool ExpectsState(const Dispute& dispute) const;
+
+  const Context& context_;
+  const Stage stage_;
+  const Membership& membership_;
+  const Ledger& ledger_;
+  InvalidationLog& invalidations_;
+  const LeaderInboxes& inboxes_;
+  Step base_step_;
+  StageEvidence evidence_;
+  std::optional<uint64_t> membership_version_;  // Of `evidence_.working_disks`.
+  std::optional<Dispute> dispute_;
+  std::optional<Time> dispute_start_time_;
+};
+
+}  // namespace farpipe

@@ -1,0 +1,287 @@
+// Each case changes complete evidence in one respect, and states the decision.
+
+#include "protocol/commit/commit_rule.h"
+
+#include <gmock/gmock.h>
+
+#include <functional>
+
+#include "codec/errors.h"
+#include "protocol/commit/audit.h"
+#include "protocol/commit/provenance.h"
+#include "support/minimal_run.h"
+
+namespace farpipe {
+namespace {
+
+constexpr Step kStep(20);
+constexpr Microbatch kSampleOfA(0);
+constexpr Microbatch kSampleOfB(1);
+constexpr Digest kStateDigest{1, 1};
+constexpr Digest kOtherDigest{2, 2};
+constexpr TaskResult kResult{{3, 3}, {4, 4}};
+constexpr TaskResult kWrongResult{kResult.inputs, kOtherDigest};
+
+SumProvenance CreateProvenance(const TaskResult& result_of_b) {
+  return {{kSampleOfA, kSampleOfB},
+          ComputeSampleDigest(kSampleOfA, kResult) + ComputeSampleDigest(kSampleOfB, result_of_b),
+          kResult.outputs + result_of_b.outputs};
+}
+
+// Replicas a and b have audited each other, computed one state and saved it. Worker x serves
+// another stage, in another site.
+struct Facts {
+  Facts() {
+    const UpdateInputs inputs{CreateProvenance(kResult)};
+    GetStep().states[kStateDigest] = {{.step = kStep, .digest = kStateDigest},
+                                      {{"a", inputs}, {"b", inputs}},
+                                      {{"a", "east"}, {"b", "east"}}};
+    for (const Microbatch sample : {kSampleOfA, kSampleOfB}) {
+      GetStep().results[sample] = {{"a", kResult}, {"b", kResult}};
+    }
+  }
+
+  StepEvidence& GetStep() { return evidence.steps[kStep]; }
+  StateEvidence& GetState() { return GetStep().states.at(kStateDigest); }
+
+  // Leaves no trace of b, except for its gradients in the total.
+  void ForgetB() {
+    evidence.replicas.pop_back();
+    evidence.working_disks.erase("b");
+    GetState().authors.erase("b");
+    GetState().disk_holders = {{"a", "east"}, {"x", "west"}};
+    for (auto& [sample, results] : GetStep().results) results.erase("b");
+  }
+
+  void AddJoiner(std::optional<Step> solo_commit_step, std::optional<Step> joiner_step) {
+    ForgetB();
+    evidence.replicas.front().solo_commit_step = solo_commit_step;
+    evidence.replicas.push_back({"c", joiner_step});
+  }
+
+  // Returns a second state, which c computed from the same inputs.
+  StateEvidence& AddStateOfC() {
+    return GetStep().states[kOtherDigest] = {{.step = kStep, .digest = kOtherDigest},
+                                             {{"c", {CreateProvenance(kResult)}}}};
+  }
+
+  StageEvidence evidence{{{"a", kStep}, {"b", kStep}},
+                         {{"a", "east"}, {"b", "east"}, {"x", "west"}}};
+  StepRequirements requirements{kStep};
+};
+
+struct RuleCase {
+  const char* name;
+  std::function<void(Facts&)> change;
+  std::optional<MissingEvidence> expected_missing;
+  std::set<WorkerName> expected_faulty_workers;
+};
+
+void CheckCases(const std::vector<RuleCase>& cases) {
+  for (const RuleCase& rule_case : cases) {
+    SCOPED_TRACE(rule_case.name);
+    Facts facts;
+    rule_case.change(facts);
+    const ReceiptDecision decision = DecideReceipt(facts.evidence, facts.requirements);
+    EXPECT_EQ(decision, rule_case.expected_missing
+                            ? ReceiptDecision(*rule_case.expected_missing)
+                            : ReceiptDecision(StageReceipt{facts.GetState().info}));
+    EXPECT_EQ(FindFaultyWorkers(facts.evidence), rule_case.expected_faulty_workers);
+  }
+}
+
+using enum MissingEvidence;
+
+TEST(CommitRuleTest, RequiresAStateThatWasComputedInThisEpoch) {
+  CheckCases({
+      {"complete evidence", [](Facts&) {}},
+      {"no evidence", [](Facts& facts) { facts.evidence = {}; }, kState},
+      {"results without a state", [](Facts& facts) { facts.GetStep().states.clear(); }, kState},
+      {"checkpoints from before a restart", [](Facts& facts) { facts.GetState().authors.clear(); },
+       kState},
+      {"the same, on the only replica and without audits",
+       [](Facts& facts) {
+         facts.ForgetB();
+         facts.GetState().authors.clear();
+         facts.requirements.needs_audit = false;
+       },
+       kState},
+  });
+}
+
+TEST(CommitRuleTest, RequiresASecondResultForTheUpdateAndForEachSample) {
+  CheckCases({
+      {"one author", [](Facts& facts) { facts.GetState().authors.erase("b"); }, kUpdateAudit},
+      {"one result", [](Facts& facts) { facts.GetStep().results[kSampleOfB].erase("a"); },
+       kTaskAudit},
+      {"no result", [](Facts& facts) { facts.GetStep().results.erase(kSampleOfB); }, kTaskAudit},
+      {"a total without samples",
+       [](Facts& facts) {
+         facts.GetState().authors = {{"a", {}}, {"b", {}}};
+       },
+       kTaskAudit},
+      {"a step without an audit",
+       [](Facts& facts) {
+         facts.GetStep().results.clear();
+         facts.GetState().authors.erase("b");
+         facts.requirements.needs_audit = false;
+       }},
+  });
+}
+
+TEST(CommitRuleTest, AuditsTheGradientsOfALostWorker) {
+  CheckCases({
+      {"the survivor has reproduced its sample", [](Facts& facts) { facts.ForgetB(); }},
+      {"only its own result is known",
+       [](Facts& facts) {
+         facts.ForgetB();
+         facts.GetStep().results[kSampleOfB] = {{"b", kResult}};
+       },
+       kTaskAudit},
+      {"the total holds another result",
+       [](Facts& facts) {
+         facts.ForgetB();
+         facts.GetState().authors["a"].total = CreateProvenance(kWrongResult);
+       },
+       kAgreement},
+  });
+}
+
+TEST(CommitRuleTest, LimitsTheUnauditedLeadOverAJoiner) {
+  CheckCases({
+      {"it never committed alone", [](Facts& facts) { facts.AddJoiner({}, {}); }, kUpdateAudit},
+      {"8 steps ahead", [](Facts& facts) { facts.AddJoiner(kStep - 8, {}); }},
+      {"9 steps ahead", [](Facts& facts) { facts.AddJoiner(kStep - 9, {}); }, kUpdateAudit},
+      {"the joiner has applied 2", [](Facts& facts) { facts.AddJoiner(kStep - 9, kStep - 7); }},
+      {"the joiner has the parent", [](Facts& facts) { facts.AddJoiner(kStep - 2, kStep - 1); },
+       kUpdateAudit},
+  });
+}
+
+TEST(CommitRuleTest, RequiresTwoDisksAndTheSecondSiteOfACurrentReplica) {
+  const auto add_remote_replica = [](Facts& facts, Step state_step) {
+    facts.evidence.replicas.push_back({"x", state_step});
+  };
+  CheckCases({
+      {"no copy", [](Facts& facts) { facts.GetState().disk_holders.clear(); }, kSecondCopy},
+      {"no copy and no working disk",
+       [](Facts& facts) { facts.GetState().disk_holders = facts.evidence.working_disks = {}; },
+       kSecondCopy},
+      {"one copy, and a disk in another stage",
+       [](Facts& facts) {
+         facts.GetState().disk_holders.erase("b");
+         facts.evidence.working_disks.erase("b");
+       },
+       kSecondCopy},
+      {"one copy on the only working disk",
+       [](Facts& facts) {
+         facts.GetState().disk_holders = facts.evidence.working_disks = {{"a", "east"}};
+       }},
+      {"a current remote replica", [&](Facts& facts) { add_remote_replica(facts, kStep - 1); },
+       kSecondSite},
+      {"a stale remote replica", [&](Facts& facts) { add_remote_replica(facts, kStep - 2); }},
+      {"a current remote replica with a failed disk",
+       [&](Facts& facts) {
+         add_remote_replica(facts, kStep);
+         facts.evidence.working_disks.erase("x");
+       }},
+      {"a copy in a third site",
+       [&](Facts& facts) {
+         add_remote_replica(facts, kStep);
+         facts.GetState().disk_holders["y"] = "north";
+       }},
+  });
+}
+
+TEST(CommitRuleTest, ExcludesOnlyAWorkerThatIsOutvotedOnEqualInputs) {
+  CheckCases({
+      {"one result against one",
+       [](Facts& facts) { facts.GetStep().results[kSampleOfB]["b"] = kWrongResult; }, kAgreement},
+      {"two results against one",
+       [](Facts& facts) { facts.GetStep().results[kSampleOfB]["c"] = kWrongResult; },
+       kAgreement,
+       {"c"}},
+      {"two results against two",
+       [](Facts& facts) {
+         facts.GetStep().results[kSampleOfB].insert({{"c", kWrongResult}, {"d", kWrongResult}});
+       },
+       kAgreement},
+      {"a result from other messages",
+       [](Facts& facts) {
+         facts.GetStep().results[kSampleOfB]["c"] = {kOtherDigest, kOtherDigest};
+       },
+       kAgreement},
+      {"a result after an earlier dispute",
+       [](Facts& facts) {
+         facts.evidence.steps[kStep - 1].results[kSampleOfA] = {{"a", kResult},
+                                                                {"c", kWrongResult}};
+         facts.GetStep().results[kSampleOfB]["c"] = kWrongResult;
+       },
+       kAgreement},
+      {"two states against one", [](Facts& facts) { facts.AddStateOfC(); }, kAgreement, {"c"}},
+      {"a state and the commit against one",
+       [](Facts& facts) {
+         facts.AddStateOfC();
+         facts.GetState().authors.erase("b");
+         facts.GetStep().committed_digest = kStateDigest;
+       },
+       kAgreement,
+       {"c"}},
+      {"two states against the committed one",
+       [](Facts& facts) {
+         facts.AddStateOfC();
+         facts.GetStep().committed_digest = kOtherDigest;
+       },
+       kAgreement},
+      {"a checkpoint of another state", [](Facts& facts) { facts.AddStateOfC().authors.clear(); },
+       kAgreement},
+      {"a state from another total",
+       [](Facts& facts) {
+         facts.AddStateOfC().authors["c"].total = CreateProvenance(kWrongResult);
+       },
+       kAgreement},
+      {"a state from a total that was merged differently",
+       [](Facts& facts) { facts.AddStateOfC().info.metrics["gradient_norm"] = 1; }, kAgreement},
+      {"a state from other feedback",
+       [](Facts& facts) { facts.AddStateOfC().authors["c"].feedback_digest = kOtherDigest; },
+       kAgreement},
+      {"a state from another parent",
+       [](Facts& facts) { facts.AddStateOfC().info.parent_digest = kOtherDigest; }, kAgreement},
+  });
+}
+
+TEST(CommitRuleTest, RequiresEveryValidationMicrobatch) {
+  Facts facts;
+  facts.requirements.validation_microbatch_count = 2;
+  facts.GetStep().validation_losses = {{Microbatch(1), 5}};
+  EXPECT_EQ(DecideReceipt(facts.evidence, facts.requirements), ReceiptDecision(kValidation));
+  facts.GetStep().validation_losses[Microbatch(0)] = 7;
+  EXPECT_EQ(DecideReceipt(facts.evidence, facts.requirements),
+            ReceiptDecision(StageReceipt{facts.GetState().info, 12}));
+}
+
+TEST(CommitRuleTest, CommitsOnlyAgreeingReceiptsOfAllStages) {
+  const auto definition = CreateMinimalRun(2, "", {}).definition;
+  const StageReceipt first{{.stage = Stage(0), .step = Step(1), .digest = kStateDigest}};
+  StageReceipt second{{.stage = Stage(1), .step = Step(1), .digest = kOtherDigest}};
+  EXPECT_EQ(DecideCommit(*definition, nullptr, {}), std::nullopt);
+  EXPECT_EQ(DecideCommit(*definition, nullptr, {&first}), std::nullopt);
+  EXPECT_EQ(DecideCommit(*definition, nullptr, {&first, nullptr}), std::nullopt);
+  EXPECT_EQ(DecideCommit(*definition, nullptr, {&first, &second}),
+            (CommitRecord{Step(1), Digest(), {kStateDigest, kOtherDigest}}));
+  second.info.input_boundary_digest = kOtherDigest;
+  EXPECT_THROW(DecideCommit(*definition, nullptr, {&first, &second}), Error);
+}
+
+TEST(ProvenanceTest, SplitsWhatWasAppendedAndRefusesEveryTruncation) {
+  const SharedBytes bytes =
+      AppendProvenance(SharedBytes(Bytes(9, 0xff)), CreateProvenance(kResult));
+  EXPECT_EQ(SplitProvenance(bytes).sum.size(), 9);
+  EXPECT_EQ(SplitProvenance(bytes).provenance, CreateProvenance(kResult));
+  for (size_t size = 0; size < bytes.size(); ++size) {
+    EXPECT_THROW(SplitProvenance(bytes.GetSlice(0, size)), RefusalError);
+  }
+}
+
+}  // namespace
+}  // namespace farpipe
