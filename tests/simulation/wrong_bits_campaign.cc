@@ -22,13 +22,115 @@ std::shared_ptr<const RunDefinition> DrawWrongDefinition(RunDefinition definitio
   return std::make_shared<const RunDefinition>(std::move(definition));
 }
 
+// A stage's only known replica is trusted, so no fault leaves the faulty worker alone in its stage.
+class WrongBitsCampaign {
+ public:
+  explicit WrongBitsCampaign(Cluster& cluster) : cluster_(cluster) {}
+
+  void Run() {
+    faulty_.definition = DrawWrongDefinition(*faulty_.definition, world_);
+    StartHealthyWorkers();
+    const double fault_probability = world_.random.DrawElement<double>({0, 0.3, 1});
+    while (checker_.GetCommitStep() < cluster_.oracle().GetFinalStep()) {
+      const Step step = checker_.GetCommitStep() + 1;
+      if (!checker_.GetEventCounts().contains(EventKind::kExclude) || world_.random.DrawBool(0.5)) {
+        cluster_.StartWorker(faulty_);
+      }
+      if (world_.random.DrawBool(fault_probability)) InjectFault(step);
+      WaitForCommit(step);
+    }
+    checker_.FinishAudit();
+  }
+
+ private:
+  MachineList ListHealthy() {
+    return cluster_.ListMachines([&](const Machine& machine) { return &machine != &faulty_; });
+  }
+
+  MachineList ListHealthyReplicas() {
+    return cluster_.ListMachines([&](const Machine& machine) {
+      return &machine != &faulty_ && machine.worker.stage == faulty_.worker.stage;
+    });
+  }
+
+  // Returns once they have all met, which a further commit in every log shows.
+  void StartHealthyWorkers() {
+    const Step step = std::min(checker_.GetCommitStep() + 1, cluster_.oracle().GetFinalStep());
+    const MachineList healthy = ListHealthy();
+    for (Machine* machine : healthy) cluster_.StartWorker(*machine);
+    const auto has_commit = [&](Machine* machine) { return checker_.GetLogEnd(*machine) >= step; };
+    cluster_.RunUntil([&] { return std::all_of(healthy.begin(), healthy.end(), has_commit); },
+                      kTimeout);
+    cluster_.RunUntilCommit(step, 0s);
+  }
+
+  // A fault strikes around the time at which `step` has been summed, but not yet audited.
+  void InjectFault(Step step) {
+    const Machine& observer = *world_.random.DrawElement(ListHealthyReplicas());
+    const auto has_state = [&] {
+      const StateInfo* info =
+          observer.process ? observer.process->GetNode().GetNewestStateInfo() : nullptr;
+      return info != nullptr && info->step >= step + 1;
+    };
+    cluster_.RunUntil([&] { return has_state() || checker_.GetCommitStep() > step; },
+                      world_.random.DrawElement<Duration>({50ms, 1s, 10s}));
+    cluster_.RunFor(
+        world_.DrawDuration(0s, world_.random.DrawElement<Duration>({0s, 20ms, 200ms})));
+    if (HasRunFailed() || checker_.GetCommitStep() == cluster_.oracle().GetFinalStep()) return;
+    const int kind = world_.random.DrawInteger(0, 3);
+    if (kind == 0) return RestartHealthyWorker();
+    cluster_.KillWorker(faulty_);
+    if (kind == 1) return;
+    for (Machine* machine : kind == 2 ? ListHealthyReplicas() : ListHealthy()) {
+      world_.random.DrawBool(0.5) ? cluster_.KillWorker(*machine) : cluster_.CutPower(*machine);
+    }
+    StartHealthyWorkers();
+  }
+
+  void RestartHealthyWorker() {
+    Machine& victim = *world_.random.DrawElement(ListHealthy());
+    if (victim.worker.stage == faulty_.worker.stage) cluster_.KillWorker(faulty_);
+    cluster_.KillWorker(victim);
+    victim.worker.stage == faulty_.worker.stage ? StartHealthyWorkers()
+                                                : cluster_.StartWorker(victim);
+  }
+
+  bool HasRunFailed() {
+    const MachineList healthy = ListHealthy();
+    return std::any_of(healthy.begin(), healthy.end(), [](const Machine* machine) {
+      return machine->outcome && machine->outcome->kind == NodeOutcome::Kind::kFailed;
+    });
+  }
+
+  // Without a majority the run stops. It must then resume once the faulty machine is removed.
+  void WaitForCommit(Step step) {
+    cluster_.RunUntil([&] { return checker_.GetCommitStep() >= step || HasRunFailed(); }, kTimeout);
+    if (!HasRunFailed()) return cluster_.RunUntilCommit(step, 0s);
+    if (ListHealthyReplicas().size() > 1 || faulty_.is_retired) {
+      throw Violation("the run stopped for a disagreement at step {}, although a majority exists",
+                      step);
+    }
+    cluster_.RunFor(kSettlingTime);
+    cluster_.RetireMachine(faulty_, true);
+    for (Machine* machine : ListHealthy()) cluster_.KillWorker(*machine);
+    StartHealthyWorkers();
+  }
+
+  static constexpr Duration kTimeout = 600s;
+
+  Cluster& cluster_;
+  World& world_ = cluster_.world();
+  SafetyChecker& checker_ = cluster_.checker();
+  Machine& faulty_ = cluster_.GetMachine(world_.scenario.faulty_worker);
+};
+
 }  // namespace
 
 void AddFaultyWorker(Scenario& scenario, SeededRandom& random) {
   std::vector<WorkerConfig>& workers = scenario.config.cluster.workers;
   const int stage = random.DrawElement(workers).stage;
   const auto is_replica = [&](const WorkerConfig& worker) { return worker.stage == stage; };
-  if (std::count_if(workers.begin(), workers.end(), is_replica) < 2) {
+  if (std::count_if(workers.begin(), workers.end(), is_replica) < 2 && random.DrawBool(0.6)) {
     workers.push_back({fmt::format("s{}b", stage), stage, random.DrawElement(workers).site});
   }
   // The first name sorts before the others, so that worker may lead its stage.
@@ -38,35 +140,6 @@ void AddFaultyWorker(Scenario& scenario, SeededRandom& random) {
   scenario.config.runtime.rebalance_delay_ms = 0;
 }
 
-void RunWrongBitsCampaign(Cluster& cluster) {
-  World& world = cluster.world();
-  const Step final_step = cluster.oracle().GetFinalStep();
-  Machine& faulty = cluster.GetMachine(world.scenario.faulty_worker);
-  faulty.definition = DrawWrongDefinition(*faulty.definition, world);
-  const MachineList others = cluster.ListMachines(
-      [&](const Machine& machine) { return machine.worker.stage != faulty.worker.stage; });
-
-  // A stage's only known replica is trusted, so the faulty worker starts after the others have met.
-  for (Machine* machine : cluster.ListMachines()) {
-    if (machine != &faulty) cluster.StartWorker(*machine);
-  }
-  const auto is_uninformed = [&](const Machine& machine) {
-    return &machine != &faulty && cluster.checker().GetLogEnd(machine) == Step(0);
-  };
-  cluster.RunUntil([&] { return cluster.ListMachines(is_uninformed).empty(); }, 600s);
-  cluster.StartWorker(faulty);
-  for (Step step(2); step <= final_step; ++step) {
-    if (!others.empty() && world.random.DrawBool(0.2)) {
-      cluster.RunFor(world.DrawDuration(0s, 200ms));
-      Machine& victim = *world.random.DrawElement(others);
-      cluster.KillWorker(victim);
-      cluster.StartWorker(victim);
-    }
-    cluster.RunUntilCommit(step);
-  }
-  // A faulty worker that no commit depended on may go unnoticed, and `verify` reports its events.
-  if (cluster.checker().GetEventCounts().contains(EventKind::kExclude))
-    cluster.checker().FinishAudit();
-}
+void RunWrongBitsCampaign(Cluster& cluster) { WrongBitsCampaign(cluster).Run(); }
 
 }  // namespace farpipe::simulation
