@@ -187,13 +187,14 @@ void Node::Implementation::Reconcile() {
       context.now + std::max(kTickInterval, ComputeBatchingDelay(context, membership));
   const Stage previous_stage = context.options.stage;
   if (disk.IsReady() && executor.Advance()) {
-    // The worker that answers `stop` names the last commit, and may exit before this one.
-    if (termination.IsStopping()) ledger.WithdrawProposal();
+    // The worker that answers `stop` names the last commit, and may exit before this one. After a
+    // failure, the peers that have exited no longer contradict a faulty worker.
+    if (termination.IsShuttingDown()) ledger.WithdrawProposal();
     ledger.Advance();
-    metadata.Advance();
     archive.Advance();
     reporter.PublishReports();
   }
+  metadata.Advance();
   if (context.options.stage != previous_stage) {
     leader.reset();
     needs_reconcile = true;

@@ -23,7 +23,7 @@ class Termination {
   // The first shutdown decides the outcome, and is flooded. An excluded worker's is ignored.
   void OnShutdown(const WorkerName& source, const Shutdown& shutdown);
   void RequestStop();
-  bool IsStopping() const { return shutdown_ && shutdown_->failure.empty(); }
+  bool IsShuttingDown() const { return shutdown_ || context_.run_failure; }
   // Ends only this node, without lingering.
   void FailLocally(const std::string& error) { outcome_ = {NodeOutcome::Kind::kFailed, error}; }
 

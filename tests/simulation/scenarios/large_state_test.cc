@@ -218,9 +218,10 @@ TEST_F(LargeStateTest, AJoinerAfterARestartFetchesOneState) {
   });
   cluster.StartAllWorkers();
   WaitUntil([&] { return joiner.process->GetNode().GetNewestStateInfo() != nullptr; });
-  EXPECT_THAT(requested_steps, testing::ElementsAre(Step(3)));
+  // The uncommitted states have lost their audits, so they are computed again.
+  EXPECT_THAT(requested_steps, testing::ElementsAre(Step(1)));
   EXPECT_NEAR(static_cast<double>(sent_bytes) / GetStateBytes(), 1, 0.2);
-  EXPECT_EQ(joiner.process->GetNode().GetNewestStateInfo()->step, Step(3));
+  EXPECT_EQ(joiner.process->GetNode().GetNewestStateInfo()->step, Step(1));
   FinishRun();
 }
 
