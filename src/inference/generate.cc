@@ -1,6 +1,7 @@
 #include "inference/generate.h"
 
 #include <algorithm>
+#include <cmath>
 #include <numeric>
 #include <utility>
 
@@ -17,10 +18,18 @@ int32_t SampleToken(std::span<const float> logits, const SamplingOptions& option
                     size_t position) {
   std::vector<int32_t> candidates(logits.size());
   std::iota(candidates.begin(), candidates.end(), 0);
-  std::stable_sort(candidates.begin(), candidates.end(),
-                   [&](int32_t left, int32_t right) { return logits[left] > logits[right]; });
-  if (options.temperature == 0) return candidates.front();
-  if (options.top_k > 0) candidates.resize(std::min<size_t>(candidates.size(), options.top_k));
+  const auto is_more_likely = [&](int32_t left, int32_t right) {
+    return std::pair(-logits[left], left) < std::pair(-logits[right], right);
+  };
+  const size_t top_k = options.temperature == 0 ? 1 : options.top_k;
+  if (top_k > 0 && top_k < candidates.size()) {
+    std::ranges::partial_sort(candidates, candidates.begin() + static_cast<ptrdiff_t>(top_k),
+                              is_more_likely);
+    candidates.resize(top_k);
+  } else {
+    std::ranges::sort(candidates, is_more_likely);
+  }
+  if (top_k == 1) return candidates.front();
 
   std::vector<double> cumulative_weights;
   double total = 0;
@@ -45,6 +54,13 @@ LanguageModel::LanguageModel(ModelTensors tensors, ThreadPool& pool)
       parameters.emplace_back(GetMatrix(spec.name).data, spec.row_count * spec.column_count);
     }
     stages_.emplace_back(shape, parameters, pool);
+    const std::string expansion = GetAnchorExpansionName(stage);
+    if (tensors_.weights.contains(expansion)) {
+      expansions_[stage] = {Transpose(GetMatrix(expansion)), pool};
+    }
+    if (const std::string name = GetProjectorName(stage); tensors_.weights.contains(name)) {
+      projectors_[stage] = {{GetMatrix(name), pool}, {Transpose(GetMatrix(name)), pool}};
+    }
   }
 }
 
@@ -72,19 +88,18 @@ void LanguageModel::AddAnchors(Stage stage, std::span<const uint32_t> tokens, fl
     std::transform(anchor.begin(), anchor.end(), &rows(row, 0),
                    [sign](float value) { return sign * value; });
   }
-  MultiplyBf16(rows, Transpose(GetMatrix(GetAnchorExpansionName(stage))), hidden, pool,
-               OutputMode::kAccumulate);
+  MultiplyBf16(rows, expansions_.at(stage), hidden, pool, OutputMode::kAccumulate);
 }
 
 void LanguageModel::CrossBoundary(Stage boundary, std::span<const uint32_t> tokens,
                                   MatrixView<float> hidden, ThreadPool& pool) const {
+  if (!projectors_.contains(boundary)) return;
   const BoundaryLayout& layout = tensors_.compression.boundaries[boundary.value()];
-  if (!layout.IsCompressed()) return;
   if (layout.uses_anchors) AddAnchors(boundary, tokens, -1, hidden, pool);
-  const ConstMatrixView<float> projector = GetMatrix(GetProjectorName(boundary));
-  Matrix<float> projected(hidden.row_count, projector.column_count);
-  MultiplyBf16(hidden, projector, projected.view(), pool);
-  MultiplyBf16(projected, Transpose(projector), hidden, pool);
+  const Projector& projector = projectors_.at(boundary);
+  Matrix<float> projected(hidden.row_count, projector.down.column_count());
+  MultiplyBf16(hidden, projector.down, projected.view(), pool);
+  MultiplyBf16(projected, projector.up, hidden, pool);
   if (layout.uses_anchors) AddAnchors(boundary + 1, tokens, 1, hidden, pool);
 }
 
@@ -139,6 +154,9 @@ void GenerateText(LanguageModel& model, const Tokenizer& tokenizer, std::string_
     }
     std::vector<float> logits = model.ComputeNextLogits(tokens, pool);
     logits.resize(tokenizer.GetVocabSize());
+    if (!std::ranges::all_of(logits, [](float logit) { return std::isfinite(logit); })) {
+      throw Error("the model computed a logit that is NaN or infinite at token {}", tokens.size());
+    }
     const int32_t token = SampleToken(logits, options, tokens.size());
     if (token == end_id) break;
     tokens.push_back(token);

@@ -2,11 +2,13 @@
 
 #include <cstdint>
 #include <deque>
+#include <map>
 #include <span>
 #include <vector>
 
 #include "data/tokenizer.h"
 #include "inference/model_tensors.h"
+#include "kernels/gemm.h"
 #include "model/stage_model.h"
 
 namespace farpipe {
@@ -25,6 +27,11 @@ class LanguageModel {
   std::vector<float> ComputeNextLogits(std::span<const int32_t> tokens, ThreadPool& pool);
 
  private:
+  struct Projector {
+    PackedMatrix down;  // [hidden_size, rank]
+    PackedMatrix up;    // Its transpose.
+  };
+
   ConstMatrixView<float> GetMatrix(const std::string& name) const;
   void AddAnchors(Stage stage, std::span<const uint32_t> tokens, float sign,
                   MatrixView<float> hidden, ThreadPool& pool) const;
@@ -33,6 +40,8 @@ class LanguageModel {
 
   ModelTensors tensors_;
   std::deque<StageModel> stages_;
+  std::map<Stage, PackedMatrix> expansions_;  // Of the anchors, [rank, hidden_size].
+  std::map<Stage, Projector> projectors_;     // By compressed boundary.
   // The keys and values of the tokens from `context_begin_` to `context_end_`, by stage.
   std::vector<ModelActivations> caches_;
   size_t context_begin_ = 0;

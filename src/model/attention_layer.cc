@@ -8,6 +8,7 @@
 
 #include "base/error.h"
 #include "kernels/attention.h"
+#include "kernels/attention_decode.h"
 #include "kernels/convert.h"
 
 namespace farpipe {
@@ -140,10 +141,16 @@ void AttentionLayer::RunTokens(size_t first_token, MatrixView<float> hidden,
     project_input(value_, activations.value, RoundHead);
   });
   ForEachHead(activations, group_size_, pool, [&](const Head& head) {
-    RunAttentionForward(head.SliceInputs(activations),
-                        head.SliceTokens(activations.output.view())
-                            .SliceColumns(head.index * head_size_, head_size_),
-                        head.SliceStatistics(activations.log_sums.view()), first_token);
+    const AttentionInputs inputs = head.SliceInputs(activations);
+    const MatrixView<Bf16> output = head.SliceTokens(activations.output.view())
+                                        .SliceColumns(head.index * head_size_, head_size_);
+    if (first_token > 0 && hidden.row_count == 1) {
+      RunAttentionDecode(inputs.query.GetRowSpan(first_token), inputs.key, inputs.value,
+                         output.GetRowSpan(first_token));
+    } else {
+      RunAttentionForward(inputs, output, head.SliceStatistics(activations.log_sums.view()),
+                          first_token);
+    }
   });
   output_.AddOutput(activations.output.view().SliceRows(first_token, hidden.row_count), hidden,
                     pool);

@@ -6,6 +6,7 @@
 #include <cmath>
 #include <vector>
 
+#include "kernels/attention_decode.h"
 #include "kernels/test_matrices.h"
 
 namespace farpipe {
@@ -102,6 +103,20 @@ TEST_P(AttentionTest, MatchesFp64ReferenceWithSameBitsEverywhere) {
     return ComputeMatrixDigest(output) + ComputeMatrixDigest(log_sums) +
            ComputeMatrixDigest(gradients.query) + ComputeMatrixDigest(gradients.key) +
            ComputeMatrixDigest(gradients.value);
+  });
+}
+
+TEST_P(AttentionTest, DecodeMatchesFp64ReferenceWithSameBitsEverywhere) {
+  const Expected expected = ComputeExpected();
+  ExpectSameBitsEverywhere([&](ThreadPool& /*pool*/) {
+    const ScopedFlushToZero flush_to_zero;
+    Matrix<Bf16> output(length_, head_size_);
+    for (size_t query = 0; query < length_; ++query) {
+      RunAttentionDecode(query_.view().GetRowSpan(query), key_.view().SliceRows(0, query + 1),
+                         value_.view().SliceRows(0, query + 1), output.view().GetRowSpan(query));
+    }
+    EXPECT_LT(ComputeRelativeError(output.span(), expected.output), 0.002);
+    return ComputeMatrixDigest(output);
   });
 }
 

@@ -203,7 +203,7 @@ TEST_F(WholeModelTest, LogitsOfPrefixEqualThoseOfWholeSequence) {
   EXPECT_NEAR(RunStage(shape_, stage_, pool_).loss, loss, 1e-3);
 }
 
-TEST(ExtendSequenceTest, CachedTokensGiveTheBitsOfTheWholeSequence) {
+TEST(ExtendSequenceTest, CachedTokensGiveTheResultOfTheWholeSequence) {
   StageShape shape = CreateShape(16, 4, 300, 2, true, true);
   EnableAttentionFeatures(shape);
   const RandomStage stage(shape, 1);
@@ -219,7 +219,12 @@ TEST(ExtendSequenceTest, CachedTokensGiveTheBitsOfTheWholeSequence) {
       model.ExtendSequence(first, stage.batch.inputs.subspan(first, rows.row_count), rows, cache,
                            pool);
     }
-    EXPECT_EQ(ComputeMatrixDigest(hidden), ComputeMatrixDigest(expected)) << chunk_size;
+    if (chunk_size == 1) {  // A single token has its own attention kernel.
+      const std::vector<double> values(expected.span().begin(), expected.span().end());
+      EXPECT_LT(ComputeRelativeError(hidden.span(), values), 0.005);
+    } else {
+      EXPECT_EQ(ComputeMatrixDigest(hidden), ComputeMatrixDigest(expected)) << chunk_size;
+    }
   }
 }
 
