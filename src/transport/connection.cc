@@ -25,6 +25,10 @@ bool IsSecretMismatch(int openssl_reason) {
          openssl_reason == SSL_R_TLSV1_ALERT_DECRYPT_ERROR;
 }
 
+std::string DescribeTimeout(Duration timeout) {
+  return fmt::format("no answer in {} ms", timeout.count() / 1000);
+}
+
 tcp_info GetTcpInfo(tcp::socket& socket) {
   tcp_info info{};
   socklen_t size = sizeof(info);
@@ -38,31 +42,61 @@ Connection::Connection(tcp::socket socket)
     : socket_(std::move(socket)), timer_(socket_.get_executor()) {}
 
 void Connection::SetTimeout(Duration timeout) {
+  timeout_ = timeout;
   timer_.expires_after(timeout);
   timer_.async_wait([weak_self = weak_from_this(), timeout](asio::error_code cancelled) {
     const ConnectionPtr self = weak_self.lock();
-    if (self && !cancelled) self->Close(fmt::format("no answer in {} ms", timeout.count() / 1000));
+    if (self && !cancelled) self->Close(DescribeTimeout(timeout));
   });
 }
 
 Task<> Connection::ConnectSocket(std::string address, std::string proxy, int socket_buffer_bytes) {
-  const Address first_hop = ParseAddress(proxy.empty() ? address : proxy);
-  const std::vector<tcp::endpoint> endpoints = co_await ResolveAddress(first_hop);
-  asio::error_code error;
-  for (const tcp::endpoint& endpoint : endpoints) {
-    CheckOpen();
-    socket_.close(error);
-    socket_.open(endpoint.protocol(), error);
-    if (error) continue;
-    ConfigureSocket(socket_.native_handle(), socket_buffer_bytes);
-    co_await socket_.async_connect(endpoint, asio::redirect_error(asio::use_awaitable, error));
-    if (!error) break;
-  }
+  ClearTimeout();
+  route_.endpoints = co_await ResolveAddress(ParseAddress(proxy.empty() ? address : proxy));
+  route_.address = address;
+  route_.proxy = proxy;
+  route_.socket_buffer_bytes = socket_buffer_bytes;
+  co_await ConnectRoute();
+}
+
+Task<> Connection::ConnectSocketLike(const Connection& other) {
+  route_ = other.route_;
+  return ConnectRoute();
+}
+
+Task<std::string> Connection::ConnectEndpoint(tcp::endpoint endpoint) {
   CheckOpen();
-  if (error) throw Error("{}{}", proxy.empty() ? "" : "proxy " + proxy + ": ", error.message());
-  if (proxy.empty()) co_return;
+  asio::error_code error;
+  socket_.close(error);
+  socket_.open(endpoint.protocol(), error);
+  if (error) co_return error.message();
+  ConfigureSocket(socket_.native_handle(), route_.socket_buffer_bytes);
+  timer_.expires_after(timeout_);
+  timer_.async_wait([weak_self = weak_from_this(), expiry = timer_.expiry()](asio::error_code) {
+    // A handler that is already queued is not cancelled, so the expiry identifies the attempt.
+    const ConnectionPtr self = weak_self.lock();
+    asio::error_code ignored;
+    if (self && self->timer_.expiry() == expiry) self->socket_.cancel(ignored);
+  });
+  co_await socket_.async_connect(endpoint, asio::redirect_error(asio::use_awaitable, error));
+  SetTimeout(timeout_);
+  CheckOpen();
+  if (error == asio::error::operation_aborted) co_return DescribeTimeout(timeout_);
+  co_return error ? error.message() : "";
+}
+
+Task<> Connection::ConnectRoute() {
+  while (true) {
+    const std::string failure = co_await ConnectEndpoint(route_.endpoints.at(0));
+    if (failure.empty()) break;
+    route_.endpoints.erase(route_.endpoints.begin());
+    if (route_.endpoints.empty()) {
+      throw Error("{}{}", route_.proxy.empty() ? "" : "proxy " + route_.proxy + ": ", failure);
+    }
+  }
+  if (route_.proxy.empty()) co_return;
   try {
-    co_await OpenProxyTunnel(socket_, address);
+    co_await OpenProxyTunnel(socket_, route_.address);
   } catch (const Error&) {
     CheckOpen();
     throw;
@@ -72,6 +106,7 @@ Task<> Connection::ConnectSocket(std::string address, std::string proxy, int soc
 Task<> Connection::Authenticate(const TlsContext& context, Role role) {
   CheckOpen();
   socket_.non_blocking(true);
+  records_per_key_ = context.records_per_key;
   ssl_.reset(SSL_new(context.get()), SSL_free);
   FARPIPE_CHECK(ssl_ != nullptr);
   // The trust store is empty, so a server that answers with a certificate is refused.
@@ -169,6 +204,14 @@ void Connection::CheckOpen() const {
 }
 
 void Connection::Encrypt(ByteSpan plaintext) {
+  if (key_record_count_ >= records_per_key_) {
+    // The next SSL_write sends the update. The peer updates its own key on its own count.
+    if (SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) != 1) {
+      throw Error("TLS: cannot update the key of a failed connection");
+    }
+    key_record_count_ = 0;
+  }
+  key_record_count_ += plaintext.size() / SSL3_RT_MAX_PLAIN_LENGTH + 1;
   if (SSL_write(ssl_.get(), plaintext.data(), static_cast<int>(plaintext.size())) <= 0) {
     throw Error("TLS: cannot write to a failed connection");
   }

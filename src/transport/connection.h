@@ -33,8 +33,11 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void SetTimeout(Duration timeout);
   void ClearTimeout() { timer_.cancel(); }
 
-  // Connects to `address`, through the HTTP proxy at `proxy` unless that is empty.
+  // Connects to `address`, through the HTTP proxy at `proxy` unless that is empty. The duration of
+  // the last SetTimeout applies to each IP address in turn, and not to the name lookup.
   Task<> ConnectSocket(std::string address, std::string proxy, int socket_buffer_bytes);
+  // Takes the same route as `other`, which is connected, without a lookup or failed attempts.
+  Task<> ConnectSocketLike(const Connection& other);
   // Throws MismatchError if the secrets differ. `context` must outlive the handshake.
   Task<> Authenticate(const TlsContext& context, Role role);
 
@@ -69,6 +72,16 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void Close(const std::string& reason);
 
  private:
+  struct Route {
+    std::vector<asio::ip::tcp::endpoint> endpoints;  // Of the first hop.
+    std::string address;
+    std::string proxy;
+    int socket_buffer_bytes = 0;
+  };
+
+  Task<> ConnectRoute();
+  // Returns the reason of the failure, or an empty string.
+  Task<std::string> ConnectEndpoint(asio::ip::tcp::endpoint endpoint);
   void CheckOpen() const;
   void Encrypt(ByteSpan plaintext);
   void EncryptStagedBytes();
@@ -78,7 +91,11 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   asio::ip::tcp::socket socket_;
   asio::steady_timer timer_;
-  std::shared_ptr<SSL> ssl_;  // Reads from the socket, and writes to a memory buffer.
+  Duration timeout_{};
+  Route route_;
+  uint64_t records_per_key_ = 0;
+  uint64_t key_record_count_ = 0;  // At least the records that the sending key has protected.
+  std::shared_ptr<SSL> ssl_;       // Reads from the socket, and writes to a memory buffer.
   FrameDecoder decoder_;
   Bytes staged_bytes_;  // Short pieces of plaintext that will share a TLS record.
   std::string close_reason_;

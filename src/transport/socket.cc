@@ -5,6 +5,8 @@
 #include <sys/socket.h>
 
 #include <fstream>
+#include <future>
+#include <thread>
 
 #include "base/error.h"
 
@@ -20,6 +22,8 @@ constexpr int kMaxUnsentBytes = 128 << 10;
 // Autotuning stops at 4 MiB, which cannot fill 200 Mbit/s at 90 ms while a lost packet is being
 // repaired. The kernel doubles this value.
 constexpr int kSendBufferBytes = 4 << 20;
+
+constexpr std::chrono::milliseconds kLookupPollInterval{2};
 
 // SO_SNDBUF turns autotuning off, even if the kernel then grants far less than was asked for.
 bool AllowsLargeSendBuffers() {
@@ -84,12 +88,22 @@ Task<std::vector<tcp::endpoint>> ResolveAddress(Address address) {
   const asio::ip::address ip_address = asio::ip::make_address(address.host, error);
   if (!error) co_return std::vector<tcp::endpoint>(1, tcp::endpoint(ip_address, address.port));
 
-  tcp::resolver resolver(co_await asio::this_coro::executor);
-  const std::string port = std::to_string(address.port);
-  const tcp::resolver::results_type results = co_await resolver.async_resolve(
-      address.host, port, asio::redirect_error(asio::use_awaitable, error));
-  if (error) throw Error("cannot resolve {}: {}", address.host, error.message());
-  co_return std::vector<tcp::endpoint>(results.begin(), results.end());
+  // A lookup blocks for 5 s per dead nameserver, and cannot be cancelled. Asio's resolver runs one
+  // at a time, so each gets a thread of its own, which may outlive the event loop.
+  std::packaged_task<std::vector<tcp::endpoint>()> lookup([address] {
+    asio::io_context io_context;
+    asio::error_code lookup_error;
+    const auto results =
+        tcp::resolver(io_context).resolve(address.host, std::to_string(address.port), lookup_error);
+    if (lookup_error) throw Error("cannot resolve {}: {}", address.host, lookup_error.message());
+    return std::vector<tcp::endpoint>(results.begin(), results.end());
+  });
+  std::future<std::vector<tcp::endpoint>> endpoints = lookup.get_future();
+  std::thread(std::move(lookup)).detach();
+  while (endpoints.wait_for(std::chrono::seconds(0)) != std::future_status::ready) {
+    co_await SleepFor(kLookupPollInterval);
+  }
+  co_return endpoints.get();
 }
 
 Task<> OpenProxyTunnel(tcp::socket& socket, std::string address) {

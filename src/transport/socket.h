@@ -20,6 +20,7 @@ std::vector<asio::ip::tcp::socket> AcceptQueuedConnections(asio::ip::tcp::accept
 // Sets the options of every connection. `socket_buffer_bytes` 0 leaves the sizes to the kernel.
 void ConfigureSocket(int descriptor, int socket_buffer_bytes);
 
+// Takes as long as the system's resolver does. Throws Error.
 Task<std::vector<asio::ip::tcp::endpoint>> ResolveAddress(Address address);
 
 // Asks the HTTP proxy at the other end of `socket` for a tunnel to `address`. Throws Error.

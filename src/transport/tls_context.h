@@ -25,6 +25,10 @@ class TlsContext {
 
   SSL_CTX* get() const { return context_.get(); }
 
+  // A connection updates its sending key after this many records. RFC 8446 allows 2^24.5 for
+  // AES-GCM, which a saturated 200 Mbit/s link reaches in four hours.
+  uint64_t records_per_key = uint64_t{1} << 20;
+
  private:
   static unsigned CopyKey(SSL* ssl, unsigned char* key, unsigned max_key_bytes);
 

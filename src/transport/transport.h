@@ -98,7 +98,7 @@ class Transport {
   Task<> ServeConnection(asio::ip::tcp::socket socket);
   Task<> DialPeer(std::string address);
   Task<> DialOnce(std::string address);
-  Task<> DialBulkConnection(std::string address, uint64_t session_id);
+  Task<> DialBulkConnection(ConnectionPtr control, uint64_t session_id);
   Task<ConnectionPtr> ConnectSocket(std::string address);
   Task<> GreetServer(ConnectionPtr connection, Greeting::Purpose purpose, uint64_t session_id);
   void AppendHello(Connection& connection) const;

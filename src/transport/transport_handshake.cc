@@ -109,16 +109,18 @@ Task<> Transport::DialPeer(std::string address) {
 Task<> Transport::DialOnce(std::string address) {
   const uint64_t session_id = GenerateSessionId();
   const ConnectionPtr control = co_await ConnectSocket(address);
-  SpawnTask(executor_, DialBulkConnection(address, session_id));
+  SpawnTask(executor_, DialBulkConnection(control, session_id));
   co_await GreetServer(control, Greeting::Purpose::kControl, session_id);
   co_await ReadProtocolVersion(*control);
   const WorkerName name = co_await NegotiateSession(control, session_id);
   names_by_address_[address] = name;
 }
 
-Task<> Transport::DialBulkConnection(std::string address, uint64_t session_id) {
+Task<> Transport::DialBulkConnection(ConnectionPtr control, uint64_t session_id) {
   try {
-    const ConnectionPtr bulk = co_await ConnectSocket(address);
+    const auto bulk = std::make_shared<Connection>(tcp::socket(executor_));
+    bulk->SetTimeout(GetHandshakeTimeout());
+    co_await bulk->ConnectSocketLike(*control);
     co_await GreetServer(bulk, Greeting::Purpose::kBulk, session_id);
     AddBulkConnection(session_id, bulk);
   } catch (const Error&) {
