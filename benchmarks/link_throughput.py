@@ -63,7 +63,9 @@ def write_inputs(directory: Path, microbatch_count: int) -> None:
     (directory / "secret").touch(0o600)
     (directory / "secret").write_text("the secret of the link benchmark")
     (directory / "run.toml").write_text(f"""
-        model = {{vocab_size = {VOCAB_SIZE}, hidden_size = {HIDDEN_SIZE}, layers_per_stage = [0, 0]}}
+        model.vocab_size = {VOCAB_SIZE}
+        model.hidden_size = {HIDDEN_SIZE}
+        model.layers_per_stage = [0, 0]
         data.train = "train.bin"
         compression.ratio = 1
         optimizer.name = "adamw"

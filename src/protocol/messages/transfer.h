@@ -48,7 +48,11 @@ struct Subscription {
   uint64_t generation = 0;  // A new generation restarts both chunk streams.
   Digest epoch;
   std::vector<ObjectRequest> requests;
-  FARPIPE_MESSAGE(Subscription, sequence, generation, epoch, requests)
+  // If set, the message only adds `requests` to the subscription of this sequence, and removes
+  // `ended_keys`. A source that lacks that subscription waits for the next whole one.
+  std::optional<uint64_t> base_sequence;
+  std::vector<ObjectKey> ended_keys;
+  FARPIPE_MESSAGE(Subscription, sequence, generation, epoch, requests, base_sequence, ended_keys)
 };
 
 // Describes the frame's payload. Without a payload it probes for lost chunks.

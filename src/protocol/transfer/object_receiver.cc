@@ -42,6 +42,7 @@ void ObjectReceiver::SetRequests(const ObjectSources& sources) {
     }
     Source& previous_source = sources_.at(request.source);
     previous_source.keys.erase(request.id);
+    previous_source.ended_keys.push_back(key);
     previous_source.changed = true;
     // Only a state is named by the digest of its bytes; a sum has two encodings.
     if (source != nullptr && key.kind == ObjectKind::kState) {
@@ -60,29 +61,39 @@ void ObjectReceiver::SetRequests(const ObjectSources& sources) {
   }
   refused_.clear();
   for (auto& [name, source] : sources_) {
-    if (source.changed || source.keys.empty() ||
-        source.timer.IsDue(context_.now, overlay_.GetGatewayRouteVersion(name))) {
-      Subscribe(name, source);
-    }
+    const bool is_whole = !source.sequence || source.keys.empty() || epoch_changed ||
+                          source.timer.IsDue(context_.now, overlay_.GetGatewayRouteVersion(name));
+    if (is_whole || source.changed) Subscribe(name, source, is_whole);
     if (source.streams[1].is_acknowledgement_withheld) Acknowledge(name, source, true);
   }
   std::erase_if(sources_, [](const auto& entry) { return entry.second.keys.empty(); });
 }
 
-void ObjectReceiver::Subscribe(const WorkerName& name, Source& source) {
+void ObjectReceiver::Subscribe(const WorkerName& name, Source& source, bool is_whole) {
   Subscription subscription{++sequence_, source.generation, epoch_};
-  for (const auto& [id, key] : source.keys) {
+  if (is_whole) {
+    source.timer = {context_.now, overlay_.GetGatewayRouteVersion(name)};
+    source.last_request_id = 0;
+  } else {
+    subscription.base_sequence = source.sequence;
+    subscription.ended_keys = std::move(source.ended_keys);
+  }
+  for (auto entry = source.keys.upper_bound(source.last_request_id); entry != source.keys.end();
+       ++entry) {
+    const auto& [id, key] = *entry;
     subscription.requests.push_back({id, key, GetReceivedSize(key), requests_.at(key).recompute});
   }
+  source.sequence = sequence_;
+  source.last_request_id = request_count_;
+  source.ended_keys.clear();
   source.changed = false;
-  source.timer = {context_.now, overlay_.GetGatewayRouteVersion(name)};
   overlay_.SendThroughGateways(name, std::move(subscription));
 }
 
 void ObjectReceiver::Restart(const WorkerName& name, Source& source) {
   source.generation = ++sequence_;
   source.streams = {};
-  Subscribe(name, source);
+  Subscribe(name, source, true);
 }
 
 uint64_t ObjectReceiver::GetReceivedSize(const ObjectKey& key) const {

@@ -71,8 +71,12 @@ class ObjectReceiver {
     uint64_t generation = 0;
     std::array<Stream, 2> streams;
     std::map<uint64_t, ObjectKey> keys;  // By request ID.
+    // The last subscription, and the changes since.
+    std::optional<uint64_t> sequence;
+    uint64_t last_request_id = 0;
+    std::vector<ObjectKey> ended_keys;
     bool changed = true;
-    RefreshTimer timer;
+    RefreshTimer timer;  // Of the last whole subscription.
     Time backlog_time = Time::min();
   };
 
@@ -80,7 +84,7 @@ class ObjectReceiver {
   uint64_t GetReceivedSize(const ObjectKey& key) const;
   // Does nothing while the sink is backlogged with a state of the stream.
   void Acknowledge(const WorkerName& name, Source& source, bool background);
-  void Subscribe(const WorkerName& name, Source& source);
+  void Subscribe(const WorkerName& name, Source& source, bool is_whole);
   void Restart(const WorkerName& name, Source& source);
 
   Context& context_;

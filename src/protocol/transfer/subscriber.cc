@@ -45,29 +45,30 @@ Subscriber::Subscriber(Context& context, Overlay& overlay, const Packet& packet,
 void Subscriber::OnSubscription(const Subscription& subscription,
                                 std::vector<ObjectKey>& refused_keys) {
   if (subscription.sequence < sequence_) return;
+  if (subscription.base_sequence && subscription.base_sequence != sequence_) return;
   const bool restarts = subscription.generation != generation_;
-  if (restarts || subscription.requests.empty()) streams_ = {};
+  std::map<ObjectKey, Transfer> previous_transfers;
+  if (!subscription.base_sequence) {
+    if (restarts || subscription.requests.empty()) streams_ = {};
+    previous_transfers.swap(transfers_);
+  }
   sequence_ = subscription.sequence;
   generation_ = subscription.generation;
   epoch_ = subscription.epoch;
   refresh_time_ = context_.now;
 
-  std::map<ObjectKey, Transfer> transfers;
+  for (const ObjectKey& key : subscription.ended_keys) transfers_.erase(key);
   for (const ObjectRequest& request : subscription.requests) {
-    Transfer* previous = FindOrNull(transfers_, request.key);
-    Transfer& transfer = transfers[request.key];
+    Transfer* previous = FindOrNull(previous_transfers, request.key);
+    Transfer& transfer = transfers_[request.key];
     if (previous != nullptr && previous->request_id == request.id) {
       transfer = std::move(*previous);
-      if (restarts) {
-        transfer.offset = request.offset;
-        transfer.is_sent = false;
-      }
+      if (restarts) transfer = {request.id, request.offset, transfer.reader, transfer.background};
     } else {
       transfer = {request.id, request.offset};
       if (request.recompute) refused_keys.push_back(request.key);
     }
   }
-  transfers_ = std::move(transfers);
   std::erase_if(open_transfers_, [&](const auto& entry) {
     const Transfer* transfer = FindOrNull(transfers_, entry.second);
     return transfer == nullptr || !transfer->reader;
