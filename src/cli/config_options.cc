@@ -3,6 +3,7 @@
 #include <CLI/CLI.hpp>
 
 #include "base/cpu_count.h"
+#include "stage/initial_weights.h"
 #include "stage/load_config.h"
 #include "store/stored_definition.h"
 
@@ -11,7 +12,14 @@ namespace farpipe {
 Config ConfigOptions::Load(const std::filesystem::path& run_directory) const {
   const std::optional<RunDefinition> stored =
       run_directory.empty() ? std::nullopt : ReadStoredDefinition(run_directory);
-  return CompleteConfig(ReadConfig(path, overrides), stored ? &*stored : nullptr);
+  Config config = CompleteConfig(ReadConfig(path, overrides), stored ? &*stored : nullptr);
+  const auto& initial_weights = config.definition.initial_weights;
+  if (!stored && initial_weights && initial_weights->has_untied_head()) {
+    fmt::print(stderr,
+               "farpipe: note: data.initial_weights ties lm_head to the embedding. This run unties "
+               "them, because the first and the last stage may be in different sites\n");
+  }
+  return config;
 }
 
 void AddConfigOptions(CLI::App& command, ConfigOptions& options) {

@@ -12,13 +12,16 @@ struct ExportOptions {
   ModelOptions model;
   std::string tokenizer_path;
   std::string output_directory;
+  std::string dtype = "fp32";
 };
 
 void RunExport(const ExportOptions& options) {
   const auto tokenizer_path = options.model.FindTokenizer(options.tokenizer_path);
   const auto tokenizer = tokenizer_path ? LoadTokenizer(*tokenizer_path) : nullptr;
   const CommittedStep step = options.model.Load();
-  ExportModel(step, tokenizer.get(), options.output_directory);
+  const bool is_bf16 = options.dtype == "bf16" || options.dtype == "bfloat16";
+  ExportModel(step, tokenizer.get(), is_bf16 ? ExportType::kBf16 : ExportType::kFp32,
+              options.output_directory);
   fmt::print("exported step {} to {}{}\n", step.record.step, options.output_directory,
              tokenizer ? "" : ", without a tokenizer: pass --tokenizer to include one");
 }
@@ -37,6 +40,9 @@ void AddExportCommand(CLI::App& app) {
   command->add_option("--output", options->output_directory, "A new or empty directory")
       ->type_name("DIR")
       ->required();
+  command->add_option("--dtype", options->dtype, "The type of the stored weights")
+      ->check(CLI::IsMember({"fp32", "bf16", "float32", "bfloat16"}))
+      ->capture_default_str();
   command->callback([options] { RunExport(*options); });
 }
 

@@ -12,6 +12,7 @@
 namespace farpipe {
 namespace {
 
+constexpr int kMaxQuerySize = 1 << 16;
 constexpr size_t kMaxStageCount = 1024;
 constexpr int64_t kMaxTokensPerMicrobatch = 1 << 20;
 
@@ -40,16 +41,47 @@ std::vector<std::string> ListMissingLines(const std::vector<std::string>& lines,
 }
 
 void ValidateModel(const ModelSettings& model) {
-  if (model.hidden_size % model.num_attention_heads != 0) {
+  // transformers' Llama requires this even with head_dim; its Qwen models do not.
+  const bool is_qwen = model.qk_norm || (model.qkv_bias && !model.attention_bias);
+  if (model.hidden_size % model.num_attention_heads != 0 && !(is_qwen && model.head_dim > 0)) {
     throw Error("model.hidden_size ({}) must be divisible by model.num_attention_heads ({})",
                 model.hidden_size, model.num_attention_heads);
   }
-  if (model.hidden_size / model.num_attention_heads % 2 != 0) {
+  if (model.head_dim % 2 != 0) {
+    throw Error(
+        "model.head_dim ({}) must be even, because rotary positions pair the elements of a head",
+        model.head_dim);
+  }
+  if (model.GetHeadSize() % 2 != 0) {
     throw Error(
         "model.hidden_size ({}) / model.num_attention_heads ({}) must be even, because "
         "rotary positions pair the elements of a head",
         model.hidden_size, model.num_attention_heads);
   }
+  if (model.num_attention_heads % model.GetKeyValueHeadCount() != 0) {
+    throw Error(
+        "model.num_attention_heads ({}) must be divisible by model.num_key_value_heads ({})",
+        model.num_attention_heads, model.num_key_value_heads);
+  }
+  if (model.num_attention_heads * model.GetHeadSize() > kMaxQuerySize) {
+    throw Error("model.num_attention_heads ({}) x model.head_dim ({}) must be at most {}",
+                model.num_attention_heads, model.head_dim, kMaxQuerySize);
+  }
+  if (model.qk_norm && model.qkv_bias && !model.attention_bias) {
+    throw Error(
+        "no model of transformers has model.qk_norm with model.qkv_bias, so it could not be "
+        "exported; set model.attention_bias instead");
+  }
+  if (const RopeScaling& scaling = model.rope_scaling;
+      scaling.high_frequency_factor <= scaling.low_frequency_factor) {
+    throw Error(
+        "model.rope_scaling.high_freq_factor ({}) must exceed model.rope_scaling.low_freq_factor "
+        "({})",
+        scaling.high_frequency_factor, scaling.low_frequency_factor);
+  }
+}
+
+void ValidateStages(const ModelSettings& model) {
   const std::vector<int>& layers = model.layers_per_stage;
   if (layers.empty() || layers.size() > kMaxStageCount) {
     throw Error("model.layers_per_stage must list 1 to {} stages, but lists {}", kMaxStageCount,
@@ -66,6 +98,10 @@ void ValidateModel(const ModelSettings& model) {
 }
 
 }  // namespace
+
+int ModelSettings::GetLayerCount() const {
+  return std::accumulate(layers_per_stage.begin(), layers_per_stage.end(), 0);
+}
 
 bool RunDefinition::IsValidationStep(Step step) const {
   if (training.validation_microbatches == 0 || step < Step(1)) return false;
@@ -90,8 +126,18 @@ StageShape RunDefinition::GetStageShape(Stage stage) const {
           .hidden_size = static_cast<size_t>(model.hidden_size),
           .intermediate_size = static_cast<size_t>(model.intermediate_size),
           .head_count = static_cast<size_t>(model.num_attention_heads),
+          .key_value_head_count = static_cast<size_t>(model.GetKeyValueHeadCount()),
+          .head_size = static_cast<size_t>(model.GetHeadSize()),
+          .has_qk_norm = model.qk_norm,
+          .has_qkv_bias = model.qkv_bias || model.attention_bias,
+          .has_output_bias = model.attention_bias,
           .rope_theta = model.rope_theta,
+          .rope_scaling = model.rope_scaling,
           .norm_epsilon = model.rms_norm_eps,
+          .z_loss = training.z_loss,
+          .document_end_token = training.mask_documents
+                                    ? std::optional<uint32_t>(training.end_of_document_token)
+                                    : std::nullopt,
           .sequence_length = static_cast<size_t>(training.sequence_length),
           .first_layer = std::accumulate(model.layers_per_stage.begin(), layer_count, size_t{0}),
           .layer_count = static_cast<size_t>(*layer_count),
@@ -101,7 +147,17 @@ StageShape RunDefinition::GetStageShape(Stage stage) const {
 
 void ValidateDefinition(const RunDefinition& definition) {
   ValidateModel(definition.model);
+  ValidateStages(definition.model);
   const TrainingSettings& training = definition.training;
+  if (training.mask_documents && training.end_of_document_token < 0) {
+    throw Error(
+        "training.mask_documents needs training.end_of_document_token, the ID of the token that "
+        "ends a document");
+  }
+  if (training.end_of_document_token >= definition.model.vocab_size) {
+    throw Error("training.end_of_document_token ({}) must be below model.vocab_size ({})",
+                training.end_of_document_token, definition.model.vocab_size);
+  }
   if (int64_t{training.microbatch_size} * training.sequence_length > kMaxTokensPerMicrobatch) {
     throw Error("training.microbatch_size ({}) x training.sequence_length ({}) must be at most {}",
                 training.microbatch_size, training.sequence_length, kMaxTokensPerMicrobatch);

@@ -29,6 +29,19 @@ struct ModelSettings {
       1};  // The first stage adds the embedding, the last the head.
   double rope_theta = 10000;
   double rms_norm_eps = 1e-5;
+  int num_key_value_heads = 0;  // 0 means num_attention_heads.
+  int head_dim = 0;             // 0 means hidden_size / num_attention_heads.
+  bool qk_norm = false;
+  bool attention_bias = false;  // In q_proj, k_proj, v_proj and o_proj.
+  bool qkv_bias = false;        // In the first three only, as in Qwen2.
+  RopeScaling rope_scaling;
+  int max_position_embeddings = 0;  // Only passed on to exports.
+
+  int GetLayerCount() const;
+  int GetKeyValueHeadCount() const {
+    return num_key_value_heads > 0 ? num_key_value_heads : num_attention_heads;
+  }
+  int GetHeadSize() const { return head_dim > 0 ? head_dim : hidden_size / num_attention_heads; }
 };
 
 // The [training] table.
@@ -45,6 +58,15 @@ struct TrainingSettings {
   // and pipeline fill, drain and replica sums are hidden. It is off because it costs loss per
   // step; turn it on where those dominate the step time. See journal/update-delay.md.
   int update_delay = 0;
+  // The weight of logsumexp(logits)^2 in the objective, which keeps the logits of long runs from
+  // drifting. It is off because short runs gain nothing; 1e-4 is usual. See
+  // journal/architectures.md.
+  double z_loss = 0;
+  // Stops attention after each end_of_document_token, which saves the masked work. It is off
+  // because it needs that token's ID and changes the loss that runs are compared by; turn it on for
+  // documents that are much shorter than a sequence. See journal/architectures.md.
+  bool mask_documents = false;
+  int end_of_document_token = -1;  // With mask_documents, LoadConfig takes it from the corpus.
 };
 
 // Names the arithmetic of release 0.1.0. Later arithmetic is selected by settings, so that earlier

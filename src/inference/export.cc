@@ -3,11 +3,14 @@
 #include <unistd.h>
 
 #include <nlohmann/json.hpp>
-#include <numeric>
+#include <regex>
 
 #include "base/text_file.h"
 #include "inference/model_tensors.h"
 #include "inference/modeling_source.h"
+#include "kernels/buffer.h"
+#include "kernels/convert.h"
+#include "stage/transformers_config.h"
 #include "store/file_system.h"
 
 namespace farpipe {
@@ -27,35 +30,33 @@ Json DescribeBoundaries(const ModelTensors& model) {
   return boundaries;
 }
 
+int64_t GetMaxPositionCount(const RunDefinition& definition) {
+  const RopeScaling& scaling = definition.model.rope_scaling;
+  int64_t count = definition.model.max_position_embeddings;
+  if (count == 0 && scaling.factor > 1)
+    count = static_cast<int64_t>(scaling.factor * scaling.original_length);
+  return std::max<int64_t>(count, definition.training.sequence_length);
+}
+
 Json CreateModelConfig(const CommittedStep& step, const ModelTensors& model,
-                       const Tokenizer* tokenizer) {
+                       const Tokenizer* tokenizer, ExportType type) {
   const ModelSettings& settings = model.definition.model;
-  const std::vector<int>& layers = settings.layers_per_stage;
   const int32_t end_id = tokenizer != nullptr ? tokenizer->GetEndOfDocumentId() : -1;
-  Json config = {{"architectures", {"LlamaForCausalLM"}},
-                 {"model_type", "llama"},
-                 {"vocab_size", settings.vocab_size},
-                 {"hidden_size", settings.hidden_size},
-                 {"intermediate_size", settings.intermediate_size},
-                 {"num_hidden_layers", std::accumulate(layers.begin(), layers.end(), 0)},
-                 {"num_attention_heads", settings.num_attention_heads},
-                 {"num_key_value_heads", settings.num_attention_heads},
-                 {"max_position_embeddings", model.definition.training.sequence_length},
-                 {"hidden_act", "silu"},
-                 {"rms_norm_eps", settings.rms_norm_eps},
-                 {"rope_theta", settings.rope_theta},
+  Json config = DescribeModel(settings);
+  config.update({{"max_position_embeddings", GetMaxPositionCount(model.definition)},
                  {"tie_word_embeddings", false},
-                 {"torch_dtype", "float32"},
+                 {"torch_dtype", type == ExportType::kBf16 ? "bfloat16" : "float32"},
                  // In training, each document follows the token that ends the one before.
                  {"bos_token_id", end_id >= 0 ? Json(end_id) : Json()},
                  {"eos_token_id", end_id >= 0 ? Json(end_id) : Json()},
                  {"farpipe_commit",
                   {{"run_id", step.run_id.ToHex()},
                    {"step", step.record.step.value()},
-                   {"digest", ComputeCommitDigest(step.record).ToHex()}}}};
+                   {"digest", ComputeCommitDigest(step.record).ToHex()}}}});
   if (model.IsCompressed()) {
     config.update({{"architectures", {"FarpipeForCausalLM"}},
                    {"model_type", "farpipe"},
+                   {"base_model_type", config["model_type"]},
                    {"auto_map",
                     {{"AutoConfig", "modeling_farpipe.FarpipeConfig"},
                      {"AutoModelForCausalLM", "modeling_farpipe.FarpipeForCausalLM"}}},
@@ -74,15 +75,34 @@ Json CreateTokenizerConfig(const Tokenizer& tokenizer) {
           {"eos_token", "</s>"}};
 }
 
-void WriteFiles(const CommittedStep& step, const Tokenizer* tokenizer,
+// The source derives from Llama's classes, whose names the other model types' follow.
+std::string CreateModelingSource(const ModelSettings& settings) {
+  const std::string base_class = DescribeModel(settings)["architectures"][0];
+  return std::regex_replace(std::string(kModelingSource), std::regex("Llama"),
+                            base_class.substr(0, base_class.find("ForCausalLM")));
+}
+
+void RoundTensors(TensorMap& tensors) {
+  for (auto& [name, tensor] : tensors) {
+    const std::span values(reinterpret_cast<const float*>(tensor.bytes.span().data()),
+                           tensor.bytes.size() / sizeof(float));
+    const auto rounded = std::make_shared<Buffer<Bf16>>(values.size());
+    RoundToBf16(values, rounded->span());
+    tensor.dtype = "BF16";
+    tensor.bytes = {rounded, AsBytes(rounded->span())};
+  }
+}
+
+void WriteFiles(const CommittedStep& step, const Tokenizer* tokenizer, ExportType type,
                 const std::filesystem::path& directory) {
-  const ModelTensors model = CollectModelTensors(step);
+  ModelTensors model = CollectModelTensors(step);
+  if (type == ExportType::kBf16) RoundTensors(model.weights);
   WriteTextFile(directory / "config.json",
-                CreateModelConfig(step, model, tokenizer).dump(2) + "\n");
+                CreateModelConfig(step, model, tokenizer, type).dump(2) + "\n");
   WriteSafetensors(directory / "model.safetensors", model.weights);
   if (model.IsCompressed()) {
     WriteSafetensors(directory / "codec_states.safetensors", model.codec_states);
-    WriteTextFile(directory / "modeling_farpipe.py", kModelingSource);
+    WriteTextFile(directory / "modeling_farpipe.py", CreateModelingSource(model.definition.model));
   }
   if (tokenizer != nullptr) {
     WriteTextFile(directory / "tokenizer.model", tokenizer->SerializeModel());
@@ -93,7 +113,7 @@ void WriteFiles(const CommittedStep& step, const Tokenizer* tokenizer,
 
 }  // namespace
 
-void ExportModel(const CommittedStep& step, const Tokenizer* tokenizer,
+void ExportModel(const CommittedStep& step, const Tokenizer* tokenizer, ExportType type,
                  const std::filesystem::path& output_directory) {
   const std::filesystem::path target =
       std::filesystem::weakly_canonical(std::filesystem::absolute(output_directory) / "file")
@@ -105,7 +125,7 @@ void ExportModel(const CommittedStep& step, const Tokenizer* tokenizer,
   const std::filesystem::path temporary = fmt::format("{}.{}.tmp", target.string(), getpid());
   std::filesystem::create_directories(temporary);
   try {
-    WriteFiles(step, tokenizer, temporary);
+    WriteFiles(step, tokenizer, type, temporary);
     GetPosixFileSystem().SyncDirectory(temporary);
     std::filesystem::rename(temporary, target);
     GetPosixFileSystem().SyncDirectory(target.parent_path());

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <filesystem>
 
 #include "data/tokenizer.h"
@@ -7,10 +8,12 @@
 
 namespace farpipe {
 
-// Writes the step's model as a Hugging Face transformers directory: a LlamaForCausalLM, or for a
-// compressed run a subclass whose source is included. `tokenizer` may be null. The directory must
+enum class ExportType : uint8_t { kFp32, kBf16 };
+
+// Writes the step's model as a Hugging Face transformers directory: a Llama, Qwen2 or Qwen3, or for
+// a compressed run a subclass whose source is included. `tokenizer` may be null. The directory must
 // be missing or empty, and appears only when it is complete.
-void ExportModel(const CommittedStep& step, const Tokenizer* tokenizer,
+void ExportModel(const CommittedStep& step, const Tokenizer* tokenizer, ExportType type,
                  const std::filesystem::path& output_directory);
 
 }  // namespace farpipe

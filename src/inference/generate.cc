@@ -106,11 +106,18 @@ void LanguageModel::CrossBoundary(Stage boundary, std::span<const uint32_t> toke
 std::vector<float> LanguageModel::ComputeNextLogits(std::span<const int32_t> tokens,
                                                     ThreadPool& pool) {
   FARPIPE_CHECK(tokens.size() > context_end_);
+  const bool is_prompt = context_end_ == 0;
   const RunDefinition& definition = tensors_.definition;
   const size_t max_length = definition.training.sequence_length;
+  if (definition.training.mask_documents) {
+    // As in training, the last token does not see the documents that ended before it.
+    for (size_t index = std::max<size_t>(context_end_, 1); index < tokens.size(); ++index) {
+      if (tokens[index - 1] == definition.training.end_of_document_token)
+        context_begin_ = context_end_ = index;
+    }
+  }
   if (tokens.size() - context_begin_ > max_length) {
-    const size_t kept_count =
-        context_end_ == 0 ? max_length : DivideRoundingUp(max_length, size_t{2});
+    const size_t kept_count = is_prompt ? max_length : DivideRoundingUp(max_length, size_t{2});
     context_begin_ = context_end_ = tokens.size() - kept_count;
   }
   const size_t first_token = context_end_ - context_begin_;

@@ -16,7 +16,7 @@ void AddStageTensors(const StageEngine& engine, const StatePtr& state, ModelTens
   for (size_t index = 0; index < context.parameters.size(); ++index) {
     const Parameter& parameter = context.parameters[index];
     std::vector<size_t> shape = {parameter.row_count, parameter.column_count};
-    if (index < specs.size() && specs[index].role == TensorRole::kGain) shape = {shape[1]};
+    if (index < specs.size()) shape = specs[index].GetDimensions();
     add_weight(parameter.name, shape, state,
                parameter.GetSlot(state->bytes.span(), Slot::kWeights));
   }

@@ -9,7 +9,7 @@ namespace farpipe {
 struct ModelTensors {
   RunDefinition definition;
   CompressionLayout compression;
-  // Aligned F32 tensors: those of LlamaForCausalLM and, for compressed boundaries, the anchors and
+  // Aligned F32 tensors: those of ListTensors and, for compressed boundaries, the anchors and
   // projectors (stage/initial_weights.h has their names).
   TensorMap weights;
   TensorMap codec_states;

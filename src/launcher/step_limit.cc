@@ -86,14 +86,15 @@ StepLimit ComputeStepLimit(const Config& config, const std::vector<StageCost>& c
 }
 
 double CountStageFlops(const RunDefinition& definition, int stage) {
-  const ModelSettings& model = definition.model;
-  const double hidden_size = model.hidden_size;
-  // Per token and layer: four attention matrices, three of the MLP, and two causal products.
-  double multiplications =
-      model.layers_per_stage[stage] * hidden_size *
-      (4 * hidden_size + 3.0 * model.intermediate_size + definition.training.sequence_length);
-  if (stage == definition.GetStageCount() - 1) multiplications += hidden_size * model.vocab_size;
-  return 6 * multiplications * definition.GetTokensPerMicrobatch();
+  const StageShape shape = definition.GetStageShape(Stage(stage));
+  // Per token: each layer's two causal products, and every matrix but the embedding.
+  size_t multiplication_count = shape.layer_count * shape.GetQuerySize() * shape.sequence_length;
+  for (const TensorSpec& tensor : ListTensors(shape)) {
+    if (tensor.role == TensorRole::kHiddenMatrix || tensor.role == TensorRole::kHead) {
+      multiplication_count += tensor.row_count * tensor.column_count;
+    }
+  }
+  return 6 * static_cast<double>(multiplication_count) * definition.GetTokensPerMicrobatch();
 }
 
 std::string FormatSitePair(const SitePair& sites) { return sites.first + "->" + sites.second; }

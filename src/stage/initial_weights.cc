@@ -11,6 +11,7 @@
 #include "base/serialize.h"
 #include "base/text_file.h"
 #include "data/mapped_file.h"
+#include "stage/transformers_config.h"
 
 namespace farpipe {
 namespace {
@@ -45,47 +46,47 @@ TensorMap MapTensors(const Path& path) {
   return tensors;
 }
 
-// Compares the settings that the tensors' shapes do not reveal with a Hugging Face config.json.
-void CheckModelConfig(const Path& path, const ModelSettings& model) {
-  if (!std::filesystem::exists(path)) return;
+// Throws Error unless the directory has every file that its index of shards lists.
+void CheckShards(const Path& directory) {
+  const Path path = directory / "model.safetensors.index.json";
+  if (!std::filesystem::exists(path) || std::filesystem::exists(directory / "model.safetensors"))
+    return;
   try {
-    auto config = nlohmann::json::parse(ReadTextFile(path));
-    for (const char* key : {"rope_scaling", "rope_parameters"}) {
-      if (config.contains(key) && config[key].is_object())
-        config.update(nlohmann::json(config[key]));
-    }
-    const nlohmann::json expected = {{"num_attention_heads", model.num_attention_heads},
-                                     {"rms_norm_eps", model.rms_norm_eps},
-                                     {"rope_theta", model.rope_theta},
-                                     {"rope_type", "default"},
-                                     {"hidden_act", "silu"}};
-    for (const auto& entry : expected.items()) {
-      if (config.value(entry.key(), entry.value()) == entry.value()) continue;
-      throw Error("{} has {} = {}, but this run's model has {}", path.string(), entry.key(),
-                  config[entry.key()].dump(), entry.value().dump());
+    const auto index = nlohmann::json::parse(ReadTextFile(path));
+    for (const auto& entry : index.at("weight_map").items()) {
+      const std::string shard = entry.value();
+      if (std::filesystem::exists(directory / shard)) continue;
+      throw Error("{} lists {} for tensor {}, but that file is missing", path.string(), shard,
+                  entry.key());
     }
   } catch (const nlohmann::json::exception& error) {
     throw Error("{} is malformed: {}", path.string(), error.what());
   }
 }
 
+// Older Llama checkpoints store the rotary frequencies, which are not parameters. "base_model."
+// starts the names of an adapter, which transformers would apply.
+bool IsModelParameter(const std::string& name) {
+  return (name.starts_with("model.") || name.starts_with("lm_head.") ||
+          name.starts_with("base_model.")) &&
+         !name.ends_with("inv_freq");
+}
+
 // Grouped-query attention shares each key and value head among several query heads. Repeating the
 // shared heads gives the same function.
 void RepeatSharedHeads(const StageShape& shape, StoredTensor& tensor) {
-  if (tensor.shape.size() != 2 || tensor.shape[0] % shape.head_size != 0) return;
+  if (tensor.shape.empty() || tensor.shape[0] % shape.head_size != 0) return;
   const size_t shared_count = tensor.shape[0] / shape.head_size;
-  if (shared_count == 0 || shared_count == shape.head_count ||
-      shape.head_count % shared_count != 0) {
-    return;
-  }
+  const size_t head_count = shape.key_value_head_count;
+  if (shared_count == 0 || shared_count == head_count || head_count % shared_count != 0) return;
   const size_t head_size_bytes = tensor.bytes.size() / shared_count;
   Bytes repeated;
-  for (size_t head = 0; head < shape.head_count; ++head) {
+  for (size_t head = 0; head < head_count; ++head) {
     const ByteSpan source = tensor.bytes.span().subspan(
-        head * shared_count / shape.head_count * head_size_bytes, head_size_bytes);
+        head * shared_count / head_count * head_size_bytes, head_size_bytes);
     repeated.insert(repeated.end(), source.begin(), source.end());
   }
-  tensor.shape[0] = shape.hidden_size;
+  tensor.shape[0] = shape.GetKeyValueSize();
   tensor.bytes = SharedBytes(std::move(repeated));
 }
 
@@ -100,9 +101,11 @@ std::string GetCodecStateName(Stage boundary) { return fmt::format("codec_states
 
 InitialWeights::InitialWeights(const Path& path, const RunDefinition& definition)
     : tensors_(MapTensors(path)) {
-  CheckModelConfig(
-      (std::filesystem::is_directory(path) ? path : path.parent_path()) / "config.json",
-      definition.model);
+  CheckShards(path);
+  if (const std::optional<TransformersConfig> config = ReadTransformersConfig(path)) {
+    CheckSameModel(*config, definition);
+    if (config->has_tied_head) UntieHead();
+  }
   AdaptModelTensors(definition);
   for (const auto& [name, tensor] : tensors_) {
     digest_ = ComputeDigest(Serialize(
@@ -110,21 +113,30 @@ InitialWeights::InitialWeights(const Path& path, const RunDefinition& definition
   }
 }
 
+// A file holds either name of a tied pair. If it holds both, transformers uses both too.
+void InitialWeights::UntieHead() {
+  const std::string embedding = "model.embed_tokens.weight";
+  const std::string head = "lm_head.weight";
+  for (const auto& [source, target] : {std::pair(embedding, head), std::pair(head, embedding)}) {
+    if (tensors_.contains(source)) tensors_.try_emplace(target, tensors_.at(source));
+  }
+  has_untied_head_ = true;
+}
+
 void InitialWeights::AdaptModelTensors(const RunDefinition& definition) {
   std::set<std::string> names;
   for (Stage stage; stage.value() < definition.GetStageCount(); ++stage) {
     const StageShape shape = definition.GetStageShape(stage);
     for (const TensorSpec& spec : ListTensors(shape)) {
-      if (spec.role == TensorRole::kHead) {  // A tied head is not stored.
-        tensors_.try_emplace(spec.name, tensors_.at("model.embed_tokens.weight"));
+      if (!tensors_.contains(spec.name)) {
+        throw Error(
+            "tensor {} is missing{}", spec.name,
+            spec.role == TensorRole::kHead ? ", and no config.json sets tie_word_embeddings" : "");
       }
-      if (!tensors_.contains(spec.name)) throw Error("tensor {} is missing", spec.name);
       StoredTensor& tensor = tensors_.at(spec.name);
-      if (spec.name.ends_with("k_proj.weight") || spec.name.ends_with("v_proj.weight")) {
+      if (spec.module == Module::kKey || spec.module == Module::kValue)
         RepeatSharedHeads(shape, tensor);
-      }
-      std::vector<size_t> expected = {spec.row_count, spec.column_count};
-      if (spec.role == TensorRole::kGain) expected = {spec.column_count};
+      const std::vector<size_t> expected = spec.GetDimensions();
       if (tensor.shape != expected) {
         throw Error("tensor {} has shape [{}], but the [model] table implies [{}]", spec.name,
                     fmt::join(tensor.shape, ", "), fmt::join(expected, ", "));
@@ -133,8 +145,7 @@ void InitialWeights::AdaptModelTensors(const RunDefinition& definition) {
     }
   }
   for (const auto& [name, tensor] : tensors_) {
-    // Older Llama checkpoints store the rotary frequencies, which are not parameters.
-    if (name.starts_with("model.") && !name.ends_with("inv_freq") && !names.contains(name)) {
+    if (IsModelParameter(name) && !names.contains(name)) {
       throw Error("tensor {} is not part of the model that the [model] table describes", name);
     }
   }

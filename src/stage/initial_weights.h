@@ -10,14 +10,15 @@
 
 namespace farpipe {
 
-// The names of a compressed model's tensors, beside those of LlamaForCausalLM.
+// The names of a compressed model's tensors, beside those of ListTensors.
 std::string GetAnchorTableName(Stage stage);
 std::string GetAnchorExpansionName(Stage stage);
 std::string GetProjectorName(Stage boundary);
 // The codec's whole state as bytes, from which a new run takes the projector.
 std::string GetCodecStateName(Stage boundary);
 
-// The weights that a run starts from: the output of `farpipe export`, or any Llama safetensors.
+// The weights that a run starts from: the output of `farpipe export`, or a checkpoint that
+// transformers wrote.
 class InitialWeights {
  public:
   // Maps a safetensors file, or all of those in a directory. Throws Error, naming the tensor or
@@ -27,6 +28,9 @@ class InitialWeights {
   // Covers the tensors' names, types and values, but not their division into files.
   const Digest& digest() const { return digest_; }
 
+  // Whether the checkpoint ties lm_head to the embedding. The run trains two copies.
+  bool has_untied_head() const { return has_untied_head_; }
+
   // Returns false, with `values` unchanged, if no tensor has this name and size. That happens only
   // for anchor tables. Throws Error if a value is non-finite.
   bool ReadTensor(const std::string& name, std::span<float> values) const;
@@ -34,10 +38,12 @@ class InitialWeights {
   ByteSpan GetCodecState(Stage boundary, int rank) const;
 
  private:
+  void UntieHead();
   void AdaptModelTensors(const RunDefinition& definition);
 
   TensorMap tensors_;
   Digest digest_;
+  bool has_untied_head_ = false;
 };
 
 }  // namespace farpipe

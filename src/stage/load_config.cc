@@ -1,11 +1,33 @@
 #include "stage/load_config.h"
 
 #include "base/error.h"
+#include "config/settings_table.h"
 #include "stage/initial_weights.h"
+#include "stage/transformers_config.h"
 
 namespace farpipe {
+namespace {
+
+// Takes each setting of the [model] table that is not given from the initial weights' config.json.
+void AdoptModelSettings(Config& config) try {
+  const std::optional<TransformersConfig> checkpoint =
+      ReadTransformersConfig(config.data.initial_weights);
+  if (!checkpoint) return;
+  RunDefinition source{.model = checkpoint->model};
+  const std::vector<Setting> targets = ListSettings(config.definition);
+  for (const Setting& setting : ListSettings(source)) {
+    if (!setting.name.starts_with("model.") || config.given_settings.contains(setting.name))
+      continue;
+    ParseSettingValue(*FindSetting(targets, setting.name), FormatSettingValue(setting));
+  }
+} catch (const Error& error) {
+  throw Error("data.initial_weights: {}", error.what());
+}
+
+}  // namespace
 
 Config CompleteConfig(Config config, const RunDefinition* stored) {
+  if (stored == nullptr && !config.data.initial_weights.empty()) AdoptModelSettings(config);
   ResolveDefinition(config, stored);
   RunDefinition& definition = config.definition;
   if (config.data.initial_weights.empty() || definition.origin.fork.step > 0) return config;

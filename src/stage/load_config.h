@@ -8,8 +8,9 @@
 
 namespace farpipe {
 
-// Completes the result of ReadConfig with ResolveDefinition, and opens data.initial_weights. A
-// `stored` run that started from initial weights does not need them. Throws Error.
+// Completes the result of ReadConfig with ResolveDefinition, and opens data.initial_weights,
+// whose config.json has the defaults of the [model] table. A `stored` run that started from initial
+// weights does not need them. Throws Error.
 Config CompleteConfig(Config config, const RunDefinition* stored);
 
 // ReadConfig and CompleteConfig, for a new run.

@@ -11,6 +11,7 @@ from trained_run import (UNCOMPRESSED, evaluate_model, export_model, prepare_cor
                          train_model)
 
 FROZEN = {"optimizer.learning_rate": 0, "training.steps": 1}
+BARE_FILE = {"data.initial_weights": "bare.safetensors"}  # Without a config.json beside it.
 
 
 @pytest.fixture(scope="module")
@@ -27,7 +28,9 @@ def commits(directory):
 
 @pytest.fixture(scope="module")
 def snapshot_export(directory, commits):
-    return export_model(directory / "main", directory / "snapshot", "--step", 30)
+    path = export_model(directory / "main", directory / "snapshot", "--step", 30)
+    shutil.copy(path / "model.safetensors", directory / "bare.safetensors")
+    return path
 
 
 def check_error(result, expected_text):
@@ -110,9 +113,12 @@ def test_new_run_starts_from_a_retained_commit(directory, commits, snapshot_expo
 
 
 @pytest.mark.parametrize("settings, expected_text", [
-    ({"model.intermediate_size": 48}, "gate_proj.weight has shape [40, 32]"),
-    ({"model.layers_per_stage": [2, 2]}, "model.layers.3.input_layernorm.weight is missing"),
-    ({"model.layers_per_stage": [1, 1]}, "model.layers.2.input_layernorm.weight is not part"),
+    ({"model.intermediate_size": 48}, "intermediate_size = 40, but this run's model has 48"),
+    ({"model.layers_per_stage": [2, 2]}, "model.layers_per_stage adds up to 4"),
+    ({"model.layers_per_stage": [1, 1]}, "num_hidden_layers = 3"),
+    ({**BARE_FILE, "model.intermediate_size": 48}, "gate_proj.weight has shape [40, 32]"),
+    ({**BARE_FILE, "model.layers_per_stage": [2, 2]}, "layers.3.input_layernorm.weight is missing"),
+    ({**BARE_FILE, "model.layers_per_stage": [1, 1]}, "layers.2.input_layernorm.weight is not"),
     ({"model.num_attention_heads": 4}, "num_attention_heads = 2"),
     ({"data.initial_weights": "sample.bin"}, "not a safetensors file"),
     ({"data.initial_weights": "main"}, "farpipe export"),

@@ -1,29 +1,14 @@
-"""Checks export and initial weights against the Hugging Face transformers library."""
-
-import json
-import os
-import pathlib
-import subprocess
+"""Checks exports against the Hugging Face transformers library."""
 
 import pytest
 
 from launched_run import check_success, run_farpipe
-from trained_run import (PROJECTED, UNCOMPRESSED, VOCAB_SIZE, evaluate_model, export_model,
-                         prepare_corpus, train_model)
+from trained_run import (PROJECTED, UNCOMPRESSED, evaluate_model, export_model, prepare_corpus,
+                         requires_transformers, run_transformers, train_model)
 
-PEER_PYTHON = os.environ.get("FARPIPE_PEER_PYTHON")
 PROMPT = "GNU GENERAL"
 
-pytestmark = pytest.mark.skipif(
-    not PEER_PYTHON, reason="FARPIPE_PEER_PYTHON does not name a Python that has transformers")
-
-
-def run_transformers(directory, request):
-    result = subprocess.run(
-        [PEER_PYTHON, pathlib.Path(__file__).with_name("transformers_client.py")],
-        input=json.dumps(request, default=str), capture_output=True, text=True,
-        env={**os.environ, "HF_HUB_OFFLINE": "1", "HF_HOME": str(directory / "cache")})
-    return json.loads(check_success(result).stdout)
+pytestmark = requires_transformers
 
 
 def test_exports_compute_the_same_function(tmp_path):
@@ -34,6 +19,13 @@ def test_exports_compute_the_same_function(tmp_path):
         "projected": ({**PROJECTED, "model.layers_per_stage": [0, 2, 1, 0],
                        "compression.boundary.1": {"ratio": 1}}, "FarpipeForCausalLM", 5e-4),
         "quantized": ({"compression.bits": 6}, "FarpipeForCausalLM", 1e-2),
+        "qwen3": ({**UNCOMPRESSED, "model.num_key_value_heads": 1, "model.qk_norm": True},
+                  "Qwen3ForCausalLM", 5e-4),
+        "projected_qwen2": ({**PROJECTED, "model.qkv_bias": True}, "FarpipeForCausalLM", 5e-4),
+        "projected_qwen3": ({**PROJECTED, "model.qk_norm": True, "model.head_dim": 24,
+                             "model.attention_bias": True, "model.rope_scaling.factor": 4,
+                             "model.rope_scaling.original_max_position_embeddings": 8},
+                            "FarpipeForCausalLM", 5e-4),
     }
     requests = []
     for name, (settings, _, _) in variants.items():
@@ -48,22 +40,3 @@ def test_exports_compute_the_same_function(tmp_path):
         text = check_success(run_farpipe("generate", tmp_path / name, "--prompt", PROMPT,
                                          "--max-tokens", 4, "--temperature", 0)).stdout
         assert result["generated"] + "\n" == text
-
-
-def test_run_starts_from_llama_safetensors(tmp_path):
-    sequences = prepare_corpus(tmp_path)
-    config = {"vocab_size": VOCAB_SIZE, "hidden_size": 32, "intermediate_size": 40,
-              "num_hidden_layers": 3, "num_attention_heads": 4, "rms_norm_eps": 1e-5,
-              "initializer_range": 0.3}
-    models = [
-        {"directory": tmp_path / "bf16", "dtype": "bfloat16", "config": config},
-        {"directory": tmp_path / "shared", "dtype": "float16",
-         "config": {**config, "num_key_value_heads": 2, "tie_word_embeddings": True}},
-    ]
-    requests = [{"directory": model["directory"], "sequences": sequences} for model in models]
-    results = run_transformers(tmp_path, {"create": models, "describe": requests})
-    for model, result in zip(models, results):
-        commits = train_model(tmp_path, f"from_{model['dtype']}", {
-            **UNCOMPRESSED, "model.num_attention_heads": 4, "optimizer.learning_rate": 0,
-            "training.steps": 1, "data.initial_weights": str(model["directory"])})
-        assert commits[0]["validation_loss"] == pytest.approx(result["loss"], rel=2e-3)

@@ -1,7 +1,12 @@
 """Small runs on real text, for the tests of evaluate, generate and export."""
 
 import json
+import os
+import pathlib
 import struct
+import subprocess
+
+import pytest
 
 from launched_run import (DEFAULT_SETTINGS, check_success, read_json_lines, run_farpipe,
                           write_shard, write_toml)
@@ -12,6 +17,18 @@ SEQUENCE_LENGTH = 32
 SEQUENCE_COUNT = 8
 UNCOMPRESSED = {"compression.ratio": 1, "compression.rank": 0, "compression.bits": 0}
 PROJECTED = {"compression.quantizer": "bf16", "compression.bits": 16}
+PEER_PYTHON = os.environ.get("FARPIPE_PEER_PYTHON")
+
+requires_transformers = pytest.mark.skipif(
+    not PEER_PYTHON, reason="FARPIPE_PEER_PYTHON does not name a Python that has transformers")
+
+
+def run_transformers(directory, request):
+    result = subprocess.run(
+        [PEER_PYTHON, pathlib.Path(__file__).with_name("transformers_client.py")],
+        input=json.dumps(request, default=str), capture_output=True, text=True,
+        env={**os.environ, "HF_HUB_OFFLINE": "1", "HF_HOME": str(directory / "cache")})
+    return json.loads(check_success(result).stdout)
 
 
 def prepare_corpus(directory):
@@ -26,12 +43,14 @@ def prepare_corpus(directory):
 
 
 def run_training(directory, name, settings):
-    """Trains into `directory / name`, on the corpus of prepare_corpus."""
-    write_toml(directory / f"{name}.toml", {
+    """Trains into `directory / name`, on the corpus of prepare_corpus. None unsets a setting."""
+    settings = {
         **DEFAULT_SETTINGS, "model.vocab_size": VOCAB_SIZE, "data.train": "corpus/train_*.bin",
         "data.validation": "sample.bin", "training.sequence_length": SEQUENCE_LENGTH,
         "training.validation_microbatches": SEQUENCE_COUNT, "training.validate_every": 5,
-        "training.steps": 40, **settings})
+        "training.steps": 40, **settings}
+    write_toml(directory / f"{name}.toml",
+               {key: value for key, value in settings.items() if value is not None})
     return run_farpipe("train", directory / f"{name}.toml", "--output", directory / name,
                        "--threads", 1)
 

@@ -18,24 +18,46 @@ def normalize(settings, hidden, gain):
 def rotate(settings, heads):
     length, size = heads.shape[-2:]
     frequencies = settings["model.rope_theta"] ** (-torch.arange(0, size, 2).double() / size)
+    if "model.rope_scaling.factor" in settings:
+        length_key = "model.rope_scaling.original_max_position_embeddings"
+        turn_counts = settings.get(length_key, 8192) * frequencies / (2 * math.pi)
+        unscaled_share = ((turn_counts - 1) / (4 - 1)).clamp(0, 1)
+        frequencies = torch.lerp(frequencies / settings["model.rope_scaling.factor"], frequencies,
+                                 unscaled_share)
     angles = torch.outer(torch.arange(length).double(), frequencies).repeat(1, 2)
     first, second = heads.chunk(2, -1)
     return heads * angles.cos() + torch.cat([-second, first], -1) * angles.sin()
 
 
-def run_layer(settings, weights, layer, hidden):
+def create_attention_mask(settings, inputs):
+    """Returns [sequences, 1, queries, keys], true where a key is hidden from a query."""
+    is_end = (inputs == settings.get("training.end_of_document_token", -1)).long()
+    documents = is_end.cumsum(-1) - is_end
+    future = torch.ones(inputs.shape[1], inputs.shape[1], dtype=torch.bool).triu(1)
+    return (future | (documents[:, :, None] != documents[:, None, :]))[:, None]
+
+
+def run_layer(settings, weights, layer, hidden, mask):
     def get_weight(name):
         return weights[f"model.layers.{layer}.{name}.weight"]
 
+    def project(name, rows):
+        bias = weights.get(f"model.layers.{layer}.self_attn.{name}_proj.bias", 0)
+        return rows @ get_weight(f"self_attn.{name}_proj").T + bias
+
+    head_count = settings["model.num_attention_heads"]
+    head_size = settings.get("model.head_dim", hidden.shape[-1] // head_count)
     normalized = normalize(settings, hidden, get_weight("input_layernorm"))
-    query, key, value = (
-        (normalized @ get_weight(f"self_attn.{name}_proj").T)
-        .unflatten(-1, (settings["model.num_attention_heads"], -1)).transpose(1, 2)
-        for name in "qkv")
-    scores = rotate(settings, query) @ rotate(settings, key).mT / math.sqrt(query.shape[-1])
-    future = torch.ones(scores.shape[-2:], dtype=torch.bool).triu(1)
-    attended = scores.masked_fill(future, -math.inf).softmax(-1) @ value
-    hidden = hidden + attended.transpose(1, 2).flatten(2) @ get_weight("self_attn.o_proj").T
+    query, key, value = (project(name, normalized).unflatten(-1, (-1, head_size)).transpose(1, 2)
+                         for name in "qkv")
+    if settings.get("model.qk_norm"):
+        query = normalize(settings, query, get_weight("self_attn.q_norm"))
+        key = normalize(settings, key, get_weight("self_attn.k_norm"))
+    key, value = (heads.repeat_interleave(head_count // heads.shape[1], 1)
+                  for heads in [key, value])
+    scores = rotate(settings, query) @ rotate(settings, key).mT / math.sqrt(head_size)
+    attended = scores.masked_fill(mask, -math.inf).softmax(-1) @ value
+    hidden = hidden + project("o", attended.transpose(1, 2).flatten(2))
 
     normalized = normalize(settings, hidden, get_weight("post_attention_layernorm"))
     gate = functional.silu(normalized @ get_weight("mlp.gate_proj").T)
@@ -61,14 +83,15 @@ def compute_loss_and_gradients(settings, weights, tokens):
                for name, value in weights.items()}
     inputs = tokens[:, :-1]
     hidden = weights["model.embed_tokens.weight"][inputs]
+    mask = create_attention_mask(settings, inputs)
     layers = itertools.count()
     for stage, layer_count in enumerate(settings["model.layers_per_stage"]):
         hidden = cross_boundary(weights, stage - 1, inputs, hidden)
         for layer in itertools.islice(layers, layer_count):
-            hidden = run_layer(settings, weights, layer, hidden)
+            hidden = run_layer(settings, weights, layer, hidden, mask)
     logits = normalize(settings, hidden, weights["model.norm.weight"]) @ weights["lm_head.weight"].T
     loss = functional.cross_entropy(logits.flatten(0, 1), tokens[:, 1:].flatten())
-    loss.backward()
+    (loss + settings.get("training.z_loss", 0) * logits.logsumexp(-1).square().mean()).backward()
     return loss.item(), {name: value.grad for name, value in weights.items() if value.requires_grad}
 
 
@@ -119,7 +142,8 @@ class ReferenceOptimizer:
             return (self.settings["compression.anchor_learning_rate"]
                     or self.get_peak_rate("embed_tokens"))
         rate = self.settings["optimizer.learning_rate"]
-        for text, kind in [("embed_tokens", "embedding"), ("lm_head", "head"), ("norm", "gain")]:
+        for text, kind in [("embed_tokens", "embedding"), ("lm_head", "head"), ("norm", "gain"),
+                           ("bias", "gain")]:
             if text in name and self.settings["optimizer.name"] == "muon":
                 return rate * self.settings[f"optimizer.{kind}_rate_scale"]
         return rate

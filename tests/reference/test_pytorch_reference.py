@@ -21,6 +21,13 @@ VARIANTS = {
               "optimizer={decay='cosine',decay_fraction=1,final_rate_scale=0.1}"],
     "projected": [*PROJECTED, "optimizer={weight_decay=0.5,clip_norm=0.3}"],
     "delayed": [*PROJECTED, "training.update_delay=1", "compression.anchor_learning_rate=0.05"],
+    "llama3": [*UNCOMPRESSED, "model={num_attention_heads=6,num_key_value_heads=2}",
+               "model.rope_scaling={factor=8,original_max_position_embeddings=16}",
+               "training={mask_documents=true,end_of_document_token=3}"],
+    "qwen2": [*UNCOMPRESSED, "model={num_key_value_heads=1,qkv_bias=true,rope_theta=10}",
+              "training.z_loss=0.05"],
+    "qwen3": [*PROJECTED, "model={head_dim=20,qk_norm=true,attention_bias=true}",
+              "training={mask_documents=true,end_of_document_token=3}"],
 }
 
 
