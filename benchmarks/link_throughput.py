@@ -21,6 +21,7 @@ HIDDEN_SIZE = 256
 SEQUENCE_LENGTH = 512
 MESSAGE_BYTES = 2 * HIDDEN_SIZE * SEQUENCE_LENGTH
 STEP_COUNT = 3
+TCP_CONGESTION = 13  # From netinet/tcp.h; mypy's stubs lack it.
 
 
 def open_connection(arguments: argparse.Namespace) -> socket.socket:
@@ -39,7 +40,7 @@ def measure_tcp_mbit_per_second(arguments: argparse.Namespace) -> float:
     """Returns the rate that this side receives."""
     with open_connection(arguments) as connection:
         connection.settimeout(None)
-        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"bbr")
+        connection.setsockopt(socket.IPPROTO_TCP, TCP_CONGESTION, b"bbr")
         end_time = time.monotonic() + arguments.seconds
 
         def send_bytes() -> None:

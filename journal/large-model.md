@@ -3,7 +3,7 @@
 ## Problem
 
 Everything was tuned on states of 30 to 50 MB. At the 1.3B shapes they have 1.7 to 2.4 GB, so any pass over a state takes about as long as
-a timeout, and any spare copy in memory costs gigabytes. [docs/benchmarks.md](../docs/benchmarks.md#13b-shapes) has the setups and the current
+a timeout, and any spare copy in memory costs gigabytes. [docs/benchmarks.md](measurements-0.1.0.md#13b-shapes) has the setups and the current
 figures. No fault changed a digest, before or after the changes below.
 
 ## What the first runs showed

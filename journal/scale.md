@@ -124,7 +124,7 @@ reconciliation was not built: it would only speed up the simulator, at the price
 
 ## Result
 
-[docs/benchmarks.md](../docs/benchmarks.md#scale) has the current figures. At commit 2c215b8, on 96 machines, goodput per nominal speed was 82% of that of 24 of them, where the simulator
+[docs/benchmarks.md](measurements-0.1.0.md#scale) has the current figures. At commit 2c215b8, on 96 machines, goodput per nominal speed was 82% of that of 24 of them, where the simulator
 says 95% at 100. The slowest stage's measured work was 7.0 and 6.9 s, so the difference is in waiting; it was not traced. The steps took 9.4 and 11.5 s, and the gaps
 after killing 10 workers, adding 10 and cutting off a site 12.3, 13.3 and 15.7 s.
 

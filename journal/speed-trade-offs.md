@@ -98,7 +98,7 @@ That was [confirmed and fixed later](link-scheduling.md). With the delay, commit
 **Packet loss.** Uncompressed `fenmark` is limited by these cores, not by its 200 Mbit/s links, so the light variant was used, with 0.1% loss on the
 90 ms link. Its mean step was 7.1 s with and without loss: 151 Mbit/s of activations, and as much of gradients. The compute limit was still the
 higher one, so this shows that the loss costs nothing at 76% of the link's rate, not that the link stays full. At this packet size 0.1% is also
-40 times fewer losses per byte than at an MTU of 1,500; [the transport benchmark](../docs/benchmarks.md#transport) covers that case.
+40 times fewer losses per byte than at an MTU of 1,500; [the transport benchmark](measurements-0.1.0.md#transport) covers that case.
 
 **Threads.** One worker with one layer, the embedding and the head, 32 microbatches, on an 8-core machine; three alternating runs of two timed steps.
 

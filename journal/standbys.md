@@ -1,7 +1,7 @@
 # More machines than the batch needs
 
 With 64 microbatches, adding machines must never make a step slower. All figures are simulated, with eight stages in three sites and one seed,
-unless they say otherwise. [docs/benchmarks.md](../docs/benchmarks.md#a-fixed-batch) has the result.
+unless they say otherwise. [docs/benchmarks.md](measurements-0.1.0.md#a-fixed-batch) has the result.
 
 ## The limit
 

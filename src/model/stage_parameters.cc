@@ -12,8 +12,8 @@ StageParameters::StageParameters(const StageShape& shape,
     const TensorSpec& tensor = tensors[index];
     FARPIPE_CHECK(values[index].size() == tensor.row_count * tensor.column_count);
     ModuleParameters& module = modules_[{tensor.module, tensor.layer}];
-    (tensor.role == TensorRole::kBias ? module.bias.emplace() : module.weight) = {
-        index, {values[index].data(), tensor.row_count, tensor.column_count}};
+    (tensor.role == TensorRole::kBias ? module.bias.emplace() : module.weight) =
+        ParameterView{index, {values[index].data(), tensor.row_count, tensor.column_count}};
   }
 }
 
