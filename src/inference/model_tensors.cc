@@ -1,5 +1,9 @@
 #include "inference/model_tensors.h"
 
+#include <algorithm>
+#include <mutex>
+
+#include "base/cpu_count.h"
 #include "stage/initial_weights.h"
 #include "stage/stage_state.h"
 
@@ -46,11 +50,15 @@ ModelTensors CollectModelTensors(const CommittedStep& step) {
   const auto definition = std::make_shared<const RunDefinition>(step.definition);
   ModelTensors model{*definition,
                      ResolveCompression(definition->compression, definition->GetPipelineShape())};
-  ThreadPool pool;
-  for (Stage stage; stage.value() < definition->GetStageCount(); ++stage) {
-    const StageEngine engine(definition, step.run_id, stage, nullptr);
-    AddStageTensors(engine, engine.DecodeState(step.state_bytes.at(stage.value()), pool), model);
-  }
+  std::mutex mutex;
+  // Decoding hashes the whole state, so the stages are decoded concurrently.
+  ThreadPool pool(std::min(definition->GetStageCount(), CountAvailableCpus()));
+  pool.ParallelFor(step.state_bytes.size(), [&](size_t stage) {
+    const StageEngine engine(definition, step.run_id, Stage(static_cast<int>(stage)), nullptr);
+    const StatePtr state = engine.DecodeState(step.state_bytes[stage], pool);
+    const std::lock_guard lock(mutex);
+    AddStageTensors(engine, state, model);
+  });
   return model;
 }
 
