@@ -4,6 +4,7 @@ Ratios compare best rounds, because other load on the machine can only slow a ro
 """
 
 import argparse
+import itertools
 import json
 import os
 import statistics
@@ -12,6 +13,7 @@ from collections import defaultdict
 from pathlib import Path
 
 # hidden size, intermediate size, head count, timed iterations per round
+PRECISIONS = ("bf16", "int8")
 PYTORCH_BLOCKS = {"20m": (512, 640, 8, 1), "1300m": (2048, 5632, 16, 1)}
 BENCHMARK_FILTERS = {"20m": "Peak|_20m|/512", "1300m": "Peak|_1300m|5632|2048/2048/2048"}
 # Stops glibc from returning freed tensors to the kernel, so that PyTorch pays for no page faults.
@@ -63,17 +65,17 @@ def print_gemm_table(gflops: Samples) -> None:
 def print_stage_table(model: str, seconds: Samples, gflops: Samples) -> None:
     peak = max(gflops["MeasurePeak"])
     print(f"\nPeak: {format_range(gflops['MeasurePeak'])} GFLOP/s\n")
-    print("| part | ms | of peak | PyTorch ms | against PyTorch | 4 threads |")
+    print("| part | ms | of bf16 peak | PyTorch ms | against PyTorch | 4 threads |")
     print("| --- | --- | --- | --- | --- | --- |")
-    for part in (f"block_{model}", f"head_{model}"):
-        name = f"RunStage/{part}/threads:"
-        best = min(seconds[name + "1"])
-        cells = [part, format_range(seconds[name + "1"], 1e3)]
-        cells.append(f"{max(gflops[name + '1']) / peak:.0%}")
+    for part, precision in itertools.product((f"block_{model}", f"head_{model}"), PRECISIONS):
+        name = f"RunStage/{part}/threads:{{}}/int8:{int(precision == 'int8')}"
+        best = min(seconds[name.format(1)])
+        cells = [f"{part}, {precision}", format_range(seconds[name.format(1)], 1e3)]
+        cells.append(f"{max(gflops[name.format(1)]) / peak:.0%}")
         peer = seconds.get(f"PyTorch/{part}")
         cells.append(format_range(peer, 1e3) if peer else "")
         cells.append(f"{min(peer) / best:.2f}x" if peer else "")
-        cells.append(f"{best / min(seconds[name + '4']):.2f}x")
+        cells.append(f"{best / min(seconds[name.format(4)]):.2f}x")
         print(f"| {' | '.join(cells)} |")
 
 

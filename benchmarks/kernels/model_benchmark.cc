@@ -54,7 +54,12 @@ double CountTrainingFlops(const StageShape& shape) {
   return 3 * flops;
 }
 
-void RunStage(benchmark::State& state, const StageShape& shape) {
+NumberFormat GetFormat(const benchmark::State& state) {
+  return state.range(1) != 0 ? NumberFormat::kInt8 : NumberFormat::kBf16;
+}
+
+void RunStage(benchmark::State& state, StageShape shape) {
+  shape.number_format = GetFormat(state);
   ThreadPool pool(static_cast<int>(state.range(0)));
   const RandomStage stage(shape, 1);
   const StageModel model(shape, stage.parameters, pool);
@@ -88,14 +93,16 @@ void RunStage(benchmark::State& state, const StageShape& shape) {
 }
 
 void PrepareWeights(benchmark::State& state) {
-  const StageShape shape = SelectBlock(kSmallModel);
+  StageShape shape = SelectBlock(kSmallModel);
+  shape.number_format = GetFormat(state);
   const RandomStage stage(shape, 1);
-  ThreadPool pool;
+  ThreadPool pool(static_cast<int>(state.range(0)));
   while (state.KeepRunning()) const StageModel model(shape, stage.parameters, pool);
 }
 
 void RunAttention(benchmark::State& state, bool is_backward) {
   constexpr size_t kLength = 2048;
+  const NumberFormat format = GetFormat(state);
   const size_t head_size = state.range(0);
   const auto create_input = [&](uint64_t seed) {
     return CreateRandomMatrix<Bf16>(kLength, head_size, seed, 0.5F);
@@ -106,30 +113,34 @@ void RunAttention(benchmark::State& state, bool is_backward) {
   Buffer<float> log_sums(kLength);
   Buffer<float> means(kLength);
   const ScopedFlushToZero flush_to_zero;
-  RunAttentionForward(inputs, output.view(), log_sums.span());
+  RunAttentionForward(format, inputs, output.view(), log_sums.span());
   while (state.KeepRunning()) {
     if (is_backward) {
-      ComputeMeanWeightGradients(output.view(), operands[3].view(), means.span());
-      RunAttentionBackward(inputs, log_sums.span(), means.span(), operands[3].view());
+      ComputeMeanWeightGradients(format, output.view(), operands[3].view(), means.span());
+      RunAttentionBackward(format, inputs, log_sums.span(), means.span(), operands[3].view());
     } else {
-      RunAttentionForward(inputs, output.view(), log_sums.span());
+      RunAttentionForward(format, inputs, output.view(), log_sums.span());
     }
   }
   ReportFlops(state, (is_backward ? 2 : 1) * CountAttentionForwardFlops(kLength, head_size));
 }
 
 void UseOneAndFourThreads(benchmark::internal::Benchmark* benchmark) {
-  benchmark->ArgName("threads")->Arg(1)->Arg(4)->UseManualTime();
+  benchmark->ArgNames({"threads", "int8"})->ArgsProduct({{1, 4}, {0, 1}})->UseManualTime();
 }
 
 BENCHMARK_CAPTURE(RunStage, block_20m, SelectBlock(kSmallModel))->Apply(UseOneAndFourThreads);
 BENCHMARK_CAPTURE(RunStage, head_20m, SelectHead(kSmallModel))->Apply(UseOneAndFourThreads);
 BENCHMARK_CAPTURE(RunStage, block_1300m, SelectBlock(kLargeModel))->Apply(UseOneAndFourThreads);
 BENCHMARK_CAPTURE(RunStage, head_1300m, SelectHead(kLargeModel))->Apply(UseOneAndFourThreads);
-BENCHMARK_CAPTURE(RunStage, block_tiny, SelectBlock(kTinyModel))->Arg(1)->UseManualTime();
-BENCHMARK(PrepareWeights);
-BENCHMARK_CAPTURE(RunAttention, forward, false)->Arg(64)->Arg(128);
-BENCHMARK_CAPTURE(RunAttention, backward, true)->Arg(64)->Arg(128);
+BENCHMARK_CAPTURE(RunStage, block_tiny, SelectBlock(kTinyModel))->Apply(UseOneAndFourThreads);
+BENCHMARK(PrepareWeights)->ArgNames({"threads", "int8"})->ArgsProduct({{1}, {0, 1}});
+BENCHMARK_CAPTURE(RunAttention, forward, false)
+    ->ArgNames({"head_size", "int8"})
+    ->ArgsProduct({{64, 128}, {0, 1}});
+BENCHMARK_CAPTURE(RunAttention, backward, true)
+    ->ArgNames({"head_size", "int8"})
+    ->ArgsProduct({{64, 128}, {0, 1}});
 
 }  // namespace
 }  // namespace farpipe

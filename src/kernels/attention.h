@@ -7,11 +7,13 @@
 
 #include "kernels/bf16.h"
 #include "kernels/matrix.h"
+#include "kernels/number_format.h"
 
 namespace farpipe {
 
-// Each is [length, head size], with an even head size. The weight of a key is proportional to
-// 2^(query . key), so the caller folds log2(e) / sqrt(head size) into `query`.
+// Each is [length, head size], with an even head size, in int8 at most kMaxInt8BlockSize. The
+// weight of a key is proportional to 2^(query . key), so the caller folds log2(e) / sqrt(head size)
+// into `query`.
 struct AttentionInputs {
   MatrixView<const Bf16> query;
   MatrixView<const Bf16> key;
@@ -20,8 +22,9 @@ struct AttentionInputs {
 
 // `log_sums` receives log2 of each query's sum of weights, for the backward pass. The rows of
 // `output` and `log_sums` before `first_query` may be left unwritten.
-void RunAttentionForward(const AttentionInputs& inputs, MatrixView<Bf16> output,
-                         std::span<float> log_sums, size_t first_query = 0);
+void RunAttentionForward(NumberFormat format, const AttentionInputs& inputs,
+                         MatrixView<Bf16> output, std::span<float> log_sums,
+                         size_t first_query = 0);
 
 // `query` and `key` lack the factor ln(2) from the derivative of 2^x.
 struct AttentionGradients {
@@ -32,10 +35,10 @@ struct AttentionGradients {
 
 // means[query] = output[query] . output_gradient[query]: the weighted mean of the gradients of the
 // query's weights. This is all that the backward pass needs of the output.
-void ComputeMeanWeightGradients(MatrixView<const Bf16> output,
+void ComputeMeanWeightGradients(NumberFormat format, MatrixView<const Bf16> output,
                                 MatrixView<const Bf16> output_gradient, std::span<float> means);
 
-AttentionGradients RunAttentionBackward(const AttentionInputs& inputs,
+AttentionGradients RunAttentionBackward(NumberFormat format, const AttentionInputs& inputs,
                                         std::span<const float> log_sums,
                                         std::span<const float> mean_weight_gradients,
                                         MatrixView<const Bf16> output_gradient);

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "kernels/attention.h"
+#include "kernels/int8_attention.h"
 
 #define HWY_TARGET_INCLUDE "kernels/attention_backward.cc"
 #include "kernels/simd.h"
@@ -234,17 +235,20 @@ HWY_AFTER_NAMESPACE();
 #if HWY_ONCE
 namespace farpipe {
 
-void ComputeMeanWeightGradients(MatrixView<const Bf16> output,
+void ComputeMeanWeightGradients(NumberFormat format, MatrixView<const Bf16> output,
                                 MatrixView<const Bf16> output_gradient, std::span<float> means) {
-  FARPIPE_DISPATCH(ComputeMeanWeightGradients)(output, output_gradient, means);
+  (format == NumberFormat::kInt8
+       ? ComputeInt8MeanWeightGradients
+       : FARPIPE_DISPATCH(ComputeMeanWeightGradients))(output, output_gradient, means);
 }
 
-AttentionGradients RunAttentionBackward(const AttentionInputs& inputs,
+AttentionGradients RunAttentionBackward(NumberFormat format, const AttentionInputs& inputs,
                                         std::span<const float> log_sums,
                                         std::span<const float> mean_weight_gradients,
                                         MatrixView<const Bf16> output_gradient) {
-  return FARPIPE_DISPATCH(RunAttentionBackward)(inputs, log_sums, mean_weight_gradients,
-                                                output_gradient);
+  return (format == NumberFormat::kInt8 ? RunInt8AttentionBackward
+                                        : FARPIPE_DISPATCH(RunAttentionBackward))(
+      inputs, log_sums, mean_weight_gradients, output_gradient);
 }
 
 }  // namespace farpipe

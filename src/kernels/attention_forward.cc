@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "kernels/attention.h"
+#include "kernels/int8_attention.h"
 
 #define HWY_TARGET_INCLUDE "kernels/attention_forward.cc"
 #include "kernels/simd.h"
@@ -183,9 +184,10 @@ HWY_AFTER_NAMESPACE();
 #if HWY_ONCE
 namespace farpipe {
 
-void RunAttentionForward(const AttentionInputs& inputs, MatrixView<Bf16> output,
-                         std::span<float> log_sums, size_t first_query) {
-  FARPIPE_DISPATCH(RunAttentionForward)(inputs, output, log_sums, first_query);
+void RunAttentionForward(NumberFormat format, const AttentionInputs& inputs,
+                         MatrixView<Bf16> output, std::span<float> log_sums, size_t first_query) {
+  (format == NumberFormat::kInt8 ? RunInt8AttentionForward : FARPIPE_DISPATCH(RunAttentionForward))(
+      inputs, output, log_sums, first_query);
 }
 
 }  // namespace farpipe

@@ -100,9 +100,22 @@ void MultiplyRows(Precision precision, const Operand& left, Panels right, Matrix
   }
 }
 
-// One task per block of rows; columns are split too if that leaves threads idle.
-void MultiplyInParallel(Precision precision, const Operand& left, Panels right,
-                        MatrixView<float> output, ThreadPool& pool, OutputMode mode) {
+void MultiplyPacked(Precision precision, const Operand& left, const PackedMatrix& right,
+                    MatrixView<float> output, ThreadPool& pool, OutputMode mode) {
+  FARPIPE_CHECK(right.precision() == precision && left.GetColumnCount() == right.row_count());
+  FARPIPE_CHECK(output.row_count == left.GetRowCount());
+  FARPIPE_CHECK(output.column_count == right.column_count());
+  const Panels panels = ViewPanels(right);
+  ForEachOutputBlock(output, pool, [&](size_t row, size_t column, MatrixView<float> block) {
+    MultiplyRows(precision, left.SliceRows(row, block.row_count),
+                 {panels.GetPanel(column), panels.depth}, block, mode);
+  });
+}
+
+}  // namespace
+
+void ForEachOutputBlock(MatrixView<float> output, ThreadPool& pool,
+                        FunctionRef<void(size_t, size_t, MatrixView<float>)> task) {
   if (output.row_count == 0 || output.column_count == 0) return;
   const size_t block_count = DivideRoundingUp(output.row_count, kBlockRowCount);
   const size_t split_count = DivideRoundingUp(pool.GetAvailableThreadCount(), block_count);
@@ -110,21 +123,9 @@ void MultiplyInParallel(Precision precision, const Operand& left, Panels right,
   pool.ParallelFor(block_count * DivideRoundingUp(output.column_count, width), [&](size_t index) {
     const size_t row = index % block_count * kBlockRowCount;
     const size_t column = index / block_count * width;
-    MultiplyRows(precision, left.SliceRows(row, kBlockRowCount),
-                 {right.GetPanel(column), right.depth},
-                 output.SliceRows(row, kBlockRowCount).SliceColumns(column, width), mode);
+    task(row, column, output.SliceRows(row, kBlockRowCount).SliceColumns(column, width));
   });
 }
-
-void MultiplyPacked(Precision precision, const Operand& left, const PackedMatrix& right,
-                    MatrixView<float> output, ThreadPool& pool, OutputMode mode) {
-  FARPIPE_CHECK(right.precision() == precision && left.GetColumnCount() == right.row_count());
-  FARPIPE_CHECK(output.row_count == left.GetRowCount());
-  FARPIPE_CHECK(output.column_count == right.column_count());
-  MultiplyInParallel(precision, left, ViewPanels(right), output, pool, mode);
-}
-
-}  // namespace
 
 PackedMatrix::PackedMatrix(const Operand& source, ThreadPool& pool, Precision precision)
     : precision_(precision),

@@ -43,6 +43,11 @@ enum class OutputMode {
   kAccumulate,  // Each element's accumulator starts at the element's previous value.
 };
 
+// Calls task(first_row, first_column, block) for each block of kMaxPanelProductRowCount rows of a
+// product. Blocks are split between panels too if that leaves threads idle.
+void ForEachOutputBlock(MatrixView<float> output, ThreadPool& pool,
+                        FunctionRef<void(size_t, size_t, MatrixView<float>)> task);
+
 // output[m, n] = left[m, k] * right[k, n], for any sizes. fp32 operands are first rounded to bf16.
 // Each element is accumulated in fp32 over pairs of k in ascending order, with one fused
 // multiply-add for the odd member and then one for the even member; an odd k is padded with zero.

@@ -10,7 +10,8 @@
 namespace farpipe {
 namespace {
 
-constexpr std::array<std::string_view, 3> kIsaNames = {"avx2", "avx512", "avx512_bf16"};
+constexpr std::array<std::string_view, 4> kIsaNames = {"avx2", "avx512", "avx512_vnni",
+                                                       "avx512_bf16"};
 
 // Each level requires the features of the Highway target that kernels/simd.h compiles it for.
 Isa DetectFastestIsa() {
@@ -22,9 +23,10 @@ Isa DetectFastestIsa() {
       !__builtin_cpu_supports("avx512bw")) {
     return Isa::kAvx2;
   }
+  if (!__builtin_cpu_supports("avx512vnni")) return Isa::kAvx512;
   if (!__builtin_cpu_supports("avx512bf16") || !__builtin_cpu_supports("avx512vbmi2") ||
-      !__builtin_cpu_supports("avx512vnni") || !__builtin_cpu_supports("avx512bitalg")) {
-    return Isa::kAvx512;
+      !__builtin_cpu_supports("avx512bitalg")) {
+    return Isa::kAvx512Vnni;
   }
   return Isa::kAvx512Bf16;
 }
@@ -34,7 +36,7 @@ Isa ReadIsaCap() {
   if (name == nullptr || *name == '\0') return Isa::kAvx512Bf16;
   const auto* match = std::find(kIsaNames.begin(), kIsaNames.end(), name);
   if (match == kIsaNames.end()) {
-    throw Error("FARPIPE_ISA must be avx2, avx512 or avx512_bf16, got \"{}\"", name);
+    throw Error("FARPIPE_ISA must be avx2, avx512, avx512_vnni or avx512_bf16, got \"{}\"", name);
   }
   return static_cast<Isa>(match - kIsaNames.begin());
 }
@@ -50,7 +52,7 @@ std::string_view GetIsaName(Isa isa) { return kIsaNames.at(static_cast<size_t>(i
 
 std::vector<Isa> ListAvailableIsas() {
   const Isa fastest = std::min(DetectFastestIsa(), ReadIsaCap());
-  std::vector<Isa> isas = {Isa::kAvx2, Isa::kAvx512, Isa::kAvx512Bf16};
+  std::vector<Isa> isas = {Isa::kAvx2, Isa::kAvx512, Isa::kAvx512Vnni, Isa::kAvx512Bf16};
   std::erase_if(isas, [&](Isa isa) { return isa > fastest; });
   return isas;
 }

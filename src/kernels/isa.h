@@ -6,9 +6,9 @@
 namespace farpipe {
 
 // The instruction sets that kernels are compiled for, slowest first. All give identical bits.
-enum class Isa { kAvx2, kAvx512, kAvx512Bf16 };
+enum class Isa { kAvx2, kAvx512, kAvx512Vnni, kAvx512Bf16 };
 
-// Returns "avx2", "avx512" or "avx512_bf16".
+// Returns "avx2", "avx512", "avx512_vnni" or "avx512_bf16".
 std::string_view GetIsaName(Isa isa);
 
 // Returns the instruction sets that the CPU has and the environment variable FARPIPE_ISA allows,

@@ -13,8 +13,6 @@ HWY_BEFORE_NAMESPACE();
 namespace farpipe::HWY_NAMESPACE {
 namespace {
 
-constexpr size_t kMaxTileRowCount = 6;
-
 // Vertically adjacent tiles of a PanelProduct, all of one shape.
 struct TileColumn {
   LeftWords left;
@@ -102,14 +100,6 @@ void MultiplyTileColumn(size_t tile_row_count, TileColumn& column) {
     CopyMatrix<float>(column.output.SliceColumns(0, rows.column_count), rows);
     column.left = column.left.Advance(tile_row_count, 0);
   }
-}
-
-// Returns the height and the number of the next tiles. A tile of fewer than 4 rows is bound by
-// latency, so the last 7 or 8 rows are split as 4 and the rest.
-std::pair<size_t, size_t> ChooseTiles(size_t row_count) {
-  if (row_count <= kMaxTileRowCount) return {row_count, 1};
-  if (row_count <= 8) return {4, row_count / 4};
-  return {kMaxTileRowCount, (row_count - 3) / kMaxTileRowCount};
 }
 
 template <Precision kPrecision>

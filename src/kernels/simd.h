@@ -18,9 +18,9 @@
 //   }
 //   #endif
 //
-// Highway's AVX2, AVX3 and AVX3_DL targets are the three values of Isa. Results must not depend on
-// the vector length: sum floats with LaneSum, never with hn::SumOfLanes. A lambda that handles
-// vectors needs HWY_ATTR after its parameter list.
+// Highway's AVX2 target is Isa::kAvx2, AVX3_DL is Isa::kAvx512Bf16, and AVX3 is the two between.
+// Results must not depend on the vector length: sum floats with LaneSum, never with hn::SumOfLanes.
+// A lambda that handles vectors needs HWY_ATTR after its parameter list.
 //
 // No include guard: Highway includes this file again for each target.
 
@@ -32,10 +32,10 @@
 #define HWY_DISABLED_TARGETS (~(HWY_AVX2 | HWY_AVX3 | HWY_AVX3_DL))
 #define HWY_IS_DEBUG_BUILD 0  // Highway's assertions would need libhwy at run time.
 
-#define FARPIPE_DISPATCH(function)                                     \
-  (::farpipe::GetIsa() == ::farpipe::Isa::kAvx2     ? N_AVX2::function \
-   : ::farpipe::GetIsa() == ::farpipe::Isa::kAvx512 ? N_AVX3::function \
-                                                    : N_AVX3_DL::function)
+#define FARPIPE_DISPATCH(function)                                        \
+  (::farpipe::GetIsa() == ::farpipe::Isa::kAvx2        ? N_AVX2::function \
+   : ::farpipe::GetIsa() < ::farpipe::Isa::kAvx512Bf16 ? N_AVX3::function \
+                                                       : N_AVX3_DL::function)
 #endif
 
 // clang-format off

@@ -9,6 +9,7 @@
 
 #include <array>
 #include <cstring>
+#include <utility>
 
 #include "kernels/panel.h"
 #include "kernels/vector-inl.h"
@@ -22,6 +23,16 @@ namespace farpipe::HWY_NAMESPACE {
 // The widest tile, in vectors, of which 6 rows fit in the registers beside their operands.
 inline constexpr size_t kTileVectorCount = HWY_TARGET == HWY_AVX2 ? 2 : 4;
 inline constexpr size_t kTileWidth = kTileVectorCount * kLaneCount;
+
+inline constexpr size_t kMaxTileRowCount = 6;
+
+// Returns the height and the number of the next tiles. A tile of fewer than 4 rows is bound by
+// latency, so the last 7 or 8 rows are split as 4 and the rest.
+inline std::pair<size_t, size_t> ChooseTiles(size_t row_count) {
+  if (row_count <= kMaxTileRowCount) return {row_count, 1};
+  if (row_count <= 8) return {4, row_count / 4};
+  return {kMaxTileRowCount, (row_count - 3) / kMaxTileRowCount};
+}
 
 template <size_t kRowCount, size_t kVectorCount>
 using Tile = std::array<std::array<FloatVector, kVectorCount>, kRowCount>;

@@ -1,4 +1,4 @@
-#include "kernels/gemm.h"
+#include "kernels/factor.h"
 #include "model/stage_model.h"
 #include "model/token_block.h"
 
@@ -12,7 +12,8 @@ ActivationSizes ComputeTensorSizes(const StageShape& shape, const TensorSpec& te
     return ComputeBlockSize(token_count * column_count * element_bytes);
   };
   const auto compute_factor_size = [&](size_t column_count) {
-    return ComputeBlockSize(PackedMatrix::ComputeSizeBytes(token_count, column_count));
+    return ComputeBlockSize(PackedFactor::ComputeSizeBytes(shape.number_format, token_count,
+                                                           column_count, kTokenBlockSize));
   };
   const auto compute_norm_sizes = [&](size_t head_count) -> ActivationSizes {
     return {compute_size(head_count * tensor.column_count, sizeof(Bf16)) +

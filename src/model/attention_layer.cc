@@ -78,7 +78,8 @@ void RoundHead(MatrixView<const float> source, MatrixView<Bf16> destination) {
 
 AttentionLayer::AttentionLayer(const StageShape& shape, const RotaryTable& rotary,
                                const StageParameters& parameters, size_t layer, ThreadPool& pool)
-    : head_count_(shape.head_count),
+    : format_(shape.number_format),
+      head_count_(shape.head_count),
       group_size_(shape.head_count / shape.key_value_head_count),
       head_size_(shape.head_size),
       score_scale_(1 / std::sqrt(static_cast<float>(head_size_))),
@@ -87,7 +88,7 @@ AttentionLayer::AttentionLayer(const StageShape& shape, const RotaryTable& rotar
       query_(shape, parameters, layer, Module::kQuery, Module::kQueryNorm, pool),
       key_(shape, parameters, layer, Module::kKey, Module::kKeyNorm, pool),
       value_(shape, parameters, layer, Module::kValue, std::nullopt, pool),
-      output_(parameters.GetModule(Module::kAttentionOutput, layer), pool) {}
+      output_(shape, parameters.GetModule(Module::kAttentionOutput, layer), pool) {}
 
 AttentionLayer::Activations AttentionLayer::AllocateActivations(size_t sequence_length,
                                                                 size_t token_count) const {
@@ -130,7 +131,8 @@ void AttentionLayer::RunTokens(size_t first_token, MatrixView<float> hidden,
         rotary_->Rotate(source, {sequence_length, token, scale}, destination);
       };
     };
-    const Matrix<Bf16> input = norm_.RunForward(block, hidden, activations.norm);
+    const Matrix<Bf16> normalized = norm_.RunForward(block, hidden, activations.norm);
+    const LeftFactor input = query_.linear().ConvertRows(normalized);
     const auto project_input = [&](const HeadProjection& projection,
                                    HeadProjection::Activations& kept, const auto& convert) {
       kept.heads.SetRows(token, projection.RunForward(block, input, kept, pool), convert);
@@ -148,12 +150,15 @@ void AttentionLayer::RunTokens(size_t first_token, MatrixView<float> hidden,
       RunAttentionDecode(inputs.query.GetRowSpan(first_token), inputs.key, inputs.value,
                          output.GetRowSpan(first_token));
     } else {
-      RunAttentionForward(inputs, output, head.SliceStatistics(activations.log_sums.view()),
+      RunAttentionForward(format_, inputs, output, head.SliceStatistics(activations.log_sums.view()),
                           first_token);
     }
   });
-  output_.AddOutput(activations.output.view().SliceRows(first_token, hidden.row_count), hidden,
-                    pool);
+  const MatrixView<const Bf16> output =
+      activations.output.view().SliceRows(first_token, hidden.row_count);
+  ForEachTokenBlock(hidden.row_count, pool, [&](TokenBlock block) {
+    output_.AddOutput(output_.ConvertRows(block.Slice(output)), block.Slice(hidden), pool);
+  });
 }
 
 void AttentionLayer::RunBackward(Activations activations, MatrixView<float> gradient,
@@ -166,20 +171,21 @@ void AttentionLayer::RunBackward(Activations activations, MatrixView<float> grad
 AttentionLayer::OutputGradient AttentionLayer::BackpropagateOutputProjection(
     const Activations& activations, MatrixView<const float> gradient, DeferredGradients& deferred,
     ThreadPool& pool) const {
-  PackedMatrix& input_factor = deferred.AddFactor({gradient.row_count, head_count_ * head_size_});
-  PackedMatrix& gradient_factor = output_.DeferWeightGradient(input_factor, deferred);
+  PackedFactor& input_factor =
+      deferred.AddInputFactor(gradient.row_count, head_count_ * head_size_);
+  PackedFactor& gradient_factor = output_.DeferWeightGradient(input_factor, deferred);
   OutputGradient result{{gradient.row_count, head_count_, head_size_},
                         {head_count_, gradient.row_count}};
   ForEachTokenBlock(gradient.row_count, pool, [&](TokenBlock block) {
-    const Matrix<Bf16> rounded = RoundToBf16(block.Slice(gradient));
-    gradient_factor.PackRows(block.GetFirstToken(), rounded);
-    result.values.SetRows(block.GetFirstToken(), output_.ComputeInputGradient(rounded, pool),
-                          RoundHead);
+    const LeftFactor output_gradient = output_.ConvertRows(block.Slice(gradient));
+    gradient_factor.PackRows(block.GetFirstToken(), output_gradient.rows());
+    result.values.SetRows(block.GetFirstToken(),
+                          output_.ComputeInputGradient(output_gradient, pool), RoundHead);
     const MatrixView<const Bf16> output = block.Slice(activations.output.view());
     input_factor.PackRows(block.GetFirstToken(), output);
     for (size_t head = 0; head < head_count_; ++head) {
       ComputeMeanWeightGradients(
-          output.SliceColumns(head * head_size_, head_size_),
+          format_, output.SliceColumns(head * head_size_, head_size_),
           block.Slice(result.values.ViewHead(head)),
           result.mean_weight_gradients.view().GetRowSpan(head).subspan(block.GetFirstToken()));
     }
@@ -200,7 +206,7 @@ void AttentionLayer::BackpropagateHeads(const OutputGradient& output_gradient,
           destination);
     };
     AttentionGradients& own = gradients[head.task_index];
-    own = RunAttentionBackward(head.SliceInputs(activations),
+    own = RunAttentionBackward(format_, head.SliceInputs(activations),
                                head.SliceStatistics(activations.log_sums.view()),
                                head.SliceStatistics(output_gradient.mean_weight_gradients.view()),
                                head.SliceQueries(output_gradient.values));
@@ -227,11 +233,13 @@ void AttentionLayer::BackpropagateInputProjections(const Activations& activation
   const HeadProjection::Deferred value = value_.DeferWeightGradient(norm.output, deferred);
   ForEachTokenBlock(gradient.row_count, pool, [&](TokenBlock block) {
     Matrix<float> sum = query_.linear().ComputeInputGradient(
-        query_.ComputeLinearGradient(block, activations.query, query), pool);
-    key_.linear().AddInputGradient(key_.ComputeLinearGradient(block, activations.key, key),
-                                   sum.view(), pool);
-    value_.linear().AddInputGradient(value_.ComputeLinearGradient(block, activations.value, value),
-                                     sum.view(), pool);
+        query_.linear().ConvertRows(query_.ComputeLinearGradient(block, activations.query, query)),
+        pool);
+    const auto add_gradient = [&](const Linear& linear, const Operand& output_gradient) {
+      linear.AddInputGradient(linear.ConvertRows(output_gradient), sum.view(), pool);
+    };
+    add_gradient(key_.linear(), key_.ComputeLinearGradient(block, activations.key, key));
+    add_gradient(value_.linear(), value_.ComputeLinearGradient(block, activations.value, value));
     norm_.RunBackward(block, sum.view(), activations.norm, norm, gradient);
   });
 }

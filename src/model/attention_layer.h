@@ -57,6 +57,7 @@ class AttentionLayer {
   void BackpropagateInputProjections(const Activations& activations, MatrixView<float> gradient,
                                      DeferredGradients& deferred, ThreadPool& pool) const;
 
+  NumberFormat format_;  // For the attention kernels.
   size_t head_count_;
   size_t group_size_;  // Query heads per key and value head.
   size_t head_size_;

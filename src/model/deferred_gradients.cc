@@ -11,23 +11,21 @@ constexpr size_t kTaskRowCount = 128;
 
 }  // namespace
 
-void DeferredGradients::AddProduct(size_t tensor_index, const PackedMatrix& output_gradient,
-                                   const PackedMatrix& input, float scale) {
-  const size_t row_count = output_gradient.column_count();
+PackedFactor& DeferredGradients::AddInputFactor(size_t token_count, size_t feature_count) {
+  return AddFactor({format_, token_count, feature_count, kTokenBlockSize, FactorSide::kRight});
+}
+
+void DeferredGradients::AddProduct(size_t tensor_index, const PackedFactor& output_gradient,
+                                   const PackedFactor& input, float scale) {
+  const size_t row_count = output_gradient.GetColumnCount();
   for (size_t row = 0; row < row_count; row += kTaskRowCount) {
     products_.push_back({tensor_index, &output_gradient, &input, scale, row,
                          std::min(kTaskRowCount, row_count - row)});
   }
 }
 
-void DeferredGradients::AddColumnSums(size_t tensor_index, const PackedMatrix& output_gradient) {
-  if (ones_ == nullptr) {
-    const std::vector<float> values(output_gradient.row_count(), 1);
-    PackedMatrix& ones = AddFactor({values.size(), 1});
-    ones.PackRows(0, MatrixView<const float>{values.data(), values.size(), 1});
-    ones_ = &ones;
-  }
-  AddProduct(tensor_index, *ones_, output_gradient);
+void DeferredGradients::AddColumnSums(size_t tensor_index, const PackedFactor& output_gradient) {
+  column_sums_.push_back({tensor_index, &output_gradient});
 }
 
 MatrixView<float> DeferredGradients::AddPartialSums(size_t tensor_index, size_t token_count,
@@ -37,15 +35,27 @@ MatrixView<float> DeferredGradients::AddPartialSums(size_t tensor_index, size_t 
 }
 
 void DeferredGradients::EmitGradients(GradientSink sink, ThreadPool& pool) const {
-  pool.ParallelFor(products_.size() + partial_sums_.size(), [&](size_t index) {
-    index < products_.size() ? EmitProductRows(products_[index], sink)
-                             : EmitTotal(partial_sums_[index - products_.size()], sink);
+  const size_t vector_count = column_sums_.size() + partial_sums_.size();
+  pool.ParallelFor(products_.size() + vector_count, [&](size_t index) {
+    if (index < products_.size()) return EmitProductRows(products_[index], sink);
+    index -= products_.size();
+    index < column_sums_.size() ? EmitColumnSums(column_sums_[index], sink)
+                                : EmitTotal(partial_sums_[index - column_sums_.size()], sink);
   });
 }
 
+void DeferredGradients::EmitColumnSums(const ColumnSums& sums, GradientSink sink) const {
+  const std::vector<float> values(sums.output_gradient->GetRowCount(), 1);
+  PackedFactor ones(format_, values.size(), 1, kTokenBlockSize, FactorSide::kRight);
+  ones.PackRows(0, MatrixView<const float>{values.data(), values.size(), 1});
+  std::vector<float> total(sums.output_gradient->GetColumnCount());
+  sums.output_gradient->MultiplyTransposedRows(ones, 0, {total.data(), total.size(), 1});
+  sink(sums.tensor_index, 0, {total.data(), 1, total.size()});
+}
+
 void DeferredGradients::EmitProductRows(const ProductRows& product, GradientSink sink) {
-  Matrix<float> rows(product.row_count, product.input->column_count());
-  MultiplyTransposedRows(*product.output_gradient, *product.input, product.first_row, rows.view());
+  Matrix<float> rows(product.row_count, product.input->GetColumnCount());
+  product.output_gradient->MultiplyTransposedRows(*product.input, product.first_row, rows.view());
   if (const float scale = product.scale; scale != 1) {
     for (float& value : rows.span()) value *= scale;
   }

@@ -4,7 +4,7 @@
 #include <deque>
 #include <vector>
 
-#include "kernels/gemm.h"
+#include "kernels/factor.h"
 #include "model/gradient_sink.h"
 
 namespace farpipe {
@@ -13,15 +13,19 @@ namespace farpipe {
 // returned references stay valid.
 class DeferredGradients {
  public:
+  explicit DeferredGradients(NumberFormat format) : format_(format) {}
+
+  // Returns an unfilled factor for the `input` of AddProduct.
+  PackedFactor& AddInputFactor(size_t token_count, size_t feature_count);
   // Takes ownership of a factor [tokens, features], which the caller may still fill with PackRows.
-  PackedMatrix& AddFactor(PackedMatrix factor) { return factors_.emplace_back(std::move(factor)); }
+  PackedFactor& AddFactor(PackedFactor factor) { return factors_.emplace_back(std::move(factor)); }
 
   // Declares that a tensor's gradient is scale * transpose(output_gradient) * input.
-  void AddProduct(size_t tensor_index, const PackedMatrix& output_gradient,
-                  const PackedMatrix& input, float scale = 1);
+  void AddProduct(size_t tensor_index, const PackedFactor& output_gradient,
+                  const PackedFactor& input, float scale = 1);
 
   // Declares that a tensor's gradient is the sum of the rows of `output_gradient`.
-  void AddColumnSums(size_t tensor_index, const PackedMatrix& output_gradient);
+  void AddColumnSums(size_t tensor_index, const PackedFactor& output_gradient);
 
   // Returns storage for one row per token block. The tensor's gradient is the sum of the rows.
   MatrixView<float> AddPartialSums(size_t tensor_index, size_t token_count, size_t column_count);
@@ -32,11 +36,15 @@ class DeferredGradients {
   // Consecutive rows of one product: one task.
   struct ProductRows {
     size_t tensor_index;
-    const PackedMatrix* output_gradient;
-    const PackedMatrix* input;
+    const PackedFactor* output_gradient;
+    const PackedFactor* input;
     float scale;
     size_t first_row;
     size_t row_count;
+  };
+  struct ColumnSums {
+    size_t tensor_index;
+    const PackedFactor* output_gradient;
   };
   struct PartialSums {
     size_t tensor_index;
@@ -44,11 +52,13 @@ class DeferredGradients {
   };
 
   static void EmitProductRows(const ProductRows& product, GradientSink sink);
+  void EmitColumnSums(const ColumnSums& sums, GradientSink sink) const;
   static void EmitTotal(const PartialSums& sums, GradientSink sink);
 
-  std::deque<PackedMatrix> factors_;
-  const PackedMatrix* ones_ = nullptr;  // A factor [tokens, 1], once AddColumnSums has needed it.
+  NumberFormat format_;
+  std::deque<PackedFactor> factors_;
   std::vector<ProductRows> products_;
+  std::vector<ColumnSums> column_sums_;
   std::vector<PartialSums> partial_sums_;
 };
 

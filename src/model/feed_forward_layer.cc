@@ -8,9 +8,9 @@ namespace farpipe {
 FeedForwardLayer::FeedForwardLayer(const StageShape& shape, const StageParameters& parameters,
                                    size_t layer, ThreadPool& pool)
     : norm_(parameters.GetModule(Module::kFeedForwardNorm, layer), shape.norm_epsilon),
-      gate_(parameters.GetModule(Module::kGate, layer), pool),
-      up_(parameters.GetModule(Module::kUp, layer), pool),
-      down_(parameters.GetModule(Module::kDown, layer), pool) {}
+      gate_(shape, parameters.GetModule(Module::kGate, layer), pool),
+      up_(shape, parameters.GetModule(Module::kUp, layer), pool),
+      down_(shape, parameters.GetModule(Module::kDown, layer), pool) {}
 
 FeedForwardLayer::Activations FeedForwardLayer::RunForward(MatrixView<float> hidden,
                                                            ThreadPool& pool) const {
@@ -19,12 +19,13 @@ FeedForwardLayer::Activations FeedForwardLayer::RunForward(MatrixView<float> hid
                           {token_count, gate_.GetOutputSize()},
                           {token_count, up_.GetOutputSize()}};
   ForEachTokenBlock(token_count, pool, [&](TokenBlock block) {
-    const Matrix<Bf16> input = norm_.RunForward(block, hidden, activations.norm);
+    const Matrix<Bf16> normalized = norm_.RunForward(block, hidden, activations.norm);
+    const LeftFactor input = gate_.ConvertRows(normalized);
     const MatrixView<Bf16> gate = block.Slice(activations.gate.view());
     const MatrixView<Bf16> up = block.Slice(activations.up.view());
     RoundToBf16(gate_.ComputeOutput(input, pool).view(), gate);
     RoundToBf16(up_.ComputeOutput(input, pool).view(), up);
-    down_.AddOutput(ApplySwiglu(gate, up), block.Slice(hidden), pool);
+    down_.AddOutput(down_.ConvertRows(ApplySwiglu(gate, up)), block.Slice(hidden), pool);
   });
   return activations;
 }
@@ -33,21 +34,21 @@ void FeedForwardLayer::RunBackward(Activations activations, MatrixView<float> gr
                                    DeferredGradients& deferred, ThreadPool& pool) const {
   const size_t token_count = gradient.row_count;
   const Norm::Deferred norm = norm_.DeferWeightGradient(token_count, deferred);
-  PackedMatrix& gate_factor = gate_.DeferWeightGradient(norm.output, deferred);
-  PackedMatrix& up_factor = up_.DeferWeightGradient(norm.output, deferred);
-  PackedMatrix& swiglu_factor = deferred.AddFactor({token_count, gate_.GetOutputSize()});
-  PackedMatrix& down_factor = down_.DeferWeightGradient(swiglu_factor, deferred);
+  PackedFactor& gate_factor = gate_.DeferWeightGradient(norm.output, deferred);
+  PackedFactor& up_factor = up_.DeferWeightGradient(norm.output, deferred);
+  PackedFactor& swiglu_factor = deferred.AddInputFactor(token_count, gate_.GetOutputSize());
+  PackedFactor& down_factor = down_.DeferWeightGradient(swiglu_factor, deferred);
   ForEachTokenBlock(token_count, pool, [&](TokenBlock block) {
-    const Matrix<Bf16> rounded = RoundToBf16(block.Slice(gradient));
-    down_factor.PackRows(block.GetFirstToken(), rounded);
+    const LeftFactor output_gradient = down_.ConvertRows(block.Slice(gradient));
+    down_factor.PackRows(block.GetFirstToken(), output_gradient.rows());
     const SwigluBackwardResult swiglu = BackpropagateSwiglu(
-        down_.ComputeInputGradient(rounded, pool).view(), block.Slice(activations.gate.view()),
-        block.Slice(activations.up.view()));
+        down_.ComputeInputGradient(output_gradient, pool).view(),
+        block.Slice(activations.gate.view()), block.Slice(activations.up.view()));
     swiglu_factor.PackRows(block.GetFirstToken(), swiglu.output);
     gate_factor.PackRows(block.GetFirstToken(), swiglu.gate_gradient);
     up_factor.PackRows(block.GetFirstToken(), swiglu.up_gradient);
-    Matrix<float> sum = gate_.ComputeInputGradient(swiglu.gate_gradient, pool);
-    up_.AddInputGradient(swiglu.up_gradient, sum.view(), pool);
+    Matrix<float> sum = gate_.ComputeInputGradient(gate_.ConvertRows(swiglu.gate_gradient), pool);
+    up_.AddInputGradient(up_.ConvertRows(swiglu.up_gradient), sum.view(), pool);
     norm_.RunBackward(block, sum.view(), activations.norm, norm, gradient);
   });
 }

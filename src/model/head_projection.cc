@@ -5,7 +5,7 @@ namespace farpipe {
 HeadProjection::HeadProjection(const StageShape& shape, const StageParameters& parameters,
                                size_t layer, Module module, std::optional<Module> norm_module,
                                ThreadPool& pool)
-    : linear_(parameters.GetModule(module, layer), pool),
+    : linear_(shape, parameters.GetModule(module, layer), pool),
       head_size_(shape.head_size),
       head_count_(linear_.GetOutputSize() / head_size_) {
   if (shape.has_qk_norm && norm_module) {
@@ -19,17 +19,17 @@ HeadProjection::Activations HeadProjection::AllocateActivations(size_t token_cou
   return activations;
 }
 
-Matrix<float> HeadProjection::RunForward(TokenBlock block, const Operand& input,
+Matrix<float> HeadProjection::RunForward(TokenBlock block, const LeftFactor& input,
                                          Activations& activations, ThreadPool& pool) const {
   Matrix<float> output = linear_.ComputeOutput(input, pool);
   if (norm_ && activations.norm) norm_->RunForward(block, output, *activations.norm);
   return output;
 }
 
-HeadProjection::Deferred HeadProjection::DeferWeightGradient(const PackedMatrix& input,
+HeadProjection::Deferred HeadProjection::DeferWeightGradient(const PackedFactor& input,
                                                              DeferredGradients& deferred) const {
   return {linear_.DeferWeightGradient(input, deferred),
-          norm_ ? norm_->DeferWeightGradient(input.row_count(), deferred) : MatrixView<float>()};
+          norm_ ? norm_->DeferWeightGradient(input.GetRowCount(), deferred) : MatrixView<float>()};
 }
 
 Matrix<Bf16> HeadProjection::ComputeLinearGradient(TokenBlock block, const Activations& activations,

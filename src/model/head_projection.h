@@ -19,7 +19,7 @@ class HeadProjection {
 
   // Storage in a DeferredGradients that ComputeLinearGradient fills.
   struct Deferred {
-    PackedMatrix& output_gradient;
+    PackedFactor& output_gradient;
     MatrixView<float> gain_gradients;
   };
 
@@ -31,11 +31,11 @@ class HeadProjection {
 
   Activations AllocateActivations(size_t token_count) const;
   // `input` and the result hold only the block's rows.
-  Matrix<float> RunForward(TokenBlock block, const Operand& input, Activations& activations,
+  Matrix<float> RunForward(TokenBlock block, const LeftFactor& input, Activations& activations,
                            ThreadPool& pool) const;
 
   // `input` is a factor in `deferred`.
-  Deferred DeferWeightGradient(const PackedMatrix& input, DeferredGradients& deferred) const;
+  Deferred DeferWeightGradient(const PackedFactor& input, DeferredGradients& deferred) const;
   // Returns the block's gradient of the output of linear().
   Matrix<Bf16> ComputeLinearGradient(TokenBlock block, const Activations& activations,
                                      const Deferred& deferred) const;

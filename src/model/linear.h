@@ -1,75 +1,46 @@
 #pragma once
 
-#include <algorithm>
-#include <functional>
 #include <vector>
 
-#include "kernels/gemm.h"
+#include "kernels/factor.h"
 #include "model/deferred_gradients.h"
 #include "model/stage_parameters.h"
 
 namespace farpipe {
 
 // output = input * transpose(weight) + bias, with the weight [outputs, inputs] packed for both
-// directions. The bias is optional.
+// directions. The bias is optional. This class owns the number format of its three products.
 class Linear {
  public:
-  Linear(const ModuleParameters& parameters, ThreadPool& pool)
-      : tensor_index_(parameters.weight.tensor_index),
-        forward_weight_(Transpose(parameters.weight.values), pool),
-        backward_weight_(parameters.weight.values, pool) {
-    if (!parameters.bias) return;
-    bias_tensor_index_ = parameters.bias->tensor_index;
-    bias_.assign(parameters.bias->values.data, parameters.bias->values.GetRow(1));
-  }
+  Linear(const StageShape& shape, const ModuleParameters& parameters, ThreadPool& pool);
 
   size_t tensor_index() const { return tensor_index_; }
-  size_t GetOutputSize() const { return forward_weight_.column_count(); }
+  size_t GetOutputSize() const { return forward_weight_.GetColumnCount(); }
 
-  Matrix<float> ComputeOutput(const Operand& input, ThreadPool& pool) const {
-    Matrix<float> output = Multiply(input, forward_weight_, pool);
-    AddBias(output.view());
-    return output;
-  }
-  void AddOutput(const Operand& input, MatrixView<float> sum, ThreadPool& pool) const {
-    MultiplyBf16(input, forward_weight_, sum, pool, OutputMode::kAccumulate);
-    AddBias(sum);
-  }
+  // Converts an input or an output gradient, for any Linear of the model. `rows` must outlive the
+  // result. Requires flush-to-zero.
+  LeftFactor ConvertRows(const Operand& rows) const { return {format_, rows}; }
 
-  Matrix<float> ComputeInputGradient(const Operand& output_gradient, ThreadPool& pool) const {
-    return Multiply(output_gradient, backward_weight_, pool);
-  }
-  void AddInputGradient(const Operand& output_gradient, MatrixView<float> sum,
-                        ThreadPool& pool) const {
-    MultiplyBf16(output_gradient, backward_weight_, sum, pool, OutputMode::kAccumulate);
-  }
+  Matrix<float> ComputeOutput(const LeftFactor& input, ThreadPool& pool) const;
+  void AddOutput(const LeftFactor& input, MatrixView<float> sum, ThreadPool& pool) const;
 
+  Matrix<float> ComputeInputGradient(const LeftFactor& output_gradient, ThreadPool& pool) const;
+  void AddInputGradient(const LeftFactor& output_gradient, MatrixView<float> sum,
+                        ThreadPool& pool) const;
+
+  // Returns the factor of the weight's gradient that holds the output gradient, still unfilled.
+  PackedFactor CreateOutputGradientFactor(size_t token_count) const;
   // Registers the weight's gradient, and returns its factor that the caller must fill with the
   // output gradient. `input` is a factor in `deferred`.
-  PackedMatrix& DeferWeightGradient(const PackedMatrix& input, DeferredGradients& deferred) const {
-    PackedMatrix& output_gradient = deferred.AddFactor({input.row_count(), GetOutputSize()});
-    deferred.AddProduct(tensor_index_, output_gradient, input);
-    if (!bias_.empty()) deferred.AddColumnSums(bias_tensor_index_, output_gradient);
-    return output_gradient;
-  }
+  PackedFactor& DeferWeightGradient(const PackedFactor& input, DeferredGradients& deferred) const;
 
  private:
-  static Matrix<float> Multiply(const Operand& left, const PackedMatrix& right, ThreadPool& pool) {
-    Matrix<float> product(left.GetRowCount(), right.column_count());
-    MultiplyBf16(left, right, product.view(), pool);
-    return product;
-  }
+  void AddBias(MatrixView<float> output) const;
 
-  void AddBias(MatrixView<float> output) const {
-    if (bias_.empty()) return;
-    for (size_t row = 0; row < output.row_count; ++row) {
-      std::ranges::transform(output.GetRowSpan(row), bias_, output.GetRow(row), std::plus());
-    }
-  }
-
+  NumberFormat format_;
   size_t tensor_index_;
-  PackedMatrix forward_weight_;
-  PackedMatrix backward_weight_;
+  PackedFactor forward_weight_;
+  PackedFactor backward_weight_;
   size_t bias_tensor_index_ = 0;
   std::vector<float> bias_;
 };

@@ -18,7 +18,7 @@ Matrix<Bf16> Norm::RunForward(TokenBlock block, MatrixView<const float> hidden,
 }
 
 Norm::Deferred Norm::DeferWeightGradient(size_t token_count, DeferredGradients& deferred) const {
-  return {deferred.AddFactor({token_count, gain_.size()}),
+  return {deferred.AddInputFactor(token_count, gain_.size()),
           deferred.AddPartialSums(tensor_index_, token_count, gain_.size())};
 }
 

@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "kernels/gemm.h"
+#include "kernels/factor.h"
 #include "model/deferred_gradients.h"
 #include "model/stage_parameters.h"
 #include "model/token_block.h"
@@ -21,7 +21,7 @@ class Norm {
 
   // Storage in a DeferredGradients that RunBackward fills.
   struct Deferred {
-    PackedMatrix& output;  // For the weight gradients of the layers that read the output.
+    PackedFactor& output;  // For the weight gradients of the layers that read the output.
     MatrixView<float> gain_gradients;
   };
 

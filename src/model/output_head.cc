@@ -9,7 +9,7 @@ namespace farpipe {
 
 OutputHead::OutputHead(const StageShape& shape, const StageParameters& parameters, ThreadPool& pool)
     : norm_(parameters.GetModule(Module::kFinalNorm), shape.norm_epsilon),
-      projection_(parameters.GetModule(Module::kHead), pool),
+      projection_(shape, parameters.GetModule(Module::kHead), pool),
       z_loss_(shape.z_loss) {}
 
 double OutputHead::RunForward(MatrixView<const float> hidden, std::span<const uint32_t> targets,
@@ -17,13 +17,13 @@ double OutputHead::RunForward(MatrixView<const float> hidden, std::span<const ui
   const size_t token_count = hidden.row_count;
   Activations kept{{token_count, hidden.column_count}};
   if (activations != nullptr) {
-    kept.logit_gradient = PackedMatrix(token_count, projection_.GetOutputSize());
+    kept.logit_gradient = projection_.CreateOutputGradientFactor(token_count);
     kept.norm_output_gradients.resize(CountTokenBlocks(token_count));
   }
   std::vector<double> losses(token_count);
   ForEachTokenBlock(token_count, pool, [&](TokenBlock block) {
-    Matrix<float> logits =
-        projection_.ComputeOutput(norm_.RunForward(block, hidden, kept.norm), pool);
+    Matrix<float> logits = projection_.ComputeOutput(
+        projection_.ConvertRows(norm_.RunForward(block, hidden, kept.norm)), pool);
     Matrix<Bf16> gradient(logits.row_count(), logits.column_count());
     for (size_t row = 0; row < logits.row_count(); ++row) {
       const size_t token = block.GetFirstToken() + row;
@@ -32,7 +32,8 @@ double OutputHead::RunForward(MatrixView<const float> hidden, std::span<const ui
     }
     if (activations == nullptr) return;
     kept.logit_gradient.PackRows(block.GetFirstToken(), gradient);
-    kept.norm_output_gradients[block.index] = projection_.ComputeInputGradient(gradient, pool);
+    kept.norm_output_gradients[block.index] =
+        projection_.ComputeInputGradient(projection_.ConvertRows(gradient), pool);
   });
   if (activations != nullptr) *activations = std::move(kept);
   return std::accumulate(losses.begin(), losses.end(), 0.0);
@@ -58,7 +59,8 @@ void OutputHead::ComputeLogits(MatrixView<const float> hidden, MatrixView<float>
                                ThreadPool& pool) const {
   Norm::Activations norm(hidden.row_count, hidden.column_count);
   ForEachTokenBlock(hidden.row_count, pool, [&](TokenBlock block) {
-    CopyMatrix<float>(projection_.ComputeOutput(norm_.RunForward(block, hidden, norm), pool).view(),
+    const Matrix<Bf16> input = norm_.RunForward(block, hidden, norm);
+    CopyMatrix<float>(projection_.ComputeOutput(projection_.ConvertRows(input), pool).view(),
                       block.Slice(logits));
   });
 }

@@ -17,7 +17,7 @@ class OutputHead {
   // The logits exist only per token block, so the forward pass already backpropagates them.
   struct Activations {
     Norm::Activations norm;
-    PackedMatrix logit_gradient;
+    PackedFactor logit_gradient;
     std::vector<Matrix<float>> norm_output_gradients;  // Per token block.
   };
 

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "kernels/number_format.h"
 #include "kernels/rope_scaling.h"
 
 namespace farpipe {
@@ -35,6 +36,8 @@ struct StageShape {
   size_t layer_count = 0;  // May be 0.
   bool has_embedding = false;
   bool has_head = false;  // The final norm, the output projection and the loss.
+
+  NumberFormat number_format = NumberFormat::kBf16;
 
   size_t GetQuerySize() const { return head_count * head_size; }
   size_t GetKeyValueSize() const { return key_value_head_count * head_size; }

@@ -17,6 +17,7 @@ struct Case {
   size_t head_size;
   // Added to every score of every third query, which leaves the softmax unchanged.
   float score_offset = 0;
+  NumberFormat format = NumberFormat::kBf16;
 };
 
 struct Expected {
@@ -85,21 +86,30 @@ class AttentionTest : public testing::TestWithParam<Case> {
 
 TEST_P(AttentionTest, MatchesFp64ReferenceWithSameBitsEverywhere) {
   const Expected expected = ComputeExpected();
+  const NumberFormat format = GetParam().format;
+  const bool is_int8 = format == NumberFormat::kInt8;
+  // The error of an int8 score is about 1% of |query| |key| / sqrt(head size).
+  const double score_error = is_int8 ? 0.003 * std::sqrt(head_size_) : 0;
   ExpectSameBitsEverywhere([&](ThreadPool& /*pool*/) {
     const ScopedFlushToZero flush_to_zero;
     const AttentionInputs inputs{query_.view(), key_.view(), value_.view()};
     Matrix<Bf16> output(length_, head_size_);
     Matrix<float> log_sums(1, length_);
-    RunAttentionForward(inputs, output.view(), log_sums.span());
+    RunAttentionForward(format, inputs, output.view(), log_sums.span());
     std::vector<float> means(length_);
-    ComputeMeanWeightGradients(output.view(), output_gradient_.view(), means);
+    ComputeMeanWeightGradients(format, output.view(), output_gradient_.view(), means);
     const AttentionGradients gradients =
-        RunAttentionBackward(inputs, log_sums.span(), means, output_gradient_.view());
-    for (size_t i = 0; i < length_; ++i) EXPECT_NEAR(log_sums(0, i), expected.log_sums[i], 3e-4);
-    EXPECT_LT(ComputeRelativeError(output.span(), expected.output), 0.004);
-    EXPECT_LT(ComputeRelativeError(gradients.value.span(), expected.value_gradient), 0.004);
-    EXPECT_LT(ComputeRelativeError(gradients.query.span(), expected.query_gradient), 0.015);
-    EXPECT_LT(ComputeRelativeError(gradients.key.span(), expected.key_gradient), 0.015);
+        RunAttentionBackward(format, inputs, log_sums.span(), means, output_gradient_.view());
+    for (size_t i = 0; i < length_; ++i)
+      EXPECT_NEAR(log_sums(0, i), expected.log_sums[i], is_int8 ? 0.01 + 3 * score_error : 3e-4);
+    EXPECT_LT(ComputeRelativeError(output.span(), expected.output),
+              is_int8 ? 0.008 + score_error / 2 : 0.004);
+    EXPECT_LT(ComputeRelativeError(gradients.value.span(), expected.value_gradient),
+              is_int8 ? 0.008 + score_error / 2 : 0.004);
+    EXPECT_LT(ComputeRelativeError(gradients.query.span(), expected.query_gradient),
+              is_int8 ? 0.02 + score_error / 2 : 0.015);
+    EXPECT_LT(ComputeRelativeError(gradients.key.span(), expected.key_gradient),
+              is_int8 ? 0.02 + score_error / 2 : 0.015);
     return ComputeMatrixDigest(output) + ComputeMatrixDigest(log_sums) +
            ComputeMatrixDigest(gradients.query) + ComputeMatrixDigest(gradients.key) +
            ComputeMatrixDigest(gradients.value);
@@ -123,6 +133,12 @@ TEST_P(AttentionTest, DecodeMatchesFp64ReferenceWithSameBitsEverywhere) {
 INSTANTIATE_TEST_SUITE_P(Shapes, AttentionTest,
                          testing::Values(Case{5, 2}, Case{64, 64}, Case{65, 128}, Case{83, 70},
                                          Case{579, 16}));
+INSTANTIATE_TEST_SUITE_P(Int8Shapes, AttentionTest,
+                         testing::Values(Case{5, 2, 0, NumberFormat::kInt8},
+                                         Case{64, 64, 0, NumberFormat::kInt8},
+                                         Case{65, 128, 0, NumberFormat::kInt8},
+                                         Case{83, 70, 0, NumberFormat::kInt8},
+                                         Case{579, 16, 0, NumberFormat::kInt8}));
 // Either side of the limits beyond which the maximum must be subtracted, and of fp32's range.
 INSTANTIATE_TEST_SUITE_P(ExtremeScores, AttentionTest,
                          testing::Values(Case{150, 8, 94}, Case{150, 8, 126}, Case{150, 8, 800},

@@ -34,8 +34,8 @@ TEST_F(IsaCapTest, LimitsAvailableInstructionSets) {
 TEST_F(IsaCapTest, RefusesUnknownName) {
   SetCap("neon");
   EXPECT_THAT(ListAvailableIsas,
-              testing::ThrowsMessage<Error>(
-                  testing::StrEq("FARPIPE_ISA must be avx2, avx512 or avx512_bf16, got \"neon\"")));
+              testing::ThrowsMessage<Error>(testing::StrEq(
+                  "FARPIPE_ISA must be avx2, avx512, avx512_vnni or avx512_bf16, got \"neon\"")));
 }
 
 }  // namespace

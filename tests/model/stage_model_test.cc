@@ -90,15 +90,23 @@ StageResult RunStage(const StageShape& shape, const RandomStage& stage, ThreadPo
   return result;
 }
 
+StageShape SetFormat(StageShape shape, NumberFormat format) {
+  shape.number_format = format;
+  return shape;
+}
+
+auto ListFormats() { return testing::Values(NumberFormat::kBf16, NumberFormat::kInt8); }
+
 struct Case {
   StageShape shape;
   size_t sequence_count;
 };
 
-class StageModelTest : public testing::TestWithParam<Case> {
+class StageModelTest : public testing::TestWithParam<std::tuple<Case, NumberFormat>> {
  protected:
-  const StageShape shape_ = GetParam().shape;
-  const RandomStage stage_{shape_, GetParam().sequence_count};
+  const StageShape shape_ =
+      SetFormat(std::get<Case>(GetParam()).shape, std::get<NumberFormat>(GetParam()));
+  const RandomStage stage_{shape_, std::get<Case>(GetParam()).sequence_count};
   ThreadPool pool_;
 };
 
@@ -111,17 +119,19 @@ TEST_P(StageModelTest, MatchesFp64Reference) {
     return gradient;
   };
   // bf16 rounds to 0.4%, and a gradient passes through tens of roundings.
-  constexpr double kTolerance = 0.03;
+  // int8 rounds to about 0.8% of a block's RMS.
+  const double error_scale = shape_.number_format == NumberFormat::kInt8 ? 2.5 : 1;
+  const double tolerance = 0.03 * error_scale;
   EXPECT_NEAR(actual.loss, expected.loss, 0.003 * expected.loss);
-  EXPECT_LT(ComputeRelativeError(actual.output.span(), expected.output), 0.01);
+  EXPECT_LT(ComputeRelativeError(actual.output.span(), expected.output), 0.01 * error_scale);
   EXPECT_LT(
       ComputeRelativeError(actual.input_gradient.span(), scale_gradient(expected.input_gradient)),
-      kTolerance);
+      tolerance);
   const std::vector<TensorSpec> tensors = ListTensors(shape_);
   for (size_t i = 0; i < tensors.size(); ++i) {
     EXPECT_LT(ComputeRelativeError(actual.parameter_gradients[i],
                                    scale_gradient(expected.parameter_gradients[i])),
-              kTolerance)
+              tolerance)
         << tensors[i].name;
   }
 }
@@ -140,14 +150,16 @@ TEST_P(StageModelTest, ForwardOnlyModeEqualsTrainingForward) {
   EXPECT_EQ(ComputeMatrixDigest(hidden), ComputeMatrixDigest(expected.output));
 }
 
-INSTANTIATE_TEST_SUITE_P(Shapes, StageModelTest,
-                         testing::Values(Case{CreateShape(8, 2, 3, 1, true, true), 2},
-                                         Case{CreateShape(20, 2, 45, 2, true, true), 3},
-                                         Case{CreateShape(12, 1, 150, 1, false, false), 1},
-                                         Case{CreateShape(132, 1, 9, 1, true, false), 1},
-                                         Case{CreateShape(64, 2, 16, 1, false, true), 1},
-                                         Case{CreateShape(6, 1, 300, 0, true, true), 1},
-                                         Case{CreateShape(6, 1, 5, 0, false, false), 1}));
+INSTANTIATE_TEST_SUITE_P(
+    Shapes, StageModelTest,
+    testing::Combine(testing::Values(Case{CreateShape(8, 2, 3, 1, true, true), 2},
+                                     Case{CreateShape(20, 2, 45, 2, true, true), 3},
+                                     Case{CreateShape(12, 1, 150, 1, false, false), 1},
+                                     Case{CreateShape(132, 1, 9, 1, true, false), 1},
+                                     Case{CreateShape(64, 2, 16, 1, false, true), 1},
+                                     Case{CreateShape(6, 1, 300, 0, true, true), 1},
+                                     Case{CreateShape(6, 1, 5, 0, false, false), 1}),
+                     ListFormats()));
 
 std::vector<Case> ListFeatureCases() {
   const std::vector<std::function<void(StageShape&)>> modifiers = {
@@ -172,16 +184,17 @@ std::vector<Case> ListFeatureCases() {
   return cases;
 }
 
-INSTANTIATE_TEST_SUITE_P(Features, StageModelTest, testing::ValuesIn(ListFeatureCases()));
+INSTANTIATE_TEST_SUITE_P(Features, StageModelTest,
+                         testing::Combine(testing::ValuesIn(ListFeatureCases()), ListFormats()));
 
-class WholeModelTest : public testing::Test {
+class WholeModelTest : public testing::TestWithParam<NumberFormat> {
  protected:
-  const StageShape shape_ = CreateShape(16, 2, 70, 1, true, true);
+  const StageShape shape_ = SetFormat(CreateShape(16, 2, 70, 1, true, true), GetParam());
   RandomStage stage_{shape_, 1};
   ThreadPool pool_;
 };
 
-TEST_F(WholeModelTest, LogitsOfPrefixEqualThoseOfWholeSequence) {
+TEST_P(WholeModelTest, LogitsOfPrefixEqualThoseOfWholeSequence) {
   const StageModel model(shape_, stage_.parameters, pool_);
   const auto compute_logits = [&](size_t length, size_t position) {
     Matrix<float> hidden(length, shape_.hidden_size);
@@ -203,8 +216,8 @@ TEST_F(WholeModelTest, LogitsOfPrefixEqualThoseOfWholeSequence) {
   EXPECT_NEAR(RunStage(shape_, stage_, pool_).loss, loss, 1e-3);
 }
 
-TEST(ExtendSequenceTest, CachedTokensGiveTheResultOfTheWholeSequence) {
-  StageShape shape = CreateShape(16, 4, 300, 2, true, true);
+TEST_P(WholeModelTest, CachedTokensGiveTheResultOfTheWholeSequence) {
+  StageShape shape = SetFormat(CreateShape(16, 4, 300, 2, true, true), GetParam());
   EnableAttentionFeatures(shape);
   const RandomStage stage(shape, 1);
   ThreadPool pool(2);
@@ -221,14 +234,15 @@ TEST(ExtendSequenceTest, CachedTokensGiveTheResultOfTheWholeSequence) {
     }
     if (chunk_size == 1) {  // A single token has its own attention kernel.
       const std::vector<double> values(expected.span().begin(), expected.span().end());
-      EXPECT_LT(ComputeRelativeError(hidden.span(), values), 0.005);
+      EXPECT_LT(ComputeRelativeError(hidden.span(), values),
+                GetParam() == NumberFormat::kInt8 ? 0.02 : 0.005);
     } else {
       EXPECT_EQ(ComputeMatrixDigest(hidden), ComputeMatrixDigest(expected)) << chunk_size;
     }
   }
 }
 
-TEST_F(WholeModelTest, RefusesTokenOutsideVocabulary) {
+TEST_P(WholeModelTest, RefusesTokenOutsideVocabulary) {
   for (uint32_t* token : {&stage_.tokens.front(), &stage_.tokens.back()}) {
     *token = 37;
     EXPECT_THAT([&] { RunStage(shape_, stage_, pool_); },
@@ -237,7 +251,7 @@ TEST_F(WholeModelTest, RefusesTokenOutsideVocabulary) {
   }
 }
 
-TEST_F(WholeModelTest, NonFiniteParameterReachesLoss) {
+TEST_P(WholeModelTest, NonFiniteParameterReachesLoss) {
   for (const Isa isa : ListAvailableIsas()) {
     const ScopedIsa scoped_isa(isa);
     for (Matrix<float>& tensor : stage_.tensors) {
@@ -248,6 +262,8 @@ TEST_F(WholeModelTest, NonFiniteParameterReachesLoss) {
     }
   }
 }
+
+INSTANTIATE_TEST_SUITE_P(Formats, WholeModelTest, ListFormats());
 
 }  // namespace
 }  // namespace farpipe

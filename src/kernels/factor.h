@@ -1,0 +1,62 @@
+#pragma once
+
+// The factors of the model's matrix products, in the number format of a run. Code that uses these
+// classes does not depend on the format.
+
+#include <variant>
+
+#include "kernels/gemm.h"
+#include "kernels/int8_gemm.h"
+#include "kernels/number_format.h"
+
+namespace farpipe {
+
+// Rows that are converted once, for any number of products.
+class LeftFactor {
+ public:
+  // `rows` is not transposed, and must outlive this object. Requires flush-to-zero.
+  LeftFactor(NumberFormat format, const Operand& rows);
+
+  size_t GetRowCount() const { return rows_.GetRowCount(); }
+  // The values as given, or as rounded if that makes them cheaper to read.
+  const Operand& rows() const { return rows_; }
+
+ private:
+  friend class PackedFactor;
+
+  Operand rows_;
+  std::variant<Matrix<Bf16>, Int8Rows> storage_;
+};
+
+// A matrix in the layout of the format's microkernel.
+class PackedFactor {
+ public:
+  PackedFactor() = default;
+  // A right-hand factor for LeftFactors.
+  PackedFactor(NumberFormat format, const Operand& source, ThreadPool& pool);
+  // A factor of MultiplyTransposedRows. It is uninitialized until PackRows has covered every row,
+  // in multiples of `block_size` rows: a multiple of 64 that is part of the numerics.
+  PackedFactor(NumberFormat format, size_t row_count, size_t column_count, size_t block_size,
+               FactorSide side);
+
+  static size_t ComputeSizeBytes(NumberFormat format, size_t row_count, size_t column_count,
+                                 size_t block_size);
+
+  // Thread-safe for disjoint rows. Requires flush-to-zero.
+  void PackRows(size_t first_row, const Operand& rows);
+
+  size_t GetRowCount() const;
+  size_t GetColumnCount() const;
+
+  // output (+)= left * this. The factors have one format.
+  void MultiplyFromLeft(const LeftFactor& left, MatrixView<float> output, ThreadPool& pool,
+                        OutputMode mode = OutputMode::kOverwrite) const;
+  // Rows of transpose(this) * right, as in kernels/gemm.h.
+  void MultiplyTransposedRows(const PackedFactor& right, size_t first_row,
+                              MatrixView<float> output) const;
+
+ private:
+  std::variant<PackedMatrix, Int8Panels> matrix_;
+};
+
+}  // namespace farpipe

@@ -1,0 +1,167 @@
+#include "kernels/int8_gemm.h"
+
+#include <algorithm>
+#include <vector>
+
+#include "base/error.h"
+
+namespace farpipe {
+namespace {
+
+// This many words of each left row stay in L2 while the panels of the right factor stream past.
+constexpr size_t kChunkDepth = 512;
+
+size_t CountScalesPerPanel(size_t row_count, size_t block_size) {
+  return DivideRoundingUp(row_count, block_size) * kPanelWidth;
+}
+
+size_t CountWordsPerPanel(size_t row_count, size_t block_size) {
+  return ComputeInt8Depth(row_count) * kPanelWidth + 2 * CountScalesPerPanel(row_count, block_size);
+}
+
+// Rows of a left factor that one call of the microkernel takes.
+struct LeftRows {
+  LeftWords words;
+  const float* scales;
+  size_t scale_stride;
+};
+
+// `left` has one entry for each `row_stride` rows of `output`, whose first column is
+// `first_column` of the product.
+void MultiplyBlock(std::span<const LeftRows> left, size_t row_stride, const Int8Panels& right,
+                   size_t first_column, MatrixView<float> output, OutputMode mode) {
+  const size_t depth = ComputeInt8Depth(right.row_count());
+  const size_t block_depth = right.block_size() / kWordBytes;
+  const size_t chunk_depth =
+      RoundUp(DivideRoundingUp(depth, DivideRoundingUp(depth, kChunkDepth)), block_depth);
+  for (size_t first = 0; first < depth; first += chunk_depth) {
+    const size_t next_first = first + chunk_depth < depth ? first + chunk_depth : 0;
+    for (size_t offset = 0; offset < output.column_count; offset += kPanelWidth) {
+      const size_t column = first_column + offset;
+      const uint32_t* const next_panel =
+          offset + kPanelWidth < output.column_count
+              ? right.GetWords(column + kPanelWidth) + first * kPanelWidth
+              : right.GetWords(first_column) + next_first * kPanelWidth;
+      for (size_t index = 0; index < left.size(); ++index) {
+        const Int8PanelProduct product{
+            left[index].words,
+            right.GetWords(column),
+            depth,
+            block_depth,
+            left[index].scales,
+            left[index].scale_stride,
+            right.GetScales(column),
+            right.GetOffsets(column),
+            output.SliceRows(index * row_stride, row_stride).SliceColumns(offset, kPanelWidth),
+            mode == OutputMode::kAccumulate,
+            next_panel};
+        MultiplyInt8Panel(product.SliceBlocks(first / block_depth, chunk_depth));
+      }
+    }
+  }
+}
+
+}  // namespace
+
+Int8Rows::Int8Rows(const Operand& source)
+    : column_count_(source.GetColumnCount()),
+      words_(source.GetRowCount(), ComputeInt8Depth(column_count_)),
+      scales_(DivideRoundingUp(column_count_, kMaxInt8BlockSize), source.GetRowCount()) {
+  for (size_t column = 0; column < column_count_; column += kMaxInt8BlockSize) {
+    QuantizeRows(source.SliceColumns(column, kMaxInt8BlockSize),
+                 words_.view().SliceColumns(column / kWordBytes, kMaxInt8BlockSize / kWordBytes),
+                 scales_.view().GetRow(column / kMaxInt8BlockSize));
+  }
+}
+
+Int8Panels::Int8Panels(size_t row_count, size_t column_count, size_t block_size, FactorSide side)
+    : row_count_(row_count),
+      column_count_(column_count),
+      block_size_(block_size),
+      side_(side),
+      panel_size_(CountWordsPerPanel(row_count, block_size)),
+      storage_(DivideRoundingUp(column_count, kPanelWidth) * panel_size_) {}
+
+Int8Panels::Int8Panels(const Operand& source, ThreadPool& pool)
+    : Int8Panels(source.GetRowCount(), source.GetColumnCount(), kMaxInt8BlockSize,
+                 FactorSide::kRight) {
+  const size_t panel_count = DivideRoundingUp(column_count_, kPanelWidth);
+  pool.ParallelFor(DivideRoundingUp(row_count_, block_size_) * panel_count, [&](size_t index) {
+    const size_t row = index / panel_count * block_size_;
+    const size_t column = index % panel_count * kPanelWidth;
+    const Operand block = source.SliceRows(row, block_size_).SliceColumns(column, kPanelWidth);
+    if (!block.is_transposed()) return PackBlock(row, column, block);
+    // A panel of fp32 words is a row-major matrix.
+    FARPIPE_CHECK(!block.is_bf16());
+    Matrix<float> rows(block.GetRowCount(), kPanelWidth);
+    PackPanels(Precision::kFp32, block, reinterpret_cast<uint32_t*>(rows.span().data()), 0);
+    PackBlock(row, column, rows);
+  });
+}
+
+void Int8Panels::PackRows(size_t first_row, const Operand& rows) {
+  const size_t end_row = first_row + rows.GetRowCount();
+  FARPIPE_CHECK(first_row % block_size_ == 0 && rows.GetColumnCount() == column_count_);
+  FARPIPE_CHECK(end_row == row_count_ || (end_row < row_count_ && end_row % block_size_ == 0));
+  for (size_t row = 0; row < rows.GetRowCount(); row += block_size_) {
+    for (size_t column = 0; column < column_count_; column += kPanelWidth) {
+      PackBlock(first_row + row, column,
+                rows.SliceRows(row, block_size_).SliceColumns(column, kPanelWidth));
+    }
+  }
+}
+
+void Int8Panels::PackBlock(size_t row, size_t column, const Operand& source) {
+  const size_t first_scale = row / block_size_ * kPanelWidth;
+  uint32_t* const words = const_cast<uint32_t*>(GetWords(column)) + row / kWordBytes * kPanelWidth;
+  QuantizeColumns(source, side_ == FactorSide::kTransposedLeft, words,
+                  const_cast<float*>(GetScales(column)) + first_scale);
+  if (side_ == FactorSide::kTransposedLeft) return;
+  ComputeColumnOffsets(words, ComputeInt8Depth(source.GetRowCount()),
+                       const_cast<int32_t*>(GetOffsets(column)) + first_scale);
+}
+
+size_t Int8Panels::ComputeSizeBytes(size_t row_count, size_t column_count, size_t block_size) {
+  return DivideRoundingUp(column_count, kPanelWidth) * CountWordsPerPanel(row_count, block_size) *
+         kWordBytes;
+}
+
+const float* Int8Panels::GetScales(size_t column) const {
+  return reinterpret_cast<const float*>(GetWords(column) +
+                                        ComputeInt8Depth(row_count_) * kPanelWidth);
+}
+
+const int32_t* Int8Panels::GetOffsets(size_t column) const {
+  return reinterpret_cast<const int32_t*>(GetScales(column) +
+                                          CountScalesPerPanel(row_count_, block_size_));
+}
+
+void MultiplyInt8(const Int8Rows& left, const Int8Panels& right, MatrixView<float> output,
+                  ThreadPool& pool, OutputMode mode) {
+  FARPIPE_CHECK(right.side() == FactorSide::kRight && right.block_size() == kMaxInt8BlockSize);
+  FARPIPE_CHECK(left.column_count() == right.row_count() && right.row_count() > 0);
+  FARPIPE_CHECK(output.row_count == left.row_count());
+  FARPIPE_CHECK(output.column_count == right.column_count());
+  ForEachOutputBlock(output, pool, [&](size_t row, size_t column, MatrixView<float> block) {
+    const LeftRows rows{LeftWords::ViewRows(left.words()).Advance(row, 0), &left.scales()(0, row),
+                        left.scales().stride};
+    MultiplyBlock({&rows, 1}, block.row_count, right, column, block, mode);
+  });
+}
+
+void MultiplyTransposedRows(const Int8Panels& left, const Int8Panels& right, size_t first_row,
+                            MatrixView<float> output) {
+  FARPIPE_CHECK(left.side() == FactorSide::kTransposedLeft && right.side() == FactorSide::kRight);
+  FARPIPE_CHECK(left.row_count() == right.row_count() && left.block_size() == right.block_size());
+  FARPIPE_CHECK(first_row % kPanelWidth == 0 &&
+                first_row + output.row_count <= left.column_count());
+  FARPIPE_CHECK(output.column_count == right.column_count() && right.row_count() > 0);
+  std::vector<LeftRows> panels;
+  for (size_t row = first_row; row < first_row + output.row_count; row += kPanelWidth) {
+    panels.push_back(
+        {LeftWords::ViewTransposedPanel(left.GetWords(row)), left.GetScales(row), kPanelWidth});
+  }
+  MultiplyBlock(panels, kPanelWidth, right, 0, output, OutputMode::kOverwrite);
+}
+
+}  // namespace farpipe

@@ -1,0 +1,66 @@
+#pragma once
+
+// The int8 operand layouts and the microkernel that GEMM and attention share.
+//
+// The inner dimension of a product is padded with zeros to groups of kGroupSize. Both factors are
+// multiplied by the same orthogonal matrix in each group: a Hadamard matrix with fixed signs. That
+// leaves the product unchanged, and spreads an outlier over its group. A block of groups is then
+// scaled to a largest magnitude of 127 and rounded to nearest. Word i of a group holds its elements
+// i, i + 16, i + 32 and i + 48, from the lowest byte. A left factor stores its values plus 128, as
+// unsigned bytes. Panels are as in kernels/panel.h.
+//
+// Everything here runs on the calling thread, which must have flush-to-zero set. A block with a NaN
+// or an infinity has a non-finite scale.
+
+#include <cstdint>
+
+#include "kernels/panel.h"
+
+namespace farpipe {
+
+inline constexpr size_t kGroupSize = 64;
+inline constexpr size_t kGroupDepth = kGroupSize / kWordBytes;
+inline constexpr size_t kMaxInt8BlockSize = 512;
+
+constexpr size_t ComputeInt8Depth(size_t inner_size) {
+  return DivideRoundingUp(inner_size, kGroupSize) * kGroupDepth;
+}
+
+// Quantizes each row of `source`, which is not transposed and has at most kMaxInt8BlockSize
+// columns, as one block of a left factor. `scales` has one element per row.
+void QuantizeRows(const Operand& source, MatrixView<uint32_t> words, float* scales);
+
+// Quantizes each column of `source`, which is not transposed and is at most kMaxInt8BlockSize by
+// kPanelWidth, as one block of a panel. `scales` has kPanelWidth elements. With `is_left`, the
+// bytes are those of a transposed left factor.
+void QuantizeColumns(const Operand& source, bool is_left, uint32_t* panel, float* scales);
+
+// offsets[column] = -128 * the sum of the column's signed bytes in `depth` words of `panel`, which
+// cancels the 128 in the bytes of a left factor.
+void ComputeColumnOffsets(const uint32_t* panel, size_t depth, int32_t* offsets);
+
+struct Int8PanelProduct {
+  LeftWords left;         // Unsigned bytes.
+  const uint32_t* panel;  // Signed bytes.
+  size_t depth;           // A positive multiple of kGroupDepth, as is `block_depth`.
+  size_t block_depth;     // The last block may be shorter.
+  const float* row_scales;
+  size_t row_scale_stride;  // Elements between the scales of consecutive blocks.
+  // Both are [block][kPanelWidth]. Null stands for scales of 1 and offsets of 0.
+  const float* column_scales;
+  const int32_t* column_offsets;
+  MatrixView<float> output;  // At most kMaxPanelProductRowCount x kPanelWidth.
+  bool accumulate;
+  // The panel of the next call, which is prefetched into L2 during this one.
+  const uint32_t* next_panel = panel;
+
+  // The part of the product from `first_block`, of at most `max_depth` words.
+  Int8PanelProduct SliceBlocks(size_t first_block, size_t max_depth) const;
+};
+
+// For each block in ascending order, with sum = column offset + the exact sum of products:
+//   output = fma(float(sum) * column scale, row scale, output),
+// where `output` starts at +0 without `accumulate`.
+void MultiplyInt8Panel(const Int8PanelProduct& product);
+
+}  // namespace farpipe

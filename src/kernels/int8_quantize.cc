@@ -1,0 +1,188 @@
+#include <algorithm>
+#include <array>
+
+#include "base/error.h"
+#include "kernels/int8_panel.h"
+
+#define HWY_TARGET_INCLUDE "kernels/int8_quantize.cc"
+#include "kernels/simd.h"
+// After simd.h.
+#include "kernels/int8-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace farpipe::HWY_NAMESPACE {
+namespace {
+
+// Returns the largest magnitude in each lane.
+template <typename T>
+HWY_INLINE Int32Vector RotateRow(const T* source, size_t size, float* rotated) {
+  Int32Vector maximum = hn::Zero(kInt32Tag);
+  for (size_t i = 0; i < size; i += kGroupSize) {
+    const Group group = LoadRotatedGroup(source + i, size - i);
+    StoreGroup(group, rotated + i);
+    FARPIPE_UNROLL
+    for (const FloatVector& values : group) maximum = hn::Max(maximum, GetMagnitudeBits(values));
+  }
+  return maximum;
+}
+
+// Takes kLaneCount rows at a time, whose scales then come from one vector operation.
+template <typename T>
+void QuantizeRowsOf(MatrixView<const T> source, MatrixView<uint32_t> words, float* scales) {
+  const size_t size = RoundUp(source.column_count, kGroupSize);
+  alignas(64) std::array<float, kLaneCount * kMaxInt8BlockSize> rotated;
+  alignas(64) std::array<int32_t, kLaneCount * kLaneCount> maxima{};
+  alignas(64) std::array<float, kLaneCount> multipliers;
+  for (size_t first = 0; first < source.row_count; first += kLaneCount) {
+    const size_t row_count = std::min(kLaneCount, source.row_count - first);
+    for (size_t row = 0; row < row_count; ++row) {
+      hn::Store(RotateRow(source.GetRow(first + row), source.column_count, &rotated[row * size]),
+                kInt32Tag, &maxima[row * kLaneCount]);
+    }
+    const Quantization quantization = ChooseQuantization(FindRowMaxima(maxima.data()));
+    StoreFloats(quantization.scale, scales + first, row_count);
+    StoreFloats(quantization.multiplier, multipliers.data());
+    for (size_t row = 0; row < row_count; ++row) {
+      const FloatVector multiplier = Broadcast(multipliers[row]);
+      for (size_t i = 0; i < size; i += kGroupSize) {
+        QuantizeGroup(&rotated[row * size + i], multiplier, kLeftByteBias,
+                      &words(first + row, i / kWordBytes));
+      }
+    }
+  }
+}
+
+// The transform of kGroupSize rows takes two passes over kRadix rows at a time.
+constexpr size_t kRadix = 8;
+// The columns that are quantized together: one cache line of bf16 values.
+constexpr size_t kStripWidth = 32;
+constexpr size_t kStripVectorCount = kStripWidth / kLaneCount;
+
+// Rotates one group of rows of a strip into `rotated` [kGroupSize][kStripWidth].
+template <typename T>
+HWY_INLINE void RotateStripGroup(const T* source, size_t stride, float* rotated,
+                                 std::array<Int32Vector, kStripVectorCount>& maxima) {
+  std::array<FloatVector, kRadix> vectors;
+  for (size_t first = 0; first < kGroupSize; first += kRadix) {
+    FARPIPE_UNROLL
+    for (size_t column = 0; column < kStripWidth; column += kLaneCount) {
+      FARPIPE_UNROLL
+      for (size_t i = 0; i < kRadix; ++i) {
+        vectors[i] = LoadFloats(source + (first + i) * stride + column) *
+                     Broadcast(kRotationFactors[first + i]);
+      }
+      TransformAcrossVectors(vectors);
+      FARPIPE_UNROLL
+      for (size_t i = 0; i < kRadix; ++i) {
+        StoreFloats(vectors[i], rotated + (first + i) * kStripWidth + column);
+      }
+    }
+  }
+  for (size_t first = 0; first < kRadix; ++first) {
+    FARPIPE_UNROLL
+    for (size_t v = 0; v < kStripVectorCount; ++v) {
+      float* const values = rotated + first * kStripWidth + v * kLaneCount;
+      FARPIPE_UNROLL
+      for (size_t i = 0; i < kRadix; ++i)
+        vectors[i] = LoadFloats(values + i * kRadix * kStripWidth);
+      TransformAcrossVectors(vectors);
+      FARPIPE_UNROLL
+      for (size_t i = 0; i < kRadix; ++i) {
+        StoreFloats(vectors[i], values + i * kRadix * kStripWidth);
+        maxima[v] = hn::Max(maxima[v], GetMagnitudeBits(vectors[i]));
+      }
+    }
+  }
+}
+
+template <typename T>
+void QuantizeStrip(MatrixView<const T> source, uint32_t sign_bits, uint32_t* panel, float* scales) {
+  alignas(64) std::array<float, kMaxInt8BlockSize * kStripWidth> rotated;
+  std::array<Int32Vector, kStripVectorCount> maxima;
+  maxima.fill(hn::Zero(kInt32Tag));
+  for (size_t row = 0; row < source.row_count; row += kGroupSize) {
+    MatrixView<const T> group = source.SliceRows(row, kGroupSize);
+    std::array<T, kGroupSize * kStripWidth> padded;
+    if (group.row_count < kGroupSize || group.column_count < kStripWidth) {
+      padded = {};
+      CopyMatrix(group, {padded.data(), group.row_count, group.column_count, kStripWidth});
+      group = {padded.data(), kGroupSize, kStripWidth};
+    }
+    RotateStripGroup(group.data, group.stride, &rotated[row * kStripWidth], maxima);
+  }
+  const size_t depth_count = ComputeInt8Depth(source.row_count);
+  for (size_t v = 0; v < kStripVectorCount; ++v) {
+    const size_t column = v * kLaneCount;
+    const Quantization quantization = ChooseQuantization(maxima[v]);
+    StoreFloats(quantization.scale, scales + column);
+    for (size_t depth = 0; depth < depth_count; ++depth) {
+      const size_t row = depth / kGroupDepth * kGroupSize + depth % kGroupDepth;
+      const Uint32Vector words =
+          QuantizeWords(&rotated[row * kStripWidth + column], kGroupDepth * kStripWidth,
+                        quantization.multiplier, kLeftByteBias);
+      hn::StoreU(words ^ hn::Set(kUint32Tag, sign_bits), kUint32Tag,
+                 panel + depth * kPanelWidth + column);
+    }
+  }
+}
+
+template <typename T>
+void QuantizeColumnsOf(MatrixView<const T> source, bool is_left, uint32_t* panel, float* scales) {
+  for (size_t column = 0; column < kPanelWidth; column += kStripWidth) {
+    QuantizeStrip(source.SliceColumns(std::min(column, source.column_count), kStripWidth),
+                  is_left ? 0 : kByteSignBits, panel + column, scales + column);
+  }
+}
+
+}  // namespace
+
+void QuantizeRows(const Operand& source, MatrixView<uint32_t> words, float* scales) {
+  source.is_bf16() ? QuantizeRowsOf(source.GetStorage<Bf16>(), words, scales)
+                   : QuantizeRowsOf(source.GetStorage<float>(), words, scales);
+}
+
+void QuantizeColumns(const Operand& source, bool is_left, uint32_t* panel, float* scales) {
+  source.is_bf16() ? QuantizeColumnsOf(source.GetStorage<Bf16>(), is_left, panel, scales)
+                   : QuantizeColumnsOf(source.GetStorage<float>(), is_left, panel, scales);
+}
+
+// The sums of byte pairs fit 16 bits for the depth of one block.
+void ComputeColumnOffsets(const uint32_t* panel, size_t depth, int32_t* offsets) {
+  static_assert(kMaxInt8BlockSize / 2 * 128 <= 32768);
+  const hn::ScalableTag<int16_t> pair_tag;
+  const auto ones = hn::Set(kUint32Tag, 0x01010101).raw;
+  const auto factors = hn::Set(pair_tag, -128).raw;
+  for (size_t column = 0; column < kPanelWidth; column += kLaneCount) {
+    auto sums = hn::Zero(pair_tag);
+#pragma GCC unroll 4
+    for (size_t row = 0; row < depth; ++row) {
+      const auto words = hn::LoadU(kUint32Tag, panel + row * kPanelWidth + column).raw;
+      sums += decltype(sums){FARPIPE_INTRINSIC(maddubs_epi16)(ones, words)};
+    }
+    hn::StoreU(Int32Vector{FARPIPE_INTRINSIC(madd_epi16)(sums.raw, factors)}, kInt32Tag,
+               offsets + column);
+  }
+}
+
+}  // namespace farpipe::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace farpipe {
+
+void QuantizeRows(const Operand& source, MatrixView<uint32_t> words, float* scales) {
+  FARPIPE_CHECK(!source.is_transposed() && source.GetColumnCount() <= kMaxInt8BlockSize);
+  FARPIPE_DISPATCH(QuantizeRows)(source, words, scales);
+}
+
+void QuantizeColumns(const Operand& source, bool is_left, uint32_t* panel, float* scales) {
+  FARPIPE_CHECK(!source.is_transposed() && source.GetRowCount() <= kMaxInt8BlockSize);
+  FARPIPE_DISPATCH(QuantizeColumns)(source, is_left, panel, scales);
+}
+
+void ComputeColumnOffsets(const uint32_t* panel, size_t depth, int32_t* offsets) {
+  FARPIPE_DISPATCH(ComputeColumnOffsets)(panel, depth, offsets);
+}
+
+}  // namespace farpipe
+#endif

@@ -1,0 +1,70 @@
+#include "model/linear.h"
+
+#include <algorithm>
+#include <functional>
+
+#include "model/token_block.h"
+
+namespace farpipe {
+namespace {
+
+Matrix<float> Multiply(const LeftFactor& left, const PackedFactor& right, ThreadPool& pool) {
+  Matrix<float> product(left.GetRowCount(), right.GetColumnCount());
+  right.MultiplyFromLeft(left, product.view(), pool);
+  return product;
+}
+
+}  // namespace
+
+Linear::Linear(const StageShape& shape, const ModuleParameters& parameters, ThreadPool& pool)
+    : format_(shape.number_format),
+      tensor_index_(parameters.weight.tensor_index),
+      forward_weight_(format_, Transpose(parameters.weight.values), pool),
+      backward_weight_(format_, parameters.weight.values, pool) {
+  if (!parameters.bias) return;
+  bias_tensor_index_ = parameters.bias->tensor_index;
+  bias_.assign(parameters.bias->values.data, parameters.bias->values.GetRow(1));
+}
+
+Matrix<float> Linear::ComputeOutput(const LeftFactor& input, ThreadPool& pool) const {
+  Matrix<float> output = Multiply(input, forward_weight_, pool);
+  AddBias(output.view());
+  return output;
+}
+
+void Linear::AddOutput(const LeftFactor& input, MatrixView<float> sum, ThreadPool& pool) const {
+  forward_weight_.MultiplyFromLeft(input, sum, pool, OutputMode::kAccumulate);
+  AddBias(sum);
+}
+
+Matrix<float> Linear::ComputeInputGradient(const LeftFactor& output_gradient,
+                                           ThreadPool& pool) const {
+  return Multiply(output_gradient, backward_weight_, pool);
+}
+
+void Linear::AddInputGradient(const LeftFactor& output_gradient, MatrixView<float> sum,
+                              ThreadPool& pool) const {
+  backward_weight_.MultiplyFromLeft(output_gradient, sum, pool, OutputMode::kAccumulate);
+}
+
+PackedFactor Linear::CreateOutputGradientFactor(size_t token_count) const {
+  return {format_, token_count, GetOutputSize(), kTokenBlockSize, FactorSide::kTransposedLeft};
+}
+
+PackedFactor& Linear::DeferWeightGradient(const PackedFactor& input,
+                                          DeferredGradients& deferred) const {
+  PackedFactor& output_gradient =
+      deferred.AddFactor(CreateOutputGradientFactor(input.GetRowCount()));
+  deferred.AddProduct(tensor_index_, output_gradient, input);
+  if (!bias_.empty()) deferred.AddColumnSums(bias_tensor_index_, output_gradient);
+  return output_gradient;
+}
+
+void Linear::AddBias(MatrixView<float> output) const {
+  if (bias_.empty()) return;
+  for (size_t row = 0; row < output.row_count; ++row) {
+    std::ranges::transform(output.GetRowSpan(row), bias_, output.GetRow(row), std::plus());
+  }
+}
+
+}  // namespace farpipe
