@@ -8,6 +8,7 @@
 
 #include "base/serialize.h"
 #include "config/settings_table.h"
+#include "kernels/int8_panel.h"
 
 namespace farpipe {
 namespace {
@@ -142,7 +143,8 @@ StageShape RunDefinition::GetStageShape(Stage stage) const {
           .first_layer = std::accumulate(model.layers_per_stage.begin(), layer_count, size_t{0}),
           .layer_count = static_cast<size_t>(*layer_count),
           .has_embedding = stage.value() == 0,
-          .has_head = stage.value() == GetStageCount() - 1};
+          .has_head = stage.value() == GetStageCount() - 1,
+          .number_format = GetNumberFormat()};
 }
 
 void ValidateDefinition(const RunDefinition& definition) {
@@ -161,6 +163,13 @@ void ValidateDefinition(const RunDefinition& definition) {
   if (int64_t{training.microbatch_size} * training.sequence_length > kMaxTokensPerMicrobatch) {
     throw Error("training.microbatch_size ({}) x training.sequence_length ({}) must be at most {}",
                 training.microbatch_size, training.sequence_length, kMaxTokensPerMicrobatch);
+  }
+  if (definition.GetNumberFormat() == NumberFormat::kInt8 &&
+      static_cast<size_t>(definition.model.GetHeadSize()) > kMaxInt8BlockSize) {
+    throw Error(
+        "training.precision = \"int8\" supports attention heads of at most {} elements, got {}; "
+        "set it to \"bf16\"",
+        kMaxInt8BlockSize, definition.model.GetHeadSize());
   }
   ResolveCompression(definition.compression, definition.GetPipelineShape());
 }

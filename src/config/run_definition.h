@@ -58,6 +58,7 @@ struct TrainingSettings {
   // and pipeline fill, drain and replica sums are hidden. It is off because it costs loss per
   // step; turn it on where those dominate the step time. See journal/update-delay.md.
   int update_delay = 0;
+  std::string precision = "bf16";  // Of the operands of matrix products: "bf16" or "int8".
   // The weight of logsumexp(logits)^2 in the objective, which keeps the logits of long runs from
   // drifting. It is off because short runs gain nothing; 1e-4 is usual. See
   // journal/architectures.md.
@@ -102,6 +103,9 @@ struct RunDefinition {
   int GetTokensPerMicrobatch() const { return training.microbatch_size * training.sequence_length; }
   int64_t GetTokensPerStep() const {
     return int64_t{training.microbatches} * GetTokensPerMicrobatch();
+  }
+  NumberFormat GetNumberFormat() const {
+    return training.precision == "int8" ? NumberFormat::kInt8 : NumberFormat::kBf16;
   }
   bool IsValidationStep(Step step) const;
   PipelineShape GetPipelineShape() const;

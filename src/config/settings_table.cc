@@ -90,6 +90,10 @@ std::vector<Setting> ListSettings(RunDefinition& definition) {
        .field = &training.end_of_document_token,
        .minimum = -1,
        .legacy_value = "-1"},
+      {.name = "training.precision",
+       .field = &training.precision,
+       .choices = {"int8", "bf16"},
+       .legacy_value = "\"bf16\""},
 
       {.name = "optimizer.name", .field = &optimizer.name, .choices = {"muon", "adamw"}},
       {"optimizer.learning_rate", &optimizer.learning_rate, 0, 1e30},
@@ -156,7 +160,9 @@ std::vector<Setting> ListSettings(WorkerConfig& worker) {
       {"site", &worker.site},
       {"speed", &worker.speed, 0.01, 1},
       {"threads", &worker.threads, 1, 1024},
-      {.name = "isa", .field = &worker.isa, .choices = {"", "avx2", "avx512", "avx512_bf16"}},
+      {.name = "isa",
+       .field = &worker.isa,
+       .choices = {"", "avx2", "avx512", "avx512_vnni", "avx512_bf16"}},
   };
 }
 

@@ -3,9 +3,11 @@
 #include <array>
 #include <bit>
 #include <cmath>
+#include <map>
 #include <vector>
 
 #include "base/random.h"
+#include "base/serialize.h"
 #include "kernels/convert.h"
 #include "kernels/gemm.h"
 #include "kernels/math.h"
@@ -14,7 +16,7 @@
 namespace farpipe {
 namespace {
 
-constexpr Digest kExpectedFingerprint = {0xa2a7bcca7a19cffb, 0x07f85fb9fb2b8e18};
+constexpr Digest kExpectedFingerprint = {0xcff9d147fa81c8e0, 0xb0c21b10a7eb0245};
 
 template <typename T, size_t kExtent>
 Digest HashValues(std::span<T, kExtent> values) {
@@ -70,7 +72,7 @@ Digest HashScalarFunctions() {
 }
 
 // A deviation of 1.5 saturates the softmaxes and sigmoids.
-Digest HashModel(float deviation, ThreadPool& pool) {
+Digest HashModel(NumberFormat format, float deviation, ThreadPool& pool) {
   const StageShape shape{.vocab_size = 50,
                          .hidden_size = 36,
                          .intermediate_size = 20,
@@ -78,7 +80,8 @@ Digest HashModel(float deviation, ThreadPool& pool) {
                          .sequence_length = 133,
                          .layer_count = 1,
                          .has_embedding = true,
-                         .has_head = true};
+                         .has_head = true,
+                         .number_format = format};
   std::vector<Matrix<float>> tensors;
   std::vector<std::span<const float>> parameters;
   for (const TensorSpec& tensor : ListTensors(shape)) {
@@ -109,13 +112,29 @@ Digest HashModel(float deviation, ThreadPool& pool) {
   return digest;
 }
 
+// Every form of the canonical encoding, which the digests of states and commits depend on.
+Digest HashEncoding() {
+  std::map<int64_t, std::tuple<uint64_t, float, double>> numbers;
+  for (int shift = 0; shift < 63; ++shift) {
+    const int64_t power = int64_t{1} << shift;
+    numbers[power - 1] = {power, 0.25F * static_cast<float>(power), -0.0};
+    numbers[-power] = {power - 1, -0.25F * static_cast<float>(power), std::ldexp(1.5, 2 * shift)};
+  }
+  return ComputeDigest(Serialize(std::tuple(numbers, std::string(40, 'x'), Bytes(300), true,
+                                            std::optional<int>(), std::vector<int>(17))));
+}
+
 }  // namespace
 
 Digest ComputeNumericsFingerprint() {
   const ScopedFlushToZero flush_to_zero;
   ThreadPool pool;
-  return HashConversions() + HashProducts(pool) + HashScalarFunctions() + HashModel(0.3F, pool) +
-         HashModel(1.5F, pool);
+  Digest fingerprint =
+      HashConversions() + HashProducts(pool) + HashScalarFunctions() + HashEncoding();
+  for (const NumberFormat format : {NumberFormat::kBf16, NumberFormat::kInt8}) {
+    fingerprint = fingerprint + HashModel(format, 0.3F, pool) + HashModel(format, 1.5F, pool);
+  }
+  return fingerprint;
 }
 
 Digest GetExpectedNumericsFingerprint() { return kExpectedFingerprint; }

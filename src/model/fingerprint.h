@@ -10,7 +10,7 @@ namespace farpipe {
 Digest ComputeNumericsFingerprint();
 
 // What ComputeNumericsFingerprint returns on correct hardware. It changes whenever a kernel's
-// results do, so it also serves as the kernels' numerics version.
+// results or the canonical encoding do, and workers compare it in their handshake.
 Digest GetExpectedNumericsFingerprint();
 
 // Selects and returns the fastest available instruction set that yields the expected fingerprint.
