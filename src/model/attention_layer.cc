@@ -150,8 +150,8 @@ void AttentionLayer::RunTokens(size_t first_token, MatrixView<float> hidden,
       RunAttentionDecode(inputs.query.GetRowSpan(first_token), inputs.key, inputs.value,
                          output.GetRowSpan(first_token));
     } else {
-      RunAttentionForward(format_, inputs, output, head.SliceStatistics(activations.log_sums.view()),
-                          first_token);
+      RunAttentionForward(format_, inputs, output,
+                          head.SliceStatistics(activations.log_sums.view()), first_token);
     }
   });
   const MatrixView<const Bf16> output =
