@@ -96,3 +96,35 @@ pace at three times their estimate. After each stall (a loss, or probably BBR's 
 and overflows the queue; 1 to 4% of the segments were retransmitted. A window without pacing grew to 20 MB here, and lost 10%. A target of 20 ms cut
 retransmissions to 0.5% with no faster steps. Ignoring single rounds of delay, limiting the decrease and allowing less in flight made no
 difference or were worse. Not tried: capping the sockets' pacing rate at the arbiter's rate, and datagrams instead of TCP.
+
+## Second design: the kernel finds the rate
+
+Everything above describes the arbiter of version 0.1.0, which is gone. On 50 Mbit/s at 120 ms with jitter, loss and reordering together it got 23% of
+the link, where plain TCP got 83%: it read jitter as a queue, and a chunk that waited behind a lost packet as an overload.
+
+| option | outcome |
+| --- | --- |
+| Keep demands and grants, and grant whenever the gateway's socket drains | Not built. A grant that a busy worker has not spent holds the link idle, as it did with the first window |
+| Push everything to the gateway, and sort it there | Not built. Up to 8 MiB per receiver would cross the link after a cancellation, which is 22 s at 3 Mbit/s, and chunks of one stream would overtake each other |
+| A token bucket at a configured rate, over direct connections | Not built or measured. Workers are not told their links' rates, and the first design's half a dozen BBR flows overflowed the queue |
+| **A window per sender at the gateway, which picks the earliest deadline among the senders' oldest chunks** | Kept. One credit message per chunk, no demand, no rate. About 300 lines instead of 750 |
+
+`benchmarks/link_throughput.py` on two Zen 5 virtual machines at an MTU of 1,500, two workers on each, both directions saturated. Payload Mbit/s.
+"Lossy" is 25 ms of jitter, 0.3% loss and 1% reordering. TCP is one BBR connection, as the mean of its two directions. A first step includes the
+start of the processes and their handshakes, and every step includes fill, drain, update and commit.
+
+| link | TCP, each run | first steps | later steps |
+| --- | --- | --- | --- |
+| 200 Mbit/s, 90 ms, lossy | 99, 99, 93, 97 | 101, 84, 96, 89 | 92, 128, 130, 83, 134, 136, 95, 129 |
+| 200 Mbit/s, 90 ms | 130, 139 | 130, 123 | 145 to 158 |
+| 50 Mbit/s, 120 ms, lossy | 36, 34, 39, 40 | 33, 35, 34, 36 | 36 to 41 |
+| 12.5 Mbit/s, 40 ms | 11.7, 11.7 | 6.1, 11.0 | 11.1 to 11.3 |
+| 3 Mbit/s, 150 ms, lossy | 2.64, 2.61, 2.62 | 2.38, 2.39, 2.47 | 2.49 to 2.53 |
+| 3 Mbit/s, 150 ms | 2.67 | 2.42 | 2.51 |
+| Namespaces, 100 and 10 Mbit/s, both ways round; the slow direction | 8.9, 8.9 | 9.0, 7.9 | 9.3 to 9.4 |
+
+No session timed out in any run. The first run of each lossy row had whole subscriptions: every new request repeated all pending ones, which put 100 MB
+on a control connection in three steps of 1,900 microbatches. Subscriptions are incremental since.
+
+The step at 6.1 Mbit/s took twice its time; its logs were not kept. The steps of the lossy 200 Mbit/s link fall in two groups, near 90 and near 130,
+for a reason that was not found.
