@@ -91,6 +91,7 @@ def list_overrides(ratio: str) -> Command:
 def list_worker_commands(job: Job, directory: Path, ratio: str = "") -> list[Command]:
     secret_path = directory / "secret"
     secret_path.touch(0o600)
+    secret_path.touch(0o600)
     secret_path.write_text(secrets.token_hex())
     addresses = [f"{job.sites[worker.site].address}:{FIRST_PORT + index}"
                  for index, worker in enumerate(job.workers)]

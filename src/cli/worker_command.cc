@@ -58,6 +58,10 @@ void AddWorkerCommand(CLI::App& app) {
       .add_option("--report-fd", options->report_descriptor,
                   "Reports commits to this descriptor instead of commits.jsonl; used by `launch`")
       ->type_name("N");
+  command
+      .add_option("--disk-delay-fd", options->disk_delay_descriptor,
+                  "Reads the delay of each disk operation from this descriptor; used by `launch`")
+      ->type_name("N");
   command.callback([config_options, options] {
     options->config = config_options->Load(options->state_directory);
     options->thread_count = config_options->thread_count;

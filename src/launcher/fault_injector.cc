@@ -16,7 +16,8 @@ using Seconds = std::chrono::duration<double>;
 bool KillsTargets(FaultAction action) {
   return action != FaultAction::kPause && action != FaultAction::kResume &&
          action != FaultAction::kSetSpeed && action != FaultAction::kAdd &&
-         action != FaultAction::kBackupDisk && action != FaultAction::kFillDisk;
+         action != FaultAction::kBackupDisk && action != FaultAction::kFillDisk &&
+         action != FaultAction::kSlowDisk && action != FaultAction::kHangDisk;
 }
 
 }  // namespace
@@ -142,6 +143,10 @@ FaultInjector::Action FaultInjector::ApplyToWorker(const Fault& fault, int worke
     case FaultAction::kFillDisk:
       worker.SetDiskFull(true);
       return [&worker] { worker.SetDiskFull(false); };
+    case FaultAction::kSlowDisk:
+    case FaultAction::kHangDisk:
+      worker.SetDiskDelay(fault.delay_seconds);
+      return [&worker] { worker.SetDiskDelay(0); };
     case FaultAction::kAdd:
       members_.insert(worker_index);
       worker.Start();

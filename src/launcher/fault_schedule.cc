@@ -17,7 +17,7 @@ struct ActionSyntax {
 };
 
 // In the order of FaultAction.
-constexpr std::array<ActionSyntax, 15> kActions = {{
+constexpr std::array<ActionSyntax, 17> kActions = {{
     {"kill", true},
     {"restart", false},
     {"pause", true},
@@ -31,6 +31,8 @@ constexpr std::array<ActionSyntax, 15> kActions = {{
     {"corrupt_disk", true},
     {"truncate_disk", true},
     {"fill_disk", true},
+    {"slow_disk", true},
+    {"hang_disk", true},
     {"partition", true},
     {"heal", false},
 }};
@@ -111,6 +113,11 @@ Fault ParseFault(const toml::table& table, const std::string& path,
     RequireKey(table, path, "speed");
     settings.push_back({"speed", &fault.speed, 0.01, 1});
   }
+  if (fault.action == FaultAction::kSlowDisk) {
+    RequireKey(table, path, "delay_seconds");
+    settings.push_back({"delay_seconds", &fault.delay_seconds, 0, kMaxSeconds});
+  }
+  if (fault.action == FaultAction::kHangDisk) fault.delay_seconds = kMaxSeconds;
   if (fault.action == FaultAction::kPartition) {
     settings.push_back({"peers", &peers});
     settings.push_back(

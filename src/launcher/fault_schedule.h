@@ -25,6 +25,8 @@ enum class FaultAction : uint8_t {
   kCorruptDisk,
   kTruncateDisk,
   kFillDisk,
+  kSlowDisk,
+  kHangDisk,
   kPartition,
   kHeal,
 };
@@ -43,9 +45,10 @@ struct Fault {
   FaultTrigger start;
   // When the fault is undone. A step that is already committed at `start` counts from then.
   std::optional<FaultTrigger> end;
-  std::set<int> targets;  // Indices into FaultSchedule::workers.
-  Partition partition;    // For kPartition.
-  double speed = 1;       // For kSetSpeed.
+  std::set<int> targets;     // Indices into FaultSchedule::workers.
+  Partition partition;       // For kPartition.
+  double speed = 1;          // For kSetSpeed.
+  double delay_seconds = 0;  // Of each disk operation, for kSlowDisk and kHangDisk.
 };
 
 struct FaultSchedule {

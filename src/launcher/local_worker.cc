@@ -1,6 +1,7 @@
 #include "launcher/local_worker.h"
 
 #include <fcntl.h>
+#include <sys/mman.h>
 #include <sys/resource.h>
 
 #include <array>
@@ -62,13 +63,17 @@ LocalWorker::LocalWorker(asio::io_context& io_context, Options options, Delegate
     : io_context_(io_context),
       options_(std::move(options)),
       delegate_(delegate),
-      restart_timer_(io_context) {}
+      restart_timer_(io_context),
+      disk_delay_file_(CheckSystemCall(memfd_create("disk_delay", MFD_CLOEXEC), "create a file")) {}
 
 LocalWorker::~LocalWorker() = default;
 
 void LocalWorker::Start() {
   if (process_) return;
-  std::filesystem::create_directories(directory());
+  if (std::filesystem::create_directories(directory())) {
+    std::filesystem::permissions(directory(), std::filesystem::perms::others_all,
+                                 std::filesystem::perm_options::remove);
+  }
   const std::filesystem::path output_path = directory() / kWorkerOutputName;
   const FileDescriptor output(
       CheckSystemCall(open(output_path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644),
@@ -83,9 +88,10 @@ void LocalWorker::Start() {
   ProcessOptions process_options{.arguments = delegate_.BuildCommandLine(*this),
                                  .cores = process->cores.cores(),
                                  .output_descriptor = output.get(),
-                                 .inherited_descriptors = {write_end.get()},
+                                 .inherited_descriptors = {write_end.get(), disk_delay_file_.get()},
                                  .nice_increment = options_.nice_increment};
   process_options.arguments.push_back(fmt::format("--report-fd={}", write_end.get()));
+  process_options.arguments.push_back(fmt::format("--disk-delay-fd={}", disk_delay_file_.get()));
   if (!config().isa.empty()) process_options.environment = {"FARPIPE_ISA=" + config().isa};
   const pid_t pid = process->child.emplace(process_options).pid();
   process->limiter.emplace(pid, config().speed);
@@ -94,6 +100,7 @@ void LocalWorker::Start() {
   process_ = std::move(process);
   state_ = State::kRunning;
   ++start_count_;
+  if (is_disk_full_) SetDiskFull(true);
   WritePidFile(directory(), pid);
   WaitForReports();
 }
@@ -173,12 +180,18 @@ void LocalWorker::SetPaused(bool is_paused) {
 }
 
 void LocalWorker::SetDiskFull(bool is_full) {
+  is_disk_full_ = is_full;
   if (!process_) return;
   rlimit limit{};
   CheckSystemCall(getrlimit(RLIMIT_FSIZE, &limit), "read RLIMIT_FSIZE");
   if (is_full) limit.rlim_cur = 0;
   CheckSystemCall(prlimit(process_->child->pid(), RLIMIT_FSIZE, &limit, nullptr),
                   "set RLIMIT_FSIZE");
+}
+
+void LocalWorker::SetDiskDelay(double delay_seconds) {
+  CheckSystemCall(pwrite(disk_delay_file_.get(), &delay_seconds, sizeof(delay_seconds), 0),
+                  "set a disk delay");
 }
 
 void LocalWorker::SetSpeed(double speed) {

@@ -10,6 +10,7 @@
 
 #include "config/config.h"
 #include "launcher/child_process.h"
+#include "launcher/file_descriptor.h"
 #include "worker/report.h"
 
 namespace farpipe {
@@ -59,11 +60,11 @@ class LocalWorker {
   // To be called after each SIGCHLD.
   void PollExit();
 
-  // A pause or a full disk lasts until it is lifted or the process exits.
+  // A pause lasts until it is lifted or the process exits.
   void SetPaused(bool is_paused);
-  // Makes every write to a file fail, through RLIMIT_FSIZE.
+  // These three outlast restarts. A full disk fails every write to a file, through RLIMIT_FSIZE.
   void SetDiskFull(bool is_full);
-  // Outlasts restarts.
+  void SetDiskDelay(double delay_seconds);
   void SetSpeed(double speed);
   // Calls `function` while every thread of the process, if there is one, is stopped.
   void RunWhileStopped(const std::function<void()>& function);
@@ -92,6 +93,8 @@ class LocalWorker {
   asio::steady_timer restart_timer_;
   std::unique_ptr<Process> process_;
   State state_ = State::kDown;
+  const FileDescriptor disk_delay_file_;
+  bool is_disk_full_ = false;
   bool is_pinned_ = false;
   int start_count_ = 0;
   int crash_count_ = 0;  // Since the last process that made progress.

@@ -1,5 +1,7 @@
 #include "store/checkpoint_file.h"
 
+#include <regex>
+
 #include "base/serialize.h"
 #include "stage/shared_buffer.h"
 #include "store/files.h"
@@ -34,6 +36,16 @@ CheckpointHeader ReadHeader(File& file, const std::filesystem::path& path) {
 std::string GetCheckpointFileName(const StateInfo& info) {
   return fmt::format("step{:09}-stage{}-{}{}", info.step, info.stage, info.digest.ToHex(),
                      kCheckpointExtension);
+}
+
+std::optional<std::string_view> ParseCheckpointFileSuffix(std::string_view name) {
+  static const std::regex kPattern(R"(step\d{9,}-stage\d+-[0-9a-f]{32}\.checkpoint)");
+  std::match_results<std::string_view::const_iterator> match;
+  if (!std::regex_search(name.begin(), name.end(), match, kPattern,
+                         std::regex_constants::match_continuous)) {
+    return std::nullopt;
+  }
+  return name.substr(match.length());
 }
 
 Bytes EncodeCheckpointHeader(const CheckpointHeader& header, const uint8_t* state_address) {

@@ -36,6 +36,9 @@ inline constexpr std::string_view kCheckpointExtension = ".checkpoint";
 
 // Depends on the stage, the step and the digest only.
 std::string GetCheckpointFileName(const StateInfo& info);
+// Returns what follows a result of GetCheckpointFileName at the start of `name`. Files with other
+// names belong to the user.
+std::optional<std::string_view> ParseCheckpointFileSuffix(std::string_view name);
 
 // Returns what precedes the state in the file. Padding gives a large state the same offset in a
 // page on disk as `state_address` has in memory, which permits direct I/O.

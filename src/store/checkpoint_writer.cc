@@ -23,8 +23,8 @@ SharedBytes ConcatenateAligned(std::span<const SharedBytes> parts, uint64_t file
 }  // namespace
 
 std::filesystem::path CheckpointWriter::GetTemporaryPath(const std::filesystem::path& path) const {
-  return fmt::format("{}{}{}", path.string(), origin_ == StateOrigin::kReceived ? ".received" : "",
-                     kTemporaryExtension);
+  return fmt::format("{}{}", path.string(),
+                     origin_ == StateOrigin::kReceived ? kReceivedExtension : kTemporaryExtension);
 }
 
 void CheckpointWriter::WriteBlock(FileSystem& file_system,

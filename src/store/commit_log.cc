@@ -1,6 +1,8 @@
 #include "store/commit_log.h"
 
 #include <algorithm>
+#include <charconv>
+#include <map>
 
 #include "base/serialize.h"
 #include "store/files.h"
@@ -17,12 +19,15 @@ Step GetSegmentStart(Step step) { return step - (step.value() - 1) % CommitLog::
 
 }  // namespace
 
-// The intact prefix of one segment file.
+// The intact records of one segment file, on both sides of any damage.
 struct CommitLog::Segment {
-  std::vector<CommitRecord> records;
-  std::vector<uint64_t> end_offsets;
+  struct Entry {
+    CommitRecord record;
+    uint64_t end_offset = 0;
+  };
+  std::map<Step, Entry> entries;
   std::string damage_report;
-  bool is_torn = false;
+  bool is_torn = false;  // The only damage is an incomplete last record.
 };
 
 CommitLog::CommitLog(FileSystem& file_system, std::filesystem::path directory)
@@ -32,88 +37,151 @@ std::filesystem::path CommitLog::GetSegmentPath(Step step) const {
   return directory_ / fmt::format("{:012}{}", GetSegmentStart(step), kSegmentExtension);
 }
 
+std::vector<Step> CommitLog::ListSegments() const {
+  std::vector<Step> first_steps;
+  for (const std::string& name : file_system_.ListDirectory(directory_)) {
+    int64_t step = 0;
+    std::from_chars(name.data(), name.data() + name.size(), step);
+    if (step >= 1 && GetSegmentPath(Step(step)).filename() == name) first_steps.emplace_back(step);
+  }
+  return first_steps;
+}
+
 CommitLog::Segment CommitLog::ReadSegment(Step step) const {
   Segment segment;
   const std::string path = GetSegmentPath(step);
   if (!file_system_.Exists(path)) return segment;
   const Bytes bytes =
       ReadFilePrefix(*file_system_.OpenFile(path, OpenMode::kRead), kMaxSegmentBytes);
-  ByteSpan input = bytes;
-  try {
-    for (Step expected = GetSegmentStart(step); !input.empty(); ++expected) {
+  Step next_step = GetSegmentStart(step);
+  for (ByteSpan input = bytes; !input.empty();) {
+    const ByteSpan record_input = input;
+    try {
       auto record = ConsumeStoredValue<CommitRecord>(StoredRecordKind::kCommit, input, path);
-      if (record.step != expected || GetSegmentStart(expected) != GetSegmentStart(step)) {
+      if (record.step < next_step || GetSegmentStart(record.step) != GetSegmentStart(step)) {
         throw DamageError("{} has a misplaced record of step {}", path, record.step);
       }
-      segment.records.push_back(std::move(record));
-      segment.end_offsets.push_back(bytes.size() - input.size());
+      next_step = record.step + 1;
+      segment.entries[next_step - 1] = {std::move(record), bytes.size() - input.size()};
+      segment.is_torn = false;
+    } catch (const DamageError& error) {
+      if (segment.damage_report.empty()) {
+        segment.damage_report = fmt::format("{}, at step {}", error.what(), next_step);
+        segment.is_torn = dynamic_cast<const TruncationError*>(&error) != nullptr ||
+                          std::count(input.begin(), input.end(), 0) == std::ssize(record_input);
+      }
+      input = FindStoredRecord(StoredRecordKind::kCommit, record_input.subspan(1));
     }
-  } catch (const DamageError& error) {
-    segment.damage_report = error.what();
-    segment.is_torn = dynamic_cast<const TruncationError*>(&error) != nullptr ||
-                      std::count(input.begin(), input.end(), 0) == std::ssize(input);
   }
   return segment;
 }
 
-CommitLogScan CommitLog::Scan(Digest run_id,
-                              const std::function<void(CommitRecord)>& visit_record) const {
-  // Listed first: a segment that a running worker creates during the scan is not a gap.
-  const std::vector<std::string> names = file_system_.ListDirectory(directory_);
-  CommitLogEnd end{.digest = run_id};
-  while (true) {
-    const std::filesystem::path path = GetSegmentPath(end.step + 1);
-    Segment segment = ReadSegment(end.step + 1);
-    for (size_t index = 0; index < segment.records.size(); ++index) {
-      CommitRecord& record = segment.records[index];
-      if (record.step == Step(1)) CheckRunId(record.parent_digest, run_id, path.native());
-      if (record.parent_digest != end.digest) {
-        return {end,
-                fmt::format("{} breaks the hash chain at step {}", path.string(), record.step)};
-      }
-      end = {record.step, ComputeCommitDigest(record), segment.end_offsets[index]};
-      visit_record(std::move(record));
+CommitLogScan CommitLog::Scan(Digest run_id, const std::function<void(CommitRecord)>& visit_record,
+                              Step first_required_step) const {
+  CommitLogScan scan{.end = {.digest = run_id}};
+  const auto report_damage = [&](const std::string& report, bool is_torn) {
+    scan.is_torn = is_torn && scan.damage_report.empty();
+    if (scan.damage_report.empty()) scan.damage_report = report;
+  };
+  bool is_chained = true;
+  // Listed first: each segment but the last is then complete, even while a worker appends.
+  for (const Step first_step : ListSegments()) {
+    const std::filesystem::path path = GetSegmentPath(first_step);
+    Segment segment = ReadSegment(first_step);
+    if (!segment.entries.empty()) scan.is_torn = false;
+    if (!segment.damage_report.empty()) {
+      report_damage(segment.damage_report, segment.is_torn);
+      scan.damaged_paths.push_back(path);
     }
-    if (!segment.damage_report.empty()) return {end, segment.damage_report, segment.is_torn};
-    if (std::ssize(segment.records) == kStepsPerSegment) continue;
-    const bool has_gap = std::any_of(names.begin(), names.end(), [&](const std::string& name) {
-      return name.ends_with(kSegmentExtension) && name > path.filename().native();
-    });
-    return {end, has_gap ? fmt::format("{} lacks step {}", path.string(), end.step + 1) : ""};
+    for (auto& [step, entry] : segment.entries) {
+      scan.last_intact_step = step;
+      if (!is_chained) continue;
+      if (step == Step(1)) CheckRunId(entry.record.parent_digest, run_id, path.native());
+      if (const Step next_step = scan.end.step + 1; step != next_step) {
+        report_damage(
+            fmt::format("{} lacks step {}", GetSegmentPath(next_step).string(), next_step), false);
+        is_chained = step <= first_required_step;
+      } else if (entry.record.parent_digest != scan.end.digest) {
+        report_damage(fmt::format("{} breaks the hash chain at step {}", path.string(), step),
+                      false);
+        is_chained = false;
+      }
+      if (!is_chained) continue;
+      scan.end = {step, ComputeCommitDigest(entry.record), entry.end_offset};
+      visit_record(std::move(entry.record));
+    }
   }
+  return scan;
 }
 
 std::vector<CommitRecord> CommitLog::Read(Step first_step, size_t count) const {
   FARPIPE_CHECK(first_step >= Step(1));
   std::vector<CommitRecord> records;
-  while (records.size() < count) {
-    Segment segment = ReadSegment(first_step + std::ssize(records));
-    for (CommitRecord& record : segment.records) {
-      if (record.step >= first_step && records.size() < count) records.push_back(std::move(record));
-    }
-    if (std::ssize(segment.records) < kStepsPerSegment) break;
+  Segment segment;
+  for (Step step = first_step; records.size() < count; ++step) {
+    if (step == first_step || step == GetSegmentStart(step)) segment = ReadSegment(step);
+    const auto entry = segment.entries.find(step);
+    if (entry == segment.entries.end()) break;
+    records.push_back(std::move(entry->second.record));
   }
   return records;
 }
 
-void CommitLog::Recover(const CommitLogEnd& end) {
-  const bool is_empty = end.step == Step(0);
-  for (const std::string& name : file_system_.ListDirectory(directory_)) {
-    if (name.ends_with(kSegmentExtension) &&
-        (is_empty || name > GetSegmentPath(end.step).filename().native())) {
-      file_system_.RemoveFile(directory_ / name);
-    }
+std::optional<CommitRecord> CommitLog::ReadLast() const {
+  for (std::vector<Step> steps = ListSegments(); !steps.empty(); steps.pop_back()) {
+    const Segment segment = ReadSegment(steps.back());
+    if (!segment.entries.empty()) return segment.entries.rbegin()->second.record;
   }
-  if (!is_empty) {
+  return std::nullopt;
+}
+
+void CommitLog::CopyToLostDirectory(const std::filesystem::path& path) {
+  const Bytes bytes =
+      ReadFilePrefix(*file_system_.OpenFile(path, OpenMode::kRead), kMaxSegmentBytes);
+  const std::string name =
+      fmt::format("{}.{}", path.filename().string(), ComputeDigest(bytes).ToHex());
+  ReplaceFile(file_system_, CreateLostDirectory(file_system_, directory_.parent_path()) / name,
+              [&](File& file) { file.Write(0, bytes); });
+}
+
+void CommitLog::Recover(const CommitLogScan& scan) {
+  end_ = scan.end;
+  last_intact_step_ = scan.last_intact_step;
+  if (!scan.is_torn) {
+    for (const std::filesystem::path& path : scan.damaged_paths) CopyToLostDirectory(path);
+  }
+  if (end_.step > Step(0)) {
     // The previous process may have seen fsync fail, after which Linux keeps the pages readable but
     // no longer dirty. Only writing them again makes them durable.
-    const auto file = file_system_.OpenFile(GetSegmentPath(end.step), OpenMode::kWrite);
-    file->Write(0, ReadFilePrefix(*file, end.segment_size_bytes));
-    file->Truncate(end.segment_size_bytes);
+    const auto file = file_system_.OpenFile(GetSegmentPath(end_.step), OpenMode::kWrite);
+    file->Write(0, ReadFilePrefix(*file, end_.segment_size_bytes));
+    if (last_intact_step_ <= end_.step) file->Truncate(end_.segment_size_bytes);
     file->Sync();
   }
+  if (last_intact_step_ <= end_.step) RemoveLaterSegments();
   file_system_.SyncDirectory(directory_);
-  end_ = end;
+}
+
+void CommitLog::RemoveLaterSegments() {
+  for (const Step first_step : ListSegments()) {
+    if (first_step > end_.step) file_system_.RemoveFile(GetSegmentPath(first_step));
+  }
+}
+
+void CommitLog::DiscardSuffixIfContradicted(std::span<const CommitRecord> records) {
+  const Segment segment = ReadSegment(records.front().step);
+  if (std::all_of(records.begin(), records.end(), [&](const CommitRecord& record) {
+        const auto entry = segment.entries.find(record.step);
+        return entry == segment.entries.end() || entry->second.record == record;
+      })) {
+    return;
+  }
+  for (const Step first_step : ListSegments()) {
+    if (first_step >= GetSegmentStart(records.front().step)) {
+      CopyToLostDirectory(GetSegmentPath(first_step));
+    }
+  }
+  Recover({.end = end_});
 }
 
 void CommitLog::Append(std::span<const CommitRecord> records) {
@@ -137,13 +205,19 @@ void CommitLog::AppendToSegment(std::span<const CommitRecord> records) {
     AppendStoredRecord(StoredRecordKind::kCommit, Serialize(record), bytes);
     end = {record.step, ComputeCommitDigest(record), offset + bytes.size()};
   }
+  const bool has_suffix = last_intact_step_ > end_.step;
+  if (has_suffix) DiscardSuffixIfContradicted(records);
   const std::filesystem::path path = GetSegmentPath(end.step);
   const auto file = file_system_.OpenFile(path, OpenMode::kWrite);
   if (const uint64_t size_bytes = file->GetSize(); size_bytes < offset) {
     throw DamageError("{} shrank from {} to {} bytes while in use", path.string(), offset,
                       size_bytes);
   }
+  // A record has the same bytes and offset in every log, so this overwrites only damage.
   file->Write(offset, bytes);
+  if (has_suffix && (end.step >= last_intact_step_ || end.step.value() % kStepsPerSegment == 0)) {
+    file->Truncate(end.segment_size_bytes);
+  }
   file->Sync();
   if (is_new_segment) file_system_.SyncDirectory(directory_);
   end_ = end;

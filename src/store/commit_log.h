@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -18,8 +19,10 @@ struct CommitLogEnd {
 
 struct CommitLogScan {
   CommitLogEnd end;
-  std::string damage_report;  // Why the bytes after `end` were ignored; empty if there are none.
+  std::string damage_report;  // The first damage in the log; empty if there is none.
   bool is_torn = false;       // The damage is an incomplete last record, as a crash may leave.
+  Step last_intact_step;      // After `end.step` if intact records follow the damage.
+  std::vector<std::filesystem::path> damaged_paths;
 };
 
 // The hash chain of commit records from step 1, in segment files of a fixed number of steps, so
@@ -30,15 +33,21 @@ class CommitLog {
 
   CommitLog(FileSystem& file_system, std::filesystem::path directory);
 
-  // Visits the longest prefix of the log that is intact and chained to `run_id`. Writes nothing.
-  // Throws IncompatibilityError, or Error for an I/O failure.
-  CommitLogScan Scan(Digest run_id, const std::function<void(CommitRecord)>& visit_record) const;
+  // Visits the longest prefix of the log that is intact and chained to `run_id`, except that the
+  // records before `first_required_step` may be missing. Writes nothing. Throws
+  // IncompatibilityError, or Error for an I/O failure.
+  CommitLogScan Scan(Digest run_id, const std::function<void(CommitRecord)>& visit_record,
+                     Step first_required_step = Step(1)) const;
   // Returns up to `count` consecutive records; fewer at the end of the log or at damage. Safe while
   // another process appends.
   std::vector<CommitRecord> Read(Step first_step, size_t count) const;
+  // Returns the last intact record, whatever precedes it.
+  std::optional<CommitRecord> ReadLast() const;
 
-  // Makes the log durable up to `end`, a result of Scan, and removes what follows.
-  void Recover(const CommitLogEnd& end);
+  // Makes the log durable up to `scan.end`, where Append continues. Cuts a torn tail, and copies
+  // otherwise damaged files to lost/. Intact records after the damage stay in place, so the log is
+  // whole again once Append has filled the gap.
+  void Recover(const CommitLogScan& scan);
   // Requires Recover. Skips records that the log has already.
   void Append(std::span<const CommitRecord> records);
   Step GetLastStep() const { return end_.step; }
@@ -47,13 +56,20 @@ class CommitLog {
   struct Segment;
 
   std::filesystem::path GetSegmentPath(Step step) const;
+  // The first step of each segment file, in ascending order.
+  std::vector<Step> ListSegments() const;
   Segment ReadSegment(Step step) const;
+  void CopyToLostDirectory(const std::filesystem::path& path);
+  void RemoveLaterSegments();
+  // Moves everything after `end_` to lost/ if it has another record for a step of `records`.
+  void DiscardSuffixIfContradicted(std::span<const CommitRecord> records);
   // All `records` belong to one segment.
   void AppendToSegment(std::span<const CommitRecord> records);
 
   FileSystem& file_system_;
   std::filesystem::path directory_;
   CommitLogEnd end_;
+  Step last_intact_step_;  // See CommitLogScan.
 };
 
 }  // namespace farpipe

@@ -35,7 +35,7 @@ class File {
 class DirectoryInUseError : public Error {
  public:
   explicit DirectoryInUseError(const std::filesystem::path& path)
-      : Error("state directory {} is in use by another process", path.string()) {}
+      : Error("directory {} is in use by another process", path.string()) {}
 };
 
 // Releases the lock on destruction.

@@ -37,4 +37,11 @@ void CreateDurableDirectory(FileSystem& file_system, const std::filesystem::path
   file_system.SyncDirectory(parent);
 }
 
+std::filesystem::path CreateLostDirectory(FileSystem& file_system,
+                                          const std::filesystem::path& state_directory) {
+  std::filesystem::path path = state_directory / "lost";
+  CreateDurableDirectory(file_system, path);
+  return path;
+}
+
 }  // namespace farpipe

@@ -10,6 +10,8 @@ namespace farpipe {
 
 // The extension of files that are not finished.
 inline constexpr std::string_view kTemporaryExtension = ".tmp";
+// The same, for a checkpoint that is being received.
+inline constexpr std::string_view kReceivedExtension = ".received.tmp";
 
 // Returns the first `max_size_bytes` of the file, or all of a shorter one.
 Bytes ReadFilePrefix(File& file, size_t max_size_bytes);
@@ -21,5 +23,10 @@ void ReplaceFile(FileSystem& file_system, const std::filesystem::path& path,
 
 // Creates the absolute `path` and its missing ancestors, and makes their entries durable.
 void CreateDurableDirectory(FileSystem& file_system, const std::filesystem::path& path);
+
+// Creates and returns lost/ of the absolute `state_directory`. It receives damaged files, and only
+// the user deletes them.
+std::filesystem::path CreateLostDirectory(FileSystem& file_system,
+                                          const std::filesystem::path& state_directory);
 
 }  // namespace farpipe

@@ -32,8 +32,9 @@ void CheckFreeSpace(FileSystem& file_system, const std::filesystem::path& direct
   uint64_t available_bytes = file_system.GetAvailableBytes(ancestor);
   const std::filesystem::path checkpoint_directory = reader.GetCheckpointDirectory();
   for (const std::string& name : file_system.ListDirectory(checkpoint_directory)) {
-    available_bytes +=
-        file_system.OpenFile(checkpoint_directory / name, OpenMode::kRead)->GetSize();
+    const std::filesystem::path path = checkpoint_directory / name;
+    if (!ParseCheckpointFileSuffix(name) || !file_system.Exists(path)) continue;
+    available_bytes += file_system.OpenFile(path, OpenMode::kRead)->GetSize();
   }
   if (available_bytes >= required_bytes) return;
   throw Error(

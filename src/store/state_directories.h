@@ -20,4 +20,8 @@ inline constexpr const char* kCommitsName = "commits.jsonl";
 std::vector<std::filesystem::path> ListStateDirectories(FileSystem& file_system,
                                                         const std::filesystem::path& directory);
 
+// Creates a state directory whose checkpoints only its owner and group can read. Other users also
+// lose access to `directory` itself if it is new or empty; otherwise it may hold the user's files.
+void CreatePrivateStateDirectory(const std::filesystem::path& directory);
+
 }  // namespace farpipe

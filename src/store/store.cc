@@ -39,7 +39,7 @@ Store::Store(FileSystem& file_system, const std::filesystem::path& directory, Di
       reader_(file_system, directory),
       commit_log_(file_system, reader_.GetCommitDirectory()) {}
 
-StoreContents Store::Open(size_t max_recent_commits) {
+StoreContents Store::Open(size_t max_recent_commits, Step first_required_step) {
   is_open_ = false;
   lock_.reset();
   CreateDurableDirectory(file_system_, reader_.GetDirectory());
@@ -49,22 +49,26 @@ StoreContents Store::Open(size_t max_recent_commits) {
   StoreContents contents;
   const bool has_metadata = VerifyMetadata(contents);
   std::deque<CommitRecord> recent_commits;
-  const CommitLogScan scan = commit_log_.Scan(run_id_, [&](CommitRecord record) {
+  const auto visit_record = [&](CommitRecord record) {
+    if (!recent_commits.empty() && recent_commits.back().step + 1 != record.step) {
+      recent_commits.clear();
+    }
     recent_commits.push_back(std::move(record));
     if (recent_commits.size() > max_recent_commits) recent_commits.pop_front();
-  });
+  };
+  const CommitLogScan scan = commit_log_.Scan(run_id_, visit_record, first_required_step);
   contents.recent_commits.assign(recent_commits.begin(), recent_commits.end());
   if (!scan.damage_report.empty()) contents.damage_reports.push_back(scan.damage_report);
   const std::vector<std::filesystem::path> damaged_paths = ReadCheckpointHeaders(contents);
 
-  for (const std::filesystem::path& path : damaged_paths) file_system_.RemoveFile(path);
+  for (const std::filesystem::path& path : damaged_paths) MoveToLostDirectory(path);
   RemoveTemporaryFiles(reader_.GetCheckpointDirectory());
   file_system_.CreateDirectory(reader_.GetCheckpointDirectory());
   file_system_.CreateDirectory(reader_.GetCommitDirectory());
   // A file's content is synced before it gets its final name, so only the names can be volatile.
   file_system_.SyncDirectory(reader_.GetCheckpointDirectory());
   file_system_.SyncDirectory(reader_.GetDirectory());
-  commit_log_.Recover(scan.end);
+  commit_log_.Recover(scan);
   is_open_ = true;
   if (!has_metadata) SaveMetadata({});
   return contents;
@@ -104,15 +108,31 @@ void Store::VerifyCheckpoints(StoreContents& contents) {
       VerifyCheckpointFile(file_system_, reader_.GetCheckpointPath(header.entry.info), header);
     };
     const ReadResult result = ClassifyRead(read_state, contents.damage_reports);
-    if (result == ReadResult::kDamaged) DeleteCheckpoint(header.entry.info);
+    if (result == ReadResult::kDamaged) QuarantineCheckpoint(header.entry.info);
     return result != ReadResult::kIntact;
   });
 }
 
 void Store::RemoveTemporaryFiles(const std::filesystem::path& directory) {
   for (const std::string& name : file_system_.ListDirectory(directory)) {
-    if (name.ends_with(kTemporaryExtension)) file_system_.RemoveFile(directory / name);
+    const std::optional<std::string_view> suffix = ParseCheckpointFileSuffix(name);
+    if (suffix == kTemporaryExtension || suffix == kReceivedExtension) {
+      file_system_.RemoveFile(directory / name);
+    }
   }
+}
+
+void Store::MoveToLostDirectory(const std::filesystem::path& path) {
+  const std::filesystem::path directory = CreateLostDirectory(file_system_, reader_.GetDirectory());
+  file_system_.RenameFile(path, directory / path.filename());
+  file_system_.SyncDirectory(directory);
+}
+
+void Store::QuarantineCheckpoint(const StateInfo& info) {
+  CheckIsOpen();
+  const std::filesystem::path path = reader_.GetCheckpointPath(info);
+  if (file_system_.Exists(path)) MoveToLostDirectory(path);
+  file_system_.SyncDirectory(reader_.GetCheckpointDirectory());
 }
 
 void Store::SaveCheckpoint(const CheckpointEntry& entry, const SharedBytes& state_bytes) {

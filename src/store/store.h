@@ -31,12 +31,13 @@ class Store {
   Store(FileSystem& file_system, const std::filesystem::path& directory, Digest run_id);
 
   // Creates the directory if necessary, removes temporary files, verifies the checkpoints' headers
-  // and the log's hash chain, and drops what is damaged. It reads no state, so its duration does
-  // not depend on the model. Everything returned is durable, even if the process that wrote it died
-  // before its fsync. With the disk unchanged, it throws IncompatibilityError if the directory
+  // and the log's hash chain, and moves damaged files to lost/. It reads no state, so its duration
+  // does not depend on the model. Everything returned is durable, even if the process that wrote it
+  // died before its fsync. With the disk unchanged, it throws IncompatibilityError if the directory
   // belongs to another run or a newer format, and DirectoryInUseError if another process has opened
   // it. May be called again, for example after a disk failure.
-  StoreContents Open(size_t max_recent_commits);
+  // The log continues after a gap only if the gap precedes `first_required_step`; see CommitLog.
+  StoreContents Open(size_t max_recent_commits, Step first_required_step = Step(1));
   // Reads every state of `contents`, and drops the checkpoints that fail as Open does.
   void VerifyCheckpoints(StoreContents& contents);
 
@@ -50,6 +51,8 @@ class Store {
   void DiscardPartialCheckpoint(const CheckpointWriter& writer);
   void ReadCheckpointBlock(CheckpointReader& reader, uint64_t offset, std::span<uint8_t> output);
   void DeleteCheckpoint(const StateInfo& info);
+  // Moves a checkpoint that failed verification to lost/.
+  void QuarantineCheckpoint(const StateInfo& info);
 
   // `records` continue the log without a gap. After a failure the same records may be retried.
   void AppendCommits(const std::vector<CommitRecord>& records);
@@ -64,6 +67,7 @@ class Store {
   // Fills `contents.metadata` and the damage reports. Returns whether the file is intact.
   bool VerifyMetadata(StoreContents& contents) const;
   void RemoveTemporaryFiles(const std::filesystem::path& directory);
+  void MoveToLostDirectory(const std::filesystem::path& path);
   void CheckIsOpen() const;
 
   FileSystem& file_system_;

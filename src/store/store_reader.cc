@@ -47,6 +47,10 @@ std::vector<CommitRecord> StoreReader::ReadCommits(Step first_step, size_t count
   return CommitLog(file_system_, GetCommitDirectory()).Read(first_step, count);
 }
 
+std::optional<CommitRecord> StoreReader::ReadLastCommit() const {
+  return CommitLog(file_system_, GetCommitDirectory()).ReadLast();
+}
+
 std::filesystem::path StoreReader::GetCheckpointPath(const StateInfo& info) const {
   return GetCheckpointDirectory() / GetCheckpointFileName(info);
 }
@@ -55,7 +59,7 @@ std::vector<std::filesystem::path> StoreReader::ListCheckpointPaths() const {
   std::vector<std::filesystem::path> paths;
   const std::filesystem::path directory = GetCheckpointDirectory();
   for (const std::string& name : file_system_.ListDirectory(directory)) {
-    if (name.ends_with(kCheckpointExtension)) paths.push_back(directory / name);
+    if (ParseCheckpointFileSuffix(name) == "") paths.push_back(directory / name);
   }
   return paths;
 }

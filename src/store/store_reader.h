@@ -34,6 +34,8 @@ class StoreReader {
   // Returns up to `count` consecutive records from `first_step` (1 or more), without reading the
   // whole log.
   std::vector<CommitRecord> ReadCommits(Step first_step, size_t count = SIZE_MAX) const;
+  // The log may have gaps before this record, at which ReadCommits ends.
+  std::optional<CommitRecord> ReadLastCommit() const;
 
   // The layout of the directory. All paths are absolute.
   const std::filesystem::path& GetDirectory() const { return directory_; }

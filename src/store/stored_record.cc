@@ -1,5 +1,6 @@
 #include "store/stored_record.h"
 
+#include <algorithm>
 #include <cstring>
 
 namespace farpipe {
@@ -54,6 +55,12 @@ ByteSpan ConsumeStoredRecord(StoredRecordKind kind, ByteSpan& input, std::string
   const ByteSpan payload = input.subspan(sizeof(header), header.payload_size_bytes);
   input = input.subspan(checksum_offset + sizeof(Checksum));
   return payload;
+}
+
+ByteSpan FindStoredRecord(StoredRecordKind kind, ByteSpan input) {
+  Bytes magic;
+  AppendValue(kind, magic);
+  return input.subspan(std::min(AsText(input).find(AsText(magic)), input.size()));
 }
 
 void CheckRunId(Digest actual, Digest expected, std::string_view path) {

@@ -45,7 +45,10 @@ void AppendStoredRecord(StoredRecordKind kind, ByteSpan payload, Bytes& output,
 // Throws DamageError or IncompatibilityError, naming `path`, with `input` unchanged.
 ByteSpan ConsumeStoredRecord(StoredRecordKind kind, ByteSpan& input, std::string_view path);
 
-// The same, for a payload that is the encoding of a T.
+// Returns the rest of `input` from the first offset at which a record may start.
+ByteSpan FindStoredRecord(StoredRecordKind kind, ByteSpan input);
+
+// The same as ConsumeStoredRecord, for a payload that is the encoding of a T.
 template <typename T>
 T ConsumeStoredValue(StoredRecordKind kind, ByteSpan& input, std::string_view path) {
   const ByteSpan payload = ConsumeStoredRecord(kind, input, path);

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "store/free_space.h"
+#include "store/state_directories.h"
 #include "store/store.h"
 #include "trainer/local_pipeline.h"
 #include "trainer/run_report.h"
@@ -19,6 +20,9 @@ class Trainer {
           const std::filesystem::path& output_directory, int thread_count)
       : config_(config),
         state_directory_(output_directory / kTrainerStateDirectoryName),
+        output_lock_(std::filesystem::exists(output_directory)
+                         ? GetPosixFileSystem().LockDirectory(output_directory)
+                         : nullptr),
         report_(output_directory, config, inputs.run_id),
         store_(GetPosixFileSystem(), state_directory_, inputs.run_id),
         pipeline_(thread_count, inputs) {}
@@ -54,7 +58,12 @@ class Trainer {
   }
 
   void OpenStore() {
-    StoreContents contents = store_.Open(/*max_recent_commits=*/1);
+    CreatePrivateStateDirectory(state_directory_);
+    if (!output_lock_) {
+      output_lock_ = GetPosixFileSystem().LockDirectory(state_directory_.parent_path());
+    }
+    // No peer can supply a damaged record, and those in commits.jsonl are not needed again.
+    StoreContents contents = store_.Open(/*max_recent_commits=*/1, report_.GetLastStep() + 1);
     store_.VerifyCheckpoints(contents);
     for (const std::string& report : contents.damage_reports) {
       fmt::print(stderr, "farpipe: warning: {}\n", report);
@@ -68,8 +77,9 @@ class Trainer {
   // Loads the newest committed step whose checkpoints are all intact. Later steps are replayed.
   void RestorePipeline() {
     for (auto step = checkpoints_.rbegin(); step != checkpoints_.rend(); ++step) {
-      if (step->first > committed_step_) continue;
-      const CommitRecord record = store_.ReadCommits(step->first, 1).at(0);
+      const std::vector<CommitRecord> records = store_.ReadCommits(step->first, 1);
+      if (records.empty()) continue;
+      const CommitRecord& record = records.front();
       const auto& digests = record.state_digests;
       if (!std::all_of(digests.begin(), digests.end(),
                        [&](Digest digest) { return step->second.contains(digest); })) {
@@ -107,7 +117,8 @@ class Trainer {
   void CommitStep(const CommitRecord& record, const std::vector<StatePtr>& states,
                   std::optional<double> compression_ratio) {
     if (record.step <= committed_step_) {
-      if (store_.ReadCommits(record.step, 1).at(0) != record) {
+      const std::vector<CommitRecord> stored = store_.ReadCommits(record.step, 1);
+      if (!stored.empty() && stored.front() != record) {
         throw Error("step {} diverged: replay does not reproduce its commit record", record.step);
       }
       if (IsRetained(record.step)) SaveStates(states);
@@ -157,6 +168,7 @@ class Trainer {
 
   const Config& config_;
   std::filesystem::path state_directory_;
+  std::unique_ptr<DirectoryLock> output_lock_;  // Excludes `launch` and `worker`.
   RunReport report_;
   Store store_;
   LocalPipeline pipeline_;

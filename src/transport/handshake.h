@@ -35,7 +35,8 @@ struct Hello {
   uint64_t incarnation = 0;
   int64_t uptime_us = 0;  // Decides which of two workers with one name is the duplicate.
   RunIdentity run;
-  FARPIPE_FIELDS(name, incarnation, uptime_us, run)
+  std::string waiting_for;  // If not empty, the worker accepts no session yet.
+  FARPIPE_FIELDS(name, incarnation, uptime_us, run, waiting_for)
 };
 
 // The last message of each end. The worker with the smaller name sends its verdict second, so it

@@ -20,6 +20,10 @@ std::string ReadSecretFile(const std::filesystem::path& path) {
   secret.erase(secret.find_last_not_of(kWhiteSpace) + 1);
   secret.erase(0, secret.find_first_not_of(kWhiteSpace));
   if (secret.empty()) throw Error("the secret file {} is empty", path.string());
+  if ((std::filesystem::status(path).permissions() & std::filesystem::perms::others_read) !=
+      std::filesystem::perms::none) {
+    throw Error("the secret file {0} is world-readable; run `chmod 600 {0}`", path.string());
+  }
   return secret;
 }
 

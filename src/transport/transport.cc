@@ -25,6 +25,16 @@ Transport::Transport(asio::io_context& io_context, TransportOptions options,
   SpawnTask(executor_, CheckLivenessPeriodically());
 }
 
+void Transport::Listen(const std::string& address) {
+  acceptor_ = OpenListener(executor_, ParseAddress(address), options_.socket_buffer_bytes);
+  listen_port_ = acceptor_.local_endpoint().port();
+}
+
+void Transport::AcceptSessions(RunIdentity run) {
+  options_.run = std::move(run);
+  waiting_for_.clear();
+}
+
 void Transport::Connect(const std::string& address) {
   const auto name = names_by_address_.find(address);
   if (name != names_by_address_.end() &&

@@ -62,6 +62,12 @@ class Transport {
   // Starts listening. Throws Error.
   Transport(asio::io_context& io_context, TransportOptions options, TransportListener& listener);
 
+  // Listens on `address` instead. Throws Error, and then keeps the previous socket.
+  void Listen(const std::string& address);
+  // Until AcceptSessions, only queries are served, and workers that dial learn `waiting_for`.
+  void RefuseSessions(std::string waiting_for) { waiting_for_ = std::move(waiting_for); }
+  void AcceptSessions(RunIdentity run);
+
   // The contracts are those of Host.
   void Connect(const std::string& address);
   void Disconnect(const WorkerName& peer);
@@ -114,7 +120,8 @@ class Transport {
   TransportListener& listener_;
   const TlsContext tls_context_;
   asio::ip::tcp::acceptor acceptor_;
-  const uint16_t listen_port_;
+  uint16_t listen_port_;
+  std::string waiting_for_;
   const Clock::time_point start_time_ = Clock::now();
 
   // Includes closed sessions until the listener has been told.

@@ -66,10 +66,15 @@ Task<> Transport::ServeConnection(tcp::socket socket) {
     }
     connection->AppendMessage(kProtocolVersion);
     if (greeting.purpose == Greeting::Purpose::kControl) AppendHello(*connection);
+    const bool accepts_sessions = waiting_for_.empty();  // As the hello says.
     co_await connection->Flush();
     CheckProtocolVersion(greeting.protocol_version);
     if (greeting.purpose == Greeting::Purpose::kControl) {
-      co_await NegotiateSession(connection, greeting.session_id);
+      if (accepts_sessions) {
+        co_await NegotiateSession(connection, greeting.session_id);
+      } else {
+        co_await connection->ReadFrame();  // Closing with unread bytes would reset the connection.
+      }
     } else {
       const QueryHandler handler = std::bind_front(&TransportListener::OnQuery, &listener_);
       co_await ServeQuery(connection, handler);
@@ -150,7 +155,7 @@ Task<> Transport::GreetServer(ConnectionPtr connection, Greeting::Purpose purpos
 void Transport::AppendHello(Connection& connection) const {
   const auto uptime = std::chrono::duration_cast<Duration>(Clock::now() - start_time_);
   connection.AppendMessage(
-      Hello{options_.name, options_.incarnation, uptime.count(), options_.run});
+      Hello{options_.name, options_.incarnation, uptime.count(), options_.run, waiting_for_});
 }
 
 void Transport::AddBulkConnection(uint64_t session_id, ConnectionPtr connection) {
@@ -163,6 +168,7 @@ Task<WorkerName> Transport::NegotiateSession(ConnectionPtr control, uint64_t ses
   if (hello.name == options_.name && hello.incarnation == options_.incarnation) {
     co_return hello.name;
   }
+  if (!hello.waiting_for.empty()) throw Error("it is waiting for {}", hello.waiting_for);
   Peer peer{nullptr, hello.incarnation, Clock::now() - Duration(hello.uptime_us)};
   MergeRunIdentity(options_.run, hello.run, "worker " + hello.name);
   if (hello.name == options_.name) {

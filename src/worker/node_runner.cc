@@ -1,6 +1,7 @@
 #include "worker/node_runner.h"
 
 #include "base/cpu_time.h"
+#include "worker/disk_delay.h"
 #include "worker/state_directory.h"
 #include "worker/thread_affinity.h"
 
@@ -78,6 +79,7 @@ void NodeRunner::SubmitCompute(JobLabel label, std::function<Completion(ThreadPo
 
 void NodeRunner::SubmitDisk(std::function<Completion(Store&)> job) {
   disk_thread_.Submit([this, job = std::move(job)] {
+    WaitForDiskDelay(dependencies_.options.disk_delay_descriptor);
     RunJob(
         {.name = "disk"}, [&] { return job(store_); }, nullptr);
   });

@@ -62,9 +62,8 @@ std::optional<RunIdentity> ReadIdentity(const fs::path& path) {
 
 }  // namespace
 
-bool InspectStateDirectory(const fs::path& directory, uint64_t required_bytes, RunIdentity& run) {
+bool InspectStateDirectory(const fs::path& directory, RunIdentity& run) {
   FileSystem& file_system = GetPosixFileSystem();
-  CheckIsWritable(directory);
   CheckIsNotOutputDirectory(directory);
   // Released at once; the store takes the lock for good.
   if (fs::exists(directory)) file_system.LockDirectory(directory);
@@ -72,16 +71,24 @@ bool InspectStateDirectory(const fs::path& directory, uint64_t required_bytes, R
     stored->numerics_fingerprint = run.numerics_fingerprint;
     MergeRunIdentity(run, *stored, "the state directory " + directory.string());
   }
-  CheckFreeSpace(file_system, directory, required_bytes);
   return fs::exists(directory / kIdentityFileName);
+}
+
+void CheckStateDirectoryCapacity(const fs::path& directory, uint64_t required_bytes) {
+  CheckIsWritable(directory);
+  CheckFreeSpace(GetPosixFileSystem(), directory, required_bytes);
+}
+
+void WriteContactFiles(const fs::path& directory, const std::string& local_address) {
+  WriteTextFile(directory / "pid", fmt::format("{}\n", getpid()));
+  WriteTextFile(directory / kAddressFileName, local_address + "\n");
 }
 
 void PrepareStateDirectory(const fs::path& directory, const RunIdentity& run,
                            const std::string& local_address) {
   FileSystem& file_system = GetPosixFileSystem();
-  CreateDurableDirectory(file_system, fs::absolute(directory));
-  WriteTextFile(directory / "pid", fmt::format("{}\n", getpid()));
-  WriteTextFile(directory / kAddressFileName, local_address + "\n");
+  CreatePrivateStateDirectory(directory);
+  WriteContactFiles(directory, local_address);
   if (!ReadIdentity(directory / kIdentityFileName)) {
     ReplaceFile(file_system, fs::absolute(directory / kIdentityFileName),
                 [&](File& file) { file.Write(0, AsBytes(FormatIdentity(run))); });

@@ -10,12 +10,16 @@
 namespace farpipe {
 
 // Writes nothing. Returns whether a worker has used `directory` before; `run` then adopts its data
-// digest. Throws Error if the directory belongs to another run or command, is in use, is not
-// writable, or cannot grow to `required_bytes`.
-bool InspectStateDirectory(const std::filesystem::path& directory, uint64_t required_bytes,
-                           RunIdentity& run);
+// digest. Throws Error if the directory belongs to another run or command, or is in use.
+bool InspectStateDirectory(const std::filesystem::path& directory, RunIdentity& run);
 
-// Creates `directory`, and writes the run's identity, the process ID and the worker's address.
+// Writes nothing. Throws Error if `directory` is not writable, or cannot grow to `required_bytes`.
+void CheckStateDirectoryCapacity(const std::filesystem::path& directory, uint64_t required_bytes);
+
+// Writes the process ID and the worker's address.
+void WriteContactFiles(const std::filesystem::path& directory, const std::string& local_address);
+
+// Creates `directory`, and writes the run's identity and the contact files.
 void PrepareStateDirectory(const std::filesystem::path& directory, const RunIdentity& run,
                            const std::string& local_address);
 

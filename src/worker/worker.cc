@@ -1,20 +1,17 @@
 #include "worker/worker.h"
 
 #include <csignal>
+#include <future>
 #include <random>
 
 #include "base/descriptor_limit.h"
-#include "base/memory_size.h"
 #include "model/fingerprint.h"
 #include "monitor/monitor.h"
-#include "protocol/context.h"
 #include "stage/run_inputs.h"
-#include "stage/stage_engine.h"
-#include "store/free_space.h"
 #include "worker/admission.h"
-#include "worker/memory_check.h"
 #include "worker/node_runner.h"
 #include "worker/query_server.h"
+#include "worker/startup_state.h"
 #include "worker/state_directory.h"
 
 namespace farpipe {
@@ -25,74 +22,16 @@ using Clock = std::chrono::steady_clock;
 constexpr std::chrono::milliseconds kJoinPollInterval{10};
 // How long an exiting worker waits for its peers, and again for its files.
 constexpr std::chrono::seconds kExitTimeout{2};
-constexpr size_t kMinSafeSecretBytes = 16;
+constexpr std::chrono::seconds kStartupRetryInterval{1};
 
 Time GetMonotonicTime() {
   return std::chrono::duration_cast<Time>(Clock::now().time_since_epoch());
 }
 
-// What a worker knows before it opens a socket.
-struct StartupState {
-  TransportOptions transport;
-  NodeOptions node;  // Without the address and the run ID.
-  bool can_work_alone = false;
-  std::optional<std::string> memory_warning;
-};
-
-// Lets a worker of another stage move to stage 0. Its data has no say in the run's identity.
-std::shared_ptr<const Dataset> OpenDatasetIfPresent(const Config& config) {
-  try {
-    return OpenRunInputs(config).dataset;
-  } catch (const Error&) {
-    return nullptr;
-  }
-}
-
-StartupState LoadStartupState(const WorkerOptions& options) {
-  const Config& config = options.config;
-  std::random_device device;
-  StartupState state;
-  state.node = {.name = options.name,
-                .stage = Stage(options.stage),
-                .site = options.site,
-                .join_addresses = options.join_addresses,
-                .incarnation = std::uniform_int_distribution<uint64_t>()(device),
-                .definition = std::make_shared<RunDefinition>(config.definition),
-                .settings = config.runtime};
-  state.transport = {
-      .name = options.name,
-      .incarnation = state.node.incarnation,
-      .listen_address = options.listen_address,
-      .secret = ReadSecretFile(options.secret_file),
-      .run = {ListDefinition(config.definition), GetExpectedNumericsFingerprint()},
-      .peer_timeout = std::chrono::milliseconds(config.runtime.peer_timeout_ms),
-      .socket_buffer_bytes = config.runtime.socket_buffer_bytes,
-      .proxy_address = options.proxy_address,
-      .no_proxy_addresses = {options.no_proxy_addresses.begin(), options.no_proxy_addresses.end()}};
-  if (options.stage == 0) {
-    state.node.dataset = OpenRunInputs(config).dataset;
-    state.transport.run.data_digest = state.node.dataset->digest();
-  } else if (config.runtime.rebalance_delay_ms > 0) {
-    state.node.dataset = OpenDatasetIfPresent(config);
-  }
-  const auto create_engine = [&](Stage stage) {
-    return StageEngine(state.node.definition, Digest(), stage, state.node.dataset);
-  };
-  state.memory_warning = CheckWorkerMemory(
-      EstimateWorkerMemory(create_engine(state.node.stage), config.runtime, options.thread_count),
-      state.node.stage, GetMemorySizeBytes());
-  std::vector<uint64_t> state_sizes_bytes;
-  for (Stage stage; stage < Stage(config.definition.GetStageCount()); ++stage) {
-    state_sizes_bytes.push_back(create_engine(stage).GetStateSizeBytes());
-  }
-  // Two steps ahead of the last commit, and one that waits for its deletion.
-  const uint64_t required_bytes = EstimateStoreSizeBytes(
-      config.runtime, Step(config.definition.training.steps),
-      SumOwnAndCopiedStateBytes(state_sizes_bytes, state.node.stage), kMaxUncommittedSteps + 1);
-  state.can_work_alone =
-      InspectStateDirectory(options.state_directory, required_bytes, state.transport.run) ||
-      config.definition.GetStageCount() == 1;
-  return state;
+// Until the listen address is available, queries are served on the loopback interface.
+TransportOptions CreateInitialTransportOptions(TransportOptions options) {
+  options.listen_address = "127.0.0.1:0";
+  return options;
 }
 
 // The life cycle of a worker process: it joins a run, passes the transport's events to its node,
@@ -114,6 +53,12 @@ class Worker final : private TransportListener {
   void OnNameTaken(const std::string& reason) override;
   void OnQuery(const SharedBytes& request, QueryResponder respond) override;
 
+  Task<> Start();
+  // Calls `attempt` until it succeeds; at a first start, only once. `resource` is for the status.
+  Task<> WaitForResource(std::string resource, Task<> (Worker::*attempt)());
+  void SetWaitingFor(std::string waiting_for);
+  Task<> OpenListeners();
+  Task<> OpenData();
   Task<> JoinRun();
   void StartNodeIfAdmitted();
   // Null before the worker has joined a run and once it is exiting.
@@ -126,6 +71,9 @@ class Worker final : private TransportListener {
 
   const WorkerOptions& options_;
   NodeOptions node_options_;
+  const bool is_restart_;
+  std::string waiting_for_;  // Empty once the listeners and the data are open.
+  bool is_listening_ = false;
   asio::io_context io_context_{1};
   asio::signal_set signals_{io_context_, SIGINT, SIGTERM};
   Console console_;
@@ -133,7 +81,8 @@ class Worker final : private TransportListener {
   Admission admission_;
   QueryServer query_server_;
   std::unique_ptr<TraceWriter> trace_;
-  Monitor monitor_;
+  std::optional<Monitor> monitor_;
+  JobThread startup_thread_{"startup"};
   std::optional<NodeRunner> runner_;
   std::optional<NodeOutcome> outcome_;
   int signal_number_ = 0;
@@ -142,26 +91,14 @@ class Worker final : private TransportListener {
 Worker::Worker(const WorkerOptions& options, StartupState state)
     : options_(options),
       node_options_(std::move(state.node)),
-      transport_(io_context_, state.transport, *this),
-      admission_(options.join_addresses, state.can_work_alone, std::random_device()()),
+      is_restart_(state.is_restart),
+      transport_(io_context_, CreateInitialTransportOptions(state.transport), *this),
+      admission_(options.join_addresses,
+                 state.is_restart || options.config.definition.GetStageCount() == 1,
+                 std::random_device()()),
       query_server_(io_context_, options.state_directory,
-                    {[this] { return GetStatus(); }, [this] { RequestStop(); }}),
-      monitor_(options.monitor_address) {
-  node_options_.address = GetAdvertisedAddress(options, transport_.GetListenPort());
-  if (!options.trace_path.empty()) {
-    trace_ = std::make_unique<TraceWriter>(options.trace_path, options.name, node_options_.stage);
-  }
-  console_.PrintLine(fmt::format("Worker {} of stage {} is reachable at {}", options.name,
-                                 options.stage, node_options_.address));
-  monitor_.Start(
-      RunLocator(GetLocalAddress(options, transport_.GetListenPort()), options.secret_file),
-      options.state_directory, options.config);
-  if (!monitor_.url().empty()) console_.PrintLine("Status page: " + monitor_.url());
-  if (state.memory_warning) console_.PrintWarning(*state.memory_warning);
-  if (state.transport.secret.size() < kMinSafeSecretBytes) {
-    console_.PrintWarning(fmt::format("the secret has fewer than {} characters and can be guessed",
-                                      kMinSafeSecretBytes));
-  }
+                    {[this] { return GetStatus(); }, [this] { RequestStop(); }}) {
+  for (const std::string& warning : state.warnings) console_.PrintWarning(warning);
 }
 
 void Worker::RunUntilExit() {
@@ -170,7 +107,7 @@ void Worker::RunUntilExit() {
     signal_number_ = signal_number;
     BeginExit({NodeOutcome::Kind::kStopped, "Interrupted. The same command rejoins the run."});
   });
-  SpawnTask(io_context_.get_executor(), JoinRun());
+  SpawnTask(io_context_.get_executor(), Start());
   try {
     io_context_.run();
   } catch (const std::exception& error) {
@@ -226,6 +163,86 @@ void Worker::OnQuery(const SharedBytes& request, QueryResponder respond) {
   query_server_.HandleRequest(request, respond);
 }
 
+Task<> Worker::Start() {
+  co_await WaitForResource("its address", &Worker::OpenListeners);
+  co_await WaitForResource("its data", &Worker::OpenData);
+  if (outcome_) co_return;
+  RunIdentity run = transport_.GetRunIdentity();
+  if (options_.stage == 0) {
+    run.data_digest = node_options_.dataset->digest();
+    MergeRunIdentity(run, transport_.GetRunIdentity(),
+                     "the state directory " + options_.state_directory.string());
+  }
+  if (!options_.trace_path.empty()) {
+    trace_ = std::make_unique<TraceWriter>(options_.trace_path, options_.name, node_options_.stage);
+  }
+  waiting_for_.clear();
+  transport_.AcceptSessions(std::move(run));
+  co_await JoinRun();
+}
+
+Task<> Worker::WaitForResource(std::string resource, Task<> (Worker::*attempt)()) {
+  SetWaitingFor(resource + " to be opened");
+  while (!outcome_) {
+    try {
+      co_await (this->*attempt)();
+      co_return;
+    } catch (const Error& error) {
+      if (!is_restart_) throw;
+      SetWaitingFor(fmt::format("{}: {}", resource, error.what()));
+      console_.PrintWarning("waiting for " + waiting_for_);
+    }
+    const uint16_t port = transport_.GetListenPort();
+    startup_thread_.SubmitUnlessBacklogged(
+        [directory = options_.state_directory, address = is_listening_
+                                                             ? GetLocalAddress(options_, port)
+                                                             : fmt::format("127.0.0.1:{}", port)] {
+          try {
+            WriteContactFiles(directory, address);
+          } catch (const Error&) {
+            // `farpipe status DIR` does not find this worker until its disk works.
+          }
+        });
+    co_await SleepFor(kStartupRetryInterval);
+  }
+}
+
+void Worker::SetWaitingFor(std::string waiting_for) {
+  transport_.RefuseSessions(waiting_for);
+  waiting_for_ = std::move(waiting_for);
+}
+
+Task<> Worker::OpenListeners() {
+  if (!is_listening_) transport_.Listen(options_.listen_address);
+  is_listening_ = true;
+  monitor_.emplace(options_.monitor_address);
+  node_options_.address = GetAdvertisedAddress(options_, transport_.GetListenPort());
+  console_.PrintLine(fmt::format("Worker {} of stage {} is reachable at {}", options_.name,
+                                 options_.stage, node_options_.address));
+  monitor_->Start(
+      RunLocator(GetLocalAddress(options_, transport_.GetListenPort()), options_.secret_file),
+      options_.state_directory, options_.config);
+  if (!monitor_->url().empty()) console_.PrintLine("Status page: " + monitor_->url());
+  co_return;
+}
+
+// Stage 0 needs the data. It lets a worker of another stage move to stage 0.
+Task<> Worker::OpenData() {
+  if (options_.stage != 0 && options_.config.runtime.rebalance_delay_ms == 0) co_return;
+  const auto task = std::make_shared<std::packaged_task<RunInputs()>>(
+      std::bind_front(OpenRunInputs, std::cref(options_.config)));
+  std::future<RunInputs> inputs = task->get_future();
+  startup_thread_.Submit([task] { (*task)(); });
+  while (inputs.wait_for(std::chrono::seconds(0)) != std::future_status::ready) {
+    co_await SleepFor(kJoinPollInterval);
+  }
+  try {
+    node_options_.dataset = inputs.get().dataset;
+  } catch (const Error&) {
+    if (options_.stage == 0) throw;
+  }
+}
+
 Task<> Worker::JoinRun() {
   while (true) {
     StartNodeIfAdmitted();
@@ -265,7 +282,9 @@ StatusReport Worker::GetStatus() {
       .run = {.reporter = options_.name,
               .final_step = Step(definition.training.steps),
               .phase = std::string(kStartingPhase),
-              .waiting_for = admission_.DescribeWait()},
+              .waiting_for = waiting_for_.empty() ? admission_.DescribeWait()
+                                                  : fmt::format("worker {} is waiting for {}",
+                                                                options_.name, waiting_for_)},
       .tokens_per_step = definition.GetTokensPerStep(),
       .uncompressed_message_bytes =
           int64_t{2} * definition.GetTokensPerMicrobatch() * definition.model.hidden_size};

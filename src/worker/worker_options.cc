@@ -28,6 +28,7 @@ void ValidateWorkerOptions(const WorkerOptions& options) {
     throw Error("--stage ({}) must be from 0 to {}, because model.layers_per_stage has {} entries",
                 options.stage, stage_count - 1, stage_count);
   }
+  ParseAddress(options.listen_address);
   for (const std::string& address : options.join_addresses)
     ValidateRemoteAddress("--join", address);
   if (!options.advertised_address.empty()) {

@@ -26,6 +26,7 @@ struct WorkerOptions {
 
   std::string monitor_address;       // See Monitor.
   int report_descriptor = -1;        // See WorkerReport.
+  int disk_delay_descriptor = -1;    // See WaitForDiskDelay.
   std::filesystem::path trace_path;  // Empty for no trace.
 };
 

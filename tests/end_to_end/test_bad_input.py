@@ -97,6 +97,7 @@ def test_worker_with_a_wrong_secret_or_of_another_run_is_refused(run, cause):
     run.start_launch()
     wait_until(run.read_faults, "stage 2 is removed")
     if cause == "secret":
+        (run.directory / "other_secret").touch(0o600)
         (run.directory / "other_secret").write_text("0123456789abcdef" * 4)
         worker = run.start_worker("stranger", 2, secret_path=run.directory / "other_secret")
     else:
@@ -110,6 +111,7 @@ def test_worker_with_a_wrong_secret_or_of_another_run_is_refused(run, cause):
 
 def test_unreachable_join_address_is_named(run):
     run.configure([create_worker("a", 0)])
+    (run.directory / "secret").touch(0o600)
     (run.directory / "secret").write_text("0123456789abcdef" * 4)
     with socket.socket() as reserved_socket:  # Bound but not listening, so it refuses connections.
         reserved_socket.bind(("127.0.0.1", 0))

@@ -2,8 +2,10 @@
 
 import json
 import os
+import re
 import signal
 import socket
+import stat
 
 import pytest
 from launched_run import (ENDLESS_RUN, TIMEOUT_SECONDS, check_success, create_workers,
@@ -17,6 +19,7 @@ class ManualCluster:
         self.run = run
         self.secret_path = run.directory / "secret"
         self.secret_path.write_text("0123456789abcdef" * 4)
+        self.secret_path.chmod(0o600)
         self.reserved_sockets = [socket.socket() for _ in range(3)]
         for reserved_socket in self.reserved_sockets:
             reserved_socket.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
@@ -102,6 +105,7 @@ def test_status_and_stop_by_address(run, cluster):
 
     wrong_secret_path = run.directory / "wrong_secret"
     wrong_secret_path.write_text("wrong")
+    wrong_secret_path.chmod(0o600)
     result = run_farpipe("stop", cluster.get_address(1), "--secret-file", wrong_secret_path)
     assert result.returncode == 1 and "the secrets differ" in result.stderr
 
@@ -156,6 +160,56 @@ def test_terminated_worker_refuses_another_run_and_rejoins_its_own(run, cluster)
         (directory / name).write_bytes(b"\0" * 20)
     cluster.start_worker(1)
     wait_until(lambda: len(cluster.read_commits(1)) > commit_count + 5, "the run continues")
+
+
+def test_restarted_worker_waits_for_its_address_and_its_data(run, cluster):
+    workers = cluster.start_long_run()
+    workers[0].kill()
+    workers[0].wait()
+    commit_count = len(cluster.read_commits(0))
+    data_path = run.directory / "train.bin"
+    data_path.rename(run.directory / "unmounted.bin")
+
+    def read_status(target):
+        return run_farpipe("status", target, "--secret-file", cluster.secret_path).stdout
+
+    with socket.create_server(cluster.reserved_sockets[0].getsockname()):
+        worker = cluster.start_worker(0)
+        wait_until(lambda: "waiting for its address: cannot listen on" in
+                   read_status(run.get_worker_directory("s0")), "the address is reported")
+    for stage in [0, 1]:  # The other workers know the reason too.
+        wait_until(lambda: re.search("waiting for its data: .*train.bin",
+                                     read_status(cluster.get_address(stage))),
+                   "the data is reported")
+    (run.directory / "unmounted.bin").rename(data_path)
+    wait_until(lambda: len(cluster.read_commits(0)) > commit_count + 5, "the run continues")
+    assert worker.poll() is None
+
+
+def test_lack_of_disk_space_refuses_only_a_first_start(run, cluster):
+    workers = cluster.start_long_run()
+    workers[1].kill()
+    workers[1].wait()
+    commit_count = len(cluster.read_commits(1))
+    arguments = ["--set", f"runtime.event_log_mib={2 ** 31 - 1}"]
+    newcomer = run.start_worker("new", 1, *arguments, join=[cluster.get_address(0)],
+                                secret_path=cluster.secret_path)
+    assert newcomer.wait(TIMEOUT_SECONDS) == 1
+    assert "MiB of disk space" in cluster.read_log("new")
+    cluster.start_worker(1, *arguments)
+    wait_until(lambda: len(cluster.read_commits(1)) > commit_count + 5, "the run continues")
+    assert "MiB of disk space" in cluster.read_log("s1")
+
+
+def test_state_and_secret_are_private(run, cluster):
+    workers = cluster.start_long_run()
+    directory = run.get_worker_directory("s1")
+    assert directory.stat().st_mode & stat.S_IRWXO == 0
+    workers[1].kill()
+    workers[1].wait()
+    cluster.secret_path.chmod(0o644)
+    assert cluster.start_worker(1).wait(TIMEOUT_SECONDS) == 1
+    assert "is world-readable" in cluster.read_log("s1")
 
 
 @pytest.mark.parametrize("uses_signal", [True, False])

@@ -57,7 +57,9 @@ class Workload {
     LosePowerAndCheck();
     EXPECT_THAT(confirmed_.checkpoints, testing::SizeIs(1));
     EXPECT_EQ(store_->ReadCommits(Step(1), kLastStep), commits);
-    EXPECT_EQ(file_system_.GetImage().size(), 4);  // Metadata, a checkpoint and two segments.
+    FakeFileSystem::Image image = file_system_.GetImage();
+    std::erase_if(image, [](const auto& file) { return file.first.starts_with("/a/b/lost/0"); });
+    EXPECT_EQ(image.size(), 4);  // Metadata, a checkpoint and two segments.
     return operation_count;
   }
 

@@ -92,6 +92,8 @@ TEST_F(StoreTest, NeverLoadsADamagedCheckpoint) {
     EXPECT_THAT(contents.checkpoints, IsEmpty());
     EXPECT_THAT(contents.damage_reports, ElementsAre(HasSubstr("step000000004-stage1")));
     EXPECT_THAT(reader_.ListCheckpointPaths(), IsEmpty());
+    EXPECT_THAT(file_system_.ListDirectory("/runs/worker/lost"),
+                ElementsAre(GetCheckpointFileName(checkpoint_.entry.info)));
   });
 }
 
@@ -154,6 +156,84 @@ TEST_F(StoreTest, CutsTheLogAtDamageAndContinuesIt) {
     EXPECT_THAT(Reopen().damage_reports, IsEmpty());
     EXPECT_EQ(store_->ReadCommits(Step(1), 10), commits_);
   });
+}
+
+class DamagedLogTest : public StoreTest {
+ protected:
+  static constexpr const char* kFirstSegment = "/runs/worker/commits/000000000001.log";
+
+  DamagedLogTest() { store_->AppendCommits(history_); }
+
+  // Returns the step of the damaged record.
+  Step FlipBit(size_t offset) {
+    Bytes content = file_system_.GetImage().at(kFirstSegment);
+    content.at(offset) ^= 0x40;
+    file_system_.SetFileContent(kFirstSegment, content);
+    return Step(std::ssize(reader_.ReadCommits(Step(1))) + 1);
+  }
+
+  const std::vector<CommitRecord> history_ = CreateSampleCommits(600);
+};
+
+TEST_F(DamagedLogTest, KeepsWhatFollowsTheDamageAndIsWholeOnceTheGapIsFilled) {
+  const FakeFileSystem::Image image = file_system_.GetImage();
+  for (size_t offset = 1000; offset < 1200; ++offset) {  // Every byte of a record.
+    file_system_.RestoreImage(image);
+    const Step step = FlipBit(offset);
+    const Bytes damaged_content = file_system_.GetImage().at(kFirstSegment);
+    ASSERT_EQ(Reopen().recent_commits.back().step, step - 1);
+    EXPECT_EQ(reader_.ReadLastCommit(), history_.back());
+    const std::vector<std::string> names = file_system_.ListDirectory("/runs/worker/lost");
+    ASSERT_THAT(names, SizeIs(1));
+    EXPECT_EQ(file_system_.GetImage().at("/runs/worker/lost/" + names[0]), damaged_content);
+
+    store_->AppendCommits({history_[step.value() - 1]});
+    EXPECT_THAT(Reopen().damage_reports, IsEmpty());
+    ASSERT_EQ(store_->ReadCommits(Step(1), SIZE_MAX), history_);
+  }
+}
+
+TEST_F(DamagedLogTest, ContinuesAtItsEndIfTheGapIsNotRequired) {
+  const Step step = FlipBit(1000);
+  EXPECT_EQ(store_->Open(1, step).recent_commits.back().step, step - 1);
+  EXPECT_THAT(store_->Open(SIZE_MAX, step + 1).recent_commits, SizeIs(600 - step.value()));
+  const CommitRecord next = CreateSampleCommits(601).back();
+  store_->AppendCommits({next});
+  EXPECT_THAT(store_->Open(1, step + 1).recent_commits, ElementsAre(next));
+}
+
+TEST_F(DamagedLogTest, MovesRecordsOfAnotherHistoryToLost) {
+  const Step step = FlipBit(1000);
+  Reopen();
+  CommitRecord other = history_[step.value()];
+  other.loss += 1;
+  store_->AppendCommits({history_[step.value() - 1], other});
+  EXPECT_EQ(reader_.ReadLastCommit(), other);
+  EXPECT_THAT(Reopen().damage_reports, IsEmpty());
+  EXPECT_THAT(file_system_.ListDirectory("/runs/worker/lost"), SizeIs(3));
+}
+
+TEST_F(DamagedLogTest, CutsATornTailWithoutACopy) {
+  const std::string path = "/runs/worker/commits/000000000513.log";
+  Bytes content = file_system_.GetImage().at(path);
+  content.pop_back();
+  file_system_.SetFileContent(path, content);
+  EXPECT_EQ(Reopen().recent_commits.back(), history_[598]);
+  EXPECT_THAT(Reopen().damage_reports, IsEmpty());
+  EXPECT_FALSE(file_system_.Exists("/runs/worker/lost"));
+}
+
+TEST_F(StoreTest, IgnoresAndKeepsTheFilesOfTheUser) {
+  const std::string checkpoint_path = reader_.GetCheckpointPath(checkpoint_.entry.info);
+  for (const std::string& path : std::vector<std::string>{
+           "/runs/worker/checkpoints/keep.checkpoint", "/runs/worker/checkpoints/notes.tmp",
+           checkpoint_path + ".copy.tmp", checkpoint_path + ".old.checkpoint",
+           "/runs/worker/commits/notes.log", "/runs/worker/commits/257.log"}) {
+    file_system_.SetFileContent(path, {1});
+  }
+  const FakeFileSystem::Image image = file_system_.GetImage();
+  EXPECT_THAT(Reopen().damage_reports, IsEmpty());
+  EXPECT_EQ(file_system_.GetImage(), image);
 }
 
 TEST_F(StoreTest, DamagedMetadataCostsNothingElse) {

@@ -162,7 +162,8 @@ bool Archive::StartDiscard() {
 
 bool Archive::StartDelete() {
   StateInfo info;
-  if (!damaged_.empty()) {
+  const bool is_damaged = !damaged_.empty();
+  if (is_damaged) {
     info = damaged_.extract(damaged_.begin()).mapped();
   } else {
     const auto expired = std::find_if(entries_.begin(), entries_.end(), [&](const auto& entry) {
@@ -172,7 +173,9 @@ bool Archive::StartDelete() {
     info = entries_.extract(expired).mapped().header.entry.info;
     context_.RecordStateEvent(EventKind::kDelete, info);
   }
-  SubmitRemoval([info](Store& store) { store.DeleteCheckpoint(info); });
+  SubmitRemoval([info, is_damaged](Store& store) {
+    is_damaged ? store.QuarantineCheckpoint(info) : store.DeleteCheckpoint(info);
+  });
   return true;
 }
 
