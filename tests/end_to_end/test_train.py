@@ -74,6 +74,8 @@ def test_damaged_checkpoints_are_regenerated_by_replay(run):
         if "10-" in path.name or "11-" in path.name or "12-" in path.name:
             path.write_bytes(path.read_bytes()[:-1])
     assert "replaying from step 6" in check_success(train(run)).stdout
+    assert len(list(run.output_directory.glob("state/lost/*.checkpoint"))) == 9
+    shutil.rmtree(run.output_directory / "state/lost")
     assert read_tree(run.output_directory / "state") == files
 
 
