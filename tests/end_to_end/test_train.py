@@ -1,6 +1,7 @@
 """`farpipe train`: its output files, resuming, retention and refusals."""
 
 import json
+import shutil
 
 import pytest
 
