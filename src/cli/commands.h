@@ -10,6 +10,7 @@ namespace farpipe {
 void AddPrepareCommand(CLI::App& app);
 void AddTrainCommand(CLI::App& app);
 void AddVerifyCommand(CLI::App& app);
+void AddPinCommand(CLI::App& app);
 void AddLaunchCommand(CLI::App& app);
 void AddThrottleCommand(CLI::App& app);
 void AddWorkerCommand(CLI::App& app);

@@ -38,6 +38,7 @@ int main(int argc, char** argv) {
     farpipe::AddThrottleCommand(app);
     farpipe::AddPlanCommand(app);
     farpipe::AddVerifyCommand(app);
+    farpipe::AddPinCommand(app);
     farpipe::AddEvaluateCommand(app);
     farpipe::AddGenerateCommand(app);
     farpipe::AddExportCommand(app);

@@ -4,16 +4,16 @@
 #include <cstdint>
 #include <string>
 
-#include "base/ids.h"
-
 namespace farpipe {
 
 // Settings that are not part of the run's definition: changing them never changes a digest.
 struct RuntimeSettings {
   // [checkpoint]
-  int keep_last = 2;         // Committed steps whose checkpoints are kept.
+  int commit_every = 0;      // Steps between checkpoints. 0 derives it from the largest state.
+  int keep_last = 2;         // The newest checkpoint steps that are kept.
   int snapshot_every = 100;  // Steps between snapshots, which are mirrored to a second site.
-  int keep_snapshots = 4;    // Snapshots that are kept.
+  int keep_snapshots = 4;    // The newest snapshots that are kept.
+  int history_mib = 16384;   // Disk space per stage for older snapshots, at widening intervals.
 
   // [runtime]
   // Stored activations per worker; beyond it they are recomputed. -1 means 736, or one microbatch
@@ -34,9 +34,6 @@ struct RuntimeSettings {
   int socket_buffer_bytes = 0;  // 0 leaves the size to the kernel.
   int event_log_mib = 64;       // Disk space of each worker's event log.
 
-  // A snapshot is kept until it is this many steps old.
-  int64_t GetSnapshotSpan() const { return int64_t{keep_snapshots} * snapshot_every; }
-
   // Returns how many microbatches of `microbatch_size_bytes` a worker may store; at least 1.
   int CountActivationSlots(size_t microbatch_size_bytes, int stage_count) const {
     constexpr size_t kDefaultMib = 736;
@@ -46,12 +43,6 @@ struct RuntimeSettings {
     return static_cast<int>(
         std::clamp<size_t>(budget_bytes / std::max<size_t>(microbatch_size_bytes, 1),
                            is_derived ? stage_count : 1, kMaxSlotCount));
-  }
-
-  // Whether the checkpoints of `step` are kept once `committed_step` is the last commit.
-  bool IsRetainedStep(Step step, Step committed_step) const {
-    const int64_t age = committed_step - step;
-    return age < keep_last || (step.value() % snapshot_every == 0 && age < GetSnapshotSpan());
   }
 };
 

@@ -136,9 +136,11 @@ std::vector<Setting> ListSettings(Config& config) {
           {"data.validation", &config.data.validation},
           {"data.initial_weights", &config.data.initial_weights},
 
+          {"checkpoint.commit_every", &runtime.commit_every, 0, 1000},
           {"checkpoint.keep_last", &runtime.keep_last, 1, 1000},
           {"checkpoint.snapshot_every", &runtime.snapshot_every, 1},
           {"checkpoint.keep_snapshots", &runtime.keep_snapshots, 1, 100000},
+          {"checkpoint.history_mib", &runtime.history_mib, 0},
 
           {"runtime.activation_memory_mib", &runtime.activation_memory_mib, -1},
           {"runtime.peer_timeout_ms", &runtime.peer_timeout_ms, 1},

@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "launcher/file_descriptor.h"
+#include "store/retention_files.h"
 #include "store/store_reader.h"
 #include "store/stored_record.h"
 
@@ -57,6 +58,7 @@ void CreateSecret(const fs::path& path) {
 
 OutputDirectory::OutputDirectory(const fs::path& path, const Config& config, Digest run_id)
     : path_(fs::absolute(path)),
+      run_id_(run_id),
       final_step_(config.definition.training.steps),
       lock_(WaitForLock(path_)),
       report_(path_, config, run_id) {
@@ -75,6 +77,18 @@ std::vector<fs::path> OutputDirectory::ListWorkerDirectories() const {
     if (fs::is_directory(GetWorkerDirectory(name))) directories.push_back(GetWorkerDirectory(name));
   }
   return directories;
+}
+
+// Release 0.1.0 wrote no marker, and its runs ended with the final commit.
+bool OutputDirectory::IsRunFinished() const {
+  if (report_.GetLastStep() < final_step_) return false;
+  bool expects_marker = false;
+  for (const fs::path& directory : ListWorkerDirectories()) {
+    const RetentionFiles files(GetPosixFileSystem(), directory);
+    if (files.IsFinished(run_id_)) return true;
+    expects_marker |= files.HasPolicy();
+  }
+  return !expects_marker;
 }
 
 void OutputDirectory::AddCommit(const CommitRecord& record) {

@@ -22,7 +22,8 @@ class OutputDirectory {
   void AddCommit(const CommitRecord& record);
   // Reports the commits that are only in the workers' commit logs.
   void RecoverCommits();
-  bool IsRunFinished() const { return report_.GetLastStep() >= final_step_; }
+  // Whether the final step is committed and mirrored.
+  bool IsRunFinished() const;
 
   RunReport& report() { return report_; }
   const std::filesystem::path& path() const { return path_; }
@@ -37,6 +38,7 @@ class OutputDirectory {
   std::vector<std::filesystem::path> ListWorkerDirectories() const;
 
   const std::filesystem::path path_;
+  const Digest run_id_;
   const Step final_step_;
   const std::unique_ptr<DirectoryLock> lock_;
   RunReport report_;

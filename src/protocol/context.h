@@ -9,6 +9,7 @@
 #include "config/run_definition.h"
 #include "protocol/host.h"
 #include "protocol/node.h"
+#include "store/retention_policy.h"
 
 namespace farpipe {
 
@@ -21,6 +22,10 @@ inline constexpr Duration kRefreshInterval = seconds(2);
 inline constexpr Duration kMessageLifetime = 4 * kRefreshInterval;
 // Updates run at most this many steps ahead of the last commit.
 inline constexpr int kMaxUncommittedSteps = 2;
+// The steps of which a worker can hold checkpoints besides the retained ones: the uncommitted
+// steps, one that waits for its deletion, the newest mirrored snapshot and the one that is being
+// mirrored.
+inline constexpr int kMaxTransientStepCount = kMaxUncommittedSteps + 3;
 // The most children of a replica in the tree that reduces a site's gradient sums.
 inline constexpr size_t kTreeFanIn = 4;
 
@@ -35,6 +40,8 @@ struct Context {
   // Set by any state machine that finds that the run cannot continue correctly.
   std::optional<std::string> run_failure;
   TaskCounts task_counts;
+  bool is_final_step_mirrored = false;
+  const RetentionPolicy retention = CreateRetentionPolicy(options.settings, *options.definition);
 
   const WorkerName& GetName() const { return options.name; }
   const TrainingSettings& GetTraining() const { return options.definition->training; }
@@ -42,9 +49,6 @@ struct Context {
   Step GetFinalStep() const { return Step(GetTraining().steps); }
   bool IsFirstStage() const { return options.stage == Stage(0); }
   bool IsLastStage() const { return options.stage == Stage(GetStageCount() - 1); }
-  bool IsSnapshotStep(Step step) const {
-    return step > Step(0) && step.value() % options.settings.snapshot_every == 0;
-  }
   bool NeedsValidation(Step step) const {
     return GetTraining().validation_microbatches > 0 && options.definition->IsValidationStep(step);
   }

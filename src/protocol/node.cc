@@ -1,7 +1,5 @@
 #include "protocol/node.h"
 
-#include <limits>
-
 #include "protocol/batching.h"
 #include "protocol/replica/leader_reporter.h"
 #include "protocol/replica/order_executor.h"
@@ -55,7 +53,7 @@ struct Node::Implementation {
   OrderExecutor executor{context, overlay, disk, ledger, archive};
   LeaderReporter reporter{context, overlay, disk, ledger, archive, executor};
   StatusService status{context, overlay, disk, ledger, invalidations};
-  Termination termination{context, overlay, ledger, invalidations};
+  Termination termination{context, overlay, disk, ledger, invalidations};
   LeaderInboxes leader_inboxes{context, membership};
   std::optional<Leader> leader;
 
@@ -83,7 +81,15 @@ void Node::Implementation::OpenStore() {
           return [this, message = std::string(error.what())] { termination.FailLocally(message); };
         };
         try {
-          return [this, contents = store.Open(Ledger::kMaxRecordsInMemory)] {
+          StoreContents contents = store.Open(Ledger::kMaxRecordsInMemory);
+          RetentionFiles files = store.GetRetentionFiles();
+          const Step log_end =
+              contents.recent_commits.empty() ? Step(0) : contents.recent_commits.back().step;
+          const std::string pin_report =
+              files.AdoptPolicy(context.retention, contents.checkpoints, log_end);
+          if (!pin_report.empty()) contents.damage_reports.push_back(pin_report);
+          return [this, contents, is_finished = files.IsFinished(context.options.run_id)] {
+            if (is_finished) termination.OnFinishedMarkerFound();
             OnStoreOpened(contents);
           };
         } catch (const IncompatibilityError& error) {
@@ -127,7 +133,7 @@ void Node::Implementation::DispatchPacket(Packet packet, const SharedBytes& payl
       [](const DeltaRefusal&) {},
       [&](const Gossip& gossip) {
         invalidations.Merge(gossip.invalidations);
-        termination.OnPeerCommitStep(source, gossip.commit_step);
+        termination.OnGossip(source, gossip);
         ledger.OnPeerCommitStep(source, gossip.commit_step);
         overlay.OnMembershipDigest(source, gossip.membership_digest);
       },
@@ -232,7 +238,7 @@ Time Node::Implementation::RunRound() {
   DispatchLoopbackPackets();
   if (needs_leader && context.now >= next_leader_time) AdvanceLeader();
   DispatchLoopbackPackets();
-  needs_reconcile |= epoch != context.epoch;
+  needs_reconcile |= epoch != context.epoch || commit_step != ledger.GetCommitStep();
   return overlay_time;
 }
 
@@ -304,7 +310,7 @@ Stage Node::GetStage() const { return implementation_->context.options.stage; }
 const TrafficCounters& Node::GetSentBytes() const { return implementation_->overlay.sent_bytes(); }
 
 std::vector<CommitRecord> Node::GetCommitsAfter(Step step) const {
-  return implementation_->ledger.ListRecordsAfter(step, std::numeric_limits<size_t>::max());
+  return implementation_->ledger.ListCommittedAfter(step);
 }
 
 const StateInfo* Node::GetNewestStateInfo() const {

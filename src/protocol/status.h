@@ -64,7 +64,7 @@ struct RunStatus {
   Digest run_id;
   Step final_step;
   std::optional<CommitRecord> last_commit;
-  std::string phase;        // "training", "stalled", "replaying" or "finished".
+  std::string phase;        // "training", "stalled", "replaying", "mirroring" or "finished".
   std::string waiting_for;  // One sentence: what the next commit is waiting for.
   std::vector<StageStatus> stages;
   std::vector<WorkerStatus> workers;

@@ -112,11 +112,27 @@ const StatusReply* StatusService::AddStageReplies(RunStatus& status,
   return cause;
 }
 
+void StatusService::DescribeEnd(const std::vector<Stage>& missing_stages, RunStatus& status) const {
+  if (context_.is_final_step_mirrored) {
+    status.phase = "finished";
+  } else if (missing_stages.empty()) {
+    status.phase = "mirroring";
+    status.waiting_for = "the final step is committed, and is being mirrored to a second site";
+  } else {
+    status.phase = "stalled";
+    status.waiting_for = fmt::format(
+        "the final step is committed, and its mirroring is waiting for a reachable replica of "
+        "stage {}",
+        fmt::join(missing_stages, ", stage "));
+  }
+}
+
 RunStatus StatusService::GetStatus() {
   poll_until_ = context_.now + kPollDuration;
   const Step commit_step = ledger_.GetCommitStep();
   RunStatus status{context_.GetName(), context_.options.run_id, context_.GetFinalStep()};
-  if (const CommitRecord* record = ledger_.FindRecord(commit_step)) status.last_commit = *record;
+  if (const CommitRecord* record = ledger_.FindRecord(ledger_.GetCommittedStep()))
+    status.last_commit = *record;
 
   std::vector<Stage> missing_stages;
   const StatusReply* cause = AddStageReplies(status, missing_stages);
@@ -131,7 +147,7 @@ RunStatus StatusService::GetStatus() {
         fmt::format("worker {} is opening its state directory{}{}", context_.GetName(),
                     disk_.IsReady() ? ": " : "", disk_.GetError());
   } else if (commit_step >= context_.GetFinalStep()) {
-    status.phase = "finished";
+    DescribeEnd(missing_stages, status);
   } else if (!missing_stages.empty()) {
     status.phase = "stalled";
     status.waiting_for = fmt::format("step {} is waiting for a reachable replica of stage {}",

@@ -37,6 +37,7 @@ class StatusService {
   // Appends the stages without a leader to `missing_stages`. Returns the reply that explains what
   // the run is waiting for, or null.
   const StatusReply* AddStageReplies(RunStatus& status, std::vector<Stage>& missing_stages) const;
+  void DescribeEnd(const std::vector<Stage>& missing_stages, RunStatus& status) const;
   void AddSilentWorkers(RunStatus& status) const;
 
   Context& context_;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "store/store.h"
+
 namespace farpipe {
 namespace {
 
@@ -10,8 +12,9 @@ constexpr Duration kMaxLinger = seconds(5);
 
 }  // namespace
 
-void Termination::OnPeerCommitStep(const WorkerName& peer, Step commit_step) {
-  if (Step* step = FindOrNull(neighbor_commit_steps_, peer)) *step = commit_step;
+void Termination::OnGossip(const WorkerName& peer, const Gossip& gossip) {
+  if (Gossip* known = FindOrNull(neighbor_gossip_, peer)) *known = gossip;
+  context_.is_final_step_mirrored |= gossip.is_final_step_mirrored;
 }
 
 void Termination::OnShutdown(const WorkerName& source, const Shutdown& shutdown) {
@@ -36,13 +39,32 @@ std::optional<NodeOutcome> Termination::DecideOutcome() {
     return NodeOutcome{shutdown_->failure.empty() ? Kind::kStopped : Kind::kFailed,
                        shutdown_->failure};
   }
-  if (ledger_.GetCommitStep() >= context_.GetFinalStep()) return NodeOutcome{Kind::kFinished};
-  return std::nullopt;
+  if (!context_.is_final_step_mirrored || ledger_.GetCommittedStep() < context_.GetFinalStep()) {
+    return std::nullopt;
+  }
+  WriteFinishedMarker();
+  return NodeOutcome{Kind::kFinished};
+}
+
+void Termination::WriteFinishedMarker() {
+  if (has_finished_marker_ || !disk_.IsOpen()) return;
+  is_writing_marker_ = true;
+  disk_.Submit(
+      [this, run_id = context_.options.run_id](Store& store) -> Completion {
+        store.GetRetentionFiles().MarkFinished(run_id);
+        return [this] { is_writing_marker_ = false; };
+      },
+      [this](const std::string& error) {
+        is_writing_marker_ = false;
+        disk_.ReportWriteError(error);
+      });
 }
 
 bool Termination::HasLaggingNeighbor() const {
-  return std::any_of(neighbor_commit_steps_.begin(), neighbor_commit_steps_.end(),
-                     [&](const auto& entry) { return entry.second < ledger_.GetCommitStep(); });
+  return std::any_of(neighbor_gossip_.begin(), neighbor_gossip_.end(), [&](const auto& entry) {
+    return entry.second.commit_step < ledger_.GetCommitStep() ||
+           (context_.is_final_step_mirrored && !entry.second.is_final_step_mirrored);
+  });
 }
 
 void Termination::Advance(bool is_writing) {
@@ -51,7 +73,8 @@ void Termination::Advance(bool is_writing) {
     pending_outcome_ = DecideOutcome();
   }
   if (!pending_outcome_) return;
-  const Duration linger = is_writing || HasLaggingNeighbor() ? kMaxLinger : kMinLinger;
+  const Duration linger =
+      is_writing || is_writing_marker_ || HasLaggingNeighbor() ? kMaxLinger : kMinLinger;
   if (context_.now >= linger_start_time_ + linger) outcome_ = pending_outcome_;
 }
 

@@ -9,17 +9,23 @@
 
 namespace farpipe {
 
-// Decides when a node ends, and with which outcome. After the cause, the node lingers until its
-// writes are durable and its neighbours have the last commit, for a bounded time.
+// Decides when a node ends, and with which outcome. A run is finished once its final step is
+// mirrored. After the cause, the node lingers until its writes are durable and its neighbours have
+// the last commit, for a bounded time.
 class Termination {
  public:
-  Termination(const Context& context, Overlay& overlay, const Ledger& ledger,
+  Termination(Context& context, Overlay& overlay, Disk& disk, const Ledger& ledger,
               const InvalidationLog& invalidations)
-      : context_(context), overlay_(overlay), ledger_(ledger), invalidations_(invalidations) {}
+      : context_(context),
+        overlay_(overlay),
+        disk_(disk),
+        ledger_(ledger),
+        invalidations_(invalidations) {}
 
-  void OnSessionOpened(const WorkerName& peer) { neighbor_commit_steps_[peer] = Step(0); }
-  void OnSessionClosed(const WorkerName& peer) { neighbor_commit_steps_.erase(peer); }
-  void OnPeerCommitStep(const WorkerName& peer, Step commit_step);
+  void OnSessionOpened(const WorkerName& peer) { neighbor_gossip_[peer] = {}; }
+  void OnSessionClosed(const WorkerName& peer) { neighbor_gossip_.erase(peer); }
+  void OnGossip(const WorkerName& peer, const Gossip& gossip);
+  void OnFinishedMarkerFound() { context_.is_final_step_mirrored = has_finished_marker_ = true; }
   // The first shutdown decides the outcome, and is flooded. An excluded worker's is ignored.
   void OnShutdown(const WorkerName& source, const Shutdown& shutdown);
   void RequestStop();
@@ -35,12 +41,17 @@ class Termination {
   // Returns nothing while the node continues. Floods a shutdown, so call it until it has a result.
   std::optional<NodeOutcome> DecideOutcome();
   bool HasLaggingNeighbor() const;
+  // So that a restart does not wait for workers that have exited.
+  void WriteFinishedMarker();
 
-  const Context& context_;
+  Context& context_;
   Overlay& overlay_;
+  Disk& disk_;
   const Ledger& ledger_;
   const InvalidationLog& invalidations_;
-  std::map<WorkerName, Step> neighbor_commit_steps_;
+  std::map<WorkerName, Gossip> neighbor_gossip_;
+  bool has_finished_marker_ = false;
+  bool is_writing_marker_ = false;
   std::optional<Shutdown> shutdown_;
   std::optional<NodeOutcome> pending_outcome_;  // Becomes `outcome_` when the lingering ends.
   Time linger_start_time_{};

@@ -7,14 +7,10 @@
 
 namespace farpipe {
 
-uint64_t EstimateStoreSizeBytes(const RuntimeSettings& settings, Step final_step,
-                                uint64_t state_size_bytes, int64_t transient_step_count) {
-  const int64_t snapshot_count = std::min<int64_t>(
-      settings.keep_snapshots, final_step.value() / std::max(settings.snapshot_every, 1));
-  const int64_t checkpoint_count =
-      std::min(settings.keep_last + transient_step_count + snapshot_count, final_step.value() + 1);
-  return checkpoint_count * state_size_bytes +
-         (static_cast<uint64_t>(settings.event_log_mib) << 20);
+uint64_t EstimateCheckpointBytes(const RetentionPolicy& policy, uint64_t state_size_bytes,
+                                 int64_t transient_step_count) {
+  const int64_t step_count = policy.GetMaxRetainedCount() + transient_step_count;
+  return std::min(step_count, policy.final_step.value() + 1) * state_size_bytes;
 }
 
 uint64_t SumOwnAndCopiedStateBytes(std::vector<uint64_t> state_sizes_bytes, Stage stage) {
@@ -39,7 +35,7 @@ void CheckFreeSpace(FileSystem& file_system, const std::filesystem::path& direct
   if (available_bytes >= required_bytes) return;
   throw Error(
       "{} needs {} MiB of disk space, but {} MiB are available; free some, or lower "
-      "checkpoint.keep_last or checkpoint.keep_snapshots",
+      "checkpoint.history_mib, checkpoint.keep_last or checkpoint.keep_snapshots",
       directory.string(), (required_bytes >> 20) + 1, available_bytes >> 20);
 }
 

@@ -10,6 +10,7 @@
 #include "store/checkpoint_writer.h"
 #include "store/commit_log.h"
 #include "store/file_system.h"
+#include "store/retention_files.h"
 #include "store/store_reader.h"
 #include "store/stored_record.h"
 
@@ -60,6 +61,7 @@ class Store {
   std::vector<CommitRecord> ReadCommits(Step first_step, size_t count);
 
   void SaveMetadata(ByteSpan metadata);
+  RetentionFiles GetRetentionFiles() const { return {file_system_, reader_.GetDirectory()}; }
 
  private:
   // Fills `contents.checkpoints` and the damage reports. Returns the paths of damaged files.

@@ -9,7 +9,7 @@
 namespace farpipe {
 namespace {
 
-constexpr size_t kRateWindowSteps = 10;
+constexpr size_t kRateWindowCommits = 10;
 
 std::string FormatDuration(double seconds) {
   const auto total = std::llround(seconds);
@@ -21,14 +21,16 @@ std::string FormatDuration(double seconds) {
 ProgressLine::ProgressLine(const RunDefinition& definition)
     : step_count_(definition.training.steps),
       tokens_per_step_(definition.GetTokensPerStep()),
-      recent_times_{Clock::now()} {}
+      recent_times_{{0, Clock::now()}} {}
 
-void ProgressLine::PrintCommit(const CommitRecord& record,
+void ProgressLine::PrintCommit(const CommitRecord& record, int64_t new_step_count,
                                std::optional<double> compression_ratio) {
-  recent_times_.push_back(Clock::now());
-  if (recent_times_.size() > kRateWindowSteps + 1) recent_times_.pop_front();
-  const std::chrono::duration<double> window = recent_times_.back() - recent_times_.front();
-  const double step_seconds = window.count() / static_cast<double>(recent_times_.size() - 1);
+  recent_times_.emplace_back(recent_times_.back().first + new_step_count, Clock::now());
+  if (recent_times_.size() > kRateWindowCommits + 1) recent_times_.pop_front();
+  const auto& [first_count, first_time] = recent_times_.front();
+  const auto& [last_count, last_time] = recent_times_.back();
+  const std::chrono::duration<double> window = last_time - first_time;
+  const double step_seconds = window.count() / static_cast<double>(last_count - first_count);
 
   std::string line =
       fmt::format("step {}/{}  loss {:.4f}  {:.0f} tokens/s", record.step, step_count_, record.loss,

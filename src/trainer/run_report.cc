@@ -30,6 +30,7 @@ RunReport::RunReport(std::filesystem::path output_directory, Config config, Dige
     : directory_(std::move(output_directory)),
       config_(std::move(config)),
       run_id_(run_id),
+      retention_(CreateRetentionPolicy(config_.runtime, config_.definition)),
       progress_line_(config_.definition),
       tensorboard_(directory_ / "tensorboard") {
   if (directory_.empty()) throw Error("--output must name a directory, but is empty");
@@ -111,16 +112,26 @@ bool RunReport::AppendCommit(const CommitRecord& record) {
   last_step_ = record.step;
   last_digest_ = digest;
   loss_ = record.loss;
-  if (record.validation_loss) validation_loss_ = record.validation_loss;
+  if (record.validation_loss) {
+    validation_loss_ = record.validation_loss;
+    validation_step_ = record.step;
+  }
   return true;
 }
 
 void RunReport::AddCommit(const CommitRecord& record) {
   if (!AppendCommit(record)) return;
+  ++untimed_step_count_;
+  if (!retention_.IsCheckpointStep(record.step)) return;
+  const int64_t step_count = std::exchange(untimed_step_count_, 0);
   const auto now = std::chrono::steady_clock::now();
-  step_seconds_.push_back(std::chrono::duration<double>(now - last_commit_time_).count());
-  last_commit_time_ = now;
-  progress_line_.PrintCommit(record, compression_ratio_);
+  const std::chrono::duration<double> gap = now - std::exchange(last_commit_time_, now);
+  commit_gap_seconds_.push_back(gap.count());
+  step_seconds_.insert(step_seconds_.end(), step_count,
+                       gap.count() / static_cast<double>(step_count));
+  CommitRecord printed = record;
+  if (validation_step_ > record.step - step_count) printed.validation_loss = validation_loss_;
+  progress_line_.PrintCommit(printed, step_count, compression_ratio_);
   const auto token_count = static_cast<double>(config_.definition.GetTokensPerStep());
   std::map<std::string, double> scalars = {
       {"run/step_seconds", step_seconds_.back()},
@@ -164,11 +175,12 @@ void RunReport::WriteSummary(const nlohmann::json& extra_fields) const {
         static_cast<double>(step_count * config_.definition.GetTokensPerStep()) / total_seconds;
     summary["median_step_seconds"] = ComputeMedian(step_seconds_);
     // The first interval includes start-up, and is not a gap between two commits.
-    std::vector<double> gaps(step_seconds_.begin() + (step_count > 1 ? 1 : 0), step_seconds_.end());
+    std::vector<double> gaps(commit_gap_seconds_.begin() + (commit_gap_seconds_.size() > 1 ? 1 : 0),
+                             commit_gap_seconds_.end());
     std::sort(gaps.begin(), gaps.end());
     summary["max_commit_gap_seconds"] = gaps.back();
     summary["p99_step_seconds"] = gaps[(gaps.size() * 99 - 1) / 100];  // By nearest rank.
-    summary["first_commit_seconds"] = step_seconds_.front();
+    summary["first_commit_seconds"] = commit_gap_seconds_.front();
   }
   summary.update(Json(extra_fields));
   WriteTextFile(directory_ / kSummaryName, summary.dump(2) + "\n");

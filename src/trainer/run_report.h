@@ -9,6 +9,7 @@
 
 #include "config/config.h"
 #include "stage/state_info.h"
+#include "store/retention_policy.h"
 #include "trainer/progress_line.h"
 #include "trainer/tensorboard_writer.h"
 
@@ -31,8 +32,8 @@ class RunReport {
   // The last step in commits.jsonl, or 0.
   Step GetLastStep() const { return last_step_; }
 
-  // Appends the record of step GetLastStep() + 1 and prints the progress line. Earlier steps are
-  // ignored, but a second digest for the last step throws Error.
+  // Appends the record of step GetLastStep() + 1 and, at a checkpoint step, prints the progress
+  // line. Earlier steps are ignored, but a second digest for the last step throws Error.
   void AddCommit(const CommitRecord& record);
   // The same for a step that an earlier invocation committed but did not report: it is not timed.
   void AddRecoveredCommit(const CommitRecord& record);
@@ -55,6 +56,7 @@ class RunReport {
   std::filesystem::path directory_;
   Config config_;
   Digest run_id_;
+  RetentionPolicy retention_;
   ProgressLine progress_line_;
   TensorBoardWriter tensorboard_;
   std::map<Stage, Step> metrics_steps_;
@@ -64,10 +66,13 @@ class RunReport {
   size_t intact_size_bytes_ = 0;  // Of commits.jsonl, when it was read.
   std::optional<double> loss_;
   std::optional<double> validation_loss_;
+  Step validation_step_;
   std::optional<double> compression_ratio_;
   double max_orthogonality_error_ = 0;
   std::chrono::steady_clock::time_point last_commit_time_;
+  int64_t untimed_step_count_ = 0;  // Steps that are committed with the next checkpoint step.
   std::vector<double> step_seconds_;
+  std::vector<double> commit_gap_seconds_;
 };
 
 }  // namespace farpipe

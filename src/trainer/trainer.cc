@@ -19,6 +19,7 @@ class Trainer {
   Trainer(const Config& config, const RunInputs& inputs,
           const std::filesystem::path& output_directory, int thread_count)
       : config_(config),
+        retention_(CreateRetentionPolicy(config.runtime, config.definition)),
         state_directory_(output_directory / kTrainerStateDirectoryName),
         output_lock_(std::filesystem::exists(output_directory)
                          ? GetPosixFileSystem().LockDirectory(output_directory)
@@ -49,12 +50,10 @@ class Trainer {
     for (const StageEngine& engine : pipeline_.engines()) {
       state_size_bytes += engine.GetStateSizeBytes();
     }
-    RuntimeSettings settings = config_.runtime;
-    settings.event_log_mib = 0;
     // CommitStep deletes the expired step before the next one is saved.
     CheckFreeSpace(GetPosixFileSystem(), state_directory_,
-                   EstimateStoreSizeBytes(settings, GetFinalStep(), state_size_bytes,
-                                          /*transient_step_count=*/1));
+                   EstimateCheckpointBytes(retention_, state_size_bytes,
+                                           /*transient_step_count=*/1));
   }
 
   void OpenStore() {
@@ -72,6 +71,9 @@ class Trainer {
       checkpoints_[entry.info.step].emplace(entry.info.digest, entry.info);
     }
     if (!contents.recent_commits.empty()) committed_step_ = contents.recent_commits.back().step;
+    const std::string pin_report =
+        store_.GetRetentionFiles().AdoptPolicy(retention_, contents.checkpoints, committed_step_);
+    if (!pin_report.empty()) fmt::print(stderr, "farpipe: warning: {}\n", pin_report);
   }
 
   // Loads the newest committed step whose checkpoints are all intact. Later steps are replayed.
@@ -116,19 +118,24 @@ class Trainer {
 
   void CommitStep(const CommitRecord& record, const std::vector<StatePtr>& states,
                   std::optional<double> compression_ratio) {
+    const bool saves = retention_.IsCheckpointStep(record.step);
     if (record.step <= committed_step_) {
       const std::vector<CommitRecord> stored = store_.ReadCommits(record.step, 1);
       if (!stored.empty() && stored.front() != record) {
         throw Error("step {} diverged: replay does not reproduce its commit record", record.step);
       }
-      if (IsRetained(record.step)) SaveStates(states);
+      if (saves && retention_.IsRetained(record.step, committed_step_)) SaveStates(states);
       return;
     }
+    ReportMetrics(states);
+    pending_records_.push_back(record);
+    if (!saves) return;
     SaveStates(states);
-    store_.AppendCommits({record});
+    store_.AppendCommits(pending_records_);
     committed_step_ = record.step;
     if (compression_ratio) report_.SetCompressionRatio(*compression_ratio);
-    report_.AddCommit(record);
+    for (const CommitRecord& committed : std::exchange(pending_records_, {}))
+      report_.AddCommit(committed);
     DeleteExpiredCheckpoints();
   }
 
@@ -137,6 +144,12 @@ class Trainer {
       const StateInfo& info = GetStateInfo(*state);
       store_.SaveCheckpoint({info}, GetStateBytes(state));
       checkpoints_[info.step].emplace(info.digest, info);
+    }
+  }
+
+  void ReportMetrics(const std::vector<StatePtr>& states) {
+    for (const StatePtr& state : states) {
+      const StateInfo& info = GetStateInfo(*state);
       report_.AddStateMetrics(info);
       if (info.metrics.contains("orthogonality_error")) {
         report_.AddOrthogonalityError(info.metrics.at("orthogonality_error"));
@@ -145,14 +158,15 @@ class Trainer {
   }
 
   void DeleteExpiredCheckpoints() {
+    const std::set<Step> pins = store_.GetRetentionFiles().ListPins();
     std::erase_if(checkpoints_, [&](const auto& step) {
-      if (IsRetained(step.first)) return false;
+      if (retention_.IsRetained(step.first, committed_step_) || pins.contains(step.first))
+        return false;
       for (const auto& checkpoint : step.second) store_.DeleteCheckpoint(checkpoint.second);
       return true;
     });
   }
 
-  bool IsRetained(Step step) const { return config_.runtime.IsRetainedStep(step, committed_step_); }
   Step GetFinalStep() const { return Step(config_.definition.training.steps); }
 
   nlohmann::json DescribeTraffic() const {
@@ -167,12 +181,14 @@ class Trainer {
   }
 
   const Config& config_;
+  const RetentionPolicy retention_;
   std::filesystem::path state_directory_;
   std::unique_ptr<DirectoryLock> output_lock_;  // Excludes `launch` and `worker`.
   RunReport report_;
   Store store_;
   LocalPipeline pipeline_;
   Step committed_step_;
+  std::vector<CommitRecord> pending_records_;  // Of the steps since the last checkpoint step.
   std::map<Step, std::map<Digest, StateInfo>> checkpoints_;
 };
 

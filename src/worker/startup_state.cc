@@ -53,10 +53,11 @@ StartupState LoadStartupState(const WorkerOptions& options) {
   for (Stage stage; stage < Stage(config.definition.GetStageCount()); ++stage) {
     state_sizes_bytes.push_back(create_engine(stage).GetStateSizeBytes());
   }
-  // Two steps ahead of the last commit, and one that waits for its deletion.
-  const uint64_t required_bytes = EstimateStoreSizeBytes(
-      config.runtime, Step(config.definition.training.steps),
-      SumOwnAndCopiedStateBytes(state_sizes_bytes, state.node.stage), kMaxUncommittedSteps + 1);
+  const uint64_t required_bytes =
+      EstimateCheckpointBytes(CreateRetentionPolicy(config.runtime, config.definition),
+                              SumOwnAndCopiedStateBytes(state_sizes_bytes, state.node.stage),
+                              kMaxTransientStepCount) +
+      (static_cast<uint64_t>(config.runtime.event_log_mib) << 20);
   state.is_restart = InspectStateDirectory(options.state_directory, state.transport.run);
   try {
     CheckStateDirectoryCapacity(options.state_directory, required_bytes);

@@ -49,7 +49,8 @@ def test_wall_clock_skew_and_jumps_affect_nothing(run):
 
 def test_snapshots_are_kept_in_two_sites_and_other_steps_are_deleted(run):
     workers = create_workers([2, 2, 2])
-    run.launch_and_check(workers, {"training.steps": 33, "checkpoint.keep_snapshots": 3})
+    run.launch_and_check(workers, {"training.steps": 33, "checkpoint.keep_snapshots": 3,
+                                   "checkpoint.history_mib": 0})
     sites_by_checkpoint = {}
     for worker in workers:
         held = set()
@@ -60,7 +61,7 @@ def test_snapshots_are_kept_in_two_sites_and_other_steps_are_deleted(run):
         for checkpoint in held:
             sites_by_checkpoint.setdefault(checkpoint, set()).add(worker["site"])
     for stage in range(3):
-        assert all(len(sites_by_checkpoint[stage, step]) >= 2 for step in [20, 25])
+        assert all(len(sites_by_checkpoint[stage, step]) >= 2 for step in [20, 25, 33])
         assert (stage, 30) in sites_by_checkpoint and (stage, 33) in sites_by_checkpoint
         assert not any((stage, step) in sites_by_checkpoint for step in [3, 5, 12, 17])
 

@@ -85,7 +85,7 @@ void CheckCases(const std::vector<RuleCase>& cases) {
     const ReceiptDecision decision = DecideReceipt(facts.evidence, facts.requirements);
     EXPECT_EQ(decision, rule_case.expected_missing
                             ? ReceiptDecision(*rule_case.expected_missing)
-                            : ReceiptDecision(StageReceipt{facts.GetState().info}));
+                            : ReceiptDecision(StageReceipt{facts.GetState().info, {}, true}));
     EXPECT_EQ(FindFaultyWorkers(facts.evidence), rule_case.expected_faulty_workers);
   }
 }
@@ -257,18 +257,30 @@ TEST(CommitRuleTest, RequiresEveryValidationMicrobatch) {
   EXPECT_EQ(DecideReceipt(facts.evidence, facts.requirements), ReceiptDecision(kValidation));
   facts.GetStep().validation_losses[Microbatch(0)] = 7;
   EXPECT_EQ(DecideReceipt(facts.evidence, facts.requirements),
-            ReceiptDecision(StageReceipt{facts.GetState().info, 12}));
+            ReceiptDecision(StageReceipt{facts.GetState().info, 12, true}));
+}
+
+TEST(CommitRuleTest, AStepWithoutACheckpointIsAuditedButNotDurable) {
+  Facts facts;
+  facts.requirements.needs_checkpoint = false;
+  facts.GetState().disk_holders.clear();
+  EXPECT_EQ(DecideReceipt(facts.evidence, facts.requirements),
+            ReceiptDecision(StageReceipt{facts.GetState().info, {}, false}));
+  facts.GetStep().results.clear();
+  EXPECT_EQ(DecideReceipt(facts.evidence, facts.requirements), ReceiptDecision(kTaskAudit));
 }
 
 TEST(CommitRuleTest, CommitsOnlyAgreeingReceiptsOfAllStages) {
   const auto definition = CreateMinimalRun(2, "", {}).definition;
-  const StageReceipt first{{.stage = Stage(0), .step = Step(1), .digest = kStateDigest}};
+  const StageReceipt first{{.stage = Stage(0), .step = Step(1), .digest = kStateDigest}, {}, true};
   StageReceipt second{{.stage = Stage(1), .step = Step(1), .digest = kOtherDigest}};
   EXPECT_EQ(DecideCommit(*definition, nullptr, {}), std::nullopt);
   EXPECT_EQ(DecideCommit(*definition, nullptr, {&first}), std::nullopt);
   EXPECT_EQ(DecideCommit(*definition, nullptr, {&first, nullptr}), std::nullopt);
-  EXPECT_EQ(DecideCommit(*definition, nullptr, {&first, &second}),
-            (CommitRecord{Step(1), Digest(), {kStateDigest, kOtherDigest}}));
+  const CommitRecord record{Step(1), Digest(), {kStateDigest, kOtherDigest}};
+  EXPECT_EQ(DecideCommit(*definition, nullptr, {&first, &second}), (CommitProposal{record, false}));
+  second.is_durable = true;
+  EXPECT_EQ(DecideCommit(*definition, nullptr, {&first, &second}), (CommitProposal{record, true}));
   second.info.input_boundary_digest = kOtherDigest;
   EXPECT_THROW(DecideCommit(*definition, nullptr, {&first, &second}), Error);
 }

@@ -286,12 +286,9 @@ void Cluster::OnEvent(Machine& machine, const Event& event) {
 
 void Cluster::OnOutcome(Machine& machine, const NodeOutcome& outcome) {
   const WorkerName& name = machine.worker.name;
+  if (outcome.kind == NodeOutcome::Kind::kFinished) checker_.OnFinished(machine);
   RecordFault(name, "exits: " + outcome.message);
   machine.outcome = outcome;
-  if (outcome.kind == NodeOutcome::Kind::kFinished &&
-      checker_.GetCommitStep() != oracle_.GetFinalStep()) {
-    throw Violation("{} finished at step {}", name, checker_.GetCommitStep());
-  }
   if (outcome.kind == NodeOutcome::Kind::kFailed && world_.scenario.faulty_worker.empty()) {
     throw Violation("{} failed: {}", name, outcome.message);
   }

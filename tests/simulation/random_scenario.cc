@@ -114,9 +114,11 @@ RunInputs DrawRun(SeededRandom& random) {
 }
 
 Scenario DrawScenario(const RunDefinition& definition, SeededRandom& random) {
-  const RuntimeSettings runtime{.keep_last = random.DrawInteger(1, 3),
+  const RuntimeSettings runtime{.commit_every = random.DrawElement<int>({0, 0, 0, 2, 3}),
+                                .keep_last = random.DrawInteger(1, 3),
                                 .snapshot_every = random.DrawInteger(2, 5),
                                 .keep_snapshots = random.DrawInteger(1, 2),
+                                .history_mib = random.DrawElement<int>({0, 1024}),
                                 .activation_memory_mib = random.DrawElement<int>({0, 512}),
                                 .peer_timeout_ms = random.DrawElement<int>({600, 1500}),
                                 .disk_timeout_ms = random.DrawElement<int>({1000, 3000}),

@@ -23,6 +23,7 @@ SafetyChecker::SafetyChecker(const World& world, const Oracle& oracle,
                              SettledPeerLister list_settled_peers)
     : world_(world),
       oracle_(oracle),
+      retention_(CreateRetentionPolicy(world.scenario.config.runtime, *oracle.definition)),
       list_settled_peers_(std::move(list_settled_peers)),
       auditor_(findings_, oracle.definition->training.microbatches) {}
 
@@ -108,13 +109,13 @@ void SafetyChecker::OnDiskChanged(Machine& machine) {
   std::erase_if(contents.checkpoints, [&](const auto& entry) {
     const auto& [path, info] = entry;
     if (machine.disk.FindDurableContent(path) != nullptr) return false;
-    if (log_end > info.step || !IsCommittedState(info)) return true;
+    if (!IsCommittedState(info) || log_end >= FindCheckpointStep(info.step + 1)) return true;
     throw Violation("{} deleted step {} of stage {} while its durable log ends at step {}",
                     machine.worker.name, info.step, info.stage, log_end);
   });
   AddDurableCheckpoints(machine, contents);
   while (GetCommitStep() < log_end) {
-    CheckCopies(machine, GetCommitStep() + 1);
+    CheckCopies(machine, FindCheckpointStep(GetCommitStep() + 1));
     commit_times_.push_back(world_.queue.GetTime());
   }
 }
@@ -123,6 +124,34 @@ void SafetyChecker::OnDiskReplaced(Machine& machine) {
   disks_.erase(machine.worker.name);
   auditor_.AddGap(machine.worker.name);
   OnDiskChanged(machine);
+}
+
+Step SafetyChecker::FindCheckpointStep(Step step) const {
+  while (!retention_.IsCheckpointStep(step)) ++step;
+  return step;
+}
+
+std::set<std::string> SafetyChecker::ListHolderSites(Step step, int stage) {
+  std::set<std::string> sites;
+  for (const Machine* holder : holders_[oracle_.GetCommit(step).state_digests[stage]]) {
+    sites.insert(holder->worker.site);
+  }
+  return sites;
+}
+
+void SafetyChecker::OnFinished(const Machine& machine) {
+  const Step final_step = oracle_.GetFinalStep();
+  if (GetCommitStep() != final_step) {
+    throw Violation("{} finished at step {}", machine.worker.name, GetCommitStep());
+  }
+  for (int stage = 0; stage < oracle_.definition->GetStageCount(); ++stage) {
+    const std::set<std::string> sites = ListHolderSites(final_step, stage);
+    for (const Machine* peer : list_settled_peers_(machine)) {
+      if (sites.size() > 1 || sites.contains(peer->worker.site)) continue;
+      throw Violation("{} finished with stage {} in one site, although {} could store it",
+                      machine.worker.name, stage, peer->worker.name);
+    }
+  }
 }
 
 // Two disks if another worker can store a copy, and two sites if the stage has a current replica in
@@ -136,8 +165,7 @@ void SafetyChecker::CheckCopies(const Machine& committer, Step step) {
       throw Violation("{} committed step {} with stage {} on {} disks, among {} settled workers",
                       committer.worker.name, step, stage, holders.size(), peers.size());
     }
-    std::set<std::string> holder_sites;
-    for (const Machine* holder : holders) holder_sites.insert(holder->worker.site);
+    const std::set<std::string> holder_sites = ListHolderSites(step, stage);
     if (holder_sites.size() > 1 || step == Step(1)) continue;
     const Digest parent = oracle_.GetCommit(step - 1).state_digests[stage];
     const Time report_deadline =

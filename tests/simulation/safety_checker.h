@@ -6,6 +6,7 @@
 #include "audit/history_auditor.h"
 #include "simulation/machine.h"
 #include "simulation/oracle.h"
+#include "store/retention_policy.h"
 
 namespace farpipe::simulation {
 
@@ -24,6 +25,8 @@ class SafetyChecker {
   void OnDiskChanged(Machine& machine);
   // Call after a fault has destroyed data, for which the worker is not to blame.
   void OnDiskReplaced(Machine& machine);
+  // Call when the worker exits because the run is finished.
+  void OnFinished(const Machine& machine);
   // Runs the checks of `farpipe verify` that need the whole history.
   void FinishAudit();
 
@@ -45,11 +48,15 @@ class SafetyChecker {
   Step ReadDurableLog(const Machine& machine, Step previous_end) const;
   void AddDurableCheckpoints(Machine& machine, DurableContents& contents);
   bool IsCommittedState(const StateInfo& info) const;
+  // Returns the first checkpoint step from `step` on.
+  Step FindCheckpointStep(Step step) const;
+  std::set<std::string> ListHolderSites(Step step, int stage);
   void CheckCopies(const Machine& committer, Step step);
   void CheckFindings() const;
 
   const World& world_;
   const Oracle& oracle_;
+  const RetentionPolicy retention_;
   SettledPeerLister list_settled_peers_;
   VerificationFindings findings_;
   HistoryAuditor auditor_;

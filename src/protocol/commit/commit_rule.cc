@@ -87,14 +87,20 @@ ReceiptDecision DecideReceipt(const StageEvidence& evidence, const StepRequireme
       return MissingEvidence::kTaskAudit;
     }
   }
-  if (!HasSecondCopy(evidence, state.disk_holders)) return MissingEvidence::kSecondCopy;
-  if (!HasSecondSite(evidence, state.disk_holders, requirements.step)) {
-    return MissingEvidence::kSecondSite;
+  StageReceipt receipt{state.info};
+  if (requirements.needs_checkpoint) {
+    if (!HasSecondCopy(evidence, state.disk_holders)) return MissingEvidence::kSecondCopy;
+    if (!HasSecondSite(evidence, state.disk_holders, requirements.step)) {
+      return MissingEvidence::kSecondSite;
+    }
+    receipt.is_durable = true;
   }
-  if (requirements.validation_microbatch_count == 0) return StageReceipt{state.info};
-  const auto loss_sum = SumValidationLosses(*step, requirements.validation_microbatch_count);
-  if (!loss_sum) return MissingEvidence::kValidation;
-  return StageReceipt{state.info, loss_sum};
+  if (requirements.validation_microbatch_count > 0) {
+    receipt.validation_loss_sum =
+        SumValidationLosses(*step, requirements.validation_microbatch_count);
+    if (!receipt.validation_loss_sum) return MissingEvidence::kValidation;
+  }
+  return receipt;
 }
 
 std::string_view DescribeMissingEvidence(MissingEvidence missing) {
@@ -116,9 +122,9 @@ std::string_view DescribeMissingEvidence(MissingEvidence missing) {
   return "the validation microbatches";
 }
 
-std::optional<CommitRecord> DecideCommit(const RunDefinition& definition,
-                                         const CommitRecord* parent,
-                                         const std::vector<const StageReceipt*>& receipts) {
+std::optional<CommitProposal> DecideCommit(const RunDefinition& definition,
+                                           const CommitRecord* parent,
+                                           const std::vector<const StageReceipt*>& receipts) {
   if (std::ssize(receipts) != definition.GetStageCount() || ContainsValue(receipts, nullptr)) {
     return std::nullopt;
   }
@@ -129,7 +135,9 @@ std::optional<CommitRecord> DecideCommit(const RunDefinition& definition,
   if (const std::optional<int64_t> loss_sum = receipts.back()->validation_loss_sum) {
     validation_loss = ComputeValidationLoss(definition, *loss_sum);
   }
-  return AssembleCommitRecord(parent, states, validation_loss);
+  const auto is_durable = [](const StageReceipt* receipt) { return receipt->is_durable; };
+  return CommitProposal{AssembleCommitRecord(parent, states, validation_loss),
+                        std::all_of(receipts.begin(), receipts.end(), is_durable)};
 }
 
 }  // namespace farpipe

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "protocol/commit/evidence.h"
+#include "protocol/messages/commit.h"
 #include "protocol/messages/summaries.h"
 
 namespace farpipe {
@@ -23,6 +24,7 @@ struct StepRequirements {
   Step step;
   bool needs_audit = true;
   int validation_microbatch_count = 0;
+  bool needs_checkpoint = true;  // Otherwise the step is committed by a later one.
 };
 
 // The first condition that the evidence does not establish.
@@ -46,9 +48,9 @@ std::string_view DescribeMissingEvidence(MissingEvidence missing);
 // Returns the record that follows `parent` (null for step 1), or nothing while one of `receipts`,
 // which has one element per stage, is null. Throws Error if the receipts contradict each other or
 // `parent`.
-std::optional<CommitRecord> DecideCommit(const RunDefinition& definition,
-                                         const CommitRecord* parent,
-                                         const std::vector<const StageReceipt*>& receipts);
+std::optional<CommitProposal> DecideCommit(const RunDefinition& definition,
+                                           const CommitRecord* parent,
+                                           const std::vector<const StageReceipt*>& receipts);
 
 // Returns the replica whose results for `step` need no confirmation, or null. That is the stage's
 // only replica, or one that was running alone and is still the only one with the parent state.

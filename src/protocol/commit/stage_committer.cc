@@ -79,7 +79,8 @@ ReceiptDecision StageCommitter::DecideStep(Step step) const {
   const bool validates =
       stage_ == Stage(context_.GetStageCount() - 1) && context_.NeedsValidation(step);
   return DecideReceipt(evidence_, {step, NeedsAudit(step),
-                                   validates ? context_.GetTraining().validation_microbatches : 0});
+                                   validates ? context_.GetTraining().validation_microbatches : 0,
+                                   context_.retention.IsCheckpointStep(step)});
 }
 
 std::map<Step, StageReceipt> StageCommitter::IssueReceipts() const {
@@ -92,7 +93,7 @@ std::map<Step, StageReceipt> StageCommitter::IssueReceipts() const {
   return receipts;
 }
 
-std::optional<CommitRecord> StageCommitter::ProposeCommit(
+std::optional<CommitProposal> StageCommitter::ProposeCommit(
     const std::vector<const StageReceipt*>& receipts) {
   const Step commit_step = ledger_.GetCommitStep();
   try {

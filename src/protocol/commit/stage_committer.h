@@ -34,7 +34,7 @@ class StageCommitter {
 
   std::map<Step, StageReceipt> IssueReceipts() const;
   // `receipts` holds each stage's receipt for the next step, or null.
-  std::optional<CommitRecord> ProposeCommit(const std::vector<const StageReceipt*>& receipts);
+  std::optional<CommitProposal> ProposeCommit(const std::vector<const StageReceipt*>& receipts);
   // Excludes outvoted workers, and has the work repeated if a dispute outlasts
   // runtime.replay_delay_ms with no further result to come. Returns whether the epoch continues.
   bool ResolveDisputes(bool is_tie_break_ordered);

@@ -26,13 +26,23 @@ struct Gossip {
   Digest membership_digest;
   Step commit_step;
   std::set<Invalidation> invalidations;
-  FARPIPE_MESSAGE(Gossip, membership_digest, commit_step, invalidations)
+  bool is_final_step_mirrored = false;
+  FARPIPE_MESSAGE(Gossip, membership_digest, commit_step, invalidations, is_final_step_mirrored)
 };
 
-// Consecutive records, each durable on some worker.
+// The record of a step on which all stages agree.
+struct CommitProposal {
+  CommitRecord record;
+  // Every state is on enough disks, so the record commits this step and all before it.
+  bool is_durable = false;
+  FARPIPE_MESSAGE(CommitProposal, record, is_durable)
+};
+
+// Consecutive records of agreed steps.
 struct CommitUpdate {
   std::vector<CommitRecord> records;
-  FARPIPE_MESSAGE(CommitUpdate, records)
+  Step committed_step;  // The records up to this step are in the commit log of some worker.
+  FARPIPE_MESSAGE(CommitUpdate, records, committed_step)
 };
 
 struct CommitRequest {

@@ -8,6 +8,7 @@
 
 #include "base/microbatch_set.h"
 #include "protocol/host.h"
+#include "protocol/messages/commit.h"
 #include "protocol/messages/message_fields.h"
 #include "stage/state_info.h"
 #include "store/checkpoint_file.h"
@@ -60,9 +61,10 @@ struct StateSource {
 
 // How far every stage has come; a worker deletes no checkpoint that is still needed by this.
 struct RetentionLimits {
-  Step common_step;    // The newest committed step whose state every stage holds.
-  Step mirrored_step;  // The newest snapshot that is mirrored for every stage.
-  FARPIPE_MESSAGE(RetentionLimits, common_step, mirrored_step)
+  Step common_step;     // The newest committed step whose state every stage holds.
+  Step mirrored_step;   // The newest snapshot that is mirrored for every stage.
+  Step mirroring_step;  // The later snapshot that all stages are mirroring, or 0.
+  FARPIPE_MESSAGE(RetentionLimits, common_step, mirrored_step, mirroring_step)
 };
 
 struct Orders {
@@ -72,7 +74,7 @@ struct Orders {
   std::map<Step, TaskOrders> tasks;
   std::map<Step, ReductionOrders> reductions;
   Step oldest_needed_total;
-  std::optional<CommitRecord> proposal;  // Complete; whoever makes it durable announces it.
+  std::optional<CommitProposal> proposal;
   RetentionLimits retention;
   std::optional<Stage> move_to;  // The worker has no work left here, and serves this stage next.
   Stage stage;                   // Sender and receiver may both have moved since.

@@ -33,11 +33,12 @@ struct Placement {
   FARPIPE_MESSAGE(Placement, members, owners)
 };
 
-// A stage's part of a commit: the state is audited and on enough disks.
+// A stage's part of a commit: the state is audited.
 struct StageReceipt {
   StateInfo info;
   std::optional<int64_t> validation_loss_sum;
-  FARPIPE_MESSAGE(StageReceipt, info, validation_loss_sum)
+  bool is_durable = false;  // The state is on enough disks.
+  FARPIPE_MESSAGE(StageReceipt, info, validation_loss_sum, is_durable)
 };
 
 // The current replicas of one stage in one site.
@@ -64,6 +65,7 @@ struct StageSummary {
   bool replaying = false;
   std::set<Step> available_steps;
   std::set<Step> mirrored_steps;
+  Step mirroring_step;  // See RetentionLimits.
   std::map<Step, StageReceipt> receipts;
   std::map<Step, Placement> placements;  // Only for the neighbouring stages.
   Capacities capacities;
@@ -71,7 +73,8 @@ struct StageSummary {
   std::vector<SpareReplica> spare_replicas;  // Only for stage 0.
   StageMoves moves;                          // Only from stage 0.
   FARPIPE_MESSAGE(StageSummary, stage, epoch, commit_step, replaying, available_steps,
-                  mirrored_steps, receipts, placements, capacities, lanes, spare_replicas, moves)
+                  mirrored_steps, mirroring_step, receipts, placements, capacities, lanes,
+                  spare_replicas, moves)
 };
 
 }  // namespace farpipe

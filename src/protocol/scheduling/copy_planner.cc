@@ -138,13 +138,17 @@ void CopyPlanner::UpdateSlowDisks(const StageView& view, const StateView& state)
   }
 }
 
-// Keeps to one snapshot until it is mirrored, so that a slow link completes some.
-void CopyPlanner::SelectSnapshot(const StageView& view, Step mirrored_step) {
-  const Step expired_step = mirrored_step - context_.options.settings.GetSnapshotSpan();
+// The snapshot that all stages mirror comes first. Without one, the stage keeps to an older one
+// until it is mirrored, so that a slow link completes some.
+void CopyPlanner::SelectSnapshot(const StageView& view, const RetentionLimits& limits) {
+  if (limits.mirroring_step > Step(0)) {
+    mirroring_step_ = limits.mirroring_step;
+    return;
+  }
   const auto needs_mirror = [&](Step step) {
     const StateView* state = FindOrNull(view.states, step);
-    return context_.IsSnapshotStep(step) && step > expired_step && step <= view.commit_step &&
-           state != nullptr && !IsMirrored(*state);
+    return context_.retention.IsRetainedSnapshot(step, view.commit_step) &&
+           step <= view.commit_step && state != nullptr && !IsMirrored(*state);
   };
   if (mirroring_step_ && needs_mirror(*mirroring_step_)) return;
   mirroring_step_.reset();
@@ -153,15 +157,16 @@ void CopyPlanner::SelectSnapshot(const StageView& view, Step mirrored_step) {
   }
 }
 
-std::map<WorkerName, std::vector<StateSource>> CopyPlanner::PlanCopies(const StageView& view,
-                                                                       Step mirrored_step) {
+std::map<WorkerName, std::vector<StateSource>> CopyPlanner::PlanCopies(
+    const StageView& view, const RetentionLimits& limits) {
   UpdateTargetConditions(view);
-  SelectSnapshot(view, mirrored_step);
+  SelectSnapshot(view, limits);
   save_times_.erase(save_times_.begin(), save_times_.upper_bound(view.commit_step));
   std::map<WorkerName, std::vector<StateSource>> copies;
   for (const auto& [step, state] : view.states) {
     const bool mirrors = step == mirroring_step_;
-    if (step == Step(0) || (step < view.commit_step && !mirrors)) continue;
+    if (step == Step(0) || !context_.retention.IsCheckpointStep(step)) continue;
+    if (step < view.committed_step && !mirrors) continue;
     Holders holders = ListExpectedHolders(view, state);
     // A disk that is slow, but within its timeout, must not set the rate of commits.
     Holders slow_holders;

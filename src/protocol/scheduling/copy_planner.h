@@ -28,7 +28,7 @@ class CopyPlanner {
   // Returns the states that each worker must fetch and store: those that the replicas will not
   // make durable by themselves, and one snapshot at a time.
   std::map<WorkerName, std::vector<StateSource>> PlanCopies(const StageView& view,
-                                                            Step mirrored_step);
+                                                            const RetentionLimits& limits);
 
  private:
   using Holders = std::vector<const Presence*>;
@@ -55,7 +55,7 @@ class CopyPlanner {
   // A replica's disk is slow from the time at which it has held a state in memory beyond that
   // state's timeout, until it has saved a state before the next commit.
   void UpdateSlowDisks(const StageView& view, const StateView& state);
-  void SelectSnapshot(const StageView& view, Step mirrored_step);
+  void SelectSnapshot(const StageView& view, const RetentionLimits& limits);
 
   const Context& context_;
   const Membership& membership_;

@@ -47,7 +47,7 @@ StageSummary Leader::SummarizeStates(const StageView& view) const {
   StageSummary summary{context_.options.stage, context_.epoch, view.commit_step};
   for (const auto& [step, state] : view.states) {
     summary.available_steps.insert(step);
-    if (context_.IsSnapshotStep(step) && copy_planner_.IsMirrored(state)) {
+    if (context_.retention.IsSnapshotStep(step) && copy_planner_.IsMirrored(state)) {
       summary.mirrored_steps.insert(step);
     }
   }
@@ -145,7 +145,7 @@ bool Leader::AddPlanOrders(const StageView& view, const StepPlan& plan,
 }
 
 void Leader::PublishOrders(const StageView& view, OrdersByWorker& orders,
-                           const std::optional<CommitRecord>& proposal) {
+                           const std::optional<CommitProposal>& proposal) {
   catch_up_planner_.BeginRound(view);
   Step oldest_needed_total = view.base_step + 1;
   for (const ReplicaView& replica : view.replicas) {
@@ -167,7 +167,7 @@ void Leader::PublishOrders(const StageView& view, OrdersByWorker& orders,
 }
 
 void Leader::PublishCopyOrders(const StageView& view) {
-  auto copies = copy_planner_.PlanCopies(view, run_.GetRetentionLimits().mirrored_step);
+  auto copies = copy_planner_.PlanCopies(view, run_.GetRetentionLimits());
   for (const WorkerName& target : std::exchange(copy_targets_, {})) copies.try_emplace(target);
   for (auto& [target, states] : copies) {
     if (!states.empty()) copy_targets_.insert(target);
@@ -177,6 +177,7 @@ void Leader::PublishCopyOrders(const StageView& view) {
 
 void Leader::PublishSummary(const StageView& view, StageSummary summary) {
   summary.replaying = run_.IsReplaying();
+  summary.mirroring_step = run_.GetRetentionLimits().mirroring_step;
   summary.capacities = capacities_;
   summary.moves = rebalancer_.moves();
   for (const auto& [step, plan] : plans_) {
@@ -222,7 +223,7 @@ void Leader::Advance(const std::set<WorkerName>& status_requesters) {
   } else {
     summary.receipts = committer_.IssueReceipts();
   }
-  const std::optional<CommitRecord> proposal =
+  const std::optional<CommitProposal> proposal =
       committer_.ProposeCommit(run_.ListNextReceipts(summary));
   if (!committer_.ResolveDisputes(is_tie_break_ordered)) return;
 

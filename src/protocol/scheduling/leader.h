@@ -43,7 +43,7 @@ class Leader {
   // Returns whether it ordered an audit that may settle a dispute.
   bool AddPlanOrders(const StageView& view, const StepPlan& plan, OrdersByWorker& orders) const;
   void PublishOrders(const StageView& view, OrdersByWorker& orders,
-                     const std::optional<CommitRecord>& proposal);
+                     const std::optional<CommitProposal>& proposal);
   void PublishCopyOrders(const StageView& view);
   void PublishSummary(const StageView& view, StageSummary summary);
 

@@ -1,23 +1,8 @@
 #include "protocol/scheduling/run_tracker.h"
 
+#include "protocol/commit/retention_limits.h"
+
 namespace farpipe {
-namespace {
-
-// Returns the newest step up to `limit` that every summary lists, or 0: the initial state is
-// computable.
-Step FindCommonStep(const std::vector<const StageSummary*>& summaries,
-                    std::set<Step> StageSummary::*steps, Step limit) {
-  Step common_step;
-  for (const Step step : summaries.front()->*steps) {
-    const auto has_step = [&](const StageSummary* other) { return (other->*steps).contains(step); };
-    if (step <= limit && std::all_of(summaries.begin(), summaries.end(), has_step)) {
-      common_step = std::max(common_step, step);
-    }
-  }
-  return common_step;
-}
-
-}  // namespace
 
 const StageSummary* RunTracker::FindSummary(Stage stage) const {
   if (stage < Stage(0) || stage >= Stage(context_.GetStageCount())) return nullptr;
@@ -45,8 +30,8 @@ void RunTracker::Update(const StageSummary& own_summary) {
     unavailable_since_.reset();
     return;
   }
-  const Step common_step = FindCommonStep(summaries, &StageSummary::available_steps, commit_step);
-  limits_ = {common_step, FindCommonStep(summaries, &StageSummary::mirrored_steps, commit_step)};
+  limits_ = ComputeRetentionLimits(context_.retention, summaries, commit_step, limits_);
+  const Step common_step = limits_.common_step;
 
   bool is_lagging = false;
   bool others_replay = false;

@@ -54,7 +54,7 @@ StateSource StateView::CreateSource(const Presence& target) const {
 
 StageView::StageView(const Context& context, const Membership& membership, const Ledger& ledger,
                      const LeaderInboxes& inboxes)
-    : commit_step(ledger.GetCommitStep()) {
+    : commit_step(ledger.GetCommitStep()), committed_step(ledger.GetCommittedStep()) {
   CollectStates(context, ledger, inboxes.inventories);
   CollectReplicas(context, membership, inboxes);
   EstimateCosts();

@@ -52,6 +52,7 @@ struct StageView {
   }
 
   Step commit_step;
+  Step committed_step;  // See Ledger::GetCommittedStep.
   Step base_step;
   Step front_step;  // The newest usable state of any replica.
   // The newest commit that any report mentions; beyond `commit_step` while the ledger lags.

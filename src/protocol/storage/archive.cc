@@ -1,5 +1,6 @@
 #include "protocol/storage/archive.h"
 
+#include "protocol/commit/retention_limits.h"
 #include "store/store.h"
 
 namespace farpipe {
@@ -22,15 +23,18 @@ bool Archive::IsValid(const CheckpointEntry& entry) const {
   return ledger_.IsValid(entry.info, entry.epoch);
 }
 
-// A checkpoint expires only after a later commit is durable here, and every stage holds that state.
+// A mirror's holder may be away for a while, so the newest mirrored step never goes back.
+void Archive::SetRetentionLimits(const RetentionLimits& limits) {
+  limits_ = {limits.common_step, std::max(limits.mirrored_step, limits_.mirrored_step),
+             limits.mirroring_step};
+  context_.is_final_step_mirrored |= limits.mirrored_step == context_.GetFinalStep();
+}
+
 bool Archive::IsExpired(const CheckpointEntry& entry) const {
-  const RuntimeSettings& settings = context_.options.settings;
   const Step step = entry.info.step;
-  if (step > std::min(ledger_.GetDurableStep(), limits_.common_step) - settings.keep_last) {
-    return false;
-  }
-  return !context_.IsSnapshotStep(step) ||
-         step <= limits_.mirrored_step - settings.GetSnapshotSpan() || !IsValid(entry);
+  const Step log_end = ledger_.GetDurableStep();
+  if (!IsValid(entry)) return step < log_end;
+  return !IsRetainedByWorker(context_.retention, limits_, log_end, step) && !pins_.contains(step);
 }
 
 bool Archive::IsNeeded(const StateInfo& info) const {
@@ -75,8 +79,9 @@ std::pair<bool, Step> Archive::GetWriteRank(const StateInfo& info) const {
 }
 
 void Archive::Save(const StateInfo& info, const SharedBytes& bytes) {
+  const bool is_checkpoint_step = context_.retention.IsCheckpointStep(info.step);
   const bool is_probe = disk_.IsProbeDue() && HasFile(info.digest);
-  if (!is_probe && !IsNeeded(info)) return;
+  if (!is_probe && !(is_checkpoint_step && IsNeeded(info))) return;
   if (!save_request_ || GetWriteRank(info) < GetWriteRank(save_request_->first)) {
     save_request_ = {info, bytes};
   }
@@ -143,10 +148,12 @@ void Archive::SubmitRemoval(std::function<void(Store&)> remove_file) {
         remove_file(store);
         return [this] { is_writing_ = false; };
       },
-      [this](const std::string& error) {
-        is_writing_ = false;
-        disk_.ReportWriteError(error);
-      });
+      [this](const std::string& error) { OnRemovalFailed(error); });
+}
+
+void Archive::OnRemovalFailed(const std::string& error) {
+  is_writing_ = false;
+  disk_.ReportWriteError(error);
 }
 
 bool Archive::StartDiscard() {
@@ -161,21 +168,31 @@ bool Archive::StartDiscard() {
 }
 
 bool Archive::StartDelete() {
-  StateInfo info;
-  const bool is_damaged = !damaged_.empty();
-  if (is_damaged) {
-    info = damaged_.extract(damaged_.begin()).mapped();
-  } else {
-    const auto expired = std::find_if(entries_.begin(), entries_.end(), [&](const auto& entry) {
-      return entry.second.reads.empty() && IsExpired(entry.second.header.entry);
+  if (!damaged_.empty()) {
+    SubmitRemoval([info = damaged_.extract(damaged_.begin()).mapped()](Store& store) {
+      store.QuarantineCheckpoint(info);
     });
-    if (expired == entries_.end()) return false;
-    info = entries_.extract(expired).mapped().header.entry.info;
-    context_.RecordStateEvent(EventKind::kDelete, info);
+    return true;
   }
-  SubmitRemoval([info, is_damaged](Store& store) {
-    is_damaged ? store.QuarantineCheckpoint(info) : store.DeleteCheckpoint(info);
+  const auto expired = std::find_if(entries_.begin(), entries_.end(), [&](const auto& entry) {
+    return entry.second.reads.empty() && IsExpired(entry.second.header.entry);
   });
+  if (expired == entries_.end()) return false;
+  const Entry entry = entries_.extract(expired).mapped();
+  // The user may pin a step at any time, so the job that deletes it reads the pins.
+  disk_.Submit(
+      [this, entry, is_valid = IsValid(entry.header.entry)](Store& store) -> Completion {
+        const std::set<Step> pins = store.GetRetentionFiles().ListPins();
+        const bool is_pinned = is_valid && pins.contains(entry.header.entry.info.step);
+        if (!is_pinned) store.DeleteCheckpoint(entry.header.entry.info);
+        return [this, entry, pins, is_pinned] {
+          is_writing_ = false;
+          pins_ = pins;
+          if (is_pinned) return AddEntry(entry.header, entry.is_verified);
+          context_.RecordStateEvent(EventKind::kDelete, entry.header.entry.info);
+        };
+      },
+      [this](const std::string& error) { OnRemovalFailed(error); });
   return true;
 }
 

@@ -46,7 +46,7 @@ class Archive {
                  std::shared_ptr<Buffer<uint8_t>> buffer, std::span<uint8_t> output,
                  std::function<void()> on_read);
 
-  void SetRetentionLimits(const RetentionLimits& limits) { limits_ = limits; }
+  void SetRetentionLimits(const RetentionLimits& limits);
   // Starts the most urgent change to the disk, unless one is running.
   void Advance();
 
@@ -81,6 +81,7 @@ class Archive {
   void OnReadFailed(StateRead& read, const std::string& error, bool is_damaged);
 
   void SubmitRemoval(std::function<void(Store&)> remove_file);
+  void OnRemovalFailed(const std::string& error);
   bool StartDiscard();
   bool StartDelete();
   bool StartWrite();
@@ -93,6 +94,7 @@ class Archive {
   std::map<Digest, StateInfo> damaged_;  // Files to delete.
   std::set<Stage> stages_;
   RetentionLimits limits_;
+  std::set<Step> pins_;  // As of the last attempt to delete a checkpoint.
   std::optional<std::pair<StateInfo, SharedBytes>> save_request_;
   std::shared_ptr<StateWrite> resident_write_;
   std::vector<std::shared_ptr<StateWrite>> copies_;

@@ -26,6 +26,13 @@ std::vector<CommitRecord> Ledger::ListRecordsAfter(Step step, size_t max_count) 
   return records;
 }
 
+std::vector<CommitRecord> Ledger::ListCommittedAfter(Step step) const {
+  if (step >= committed_step_) return {};
+  std::vector<CommitRecord> records = ListRecordsAfter(step, SIZE_MAX);
+  std::erase_if(records, [&](const CommitRecord& record) { return record.step > committed_step_; });
+  return records;
+}
+
 bool Ledger::IsValid(const StateInfo& info, Digest epoch) const {
   if (info.step > GetCommitStep()) return epoch == context_.epoch;
   const CommitRecord* record = FindRecord(info.step);
@@ -64,12 +71,17 @@ void Ledger::OnStoreOpened(const std::vector<CommitRecord>& recent_commits) {
       std::exchange(records_, {recent_commits.begin(), recent_commits.end()});
   durable_step_ = GetCommitStep();
   for (const CommitRecord& record : learned) Learn(record);
+  committed_step_ = std::clamp(committed_step_, durable_step_, GetCommitStep());
 }
 
 void Ledger::OnUpdate(const WorkerName& peer, const CommitUpdate& update) {
   const Step previous_step = GetCommitStep();
   for (const CommitRecord& record : update.records) {
     if (!Learn(record)) return RequestRecords(peer);
+  }
+  if (!update.records.empty()) {
+    committed_step_ =
+        std::max(committed_step_, std::min(update.committed_step, update.records.back().step));
   }
   if (GetCommitStep() == previous_step) return;
   is_fetching_ = update.records.size() == kMaxRecordsPerUpdate;
@@ -93,29 +105,31 @@ void Ledger::OnRequest(const WorkerName& peer, const CommitRequest& request) {
   const Step first_step = request.first_step;
   if (first_step < Step(1) || first_step > GetCommitStep()) return;
   if (FindRecord(first_step) != nullptr) {
-    overlay_.Send(peer, CommitUpdate{ListRecordsAfter(first_step - 1, kMaxRecordsPerUpdate)});
+    overlay_.Send(peer, CommitUpdate{ListRecordsAfter(first_step - 1, kMaxRecordsPerUpdate),
+                                     committed_step_});
   } else if (disk_.IsOpen() && !disk_.IsHung()) {
     disk_.Submit(
         [this, peer, first_step](Store& store) -> Completion {
           return [this, peer, records = store.ReadCommits(first_step, kMaxRecordsPerUpdate)] {
-            overlay_.Send(peer, CommitUpdate{records});
+            overlay_.Send(peer, CommitUpdate{records, committed_step_});
           };
         },
         [this](const std::string& error) { context_.RecordWarning(error); });
   }
 }
 
-void Ledger::Propose(const CommitRecord& record) {
+void Ledger::Propose(const CommitProposal& proposal) {
+  const CommitRecord& record = proposal.record;
   if (record.step == GetCommitStep() + 1 && record.parent_digest == ComputeLastDigest()) {
-    proposal_ = record;
+    proposal_ = proposal;
   }
 }
 
 void Ledger::AppendRecords() {
-  std::vector<CommitRecord> records = ListRecordsAfter(durable_step_, kMaxRecordsInMemory);
-  const Step last_step = records.empty() ? durable_step_ : records.back().step;
-  if (proposal_ && proposal_->step == last_step + 1 && last_step == GetCommitStep()) {
-    records.push_back(*proposal_);
+  std::vector<CommitRecord> records = ListCommittedAfter(durable_step_);
+  if (proposal_ && proposal_->record.step == GetCommitStep() + 1) {
+    records = ListRecordsAfter(durable_step_, SIZE_MAX);
+    records.push_back(proposal_->record);
   }
   if (records.empty()) return;
   is_appending_ = true;
@@ -127,6 +141,7 @@ void Ledger::AppendRecords() {
           for (const CommitRecord& record : records) {
             Learn(record);
             durable_step_ = record.step;
+            committed_step_ = std::max(committed_step_, record.step);
             context_.RecordEvent({.kind = EventKind::kCommit,
                                   .step = record.step,
                                   .digest = ComputeCommitDigest(record)});
@@ -140,9 +155,12 @@ void Ledger::AppendRecords() {
 }
 
 void Ledger::Advance() {
+  if (proposal_ && !proposal_->is_durable) Learn(std::exchange(proposal_, std::nullopt)->record);
   if (announced_step_ < GetCommitStep()) {
-    const CommitUpdate update{ListRecordsAfter(
-        std::max(announced_step_, GetCommitStep() - kMaxAnnouncedRecords), kMaxAnnouncedRecords)};
+    const CommitUpdate update{
+        ListRecordsAfter(std::max(announced_step_, GetCommitStep() - kMaxAnnouncedRecords),
+                         kMaxAnnouncedRecords),
+        committed_step_};
     for (const WorkerName& peer : overlay_.ListFloodPeers()) overlay_.Send(peer, update);
     announced_step_ = GetCommitStep();
   }

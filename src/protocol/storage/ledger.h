@@ -9,8 +9,10 @@
 
 namespace farpipe {
 
-// This worker's copy of the commit log. A record is known once it is durable on any worker; known
-// records are flooded, and appended to the local log in the background.
+// This worker's copy of the records of all steps on which the stages have agreed. Work continues
+// from the last of them. A step is committed once its record is in the commit log of any worker,
+// which takes the durable states of that step or a later one. Known records are flooded, and the
+// committed ones are appended to the local log in the background.
 class Ledger {
  public:
   // Older records are read from the disk when a neighbour asks for them.
@@ -23,12 +25,14 @@ class Ledger {
   void OnUpdate(const WorkerName& peer, const CommitUpdate& update);
   void OnRequest(const WorkerName& peer, const CommitRequest& request);
   void OnPeerCommitStep(const WorkerName& peer, Step commit_step);
-  // Makes the complete record of the next step durable, and only then announces it.
-  void Propose(const CommitRecord& record);
+  // Announces the record of the next step; a durable one only after appending it to the log.
+  void Propose(const CommitProposal& proposal);
   void WithdrawProposal() { proposal_.reset(); }
   void Advance();
 
   Step GetCommitStep() const { return records_.empty() ? Step(0) : records_.back().step; }
+  Step GetCommittedStep() const { return committed_step_; }
+  // The end of the local commit log.
   Step GetDurableStep() const { return durable_step_; }
   bool IsAppending() const { return is_appending_; }
   // Whether the newest known record ended a full batch, so that the peer may have later ones.
@@ -36,6 +40,7 @@ class Ledger {
   // Returns null if `step` is uncommitted or too old.
   const CommitRecord* FindRecord(Step step) const;
   std::vector<CommitRecord> ListRecordsAfter(Step step, size_t max_count) const;
+  std::vector<CommitRecord> ListCommittedAfter(Step step) const;
 
   // Whether a state can be used: it is the committed one, or it is uncommitted and of this epoch.
   bool IsValid(const StateInfo& info, Digest epoch) const;
@@ -52,10 +57,11 @@ class Ledger {
   Overlay& overlay_;
   Disk& disk_;
   std::deque<CommitRecord> records_;
-  std::optional<CommitRecord> proposal_;
+  std::optional<CommitProposal> proposal_;
   bool is_appending_ = false;
   bool is_fetching_ = false;
   bool has_conflict_ = false;
+  Step committed_step_;
   Step durable_step_;
   Step announced_step_;
   Time next_request_time_ = Time::min();

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <filesystem>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "store/checkpoint_file.h"
+#include "store/file_system.h"
+#include "store/retention_policy.h"
+
+namespace farpipe {
+
+// The files of a state directory that decide what is kept: the pins, the policy under which the
+// checkpoints were written, and the marker of a finished run. Every change is durable on return,
+// and every method throws Error on failure. Pins need no lock, so the directory's worker may be
+// running.
+class RetentionFiles {
+ public:
+  RetentionFiles(FileSystem& file_system, const std::filesystem::path& state_directory)
+      : file_system_(file_system), directory_(std::filesystem::absolute(state_directory)) {}
+
+  // The committed checkpoints of these steps are never deleted.
+  std::set<Step> ListPins() const;
+  void AddPin(Step step);
+  void RemovePin(Step step);
+
+  // Records `policy`. If it could delete `checkpoints` sooner than the policy under which they were
+  // kept, it first pins them, and returns a message for the user; otherwise an empty string.
+  std::string AdoptPolicy(const RetentionPolicy& policy,
+                          const std::vector<CheckpointHeader>& checkpoints, Step commit_step);
+  // False in a directory that only release 0.1.0 has opened.
+  bool HasPolicy() const;
+
+  // Whether the final step of the run was known to be mirrored.
+  bool IsFinished(Digest run_id) const;
+  void MarkFinished(Digest run_id);
+
+ private:
+  std::filesystem::path GetPinDirectory() const { return directory_ / "pins"; }
+  // A missing file reads as empty.
+  std::string ReadText(const char* name) const;
+  void WriteText(const char* name, const std::string& text);
+
+  FileSystem& file_system_;
+  std::filesystem::path directory_;
+};
+
+}  // namespace farpipe

@@ -1,0 +1,104 @@
+#include "store/retention_policy.h"
+
+#include <algorithm>
+#include <bit>
+#include <numeric>
+
+#include "config/run_definition.h"
+#include "config/runtime_settings.h"
+#include "stage/stage_engine.h"
+
+namespace farpipe {
+namespace {
+
+// A derived commit interval saves at most about this much of a stage's state per step
+// (journal/retention.md).
+constexpr uint64_t kMaxSavedBytesPerStep = uint64_t{96} << 20;
+
+// The candidates divide the default checkpoint.snapshot_every, so snapshots cost no further save.
+int64_t DeriveCommitInterval(uint64_t state_size_bytes) {
+  for (const int64_t interval : {1, 2, 5, 10, 25, 50}) {
+    if (state_size_bytes <= interval * kMaxSavedBytesPerStep) return interval;
+  }
+  return 100;
+}
+
+int64_t CountMultiples(int64_t divisor, Step after_step, Step last_step) {
+  return last_step.value() / divisor - after_step.value() / divisor;
+}
+
+int CountLevels(int64_t snapshot_count) {
+  return std::bit_width(static_cast<uint64_t>(snapshot_count));
+}
+
+// The level of a snapshot is the number of trailing zero bits of its index. The history holds the
+// first snapshot and the newest two of each level. With too few slots it holds one per level, and
+// then only the highest levels.
+bool IsInHistory(int64_t index, int64_t newest_index, int64_t slot_count) {
+  if (index == 1) return slot_count > 0;
+  const int level = std::countr_zero(static_cast<uint64_t>(index));
+  const int64_t level_count = CountLevels(newest_index);
+  const int64_t count_per_level = slot_count > 2 * level_count ? 2 : 1;
+  const int64_t newer_count = (newest_index - index) >> (level + 1);
+  return newer_count < count_per_level && level_count - level < slot_count;
+}
+
+}  // namespace
+
+bool RetentionPolicy::IsCheckpointStep(Step step) const {
+  return step.value() % commit_every == 0 || IsSnapshotStep(step);
+}
+
+bool RetentionPolicy::IsSnapshotStep(Step step) const {
+  return step > Step(0) && (step.value() % snapshot_every == 0 || step == final_step);
+}
+
+bool RetentionPolicy::IsRetainedSnapshot(Step step, Step commit_step) const {
+  if (!IsSnapshotStep(step)) return false;
+  if (step >= commit_step) return true;
+  const int64_t index = step.value() / snapshot_every;
+  const int64_t newest_index = commit_step.value() / snapshot_every;
+  return newest_index - index < keep_snapshots ||
+         IsInHistory(index, newest_index, max_history_count);
+}
+
+bool RetentionPolicy::IsRetained(Step step, Step commit_step) const {
+  if (step >= commit_step || step == origin_step || IsRetainedSnapshot(step, commit_step))
+    return true;
+  // The final step is a checkpoint step whatever its number.
+  const Step last_step = std::min(commit_step, final_step - 1);
+  const int64_t later_checkpoint_count =
+      CountMultiples(commit_every, step, last_step) +
+      CountMultiples(snapshot_every, step, last_step) -
+      CountMultiples(std::lcm(commit_every, snapshot_every), step, last_step) +
+      (commit_step >= final_step ? 1 : 0);
+  return later_checkpoint_count < keep_last;
+}
+
+int64_t RetentionPolicy::GetMaxRetainedCount() const {
+  const int64_t snapshot_count = final_step.value() / snapshot_every;
+  const int64_t history_count =
+      std::min<int64_t>(max_history_count, 2 * CountLevels(snapshot_count) + 1);
+  return keep_last + std::min(snapshot_count, keep_snapshots + history_count) +
+         (origin_step > Step(0) ? 1 : 0);
+}
+
+RetentionPolicy CreateRetentionPolicy(const RuntimeSettings& settings,
+                                      const RunDefinition& definition) {
+  const auto shared_definition = std::make_shared<const RunDefinition>(definition);
+  uint64_t max_state_bytes = 1;
+  for (Stage stage; stage < Stage(definition.GetStageCount()); ++stage) {
+    const StageEngine engine(shared_definition, Digest(), stage, nullptr);
+    max_state_bytes = std::max<uint64_t>(max_state_bytes, engine.GetStateSizeBytes());
+  }
+  const uint64_t history_bytes = static_cast<uint64_t>(settings.history_mib) << 20;
+  return {.commit_every = settings.commit_every > 0 ? settings.commit_every
+                                                    : DeriveCommitInterval(max_state_bytes),
+          .keep_last = settings.keep_last,
+          .snapshot_every = settings.snapshot_every,
+          .keep_snapshots = settings.keep_snapshots,
+          .max_history_count = static_cast<int64_t>(history_bytes / max_state_bytes),
+          .final_step = Step(definition.training.steps)};
+}
+
+}  // namespace farpipe

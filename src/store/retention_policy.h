@@ -1,0 +1,38 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/ids.h"
+
+namespace farpipe {
+
+struct RunDefinition;
+struct RuntimeSettings;
+
+// Which steps are saved, and for how long. It is a function of step numbers alone, so `train` and
+// the workers of all stages keep the same steps. See docs/guarantees.md.
+struct RetentionPolicy {
+  int64_t commit_every = 1;
+  int64_t keep_last = 1;
+  int64_t snapshot_every = 1;
+  int64_t keep_snapshots = 1;
+  int64_t max_history_count = 0;  // Snapshots besides the newest `keep_snapshots`.
+  Step final_step;
+  Step origin_step;  // Always retained, because no earlier state leads to it; 0 can be computed.
+
+  // Whether the states of `step` are saved. That commits it, and the steps before it.
+  bool IsCheckpointStep(Step step) const;
+  // Whether they are also mirrored to a second site.
+  bool IsSnapshotStep(Step step) const;
+  // Whether the checkpoints of `step` are kept once `commit_step` is committed. A step that is not
+  // retained never is at a later `commit_step`.
+  bool IsRetained(Step step, Step commit_step) const;
+  bool IsRetainedSnapshot(Step step, Step commit_step) const;
+  // The most steps that are retained at any time of the run.
+  int64_t GetMaxRetainedCount() const;
+};
+
+RetentionPolicy CreateRetentionPolicy(const RuntimeSettings& settings,
+                                      const RunDefinition& definition);
+
+}  // namespace farpipe
