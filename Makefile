@@ -30,8 +30,9 @@ package: all
 # Current releases of the programs that the benchmarks and tests compare against. Needs micromamba.
 # The tests that use them are skipped until this environment exists.
 peer:
-	test -x $(FARPIPE_PEER_PYTHON) || micromamba create --yes --quiet --prefix $(CURDIR)/build-peer \
-	  --channel conda-forge python=3.12 pytorch-cpu numpy transformers sentencepiece tensorboard
+	micromamba $(if $(wildcard build-peer/conda-meta),install,create) --yes --quiet \
+	  --prefix $(CURDIR)/build-peer --channel conda-forge python=3.12 pytorch-cpu numpy \
+	  transformers sentencepiece tensorboard tokenizers pyarrow-core libparquet
 
 # $(call run_cxx_tests,preset,build directory)
 define run_cxx_tests

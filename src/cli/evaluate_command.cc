@@ -24,14 +24,20 @@ void RunEvaluate(const EvaluateOptions& options) {
                                                 : options.data_patterns;
   CommittedStep step = options.model.Load();
   if (patterns.empty()) throw Error("no validation data is recorded for this run; pass --data");
+  const std::optional<Digest> run_tokenizer = options.model.IdentifyRunTokenizer(step).FindDigest();
   int& microbatch_count = step.definition.training.validation_microbatches;
   if (options.microbatch_count > 0) microbatch_count = options.microbatch_count;
   if (microbatch_count == 0) microbatch_count = TrainingSettings().validation_microbatches;
 
-  const RunInputs inputs{std::make_shared<const RunDefinition>(step.definition),
-                         std::make_shared<const Dataset>(Dataset::Open(
-                             patterns, patterns, GetSamplingSettings(step.definition))),
-                         step.run_id};
+  const RunInputs inputs{
+      std::make_shared<const RunDefinition>(step.definition),
+      std::make_shared<const Dataset>(
+          Dataset::Open({.validation_patterns = patterns}, GetSamplingSettings(step.definition))),
+      step.run_id};
+  const std::optional<Digest> data_tokenizer = inputs.dataset->tokenizer().FindDigest();
+  if (run_tokenizer && data_tokenizer && run_tokenizer != data_tokenizer) {
+    throw Error("{} belongs to another tokenizer than this run's", patterns.front());
+  }
   const double loss =
       LocalPipeline(inputs, options.thread_count, step.record, step.state_bytes).RunValidation();
   const nlohmann::ordered_json result = {

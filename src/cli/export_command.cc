@@ -16,9 +16,8 @@ struct ExportOptions {
 };
 
 void RunExport(const ExportOptions& options) {
-  const auto tokenizer_path = options.model.FindTokenizer(options.tokenizer_path);
-  const auto tokenizer = tokenizer_path ? LoadTokenizer(*tokenizer_path) : nullptr;
   const CommittedStep step = options.model.Load();
+  const auto tokenizer = options.model.LoadRunTokenizer(step, options.tokenizer_path);
   const bool is_bf16 = options.dtype == "bf16" || options.dtype == "bfloat16";
   ExportModel(step, tokenizer.get(), is_bf16 ? ExportType::kBf16 : ExportType::kFp32,
               options.output_directory);

@@ -19,9 +19,8 @@ struct GenerateOptions {
 
 void RunGenerate(const GenerateOptions& options) {
   const CommittedStep step = options.model.Load();
-  const auto tokenizer_path = options.model.FindTokenizer(options.tokenizer_path);
-  if (!tokenizer_path) throw Error("found no tokenizer.model for this run; pass --tokenizer");
-  const auto tokenizer = LoadTokenizer(*tokenizer_path);
+  const auto tokenizer = options.model.LoadRunTokenizer(step, options.tokenizer_path);
+  if (!tokenizer) throw Error("the tokenizer of this run is not recorded; pass --tokenizer");
   ThreadPool pool(options.thread_count);
   LanguageModel model(CollectModelTensors(step), pool);
   GenerateText(model, *tokenizer, options.prompt, options.sampling, pool,

@@ -1,9 +1,9 @@
 #include "cli/model_options.h"
 
 #include <CLI/CLI.hpp>
-#include <regex>
 
 #include "model/fingerprint.h"
+#include "stage/run_inputs.h"
 #include "trainer/run_report.h"
 
 namespace farpipe {
@@ -27,14 +27,45 @@ DataConfig ModelOptions::ReadRecordedData() const {
   return {};
 }
 
-std::optional<std::filesystem::path> ModelOptions::FindTokenizer(
-    const std::string& given_path) const {
-  if (!given_path.empty()) return given_path;
-  for (const std::string& pattern : ReadRecordedData().train) {
-    std::filesystem::path path = std::regex_replace(pattern, std::regex(R"(\\(.))"), "$1");
-    if (std::filesystem::exists(path.replace_filename("tokenizer.model"))) return path;
+DataTokenizer ModelOptions::IdentifyRunTokenizer(const CommittedStep& step) const {
+  for (const std::string& source : sources) {
+    if (auto file = FindRecordedTokenizer(source)) return {.file = std::move(file)};
   }
-  return std::nullopt;
+  // The run has no copy, so the tokenizer beside its data counts if that data is unchanged.
+  try {
+    const RunInputs inputs =
+        OpenRunInputs({.definition = step.definition, .data = ReadRecordedData()}, sources.front());
+    if (inputs.run_id == step.run_id) return inputs.dataset->tokenizer();
+  } catch (const Error&) {
+    // The model remains usable without its data.
+  }
+  return {};
+}
+
+std::unique_ptr<Tokenizer> ModelOptions::LoadRunTokenizer(const CommittedStep& step,
+                                                          const std::string& given_path) const {
+  const DataTokenizer known = IdentifyRunTokenizer(step);
+  const std::optional<Digest> digest = known.FindDigest();
+  std::optional<TokenizerFile> file = known.file;
+  if (!given_path.empty()) {
+    const TokenizerFile given = ReadTokenizerFile(given_path);
+    if (digest && *digest != given.ComputeContentDigest()) {
+      throw Error("{} is not the tokenizer of this run{}", given_path,
+                  file ? ", which is " + file->name : "'s data");
+    }
+    if (!file || !given.config.empty()) file = given;
+  }
+  if (!file) return nullptr;
+  auto tokenizer = LoadTokenizer(*file);
+  // Models pad their vocabulary, but by less than this share.
+  constexpr int kPaddingDivisor = 8;
+  const int vocab_size = step.definition.model.vocab_size;
+  if (tokenizer->GetVocabSize() > vocab_size ||
+      (!digest && tokenizer->GetVocabSize() < vocab_size - vocab_size / kPaddingDivisor)) {
+    throw Error("{} has {} tokens, but the run's model.vocab_size is {}", file->name,
+                tokenizer->GetVocabSize(), vocab_size);
+  }
+  return tokenizer;
 }
 
 void AddModelOptions(CLI::App& command, ModelOptions& options) {
@@ -51,8 +82,9 @@ void AddModelOptions(CLI::App& command, ModelOptions& options) {
 
 void AddTokenizerOption(CLI::App& command, std::string& path) {
   command
-      .add_option("--tokenizer", path,
-                  "A SentencePiece model; default: tokenizer.model beside the training data")
+      .add_option(
+          "--tokenizer", path,
+          "A SentencePiece model or a tokenizer.json; default: the one that the run recorded")
       ->check(CLI::ExistingFile);
 }
 

@@ -1,10 +1,12 @@
 #pragma once
 
-#include <optional>
+#include <memory>
 #include <string>
 #include <vector>
 
 #include "config/config.h"
+#include "data/data_tokenizer.h"
+#include "data/tokenizer.h"
 #include "inference/committed_step.h"
 
 namespace CLI {
@@ -23,8 +25,12 @@ struct ModelOptions {
 
   // The [data] table that a `train` or `launch` output directory records; otherwise empty.
   DataConfig ReadRecordedData() const;
-  // Returns `given_path`, or else the tokenizer.model beside the recorded training data, if any.
-  std::optional<std::filesystem::path> FindTokenizer(const std::string& given_path) const;
+  // Returns the run's tokenizer, or null if it is unknown and `given_path` is empty. Throws Error
+  // if `given_path` is another tokenizer.
+  std::unique_ptr<Tokenizer> LoadRunTokenizer(const CommittedStep& step,
+                                              const std::string& given_path) const;
+  // Returns what is known about the tokenizer of the run's data.
+  DataTokenizer IdentifyRunTokenizer(const CommittedStep& step) const;
 };
 
 // `options` must outlive `command`.

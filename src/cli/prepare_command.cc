@@ -1,7 +1,7 @@
 #include <fmt/core.h>
 
 #include <CLI/CLI.hpp>
-#include <chrono>
+#include <map>
 #include <memory>
 
 #include "base/error.h"
@@ -12,45 +12,32 @@
 namespace farpipe {
 namespace {
 
-// Prints a line to stderr when the phase changes, and then at intervals.
-class ProgressPrinter {
- public:
-  void operator()(std::string_view phase, int64_t processed_bytes, int64_t total_bytes) {
-    const Clock::time_point now = Clock::now();
-    if (phase != phase_) {
-      phase_ = phase;
-      phase_start_ = last_line_time_ = now;
-      fmt::print(stderr, "{}\n", phase);
-    }
-    if (now - last_line_time_ < kInterval) return;
-    last_line_time_ = now;
-    const double megabytes = static_cast<double>(processed_bytes) / 1e6;
-    const double rate = megabytes / std::chrono::duration<double>(now - phase_start_).count();
-    std::string line = fmt::format("{}: {:.0f} MB, {:.1f} MB/s", phase, megabytes, rate);
-    if (total_bytes > 0) {
-      line += fmt::format(", {}%, {:.0f} s left", 100 * processed_bytes / total_bytes,
-                          static_cast<double>(total_bytes - processed_bytes) / 1e6 / rate);
-    }
-    fmt::print(stderr, "{}\n", line);
-  }
-
- private:
-  using Clock = std::chrono::steady_clock;
-  static constexpr std::chrono::seconds kInterval{5};
-
-  std::string phase_;
-  Clock::time_point phase_start_;
-  Clock::time_point last_line_time_;
+struct PrepareArguments {
+  PrepareOptions options;
+  bool skips_bad_lines = false;
 };
 
-void RunPrepare(const PrepareOptions& options) {
+void RunPrepare(const PrepareArguments& arguments) {
+  constexpr int64_t kMaxPrintedBadLines = 10;
+  PrepareOptions options = arguments.options;
   if (options.vocab_size == 0 && options.tokenizer_path.empty()) {
     throw Error("prepare needs --vocab-size to train a tokenizer, or --tokenizer to use one");
   }
-  const PrepareResult result = PrepareCorpus(options, ProgressPrinter());
+  int64_t bad_line_count = 0;
+  if (arguments.skips_bad_lines) {
+    options.reading.report_bad_line = [&](const std::string& message) {
+      if (++bad_line_count <= kMaxPrintedBadLines)
+        fmt::print(stderr, "skipped {}\n", message.substr(0, message.rfind("; ")));
+    };
+  }
+  const PrepareResult result = PrepareCorpus(options, ProgressPrinter(true));
   fmt::print("{}: {} training and {} validation tokens from {} bytes of text; vocabulary size {}\n",
              options.output_directory.string(), result.train_token_count,
-             result.validation_token_count, result.text_bytes, result.vocab_size);
+             result.validation_token_count, result.text_bytes, result.tokenizer.vocab_size);
+  const int32_t end_id = result.tokenizer.end_of_document_id;
+  fmt::print("documents: {}; end-of-document token: {}\n", result.document_count,
+             end_id >= 0 ? std::to_string(end_id) : "none");
+  if (arguments.skips_bad_lines) fmt::print("bad lines skipped: {}\n", bad_line_count);
   if (result.has_cut_document) {
     fmt::print("one document is most of the input, so its end is validation text\n");
   }
@@ -60,26 +47,44 @@ void RunPrepare(const PrepareOptions& options) {
 
 void AddPrepareCommand(CLI::App& app) {
   constexpr int kMaxInt = std::numeric_limits<int>::max();
-  const auto options = std::make_shared<PrepareOptions>();
+  const auto arguments = std::make_shared<PrepareArguments>();
+  PrepareOptions* options = &arguments->options;
   CLI::App* command =
       app.add_subcommand("prepare", "Converts text to a tokenizer and token shards");
   command->footer(
       "Example:\n  farpipe prepare books.txt web.jsonl --vocab-size 4096 --output data/corpus");
   command
       ->add_option("FILE", options->input_paths,
-                   "UTF-8 text: one document per file, or per line of a .jsonl or .json file")
+                   "Text, JSON Lines or Parquet, directories of them, or - for standard input; "
+                   "gzip and zstd are decompressed")
       ->required();
   command
       ->add_option("--output", options->output_directory,
-                   "Directory for tokenizer.model, train_*.bin and val_*.bin")
+                   "Directory for the tokenizer, train_*.bin and val_*.bin")
       ->required();
   command->add_option("--vocab-size", options->vocab_size, "Maximum number of distinct tokens")
       ->check(CLI::Range(1, 1 << 20));
   command
       ->add_option("--tokenizer", options->tokenizer_path,
-                   "Use this SentencePiece model instead of training one")
+                   "Use this SentencePiece model or tokenizer.json instead of training one")
       ->check(CLI::ExistingFile);
-  command->add_option("--text-field", options->text_field, "JSON field that holds the document")
+  command->add_option("--end-token", options->end_token,
+                      "The token of a tokenizer.json that ends a document; default: eos_token of "
+                      "the tokenizer_config.json beside it");
+  static const std::map<std::string, TextFormat> kFormats = {{"auto", TextFormat::kAutomatic},
+                                                             {"text", TextFormat::kPlainText},
+                                                             {"jsonl", TextFormat::kJsonLines}};
+  command
+      ->add_option_function<std::string>(
+          "--format",
+          [options](const std::string& name) { options->reading.format = kFormats.at(name); },
+          "text: a document per file; jsonl: per line; default: by name and content")
+      ->check(CLI::IsMember(kFormats));
+  command->add_flag("--skip-bad-lines", arguments->skips_bad_lines,
+                    "Skip and count lines that are not UTF-8, are not JSON or lack the field");
+  command
+      ->add_option("--text-field", options->reading.text_field,
+                   "JSON field or Parquet column that holds the document")
       ->capture_default_str();
   command
       ->add_option("--validation-fraction", options->validation_fraction,
@@ -92,7 +97,7 @@ void AddPrepareCommand(CLI::App& app) {
   AddThreadsOption(*command, options->thread_count);
   command->add_flag("--overwrite", options->overwrite,
                     "Replace the corpus in the output directory");
-  command->callback([options] { RunPrepare(*options); });
+  command->callback([arguments] { RunPrepare(*arguments); });
 }
 
 }  // namespace farpipe

@@ -14,7 +14,9 @@ namespace farpipe {
 struct DataConfig {
   std::vector<std::string> train;       // Absolute glob patterns.
   std::vector<std::string> validation;  // Absolute glob patterns.
-  std::string initial_weights;          // An absolute path, or empty.
+  // The share of the sequences of each pattern of `train`. If empty, they form one source.
+  std::vector<double> train_weights;
+  std::string initial_weights;  // An absolute path, or empty.
 };
 
 struct WorkerConfig {

@@ -214,7 +214,8 @@ std::string DescribeRunMismatch(const std::vector<std::string>& other_definition
   const std::vector<std::string> other_lines = ListMissingLines(other_definition, own_definition);
   const std::vector<std::string> own_lines = ListMissingLines(own_definition, other_definition);
   if (other_lines.empty() && own_lines.empty()) {
-    return "the settings are equal, but the content of data.train or data.validation differs";
+    return "the settings are equal, but the content of data.train or data.validation differs, or "
+           "data.train_weights does";
   }
   return fmt::format("that run has ({}), this one has ({})", fmt::join(other_lines, "; "),
                      fmt::join(own_lines, "; "));

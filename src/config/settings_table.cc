@@ -133,6 +133,7 @@ std::vector<Setting> ListSettings(Config& config) {
       settings.end(),
       {
           {"data.train", &config.data.train},
+          {"data.train_weights", &config.data.train_weights, 0, 1e18},
           {"data.validation", &config.data.validation},
           {"data.initial_weights", &config.data.initial_weights},
 

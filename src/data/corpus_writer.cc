@@ -5,7 +5,7 @@
 #include <map>
 
 #include "base/error.h"
-#include "data/token_stream.h"
+#include "data/shard_sequence.h"
 
 namespace farpipe {
 namespace {
@@ -18,20 +18,19 @@ constexpr double kShareTolerance = 4;
 // Reads the shards of one side from start to end.
 class SequentialReader {
  public:
-  explicit SequentialReader(const std::vector<std::string>& paths)
-      : stream_(TokenStream::OpenPatterns(paths)) {}
+  explicit SequentialReader(const std::vector<std::string>& paths) : files_(paths) {}
 
   void CopyTokens(int64_t count, ShardWriter& writer) {
     constexpr int64_t kBufferTokens = 1 << 20;
     for (const int64_t end = position_ + count; position_ < end; position_ += std::ssize(buffer_)) {
       buffer_.resize(std::min(end - position_, kBufferTokens));
-      stream_.ReadTokens(position_, buffer_);
+      files_.ReadTokens(position_, buffer_);
       writer.AppendTokens(buffer_);
     }
   }
 
  private:
-  TokenStream stream_;
+  ShardSequence files_;
   int64_t position_ = 0;
   std::vector<int32_t> buffer_;
 };
@@ -51,17 +50,17 @@ bool IsHeldOut(uint64_t document_hash, double validation_fraction) {
   return std::ldexp(static_cast<double>(document_hash), -64) < validation_fraction;
 }
 
-CorpusWriter::CorpusWriter(std::filesystem::path directory, int vocab_size,
+CorpusWriter::CorpusWriter(std::filesystem::path directory, const TokenizerIdentity& tokenizer,
                            int32_t max_shard_tokens, double validation_fraction)
     : directory_(std::move(directory)),
-      vocab_size_(vocab_size),
+      tokenizer_(tokenizer),
       max_shard_tokens_(max_shard_tokens),
       validation_fraction_(validation_fraction),
       writers_(CreateWriters()) {}
 
 CorpusWriter::Writers CorpusWriter::CreateWriters() const {
-  return {{directory_ / "train", vocab_size_, max_shard_tokens_},
-          {directory_ / "val", vocab_size_, max_shard_tokens_}};
+  return {{directory_ / "train", tokenizer_, max_shard_tokens_},
+          {directory_ / "val", tokenizer_, max_shard_tokens_}};
 }
 
 void CorpusWriter::StartDocument(uint64_t hash) {

@@ -18,8 +18,8 @@ bool IsHeldOut(uint64_t document_hash, double validation_fraction);
 // are always treated alike.
 class CorpusWriter {
  public:
-  CorpusWriter(std::filesystem::path directory, int vocab_size, int32_t max_shard_tokens,
-               double validation_fraction);
+  CorpusWriter(std::filesystem::path directory, const TokenizerIdentity& tokenizer,
+               int32_t max_shard_tokens, double validation_fraction);
 
   int64_t train_token_count() const { return writers_.train.token_count(); }
   int64_t validation_token_count() const { return writers_.validation.token_count(); }
@@ -47,7 +47,7 @@ class CorpusWriter {
   void RewriteShards();
 
   std::filesystem::path directory_;
-  int vocab_size_;
+  TokenizerIdentity tokenizer_;
   int32_t max_shard_tokens_;
   double validation_fraction_;
   Writers writers_;

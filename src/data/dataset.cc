@@ -1,18 +1,22 @@
 #include "data/dataset.h"
 
-#include <array>
 #include <bit>
-#include <memory>
+#include <cmath>
+#include <map>
 #include <numeric>
+#include <set>
 #include <string_view>
 #include <utility>
 
 #include "base/random.h"
+#include "data/corpus_directory.h"
 
 namespace farpipe {
 namespace {
 
 constexpr uint64_t kWindowOrderPurpose = 0x64617461;  // "data"
+constexpr const char* kIndexDirectoryName = "data_index";
+constexpr const char* kTokenizerDirectoryName = "tokenizer";
 
 // Returns the image of `index` under the permutation of [0, count) that `key` selects: a Feistel
 // network on the enclosing power of four, applied until the result is in range.
@@ -44,79 +48,213 @@ uint64_t CountWindows(const TokenStream& stream, const SamplingSettings& setting
   return (stream.token_count() - 1) / settings.sequence_length;
 }
 
-// Reads microbatch `serial` of a sequence of rows, of which row i is window select_window(i).
-template <typename SelectWindow>
-std::vector<int32_t> ReadMicrobatch(const TokenStream& stream, const SamplingSettings& settings,
-                                    uint64_t serial, const SelectWindow& select_window) {
+void AppendWindow(const TokenStream& stream, uint64_t window, const SamplingSettings& settings,
+                  std::vector<int32_t>& tokens) {
   const size_t row_size = settings.sequence_length + 1;
-  std::vector<int32_t> tokens(settings.microbatch_size * row_size);
-  for (int row = 0; row < settings.microbatch_size; ++row) {
-    const uint64_t window = select_window(serial * settings.microbatch_size + row);
-    stream.ReadTokens(static_cast<int64_t>(window) * settings.sequence_length,
-                      std::span(tokens).subspan(row * row_size, row_size));
-  }
-  return tokens;
+  tokens.resize(tokens.size() + row_size);
+  stream.ReadTokens(static_cast<int64_t>(window) * settings.sequence_length,
+                    std::span(tokens).last(row_size));
 }
 
-Digest VerifyStream(const TokenStream& stream, std::string_view setting_name,
-                    const SamplingSettings& settings) {
-  if (stream.has_shards() && stream.token_count() <= settings.sequence_length) {
-    throw Error("{} has {} tokens, but training.sequence_length ({}) needs at least {}",
-                setting_name, stream.token_count(), settings.sequence_length,
-                settings.sequence_length + 1);
-  }
-  return stream.VerifyTokens(settings.vocab_size);
+void CheckTokenCount(int64_t token_count, std::string_view name, const SamplingSettings& settings) {
+  if (token_count > settings.sequence_length) return;
+  throw Error("{} has {} tokens, but training.sequence_length ({}) needs at least {}", name,
+              token_count, settings.sequence_length, settings.sequence_length + 1);
 }
 
-TokenStream WrapTokens(std::string name, std::vector<int32_t> tokens) {
-  const auto owner = std::make_shared<const std::vector<int32_t>>(std::move(tokens));
-  return TokenStream({{std::move(name), {owner, AsBytes(std::span(*owner))}, sizeof(int32_t)}});
+// Returns the weights as integers, which are equal for all multiples of `train_weights`.
+std::vector<uint64_t> QuantizeWeights(const DataSources& sources) {
+  const std::vector<double>& weights = sources.train_weights;
+  if (weights.size() != sources.train_patterns.size()) {
+    throw Error("data.train_weights has {} entries, but data.train has {}", weights.size(),
+                sources.train_patterns.size());
+  }
+  const double sum = std::accumulate(weights.begin(), weights.end(), 0.0);
+  if (!(sum > 0)) throw Error("data.train_weights must have an entry above 0");
+  std::vector<uint64_t> quantized;
+  quantized.reserve(weights.size());
+  for (const double weight : weights)
+    quantized.push_back(std::llround(std::ldexp(weight / sum, 32)));
+  return quantized;
+}
+
+void CheckDisjoint(const std::vector<Shard>& train, const std::vector<Shard>& validation) {
+  const auto get_key = [](const Shard& shard) {
+    return std::pair(shard.file->status().st_dev, shard.file->status().st_ino);
+  };
+  std::map<std::pair<dev_t, ino_t>, std::string> names;
+  for (const Shard& shard : validation) names[get_key(shard)] = shard.file->name();
+  for (const Shard& shard : train) {
+    if (const auto entry = names.find(get_key(shard)); entry != names.end()) {
+      throw Error(
+          "data.train and data.validation both match {}{}; validation must be held out from "
+          "training",
+          shard.file->name(), entry->second == shard.file->name() ? "" : ", as " + entry->second);
+    }
+  }
+}
+
+void CheckDirectories(const DataSources& sources) {
+  for (const auto* patterns : {&sources.train_patterns, &sources.validation_patterns}) {
+    for (const std::filesystem::path pattern : *patterns) {
+      CheckCorpusIsComplete(pattern.parent_path());
+    }
+  }
 }
 
 }  // namespace
 
-Dataset::Dataset(TokenStream train, TokenStream validation, const SamplingSettings& settings)
-    : train_(std::move(train)), validation_(std::move(validation)), settings_(settings) {
-  FARPIPE_CHECK(train_.has_shards() && settings.sequence_length > 0 &&
-                settings.microbatch_size > 0);
-  const std::array<Digest, 2> digests = {VerifyStream(train_, "data.train", settings),
-                                         VerifyStream(validation_, "data.validation", settings)};
+std::optional<TokenizerFile> FindRecordedTokenizer(const std::filesystem::path& directory) {
+  const auto path = FindTokenizerFile(directory / kTokenizerDirectoryName);
+  return path ? std::optional(ReadTokenizerFile(*path)) : std::nullopt;
+}
+
+Dataset::Dataset(std::vector<Source> sources, TokenStream validation, DataTokenizer tokenizer,
+                 const SamplingSettings& settings)
+    : sources_(std::move(sources)),
+      validation_(std::move(validation)),
+      tokenizer_(std::move(tokenizer)),
+      settings_(settings) {
+  FARPIPE_CHECK(settings.sequence_length > 0 && settings.microbatch_size > 0);
+  std::vector<Digest> digests;
+  for (const Source& source : sources_) {
+    digests.push_back(source.stream.digest());
+    if (sources_.size() > 1) digests.push_back({.low = source.weight});
+    total_weight_ += source.weight;
+  }
+  digests.push_back(validation_.digest());
   digest_ = ComputeDigest(AsBytes(std::span(digests)));
 }
 
-Dataset Dataset::Open(const std::vector<std::string>& train_patterns,
-                      const std::vector<std::string>& validation_patterns,
-                      const SamplingSettings& settings) {
-  return {TokenStream::OpenPatterns(train_patterns), TokenStream::OpenPatterns(validation_patterns),
-          settings};
+Dataset Dataset::Open(const DataSources& sources, const SamplingSettings& settings,
+                      const ProgressCallback& report_progress) {
+  CheckDirectories(sources);
+  // Every check that needs no tokens comes before the long read.
+  std::vector<std::pair<ShardSequence, uint64_t>> weighted_files;
+  std::vector<Shard> shards;
+  const auto add_source = [&](const std::vector<std::string>& patterns, uint64_t weight,
+                              const std::string& name) {
+    const ShardSequence& files = weighted_files.emplace_back(patterns, weight).first;
+    CheckTokenCount(files.token_count(), name, settings);
+    shards.insert(shards.end(), files.shards().begin(), files.shards().end());
+  };
+  if (!sources.train_weights.empty()) {
+    const std::vector<uint64_t> weights = QuantizeWeights(sources);
+    for (size_t i = 0; i < weights.size(); ++i) {
+      if (weights[i] == 0) continue;
+      add_source({sources.train_patterns[i]}, weights[i], fmt::format("data.train[{}]", i));
+    }
+  } else if (!sources.train_patterns.empty()) {
+    add_source(sources.train_patterns, 1, "data.train");
+  }
+  ShardSequence validation(sources.validation_patterns);
+  if (!sources.validation_patterns.empty()) {
+    CheckTokenCount(validation.token_count(), "data.validation", settings);
+  }
+  CheckDisjoint(shards, validation.shards());
+  shards.insert(shards.end(), validation.shards().begin(), validation.shards().end());
+  DataTokenizer tokenizer = IdentifyTokenizer(shards, settings.vocab_size);
+
+  const auto open_stream = [&](ShardSequence& files) {
+    const std::filesystem::path& directory = sources.record_directory;
+    return TokenStream(std::move(files), settings.vocab_size,
+                       directory.empty() ? directory : directory / kIndexDirectoryName,
+                       report_progress);
+  };
+  std::vector<Source> train;
+  train.reserve(weighted_files.size());
+  for (auto& [files, weight] : weighted_files) train.push_back({open_stream(files), weight});
+  return {std::move(train), open_stream(validation), std::move(tokenizer), settings};
 }
 
 Dataset Dataset::CreateFromTokens(std::vector<int32_t> train_tokens,
                                   std::vector<int32_t> validation_tokens,
                                   const SamplingSettings& settings) {
-  return {WrapTokens("training tokens", std::move(train_tokens)),
-          WrapTokens("validation tokens", std::move(validation_tokens)), settings};
+  CheckTokenCount(std::ssize(train_tokens), "data.train", settings);
+  CheckTokenCount(std::ssize(validation_tokens), "data.validation", settings);
+  return {{{TokenStream(std::move(train_tokens))}},
+          TokenStream(std::move(validation_tokens)),
+          {},
+          settings};
+}
+
+int64_t Dataset::train_token_count() const {
+  int64_t count = 0;
+  for (const Source& source : sources_) count += source.stream.token_count();
+  return count;
+}
+
+void Dataset::SaveRecord(const std::filesystem::path& directory) const {
+  if (const auto recorded = FindRecordedTokenizer(directory)) {
+    const std::optional<Digest> digest = tokenizer_.FindDigest();
+    if (digest && *digest != recorded->ComputeContentDigest()) {
+      throw Error("the data belongs to another tokenizer than {}, with which this run started",
+                  recorded->name);
+    }
+  } else if (tokenizer_.file) {
+    std::filesystem::create_directory(directory / kTokenizerDirectoryName);
+    WriteTokenizerFile(*tokenizer_.file, directory / kTokenizerDirectoryName);
+    ReadOnlyFile(directory / kTokenizerDirectoryName).SyncContent();
+    ReadOnlyFile(directory).SyncContent();
+  }
+  const std::filesystem::path index_directory = directory / kIndexDirectoryName;
+  std::filesystem::create_directory(index_directory);
+  std::set<std::filesystem::path> paths = {validation_.SaveIndex(index_directory)};
+  for (const Source& source : sources_) paths.insert(source.stream.SaveIndex(index_directory));
+  for (const auto& entry : std::filesystem::directory_iterator(index_directory)) {
+    const std::filesystem::path& path = entry.path();
+    if (path.extension() == ".blocks" && !paths.contains(path)) std::filesystem::remove(path);
+  }
+}
+
+// Of the first n rows, the first source has n * weight / total weight, rounded down. The other
+// sources divide the remaining rows in the same way.
+std::vector<int32_t> Dataset::ReadTrainingSequences(uint64_t first_sequence_index,
+                                                    int count) const {
+  FARPIPE_CHECK(!sources_.empty());
+  std::vector<int32_t> tokens;
+  for (int i = 0; i < count; ++i) {
+    uint64_t row = first_sequence_index + i;
+    uint64_t remaining_weight = total_weight_;
+    for (size_t source_index = 0;; ++source_index) {
+      const Source& source = sources_[source_index];
+      const auto count_source_rows = [&](uint64_t row_count) {
+        return static_cast<uint64_t>(__uint128_t{row_count} * source.weight / remaining_weight);
+      };
+      const uint64_t source_row = count_source_rows(row);
+      if (count_source_rows(row + 1) > source_row) {
+        const uint64_t window_count = CountWindows(source.stream, settings_);
+        const RandomStream key = {settings_.seed, kWindowOrderPurpose + (source_index << 32),
+                                  source_row / window_count};
+        AppendWindow(source.stream, PermuteIndex(source_row % window_count, window_count, key),
+                     settings_, tokens);
+        break;
+      }
+      row -= source_row;
+      remaining_weight -= source.weight;
+    }
+  }
+  return tokens;
 }
 
 std::vector<int32_t> Dataset::ReadTrainingMicrobatch(Step step, Microbatch microbatch) const {
   FARPIPE_CHECK(step >= Step(1));
   FARPIPE_CHECK(microbatch.value() >= 0 && microbatch.value() < settings_.microbatch_count);
-  const uint64_t window_count = CountWindows(train_, settings_);
   const uint64_t serial = (step.value() - 1) * settings_.microbatch_count + microbatch.value();
-  return ReadMicrobatch(train_, settings_, serial, [&](uint64_t row) {
-    const uint64_t epoch = row / window_count;
-    return PermuteIndex(row % window_count, window_count,
-                        {settings_.seed, kWindowOrderPurpose, epoch});
-  });
+  return ReadTrainingSequences(serial * settings_.microbatch_size, settings_.microbatch_size);
 }
 
 std::vector<int32_t> Dataset::ReadValidationMicrobatch(Microbatch microbatch) const {
-  FARPIPE_CHECK(microbatch.value() >= 0 && validation_.has_shards());
+  FARPIPE_CHECK(microbatch.value() >= 0 && validation_.token_count() > 0);
   const uint64_t window_count = CountWindows(validation_, settings_);
   const uint64_t stride = ChooseSpreadingStride(window_count);
-  return ReadMicrobatch(validation_, settings_, microbatch.value(), [&](uint64_t row) {
-    return static_cast<uint64_t>(__uint128_t{row} * stride % window_count);
-  });
+  std::vector<int32_t> tokens;
+  for (int i = 0; i < settings_.microbatch_size; ++i) {
+    const uint64_t row = static_cast<uint64_t>(microbatch.value()) * settings_.microbatch_size + i;
+    AppendWindow(validation_, static_cast<uint64_t>(__uint128_t{row} * stride % window_count),
+                 settings_, tokens);
+  }
+  return tokens;
 }
 
 }  // namespace farpipe

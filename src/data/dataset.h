@@ -1,11 +1,14 @@
 #pragma once
 
 #include <cstdint>
+#include <filesystem>
 #include <string>
 #include <vector>
 
 #include "base/digest.h"
 #include "base/ids.h"
+#include "data/data_tokenizer.h"
+#include "data/progress.h"
 #include "data/token_stream.h"
 
 namespace farpipe {
@@ -19,32 +22,54 @@ struct SamplingSettings {
   int sequence_length = 0;
 };
 
-// The training and validation tokens of a run. Immutable and thread-safe; copies share the tokens.
+struct DataSources {
+  std::vector<std::string> train_patterns;
+  std::vector<std::string> validation_patterns;
+  // The share of the training sequences of each pattern. If empty, the patterns form one source.
+  std::vector<double> train_weights;
+  // Where an earlier Dataset may have saved its record. Unchanged files are then not read again.
+  std::filesystem::path record_directory;
+};
+
+// Returns the tokenizer that Dataset::SaveRecord stored in `directory`.
+std::optional<TokenizerFile> FindRecordedTokenizer(const std::filesystem::path& directory);
+
+// The training and validation tokens of a run. Immutable and thread-safe. A read throws Error if a
+// file has changed since the start.
 //
 // A microbatch is [microbatch_size][sequence_length + 1] token IDs: of each row, the first
 // sequence_length are the inputs and the last sequence_length are the targets.
 class Dataset {
  public:
-  // Maps the shards that match the glob patterns, and reads them once. Throws Error, naming the
-  // file and the cause, for a pattern without a match, a malformed or truncated shard, a token that
-  // is not below vocab_size, or fewer than sequence_length + 1 tokens. Without validation patterns,
-  // there are no validation microbatches.
-  static Dataset Open(const std::vector<std::string>& train_patterns,
-                      const std::vector<std::string>& validation_patterns,
-                      const SamplingSettings& settings);
+  // Opens the shards that match the glob patterns, and checks them. Throws Error, naming the file
+  // and the cause, for a pattern without a match, a malformed or truncated shard, a token that is
+  // not below vocab_size, fewer than sequence_length + 1 tokens, shards of different tokenizers, or
+  // a file on both sides. A side without patterns has no microbatches.
+  static Dataset Open(const DataSources& sources, const SamplingSettings& settings,
+                      const ProgressCallback& report_progress = ProgressPrinter(false));
 
   // The same for tokens in memory.
   static Dataset CreateFromTokens(std::vector<int32_t> train_tokens,
                                   std::vector<int32_t> validation_tokens,
                                   const SamplingSettings& settings);
 
-  // Covers the two token sequences, but not their paths, file formats or division into shards.
+  // Covers the token sequences and their weights, but not their paths, file formats or division
+  // into shards.
   const Digest& digest() const { return digest_; }
-  int64_t train_token_count() const { return train_.token_count(); }
+  const DataTokenizer& tokenizer() const { return tokenizer_; }
+  int64_t train_token_count() const;
   int64_t validation_token_count() const { return validation_.token_count(); }
 
-  // Depends only on the tokens, the settings and the arguments. Each epoch visits every window of
-  // sequence_length targets once, in an order keyed by the seed and the epoch. `step` is >= 1.
+  // Stores the block digests and the tokenizer in the directory of a run that uses this data.
+  // Throws Error if the directory has another tokenizer. Only for a result of Open.
+  void SaveRecord(const std::filesystem::path& directory) const;
+
+  // Returns `count` rows of the endless sequence of training rows, which depends only on the
+  // tokens, the weights, the seed and sequence_length. The sources take turns by their weights.
+  // Each epoch of a source visits every window of sequence_length targets once, in an order keyed
+  // by the seed and the epoch.
+  std::vector<int32_t> ReadTrainingSequences(uint64_t first_sequence_index, int count) const;
+  // The rows of one microbatch. `step` is >= 1.
   std::vector<int32_t> ReadTrainingMicrobatch(Step step, Microbatch microbatch) const;
 
   // Independent of the seed. Any microbatches 0..n-1 are spread over the whole validation set, and
@@ -52,10 +77,18 @@ class Dataset {
   std::vector<int32_t> ReadValidationMicrobatch(Microbatch microbatch) const;
 
  private:
-  Dataset(TokenStream train, TokenStream validation, const SamplingSettings& settings);
+  struct Source {
+    TokenStream stream;
+    uint64_t weight = 1;
+  };
 
-  TokenStream train_;
+  Dataset(std::vector<Source> sources, TokenStream validation, DataTokenizer tokenizer,
+          const SamplingSettings& settings);
+
+  std::vector<Source> sources_;
+  uint64_t total_weight_ = 0;
   TokenStream validation_;
+  DataTokenizer tokenizer_;
   SamplingSettings settings_;
   Digest digest_;
 };

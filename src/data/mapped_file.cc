@@ -1,9 +1,7 @@
 #include "data/mapped_file.h"
 
 #include <sys/mman.h>
-#include <unistd.h>
 
-#include <algorithm>
 #include <cerrno>
 #include <cstdio>
 #include <cstring>
@@ -21,17 +19,6 @@ SharedBytes MapFile(const std::filesystem::path& path) {
   if (address == MAP_FAILED) throw Error("cannot map {}: {}", path.string(), std::strerror(errno));
   return {std::shared_ptr<void>(address, [size](void* mapping) { munmap(mapping, size); }),
           {static_cast<const uint8_t*>(address), size}};
-}
-
-void ReleaseMappedPages(ByteSpan mapping, ByteSpan range) {
-  // One page fault can map this much around its address.
-  constexpr size_t kMarginBytes = size_t{2} << 20;
-  const auto offset = static_cast<size_t>(range.data() - mapping.data());
-  const uint8_t* begin = range.data() - std::min(offset, kMarginBytes);
-  begin -= reinterpret_cast<uintptr_t>(begin) % sysconf(_SC_PAGESIZE);
-  const uint8_t* end =
-      mapping.data() + std::min(offset + range.size() + kMarginBytes, mapping.size());
-  madvise(const_cast<uint8_t*>(begin), end - begin, MADV_DONTNEED);
 }
 
 }  // namespace farpipe

@@ -1,26 +1,53 @@
 #pragma once
 
 #include <cstdint>
-#include <filesystem>
 #include <functional>
+#include <memory>
 #include <string>
-#include <vector>
+#include <string_view>
+
+#include "data/input_files.h"
+#include "data/passage_splitter.h"
 
 namespace farpipe {
 
-// Up to 32 KiB of one document: the unit of parallel encoding.
-struct Passage {
-  std::string text;            // valid UTF-8 with LF line ends; not empty
-  uint64_t document_hash = 0;  // of the document's first MiB
-  bool starts_document = false;
-  bool ends_document = false;
+class LineReader;
+class PythonClient;
+
+enum class TextFormat : uint8_t { kAutomatic, kPlainText, kJsonLines };
+
+struct ReadOptions {
+  TextFormat format = TextFormat::kAutomatic;
+  std::string text_field = "text";  // of JSON Lines, and the column of Parquet
+  // Receives the file, line and cause of each bad line, which is then skipped. If it is empty, a
+  // bad line throws Error.
+  std::function<void(const std::string&)> report_bad_line;
 };
 
-// Calls `visit` for each passage of `paths`, in order. A file named *.jsonl, *.ndjson or *.json
-// holds one JSON object per line, whose `text_field` is a document; any other file is one document.
-// A byte order mark is dropped, and CRLF and CR become LF. Throws Error, naming the file and line,
-// for invalid UTF-8 or JSON.
-void VisitPassages(const std::vector<std::filesystem::path>& paths, const std::string& text_field,
-                   const std::function<void(Passage)>& visit);
+// Reads documents from plain text, JSON Lines and Parquet, and passes on their passages in order.
+class PassageReader {
+ public:
+  PassageReader(ReadOptions options, std::function<void(Passage)> visit);
+  ~PassageReader();
+
+  // The bytes taken from the files so far, before decompression.
+  int64_t input_bytes() const { return input_bytes_; }
+
+  // Throws Error if the file cannot be read or decompressed.
+  void ReadFile(const InputFile& file);
+
+ private:
+  void RejectLine(const std::string& message) const;
+  void AddDocument(std::string_view text);
+  void ReadPlainText(LineReader& lines, const std::string& name);
+  void ReadJsonLines(LineReader& lines, const std::string& name);
+  void ReadJsonLine(std::string_view line, const std::string& name, int64_t line_number);
+  void ReadParquet(const InputFile& file, int64_t start_bytes);
+
+  ReadOptions options_;
+  PassageSplitter splitter_;
+  int64_t input_bytes_ = 0;
+  std::unique_ptr<PythonClient> parquet_client_;
+};
 
 }  // namespace farpipe

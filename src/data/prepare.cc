@@ -1,14 +1,12 @@
 #include "data/prepare.h"
 
-#include <fnmatch.h>
-
 #include <future>
 #include <utility>
 
 #include "base/error.h"
-#include "base/text_file.h"
+#include "data/characters.h"
+#include "data/corpus_directory.h"
 #include "data/corpus_writer.h"
-#include "data/passage_reader.h"
 #include "data/tokenizer.h"
 #include "kernels/thread_pool.h"
 
@@ -18,18 +16,29 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr size_t kMaxSampleBytes = 16 << 20;
+constexpr size_t kMaxSampleTextBytes = 32 << 10;
 constexpr size_t kBatchBytesPerThread = 1 << 20;
-constexpr const char* kTokenizerFileName = "tokenizer.model";
+constexpr size_t kTaskBytes = 16 << 10;
 
 // Keeps every stride-th text, and doubles the stride whenever the texts exceed kMaxSampleBytes.
 class TextSampler {
  public:
   const std::vector<std::string>& samples() const { return samples_; }
 
-  void OfferText(std::string text) {
+  void OfferPassage(std::string_view text) {
+    while (!text.empty()) {
+      size_t size = std::min(text.size(), kMaxSampleTextBytes);
+      while (size < text.size() && IsUtf8ContinuationByte(text[size])) --size;
+      OfferText(text.substr(0, size));
+      text.remove_prefix(size);
+    }
+  }
+
+ private:
+  void OfferText(std::string_view text) {
     if (offered_count_++ % stride_ != 0) return;
     size_bytes_ += text.size();
-    samples_.push_back(std::move(text));
+    samples_.emplace_back(text);
     if (size_bytes_ <= kMaxSampleBytes) return;
     std::vector<std::string> previous = std::exchange(samples_, {});
     size_bytes_ = 0;
@@ -40,7 +49,6 @@ class TextSampler {
     }
   }
 
- private:
   std::vector<std::string> samples_;
   size_t size_bytes_ = 0;
   size_t offered_count_ = 0;
@@ -53,12 +61,15 @@ class CorpusEncoder {
   CorpusEncoder(const PrepareOptions& options, const Tokenizer& tokenizer,
                 const fs::path& directory)
       : tokenizer_(tokenizer),
+        result_{.tokenizer = {tokenizer.GetFile().ComputeContentDigest(), tokenizer.GetVocabSize(),
+                              tokenizer.GetEndOfDocumentId()}},
         pool_(options.thread_count),
-        writer_(directory, tokenizer.GetVocabSize(), options.max_shard_tokens,
+        writer_(directory, result_.tokenizer, options.max_shard_tokens,
                 options.validation_fraction) {}
 
   void AddPassage(Passage passage) {
-    text_bytes_ += std::ssize(passage.text);
+    result_.text_bytes += std::ssize(passage.text);
+    if (passage.starts_document) ++result_.document_count;
     batch_bytes_ += passage.text.size() + sizeof(passage);
     batch_.push_back(std::move(passage));
     if (batch_bytes_ >= kBatchBytesPerThread * pool_.thread_count()) StartBatch();
@@ -67,9 +78,10 @@ class CorpusEncoder {
   PrepareResult FinishShards() {
     StartBatch();
     running_batch_.get();
-    const bool has_cut_document = writer_.Finish();
-    return {tokenizer_.GetVocabSize(), text_bytes_, writer_.train_token_count(),
-            writer_.validation_token_count(), has_cut_document};
+    result_.has_cut_document = writer_.Finish();
+    result_.train_token_count = writer_.train_token_count();
+    result_.validation_token_count = writer_.validation_token_count();
+    return result_;
   }
 
  private:
@@ -81,73 +93,66 @@ class CorpusEncoder {
   }
 
   void WriteBatch(const std::vector<Passage>& batch) {
-    std::vector<std::vector<int32_t>> tokens(batch.size());
-    pool_.ParallelFor(batch.size(), [&](size_t i) { tokens[i] = EncodePassage(batch[i]); });
-    for (size_t i = 0; i < batch.size(); ++i) {
-      if (batch[i].starts_document) writer_.StartDocument(batch[i].document_hash);
-      writer_.AppendTokens(tokens[i]);
+    std::vector<std::vector<TokenizerInput>> tasks;
+    size_t task_bytes = kTaskBytes;
+    for (const Passage& passage : batch) {
+      if (task_bytes >= kTaskBytes) {
+        tasks.emplace_back();
+        task_bytes = 0;
+      }
+      tasks.back().push_back({passage.text, passage.starts_document});
+      task_bytes += passage.text.size();
+    }
+    std::vector<std::vector<std::vector<int32_t>>> results(tasks.size());
+    pool_.ParallelFor(tasks.size(),
+                      [&](size_t i) { results[i] = tokenizer_.EncodeBatch(tasks[i]); });
+    auto passage = batch.begin();
+    for (auto& result : results) {
+      for (std::vector<int32_t>& tokens : result) WritePassage(*passage++, tokens);
     }
   }
 
-  std::vector<int32_t> EncodePassage(const Passage& passage) const {
-    std::vector<int32_t> tokens = passage.starts_document
-                                      ? tokenizer_.Encode(passage.text)
-                                      : tokenizer_.EncodeContinuation(passage.text);
+  void WritePassage(const Passage& passage, std::vector<int32_t>& tokens) {
     const int32_t end_of_document = tokenizer_.GetEndOfDocumentId();
+    if (passage.starts_document) writer_.StartDocument(passage.document_hash);
     if (passage.ends_document && end_of_document >= 0) tokens.push_back(end_of_document);
-    return tokens;
+    writer_.AppendTokens(tokens);
   }
 
   const Tokenizer& tokenizer_;
+  PrepareResult result_;
   ThreadPool pool_;
   CorpusWriter writer_;
-  int64_t text_bytes_ = 0;
   std::vector<Passage> batch_;
   size_t batch_bytes_ = 0;
   std::future<void> running_batch_;  // last, so that destruction waits for it first
 };
 
-// A directory for incomplete output, which is removed at the end of the scope.
-class StagingDirectory {
- public:
-  explicit StagingDirectory(fs::path path) : path_(std::move(path)) {
-    fs::remove_all(path_);
-    fs::create_directories(path_);
-  }
-  StagingDirectory(const StagingDirectory&) = delete;
-  StagingDirectory& operator=(const StagingDirectory&) = delete;
-  ~StagingDirectory() {
-    std::error_code ignored;
-    fs::remove_all(path_, ignored);
-  }
-
-  const fs::path& path() const { return path_; }
-
- private:
-  fs::path path_;
-};
-
-std::vector<fs::path> ListCorpusFiles(const fs::path& directory) {
-  std::vector<fs::path> paths;
-  if (!fs::exists(directory)) return paths;
-  for (const fs::directory_entry& entry : fs::directory_iterator(directory)) {
-    for (const char* pattern : {kTokenizerFileName, "train_*.bin", "val_*.bin"}) {
-      if (fnmatch(pattern, entry.path().filename().c_str(), 0) == 0) paths.push_back(entry);
-    }
-  }
-  return paths;
-}
-
-void CheckOutputDirectory(const PrepareOptions& options) {
-  if (options.overwrite) return;
+// Throws Error if the new corpus would replace a file other than the given tokenizer's.
+void CheckNothingIsReplaced(const PrepareOptions& options, const Tokenizer* tokenizer) {
+  const bool is_json = tokenizer != nullptr && tokenizer->GetFile().IsJson();
   for (const fs::path& path : ListCorpusFiles(options.output_directory)) {
-    if (!options.tokenizer_path.empty() && fs::equivalent(path, options.tokenizer_path)) continue;
+    if (path.extension() == ".json" && !is_json) continue;
+    if (tokenizer != nullptr) {
+      const fs::path source = path.filename() == kTokenizerConfigFileName
+                                  ? options.tokenizer_path.parent_path() / kTokenizerConfigFileName
+                                  : options.tokenizer_path;
+      if (std::error_code ignored; fs::equivalent(path, source, ignored)) continue;
+    }
     throw Error("{} already exists; choose another --output, or pass --overwrite", path.string());
   }
 }
 
-std::unique_ptr<Tokenizer> LoadExistingTokenizer(const PrepareOptions& options) {
-  auto tokenizer = LoadTokenizer(options.tokenizer_path);
+// Returns null if a tokenizer is to be trained.
+std::unique_ptr<Tokenizer> LoadGivenTokenizer(const PrepareOptions& options) {
+  TokenizerFile file;
+  if (!options.tokenizer_path.empty()) file = ReadTokenizerFile(options.tokenizer_path);
+  if (!options.end_token.empty()) {
+    if (!file.IsJson()) throw Error("--end-token needs a tokenizer.json as --tokenizer");
+    file.SetEndToken(options.end_token);
+  }
+  if (options.tokenizer_path.empty()) return nullptr;
+  auto tokenizer = LoadTokenizer(file);
   if (options.vocab_size != 0 && tokenizer->GetVocabSize() > options.vocab_size) {
     throw Error("{} has {} tokens, more than --vocab-size ({})", options.tokenizer_path.string(),
                 tokenizer->GetVocabSize(), options.vocab_size);
@@ -155,54 +160,61 @@ std::unique_ptr<Tokenizer> LoadExistingTokenizer(const PrepareOptions& options) 
   return tokenizer;
 }
 
-// Checks the whole input, offers the training text to `sampler`, and returns the size of the text.
-int64_t ScanInput(const PrepareOptions& options, TextSampler& sampler,
-                  const ProgressCallback& report_progress) {
-  int64_t total_bytes = 0;
-  TextSampler held_out_sampler;  // for an input whose documents are all held out at first
-  VisitPassages(options.input_paths, options.text_field, [&](Passage passage) {
-    total_bytes += std::ssize(passage.text);
-    if (!IsHeldOut(passage.document_hash, options.validation_fraction)) {
-      sampler.OfferText(std::move(passage.text));
-    } else if (sampler.samples().empty()) {
-      held_out_sampler.OfferText(std::move(passage.text));
-    }
-    report_progress("checking the input", total_bytes, 0);
+// Reads all the files once. Throws Error if they have no text.
+void VisitPassages(const std::vector<InputFile>& files, const ReadOptions& options,
+                   std::string_view phase, const ProgressCallback& report_progress,
+                   const std::function<void(Passage)>& visit) {
+  const int64_t total_bytes = SumFileSizes(files);
+  bool has_text = false;
+  PassageReader reader(options, [&](Passage passage) {
+    has_text = true;
+    visit(std::move(passage));
+    report_progress(phase, reader.input_bytes(), total_bytes);
   });
-  if (total_bytes == 0) throw Error("the input has 0 bytes of text");
-  if (sampler.samples().empty()) sampler = std::move(held_out_sampler);
-  return total_bytes;
+  for (const InputFile& file : files) reader.ReadFile(file);
+  if (!has_text) throw Error("the input has 0 bytes of text");
+}
+
+std::unique_ptr<Tokenizer> TrainOnInput(const std::vector<InputFile>& files,
+                                        const PrepareOptions& options,
+                                        const ProgressCallback& report_progress) {
+  TextSampler sampler;
+  TextSampler held_out_sampler;  // for an input whose documents are all held out at first
+  VisitPassages(files, options.reading, "checking the input", report_progress,
+                [&](const Passage& passage) {
+                  if (!IsHeldOut(passage.document_hash, options.validation_fraction)) {
+                    sampler.OfferPassage(passage.text);
+                  } else if (sampler.samples().empty()) {
+                    held_out_sampler.OfferPassage(passage.text);
+                  }
+                });
+  report_progress("training the tokenizer", 0, 0);
+  return TrainTokenizer((sampler.samples().empty() ? held_out_sampler : sampler).samples(),
+                        options.vocab_size);
 }
 
 }  // namespace
 
 PrepareResult PrepareCorpus(const PrepareOptions& options,
                             const ProgressCallback& report_progress) {
-  std::unique_ptr<Tokenizer> tokenizer;
-  if (!options.tokenizer_path.empty()) tokenizer = LoadExistingTokenizer(options);
-  CheckOutputDirectory(options);
-  TextSampler sampler;
-  const int64_t total_bytes = ScanInput(options, sampler, report_progress);
+  std::vector<InputFile> files = ListInputFiles(options.input_paths, options.output_directory);
+  std::unique_ptr<Tokenizer> tokenizer = LoadGivenTokenizer(options);
+  CorpusReplacement replacement(options.output_directory);
+  if (!options.overwrite) CheckNothingIsReplaced(options, tokenizer.get());
+  ReadOptions reading = options.reading;
   if (!tokenizer) {
-    report_progress("training the tokenizer", 0, 0);
-    tokenizer = TrainTokenizer(sampler.samples(), options.vocab_size);
+    CopyPipesToFiles(files, replacement.staging_directory());
+    tokenizer = TrainOnInput(files, options, report_progress);
+    // The first pass has reported the bad lines.
+    if (reading.report_bad_line) reading.report_bad_line = [](const std::string&) {};
   }
 
-  const StagingDirectory staging(options.output_directory / ".prepare-incomplete");
-  WriteTextFile(staging.path() / kTokenizerFileName, tokenizer->SerializeModel());
-  CorpusEncoder encoder(options, *tokenizer, staging.path());
-  int64_t processed_bytes = 0;
-  VisitPassages(options.input_paths, options.text_field, [&](Passage passage) {
-    processed_bytes += std::ssize(passage.text);
-    encoder.AddPassage(std::move(passage));
-    report_progress("encoding", processed_bytes, total_bytes);
-  });
+  WriteTokenizerFile(tokenizer->GetFile(), replacement.staging_directory());
+  CorpusEncoder encoder(options, *tokenizer, replacement.staging_directory());
+  VisitPassages(files, reading, "encoding", report_progress,
+                [&](Passage passage) { encoder.AddPassage(std::move(passage)); });
   const PrepareResult result = encoder.FinishShards();
-
-  for (const fs::path& path : ListCorpusFiles(options.output_directory)) fs::remove(path);
-  for (const fs::path& path : ListCorpusFiles(staging.path())) {
-    fs::rename(path, options.output_directory / path.filename());
-  }
+  replacement.CommitCorpus();
   return result;
 }
 

@@ -1,13 +1,22 @@
 #include "data/shard.h"
 
+#include <fcntl.h>
+#include <utf8.h>
+
 #include <algorithm>
 #include <cstring>
+#include <limits>
+#include <numeric>
+#include <regex>
 #include <string_view>
+#include <vector>
 
-#include "data/mapped_file.h"
+#include "data/file_signature.h"
 
 namespace farpipe {
 namespace {
+
+using File = std::shared_ptr<const ReadOnlyFile>;
 
 struct LlmcVariant {
   int32_t magic;
@@ -16,115 +25,226 @@ struct LlmcVariant {
 };
 
 constexpr std::array<LlmcVariant, 2> kLlmcVariants = {{{20240520, 1, 2}, {20240801, 7, 4}}};
+// In the part of the header that llm.c leaves unused, this marker precedes a TokenizerIdentity.
+constexpr int32_t kTokenizerMarker = 0x50524146;  // "FARP"
+constexpr size_t kTokenizerMarkerIndex = 3;
+static_assert(sizeof(TokenizerIdentity) == 24);
+
+constexpr std::string_view kNumpyMagic = "\x93NUMPY";
+constexpr int64_t kInspectedBytes = 1 << 16;
+
+File OpenRegularFile(const std::filesystem::path& path) {
+  auto file = std::make_shared<const ReadOnlyFile>(path, O_NONBLOCK);  // A FIFO would block.
+  if (!S_ISREG(file->status().st_mode)) throw Error("{} is not a regular file", file->name());
+  return file;
+}
 
 template <typename T>
-T ReadField(const SharedBytes& file, size_t offset, const std::string& name) {
-  if (file.size() < offset + sizeof(T)) {
-    throw Error("{} is truncated: it has {} bytes, expected at least {}", name, file.size(),
-                offset + sizeof(T));
-  }
+T ReadField(const File& file, int64_t offset) {
   T value;
-  std::memcpy(&value, file.span().data() + offset, sizeof(T));
+  file->ReadBytes(offset, std::as_writable_bytes(std::span(&value, 1)));
   return value;
 }
 
-void CheckFileSize(const std::string& name, size_t size, int64_t expected_size,
-                   std::string_view source) {
-  if (static_cast<int64_t>(size) == expected_size) return;
-  throw Error("{} is {}: it has {} bytes, but {} declares {}", name,
-              static_cast<int64_t>(size) < expected_size ? "truncated" : "malformed", size, source,
-              expected_size);
+// Throws Error unless the tokens end where the file does.
+Shard CheckFileSize(Shard shard, std::string_view source) {
+  const __int128_t expected_size =
+      shard.offset_bytes + __int128_t{shard.token_count} * shard.token_size_bytes;
+  const int64_t size = shard.file->size_bytes();
+  if (size == expected_size) return shard;
+  throw Error("{} is {}: it has {} bytes, but {} declares {}", shard.file->name(),
+              size < expected_size ? "truncated" : "malformed", size, source, expected_size);
 }
 
-Shard ParseLlmcShard(const std::string& name, const SharedBytes& file, const LlmcVariant& variant) {
-  const auto header = ReadField<LlmcHeader>(file, 0, name);
+Shard ParseLlmcShard(const File& file, const LlmcVariant& variant) {
+  const auto header = ReadField<LlmcHeader>(file, 0);
   if (header[1] != variant.version) {
-    throw Error("{} has llm.c format version {}, expected {}", name, header[1], variant.version);
+    throw Error("{} has llm.c format version {}, expected {}", file->name(), header[1],
+                variant.version);
   }
-  const int64_t data_size = int64_t{header[2]} * variant.token_size_bytes;
-  CheckFileSize(name, file.size(), int64_t{sizeof(header)} + data_size, "its header");
-  return {name, file.GetSlice(sizeof(header), data_size), variant.token_size_bytes};
+  Shard shard{file, sizeof(header), header[2], variant.token_size_bytes};
+  if (header[kTokenizerMarkerIndex] == kTokenizerMarker) {
+    shard.tokenizer =
+        ReadField<TokenizerIdentity>(file, (kTokenizerMarkerIndex + 1) * sizeof(int32_t));
+  }
+  return CheckFileSize(shard, "its header");
 }
 
 // The .bin holds the sequences back to back, so the index is needed only for the token type and
 // the expected size.
-Shard ParseMegatronShard(const std::string& name, const SharedBytes& file,
-                         const std::string& index_name) {
+Shard ParseMegatronShard(const File& file, const File& index) {
   constexpr std::string_view kMagic("MMIDIDX\0\0", 9);
-  constexpr size_t kVersionOffset = 9;
-  constexpr size_t kTypeOffset = 17;
-  constexpr size_t kSequenceCountOffset = 18;
-  constexpr size_t kLengthsOffset = 34;
+  constexpr int64_t kVersionOffset = 9;
+  constexpr int64_t kTypeOffset = 17;
+  constexpr int64_t kSequenceCountOffset = 18;
+  constexpr int64_t kLengthsOffset = 34;
   constexpr int kInt32Type = 4;
   constexpr int kUint16Type = 8;
 
-  const SharedBytes index = MapFile(index_name);
-  if (!AsText(index.span()).starts_with(kMagic)) {
-    throw Error("{} is not a Megatron index: it does not start with MMIDIDX", index_name);
+  if (index->ReadPrefix(kMagic.size()) != kMagic) {
+    throw Error("{} is not a Megatron index: it does not start with MMIDIDX", index->name());
   }
-  const auto version = ReadField<uint64_t>(index, kVersionOffset, index_name);
-  if (version != 1) throw Error("{} has format version {}, expected 1", index_name, version);
-  const int type = ReadField<uint8_t>(index, kTypeOffset, index_name);
+  const auto version = ReadField<uint64_t>(index, kVersionOffset);
+  if (version != 1) throw Error("{} has format version {}, expected 1", index->name(), version);
+  const int type = ReadField<uint8_t>(index, kTypeOffset);
   if (type != kInt32Type && type != kUint16Type) {
-    throw Error("{} has token type code {}, expected {} (int32) or {} (uint16)", index_name, type,
-                kInt32Type, kUint16Type);
+    throw Error("{} has token type code {}, expected {} (int32) or {} (uint16)", index->name(),
+                type, kInt32Type, kUint16Type);
   }
-  const int token_size_bytes = type == kInt32Type ? 4 : 2;
-  const auto sequence_count = ReadField<uint64_t>(index, kSequenceCountOffset, index_name);
+  const auto sequence_count = ReadField<uint64_t>(index, kSequenceCountOffset);
   int64_t token_count = 0;
-  for (uint64_t i = 0; i < sequence_count; ++i) {
-    token_count += ReadField<int32_t>(index, kLengthsOffset + i * sizeof(int32_t), index_name);
+  std::vector<int32_t> lengths;
+  for (uint64_t first = 0; first < sequence_count; first += lengths.size()) {
+    lengths.resize(std::min<uint64_t>(sequence_count - first, 1 << 18));
+    index->ReadBytes(static_cast<int64_t>(kLengthsOffset + first * sizeof(int32_t)),
+                     std::as_writable_bytes(std::span(lengths)));
+    token_count = std::accumulate(lengths.begin(), lengths.end(), token_count);
   }
-  CheckFileSize(name, file.size(), token_count * token_size_bytes, index_name);
-  return {name, file, token_size_bytes};
+  return CheckFileSize({file, 0, token_count, type == kInt32Type ? 4 : 2}, index->name());
 }
 
-Shard ParseShard(const std::filesystem::path& path) {
-  const std::string name = path.string();
-  if (path.extension() == ".idx") {
-    throw Error("{} is a Megatron index: the pattern must match only the .bin files", name);
+// The header is a Python literal: {'descr': '<u2', 'fortran_order': False, 'shape': (3, 4), }
+Shard ParseNumpyShard(const File& file) {
+  constexpr int64_t kVersionOffset = 6;
+  constexpr int64_t kLengthOffset = 8;
+  constexpr int64_t kMaxHeaderBytes = 1024;
+  const bool is_version_1 = ReadField<uint8_t>(file, kVersionOffset) == 1;
+  const int64_t header_size = is_version_1 ? ReadField<uint16_t>(file, kLengthOffset)
+                                           : ReadField<uint32_t>(file, kLengthOffset);
+  const int64_t header_offset = kLengthOffset + (is_version_1 ? 2 : 4);
+  std::string header(std::min(header_size, kMaxHeaderBytes), '\0');
+  file->ReadBytes(header_offset, std::as_writable_bytes(std::span(header)));
+
+  static const std::regex kHeaderPattern(
+      R"(\{'descr': '([^']*)', 'fortran_order': (True|False), 'shape': \(([0-9, ]*)\),? ?\}\s*)");
+  static const std::regex kTypePattern(R"(\|u1|<[iu][248])");
+  static const std::regex kDimensionPattern("[0-9]{1,15}");
+  std::smatch fields;
+  if (!std::regex_match(header, fields, kHeaderPattern)) {
+    throw Error("{} has a NumPy header that does not describe an array of integers", file->name());
   }
-  const SharedBytes file = MapFile(path);
-  const auto index_path = std::filesystem::path(path).replace_extension(".idx");
-  if (std::filesystem::exists(index_path)) return ParseMegatronShard(name, file, index_path);
-  const auto magic = ReadField<int32_t>(file, 0, name);
-  for (const LlmcVariant& variant : kLlmcVariants) {
-    if (magic == variant.magic) return ParseLlmcShard(name, file, variant);
+  const std::string type = fields[1];
+  if (!std::regex_match(type, kTypePattern)) {
+    throw Error("{} has NumPy type '{}', expected uint8 or little-endian integers of 16 to 64 bits",
+                file->name(), type);
   }
-  if (file.size() % sizeof(uint16_t) != 0) {
+  int64_t token_count = 1;
+  int dimension_count = 0;
+  for (std::sregex_iterator dimension(fields[3].first, fields[3].second, kDimensionPattern);
+       dimension != std::sregex_iterator(); ++dimension, ++dimension_count) {
+    if (__builtin_mul_overflow(token_count, std::stoll(dimension->str()), &token_count)) {
+      throw Error("{} is malformed: its NumPy shape is ({})", file->name(), fields[3].str());
+    }
+  }
+  if (fields[2] == "True" && dimension_count > 1) {
+    throw Error("{} is in Fortran order; save numpy.ascontiguousarray(array)", file->name());
+  }
+  return CheckFileSize({file, header_offset + header_size, token_count, type.back() - '0'},
+                       "its header");
+}
+
+// Tokens below 256 contain a zero byte, and most others are not UTF-8.
+bool IsText(std::string_view prefix) {
+  constexpr ptrdiff_t kMaxCharacterBytes = 4;
+  return prefix.size() >= 16 && prefix.find('\0') == std::string_view::npos &&
+         prefix.end() - utf8::find_invalid(prefix.begin(), prefix.end()) < kMaxCharacterBytes;
+}
+
+// Read as 16-bit tokens, wider ones alternate with their high halves, which are zero or very small.
+bool HasWideTokens(std::string_view prefix) {
+  std::vector<uint32_t> words(prefix.size() / sizeof(uint32_t));
+  if (words.size() < 8) return false;
+  std::memcpy(words.data(), prefix.data(), words.size() * sizeof(uint32_t));
+  const uint32_t bits = std::accumulate(words.begin(), words.end(), 0U, std::bit_or());
+  const uint32_t low_bits = bits & 0xffff;
+  const uint32_t high_bits = bits >> 16;
+  return high_bits == 0 ? low_bits != 0 : high_bits < 16 && low_bits >= 4096;
+}
+
+Shard ParseHeaderlessShard(const File& file, std::string_view prefix) {
+  static const std::regex kOtherExtensionPattern(
+      R"(\.(txt|md|csv|tsv|jsonl?|ndjson|parquet|arrow|gz|zstd?|xz|bz2|zip|tar|npz|pth?|pkl|h5|)"
+      R"(safetensors|model|mds|tfrecords?))",
+      std::regex::icase);
+  const std::string extension = std::filesystem::path(file->name()).extension();
+  std::string description(RecognizeFormat(prefix).description);
+  if (description.empty() && IsText(prefix)) description = "text";
+  if (description.empty() && std::regex_match(extension, kOtherExtensionPattern)) {
+    description = fmt::format("a {} file", extension);
+  }
+  if (!description.empty()) {
+    throw Error("{} is {}, not a token file; `farpipe prepare` converts text to tokens",
+                file->name(), description);
+  }
+  if (HasWideTokens(prefix)) {
     throw Error(
-        "{} is truncated: it has no header, and {} bytes is not a whole number of 16-bit "
-        "tokens",
-        name, file.size());
+        "{} has no header, and its tokens are wider than 16 bits; put its Megatron .idx beside "
+        "it, or convert it with numpy.save",
+        file->name());
   }
-  return {name, file, sizeof(uint16_t)};
+  if (file->size_bytes() % 2 != 0) {
+    throw Error(
+        "{} is truncated: it has no header, and {} bytes is not a whole number of 16-bit tokens",
+        file->name(), file->size_bytes());
+  }
+  return {file, 0, file->size_bytes() / 2, 2};
+}
+
+template <typename Token>
+void ReadAndConvert(const Shard& shard, int64_t position, std::span<int32_t> output) {
+  using Limits = std::numeric_limits<int32_t>;
+  const auto tokens = std::make_unique_for_overwrite<Token[]>(output.size());
+  shard.file->ReadBytes(shard.offset_bytes + position * shard.token_size_bytes,
+                        std::as_writable_bytes(std::span(tokens.get(), output.size())));
+  std::transform(tokens.get(), tokens.get() + output.size(), output.begin(), [](Token token) {
+    return static_cast<int32_t>(std::clamp<int64_t>(token, Limits::min(), Limits::max()));
+  });
 }
 
 }  // namespace
 
 void Shard::ReadTokens(int64_t position, std::span<int32_t> output) const {
-  FARPIPE_CHECK(position >= 0 && position + std::ssize(output) <= GetTokenCount());
-  const uint8_t* data = tokens.span().data();
-  if (token_size_bytes == 2) {
-    std::copy_n(reinterpret_cast<const uint16_t*>(data) + position, output.size(), output.begin());
-  } else {
-    std::copy_n(reinterpret_cast<const int32_t*>(data) + position, output.size(), output.begin());
-  }
-  if (is_mapped) {
-    ReleaseMappedPages(tokens.span(), tokens.span().subspan(position * token_size_bytes,
-                                                            output.size() * token_size_bytes));
+  FARPIPE_CHECK(position >= 0 && position + std::ssize(output) <= token_count);
+  switch (token_size_bytes) {
+    case 1:
+      return ReadAndConvert<uint8_t>(*this, position, output);
+    case 2:
+      return ReadAndConvert<uint16_t>(*this, position, output);
+    case 4:
+      return ReadAndConvert<int32_t>(*this, position, output);
+    default:
+      return ReadAndConvert<int64_t>(*this, position, output);
   }
 }
 
 Shard OpenShard(const std::filesystem::path& path) {
-  Shard shard = ParseShard(path);
-  shard.is_mapped = true;
-  return shard;
+  if (path.extension() == ".idx") {
+    throw Error("{} is a Megatron index: the pattern must match only the .bin files",
+                path.string());
+  }
+  const File file = OpenRegularFile(path);
+  const std::string prefix = file->ReadPrefix(kInspectedBytes);
+  if (prefix.starts_with(kNumpyMagic)) return ParseNumpyShard(file);
+  const auto index_path = std::filesystem::path(path).replace_extension(".idx");
+  if (std::filesystem::exists(index_path)) {
+    return ParseMegatronShard(file, OpenRegularFile(index_path));
+  }
+  const auto magic = ReadField<int32_t>(file, 0);
+  for (const LlmcVariant& variant : kLlmcVariants) {
+    if (magic == variant.magic) return ParseLlmcShard(file, variant);
+  }
+  return ParseHeaderlessShard(file, prefix);
 }
 
-LlmcHeader CreateLlmcHeader(int token_size_bytes, int32_t token_count) {
+LlmcHeader CreateLlmcHeader(int token_size_bytes, int32_t token_count,
+                            const std::optional<TokenizerIdentity>& tokenizer) {
   const LlmcVariant& variant = kLlmcVariants[token_size_bytes == 2 ? 0 : 1];
-  return {variant.magic, variant.version, token_count};
+  LlmcHeader header = {variant.magic, variant.version, token_count};
+  if (tokenizer) {
+    header[kTokenizerMarkerIndex] = kTokenizerMarker;
+    std::memcpy(&header[kTokenizerMarkerIndex + 1], &*tokenizer, sizeof(*tokenizer));
+  }
+  return header;
 }
 
 }  // namespace farpipe

@@ -1,35 +1,41 @@
 #pragma once
 
-// Token files: llm.c shards, Megatron .bin/.idx pairs and nanoGPT's headerless .bin.
+// Token files: llm.c shards, Megatron .bin/.idx pairs, NumPy arrays and nanoGPT's headerless .bin.
 // docs/formats.md describes the layouts.
 
 #include <array>
 #include <cstdint>
 #include <filesystem>
+#include <memory>
+#include <optional>
 #include <span>
 #include <string>
 
-#include "base/bytes.h"
+#include "data/read_only_file.h"
+#include "data/tokenizer_file.h"
 
 namespace farpipe {
 
-// The little-endian tokens of one file, without its header.
+// The little-endian tokens of one file.
 struct Shard {
-  std::string name;  // for error messages
-  SharedBytes tokens;
-  int token_size_bytes = 2;  // 2 (unsigned) or 4 (signed)
-  bool is_mapped = false;    // `tokens` is a mapped file, whose pages do not stay resident
+  std::shared_ptr<const ReadOnlyFile> file;
+  int64_t offset_bytes = 0;  // of the first token
+  int64_t token_count = 0;
+  int token_size_bytes = 2;  // 1 or 2 (unsigned), 4 or 8 (signed)
+  std::optional<TokenizerIdentity> tokenizer;
 
-  int64_t GetTokenCount() const { return static_cast<int64_t>(tokens.size()) / token_size_bytes; }
+  // Clamps 64-bit values to the range of the output. Throws Error if the file has become shorter.
   void ReadTokens(int64_t position, std::span<int32_t> output) const;
 };
 
-// Maps a token file and detects its format. Throws Error if it is malformed or truncated.
+// Opens a token file and detects its format. Throws Error if it is malformed or truncated, or holds
+// something other than tokens.
 Shard OpenShard(const std::filesystem::path& path);
 
 using LlmcHeader = std::array<int32_t, 256>;
 
 // Returns the header of an llm.c shard whose tokens have `token_size_bytes` (2 or 4).
-LlmcHeader CreateLlmcHeader(int token_size_bytes, int32_t token_count);
+LlmcHeader CreateLlmcHeader(int token_size_bytes, int32_t token_count,
+                            const std::optional<TokenizerIdentity>& tokenizer = std::nullopt);
 
 }  // namespace farpipe

@@ -8,9 +8,11 @@
 
 namespace farpipe {
 
-ShardWriter::ShardWriter(std::filesystem::path prefix, int vocab_size, int32_t max_shard_tokens)
+ShardWriter::ShardWriter(std::filesystem::path prefix, const TokenizerIdentity& tokenizer,
+                         int32_t max_shard_tokens)
     : prefix_(std::move(prefix)),
-      token_size_bytes_(vocab_size <= 1 << 16 ? 2 : 4),
+      tokenizer_(tokenizer),
+      token_size_bytes_(tokenizer.vocab_size <= 1 << 16 ? 2 : 4),
       max_shard_tokens_(max_shard_tokens) {}
 
 void ShardWriter::AppendTokens(std::span<const int32_t> tokens) {
@@ -48,7 +50,7 @@ void ShardWriter::OpenNextShard() {
 }
 
 void ShardWriter::WriteHeader() {
-  const LlmcHeader header = CreateLlmcHeader(token_size_bytes_, shard_token_count_);
+  const LlmcHeader header = CreateLlmcHeader(token_size_bytes_, shard_token_count_, tokenizer_);
   file_ << AsText(AsBytes(std::span(header)));
 }
 

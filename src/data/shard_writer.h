@@ -7,14 +7,17 @@
 #include <string>
 #include <vector>
 
+#include "data/tokenizer_file.h"
+
 namespace farpipe {
 
 // Writes a token sequence as the llm.c shards <prefix>_000000.bin, <prefix>_000001.bin and so on.
 // Methods throw Error if a write fails.
 class ShardWriter {
  public:
-  // Tokens take 16 bits if `vocab_size` allows it, and otherwise 32.
-  ShardWriter(std::filesystem::path prefix, int vocab_size, int32_t max_shard_tokens);
+  // Tokens take 16 bits if the vocabulary allows it, and otherwise 32.
+  ShardWriter(std::filesystem::path prefix, const TokenizerIdentity& tokenizer,
+              int32_t max_shard_tokens);
 
   int64_t token_count() const { return token_count_; }
   const std::vector<std::string>& paths() const { return paths_; }
@@ -29,6 +32,7 @@ class ShardWriter {
   void ThrowIfFailed() const;
 
   std::filesystem::path prefix_;
+  TokenizerIdentity tokenizer_;
   int token_size_bytes_;
   int32_t max_shard_tokens_;
   std::vector<std::string> paths_;

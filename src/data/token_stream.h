@@ -1,39 +1,51 @@
 #pragma once
 
 #include <cstdint>
+#include <filesystem>
+#include <optional>
 #include <span>
-#include <string>
 #include <vector>
 
 #include "base/digest.h"
-#include "data/shard.h"
+#include "data/progress.h"
+#include "data/shard_sequence.h"
 
 namespace farpipe {
 
-// The concatenation of shards, addressed by token position. Immutable and thread-safe.
+// A token sequence with the digest of each block, against which every read is checked: whatever
+// happens to its files, it returns the tokens that digest() covers or throws. Immutable and
+// thread-safe.
 class TokenStream {
  public:
-  explicit TokenStream(std::vector<Shard> shards);
+  // Takes the block digests from `index_directory` if it has them for these unchanged files, and
+  // otherwise reads every token. Throws Error, naming the shard and the position, for the first
+  // token outside [0, vocab_size).
+  TokenStream(ShardSequence files, int vocab_size, const std::filesystem::path& index_directory,
+              const ProgressCallback& report_progress);
+  // For tokens in memory.
+  explicit TokenStream(std::vector<int32_t> tokens);
 
-  // Opens the matches of each glob pattern in byte order of their paths. Throws Error if a pattern
-  // matches no file.
-  static TokenStream OpenPatterns(const std::vector<std::string>& patterns);
+  int64_t token_count() const { return token_count_; }
+  const Digest& digest() const { return digest_; }
 
-  bool has_shards() const { return !shards_.empty(); }
-  int64_t token_count() const { return offsets_.back(); }
-
-  // Copies the tokens from `position` onward; the range may span shards.
+  // Copies the tokens from `position` onward. Throws Error, naming the file, if they have changed.
   void ReadTokens(int64_t position, std::span<int32_t> output) const;
 
-  // Reads every token, in parallel, and returns the digest of the sequence. Throws Error, naming
-  // the shard and the position, for the first token outside [0, vocab_size).
-  Digest VerifyTokens(int vocab_size) const;
+  // Stores the block digests for the constructor, and returns the path of their file.
+  std::filesystem::path SaveIndex(const std::filesystem::path& index_directory) const;
 
  private:
-  size_t FindShard(int64_t position) const;
+  std::vector<int32_t> ReadBlock(size_t block_index) const;
+  void ScanBlocks(int vocab_size, const ProgressCallback& report_progress);
+  bool LoadIndex(const std::filesystem::path& path);
 
-  std::vector<Shard> shards_;
-  std::vector<int64_t> offsets_;  // position of each shard's first token, then the total
+  std::optional<ShardSequence> files_;
+  std::vector<int32_t> tokens_;  // without files_
+  int64_t token_count_;
+  std::vector<Digest> block_digests_;
+  Digest digest_;
+  std::string index_name_;
+  std::filesystem::path loaded_index_path_;
 };
 
 }  // namespace farpipe

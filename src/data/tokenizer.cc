@@ -3,6 +3,7 @@
 #include <dlfcn.h>
 
 #include "base/error.h"
+#include "data/json_tokenizer.h"
 #include "data/tokenizer_module.h"
 
 namespace farpipe {
@@ -22,7 +23,11 @@ const TokenizerModule& LoadModule() {
 }  // namespace
 
 std::unique_ptr<Tokenizer> LoadTokenizer(const std::filesystem::path& path) {
-  return LoadModule().load_tokenizer(path);
+  return LoadTokenizer(ReadTokenizerFile(path));
+}
+
+std::unique_ptr<Tokenizer> LoadTokenizer(const TokenizerFile& file) {
+  return file.IsJson() ? LoadJsonTokenizer(file) : LoadModule().load_tokenizer(file);
 }
 
 std::unique_ptr<Tokenizer> TrainTokenizer(const std::vector<std::string>& samples, int vocab_size) {

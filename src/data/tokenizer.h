@@ -8,9 +8,20 @@
 #include <string_view>
 #include <vector>
 
+#include "data/tokenizer_file.h"
+
 namespace farpipe {
 
-// A SentencePiece model. Immutable and thread-safe. Text is valid UTF-8.
+// A private-use character, which merges with nothing. Text that follows it is not a document start,
+// to which some tokenizers prepend a space.
+inline constexpr std::string_view kContinuationContext = "\U0010fffd";
+
+struct TokenizerInput {
+  std::string_view text;
+  bool starts_document = true;
+};
+
+// A SentencePiece model or a tokenizer.json. Thread-safe. Text is valid UTF-8.
 class Tokenizer {
  public:
   virtual ~Tokenizer() = default;
@@ -18,18 +29,23 @@ class Tokenizer {
   virtual int GetVocabSize() const = 0;
   // Returns the ID of the token that ends a document, or -1 if the model has none.
   virtual int32_t GetEndOfDocumentId() const = 0;
-  // Returns the content of a tokenizer.model file.
-  virtual std::string SerializeModel() const = 0;
+  virtual const TokenizerFile& GetFile() const = 0;
 
-  // Encodes the start of a document. No special token is added.
-  virtual std::vector<int32_t> Encode(std::string_view text) const = 0;
-  // Encodes text that continues a document, without the space that some models prepend to one.
-  virtual std::vector<int32_t> EncodeContinuation(std::string_view text) const = 0;
-  // Throws Error if an ID is not below GetVocabSize().
+  // No special token is added, and none is recognized in the text.
+  virtual std::vector<std::vector<int32_t>> EncodeBatch(
+      std::span<const TokenizerInput> inputs) const = 0;
+  // Each ID is below GetVocabSize().
   virtual std::string Decode(std::span<const int32_t> tokens) const = 0;
+
+  // Encodes the start of a document.
+  std::vector<int32_t> Encode(std::string_view text) const {
+    const TokenizerInput input{text};
+    return EncodeBatch({&input, 1}).front();
+  }
 };
 
-// Throws Error if `path` is not a SentencePiece model.
+// Throws Error if `file` is not a tokenizer.
+std::unique_ptr<Tokenizer> LoadTokenizer(const TokenizerFile& file);
 std::unique_ptr<Tokenizer> LoadTokenizer(const std::filesystem::path& path);
 
 // Trains a lossless byte-pair model with at most `vocab_size` tokens. The model depends only on the

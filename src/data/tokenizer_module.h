@@ -7,7 +7,7 @@ namespace farpipe {
 // Debian ships SentencePiece only as a shared library. The code that calls it is a module that is
 // loaded on first use, so that the executable alone suffices for every command that reads no text.
 struct TokenizerModule {
-  decltype(&LoadTokenizer) load_tokenizer;
+  std::unique_ptr<Tokenizer> (*load_tokenizer)(const TokenizerFile&);
   decltype(&TrainTokenizer) train_tokenizer;
 };
 

@@ -6,6 +6,7 @@
 #include <regex>
 
 #include "base/text_file.h"
+#include "data/tokenizer_export.h"
 #include "inference/model_tensors.h"
 #include "inference/modeling_source.h"
 #include "kernels/buffer.h"
@@ -66,15 +67,6 @@ Json CreateModelConfig(const CommittedStep& step, const ModelTensors& model,
   return config;
 }
 
-Json CreateTokenizerConfig(const Tokenizer& tokenizer) {
-  return {{"tokenizer_class", "LlamaTokenizer"},
-          {"legacy", false},
-          {"add_prefix_space", tokenizer.Encode("a") != tokenizer.EncodeContinuation("a")},
-          {"add_bos_token", true},
-          {"bos_token", "</s>"},
-          {"eos_token", "</s>"}};
-}
-
 // The source derives from Llama's classes, whose names the other model types' follow.
 std::string CreateModelingSource(const ModelSettings& settings) {
   const std::string base_class = DescribeModel(settings)["architectures"][0];
@@ -97,17 +89,16 @@ void WriteFiles(const CommittedStep& step, const Tokenizer* tokenizer, ExportTyp
                 const std::filesystem::path& directory) {
   ModelTensors model = CollectModelTensors(step);
   if (type == ExportType::kBf16) RoundTensors(model.weights);
-  WriteTextFile(directory / "config.json",
-                CreateModelConfig(step, model, tokenizer, type).dump(2) + "\n");
+  const Json config = CreateModelConfig(step, model, tokenizer, type);
+  WriteTextFile(directory / "config.json", config.dump(2) + "\n");
   WriteSafetensors(directory / "model.safetensors", model.weights);
   if (model.IsCompressed()) {
     WriteSafetensors(directory / "codec_states.safetensors", model.codec_states);
     WriteTextFile(directory / "modeling_farpipe.py", CreateModelingSource(model.definition.model));
   }
   if (tokenizer != nullptr) {
-    WriteTextFile(directory / "tokenizer.model", tokenizer->SerializeModel());
-    WriteTextFile(directory / "tokenizer_config.json",
-                  CreateTokenizerConfig(*tokenizer).dump(2) + "\n");
+    ExportTokenizer(*tokenizer, config["model_type"].get<std::string>(),
+                    !model.definition.training.mask_documents, directory);
   }
 }
 

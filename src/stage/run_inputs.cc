@@ -18,10 +18,20 @@ RunInputs CreateRunInputs(RunDefinition definition, Dataset dataset) {
           std::make_shared<const Dataset>(std::move(dataset)), run_id};
 }
 
-RunInputs OpenRunInputs(const Config& config) {
-  if (config.data.train.empty()) throw Error("data.train must name at least one shard");
-  return CreateRunInputs(config.definition, Dataset::Open(config.data.train, config.data.validation,
-                                                          GetSamplingSettings(config.definition)));
+RunInputs OpenRunInputs(const Config& config, const std::filesystem::path& record_directory) {
+  const DataConfig& data = config.data;
+  if (data.train.empty()) throw Error("data.train must name at least one shard");
+  Dataset dataset =
+      Dataset::Open({data.train, data.validation, data.train_weights, record_directory},
+                    GetSamplingSettings(config.definition));
+  const TrainingSettings& training = config.definition.training;
+  const std::optional<TokenizerIdentity>& tokenizer = dataset.tokenizer().identity;
+  if (training.mask_documents && tokenizer && tokenizer->end_of_document_id >= 0 &&
+      tokenizer->end_of_document_id != training.end_of_document_token) {
+    throw Error("training.end_of_document_token is {}, but the documents of data.train end with {}",
+                training.end_of_document_token, tokenizer->end_of_document_id);
+  }
+  return CreateRunInputs(config.definition, std::move(dataset));
 }
 
 }  // namespace farpipe

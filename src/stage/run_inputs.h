@@ -19,6 +19,7 @@ SamplingSettings GetSamplingSettings(const RunDefinition& definition);
 RunInputs CreateRunInputs(RunDefinition definition, Dataset dataset);
 
 // Opens and checks the data of `config`. Throws Error, naming the setting or the file.
-RunInputs OpenRunInputs(const Config& config);
+// `record_directory` is where an earlier start may have called Dataset::SaveRecord.
+RunInputs OpenRunInputs(const Config& config, const std::filesystem::path& record_directory = {});
 
 }  // namespace farpipe

@@ -230,7 +230,7 @@ Task<> Worker::OpenListeners() {
 Task<> Worker::OpenData() {
   if (options_.stage != 0 && options_.config.runtime.rebalance_delay_ms == 0) co_return;
   const auto task = std::make_shared<std::packaged_task<RunInputs()>>(
-      std::bind_front(OpenRunInputs, std::cref(options_.config)));
+      std::bind_front(OpenRunInputs, std::cref(options_.config), options_.state_directory));
   std::future<RunInputs> inputs = task->get_future();
   startup_thread_.Submit([task] { (*task)(); });
   while (inputs.wait_for(std::chrono::seconds(0)) != std::future_status::ready) {

@@ -1,5 +1,6 @@
 #include "data/prepare.h"
 
+#include <sentencepiece_processor.h>
 #include <sentencepiece_trainer.h>
 
 #include <map>
@@ -7,6 +8,7 @@
 #include <set>
 
 #include "base/random.h"
+#include "data/dataset.h"
 #include "data/passage_reader.h"
 #include "data/test_files.h"
 #include "data/tokenizer.h"
@@ -32,7 +34,9 @@ std::string GenerateText(uint64_t seed, size_t min_size_bytes, std::string_view 
 
 std::vector<std::string> ReadPassages(const fs::path& path) {
   std::vector<std::string> texts;
-  VisitPassages({path}, "text", [&](Passage passage) { texts.push_back(std::move(passage.text)); });
+  PassageReader({}, [&](Passage passage) {
+    texts.push_back(std::move(passage.text));
+  }).ReadFile({path, path});
   return texts;
 }
 
@@ -126,7 +130,7 @@ TEST_F(PrepareTest, OutputIsIndependentOfThreadsLineEndsAndByteOrderMark) {
 }
 
 TEST_F(PrepareTest, ReadBlocksMayDivideCharactersAndLineEnds) {
-  for (size_t padding = 65530; padding <= 65536; ++padding) {
+  for (size_t padding = (1 << 20) - 6; padding <= 1 << 20; ++padding) {
     const std::string start(padding, 'a');
     EXPECT_TRUE(ReadPassages(WriteFile("crlf.txt", start + "🙂\r\nb")) ==
                 ReadPassages(WriteFile("text.jsonl", "{\"text\": \"" + start + "🙂\\nb\"}")));
@@ -144,7 +148,7 @@ TEST_F(PrepareTest, JsonLinesRecordsAreDocuments) {
   }
   PrepareOptions records =
       CreateOptions(WriteFile("all.JSONL", lines + R"({"body": ""})"), "records");
-  records.text_field = "body";
+  records.reading.text_field = "body";
   EXPECT_TRUE(RunPrepare(records) == RunPrepare(files));
   const int32_t end_id = LoadTokenizer(GetPath("files/tokenizer.model"))->GetEndOfDocumentId();
   EXPECT_THAT(ReadAllTokens("files/*.bin"), testing::Contains(end_id).Times(20));
@@ -171,7 +175,9 @@ TEST_F(PrepareTest, ExistingTokenizerAddsNoSpaceBetweenPassages) {
                   .ok());
   const auto tokenizer = LoadTokenizer(GetPath("llama.model"));
   std::vector<int32_t> tokens = tokenizer->Encode("the stage\n");
-  for (const int32_t token : tokenizer->EncodeContinuation("of\u2581 the")) tokens.push_back(token);
+  const std::vector<TokenizerInput> inputs = {{"of\u2581 the", false}};
+  const std::vector<int32_t> continuation = tokenizer->EncodeBatch(inputs).front();
+  tokens.insert(tokens.end(), continuation.begin(), continuation.end());
   EXPECT_EQ(tokenizer->Decode(tokens), "the stage\nof\u2581 the");
 
   PrepareOptions options = CreateOptions(input_path, "output");
@@ -181,6 +187,52 @@ TEST_F(PrepareTest, ExistingTokenizerAddsNoSpaceBetweenPassages) {
   EXPECT_THAT([&] { RunPrepare(options); }, ThrowsError("has 320 tokens, more than .*300"));
   options.tokenizer_path = input_path;
   EXPECT_THAT([&] { RunPrepare(options); }, ThrowsError("input.txt is not a SentencePiece model"));
+}
+
+// SentencePiece's default normalizer turns line ends into spaces and strips them from both ends.
+TEST_F(PrepareTest, CutsChangeNoTokenOfANormalizingTokenizer) {
+  const std::string sample_path = WriteFile("sample.txt", GenerateText(3, 20'000));
+  ASSERT_TRUE(sentencepiece::SentencePieceTrainer::Train(
+                  "--model_type=bpe --vocab_size=80 --minloglevel=2 --input=" + sample_path +
+                  " --model_prefix=" + GetPath("model"))
+                  .ok());
+  sentencepiece::SentencePieceProcessor processor;
+  ASSERT_TRUE(processor.Load(GetPath("model.model")).ok());
+  std::string lines;
+  while (lines.size() < 1'100'000) lines += "stage\u3000\nof\n";
+  for (const std::string& text : {GenerateText(5, 200'000), lines}) {
+    PrepareOptions options = CreateOptions(WriteFile("input.txt", text), "output");
+    options.tokenizer_path = GetPath("model.model");
+    options.overwrite = true;
+    RunPrepare(options);
+    std::vector<int32_t> expected = processor.EncodeAsIds(text);
+    expected.push_back(processor.eos_id());
+    EXPECT_TRUE(ReadAllTokens("output/*.bin") == expected);
+  }
+}
+
+TEST_F(PrepareTest, InterruptedReplacementIsRefusedAndThenFinished) {
+  PrepareOptions options = CreateOptions(WriteFile("input.txt", GenerateText(4, 9000)), "new");
+  const auto expected = RunPrepare(options);
+  options.output_directory = GetPath("output");
+  options.max_shard_tokens = 500;
+  for (const std::string name : {".prepare-committed", ".prepare-installing"}) {
+    fs::remove_all(options.output_directory);
+    fs::create_directory(options.output_directory);
+    if (name == ".prepare-committed") RunPrepare(options);
+    fs::copy(GetPath("new"), options.output_directory / name);
+    if (name == ".prepare-installing") {
+      fs::rename(options.output_directory / name / "val_000000.bin",
+                 GetPath("output/val_000000.bin"));
+    }
+    EXPECT_THAT(
+        [&] {
+          Dataset::Open({{GetPath("output/*.bin")}}, {0, 330, 1, 1, 4});
+        },
+        ThrowsError("has not finished replacing the corpus"));
+    EXPECT_THAT([&] { RunPrepare(options); }, ThrowsError("already exists"));
+    EXPECT_TRUE(ReadOutput(options) == expected);
+  }
 }
 
 TEST_F(PrepareTest, BadInputNamesFileAndLineAndWritesNothing) {

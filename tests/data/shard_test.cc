@@ -1,6 +1,5 @@
 #include "data/shard.h"
 
-#include <fstream>
 #include <numeric>
 
 #include "base/random.h"
@@ -33,10 +32,18 @@ std::string PackMegatronIndex(char type_code, int64_t token_size_bytes) {
          PackIntegers<int64_t>({0, 2 * token_size_bytes}) + PackIntegers<int64_t>({0, 1, 2});
 }
 
+std::string PackNumpyHeader(std::string_view type, std::string_view shape,
+                            std::string_view is_fortran = "False") {
+  const std::string header = fmt::format(
+      "{{'descr': '{}', 'fortran_order': {}, 'shape': {}, }}  \n", type, is_fortran, shape);
+  return std::string("\x93NUMPY\1\0", 8) +
+         PackIntegers<uint16_t>({static_cast<uint16_t>(header.size())}) + header;
+}
+
 class ShardTest : public FileTest {
  protected:
   Dataset OpenDataset(std::string_view pattern) const {
-    return Dataset::Open({GetPath(pattern)}, {GetPath(pattern)}, kSettings);
+    return Dataset::Open({.train_patterns = {GetPath(pattern)}}, kSettings);
   }
   auto CreateOpener(std::string_view pattern) const {
     return [this, pattern] { OpenDataset(pattern); };
@@ -56,17 +63,24 @@ TEST_F(ShardTest, EveryFormatAndDivisionGivesTheSameTokensAndDigest) {
   WriteFile("part_2.bin", PackLlmcShard<int32_t>({99, 7, 1}));
   WriteFile("part_1.bin", PackLlmcShard<uint16_t>({}));
   WriteFile("part_0.bin", PackLlmcShard<uint16_t>({5, 0}));
+  WriteFile("8.npy", PackNumpyHeader("|u1", "(5,)") + PackIntegers<uint8_t>({5, 0, 99, 7, 1}));
+  WriteFile("16.npy", PackNumpyHeader("<u2", "(5,)") + PackIntegers(narrow));
+  WriteFile("32.npy", PackNumpyHeader("<i4", "(1, 5)") + PackIntegers(wide));
+  WriteFile("64.npy", PackNumpyHeader("<i8", "(5,)") + PackIntegers<int64_t>({5, 0, 99, 7, 1}));
   const Digest expected = Dataset::CreateFromTokens(wide, wide, kSettings).digest();
-  for (const char* pattern : {"llmc16.bin", "llmc32.bin", "nanogpt [1].bin", "megatron16.bin",
-                              "megatron32.bin", "part_*.bin"}) {
+  const std::string validation_path = WriteFile("validation.bin", PackIntegers(narrow));
+  for (const char* pattern :
+       {"llmc16.bin", "llmc32.bin", "nanogpt [1].bin", "megatron16.bin", "megatron32.bin",
+        "part_*.bin", "8.npy", "16.npy", "32.npy", "64.npy"}) {
     EXPECT_EQ(ReadAllTokens(pattern), wide) << pattern;
-    EXPECT_EQ(OpenDataset(pattern).digest(), expected) << pattern;
+    EXPECT_EQ(Dataset::Open({{GetPath(pattern)}, {validation_path}}, kSettings).digest(), expected)
+        << pattern;
   }
 }
 
 TEST_F(ShardTest, ValidationDataIsOptional) {
-  const Dataset dataset =
-      Dataset::Open({WriteFile("train.bin", PackLlmcShard<uint16_t>({1, 2, 3}))}, {}, kSettings);
+  WriteFile("train.bin", PackLlmcShard<uint16_t>({1, 2, 3}));
+  const Dataset dataset = OpenDataset("train.bin");
   EXPECT_EQ(dataset.validation_token_count(), 0);
   EXPECT_THAT(dataset.ReadTrainingMicrobatch(Step(1), Microbatch(0)),
               testing::ElementsAre(1, 2, 3));
@@ -123,7 +137,8 @@ TEST_F(ShardTest, MutatedHeadersAreRejectedOrReadWithinBounds) {
     WriteFile(is_index ? "pair.idx" : "llmc.bin", content);
     try {
       const Dataset dataset = OpenDataset(is_index ? "pair.bin" : "llmc.bin");
-      EXPECT_THAT(dataset.ReadValidationMicrobatch(Microbatch(0)), testing::ElementsAre(1, 2, 3))
+      EXPECT_THAT(dataset.ReadTrainingSequences(0, 2),
+                  testing::UnorderedElementsAre(1, 2, 3, 3, 4, 5))
           << "seed " << seed;
     } catch (const Error&) {
       ++rejection_count;
@@ -137,39 +152,54 @@ TEST_F(ShardTest, WriterSplitsShardsAndWidensTokensAbove16Bits) {
     std::vector<int32_t> tokens(10);
     std::iota(tokens.begin(), tokens.end(), vocab_size - 10);
     const std::string prefix = std::to_string(vocab_size);
-    ShardWriter writer(GetPath(prefix), vocab_size, 4);
+    ShardWriter writer(GetPath(prefix), {.vocab_size = vocab_size}, 4);
     writer.AppendTokens(std::span(tokens).first(3));
     writer.AppendTokens(std::span(tokens).subspan(3));
     writer.CloseShard();
     EXPECT_EQ(ReadAllTokens(prefix + "_*.bin"), tokens);
-    EXPECT_EQ(ReadTextFile(GetPath(prefix + "_000002.bin")),
+    // The header's unused part differs: it identifies the tokenizer.
+    EXPECT_EQ(ReadTextFile(GetPath(prefix + "_000002.bin")).replace(12, 28, 28, '\0'),
               vocab_size == 65536 ? PackLlmcShard<uint16_t>({65534, 65535})
                                   : PackLlmcShard<int32_t>({65535, 65536}));
   }
 }
 
-// Returns the resident KiB of the process's mappings of `path`.
-int64_t GetResidentKib(const std::string& path) {
-  std::ifstream mappings("/proc/self/smaps");
-  int64_t resident_kib = 0;
-  bool is_selected = false;
-  for (std::string line; std::getline(mappings, line);) {
-    is_selected = is_selected || line.ends_with(path);
-    if (is_selected && line.starts_with("Rss:")) {
-      resident_kib += std::stoll(line.substr(4));
-      is_selected = false;
-    }
-  }
-  return resident_kib;
+TEST_F(ShardTest, OtherFilesAreNotReadAsTokensWithAnyVocabulary) {
+  const auto expect_error = [&](const char* name, const std::string& content, const char* regex) {
+    const DataSources sources{.train_patterns = {WriteFile(name, content)}};
+    EXPECT_THAT([&] { Dataset::Open(sources, {.vocab_size = 1 << 20, .sequence_length = 2}); },
+                ThrowsError(name + std::string(regex)));
+  };
+  std::vector<int32_t> tokens(100);
+  std::iota(tokens.begin(), tokens.end(), 0);
+  expect_error("small.bin", PackIntegers(tokens), " .*wider than 16 bits");
+  expect_error("64.bin", PackIntegers(std::vector<int64_t>(tokens.begin(), tokens.end())),
+               " .*wider than 16 bits");
+  for (int32_t& token : tokens) token *= 1499;
+  expect_error("large.bin", PackIntegers(tokens), " .*wider than 16 bits");
+  expect_error("part-0", "{\"text\": \"some words\"}\n\n", " is text, not a token file");
+  expect_error("a.bin", "PAR1\x15\x04\x15\x80", " is a Parquet file");
+  expect_error("b.bin", "\x1f\x8b\x08\x08\x81\x82", " is a gzip file");
+  expect_error("c.bin", "\x28\xb5\x2f\xfd\x81\x82", " is a zstd file");
+  expect_error("d.bin", "PK\x03\x04\x81\x82", " is a zip archive");
+  expect_error("latin1.TXT", "caf\xe9 au lait", " is a .TXT file");
+  const std::string content(24, '\1');
+  expect_error("a.npy", PackNumpyHeader("<f4", "(6,)") + content, " has NumPy type '<f4'");
+  expect_error("b.npy", PackNumpyHeader(">u2", "(12,)") + content, " has NumPy type '>u2'");
+  expect_error("c.npy", PackNumpyHeader("<u2", "(3, 4)", "True") + content, " is in Fortran order");
+  expect_error("d.npy", PackNumpyHeader("<u2", "(13,)") + content, " is truncated");
+  expect_error("e.npy", PackNumpyHeader("<i8", "(3,)") + PackIntegers<int64_t>({1, 2, 1LL << 32}),
+               ": token .* at position 2");
 }
 
-TEST_F(ShardTest, TokensDoNotStayResident) {
-  const std::string path = WriteFile("large.bin", PackLlmcShard(std::vector<uint16_t>(8 << 20, 7)));
-  const Dataset dataset = OpenDataset("large.bin");
-  for (Step step(1); step < Step(200); ++step) {
-    ASSERT_THAT(dataset.ReadTrainingMicrobatch(step, Microbatch(0)), testing::Each(7));
+TEST_F(ShardTest, HeaderlessTokensOfEveryVocabularySizeAreRead) {
+  for (const int vocab_size : {1, 2, 16, 65, 256, 257, 4096, 50257, 65536}) {
+    const RandomStream random = {1};
+    std::vector<uint16_t> tokens(100);
+    for (size_t i = 0; i < tokens.size(); ++i) tokens[i] = random.GetBelow(i, vocab_size);
+    WriteFile("tokens.bin", PackIntegers(tokens));
+    EXPECT_THAT(ReadAllTokens("tokens.bin"), testing::ElementsAreArray(tokens));
   }
-  EXPECT_LT(GetResidentKib(std::filesystem::canonical(path)), 1024);
 }
 
 }  // namespace

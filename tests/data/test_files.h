@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "base/text_file.h"
-#include "data/token_stream.h"
+#include "data/shard_sequence.h"
 #include "support/temporary_directory.h"
 
 namespace farpipe {
@@ -23,7 +23,7 @@ class FileTest : public testing::Test {
   }
 
   std::vector<int32_t> ReadAllTokens(std::string_view pattern) const {
-    const TokenStream stream = TokenStream::OpenPatterns({GetPath(pattern)});
+    const ShardSequence stream({GetPath(pattern)});
     std::vector<int32_t> tokens(stream.token_count());
     stream.ReadTokens(0, tokens);
     return tokens;

@@ -19,7 +19,8 @@ void ParseShard(ByteSpan input) {
     WriteTextFile(path, std::string(kTokenBytes, '\0'));
     WriteTextFile(directory.path() / "shard.idx", AsText(input));
   }
-  const Dataset dataset = Dataset::Open({path}, {path}, {.vocab_size = 300, .sequence_length = 2});
+  const Dataset dataset =
+      Dataset::Open({.train_patterns = {path}}, {.vocab_size = 300, .sequence_length = 2});
   for (const int32_t token : dataset.ReadTrainingMicrobatch(Step(1), Microbatch(0))) {
     FARPIPE_CHECK(token >= 0 && token < 300);
   }
@@ -35,6 +36,11 @@ FuzzTarget CreateShardTarget() {
     Bytes& input = target.seed_inputs.emplace_back(PrependSelector(0, AsBytes(std::span(header))));
     input.resize(input.size() + kTokenBytes);
   }
+  std::string array = "\x93NUMPY\x01.L.{'descr': '<u2', 'fortran_order': False, 'shape': (3, 4), }";
+  array[7] = array[9] = 0;
+  array[8] = static_cast<char>(array.size() - 10);  // The size of the header.
+  array.resize(array.size() + kTokenBytes);
+  target.seed_inputs.push_back(PrependSelector(0, AsBytes(array)));
   Bytes index = CopyBytes(AsBytes("MMIDIDX"));
   index.resize(38);
   index[9] = 1;                 // The version.

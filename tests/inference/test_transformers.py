@@ -21,6 +21,7 @@ def test_exports_compute_the_same_function(tmp_path):
         "quantized": ({"compression.bits": 6}, "FarpipeForCausalLM", 1e-2),
         "qwen3": ({**UNCOMPRESSED, "model.num_key_value_heads": 1, "model.qk_norm": True},
                   "Qwen3ForCausalLM", 5e-4),
+        "qwen2": ({**UNCOMPRESSED, "model.qkv_bias": True}, "Qwen2ForCausalLM", 5e-4),
         "projected_qwen2": ({**PROJECTED, "model.qkv_bias": True}, "FarpipeForCausalLM", 5e-4),
         "projected_qwen3": ({**PROJECTED, "model.qk_norm": True, "model.head_dim": 24,
                              "model.attention_bias": True, "model.rope_scaling.factor": 4,

@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "data/characters.h"
+#include "data/sentencepiece_model.h"
 #include "data/tokenizer_module.h"
 
 namespace farpipe {
@@ -14,46 +15,38 @@ namespace {
 
 constexpr int kReservedTokenCount = 3 + 256;  // <unk>, <s>, </s> and the bytes
 
-// SentencePiece writes a space as U+2581, and would decode a literal U+2581 as a space.
-constexpr std::string_view kSpaceSymbol = "\u2581";
-// A private-use character, which merges with nothing. Text that follows it is not a document start.
-constexpr std::string_view kContinuationContext = "\U0010fffd";
-
 void ThrowIfFailed(const sentencepiece::util::Status& status, std::string_view operation) {
   if (!status.ok()) throw Error("cannot {}: {}", operation, status.error_message());
 }
 
 class SentencePieceTokenizer : public Tokenizer {
  public:
-  explicit SentencePieceTokenizer(std::unique_ptr<sentencepiece::SentencePieceProcessor> processor)
-      : processor_(std::move(processor)),
-        context_token_count_(std::ssize(EncodeWithLibrary(kContinuationContext))) {
+  explicit SentencePieceTokenizer(TokenizerFile file) : file_(std::move(file)) {
+    if (!processor_.LoadFromSerializedProto(file_.content).ok()) {
+      throw Error("{} is not a SentencePiece model or a tokenizer.json", file_.name);
+    }
+    context_token_count_ = std::ssize(EncodeWithLibrary(kContinuationContext));
+    if (!SentencePieceModel(file_.content).IsLossless()) return;
     for (const char byte : kSpaceSymbol) {
       space_symbol_tokens_.push_back(
-          processor_->PieceToId(fmt::format("<0x{:02X}>", static_cast<uint8_t>(byte))));
+          processor_.PieceToId(fmt::format("<0x{:02X}>", static_cast<uint8_t>(byte))));
     }
   }
 
-  int GetVocabSize() const override { return processor_->GetPieceSize(); }
-  int32_t GetEndOfDocumentId() const override { return processor_->eos_id(); }
-  std::string SerializeModel() const override { return processor_->serialized_model_proto(); }
+  int GetVocabSize() const override { return processor_.GetPieceSize(); }
+  int32_t GetEndOfDocumentId() const override { return processor_.eos_id(); }
+  const TokenizerFile& GetFile() const override { return file_; }
 
-  std::vector<int32_t> Encode(std::string_view text) const override {
-    const size_t end = std::min(text.find(kSpaceSymbol), text.size());
-    std::vector<int32_t> tokens = EncodeWithLibrary(text.substr(0, end));
-    AppendContinuation(text.substr(end), tokens);
-    return tokens;
-  }
-
-  std::vector<int32_t> EncodeContinuation(std::string_view text) const override {
-    std::vector<int32_t> tokens;
-    AppendContinuation(text, tokens);
+  std::vector<std::vector<int32_t>> EncodeBatch(
+      std::span<const TokenizerInput> inputs) const override {
+    std::vector<std::vector<int32_t>> tokens(inputs.size());
+    for (size_t i = 0; i < inputs.size(); ++i) AppendTokens(inputs[i], tokens[i]);
     return tokens;
   }
 
   std::string Decode(std::span<const int32_t> tokens) const override {
     std::string text;
-    ThrowIfFailed(processor_->Decode(std::vector<int>(tokens.begin(), tokens.end()), &text),
+    ThrowIfFailed(processor_.Decode(std::vector<int>(tokens.begin(), tokens.end()), &text),
                   "decode tokens");
     return text;
   }
@@ -61,27 +54,37 @@ class SentencePieceTokenizer : public Tokenizer {
  private:
   std::vector<int32_t> EncodeWithLibrary(std::string_view text) const {
     std::vector<int32_t> tokens;
-    ThrowIfFailed(processor_->Encode(text, &tokens), "encode text");
+    ThrowIfFailed(processor_.Encode(text, &tokens), "encode text");
     return tokens;
   }
 
-  void AppendContinuation(std::string_view text, std::vector<int32_t>& tokens) const {
-    while (!text.empty()) {
-      if (text.starts_with(kSpaceSymbol)) {
-        tokens.insert(tokens.end(), space_symbol_tokens_.begin(), space_symbol_tokens_.end());
-        text.remove_prefix(kSpaceSymbol.size());
-        continue;
-      }
-      const std::string_view segment = text.substr(0, text.find(kSpaceSymbol));
-      const auto encoded = EncodeWithLibrary(std::string(kContinuationContext).append(segment));
-      tokens.insert(tokens.end(), encoded.begin() + context_token_count_, encoded.end());
-      text.remove_prefix(segment.size());
+  // SentencePiece would decode a U+2581 of the text as a space, so a lossless model takes its
+  // bytes.
+  void AppendTokens(TokenizerInput input, std::vector<int32_t>& tokens) const {
+    while (true) {
+      const size_t end =
+          space_symbol_tokens_.empty() ? std::string_view::npos : input.text.find(kSpaceSymbol);
+      AppendSegment({input.text.substr(0, end), input.starts_document}, tokens);
+      if (end == std::string_view::npos) return;
+      tokens.insert(tokens.end(), space_symbol_tokens_.begin(), space_symbol_tokens_.end());
+      input = {input.text.substr(end + kSpaceSymbol.size()), false};
     }
   }
 
-  std::unique_ptr<sentencepiece::SentencePieceProcessor> processor_;
-  ptrdiff_t context_token_count_;
-  std::vector<int32_t> space_symbol_tokens_;  // <unk> if the model has no byte tokens
+  void AppendSegment(const TokenizerInput& input, std::vector<int32_t>& tokens) const {
+    const std::vector<int32_t> encoded =
+        input.starts_document
+            ? EncodeWithLibrary(input.text)
+            : EncodeWithLibrary(std::string(kContinuationContext).append(input.text));
+    tokens.insert(tokens.end(),
+                  encoded.begin() + (input.starts_document ? 0 : context_token_count_),
+                  encoded.end());
+  }
+
+  TokenizerFile file_;
+  sentencepiece::SentencePieceProcessor processor_;
+  ptrdiff_t context_token_count_ = 0;
+  std::vector<int32_t> space_symbol_tokens_;  // empty unless the model is lossless
 };
 
 std::unordered_set<std::string_view> SelectFrequentCharacters(
@@ -129,14 +132,8 @@ class SampleIterator : public sentencepiece::SentenceIterator {
   size_t index_ = 0;
 };
 
-std::unique_ptr<Tokenizer> LoadModel(const std::filesystem::path& path) {
-  auto processor = std::make_unique<sentencepiece::SentencePieceProcessor>();
-  const sentencepiece::util::Status status = processor->Load(path.string());
-  if (status.code() == sentencepiece::util::StatusCode::kInternal) {
-    throw Error("{} is not a SentencePiece model", path.string());
-  }
-  ThrowIfFailed(status, "load the tokenizer");
-  return std::make_unique<SentencePieceTokenizer>(std::move(processor));
+std::unique_ptr<Tokenizer> LoadModel(const TokenizerFile& file) {
+  return std::make_unique<SentencePieceTokenizer>(file);
 }
 
 std::unique_ptr<Tokenizer> TrainModel(const std::vector<std::string>& samples, int vocab_size) {
@@ -163,9 +160,7 @@ std::unique_ptr<Tokenizer> TrainModel(const std::vector<std::string>& samples, i
   std::string model;
   ThrowIfFailed(sentencepiece::SentencePieceTrainer::Train(options, &iterator, &model),
                 "train the tokenizer");
-  auto processor = std::make_unique<sentencepiece::SentencePieceProcessor>();
-  ThrowIfFailed(processor->LoadFromSerializedProto(model), "load the trained tokenizer");
-  return std::make_unique<SentencePieceTokenizer>(std::move(processor));
+  return LoadModel({.name = "the trained tokenizer", .content = model});
 }
 
 }  // namespace

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <vector>
+
+#include "data/shard.h"
+#include "data/tokenizer_file.h"
+
+namespace farpipe {
+
+// What is known about the tokenizer that wrote some token files.
+struct DataTokenizer {
+  std::optional<TokenizerIdentity> identity;  // from the headers that `prepare` writes
+  std::optional<TokenizerFile> file;          // from beside the token files
+
+  std::optional<Digest> FindDigest() const;
+};
+
+// Throws Error, naming two files, if the shards' headers and the tokenizer files beside them do not
+// all agree, and if the tokenizer has more than `vocab_size` tokens.
+DataTokenizer IdentifyTokenizer(const std::vector<Shard>& shards, int vocab_size);
+
+}  // namespace farpipe

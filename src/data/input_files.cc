@@ -1,0 +1,84 @@
+#include "data/input_files.h"
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "base/text_file.h"
+#include "data/corpus_directory.h"
+#include "data/input_stream.h"
+
+namespace farpipe {
+namespace {
+
+namespace fs = std::filesystem;
+
+std::vector<std::string> ListDirectory(const fs::path& directory,
+                                       const fs::path& output_directory) {
+  std::vector<std::string> paths;
+  for (fs::recursive_directory_iterator entry(directory,
+                                              fs::directory_options::follow_directory_symlink);
+       entry != fs::recursive_directory_iterator(); ++entry) {
+    const fs::path& path = entry->path();
+    std::error_code ignored;
+    if (path.filename().native().starts_with('.')) {
+      entry.disable_recursion_pending();
+    } else if (!entry->exists()) {
+      throw Error("cannot open {}: the target of the link does not exist", path.string());
+    } else if (entry->is_regular_file() &&
+               !(IsCorpusFile(path) &&
+                 fs::equivalent(path.parent_path(), output_directory, ignored))) {
+      paths.push_back(path);
+    }
+  }
+  if (paths.empty()) throw Error("the directory {} has no input files", directory.string());
+  std::sort(paths.begin(), paths.end());
+  return paths;
+}
+
+}  // namespace
+
+std::vector<InputFile> ListInputFiles(const std::vector<fs::path>& paths,
+                                      const fs::path& output_directory) {
+  std::vector<InputFile> files;
+  for (const fs::path& path : paths) {
+    std::error_code error;
+    if (path == "-") {
+      files.push_back({path, "standard input"});
+    } else if (fs::is_directory(path, error)) {
+      for (const std::string& name : ListDirectory(path, output_directory)) {
+        files.push_back({name, name});
+      }
+    } else if (error) {
+      throw Error("cannot open {}: {}", path.string(), error.message());
+    } else {
+      files.push_back({path, path});
+    }
+  }
+  return files;
+}
+
+bool IsPipe(const InputFile& file) { return file.path == "-" || !fs::is_regular_file(file.path); }
+
+int64_t SumFileSizes(const std::vector<InputFile>& files) {
+  int64_t size_bytes = 0;
+  for (const InputFile& file : files) {
+    if (IsPipe(file)) return 0;
+    size_bytes += static_cast<int64_t>(fs::file_size(file.path));
+  }
+  return size_bytes;
+}
+
+void CopyPipesToFiles(std::vector<InputFile>& files, const fs::path& directory) {
+  std::string buffer(size_t{1} << 20, '\0');
+  for (size_t i = 0; i < files.size(); ++i) {
+    if (!IsPipe(files[i])) continue;
+    const auto input = OpenInputStream(files[i].path, files[i].name);
+    files[i].path = directory / fmt::format("input_{}", i);
+    AppendTextFile(files[i].path, "");
+    while (const size_t size = input->ReadBytes(buffer)) {
+      AppendTextFile(files[i].path, {buffer.data(), size});
+    }
+  }
+}
+
+}  // namespace farpipe

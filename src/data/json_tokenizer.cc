@@ -1,0 +1,105 @@
+#include "data/json_tokenizer.h"
+
+#include <cstring>
+#include <mutex>
+
+#include "data/python_client.h"
+
+namespace farpipe {
+namespace {
+
+std::vector<int32_t> UnpackTokens(std::string_view bytes) {
+  std::vector<int32_t> tokens(bytes.size() / sizeof(int32_t));
+  if (!tokens.empty()) std::memcpy(tokens.data(), bytes.data(), bytes.size());
+  return tokens;
+}
+
+// A continuation is encoded after a context, whose tokens are then dropped. A letter does for one
+// that starts a word, also with a tokenizer that discards unknown characters.
+std::string_view SelectContext(const TokenizerInput& input) {
+  if (input.starts_document) return "";
+  return input.text.starts_with(' ') || input.text.starts_with('\n') ? "a" : kContinuationContext;
+}
+
+class JsonTokenizer : public Tokenizer {
+ public:
+  explicit JsonTokenizer(TokenizerFile file)
+      : file_(std::move(file)), end_token_(file_.ReadEndToken()) {
+    const std::vector<std::string> sizes =
+        LoadInClient(*idle_clients_.emplace_back(std::make_unique<PythonClient>()));
+    vocab_size_ = std::stoi(sizes.at(0));
+    end_of_document_id_ = std::stoi(sizes.at(1));
+    if (end_token_.empty()) {
+      throw Error(
+          "{} does not say which token ends a document; pass --end-token, or put a {} with "
+          "eos_token beside it",
+          file_.name, kTokenizerConfigFileName);
+    }
+    if (end_of_document_id_ < 0) throw Error("{} has no token \"{}\"", file_.name, end_token_);
+  }
+
+  int GetVocabSize() const override { return vocab_size_; }
+  int32_t GetEndOfDocumentId() const override { return end_of_document_id_; }
+  const TokenizerFile& GetFile() const override { return file_; }
+
+  std::vector<std::vector<int32_t>> EncodeBatch(
+      std::span<const TokenizerInput> inputs) const override {
+    std::vector<std::string> texts;
+    for (const TokenizerInput& input : inputs) {
+      if (!input.starts_document) texts.emplace_back(SelectContext(input));
+      texts.emplace_back(SelectContext(input)).append(input.text);
+    }
+    const std::vector<std::string> results =
+        CallIdleClient("encode_texts", {texts.begin(), texts.end()}, "encode text");
+    std::vector<std::vector<int32_t>> tokens;
+    size_t index = 0;
+    for (const TokenizerInput& input : inputs) {
+      const size_t context_size = input.starts_document ? 0 : results.at(index++).size();
+      const std::string_view result = results.at(index++);
+      tokens.push_back(UnpackTokens(result.substr(std::min(context_size, result.size()))));
+    }
+    return tokens;
+  }
+
+  std::string Decode(std::span<const int32_t> tokens) const override {
+    return CallIdleClient("decode_tokens", {AsText(AsBytes(tokens))}, "decode tokens").at(0);
+  }
+
+ private:
+  std::vector<std::string> LoadInClient(PythonClient& client) const {
+    return client.CallFunction("load_tokenizer", {file_.content, end_token_}, "load " + file_.name);
+  }
+
+  std::vector<std::string> CallIdleClient(std::string_view name,
+                                          const std::vector<std::string_view>& arguments,
+                                          std::string_view operation) const {
+    std::unique_ptr<PythonClient> client;
+    if (const std::lock_guard lock(mutex_); !idle_clients_.empty()) {
+      client = std::move(idle_clients_.back());
+      idle_clients_.pop_back();
+    }
+    if (!client) {
+      client = std::make_unique<PythonClient>();
+      LoadInClient(*client);
+    }
+    std::vector<std::string> results = client->CallFunction(name, arguments, operation);
+    const std::lock_guard lock(mutex_);
+    idle_clients_.push_back(std::move(client));
+    return results;
+  }
+
+  TokenizerFile file_;
+  std::string end_token_;
+  int vocab_size_ = 0;
+  int32_t end_of_document_id_ = -1;
+  mutable std::mutex mutex_;
+  mutable std::vector<std::unique_ptr<PythonClient>> idle_clients_;
+};
+
+}  // namespace
+
+std::unique_ptr<Tokenizer> LoadJsonTokenizer(TokenizerFile file) {
+  return std::make_unique<JsonTokenizer>(std::move(file));
+}
+
+}  // namespace farpipe

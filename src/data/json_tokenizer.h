@@ -1,0 +1,11 @@
+#pragma once
+
+#include "data/tokenizer.h"
+
+namespace farpipe {
+
+// Loads a tokenizer.json with the tokenizers library, in one Python process per calling thread.
+// Throws Error if the token that ends a document is unknown.
+std::unique_ptr<Tokenizer> LoadJsonTokenizer(TokenizerFile file);
+
+}  // namespace farpipe

@@ -1,0 +1,91 @@
+"""Gives farpipe the Python libraries that define tokenizer.json and Parquet.
+
+farpipe carries this text and runs it as a child process. Each message on standard input or output
+is a list of byte strings: their count and their sizes as 32-bit integers, then their content. A
+request is a function's name and its arguments; a reply is an error message, empty on success, and
+the results.
+"""
+
+import os
+import signal
+import sys
+from array import array
+from collections.abc import Iterator
+from typing import Any, BinaryIO
+
+ROWS_PER_REPLY = 256
+NULL_TEXT = b"\xff"  # Not UTF-8, so farpipe counts the row as bad.
+
+
+class Client:
+    def __init__(self) -> None:
+        self.tokenizer: Any = None
+        self.batches: Iterator[Any] = iter(())
+
+    def load_tokenizer(self, content: bytes, end_token: bytes) -> list[bytes]:
+        """Returns the vocabulary size and the ID of `end_token`, or -1."""
+        import tokenizers
+        self.tokenizer = tokenizers.Tokenizer.from_str(content.decode("utf-8-sig"))
+        self.tokenizer.no_truncation()
+        self.tokenizer.no_padding()
+        self.tokenizer.encode_special_tokens = True  # Their spelling in a document is text.
+        if getattr(self.tokenizer.model, "dropout", None):
+            self.tokenizer.model.dropout = None
+        vocabulary = self.tokenizer.get_vocab()
+        return [b"%d" % (max(vocabulary.values()) + 1),
+                b"%d" % vocabulary.get(end_token.decode(), -1)]
+
+    def encode_texts(self, *texts: bytes) -> list[bytes]:
+        encodings = self.tokenizer.encode_batch_fast([text.decode() for text in texts],
+                                                     add_special_tokens=False)
+        return [array("i", encoding.ids).tobytes() for encoding in encodings]
+
+    def decode_tokens(self, tokens: bytes) -> list[bytes]:
+        return [self.tokenizer.decode(array("i", tokens).tolist()).encode()]
+
+    def open_parquet(self, path: bytes, column_name: bytes) -> list[bytes]:
+        """Returns the number of rows."""
+        import pyarrow.parquet
+        file = pyarrow.parquet.ParquetFile(open(path, "rb"), buffer_size=1 << 20, pre_buffer=False,
+                                           page_checksum_verification=True)
+        schema, name = file.schema_arrow, column_name.decode()
+        if name not in schema.names:
+            raise ValueError(f"it has no column \"{name}\", only {schema.names}; see --text-field")
+        column_type = schema.field(name).type
+        if pyarrow.types.is_dictionary(column_type):
+            column_type = column_type.value_type
+        type_name = str(column_type).removeprefix("large_").removesuffix("_view")
+        if type_name not in ("string", "binary"):
+            raise ValueError(f"the column \"{name}\" has type {column_type}, expected string")
+        self.batches = file.iter_batches(ROWS_PER_REPLY, columns=[name])
+        return [b"%d" % file.metadata.num_rows]
+
+    def read_rows(self) -> list[bytes]:
+        texts = next(self.batches).column(0).cast("large_binary").to_pylist()
+        return [NULL_TEXT if text is None else text for text in texts]
+
+
+def read_message(stream: BinaryIO) -> list[bytes]:
+    count = int.from_bytes(stream.read(4), "little")
+    return [stream.read(size) for size in array("I", stream.read(4 * count))]
+
+
+def main() -> None:
+    signal.signal(signal.SIGINT, signal.SIG_DFL)
+    os.environ["TOKENIZERS_PARALLELISM"] = "false"  # farpipe starts a process per thread.
+    client = Client()
+    while request := read_message(sys.stdin.buffer):
+        try:
+            reply = [b"", *getattr(client, request[0].decode())(*request[1:])]
+        except ImportError as error:
+            reply = [f"{error} in {sys.executable}; install it, or set FARPIPE_PYTHON to an "
+                     "interpreter that has it".encode()]
+        except Exception as error:  # The tokenizers library raises no narrower type.
+            reply = [(str(error) or repr(error)).encode(errors="replace")]
+        sizes = array("I", [len(reply), *map(len, reply)])
+        sys.stdout.buffer.write(b"".join([sizes.tobytes(), *reply]))
+        sys.stdout.buffer.flush()
+
+
+if __name__ == "__main__":
+    main()

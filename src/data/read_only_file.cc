@@ -1,0 +1,49 @@
+#include "data/read_only_file.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <cstring>
+
+#include "base/error.h"
+
+namespace farpipe {
+
+ReadOnlyFile::ReadOnlyFile(const std::filesystem::path& path, int flags)
+    : name_(path), descriptor_(open(path.c_str(), O_RDONLY | O_CLOEXEC | flags)) {
+  if (descriptor_ < 0 || fstat(descriptor_, &status_) != 0) {
+    const int error = errno;
+    if (descriptor_ >= 0) close(descriptor_);
+    throw Error("cannot open {}: {}", name_, std::strerror(error));
+  }
+}
+
+ReadOnlyFile::~ReadOnlyFile() { close(descriptor_); }
+
+void ReadOnlyFile::ReadBytes(int64_t offset, std::span<std::byte> output) const {
+  while (!output.empty()) {
+    const ssize_t size = pread(descriptor_, output.data(), output.size(), offset);
+    if (size < 0 && errno == EINTR) continue;
+    if (size < 0) throw Error("cannot read {}: {}", name_, std::strerror(errno));
+    if (size == 0) {
+      throw Error("{} is truncated: expected at least {} bytes", name_,
+                  offset + std::ssize(output));
+    }
+    offset += size;
+    output = output.subspan(size);
+  }
+}
+
+std::string ReadOnlyFile::ReadPrefix(int64_t max_size_bytes) const {
+  std::string prefix(std::min(max_size_bytes, size_bytes()), '\0');
+  ReadBytes(0, std::as_writable_bytes(std::span(prefix)));
+  return prefix;
+}
+
+void ReadOnlyFile::SyncContent() const {
+  if (fsync(descriptor_) != 0) throw Error("cannot sync {}: {}", name_, std::strerror(errno));
+}
+
+}  // namespace farpipe

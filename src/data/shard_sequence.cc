@@ -1,0 +1,65 @@
+#include "data/shard_sequence.h"
+
+#include <glob.h>
+
+#include <algorithm>
+#include <filesystem>
+#include <memory>
+
+#include "base/descriptor_limit.h"
+
+namespace farpipe {
+namespace {
+
+std::vector<std::string> ExpandPattern(const std::string& pattern) {
+  std::error_code error;
+  if (std::filesystem::is_regular_file(pattern, error)) return {pattern};
+  glob_t matches{};
+  const std::unique_ptr<glob_t, void (*)(glob_t*)> owner(&matches, globfree);
+  if (glob(pattern.c_str(), GLOB_NOSORT, nullptr, &matches) != 0) {
+    throw Error("no file matches the data pattern {}: {}", pattern,
+                error ? error.message() : "Not a regular file");
+  }
+  std::vector<std::string> paths(matches.gl_pathv, matches.gl_pathv + matches.gl_pathc);
+  std::sort(paths.begin(), paths.end());
+  return paths;
+}
+
+}  // namespace
+
+ShardSequence::ShardSequence(const std::vector<std::string>& patterns) {
+  RaiseDescriptorLimit();  // Every shard stays open.
+  for (const std::string& pattern : patterns) {
+    for (const std::string& path : ExpandPattern(pattern)) {
+      offsets_.push_back(offsets_.back() + shards_.emplace_back(OpenShard(path)).token_count);
+    }
+  }
+}
+
+size_t ShardSequence::FindShard(int64_t position) const {
+  FARPIPE_CHECK(position >= 0 && position < token_count());
+  return std::upper_bound(offsets_.begin(), offsets_.end(), position) - offsets_.begin() - 1;
+}
+
+void ShardSequence::ReadTokens(int64_t position, std::span<int32_t> output) const {
+  while (!output.empty()) {
+    const size_t index = FindShard(position);
+    const int64_t count = std::min(std::ssize(output), offsets_[index + 1] - position);
+    shards_[index].ReadTokens(position - offsets_[index], output.first(count));
+    output = output.subspan(count);
+    position += count;
+  }
+}
+
+Digest ShardSequence::ComputeMetadataDigest() const {
+  std::vector<int64_t> values;
+  for (const Shard& shard : shards_) {
+    const struct stat& status = shard.file->status();
+    values.insert(values.end(), {static_cast<int64_t>(status.st_ino), status.st_size,
+                                 status.st_mtim.tv_sec, status.st_mtim.tv_nsec,
+                                 status.st_ctim.tv_sec, status.st_ctim.tv_nsec, shard.token_count});
+  }
+  return ComputeDigest(AsBytes(std::span(values)));
+}
+
+}  // namespace farpipe

@@ -1,0 +1,210 @@
+#include "data/tokenizer_export.h"
+
+#include <fmt/format.h>
+#include <openssl/evp.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+#include <regex>
+#include <unordered_set>
+
+#include "base/text_file.h"
+#include "data/sentencepiece_model.h"
+
+namespace farpipe {
+namespace {
+
+using Json = nlohmann::json;
+using Piece = SentencePieceModel::Piece;
+using enum SentencePieceModel::PieceType;
+
+std::string EncodeBase64(std::string_view bytes) {
+  std::string text((bytes.size() + 2) / 3 * 4, '\0');
+  EVP_EncodeBlock(reinterpret_cast<uint8_t*>(text.data()), AsBytes(bytes).data(),
+                  static_cast<int>(bytes.size()));
+  return text;
+}
+
+Json CreateReplacement(std::string_view pattern, std::string_view content) {
+  return {{"type", "Replace"}, {"pattern", {{"Regex", pattern}}}, {"content", content}};
+}
+
+Json CreateNormalizer(const SentencePieceModel& model) {
+  Json steps = Json::array();
+  if (!model.character_map.empty()) {
+    steps.push_back(
+        {{"type", "Precompiled"}, {"precompiled_charsmap", EncodeBase64(model.character_map)}});
+  }
+  if (model.adds_dummy_prefix) steps.push_back({{"type", "Prepend"}, {"prepend", " "}});
+  if (model.removes_extra_whitespace) {
+    steps.push_back(CreateReplacement(" {2,}", " "));
+    steps.push_back(CreateReplacement(
+        fmt::format(R"({}[ {}]+\z)", model.adds_dummy_prefix ? "" : R"(\A |)", kSpaceSymbol), ""));
+  }
+  if (!model.IsLossless()) steps.push_back(CreateReplacement(" ", kSpaceSymbol));
+  return {{"type", "Sequence"}, {"normalizers", steps}};
+}
+
+Json CreateDecoder(const SentencePieceModel& model) {
+  Json steps = Json::array();
+  if (!model.IsLossless()) steps.push_back(CreateReplacement(kSpaceSymbol, " "));
+  steps.push_back({{"type", "ByteFallback"}});
+  steps.push_back({{"type", "Fuse"}});
+  if (model.adds_dummy_prefix) {
+    steps.push_back({{"type", "Strip"}, {"content", " "}, {"start", 1}, {"stop", 0}});
+  }
+  return {{"type", "Sequence"}, {"decoders", steps}};
+}
+
+// Isolates the user-defined symbols, longest first. Null if there are none.
+Json CreatePreTokenizer(const SentencePieceModel& model) {
+  std::vector<std::string> symbols;
+  for (const Piece& piece : model.pieces) {
+    if (piece.type == kUserDefined) symbols.push_back(piece.text);
+  }
+  if (symbols.empty()) return nullptr;
+  std::sort(symbols.rbegin(), symbols.rend());
+  const std::regex metacharacter(R"([\\^$.|?*+()\[\]{}])");
+  for (std::string& symbol : symbols) symbol = std::regex_replace(symbol, metacharacter, R"(\$&)");
+  return {{"type", "Split"},
+          {"pattern", {{"Regex", fmt::to_string(fmt::join(symbols, "|"))}}},
+          {"behavior", "Isolated"},
+          {"invert", false}};
+}
+
+// SentencePiece merges the two adjacent tokens that form the piece with the highest score.
+Json ListMerges(std::vector<Piece> pieces) {
+  std::erase_if(pieces, [](const Piece& piece) { return piece.type != kNormal; });
+  std::stable_sort(pieces.begin(), pieces.end(),
+                   [](const Piece& left, const Piece& right) { return left.score > right.score; });
+  std::unordered_set<std::string_view> texts;
+  for (const Piece& piece : pieces) texts.insert(piece.text);
+  Json merges = Json::array();
+  for (const Piece& piece : pieces) {
+    const std::string_view text = piece.text;
+    for (size_t size = text.size() - 1; size > 0; --size) {
+      if (texts.contains(text.substr(0, size)) && texts.contains(text.substr(size))) {
+        merges.push_back(Json::array({text.substr(0, size), text.substr(size)}));
+      }
+    }
+  }
+  return merges;
+}
+
+Json CreateModel(const SentencePieceModel& model) {
+  const auto unknown = std::find_if(model.pieces.begin(), model.pieces.end(),
+                                    [](const Piece& piece) { return piece.type == kUnknown; });
+  const auto has_type = [&](SentencePieceModel::PieceType type) {
+    return std::any_of(model.pieces.begin(), model.pieces.end(),
+                       [&](const Piece& piece) { return piece.type == type; });
+  };
+  Json vocabulary;
+  if (model.algorithm == SentencePieceModel::Algorithm::kUnigram) {
+    // The library matches every piece in the text, also those that SentencePiece does not.
+    constexpr double kUnmatchedScore = -1e4;
+    for (const Piece& piece : model.pieces) {
+      const bool is_matched = piece.type == kNormal || piece.type == kUserDefined;
+      vocabulary.push_back(Json::array({piece.text, is_matched ? piece.score : kUnmatchedScore}));
+    }
+    return {{"type", "Unigram"},
+            {"vocab", vocabulary},
+            {"unk_id", unknown - model.pieces.begin()},
+            {"byte_fallback", model.has_byte_fallback}};
+  }
+  for (size_t id = 0; id < model.pieces.size(); ++id) vocabulary[model.pieces[id].text] = id;
+  return {{"type", "BPE"},
+          {"vocab", vocabulary},
+          {"merges", ListMerges(model.pieces)},
+          {"unk_token", unknown->text},
+          {"fuse_unk", true},
+          {"byte_fallback", model.has_byte_fallback},
+          {"ignore_merges", has_type(kUserDefined)}};
+}
+
+// Returns null for a model that the format cannot express.
+Json ConvertToJson(SentencePieceModel model) {
+  if (model.algorithm == SentencePieceModel::Algorithm::kWord || model.treats_space_as_suffix ||
+      !model.escapes_whitespace) {
+    return nullptr;
+  }
+  Json special_tokens = Json::array();
+  const std::regex space_symbol{std::string(kSpaceSymbol)};
+  for (size_t id = 0; id < model.pieces.size(); ++id) {
+    Piece& piece = model.pieces[id];
+    // With spaces in the pieces, a U+2581 in the text becomes bytes, as in training.
+    if (model.IsLossless()) piece.text = std::regex_replace(piece.text, space_symbol, " ");
+    if (piece.type != kControl && piece.type != kUnknown) continue;
+    special_tokens.push_back({{"id", id},
+                              {"content", piece.text},
+                              {"special", true},
+                              {"normalized", false},
+                              {"single_word", false},
+                              {"lstrip", false},
+                              {"rstrip", false}});
+  }
+  return {{"version", "1.0"},
+          {"added_tokens", special_tokens},
+          {"normalizer", CreateNormalizer(model)},
+          {"pre_tokenizer", CreatePreTokenizer(model)},
+          {"model", CreateModel(model)},
+          {"decoder", CreateDecoder(model)}};
+}
+
+Json CreatePostProcessor(const std::string& end_token, int32_t end_id) {
+  const Json start = {{"SpecialToken", {{"id", end_token}, {"type_id", 0}}}};
+  const auto create_sequence = [](const char* id) -> Json {
+    return {{"Sequence", {{"id", id}, {"type_id", 0}}}};
+  };
+  return {{"type", "TemplateProcessing"},
+          {"single", {start, create_sequence("A")}},
+          {"pair", {start, create_sequence("A"), start, create_sequence("B")}},
+          {"special_tokens",
+           {{end_token, {{"id", end_token}, {"ids", {end_id}}, {"tokens", {end_token}}}}}}};
+}
+
+// For this model type, AutoTokenizer replaces the rules of tokenizer.json by Qwen's, unless the
+// configuration has an auto_map. The module that it names is run only with trust_remote_code.
+void KeepRulesForQwen2(Json& config, const std::filesystem::path& directory) {
+  const std::string class_name = config["tokenizer_class"];
+  config["auto_map"]["AutoTokenizer"] = Json::array({nullptr, "tokenization." + class_name});
+  WriteTextFile(directory / "tokenization.py",
+                fmt::format("from transformers import {}\n", class_name));
+}
+
+}  // namespace
+
+void ExportTokenizer(const Tokenizer& tokenizer, std::string_view model_type,
+                     bool prepends_end_token, const std::filesystem::path& directory) {
+  const TokenizerFile& file = tokenizer.GetFile();
+  const int32_t end_id = tokenizer.GetEndOfDocumentId();
+  Json rules;
+  std::string end_token;
+  if (file.IsJson()) {
+    rules = Json::parse(file.content);
+    rules["truncation"] = rules["padding"] = nullptr;
+    if (rules["model"].contains("dropout")) rules["model"]["dropout"] = nullptr;
+    end_token = file.ReadEndToken();
+  } else {
+    const SentencePieceModel model(file.content);
+    rules = ConvertToJson(model);
+    if (end_id >= 0) end_token = model.pieces.at(end_id).text;
+    WriteTokenizerFile(file, directory);
+  }
+  Json config = {{"tokenizer_class", "PreTrainedTokenizerFast"},
+                 {"model_input_names", Json::array({"input_ids", "attention_mask"})},
+                 {"clean_up_tokenization_spaces", false},
+                 {"split_special_tokens", true}};
+  if (end_id >= 0) config["bos_token"] = config["eos_token"] = end_token;
+  prepends_end_token = prepends_end_token && end_id >= 0;
+  if (rules.is_null()) {
+    config["tokenizer_class"] = "SentencePieceBackend";
+    config["special_tokens_pattern"] = prepends_end_token ? "bos" : "none";
+  } else {
+    rules["post_processor"] = prepends_end_token ? CreatePostProcessor(end_token, end_id) : Json();
+    WriteTextFile(directory / kTokenizerJsonFileName, rules.dump() + "\n");
+  }
+  if (model_type == "qwen2") KeepRulesForQwen2(config, directory);
+  WriteTextFile(directory / kTokenizerConfigFileName, config.dump(2) + "\n");
+}
+
+}  // namespace farpipe

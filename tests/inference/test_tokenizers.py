@@ -1,0 +1,99 @@
+"""Checks that a run keeps its tokenizer, and that an export gives the IDs that training used."""
+
+import json
+import pathlib
+import shutil
+import struct
+import subprocess
+
+from launched_run import check_success, run_farpipe
+from trained_run import (PEER_PYTHON, TEXT_PATH, UNCOMPRESSED, VOCAB_SIZE, export_model,
+                         prepare_corpus, requires_transformers, train_model)
+
+TEXT = pathlib.Path(TEXT_PATH).read_text()
+DOCUMENTS = [*TEXT.split("\n\n"), TEXT * 2,
+             " The  \ufb01rst\tprogram,\n version \u2460 \u4f60\u597d ",
+             "a\u2581b \u2581 c", "text with </s> and <|end|>", "<mask> the<mask>program <mask>"]
+LOSSLESS = {"byte_fallback": True, "normalization_rule_name": "identity",
+            "remove_extra_whitespaces": False}
+TOKENIZERS = {
+    "unigram": {},
+    "unigram_bytes": {"byte_fallback": True, "add_dummy_prefix": False},
+    "normalizing": {"model_type": "bpe", "normalization_rule_name": "nmt_nfkc_cf"},
+    "llama": {"model_type": "bpe", **LOSSLESS},
+    "other_end": {"model_type": "bpe", **LOSSLESS, "eos_piece": "<|end|>", "eos_id": 1,
+                  "bos_id": -1, "user_defined_symbols": ["<mask>"]},
+    "character": {"model_type": "char"},
+    "suffix": {"model_type": "bpe", "treat_whitespace_as_suffix": True},
+    "byte_level_json": {"pre_tokenizer": "ByteLevel"},
+    "metaspace_json": {"pre_tokenizer": "Metaspace"},
+}
+SETTINGS = {**UNCOMPRESSED, "training.steps": 1, "data.validation": "corpus/val_*.bin"}
+
+
+def call_libraries(calls):
+    result = subprocess.run([PEER_PYTHON, pathlib.Path(__file__).with_name("tokenizer_client.py")],
+                            input=json.dumps(calls, default=str), capture_output=True, text=True)
+    return json.loads(check_success(result).stdout)
+
+
+def read_documents(directory, end_id):
+    """Returns the tokens of each document in the corpus, after the token that ends a document."""
+    documents = [[end_id]]
+    for path in directory.glob("*.bin"):
+        for token, in struct.iter_unpack("<H", path.read_bytes()[1024:]):
+            if token == end_id:
+                documents.append([])
+            documents[-1].append(token)
+    return documents[:-1]
+
+
+@requires_transformers
+def test_exported_tokenizers_give_the_ids_of_training(tmp_path, monkeypatch):
+    monkeypatch.setenv("FARPIPE_PYTHON", PEER_PYTHON)
+    for name in TOKENIZERS:
+        (tmp_path / name).mkdir()
+    call_libraries([["train_tokenizer_json" if name.endswith("json") else "train_sentencepiece",
+                     tmp_path / name, TEXT_PATH, options] for name, options in TOKENIZERS.items()])
+    input_path = tmp_path / "input.jsonl"
+    input_path.write_text("".join(json.dumps({"text": text}) + "\n" for text in DOCUMENTS))
+    for name in TOKENIZERS:
+        directory = tmp_path / name
+        path = directory / ("tokenizer.json" if name.endswith("json") else "tokenizer.model")
+        check_success(run_farpipe("prepare", input_path, "--tokenizer", path, "--threads", 2,
+                                  "--output", directory / "corpus"))
+        train_model(directory, "run", {**SETTINGS, "model.qkv_bias": name == "llama"})
+        export_model(directory / "run", directory / "export")
+    results = call_libraries([["encode_documents", tmp_path / name / "export", DOCUMENTS]
+                              for name in TOKENIZERS])
+    for name, result in zip(TOKENIZERS, results):
+        expected = read_documents(tmp_path / name / "corpus", result["end_id"])
+        assert [text[:80] for text, tokens in zip(DOCUMENTS, result["tokens"])
+                if tokens not in expected] == [], name
+        assert len(expected) == len(DOCUMENTS)
+
+    result = run_farpipe("generate", tmp_path / "byte_level_json/run", "--prompt", "the \u4f60")
+    assert check_success(result).stdout.lstrip().startswith("the \u4f60")
+    (tmp_path / "metaspace_json/tokenizer_config.json").unlink()
+    arguments = ["prepare", input_path, "--tokenizer", tmp_path / "metaspace_json/tokenizer.json",
+                 "--output", tmp_path / "corpus"]
+    assert "pass --end-token" in run_farpipe(*arguments).stderr
+    assert 'has no token "</s>"' in run_farpipe(*arguments, "--end-token", "</s>").stderr
+    result = check_success(run_farpipe(*arguments, "--end-token", "<s>"))
+    assert "end-of-document token: 1\n" in result.stdout
+
+
+def test_run_never_takes_another_tokenizer(tmp_path):
+    prepare_corpus(tmp_path)
+    train_model(tmp_path, "run", SETTINGS)
+    original = (tmp_path / "corpus/tokenizer.model").read_bytes()
+    # A run of release 0.1.0 has no copy, and relies on its data.
+    shutil.copytree(tmp_path / "run", tmp_path / "old", ignore=shutil.ignore_patterns("tokenizer"))
+    export = export_model(tmp_path / "old", tmp_path / "unchanged")
+    assert (export / "tokenizer.model").read_bytes() == original
+
+    check_success(run_farpipe("prepare", TEXT_PATH, "--vocab-size", VOCAB_SIZE - 100, "--overwrite",
+                              "--output", tmp_path / "corpus"))
+    assert not list(export_model(tmp_path / "old", tmp_path / "changed").glob("tokenizer*"))
+    arguments = ["--tokenizer", tmp_path / "corpus/tokenizer.model"]
+    assert "has 300 tokens" in run_farpipe("generate", tmp_path / "old", *arguments).stderr
