@@ -83,6 +83,7 @@ HWY_INLINE void MultiplyTileBlock(const TileBlock& block, LeftWords& left, const
                                   Prefetch& prefetch) {
   const char* first = nullptr;
   const char* second = nullptr;
+  const char* third = nullptr;
   asm volatile(
       // sums = column offsets
       "mov %c[offsets](%[block]), %[first]\n"
@@ -126,30 +127,29 @@ HWY_INLINE void MultiplyTileBlock(const TileBlock& block, LeftWords& left, const
       "add $2 * %c[panel_stride], %[right]\n"
       "cmp %c[right_end](%[block]), %[right]\n"
       "jne 1b\n"
-      // sums = float(sums) * column scales
-      FARPIPE_FOR_EACH_SUM("vcvtdq2ps " FARPIPE_SUM ", " FARPIPE_SUM "\n")
+      // output = float(sums) * column scales * row scales + previous
       ".if %c[has_column_scales]\n"
       "mov %c[column_scales](%[block]), %[first]\n"
-      FARPIPE_FOR_EACH_COLUMN(
-          "vmovups .Lcolumn * %c[bytes](%[first]), " FARPIPE_COLUMN "\n"
-          FARPIPE_FOR_EACH_SUM(
-              ".if .Lcolumn == .Lvector\n"
-              "vmulps " FARPIPE_COLUMN ", " FARPIPE_SUM ", " FARPIPE_SUM "\n"
-              ".endif\n"))
+      FARPIPE_FOR_EACH_COLUMN("vmovups .Lcolumn * %c[bytes](%[first]), " FARPIPE_COLUMN "\n")
       ".endif\n"
-      // output = sums * row scales + previous
       "mov %c[row_scales](%[block]), %[first]\n"
       "mov %c[previous](%[block]), %[second]\n"
+      "mov %c[output](%[block]), %[third]\n"
       FARPIPE_FOR_EACH_SUM(
           ".if .Lvector == 0\n vbroadcastss 4 * .Lrow(%[first]), " FARPIPE_FACTOR "\n.endif\n"
+          "vcvtdq2ps " FARPIPE_SUM ", " FARPIPE_SUM "\n"
+          FARPIPE_FOR_EACH_COLUMN(
+              ".if %c[has_column_scales] & (.Lcolumn == .Lvector)\n"
+              "vmulps " FARPIPE_COLUMN ", " FARPIPE_SUM ", " FARPIPE_SUM "\n"
+              ".endif\n")
           "vfmadd213ps .Lvector * %c[bytes](%[second]), " FARPIPE_FACTOR ", " FARPIPE_SUM "\n"
-          ".if .Lvector == %c[vectors] - 1\n add %c[previous] + 8(%[block]), %[second]\n.endif\n")
-      "mov %c[output](%[block]), %[first]\n"
-      FARPIPE_FOR_EACH_SUM(
-          "vmovups " FARPIPE_SUM ", .Lvector * %c[bytes](%[first])\n"
-          ".if .Lvector == %c[vectors] - 1\n add %c[output] + 8(%[block]), %[first]\n.endif\n")
+          "vmovups " FARPIPE_SUM ", .Lvector * %c[bytes](%[third])\n"
+          ".if .Lvector == %c[vectors] - 1\n"
+          "add %c[previous] + 8(%[block]), %[second]\n"
+          "add %c[output] + 8(%[block]), %[third]\n"
+          ".endif\n")
       : [left] "+&r"(left.data), [right] "+&r"(right), [prefetch] "+&r"(prefetch.address),
-        [first] "=&r"(first), [second] "=&r"(second)
+        [first] "=&r"(first), [second] "=&r"(second), [third] "=&r"(third)
       : [block] "r"(&block), [row_stride] "r"(left.row_stride_bytes),
         [depth_stride] "r"(left.depth_stride_bytes), [prefetch_stride] "r"(prefetch.stride_bytes),
         [rows] "i"(kRowCount), [vectors] "i"(kTileVectorCount), [bytes] "i"(HWY_MAX_BYTES),
@@ -177,6 +177,14 @@ void MultiplyTiles(const Int8PanelProduct& product, size_t first_row, size_t end
     LeftWords left = product.left.Advance(row, 0);
     const uint32_t* right = product.panel;
     float* const output = product.output.GetRow(row);
+    // The first block hides the time to load the output.
+    FARPIPE_UNROLL
+    for (size_t i = 0; i < kRowCount; ++i) {
+      FARPIPE_UNROLL
+      for (size_t column = 0; column < kTileWidth; column += 64 / sizeof(float)) {
+        __builtin_prefetch(output + i * product.output.stride + column);
+      }
+    }
     for (size_t block = 0; right != panel_end; ++block) {
       const bool accumulate = block > 0 || product.accumulate;
       MultiplyTileBlock<kFormat, kHasColumnScales, kRowCount>(
