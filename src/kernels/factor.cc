@@ -1,16 +1,6 @@
 #include "kernels/factor.h"
 
-#include "kernels/convert.h"
-
 namespace farpipe {
-
-LeftFactor::LeftFactor(NumberFormat format, const Operand& rows) : rows_(rows) {
-  if (format == NumberFormat::kInt8) {
-    storage_.emplace<Int8Rows>(rows);
-  } else if (!rows.is_bf16()) {
-    rows_ = storage_.emplace<Matrix<Bf16>>(RoundToBf16(rows.GetStorage<float>()));
-  }
-}
 
 PackedFactor::PackedFactor(NumberFormat format, const Operand& source, ThreadPool& pool) {
   if (format == NumberFormat::kInt8) {
@@ -48,12 +38,12 @@ size_t PackedFactor::GetColumnCount() const {
   return std::visit([](const auto& matrix) { return matrix.column_count(); }, matrix_);
 }
 
-void PackedFactor::MultiplyFromLeft(const LeftFactor& left, MatrixView<float> output,
-                                    ThreadPool& pool, OutputMode mode) const {
+void PackedFactor::MultiplyFromLeft(const Operand& left, MatrixView<float> output, ThreadPool& pool,
+                                    OutputMode mode) const {
   if (const auto* panels = std::get_if<Int8Panels>(&matrix_)) {
-    MultiplyInt8(std::get<Int8Rows>(left.storage_), *panels, output, pool, mode);
+    MultiplyInt8(left, *panels, output, pool, mode);
   } else {
-    MultiplyBf16(left.rows_, std::get<PackedMatrix>(matrix_), output, pool, mode);
+    MultiplyBf16(left, std::get<PackedMatrix>(matrix_), output, pool, mode);
   }
 }
 

@@ -1,7 +1,7 @@
 #pragma once
 
-// The factors of the model's matrix products, in the number format of a run. Code that uses these
-// classes does not depend on the format.
+// The factors of the model's matrix products, in the number format of a run. Code that uses this
+// class does not depend on the format.
 
 #include <variant>
 
@@ -11,28 +11,11 @@
 
 namespace farpipe {
 
-// Rows that are converted once, for any number of products.
-class LeftFactor {
- public:
-  // `rows` is not transposed, and must outlive this object. Requires flush-to-zero.
-  LeftFactor(NumberFormat format, const Operand& rows);
-
-  size_t GetRowCount() const { return rows_.GetRowCount(); }
-  // The values as given, or as rounded if that makes them cheaper to read.
-  const Operand& rows() const { return rows_; }
-
- private:
-  friend class PackedFactor;
-
-  Operand rows_;
-  std::variant<Matrix<Bf16>, Int8Rows> storage_;
-};
-
 // A matrix in the layout of the format's microkernel.
 class PackedFactor {
  public:
   PackedFactor() = default;
-  // A right-hand factor for LeftFactors.
+  // A right-hand factor for MultiplyFromLeft, of fp32 values.
   PackedFactor(NumberFormat format, const Operand& source, ThreadPool& pool);
   // A factor of MultiplyTransposedRows. It is uninitialized until PackRows has covered every row,
   // in multiples of `block_size` rows: a multiple of 64 that is part of the numerics.
@@ -48,8 +31,8 @@ class PackedFactor {
   size_t GetRowCount() const;
   size_t GetColumnCount() const;
 
-  // output (+)= left * this. The factors have one format.
-  void MultiplyFromLeft(const LeftFactor& left, MatrixView<float> output, ThreadPool& pool,
+  // output (+)= left * this. `left` is not transposed.
+  void MultiplyFromLeft(const Operand& left, MatrixView<float> output, ThreadPool& pool,
                         OutputMode mode = OutputMode::kOverwrite) const;
   // Rows of transpose(this) * right, as in kernels/gemm.h.
   void MultiplyTransposedRows(const PackedFactor& right, size_t first_row,

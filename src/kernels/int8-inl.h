@@ -87,10 +87,10 @@ HWY_INLINE void TransformGroup(Group& group) {
   TransformAcrossVectors(group);
 }
 
-HWY_INLINE void MultiplyByRotationFactors(Group& group) {
+HWY_INLINE void MultiplyGroup(Group& group, const float* factors = kRotationFactors.data()) {
   FARPIPE_UNROLL
   for (size_t v = 0; v < kGroupVectorCount; ++v) {
-    group[v] *= LoadFloats(&kRotationFactors[v * kLaneCount]);
+    group[v] *= LoadFloats(factors + v * kLaneCount);
   }
 }
 
@@ -120,9 +120,10 @@ HWY_INLINE void StoreGroup(const Group& group, T* destination, size_t count = kG
 }
 
 template <typename T>
-HWY_INLINE Group LoadRotatedGroup(const T* source, size_t count) {
+HWY_INLINE Group LoadRotatedGroup(const T* source, size_t count,
+                                  const float* factors = kRotationFactors.data()) {
   Group group = LoadGroup(source, count);
-  MultiplyByRotationFactors(group);
+  MultiplyGroup(group, factors);
   TransformGroup(group);
   return group;
 }

@@ -35,7 +35,7 @@ class QuantizedHead {
   explicit QuantizedHead(MatrixView<const Bf16> rows)
       : words_(RoundUp(rows.row_count, kSquareSize), ComputeInt8Depth(rows.column_count)),
         scales_(words_.row_count()) {
-    farpipe::QuantizeRows(rows, words_.view(), scales_.data());
+    farpipe::QuantizeRows(rows, nullptr, words_.view(), scales_.data());
     std::ranges::fill(words_.span().subspan(rows.row_count * GetDepth()), kByteSignBits);
     std::ranges::fill(scales_.span().subspan(rows.row_count), 0x1p-60F);
   }
@@ -177,7 +177,7 @@ HWY_INLINE void RotateRowBack(const float* rotated, float scale, std::span<T> de
   for (size_t i = 0; i < destination.size(); i += kGroupSize) {
     Group group = LoadGroup(rotated + i);
     TransformGroup(group);
-    MultiplyByRotationFactors(group);
+    MultiplyGroup(group);
     FARPIPE_UNROLL
     for (FloatVector& values : group) values *= Broadcast(scale);
     StoreGroup(group, &destination[i], destination.size() - i);

@@ -1,7 +1,8 @@
 #include "kernels/int8_gemm.h"
 
 #include <algorithm>
-#include <vector>
+#include <cmath>
+#include <numeric>
 
 #include "base/error.h"
 
@@ -61,18 +62,24 @@ void MultiplyBlock(std::span<const LeftRows> left, size_t row_stride, const Int8
   }
 }
 
-}  // namespace
-
-Int8Rows::Int8Rows(const Operand& source)
-    : column_count_(source.GetColumnCount()),
-      words_(source.GetRowCount(), ComputeInt8Depth(column_count_)),
-      scales_(DivideRoundingUp(column_count_, kMaxInt8BlockSize), source.GetRowCount()) {
-  for (size_t column = 0; column < column_count_; column += kMaxInt8BlockSize) {
-    QuantizeRows(source.SliceColumns(column, kMaxInt8BlockSize),
-                 words_.view().SliceColumns(column / kWordBytes, kMaxInt8BlockSize / kWordBytes),
-                 scales_.view().GetRow(column / kMaxInt8BlockSize));
+std::vector<float> ComputeBalance(const Operand& right, ThreadPool& pool) {
+  constexpr size_t kTaskRowCount = 256;
+  constexpr float kMinSquareRatio = 0x1p-32F;  // Keeps the balance of a row of zeros invertible.
+  const ScopedFlushToZero flush_to_zero;
+  std::vector<float> sums(right.GetRowCount());
+  pool.ParallelForRanges(sums.size(), kTaskRowCount, [&](size_t begin, size_t end) {
+    ComputeRowSquareSums(right.SliceRows(begin, end - begin), &sums[begin]);
+  });
+  const float mean =
+      std::accumulate(sums.begin(), sums.end(), 0.0F) / static_cast<float>(sums.size());
+  std::vector<float> balance(RoundUp(sums.size(), kGroupSize), 1);
+  for (size_t row = 0; mean > 0 && row < sums.size(); ++row) {
+    balance[row] = std::sqrt(std::sqrt(std::max(sums[row] / mean, kMinSquareRatio)));
   }
+  return balance;
 }
+
+}  // namespace
 
 Int8Panels::Int8Panels(size_t row_count, size_t column_count, size_t block_size, FactorSide side)
     : row_count_(row_count),
@@ -85,17 +92,19 @@ Int8Panels::Int8Panels(size_t row_count, size_t column_count, size_t block_size,
 Int8Panels::Int8Panels(const Operand& source, ThreadPool& pool)
     : Int8Panels(source.GetRowCount(), source.GetColumnCount(), kMaxInt8BlockSize,
                  FactorSide::kRight) {
+  balance_ = ComputeBalance(source, pool);
+  std::vector<float> inverses = balance_;
+  for (float& value : inverses) value = 1 / value;
   const size_t panel_count = DivideRoundingUp(column_count_, kPanelWidth);
   pool.ParallelFor(DivideRoundingUp(row_count_, block_size_) * panel_count, [&](size_t index) {
     const size_t row = index / panel_count * block_size_;
     const size_t column = index % panel_count * kPanelWidth;
     const Operand block = source.SliceRows(row, block_size_).SliceColumns(column, kPanelWidth);
-    if (!block.is_transposed()) return PackBlock(row, column, block);
+    if (!block.is_transposed()) return PackBlock(row, column, block, &inverses[row]);
     // A panel of fp32 words is a row-major matrix.
-    FARPIPE_CHECK(!block.is_bf16());
     Matrix<float> rows(block.GetRowCount(), kPanelWidth);
     PackPanels(Precision::kFp32, block, reinterpret_cast<uint32_t*>(rows.span().data()), 0);
-    PackBlock(row, column, rows);
+    PackBlock(row, column, rows, &inverses[row]);
   });
 }
 
@@ -106,15 +115,15 @@ void Int8Panels::PackRows(size_t first_row, const Operand& rows) {
   for (size_t row = 0; row < rows.GetRowCount(); row += block_size_) {
     for (size_t column = 0; column < column_count_; column += kPanelWidth) {
       PackBlock(first_row + row, column,
-                rows.SliceRows(row, block_size_).SliceColumns(column, kPanelWidth));
+                rows.SliceRows(row, block_size_).SliceColumns(column, kPanelWidth), nullptr);
     }
   }
 }
 
-void Int8Panels::PackBlock(size_t row, size_t column, const Operand& source) {
+void Int8Panels::PackBlock(size_t row, size_t column, const Operand& source, const float* balance) {
   const size_t first_scale = row / block_size_ * kPanelWidth;
   uint32_t* const words = const_cast<uint32_t*>(GetWords(column)) + row / kWordBytes * kPanelWidth;
-  QuantizeColumns(source, side_ == FactorSide::kTransposedLeft, words,
+  QuantizeColumns(source, balance, side_ == FactorSide::kTransposedLeft, words,
                   const_cast<float*>(GetScales(column)) + first_scale);
   if (side_ == FactorSide::kTransposedLeft) return;
   ComputeColumnOffsets(words, ComputeInt8Depth(source.GetRowCount()),
@@ -136,15 +145,22 @@ const int32_t* Int8Panels::GetOffsets(size_t column) const {
                                           CountScalesPerPanel(row_count_, block_size_));
 }
 
-void MultiplyInt8(const Int8Rows& left, const Int8Panels& right, MatrixView<float> output,
+void MultiplyInt8(const Operand& left, const Int8Panels& right, MatrixView<float> output,
                   ThreadPool& pool, OutputMode mode) {
-  FARPIPE_CHECK(right.side() == FactorSide::kRight && right.block_size() == kMaxInt8BlockSize);
-  FARPIPE_CHECK(left.column_count() == right.row_count() && right.row_count() > 0);
-  FARPIPE_CHECK(output.row_count == left.row_count());
+  const size_t inner_size = left.GetColumnCount();
+  FARPIPE_CHECK(inner_size == right.row_count() && !right.balance().empty());
+  FARPIPE_CHECK(output.row_count == left.GetRowCount());
   FARPIPE_CHECK(output.column_count == right.column_count());
   ForEachOutputBlock(output, pool, [&](size_t row, size_t column, MatrixView<float> block) {
-    const LeftRows rows{LeftWords::ViewRows(left.words()).Advance(row, 0), &left.scales()(0, row),
-                        left.scales().stride};
+    Matrix<uint32_t> words(block.row_count, ComputeInt8Depth(inner_size));
+    Matrix<float> scales(DivideRoundingUp(inner_size, kMaxInt8BlockSize), block.row_count);
+    for (size_t first = 0; first < inner_size; first += kMaxInt8BlockSize) {
+      QuantizeRows(left.SliceRows(row, block.row_count).SliceColumns(first, kMaxInt8BlockSize),
+                   &right.balance()[first],
+                   words.view().SliceColumns(first / kWordBytes, kMaxInt8BlockSize / kWordBytes),
+                   scales.view().GetRow(first / kMaxInt8BlockSize));
+    }
+    const LeftRows rows{LeftWords::ViewRows(words.view()), scales.span().data(), block.row_count};
     MultiplyBlock({&rows, 1}, block.row_count, right, column, block, mode);
   });
 }

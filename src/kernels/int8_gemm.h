@@ -2,27 +2,12 @@
 
 // Matrix products of int8 factors. kernels/int8_panel.h defines the quantization and the order.
 
+#include <vector>
+
 #include "kernels/gemm.h"
 #include "kernels/int8_panel.h"
 
 namespace farpipe {
-
-// A left-hand factor, with one scale per row and block of kMaxInt8BlockSize columns.
-class Int8Rows {
- public:
-  // `source` is not transposed. Runs on the calling thread, which must have flush-to-zero set.
-  explicit Int8Rows(const Operand& source);
-
-  size_t row_count() const { return words_.row_count(); }
-  size_t column_count() const { return column_count_; }
-  MatrixView<const uint32_t> words() const { return words_.view(); }
-  MatrixView<const float> scales() const { return scales_.view(); }  // [block, row]
-
- private:
-  size_t column_count_;
-  Matrix<uint32_t> words_;
-  Matrix<float> scales_;
-};
 
 // The position of a matrix in the products that it is packed for.
 enum class FactorSide { kRight, kTransposedLeft };
@@ -30,7 +15,10 @@ enum class FactorSide { kRight, kTransposedLeft };
 // A matrix in panels, with one scale per column and block of rows.
 class Int8Panels {
  public:
-  // A right-hand factor for Int8Rows.
+  // A right-hand factor for MultiplyInt8, of fp32 values. Each row is divided by the square root of
+  // its relative norm, and the matching column of a left factor is multiplied by it. Without that,
+  // a large channel with small weights, or the reverse, would set the rounding error of all
+  // channels.
   Int8Panels(const Operand& source, ThreadPool& pool);
   // Uninitialized until PackRows has covered every row. `block_size` is a multiple of kGroupSize,
   // and at most kMaxInt8BlockSize.
@@ -43,6 +31,8 @@ class Int8Panels {
   size_t column_count() const { return column_count_; }
   size_t block_size() const { return block_size_; }
   FactorSide side() const { return side_; }
+  // The multipliers of a left factor's columns, padded to whole groups.
+  std::span<const float> balance() const { return balance_; }
   static size_t ComputeSizeBytes(size_t row_count, size_t column_count, size_t block_size);
 
   // Of the panel that starts at `column`.
@@ -54,7 +44,7 @@ class Int8Panels {
 
  private:
   // `source` is one block of one panel.
-  void PackBlock(size_t row, size_t column, const Operand& source);
+  void PackBlock(size_t row, size_t column, const Operand& source, const float* balance);
 
   size_t row_count_;
   size_t column_count_;
@@ -62,10 +52,12 @@ class Int8Panels {
   FactorSide side_;
   size_t panel_size_;  // In words: the values, then the scales, then the offsets.
   Buffer<uint32_t> storage_;
+  std::vector<float> balance_;
 };
 
-// output[m, n] = left[m, k] * right[k, n], for any positive k.
-void MultiplyInt8(const Int8Rows& left, const Int8Panels& right, MatrixView<float> output,
+// output[m, n] = left[m, k] * right[k, n], for any positive k. `left` is not transposed, and gets
+// one scale per row and block of kMaxInt8BlockSize columns.
+void MultiplyInt8(const Operand& left, const Int8Panels& right, MatrixView<float> output,
                   ThreadPool& pool, OutputMode mode = OutputMode::kOverwrite);
 
 // As for PackedMatrix in kernels/gemm.h. The factors must have one block size.

@@ -26,14 +26,22 @@ constexpr size_t ComputeInt8Depth(size_t inner_size) {
   return DivideRoundingUp(inner_size, kGroupSize) * kGroupDepth;
 }
 
+// In the next two functions, `balance` multiplies the inner dimension before the rotation. It is
+// padded to whole groups, or null for factors of 1.
+
 // Quantizes each row of `source`, which is not transposed and has at most kMaxInt8BlockSize
 // columns, as one block of a left factor. `scales` has one element per row.
-void QuantizeRows(const Operand& source, MatrixView<uint32_t> words, float* scales);
+void QuantizeRows(const Operand& source, const float* balance, MatrixView<uint32_t> words,
+                  float* scales);
 
 // Quantizes each column of `source`, which is not transposed and is at most kMaxInt8BlockSize by
 // kPanelWidth, as one block of a panel. `scales` has kPanelWidth elements. With `is_left`, the
 // bytes are those of a transposed left factor.
-void QuantizeColumns(const Operand& source, bool is_left, uint32_t* panel, float* scales);
+void QuantizeColumns(const Operand& source, const float* balance, bool is_left, uint32_t* panel,
+                     float* scales);
+
+// sums[row] = the sum of the squares of a row of `source`, which holds fp32 values.
+void ComputeRowSquareSums(const Operand& source, float* sums);
 
 // offsets[column] = -128 * the sum of the column's signed bytes in `depth` words of `panel`, which
 // cancels the 128 in the bytes of a left factor.

@@ -13,12 +13,25 @@ HWY_BEFORE_NAMESPACE();
 namespace farpipe::HWY_NAMESPACE {
 namespace {
 
+using BlockFactors = std::array<float, kMaxInt8BlockSize>;
+
+// Returns what a block of `size` elements is multiplied by before the Walsh-Hadamard transform.
+BlockFactors ComputeBlockFactors(const float* balance, size_t size) {
+  BlockFactors factors;
+  for (size_t i = 0; i < RoundUp(size, kGroupSize); i += kLaneCount) {
+    const FloatVector signs = LoadFloats(&kRotationFactors[i % kGroupSize]);
+    StoreFloats(balance != nullptr ? signs * LoadFloats(balance + i) : signs, &factors[i]);
+  }
+  return factors;
+}
+
 // Returns the largest magnitude in each lane.
 template <typename T>
-HWY_INLINE Int32Vector RotateRow(const T* source, size_t size, float* rotated) {
+HWY_INLINE Int32Vector RotateRow(const T* source, size_t size, const BlockFactors& factors,
+                                 float* rotated) {
   Int32Vector maximum = hn::Zero(kInt32Tag);
   for (size_t i = 0; i < size; i += kGroupSize) {
-    const Group group = LoadRotatedGroup(source + i, size - i);
+    const Group group = LoadRotatedGroup(source + i, size - i, &factors[i]);
     StoreGroup(group, rotated + i);
     FARPIPE_UNROLL
     for (const FloatVector& values : group) maximum = hn::Max(maximum, GetMagnitudeBits(values));
@@ -28,16 +41,19 @@ HWY_INLINE Int32Vector RotateRow(const T* source, size_t size, float* rotated) {
 
 // Takes kLaneCount rows at a time, whose scales then come from one vector operation.
 template <typename T>
-void QuantizeRowsOf(MatrixView<const T> source, MatrixView<uint32_t> words, float* scales) {
+void QuantizeRowsOf(MatrixView<const T> source, const float* balance, MatrixView<uint32_t> words,
+                    float* scales) {
   const size_t size = RoundUp(source.column_count, kGroupSize);
+  alignas(64) const BlockFactors factors = ComputeBlockFactors(balance, size);
   alignas(64) std::array<float, kLaneCount * kMaxInt8BlockSize> rotated;
   alignas(64) std::array<int32_t, kLaneCount * kLaneCount> maxima{};
   alignas(64) std::array<float, kLaneCount> multipliers;
   for (size_t first = 0; first < source.row_count; first += kLaneCount) {
     const size_t row_count = std::min(kLaneCount, source.row_count - first);
     for (size_t row = 0; row < row_count; ++row) {
-      hn::Store(RotateRow(source.GetRow(first + row), source.column_count, &rotated[row * size]),
-                kInt32Tag, &maxima[row * kLaneCount]);
+      hn::Store(
+          RotateRow(source.GetRow(first + row), source.column_count, factors, &rotated[row * size]),
+          kInt32Tag, &maxima[row * kLaneCount]);
     }
     const Quantization quantization = ChooseQuantization(FindRowMaxima(maxima.data()));
     StoreFloats(quantization.scale, scales + first, row_count);
@@ -60,7 +76,8 @@ constexpr size_t kStripVectorCount = kStripWidth / kLaneCount;
 
 // Rotates one group of rows of a strip into `rotated` [kGroupSize][kStripWidth].
 template <typename T>
-HWY_INLINE void RotateStripGroup(const T* source, size_t stride, float* rotated,
+HWY_INLINE void RotateStripGroup(const T* source, size_t stride, const float* factors,
+                                 float* rotated,
                                  std::array<Int32Vector, kStripVectorCount>& maxima) {
   std::array<FloatVector, kRadix> vectors;
   for (size_t first = 0; first < kGroupSize; first += kRadix) {
@@ -68,8 +85,8 @@ HWY_INLINE void RotateStripGroup(const T* source, size_t stride, float* rotated,
     for (size_t column = 0; column < kStripWidth; column += kLaneCount) {
       FARPIPE_UNROLL
       for (size_t i = 0; i < kRadix; ++i) {
-        vectors[i] = LoadFloats(source + (first + i) * stride + column) *
-                     Broadcast(kRotationFactors[first + i]);
+        vectors[i] =
+            LoadFloats(source + (first + i) * stride + column) * Broadcast(factors[first + i]);
       }
       TransformAcrossVectors(vectors);
       FARPIPE_UNROLL
@@ -96,7 +113,8 @@ HWY_INLINE void RotateStripGroup(const T* source, size_t stride, float* rotated,
 }
 
 template <typename T>
-void QuantizeStrip(MatrixView<const T> source, uint32_t sign_bits, uint32_t* panel, float* scales) {
+void QuantizeStrip(MatrixView<const T> source, const BlockFactors& factors, uint32_t sign_bits,
+                   uint32_t* panel, float* scales) {
   alignas(64) std::array<float, kMaxInt8BlockSize * kStripWidth> rotated;
   std::array<Int32Vector, kStripVectorCount> maxima;
   maxima.fill(hn::Zero(kInt32Tag));
@@ -108,7 +126,7 @@ void QuantizeStrip(MatrixView<const T> source, uint32_t sign_bits, uint32_t* pan
       CopyMatrix(group, {padded.data(), group.row_count, group.column_count, kStripWidth});
       group = {padded.data(), kGroupSize, kStripWidth};
     }
-    RotateStripGroup(group.data, group.stride, &rotated[row * kStripWidth], maxima);
+    RotateStripGroup(group.data, group.stride, &factors[row], &rotated[row * kStripWidth], maxima);
   }
   const size_t depth_count = ComputeInt8Depth(source.row_count);
   for (size_t v = 0; v < kStripVectorCount; ++v) {
@@ -127,23 +145,43 @@ void QuantizeStrip(MatrixView<const T> source, uint32_t sign_bits, uint32_t* pan
 }
 
 template <typename T>
-void QuantizeColumnsOf(MatrixView<const T> source, bool is_left, uint32_t* panel, float* scales) {
+void QuantizeColumnsOf(MatrixView<const T> source, const float* balance, bool is_left,
+                       uint32_t* panel, float* scales) {
+  const BlockFactors factors = ComputeBlockFactors(balance, source.row_count);
   for (size_t column = 0; column < kPanelWidth; column += kStripWidth) {
-    QuantizeStrip(source.SliceColumns(std::min(column, source.column_count), kStripWidth),
+    QuantizeStrip(source.SliceColumns(std::min(column, source.column_count), kStripWidth), factors,
                   is_left ? 0 : kByteSignBits, panel + column, scales + column);
   }
 }
 
 }  // namespace
 
-void QuantizeRows(const Operand& source, MatrixView<uint32_t> words, float* scales) {
-  source.is_bf16() ? QuantizeRowsOf(source.GetStorage<Bf16>(), words, scales)
-                   : QuantizeRowsOf(source.GetStorage<float>(), words, scales);
+void QuantizeRows(const Operand& source, const float* balance, MatrixView<uint32_t> words,
+                  float* scales) {
+  source.is_bf16() ? QuantizeRowsOf(source.GetStorage<Bf16>(), balance, words, scales)
+                   : QuantizeRowsOf(source.GetStorage<float>(), balance, words, scales);
 }
 
-void QuantizeColumns(const Operand& source, bool is_left, uint32_t* panel, float* scales) {
-  source.is_bf16() ? QuantizeColumnsOf(source.GetStorage<Bf16>(), is_left, panel, scales)
-                   : QuantizeColumnsOf(source.GetStorage<float>(), is_left, panel, scales);
+void QuantizeColumns(const Operand& source, const float* balance, bool is_left, uint32_t* panel,
+                     float* scales) {
+  source.is_bf16() ? QuantizeColumnsOf(source.GetStorage<Bf16>(), balance, is_left, panel, scales)
+                   : QuantizeColumnsOf(source.GetStorage<float>(), balance, is_left, panel, scales);
+}
+
+void ComputeRowSquareSums(const Operand& source, float* sums) {
+  const MatrixView<const float> storage = source.GetStorage<float>();
+  std::fill_n(sums, source.GetRowCount(), 0.0F);
+  for (size_t row = 0; row < storage.row_count; ++row) {
+    LaneSum sum;
+    for (size_t i = 0; i < storage.column_count; i += kLaneCount) {
+      const size_t count = storage.column_count - i;
+      const FloatVector values = LoadFloats(&storage(row, i), count);
+      source.is_transposed()
+          ? StoreFloats(hn::MulAdd(values, values, LoadFloats(sums + i, count)), sums + i, count)
+          : sum.AddProduct(values, values);
+    }
+    if (!source.is_transposed()) sums[row] = sum.ComputeTotal();
+  }
 }
 
 // The sums of byte pairs fit 16 bits for the depth of one block.
@@ -170,14 +208,21 @@ HWY_AFTER_NAMESPACE();
 #if HWY_ONCE
 namespace farpipe {
 
-void QuantizeRows(const Operand& source, MatrixView<uint32_t> words, float* scales) {
+void QuantizeRows(const Operand& source, const float* balance, MatrixView<uint32_t> words,
+                  float* scales) {
   FARPIPE_CHECK(!source.is_transposed() && source.GetColumnCount() <= kMaxInt8BlockSize);
-  FARPIPE_DISPATCH(QuantizeRows)(source, words, scales);
+  FARPIPE_DISPATCH(QuantizeRows)(source, balance, words, scales);
 }
 
-void QuantizeColumns(const Operand& source, bool is_left, uint32_t* panel, float* scales) {
+void QuantizeColumns(const Operand& source, const float* balance, bool is_left, uint32_t* panel,
+                     float* scales) {
   FARPIPE_CHECK(!source.is_transposed() && source.GetRowCount() <= kMaxInt8BlockSize);
-  FARPIPE_DISPATCH(QuantizeColumns)(source, is_left, panel, scales);
+  FARPIPE_DISPATCH(QuantizeColumns)(source, balance, is_left, panel, scales);
+}
+
+void ComputeRowSquareSums(const Operand& source, float* sums) {
+  FARPIPE_CHECK(!source.is_bf16());
+  FARPIPE_DISPATCH(ComputeRowSquareSums)(source, sums);
 }
 
 void ComputeColumnOffsets(const uint32_t* panel, size_t depth, int32_t* offsets) {

@@ -131,8 +131,7 @@ void AttentionLayer::RunTokens(size_t first_token, MatrixView<float> hidden,
         rotary_->Rotate(source, {sequence_length, token, scale}, destination);
       };
     };
-    const Matrix<Bf16> normalized = norm_.RunForward(block, hidden, activations.norm);
-    const LeftFactor input = query_.linear().ConvertRows(normalized);
+    const Matrix<Bf16> input = norm_.RunForward(block, hidden, activations.norm);
     const auto project_input = [&](const HeadProjection& projection,
                                    HeadProjection::Activations& kept, const auto& convert) {
       kept.heads.SetRows(token, projection.RunForward(block, input, kept, pool), convert);
@@ -154,11 +153,8 @@ void AttentionLayer::RunTokens(size_t first_token, MatrixView<float> hidden,
                           head.SliceStatistics(activations.log_sums.view()), first_token);
     }
   });
-  const MatrixView<const Bf16> output =
-      activations.output.view().SliceRows(first_token, hidden.row_count);
-  ForEachTokenBlock(hidden.row_count, pool, [&](TokenBlock block) {
-    output_.AddOutput(output_.ConvertRows(block.Slice(output)), block.Slice(hidden), pool);
-  });
+  output_.AddOutput(activations.output.view().SliceRows(first_token, hidden.row_count), hidden,
+                    pool);
 }
 
 void AttentionLayer::RunBackward(Activations activations, MatrixView<float> gradient,
@@ -177,10 +173,10 @@ AttentionLayer::OutputGradient AttentionLayer::BackpropagateOutputProjection(
   OutputGradient result{{gradient.row_count, head_count_, head_size_},
                         {head_count_, gradient.row_count}};
   ForEachTokenBlock(gradient.row_count, pool, [&](TokenBlock block) {
-    const LeftFactor output_gradient = output_.ConvertRows(block.Slice(gradient));
-    gradient_factor.PackRows(block.GetFirstToken(), output_gradient.rows());
-    result.values.SetRows(block.GetFirstToken(),
-                          output_.ComputeInputGradient(output_gradient, pool), RoundHead);
+    const Matrix<Bf16> rounded = RoundToBf16(block.Slice(gradient));
+    gradient_factor.PackRows(block.GetFirstToken(), rounded);
+    result.values.SetRows(block.GetFirstToken(), output_.ComputeInputGradient(rounded, pool),
+                          RoundHead);
     const MatrixView<const Bf16> output = block.Slice(activations.output.view());
     input_factor.PackRows(block.GetFirstToken(), output);
     for (size_t head = 0; head < head_count_; ++head) {
@@ -233,13 +229,11 @@ void AttentionLayer::BackpropagateInputProjections(const Activations& activation
   const HeadProjection::Deferred value = value_.DeferWeightGradient(norm.output, deferred);
   ForEachTokenBlock(gradient.row_count, pool, [&](TokenBlock block) {
     Matrix<float> sum = query_.linear().ComputeInputGradient(
-        query_.linear().ConvertRows(query_.ComputeLinearGradient(block, activations.query, query)),
-        pool);
-    const auto add_gradient = [&](const Linear& linear, const Operand& output_gradient) {
-      linear.AddInputGradient(linear.ConvertRows(output_gradient), sum.view(), pool);
-    };
-    add_gradient(key_.linear(), key_.ComputeLinearGradient(block, activations.key, key));
-    add_gradient(value_.linear(), value_.ComputeLinearGradient(block, activations.value, value));
+        query_.ComputeLinearGradient(block, activations.query, query), pool);
+    key_.linear().AddInputGradient(key_.ComputeLinearGradient(block, activations.key, key),
+                                   sum.view(), pool);
+    value_.linear().AddInputGradient(value_.ComputeLinearGradient(block, activations.value, value),
+                                     sum.view(), pool);
     norm_.RunBackward(block, sum.view(), activations.norm, norm, gradient);
   });
 }

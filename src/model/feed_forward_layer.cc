@@ -19,13 +19,12 @@ FeedForwardLayer::Activations FeedForwardLayer::RunForward(MatrixView<float> hid
                           {token_count, gate_.GetOutputSize()},
                           {token_count, up_.GetOutputSize()}};
   ForEachTokenBlock(token_count, pool, [&](TokenBlock block) {
-    const Matrix<Bf16> normalized = norm_.RunForward(block, hidden, activations.norm);
-    const LeftFactor input = gate_.ConvertRows(normalized);
+    const Matrix<Bf16> input = norm_.RunForward(block, hidden, activations.norm);
     const MatrixView<Bf16> gate = block.Slice(activations.gate.view());
     const MatrixView<Bf16> up = block.Slice(activations.up.view());
     RoundToBf16(gate_.ComputeOutput(input, pool).view(), gate);
     RoundToBf16(up_.ComputeOutput(input, pool).view(), up);
-    down_.AddOutput(down_.ConvertRows(ApplySwiglu(gate, up)), block.Slice(hidden), pool);
+    down_.AddOutput(ApplySwiglu(gate, up), block.Slice(hidden), pool);
   });
   return activations;
 }
@@ -39,16 +38,16 @@ void FeedForwardLayer::RunBackward(Activations activations, MatrixView<float> gr
   PackedFactor& swiglu_factor = deferred.AddInputFactor(token_count, gate_.GetOutputSize());
   PackedFactor& down_factor = down_.DeferWeightGradient(swiglu_factor, deferred);
   ForEachTokenBlock(token_count, pool, [&](TokenBlock block) {
-    const LeftFactor output_gradient = down_.ConvertRows(block.Slice(gradient));
-    down_factor.PackRows(block.GetFirstToken(), output_gradient.rows());
+    const Matrix<Bf16> rounded = RoundToBf16(block.Slice(gradient));
+    down_factor.PackRows(block.GetFirstToken(), rounded);
     const SwigluBackwardResult swiglu = BackpropagateSwiglu(
-        down_.ComputeInputGradient(output_gradient, pool).view(),
-        block.Slice(activations.gate.view()), block.Slice(activations.up.view()));
+        down_.ComputeInputGradient(rounded, pool).view(), block.Slice(activations.gate.view()),
+        block.Slice(activations.up.view()));
     swiglu_factor.PackRows(block.GetFirstToken(), swiglu.output);
     gate_factor.PackRows(block.GetFirstToken(), swiglu.gate_gradient);
     up_factor.PackRows(block.GetFirstToken(), swiglu.up_gradient);
-    Matrix<float> sum = gate_.ComputeInputGradient(gate_.ConvertRows(swiglu.gate_gradient), pool);
-    up_.AddInputGradient(up_.ConvertRows(swiglu.up_gradient), sum.view(), pool);
+    Matrix<float> sum = gate_.ComputeInputGradient(swiglu.gate_gradient, pool);
+    up_.AddInputGradient(swiglu.up_gradient, sum.view(), pool);
     norm_.RunBackward(block, sum.view(), activations.norm, norm, gradient);
   });
 }

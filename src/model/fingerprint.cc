@@ -16,7 +16,7 @@
 namespace farpipe {
 namespace {
 
-constexpr Digest kExpectedFingerprint = {0xcff9d147fa81c8e0, 0xb0c21b10a7eb0245};
+constexpr Digest kExpectedFingerprint = {0x4f53ec66d6f9cc62, 0x07397b1887e0820f};
 
 template <typename T, size_t kExtent>
 Digest HashValues(std::span<T, kExtent> values) {

@@ -8,7 +8,7 @@
 namespace farpipe {
 namespace {
 
-Matrix<float> Multiply(const LeftFactor& left, const PackedFactor& right, ThreadPool& pool) {
+Matrix<float> Multiply(const Operand& left, const PackedFactor& right, ThreadPool& pool) {
   Matrix<float> product(left.GetRowCount(), right.GetColumnCount());
   right.MultiplyFromLeft(left, product.view(), pool);
   return product;
@@ -26,23 +26,22 @@ Linear::Linear(const StageShape& shape, const ModuleParameters& parameters, Thre
   bias_.assign(parameters.bias->values.data, parameters.bias->values.GetRow(1));
 }
 
-Matrix<float> Linear::ComputeOutput(const LeftFactor& input, ThreadPool& pool) const {
+Matrix<float> Linear::ComputeOutput(const Operand& input, ThreadPool& pool) const {
   Matrix<float> output = Multiply(input, forward_weight_, pool);
   AddBias(output.view());
   return output;
 }
 
-void Linear::AddOutput(const LeftFactor& input, MatrixView<float> sum, ThreadPool& pool) const {
+void Linear::AddOutput(const Operand& input, MatrixView<float> sum, ThreadPool& pool) const {
   forward_weight_.MultiplyFromLeft(input, sum, pool, OutputMode::kAccumulate);
   AddBias(sum);
 }
 
-Matrix<float> Linear::ComputeInputGradient(const LeftFactor& output_gradient,
-                                           ThreadPool& pool) const {
+Matrix<float> Linear::ComputeInputGradient(const Operand& output_gradient, ThreadPool& pool) const {
   return Multiply(output_gradient, backward_weight_, pool);
 }
 
-void Linear::AddInputGradient(const LeftFactor& output_gradient, MatrixView<float> sum,
+void Linear::AddInputGradient(const Operand& output_gradient, MatrixView<float> sum,
                               ThreadPool& pool) const {
   backward_weight_.MultiplyFromLeft(output_gradient, sum, pool, OutputMode::kAccumulate);
 }

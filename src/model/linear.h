@@ -17,15 +17,11 @@ class Linear {
   size_t tensor_index() const { return tensor_index_; }
   size_t GetOutputSize() const { return forward_weight_.GetColumnCount(); }
 
-  // Converts an input or an output gradient, for any Linear of the model. `rows` must outlive the
-  // result. Requires flush-to-zero.
-  LeftFactor ConvertRows(const Operand& rows) const { return {format_, rows}; }
+  Matrix<float> ComputeOutput(const Operand& input, ThreadPool& pool) const;
+  void AddOutput(const Operand& input, MatrixView<float> sum, ThreadPool& pool) const;
 
-  Matrix<float> ComputeOutput(const LeftFactor& input, ThreadPool& pool) const;
-  void AddOutput(const LeftFactor& input, MatrixView<float> sum, ThreadPool& pool) const;
-
-  Matrix<float> ComputeInputGradient(const LeftFactor& output_gradient, ThreadPool& pool) const;
-  void AddInputGradient(const LeftFactor& output_gradient, MatrixView<float> sum,
+  Matrix<float> ComputeInputGradient(const Operand& output_gradient, ThreadPool& pool) const;
+  void AddInputGradient(const Operand& output_gradient, MatrixView<float> sum,
                         ThreadPool& pool) const;
 
   // Returns the factor of the weight's gradient that holds the output gradient, still unfilled.

@@ -22,8 +22,8 @@ double OutputHead::RunForward(MatrixView<const float> hidden, std::span<const ui
   }
   std::vector<double> losses(token_count);
   ForEachTokenBlock(token_count, pool, [&](TokenBlock block) {
-    Matrix<float> logits = projection_.ComputeOutput(
-        projection_.ConvertRows(norm_.RunForward(block, hidden, kept.norm)), pool);
+    Matrix<float> logits =
+        projection_.ComputeOutput(norm_.RunForward(block, hidden, kept.norm), pool);
     Matrix<Bf16> gradient(logits.row_count(), logits.column_count());
     for (size_t row = 0; row < logits.row_count(); ++row) {
       const size_t token = block.GetFirstToken() + row;
@@ -32,8 +32,7 @@ double OutputHead::RunForward(MatrixView<const float> hidden, std::span<const ui
     }
     if (activations == nullptr) return;
     kept.logit_gradient.PackRows(block.GetFirstToken(), gradient);
-    kept.norm_output_gradients[block.index] =
-        projection_.ComputeInputGradient(projection_.ConvertRows(gradient), pool);
+    kept.norm_output_gradients[block.index] = projection_.ComputeInputGradient(gradient, pool);
   });
   if (activations != nullptr) *activations = std::move(kept);
   return std::accumulate(losses.begin(), losses.end(), 0.0);
@@ -60,8 +59,7 @@ void OutputHead::ComputeLogits(MatrixView<const float> hidden, MatrixView<float>
   Norm::Activations norm(hidden.row_count, hidden.column_count);
   ForEachTokenBlock(hidden.row_count, pool, [&](TokenBlock block) {
     const Matrix<Bf16> input = norm_.RunForward(block, hidden, norm);
-    CopyMatrix<float>(projection_.ComputeOutput(projection_.ConvertRows(input), pool).view(),
-                      block.Slice(logits));
+    CopyMatrix<float>(projection_.ComputeOutput(input, pool).view(), block.Slice(logits));
   });
 }
 
