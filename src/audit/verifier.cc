@@ -8,6 +8,7 @@
 #include "stage/state_format.h"
 #include "store/event_log.h"
 #include "store/files.h"
+#include "store/run_files.h"
 #include "store/state_directories.h"
 #include "store/store_reader.h"
 #include "store/stored_record.h"
@@ -27,6 +28,20 @@ class Verifier {
     if (!file_system_.Exists(path)) return;
     reports_[path] =
         AsText(ReadFilePrefix(*file_system_.OpenFile(path, OpenMode::kRead), SIZE_MAX));
+  }
+
+  // A worker that missed a fork still has the parent's commits.
+  void RemoveEarlierRuns(std::vector<Path>& workers) {
+    std::map<int, std::vector<Path>> workers_by_run;
+    for (const Path& worker : workers)
+      workers_by_run[ReadCurrentRunIndex(worker)].push_back(worker);
+    workers = workers_by_run.extract(std::prev(workers_by_run.end())).mapped();
+    for (const auto& entry : workers_by_run) {
+      for (const Path& worker : entry.second) {
+        notes_.Add("{} has not switched to the newest fork, and is skipped", worker.string());
+        reports_.erase(worker / kCommitsName);
+      }
+    }
   }
 
   // Thread-safe.
@@ -225,6 +240,7 @@ VerificationReport VerifyRun(FileSystem& file_system, const std::vector<Path>& d
     }
     verifier.ReadReport(directory / kCommitsName);
   }
+  verifier.RemoveEarlierRuns(workers);
   pool.ParallelFor(workers.size(), [&](size_t index) { verifier.ReadEvents(workers[index]); });
   for (const Path& worker : workers) verifier.ReadCommitLog(worker);
   verifier.CheckLastCommit(workers, has_all_workers);

@@ -17,6 +17,7 @@ void AddWorkerCommand(CLI::App& app);
 void AddPlanCommand(CLI::App& app);
 void AddStatusCommand(CLI::App& app);
 void AddStopCommand(CLI::App& app);
+void AddForkCommand(CLI::App& app);
 void AddEvaluateCommand(CLI::App& app);
 void AddGenerateCommand(CLI::App& app);
 void AddExportCommand(CLI::App& app);

@@ -3,31 +3,28 @@
 #include <CLI/CLI.hpp>
 
 #include "base/cpu_count.h"
-#include "stage/initial_weights.h"
-#include "stage/load_config.h"
-#include "store/stored_definition.h"
 
 namespace farpipe {
 
-Config ConfigOptions::Load(const std::filesystem::path& run_directory) const {
-  const std::optional<RunDefinition> stored =
-      run_directory.empty() ? std::nullopt : ReadStoredDefinition(run_directory);
-  Config config = CompleteConfig(ReadConfig(path, overrides), stored ? &*stored : nullptr);
-  const auto& initial_weights = config.definition.initial_weights;
-  if (!stored && initial_weights && initial_weights->has_untied_head()) {
-    fmt::print(stderr,
-               "farpipe: note: data.initial_weights ties lm_head to the embedding. This run unties "
-               "them, because the first and the last stage may be in different sites\n");
-  }
-  return config;
-}
-
 void AddConfigOptions(CLI::App& command, ConfigOptions& options) {
   command.add_option("CONFIG", options.path, "The run's TOML configuration")->required();
-  command.add_option("--set", options.overrides, "Overrides a setting; may be repeated")
+  AddSetOption(command, options.overrides);
+  AddThreadsOption(command, options.thread_count);
+}
+
+void AddSetOption(CLI::App& command, std::vector<std::string>& overrides) {
+  command.add_option("--set", overrides, "Overrides a setting; may be repeated")
       ->type_name("TABLE.KEY=VALUE")
       ->allow_extra_args(false);
-  AddThreadsOption(command, options.thread_count);
+}
+
+void AddForkOption(CLI::App& command, std::optional<Step>& fork_step, const char* description) {
+  command
+      .add_option_function<int64_t>(
+          "--fork-at", [&fork_step](int64_t step) { fork_step = Step(step); }, description)
+      ->type_name("STEP")
+      ->check(CLI::Range(int64_t{1}, int64_t{1'000'000'000}).description(""))
+      ->take_last();
 }
 
 void AddThreadsOption(CLI::App& command, int& thread_count) {

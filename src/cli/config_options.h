@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -17,12 +18,18 @@ struct ConfigOptions {
   std::vector<std::string> overrides;
   int thread_count = 1;
 
-  // Settings that are not given take their values from the run in `run_directory`, if it has one.
-  Config Load(const std::filesystem::path& run_directory = {}) const;
+  std::optional<Step> fork_step;
+
+  Config Read() const { return ReadConfig(path, overrides); }
 };
 
 // Each function registers options that write to its last argument, which must outlive `command`.
 void AddConfigOptions(CLI::App& command, ConfigOptions& options);
+void AddSetOption(CLI::App& command, std::vector<std::string>& overrides);
+void AddForkOption(
+    CLI::App& command, std::optional<Step>& fork_step,
+    const char* description =
+        "Continues the directory's run from this retained commit, with the settings now given");
 // Adds --threads, whose default is the number of cores that this process may use.
 void AddThreadsOption(CLI::App& command, int& thread_count);
 // Adds --monitor, whose value is the argument of Monitor.

@@ -22,10 +22,10 @@ void RunEvaluate(const EvaluateOptions& options) {
   const std::vector<std::string> patterns = options.data_patterns.empty()
                                                 ? options.model.ReadRecordedData().validation
                                                 : options.data_patterns;
-  CommittedStep step = options.model.Load();
+  const CommittedStep step = options.model.Load();
   if (patterns.empty()) throw Error("no validation data is recorded for this run; pass --data");
   const std::optional<Digest> run_tokenizer = options.model.IdentifyRunTokenizer(step).FindDigest();
-  int& microbatch_count = step.definition.training.validation_microbatches;
+  int microbatch_count = step.definition.training.validation_microbatches;
   if (options.microbatch_count > 0) microbatch_count = options.microbatch_count;
   if (microbatch_count == 0) microbatch_count = TrainingSettings().validation_microbatches;
 
@@ -38,8 +38,8 @@ void RunEvaluate(const EvaluateOptions& options) {
   if (run_tokenizer && data_tokenizer && run_tokenizer != data_tokenizer) {
     throw Error("{} belongs to another tokenizer than this run's", patterns.front());
   }
-  const double loss =
-      LocalPipeline(inputs, options.thread_count, step.record, step.state_bytes).RunValidation();
+  const double loss = LocalPipeline(inputs, options.thread_count, step.record, step.state_bytes)
+                          .RunValidation(microbatch_count);
   const nlohmann::ordered_json result = {
       {"step", step.record.step.value()},
       {"digest", ComputeCommitDigest(step.record).ToHex()},

@@ -3,6 +3,7 @@
 
 #include "cli/commands.h"
 #include "cli/config_options.h"
+#include "fork/run_selection.h"
 #include "launcher/launch.h"
 
 namespace farpipe {
@@ -18,6 +19,7 @@ void AddLaunchCommand(CLI::App& app) {
   const auto config_options = std::make_shared<ConfigOptions>();
   const auto options = std::make_shared<LaunchOptions>();
   AddConfigOptions(command, *config_options);
+  AddForkOption(command, config_options->fork_step);
   command.get_option("--threads")
       ->description("Compute threads of each worker, multiplied by its own `threads` setting")
       ->default_val(1);
@@ -36,7 +38,8 @@ void AddLaunchCommand(CLI::App& app) {
   command.add_flag("--trace", options->writes_trace,
                    "Writes all tasks and transfers to DIR/trace.json, for Perfetto");
   command.callback([config_options, options] {
-    options->config = config_options->Load(options->output_directory);
+    options->config =
+        SelectRun(config_options->Read(), options->output_directory, config_options->fork_step);
     options->thread_multiplier = config_options->thread_count;
     options->program_path = std::filesystem::read_symlink("/proc/self/exe");
     if (const int signal_number = LaunchRun(*options)) throw CLI::RuntimeError(128 + signal_number);

@@ -1,6 +1,8 @@
 #include <fmt/core.h>
+#include <sys/prctl.h>
 
 #include <CLI/CLI.hpp>
+#include <cerrno>
 #include <exception>
 
 #include "cli/commands.h"
@@ -24,6 +26,8 @@ int RunCommand(CLI::App& app, int argc, char** argv) {
 }  // namespace
 
 int main(int argc, char** argv) {
+  // A process that has restarted itself is named "exe".
+  prctl(PR_SET_NAME, program_invocation_short_name);
   try {
     CLI::App app("Trains one language model as a pipeline across machines joined by slow links.",
                  "farpipe");
@@ -35,6 +39,7 @@ int main(int argc, char** argv) {
     farpipe::AddWorkerCommand(app);
     farpipe::AddStatusCommand(app);
     farpipe::AddStopCommand(app);
+    farpipe::AddForkCommand(app);
     farpipe::AddThrottleCommand(app);
     farpipe::AddPlanCommand(app);
     farpipe::AddVerifyCommand(app);

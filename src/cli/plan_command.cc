@@ -8,6 +8,7 @@
 #include "model/fingerprint.h"
 #include "planner/placement_search.h"
 #include "planner/plan_report.h"
+#include "stage/load_config.h"
 
 namespace farpipe {
 namespace {
@@ -31,7 +32,7 @@ void RunPlan(const PlanOptions& options) {
   if (std::filesystem::exists(options.output_path)) {
     throw Error("{} exists; remove it or choose another --output", options.output_path);
   }
-  Config config = options.config.Load();
+  Config config = CompleteConfig(options.config.Read(), nullptr);
   if (options.predicts_only) ValidateCluster(config);
   SelectVerifiedIsa();
   Hardware hardware = options.hardware;

@@ -3,6 +3,7 @@
 
 #include "cli/commands.h"
 #include "cli/config_options.h"
+#include "fork/run_selection.h"
 #include "model/fingerprint.h"
 #include "trainer/trainer.h"
 
@@ -17,6 +18,7 @@ void AddTrainCommand(CLI::App& app) {
   CLI::App* command = app.add_subcommand(
       "train", "Trains the whole model in this process; running it again resumes the run");
   AddConfigOptions(*command, options->config);
+  AddForkOption(*command, options->config.fork_step);
   command->add_option("--output", options->output_directory, "Receives commits and checkpoints")
       ->type_name("DIR")
       ->required();
@@ -24,7 +26,8 @@ void AddTrainCommand(CLI::App& app) {
       "Example:\n  farpipe train configs/fenmark.toml --output runs/reference "
       "--set training.steps=20");
   command->callback([options] {
-    const Config config = options->config.Load(options->output_directory);
+    const Config config =
+        SelectRun(options->config.Read(), options->output_directory, options->config.fork_step);
     SelectVerifiedIsa();
     RunTraining(config, options->output_directory, options->config.thread_count);
   });

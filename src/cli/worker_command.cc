@@ -12,7 +12,9 @@ void AddNetworkOptions(CLI::App& command, WorkerOptions& options) {
   const auto add_address = [&](const char* name, auto& value, const char* description) {
     return command.add_option(name, value, description)->type_name("ADDR");
   };
-  add_address("--listen", options.listen_address, "HOST:PORT to listen on")->required();
+  add_address("--listen", options.listen_address, "HOST:PORT to listen on")
+      ->required()
+      ->take_last();
   add_address("--advertise", options.advertised_address,
               "HOST:PORT that other workers dial; by default that of --listen, with this "
               "machine's name in place of 0.0.0.0");
@@ -43,6 +45,7 @@ void AddWorkerCommand(CLI::App& app) {
   const auto config_options = std::make_shared<ConfigOptions>();
   const auto options = std::make_shared<WorkerOptions>();
   AddConfigOptions(command, *config_options);
+  AddForkOption(command, config_options->fork_step);
   command.add_option("--name", options->name, "Unique in the run")->required();
   command.add_option("--stage", options->stage, "The stage to serve, from 0")->required();
   command.add_option("--site", options->site, "Shared by the workers of one fast network")
@@ -63,7 +66,8 @@ void AddWorkerCommand(CLI::App& app) {
                   "Reads the delay of each disk operation from this descriptor; used by `launch`")
       ->type_name("N");
   command.callback([config_options, options] {
-    options->config = config_options->Load(options->state_directory);
+    options->config = config_options->Read();
+    options->fork_step = config_options->fork_step;
     options->thread_count = config_options->thread_count;
     std::erase(options->join_addresses, "");
     RunWorker(*options);

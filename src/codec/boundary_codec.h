@@ -118,6 +118,13 @@ class BoundaryCodec {
   CodecStatePtr UpdateState(const CodecState& parent, Terms sums, ByteSpan feedback,
                             double projector_rate, ThreadPool& pool) const;
 
+  // For a fork. Whether this codec can use the states and the feedback of `parent` as they are.
+  bool SharesStates(const BoundaryCodec& parent) const;
+  // Otherwise: returns a state of the same step that keeps as much of the projector and its
+  // statistics as the layout allows. Its first update ignores the feedback.
+  CodecStatePtr ConvertState(const BoundaryCodec& parent, const CodecState& parent_state,
+                             ThreadPool& pool) const;
+
  private:
   std::shared_ptr<const CodecContext> context_;
 };

@@ -40,6 +40,7 @@ struct CodecStateContents {
   std::vector<CodecPtr> versions;
   std::vector<Matrix<float>> pending_terms;  // The owner's sums of `step`; none at step 0.
   std::map<std::string, double> metrics;
+  bool is_converted = false;  // By a fork. Such a state has no pending terms, and is never stored.
 };
 
 class CodecState {

@@ -7,6 +7,7 @@
 #include "codec/codec_version.h"
 #include "codec/feedback.h"
 #include "codec/matrix_util.h"
+#include "codec/parameter_conversion.h"
 #include "optimizer/stiefel.h"
 
 namespace farpipe {
@@ -157,8 +158,9 @@ CodecStatePtr BoundaryCodec::UpdateState(const CodecState& parent, Terms sums, B
   const ScopedFlushToZero flush_to_zero;
   const CodecContext& context = *context_;
   const CodecStateContents& previous = parent.contents();
+  // A converted state has no terms of its own step, and its receiver sends the feedback of step 0.
   const std::vector<Matrix<float>> receiver_terms =
-      DecodeFeedback(context, previous.step, feedback);
+      DecodeFeedback(context, previous.is_converted ? Step(0) : previous.step, feedback);
 
   CodecStateContents state{.step = previous.step + 1, .versions = previous.versions};
   const auto sources = CodecParameters::ListMatrices(previous.parameters);
@@ -182,6 +184,31 @@ CodecStatePtr BoundaryCodec::UpdateState(const CodecState& parent, Terms sums, B
   }
   if (previous.step > Step(0)) state.versions.erase(state.versions.begin());
   AppendVersion(context, state.step + 1 + context.shape.update_delay, state, pool);
+  return std::make_shared<const CodecState>(context, std::move(state), pool);
+}
+
+bool BoundaryCodec::SharesStates(const BoundaryCodec& parent) const {
+  return layout() == parent.layout() &&
+         context_->shape.update_delay == parent.context_->shape.update_delay;
+}
+
+CodecStatePtr BoundaryCodec::ConvertState(const BoundaryCodec& parent,
+                                          const CodecState& parent_state, ThreadPool& pool) const {
+  // Each version moves the quantizer's axes towards the covariance's eigenvectors.
+  constexpr int kAxisIterationCount = 16;
+  const ScopedFlushToZero flush_to_zero;
+  const CodecContext& context = *context_;
+  CodecStateContents state{.step = parent_state.contents().step,
+                           .parameters = ConvertCodecParameters(context, *parent.context_,
+                                                                parent_state.contents(), pool),
+                           .is_converted = true};
+  for (int index = 0; index < kAxisIterationCount; ++index) {
+    AppendVersion(context, state.step, state, pool);
+    state.versions.erase(state.versions.begin(), state.versions.end() - 1);
+  }
+  for (int offset = 1; offset <= 1 + context.shape.update_delay; ++offset) {
+    AppendVersion(context, state.step + offset, state, pool);
+  }
   return std::make_shared<const CodecState>(context, std::move(state), pool);
 }
 

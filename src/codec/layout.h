@@ -34,9 +34,13 @@ struct DirectionLayout {
   size_t message_size_bytes = 0;  // Upper bound on a whole message.
   size_t sync_size_bytes = 0;     // Upper bound on a version (forward) or on feedback (backward).
   double ratio = 0;  // Lower bound on the compression ratio, with synchronization and framing.
+
+  bool operator==(const DirectionLayout&) const = default;
 };
 
 struct BoundaryLayout {
+  bool operator==(const BoundaryLayout&) const = default;
+
   int rank = 0;       // 0 on an uncompressed boundary.
   int sync_bits = 0;  // Bits per matrix element in versions and feedback.
   bool learn_projector = false;

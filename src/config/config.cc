@@ -114,7 +114,7 @@ std::string FormatEntries(std::string_view key, std::vector<Entry>& entries) {
   for (Entry& entry : entries) {
     std::vector<std::string> fields;
     for (const Setting& setting : ListSettings(entry)) {
-      fields.push_back(fmt::format("{} = {}", setting.name, FormatSettingValue(setting)));
+      fields.push_back(FormatSetting(setting));
     }
     text += fmt::format("  {{ {} }},\n", fmt::join(fields, ", "));
   }
@@ -126,8 +126,7 @@ Config ParseSettings(std::string_view text, const std::filesystem::path& base_di
   Config config;
   AssignValue(config, "", ParseToml(text));
   ResolvePaths(config, base_directory);
-  for (const std::string& assignment : overrides) ApplyOverride(config, assignment);
-  ResolvePaths(config, ".");
+  ApplyOverrides(config, overrides);
   ValidateClusterEntries(config.cluster);
   return config;
 }
@@ -175,6 +174,32 @@ Config ReadConfig(const std::filesystem::path& path, const std::vector<std::stri
   } catch (const Error& error) {
     throw Error("{}: {}", path.string(), error.what());
   }
+}
+
+void ApplyOverrides(Config& config, const std::vector<std::string>& overrides) {
+  for (const std::string& assignment : overrides) ApplyOverride(config, assignment);
+  ResolvePaths(config, ".");
+}
+
+std::vector<std::string> ListGivenSettings(Config config) {
+  // Without validation data, ResolveDefinition overrides this one.
+  if (config.data.validation.empty())
+    config.given_settings.erase("training.validation_microbatches");
+  std::vector<std::string> lines;
+  for (const Setting& setting : ListSettings(config.definition)) {
+    if (config.given_settings.contains(setting.name)) lines.push_back(FormatSetting(setting));
+  }
+  return lines;
+}
+
+std::vector<std::string> ListDataSettings(Config config) {
+  std::vector<std::string> lines;
+  for (const Setting& setting : ListSettings(config)) {
+    if (setting.name.starts_with("data.") && setting.name != "data.initial_weights") {
+      lines.push_back(FormatSetting(setting));
+    }
+  }
+  return lines;
 }
 
 void ResolveDefinition(Config& config, const RunDefinition* stored) {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "config/run_definition.h"
+#include "config/run_history.h"
 #include "config/runtime_settings.h"
 
 namespace farpipe {
@@ -46,6 +47,9 @@ struct Config {
   ClusterConfig cluster;
   RuntimeSettings runtime;
   std::set<std::string> given_settings;  // The names that the file or an override sets.
+  RunHistory history;  // Empty unless the run is a fork, which is then its last entry.
+
+  int GetRunIndex() const { return history.empty() ? 0 : static_cast<int>(history.size()) - 1; }
 };
 
 // Reads a TOML file and applies `overrides`, each of the form "table.key=value". The value is TOML,
@@ -53,6 +57,14 @@ struct Config {
 // Throws Error, naming the setting, for an unknown key or a bad value. The definition is incomplete
 // until ResolveDefinition.
 Config ReadConfig(const std::filesystem::path& path, const std::vector<std::string>& overrides);
+
+// Applies overrides as ReadConfig does.
+void ApplyOverrides(Config& config, const std::vector<std::string>& overrides);
+
+// Returns a "table.key = value" line for each setting of the definition that `config` gives.
+std::vector<std::string> ListGivenSettings(Config config);
+// The same for every setting that selects the training and validation data.
+std::vector<std::string> ListDataSettings(Config config);
 
 // Sets the origin and every setting of the definition that is not given: to its value in `stored`,
 // or to the default of a new run if that is null. Throws Error if the result is inconsistent.

@@ -28,7 +28,8 @@ std::vector<Setting> ListStoredSettings(RunDefinition& definition) {
                    {"fork_step", &origin.fork.step, 0, kMaxCount, {}, "0"},
                    {"fork_commit", &origin.fork.commit_digest, 0, 0, {}, "\"\""},
                    {"fork_token_count", &origin.fork.token_count, 0, kMaxCount, {}, "0"},
-                   {"fork_data_position", &origin.fork.data_position, 0, kMaxCount, {}, "0"}});
+                   {"fork_data_position", &origin.fork.data_position, 0, kMaxCount, {}, "0"},
+                   {"fork_state_sizes", &origin.fork.state_sizes_bytes, 0, kMaxCount, {}, "[]"}});
   return settings;
 }
 
@@ -98,10 +99,39 @@ void ValidateStages(const ModelSettings& model) {
   }
 }
 
+// Returns the number of batches that the run has read or skipped from its fork up to `step`.
+int64_t CountPassedBatches(const RunDefinition& definition, Step step) {
+  const std::vector<int>& range = definition.training.skip_batches;
+  const int64_t fork_step = definition.origin.fork.step;
+  const bool has_skipped = !range.empty() && range[0] > fork_step && Step(range[0]) <= step;
+  return step.value() - fork_step + (has_skipped ? range[1] - range[0] + 1 : 0);
+}
+
 }  // namespace
 
 int ModelSettings::GetLayerCount() const {
   return std::accumulate(layers_per_stage.begin(), layers_per_stage.end(), 0);
+}
+
+int64_t RunDefinition::CountTrainedTokens(Step step) const {
+  return origin.fork.token_count + (step.value() - origin.fork.step) * GetTokensPerStep();
+}
+
+int64_t RunDefinition::GetDataPosition(Step step) const {
+  return origin.fork.data_position + CountPassedBatches(*this, step) * GetTokensPerStep();
+}
+
+uint64_t RunDefinition::GetFirstSequenceIndex(Step step, Microbatch microbatch) const {
+  const int64_t length = training.sequence_length;
+  const int64_t microbatch_index =
+      (CountPassedBatches(*this, step) - 1) * training.microbatches + microbatch.value();
+  return (origin.fork.data_position + length - 1) / length +
+         microbatch_index * training.microbatch_size;
+}
+
+bool RunDefinition::CanStartFrom(Step step) const {
+  return step >= Step(origin.fork.step) &&
+         (step > Step(0) || origin.initial_weights_digest.empty() || initial_weights != nullptr);
 }
 
 bool RunDefinition::IsValidationStep(Step step) const {
@@ -171,6 +201,11 @@ void ValidateDefinition(const RunDefinition& definition) {
         "set it to \"bf16\"",
         kMaxInt8BlockSize, definition.model.GetHeadSize());
   }
+  const std::vector<int>& range = training.skip_batches;
+  if (!range.empty() && (range.size() != 2 || range[0] > range[1])) {
+    throw Error("training.skip_batches must be [first step, last step], but is [{}]",
+                fmt::join(range, ", "));
+  }
   ResolveCompression(definition.compression, definition.GetPipelineShape());
 }
 
@@ -178,8 +213,8 @@ std::vector<std::string> ListDefinition(const RunDefinition& definition) {
   RunDefinition copy = definition;
   std::vector<std::string> lines;
   for (const Setting& setting : ListStoredSettings(copy)) {
-    const std::string value = FormatSettingValue(setting);
-    if (value != setting.legacy_value) lines.push_back(fmt::format("{} = {}", setting.name, value));
+    if (FormatSettingValue(setting) != setting.legacy_value)
+      lines.push_back(FormatSetting(setting));
   }
   return lines;
 }
@@ -209,6 +244,15 @@ RunDefinition ParseDefinition(const std::vector<std::string>& lines) {
   return definition;
 }
 
+bool HasSettings(const std::vector<std::string>& lines, const std::vector<std::string>& settings) {
+  RunDefinition definition = ParseDefinition(lines);
+  std::vector<std::string> all_lines;
+  for (const Setting& setting : ListStoredSettings(definition)) {
+    all_lines.push_back(FormatSetting(setting));
+  }
+  return ListMissingLines(settings, all_lines).empty();
+}
+
 std::string DescribeRunMismatch(const std::vector<std::string>& other_definition,
                                 const std::vector<std::string>& own_definition) {
   const std::vector<std::string> other_lines = ListMissingLines(other_definition, own_definition);
@@ -223,6 +267,10 @@ std::string DescribeRunMismatch(const std::vector<std::string>& other_definition
 
 Digest ComputeDefinitionDigest(const RunDefinition& definition) {
   return ComputeDigest(Serialize(ListDefinition(definition)));
+}
+
+Digest ComputeRunId(const std::vector<std::string>& definition, Digest data_digest) {
+  return ComputeRunId(ComputeDigest(Serialize(definition)), data_digest);
 }
 
 Digest ComputeRunId(Digest definition_digest, Digest data_digest) {

@@ -68,6 +68,9 @@ struct TrainingSettings {
   // documents that are much shorter than a sequence. See journal/architectures.md.
   bool mask_documents = false;
   int end_of_document_token = -1;  // With mask_documents, LoadConfig takes it from the corpus.
+  // Empty, or a first and a last step, whose batches are not trained on: from the first step on,
+  // the run reads the batches that follow them.
+  std::vector<int> skip_batches;
 };
 
 // Names the arithmetic of release 0.1.0. Later arithmetic is selected by settings, so that earlier
@@ -80,6 +83,7 @@ struct ForkPoint {
   std::string commit_digest;
   int64_t token_count = 0;    // Tokens trained on up to `step`.
   int64_t data_position = 0;  // Tokens of the training data that were read or skipped up to `step`.
+  std::vector<double> state_sizes_bytes;  // For each stage, a bound on its state after `step`.
 };
 
 // The part of a definition that is not configured.
@@ -108,6 +112,14 @@ struct RunDefinition {
     return training.precision == "int8" ? NumberFormat::kInt8 : NumberFormat::kBf16;
   }
   bool IsValidationStep(Step step) const;
+  // Both count tokens up to and including `step`, which is not before the fork.
+  int64_t CountTrainedTokens(Step step) const;
+  int64_t GetDataPosition(Step step) const;
+  // The index of the microbatch's first row in the endless sequence of training rows.
+  uint64_t GetFirstSequenceIndex(Step step, Microbatch microbatch) const;
+  // False if this definition cannot start from the states of `step`: they precede the fork, or they
+  // need initial weights that are absent.
+  bool CanStartFrom(Step step) const;
   PipelineShape GetPipelineShape() const;
   StageShape GetStageShape(Stage stage) const;
 };
@@ -120,6 +132,12 @@ void ValidateDefinition(const RunDefinition& definition);
 std::vector<std::string> ListDefinition(const RunDefinition& definition);
 // The inverse, for the lines of this and every earlier release. Throws Error.
 RunDefinition ParseDefinition(const std::vector<std::string>& lines);
+// Whether the definition in `lines` has every "table.key = value" line of `settings`.
+bool HasSettings(const std::vector<std::string>& lines, const std::vector<std::string>& settings);
+
+inline constexpr const char* kRunMismatchAdvice =
+    "Restore that run's inputs to resume it, add --fork-at STEP to continue it with the new ones, "
+    "or choose another directory";
 // Says how two runs with different IDs differ, given their ListDefinition: by the lines that
 // differ, or else by their data.
 std::string DescribeRunMismatch(const std::vector<std::string>& other_definition,
@@ -127,5 +145,6 @@ std::string DescribeRunMismatch(const std::vector<std::string>& other_definition
 
 Digest ComputeDefinitionDigest(const RunDefinition& definition);
 Digest ComputeRunId(Digest definition_digest, Digest data_digest);
+Digest ComputeRunId(const std::vector<std::string>& definition, Digest data_digest);
 
 }  // namespace farpipe

@@ -145,4 +145,8 @@ std::string FormatSettingValue(const Setting& setting) {
   return std::visit([](const auto* field) { return FormatValue(*field); }, setting.field);
 }
 
+std::string FormatSetting(const Setting& setting) {
+  return fmt::format("{} = {}", setting.name, FormatSettingValue(setting));
+}
+
 }  // namespace farpipe

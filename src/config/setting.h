@@ -57,5 +57,7 @@ void ParseSettingValue(const Setting& setting, std::string_view text);
 
 // Returns the field's value as TOML. Equal values have equal text, which parses to the same bits.
 std::string FormatSettingValue(const Setting& setting);
+// Returns "name = value".
+std::string FormatSetting(const Setting& setting);
 
 }  // namespace farpipe

@@ -94,6 +94,7 @@ std::vector<Setting> ListSettings(RunDefinition& definition) {
        .field = &training.precision,
        .choices = {"int8", "bf16"},
        .legacy_value = "\"bf16\""},
+      {"training.skip_batches", &training.skip_batches, 1, 1e9, {}, "[]"},
 
       {.name = "optimizer.name", .field = &optimizer.name, .choices = {"muon", "adamw"}},
       {"optimizer.learning_rate", &optimizer.learning_rate, 0, 1e30},

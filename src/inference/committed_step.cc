@@ -37,7 +37,11 @@ class Catalog {
         PrintWarning(sources[index], error);
       }
     });
+    int run_index = 0;
+    for (const auto& inventory : inventories) run_index = std::max(run_index, inventory.run_index);
     for (size_t index = 0; index < sources.size(); ++index) {
+      // The log of a worker that missed a fork may continue the parent.
+      if (inventories[index].run_index < run_index) inventories[index].commits.clear();
       AddInventory(sources[index], inventories[index]);
     }
   }

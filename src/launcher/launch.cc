@@ -4,10 +4,12 @@
 
 #include "base/descriptor_limit.h"
 #include "base/text_file.h"
+#include "fork/recovery_advice.h"
 #include "launcher/local_cluster.h"
 #include "launcher/trace_merge.h"
 #include "monitor/monitor.h"
 #include "stage/run_inputs.h"
+#include "trainer/run_progress.h"
 
 namespace farpipe {
 namespace {
@@ -31,15 +33,20 @@ int LaunchRun(LaunchOptions options) {
   for (auto* workers : {&options.config.cluster.workers, &schedule.workers}) {
     for (WorkerConfig& worker : *workers) worker.threads *= options.thread_multiplier;
   }
-  const Digest run_id = OpenRunInputs(options.config).run_id;
+  const RunInputs inputs = OpenRunInputs(options.config);
 
   Monitor monitor(options.monitor_address);
-  OutputDirectory output(options.output_directory, options.config, run_id);
+  OutputDirectory output(options.output_directory, options.config, inputs);
   RunReport& report = output.report();
+  fmt::print("{}\n", DescribeRun(options.config));
   if (output.IsRunFinished()) {
     report.WriteSummary(nlohmann::json::object());
     fmt::print("The run is already finished, at step {}.\n", report.GetLastStep());
     return 0;
+  }
+  if (options.config.history.empty() &&
+      !options.config.definition.CanStartFrom(report.GetLastStep())) {
+    throw Error("the run has no commit yet, so data.initial_weights must name its initial weights");
   }
   if (options.writes_trace) {
     std::filesystem::remove_all(output.GetTraceDirectory());
@@ -63,7 +70,10 @@ int LaunchRun(LaunchOptions options) {
     std::filesystem::remove_all(output.GetTraceDirectory());
   }
   if (output.IsRunFinished()) return 0;
-  if (!cluster.failure().empty()) throw Error("{}", cluster.failure());
+  if (!cluster.failure().empty()) {
+    throw Error("{}", AddRecoveryAdvice(cluster.failure(), output.config(), output.path(),
+                                        /*has_all_stages=*/true));
+  }
   fmt::print("Stopped after step {}. Run the same command again to resume.\n",
              report.GetLastStep());
   return cluster.interrupt_signal();

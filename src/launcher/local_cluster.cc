@@ -82,6 +82,7 @@ void LocalCluster::RunWorkers() {
 std::vector<std::string> LocalCluster::BuildCommandLine(const LocalWorker& worker) {
   const WorkerConfig& config = worker.config();
   const int index = worker_index_by_name_.at(config.name);
+  output_.PrepareWorkerDirectory(worker.directory());
   std::vector<std::string> arguments = {
       options_.program_path,
       "worker",
@@ -127,7 +128,15 @@ std::vector<std::string> LocalCluster::ListJoinAddresses(int worker_index) const
 
 void LocalCluster::OnReport(const LocalWorker& worker, const WorkerReport& previous,
                             const WorkerReport& report) {
-  statistics_.AddReport(worker.config(), previous, report);
+  if (report.run_index > output_.config().GetRunIndex()) {
+    output_.FollowFork(worker.directory());
+    fmt::print("{}\n", DescribeFork(output_.config().history));
+    initial_step_ = output_.report().GetLastStep();
+    statistics_ = ClusterStatistics(output_.config());
+  }
+  if (report.run_index != output_.config().GetRunIndex()) return;
+  statistics_.AddReport(worker.config(),
+                        previous.run_index == report.run_index ? previous : WorkerReport(), report);
   RunReport& run_report = output_.report();
   run_report.AddOrthogonalityError(report.max_orthogonality_error);
   if (report.state) run_report.AddStateMetrics(*report.state);

@@ -51,7 +51,7 @@ class LocalCluster : private LocalWorker::Delegate {
 
   const LaunchOptions& options_;
   OutputDirectory& output_;
-  const Step initial_step_;
+  Step initial_step_;
   LocalNetwork network_;
   asio::io_context io_context_{1};
   asio::signal_set signals_;

@@ -7,8 +7,11 @@
 #include <array>
 #include <thread>
 
+#include "fork/directory_switch.h"
+#include "fork/run_selection.h"
 #include "launcher/file_descriptor.h"
 #include "store/retention_files.h"
+#include "store/run_files.h"
 #include "store/store_reader.h"
 #include "store/stored_record.h"
 
@@ -56,15 +59,18 @@ void CreateSecret(const fs::path& path) {
 
 }  // namespace
 
-OutputDirectory::OutputDirectory(const fs::path& path, const Config& config, Digest run_id)
+OutputDirectory::OutputDirectory(const fs::path& path, const Config& config,
+                                 const RunInputs& inputs)
     : path_(fs::absolute(path)),
-      run_id_(run_id),
-      final_step_(config.definition.training.steps),
+      run_id_(inputs.run_id),
+      train_token_count_(inputs.dataset->train_token_count()),
+      config_(config),
       lock_(WaitForLock(path_)),
-      report_(path_, config, run_id) {
+      report_(OpenReport()) {
   for (const fs::path& directory : ListWorkerDirectories()) {
-    WaitForLock(directory);
-    CheckRunId(directory, run_id);
+    const auto lock = WaitForLock(directory);
+    CheckRunId(directory, run_id_);
+    SwitchToFork(directory, config_.history);
   }
   report_.Start();
   CreateSecret(GetSecretPath());
@@ -81,14 +87,42 @@ std::vector<fs::path> OutputDirectory::ListWorkerDirectories() const {
 
 // Release 0.1.0 wrote no marker, and its runs ended with the final commit.
 bool OutputDirectory::IsRunFinished() const {
-  if (report_.GetLastStep() < final_step_) return false;
-  bool expects_marker = false;
+  if (report_.GetLastStep() < Step(config_.definition.training.steps)) return false;
+  bool expects_marker = !config_.history.empty();
   for (const fs::path& directory : ListWorkerDirectories()) {
+    if (ReadCurrentRunIndex(directory) != config_.GetRunIndex()) continue;
     const RetentionFiles files(GetPosixFileSystem(), directory);
     if (files.IsFinished(run_id_)) return true;
     expects_marker |= files.HasPolicy();
   }
   return !expects_marker;
+}
+
+RunReport OutputDirectory::OpenReport() const {
+  if (!config_.history.empty() && fs::exists(path_ / kTrainerStateDirectoryName)) {
+    throw Error("{} holds a run of `farpipe train`", path_.string());
+  }
+  SwitchToFork(path_, config_.history);
+  return {path_, config_, run_id_, train_token_count_};
+}
+
+void OutputDirectory::FollowFork(const fs::path& worker_directory) {
+  RecoverCommits();
+  config_ = FollowHistory(config_, ReadRunHistory(worker_directory));
+  const std::vector<std::string>& data_overrides = config_.history.back().data_overrides;
+  if (!data_overrides.empty()) {
+    ApplyOverrides(config_, data_overrides);
+    train_token_count_ = 0;  // Reading the new data would delay the workers' reports.
+  }
+  report_ = OpenReport();
+  report_.Start();
+  RecoverCommits();
+}
+
+void OutputDirectory::PrepareWorkerDirectory(const fs::path& directory) const {
+  if (config_.history.empty() || !ExtendsHistory(config_.history, ReadRunHistory(directory)))
+    return;
+  WritePendingHistory(directory, config_.history);
 }
 
 void OutputDirectory::AddCommit(const CommitRecord& record) {
@@ -99,9 +133,11 @@ void OutputDirectory::AddCommit(const CommitRecord& record) {
 void OutputDirectory::RecoverCommits() {
   for (const fs::path& directory : ListWorkerDirectories()) {
     const StoreReader reader(GetPosixFileSystem(), directory);
-    for (const CommitRecord& record : reader.ReadCommits(report_.GetLastStep() + 1)) {
-      report_.AddRecoveredCommit(record);
-    }
+    // A worker records a fork before its log changes, and completes the record afterwards.
+    if (ReadCurrentRunIndex(directory) != config_.GetRunIndex()) continue;
+    const std::vector<CommitRecord> records = reader.ReadCommits(report_.GetLastStep() + 1);
+    if (std::ssize(ReadRunHistory(directory)) > config_.GetRunIndex() + 1) continue;
+    for (const CommitRecord& record : records) report_.AddRecoveredCommit(record);
   }
 }
 

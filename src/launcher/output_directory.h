@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "stage/run_inputs.h"
 #include "store/file_system.h"
 #include "store/state_directories.h"
 #include "trainer/run_report.h"
@@ -16,7 +17,12 @@ class OutputDirectory {
  public:
   // Throws Error, with the contents unchanged, if the directory is in use or holds another run.
   // Otherwise creates the secret, and completes commits.jsonl from the workers' commit logs.
-  OutputDirectory(const std::filesystem::path& path, const Config& config, Digest run_id);
+  OutputDirectory(const std::filesystem::path& path, const Config& config, const RunInputs& inputs);
+
+  // Switches to the fork that the worker in `worker_directory` has recorded.
+  void FollowFork(const std::filesystem::path& worker_directory);
+  // Makes a worker that is not running start in the current run, even if it missed a fork.
+  void PrepareWorkerDirectory(const std::filesystem::path& directory) const;
 
   // Reports `record` if it is new, after any earlier commits that no worker reported.
   void AddCommit(const CommitRecord& record);
@@ -25,6 +31,7 @@ class OutputDirectory {
   // Whether the final step is committed and mirrored.
   bool IsRunFinished() const;
 
+  const Config& config() const { return config_; }
   RunReport& report() { return report_; }
   const std::filesystem::path& path() const { return path_; }
   std::filesystem::path GetConfigPath() const { return path_ / kResolvedConfigName; }
@@ -36,10 +43,12 @@ class OutputDirectory {
 
  private:
   std::vector<std::filesystem::path> ListWorkerDirectories() const;
+  RunReport OpenReport() const;
 
   const std::filesystem::path path_;
   const Digest run_id_;
-  const Step final_step_;
+  int64_t train_token_count_;
+  Config config_;
   const std::unique_ptr<DirectoryLock> lock_;
   RunReport report_;
 };

@@ -32,4 +32,16 @@ SharedBytes WorkerClient::QueryCheckpoints(const std::string& address,
   return SharedBytes(SendQuery(address, *tls_context_, Serialize(Query(query)), kDiskTimeout));
 }
 
+ForkInventory WorkerClient::FetchForkInventory(const std::string& address,
+                                               bool holds_checkpoints) const {
+  const Query query = ForkInventoryQuery{holds_checkpoints};
+  return Deserialize<ForkInventory>(
+      SendQuery(address, *tls_context_, Serialize(query), kStatusTimeout),
+      "inventory of the worker at " + address);
+}
+
+void WorkerClient::StartFork(const std::string& address, const RunHistory& history) const {
+  SendQuery(address, *tls_context_, Serialize(Query(ForkQuery{history})), kStopTimeout);
+}
+
 }  // namespace farpipe

@@ -4,6 +4,7 @@
 #include <string>
 #include <variant>
 
+#include "config/run_history.h"
 #include "monitor/status_report.h"
 #include "store/checkpoint_query.h"
 #include "transport/tls_context.h"
@@ -17,7 +18,21 @@ struct StatusQuery {
 struct StopQuery {
   FARPIPE_FIELDS()
 };
-using Query = std::variant<StatusQuery, StopQuery, CheckpointQuery>;
+struct ForkInventoryQuery {
+  bool holds_checkpoints = false;
+  FARPIPE_FIELDS(holds_checkpoints)
+};
+struct ForkQuery {
+  RunHistory history;
+  FARPIPE_FIELDS(history)
+};
+using Query = std::variant<StatusQuery, StopQuery, CheckpointQuery, ForkInventoryQuery, ForkQuery>;
+
+struct ForkInventory {
+  RunHistory history;
+  CheckpointInventory inventory;
+  FARPIPE_FIELDS(history, inventory)
+};
 
 // Asks running workers. Every method blocks, and throws Error naming the address. Thread-safe.
 class WorkerClient {
@@ -31,6 +46,11 @@ class WorkerClient {
   StatusReport StopRun(const std::string& address) const;
   // Returns AnswerCheckpointQuery of the worker's state directory.
   SharedBytes QueryCheckpoints(const std::string& address, const CheckpointQuery& query) const;
+  // With `holds_checkpoints`, the worker then leaves its disk unchanged for a few seconds, so that
+  // StartFork can still use any state of the result.
+  ForkInventory FetchForkInventory(const std::string& address, bool holds_checkpoints) const;
+  // Returns once the worker has durably recorded the fork. It then restarts in it.
+  void StartFork(const std::string& address, const RunHistory& history) const;
 
  private:
   std::shared_ptr<const TlsContext> tls_context_;

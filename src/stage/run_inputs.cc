@@ -3,6 +3,36 @@
 #include <utility>
 
 namespace farpipe {
+namespace {
+
+RunInputs OpenConfiguredInputs(const Config& config,
+                               const std::filesystem::path& record_directory) {
+  const DataConfig& data = config.data;
+  if (data.train.empty()) throw Error("data.train must name at least one shard");
+  Dataset dataset =
+      Dataset::Open({data.train, data.validation, data.train_weights, record_directory},
+                    GetSamplingSettings(config.definition));
+  const TrainingSettings& training = config.definition.training;
+  const std::optional<TokenizerIdentity>& tokenizer = dataset.tokenizer().identity;
+  if (training.mask_documents && tokenizer && tokenizer->end_of_document_id >= 0 &&
+      tokenizer->end_of_document_id != training.end_of_document_token) {
+    throw Error("training.end_of_document_token is {}, but the documents of data.train end with {}",
+                training.end_of_document_token, tokenizer->end_of_document_id);
+  }
+  return CreateRunInputs(config.definition, std::move(dataset));
+}
+
+RunInputs OpenForkInputs(const Config& config, const std::filesystem::path& record_directory) {
+  RunInputs inputs = OpenConfiguredInputs(config, record_directory);
+  if (inputs.dataset->digest() != config.history.back().data_digest) {
+    throw Error("this data belongs to another run: {}. {}", DescribeRunMismatch({}, {}),
+                kRunMismatchAdvice);
+  }
+  inputs.run_id = config.history.front().run_id;
+  return inputs;
+}
+
+}  // namespace
 
 SamplingSettings GetSamplingSettings(const RunDefinition& definition) {
   return {.seed = definition.training.seed,
@@ -18,20 +48,22 @@ RunInputs CreateRunInputs(RunDefinition definition, Dataset dataset) {
           std::make_shared<const Dataset>(std::move(dataset)), run_id};
 }
 
+Digest ComputeOriginalRunId(const Config& config, Digest data_digest) {
+  return config.history.empty()
+             ? ComputeRunId(ComputeDefinitionDigest(config.definition), data_digest)
+             : config.history.front().run_id;
+}
+
 RunInputs OpenRunInputs(const Config& config, const std::filesystem::path& record_directory) {
-  const DataConfig& data = config.data;
-  if (data.train.empty()) throw Error("data.train must name at least one shard");
-  Dataset dataset =
-      Dataset::Open({data.train, data.validation, data.train_weights, record_directory},
-                    GetSamplingSettings(config.definition));
-  const TrainingSettings& training = config.definition.training;
-  const std::optional<TokenizerIdentity>& tokenizer = dataset.tokenizer().identity;
-  if (training.mask_documents && tokenizer && tokenizer->end_of_document_id >= 0 &&
-      tokenizer->end_of_document_id != training.end_of_document_token) {
-    throw Error("training.end_of_document_token is {}, but the documents of data.train end with {}",
-                training.end_of_document_token, tokenizer->end_of_document_id);
+  if (config.history.empty()) return OpenConfiguredInputs(config, record_directory);
+  try {
+    return OpenForkInputs(config, record_directory);
+  } catch (const Error&) {
+    if (config.history.back().data_overrides.empty()) throw;
   }
-  return CreateRunInputs(config.definition, std::move(dataset));
+  Config with_fork_data = config;
+  ApplyOverrides(with_fork_data, config.history.back().data_overrides);
+  return OpenForkInputs(with_fork_data, record_directory);
 }
 
 }  // namespace farpipe

@@ -11,12 +11,15 @@ namespace farpipe {
 struct RunInputs {
   std::shared_ptr<const RunDefinition> definition;
   std::shared_ptr<const Dataset> dataset;
-  Digest run_id;
+  Digest run_id;  // For a fork, that of the original run, which its states and messages carry.
 };
 
 SamplingSettings GetSamplingSettings(const RunDefinition& definition);
 
 RunInputs CreateRunInputs(RunDefinition definition, Dataset dataset);
+
+// Returns RunInputs::run_id.
+Digest ComputeOriginalRunId(const Config& config, Digest data_digest);
 
 // Opens and checks the data of `config`. Throws Error, naming the setting or the file.
 // `record_directory` is where an earlier start may have called Dataset::SaveRecord.

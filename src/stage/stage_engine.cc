@@ -2,6 +2,8 @@
 
 #include "stage/stage_engine.h"
 
+#include <algorithm>
+
 #include "stage/fixed_point_loss.h"
 #include "stage/stage_state.h"
 #include "stage/sum_encoding.h"
@@ -43,6 +45,10 @@ SharedBytes StageEngine::MergeSums(Step step, std::span<const SharedBytes> sums,
       .Encode(compact, pool);
 }
 
-size_t StageEngine::GetStateSizeBytes() const { return GetMaxStateSizeBytes(*context_); }
+size_t StageEngine::GetStateSizeBytes() const {
+  const std::vector<double>& parent_sizes = context_->definition->origin.fork.state_sizes_bytes;
+  const double parent_size = parent_sizes.empty() ? 0 : parent_sizes.at(context_->stage.value());
+  return std::max(GetMaxStateSizeBytes(*context_), static_cast<size_t>(parent_size));
+}
 
 }  // namespace farpipe

@@ -8,6 +8,7 @@
 
 #include "config/config.h"
 #include "stage/shared_buffer.h"
+#include "stage/state_conversion.h"
 #include "stage/state_format.h"
 
 namespace farpipe {
@@ -25,7 +26,9 @@ SharedBytes AlignForFloats(SharedBytes bytes) {
 
 const StateInfo& GetStateInfo(const StageState& state) { return state.info; }
 
-SharedBytes GetStateBytes(const StatePtr& state) { return state->bytes; }
+SharedBytes GetStateBytes(const StatePtr& state) {
+  return state->parent_run_bytes.empty() ? state->bytes : state->parent_run_bytes;
+}
 
 SharedBytes GetFeedbackBytes(const StatePtr& state) { return state->feedback; }
 
@@ -96,6 +99,20 @@ StatePtr DecodeStageState(const StageContext& context, SharedBytes bytes, Thread
     throw Error("expected a state of run {}, stage {}, but found one of run {}, stage {}",
                 context.run_id.ToHex(), context.stage, state->info.run_id.ToHex(),
                 state->info.stage);
+  }
+  const Step fork_step(context.definition->origin.fork.step);
+  if (fork_step > Step(0) && state->info.step == fork_step) {
+    const StageContext parent_context(
+        std::make_shared<const RunDefinition>(ReadStateDefinition(bytes.span())), context.run_id,
+        context.stage);
+    FARPIPE_CHECK(Step(parent_context.definition->origin.fork.step) < fork_step);
+    return ConvertParentState(context, parent_context,
+                              *DecodeStageState(parent_context, std::move(bytes), pool), pool);
+  }
+  if (fork_step > Step(0) && !AsText(bytes.span().subspan(kStateHeaderBytes))
+                                  .starts_with(AsText(context.encoded_definition))) {
+    throw Error("the state of stage {} after step {} belongs to another fork of the run",
+                context.stage, state->info.step);
   }
   state->bytes = AlignForFloats(std::move(bytes));
 

@@ -29,6 +29,9 @@ class StageState {
  public:
   StateInfo info;
   SharedBytes bytes;
+  // Set in the state that a fork starts from: the committed encoding, of which `bytes` is a copy in
+  // the fork's layout.
+  SharedBytes parent_run_bytes;
   CodecStatePtr codec_state;  // Null on the last stage.
   SharedBytes feedback;       // Empty on the first stage.
   std::shared_ptr<ModelCache> model_cache = std::make_shared<ModelCache>();
@@ -61,7 +64,7 @@ StatePtr DecodeStageState(const StageContext& context, SharedBytes bytes, Thread
 
 // The lines of ListDefinition, terminated by zeros up to a multiple of 64 bytes.
 Bytes EncodeStateDefinition(const RunDefinition& definition);
-// Returns the definition that a verified state encoding carries, without its initial weights.
+// Returns the definition that a verified state encoding carries.
 RunDefinition ReadStateDefinition(ByteSpan state_bytes);
 
 // An upper bound on the size of the encoding.

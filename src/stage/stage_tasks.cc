@@ -70,7 +70,9 @@ DecodedActivations ReadInput(const StageContext& context, const Dataset* dataset
   if (context.HasInputAnchors()) std::fill(hidden.span().begin(), hidden.span().end(), 0.0F);
   return {task.kind == MessageKind::kValidation
               ? dataset->ReadValidationMicrobatch(activations.microbatch)
-              : dataset->ReadTrainingMicrobatch(activations.step, activations.microbatch),
+              : dataset->ReadTrainingSequences(context.definition->GetFirstSequenceIndex(
+                                                   activations.step, activations.microbatch),
+                                               context.definition->training.microbatch_size),
           std::move(hidden)};
 }
 

@@ -131,7 +131,12 @@ StatePtr StageEngine::CreateInitialState(ThreadPool& pool) const {
   const ScopedFlushToZero flush_to_zero;
   const StageContext& context = *context_;
   const RunDefinition& definition = *context.definition;
-  if (!definition.origin.initial_weights_digest.empty() && !definition.initial_weights) {
+  if (definition.origin.fork.step > 0) {
+    throw Error(
+        "stage {} has no intact checkpoint of step {} or later, which this fork starts from",
+        context.stage, definition.origin.fork.step);
+  }
+  if (!definition.CanStartFrom(Step(0))) {
     throw Error(
         "stage {} has no checkpoint to continue from, and data.initial_weights does not name the "
         "weights that the run started from",

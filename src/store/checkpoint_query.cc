@@ -1,25 +1,70 @@
 #include "store/checkpoint_query.h"
 
+#include <set>
+
 #include "base/serialize.h"
+#include "store/run_files.h"
 
 namespace farpipe {
+namespace {
 
-SharedBytes AnswerCheckpointQuery(const StoreReader& reader, const CheckpointQuery& query) {
-  if (query.state) return reader.LoadCheckpoint(*query.state);
-  CheckpointInventory inventory;
-  Step last_step;
-  for (const CheckpointEntry& entry : reader.ListCheckpoints()) {
-    inventory.states.push_back(entry.info);
-    if (entry.info.step <= last_step) continue;
-    last_step = entry.info.step;
-    for (const CommitRecord& record : reader.ReadCommits(last_step, 1)) {
-      inventory.commits.push_back(record);
+StoreReader OpenParent(const StoreReader& reader, int run_index) {
+  return {reader.file_system(), GetParentDirectory(reader.GetDirectory(), run_index)};
+}
+
+SharedBytes LoadState(const StoreReader& reader, const StateInfo& info) {
+  if (!reader.file_system().Exists(reader.GetCheckpointPath(info))) {
+    for (int index = ReadCurrentRunIndex(reader.GetDirectory()); index-- > 0;) {
+      const StoreReader parent = OpenParent(reader, index);
+      if (reader.file_system().Exists(parent.GetCheckpointPath(info))) {
+        return parent.LoadCheckpoint(info);
+      }
     }
   }
-  const std::vector<CommitRecord> later_commits =
-      reader.ReadCommits(inventory.commits.empty() ? Step(1) : inventory.commits.back().step + 1);
-  if (!later_commits.empty()) inventory.commits.push_back(later_commits.back());
-  return SharedBytes(Serialize(inventory));
+  return reader.LoadCheckpoint(info);
+}
+
+// Returns the steps of the states that it adds.
+std::set<Step> AddStates(const StoreReader& reader, CheckpointInventory& inventory) {
+  std::set<Step> steps;
+  for (const CheckpointEntry& entry : reader.ListCheckpoints()) {
+    inventory.states.push_back(entry.info);
+    steps.insert(entry.info.step);
+  }
+  return steps;
+}
+
+std::vector<CommitRecord> ReadCommitsOfSteps(const StoreReader& reader,
+                                             const std::set<Step>& steps) {
+  std::vector<CommitRecord> commits;
+  for (const Step step : steps) {
+    for (const CommitRecord& record : reader.ReadCommits(step, 1)) commits.push_back(record);
+  }
+  return commits;
+}
+
+}  // namespace
+
+CheckpointInventory ReadInventory(const StoreReader& reader) {
+  CheckpointInventory inventory{.run_index = ReadCurrentRunIndex(reader.GetDirectory())};
+  std::set<Step> steps = AddStates(reader, inventory);
+  for (int index = 0; index < inventory.run_index; ++index) {
+    const StoreReader parent = OpenParent(reader, index);
+    std::set<Step> parent_steps = AddStates(parent, inventory);
+    for (const CommitRecord& record : ReadCommitsOfSteps(parent, parent_steps)) {
+      inventory.parent_commits.push_back({index, record});
+    }
+    steps.merge(parent_steps);
+  }
+  inventory.commits = ReadCommitsOfSteps(reader, steps);
+  const std::optional<CommitRecord> last_commit = reader.ReadLastCommit();
+  if (last_commit && !steps.contains(last_commit->step)) inventory.commits.push_back(*last_commit);
+  return inventory;
+}
+
+SharedBytes AnswerCheckpointQuery(const StoreReader& reader, const CheckpointQuery& query) {
+  if (query.state) return LoadState(reader, *query.state);
+  return SharedBytes(Serialize(ReadInventory(reader)));
 }
 
 }  // namespace farpipe

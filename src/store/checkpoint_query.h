@@ -15,12 +15,24 @@ struct CheckpointQuery {
   FARPIPE_FIELDS(state)
 };
 
+// A commit in the log of the run with this index in the RunHistory.
+struct RunCommit {
+  int run_index = 0;
+  CommitRecord record;
+  FARPIPE_FIELDS(run_index, record)
+};
+
 struct CheckpointInventory {
-  std::vector<StateInfo> states;
+  std::vector<StateInfo> states;  // Including those of the runs before a fork.
   // Of those steps of `states` that are in the commit log, and the log's last record.
   std::vector<CommitRecord> commits;
-  FARPIPE_FIELDS(states, commits)
+  int run_index = 0;
+  std::vector<RunCommit> parent_commits;  // The same from the logs of the runs before a fork.
+  FARPIPE_FIELDS(states, commits, run_index, parent_commits)
 };
+
+// Blocks on the disk.
+CheckpointInventory ReadInventory(const StoreReader& reader);
 
 // Returns the state's bytes or a serialized CheckpointInventory. Blocks on the disk. Throws Error
 // if the state is damaged or was deleted.

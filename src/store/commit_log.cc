@@ -135,6 +135,21 @@ std::optional<CommitRecord> CommitLog::ReadLast() const {
   return std::nullopt;
 }
 
+void CommitLog::CopyPrefix(Step last_step, const std::filesystem::path& directory) const {
+  file_system_.CreateDirectory(directory);
+  for (const Step first_step : ListSegments()) {
+    if (first_step > last_step) break;
+    Bytes bytes;
+    const Segment segment = ReadSegment(first_step);
+    for (const auto& [step, entry] : segment.entries) {
+      if (step > last_step) break;
+      AppendStoredRecord(StoredRecordKind::kCommit, Serialize(entry.record), bytes);
+    }
+    ReplaceFile(file_system_, directory / GetSegmentPath(first_step).filename(),
+                [&](File& file) { file.Write(0, bytes); });
+  }
+}
+
 void CommitLog::CopyToLostDirectory(const std::filesystem::path& path) {
   const Bytes bytes =
       ReadFilePrefix(*file_system_.OpenFile(path, OpenMode::kRead), kMaxSegmentBytes);

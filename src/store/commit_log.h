@@ -44,6 +44,9 @@ class CommitLog {
   // Returns the last intact record, whatever precedes it.
   std::optional<CommitRecord> ReadLast() const;
 
+  // Durably creates a log in `directory` that has this one's intact records up to `last_step`.
+  void CopyPrefix(Step last_step, const std::filesystem::path& directory) const;
+
   // Makes the log durable up to `scan.end`, where Append continues. Cuts a torn tail, and copies
   // otherwise damaged files to lost/. Intact records after the damage stay in place, so the log is
   // whole again once Append has filled the gap.

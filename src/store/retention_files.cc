@@ -112,6 +112,10 @@ bool RetentionFiles::IsFinished(Digest run_id) const {
 
 void RetentionFiles::MarkFinished(Digest run_id) { WriteText(kFinishedName, run_id.ToHex()); }
 
+std::vector<std::filesystem::path> RetentionFiles::ListRunPaths() const {
+  return {GetPinDirectory(), directory_ / kPolicyName, directory_ / kFinishedName};
+}
+
 std::string RetentionFiles::ReadText(const char* name) const {
   if (!file_system_.Exists(directory_ / name)) return "";
   return std::string(AsText(

@@ -36,6 +36,9 @@ class RetentionFiles {
   bool IsFinished(Digest run_id) const;
   void MarkFinished(Digest run_id);
 
+  // The entries that belong to one run, and not to its forks.
+  std::vector<std::filesystem::path> ListRunPaths() const;
+
  private:
   std::filesystem::path GetPinDirectory() const { return directory_ / "pins"; }
   // A missing file reads as empty.

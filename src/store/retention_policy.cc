@@ -46,7 +46,7 @@ bool IsInHistory(int64_t index, int64_t newest_index, int64_t slot_count) {
 }  // namespace
 
 bool RetentionPolicy::IsCheckpointStep(Step step) const {
-  return step.value() % commit_every == 0 || IsSnapshotStep(step);
+  return step.value() % commit_every == 0 || step == origin_step || IsSnapshotStep(step);
 }
 
 bool RetentionPolicy::IsSnapshotStep(Step step) const {
@@ -98,7 +98,8 @@ RetentionPolicy CreateRetentionPolicy(const RuntimeSettings& settings,
           .snapshot_every = settings.snapshot_every,
           .keep_snapshots = settings.keep_snapshots,
           .max_history_count = static_cast<int64_t>(history_bytes / max_state_bytes),
-          .final_step = Step(definition.training.steps)};
+          .final_step = Step(definition.training.steps),
+          .origin_step = Step(definition.origin.fork.step)};
 }
 
 }  // namespace farpipe

@@ -14,6 +14,10 @@ inline constexpr const char* kSecretName = "secret";                // Of `launc
 // A worker that was started by hand writes these to its state directory.
 inline constexpr const char* kRunName = "run.json";
 inline constexpr const char* kCommitsName = "commits.jsonl";
+inline constexpr const char* kSummaryName = "summary.json";
+inline constexpr const char* kTensorBoardDirectoryName = "tensorboard";
+// Every setting of the last invocation, in the format of ReadConfig.
+inline constexpr const char* kResolvedConfigName = "resolved_config.toml";
 
 // Returns `directory` if it is a state directory, or those inside it if it is the output directory
 // of `train` or `launch`. Otherwise returns none.

@@ -37,6 +37,8 @@ class StoreReader {
   // The log may have gaps before this record, at which ReadCommits ends.
   std::optional<CommitRecord> ReadLastCommit() const;
 
+  FileSystem& file_system() const { return file_system_; }
+
   // The layout of the directory. All paths are absolute.
   const std::filesystem::path& GetDirectory() const { return directory_; }
   std::filesystem::path GetMetadataPath() const { return directory_ / "metadata"; }

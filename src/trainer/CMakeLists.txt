@@ -1,1 +1,1 @@
-farpipe_add_library(trainer farpipe_stage farpipe_store)
+farpipe_add_library(trainer farpipe_fork)

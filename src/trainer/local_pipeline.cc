@@ -5,6 +5,7 @@
 
 #include "base/memory_size.h"
 #include "kernels/bf16.h"
+#include "stage/fixed_point_loss.h"
 
 namespace farpipe {
 namespace {
@@ -125,7 +126,9 @@ CommitRecord LocalPipeline::ComputeStep() {
   std::vector<StatePtr> states = ApplyUpdates(work);
 
   std::optional<double> validation_loss;
-  if (definition.IsValidationStep(work.step)) validation_loss = ComputeValidation(states);
+  if (definition.IsValidationStep(work.step)) {
+    validation_loss = ComputeValidation(states, definition.training.validation_microbatches);
+  }
   std::vector<StateInfo> infos;
   infos.reserve(states.size());
   for (const StatePtr& state : states) infos.push_back(GetStateInfo(*state));
@@ -174,22 +177,21 @@ std::vector<StatePtr> LocalPipeline::ApplyUpdates(StepWork& work) {
   return states;
 }
 
-double LocalPipeline::ComputeValidation(const std::vector<StatePtr>& states) {
+double LocalPipeline::ComputeValidation(const std::vector<StatePtr>& states, int microbatch_count) {
   const TrainingSettings& training = inputs_.definition->training;
   const std::vector<CodecPtr> codecs =
       DecodeCodecs(states, GetStateInfo(*states.front()).step + 1 + training.update_delay);
   std::atomic<int64_t> loss_sum = 0;
-  scheduler_.RunJobs(training.validation_microbatches, microbatch_concurrency_,
-                     [&](size_t index, ThreadPool& pool) {
-                       ValidationResult result;
-                       for (size_t stage = 0; stage < engines_.size(); ++stage) {
-                         result = engines_[stage].RunValidation(
-                             states[stage], Microbatch(static_cast<int>(index)),
-                             {codecs[stage], result.message}, pool);
-                       }
-                       loss_sum += result.loss_sum;
-                     });
-  return ComputeValidationLoss(*inputs_.definition, loss_sum);
+  scheduler_.RunJobs(
+      microbatch_count, microbatch_concurrency_, [&](size_t index, ThreadPool& pool) {
+        ValidationResult result;
+        for (size_t stage = 0; stage < engines_.size(); ++stage) {
+          result = engines_[stage].RunValidation(states[stage], Microbatch(static_cast<int>(index)),
+                                                 {codecs[stage], result.message}, pool);
+        }
+        loss_sum += result.loss_sum;
+      });
+  return ComputeMeanLoss(loss_sum, microbatch_count);
 }
 
 void LocalPipeline::AddTraffic(const StepWork& work) {

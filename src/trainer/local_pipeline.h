@@ -47,8 +47,10 @@ class LocalPipeline {
   // recomputed once; a second one is thrown, and the pipeline stays at its previous step.
   CommitRecord RunStep();
 
-  // The loss of the current states on training.validation_microbatches, which must be positive.
-  double RunValidation() { return ComputeValidation(states_); }
+  // The loss of the current states on the first `microbatch_count` validation microbatches.
+  double RunValidation(int microbatch_count) {
+    return ComputeValidation(states_, microbatch_count);
+  }
 
   Step GetStep() const { return last_record_ ? last_record_->step : Step(0); }
   const std::vector<StageEngine>& engines() const { return engines_; }
@@ -67,7 +69,7 @@ class LocalPipeline {
   std::vector<CodecPtr> DecodeCodecs(const std::vector<StatePtr>& states, Step step);
   void RunMicrobatch(StepWork& work, Microbatch microbatch, ThreadPool& pool) const;
   std::vector<StatePtr> ApplyUpdates(StepWork& work);
-  double ComputeValidation(const std::vector<StatePtr>& states);
+  double ComputeValidation(const std::vector<StatePtr>& states, int microbatch_count);
   void AddTraffic(const StepWork& work);
 
   RunInputs inputs_;

@@ -10,6 +10,7 @@
 #include "base/wall_clock.h"
 #include "store/state_directories.h"
 #include "trainer/optional_json.h"
+#include "trainer/run_progress.h"
 
 namespace farpipe {
 namespace {
@@ -17,7 +18,6 @@ namespace {
 using Json = nlohmann::ordered_json;
 
 constexpr int kFormatVersion = 1;
-constexpr const char* kSummaryName = "summary.json";
 
 double ComputeMedian(std::vector<double> values) {
   std::sort(values.begin(), values.end());
@@ -26,17 +26,19 @@ double ComputeMedian(std::vector<double> values) {
 
 }  // namespace
 
-RunReport::RunReport(std::filesystem::path output_directory, Config config, Digest run_id)
+RunReport::RunReport(std::filesystem::path output_directory, Config config, Digest run_id,
+                     int64_t train_token_count)
     : directory_(std::move(output_directory)),
       config_(std::move(config)),
-      run_id_(run_id),
+      run_id_(config_.history.empty() ? run_id : config_.history.back().run_id),
+      train_token_count_(train_token_count),
       retention_(CreateRetentionPolicy(config_.runtime, config_.definition)),
       progress_line_(config_.definition),
-      tensorboard_(directory_ / "tensorboard") {
+      tensorboard_(directory_ / kTensorBoardDirectoryName) {
   if (directory_.empty()) throw Error("--output must name a directory, but is empty");
   if (std::filesystem::exists(directory_ / kRunName)) {
     CheckRunId();
-  } else if (std::filesystem::exists(directory_ / kCommitsName)) {
+  } else if (config_.history.empty() && std::filesystem::exists(directory_ / kCommitsName)) {
     throw Error("{} has a {} but no {}; choose another output directory", directory_.string(),
                 kCommitsName, kRunName);
   }
@@ -52,11 +54,9 @@ void RunReport::CheckRunId() const {
                   run.at("format_version").dump(), kFormatVersion);
     }
     if (run.at("run_id") == run_id_.ToHex()) return;
-    throw Error(
-        "{} belongs to another run: {}. Restore that run's inputs to resume it, or choose "
-        "another output directory",
-        directory_.string(),
-        DescribeRunMismatch(run.at("definition"), ListDefinition(config_.definition)));
+    throw Error("{} belongs to another run: {}. {}", directory_.string(),
+                DescribeRunMismatch(run.at("definition"), ListDefinition(config_.definition)),
+                kRunMismatchAdvice);
   } catch (const Json::exception& error) {
     throw Error("{} is damaged: {}", path.string(), error.what());
   }
@@ -108,6 +108,13 @@ bool RunReport::AppendCommit(const CommitRecord& record) {
   AppendTextFile(directory_ / kCommitsName, line.dump() + "\n");
   std::map<std::string, double> scalars = {{"loss/training", record.loss}};
   if (record.validation_loss) scalars["loss/validation"] = *record.validation_loss;
+  if (record.step > Step(config_.definition.origin.fork.step)) {
+    const RunProgress progress =
+        ComputeRunProgress(config_.definition, record.step, train_token_count_);
+    scalars["run/learning_rate"] = progress.learning_rate;
+    scalars["run/tokens"] = static_cast<double>(progress.token_count);
+    if (progress.epoch_count) scalars["run/epochs"] = *progress.epoch_count;
+  }
   tensorboard_.AddScalars(record.step, scalars);
   last_step_ = record.step;
   last_digest_ = digest;

@@ -10,21 +10,21 @@
 #include "config/config.h"
 #include "stage/state_info.h"
 #include "store/retention_policy.h"
+#include "store/state_directories.h"
 #include "trainer/progress_line.h"
 #include "trainer/tensorboard_writer.h"
 
 namespace farpipe {
-
-// The resolved configuration of the run in an output directory, in the format of LoadConfig.
-inline constexpr const char* kResolvedConfigName = "resolved_config.toml";
 
 // Writes what `train` and `launch` report: the progress line and, in the output directory,
 // run.json, resolved_config.toml, commits.jsonl, summary.json and tensorboard/. Not thread-safe.
 class RunReport {
  public:
   // Reads what an earlier invocation left, and writes nothing. Throws Error, naming the settings
-  // that differ, if the directory belongs to another run.
-  RunReport(std::filesystem::path output_directory, Config config, Digest run_id);
+  // that differ, if the directory belongs to another run. `train_token_count` is 0 if it is
+  // unknown.
+  RunReport(std::filesystem::path output_directory, Config config, Digest run_id,
+            int64_t train_token_count);
 
   // Creates the files, drops a torn last line of commits.jsonl, and starts the clock.
   void Start();
@@ -56,6 +56,7 @@ class RunReport {
   std::filesystem::path directory_;
   Config config_;
   Digest run_id_;
+  int64_t train_token_count_;
   RetentionPolicy retention_;
   ProgressLine progress_line_;
   TensorBoardWriter tensorboard_;

@@ -4,10 +4,13 @@
 #include <future>
 #include <nlohmann/json.hpp>
 
+#include "fork/directory_switch.h"
+#include "fork/recovery_advice.h"
 #include "store/free_space.h"
 #include "store/state_directories.h"
 #include "store/store.h"
 #include "trainer/local_pipeline.h"
+#include "trainer/run_progress.h"
 #include "trainer/run_report.h"
 
 namespace farpipe {
@@ -24,7 +27,7 @@ class Trainer {
         output_lock_(std::filesystem::exists(output_directory)
                          ? GetPosixFileSystem().LockDirectory(output_directory)
                          : nullptr),
-        report_(output_directory, config, inputs.run_id),
+        report_(output_directory, config, inputs.run_id, inputs.dataset->train_token_count()),
         store_(GetPosixFileSystem(), state_directory_, inputs.run_id),
         pipeline_(thread_count, inputs) {}
 
@@ -37,6 +40,7 @@ class Trainer {
     OpenStore();
     if (!is_new) RestorePipeline();
     report_.Start();
+    fmt::print("{}\n", DescribeRun(config_));
     for (const CommitRecord& record : store_.ReadCommits(report_.GetLastStep() + 1, SIZE_MAX)) {
       report_.AddRecoveredCommit(record);
     }
@@ -196,7 +200,23 @@ class Trainer {
 
 void RunTraining(const Config& config, const std::filesystem::path& output_directory,
                  int thread_count) {
-  Trainer(config, OpenRunInputs(config), output_directory, thread_count).Run();
+  const RunInputs inputs = OpenRunInputs(config);
+  if (!config.history.empty()) {
+    const std::filesystem::path state_directory = output_directory / kTrainerStateDirectoryName;
+    if (std::filesystem::exists(output_directory / kWorkersDirectoryName)) {
+      throw Error("{} holds a run of `farpipe launch`", output_directory.string());
+    }
+    const auto lock = GetPosixFileSystem().LockDirectory(output_directory);
+    const auto state_lock = GetPosixFileSystem().LockDirectory(state_directory);
+    SwitchToFork(output_directory, config.history);
+    SwitchToFork(state_directory, config.history);
+  }
+  try {
+    Trainer(config, inputs, output_directory, thread_count).Run();
+  } catch (const NonFiniteError& error) {
+    throw Error("{}",
+                AddRecoveryAdvice(error.what(), config, output_directory, /*has_all_stages=*/true));
+  }
 }
 
 }  // namespace farpipe

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/digest.h"
+#include "config/run_history.h"
 #include "transport/connection.h"
 
 namespace farpipe {
@@ -26,7 +27,13 @@ struct RunIdentity {
   std::vector<std::string> definition;  // ListDefinition.
   Digest numerics_fingerprint;
   std::optional<Digest> data_digest;  // Unknown until a worker without data has met a peer.
-  FARPIPE_FIELDS(definition, numerics_fingerprint, data_digest)
+  RunHistory history;                 // Empty unless the run is a fork.
+  // Present until the worker has a run of its own: the lines that a peer's run must have for the
+  // worker to adopt it.
+  std::optional<std::vector<std::string>> required_settings;
+  bool is_waiting = false;  // The worker opens no session before it has adopted a peer's run.
+  FARPIPE_FIELDS(definition, numerics_fingerprint, data_digest, history, required_settings,
+                 is_waiting)
 };
 
 // Sent by both ends of a control connection.
@@ -47,6 +54,10 @@ enum class HandshakeVerdict : uint8_t {
   kNameHeldByOlderWorker,
   kNameHeldByNewerWorker,
 };
+
+// Whether a worker of the run `local` must leave it for `other`: that is a later fork of it, or the
+// worker is new and `other` supplies the settings that its configuration leaves unset.
+bool ShouldAdoptRun(const RunIdentity& local, const RunIdentity& other);
 
 // Throws MismatchError, naming `owner` (of `other`) and the difference, unless the runs are the
 // same. Then `local` adopts the data digest of `other` if it has none.

@@ -50,6 +50,8 @@ class TransportListener {
                                const std::string& reason) = 0;
   // An incoming connection had another secret, run or protocol version.
   virtual void OnClientRefused(const std::string& host, const std::string& reason) = 0;
+  // ShouldAdoptRun is true for the run of `peer`.
+  virtual void OnAdoptableRun(const WorkerName& /*peer*/, const RunIdentity& /*run*/) {}
   // A worker that started earlier has this worker's name and is alive.
   virtual void OnNameTaken(const std::string& reason) = 0;
   virtual void OnQuery(const SharedBytes& request, QueryResponder respond) = 0;
@@ -81,6 +83,8 @@ class Transport {
   uint16_t GetListenPort() const { return listen_port_; }
   // Has a data digest from the first session on.
   const RunIdentity& GetRunIdentity() const { return options_.run; }
+  // From now on only a fork of this run is adoptable.
+  void SettleRunIdentity() { options_.run.required_settings.reset(); }
 
  private:
   using Clock = std::chrono::steady_clock;

@@ -170,6 +170,15 @@ Task<WorkerName> Transport::NegotiateSession(ConnectionPtr control, uint64_t ses
   }
   if (!hello.waiting_for.empty()) throw Error("it is waiting for {}", hello.waiting_for);
   Peer peer{nullptr, hello.incarnation, Clock::now() - Duration(hello.uptime_us)};
+  if (ShouldAdoptRun(options_.run, hello.run)) {
+    listener_.OnAdoptableRun(hello.name, hello.run);
+    throw Error("this worker has not switched to the run of {} yet", hello.name);
+  }
+  if (options_.run.is_waiting)
+    throw Error("{} does not have the run that this worker waits for", hello.name);
+  if (hello.run.is_waiting || ShouldAdoptRun(hello.run, options_.run)) {
+    throw Error("{} has not switched to this run yet", hello.name);
+  }
   MergeRunIdentity(options_.run, hello.run, "worker " + hello.name);
   if (hello.name == options_.name) {
     const std::string reason = fmt::format("another worker is named {}", hello.name);

@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "base/cpu_time.h"
+#include "data/dataset.h"
 #include "store/state_directories.h"
 #include "store/store_reader.h"
 
@@ -35,8 +36,10 @@ double ConvertToSeconds(std::chrono::duration<double> duration) { return duratio
 
 }  // namespace
 
-CommitReporter::CommitReporter(const WorkerOptions& options, Digest run_id)
-    : options_(options), run_id_(run_id) {}
+CommitReporter::CommitReporter(const WorkerOptions& options, const NodeOptions& node)
+    : options_(options),
+      run_id_(node.run_id),
+      train_token_count_(node.dataset ? node.dataset->train_token_count() : 0) {}
 
 void CommitReporter::AddJob(const JobLabel& label, double cpu_seconds) {
   JobTotals& totals = totals_.jobs[label.name];
@@ -78,6 +81,7 @@ void CommitReporter::FillTimes(StatusReport& status) const {
 void CommitReporter::SubmitReport(const Node& node, std::vector<CommitRecord> commits) {
   WorkerReport report = totals_;
   report.commits = std::move(commits);
+  report.run_index = options_.config.GetRunIndex();
   report.sent_bytes = node.GetSentBytes();
   if (const StateInfo* state = node.GetNewestStateInfo()) report.state = *state;
   report.event_loop_cpu_seconds = GetThreadCpuSeconds();
@@ -131,12 +135,12 @@ RunReport& CommitReporter::OpenRunReport() {
   if (run_report_) return *run_report_;
   const std::filesystem::path& directory = options_.state_directory;
   try {
-    run_report_.emplace(directory, options_.config, run_id_);
+    run_report_.emplace(directory, options_.config, run_id_, train_token_count_);
   } catch (const std::exception&) {
     // The store has checked the run ID, so the files are damaged. The commit log restores them.
     std::filesystem::remove(directory / kRunName);
     std::filesystem::remove(directory / kCommitsName);
-    run_report_.emplace(directory, options_.config, run_id_);
+    run_report_.emplace(directory, options_.config, run_id_, train_token_count_);
   }
   run_report_->Start();
   return *run_report_;

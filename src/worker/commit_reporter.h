@@ -21,7 +21,7 @@ class CommitReporter {
   using Clock = std::chrono::steady_clock;
 
   // `options` must outlive the reporter.
-  CommitReporter(const WorkerOptions& options, Digest run_id);
+  CommitReporter(const WorkerOptions& options, const NodeOptions& node);
 
   void AddJob(const JobLabel& label, double cpu_seconds);
   void ReportNewCommits(const Node& node);
@@ -37,6 +37,7 @@ class CommitReporter {
 
   const WorkerOptions& options_;
   const Digest run_id_;
+  const int64_t train_token_count_;
   WorkerReport totals_;
   std::deque<std::pair<Step, Clock::time_point>> recent_commit_times_;
   std::optional<RunReport> run_report_;  // Used by `thread_` only.

@@ -1,5 +1,7 @@
 #include "worker/node_runner.h"
 
+#include <thread>
+
 #include "base/cpu_time.h"
 #include "worker/disk_delay.h"
 #include "worker/state_directory.h"
@@ -9,6 +11,8 @@ namespace farpipe {
 namespace {
 
 constexpr Duration kMaxAdvanceInterval = std::chrono::minutes(1);
+// Covers the slowest answer to a ForkInventoryQuery, and the ForkQuery that follows it.
+constexpr Duration kDiskHoldDuration = std::chrono::seconds(8);
 
 }  // namespace
 
@@ -19,7 +23,7 @@ NodeRunner::NodeRunner(Dependencies dependencies, NodeOptions node_options)
       event_log_(std::make_unique<EventLogWriter>(
           GetPosixFileSystem(), dependencies_.options.state_directory,
           static_cast<uint64_t>(node_options.settings.event_log_mib) << 20)),
-      reporter_(dependencies_.options, node_options.run_id),
+      reporter_(dependencies_.options, node_options),
       advance_timer_(dependencies_.io_context) {
   const Transport& transport = dependencies_.transport;
   SubmitDisk([this, run = transport.GetRunIdentity(),
@@ -45,6 +49,13 @@ NodeRunner::NodeRunner(Dependencies dependencies, NodeOptions node_options)
 Node& NodeRunner::GetNodeForInput() {
   ScheduleAdvance();
   return *node_;
+}
+
+void NodeRunner::HoldDisk(std::function<void()> job) {
+  disk_thread_.Submit([job = std::move(job)] {
+    job();
+    std::this_thread::sleep_for(kDiskHoldDuration);
+  });
 }
 
 void NodeRunner::FlushOutput(Clock::time_point deadline) {

@@ -38,6 +38,9 @@ class NodeRunner final : private Host {
   Node& GetNodeForInput();
   const CommitReporter& reporter() const { return reporter_; }
 
+  // Runs `job` after the node's pending disk jobs, and delays later ones for a few seconds.
+  void HoldDisk(std::function<void()> job);
+
   // Writes the last report and the queued events, unless the disk hangs until `deadline`.
   void FlushOutput(Clock::time_point deadline);
 

@@ -1,4 +1,5 @@
 #include "worker/query_server.h"
+#include "store/run_files.h"
 
 namespace farpipe {
 namespace {
@@ -43,17 +44,45 @@ void QueryServer::HandleQuery(StopQuery /*query*/, const QueryResponder& respond
 }
 
 void QueryServer::HandleQuery(const CheckpointQuery& query, const QueryResponder& respond) {
-  const bool is_submitted =
-      disk_thread_.SubmitUnlessBacklogged([this, query, respond = respond]() mutable {
-        QueryReply reply;
-        try {
-          reply.body = AnswerCheckpointQuery(reader_, query);
-        } catch (const std::exception& error) {
-          reply.error = error.what();
-        }
-        asio::post(io_context_, [respond = std::move(respond), reply] { respond(reply); });
-      });
-  if (!is_submitted) respond({"too many queries are waiting for the disk", {}});
+  SubmitDiskJob([this, query] { return AnswerCheckpointQuery(reader_, query); }, respond);
+}
+
+void QueryServer::HandleQuery(ForkInventoryQuery query, const QueryResponder& respond) {
+  const auto read_disk = [this] {
+    return SharedBytes(
+        Serialize(ForkInventory{ReadRunHistory(reader_.GetDirectory()), ReadInventory(reader_)}));
+  };
+  if (!query.holds_checkpoints) return SubmitDiskJob(read_disk, respond);
+  callbacks_.hold_disk(CreateDiskJob(read_disk, respond));
+}
+
+void QueryServer::HandleQuery(const ForkQuery& query, const QueryResponder& respond) const {
+  try {
+    callbacks_.start_fork(query.history);
+    respond({});
+  } catch (const Error& error) {
+    respond({error.what(), {}});
+  }
+}
+
+std::function<void()> QueryServer::CreateDiskJob(std::function<SharedBytes()> read_disk,
+                                                 QueryResponder respond) {
+  return [this, read_disk = std::move(read_disk), respond = std::move(respond)]() mutable {
+    QueryReply reply;
+    try {
+      reply.body = read_disk();
+    } catch (const std::exception& error) {
+      reply.error = error.what();
+    }
+    asio::post(io_context_, [respond = std::move(respond), reply] { respond(reply); });
+  };
+}
+
+void QueryServer::SubmitDiskJob(std::function<SharedBytes()> read_disk,
+                                const QueryResponder& respond) {
+  if (!disk_thread_.SubmitUnlessBacklogged(CreateDiskJob(std::move(read_disk), respond))) {
+    respond({"too many queries are waiting for the disk", {}});
+  }
 }
 
 void QueryServer::RespondWithStatus(const QueryResponder& respond) const {

@@ -17,6 +17,9 @@ class QueryServer {
   struct Callbacks {
     std::function<StatusReport()> get_status;
     std::function<void()> request_stop;
+    // Runs a job in the order of the node's own writes, and delays the later ones.
+    std::function<void(std::function<void()>)> hold_disk;
+    std::function<void(const RunHistory&)> start_fork;  // Throws Error.
   };
 
   QueryServer(asio::io_context& io_context, const std::filesystem::path& state_directory,
@@ -31,6 +34,12 @@ class QueryServer {
   void HandleQuery(StatusQuery query, const QueryResponder& respond);
   void HandleQuery(StopQuery query, const QueryResponder& respond);
   void HandleQuery(const CheckpointQuery& query, const QueryResponder& respond);
+  void HandleQuery(ForkInventoryQuery query, const QueryResponder& respond);
+  void HandleQuery(const ForkQuery& query, const QueryResponder& respond) const;
+  // Returns a job for another thread that responds with the result or the error of `read_disk`.
+  std::function<void()> CreateDiskJob(std::function<SharedBytes()> read_disk,
+                                      QueryResponder respond);
+  void SubmitDiskJob(std::function<SharedBytes()> read_disk, const QueryResponder& respond);
   void RespondWithStatus(const QueryResponder& respond) const;
 
   asio::io_context& io_context_;

@@ -32,8 +32,9 @@ struct WorkerReport {
   std::optional<StateInfo> state;         // The newest in memory.
   double event_loop_cpu_seconds = 0;      // The protocol, TLS and TCP.
   uint64_t max_resident_bytes = 0;
-  FARPIPE_FIELDS(commits, sent_bytes, jobs, max_orthogonality_error, state, event_loop_cpu_seconds,
-                 max_resident_bytes)
+  int run_index = 0;  // In the RunHistory. A worker restarts in a fork, with the same descriptor.
+  FARPIPE_FIELDS(run_index, commits, sent_bytes, jobs, max_orthogonality_error, state,
+                 event_loop_cpu_seconds, max_resident_bytes)
 };
 
 // The size of the report's encoding in 8 bytes, and then that encoding.

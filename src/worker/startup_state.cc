@@ -1,8 +1,10 @@
 #include "worker/startup_state.h"
 
 #include <random>
+#include <thread>
 
 #include "base/memory_size.h"
+#include "fork/directory_switch.h"
 #include "model/fingerprint.h"
 #include "protocol/context.h"
 #include "stage/stage_engine.h"
@@ -15,12 +17,53 @@ namespace {
 
 constexpr size_t kMinSafeSecretBytes = 16;
 
+RunIdentity CreateRunIdentity(const WorkerOptions& options, bool is_waiting) {
+  const Config& config = options.config;
+  RunIdentity run{.definition = ListDefinition(config.definition),
+                  .numerics_fingerprint = GetExpectedNumericsFingerprint(),
+                  .history = config.history,
+                  .is_waiting = is_waiting};
+  if (!config.history.empty()) {
+    run.data_digest = config.history.back().data_digest;
+    return run;
+  }
+  std::vector<std::string>& lines = run.required_settings.emplace(ListGivenSettings(config));
+  if (options.fork_step) lines.push_back(fmt::format("fork_step = {}", *options.fork_step));
+  if (config.definition.initial_weights) {
+    lines.push_back(
+        fmt::format("initial_weights = \"{}\"", config.definition.origin.initial_weights_digest));
+  }
+  return run;
+}
+
+// The switch needs a little space, so a full disk is waited for, as at any restart.
+void SwitchStateDirectory(const std::filesystem::path& directory, const RunHistory& history) {
+  if (history.empty()) return;
+  const auto lock = GetPosixFileSystem().LockDirectory(directory);
+  for (bool has_warned = false;; has_warned = true) {
+    try {
+      return SwitchToFork(directory, history);
+    } catch (const Error& error) {
+      if (!has_warned) fmt::print(stderr, "farpipe: warning: {}; retrying\n", error.what());
+      std::this_thread::sleep_for(std::chrono::seconds(1));
+    }
+  }
+}
+
 }  // namespace
 
-StartupState LoadStartupState(const WorkerOptions& options) {
+StartupState LoadStartupState(WorkerOptions& options) {
+  CheckIsNotOutputDirectory(options.state_directory);
+  WorkerRun run = SelectWorkerRun(options.config, options.state_directory, Stage(options.stage),
+                                  options.fork_step);
+  options.config = std::move(run.config);
+  if (run.wait && run.wait->has_deadline && options.join_addresses.empty()) {
+    throw Error("{}", run.wait->reason);
+  }
+  ValidateWorkerOptions(options);
   const Config& config = options.config;
   std::random_device device;
-  StartupState state;
+  StartupState state{.wait = run.wait};
   state.node = {.name = options.name,
                 .stage = Stage(options.stage),
                 .site = options.site,
@@ -33,7 +76,7 @@ StartupState LoadStartupState(const WorkerOptions& options) {
       .incarnation = state.node.incarnation,
       .listen_address = options.listen_address,
       .secret = ReadSecretFile(options.secret_file),
-      .run = {ListDefinition(config.definition), GetExpectedNumericsFingerprint()},
+      .run = CreateRunIdentity(options, run.wait.has_value()),
       .peer_timeout = std::chrono::milliseconds(config.runtime.peer_timeout_ms),
       .socket_buffer_bytes = config.runtime.socket_buffer_bytes,
       .proxy_address = options.proxy_address,
@@ -58,6 +101,7 @@ StartupState LoadStartupState(const WorkerOptions& options) {
                               SumOwnAndCopiedStateBytes(state_sizes_bytes, state.node.stage),
                               kMaxTransientStepCount) +
       (static_cast<uint64_t>(config.runtime.event_log_mib) << 20);
+  SwitchStateDirectory(options.state_directory, config.history);
   state.is_restart = InspectStateDirectory(options.state_directory, state.transport.run);
   try {
     CheckStateDirectoryCapacity(options.state_directory, required_bytes);

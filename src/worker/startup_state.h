@@ -3,6 +3,7 @@
 #include <string>
 #include <vector>
 
+#include "fork/run_selection.h"
 #include "protocol/node.h"
 #include "transport/transport.h"
 #include "worker/worker_options.h"
@@ -17,9 +18,12 @@ struct StartupState {
   // recover without an operator, and is waited for; at the first start it is an error.
   bool is_restart = false;
   std::vector<std::string> warnings;
+  std::optional<RunWait> wait;
 };
 
-// Checks the secret, the memory and the state directory. Writes nothing. Throws Error.
-StartupState LoadStartupState(const WorkerOptions& options);
+// Completes `options.config` for the run in the state directory, and checks the options, the
+// secret, the memory and that directory. Writes nothing, except to switch it to a fork. Throws
+// Error.
+StartupState LoadStartupState(WorkerOptions& options);
 
 }  // namespace farpipe

@@ -3,23 +3,17 @@
 #include <unistd.h>
 
 #include <cstring>
-#include <fstream>
-#include <nlohmann/json.hpp>
 
 #include "base/text_file.h"
 #include "monitor/run_locator.h"
-#include "store/files.h"
 #include "store/free_space.h"
+#include "store/run_files.h"
 #include "store/state_directories.h"
 
 namespace farpipe {
 namespace {
 
 namespace fs = std::filesystem;
-using Json = nlohmann::ordered_json;
-
-constexpr int kFormatVersion = 1;
-constexpr const char* kIdentityFileName = "identity.json";
 
 void CheckIsWritable(const fs::path& directory) {
   fs::path ancestor = fs::absolute(directory);
@@ -28,6 +22,8 @@ void CheckIsWritable(const fs::path& directory) {
     throw Error("cannot write to {}: {}", ancestor.string(), std::strerror(errno));
   }
 }
+
+}  // namespace
 
 // A worker replaces the reports in its state directory, which would be those of the other command.
 void CheckIsNotOutputDirectory(const fs::path& directory) {
@@ -38,40 +34,17 @@ void CheckIsNotOutputDirectory(const fs::path& directory) {
   }
 }
 
-std::string FormatIdentity(const RunIdentity& run) {
-  Json identity = {{"definition", run.definition}, {"data_digest", run.data_digest->ToHex()}};
-  const std::string checksum = ComputeDigest(AsBytes(identity.dump())).ToHex();
-  identity.update({{"format_version", kFormatVersion}, {"checksum", checksum}});
-  return identity.dump(2) + "\n";
-}
-
-// A missing or damaged file is ignored: a peer supplies the data digest, and the store checks the
-// run ID.
-std::optional<RunIdentity> ReadIdentity(const fs::path& path) {
-  try {
-    const std::string text = ReadTextFile(path);
-    const Json identity = Json::parse(text);
-    RunIdentity run{.definition = identity.at("definition"),
-                    .data_digest = Digest::ParseHex(identity.at("data_digest").get<std::string>())};
-    if (FormatIdentity(run) == text) return run;
-  } catch (const Json::exception&) {
-  } catch (const Error&) {
-  }
-  return std::nullopt;
-}
-
-}  // namespace
-
 bool InspectStateDirectory(const fs::path& directory, RunIdentity& run) {
   FileSystem& file_system = GetPosixFileSystem();
-  CheckIsNotOutputDirectory(directory);
   // Released at once; the store takes the lock for good.
   if (fs::exists(directory)) file_system.LockDirectory(directory);
-  if (std::optional<RunIdentity> stored = ReadIdentity(directory / kIdentityFileName)) {
-    stored->numerics_fingerprint = run.numerics_fingerprint;
-    MergeRunIdentity(run, *stored, "the state directory " + directory.string());
+  if (const std::optional<RunRecord> stored = ReadIdentity(directory)) {
+    MergeRunIdentity(
+        run, {stored->definition, run.numerics_fingerprint, stored->data_digest, run.history},
+        "the state directory " + directory.string());
+    run.required_settings.reset();
   }
-  return fs::exists(directory / kIdentityFileName);
+  return fs::exists(directory / kIdentityName) || fs::exists(directory / kForksName);
 }
 
 void CheckStateDirectoryCapacity(const fs::path& directory, uint64_t required_bytes) {
@@ -89,10 +62,13 @@ void PrepareStateDirectory(const fs::path& directory, const RunIdentity& run,
   FileSystem& file_system = GetPosixFileSystem();
   CreatePrivateStateDirectory(directory);
   WriteContactFiles(directory, local_address);
-  if (!ReadIdentity(directory / kIdentityFileName)) {
-    ReplaceFile(file_system, fs::absolute(directory / kIdentityFileName),
-                [&](File& file) { file.Write(0, AsBytes(FormatIdentity(run))); });
-  }
+  if (!ReadIdentity(directory)) WriteIdentity(directory, {{}, run.definition, run.data_digest});
+}
+
+void RecordAdoptedRun(const fs::path& directory, const RunIdentity& run) {
+  CreatePrivateStateDirectory(directory);
+  if (!run.history.empty()) return WritePendingHistory(directory, run.history);
+  WriteIdentity(directory, {{}, run.definition, run.data_digest});
 }
 
 }  // namespace farpipe

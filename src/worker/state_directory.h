@@ -9,8 +9,11 @@
 
 namespace farpipe {
 
+// Throws Error if `directory` is that of `train` or `launch`.
+void CheckIsNotOutputDirectory(const std::filesystem::path& directory);
+
 // Writes nothing. Returns whether a worker has used `directory` before; `run` then adopts its data
-// digest. Throws Error if the directory belongs to another run or command, or is in use.
+// digest. Throws Error if the directory belongs to another run, or is in use.
 bool InspectStateDirectory(const std::filesystem::path& directory, RunIdentity& run);
 
 // Writes nothing. Throws Error if `directory` is not writable, or cannot grow to `required_bytes`.
@@ -22,5 +25,8 @@ void WriteContactFiles(const std::filesystem::path& directory, const std::string
 // Creates `directory`, and writes the run's identity and the contact files.
 void PrepareStateDirectory(const std::filesystem::path& directory, const RunIdentity& run,
                            const std::string& local_address);
+
+// Makes `run`, which has a data digest, the one that the worker continues at its next start.
+void RecordAdoptedRun(const std::filesystem::path& directory, const RunIdentity& run);
 
 }  // namespace farpipe

@@ -4,10 +4,14 @@
 #include <future>
 #include <random>
 
+#include "base/command_line.h"
 #include "base/descriptor_limit.h"
+#include "fork/recovery_advice.h"
 #include "model/fingerprint.h"
 #include "monitor/monitor.h"
 #include "stage/run_inputs.h"
+#include "trainer/run_progress.h"
+#include "transport/address.h"
 #include "worker/admission.h"
 #include "worker/node_runner.h"
 #include "worker/query_server.h"
@@ -23,6 +27,8 @@ constexpr std::chrono::milliseconds kJoinPollInterval{10};
 // How long an exiting worker waits for its peers, and again for its files.
 constexpr std::chrono::seconds kExitTimeout{2};
 constexpr std::chrono::seconds kStartupRetryInterval{1};
+// How long a worker whose command contradicts its directory looks for a peer that explains it.
+constexpr std::chrono::seconds kRunWaitTimeout{5};
 
 Time GetMonotonicTime() {
   return std::chrono::duration_cast<Time>(Clock::now().time_since_epoch());
@@ -50,6 +56,7 @@ class Worker final : private TransportListener {
   void OnConnectFailed(const std::string& address, ConnectFailure failure,
                        const std::string& reason) override;
   void OnClientRefused(const std::string& host, const std::string& reason) override;
+  void OnAdoptableRun(const WorkerName& peer, const RunIdentity& run) override;
   void OnNameTaken(const std::string& reason) override;
   void OnQuery(const SharedBytes& request, QueryResponder respond) override;
 
@@ -65,6 +72,10 @@ class Worker final : private TransportListener {
   Node* GetNodeForInput();
   StatusReport GetStatus();
   void RequestStop();
+  void HoldDisk(std::function<void()> job);
+  void StartFork(const RunHistory& history);
+  // The node's threads cannot be stopped, so the process restarts. Throws Error.
+  void RestartInRun(const RunIdentity& run, const std::string& message);
   void BeginExit(const NodeOutcome& outcome);
   Task<> CloseSessions();
   [[noreturn]] void ExitProcess();
@@ -72,6 +83,8 @@ class Worker final : private TransportListener {
   const WorkerOptions& options_;
   NodeOptions node_options_;
   const bool is_restart_;
+  const std::optional<RunWait> run_wait_;
+  bool is_switching_run_ = false;
   std::string waiting_for_;  // Empty once the listeners and the data are open.
   bool is_listening_ = false;
   asio::io_context io_context_{1};
@@ -92,12 +105,15 @@ Worker::Worker(const WorkerOptions& options, StartupState state)
     : options_(options),
       node_options_(std::move(state.node)),
       is_restart_(state.is_restart),
+      run_wait_(state.wait),
       transport_(io_context_, CreateInitialTransportOptions(state.transport), *this),
       admission_(options.join_addresses,
                  state.is_restart || options.config.definition.GetStageCount() == 1,
                  std::random_device()()),
-      query_server_(io_context_, options.state_directory,
-                    {[this] { return GetStatus(); }, [this] { RequestStop(); }}) {
+      query_server_(
+          io_context_, options.state_directory,
+          {[this] { return GetStatus(); }, [this] { RequestStop(); },
+           std::bind_front(&Worker::HoldDisk, this), std::bind_front(&Worker::StartFork, this)}) {
   for (const std::string& warning : state.warnings) console_.PrintWarning(warning);
 }
 
@@ -155,6 +171,15 @@ void Worker::OnClientRefused(const std::string& host, const std::string& reason)
   console_.PrintWarning(fmt::format("refused a connection from {}: {}", host, reason));
 }
 
+void Worker::OnAdoptableRun(const WorkerName& peer, const RunIdentity& run) {
+  if (outcome_ || !run.data_digest) return;
+  try {
+    RestartInRun(run, fmt::format("Switching to the run of worker {}.", peer));
+  } catch (const Error& error) {
+    console_.PrintWarning(error.what());
+  }
+}
+
 void Worker::OnNameTaken(const std::string& reason) {
   BeginExit({NodeOutcome::Kind::kFailed, fmt::format("--name must be unique, but {}", reason)});
 }
@@ -165,10 +190,12 @@ void Worker::OnQuery(const SharedBytes& request, QueryResponder respond) {
 
 Task<> Worker::Start() {
   co_await WaitForResource("its address", &Worker::OpenListeners);
-  co_await WaitForResource("its data", &Worker::OpenData);
+  if (run_wait_)
+    console_.PrintLine("Asking the other workers for the run, because " + run_wait_->reason);
+  if (!run_wait_) co_await WaitForResource("its data", &Worker::OpenData);
   if (outcome_) co_return;
   RunIdentity run = transport_.GetRunIdentity();
-  if (options_.stage == 0) {
+  if (options_.stage == 0 && !run_wait_) {
     run.data_digest = node_options_.dataset->digest();
     MergeRunIdentity(run, transport_.GetRunIdentity(),
                      "the state directory " + options_.state_directory.string());
@@ -244,7 +271,11 @@ Task<> Worker::OpenData() {
 }
 
 Task<> Worker::JoinRun() {
+  const Clock::time_point deadline = Clock::now() + kRunWaitTimeout;
   while (true) {
+    if (run_wait_ && run_wait_->has_deadline && Clock::now() > deadline) {
+      BeginExit({NodeOutcome::Kind::kFailed, run_wait_->reason});
+    }
     StartNodeIfAdmitted();
     if (runner_ || outcome_) co_return;  // From here on the node dials.
     if (const auto address = admission_.SelectAddress(GetMonotonicTime())) {
@@ -256,16 +287,19 @@ Task<> Worker::JoinRun() {
 
 void Worker::StartNodeIfAdmitted() {
   const std::optional<Digest>& data_digest = transport_.GetRunIdentity().data_digest;
-  if (runner_ || outcome_ || !data_digest) return;
+  if (runner_ || outcome_ || !data_digest || run_wait_) return;
   if (transport_.GetSessionCount() == 0 && !admission_.MayStartWithoutSession()) return;
   if (node_options_.dataset && node_options_.dataset->digest() != *data_digest) {
     console_.PrintWarning(
         "this worker's data differs from the run's, so it cannot move to stage 0");
     node_options_.dataset = nullptr;
   }
-  node_options_.run_id =
-      ComputeRunId(ComputeDefinitionDigest(options_.config.definition), *data_digest);
-  console_.PrintLine("Joined run " + node_options_.run_id.ToHex());
+  transport_.SettleRunIdentity();
+  node_options_.run_id = ComputeOriginalRunId(options_.config, *data_digest);
+  const RunHistory& history = options_.config.history;
+  console_.PrintLine("Joined run " +
+                     (history.empty() ? node_options_.run_id : history.back().run_id).ToHex());
+  console_.PrintLine(DescribeRun(options_.config));
   runner_.emplace(
       NodeRunner::Dependencies{options_, io_context_, transport_, console_, trace_.get(),
                                [this](const NodeOutcome& outcome) { BeginExit(outcome); }},
@@ -304,6 +338,33 @@ void Worker::RequestStop() {
   }
 }
 
+void Worker::HoldDisk(std::function<void()> job) {
+  if (runner_) return runner_->HoldDisk(std::move(job));
+  startup_thread_.Submit(std::move(job));
+}
+
+void Worker::StartFork(const RunHistory& history) {
+  if (is_switching_run_) return;  // A peer was faster than the client.
+  if (outcome_) throw Error("worker {} is exiting", options_.name);
+  ValidateHistory(history);
+  const RunIdentity& current = transport_.GetRunIdentity();
+  if (history.size() < 2) throw Error("the request names no fork");
+  if (history.size() == current.history.size() &&
+      history.back().run_id == current.history.back().run_id) {
+    return;
+  }
+  const RunRecord& fork = history.back();
+  const RunIdentity run{fork.definition, current.numerics_fingerprint, fork.data_digest, history};
+  if (!ShouldAdoptRun(current, run)) throw Error("worker {} has another run", options_.name);
+  RestartInRun(run, "Switching to a fork.");
+}
+
+void Worker::RestartInRun(const RunIdentity& run, const std::string& message) {
+  RecordAdoptedRun(options_.state_directory, run);
+  is_switching_run_ = true;
+  BeginExit({NodeOutcome::Kind::kStopped, message});
+}
+
 void Worker::BeginExit(const NodeOutcome& outcome) {
   if (outcome_) return;
   outcome_ = outcome;
@@ -321,9 +382,25 @@ Task<> Worker::CloseSessions() {
 }
 
 void Worker::ExitProcess() {
+  if (is_switching_run_) {
+    if (trace_) trace_->Flush(Clock::now() + kExitTimeout);
+    console_.PrintLine(outcome_->message);
+    console_.Flush(Clock::now() + kExitTimeout);
+    // Peers know the port, even if the system chose it.
+    std::vector<std::string> arguments = ReadCommandLine();
+    const std::string host = ParseAddress(options_.listen_address).host;
+    if (is_listening_)
+      arguments.push_back("--listen=" + FormatAddress({host, transport_.GetListenPort()}));
+    RestartProcess(std::move(arguments),
+                   {options_.report_descriptor, options_.disk_delay_descriptor});
+  }
   if (runner_) runner_->FlushOutput(Clock::now() + kExitTimeout);
   if (trace_) trace_->Flush(Clock::now() + kExitTimeout);
   const bool has_failed = outcome_->kind == NodeOutcome::Kind::kFailed;
+  if (has_failed && options_.report_descriptor < 0) {
+    outcome_->message = AddRecoveryAdvice(outcome_->message, options_.config,
+                                          options_.state_directory, /*has_all_stages=*/false);
+  }
   if (!outcome_->message.empty()) {
     console_.PrintLine((has_failed ? "farpipe: error: " : "") + outcome_->message);
   }
@@ -338,8 +415,7 @@ void Worker::ExitProcess() {
 
 }  // namespace
 
-void RunWorker(const WorkerOptions& options) {
-  ValidateWorkerOptions(options);
+void RunWorker(WorkerOptions options) {
   SelectVerifiedIsa();
   RaiseDescriptorLimit();
   std::signal(SIGPIPE, SIG_IGN);

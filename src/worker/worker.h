@@ -7,6 +7,6 @@ namespace farpipe {
 // Runs one worker, and ends the process without waiting for a job that hangs; report.h lists the
 // exit statuses. Throws Error, with the disk unchanged, if the options, the data or the state
 // directory are unusable.
-[[noreturn]] void RunWorker(const WorkerOptions& options);
+[[noreturn]] void RunWorker(WorkerOptions options);
 
 }  // namespace farpipe

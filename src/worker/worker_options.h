@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -10,7 +11,8 @@ namespace farpipe {
 
 // The arguments of `farpipe worker`.
 struct WorkerOptions {
-  Config config;
+  Config config;  // RunWorker completes it.
+  std::optional<Step> fork_step;
   std::string name;
   int stage = 0;
   std::string site;

@@ -166,7 +166,9 @@ std::map<WorkerName, std::vector<StateSource>> CopyPlanner::PlanCopies(
   for (const auto& [step, state] : view.states) {
     const bool mirrors = step == mirroring_step_;
     if (step == Step(0) || !context_.retention.IsCheckpointStep(step)) continue;
-    if (step < view.committed_step && !mirrors) continue;
+    // Workers enter a fork one by one, with the copies of its first state that the parent made.
+    if ((step < view.committed_step || step == context_.retention.origin_step) && !mirrors)
+      continue;
     Holders holders = ListExpectedHolders(view, state);
     // A disk that is slow, but within its timeout, must not set the rate of commits.
     Holders slow_holders;

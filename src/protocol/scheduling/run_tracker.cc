@@ -41,6 +41,7 @@ void RunTracker::Update(const StageSummary& own_summary) {
   }
   // Going back discards work in memory, so a report that is only late must not cause it.
   if (common_step < GetBaseStep()) {
+    if (common_step < Step(context_.options.definition->origin.fork.step)) return;
     if (!unavailable_since_ || is_lagging) unavailable_since_ = context_.now;
     const bool has_waited =
         context_.now >=

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <set>
+#include <string>
+#include <vector>
+
+namespace farpipe {
+
+// Returns this process's arguments, starting with the program's name.
+std::vector<std::string> ReadCommandLine();
+
+// Returns one line that a POSIX shell splits into `arguments`.
+std::string FormatShellCommand(const std::vector<std::string>& arguments);
+
+// Replaces this process by the same build with `arguments`, even if its file has been replaced.
+// Closes every descriptor but the standard ones and `kept_descriptors`. Throws Error.
+[[noreturn]] void RestartProcess(std::vector<std::string> arguments,
+                                 const std::set<int>& kept_descriptors);
+
+}  // namespace farpipe

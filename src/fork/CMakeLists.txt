@@ -1,0 +1,1 @@
+farpipe_add_library(fork farpipe_store)

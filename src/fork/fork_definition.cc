@@ -1,0 +1,102 @@
+#include "fork/fork_definition.h"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "stage/run_inputs.h"
+#include "stage/stage_state.h"
+
+namespace farpipe {
+namespace {
+
+void CheckModelIsUnchanged(const RunDefinition& parent, const RunDefinition& fork) {
+  const auto list_model_lines = [](const RunDefinition& definition) {
+    std::vector<std::string> lines = ListDefinition(definition);
+    std::erase_if(lines, [](const std::string& line) {
+      // The last three change no tensor.
+      return !line.starts_with("model.") || line.starts_with("model.rope_") ||
+             line.starts_with("model.max_position_embeddings") ||
+             line.starts_with("model.rms_norm_eps");
+    });
+    return lines;
+  };
+  if (list_model_lines(parent) == list_model_lines(fork)) return;
+  throw Error(
+      "a fork cannot change the model: {}. To change it, export the run and start another with "
+      "data.initial_weights",
+      DescribeRunMismatch(list_model_lines(parent), list_model_lines(fork)));
+}
+
+void CheckAnchorsAreUnchanged(const StageContext& parent, const StageContext& fork) {
+  const auto describe_anchors = [](const StageContext& context) {
+    return std::tuple(context.HasInputAnchors(), context.HasOutputAnchors(),
+                      context.anchors ? context.parameters.back().column_count : 0);
+  };
+  if (describe_anchors(parent) == describe_anchors(fork)) return;
+  throw Error(
+      "a fork cannot add, remove or resize the anchor tables of stage {}, which are part of the "
+      "model; keep compression.anchors, compression.anchor_rank and compression.standard_model",
+      fork.stage);
+}
+
+void CheckSteps(const Config& config, const RunDefinition& parent, Step fork_step) {
+  const TrainingSettings& training = config.definition.training;
+  if (Step(training.steps) < fork_step) {
+    throw Error("training.steps ({}) must be at least the step of the fork ({})", training.steps,
+                fork_step);
+  }
+  if (config.given_settings.contains("training.skip_batches") && !training.skip_batches.empty() &&
+      training.skip_batches != parent.training.skip_batches &&
+      Step(training.skip_batches.front()) <= fork_step) {
+    throw Error("training.skip_batches ([{}]) must start after the step of the fork ({})",
+                fmt::join(training.skip_batches, ", "), fork_step);
+  }
+}
+
+}  // namespace
+
+Digest ComputeDataDigest(Config config, const RunHistory& history,
+                         const std::filesystem::path& record_directory) {
+  const RunDefinition current = ParseDefinition(history.back().definition);
+  ResolveDefinition(config, &current);
+  return OpenRunInputs(config, record_directory).dataset->digest();
+}
+
+RunRecord CreateFork(const RunHistory& history, const RunCommit& commit, Config config,
+                     Digest data_digest) {
+  const Step step = commit.record.step;
+  const int parent_index = FindComputingRun(history, commit.run_index, step);
+  const auto parent =
+      std::make_shared<const RunDefinition>(ParseDefinition(history.at(parent_index).definition));
+
+  RunDefinition inherited = ParseDefinition(history.back().definition);
+  if (inherited.training.validation_microbatches == 0 && !config.data.validation.empty() &&
+      history.back().data_digest.value_or(data_digest) != data_digest) {
+    inherited.training.validation_microbatches = TrainingSettings().validation_microbatches;
+  }
+  inherited.origin = {.initial_weights_digest = parent->origin.initial_weights_digest,
+                      .fork = {.step = step.value(),
+                               .commit_digest = ComputeCommitDigest(commit.record).ToHex(),
+                               .token_count = parent->CountTrainedTokens(step),
+                               .data_position = parent->GetDataPosition(step)}};
+  std::vector<StageContext> parent_stages;
+  for (Stage stage; stage < Stage(parent->GetStageCount()); ++stage) {
+    parent_stages.emplace_back(parent, Digest(), stage);
+    inherited.origin.fork.state_sizes_bytes.push_back(
+        static_cast<double>(GetMaxStateSizeBytes(parent_stages.back())));
+  }
+  ResolveDefinition(config, &inherited);
+
+  CheckModelIsUnchanged(*parent, config.definition);
+  CheckSteps(config, *parent, step);
+  const auto definition = std::make_shared<const RunDefinition>(config.definition);
+  for (const StageContext& stage : parent_stages) {
+    CheckAnchorsAreUnchanged(stage, StageContext(definition, Digest(), stage.stage));
+  }
+  const std::vector<std::string> lines = ListDefinition(*definition);
+  return {ComputeRunId(lines, data_digest), lines, data_digest, parent_index, step};
+}
+
+}  // namespace farpipe

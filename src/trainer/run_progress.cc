@@ -1,0 +1,43 @@
+#include "trainer/run_progress.h"
+
+#include <fmt/format.h>
+
+namespace farpipe {
+
+RunProgress ComputeRunProgress(const RunDefinition& definition, Step step,
+                               int64_t train_token_count) {
+  RunProgress progress{.token_count = definition.CountTrainedTokens(step)};
+  if (step > Step(0)) {
+    progress.learning_rate =
+        definition.optimizer.learning_rate *
+        ComputeScheduleFactor(definition.optimizer, step, definition.training.steps);
+  }
+  if (train_token_count > 0) {
+    progress.epoch_count = static_cast<double>(definition.GetDataPosition(step)) /
+                           static_cast<double>(train_token_count);
+  }
+  return progress;
+}
+
+std::string DescribeRun(const Config& config) {
+  const RunDefinition& definition = config.definition;
+  const CompressionLayout layout =
+      ResolveCompression(definition.compression, definition.GetPipelineShape());
+  size_t model_count = 0;
+  size_t boundary_count = 0;
+  for (Stage stage; stage < Stage(definition.GetStageCount()); ++stage) {
+    for (const TensorSpec& tensor : ListTensors(definition.GetStageShape(stage))) {
+      model_count += tensor.row_count * tensor.column_count;
+    }
+    if (stage == Stage(0)) continue;
+    boundary_count +=
+        static_cast<size_t>(definition.model.vocab_size) * layout.anchor_ranks[stage.value()];
+  }
+  std::string text = fmt::format("The model has {} parameters in {} stages", model_count,
+                                 definition.GetStageCount());
+  if (boundary_count > 0) text += fmt::format(", and {} more in anchor tables", boundary_count);
+  text += ".";
+  return config.history.empty() ? text : text + "\n" + DescribeFork(config.history);
+}
+
+}  // namespace farpipe

@@ -1,0 +1,254 @@
+"""Forks of `train`, `launch`, workers and running clusters. `train` is the reference for all."""
+
+import json
+import os
+import re
+import shlex
+import shutil
+import signal
+import subprocess
+
+import pytest
+from launched_run import (ENDLESS_RUN, FIXED_STAGES, RVQ_SETTINGS, TIMEOUT_SECONDS, check_success,
+                          create_workers, generate_tokens, read_json_lines, read_tree, remove_times,
+                          run_farpipe, wait_until, write_shard)
+
+ALL_SNAPSHOTS = {"checkpoint.keep_snapshots": 1000}
+CONSTANT_RATE = {"optimizer.decay_fraction": 0}
+
+
+def format_overrides(settings):
+    return [f"--set={name}={json.dumps(value)}" for name, value in (settings or {}).items()]
+
+
+def train(run, name="train", fork_step=None, settings=None):
+    return run_farpipe("train", run.config_path, "--output", run.directory / name, "--threads", 1,
+                       *(["--fork-at", fork_step] if fork_step else []),
+                       *format_overrides(settings))
+
+
+def read_commits(directory):
+    return remove_times(read_json_lines(directory / "commits.jsonl"))
+
+
+def train_commits(run, name="train", fork_step=None, settings=None):
+    check_success(train(run, name, fork_step, settings))
+    return read_commits(run.directory / name)
+
+
+def list_losses(commits):
+    return [(commit["loss"], commit.get("validation_loss")) for commit in commits]
+
+
+def evaluate(*arguments):
+    return json.loads(check_success(run_farpipe("evaluate", *arguments)).stdout)
+
+
+def train_reference_fork(run, fork_step, settings):
+    """Returns the commits of a fork of an endless run, computed by `train`."""
+    parent = run.start_process(
+        ["train", run.config_path, "--output", run.directory / "train", "--threads", 1,
+         "--set=checkpoint.snapshot_every=1", "--set=checkpoint.keep_snapshots=100000"],
+        run.directory / "train.log")
+    wait_until(lambda: len(read_commits(run.directory / "train")) >= fork_step, "the parent exists")
+    parent.kill()
+    parent.wait()
+    return train_commits(run, "train", fork_step, settings)
+
+
+@pytest.mark.parametrize("settings", [{}, RVQ_SETTINGS, {"optimizer.name": "adamw"},
+                                      {"training.update_delay": 1}])
+def test_a_fork_without_changes_has_the_losses_of_the_unbroken_run(run, settings):
+    run.configure([], {**ALL_SNAPSHOTS, **settings})
+    parent = train_commits(run)
+    parent_checkpoints = sorted(os.listdir(run.directory / "train/state/checkpoints"))
+    fork = train_commits(run, fork_step=10)
+    assert list_losses(fork) == list_losses(parent)
+    assert fork[:10] == parent[:10] and fork[10]["digest"] != parent[10]["digest"]
+    assert parent_checkpoints == sorted(
+        os.listdir(run.directory / "train/state/parents/0/checkpoints"))
+    for directory in ["train", "train/state/parents/0"]:
+        check_success(run_farpipe("verify", run.directory / directory))
+    # The same command, with or without --fork-at, resumes the fork.
+    assert train_commits(run, fork_step=10) == fork == train_commits(run)
+    assert os.listdir(run.directory / "train/state/parents") == ["0"]
+
+
+def test_extends_shortens_and_returns_to_the_parent(run):
+    run.configure([], {**ALL_SNAPSHOTS, **CONSTANT_RATE, "training.validate_every": 5})
+    expected = list_losses(train_commits(run, "unbroken", settings={"training.steps": 45}))
+    train_commits(run)
+    assert "--fork-at" in train(run, settings={"training.steps": 40}).stderr
+    for fork_step, step_count in [(30, 40), (15, 20), (10, 10), (35, 45)]:
+        commits = train_commits(run, "train", fork_step, {"training.steps": step_count})
+        assert list_losses(commits) == expected[:step_count]
+        assert evaluate(run.directory / "train")["digest"] == commits[-1]["digest"]
+        check_success(run_farpipe("verify", run.directory / "train"))
+    assert evaluate(run.directory / "train", "--step", 5)["loss"] == expected[4][1]
+    assert "another run" in train(run).stderr
+
+
+def test_keeps_the_data_position_and_skips_batches(run):
+    """Without updates, a loss identifies its batch."""
+    run.configure([], {**ALL_SNAPSHOTS, "optimizer.learning_rate": 0, "compression.ratio": 1})
+    losses = [commit["loss"] for commit in train_commits(run)]
+    skipping = {"training.skip_batches": [13, 15], "training.steps": 20}
+    commits = train_commits(run, "train", 10, skipping)
+    assert [commit["loss"] for commit in commits] == losses[:12] + losses[15:23]
+    commits = train_commits(run, "train", 15, {"training.microbatches": 12, "training.steps": 18})
+    assert [commit["loss"] for commit in commits[15:]] == pytest.approx(
+        [(losses[index] + losses[index + 1]) / 2 for index in (18, 20, 22)], abs=1e-6)
+
+
+@pytest.mark.parametrize("settings", [
+    {"compression.bits": 6}, {"compression.rank": 24}, {"compression.rank": 14}, RVQ_SETTINGS,
+    {"compression.quantizer": "transform"}, {"optimizer.name": "adamw"},
+    {"training.update_delay": 1}, {"training.sequence_length": 24, "training.microbatch_size": 2},
+    {"training.validate_every": 3, "training.validation_microbatches": 10},
+    {"data.train": ["other.bin"]}], ids=str)
+def test_continues_from_the_whole_state_with_other_settings(run, settings, monkeypatch):
+    monkeypatch.chdir(run.directory)
+    write_shard(run.directory / "other.bin", generate_tokens(10000, seed=3))
+    run.configure([], {**ALL_SNAPSHOTS, "training.steps": 50})
+    parent = train_commits(run)
+    fork = train_commits(run, "train", 40, settings)
+    assert fork[:40] == parent[:40] and list_losses(fork) != list_losses(parent)
+    assert max(commit["loss"] for commit in fork[40:]) < parent[15]["loss"]
+    assert evaluate(run.directory / "train")["loss"] == fork[-1]["validation_loss"]
+    check_success(run_farpipe("export", run.directory / "train", "--output", "model"))
+
+
+@pytest.mark.parametrize("fork_step, settings, message", [
+    (11, {}, r"not retained; the steps available to --fork-at are \[5, 10, 15, 20, 25, 29, 30\]"),
+    (31, {}, "the last commit is step 30"),
+    (10, {"model.intermediate_size": 48}, "cannot change the model.*intermediate_size = 48"),
+    (10, {"compression.anchor_rank": 4}, "anchor tables"),
+    (10, {"training.steps": 9}, r"training.steps \(9\) must be at least"),
+    (10, {"training.skip_batches": [8, 12]}, "must start after the step of the fork"),
+])
+def test_refuses_a_fork_and_changes_nothing(run, fork_step, settings, message):
+    run.configure([], ALL_SNAPSHOTS)
+    train_commits(run)
+    files = read_tree(run.directory / "train")
+    result = train(run, "train", fork_step, settings)
+    assert result.returncode == 1 and re.search(message, result.stderr), result.stderr
+    assert read_tree(run.directory / "train") == files
+
+
+def test_completes_an_interrupted_switch(run):
+    run.configure([], ALL_SNAPSHOTS)
+    train_commits(run, "interrupted")
+    shutil.copytree(run.directory / "interrupted", run.directory / "train")
+    settings = {"optimizer.learning_rate": 0.01}
+    expected = train_commits(run, "train", 10, settings)
+    output = run.directory / "interrupted"
+    for directory, name in [(output, "commits.jsonl"), (output / "state", "checkpoints")]:
+        shutil.copy(run.directory / "train/forks.json", directory / "forks.pending.json")
+        (directory / "parents/0.moving").mkdir(parents=True)
+        (directory / name).rename(directory / "parents/0.moving" / name)
+    assert train_commits(run, "interrupted") == expected
+
+
+@pytest.mark.parametrize("command", ["train", "launch"])
+def test_a_divergence_gives_the_command_that_recovers(run, command):
+    run.configure(create_workers([1, 1, 1]), ALL_SNAPSHOTS)
+    output = run.directory / "run's output"
+    arguments = [command, run.config_path, "--output", output, "--threads", 1]
+    check_success(run_farpipe(*arguments))
+    expected = list_losses(read_commits(output))
+    result = run_farpipe(*arguments, "--fork-at", 10, "--set", "optimizer.learning_rate=1e20")
+    assert result.returncode == 1 and "non-finite" in result.stderr
+    check_success(subprocess.run(shlex.split(result.stderr.splitlines()[-1]), capture_output=True,
+                                 text=True, timeout=TIMEOUT_SECONDS))
+    assert list_losses(read_commits(output)) == expected
+
+
+def test_launch_forks_with_a_wiped_worker(run):
+    run.configure(create_workers([2, 2, 2]), ALL_SNAPSHOTS)
+    assert run.launch() == 0
+    train_commits(run)
+    shutil.rmtree(run.get_worker_directory("s1a"))
+    settings = {"training.steps": 40, "compression.rank": 8}
+    assert run.launch("--fork-at", 20, *format_overrides(settings)) == 0
+    assert remove_times(run.read_commits()) == train_commits(run, "train", 20, settings)
+    check_success(run_farpipe("verify", run.output_directory))
+
+
+def test_forks_a_running_cluster_and_a_paused_worker_follows(run):
+    write_shard(run.directory / "other.bin", generate_tokens(10000, seed=3))
+    run.configure(create_workers([2, 2, 2]),
+                  {**ENDLESS_RUN, **FIXED_STAGES, "checkpoint.snapshot_every": 1000000})
+    launcher = run.start_launch()
+    run.wait_for_step(8, launcher)
+    run.wait_for_status(lambda status: len(status["workers"]) == 6, "all workers have joined")
+    pids = [run.read_pid("s0a"), run.read_pid("s1b")]
+    os.kill(pids[1], signal.SIGSTOP)
+    refusal = run_farpipe("fork", run.output_directory, "--set=model.hidden_size=64")
+    assert refusal.returncode == 1 and "cannot change the model" in refusal.stderr
+
+    settings = {"optimizer.learning_rate": 0.01, "data.train": [str(run.directory / "other.bin")]}
+    result = check_success(run_farpipe("fork", run.output_directory, *format_overrides(settings)))
+    assert "5 workers" in result.stdout and "s1b" in result.stdout
+    first_step = int(re.search(r"at step (\d+)", result.stdout)[1])
+    wait_until((run.output_directory / "forks.json").exists, "the launcher follows the fork")
+    run.wait_for_step(first_step + 5, launcher)
+    assert not any(event.get("detail") for name in ["s0a", "s0b", "s1a", "s2a", "s2b"]
+                   for event in run.read_events(name, "load") if event["step"] == first_step)
+    os.kill(pids[1], signal.SIGCONT)
+    wait_until((run.get_worker_directory("s1b") / "forks.json").exists, "s1b follows the fork")
+    wait_until(lambda: run.read_events("s1b", "update"), "s1b takes part in the fork")
+    assert pids == [run.read_pid("s0a"), run.read_pid("s1b")]
+
+    ending = {"training.steps": first_step + 4}
+    check_success(run_farpipe("fork", run.output_directory, "--fork-at", first_step,
+                              *format_overrides(ending)))
+    assert launcher.wait(TIMEOUT_SECONDS) == 0
+    assert remove_times(run.read_commits()) == train_reference_fork(run, first_step,
+                                                                    {**settings, **ending})
+    check_success(run_farpipe("verify", run.output_directory))
+    assert run.launch() == 0  # The original command stays valid.
+
+
+def start_worker(run, stage, name, *arguments):
+    """The worker joins the one named `first`, or is that one."""
+    first_address = run.get_worker_directory("first") / "address"
+    if name == "first":
+        first_address.unlink(missing_ok=True)
+    join = [""] if name == "first" else [first_address.read_text().strip()]
+    process = run.start_worker(name, stage, *arguments, join=join,
+                               secret_path=run.directory / "secret")
+    wait_until(first_address.exists, "the first worker listens")
+    return process
+
+
+def configure_workers(run, settings):
+    run.configure([], {**ALL_SNAPSHOTS, **FIXED_STAGES, "model.layers_per_stage": [1, 1],
+                       **settings})
+    (run.directory / "secret").write_text("a secret of enough characters")
+    (run.directory / "secret").chmod(0o600)
+
+
+def test_workers_fork_with_or_without_the_option(run):
+    configure_workers(run, {})
+    train_commits(run)
+    for fork_step, settings in [(None, {}), (20, {"training.steps": 35}),
+                                (10, {"training.steps": 15})]:
+        options = [f"--fork-at={fork_step}", *format_overrides(settings)] if fork_step else []
+        workers = [start_worker(run, 0, "first", *options),
+                   start_worker(run, 1, "second", *(options if fork_step == 20 else []))]
+        assert [worker.wait(TIMEOUT_SECONDS) for worker in workers] == [0, 0]
+        expected = train_commits(run, "train", fork_step, settings)
+        for name in ["first", "second"]:
+            assert read_commits(run.get_worker_directory(name)) == expected
+
+
+def test_a_new_worker_takes_unset_settings_from_its_first_peer(run):
+    configure_workers(run, {})
+    train_commits(run, "first")
+    check_success(run_farpipe("export", run.directory / "first", "--output", run.directory / "m"))
+    settings = {"optimizer.beta1": 0.5, "data.initial_weights": str(run.directory / "m")}
+    expected = train_commits(run, settings=settings)
+    workers = [start_worker(run, 0, "first", *format_overrides(settings)),
+               start_worker(run, 1, "second", *format_overrides(settings)[1:])]
+    assert [worker.wait(TIMEOUT_SECONDS) for worker in workers] == [0, 0]
+    assert read_commits(run.get_worker_directory("second")) == expected
