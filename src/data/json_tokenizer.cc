@@ -1,8 +1,8 @@
 #include "data/json_tokenizer.h"
 
 #include <cstring>
-#include <mutex>
 
+#include "data/object_pool.h"
 #include "data/python_client.h"
 
 namespace farpipe {
@@ -25,8 +25,9 @@ class JsonTokenizer : public Tokenizer {
  public:
   explicit JsonTokenizer(TokenizerFile file)
       : file_(std::move(file)), end_token_(file_.ReadEndToken()) {
-    const std::vector<std::string> sizes =
-        LoadInClient(*idle_clients_.emplace_back(std::make_unique<PythonClient>()));
+    auto client = std::make_unique<PythonClient>();
+    const std::vector<std::string> sizes = LoadInClient(*client);
+    clients_.ReturnObject(std::move(client));
     vocab_size_ = std::stoi(sizes.at(0));
     end_of_document_id_ = std::stoi(sizes.at(1));
     if (end_token_.empty()) {
@@ -73,18 +74,13 @@ class JsonTokenizer : public Tokenizer {
   std::vector<std::string> CallIdleClient(std::string_view name,
                                           const std::vector<std::string_view>& arguments,
                                           std::string_view operation) const {
-    std::unique_ptr<PythonClient> client;
-    if (const std::lock_guard lock(mutex_); !idle_clients_.empty()) {
-      client = std::move(idle_clients_.back());
-      idle_clients_.pop_back();
-    }
+    std::unique_ptr<PythonClient> client = clients_.TakeObject();
     if (!client) {
       client = std::make_unique<PythonClient>();
       LoadInClient(*client);
     }
     std::vector<std::string> results = client->CallFunction(name, arguments, operation);
-    const std::lock_guard lock(mutex_);
-    idle_clients_.push_back(std::move(client));
+    clients_.ReturnObject(std::move(client));
     return results;
   }
 
@@ -92,8 +88,7 @@ class JsonTokenizer : public Tokenizer {
   std::string end_token_;
   int vocab_size_ = 0;
   int32_t end_of_document_id_ = -1;
-  mutable std::mutex mutex_;
-  mutable std::vector<std::unique_ptr<PythonClient>> idle_clients_;
+  mutable ObjectPool<PythonClient> clients_;
 };
 
 }  // namespace

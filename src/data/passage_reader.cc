@@ -22,13 +22,28 @@ size_t CountValidBytes(std::string_view text) {
   return utf8::find_invalid(text.begin(), text.end()) - text.begin();
 }
 
-// A JSON array or an indented object counts too, so that it is refused instead of read as text.
-bool IsJson(const std::string& name, std::string_view prefix) {
+// A JSON array or an indented object counts too, so that it is refused instead of read as text. So
+// does a record after a comment or a cut line.
+bool IsJson(const std::string& name, LineReader& lines, const std::string& text_field) {
+  constexpr int kInspectedLines = 4;
   static const std::regex kNamePattern(R"(\.(jsonl|ndjson|json)(\.(gz|zstd?))?$)",
                                        std::regex::icase);
-  static const std::regex kContentPattern(R"(^\s*(\[\s*)?\{\s*"[^"\n]*"\s*:)");
-  return std::regex_search(name, kNamePattern) ||
-         std::regex_search(prefix.begin(), prefix.end(), kContentPattern);
+  static const std::regex kStartPattern(R"(\s*(\[\s*)?\{\s*"[^"\n]*"\s*:)");
+  std::string_view text = lines.PeekBytes(kMaxTextLineBytes);
+  const std::string_view prefix = text.substr(0, kInspectedBytes);
+  if (std::regex_search(name, kNamePattern) ||
+      std::regex_search(prefix.begin(), prefix.end(), kStartPattern,
+                        std::regex_constants::match_continuous)) {
+    return true;
+  }
+  for (int i = 0; i < kInspectedLines && !text.empty(); ++i) {
+    const std::string_view line = text.substr(0, text.find('\n'));
+    if (line.starts_with('{') && nlohmann::json::parse(line, nullptr, false).contains(text_field)) {
+      return true;
+    }
+    text.remove_prefix(std::min(line.size() + 1, text.size()));
+  }
+  return false;
 }
 
 }  // namespace
@@ -41,11 +56,11 @@ PassageReader::~PassageReader() = default;
 void PassageReader::ReadFile(const InputFile& file) {
   const int64_t start_bytes = input_bytes_;
   LineReader lines(file, input_bytes_);
+  const bool is_json = options_.format == TextFormat::kAutomatic
+                           ? IsJson(file.name, lines, options_.text_field)
+                           : options_.format == TextFormat::kJsonLines;
   const std::string_view prefix = lines.PeekBytes(kInspectedBytes);
   const RecognizedFormat format = RecognizeFormat(prefix);
-  const bool is_json = options_.format == TextFormat::kAutomatic
-                           ? IsJson(file.name, prefix)
-                           : options_.format == TextFormat::kJsonLines;
   if (format.signature == FileSignature::kParquet) {
     ReadParquet(file, start_bytes);
   } else if (format.signature != FileSignature::kNone) {

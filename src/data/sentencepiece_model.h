@@ -107,4 +107,12 @@ struct SentencePieceModel {
 // SentencePiece writes a space as this character.
 inline constexpr std::string_view kSpaceSymbol = "\u2581";
 
+inline std::string RestoreSpaces(std::string piece) {
+  for (size_t start = 0; (start = piece.find(kSpaceSymbol, start)) != std::string::npos;) {
+    piece.erase(start + 1, kSpaceSymbol.size() - 1);
+    piece[start] = ' ';
+  }
+  return piece;
+}
+
 }  // namespace farpipe

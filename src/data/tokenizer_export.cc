@@ -128,11 +128,10 @@ Json ConvertToJson(SentencePieceModel model) {
     return nullptr;
   }
   Json special_tokens = Json::array();
-  const std::regex space_symbol{std::string(kSpaceSymbol)};
   for (size_t id = 0; id < model.pieces.size(); ++id) {
     Piece& piece = model.pieces[id];
     // With spaces in the pieces, a U+2581 in the text becomes bytes, as in training.
-    if (model.IsLossless()) piece.text = std::regex_replace(piece.text, space_symbol, " ");
+    if (model.IsLossless()) piece.text = RestoreSpaces(piece.text);
     if (piece.type != kControl && piece.type != kUnknown) continue;
     special_tokens.push_back({{"id", id},
                               {"content", piece.text},
@@ -179,6 +178,7 @@ void ExportTokenizer(const Tokenizer& tokenizer, std::string_view model_type,
   const int32_t end_id = tokenizer.GetEndOfDocumentId();
   Json rules;
   std::string end_token;
+  bool needs_sentencepiece = false;
   if (file.IsJson()) {
     rules = Json::parse(file.content);
     rules["truncation"] = rules["padding"] = nullptr;
@@ -187,6 +187,11 @@ void ExportTokenizer(const Tokenizer& tokenizer, std::string_view model_type,
   } else {
     const SentencePieceModel model(file.content);
     rules = ConvertToJson(model);
+    // The two libraries break ties between equally likely unigram segmentations differently.
+    // transformers can run SentencePiece itself, but then does not decode byte tokens.
+    needs_sentencepiece =
+        rules.is_null() ||
+        (model.algorithm == SentencePieceModel::Algorithm::kUnigram && !model.has_byte_fallback);
     if (end_id >= 0) end_token = model.pieces.at(end_id).text;
     WriteTokenizerFile(file, directory);
   }
@@ -196,10 +201,11 @@ void ExportTokenizer(const Tokenizer& tokenizer, std::string_view model_type,
                  {"split_special_tokens", true}};
   if (end_id >= 0) config["bos_token"] = config["eos_token"] = end_token;
   prepends_end_token = prepends_end_token && end_id >= 0;
-  if (rules.is_null()) {
+  if (needs_sentencepiece) {
     config["tokenizer_class"] = "SentencePieceBackend";
     config["special_tokens_pattern"] = prepends_end_token ? "bos" : "none";
-  } else {
+  }
+  if (!rules.is_null()) {
     rules["post_processor"] = prepends_end_token ? CreatePostProcessor(end_token, end_id) : Json();
     WriteTextFile(directory / kTokenizerJsonFileName, rules.dump() + "\n");
   }

@@ -10,6 +10,7 @@
 #include "base/random.h"
 #include "data/dataset.h"
 #include "data/passage_reader.h"
+#include "data/sentencepiece_model.h"
 #include "data/test_files.h"
 #include "data/tokenizer.h"
 
@@ -180,6 +181,11 @@ TEST_F(PrepareTest, ExistingTokenizerAddsNoSpaceBetweenPassages) {
   tokens.insert(tokens.end(), continuation.begin(), continuation.end());
   EXPECT_EQ(tokenizer->Decode(tokens), "the stage\nof\u2581 the");
 
+  sentencepiece::SentencePieceProcessor processor;
+  ASSERT_TRUE(processor.Load(GetPath("llama.model")).ok());
+  const std::string text = RestoreSpaces(GenerateText(6, 20'000));
+  EXPECT_EQ(tokenizer->Encode(text), processor.EncodeAsIds(text));
+
   PrepareOptions options = CreateOptions(input_path, "output");
   options.tokenizer_path = GetPath("llama.model");
   EXPECT_TRUE(RunPrepare(options).at("tokenizer.model") == ReadTextFile(options.tokenizer_path));
@@ -242,6 +248,7 @@ TEST_F(PrepareTest, BadInputNamesFileAndLineAndWritesNothing) {
   ExpectRejection("cut.jsonl", "{\"text\": \"a\"}\n{\"text\": \"b", "cut.jsonl:2: invalid JSON");
   ExpectRejection("field.jsonl", "\n{\"text\": 1}", "field.jsonl:2: .*string field \"text\"");
   ExpectRejection("array.json", "[]", "array.json:1: expected a JSON object");
+  ExpectRejection("part-1", "cut line\"}\n{\"text\": \"a\"}\n", "part-1:1: invalid JSON");
   ExpectRejection("empty.txt", "", "0 bytes of text");
   EXPECT_THAT([&] { ReadPassages(GetPath("absent.txt")); },
               ThrowsError("cannot open .*absent.txt"));

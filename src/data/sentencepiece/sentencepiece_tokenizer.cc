@@ -2,11 +2,14 @@
 #include <sentencepiece_trainer.h>
 
 #include <algorithm>
+#include <optional>
 #include <unordered_map>
 #include <unordered_set>
 
 #include "base/error.h"
 #include "data/characters.h"
+#include "data/object_pool.h"
+#include "data/sentencepiece/word_cache.h"
 #include "data/sentencepiece_model.h"
 #include "data/tokenizer_module.h"
 
@@ -26,7 +29,9 @@ class SentencePieceTokenizer : public Tokenizer {
       throw Error("{} is not a SentencePiece model or a tokenizer.json", file_.name);
     }
     context_token_count_ = std::ssize(EncodeWithLibrary(kContinuationContext));
-    if (!SentencePieceModel(file_.content).IsLossless()) return;
+    const SentencePieceModel model(file_.content);
+    if (WordSplitter::SupportsModel(model)) word_splitter_.emplace(model);
+    if (!model.IsLossless()) return;
     for (const char byte : kSpaceSymbol) {
       space_symbol_tokens_.push_back(
           processor_.PieceToId(fmt::format("<0x{:02X}>", static_cast<uint8_t>(byte))));
@@ -40,7 +45,10 @@ class SentencePieceTokenizer : public Tokenizer {
   std::vector<std::vector<int32_t>> EncodeBatch(
       std::span<const TokenizerInput> inputs) const override {
     std::vector<std::vector<int32_t>> tokens(inputs.size());
-    for (size_t i = 0; i < inputs.size(); ++i) AppendTokens(inputs[i], tokens[i]);
+    std::unique_ptr<WordCache> cache = caches_.TakeObject();
+    if (!cache) cache = std::make_unique<WordCache>();
+    for (size_t i = 0; i < inputs.size(); ++i) AppendTokens(inputs[i], *cache, tokens[i]);
+    caches_.ReturnObject(std::move(cache));
     return tokens;
   }
 
@@ -60,14 +68,29 @@ class SentencePieceTokenizer : public Tokenizer {
 
   // SentencePiece would decode a U+2581 of the text as a space, so a lossless model takes its
   // bytes.
-  void AppendTokens(TokenizerInput input, std::vector<int32_t>& tokens) const {
+  void AppendTokens(TokenizerInput input, WordCache& cache, std::vector<int32_t>& tokens) const {
     while (true) {
       const size_t end =
           space_symbol_tokens_.empty() ? std::string_view::npos : input.text.find(kSpaceSymbol);
-      AppendSegment({input.text.substr(0, end), input.starts_document}, tokens);
+      AppendWords({input.text.substr(0, end), input.starts_document}, cache, tokens);
       if (end == std::string_view::npos) return;
       tokens.insert(tokens.end(), space_symbol_tokens_.begin(), space_symbol_tokens_.end());
       input = {input.text.substr(end + kSpaceSymbol.size()), false};
+    }
+  }
+
+  void AppendWords(TokenizerInput input, WordCache& cache, std::vector<int32_t>& tokens) const {
+    if (!word_splitter_) return AppendSegment(input, tokens);
+    while (!input.text.empty()) {
+      const std::string_view word = input.text.substr(0, word_splitter_->FindWordEnd(input.text));
+      if (input.starts_document) {
+        AppendSegment({word, true}, tokens);
+      } else {
+        cache.AppendWord(word, tokens, [&](std::string_view text, std::vector<int32_t>& output) {
+          AppendSegment({text, false}, output);
+        });
+      }
+      input = {input.text.substr(word.size()), false};
     }
   }
 
@@ -85,6 +108,8 @@ class SentencePieceTokenizer : public Tokenizer {
   sentencepiece::SentencePieceProcessor processor_;
   ptrdiff_t context_token_count_ = 0;
   std::vector<int32_t> space_symbol_tokens_;  // empty unless the model is lossless
+  std::optional<WordSplitter> word_splitter_;
+  mutable ObjectPool<WordCache> caches_;
 };
 
 std::unordered_set<std::string_view> SelectFrequentCharacters(
