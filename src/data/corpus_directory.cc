@@ -38,7 +38,9 @@ std::vector<fs::path> ListCorpusFiles(const fs::path& directory) {
 }
 
 void CheckCorpusIsComplete(const fs::path& directory) {
-  if (fs::exists(directory / kCommittedName) || fs::exists(directory / kInstallingName)) {
+  std::error_code ignored;  // Opening the shards reports it.
+  if (fs::exists(directory / kCommittedName, ignored) ||
+      fs::exists(directory / kInstallingName, ignored)) {
     throw Error("`farpipe prepare` has not finished replacing the corpus in {}; run it again",
                 directory.string());
   }

@@ -1,6 +1,9 @@
 #include "data/data_tokenizer.h"
 
+#include <limits>
 #include <set>
+
+#include "data/shard_sequence.h"
 
 namespace farpipe {
 
@@ -49,6 +52,12 @@ DataTokenizer IdentifyTokenizer(const std::vector<Shard>& shards, int vocab_size
     }
   }
   return tokenizer;
+}
+
+std::optional<int32_t> FindEndOfDocumentId(const std::vector<std::string>& patterns) {
+  const std::optional<TokenizerIdentity> identity =
+      IdentifyTokenizer(ShardSequence(patterns).shards(), std::numeric_limits<int>::max()).identity;
+  return identity ? std::optional(identity->end_of_document_id) : std::nullopt;
 }
 
 }  // namespace farpipe

@@ -21,4 +21,8 @@ struct DataTokenizer {
 // all agree, and if the tokenizer has more than `vocab_size` tokens.
 DataTokenizer IdentifyTokenizer(const std::vector<Shard>& shards, int vocab_size);
 
+// Returns the ID of the token that ends the documents of the files that match `patterns`, if
+// `prepare` wrote them. Throws Error if they cannot be opened.
+std::optional<int32_t> FindEndOfDocumentId(const std::vector<std::string>& patterns);
+
 }  // namespace farpipe

@@ -94,6 +94,19 @@ void CheckDisjoint(const std::vector<Shard>& train, const std::vector<Shard>& va
   }
 }
 
+void CheckRecordedTokenizer(const DataTokenizer& tokenizer,
+                            const std::filesystem::path& directory) {
+  const std::optional<Digest> digest = tokenizer.FindDigest();
+  if (!digest || directory.empty()) return;
+  const std::optional<TokenizerFile> recorded = FindRecordedTokenizer(directory);
+  if (recorded && recorded->ComputeContentDigest() != *digest) {
+    throw Error(
+        "data.train belongs to another tokenizer than the run in {}; prepare it with --tokenizer "
+        "{}, or start a new run in another directory",
+        directory.string(), recorded->name);
+  }
+}
+
 void CheckDirectories(const DataSources& sources) {
   for (const auto* patterns : {&sources.train_patterns, &sources.validation_patterns}) {
     for (const std::filesystem::path pattern : *patterns) {
@@ -154,6 +167,7 @@ Dataset Dataset::Open(const DataSources& sources, const SamplingSettings& settin
   CheckDisjoint(shards, validation.shards());
   shards.insert(shards.end(), validation.shards().begin(), validation.shards().end());
   DataTokenizer tokenizer = IdentifyTokenizer(shards, settings.vocab_size);
+  CheckRecordedTokenizer(tokenizer, sources.record_directory);
 
   const auto open_stream = [&](ShardSequence& files) {
     const std::filesystem::path& directory = sources.record_directory;
@@ -185,13 +199,7 @@ int64_t Dataset::train_token_count() const {
 }
 
 void Dataset::SaveRecord(const std::filesystem::path& directory) const {
-  if (const auto recorded = FindRecordedTokenizer(directory)) {
-    const std::optional<Digest> digest = tokenizer_.FindDigest();
-    if (digest && *digest != recorded->ComputeContentDigest()) {
-      throw Error("the data belongs to another tokenizer than {}, with which this run started",
-                  recorded->name);
-    }
-  } else if (tokenizer_.file) {
+  if (tokenizer_.file && !FindTokenizerFile(directory / kTokenizerDirectoryName)) {
     std::filesystem::create_directory(directory / kTokenizerDirectoryName);
     WriteTokenizerFile(*tokenizer_.file, directory / kTokenizerDirectoryName);
     ReadOnlyFile(directory / kTokenizerDirectoryName).SyncContent();
@@ -235,13 +243,6 @@ std::vector<int32_t> Dataset::ReadTrainingSequences(uint64_t first_sequence_inde
     }
   }
   return tokens;
-}
-
-std::vector<int32_t> Dataset::ReadTrainingMicrobatch(Step step, Microbatch microbatch) const {
-  FARPIPE_CHECK(step >= Step(1));
-  FARPIPE_CHECK(microbatch.value() >= 0 && microbatch.value() < settings_.microbatch_count);
-  const uint64_t serial = (step.value() - 1) * settings_.microbatch_count + microbatch.value();
-  return ReadTrainingSequences(serial * settings_.microbatch_size, settings_.microbatch_size);
 }
 
 std::vector<int32_t> Dataset::ReadValidationMicrobatch(Microbatch microbatch) const {

@@ -17,8 +17,7 @@ namespace farpipe {
 struct SamplingSettings {
   uint64_t seed = 0;
   int vocab_size = 0;
-  int microbatch_count = 1;  // per step
-  int microbatch_size = 1;   // sequences
+  int microbatch_size = 1;  // sequences
   int sequence_length = 0;
 };
 
@@ -27,7 +26,8 @@ struct DataSources {
   std::vector<std::string> validation_patterns;
   // The share of the training sequences of each pattern. If empty, the patterns form one source.
   std::vector<double> train_weights;
-  // Where an earlier Dataset may have saved its record. Unchanged files are then not read again.
+  // Where an earlier Dataset may have saved its record. Unchanged files are then not read again,
+  // and the tokenizer must be the recorded one.
   std::filesystem::path record_directory;
 };
 
@@ -61,7 +61,7 @@ class Dataset {
   int64_t validation_token_count() const { return validation_.token_count(); }
 
   // Stores the block digests and the tokenizer in the directory of a run that uses this data.
-  // Throws Error if the directory has another tokenizer. Only for a result of Open.
+  // Only for a result of Open.
   void SaveRecord(const std::filesystem::path& directory) const;
 
   // Returns `count` rows of the endless sequence of training rows, which depends only on the
@@ -69,8 +69,6 @@ class Dataset {
   // Each epoch of a source visits every window of sequence_length targets once, in an order keyed
   // by the seed and the epoch.
   std::vector<int32_t> ReadTrainingSequences(uint64_t first_sequence_index, int count) const;
-  // The rows of one microbatch. `step` is >= 1.
-  std::vector<int32_t> ReadTrainingMicrobatch(Step step, Microbatch microbatch) const;
 
   // Independent of the seed. Any microbatches 0..n-1 are spread over the whole validation set, and
   // repeat a window only once all windows are used.

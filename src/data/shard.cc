@@ -226,7 +226,7 @@ Shard OpenShard(const std::filesystem::path& path) {
   const std::string prefix = file->ReadPrefix(kInspectedBytes);
   if (prefix.starts_with(kNumpyMagic)) return ParseNumpyShard(file);
   const auto index_path = std::filesystem::path(path).replace_extension(".idx");
-  if (std::filesystem::exists(index_path)) {
+  if (std::error_code ignored; std::filesystem::exists(index_path, ignored)) {
     return ParseMegatronShard(file, OpenRegularFile(index_path));
   }
   const auto magic = ReadField<int32_t>(file, 0);

@@ -45,7 +45,9 @@ TokenizerFile ReadTokenizerFile(const std::filesystem::path& path) {
 
 std::optional<std::filesystem::path> FindTokenizerFile(const std::filesystem::path& directory) {
   for (const char* name : {kSentencePieceFileName, kTokenizerJsonFileName}) {
-    if (std::filesystem::is_regular_file(directory / name)) return directory / name;
+    if (std::error_code ignored; std::filesystem::is_regular_file(directory / name, ignored)) {
+      return directory / name;
+    }
   }
   return std::nullopt;
 }

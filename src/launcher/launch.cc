@@ -33,10 +33,11 @@ int LaunchRun(LaunchOptions options) {
   for (auto* workers : {&options.config.cluster.workers, &schedule.workers}) {
     for (WorkerConfig& worker : *workers) worker.threads *= options.thread_multiplier;
   }
-  const RunInputs inputs = OpenRunInputs(options.config);
+  const RunInputs inputs = OpenRunInputs(options.config, options.output_directory);
 
   Monitor monitor(options.monitor_address);
   OutputDirectory output(options.output_directory, options.config, inputs);
+  inputs.dataset->SaveRecord(output.path());
   RunReport& report = output.report();
   fmt::print("{}\n", DescribeRun(options.config));
   if (output.IsRunFinished()) {

@@ -2,6 +2,7 @@
 
 #include "base/error.h"
 #include "config/settings_table.h"
+#include "data/data_tokenizer.h"
 #include "stage/initial_weights.h"
 #include "stage/transformers_config.h"
 
@@ -24,10 +25,20 @@ void AdoptModelSettings(Config& config) try {
   throw Error("data.initial_weights: {}", error.what());
 }
 
+void AdoptEndOfDocumentToken(Config& config) try {
+  TrainingSettings& training = config.definition.training;
+  if (!training.mask_documents || training.end_of_document_token >= 0) return;
+  training.end_of_document_token = FindEndOfDocumentId(config.data.train).value_or(-1);
+} catch (const Error& error) {
+  throw Error("training.end_of_document_token is not set, and cannot be taken from the data: {}",
+              error.what());
+}
+
 }  // namespace
 
 Config CompleteConfig(Config config, const RunDefinition* stored) {
   if (stored == nullptr && !config.data.initial_weights.empty()) AdoptModelSettings(config);
+  if (stored == nullptr) AdoptEndOfDocumentToken(config);
   ResolveDefinition(config, stored);
   RunDefinition& definition = config.definition;
   if (config.data.initial_weights.empty() || definition.origin.fork.step > 0) return config;

@@ -37,7 +37,6 @@ RunInputs OpenForkInputs(const Config& config, const std::filesystem::path& reco
 SamplingSettings GetSamplingSettings(const RunDefinition& definition) {
   return {.seed = definition.training.seed,
           .vocab_size = definition.model.vocab_size,
-          .microbatch_count = definition.training.microbatches,
           .microbatch_size = definition.training.microbatch_size,
           .sequence_length = definition.training.sequence_length};
 }

@@ -22,6 +22,7 @@ class Trainer {
   Trainer(const Config& config, const RunInputs& inputs,
           const std::filesystem::path& output_directory, int thread_count)
       : config_(config),
+        dataset_(inputs.dataset),
         retention_(CreateRetentionPolicy(config.runtime, config.definition)),
         state_directory_(output_directory / kTrainerStateDirectoryName),
         output_lock_(std::filesystem::exists(output_directory)
@@ -40,6 +41,7 @@ class Trainer {
     OpenStore();
     if (!is_new) RestorePipeline();
     report_.Start();
+    dataset_->SaveRecord(state_directory_.parent_path());
     fmt::print("{}\n", DescribeRun(config_));
     for (const CommitRecord& record : store_.ReadCommits(report_.GetLastStep() + 1, SIZE_MAX)) {
       report_.AddRecoveredCommit(record);
@@ -185,6 +187,7 @@ class Trainer {
   }
 
   const Config& config_;
+  std::shared_ptr<const Dataset> dataset_;
   const RetentionPolicy retention_;
   std::filesystem::path state_directory_;
   std::unique_ptr<DirectoryLock> output_lock_;  // Excludes `launch` and `worker`.
@@ -200,7 +203,7 @@ class Trainer {
 
 void RunTraining(const Config& config, const std::filesystem::path& output_directory,
                  int thread_count) {
-  const RunInputs inputs = OpenRunInputs(config);
+  const RunInputs inputs = OpenRunInputs(config, output_directory);
   if (!config.history.empty()) {
     const std::filesystem::path state_directory = output_directory / kTrainerStateDirectoryName;
     if (std::filesystem::exists(output_directory / kWorkersDirectoryName)) {

@@ -294,6 +294,13 @@ void Worker::StartNodeIfAdmitted() {
         "this worker's data differs from the run's, so it cannot move to stage 0");
     node_options_.dataset = nullptr;
   }
+  startup_thread_.Submit([dataset = node_options_.dataset, directory = options_.state_directory] {
+    try {
+      if (dataset) dataset->SaveRecord(directory);
+    } catch (const std::runtime_error&) {
+      // The store reports a failing disk. The next start reads the data again.
+    }
+  });
   transport_.SettleRunIdentity();
   node_options_.run_id = ComputeOriginalRunId(options_.config, *data_digest);
   const RunHistory& history = options_.config.history;

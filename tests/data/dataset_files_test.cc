@@ -139,8 +139,8 @@ TEST_F(DatasetFilesTest, ShardsAndRunHaveOneTokenizer) {
                   "different tokenizers");
 
   Dataset::Open({{first_path}}, kSettings).SaveRecord(GetPath("run"));
-  EXPECT_THAT([&] { Dataset::Open({{second_path}}, kSettings).SaveRecord(GetPath("run")); },
-              ThrowsError("another tokenizer than .*run/tokenizer/tokenizer.model"));
+  ExpectOpenError({.train_patterns = {second_path}, .record_directory = GetPath("run")},
+                  "another tokenizer than .*run/tokenizer/tokenizer.model");
   EXPECT_EQ(FindRecordedTokenizer(GetPath("run")).value_or(TokenizerFile()).content, "first");
 }
 

@@ -20,7 +20,7 @@ std::vector<int32_t> CreateSequence(int count) {
 // Each token equals its position, so a row's first token identifies its window.
 Dataset CreateDataset(int window_count, uint64_t seed) {
   const std::vector<int32_t> tokens = CreateSequence(window_count * kSequenceLength + 1);
-  return Dataset::CreateFromTokens(tokens, tokens, {seed, 1 << 20, 3, 2, kSequenceLength});
+  return Dataset::CreateFromTokens(tokens, tokens, {seed, 1 << 20, 2, kSequenceLength});
 }
 
 void AppendWindows(const std::vector<int32_t>& microbatch, std::vector<int32_t>& windows) {
@@ -34,8 +34,8 @@ void AppendWindows(const std::vector<int32_t>& microbatch, std::vector<int32_t>&
 
 std::vector<int32_t> ListTrainingWindows(const Dataset& dataset, size_t count) {
   std::vector<int32_t> windows;
-  for (int i = 0; windows.size() < count; ++i) {
-    AppendWindows(dataset.ReadTrainingMicrobatch(Step(1 + i / 3), Microbatch(i % 3)), windows);
+  while (windows.size() < count) {
+    AppendWindows(dataset.ReadTrainingSequences(windows.size(), 2), windows);
   }
   windows.resize(count);
   return windows;
@@ -69,8 +69,8 @@ TEST(DatasetTest, TrainingOrderDependsOnSeedAndEpochButNotOnEarlierReads) {
   const std::vector<int32_t> windows = ListTrainingWindows(dataset, 1200);
   EXPECT_FALSE(std::equal(windows.begin(), windows.begin() + 600, windows.begin() + 600));
   EXPECT_NE(windows, ListTrainingWindows(CreateDataset(600, 2), 1200));
-  EXPECT_EQ(dataset.ReadTrainingMicrobatch(Step(77), Microbatch(2)),
-            CreateDataset(600, 1).ReadTrainingMicrobatch(Step(77), Microbatch(2)));
+  EXPECT_EQ(dataset.ReadTrainingSequences(460, 2),
+            CreateDataset(600, 1).ReadTrainingSequences(460, 2));
 }
 
 TEST(DatasetTest, FirstWindowsCoverEveryTenthOfTheData) {
@@ -90,7 +90,7 @@ TEST(DatasetTest, ValidationIsIndependentOfTheSeed) {
 
 TEST(DatasetTest, DigestCoversEveryTokenAndTheSplit) {
   const auto compute_digest = [](std::vector<int32_t> train, std::vector<int32_t> validation) {
-    return Dataset::CreateFromTokens(std::move(train), std::move(validation), {0, 1 << 20, 1, 1, 1})
+    return Dataset::CreateFromTokens(std::move(train), std::move(validation), {0, 1 << 20, 1, 1})
         .digest();
   };
   EXPECT_NE(compute_digest({1, 2, 3}, {4, 5}), compute_digest({1, 2}, {3, 4, 5}));
@@ -104,7 +104,7 @@ TEST(DatasetTest, DigestCoversEveryTokenAndTheSplit) {
 TEST(DatasetTest, TooFewTokensNamesTheSetting) {
   EXPECT_THAT(
       [] {
-        Dataset::CreateFromTokens(CreateSequence(5), CreateSequence(4), {0, 10, 1, 1, 4});
+        Dataset::CreateFromTokens(CreateSequence(5), CreateSequence(4), {0, 10, 1, 4});
       },
       ThrowsError("data.validation has 4 tokens.*at least 5"));
 }

@@ -233,7 +233,7 @@ TEST_F(PrepareTest, InterruptedReplacementIsRefusedAndThenFinished) {
     }
     EXPECT_THAT(
         [&] {
-          Dataset::Open({{GetPath("output/*.bin")}}, {0, 330, 1, 1, 4});
+          Dataset::Open({{GetPath("output/*.bin")}}, {0, 330, 1, 4});
         },
         ThrowsError("has not finished replacing the corpus"));
     EXPECT_THAT([&] { RunPrepare(options); }, ThrowsError("already exists"));

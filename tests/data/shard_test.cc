@@ -82,8 +82,7 @@ TEST_F(ShardTest, ValidationDataIsOptional) {
   WriteFile("train.bin", PackLlmcShard<uint16_t>({1, 2, 3}));
   const Dataset dataset = OpenDataset("train.bin");
   EXPECT_EQ(dataset.validation_token_count(), 0);
-  EXPECT_THAT(dataset.ReadTrainingMicrobatch(Step(1), Microbatch(0)),
-              testing::ElementsAre(1, 2, 3));
+  EXPECT_THAT(dataset.ReadTrainingSequences(0, 1), testing::ElementsAre(1, 2, 3));
 }
 
 TEST_F(ShardTest, TruncationAtAnyByteNamesTheFile) {

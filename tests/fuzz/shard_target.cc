@@ -21,7 +21,7 @@ void ParseShard(ByteSpan input) {
   }
   const Dataset dataset =
       Dataset::Open({.train_patterns = {path}}, {.vocab_size = 300, .sequence_length = 2});
-  for (const int32_t token : dataset.ReadTrainingMicrobatch(Step(1), Microbatch(0))) {
+  for (const int32_t token : dataset.ReadTrainingSequences(0, 1)) {
     FARPIPE_CHECK(token >= 0 && token < 300);
   }
 }

@@ -8,7 +8,7 @@ import subprocess
 
 from launched_run import check_success, run_farpipe
 from trained_run import (PEER_PYTHON, TEXT_PATH, UNCOMPRESSED, VOCAB_SIZE, export_model,
-                         prepare_corpus, requires_transformers, train_model)
+                         prepare_corpus, requires_transformers, run_training, train_model)
 
 TEXT = pathlib.Path(TEXT_PATH).read_text()
 DOCUMENTS = [*TEXT.split("\n\n"), TEXT * 2,
@@ -97,3 +97,21 @@ def test_run_never_takes_another_tokenizer(tmp_path):
     assert not list(export_model(tmp_path / "old", tmp_path / "changed").glob("tokenizer*"))
     arguments = ["--tokenizer", tmp_path / "corpus/tokenizer.model"]
     assert "has 300 tokens" in run_farpipe("generate", tmp_path / "old", *arguments).stderr
+    assert "not the tokenizer of this run" in run_farpipe("generate", tmp_path / "run",
+                                                          *arguments).stderr
+    assert "another tokenizer" in run_farpipe("evaluate", tmp_path / "run").stderr
+    fork = run_farpipe("train", tmp_path / "run.toml", "--output", tmp_path / "run", "--fork-at", 1,
+                       "--set", "training.steps=2")
+    assert "another tokenizer" in fork.stderr
+    export = export_model(tmp_path / "run", tmp_path / "recorded")
+    assert (export / "tokenizer.model").read_bytes() == original
+
+
+def test_document_masks_take_the_end_token_from_the_corpus(tmp_path):
+    prepare_corpus(tmp_path)
+    settings = {**SETTINGS, "training.mask_documents": True}
+    commits = train_model(tmp_path, "run", settings)
+    expected = train_model(tmp_path, "explicit", {**settings, "training.end_of_document_token": 2})
+    assert commits[0]["digest"] == expected[0]["digest"]
+    result = run_training(tmp_path, "other", {**settings, "training.end_of_document_token": 1})
+    assert "the documents of data.train end with 2" in result.stderr

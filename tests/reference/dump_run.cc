@@ -63,7 +63,8 @@ json DumpRun(const RunInputs& inputs) {
   for (Step step(1); step <= Step(training.steps); ++step) {
     json& entry = run["steps"].emplace_back();
     for (Microbatch index; index.value() < training.microbatches; ++index) {
-      entry["tokens"].push_back(inputs.dataset->ReadTrainingMicrobatch(step, index));
+      entry["tokens"].push_back(inputs.dataset->ReadTrainingSequences(
+          inputs.definition->GetFirstSequenceIndex(step, index), training.microbatch_size));
     }
     entry["gradients"] = DumpGradients(inputs, pipeline);
     entry["loss"] = pipeline.RunStep().loss;
