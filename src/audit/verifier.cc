@@ -8,6 +8,7 @@
 #include "stage/state_format.h"
 #include "store/event_log.h"
 #include "store/files.h"
+#include "store/retention_files.h"
 #include "store/run_files.h"
 #include "store/state_directories.h"
 #include "store/store_reader.h"
@@ -108,9 +109,12 @@ class Verifier {
     std::set<Digest> digests;
     std::set<Stage> advanced_stages;
     for (const Path& worker : workers) {
+      // A crash can tear the append that commits the steps up to a checkpoint step.
+      const auto policy = RetentionFiles(file_system_, worker).ReadPolicy();
+      const bool is_torn = policy && !policy->IsCheckpointStep(last.step);
       for (const CheckpointEntry& entry : StoreReader(file_system_, worker).ListCheckpoints()) {
         digests.insert(entry.info.digest);
-        if (entry.info.step > last.step && HasCommitAfter(worker, last.step)) {
+        if (entry.info.step > last.step && (is_torn || HasCommitAfter(worker, last.step))) {
           advanced_stages.insert(entry.info.stage);
         }
       }

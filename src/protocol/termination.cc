@@ -9,11 +9,18 @@ namespace {
 
 constexpr Duration kMinLinger = milliseconds(300);
 constexpr Duration kMaxLinger = seconds(5);
+constexpr Duration kStallWarningDelay = seconds(30);
 
 }  // namespace
 
 void Termination::OnGossip(const WorkerName& peer, const Gossip& gossip) {
-  if (Gossip* known = FindOrNull(neighbor_gossip_, peer)) *known = gossip;
+  if (Gossip* known = FindOrNull(neighbor_gossip_, peer)) {
+    // A neighbour that missed the end may need many requests for the commit log.
+    const bool is_fetching =
+        gossip.commit_step > known->commit_step && gossip.commit_step < ledger_.GetCommitStep();
+    if (is_fetching && context_.is_final_step_mirrored) linger_start_time_ = context_.now;
+    *known = gossip;
+  }
   context_.is_final_step_mirrored |= gossip.is_final_step_mirrored;
 }
 
@@ -67,14 +74,39 @@ bool Termination::HasLaggingNeighbor() const {
   });
 }
 
+// Workers exit at the end of a run, so one that was away cannot tell it from an outage.
+void Termination::WarnOfPossibleEnd() {
+  Stage stage;
+  while (stage < Stage(context_.GetStageCount()) &&
+         overlay_.membership().FindLeader(stage) != nullptr)
+    ++stage;
+  if (stage == Stage(context_.GetStageCount())) {
+    stall_start_time_.reset();
+    has_warned_ = false;
+    return;
+  }
+  if (!stall_start_time_) stall_start_time_ = context_.now;
+  if (context_.now < *stall_start_time_ + kStallWarningDelay || std::exchange(has_warned_, true))
+    return;
+  context_.RecordWarning(fmt::format(
+      "stage {} has had no reachable replica for {} s, and the last commit known here is step {} "
+      "of "
+      "{}. If the run has finished meanwhile, start one of the finished workers again, and this "
+      "one "
+      "finishes too; or end it with `farpipe stop`",
+      stage, kStallWarningDelay / seconds(1), ledger_.GetCommittedStep(), context_.GetFinalStep()));
+}
+
 void Termination::Advance(bool is_writing) {
   if (!pending_outcome_) {
     linger_start_time_ = context_.now;
     pending_outcome_ = DecideOutcome();
   }
-  if (!pending_outcome_) return;
-  const Duration linger =
-      is_writing || is_writing_marker_ || HasLaggingNeighbor() ? kMaxLinger : kMinLinger;
+  if (!pending_outcome_) return WarnOfPossibleEnd();
+  // After a restart of a finished worker, those that missed the end need time to connect.
+  const bool is_needed =
+      is_writing || is_writing_marker_ || has_finished_marker_ || HasLaggingNeighbor();
+  const Duration linger = is_needed ? kMaxLinger : kMinLinger;
   if (context_.now >= linger_start_time_ + linger) outcome_ = pending_outcome_;
 }
 

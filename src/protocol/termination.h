@@ -41,6 +41,7 @@ class Termination {
   // Returns nothing while the node continues. Floods a shutdown, so call it until it has a result.
   std::optional<NodeOutcome> DecideOutcome();
   bool HasLaggingNeighbor() const;
+  void WarnOfPossibleEnd();
   // So that a restart does not wait for workers that have exited.
   void WriteFinishedMarker();
 
@@ -55,6 +56,8 @@ class Termination {
   std::optional<Shutdown> shutdown_;
   std::optional<NodeOutcome> pending_outcome_;  // Becomes `outcome_` when the lingering ends.
   Time linger_start_time_{};
+  std::optional<Time> stall_start_time_;  // Set while a stage has no reachable replica.
+  bool has_warned_ = false;
   std::optional<NodeOutcome> outcome_;
 };
 

@@ -106,6 +106,10 @@ std::string RetentionFiles::AdoptPolicy(const RetentionPolicy& policy,
 
 bool RetentionFiles::HasPolicy() const { return file_system_.Exists(directory_ / kPolicyName); }
 
+std::optional<RetentionPolicy> RetentionFiles::ReadPolicy() const {
+  return ParsePolicy(ReadText(kPolicyName));
+}
+
 bool RetentionFiles::IsFinished(Digest run_id) const {
   return ReadText(kFinishedName) == run_id.ToHex();
 }

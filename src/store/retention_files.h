@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -31,6 +32,8 @@ class RetentionFiles {
                           const std::vector<CheckpointHeader>& checkpoints, Step commit_step);
   // False in a directory that only release 0.1.0 has opened.
   bool HasPolicy() const;
+  // Empty if it is missing or damaged.
+  std::optional<RetentionPolicy> ReadPolicy() const;
 
   // Whether the final step of the run was known to be mirrored.
   bool IsFinished(Digest run_id) const;

@@ -281,6 +281,9 @@ TEST(CommitRuleTest, CommitsOnlyAgreeingReceiptsOfAllStages) {
   EXPECT_EQ(DecideCommit(*definition, nullptr, {&first, &second}), (CommitProposal{record, false}));
   second.is_durable = true;
   EXPECT_EQ(DecideCommit(*definition, nullptr, {&first, &second}), (CommitProposal{record, true}));
+  second.parent_feedback_digest = kOtherDigest;
+  EXPECT_THROW(DecideCommit(*definition, nullptr, {&first, &second}), Error);
+  second.parent_feedback_digest = first.feedback_digest;
   second.info.input_boundary_digest = kOtherDigest;
   EXPECT_THROW(DecideCommit(*definition, nullptr, {&first, &second}), Error);
 }

@@ -62,11 +62,15 @@ void Cluster::RunUntilCommit(Step step, Duration timeout) {
 }
 
 void Cluster::RecordFault(std::string_view subject, std::string_view description) {
+  settled_time_ = world_.queue.GetTime() + kSettlingTime;
+  world_.Trace(subject, "FAULT {}", description);
+}
+
+void Cluster::RecordMachineFault(Machine& machine, std::string_view description) {
   // Workers that start together dial each other at once, without any backoff.
   const Time now = world_.queue.GetTime();
-  settled_time_ =
-      now == 0s && description == "start" ? std::max<Time>(settled_time_, 2s) : now + kSettlingTime;
-  world_.Trace(subject, "FAULT {}", description);
+  machine.settled_time = now == 0s && description == "start" ? 2s : now + kSettlingTime;
+  world_.Trace(machine.worker.name, "FAULT {}", description);
 }
 
 Machine& Cluster::AddMachine(WorkerConfig worker) {
@@ -81,7 +85,7 @@ Machine& Cluster::AddMachine(WorkerConfig worker) {
 void Cluster::StartWorker(Machine& machine) {
   if (machine.process || machine.is_retired) return;
   const WorkerConfig& worker = machine.worker;
-  RecordFault(worker.name, "start");
+  RecordMachineFault(machine, "start");
   machine.join_addresses.clear();
   for (const Machine* other : ListMachines()) {
     if (machine.join_addresses.size() == world_.scenario.join_address_count) break;
@@ -119,32 +123,32 @@ void Cluster::EndProcess(Machine& machine, bool has_power) {
 
 void Cluster::KillWorker(Machine& machine) {
   if (!machine.process) return;
-  RecordFault(machine.worker.name, "kill");
+  RecordMachineFault(machine, "kill");
   EndProcess(machine, true);
 }
 
 void Cluster::CutPower(Machine& machine) {
-  RecordFault(machine.worker.name, "power loss");
+  RecordMachineFault(machine, "power loss");
   EndProcess(machine, false);
   machine.disk.LosePower();
   checker_.OnDiskChanged(machine);
 }
 
 void Cluster::RetireMachine(Machine& machine, bool has_power) {
-  RecordFault(machine.worker.name, "leaves for good");
+  RecordMachineFault(machine, "leaves for good");
   EndProcess(machine, has_power);
   machine.is_retired = true;
 }
 
 void Cluster::SetPaused(Machine& machine, bool is_paused) {
   if (!machine.process || machine.process->IsPaused() == is_paused) return;
-  RecordFault(machine.worker.name, is_paused ? "pause" : "resume");
+  RecordMachineFault(machine, is_paused ? "pause" : "resume");
   machine.process->SetPaused(is_paused);
 }
 
 void Cluster::JumpClock(Machine& machine, Duration jump) {
   if (!machine.process) return;
-  RecordFault(machine.worker.name, fmt::format("clock jumps by {} s", ConvertToSeconds(jump)));
+  RecordMachineFault(machine, fmt::format("clock jumps by {} s", ConvertToSeconds(jump)));
   machine.clock_offset += jump;
   machine.process->DeliverInput([](Node&) {});
 }
@@ -153,7 +157,7 @@ void Cluster::SetDiskFault(Machine& machine, DiskFault fault) {
   constexpr std::array kNames = {"disk works", "disk full", "disk fails", "disk flaky",
                                  "disk hangs"};
   if (std::exchange(machine.disk_fault, fault) == fault) return;
-  RecordFault(machine.worker.name, kNames.at(static_cast<size_t>(fault)));
+  RecordMachineFault(machine, kNames.at(static_cast<size_t>(fault)));
   // A full disk is filled by another program, which also takes the space that the worker frees.
   machine.disk.SetCapacity(fault == DiskFault::kFull
                                ? world_.random.DrawInteger<uint64_t>(0, machine.disk.GetUsedBytes())
@@ -162,7 +166,7 @@ void Cluster::SetDiskFault(Machine& machine, DiskFault fault) {
 
 void Cluster::ReplaceDisk(Machine& machine, const FakeFileSystem::Image& image) {
   KillWorker(machine);
-  RecordFault(machine.worker.name, image.empty() ? "disk wiped" : "disk stale");
+  RecordMachineFault(machine, image.empty() ? "disk wiped" : "disk stale");
   machine.disk.RestoreImage(image);
   checker_.OnDiskReplaced(machine);
 }
@@ -179,7 +183,7 @@ void Cluster::DamageFile(Machine& machine) {
   const auto offset = world_.random.DrawInteger<size_t>(0, content.size() - 1);
   content[offset] ^= 1;
   if (world_.random.DrawBool(0.5)) content.resize(offset);
-  RecordFault(machine.worker.name, fmt::format("{} damaged at byte {}", path, offset));
+  RecordMachineFault(machine, fmt::format("{} damaged at byte {}", path, offset));
   machine.disk.SetFileContent(path, content);
   checker_.OnDiskReplaced(machine);
 }
@@ -264,11 +268,12 @@ std::vector<MachineList> Cluster::ListComponents() {
 }
 
 MachineList Cluster::ListSettledPeers(const Machine& machine) {
-  if (world_.queue.GetTime() < settled_time_) return {};
+  if (world_.queue.GetTime() < std::max(settled_time_, machine.settled_time)) return {};
   for (MachineList& component : ListComponents()) {
     if (std::count(component.begin(), component.end(), &machine) == 0) continue;
-    std::erase_if(component,
-                  [](const Machine* peer) { return peer->disk_fault != DiskFault::kNone; });
+    std::erase_if(component, [&](const Machine* peer) {
+      return peer->disk_fault != DiskFault::kNone || world_.queue.GetTime() < peer->settled_time;
+    });
     return component;
   }
   return {};
@@ -287,7 +292,7 @@ void Cluster::OnEvent(Machine& machine, const Event& event) {
 void Cluster::OnOutcome(Machine& machine, const NodeOutcome& outcome) {
   const WorkerName& name = machine.worker.name;
   if (outcome.kind == NodeOutcome::Kind::kFinished) checker_.OnFinished(machine);
-  RecordFault(name, "exits: " + outcome.message);
+  RecordMachineFault(machine, "exits: " + outcome.message);
   machine.outcome = outcome;
   if (outcome.kind == NodeOutcome::Kind::kFailed && world_.scenario.faulty_worker.empty()) {
     throw Violation("{} failed: {}", name, outcome.message);

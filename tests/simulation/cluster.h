@@ -74,6 +74,8 @@ class Cluster : private ProcessObserver {
   void OnDiskJobEnded(Machine& machine) override { checker_.OnDiskChanged(machine); }
   void OnOutcome(Machine& machine, const NodeOutcome& outcome) override;
 
+  // Unlike a fault of the network, it excuses nothing among the other machines.
+  void RecordMachineFault(Machine& machine, std::string_view description);
   void EndProcess(Machine& machine, bool has_power);
   bool CanDial(const Machine& source, const Machine& target) const;
   MachineList ListSettledPeers(const Machine& machine);

@@ -33,6 +33,7 @@ struct Machine {
   double disk_bytes_per_second = INFINITY;
   uint64_t read_bytes = 0;  // By the worker's disk jobs.
   Duration clock_offset{0};
+  Time settled_time{0};  // From when its last fault no longer excuses a missing copy.
 
   std::shared_ptr<Process> process;         // Null while the worker is down.
   std::vector<std::string> join_addresses;  // Of the last process.

@@ -29,12 +29,24 @@ BUGS = {
          "file->Write(offset, bytes);")
     ],
     "a checkpoint deleted early": [
-        ("src/protocol/storage/archive.cc",
-         "std::min(ledger_.GetDurableStep(), limits_.common_step)",
-         "limits_.common_step")
+        ("src/protocol/commit/retention_limits.cc", "std::min(log_end, limits.common_step)",
+         "limits.common_step")
     ],
     "a commit with one copy": [
-        ("src/protocol/scheduling/copy_planner.cc", "kCopyCount = 2", "kCopyCount = 1")
+        ("src/protocol/commit/commit_rule.cc", "return holders.size() >= 2 ||",
+         "return holders.size() >= 1 ||")
+    ],
+    "a commit without the audit of its total": [
+        ("src/protocol/commit/commit_rule.cc",
+         "AuditTotal(*step, state, unaudited) != TotalAudit::kConfirmed", "false")
+    ],
+    "an exclusion for other inputs": [
+        ("src/protocol/commit/audit.cc", "result.inputs == majority.inputs && ", ""),
+        ("src/protocol/commit/audit.cc", "return left_info.parent_digest ==",
+         "return true || left_info.parent_digest =="),
+    ],
+    "an exit before the final step is mirrored": [
+        ("src/protocol/termination.cc", "!context_.is_final_step_mirrored || ", "")
     ],
     # A microbatch that two replicas have summed leaves the set of one, but not its values.
     "a microbatch counted twice": [

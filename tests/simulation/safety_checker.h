@@ -15,7 +15,7 @@ namespace farpipe::simulation {
 class SafetyChecker {
  public:
   // Returns the healthy machines that `machine` has been able to reach for so long that it must
-  // know them, itself included; none shortly after a fault.
+  // know them, itself included; none shortly after a fault of its own or of the network.
   using SettledPeerLister = std::function<std::vector<Machine*>(const Machine& machine)>;
 
   SafetyChecker(const World& world, const Oracle& oracle, SettledPeerLister list_settled_peers);

@@ -87,7 +87,10 @@ ReceiptDecision DecideReceipt(const StageEvidence& evidence, const StepRequireme
       return MissingEvidence::kTaskAudit;
     }
   }
-  StageReceipt receipt{state.info};
+  const UpdateInputs& inputs = state.authors.begin()->second;
+  StageReceipt receipt{.info = state.info,
+                       .feedback_digest = inputs.feedback_digest,
+                       .parent_feedback_digest = inputs.parent_feedback_digest};
   if (requirements.needs_checkpoint) {
     if (!HasSecondCopy(evidence, state.disk_holders)) return MissingEvidence::kSecondCopy;
     if (!HasSecondSite(evidence, state.disk_holders, requirements.step)) {
@@ -131,6 +134,12 @@ std::optional<CommitProposal> DecideCommit(const RunDefinition& definition,
   std::vector<StateInfo> states;
   states.reserve(receipts.size());
   for (const StageReceipt* receipt : receipts) states.push_back(receipt->info);
+  for (size_t stage = 1; stage < receipts.size(); ++stage) {
+    if (receipts[stage - 1]->feedback_digest == receipts[stage]->parent_feedback_digest) continue;
+    throw Error(
+        "cannot commit step {}: stage {} applied other feedback than the state of stage {} holds",
+        states[stage].step, stage - 1, stage);
+  }
   std::optional<double> validation_loss;
   if (const std::optional<int64_t> loss_sum = receipts.back()->validation_loss_sum) {
     validation_loss = ComputeValidationLoss(definition, *loss_sum);

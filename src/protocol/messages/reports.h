@@ -26,8 +26,9 @@ struct SumProvenance {
 // What a state was computed from, besides its parent. Empty for state 0.
 struct UpdateInputs {
   SumProvenance total;
-  Digest feedback_digest;
-  FARPIPE_MESSAGE(UpdateInputs, total, feedback_digest)
+  Digest feedback_digest;         // Of the next stage's feedback.
+  Digest parent_feedback_digest;  // Of the parent state's feedback, for the previous stage.
+  FARPIPE_MESSAGE(UpdateInputs, total, feedback_digest, parent_feedback_digest)
 };
 
 struct HeldState {

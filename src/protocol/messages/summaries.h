@@ -38,7 +38,10 @@ struct StageReceipt {
   StateInfo info;
   std::optional<int64_t> validation_loss_sum;
   bool is_durable = false;  // The state is on enough disks.
-  FARPIPE_MESSAGE(StageReceipt, info, validation_loss_sum, is_durable)
+  Digest feedback_digest;   // See UpdateInputs.
+  Digest parent_feedback_digest;
+  FARPIPE_MESSAGE(StageReceipt, info, validation_loss_sum, is_durable, feedback_digest,
+                  parent_feedback_digest)
 };
 
 // The current replicas of one stage in one site.

@@ -59,7 +59,8 @@ ComputeJob StateChain::CreateUpdateJob(Reduction& reduction) {
                     feedback = reduction.GetFeedback()](ThreadPool& pool) -> Completion {
     const StatePtr state = engine->ApplyUpdate(parent, ListSumBytes(total), feedback, pool);
     return [this, state, total,
-            inputs = UpdateInputs{MergeProvenances(total), ComputeDigest(feedback.span())}] {
+            inputs = UpdateInputs{MergeProvenances(total), ComputeDigest(feedback.span()),
+                                  ComputeDigest(GetFeedbackBytes(parent).span())}] {
       const StateInfo& info = GetStateInfo(*state);
       Event event{.kind = EventKind::kUpdate,
                   .stage = info.stage,
