@@ -45,7 +45,7 @@ endef
 test:
 	$(call run_cxx_tests,release,build)
 	FARPIPE_PEER_PYTHON=$(wildcard $(FARPIPE_PEER_PYTHON)) \
-	  $(PYTHON) -m pytest --numprocesses 4
+	  $(PYTHON) -m pytest --numprocesses $$(($(JOBS) < 16 ? 4 : $(JOBS) / 4))
 
 test-asan test-tsan: test-%:
 	$(call run_cxx_tests,$*,build-$*)
@@ -64,15 +64,15 @@ fuzz:
 
 lint:
 	@scripts/install_packages.sh build test lint
-	cmake --preset release -DFARPIPE_BUILD_TESTS=ON
+	cmake --preset release -B build-lint -DFARPIPE_BUILD_TESTS=ON
 	@clang-format --dry-run --Werror $(CXX_FILES)
 	$(PYTHON) -m flake8
 	$(PYTHON) -m mypy $(filter-out tests/%,$(PYTHON_FILES))
-	git ls-files '*.cc' | xargs -P $(JOBS) -n 1 clang-tidy -p build --quiet
+	git ls-files '*.cc' | xargs -P $(JOBS) -n 1 clang-tidy -p build-lint --quiet
 
 format:
 	@scripts/install_packages.sh lint
 	@clang-format -i $(CXX_FILES)
 
 clean:
-	rm -rf build build-asan build-tsan build-fuzz build-planted build-peer dist
+	rm -rf build build-asan build-tsan build-fuzz build-lint build-planted build-peer dist
