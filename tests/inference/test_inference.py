@@ -48,7 +48,8 @@ def test_evaluate_reproduces_the_committed_validation_loss(directory, commits):
 
 
 def test_errors_name_what_is_available(directory, commits):
-    check_error(run_farpipe("evaluate", directory / "main", "--step", 3), "[25, 30, 35, 39, 40]")
+    check_error(run_farpipe("evaluate", directory / "main", "--step", 3),
+                "[5, 10, 20, 25, 30, 35, 39, 40]")
     check_error(run_farpipe("evaluate", directory / "main/state"), "--data")
     check_error(run_farpipe("generate", directory / "main/state"), "--tokenizer")
     check_error(run_farpipe("generate", directory / "main", "--temperature", "nan"), "temperature")
