@@ -244,6 +244,14 @@ RunDefinition ParseDefinition(const std::vector<std::string>& lines) {
   return definition;
 }
 
+bool IsLegacyDefinition(const RunDefinition& definition) {
+  RunDefinition copy = definition;
+  copy.origin.initial_weights_digest.clear();
+  return std::ranges::all_of(ListStoredSettings(copy), [](const Setting& setting) {
+    return setting.legacy_value.empty() || FormatSettingValue(setting) == setting.legacy_value;
+  });
+}
+
 bool HasSettings(const std::vector<std::string>& lines, const std::vector<std::string>& settings) {
   RunDefinition definition = ParseDefinition(lines);
   std::vector<std::string> all_lines;

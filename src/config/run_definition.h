@@ -132,6 +132,8 @@ void ValidateDefinition(const RunDefinition& definition);
 std::vector<std::string> ListDefinition(const RunDefinition& definition);
 // The inverse, for the lines of this and every earlier release. Throws Error.
 RunDefinition ParseDefinition(const std::vector<std::string>& lines);
+// Whether release 0.1.0 could have stored this definition.
+bool IsLegacyDefinition(const RunDefinition& definition);
 // Whether the definition in `lines` has every "table.key = value" line of `settings`.
 bool HasSettings(const std::vector<std::string>& lines, const std::vector<std::string>& settings);
 

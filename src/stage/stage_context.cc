@@ -103,7 +103,7 @@ StageContext::StageContext(std::shared_ptr<const RunDefinition> run_definition, 
   } else if (anchors) {
     parameters.push_back(DescribeAnchorTable(*definition, stage, anchor_rank));
   }
-  encoded_definition = EncodeStateDefinition(*definition);
+  encoded_definition = EncodeStateDefinition(*definition, parameters);
   parameters_end_bytes =
       AssignSlotOffsets(parameters, kStateHeaderBytes + encoded_definition.size(),
                         definition->training.update_delay > 0);

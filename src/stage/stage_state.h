@@ -62,8 +62,10 @@ class StateBuilder {
 // See StageEngine::DecodeState.
 StatePtr DecodeStageState(const StageContext& context, SharedBytes bytes, ThreadPool& pool);
 
-// The lines of ListDefinition, terminated by zeros up to a multiple of 64 bytes.
-Bytes EncodeStateDefinition(const RunDefinition& definition);
+// The lines of ListDefinition and one for each parameter, terminated by zeros up to a multiple of
+// 64 bytes.
+Bytes EncodeStateDefinition(const RunDefinition& definition,
+                            const std::vector<Parameter>& parameters);
 // Returns the definition that a verified state encoding carries.
 RunDefinition ReadStateDefinition(ByteSpan state_bytes);
 
