@@ -123,8 +123,14 @@ WorkerRun SelectWorkerRun(Config config, const fs::path& state_directory, Stage 
     if (fork_step) wait = CreateForkWait(*fork_step);
     return {CompleteForNewRun(std::move(config)), wait};
   }
-  if (fork_step && stage == Stage(0))
-    request.data_digest = ComputeDataDigest(config, history, state_directory);
+  try {
+    if (fork_step && stage == Stage(0)) {
+      request.data_digest = ComputeDataDigest(config, history, state_directory);
+    }
+  } catch (const Error&) {
+    // In a fork that exists already, the worker waits for its data as at any restart.
+    if (!request.MatchesAny(history)) throw;
+  }
   if (request.MatchesAny(history)) return {CompleteForStoredRun(std::move(config), history)};
 
   WorkerRun waiting{config};

@@ -63,6 +63,7 @@ OutputDirectory::OutputDirectory(const fs::path& path, const Config& config,
                                  const RunInputs& inputs)
     : path_(fs::absolute(path)),
       run_id_(inputs.run_id),
+      data_digest_(inputs.dataset->digest()),
       train_token_count_(inputs.dataset->train_token_count()),
       config_(config),
       lock_(WaitForLock(path_)),
@@ -120,9 +121,13 @@ void OutputDirectory::FollowFork(const fs::path& worker_directory) {
 }
 
 void OutputDirectory::PrepareWorkerDirectory(const fs::path& directory) const {
-  if (config_.history.empty() || !ExtendsHistory(config_.history, ReadRunHistory(directory)))
-    return;
-  WritePendingHistory(directory, config_.history);
+  const RunHistory stored = ReadRunHistory(directory);
+  if (!config_.history.empty()) {
+    if (ExtendsHistory(config_.history, stored)) WritePendingHistory(directory, config_.history);
+  } else if (stored.empty() && !config_.definition.CanStartFrom(Step(0))) {
+    // Without the initial weights, the configuration alone does not determine the run.
+    WriteIdentity(directory, {run_id_, ListDefinition(config_.definition), data_digest_});
+  }
 }
 
 void OutputDirectory::AddCommit(const CommitRecord& record) {

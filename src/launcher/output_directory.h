@@ -47,6 +47,7 @@ class OutputDirectory {
 
   const std::filesystem::path path_;
   const Digest run_id_;
+  const Digest data_digest_;
   int64_t train_token_count_;
   Config config_;
   const std::unique_ptr<DirectoryLock> lock_;

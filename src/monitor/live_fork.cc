@@ -12,10 +12,17 @@ namespace {
 
 constexpr int kMaxConcurrentQueries = 128;
 
+RunLocator::Contact FindRunningWorker(RunLocator& locator) try {
+  return locator.FindWorker();
+} catch (const Error& error) {
+  throw Error("{}. To fork a run that has stopped, add --fork-at STEP to the command that ran it",
+              error.what());
+}
+
 class ClusterFork {
  public:
   explicit ClusterFork(RunLocator& locator) : client_(locator.client()) {
-    const RunLocator::Contact contact = locator.FindWorker();
+    const RunLocator::Contact contact = FindRunningWorker(locator);
     const RunStatus& status = contact.status.run;
     for (const WorkerStatus& worker : status.workers) {
       if (worker.state == "unreachable") {

@@ -22,6 +22,28 @@ SharedBytes AlignForFloats(SharedBytes bytes) {
   return SharedBytes(Bytes(bytes.span().begin(), bytes.span().end()));
 }
 
+constexpr std::string_view kTensorPrefix = "tensor ";
+
+// Splits the text before the first zero into the definition and the list of tensors.
+std::pair<std::string_view, std::string_view> SplitStoredText(ByteSpan bytes) {
+  const std::string_view text = AsText(bytes).substr(0, AsText(bytes).find('\0'));
+  const size_t size = std::min(text.find(fmt::format("\n{}", kTensorPrefix)), text.size());
+  return {text.substr(0, size), text.substr(size)};
+}
+
+// Forks share the run ID in their states, so only the definition tells them apart.
+void CheckStoredDefinition(const StageContext& context, ByteSpan state_bytes) {
+  const auto [definition, tensors] = SplitStoredText(state_bytes.subspan(kStateHeaderBytes));
+  const auto [expected_definition, expected_tensors] = SplitStoredText(context.encoded_definition);
+  if (context.definition->origin.fork.step > 0 && definition != expected_definition) {
+    throw Error("the state of stage {} belongs to another fork of the run", context.stage);
+  }
+  if (tensors != expected_tensors) {
+    throw Error("the state of stage {} lists other tensors than its definition implies",
+                context.stage);
+  }
+}
+
 }  // namespace
 
 const StateInfo& GetStateInfo(const StageState& state) { return state.info; }
@@ -109,11 +131,7 @@ StatePtr DecodeStageState(const StageContext& context, SharedBytes bytes, Thread
     return ConvertParentState(context, parent_context,
                               *DecodeStageState(parent_context, std::move(bytes), pool), pool);
   }
-  if (fork_step > Step(0) && !AsText(bytes.span().subspan(kStateHeaderBytes))
-                                  .starts_with(AsText(context.encoded_definition))) {
-    throw Error("the state of stage {} after step {} belongs to another fork of the run",
-                context.stage, state->info.step);
-  }
+  CheckStoredDefinition(context, bytes.span());
   state->bytes = AlignForFloats(std::move(bytes));
 
   CodecStateSize codec_size = 0;
@@ -135,17 +153,27 @@ StatePtr DecodeStageState(const StageContext& context, SharedBytes bytes, Thread
   return state;
 }
 
-Bytes EncodeStateDefinition(const RunDefinition& definition) {
+Bytes EncodeStateDefinition(const RunDefinition& definition,
+                            const std::vector<Parameter>& parameters) {
   constexpr size_t kAlignmentBytes = 64;
-  const std::string text = fmt::format("{}\n", fmt::join(ListDefinition(definition), "\n"));
+  std::string text = fmt::format("{}\n", fmt::join(ListDefinition(definition), "\n"));
+  if (!IsLegacyDefinition(definition)) {  // Otherwise the state must keep the bytes of 0.1.0.
+    for (const Parameter& parameter : parameters) {
+      text +=
+          fmt::format("{}{} {} {} weights first_moment{}{}\n", kTensorPrefix, parameter.name,
+                      parameter.row_count, parameter.column_count,
+                      parameter.rule == UpdateRule::kAdamW ? " second_moment" : "",
+                      definition.training.update_delay > 0 ? " previous_weights last_update" : "");
+    }
+  }
   Bytes bytes(text.begin(), text.end());
   bytes.resize(RoundUp(bytes.size() + 1, kAlignmentBytes));
   return bytes;
 }
 
 RunDefinition ReadStateDefinition(ByteSpan state_bytes) {
-  const std::string_view payload = AsText(state_bytes).substr(kStateHeaderBytes);
-  std::istringstream text(std::string(payload.substr(0, payload.find('\0'))));
+  std::istringstream text(
+      std::string(SplitStoredText(state_bytes.subspan(kStateHeaderBytes)).first));
   std::vector<std::string> lines;
   for (std::string line; std::getline(text, line);) lines.push_back(line);
   return ParseDefinition(lines);

@@ -44,6 +44,12 @@ def evaluate(*arguments):
     return json.loads(check_success(run_farpipe("evaluate", *arguments)).stdout)
 
 
+def run_recovery_command(output):
+    command = re.search(r"run this:\n(.*)", output)[1]
+    check_success(subprocess.run(shlex.split(command), capture_output=True, text=True,
+                                 timeout=TIMEOUT_SECONDS))
+
+
 def train_reference_fork(run, fork_step, settings):
     """Returns the commits of a fork of an endless run, computed by `train`."""
     parent = run.start_process(
@@ -105,11 +111,11 @@ def test_keeps_the_data_position_and_skips_batches(run):
     {"compression.quantizer": "transform"}, {"optimizer.name": "adamw"},
     {"training.update_delay": 1}, {"training.sequence_length": 24, "training.microbatch_size": 2},
     {"training.validate_every": 3, "training.validation_microbatches": 10},
-    {"data.train": ["other.bin"]}], ids=str)
+    {"training.precision": "int8"}, {"data.train": ["other.bin"]}], ids=str)
 def test_continues_from_the_whole_state_with_other_settings(run, settings, monkeypatch):
     monkeypatch.chdir(run.directory)
     write_shard(run.directory / "other.bin", generate_tokens(10000, seed=3))
-    run.configure([], {**ALL_SNAPSHOTS, "training.steps": 50})
+    run.configure([], {**ALL_SNAPSHOTS, "training.steps": 50, "training.precision": "bf16"})
     parent = train_commits(run)
     fork = train_commits(run, "train", 40, settings)
     assert fork[:40] == parent[:40] and list_losses(fork) != list_losses(parent)
@@ -158,8 +164,7 @@ def test_a_divergence_gives_the_command_that_recovers(run, command):
     expected = list_losses(read_commits(output))
     result = run_farpipe(*arguments, "--fork-at", 10, "--set", "optimizer.learning_rate=1e20")
     assert result.returncode == 1 and "non-finite" in result.stderr
-    check_success(subprocess.run(shlex.split(result.stderr.splitlines()[-1]), capture_output=True,
-                                 text=True, timeout=TIMEOUT_SECONDS))
+    run_recovery_command(result.stderr)
     assert list_losses(read_commits(output)) == expected
 
 
@@ -226,6 +231,28 @@ def configure_workers(run, settings):
                        **settings})
     (run.directory / "secret").write_text("a secret of enough characters")
     (run.directory / "secret").chmod(0o600)
+
+
+def test_a_recovery_command_keeps_what_a_live_fork_changed(run):
+    run.configure(create_workers([1, 1, 1]), {**ENDLESS_RUN, **ALL_SNAPSHOTS})
+    launcher = run.start_launch()
+    run.wait_for_step(12, launcher)
+    check_success(run_farpipe("fork", run.output_directory, "--fork-at=10",
+                              "--set=training.steps=20", "--set=optimizer.learning_rate=1e20"))
+    assert launcher.wait(TIMEOUT_SECONDS) == 1
+    run_recovery_command(run.log_path.read_text())
+    assert len(run.read_commits()) == 20
+    assert "add --fork-at" in run_farpipe("fork", run.output_directory).stderr
+
+
+def test_a_returning_worker_may_have_the_forks_configuration(run):
+    configure_workers(run, {})
+    workers = [start_worker(run, 0, "first"), start_worker(run, 1, "second")]
+    assert [worker.wait(TIMEOUT_SECONDS) for worker in workers] == [0, 0]
+    configure_workers(run, {"training.steps": 35})
+    workers = [start_worker(run, 0, "first", "--fork-at=30"), start_worker(run, 1, "second")]
+    assert [worker.wait(TIMEOUT_SECONDS) for worker in workers] == [0, 0]
+    assert len(read_commits(run.get_worker_directory("second"))) == 35
 
 
 def test_workers_fork_with_or_without_the_option(run):

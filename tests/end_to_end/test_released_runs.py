@@ -46,6 +46,7 @@ def test_verifies_evaluates_and_exports(tmp_path, name):
 def test_resumes_with_the_released_digests(tmp_path, name):
     output = extract_run(name, tmp_path)
     shutil.rmtree(tmp_path / "initial", ignore_errors=True)  # A resumed run does not need them.
+    shutil.rmtree(output / "workers" / "s0a", ignore_errors=True)  # Nor does a new worker.
     command = ["launch", "--no-pin"] if name.startswith("launch") else ["train"]
     check_success(run_farpipe(*command, tmp_path / "config.toml", "--output", output,
                               "--threads", 1))
@@ -54,3 +55,15 @@ def test_resumes_with_the_released_digests(tmp_path, name):
     check_success(run_farpipe("verify", output))
     result = check_success(run_farpipe("evaluate", output))
     assert json.loads(result.stdout)["loss"] == expected[-1]["validation_loss"]
+
+
+@pytest.mark.parametrize("name", [name for name in ARCHIVE_NAMES if name.startswith("train")])
+def test_forks_with_the_released_losses(tmp_path, name):
+    output = extract_run(name, tmp_path)
+    step = len(read_json_lines(output / "commits.jsonl"))
+    command = ["train", tmp_path / "config.toml", "--output", output, "--threads", 1]
+    check_success(run_farpipe(*command, "--set", f"checkpoint.snapshot_every={step + 2}"))
+    check_success(run_farpipe(*command, "--fork-at", step + 2))
+    expected = json.loads((tmp_path / "expected_commits.json").read_text())
+    assert [commit["loss"] for commit in read_json_lines(output / "commits.jsonl")] == [
+        commit["loss"] for commit in expected]
