@@ -68,8 +68,8 @@ void HistoryAuditor::AddEvent(const std::string& worker, const Event& event) {
   }
 }
 
-// Verdicts only accumulate, so a worker that leaves an epoch shows that it has ended. The start of
-// a process precedes the loading of its verdicts, and says nothing.
+// Invalidations only accumulate, so a worker that leaves an epoch shows that it has ended. The
+// start of a process precedes the loading of its invalidations, and says nothing.
 void HistoryAuditor::AddEpoch(const std::string& worker, const Event& event) {
   if (event.epoch == Digest()) {
     current_epochs_.erase(worker);
@@ -216,7 +216,7 @@ void HistoryAuditor::CheckStates(const std::vector<CommitRecord>& commits,
         return IsExcluded(origin.worker) || IsRepeated(step, origin.epoch);
       };
       if (std::any_of(state.origins.begin(), state.origins.end(), is_void)) {
-        findings_.notes.Add("{}; an audit's verdict discarded it", description);
+        findings_.notes.Add("{}; an audit discarded it", description);
       } else {
         findings_.violations.Add("divergence: {}{}", description,
                                  DescribeCause(step, state.origins.begin()->epoch));

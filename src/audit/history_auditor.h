@@ -31,7 +31,7 @@ class HistoryAuditor {
   HistoryAuditor(VerificationFindings& findings, std::optional<int> microbatch_count)
       : findings_(findings), microbatch_count_(microbatch_count) {}
 
-  // Sets the name by which verdicts refer to `worker`. A start event replaces it.
+  // Sets the name by which invalidations refer to `worker`. A start event replaces it.
   void SetName(const std::string& worker, std::string name) { names_[worker] = std::move(name); }
   // Each worker's events come in order.
   void AddEvent(const std::string& worker, const Event& event);
@@ -50,7 +50,7 @@ class HistoryAuditor {
     std::string worker;
     Digest digest;
   };
-  // Who reported a result, and under which set of verdicts.
+  // Who reported a result, and under which set of invalidations.
   struct Origin {
     std::string worker;
     Digest epoch;
@@ -80,7 +80,7 @@ class HistoryAuditor {
   // `event` produced a message or gradient that others may have used.
   void AddContribution(const std::string& worker, const Event& event);
   void AddEpoch(const std::string& worker, const Event& event);
-  // Whether a verdict ended `epoch`, and `step` was computed again in another.
+  // Whether an invalidation ended `epoch`, and `step` was computed again in another.
   bool IsRepeated(Step step, Digest epoch) const;
   bool IsExcluded(const std::string& worker) const;
   // Returns a clause that names an excluded worker that contributed to `epoch` up to `step`, or "".

@@ -102,8 +102,9 @@ void AddPinCommand(CLI::App& app) {
   command->add_option("--step", options->steps, "The steps to pin, separated by commas")
       ->delimiter(',')
       ->allow_extra_args(false);
-  command->add_flag("--remove", options->removes,
-                    "Removes the pins of --step, or all. A worker applies it when it restarts");
+  command->add_flag(
+      "--remove", options->removes,
+      "Removes the pins of --step, or all; the next commit then deletes expired steps");
   command->callback([options] { RunPin(*options); });
 }
 

@@ -228,7 +228,7 @@ TEST_F(VerifierTest, DivergentStateOfASoundWorkerIsAViolationThatNamesTheExclude
   ExpectViolation("had contributed since step 1, and was excluded later");
 }
 
-TEST_F(VerifierTest, VerdictExplainsOnlyTheResultsThatWereComputedAgain) {
+TEST_F(VerifierTest, AnInvalidationExplainsOnlyTheResultsThatWereComputedAgain) {
   const auto add_gradient = [&](int step, Digest epoch, Digest result) {
     AddEvent(1, {.kind = EventKind::kAdd,
                  .step = Step(step),

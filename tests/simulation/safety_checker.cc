@@ -191,8 +191,8 @@ void SafetyChecker::CheckFindings() const {
   const std::string& faulty_worker = world_.scenario.faulty_worker;
   const MessageList& violations = findings_.violations;
   for (const std::string& message : violations.messages) {
-    // `verify` is right to report a faulty worker's results that the verdicts did not discard. Only
-    // the oracle can tell that no commit used them.
+    // `verify` is right to report a faulty worker's results that the invalidations did not discard.
+    // Only the oracle can tell that no commit used them.
     const bool is_expected = !faulty_worker.empty() && message.starts_with("divergence") &&
                              message.find(" " + faulty_worker + " ") != std::string::npos;
     if (!is_expected) throw Violation("{}", message);

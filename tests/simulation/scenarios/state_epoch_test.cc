@@ -32,7 +32,7 @@ class CountingSink final : public StateSink {
 };
 
 // Requests a state of 10 bytes, and returns how many reach the sink.
-uint64_t ReceiveState(bool has_verdict_in_between) {
+uint64_t ReceiveState(bool has_invalidation_in_between) {
   NullHost host;
   Context context{{.name = "target", .definition = CreateMinimalRun(1, "", {}).definition}, host};
   Overlay overlay(context);
@@ -40,14 +40,14 @@ uint64_t ReceiveState(bool has_verdict_in_between) {
   ObjectReceiver receiver(context, overlay, sink);
   receiver.SetRequests(
       {{{.step = Step(1), .kind = ObjectKind::kState, .digest = Digest()}, "donor"}});
-  if (has_verdict_in_between) context.epoch = {1, 1};
+  if (has_invalidation_in_between) context.epoch = {1, 1};
   receiver.OnChunk("donor",
                    {.generation = 1, .background = true, .request_id = 1, .object_size = 10},
                    SharedBytes(Bytes(10)));
   return sink.received_bytes;
 }
 
-TEST(StateEpochTest, AStateThatWasRequestedBeforeAVerdictIsDropped) {
+TEST(StateEpochTest, AStateThatWasRequestedBeforeAnInvalidationIsDropped) {
   EXPECT_EQ(ReceiveState(false), 10);
   EXPECT_EQ(ReceiveState(true), 0);
 }
