@@ -107,7 +107,7 @@ class Decompressor : public InputStream {
         if (buffer_.empty() && is_between_members_) return 0;
       }
       const DecodingResult result =
-          decoder_.DecodeBytes(std::span(buffer_).subspan(position_), output);
+          decoder_.DecodeBytes(std::span{buffer_}.subspan(position_), output);
       if (result.error != nullptr) throw Error("cannot decompress {}: {}", name_, result.error);
       position_ += result.input_size;
       is_between_members_ = result.ends_member;

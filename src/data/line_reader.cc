@@ -46,10 +46,10 @@ std::string_view LineReader::PeekBytes(size_t size) {
     buffer_.erase(0, std::exchange(position_, 0));
     const size_t old_size = buffer_.size();
     buffer_.resize(old_size + kBlockBytes);
-    buffer_.resize(old_size + input_->ReadBytes(std::span(buffer_).subspan(old_size)));
+    buffer_.resize(old_size + input_->ReadBytes(std::span{buffer_}.subspan(old_size)));
     is_exhausted_ = buffer_.size() == old_size;
   }
-  return std::string_view(buffer_).substr(position_, size);
+  return std::string_view{buffer_}.substr(position_, size);
 }
 
 std::string_view LineReader::ReadLine(size_t max_size_bytes) {
@@ -57,7 +57,7 @@ std::string_view LineReader::ReadLine(size_t max_size_bytes) {
   size_t end = std::string_view::npos;
   for (size_t searched_size = 0; end == std::string_view::npos; searched_size = text.size()) {
     PeekBytes(searched_size + 1);
-    text = std::string_view(buffer_).substr(position_, max_size_bytes + 1);
+    text = std::string_view{buffer_}.substr(position_, max_size_bytes + 1);
     if (text.size() == searched_size) break;
     end = text.find('\n', searched_size);
   }
