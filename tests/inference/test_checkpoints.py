@@ -90,6 +90,7 @@ class Checkpoints:
         unset = ["vocab_size", "hidden_size", "intermediate_size", "num_attention_heads"]
         return run_training(self.directory, run_name, {
             **UNCOMPRESSED, **{f"model.{key}": None for key in unset}, "training.steps": 1,
+            "training.precision": "bf16",
             "optimizer.learning_rate": 0, "data.initial_weights": name, **(settings or {})})
 
     def read_loss(self, run_name):
@@ -130,6 +131,14 @@ def check_round_trips(checkpoints):
         assert (b'"BF16"' in (exports[name] / "model.safetensors").read_bytes()[:1000]) == is_bf16
 
 
+def check_losses_in_int8(checkpoints):
+    for name in ACCEPTED:
+        check_success(checkpoints.run_frozen_step(f"int8_{name}", name,
+                                                  {"training.precision": "int8"}))
+        assert checkpoints.read_loss(f"int8_{name}") == pytest.approx(
+            checkpoints.results[name]["loss"], rel=2e-3), name
+
+
 def check_given_settings(checkpoints):
     check_success(checkpoints.run_frozen_step("repeated", "qwen2",
                                               {"model.num_key_value_heads": 4}))
@@ -152,6 +161,7 @@ def check_missing_head(checkpoints):
 
 def test_checkpoints_have_the_loss_of_transformers_or_are_refused(checkpoints):
     check_round_trips(checkpoints)
+    check_losses_in_int8(checkpoints)
     check_given_settings(checkpoints)
     check_missing_head(checkpoints)
     for name, (_, expected_text) in REFUSED.items():

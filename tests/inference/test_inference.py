@@ -1,12 +1,13 @@
 """evaluate, generate and export, and new runs that start from an export."""
 
+import array
 import json
 import shutil
 
 import pytest
 
 from launched_run import (ENDLESS_RUN, LaunchedRun, check_success, create_workers, read_tree,
-                          run_farpipe, wait_until)
+                          run_farpipe, wait_until, write_shard)
 from trained_run import (UNCOMPRESSED, evaluate_model, export_model, prepare_corpus, run_training,
                          train_model)
 
@@ -94,6 +95,32 @@ def test_generate_depends_only_on_its_arguments(directory, commits):
     assert generate("--threads", 3) == text
     assert generate("--seed", 2) != text
     assert generate("--top-k", 1) == generate("--temperature", 0)
+
+
+@pytest.mark.parametrize("precision", ["bf16", "int8"])
+def test_evaluate_and_generate_with_every_architecture_feature(directory, precision):
+    end_token = 3 + 0x05  # The byte tokens follow <unk>, <s> and </s>.
+    # Without prepare's header, which names </s> as the end of a document.
+    shard = min(directory.glob("corpus/train_*.bin")).read_bytes()[1024:]
+    write_shard(directory / "plain.bin", array.array("H", shard))
+    settings = {"data.train": "plain.bin",
+                "training.precision": precision, "model.num_key_value_heads": 1,
+                "model.head_dim": 24, "model.qk_norm": True, "model.attention_bias": True,
+                "model.rope_scaling.factor": 4, "training.z_loss": 1e-3,
+                "training.end_of_document_token": end_token}
+    for masks_documents in [False, True]:
+        name = f"{precision}_{masks_documents}"
+        records = train_model(directory, name,
+                              {**settings, "training.mask_documents": masks_documents})
+        assert evaluate_model(directory / name)["loss"] == records[-1]["validation_loss"]
+        # The prompts have equally many tokens, so equal logits give equal samples.
+        prompts = ["\x01\x01\x01\x05The", "\x02\x03\x04\x05The"]
+        continuations = [
+            check_success(run_farpipe(
+                "generate", directory / name, "--prompt", prompt, "--top-k", 0, "--temperature", 2,
+                "--tokenizer", directory / "corpus/tokenizer.model")).stdout.removeprefix(prompt)
+            for prompt in prompts]
+        assert (continuations[0] == continuations[1]) == masks_documents
 
 
 def test_export_never_overwrites(directory, snapshot_export):
