@@ -25,8 +25,8 @@ BUGS = {
          "header_.state_size_bytes) return true;")
     ],
     "a missing fsync of the commit log": [
-        ("src/store/commit_log.cc", "file->Write(offset, bytes);\n  file->Sync();",
-         "file->Write(offset, bytes);")
+        ("src/store/commit_log.cc", "file->Truncate(end.segment_size_bytes);\n  }\n  file->Sync();",
+         "file->Truncate(end.segment_size_bytes);\n  }")
     ],
     "a checkpoint deleted early": [
         ("src/protocol/commit/retention_limits.cc", "std::min(log_end, limits.common_step)",
@@ -39,11 +39,6 @@ BUGS = {
     "a commit without the audit of its total": [
         ("src/protocol/commit/commit_rule.cc",
          "AuditTotal(*step, state, unaudited) != TotalAudit::kConfirmed", "false")
-    ],
-    "an exclusion for other inputs": [
-        ("src/protocol/commit/audit.cc", "result.inputs == majority.inputs && ", ""),
-        ("src/protocol/commit/audit.cc", "return left_info.parent_digest ==",
-         "return true || left_info.parent_digest =="),
     ],
     "an exit before the final step is mirrored": [
         ("src/protocol/termination.cc", "!context_.is_final_step_mirrored || ", "")

@@ -64,18 +64,23 @@ class WrongBitsCampaign {
     cluster_.RunUntilCommit(step, 0s);
   }
 
-  // A fault strikes around the time at which `step` has been summed, but not yet audited.
+  bool HasWrongState(const Machine& machine) const {
+    const StateInfo* info =
+        machine.process ? machine.process->GetNode().GetNewestStateInfo() : nullptr;
+    return info != nullptr && info->step > Step(0) &&
+           info->digest !=
+               cluster_.oracle().GetCommit(info->step).state_digests.at(info->stage.value());
+  }
+
+  // A fault strikes when wrong bits have just entered some state, or else a few steps after `step`.
   void InjectFault(Step step) {
-    const Machine& observer = *world_.random.DrawElement(ListHealthyReplicas());
-    const auto has_state = [&] {
-      const StateInfo* info =
-          observer.process ? observer.process->GetNode().GetNewestStateInfo() : nullptr;
-      return info != nullptr && info->step >= step + 1;
-    };
-    cluster_.RunUntil([&] { return has_state() || checker_.GetCommitStep() > step; },
-                      world_.random.DrawElement<Duration>({50ms, 1s, 10s}));
+    const Machine& observer =
+        world_.random.DrawBool(0.3) ? faulty_ : *world_.random.DrawElement(ListHealthyReplicas());
+    const Step last_step = std::min(step + 2, cluster_.oracle().GetFinalStep());
+    cluster_.RunUntil(
+        [&] { return HasWrongState(observer) || checker_.GetCommitStep() >= last_step; }, 10s);
     cluster_.RunFor(
-        world_.DrawDuration(0s, world_.random.DrawElement<Duration>({0s, 20ms, 200ms})));
+        world_.DrawDuration(0s, world_.random.DrawElement<Duration>({0s, 0s, 20ms, 200ms})));
     if (HasRunFailed() || checker_.GetCommitStep() == cluster_.oracle().GetFinalStep()) return;
     const int kind = world_.random.DrawInteger(0, 3);
     if (kind == 0) return RestartHealthyWorker();
