@@ -119,14 +119,20 @@ std::optional<Dispute> FindFirstDispute(const StageEvidence& evidence) {
                                        results.begin()->first, dissent->first, microbatch, step)};
     }
     if (HasDisputedStates(step_evidence)) {
-      return Dispute{step, DescribeDisputedStates(step_evidence)};
+      const auto has_author = [](const auto& entry) { return !entry.second.authors.empty(); };
+      const auto& states = step_evidence.states;
+      return Dispute{step, DescribeDisputedStates(step_evidence),
+                     !step_evidence.committed_digest &&
+                         std::count_if(states.begin(), states.end(), has_author) < 2};
     }
     for (const auto& [digest, state] : step_evidence.states) {
       if (AuditTotal(step_evidence, state, FindUnauditedReplica(evidence, step)) ==
           TotalAudit::kContradicted) {
-        return Dispute{step, fmt::format("stage {} summed step {} with a result of a lost worker "
-                                         "that its replicas do not reproduce",
-                                         state.info.stage, step)};
+        return Dispute{step,
+                       fmt::format("stage {} summed step {} with a result of a lost worker "
+                                   "that its replicas do not reproduce",
+                                   state.info.stage, step),
+                       true};
       }
     }
   }

@@ -13,6 +13,8 @@ namespace farpipe {
 struct Dispute {
   Step step;
   std::string description;
+  // One side is only a checkpoint or the sum of a lost worker, so repeating the work removes it.
+  bool is_leftover = false;
 };
 
 enum class TotalAudit : uint8_t {

@@ -16,10 +16,10 @@ void InvalidationLog::Merge(const std::set<Invalidation>& invalidations) {
 }
 
 // The work is void even if the run fails, so that a restart on repaired machines computes it anew.
-void InvalidationLog::RepeatWork(Step step, const std::string& reason) {
+void InvalidationLog::RepeatWork(Step step, const std::string& reason, bool may_fail) {
   Invalidation invalidation{.step = step};
   while (invalidations_.contains(invalidation)) ++invalidation.index;
-  if (invalidation.index % 2 == 1) {
+  if (may_fail && invalidation.index % 2 == 1) {
     context_.run_failure = fmt::format(
         "{}, again after repeating the work, and no majority shows who is wrong; replace the "
         "faulty machine or add a replica to its stage",

@@ -15,8 +15,9 @@ class InvalidationLog {
   explicit InvalidationLog(Context& context) : context_(context) {}
 
   void Merge(const std::set<Invalidation>& invalidations);
-  // Has the uncommitted work repeated, and fails the run at every second dispute of `step`.
-  void RepeatWork(Step step, const std::string& reason);
+  // Has the uncommitted work repeated, and if `may_fail`, fails the run at every second dispute of
+  // `step`.
+  void RepeatWork(Step step, const std::string& reason, bool may_fail);
 
   const std::set<Invalidation>& List() const { return invalidations_; }
   std::set<WorkerName> ListExcluded() const;

@@ -123,7 +123,7 @@ bool StageCommitter::ResolveDisputes(bool is_tie_break_ordered) {
   } else if (epoch == context_.epoch &&
              context_.now >=
                  *dispute_start_time_ + milliseconds(context_.options.settings.replay_delay_ms)) {
-    invalidations_.RepeatWork(dispute_->step, dispute_->description);
+    invalidations_.RepeatWork(dispute_->step, dispute_->description, !dispute_->is_leftover);
   }
   return epoch == context_.epoch;
 }

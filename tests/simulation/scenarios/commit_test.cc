@@ -32,12 +32,13 @@ class CommitTest : public testing::Test {
     return *cluster_;
   }
 
-  // Replica "wrong" of stage 0 has wrong gradients, and joins `workers` once they have met.
+  // Replica "0wrong" of stage 0 has wrong gradients. It joins `workers` once they have met, and
+  // leads.
   Machine& StartWithFaultyWorker(const std::vector<WorkerConfig>& workers) {
     Scenario scenario = CreateScenario(workers);
-    scenario.faulty_worker = "wrong";
+    scenario.faulty_worker = "0wrong";
     StartCluster(std::move(scenario)).RunUntilCommit(Step(2));
-    Machine& faulty = cluster_->AddMachine({"wrong", 0, "east"});
+    Machine& faulty = cluster_->AddMachine({"0wrong", 0, "east"});
     RunDefinition definition = *oracle_.definition;
     --definition.optimizer.gradient_bits;
     faulty.definition = std::make_shared<const RunDefinition>(definition);
@@ -80,6 +81,7 @@ constexpr auto kFinished = NodeOutcome::Kind::kFinished;
 // The safety checker compares every commit with the single-process trainer's.
 TEST_F(CommitTest, TheGradientsOfAFaultyWorkerThatDiesBeforeItsAuditAreNotCommitted) {
   Machine& faulty = StartWithFaultyWorker({{"a", 0, "east"}, {"b", 1, "east"}});
+  faulty.worker.speed = 20;  // Its sum is then ready before "a" has time for an audit.
   ASSERT_TRUE(cluster_->RunUntil([&] { return HasWrongState("a"); }, 600s));
   cluster_->KillWorker(faulty);
   WaitForExit({"a", "b"}, kFinished);
@@ -97,7 +99,7 @@ TEST_F(CommitTest, ACheckpointWithWrongGradientsIsNotCommittedAfterARestart) {
 
 TEST_F(CommitTest, ARunThatStoppedForADisagreementResumesWithoutTheFaultyWorker) {
   Machine& faulty = StartWithFaultyWorker({{"a", 0, "east"}, {"b", 1, "east"}});
-  WaitForExit({"a", "b", "wrong"}, NodeOutcome::Kind::kFailed);
+  WaitForExit({"a", "b", "0wrong"}, NodeOutcome::Kind::kFailed);
   cluster_->RetireMachine(faulty, true);
   cluster_->StartAllWorkers();
   WaitForExit({"a", "b"}, kFinished);
