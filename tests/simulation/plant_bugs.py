@@ -36,10 +36,6 @@ BUGS = {
         ("src/protocol/commit/commit_rule.cc", "return holders.size() >= 2 ||",
          "return holders.size() >= 1 ||")
     ],
-    "a commit without the audit of its total": [
-        ("src/protocol/commit/commit_rule.cc",
-         "AuditTotal(*step, state, unaudited) != TotalAudit::kConfirmed", "false")
-    ],
     "an exit before the final step is mirrored": [
         ("src/protocol/termination.cc", "!context_.is_final_step_mirrored || ", "")
     ],

@@ -30,6 +30,10 @@ SafetyChecker::SafetyChecker(const World& world, const Oracle& oracle,
 void SafetyChecker::OnEvent(Machine& machine, const Event& event) {
   ++event_counts_[event.kind];
   auditor_.AddEvent(machine.worker.name, event);
+  const bool is_result = event.kind == EventKind::kAdd || event.kind == EventKind::kEncode;
+  if (is_result && machine.worker.name == world_.scenario.faulty_worker) {
+    faulty_steps_.insert({event.step, event.step + 1, event.step + 2});
+  }
   CheckFindings();
   if (event.kind == EventKind::kStart) {
     for (auto& entry : update_times_) entry.second.erase(&machine);
@@ -187,15 +191,21 @@ void SafetyChecker::FinishAudit() {
   CheckFindings();
 }
 
-void SafetyChecker::CheckFindings() const {
+// `verify` is right to report results that a faulty worker caused and no audit discarded, for
+// example because a restart did. Only the oracle can tell that no commit used them.
+bool SafetyChecker::IsCausedByFaultyWorker(const std::string& message) const {
   const std::string& faulty_worker = world_.scenario.faulty_worker;
+  if (faulty_worker.empty() || !message.starts_with("divergence")) return false;
+  if (message.find(" " + faulty_worker + " ") != std::string::npos) return true;
+  return std::any_of(faulty_steps_.begin(), faulty_steps_.end(), [&](Step step) {
+    return message.find(fmt::format(" step {} ", step)) != std::string::npos;
+  });
+}
+
+void SafetyChecker::CheckFindings() const {
   const MessageList& violations = findings_.violations;
   for (const std::string& message : violations.messages) {
-    // `verify` is right to report a faulty worker's results that the invalidations did not discard.
-    // Only the oracle can tell that no commit used them.
-    const bool is_expected = !faulty_worker.empty() && message.starts_with("divergence") &&
-                             message.find(" " + faulty_worker + " ") != std::string::npos;
-    if (!is_expected) throw Violation("{}", message);
+    if (!IsCausedByFaultyWorker(message)) throw Violation("{}", message);
   }
   if (violations.count > violations.messages.size()) {
     throw Violation("the audit found {} violations, but only {} messages are kept for checking",

@@ -52,6 +52,7 @@ class SafetyChecker {
   Step FindCheckpointStep(Step step) const;
   std::set<std::string> ListHolderSites(Step step, int stage);
   void CheckCopies(const Machine& committer, Step step);
+  bool IsCausedByFaultyWorker(const std::string& message) const;
   void CheckFindings() const;
 
   const World& world_;
@@ -66,6 +67,7 @@ class SafetyChecker {
   std::map<Digest, Time> first_save_times_;
   std::map<Digest, std::map<const Machine*, Time>> update_times_;  // By their current process.
   std::vector<Time> commit_times_;
+  std::set<Step> faulty_steps_;  // Whose uncommitted results the faulty worker may have changed.
   std::map<EventKind, size_t> event_counts_;
 };
 

@@ -140,7 +140,9 @@ void AddFaultyWorker(Scenario& scenario, SeededRandom& random) {
   }
   // The first name sorts before the others, so that worker may lead its stage.
   scenario.faulty_worker = random.DrawBool(0.5) ? "faulty" : "wrong";
-  workers.push_back({scenario.faulty_worker, stage, random.DrawElement(workers).site});
+  // A fast one has its sum ready before any audit has run.
+  workers.push_back({scenario.faulty_worker, stage, random.DrawElement(workers).site,
+                     random.DrawElement<double>({1, 20})});
   scenario.config.runtime.audit_every = 1;
   scenario.config.runtime.rebalance_delay_ms = 0;
 }
