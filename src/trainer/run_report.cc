@@ -73,6 +73,7 @@ void RunReport::ReadCommits() {
     ++last_step_;
     last_digest_ = Digest::ParseHex(commit.at("digest").get<std::string>());
     loss_ = commit.at("loss");
+    creep_detector_.AddLoss(last_step_, *loss_);
     if (commit.contains("validation_loss")) validation_loss_ = commit.at("validation_loss");
     intact_size_bytes_ += line.size() + 1;
   }
@@ -119,6 +120,7 @@ bool RunReport::AppendCommit(const CommitRecord& record) {
   last_step_ = record.step;
   last_digest_ = digest;
   loss_ = record.loss;
+  creep_detector_.AddLoss(record.step, record.loss);
   if (record.validation_loss) {
     validation_loss_ = record.validation_loss;
     validation_step_ = record.step;
@@ -139,12 +141,24 @@ void RunReport::AddCommit(const CommitRecord& record) {
   CommitRecord printed = record;
   if (validation_step_ > record.step - step_count) printed.validation_loss = validation_loss_;
   progress_line_.PrintCommit(printed, step_count, compression_ratio_);
+  WarnOfNewCreep();
   const auto token_count = static_cast<double>(config_.definition.GetTokensPerStep());
   std::map<std::string, double> scalars = {
       {"run/step_seconds", step_seconds_.back()},
       {"run/tokens_per_second", token_count / step_seconds_.back()}};
   if (compression_ratio_) scalars["run/min_compression_ratio"] = *compression_ratio_;
   tensorboard_.AddScalars(record.step, scalars);
+}
+
+void RunReport::WarnOfNewCreep() {
+  const auto previous = std::exchange(reported_creep_, {});
+  for (const Creep& creep : creep_detector_.ListCreep()) {
+    reported_creep_.emplace(creep.name, creep.stage);
+    if (previous.contains({creep.name, creep.stage})) continue;
+    std::fputs(
+        fmt::format("farpipe: warning: step {}: {}\n", last_step_, creep.FormatMessage()).c_str(),
+        stderr);
+  }
 }
 
 void RunReport::AddRecoveredCommit(const CommitRecord& record) { AppendCommit(record); }
@@ -156,6 +170,7 @@ void RunReport::AddOrthogonalityError(double error) {
 void RunReport::AddStateMetrics(const StateInfo& state) {
   if (state.step <= metrics_steps_[state.stage]) return;
   metrics_steps_[state.stage] = state.step;
+  creep_detector_.AddMetrics(state.stage, state.step, state.metrics);
   std::map<std::string, double> scalars;
   for (const auto& [name, value] : state.metrics) {
     scalars[fmt::format("{}/stage_{}", name, state.stage)] = value;

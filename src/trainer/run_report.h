@@ -5,12 +5,14 @@
 #include <map>
 #include <nlohmann/json_fwd.hpp>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "config/config.h"
 #include "stage/state_info.h"
 #include "store/retention_policy.h"
 #include "store/state_directories.h"
+#include "trainer/creep_detector.h"
 #include "trainer/progress_line.h"
 #include "trainer/tensorboard_writer.h"
 
@@ -52,6 +54,7 @@ class RunReport {
   void CheckRunId() const;
   void ReadCommits();
   bool AppendCommit(const CommitRecord& record);
+  void WarnOfNewCreep();
 
   std::filesystem::path directory_;
   Config config_;
@@ -61,6 +64,8 @@ class RunReport {
   ProgressLine progress_line_;
   TensorBoardWriter tensorboard_;
   std::map<Stage, Step> metrics_steps_;
+  CreepDetector creep_detector_;
+  std::set<std::pair<std::string, std::optional<Stage>>> reported_creep_;
 
   Step last_step_;
   Digest last_digest_;
