@@ -10,11 +10,13 @@
 #include "codec/codec_context.h"
 #include "codec/codec_version.h"
 #include "codec/matrix_util.h"
+#include "codec/message_statistics.h"
 
 namespace farpipe {
 
 // Each end encodes one matrix and decodes one, and its term of the projector's gradient is
-// sent^T received: X^T dZ on the owner and dX'^T Z on the receiver.
+// sent^T received: X^T dZ on the owner and dX'^T Z on the receiver. While the projector tracks the
+// principal axes, the owner's term is X^T Z instead, and the receiver's is zero.
 struct CodecPass {
   CodecPtr version;
   Step step;
@@ -23,14 +25,12 @@ struct CodecPass {
   PackedMatrix received;             // Along the forward axes. Kept only if the projector learns.
   ScaleDependence scale_dependence;  // Of the sent activations.
   Terms terms;                       // All but the projector's.
+  double input_energy = 0;           // Of `sent`.
 };
 struct OwnerPass : CodecPass {};
 struct ReceiverPass : CodecPass {};
 
 namespace {
-
-// The covariance only orients the quantizer's axes, so a sample of rows suffices.
-constexpr size_t kCovarianceSampleRowCount = 256;
 
 DirectionIndex GetDirectionIndex(MessageKind kind) {
   return kind == MessageKind::kGradient ? kBackward : kForward;
@@ -68,7 +68,7 @@ Projection ProjectRows(ConstMatrixView<float> input, const PackedMatrix& basis, 
   std::vector<float> energies(input.row_count);
   pool.ParallelForRanges(input.row_count, kRowsPerTask, [&](size_t begin, size_t end) {
     const ConstMatrixView<float> rows = input.SliceRows(begin, end - begin);
-    MultiplyFp32(rows, basis, projection.values.view().SliceRows(begin, end - begin), pool);
+    MultiplyPacked(rows, basis, projection.values.view().SliceRows(begin, end - begin), pool);
     for (size_t row = begin; row < end; ++row) {
       energies[row] = ComputeDot(input.GetRowSpan(row), input.GetRowSpan(row));
     }
@@ -78,45 +78,35 @@ Projection ProjectRows(ConstMatrixView<float> input, const PackedMatrix& basis, 
   return projection;
 }
 
-// Returns Z^T Z of a sample of rows, scaled to trace 1.
-std::vector<float> ComputeCovariance(ConstMatrixView<float> values, ThreadPool& pool) {
-  const size_t interval = DivideRoundingUp(values.row_count, kCovarianceSampleRowCount);
-  const size_t rank = values.column_count;
-  const ConstMatrixView<float> sample{values.GetRow(interval - 1), values.row_count / interval,
-                                      rank, values.stride * interval};
-  std::vector<float> covariance(rank * rank);
-  MultiplyBf16(Transpose(sample), sample, {covariance.data(), rank, rank}, pool);
-  double trace = 0;
-  for (size_t i = 0; i < rank; ++i) trace += covariance[i * rank + i];
-  const float scale = trace > 0 ? static_cast<float>(1 / trace) : 0;
-  for (float& value : covariance) value *= scale;
-  return covariance;
+bool IsProjected(const BoundaryLayout& layout, MessageKind kind) {
+  return kind == MessageKind::kValidation ? layout.IsSubspace() : layout.IsCompressed();
 }
 
-// Each statistic is divided by the microbatch count, so that its sum over a step is a mean.
-Terms CollectStatistics(const CodecContext& context, const Direction& direction, double energy,
-                        ConstMatrixView<float> projected, const QuantizationResult& result,
-                        ThreadPool& pool) {
-  Terms terms(direction.terms.size());
-  const double retained = ComputeEnergy(projected, pool);
-  std::vector<float>& metrics = terms[*direction.metrics_term];
-  metrics.resize(kMetricRowCount);
-  metrics[kRetainedEnergy] = energy > 0 ? static_cast<float>(retained / energy) : 1;
-  metrics[kQuantizationError] =
-      retained > 0 ? static_cast<float>(result.squared_error / retained) : 0;
-  if (direction.covariance_term) {
-    terms[*direction.covariance_term] = ComputeCovariance(
-        result.residuals.row_count() > 0 ? result.residuals.view() : projected, pool);
+std::unique_ptr<Quantizer> CreatePlainQuantizer(const CodecContext& context) {
+  return CreateBf16Quantizer({.row_count = static_cast<size_t>(context.shape.GetRowCount()),
+                              .column_count = context.hidden_size()});
+}
+
+void QuantizeProjection(const CodecContext& context, CodecPass& pass, MessageKind kind,
+                        std::span<const int32_t> tokens, ConstMatrixView<float> input,
+                        Projection projection, Bytes& output, ThreadPool& pool) {
+  const DirectionIndex index = GetDirectionIndex(kind);
+  const Direction& direction = context.directions.at(index);
+  const QuantizerInputs inputs = GetQuantizerInputs(context, pass, index, tokens);
+  const MatrixView<float> values = projection.values.view();
+  if (kind == MessageKind::kActivation && context.layout.TracksPrincipalAxes(pass.step)) {
+    pass.received = PackedMatrix(values, pool);
   }
-  if (direction.codebook_term) {
-    const std::span<const float> statistics = result.statistics.span();
-    terms[*direction.codebook_term].assign(statistics.begin(), statistics.end());
-  }
-  const float weight = 1 / static_cast<float>(context.shape.microbatch_count);
-  for (std::vector<float>& term : terms) {
-    for (float& value : term) value *= weight;
-  }
-  return terms;
+  if (direction.remainder_term)
+    pass.version->token_means()->AddTo(values, inputs.row_tokens, -1, pool);
+  QuantizationResult result = direction.quantizer->Encode(values, inputs, output, pool);
+  if (kind == MessageKind::kValidation) return;
+  pass.terms =
+      CollectStatistics(context, *pass.version, index,
+                        {input, projection.input_energy, inputs.row_tokens, values}, result, pool);
+  pass.scale_dependence = std::move(result.scale_dependence);
+  pass.sent = std::move(projection.input);
+  pass.input_energy = projection.input_energy;
 }
 
 // `tokens` is empty for a gradient.
@@ -130,10 +120,10 @@ SharedBytes EncodeMessage(const CodecContext& context, CodecPass& pass, MessageK
       values.data(), static_cast<size_t>(context.shape.GetRowCount()), context.hidden_size()};
   FARPIPE_CHECK(values.size() == input.row_count * input.column_count);
   const bool is_training = kind != MessageKind::kValidation;
-  Projection projection = context.layout.IsCompressed()
-                              ? ProjectRows(input, pass.version->GetProjection(index),
-                                            is_training && context.layout.learn_projector, pool)
-                              : Projection{ComputeEnergy(input, pool)};
+  const bool is_projected = IsProjected(context.layout, kind);
+  Projection projection = is_projected ? ProjectRows(input, pass.version->GetProjection(index),
+                                                     is_training && direction.projector_term, pool)
+                                       : Projection{ComputeEnergy(input, pool)};
   // The margin keeps every later sum of squares finite in fp32.
   if (!(projection.input_energy < 1e32)) {
     throw NonFiniteError(
@@ -143,24 +133,15 @@ SharedBytes EncodeMessage(const CodecContext& context, CodecPass& pass, MessageK
   }
 
   const size_t max_size_bytes =
-      (index == kForward ? context.layout.forward : context.layout.backward).message_size_bytes;
+      !is_training ? context.layout.validation_size_bytes
+                   : (index == kForward ? context.layout.forward : context.layout.backward)
+                         .message_size_bytes;
   Bytes bytes = BeginEnvelope(GetMessageAddress(context, pass, kind), max_size_bytes);
-  const int token_bit_count = GetTokenBitCount(context.shape);
-  bytes.resize(kEnvelopeSizeBytes + ComputePackedSizeBytes(tokens.size(), token_bit_count));
-  PackBits(tokens, token_bit_count, bytes.data() + kEnvelopeSizeBytes);
-
-  if (context.layout.IsCompressed()) {
-    const ConstMatrixView<float> projected = projection.values.view();
-    QuantizationResult result = direction.quantizer->Encode(
-        projected, GetQuantizerInputs(context, pass, index, tokens), bytes, pool);
-    if (is_training) {
-      pass.terms =
-          CollectStatistics(context, direction, projection.input_energy, projected, result, pool);
-      pass.scale_dependence = std::move(result.scale_dependence);
-      pass.sent = std::move(projection.input);
-    }
+  AppendTokens(context.shape, tokens, bytes);
+  if (is_projected) {
+    QuantizeProjection(context, pass, kind, tokens, input, std::move(projection), bytes, pool);
   } else {
-    direction.quantizer->Encode(input, {}, bytes, pool);
+    CreatePlainQuantizer(context)->Encode(input, {}, bytes, pool);
   }
   FARPIPE_CHECK(bytes.size() <= max_size_bytes);
   SealEnvelope(bytes);
@@ -172,23 +153,23 @@ Matrix<float> DecodeMessage(const CodecContext& context, CodecPass& pass, Messag
                             ByteSpan message, std::span<int32_t> tokens, ThreadPool& pool) {
   const ScopedFlushToZero flush_to_zero;
   ByteReader reader = OpenEnvelope(message, GetMessageAddress(context, pass, kind));
-  const int token_bit_count = GetTokenBitCount(context.shape);
-  UnpackBits(reader.ReadBytes(ComputePackedSizeBytes(tokens.size(), token_bit_count)),
-             token_bit_count, tokens);
-  for (const int32_t token : tokens) {
-    if (token < context.shape.vocab_size) continue;
-    throw RefusalError("refused a message at boundary {}: token {} is not below vocab_size ({})",
-                       context.boundary, token, context.shape.vocab_size);
+  ReadTokens(context.shape, reader, tokens);
+  Matrix<float> expanded(context.shape.GetRowCount(), context.hidden_size());
+  if (!IsProjected(context.layout, kind)) {
+    CreatePlainQuantizer(context)->Decode(reader, {}, expanded.view(), pool);
+    reader.RequireEnd();
+    return expanded;
   }
 
   const DirectionIndex index = GetDirectionIndex(kind);
-  const bool is_compressed = context.layout.IsCompressed();
-  Matrix<float> values(context.shape.GetRowCount(),
-                       is_compressed ? context.rank() : context.hidden_size());
-  context.directions.at(index).quantizer->Decode(
-      reader, GetQuantizerInputs(context, pass, index, tokens), values.view(), pool);
+  const Direction& direction = context.directions.at(index);
+  const QuantizerInputs inputs = GetQuantizerInputs(context, pass, index, tokens);
+  Matrix<float> values(expanded.row_count(), context.rank());
+  direction.quantizer->Decode(reader, inputs, values.view(), pool);
   reader.RequireEnd();
-  if (!is_compressed) return values;
+  if (direction.remainder_term) {
+    pass.version->token_means()->AddTo(values.view(), inputs.row_tokens, 1, pool);
+  }
   if (index == kBackward) {
     if (context.HasBackwardRotation()) {
       Matrix<float> rotated(values.row_count(), values.column_count());
@@ -197,26 +178,32 @@ Matrix<float> DecodeMessage(const CodecContext& context, CodecPass& pass, Messag
     }
     std::exchange(pass.scale_dependence, {}).AddTerm(values.view(), pool);
   }
-  if (context.layout.learn_projector && kind != MessageKind::kValidation) {
+  if (context.layout.learn_projector && kind != MessageKind::kValidation &&
+      !context.layout.TracksPrincipalAxes(pass.step)) {
     pass.received = PackedMatrix(values, pool);
   }
-  Matrix<float> expanded(values.row_count(), context.hidden_size());
-  MultiplyFp32(values, pass.version->expansion(), expanded.view(), pool);
+  MultiplyPacked(values, pass.version->GetExpansion(index), expanded.view(), pool);
   return expanded;
 }
 
-Terms ComputeTerms(const CodecContext& context, const Direction& direction, const CodecPass& pass,
+Terms ComputeTerms(const CodecContext& context, DirectionIndex index, const CodecPass& pass,
                    ThreadPool& pool) {
+  const Direction& direction = context.directions.at(index);
   FARPIPE_CHECK(pass.terms.size() == direction.terms.size());
   Terms terms = pass.terms;
-  if (direction.projector_term) {
-    FARPIPE_CHECK(pass.received.row_count() > 0);
-    std::vector<float>& gradient = terms[*direction.projector_term];
-    gradient.resize(context.hidden_size() * context.rank());
-    const MatrixView<float> rows{gradient.data(), context.hidden_size(), context.rank()};
-    pool.ParallelForRanges(rows.row_count, kRowsPerTask, [&](size_t begin, size_t end) {
-      MultiplyTransposedRows(pass.sent, pass.received, begin, rows.SliceRows(begin, end - begin));
-    });
+  if (!direction.projector_term) return terms;
+  std::vector<float>& product = terms[*direction.projector_term];
+  product.resize(context.hidden_size() * context.rank());
+  const bool tracks_axes = context.layout.TracksPrincipalAxes(pass.step);
+  if (tracks_axes && index == kBackward) return terms;
+  FARPIPE_CHECK(pass.received.row_count() > 0);
+  const MatrixView<float> rows{product.data(), context.hidden_size(), context.rank()};
+  pool.ParallelForRanges(rows.row_count, kRowsPerTask, [&](size_t begin, size_t end) {
+    MultiplyTransposedRows(pass.sent, pass.received, begin, rows.SliceRows(begin, end - begin));
+  });
+  if (tracks_axes && pass.input_energy > 0) {
+    const double scale = 1 / (pass.input_energy * context.shape.microbatch_count);
+    for (float& value : product) value = static_cast<float>(value * scale);
   }
   return terms;
 }
@@ -274,11 +261,11 @@ Matrix<float> BoundaryCodec::DecodeGradient(OwnerPass& pass, ByteSpan message,
 }
 
 Terms BoundaryCodec::ComputeOwnerTerms(const OwnerPass& pass, ThreadPool& pool) const {
-  return ComputeTerms(*context_, context_->directions[kForward], pass, pool);
+  return ComputeTerms(*context_, kForward, pass, pool);
 }
 
 Terms BoundaryCodec::ComputeReceiverTerms(const ReceiverPass& pass, ThreadPool& pool) const {
-  return ComputeTerms(*context_, context_->directions[kBackward], pass, pool);
+  return ComputeTerms(*context_, kBackward, pass, pool);
 }
 
 std::vector<TermShape> BoundaryCodec::ListOwnerTerms() const {
@@ -292,9 +279,12 @@ std::vector<TermShape> BoundaryCodec::ListReceiverTerms() const {
 size_t BoundaryCodec::GetOwnerPassSizeBytes() const {
   const size_t row_count = context_->shape.GetRowCount();
   const size_t sent_column_count = layout().learn_projector ? context_->hidden_size() : 0;
+  const size_t projected_column_count =
+      layout().TracksPrincipalAxes(Step(1)) ? context_->rank() : 0;
   const size_t dependence_column_count = 2 * context_->rank() + 16;
   return sizeof(CodecPass) + context_->directions[kForward].CountTermElements() * sizeof(float) +
          PackedMatrix::ComputeSizeBytes(row_count, sent_column_count) +
+         PackedMatrix::ComputeSizeBytes(row_count, projected_column_count) +
          row_count * dependence_column_count * sizeof(Bf16);
 }
 

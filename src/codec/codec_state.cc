@@ -55,6 +55,7 @@ CodecParameters CodecParameters::CreateZero(const CodecContext& context) {
     const MatrixShape shape = direction.quantizer->GetCodebookShape();
     parameters.codebooks.at(index) = CreateZeroMatrix(shape.row_count, shape.column_count);
   }
+  parameters.token_averages = TokenAverages::CreateZero(context.shape, context.layout.mean_count);
   return parameters;
 }
 

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "codec/codec_context.h"
+#include "codec/token_means.h"
 #include "kernels/matrix.h"
 
 namespace farpipe {
@@ -16,6 +17,7 @@ struct CodecParameters {
   Matrix<float> momentum;
   std::array<Matrix<float>, 2> covariances;  // Moving averages, in the projector's coordinates.
   std::array<Matrix<float>, 2> codebooks;
+  TokenAverages token_averages;
 
   // Returns zero matrices of the layout's shapes.
   static CodecParameters CreateZero(const CodecContext& context);
@@ -28,7 +30,11 @@ struct CodecParameters {
                       &self.covariances[kForward],
                       &self.covariances[kBackward],
                       &self.codebooks[kForward],
-                      &self.codebooks[kBackward]};
+                      &self.codebooks[kBackward],
+                      &self.token_averages.frequencies,
+                      &self.token_averages.tokens,
+                      &self.token_averages.weights,
+                      &self.token_averages.means};
   }
 };
 

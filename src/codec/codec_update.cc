@@ -1,8 +1,10 @@
 // How the owner's state starts and advances.
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
+#include "codec/axis_weights.h"
 #include "codec/codec_state.h"
 #include "codec/codec_version.h"
 #include "codec/feedback.h"
@@ -41,34 +43,92 @@ Matrix<float> SymmetrizeCovariance(const Matrix<float>& covariance) {
   return symmetric;
 }
 
-void UpdateCovariance(Matrix<float>& average, const Matrix<float>& covariance,
-                      const Matrix<float>& rotation, ThreadPool& pool) {
-  const Matrix<float> rotated = ComputeProduct(
-      ComputeProduct(rotation, SymmetrizeCovariance(covariance), pool), Transpose(rotation), pool);
+Matrix<float> RotateCovariance(const Matrix<float>& covariance, const Matrix<float>& rotation,
+                               ThreadPool& pool) {
+  return ComputeProduct(ComputeProduct(rotation, covariance, pool), Transpose(rotation), pool);
+}
+
+void NormalizeTrace(Matrix<float>& covariance) {
+  double trace = 0;
+  for (size_t i = 0; i < covariance.row_count(); ++i) trace += covariance(i, i);
+  const float scale = trace > 0 ? static_cast<float>(1 / trace) : 0;
+  for (float& value : covariance.span()) value *= scale;
+}
+
+void UpdateCovariance(const CodecContext& context, Matrix<float>& average,
+                      const Matrix<float>& covariance, const Matrix<float>& rotation,
+                      ThreadPool& pool) {
+  Matrix<float> rotated = RotateCovariance(SymmetrizeCovariance(covariance), rotation, pool);
+  if (context.layout.has_axis_weights) NormalizeTrace(rotated);
   for (size_t i = 0; i < rotated.span().size(); ++i) {
     average.span()[i] =
         kCovarianceDecay * average.span()[i] + (1 - kCovarianceDecay) * rotated.span()[i];
   }
 }
 
+// One round of orthogonal iteration: `product` is the activations' second moment times the axes of
+// `version`. The covariances follow the projector into its new coordinates.
+void TrackPrincipalAxes(const CodecVersion& version, const Matrix<float>& product,
+                        CodecParameters& parameters, ThreadPool& pool) {
+  // A share of the old axes keeps the columns independent if the activations have a low rank.
+  constexpr float kOldAxisShare = 0.125F;
+  const Matrix<float>& basis = version.GetBasis(kForward);
+  Matrix<float> projector = ComputeProduct(
+      product, ComputeProduct(Transpose(version.ComputeDecoder(kForward, pool)), basis, pool),
+      pool);
+  const Matrix<float> gram = ComputeProduct(Transpose(projector), projector, pool);
+  for (size_t column = 0; column < projector.column_count(); ++column) {
+    const float scale = gram(column, column) > 0 ? 1 / std::sqrt(gram(column, column)) : 0;
+    for (size_t row = 0; row < projector.row_count(); ++row) {
+      projector(row, column) = scale * projector(row, column) + kOldAxisShare * basis(row, column);
+    }
+  }
+  OrthonormalizeColumns(projector.view(), pool);
+  const Matrix<float> rotation = ComputeProduct(Transpose(projector), parameters.projector, pool);
+  for (Matrix<float>& covariance : parameters.covariances) {
+    if (covariance.row_count() > 0) covariance = RotateCovariance(covariance, rotation, pool);
+  }
+  parameters.projector = std::move(projector);
+}
+
+// Returns the gradient of the loss with respect to the owner's projector.
+Matrix<float> ComputeProjectorGradient(const CodecContext& context, const CodecVersion& version,
+                                       const StepTerms& terms, const Matrix<float>& projector,
+                                       ThreadPool& pool) {
+  const auto get_term = [&](DirectionIndex index) -> const Matrix<float>& {
+    return (*terms.at(index))[*context.directions.at(index).projector_term];
+  };
+  const auto rotate_term = [&](const Matrix<float>& term, const Matrix<float>& factor) {
+    return ComputeProduct(term, Transpose(ComputeProduct(Transpose(projector), factor, pool)),
+                          pool);
+  };
+  Matrix<float> gradient = CreateZeroMatrix(context.hidden_size(), context.rank());
+  if (!context.layout.has_axis_weights) {
+    for (const DirectionIndex index : kDirectionIndices) {
+      AddScaledRow(get_term(index).span().data(), 1, gradient.span());
+    }
+    return rotate_term(gradient, version.GetBasis(kForward));
+  }
+  // The owner's term is the gradient of the encoder, and the receiver's that of the decoder.
+  gradient = rotate_term(get_term(kForward), version.ComputeEncoder(kForward, pool));
+  AddScaledRow(
+      rotate_term(get_term(kBackward), version.ComputeDecoder(kForward, pool)).span().data(), 1,
+      gradient.span());
+  return gradient;
+}
+
 // Applies the terms of the step of `version`.
 void ApplyTerms(const CodecContext& context, const CodecVersion& version, const StepTerms& terms,
                 double projector_rate, CodecStateContents& state, ThreadPool& pool) {
   CodecParameters& parameters = state.parameters;
-  const std::array rotations = {ComputeRotation(parameters, version, kForward, pool),
-                                ComputeRotation(parameters, version, kBackward, pool)};
-  Matrix<float> gradient = CreateZeroMatrix(context.hidden_size(), context.rank());
   for (const DirectionIndex index : kDirectionIndices) {
     const Direction& direction = context.directions.at(index);
     const std::vector<Matrix<float>>& sums = *terms.at(index);
     const std::string prefix = kMetricPrefixes.at(index);
-    if (direction.projector_term) {
-      const std::span<const float> term = sums[*direction.projector_term].span();
-      for (size_t i = 0; i < term.size(); ++i) gradient.span()[i] += term[i];
-    }
+    const Matrix<float> decoder = version.ComputeDecoder(index, pool);
     if (direction.covariance_term) {
-      UpdateCovariance(parameters.covariances.at(index), sums[*direction.covariance_term],
-                       rotations.at(index), pool);
+      UpdateCovariance(context, parameters.covariances.at(index), sums[*direction.covariance_term],
+                       ComputeProduct(Transpose(parameters.projector), decoder, pool), pool);
     }
     if (direction.codebook_term) {
       const RandomStream random{context.seed, kCodebookStream,
@@ -78,9 +138,18 @@ void ApplyTerms(const CodecContext& context, const CodecVersion& version, const 
           parameters.codebooks.at(index).view(), sums[*direction.codebook_term].view(),
           version.step(), random);
     }
+    if (direction.remainder_term) {
+      parameters.token_averages.Update(*version.token_means(), decoder,
+                                       sums[*direction.frequency_term],
+                                       sums[*direction.remainder_term], pool);
+    }
   }
-  if (context.layout.learn_projector) {
-    gradient = ComputeProduct(gradient, Transpose(rotations[kForward]), pool);
+  if (context.layout.TracksPrincipalAxes(version.step())) {
+    TrackPrincipalAxes(version, (*terms[kForward])[*context.directions[kForward].projector_term],
+                       parameters, pool);
+  } else if (context.layout.learn_projector) {
+    const Matrix<float> gradient =
+        ComputeProjectorGradient(context, version, terms, parameters.projector, pool);
     UpdateStiefel(parameters.projector, parameters.momentum, gradient.view(), projector_rate, pool);
   }
 }
@@ -94,9 +163,10 @@ void RecordMetrics(const CodecContext& context, DirectionIndex index,
   state.metrics[prefix + "quantization_error"] = metrics(kQuantizationError, 0);
 }
 
-// Returns the rotation from the projector's columns to the axes of the next version.
+// Returns the rotation from the projector's columns to the axes of the next version. `covariance`
+// is that of the values to be rounded.
 Matrix<float> ChooseAxes(const CodecContext& context, const CodecStateContents& state,
-                         DirectionIndex index, ThreadPool& pool) {
+                         DirectionIndex index, Matrix<float> covariance, ThreadPool& pool) {
   const QuantizerAxes axes = context.directions.at(index).axes;
   const size_t rank = context.rank();
   if (axes == QuantizerAxes::kRandom) {
@@ -107,7 +177,6 @@ Matrix<float> ChooseAxes(const CodecContext& context, const CodecStateContents& 
   }
   // One round of orthogonal iteration per step tracks the eigenvectors. It converges slowly only
   // between axes of similar variance, whose separation would save no bits.
-  Matrix<float> covariance = CopyMatrix(state.parameters.covariances.at(index));
   for (size_t i = 0; i < rank; ++i) covariance(i, i) += kCovarianceRidge;
   Matrix<float> rotation = ComputeProduct(
       covariance, ComputeRotation(state.parameters, *state.versions.back(), index, pool), pool);
@@ -117,14 +186,28 @@ Matrix<float> ChooseAxes(const CodecContext& context, const CodecStateContents& 
 
 void AppendVersion(const CodecContext& context, Step step, CodecStateContents& state,
                    ThreadPool& pool) {
-  VersionSource source{.projector = state.parameters.projector.view()};
+  const CodecParameters& parameters = state.parameters;
+  VersionSource source{
+      .projector = parameters.projector.view(),
+      .codebooks = {parameters.codebooks[kForward].view(), parameters.codebooks[kBackward].view()},
+      .token_averages = &parameters.token_averages};
   if (context.layout.IsCompressed()) {
-    for (const DirectionIndex index : kDirectionIndices) {
-      if (index == kForward || context.HasBackwardRotation()) {
-        source.rotations.at(index) = ChooseAxes(context, state, index, pool);
-      }
-      source.codebooks.at(index) = state.parameters.codebooks.at(index).view();
+    Matrix<float>& gradient_axes = source.rotations[kBackward];
+    if (context.HasBackwardRotation()) {
+      gradient_axes = ChooseAxes(context, state, kBackward,
+                                 CopyMatrix(parameters.covariances[kBackward]), pool);
     }
+    Matrix<float> covariance = CopyMatrix(parameters.covariances[kForward]);
+    if (context.layout.has_axis_weights) {
+      source.sensitivities =
+          ComputeSensitivities(parameters.covariances[kBackward], gradient_axes, pool);
+      const Matrix<float> weighting =
+          ComputeProduct(WeightAxes(gradient_axes, source.sensitivities, Weighting::kApply),
+                         Transpose(gradient_axes), pool);
+      covariance = RotateCovariance(covariance, weighting, pool);
+      NormalizeTrace(covariance);
+    }
+    source.rotations[kForward] = ChooseAxes(context, state, kForward, std::move(covariance), pool);
   }
   state.versions.push_back(CreateVersion(context, step, source, pool));
 }

@@ -7,6 +7,32 @@
 #include "optimizer/stiefel.h"
 
 namespace farpipe {
+namespace {
+
+std::vector<float> ReadSensitivities(ByteReader& reader, size_t rank) {
+  std::vector<float> sensitivities(rank);
+  reader.ReadValues(sensitivities);
+  for (const float sensitivity : sensitivities) {
+    if (sensitivity > 0 && sensitivity <= static_cast<float>(rank + 1)) continue;
+    throw RefusalError("refused a codec version: sensitivity {} is not between 0 and {}",
+                       sensitivity, rank + 1);
+  }
+  return sensitivities;
+}
+
+// Returns the version's token means in the coordinates of its forward messages.
+Matrix<float> ProjectTokenMeans(const VersionSource& source, ThreadPool& pool) {
+  Matrix<float> means = ComputeProduct(source.token_averages->means, source.projector, pool);
+  if (!source.sensitivities.empty()) {
+    const Matrix<float>& axes = source.rotations[kBackward];
+    means = ComputeProduct(
+        ComputeProduct(means, WeightAxes(axes, source.sensitivities, Weighting::kApply), pool),
+        Transpose(axes), pool);
+  }
+  return ComputeProduct(means, source.rotations[kForward], pool);
+}
+
+}  // namespace
 
 CodecVersion::CodecVersion(const CodecContext& context, Step step, SharedBytes bytes,
                            ThreadPool& pool)
@@ -25,25 +51,59 @@ CodecVersion::CodecVersion(const CodecContext& context, Step step, SharedBytes b
   if (context.layout.IsCompressed()) {
     bases_[kForward] = read_orthonormal(context.hidden_size());
     if (context.HasBackwardRotation()) {
-      const Matrix<float> rotation = read_orthonormal(context.rank());
-      bases_[kBackward] = ComputeProduct(bases_[kForward], rotation, pool);
-      gradient_rotation_ = PackedMatrix(Transpose(rotation), pool);
+      rotation_ = read_orthonormal(context.rank());
+      bases_[kBackward] = ComputeProduct(bases_[kForward], rotation_, pool);
     } else {
       bases_[kBackward] = CopyMatrix(bases_[kForward]);
     }
-    expansion_ = PackedMatrix(Transpose(bases_[kForward]), pool, Precision::kFp32);
+    if (orthogonality_error_ > kMaxOrthogonalityError) {
+      throw RefusalError(
+          "refused the codec version of step {} at boundary {}: max|A^T A - I| is {:g}, above {:g}",
+          step, context.boundary, orthogonality_error_, kMaxOrthogonalityError);
+    }
     for (const DirectionIndex index : kDirectionIndices) {
-      projections_.at(index) = PackedMatrix(bases_.at(index), pool, Precision::kFp32);
       const MatrixShape shape = context.directions.at(index).quantizer->GetCodebookShape();
       codebooks_.at(index) =
           ReadNarrowMatrix(reader, shape.row_count, shape.column_count, bit_count);
     }
+    if (context.layout.has_axis_weights) sensitivities_ = ReadSensitivities(reader, context.rank());
+    if (context.layout.mean_count > 0) {
+      token_means_.emplace(context.shape, context.layout, reader, pool);
+    }
+    PackFactors(context, pool);
   }
   reader.RequireEnd();
-  if (orthogonality_error_ > kMaxOrthogonalityError) {
-    throw RefusalError(
-        "refused the codec version of step {} at boundary {}: max|A^T A - I| is {:g}, above {:g}",
-        step, context.boundary, orthogonality_error_, kMaxOrthogonalityError);
+}
+
+Matrix<float> CodecVersion::ComputeWeightedBasis(DirectionIndex direction, Weighting weighting,
+                                                 ThreadPool& pool) const {
+  if (sensitivities_.empty() || direction == kBackward) return CopyMatrix(bases_.at(direction));
+  return ComputeProduct(WeightAxes(bases_[kBackward], sensitivities_, weighting),
+                        Transpose(rotation_), pool);
+}
+
+Matrix<float> CodecVersion::ComputeEncoder(DirectionIndex direction, ThreadPool& pool) const {
+  return ComputeWeightedBasis(direction, Weighting::kApply, pool);
+}
+
+Matrix<float> CodecVersion::ComputeDecoder(DirectionIndex direction, ThreadPool& pool) const {
+  return ComputeWeightedBasis(direction, Weighting::kUndo, pool);
+}
+
+void CodecVersion::PackFactors(const CodecContext& context, ThreadPool& pool) {
+  // Axis weights come only with quantizers whose noise is far above the rounding to bf16.
+  const bool is_weighted = !sensitivities_.empty();
+  const Precision precision = is_weighted ? Precision::kBf16 : Precision::kFp32;
+  const Matrix<float> encoder = ComputeEncoder(kForward, pool);
+  projections_[kForward] = PackedMatrix(encoder, pool, precision);
+  projections_[kBackward] = PackedMatrix(ComputeEncoder(kBackward, pool), pool, precision);
+  expansions_[kForward] = PackedMatrix(Transpose(ComputeDecoder(kForward, pool)), pool, precision);
+  if (is_weighted) {
+    expansions_[kBackward] = PackedMatrix(Transpose(encoder), pool, precision);
+    const Matrix<float> rotation = WeightAxes(rotation_, sensitivities_, Weighting::kUndo);
+    gradient_rotation_ = PackedMatrix(Transpose(rotation), pool);
+  } else if (context.HasBackwardRotation()) {
+    gradient_rotation_ = PackedMatrix(Transpose(rotation_), pool);
   }
 }
 
@@ -61,6 +121,11 @@ CodecPtr CreateVersion(const CodecContext& context, Step step, const VersionSour
           bit_count);
     }
     for (const auto& codebook : source.codebooks) AppendNarrowMatrix(bytes, codebook, bit_count);
+    AppendValues(bytes, source.sensitivities);
+    if (context.layout.mean_count > 0) {
+      TokenMeans::Encode(context.shape, source.token_averages->ListTokens(),
+                         ProjectTokenMeans(source, pool).view(), bytes, pool);
+    }
   }
   SealEnvelope(bytes);
   return std::make_shared<const CodecVersion>(context, step, SharedBytes(std::move(bytes)), pool);
@@ -75,6 +140,10 @@ size_t ComputeVersionSizeBytes(const CodecContext& context) {
   for (const Direction& direction : context.directions) {
     const MatrixShape shape = direction.quantizer->GetCodebookShape();
     size += ComputeNarrowSizeBytes(shape.row_count, shape.column_count, bit_count);
+  }
+  if (context.layout.has_axis_weights) size += context.rank() * sizeof(float);
+  if (context.layout.mean_count > 0) {
+    size += TokenMeans::ComputeSizeBytes(context.shape, context.layout);
   }
   return size;
 }

@@ -1,9 +1,13 @@
 #pragma once
 
 #include <array>
+#include <optional>
+#include <vector>
 
+#include "codec/axis_weights.h"
 #include "codec/boundary_codec.h"
 #include "codec/codec_context.h"
+#include "codec/token_means.h"
 #include "kernels/gemm.h"
 #include "kernels/matrix.h"
 
@@ -23,27 +27,42 @@ class CodecVersion {
   double orthogonality_error() const { return orthogonality_error_; }
   // The projector, rotated to the axes of the direction's quantizer: hidden_size x rank.
   const Matrix<float>& GetBasis(DirectionIndex direction) const { return bases_.at(direction); }
-  // The factors of each message's products: GetBasis(direction), and GetBasis(kForward) transposed.
+  // Both hidden_size x rank: Z = X encoder, and X' = Z decoder^T. Both equal GetBasis(direction),
+  // except for activations with axis weights.
+  Matrix<float> ComputeEncoder(DirectionIndex direction, ThreadPool& pool) const;
+  Matrix<float> ComputeDecoder(DirectionIndex direction, ThreadPool& pool) const;
+  // The factors of each message's products. A gradient is expanded from the forward coordinates, by
+  // the transpose of the forward projection.
   const PackedMatrix& GetProjection(DirectionIndex direction) const {
     return projections_.at(direction);
   }
-  const PackedMatrix& expansion() const { return expansion_; }
-  // In bf16, from the backward to the forward axes, if the two differ.
+  const PackedMatrix& GetExpansion(DirectionIndex direction) const {
+    return expansions_.at(sensitivities_.empty() ? kForward : direction);
+  }
+  // In bf16, from the backward to the forward coordinates, if the two differ.
   const PackedMatrix& gradient_rotation() const { return gradient_rotation_; }
+  const std::optional<TokenMeans>& token_means() const { return token_means_; }
   ConstMatrixView<float> GetCodebook(DirectionIndex direction) const {
     return codebooks_.at(direction).view();
   }
 
  private:
+  Matrix<float> ComputeWeightedBasis(DirectionIndex direction, Weighting weighting,
+                                     ThreadPool& pool) const;
+  void PackFactors(const CodecContext& context, ThreadPool& pool);
+
   Step step_;
   SharedBytes bytes_;
   Digest digest_;
   double orthogonality_error_ = 0;
   std::array<Matrix<float>, 2> bases_;
+  Matrix<float> rotation_;  // bases_[kBackward] = bases_[kForward] rotation_, if the two differ.
+  std::vector<float> sensitivities_;  // Of the backward axes; empty without axis weights.
   std::array<PackedMatrix, 2> projections_;
-  PackedMatrix expansion_;
+  std::array<PackedMatrix, 2> expansions_;
   PackedMatrix gradient_rotation_;
   std::array<Matrix<float>, 2> codebooks_;
+  std::optional<TokenMeans> token_means_;
 };
 
 // The owner's full-precision values from which a version is rounded.
@@ -51,6 +70,8 @@ struct VersionSource {
   ConstMatrixView<float> projector;
   std::array<Matrix<float>, 2> rotations;  // From the projector's columns to the quantizer's axes.
   std::array<ConstMatrixView<float>, 2> codebooks;
+  std::vector<float> sensitivities;  // Of the backward axes; empty without axis weights.
+  const TokenAverages* token_averages = nullptr;
 };
 
 CodecPtr CreateVersion(const CodecContext& context, Step step, const VersionSource& source,

@@ -24,13 +24,18 @@ Direction::Direction(const PipelineShape& shape, const BoundaryLayout& layout, b
     return terms.size() - 1;
   };
   metrics_term = add_term("metrics", kMetricRowCount, 1);
-  if (layout.learn_projector)
+  if (layout.learn_projector && !(layout.is_standard && is_gradient)) {
     projector_term = add_term("projector", shape.hidden_size, layout.rank);
+  }
   if (axes == QuantizerAxes::kPrincipal) {
     covariance_term = add_term("covariance", layout.rank, layout.rank);
   }
   if (const MatrixShape statistics = quantizer->GetStatisticsShape(); statistics.row_count > 0) {
     codebook_term = add_term("codebook", statistics.row_count, statistics.column_count);
+  }
+  if (layout.mean_count > 0 && !is_gradient) {
+    frequency_term = add_term("token_frequencies", 1, shape.vocab_size);
+    remainder_term = add_term("token_remainders", layout.mean_count, layout.rank);
   }
 }
 
@@ -44,6 +49,22 @@ size_t Direction::CountTermElements() const {
 
 int GetTokenBitCount(const PipelineShape& shape) {
   return static_cast<int>(std::bit_width(static_cast<unsigned>(std::max(shape.vocab_size - 1, 1))));
+}
+
+void AppendTokens(const PipelineShape& shape, std::span<const int32_t> tokens, Bytes& output) {
+  const size_t offset = output.size();
+  output.resize(offset + ComputePackedSizeBytes(tokens.size(), GetTokenBitCount(shape)));
+  PackBits(tokens, GetTokenBitCount(shape), output.data() + offset);
+}
+
+void ReadTokens(const PipelineShape& shape, ByteReader& reader, std::span<int32_t> tokens) {
+  const int bit_count = GetTokenBitCount(shape);
+  UnpackBits(reader.ReadBytes(ComputePackedSizeBytes(tokens.size(), bit_count)), bit_count, tokens);
+  for (const int32_t token : tokens) {
+    if (token < shape.vocab_size) continue;
+    throw RefusalError("refused codec data: token {} is not below vocab_size ({})", token,
+                       shape.vocab_size);
+  }
 }
 
 }  // namespace farpipe

@@ -29,9 +29,14 @@ struct Direction {
   std::optional<size_t> projector_term;   // Along the forward direction's axes.
   std::optional<size_t> covariance_term;  // Of the projected values, with trace 1.
   std::optional<size_t> codebook_term;
+  std::optional<size_t> frequency_term;  // Of the tokens; exists with `remainder_term`.
+  std::optional<size_t> remainder_term;  // What the token means leave, summed by token.
 };
 
 // The bits of one token ID in a forward message.
 int GetTokenBitCount(const PipelineShape& shape);
+void AppendTokens(const PipelineShape& shape, std::span<const int32_t> tokens, Bytes& output);
+// Throws RefusalError unless every token is below vocab_size.
+void ReadTokens(const PipelineShape& shape, ByteReader& reader, std::span<int32_t> tokens);
 
 }  // namespace farpipe

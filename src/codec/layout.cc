@@ -27,9 +27,14 @@ constexpr int kCompactSyncBits = 8;
 // Fills in the sizes and ratios of a layout whose other fields are set.
 void MeasureLayout(const PipelineShape& shape, BoundaryLayout& layout) {
   const CodecContext context{shape, layout};
+  const size_t header_size_bytes =
+      kEnvelopeSizeBytes + ComputePackedSizeBytes(shape.GetTokenCount(), GetTokenBitCount(shape));
   layout.forward.message_size_bytes =
-      kEnvelopeSizeBytes + ComputePackedSizeBytes(shape.GetTokenCount(), GetTokenBitCount(shape)) +
-      context.directions[kForward].quantizer->GetPayloadSizeBytes();
+      header_size_bytes + context.directions[kForward].quantizer->GetPayloadSizeBytes();
+  layout.validation_size_bytes =
+      layout.is_standard
+          ? header_size_bytes + sizeof(Bf16) * shape.GetRowCount() * shape.hidden_size
+          : layout.forward.message_size_bytes;
   layout.backward.message_size_bytes =
       kEnvelopeSizeBytes + context.directions[kBackward].quantizer->GetPayloadSizeBytes();
   layout.forward.sync_size_bytes = ComputeVersionSizeBytes(context);
@@ -85,7 +90,9 @@ class BoundaryResolver {
                           kPreciseSyncBits);
     }
     // Overheads can leave too few bits for the recipe's rank, above all with small batches.
-    const Recipe recipe = ChooseRecipe(settings_, shape_.hidden_size);
+    const Recipe recipe = common_.standard_model
+                              ? ChooseStandardRecipe(settings_, shape_.hidden_size)
+                              : ChooseRecipe(settings_, shape_.hidden_size);
     const int min_rank = std::max(settings_.rank, 1);
     std::optional<BoundaryLayout> layout;
     for (int rank = recipe.rank; rank >= min_rank; rank = GetNextLowerRank(rank)) {
@@ -130,12 +137,18 @@ class BoundaryResolver {
   }
 
   BoundaryLayout CreateLayout(int rank, const Bits& bits, int sync_bits) const {
-    BoundaryLayout layout{.rank = rank,
-                          .sync_bits = sync_bits,
-                          .learn_projector = common_.learn_projector && rank < shape_.hidden_size,
-                          .uses_anchors = common_.anchors,
-                          .forward = {settings_.quantizer, bits[kForward]},
-                          .backward = {settings_.backward_quantizer, bits[kBackward]}};
+    BoundaryLayout layout{
+        .rank = rank,
+        .sync_bits = sync_bits,
+        .learn_projector = common_.learn_projector && rank < shape_.hidden_size,
+        .uses_anchors = common_.anchors && !common_.standard_model,
+        .is_standard = common_.standard_model,
+        .has_axis_weights = common_.weighted_axes && settings_.quantizer == "transform" &&
+                            settings_.backward_quantizer == "transform",
+        .mean_count = common_.standard_model ? ChooseMeanCount(settings_, shape_) : 0,
+        .calibration_steps = common_.calibration_steps,
+        .forward = {settings_.quantizer, bits[kForward]},
+        .backward = {settings_.backward_quantizer, bits[kBackward]}};
     MeasureLayout(shape_, layout);
     return layout;
   }

@@ -45,10 +45,21 @@ struct BoundaryLayout {
   int sync_bits = 0;  // Bits per matrix element in versions and feedback.
   bool learn_projector = false;
   bool uses_anchors = false;
+  bool is_standard = false;  // Only a lossy code, which validation and inference bypass.
+  bool has_axis_weights = false;
+  int mean_count = 0;  // Rows of the table of token means; 0 without one.
+  int calibration_steps = 0;
   DirectionLayout forward;
   DirectionLayout backward;
+  size_t validation_size_bytes = 0;  // Upper bound on a validation message.
 
   bool IsCompressed() const { return rank > 0; }
+  // Whether the projector and the anchors are part of the model.
+  bool IsSubspace() const { return IsCompressed() && !is_standard; }
+  // Whether the terms of `step` move the projector to the activations' principal axes.
+  bool TracksPrincipalAxes(Step step) const {
+    return learn_projector && (is_standard || step <= Step(calibration_steps));
+  }
 };
 
 struct CompressionLayout {

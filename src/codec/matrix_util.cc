@@ -99,6 +99,12 @@ Matrix<float> ComputeProduct(const Operand& left, const Operand& right, ThreadPo
   return product;
 }
 
+void MultiplyPacked(const Operand& left, const PackedMatrix& right, MatrixView<float> output,
+                    ThreadPool& pool) {
+  if (right.precision() == Precision::kFp32) return MultiplyFp32(left, right, output, pool);
+  MultiplyBf16(left, right, output, pool);
+}
+
 float ComputeDot(std::span<const float> left, std::span<const float> right) {
   return FARPIPE_DISPATCH(ComputeDot)(left, right);
 }

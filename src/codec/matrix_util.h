@@ -18,6 +18,9 @@ Matrix<float> CreateIdentityMatrix(size_t size);
 Matrix<float> CreateBasisColumns(size_t size, size_t first_column, size_t column_count);
 Matrix<float> CopyMatrix(const Matrix<float>& matrix);
 Matrix<float> ComputeProduct(const Operand& left, const Operand& right, ThreadPool& pool);
+// output = left * right, in the precision in which `right` is packed.
+void MultiplyPacked(const Operand& left, const PackedMatrix& right, MatrixView<float> output,
+                    ThreadPool& pool);
 
 float ComputeDot(std::span<const float> left, std::span<const float> right);
 void SubtractRow(std::span<const float> left, const float* right, float* difference);

@@ -4,9 +4,12 @@
 
 #include <string>
 
+#include "codec/layout.h"
 #include "codec/settings.h"
 
 namespace farpipe {
+
+inline constexpr double kTokenMeanBits = 3;  // Per value of a version's token means.
 
 struct Recipe {
   int rank = 0;         // The rank to try first.
@@ -17,6 +20,11 @@ struct Recipe {
 std::string ChooseQuantizer(const BoundarySettings& settings);
 // `settings.quantizer` must be set.
 Recipe ChooseRecipe(const BoundarySettings& settings, int hidden_size);
+// A standard model keeps every axis that the overheads allow: the bit allocation then decides the
+// effective rank.
+Recipe ChooseStandardRecipe(const BoundarySettings& settings, int hidden_size);
+// Returns the rows of a standard model's table of token means, or 0 for no table.
+int ChooseMeanCount(const BoundarySettings& settings, const PipelineShape& shape);
 // Ranks from 8 up are multiples of 8, which suits the kernels and the vector quantizer.
 int GetNextLowerRank(int rank);
 

@@ -25,14 +25,24 @@ struct CompressionSettings {
   BoundarySettings defaults{.ratio = 8};       // The keys directly under [compression].
   std::map<int, BoundarySettings> boundaries;  // [compression.boundary.N], by boundary index.
 
+  // True makes every boundary only a lossy code, so that the trained model is a plain Llama. False
+  // is the subspace method, whose projectors and anchors are part of the model.
+  bool standard_model = false;
+  // Weights the activations' axes by the loss's sensitivity in a `transform` code, and projects in
+  // bf16. False is the code of release 0.1.0, whose runs keep it (journal/codec-standard-model.md).
+  bool weighted_axes = true;
+  // For this many steps a subspace's projector follows the activations' principal axes, and only
+  // then the gradient of the loss.
+  int calibration_steps = 0;
+
   int anchor_rank = 0;              // 0 is half of the hidden size.
   double anchor_learning_rate = 0;  // AdamW's peak for the anchor tables; 0 is the embedding's.
   double projector_step = 0.05;     // As a multiple of the optimizer's scheduled learning rate.
   // Ablations (journal/codec-recipe.md): false removes the anchors, or keeps the initial projector.
   bool anchors = true;
   bool learn_projector = true;
-  FARPIPE_FIELDS(defaults, boundaries, anchor_rank, anchor_learning_rate, projector_step, anchors,
-                 learn_projector)
+  FARPIPE_FIELDS(defaults, boundaries, standard_model, weighted_axes, calibration_steps,
+                 anchor_rank, anchor_learning_rate, projector_step, anchors, learn_projector)
 };
 
 }  // namespace farpipe

@@ -93,6 +93,13 @@ struct RunOrigin {
   ForkPoint fork;
 };
 
+// What a new run's defaults need to know about data.initial_weights. It is not stored.
+struct StartingPoint {
+  bool is_trained = false;
+  bool has_projectors = false;  // The weights were trained with the subspace method.
+  int anchor_rank = 0;          // Of their anchor tables, if they have any.
+};
+
 // With the data's content, this determines every state of a run, bit for bit.
 struct RunDefinition {
   ModelSettings model;
@@ -102,6 +109,7 @@ struct RunDefinition {
   RunOrigin origin;
   // Needed only to compute state 0, so it may be null although `origin` has a digest.
   std::shared_ptr<const InitialWeights> initial_weights;
+  StartingPoint starting_point;
 
   int GetStageCount() const { return static_cast<int>(model.layers_per_stage.size()); }
   int GetTokensPerMicrobatch() const { return training.microbatch_size * training.sequence_length; }

@@ -2,6 +2,8 @@
 
 #include <charconv>
 
+#include "config/compression_defaults.h"
+
 namespace farpipe {
 namespace {
 
@@ -112,8 +114,22 @@ std::vector<Setting> ListSettings(RunDefinition& definition) {
       {"optimizer.weight_decay", &optimizer.weight_decay, 0, 100},
       {"optimizer.clip_norm", &optimizer.clip_norm, 0, 1e30},
       {"optimizer.gradient_bits", &optimizer.gradient_bits, 2, 15},
+      {.name = "optimizer.decay_gains", .field = &optimizer.decay_gains, .legacy_value = "false"},
 
-      {"compression.anchor_rank", &compression.anchor_rank},
+      {.name = "compression.standard_model",
+       .field = &compression.standard_model,
+       .legacy_value = "false",
+       .set_default = SetDefaultMethod},
+      {.name = "compression.weighted_axes",
+       .field = &compression.weighted_axes,
+       .legacy_value = "false"},
+      {.name = "compression.calibration_steps",
+       .field = &compression.calibration_steps,
+       .legacy_value = "0",
+       .set_default = SetDefaultCalibrationSteps},
+      {.name = "compression.anchor_rank",
+       .field = &compression.anchor_rank,
+       .set_default = SetDefaultAnchorRank},
       {"compression.anchor_learning_rate", &compression.anchor_learning_rate, 0, 1e6},
       {"compression.projector_step", &compression.projector_step, 0, 1e6},
       {"compression.anchors", &compression.anchors},

@@ -31,7 +31,7 @@ void AddStageTensors(const StageEngine& engine, const StatePtr& state, ModelTens
     add_weight(GetAnchorExpansionName(context.stage), {view.row_count, view.column_count},
                expansion, *expansion);
   }
-  if (context.output_codec && context.output_codec->layout().IsCompressed()) {
+  if (context.output_codec && context.output_codec->layout().IsSubspace()) {
     // The version that validation uses.
     const CodecPtr codec = GetCodecVersion(
         *state->codec_state, state->info.step + 1 + model.definition.training.update_delay);

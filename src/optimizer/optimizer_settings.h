@@ -28,6 +28,9 @@ struct OptimizerSettings {
   double beta2 = 0.95;
   double epsilon = 1e-10;
   double weight_decay = 0;  // Decoupled; applies to the hidden matrices and the head.
+  // Extends the decay to the norms' gains. Without it they grow to undo the decay of the matrices,
+  // and the loss of a long run creeps up (journal/loss-creep.md). Runs of release 0.1.0 keep false.
+  bool decay_gains = true;
   // Each stage's gradient norm is limited to clip_norm / sqrt(stages). 0 turns clipping off.
   double clip_norm = 1;
   // Each row of a microbatch's gradient is rounded to this many bits of the row's maximum, sign

@@ -99,6 +99,17 @@ std::string GetAnchorExpansionName(Stage stage) {
 std::string GetProjectorName(Stage boundary) { return fmt::format("projectors.{}", boundary); }
 std::string GetCodecStateName(Stage boundary) { return fmt::format("codec_states.{}", boundary); }
 
+StartingPoint InspectInitialWeights(const Path& path) {
+  StartingPoint point{.is_trained = true};
+  for (const auto& [name, tensor] : MapTensors(path)) {
+    point.has_projectors |= name.starts_with("projectors.");
+    if (name.starts_with("anchors.") && name.ends_with(".weight") && tensor.shape.size() == 2) {
+      point.anchor_rank = static_cast<int>(tensor.shape[1]);
+    }
+  }
+  return point;
+}
+
 InitialWeights::InitialWeights(const Path& path, const RunDefinition& definition)
     : tensors_(MapTensors(path)) {
   CheckShards(path);

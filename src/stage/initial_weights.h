@@ -17,6 +17,9 @@ std::string GetProjectorName(Stage boundary);
 // The codec's whole state as bytes, from which a new run takes the projector.
 std::string GetCodecStateName(Stage boundary);
 
+// Reads only the names and shapes of the tensors at `path`. Throws Error.
+StartingPoint InspectInitialWeights(const std::filesystem::path& path);
+
 // The weights that a run starts from: the output of `farpipe export`, or a checkpoint that
 // transformers wrote.
 class InitialWeights {

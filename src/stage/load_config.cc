@@ -9,8 +9,10 @@
 namespace farpipe {
 namespace {
 
-// Takes each setting of the [model] table that is not given from the initial weights' config.json.
+// Records the starting point, and takes each setting of the [model] table that is not given from
+// the initial weights' config.json.
 void AdoptModelSettings(Config& config) try {
+  config.definition.starting_point = InspectInitialWeights(config.data.initial_weights);
   const std::optional<TransformersConfig> checkpoint =
       ReadTransformersConfig(config.data.initial_weights);
   if (!checkpoint) return;

@@ -24,6 +24,8 @@ Parameter DescribeModelTensor(const TensorSpec& tensor, const OptimizerSettings&
   } else if (tensor.IsVector()) {
     parameter.initial_mean = tensor.role == TensorRole::kGain ? 1 : 0;
     parameter.peak_learning_rate = scale_rate(optimizer.gain_rate_scale);
+    if (tensor.role == TensorRole::kGain && optimizer.decay_gains)
+      parameter.weight_decay = optimizer.weight_decay;
   } else {
     const bool is_head = tensor.role == TensorRole::kHead;
     parameter.initial_deviation = 0.5F / std::sqrt(static_cast<float>(tensor.column_count));

@@ -46,9 +46,12 @@ void PrintTo(const ErrorBudget& row, std::ostream* stream) {
 class QuantizerTest : public testing::TestWithParam<ErrorBudget> {
  protected:
   static CompressionSettings CreateSettings(int rank) {
-    return {
-        .defaults = {
-            .ratio = 8, .quantizer = GetParam().quantizer, .rank = rank, .bits = GetParam().bits}};
+    return {.defaults = {.ratio = 8,
+                         .quantizer = GetParam().quantizer,
+                         .rank = rank,
+                         .bits = GetParam().bits},
+            // The budgets are for the plain squared error.
+            .weighted_axes = false};
   }
 };
 

@@ -169,7 +169,7 @@ class ReferenceOptimizer:
     def update_parameter(self, name, gradient):
         is_hidden_matrix = name.endswith("_proj.weight")
         uses_muon = is_hidden_matrix and self.settings["optimizer.name"] == "muon"
-        decays = is_hidden_matrix or name == "lm_head.weight"
+        decays = is_hidden_matrix or name == "lm_head.weight" or name.endswith("norm.weight")
         update = (self.compute_muon_update if uses_muon else self.compute_adamw_update)(
             name, gradient, self.get_peak_rate(name) * self.get_schedule_factor(),
             self.settings["optimizer.weight_decay"] * decays)

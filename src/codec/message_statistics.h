@@ -1,0 +1,23 @@
+#pragma once
+
+#include <span>
+
+#include "codec/codec_context.h"
+
+namespace farpipe {
+
+// One message before quantization.
+struct MessageValues {
+  ConstMatrixView<float> input;  // Before projection.
+  double input_energy = 0;
+  std::span<const int32_t> row_tokens;
+  ConstMatrixView<float> coded;  // What the quantizer received.
+};
+
+// Returns the terms that the sender of a message contributes, with the projector's left empty. Each
+// is divided by the microbatch count, so that its sum over a step is a mean.
+Terms CollectStatistics(const CodecContext& context, const CodecVersion& version,
+                        DirectionIndex index, const MessageValues& values,
+                        const QuantizationResult& result, ThreadPool& pool);
+
+}  // namespace farpipe

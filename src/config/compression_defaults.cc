@@ -1,0 +1,61 @@
+#include "config/compression_defaults.h"
+
+#include <algorithm>
+
+namespace farpipe {
+namespace {
+
+bool DescribesSubspace(const BoundarySettings& boundary) {
+  return boundary.rank != 0 || boundary.bits != 0 ||
+         (!boundary.quantizer.empty() && boundary.quantizer != "transform");
+}
+
+bool DescribesSubspace(const CompressionSettings& compression) {
+  return compression.anchor_rank != 0 || compression.anchor_learning_rate != 0 ||
+         !compression.anchors || !compression.learn_projector ||
+         compression.calibration_steps != 0 || DescribesSubspace(compression.defaults) ||
+         std::ranges::any_of(compression.boundaries,
+                             [](const auto& entry) { return DescribesSubspace(entry.second); });
+}
+
+bool CompressesAnyBoundary(const CompressionSettings& compression) {
+  return compression.defaults.ratio > 1 ||
+         std::ranges::any_of(compression.boundaries,
+                             [](const auto& entry) { return entry.second.ratio > 1; });
+}
+
+}  // namespace
+
+void SetDefaultMethod(RunDefinition& definition) {
+  const StartingPoint& start = definition.starting_point;
+  const bool suits_subspace =
+      start.is_trained ? start.has_projectors : definition.optimizer.name == "muon";
+  CompressionSettings& compression = definition.compression;
+  // An uncompressed run is a standard model too, so that a fork of it may turn compression on.
+  compression.standard_model =
+      !(suits_subspace && CompressesAnyBoundary(compression)) && !DescribesSubspace(compression);
+}
+
+void SetDefaultCalibrationSteps(RunDefinition& definition) {
+  constexpr int kCalibrationStepCount = 20;
+  const StartingPoint& start = definition.starting_point;
+  if (start.is_trained && !start.has_projectors && !definition.compression.standard_model) {
+    definition.compression.calibration_steps = kCalibrationStepCount;
+  }
+}
+
+void SetDefaultAnchorRank(RunDefinition& definition) {
+  // A table is no larger than a layer's attention matrices, unless it is small anyway.
+  constexpr int64_t kSmallTableSize = 1 << 20;
+  const int64_t hidden_size = definition.model.hidden_size;
+  const int64_t max_rank =
+      std::max(4 * hidden_size * hidden_size, kSmallTableSize) / definition.model.vocab_size;
+  int64_t rank = definition.starting_point.anchor_rank;
+  if (rank == 0) rank = std::min(hidden_size / 2, max_rank >= 8 ? max_rank / 8 * 8 : max_rank);
+  // 0 stands for half of the hidden size.
+  if (rank != hidden_size / 2 && !definition.compression.standard_model) {
+    definition.compression.anchor_rank = static_cast<int>(rank);
+  }
+}
+
+}  // namespace farpipe

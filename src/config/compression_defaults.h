@@ -1,0 +1,18 @@
+#pragma once
+
+// The defaults of [compression] that depend on the rest of a new run's definition.
+// journal/codec-standard-model.md has the measurements behind them.
+
+#include "config/run_definition.h"
+
+namespace farpipe {
+
+// The subspace method keeps the loss within 3% only if Muon shapes the weights around the subspace
+// from the first step. Other runs get a standard model, unless their settings describe a subspace.
+void SetDefaultMethod(RunDefinition& definition);
+// Only trained weights have principal axes for a projector to find.
+void SetDefaultCalibrationSteps(RunDefinition& definition);
+// Narrows the anchor tables of a large vocabulary, so that their size does not grow with it.
+void SetDefaultAnchorRank(RunDefinition& definition);
+
+}  // namespace farpipe

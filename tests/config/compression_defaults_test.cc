@@ -1,0 +1,72 @@
+#include "config/compression_defaults.h"
+
+#include <gtest/gtest.h>
+
+#include "config/config.h"
+
+namespace farpipe {
+namespace {
+
+RunDefinition CreateDefinition(const std::vector<std::string>& overrides,
+                               StartingPoint starting_point = {}) {
+  Config config = ParseConfig("model.layers_per_stage = [3, 3, 3, 3, 3, 3, 3, 3]", ".", overrides);
+  config.definition.starting_point = starting_point;
+  ResolveDefinition(config, nullptr);
+  return config.definition;
+}
+
+bool IsStandard(const std::vector<std::string>& overrides, StartingPoint starting_point = {}) {
+  return CreateDefinition(overrides, starting_point).compression.standard_model;
+}
+
+TEST(CompressionDefaultsTest, OnlyMuonFromScratchAndItsModelsUseTheSubspaceMethod) {
+  EXPECT_FALSE(IsStandard({}));
+  EXPECT_FALSE(IsStandard({}, {.is_trained = true, .has_projectors = true}));
+  EXPECT_TRUE(IsStandard({"optimizer.name=adamw"}));
+  EXPECT_TRUE(IsStandard({}, {.is_trained = true}));
+  EXPECT_TRUE(IsStandard({"compression.ratio=1"}));
+}
+
+TEST(CompressionDefaultsTest, GivenSettingsChooseTheMethod) {
+  EXPECT_TRUE(IsStandard({"compression.standard_model=true"}));
+  EXPECT_FALSE(IsStandard({"optimizer.name=adamw", "compression.standard_model=false"}));
+  EXPECT_FALSE(IsStandard({"optimizer.name=adamw", "compression.boundary.2.rank=64"}));
+}
+
+TEST(CompressionDefaultsTest, OnlyASubspaceOverPlainTrainedWeightsIsCalibrated) {
+  const auto get_steps = [](StartingPoint point) {
+    return CreateDefinition({"compression.standard_model=false"}, point)
+        .compression.calibration_steps;
+  };
+  EXPECT_GT(get_steps({.is_trained = true}), 0);
+  EXPECT_EQ(get_steps({}), 0);
+  EXPECT_EQ(get_steps({.is_trained = true, .has_projectors = true}), 0);
+}
+
+TEST(CompressionDefaultsTest, AnchorsAddAtMostATenthToTheLargeModel) {
+  for (const int vocab_size : {32000, 128256}) {
+    const RunDefinition definition =
+        CreateDefinition({"model.hidden_size=2048", "model.intermediate_size=5504",
+                          "model.vocab_size=" + std::to_string(vocab_size)});
+    const CompressionLayout layout =
+        ResolveCompression(definition.compression, definition.GetPipelineShape());
+    size_t model_count = 0;
+    size_t anchor_count = 0;
+    for (int stage = 0; stage < definition.GetStageCount(); ++stage) {
+      for (const TensorSpec& tensor : ListTensors(definition.GetStageShape(Stage(stage)))) {
+        model_count += tensor.row_count * tensor.column_count;
+      }
+      if (stage > 0) anchor_count += static_cast<size_t>(layout.anchor_ranks[stage]) * vocab_size;
+    }
+    EXPECT_LE(anchor_count, model_count / 10) << vocab_size;
+    EXPECT_GE(anchor_count, model_count / 20) << vocab_size;
+  }
+}
+
+TEST(CompressionDefaultsTest, TrainedAnchorsKeepTheirRank) {
+  const StartingPoint point{.is_trained = true, .has_projectors = true, .anchor_rank = 200};
+  EXPECT_EQ(CreateDefinition({}, point).compression.anchor_rank, 200);
+}
+
+}  // namespace
+}  // namespace farpipe
