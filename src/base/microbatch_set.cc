@@ -89,10 +89,13 @@ bool MicrobatchSet::IsWithin(int count) const {
   return bitmap_.back() != 0 && bit_count <= static_cast<size_t>(count);
 }
 
-std::vector<Microbatch> MicrobatchSet::ListMembers() const {
+std::vector<Microbatch> MicrobatchSet::ListMembersExcept(const MicrobatchSet& excluded,
+                                                         size_t max_count) const {
   std::vector<Microbatch> members;
-  for (size_t index = 0; index < bitmap_.size(); ++index) {
-    for (unsigned bits = bitmap_[index]; bits != 0; bits &= bits - 1) {
+  for (size_t index = 0; index < bitmap_.size() && members.size() < max_count; ++index) {
+    unsigned bits = bitmap_[index];
+    if (index < excluded.bitmap_.size()) bits &= ~unsigned{excluded.bitmap_[index]};
+    for (; bits != 0 && members.size() < max_count; bits &= bits - 1) {
       members.emplace_back(static_cast<int>(index) * 8 + std::countr_zero(bits));
     }
   }

@@ -28,7 +28,9 @@ class MicrobatchSet {
   // Whether all members are below `count` and the encoding is canonical. Check a decoded set.
   bool IsWithin(int count) const;
   // Returns the members in ascending order.
-  std::vector<Microbatch> ListMembers() const;
+  std::vector<Microbatch> ListMembers() const { return ListMembersExcept({}, SIZE_MAX); }
+  // The same for the first `max_count` members that are not in `excluded`.
+  std::vector<Microbatch> ListMembersExcept(const MicrobatchSet& excluded, size_t max_count) const;
 
   void Insert(Microbatch microbatch);
   void Erase(Microbatch microbatch);

@@ -36,7 +36,7 @@ void RunPlan(const PlanOptions& options) {
   if (options.predicts_only) ValidateCluster(config);
   SelectVerifiedIsa();
   Hardware hardware = options.hardware;
-  hardware.busy_core_count = CountBusyCores(config, options.predicts_only);
+  hardware.busy_core_count = CountBusyCores(config);
   CostModel cost_model(hardware);
   if (!options.predicts_only) config = ProposeConfig(config, options, cost_model);
   const nlohmann::json plan = DescribePlan(config, PredictRun(config, cost_model));

@@ -34,7 +34,7 @@ void AddNetworkOptions(CLI::App& command, WorkerOptions& options) {
 }  // namespace
 
 void AddWorkerCommand(CLI::App& app) {
-  CLI::App& command = *app.add_subcommand("worker", "Runs one replica of one stage");
+  CLI::App& command = *app.add_subcommand("worker", "Runs one worker of a run");
   command.footer(
       "Running the same command again rejoins the run. Exit status: 0 when the run is finished, 3\n"
       "after `farpipe stop`, 1 after an error. See docs/deployment.md.\n\n"
@@ -47,7 +47,14 @@ void AddWorkerCommand(CLI::App& app) {
   AddConfigOptions(command, *config_options);
   AddForkOption(command, config_options->fork_step);
   command.add_option("--name", options->name, "Unique in the run")->required();
-  command.add_option("--stage", options->stage, "The stage to serve, from 0")->required();
+  command
+      .add_option("--stage", options->stage,
+                  "The home stage, from 0; default: the stages that need this worker")
+      ->check(CLI::NonNegativeNumber);
+  command
+      .add_option("--memory-mib", options->memory_mib,
+                  "The memory for stages and activations; default: what this process may use")
+      ->check(CLI::Range(size_t{1}, size_t{1} << 30));
   command.add_option("--site", options->site, "Shared by the workers of one fast network")
       ->required();
   command.add_option("--state-dir", options->state_directory, "Holds checkpoints and logs")

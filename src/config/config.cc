@@ -253,7 +253,9 @@ void ValidateCluster(const Config& config) {
     sites.insert(worker.site);
   }
   for (int stage = 0; stage < stage_count; ++stage) {
-    if (!stages.contains(stage)) throw Error("cluster.workers has no worker for stage {}", stage);
+    if (!stages.contains(stage) && !stages.contains(kNoHomeStage)) {
+      throw Error("cluster.workers has no worker for stage {}", stage);
+    }
   }
   for (const LinkConfig& link : config.cluster.links) {
     for (const std::string& site : link.sites) {

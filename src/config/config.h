@@ -20,9 +20,12 @@ struct DataConfig {
   std::string initial_weights;  // An absolute path, or empty.
 };
 
+// A worker without a home stage hosts the stages that need it.
+inline constexpr int kNoHomeStage = -1;
+
 struct WorkerConfig {
   std::string name;  // Letters, digits, '-', '_' and '.'; unique in the cluster.
-  int stage = 0;
+  int stage = kNoHomeStage;
   std::string site = "local";
   double speed = 1;  // The share of each core that `launch` allows.
   int threads = 1;
@@ -81,8 +84,8 @@ std::string FormatConfig(Config config);
 // Throws Error, naming `setting`, unless `name` is a valid name of a worker or a site.
 void ValidateName(const std::string& setting, const std::string& name);
 
-// Throws Error unless the workers cover exactly the stages of the model and every link joins two
-// of their sites. LoadConfig does not require this: only `launch` and `plan` read the cluster.
+// Throws Error unless every stage of the model has a worker that can host it and every link joins
+// two of their sites. LoadConfig does not require this: only `launch` and `plan` read the cluster.
 void ValidateCluster(const Config& config);
 
 }  // namespace farpipe

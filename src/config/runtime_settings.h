@@ -16,8 +16,7 @@ struct RuntimeSettings {
   int history_mib = 16384;   // Disk space per stage for older snapshots, at widening intervals.
 
   // [runtime]
-  // Stored activations per worker; beyond it they are recomputed. -1 means 736, or one microbatch
-  // per stage if that is more.
+  // Stored activations per worker; beyond it they are recomputed. -1 means what the machine has.
   int activation_memory_mib = -1;
   int peer_timeout_ms = 1500;   // A connection that delivers no byte for this long is closed.
   int disk_timeout_ms = 10000;  // A disk that makes no progress for this long has failed.
@@ -28,22 +27,11 @@ struct RuntimeSettings {
   // "dynamic" moves queued microbatches between replicas during a step; "planned" keeps the routes
   // that were planned before the step, unless a replica is lost.
   std::string routing = "dynamic";
-  // How long a stage must have a single replica, or be the bottleneck, before a worker of a stage
-  // with capacity to spare moves to it. 0 keeps every worker in its stage.
+  // How long a worker keeps a further stage that is no longer needed. 0 keeps every worker that has
+  // a home stage to that stage.
   int rebalance_delay_ms = 60000;
   int socket_buffer_bytes = 0;  // 0 leaves the size to the kernel.
   int event_log_mib = 64;       // Disk space of each worker's event log.
-
-  // Returns how many microbatches of `microbatch_size_bytes` a worker may store; at least 1.
-  int CountActivationSlots(size_t microbatch_size_bytes, int stage_count) const {
-    constexpr size_t kDefaultMib = 736;
-    constexpr size_t kMaxSlotCount = size_t{1} << 20;
-    const bool is_derived = activation_memory_mib < 0;
-    const size_t budget_bytes = (is_derived ? kDefaultMib : activation_memory_mib) << 20;
-    return static_cast<int>(
-        std::clamp<size_t>(budget_bytes / std::max<size_t>(microbatch_size_bytes, 1),
-                           is_derived ? stage_count : 1, kMaxSlotCount));
-  }
 };
 
 }  // namespace farpipe

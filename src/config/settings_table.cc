@@ -176,7 +176,7 @@ std::vector<Setting> ListSettings(Config& config) {
 std::vector<Setting> ListSettings(WorkerConfig& worker) {
   return {
       {"name", &worker.name},
-      {"stage", &worker.stage},
+      {"stage", &worker.stage, kNoHomeStage},
       {"site", &worker.site},
       {"speed", &worker.speed, 0.01, 1},
       {"threads", &worker.threads, 1, 1024},

@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "kernels/peak_flops.h"
+#include "protocol/scheduling/cluster_model.h"
 #include "trainer/optional_json.h"
 
 namespace farpipe {
@@ -25,15 +26,22 @@ double ComputeMeanSeconds(const JobTotals& totals) {
 ClusterStatistics::ClusterStatistics(Config config)
     : config_(std::move(config)), stages_(config_.definition.GetStageCount()) {}
 
-int ClusterStatistics::GetStage(const WorkerConfig& worker) const {
-  const auto reported = reported_stages_.find(worker.name);
-  return reported == reported_stages_.end() ? worker.stage : reported->second;
+std::set<int> ClusterStatistics::GetHostedStages(const WorkerConfig& worker) const {
+  std::set<int> stages = GetOrZero(reported_stages_, worker.name);
+  if (worker.stage != kNoHomeStage) stages.insert(worker.stage);
+  return stages;
 }
 
 void ClusterStatistics::AddReport(const WorkerConfig& worker, const WorkerReport& previous,
                                   const WorkerReport& report) {
-  if (report.state) reported_stages_[worker.name] = report.state->stage.value();
-  Totals& stage_totals = stages_[GetStage(worker)];
+  std::set<int>& hosted_stages = reported_stages_[worker.name] = {};
+  for (const StateInfo& state : report.states) hosted_stages.insert(state.stage.value());
+  for (const auto& [stage, counters] : report.stage_counters) {
+    const BytesByKind previous_bytes = GetOrZero(previous.stage_counters, stage).sent_bytes;
+    for (const auto& [kind, bytes] : counters.sent_bytes) {
+      stages_.at(stage.value()).sent_bytes[kind] += bytes - GetOrZero(previous_bytes, kind);
+    }
+  }
   Totals& worker_totals = workers_[worker.name];
   worker_totals.event_loop_cpu_seconds +=
       report.event_loop_cpu_seconds - previous.event_loop_cpu_seconds;
@@ -43,18 +51,18 @@ void ClusterStatistics::AddReport(const WorkerConfig& worker, const WorkerReport
     const BytesByKind previous_bytes_by_kind = GetOrZero(previous.sent_bytes, site);
     for (const auto& [kind, total_bytes] : bytes_by_kind) {
       const uint64_t bytes = total_bytes - GetOrZero(previous_bytes_by_kind, kind);
-      stage_totals.sent_bytes[kind] += bytes;
       worker_totals.sent_bytes[kind] += bytes;
       links_[{worker.site, site}][kind] += bytes;
     }
   }
-  for (const auto& [name, totals] : report.jobs) {
-    const JobTotals previous_totals = GetOrZero(previous.jobs, name);
-    const uint64_t count = totals.count - previous_totals.count;
-    const double cpu_seconds = totals.cpu_seconds - previous_totals.cpu_seconds;
-    for (JobTotals* sum : {&stage_totals.jobs[name], &worker_totals.jobs[name]}) {
-      sum->count += count;
-      sum->cpu_seconds += cpu_seconds;
+  for (const auto& [stage, jobs] : report.jobs) {
+    const auto previous_jobs = GetOrZero(previous.jobs, stage);
+    for (const auto& [name, totals] : jobs) {
+      const JobTotals previous_totals = GetOrZero(previous_jobs, name);
+      for (JobTotals* sum : {&stages_.at(stage.value()).jobs[name], &worker_totals.jobs[name]}) {
+        sum->count += totals.count - previous_totals.count;
+        sum->cpu_seconds += totals.cpu_seconds - previous_totals.cpu_seconds;
+      }
     }
   }
 }
@@ -171,7 +179,6 @@ Json ClusterStatistics::BuildSummary(int64_t step_count, bool is_finished,
   const std::vector<StageCost> costs = ComputeStageCosts();
   Config final_config = config_;
   final_config.cluster.workers = members;
-  for (WorkerConfig& worker : final_config.cluster.workers) worker.stage = GetStage(worker);
   const StepLimit limit = ComputeStepLimit(final_config, costs, link_bytes_per_step);
   const auto exact_step_count = is_finished ? std::optional(step_count) : std::nullopt;
   Json summary = {

@@ -3,6 +3,7 @@
 #include <map>
 #include <nlohmann/json_fwd.hpp>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -19,8 +20,8 @@ class ClusterStatistics {
  public:
   explicit ClusterStatistics(Config config);
 
-  // Differs from `worker.stage` after the worker has moved to another stage.
-  int GetStage(const WorkerConfig& worker) const;
+  // Its home stage, and those of its last report.
+  std::set<int> GetHostedStages(const WorkerConfig& worker) const;
 
   // Counts the difference between two consecutive reports of one process.
   void AddReport(const WorkerConfig& worker, const WorkerReport& previous,
@@ -55,7 +56,7 @@ class ClusterStatistics {
   nlohmann::json DescribeCompute(const std::vector<StageCost>& costs, const StepLimit& limit) const;
 
   Config config_;
-  std::map<std::string, int> reported_stages_;
+  std::map<std::string, std::set<int>> reported_stages_;
   std::vector<Totals> stages_;
   std::map<std::string, Totals> workers_;
   std::map<SitePair, BytesByKind> links_;  // Includes the traffic inside each site.

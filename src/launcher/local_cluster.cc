@@ -6,6 +6,7 @@
 #include <csignal>
 #include <nlohmann/json.hpp>
 
+#include "base/memory_size.h"
 #include "launcher/core_reservation.h"
 
 namespace farpipe {
@@ -88,7 +89,9 @@ std::vector<std::string> LocalCluster::BuildCommandLine(const LocalWorker& worke
       "worker",
       output_.GetConfigPath(),
       "--name=" + config.name,
-      fmt::format("--stage={}", config.stage),
+      // The workers share this machine.
+      fmt::format("--memory-mib={}",
+                  std::max<size_t>((GetMemorySizeBytes() >> 20) / workers_.size(), 1)),
       "--site=" + config.site,
       "--state-dir=" + worker.directory().string(),
       "--secret-file=" + output_.GetSecretPath().string(),
@@ -99,6 +102,7 @@ std::vector<std::string> LocalCluster::BuildCommandLine(const LocalWorker& worke
       "--proxy=" + network_.GetProxyAddress(index),
       fmt::format("--no-proxy={}", fmt::join(network_.ListDirectAddresses(index), ",")),
   };
+  if (config.stage != kNoHomeStage) arguments.push_back(fmt::format("--stage={}", config.stage));
   if (options_.writes_trace) {
     const std::string name = fmt::format("{}.{}.json", config.name, worker.start_count());
     arguments.push_back("--trace=" + (output_.GetTraceDirectory() / name).string());
@@ -139,7 +143,7 @@ void LocalCluster::OnReport(const LocalWorker& worker, const WorkerReport& previ
                         previous.run_index == report.run_index ? previous : WorkerReport(), report);
   RunReport& run_report = output_.report();
   run_report.AddOrthogonalityError(report.max_orthogonality_error);
-  if (report.state) run_report.AddStateMetrics(*report.state);
+  for (const StateInfo& state : report.states) run_report.AddStateMetrics(state);
   const Step last_step = run_report.GetLastStep();
   for (const CommitRecord& record : report.commits) {
     if (record.step > run_report.GetLastStep()) {
@@ -162,7 +166,8 @@ void LocalCluster::OnExit(const LocalWorker& worker) {
       fmt::format("worker {}: {}", worker.config().name, worker.exit_description());
   // The run continues after a worker's failure as long as its stage has another.
   const auto can_serve_stage = [&](const LocalWorker& other) {
-    return statistics_.GetStage(other.config()) == statistics_.GetStage(worker.config()) &&
+    return (other.config().stage == kNoHomeStage || worker.config().stage == kNoHomeStage ||
+            statistics_.GetHostedStages(other.config()).contains(worker.config().stage)) &&
            other.state() != State::kFailed &&
            injector_.IsMember(worker_index_by_name_.at(other.config().name));
   };
@@ -220,7 +225,10 @@ nlohmann::json LocalCluster::BuildSummary() {
   }
   for (const LocalWorker& worker : workers_) {
     nlohmann::json& entry = summary["workers"][worker.config().name];
-    entry["stage"] = statistics_.GetStage(worker.config());
+    const std::set<int> stages = statistics_.GetHostedStages(worker.config());
+    const int home_stage = worker.config().stage;
+    entry["stage"] = home_stage == kNoHomeStage && !stages.empty() ? *stages.begin() : home_stage;
+    entry["hosted_stages"] = stages;
     entry["start_count"] = worker.start_count();
     entry["pinned"] = worker.is_pinned();
     if (worker.state() == State::kFailed) entry["error"] = worker.exit_description();

@@ -18,9 +18,9 @@ struct StageCost {
 
 // Lower bounds on the time of a step, for any schedule.
 struct StepLimit {
-  std::vector<double> stage_seconds;  // Each stage's work over the sum of its replicas' speeds.
+  std::vector<double> stage_seconds;  // Each stage's work over the speeds of its home workers.
   std::map<SitePair, double> link_seconds;  // Each link direction's bytes over its rate.
-  double seconds = 0;                       // The largest of these.
+  double seconds = 0;  // The largest of these and of each site's work over its workers' speeds.
   std::string bottleneck;
   // One microbatch's way to the last stage and back, on the fastest replicas and links.
   double round_trip_seconds = 0;
@@ -34,10 +34,6 @@ struct StepLimit {
 
 StepLimit ComputeStepLimit(const Config& config, const std::vector<StageCost>& costs,
                            const std::map<SitePair, double>& link_bytes_per_step);
-
-// The multiplications and additions of one microbatch's forward and backward pass in the matrix
-// products of a stage's layers and head. Attention counts its causal half; the codec is excluded.
-double CountStageFlops(const RunDefinition& definition, int stage);
 
 // Formats a link direction as "source->destination".
 std::string FormatSitePair(const SitePair& sites);

@@ -34,8 +34,11 @@ Json ConvertToJson(const StageStatus& stage) {
 }
 
 Json ConvertToJson(const WorkerStatus& worker) {
+  Json hosted_stages = Json::array();
+  for (const Stage stage : worker.hosted_stages) hosted_stages.push_back(stage.value());
   return {{"name", worker.name},
           {"stage", worker.stage.value()},
+          {"hosted_stages", hosted_stages},
           {"site", worker.site},
           {"address", worker.address},
           {"state", worker.state},
@@ -131,12 +134,11 @@ std::optional<double> StatusReport::ComputeCompressionRatio(Stage sender, bool i
   uint64_t message_count = 0;
   uint64_t total_bytes = 0;
   for (const WorkerStatus& worker : run.workers) {
-    if (worker.stage != sender) continue;
-    message_count += is_forward ? worker.task_counts.forward : worker.task_counts.backward;
-    for (const auto& [site, bytes_by_kind] : worker.sent_bytes) {
-      for (const auto& [kind, bytes] : bytes_by_kind) {
-        if (IsBoundaryTraffic(kind, is_forward)) total_bytes += bytes;
-      }
+    const auto counters = worker.stage_counters.find(sender);
+    if (counters == worker.stage_counters.end()) continue;
+    message_count += is_forward ? counters->second.forward_count : counters->second.backward_count;
+    for (const auto& [kind, bytes] : counters->second.sent_bytes) {
+      if (IsBoundaryTraffic(kind, is_forward)) total_bytes += bytes;
     }
   }
   if (message_count == 0 || total_bytes == 0) return std::nullopt;

@@ -28,19 +28,12 @@ BoundarySettings GetExplicitSettings(const BoundaryLayout& boundary) {
 
 }  // namespace
 
-int CountBusyCores(const Config& config, bool keeps_stages) {
-  std::map<int, double> core_counts;  // By stage.
+int CountBusyCores(const Config& config) {
+  double core_count = 0;
   for (const WorkerConfig& worker : config.cluster.workers) {
-    core_counts[keeps_stages ? worker.stage : 0] += std::min(worker.speed, 1.0) * worker.threads;
+    core_count += std::min(worker.speed, 1.0) * worker.threads;
   }
-  double total_flops = 0;
-  double max_flops_per_core = 0;
-  for (const auto& [stage, core_count] : core_counts) {
-    const double flops = keeps_stages ? CountStageFlops(config.definition, stage) : 1;
-    total_flops += flops;
-    max_flops_per_core = std::max(max_flops_per_core, flops / core_count);
-  }
-  return core_counts.empty() ? 1 : static_cast<int>(std::lround(total_flops / max_flops_per_core));
+  return std::max(static_cast<int>(std::lround(core_count)), 1);
 }
 
 const CostModel::Components& CostModel::GetComponents(const RunDefinition& definition,

@@ -18,9 +18,8 @@ struct Hardware {
   double disk_megabytes_per_second = 1000;
 };
 
-// Returns the mean number of cores that `launch` would keep busy. If `keeps_stages`, the workers of
-// the faster stages wait for the slowest.
-int CountBusyCores(const Config& config, bool keeps_stages);
+// Returns the number of cores that `launch` would keep busy.
+int CountBusyCores(const Config& config);
 
 // Profiles the stages of any split of one model, with any codecs. It runs a model of one layer once
 // per distinct codec, so its cost does not grow with the depth.

@@ -12,15 +12,15 @@ namespace farpipe {
 namespace {
 
 constexpr int kMaxSiteOrderCount = 24;
-// Bounds each phase of the search, in simulated microbatches x stages: a few seconds.
-constexpr int64_t kSimulationBudget = 100'000;
+// Bounds each phase of the search, in workers and stages of all candidates: a few seconds.
+constexpr int64_t kSearchBudget = 30'000;
 constexpr double kMinGain = 0.002;
 constexpr double kRatioTolerance = 0.02;
 
 // For each stage, the sites whose workers it may use.
 using SiteAssignment = std::vector<std::set<std::string>>;
 
-// A lane is as fast as its own slowest stage, so lanes need equal stages inside each site.
+// Sites that each host every stage need equal stages inside each.
 enum class Balance : uint8_t { kAcrossSites, kPerSite };
 
 double GetSpeed(const WorkerConfig& worker) { return worker.speed * worker.threads; }
@@ -33,7 +33,7 @@ double GetMicrobatchSeconds(const StageProfile& profile) {
 std::vector<int> CountReplicas(const Config& config) {
   std::vector<int> counts(config.definition.GetStageCount());
   for (const WorkerConfig& worker : config.cluster.workers) {
-    if (worker.stage < std::ssize(counts)) ++counts[worker.stage];
+    if (worker.stage >= 0 && worker.stage < std::ssize(counts)) ++counts[worker.stage];
   }
   return counts;
 }
@@ -77,19 +77,13 @@ class PlacementSearch {
   // Returns whether `candidate` is the new best.
   bool EvaluateCandidate(const Config& candidate) {
     const bool has_best = best_seconds_ < std::numeric_limits<double>::infinity();
-    if (!HasValidStages(candidate) || (has_best && spent_budget_ > kSimulationBudget)) return false;
+    if (!HasValidStages(candidate) || (has_best && spent_budget_ > kSearchBudget)) return false;
     const std::vector<StageProfile> profiles = cost_model_.GetStageProfiles(candidate.definition);
-    // This lower bound rejects most candidates without a simulation.
+    // This lower bound rejects most candidates without the solver.
     const StepLimit limit = ComputeStepLimit(candidate, ListTaskCosts(profiles), {});
     if (limit.seconds_with_fill_and_drain > best_seconds_) return false;
-    spent_budget_ += int64_t{stage_count_} * input_.definition.training.microbatches;
-    const SimulatedStep step = SimulateStep(candidate, profiles, cost_model_.hardware());
-    if (step.seconds > best_seconds_) return false;
-    // The leaders balance only task times, so their moves can lengthen a step that has another
-    // limit.
-    const std::optional<Rebalancing> rebalancing =
-        PredictRebalancing(candidate, profiles, cost_model_.hardware(), step);
-    const double seconds = std::max(step.seconds, rebalancing ? rebalancing->step_seconds : 0);
+    spent_budget_ += std::ssize(candidate.cluster.workers) + stage_count_;
+    const double seconds = EstimateStep(candidate, profiles, cost_model_.hardware()).seconds;
     if (seconds > best_seconds_ * (1 - kMinGain)) return false;
     best_ = candidate;
     best_seconds_ = seconds;
@@ -113,7 +107,7 @@ class PlacementSearch {
   // Workers and layers are fitted to each other in turn.
   void EvaluateAssignment(const SiteAssignment& assignment,
                           Balance balance = Balance::kAcrossSites) {
-    if (spent_budget_ > kSimulationBudget) return;
+    if (spent_budget_ > kSearchBudget) return;
     Config candidate = input_;
     SplitLayers(candidate, std::vector<double>(stage_count_, 1));
     SplitLayers(candidate, AssignWorkers(candidate, assignment, balance));
@@ -241,9 +235,12 @@ void SetUniformRatio(Config& config, double ratio) {
 
 Config ProposePlacement(const Config& config, CostModel& cost_model) {
   const int stage_count = config.definition.GetStageCount();
+  if (config.cluster.workers.empty()) throw Error("cluster.workers is empty");
+  // The solver then divides the stages among the workers.
   if (std::ssize(config.cluster.workers) < stage_count) {
-    throw Error("cluster.workers has {} workers, but model.layers_per_stage has {} stages",
-                config.cluster.workers.size(), stage_count);
+    Config proposal = config;
+    for (WorkerConfig& worker : proposal.cluster.workers) worker.stage = kNoHomeStage;
+    return proposal;
   }
   Config proposal = PlacementSearch(config, cost_model).FindPlacement();
   std::sort(proposal.cluster.workers.begin(), proposal.cluster.workers.end(),

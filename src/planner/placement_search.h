@@ -8,7 +8,7 @@ namespace farpipe {
 // Returns `config` with the split of layers and the stage of each worker that give the shortest
 // step found. The number of stages stays, and the workers' own stages are only one candidate. A
 // stage gets two replicas where its site has enough machines; a site that would only slow the run
-// is left out. Throws Error if there are fewer workers than stages.
+// is left out. With fewer workers than stages, none gets a home stage.
 Config ProposePlacement(const Config& config, CostModel& cost_model);
 
 // Returns `config` with each boundary's ratio as low as costs at most 2% of the speed that

@@ -32,7 +32,9 @@ Json DescribeStages(const Config& config, const Prediction& prediction) {
     }
   }
   for (const WorkerConfig& worker : config.cluster.workers) {
-    stages[worker.stage]["workers_by_site"][worker.site].push_back(worker.name);
+    for (const int stage : prediction.hosted_stages.at(worker.name)) {
+      stages[stage]["workers_by_site"][worker.site].push_back(worker.name);
+    }
   }
   return stages;
 }
@@ -47,13 +49,6 @@ Json DescribeSiteLosses(const Prediction& prediction) {
   return losses;
 }
 
-Json DescribeRebalancing(const std::optional<Rebalancing>& rebalancing) {
-  if (!rebalancing) return nullptr;
-  return {{"new_stages", rebalancing->new_stages},
-          {"delay_seconds", rebalancing->delay_seconds},
-          {"step_seconds", rebalancing->step_seconds}};
-}
-
 std::string FormatScheduling(const Json& plan) {
   std::string text;
   std::vector<std::string> shares;
@@ -61,12 +56,6 @@ std::string FormatScheduling(const Json& plan) {
     shares.push_back(fmt::format("{} in {}", share.value().get<int>(), share.key()));
   }
   if (!shares.empty()) text += fmt::format("  microbatches: {}\n", fmt::join(shares, ", "));
-  if (const Json& rebalancing = plan["rebalancing"]; !rebalancing.is_null()) {
-    text += fmt::format(
-        "  after about {:.0f} s, rebalancing has moved {} of the workers: {:.2f} s per step\n",
-        rebalancing["delay_seconds"].get<double>(), rebalancing["new_stages"].size(),
-        rebalancing["step_seconds"].get<double>());
-  }
   return text;
 }
 
@@ -124,7 +113,6 @@ Json DescribePlan(const Config& config, const Prediction& prediction) {
           {"stages", DescribeStages(config, prediction)},
           {"links", links},
           {"microbatches_by_site", prediction.site_shares},
-          {"rebalancing", DescribeRebalancing(prediction.rebalancing)},
           {"site_losses", DescribeSiteLosses(prediction)}};
 }
 

@@ -5,15 +5,16 @@
 #include <set>
 
 #include "launcher/local_network.h"
-#include "planner/cluster_view.h"
-#include "planner/step_simulation.h"
+#include "protocol/scheduling/copy_planner.h"
 
 namespace farpipe {
 namespace {
 
 std::vector<std::set<std::string>> ListSitesByStage(const Config& config) {
   std::vector<std::set<std::string>> sites(config.definition.GetStageCount());
-  for (const WorkerConfig& worker : config.cluster.workers) sites[worker.stage].insert(worker.site);
+  for (const WorkerConfig& worker : config.cluster.workers) {
+    if (worker.stage != kNoHomeStage) sites[worker.stage].insert(worker.site);
+  }
   return sites;
 }
 
@@ -21,14 +22,19 @@ std::vector<std::set<std::string>> ListSitesByStage(const Config& config) {
 std::map<SitePair, double> CountMirrorBytes(const Config& config,
                                             const std::vector<StageProfile>& profiles) {
   std::map<SitePair, double> bytes;
-  const ClusterView view(config, profiles);
   const std::vector<std::set<std::string>> sites = ListSitesByStage(config);
   for (int stage = 0; stage < std::ssize(sites); ++stage) {
-    if (sites[stage].size() > 1) continue;
+    if (sites[stage].size() != 1) continue;
     const std::string& site = *sites[stage].begin();
-    const Presence* mirror = view.FindCopyTarget(stage, true);
-    if (mirror == nullptr || mirror->site == site) continue;
-    bytes[{site, mirror->site}] += profiles[stage].state_bytes;
+    const auto get_rank = [&](const WorkerConfig& worker) {
+      const Presence presence{
+          .name = worker.name, .stage = Stage(worker.stage), .site = worker.site};
+      return RankCopyTarget(presence, Stage(stage), site, true);
+    };
+    const auto mirror = std::min_element(
+        config.cluster.workers.begin(), config.cluster.workers.end(),
+        [&](const auto& left, const auto& right) { return get_rank(left) < get_rank(right); });
+    if (mirror->site != site) bytes[{site, mirror->site}] += profiles[stage].state_bytes;
   }
   return bytes;
 }
@@ -39,10 +45,14 @@ SiteLoss PredictSiteLoss(Config config, const std::string& site, const Predictio
   const std::map<SitePair, LinkProperties> links = GetLinkProperties(config.cluster.links);
   std::erase_if(config.cluster.workers, [&](const auto& worker) { return worker.site == site; });
   RemoveUnusedLinks(config.cluster);
+  const std::vector<WorkerConfig>& workers = config.cluster.workers;
+  const bool has_homeless_worker =
+      std::any_of(workers.begin(), workers.end(),
+                  [](const auto& worker) { return worker.stage == kNoHomeStage; });
   SiteLoss loss{site};
   const std::vector<std::set<std::string>> sites = ListSitesByStage(config);
   for (int stage = 0; stage < std::ssize(sites); ++stage) {
-    if (sites[stage].empty()) loss.lost_stages.push_back(stage);
+    if (sites[stage].empty() && !has_homeless_worker) loss.lost_stages.push_back(stage);
   }
   if (loss.lost_stages.empty()) {
     loss.step_seconds = PredictStepSeconds(config, cost_model);
@@ -79,13 +89,13 @@ void RemoveUnusedLinks(ClusterConfig& cluster) {
 }
 
 double PredictStepSeconds(const Config& config, CostModel& cost_model) {
-  return SimulateStep(config, cost_model.GetStageProfiles(config.definition), cost_model.hardware())
+  return EstimateStep(config, cost_model.GetStageProfiles(config.definition), cost_model.hardware())
       .seconds;
 }
 
 Prediction PredictRun(const Config& config, CostModel& cost_model) {
   Prediction prediction{.profiles = cost_model.GetStageProfiles(config.definition)};
-  const SimulatedStep step = SimulateStep(config, prediction.profiles, cost_model.hardware());
+  const StepEstimate step = EstimateStep(config, prediction.profiles, cost_model.hardware());
   prediction.link_bytes = step.link_bytes;
   prediction.disk_bytes = step.disk_bytes;
   for (const auto& [sites, bytes] : CountMirrorBytes(config, prediction.profiles)) {
@@ -103,14 +113,7 @@ Prediction PredictRun(const Config& config, CostModel& cost_model) {
   prediction.step_seconds = step.seconds;
   prediction.total_seconds = step.seconds * CountEquivalentSteps(config.definition.training);
   prediction.site_shares = step.site_shares;
-  const std::optional<Rebalancing> rebalancing =
-      PredictRebalancing(config, prediction.profiles, cost_model.hardware(), step);
-  if (rebalancing && rebalancing->delay_seconds < prediction.total_seconds) {
-    prediction.rebalancing = rebalancing;
-    prediction.total_seconds = std::lerp(rebalancing->delay_seconds, prediction.total_seconds,
-                                         rebalancing->step_seconds / step.seconds);
-  }
-
+  prediction.hosted_stages = step.hosted_stages;
   std::set<std::string> sites;
   for (const WorkerConfig& worker : config.cluster.workers) sites.insert(worker.site);
   if (sites.size() == 1) return prediction;

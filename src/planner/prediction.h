@@ -8,7 +8,7 @@
 #include "config/config.h"
 #include "launcher/step_limit.h"
 #include "planner/cost_model.h"
-#include "planner/rebalancing.h"
+#include "planner/step_estimate.h"
 
 namespace farpipe {
 
@@ -21,17 +21,17 @@ struct SiteLoss {
   std::optional<double> recovery_seconds;
 };
 
-// Only `rebalancing` and `total_seconds` include moves between stages.
 struct Prediction {
   double step_seconds = 0;
   StepLimit limit;
   std::vector<StageProfile> profiles;
-  std::map<SitePair, double> link_bytes;   // Per step, with a share of the snapshots' mirrors.
-  double disk_bytes = 0;                   // Per step, written by all workers together.
-  double total_seconds = 0;                // Of all steps, with validation.
-  std::vector<SiteLoss> site_losses;       // Empty if there is only one site.
-  std::map<std::string, int> site_shares;  // Microbatches by site; empty without lanes.
-  std::optional<Rebalancing> rebalancing;
+  std::map<SitePair, double> link_bytes;  // Per step, with a share of the snapshots' mirrors.
+  double disk_bytes = 0;                  // Per step, written by all workers together.
+  double total_seconds = 0;               // Of all steps, with validation.
+  std::vector<SiteLoss> site_losses;      // Empty if there is only one site.
+  std::map<std::string, int>
+      site_shares;  // Microbatches by site; empty unless all stages have the same.
+  std::map<std::string, std::set<int>> hosted_stages;  // By worker.
 };
 
 // Both require a valid cluster, and assume that no machine fails.

@@ -9,6 +9,7 @@
 #include "base/memory_size.h"
 #include "base/random.h"
 #include "kernels/thread_pool.h"
+#include "protocol/scheduling/cluster_model.h"
 #include "stage/run_inputs.h"
 #include "stage/stage_context.h"
 #include "stage/stage_engine.h"

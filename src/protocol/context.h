@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <chrono>
 #include <optional>
+#include <set>
 #include <string>
 #include <utility>
 
@@ -39,16 +40,16 @@ struct Context {
   bool has_completion = false;  // A job has completed since the last reconciliation.
   // Set by any state machine that finds that the run cannot continue correctly.
   std::optional<std::string> run_failure;
-  TaskCounts task_counts;
   bool is_final_step_mirrored = false;
   const RetentionPolicy retention = CreateRetentionPolicy(options.settings, *options.definition);
+  std::map<Stage, StageCounters> stage_counters;
+  std::set<Stage> hosted_stages =
+      options.has_home_stage ? std::set{options.stage} : std::set<Stage>();
 
   const WorkerName& GetName() const { return options.name; }
   const TrainingSettings& GetTraining() const { return options.definition->training; }
   int GetStageCount() const { return options.definition->GetStageCount(); }
   Step GetFinalStep() const { return Step(GetTraining().steps); }
-  bool IsFirstStage() const { return options.stage == Stage(0); }
-  bool IsLastStage() const { return options.stage == Stage(GetStageCount() - 1); }
   bool NeedsValidation(Step step) const {
     return GetTraining().validation_microbatches > 0 && options.definition->IsValidationStep(step);
   }

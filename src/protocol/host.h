@@ -41,6 +41,7 @@ struct JobLabel {
   Microbatch microbatch;
   // Another stage may be waiting for it, so it takes the threads of later and of other jobs.
   bool is_urgent = false;
+  Stage stage;
 };
 
 // Everything that a Node asks of the outside world; implemented by the worker and by the simulator.

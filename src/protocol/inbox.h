@@ -57,26 +57,39 @@ class Inbox {
   std::map<WorkerName, Entry> entries_;
 };
 
-// What a stage's leader works from. Every worker keeps it, because a sender may learn of a change
-// of leader before the new leader does.
+// The latest messages about one stage. Every worker keeps them, because a sender may learn of a
+// change of leader before the new leader does.
 struct LeaderInboxes {
   LeaderInboxes(const Context& context, const Membership& membership)
       : inventories(context, membership),
         progress(context, membership),
         statistics(context, membership),
-        summaries(context, membership) {}
+        shares(context, membership),
+        summaries(context, membership),
+        times(context, membership),
+        orders(context, membership),
+        copy_orders(context, membership),
+        status_replies(context, membership) {}
 
   void DropExpired() {
-    inventories.DropExpired();
-    progress.DropExpired();
-    statistics.DropExpired();
-    summaries.DropExpired();
+    std::apply([](auto&... inboxes) { (inboxes.DropExpired(), ...); },
+               std::tie(inventories, progress, statistics, shares, summaries, times, orders,
+                        copy_orders, status_replies));
   }
 
+  // To the stage's leader.
   Inbox<Inventory> inventories;
   Inbox<Progress> progress;
   Inbox<Statistics> statistics;
+  Inbox<StageShares> shares;
+  // From it.
   Inbox<StageSummary> summaries;
+  Inbox<StageTimes> times;
+  Inbox<Orders> orders;
+  Inbox<CopyOrders> copy_orders;
+  Inbox<StatusReply> status_replies;
 };
+
+using StageInboxes = std::vector<LeaderInboxes>;  // By stage.
 
 }  // namespace farpipe

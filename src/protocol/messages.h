@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "protocol/host.h"
+#include "protocol/messages/allocation.h"
 #include "protocol/messages/commit.h"
 #include "protocol/messages/membership.h"
 #include "protocol/messages/message_fields.h"
@@ -37,13 +38,15 @@ struct Delta {
   size_t type = 0;             // The index in Message.
   uint64_t base_checksum = 0;  // 0 if it needs no previous message.
   Bytes bytes;
-  FARPIPE_MESSAGE(Delta, type, base_checksum, bytes)
+  Stage stage;  // See GetMessageStage.
+  FARPIPE_MESSAGE(Delta, type, base_checksum, bytes, stage)
 };
 
 // The sender lacks the base of a delta, and needs the whole message.
 struct DeltaRefusal {
   size_t type = 0;
-  FARPIPE_MESSAGE(DeltaRefusal, type)
+  Stage stage;
+  FARPIPE_MESSAGE(DeltaRefusal, type, stage)
 };
 
 // Packets that share a hop, compressed against the earlier bundles of the session.
@@ -57,11 +60,22 @@ using Message =
     std::variant<PresenceUpdate, Gossip, CommitUpdate, CommitRequest, Shutdown, Subscription, Chunk,
                  ChunkAck, Inventory, Progress, Statistics, Orders, CopyOrders, StageSummary,
                  StatusRequest, StatusReply, ChunkBacklog, PresenceRequest, Delta, DeltaRefusal,
-                 LinkCredit, JoinRequest, Referral, Bundle>;
+                 LinkCredit, JoinRequest, Referral, Bundle, StageTimes, StageShares, HostingOrders>;
 
 template <typename... Types>
 bool HoldsAnyOf(const Message& message) {
   return (std::holds_alternative<Types>(message) || ...);
+}
+
+// A worker sends one current value of a type for each stage. Returns stage 0 for a type without
+// one.
+inline Stage GetMessageStage(const Message& message) {
+  return std::visit(
+      [](const auto& value) {
+        if constexpr (requires { Stage(value.stage); }) return value.stage;
+        return Stage(0);
+      },
+      message);
 }
 
 // The header of a frame.

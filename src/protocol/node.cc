@@ -2,7 +2,8 @@
 
 #include "protocol/batching.h"
 #include "protocol/replica/leader_reporter.h"
-#include "protocol/replica/order_executor.h"
+#include "protocol/replica/replica_set.h"
+#include "protocol/scheduling/coordinator.h"
 #include "protocol/scheduling/leader.h"
 #include "protocol/status_service.h"
 #include "protocol/storage/node_metadata.h"
@@ -37,7 +38,10 @@ struct Node::Implementation {
   void DispatchLoopbackPackets();
   void MarkAllChanged();
   void Reconcile();
-  void AdvanceLeader();
+  void MarkLeadersChanged();
+  void AdvanceLeaders();
+  // Returns the time at which the coordinator, if it is this worker, has more to do.
+  Time AdvanceCoordinator();
   // Returns the time at which the overlay has more to do.
   Time RunRound();
   Time Advance(Time now);
@@ -50,17 +54,18 @@ struct Node::Implementation {
   NodeMetadata metadata{context, overlay, disk, invalidations};
   Ledger ledger{context, overlay, disk};
   Archive archive{context, disk, ledger};
-  OrderExecutor executor{context, overlay, disk, ledger, archive};
-  LeaderReporter reporter{context, overlay, disk, ledger, archive, executor};
-  StatusService status{context, overlay, disk, ledger, invalidations};
+  StageInboxes inboxes = StageInboxes(context.GetStageCount(), {context, membership});
+  ReplicaSet replicas{context, overlay, disk, ledger, archive, inboxes};
+  LeaderReporter reporter{context, overlay, disk, ledger, archive, replicas};
+  StatusService status{context, overlay, disk, ledger, invalidations, inboxes};
   Termination termination{context, overlay, disk, ledger, invalidations};
-  LeaderInboxes leader_inboxes{context, membership};
-  std::optional<Leader> leader;
+  std::map<Stage, Leader> leaders;
+  std::optional<Coordinator> coordinator;
 
   std::vector<std::pair<WorkerName, Frame>> frames;
   bool is_opening_store = false;
   bool needs_reconcile = true;
-  bool needs_leader = true;
+  std::set<Stage> changed_stages;  // Whose leader, if it is this worker, has new input.
   // The values that the previous round saw.
   Digest epoch;
   uint64_t membership_version = 0;
@@ -118,9 +123,11 @@ void Node::Implementation::OnStoreOpened(const StoreContents& contents) {
 
 void Node::Implementation::DispatchPacket(Packet packet, const SharedBytes& payload) {
   const WorkerName& source = packet.source;
-  const auto store_for_leader = [&](auto& inbox, auto& message) {
-    inbox.Store(packet, std::move(message));
-    needs_leader = true;
+  const Stage stage = GetMessageStage(packet.message);
+  LeaderInboxes& inbox = inboxes[stage.value()];
+  const auto store_for_leader = [&](auto& typed_inbox, auto& message) {
+    typed_inbox.Store(packet, std::move(message));
+    changed_stages.insert(stage);
   };
   const Overloaded handlers{
       // The overlay consumes these.
@@ -140,26 +147,35 @@ void Node::Implementation::DispatchPacket(Packet packet, const SharedBytes& payl
       [&](const CommitUpdate& update) { ledger.OnUpdate(source, update); },
       [&](const CommitRequest& request) { ledger.OnRequest(source, request); },
       [&](const Shutdown& shutdown) { termination.OnShutdown(source, shutdown); },
-      [&](const Subscription& request) { executor.sender().OnSubscription(packet, request); },
-      [&](const Chunk& chunk) { needs_reconcile |= executor.OnChunk(source, chunk, payload); },
-      [&](const ChunkAck& ack) { executor.sender().OnAck(source, ack); },
-      [&](const LinkCredit& credit) { executor.sender().OnCredit(source, credit); },
-      [&](const ChunkBacklog& backlog) { executor.receiver().OnBacklog(source, backlog); },
-      [&](Orders& orders) { executor.OnOrders(packet, std::move(orders)); },
-      [&](CopyOrders& orders) { executor.OnCopyOrders(packet, std::move(orders)); },
-      [&](Inventory& inventory) { store_for_leader(leader_inboxes.inventories, inventory); },
-      [&](Progress& progress) { store_for_leader(leader_inboxes.progress, progress); },
-      [&](StageSummary& summary) { store_for_leader(leader_inboxes.summaries, summary); },
-      [&](Statistics& counts) { leader_inboxes.statistics.Store(packet, std::move(counts)); },
-      [&](const StatusRequest&) {
-        status.OnRequest(source);
-        needs_leader = true;
+      [&](const Subscription& request) { replicas.sender().OnSubscription(packet, request); },
+      [&](const Chunk& chunk) { needs_reconcile |= replicas.OnChunk(source, chunk, payload); },
+      [&](const ChunkAck& ack) { replicas.sender().OnAck(source, ack); },
+      [&](const LinkCredit& credit) { replicas.sender().OnCredit(source, credit); },
+      [&](const ChunkBacklog& backlog) { replicas.receiver().OnBacklog(source, backlog); },
+      [&](Orders& orders) { inbox.orders.Store(packet, std::move(orders)); },
+      [&](CopyOrders& orders) { inbox.copy_orders.Store(packet, std::move(orders)); },
+      [&](HostingOrders& orders) { replicas.OnHostingOrders(packet, std::move(orders)); },
+      [&](Inventory& inventory) { store_for_leader(inbox.inventories, inventory); },
+      [&](Progress& progress) { store_for_leader(inbox.progress, progress); },
+      [&](StageShares& shares) { store_for_leader(inbox.shares, shares); },
+      [&](StageSummary& summary) {
+        inbox.summaries.Store(packet, std::move(summary));
+        MarkLeadersChanged();
       },
-      [&](StatusReply& reply) { status.OnReply(packet, std::move(reply)); },
+      [&](StageTimes& times) { inbox.times.Store(packet, std::move(times)); },
+      [&](Statistics& counts) { inbox.statistics.Store(packet, std::move(counts)); },
+      [&](const StatusRequest&) {
+        status.OnRequest(stage, source);
+        changed_stages.insert(stage);
+      },
+      [&](StatusReply& reply) {
+        const Stage described = reply.stage.stage;
+        inboxes[described.value()].status_replies.Store(packet, std::move(reply));
+      },
   };
   std::visit(handlers, packet.message);
   needs_reconcile |= HoldsAnyOf<CommitUpdate, CommitRequest, Shutdown, Subscription, Orders,
-                                CopyOrders, StatusRequest>(packet.message);
+                                CopyOrders, HostingOrders, StatusRequest>(packet.message);
 }
 
 void Node::Implementation::DispatchFrames() {
@@ -183,16 +199,21 @@ void Node::Implementation::DispatchLoopbackPackets() {
   }
 }
 
+void Node::Implementation::MarkLeadersChanged() {
+  changed_stages.insert(context.hosted_stages.begin(), context.hosted_stages.end());
+}
+
 void Node::Implementation::MarkAllChanged() {
-  needs_reconcile = needs_leader = true;
+  needs_reconcile = true;
+  MarkLeadersChanged();
   reporter.MarkProgressChanged();
 }
 
 void Node::Implementation::Reconcile() {
   next_reconcile_time =
       context.now + std::max(kTickInterval, ComputeBatchingDelay(context, membership));
-  const Stage previous_stage = context.options.stage;
-  if (disk.IsReady() && executor.Advance()) {
+  const std::set<Stage> previous_stages = context.hosted_stages;
+  if (disk.IsReady() && replicas.Advance()) {
     // The worker that answers `stop` names the last commit, and may exit before this one. After a
     // failure, the peers that have exited no longer contradict a faulty worker.
     if (termination.IsShuttingDown()) ledger.WithdrawProposal();
@@ -201,27 +222,40 @@ void Node::Implementation::Reconcile() {
     reporter.PublishReports();
   }
   metadata.Advance();
-  if (context.options.stage != previous_stage) {
-    leader.reset();
-    needs_reconcile = true;
-  }
+  needs_reconcile |= context.hosted_stages != previous_stages;
   overlay.PublishGossip(ledger.GetCommitStep(), invalidations.List());
   status.Advance();
 }
 
-void Node::Implementation::AdvanceLeader() {
-  needs_leader = false;
-  const std::set<WorkerName> requesters = status.TakeRequesters();
-  const Presence* elected = membership.FindLeader(context.options.stage);
-  if (elected == nullptr || elected->name != context.GetName()) return leader.reset();
-  if (!leader) leader.emplace(context, overlay, ledger, invalidations, leader_inboxes);
-  leader->Advance(requesters);
-  next_leader_time = context.now + ComputeBatchingDelay(context, membership);
+void Node::Implementation::AdvanceLeaders() {
+  const auto is_leader = [&](Stage stage) {
+    const Presence* elected = membership.FindLeader(stage);
+    return elected != nullptr && elected->name == context.GetName();
+  };
+  std::erase_if(leaders, [&](const auto& entry) { return !is_leader(entry.first); });
+  for (const Stage stage : std::exchange(changed_stages, {})) {
+    const std::set<WorkerName> requesters = status.TakeRequesters(stage);
+    // A leader that starts a new epoch ends the others.
+    if (!is_leader(stage) || epoch != context.epoch) continue;
+    leaders.try_emplace(stage, context, stage, overlay, ledger, invalidations, inboxes)
+        .first->second.Advance(requesters);
+    next_leader_time = context.now + ComputeRoundInterval(context, membership);
+  }
+}
+
+Time Node::Implementation::AdvanceCoordinator() {
+  const Presence* elected = membership.FindCoordinator();
+  if (elected == nullptr || elected->name != context.GetName()) {
+    coordinator.reset();
+    return Time::max();
+  }
+  if (!coordinator) coordinator.emplace(context, overlay, inboxes);
+  return coordinator->Advance(ledger.GetCommitStep());
 }
 
 Time Node::Implementation::RunRound() {
   if (std::exchange(epoch, context.epoch) != context.epoch) {
-    leader.reset();
+    leaders.clear();
     needs_reconcile = true;
     overlay.SetExcluded(invalidations.ListExcluded());
   }
@@ -236,7 +270,7 @@ Time Node::Implementation::RunRound() {
   }
   if (std::exchange(needs_reconcile, false)) Reconcile();
   DispatchLoopbackPackets();
-  if (needs_leader && context.now >= next_leader_time) AdvanceLeader();
+  if (context.now >= next_leader_time) AdvanceLeaders();
   DispatchLoopbackPackets();
   needs_reconcile |= epoch != context.epoch || commit_step != ledger.GetCommitStep();
   return overlay_time;
@@ -250,10 +284,9 @@ Time Node::Implementation::Advance(Time now) {
   DispatchFrames();
   if (now >= next_tick_time) {
     next_tick_time = now + kTickInterval;
-    needs_leader = true;
+    MarkLeadersChanged();
     reporter.MarkProgressChanged();
-    leader_inboxes.DropExpired();
-    executor.DropExpiredOrders();
+    for (LeaderInboxes& inbox : inboxes) inbox.DropExpired();
   }
   needs_reconcile |= now >= next_reconcile_time;
   if (std::exchange(context.has_completion, false)) {
@@ -261,13 +294,15 @@ Time Node::Implementation::Advance(Time now) {
     reporter.MarkProgressChanged();
   }
 
+  const Time coordinator_time = AdvanceCoordinator();
   Time overlay_time = RunRound();
   for (int round = 1; round < kMaxRoundCount && needs_reconcile; ++round) overlay_time = RunRound();
   termination.Advance(ledger.IsAppending() || archive.IsBusy() || metadata.IsSaving());
   overlay_time = std::min(overlay_time, overlay.FlushBundles());
-  if (needs_reconcile) return now + milliseconds(1);
-  return std::min({leader ? next_tick_time : Time::max(), next_reconcile_time, overlay_time,
-                   needs_leader ? next_leader_time : Time::max()});
+  if (needs_reconcile || context.has_completion) return now + milliseconds(1);
+  return std::min({leaders.empty() ? Time::max() : next_tick_time, coordinator_time,
+                   next_reconcile_time, overlay_time,
+                   changed_stages.empty() ? Time::max() : std::max(now, next_leader_time)});
 }
 
 Node::Node(NodeOptions options, Host& host)
@@ -305,7 +340,13 @@ RunStatus Node::GetStatus() {
   return implementation_->status.GetStatus();
 }
 
-Stage Node::GetStage() const { return implementation_->context.options.stage; }
+const std::set<Stage>& Node::GetHostedStages() const {
+  return implementation_->context.hosted_stages;
+}
+
+const std::map<Stage, StageCounters>& Node::GetStageCounters() const {
+  return implementation_->context.stage_counters;
+}
 
 const TrafficCounters& Node::GetSentBytes() const { return implementation_->overlay.sent_bytes(); }
 
@@ -313,8 +354,9 @@ std::vector<CommitRecord> Node::GetCommitsAfter(Step step) const {
   return implementation_->ledger.ListCommittedAfter(step);
 }
 
-const StateInfo* Node::GetNewestStateInfo() const {
-  return implementation_->executor.replica().FindNewestStateInfo();
+const StateInfo* Node::FindNewestStateInfo(Stage stage) const {
+  const Replica* replica = FindOrNull(implementation_->replicas.replicas(), stage);
+  return replica != nullptr ? replica->FindNewestStateInfo() : nullptr;
 }
 
 std::optional<NodeOutcome> Node::GetOutcome() const {

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <limits>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -17,17 +19,26 @@ struct RunDefinition;
 
 struct NodeOptions {
   WorkerName name;
+  // The home stage, which the worker always hosts. Without one, the node keeps it at its first
+  // stage.
   Stage stage;
+  bool has_home_stage = true;
   std::string site;
   std::string address;  // Where other workers can connect to this one.
   std::vector<std::string> join_addresses;
   uint64_t incarnation = 0;  // Random; distinguishes this process from earlier ones of its name.
   std::shared_ptr<const RunDefinition> definition;
-  std::shared_ptr<const Dataset> dataset;  // Required on stage 0 only.
+  std::shared_ptr<const Dataset> dataset;  // Required to host stage 0.
   Digest run_id;
   RuntimeSettings settings;
   // The most jobs of the replica that are submitted to the host and not yet complete.
   int max_concurrent_jobs = 1;
+  int max_stage_count = std::numeric_limits<int>::max();  // That the memory and the disk can hold.
+  // The stored activations of all hosted stages may take `memory_bytes` less `replica_bytes` for
+  // each stage, or `min_activation_bytes` if that is more. Beyond it, forward tasks are repeated.
+  size_t memory_bytes = 0;
+  size_t replica_bytes = 0;
+  size_t min_activation_bytes = size_t{1} << 50;
   ScaleThresholds thresholds;
   // The most bytes of a state that one disk job moves. The simulator lowers it to fit its states.
   size_t disk_block_bytes = size_t{32} << 20;
@@ -67,11 +78,11 @@ class Node {
   // The status of other stages is requested on demand, so it is complete from about one round trip
   // after the first call, and stays current while calls are at most 10 s apart.
   RunStatus GetStatus();
-  // Differs from NodeOptions::stage after the worker has moved to a stage that needs it more.
-  Stage GetStage() const;
+  const std::set<Stage>& GetHostedStages() const;
   const TrafficCounters& GetSentBytes() const;
-  // Describes the newest state in memory; null if there is none.
-  const StateInfo* GetNewestStateInfo() const;
+  const std::map<Stage, StageCounters>& GetStageCounters() const;
+  // Describes the newest state of `stage` in memory; null if there is none.
+  const StateInfo* FindNewestStateInfo(Stage stage) const;
   // The newest commit records that this node knows to be durable on some worker, in order.
   std::vector<CommitRecord> GetCommitsAfter(Step step) const;
   std::optional<NodeOutcome> GetOutcome() const;

@@ -17,10 +17,11 @@ struct ScaleThresholds {
   size_t max_small_stage_replicas = 8;
   // A longer level-triggered message is sent as its difference from the previous one.
   size_t max_plain_message_bytes = 128;
-  // With fewer replicas of a stage in a site, equal shares would leave too much speed unused.
-  int min_lane_replicas = 8;
-  // With more microbatches, the first step waits for workers that are still joining.
+  // With more microbatches, the first step waits for workers that are still joining, and reports
+  // and orders are batched.
   int max_small_step_microbatches = 128;
+  // A replica works on about this many of its first unfinished microbatches of a step.
+  int min_window_microbatches = 64;
   // The least that a worker may have waiting at a link's gateway, in each class of chunks.
   uint32_t min_link_window_bytes = 64 << 10;
 };

@@ -18,17 +18,21 @@ inline constexpr std::string_view kStartingPhase = "starting";
 // that this worker only passes on: to another replica of its stage, or between two other workers.
 using TrafficCounters = std::map<std::string, std::map<std::string, uint64_t>>;
 
-// Tasks that a worker has started, each of which sends one message.
-struct TaskCounts {
-  uint64_t forward = 0;
-  uint64_t backward = 0;
-  FARPIPE_FIELDS(forward, backward)
-  bool operator==(const TaskCounts&) const = default;
+// What a worker has done for one stage since it started.
+struct StageCounters {
+  // Started tasks, each of which produces one message.
+  uint64_t forward_count = 0;
+  uint64_t backward_count = 0;
+  // By kind, as in TrafficCounters. Includes what it passes to another stage of the same worker.
+  std::map<std::string, uint64_t> sent_bytes;
+  FARPIPE_FIELDS(forward_count, backward_count, sent_bytes)
+  bool operator==(const StageCounters&) const = default;
 };
 
 struct WorkerStatus {
   WorkerName name;
-  Stage stage;
+  Stage stage;  // Its home stage, or else the first that it hosts. The progress is that of this
+                // stage.
   std::string site;
   std::string address;
   // "computing", "standby", "catching_up", "unreachable" or "excluded".
@@ -40,11 +44,12 @@ struct WorkerStatus {
   int assigned_microbatches = 0;  // In its stage's oldest unfinished step.
   int finished_microbatches = 0;
   TrafficCounters sent_bytes;  // Since the worker started.
-  TaskCounts task_counts;
+  std::map<Stage, StageCounters> stage_counters;
   double unreachable_seconds = 0;  // At least; as seen by the reporting worker.
+  std::vector<Stage> hosted_stages;
   FARPIPE_FIELDS(name, stage, site, address, state, error, state_step, microbatch_seconds,
-                 assigned_microbatches, finished_microbatches, sent_bytes, task_counts,
-                 unreachable_seconds)
+                 assigned_microbatches, finished_microbatches, sent_bytes, stage_counters,
+                 unreachable_seconds, hosted_stages)
   bool operator==(const WorkerStatus&) const = default;
 };
 

@@ -36,10 +36,10 @@ void StatusService::Advance() {
     if (context_.now >= next_sample_time_) {
       next_sample_time_ =
           context_.now + kBatchingDelaysPerSample * ComputeBatchingDelay(context_, membership);
-      statistics_ = {overlay_.sent_bytes(), context_.task_counts};
+      statistics_ = {overlay_.sent_bytes(), context_.stage_counters};
     }
+    statistics_.stage = context_.options.stage;
     overlay_.Publish(own_leader->name, statistics_);
-    replies_.DropExpired();
   }
   if (context_.now >= poll_until_ || context_.now < next_poll_time_) return;
   next_poll_time_ = context_.now + kPollInterval;
@@ -53,8 +53,10 @@ void StatusService::Advance() {
 // Adds the known workers that no leader has described.
 void StatusService::AddSilentWorkers(RunStatus& status) const {
   const Membership& membership = overlay_.membership();
+  // Every stage that a worker hosts describes it.
   std::erase_if(status.workers, [&](const WorkerStatus& worker) {
-    return membership.FindReachable(worker.name) == nullptr;
+    const Presence* presence = membership.FindReachable(worker.name);
+    return presence == nullptr || presence->stage != worker.stage;
   });
   std::set<WorkerName> described;
   std::set<std::string> used_addresses;
@@ -79,6 +81,9 @@ void StatusService::AddSilentWorkers(RunStatus& status) const {
                                           : overlay_.dialer().GetFailure(worker->address)});
     status.workers.back().unreachable_seconds = std::chrono::duration<double>(absence).count();
   }
+  for (WorkerStatus& worker : status.workers) {
+    worker.hosted_stages = membership.FindRecord(worker.name)->hosted_stages;
+  }
   std::sort(status.workers.begin(), status.workers.end(), [](const auto& left, const auto& right) {
     return std::tie(left.stage, left.name) < std::tie(right.stage, right.name);
   });
@@ -92,7 +97,8 @@ const StatusReply* StatusService::AddStageReplies(RunStatus& status,
   const StatusReply* cause = nullptr;
   for (Stage stage; stage < Stage(context_.GetStageCount()); ++stage) {
     const Presence* leader = overlay_.membership().FindLeader(stage);
-    const StatusReply* reply = leader != nullptr ? replies_.Find(leader->name) : nullptr;
+    const StatusReply* reply =
+        leader != nullptr ? inboxes_[stage.value()].status_replies.Find(leader->name) : nullptr;
     if (leader == nullptr) {
       missing_stages.push_back(stage);
       status.stages.push_back({stage, "", "a reachable replica"});

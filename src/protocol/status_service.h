@@ -13,20 +13,17 @@ namespace farpipe {
 class StatusService {
  public:
   StatusService(Context& context, Overlay& overlay, const Disk& disk, const Ledger& ledger,
-                const InvalidationLog& invalidations)
+                const InvalidationLog& invalidations, const StageInboxes& inboxes)
       : context_(context),
         overlay_(overlay),
         disk_(disk),
         ledger_(ledger),
         invalidations_(invalidations),
-        replies_(context, overlay.membership()) {}
+        inboxes_(inboxes) {}
 
-  void OnRequest(const WorkerName& requester) { requesters_.insert(requester); }
-  void OnReply(const Packet& packet, StatusReply reply) {
-    replies_.Store(packet, std::move(reply));
-  }
-  // Returns the workers that have asked this leader since the last call.
-  std::set<WorkerName> TakeRequesters() { return std::exchange(requesters_, {}); }
+  void OnRequest(Stage stage, const WorkerName& requester) { requesters_[stage].insert(requester); }
+  // Returns the workers that have asked about `stage` since the last call.
+  std::set<WorkerName> TakeRequesters(Stage stage) { return std::exchange(requesters_[stage], {}); }
 
   // Polls the leaders while GetStatus is being called, and reports this worker's traffic.
   void Advance();
@@ -45,8 +42,8 @@ class StatusService {
   const Disk& disk_;
   const Ledger& ledger_;
   const InvalidationLog& invalidations_;
-  Inbox<StatusReply> replies_;
-  std::set<WorkerName> requesters_;
+  const StageInboxes& inboxes_;
+  std::map<Stage, std::set<WorkerName>> requesters_;
   std::map<WorkerName, Time> unreachable_since_;
   Time next_tracking_time_ = Time::min();
   Time poll_until_ = Time::min();

@@ -42,13 +42,15 @@ CommitReporter::CommitReporter(const WorkerOptions& options, const NodeOptions& 
       train_token_count_(node.dataset ? node.dataset->train_token_count() : 0) {}
 
 void CommitReporter::AddJob(const JobLabel& label, double cpu_seconds) {
-  JobTotals& totals = totals_.jobs[label.name];
+  JobTotals& totals = totals_.jobs[label.stage][label.name];
   ++totals.count;
   totals.cpu_seconds += cpu_seconds;
 }
 
 void CommitReporter::ReportNewCommits(const Node& node) {
-  if (const StateInfo* state = node.GetNewestStateInfo()) {
+  for (const Stage stage : node.GetHostedStages()) {
+    const StateInfo* state = node.FindNewestStateInfo(stage);
+    if (state == nullptr) continue;
     const auto error = state->metrics.find("orthogonality_error");
     if (error != state->metrics.end()) {
       totals_.max_orthogonality_error = std::max(totals_.max_orthogonality_error, error->second);
@@ -83,7 +85,10 @@ void CommitReporter::SubmitReport(const Node& node, std::vector<CommitRecord> co
   report.commits = std::move(commits);
   report.run_index = options_.config.GetRunIndex();
   report.sent_bytes = node.GetSentBytes();
-  if (const StateInfo* state = node.GetNewestStateInfo()) report.state = *state;
+  report.stage_counters = node.GetStageCounters();
+  for (const Stage stage : node.GetHostedStages()) {
+    if (const StateInfo* state = node.FindNewestStateInfo(stage)) report.states.push_back(*state);
+  }
   report.event_loop_cpu_seconds = GetThreadCpuSeconds();
   rusage usage{};
   getrusage(RUSAGE_SELF, &usage);
@@ -106,7 +111,7 @@ void CommitReporter::WriteCommitFiles(const WorkerReport& report) {
   const bool is_first_report = !run_report_;
   RunReport& run_report = OpenRunReport();
   run_report.AddOrthogonalityError(report.max_orthogonality_error);
-  if (report.state) run_report.AddStateMetrics(*report.state);
+  for (const StateInfo& state : report.states) run_report.AddStateMetrics(state);
   if (report.commits.empty() || report.commits.front().step > run_report.GetLastStep() + 1) {
     const StoreReader reader(GetPosixFileSystem(), options_.state_directory);
     for (const CommitRecord& record : reader.ReadCommits(run_report.GetLastStep() + 1)) {
@@ -125,7 +130,14 @@ void CommitReporter::WriteCommitFiles(const WorkerReport& report) {
   nlohmann::json summary = {{"sent_bytes", report.sent_bytes},
                             {"event_loop_cpu_seconds", report.event_loop_cpu_seconds},
                             {"max_resident_bytes", report.max_resident_bytes}};
-  for (const auto& [name, totals] : report.jobs) {
+  std::map<std::string, JobTotals> totals_by_name;
+  for (const auto& [stage, jobs] : report.jobs) {
+    for (const auto& [name, totals] : jobs) {
+      totals_by_name[name].count += totals.count;
+      totals_by_name[name].cpu_seconds += totals.cpu_seconds;
+    }
+  }
+  for (const auto& [name, totals] : totals_by_name) {
     summary["jobs"][name] = {{"count", totals.count}, {"cpu_seconds", totals.cpu_seconds}};
   }
   run_report.WriteSummary(summary);

@@ -20,6 +20,8 @@ constexpr size_t kEncodedSumCount =
 constexpr size_t kCarryBits = 4;
 // State transfers, and the block cache's slack.
 constexpr size_t kFixedBytes = size_t{512} << 20;
+// This part of the memory is left to the kernel, and to freed blocks that the allocator keeps.
+constexpr size_t kReserveDivisor = 4;
 
 }  // namespace
 
@@ -29,20 +31,45 @@ WorkerMemory EstimateWorkerMemory(const StageEngine& engine, const RuntimeSettin
   const size_t activation_bytes = engine.GetActivationSizeBytes();
   const size_t value_count = engine.context().sum_layout->GetValueCount();
   const RunDefinition& definition = *engine.context().definition;
-  const int slot_count =
-      settings.CountActivationSlots(activation_bytes, definition.GetStageCount());
+  // By default, one microbatch per stage keeps the pipeline full.
+  const size_t budget_bytes = settings.activation_memory_mib < 0
+                                  ? definition.GetStageCount() * activation_bytes
+                                  : static_cast<size_t>(settings.activation_memory_mib) << 20;
+  const size_t slot_count =
+      std::max<size_t>(budget_bytes / std::max<size_t>(activation_bytes, 1), 1);
   const size_t sum_bytes = value_count * sizeof(int64_t);
   const size_t encoded_sum_bytes =
       value_count * (definition.optimizer.gradient_bits + kCarryBits) / CHAR_BIT;
   // In bf16, for the forward and for the backward pass.
   const size_t packed_weight_bytes = 2 * value_count * sizeof(uint16_t);
   // Each running weight-gradient task holds a RoundedGradient.
-  const size_t gradient_bytes = std::min(thread_count, slot_count) * value_count * sizeof(int16_t);
+  const size_t gradient_bytes =
+      std::min<size_t>(thread_count, slot_count) * value_count * sizeof(int16_t);
+  const size_t replica_bytes = kResidentStateCount * (state_bytes + packed_weight_bytes) +
+                               (definition.training.update_delay + 1) * sum_bytes +
+                               kEncodedSumCount * encoded_sum_bytes + gradient_bytes +
+                               activation_bytes;
   return {.min_bytes = 2 * state_bytes + sum_bytes + activation_bytes,
-          .max_bytes = kResidentStateCount * (state_bytes + packed_weight_bytes) +
-                       (definition.training.update_delay + 1) * sum_bytes +
-                       kEncodedSumCount * encoded_sum_bytes + (slot_count + 1) * activation_bytes +
-                       gradient_bytes + kFixedBytes};
+          .max_bytes = replica_bytes + slot_count * activation_bytes + kFixedBytes,
+          .replica_bytes = replica_bytes,
+          .min_activation_bytes = budget_bytes};
+}
+
+void SetMemoryLimits(std::span<const WorkerMemory> stages, size_t memory_bytes,
+                     NodeOptions& options) {
+  options.min_activation_bytes = 0;
+  for (const WorkerMemory& stage : stages) {
+    options.replica_bytes = std::max(options.replica_bytes, stage.replica_bytes);
+    options.min_activation_bytes =
+        std::max(options.min_activation_bytes, stage.min_activation_bytes);
+  }
+  const size_t usable_bytes = memory_bytes - memory_bytes / kReserveDivisor;
+  const size_t free_bytes = usable_bytes - std::min(usable_bytes / 4, kFixedBytes);
+  const size_t stage_bytes = free_bytes - std::min(free_bytes, options.min_activation_bytes);
+  options.max_stage_count = static_cast<int>(
+      std::clamp<size_t>(stage_bytes / options.replica_bytes, 1,
+                         std::min<size_t>(stages.size(), options.max_stage_count)));
+  options.memory_bytes = options.settings.activation_memory_mib < 0 ? free_bytes : 0;
 }
 
 std::optional<std::string> CheckWorkerMemory(const WorkerMemory& memory, Stage stage,
@@ -56,7 +83,7 @@ std::optional<std::string> CheckWorkerMemory(const WorkerMemory& memory, Stage s
   if (available_bytes >= memory.max_bytes) return std::nullopt;
   return fmt::format(
       "stage {} needs up to {} MiB of memory, but this process may use only {} MiB, so the kernel "
-      "may kill it; use a larger machine, or lower runtime.activation_memory_mib",
+      "may kill it; use a larger machine, or set a lower runtime.activation_memory_mib",
       stage, memory.max_bytes >> 20, available_bytes >> 20);
 }
 

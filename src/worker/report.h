@@ -27,14 +27,15 @@ struct JobTotals {
 struct WorkerReport {
   std::vector<CommitRecord> commits;  // Node::GetCommitsAfter the last reported step.
   TrafficCounters sent_bytes;
-  std::map<std::string, JobTotals> jobs;  // Keyed by JobLabel::name.
-  double max_orthogonality_error = 0;     // Over the states that this worker has saved.
-  std::optional<StateInfo> state;         // The newest in memory.
-  double event_loop_cpu_seconds = 0;      // The protocol, TLS and TCP.
+  std::map<Stage, StageCounters> stage_counters;
+  std::map<Stage, std::map<std::string, JobTotals>> jobs;  // By JobLabel::stage and name.
+  double max_orthogonality_error = 0;  // Over the states that this worker has saved.
+  std::vector<StateInfo> states;       // The newest in memory, of each hosted stage.
+  double event_loop_cpu_seconds = 0;   // The protocol, TLS and TCP.
   uint64_t max_resident_bytes = 0;
   int run_index = 0;  // In the RunHistory. A worker restarts in a fork, with the same descriptor.
-  FARPIPE_FIELDS(run_index, commits, sent_bytes, jobs, max_orthogonality_error, state,
-                 event_loop_cpu_seconds, max_resident_bytes)
+  FARPIPE_FIELDS(run_index, commits, sent_bytes, stage_counters, jobs, max_orthogonality_error,
+                 states, event_loop_cpu_seconds, max_resident_bytes)
 };
 
 // The size of the report's encoding in 8 bytes, and then that encoding.

@@ -50,12 +50,35 @@ void SwitchStateDirectory(const std::filesystem::path& directory, const RunHisto
   }
 }
 
+uint64_t EstimateRequiredBytes(const Config& config, uint64_t state_size_bytes) {
+  return EstimateCheckpointBytes(CreateRetentionPolicy(config.runtime, config.definition),
+                                 state_size_bytes, kMaxTransientStepCount) +
+         (static_cast<uint64_t>(config.runtime.event_log_mib) << 20);
+}
+
+// CheckStateDirectoryCapacity covers the worker's first stage and kMaxCopyStageCount others.
+int CountStorableStages(const WorkerOptions& options,
+                        const std::vector<uint64_t>& state_sizes_bytes) {
+  const uint64_t max_size_bytes =
+      *std::max_element(state_sizes_bytes.begin(), state_sizes_bytes.end());
+  for (size_t count = state_sizes_bytes.size(); count > kMaxCopyStageCount + 1; --count) {
+    try {
+      CheckStateDirectoryCapacity(options.state_directory,
+                                  EstimateRequiredBytes(options.config, count * max_size_bytes));
+      return static_cast<int>(count);
+    } catch (const Error&) {
+      continue;
+    }
+  }
+  return kMaxCopyStageCount + 1;
+}
+
 }  // namespace
 
 StartupState LoadStartupState(WorkerOptions& options) {
   CheckIsNotOutputDirectory(options.state_directory);
-  WorkerRun run = SelectWorkerRun(options.config, options.state_directory, Stage(options.stage),
-                                  options.fork_step);
+  WorkerRun run = SelectWorkerRun(options.config, options.state_directory,
+                                  Stage(std::max(options.stage, 0)), options.fork_step);
   options.config = std::move(run.config);
   if (run.wait && run.wait->has_deadline && options.join_addresses.empty()) {
     throw Error("{}", run.wait->reason);
@@ -65,7 +88,8 @@ StartupState LoadStartupState(WorkerOptions& options) {
   std::random_device device;
   StartupState state{.wait = run.wait};
   state.node = {.name = options.name,
-                .stage = Stage(options.stage),
+                .stage = Stage(std::max(options.stage, 0)),
+                .has_home_stage = options.stage != kNoHomeStage,
                 .site = options.site,
                 .join_addresses = options.join_addresses,
                 .incarnation = std::uniform_int_distribution<uint64_t>()(device),
@@ -85,22 +109,24 @@ StartupState LoadStartupState(WorkerOptions& options) {
     state.warnings.push_back(fmt::format(
         "the secret has fewer than {} characters and can be guessed", kMinSafeSecretBytes));
   }
-  const auto create_engine = [&](Stage stage) {
-    return StageEngine(state.node.definition, Digest(), stage, /*dataset=*/nullptr);
-  };
-  const std::optional<std::string> memory_warning = CheckWorkerMemory(
-      EstimateWorkerMemory(create_engine(state.node.stage), config.runtime, options.thread_count),
-      state.node.stage, GetMemorySizeBytes());
-  if (memory_warning) state.warnings.push_back(*memory_warning);
+  std::vector<WorkerMemory> memories;
   std::vector<uint64_t> state_sizes_bytes;
+  std::optional<std::string> memory_warning;
   for (Stage stage; stage < Stage(config.definition.GetStageCount()); ++stage) {
-    state_sizes_bytes.push_back(create_engine(stage).GetStateSizeBytes());
+    const StageEngine engine(state.node.definition, Digest(), stage, /*dataset=*/nullptr);
+    memories.push_back(EstimateWorkerMemory(engine, config.runtime, options.thread_count));
+    state_sizes_bytes.push_back(engine.GetStateSizeBytes());
+    if (state.node.has_home_stage && stage != state.node.stage) continue;
+    if (auto warning = CheckWorkerMemory(memories.back(), stage, GetMemorySizeBytes()))
+      memory_warning = warning;
   }
+  if (memory_warning) state.warnings.push_back(*memory_warning);
+  state.node.max_stage_count = CountStorableStages(options, state_sizes_bytes);
+  SetMemoryLimits(memories,
+                  options.memory_mib > 0 ? options.memory_mib << 20 : GetMemorySizeBytes(),
+                  state.node);
   const uint64_t required_bytes =
-      EstimateCheckpointBytes(CreateRetentionPolicy(config.runtime, config.definition),
-                              SumOwnAndCopiedStateBytes(state_sizes_bytes, state.node.stage),
-                              kMaxTransientStepCount) +
-      (static_cast<uint64_t>(config.runtime.event_log_mib) << 20);
+      EstimateRequiredBytes(config, SumOwnAndCopiedStateBytes(state_sizes_bytes, state.node.stage));
   SwitchStateDirectory(options.state_directory, config.history);
   state.is_restart = InspectStateDirectory(options.state_directory, state.transport.run);
   try {

@@ -57,9 +57,9 @@ void TraceWriter::AddJob(Track track, const JobLabel& label, Clock::time_point s
   AddEvent(
       track == Track::kCompute ? AssignComputeTrack(start, end) : GetTrackId(track),
       fmt::format(R"("ph":"X","name":"{}","ts":{},"dur":{},)"
-                  R"("args":{{"step":{},"microbatch":{}}})",
+                  R"("args":{{"stage":{},"step":{},"microbatch":{}}})",
                   label.name, GetMicroseconds(start), GetMicroseconds(end) - GetMicroseconds(start),
-                  label.step, label.microbatch));
+                  label.stage, label.step, label.microbatch));
 }
 
 void TraceWriter::AddFrame(Track track, const WorkerName& peer, const Frame& frame) {

@@ -195,7 +195,8 @@ Task<> Worker::Start() {
   if (!run_wait_) co_await WaitForResource("its data", &Worker::OpenData);
   if (outcome_) co_return;
   RunIdentity run = transport_.GetRunIdentity();
-  if (options_.stage == 0 && !run_wait_) {
+  // The data of a worker with another home stage has no say in the run's identity.
+  if (node_options_.dataset != nullptr && options_.stage <= 0 && !run_wait_) {
     run.data_digest = node_options_.dataset->digest();
     MergeRunIdentity(run, transport_.GetRunIdentity(),
                      "the state directory " + options_.state_directory.string());
@@ -244,8 +245,10 @@ Task<> Worker::OpenListeners() {
   is_listening_ = true;
   monitor_.emplace(options_.monitor_address);
   node_options_.address = GetAdvertisedAddress(options_, transport_.GetListenPort());
-  console_.PrintLine(fmt::format("Worker {} of stage {} is reachable at {}", options_.name,
-                                 options_.stage, node_options_.address));
+  console_.PrintLine(
+      fmt::format("Worker {}{} is reachable at {}", options_.name,
+                  node_options_.has_home_stage ? fmt::format(" of stage {}", options_.stage) : "",
+                  node_options_.address));
   monitor_->Start(
       RunLocator(GetLocalAddress(options_, transport_.GetListenPort()), options_.secret_file),
       options_.state_directory, options_.config);
@@ -253,9 +256,9 @@ Task<> Worker::OpenListeners() {
   co_return;
 }
 
-// Stage 0 needs the data. It lets a worker of another stage move to stage 0.
+// Stage 0 needs the data. It lets any other worker host stage 0.
 Task<> Worker::OpenData() {
-  if (options_.stage != 0 && options_.config.runtime.rebalance_delay_ms == 0) co_return;
+  if (options_.stage > 0 && options_.config.runtime.rebalance_delay_ms == 0) co_return;
   const auto task = std::make_shared<std::packaged_task<RunInputs()>>(
       std::bind_front(OpenRunInputs, std::cref(options_.config), options_.state_directory));
   std::future<RunInputs> inputs = task->get_future();
@@ -266,7 +269,8 @@ Task<> Worker::OpenData() {
   try {
     node_options_.dataset = inputs.get().dataset;
   } catch (const Error&) {
-    if (options_.stage == 0) throw;
+    // Without a home stage, the worker that starts a run needs it.
+    if (options_.stage == 0 || (options_.stage < 0 && options_.join_addresses.empty())) throw;
   }
 }
 
@@ -290,8 +294,7 @@ void Worker::StartNodeIfAdmitted() {
   if (runner_ || outcome_ || !data_digest || run_wait_) return;
   if (transport_.GetSessionCount() == 0 && !admission_.MayStartWithoutSession()) return;
   if (node_options_.dataset && node_options_.dataset->digest() != *data_digest) {
-    console_.PrintWarning(
-        "this worker's data differs from the run's, so it cannot move to stage 0");
+    console_.PrintWarning("this worker's data differs from the run's, so it cannot host stage 0");
     node_options_.dataset = nullptr;
   }
   startup_thread_.Submit([dataset = node_options_.dataset, directory = options_.state_directory] {

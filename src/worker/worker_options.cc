@@ -24,7 +24,7 @@ void ValidateWorkerOptions(const WorkerOptions& options) {
   ValidateName("--name", options.name);
   ValidateName("--site", options.site);
   const int stage_count = options.config.definition.GetStageCount();
-  if (options.stage < 0 || options.stage >= stage_count) {
+  if (options.stage < kNoHomeStage || options.stage >= stage_count) {
     throw Error("--stage ({}) must be from 0 to {}, because model.layers_per_stage has {} entries",
                 options.stage, stage_count - 1, stage_count);
   }

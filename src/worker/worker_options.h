@@ -14,7 +14,8 @@ struct WorkerOptions {
   Config config;  // RunWorker completes it.
   std::optional<Step> fork_step;
   std::string name;
-  int stage = 0;
+  int stage = kNoHomeStage;
+  size_t memory_mib = 0;  // 0 for all that the process may use.
   std::string site;
   int thread_count = 1;
   std::filesystem::path state_directory;

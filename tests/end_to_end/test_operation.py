@@ -75,22 +75,28 @@ def test_worker_paused_by_pid_does_not_stop_the_run(run):
     run.check_finished(launch.wait(TIMEOUT_SECONDS))
 
 
-def test_worker_moves_to_a_stage_that_has_lost_its_spare(run):
-    donors = ["a", "b", "c", "d"]
-    workers = [*(create_worker(name, 0) for name in donors), create_worker("e", 1),
-               create_worker("f", 1), create_worker("g", 2, "west"), create_worker("h", 2, "west")]
-    run.configure(workers, {**ENDLESS_RUN, "runtime.rebalance_delay_ms": 200},
-                  [create_fault("remove", "f", after_step=2)])
+def test_workers_of_a_site_take_over_a_stage_that_has_lost_its_own(run):
+    guests = ["a", "b", "c", "d"]
+    workers = [*(create_worker(name, 0) for name in guests), create_worker("e", 1),
+               create_worker("g", 2, "west"), create_worker("h", 2, "west")]
+    run.configure(workers, {**ENDLESS_RUN, "training.microbatches": 64,
+                            "runtime.rebalance_delay_ms": 60000})
     launch = run.start_launch("--no-restart")
-    moved_names = wait_until(
-        lambda: [name for name in donors
-                 if any(event["stage"] == 1 for event in run.read_events(name, "update"))],
-        "a worker of stage 0 serves stage 1")
+    wait_until(lambda: any(event["stage"] == 1 for name in guests
+                           for event in run.read_events(name, "update")),
+               "a worker of stage 0 hosts stage 1")
     os.kill(run.read_pid("e"), signal.SIGKILL)
-    run.wait_for_step(len(run.read_commits()) + 10, launch)
+    run.wait_for_step(len(run.read_commits()) + 5, launch)
     launch.terminate()
     launch.wait(TIMEOUT_SECONDS)
     summary = run.read_summary()
-    assert summary["workers"][moved_names[0]]["stage"] == 1
+    assert any(summary["workers"][name]["hosted_stages"] == [0, 1] for name in guests)
     assert summary["step_limit_seconds"] > 0
     run.check_commits()
+
+
+def test_two_workers_without_a_stage_host_three_stages(run):
+    run.launch_and_check([{"name": name, "site": "east"} for name in ("a", "b")],
+                         {"training.steps": 5})
+    workers = run.read_summary()["workers"].values()
+    assert {stage for worker in workers for stage in worker["hosted_stages"]} == {0, 1, 2}

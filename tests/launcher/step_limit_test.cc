@@ -27,6 +27,16 @@ TEST(StepLimitTest, IsTheSlowestStageOrTheBusiestLink) {
   EXPECT_EQ(link_limit.bottleneck, "link west->east");
 }
 
+TEST(StepLimitTest, TheWorkersOfASiteShareItsStages) {
+  Config config = CreateConfig();
+  config.cluster.workers[2] = {"c", 1, "east", 0.5};
+  const StepLimit limit = ComputeStepLimit(config, kCosts, {});
+  EXPECT_EQ(limit.seconds, (21 + 22) / 2.0);
+  EXPECT_EQ(limit.bottleneck, "site east");
+  config.runtime.rebalance_delay_ms = 0;
+  EXPECT_EQ(ComputeStepLimit(config, kCosts, {}).seconds, 44);
+}
+
 TEST(StepLimitTest, FillAndDrainCountOnlyForSynchronousUpdates) {
   Config config = CreateConfig();
   // Stage 0's passes, the round trip, all of stage 1's passes, and stage 0's update.

@@ -12,7 +12,6 @@ namespace {
 
 using ::testing::ElementsAre;
 using ::testing::HasSubstr;
-using ::testing::ThrowsMessage;
 
 constexpr Hardware kHardware{.teraflops = 0.01};
 
@@ -166,22 +165,16 @@ TEST(PlacementSearchTest, KeepsStagesInsideSitesAndGivesFastMachinesMoreLayers) 
   EXPECT_GT(layers_by_site["east"], layers_by_site["west"]);
 }
 
-TEST(PredictionTest, RebalancingMovesASpareWorkerToTheBottleneck) {
+TEST(PredictionTest, TheWorkersOfALightStageHelpTheBottleneck) {
   Config config = CreateConfig(100, 8);
   config.definition.model.layers_per_stage = {1, 4, 1, 1};
-  config.definition.training.steps = 100'000;
-  config.cluster.workers.push_back({"w8", 0, "east", 0.9});
   CostModel cost_model(kHardware);
-  const Prediction moved = PredictRun(config, cost_model);
-  const Rebalancing rebalancing = moved.rebalancing.value_or(Rebalancing());
-  EXPECT_THAT(rebalancing.new_stages, ElementsAre(::testing::Pair("w8", 1)));
-  EXPECT_LT(rebalancing.step_seconds, 0.9 * moved.step_seconds);
-
+  const Prediction pooled = PredictRun(config, cost_model);
+  EXPECT_THAT(pooled.hosted_stages.at("w1"), ElementsAre(0, 1));
   config.runtime.rebalance_delay_ms = 0;
   const Prediction fixed = PredictRun(config, cost_model);
-  EXPECT_FALSE(fixed.rebalancing);
-  EXPECT_EQ(fixed.step_seconds, moved.step_seconds);
-  EXPECT_LT(moved.total_seconds, 0.9 * fixed.total_seconds);
+  EXPECT_THAT(fixed.hosted_stages.at("w1"), ElementsAre(0));
+  EXPECT_LT(pooled.step_seconds, 0.8 * fixed.step_seconds);
 }
 
 // The link can carry the sums but not the activations, so each site needs every stage.
@@ -199,12 +192,12 @@ TEST(PlacementSearchTest, BalancesTheStagesOfEachLane) {
               ElementsAre(::testing::Pair("east", 512), ::testing::Pair("west", 512)));
 }
 
-TEST(PlacementSearchTest, NeedsAWorkerPerStage) {
+TEST(PlacementSearchTest, OneWorkerHostsEveryStage) {
   Config config = CreateConfig(5, 8);
   config.cluster = {.workers = {{"only"}}};
   CostModel cost_model(kHardware);
-  EXPECT_THAT([&] { ProposePlacement(config, cost_model); },
-              ThrowsMessage<Error>(HasSubstr("has 1 workers")));
+  EXPECT_THAT(PredictRun(ProposePlacement(config, cost_model), cost_model).hosted_stages.at("only"),
+              ElementsAre(0, 1, 2, 3));
 }
 
 TEST(PlacementSearchTest, CompressesOnlyAsMuchAsTheLinksRequire) {

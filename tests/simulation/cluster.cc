@@ -94,11 +94,14 @@ void Cluster::StartWorker(Machine& machine) {
   machine.outcome.reset();
   machine.has_open_store = false;
   machine.clock_offset = world_.DrawDuration(0s, 1'000'000s);
-  const bool has_data = worker.stage == 0 || world_.random.DrawBool(0.7);
+  const bool has_data =
+      worker.stage <= 0 || world_.random.DrawBool(0.7) || world_.scenario.has_data_everywhere;
+  const int activation_mib = world_.scenario.config.runtime.activation_memory_mib;
   ProcessObserver& observer = *this;
   machine.process = std::make_shared<Process>(world_, network_, machine, observer, oracle_.run_id);
   machine.process->Start({.name = worker.name,
-                          .stage = Stage(worker.stage),
+                          .stage = Stage(std::max(worker.stage, 0)),
+                          .has_home_stage = worker.stage != kNoHomeStage,
                           .site = worker.site,
                           .address = worker.name,
                           .join_addresses = machine.join_addresses,
@@ -107,6 +110,9 @@ void Cluster::StartWorker(Machine& machine) {
                           .dataset = has_data ? oracle_.dataset : nullptr,
                           .run_id = oracle_.run_id,
                           .settings = world_.scenario.config.runtime,
+                          .min_activation_bytes = activation_mib < 0
+                                                      ? size_t{1} << 40
+                                                      : static_cast<size_t>(activation_mib) << 20,
                           .thresholds = world_.scenario.thresholds,
                           .disk_block_bytes = world_.scenario.disk_block_bytes});
 }

@@ -101,13 +101,13 @@ void Process::StartComputeJob() {
   const JobLabel label = compute_jobs_.front().label;
   const CostModel& costs = world_.scenario.costs;
   const bool is_last_stage =
-      node_->GetStage() + 1 == Stage(world_.scenario.config.definition.GetStageCount());
+      label.stage + 1 == Stage(world_.scenario.config.definition.GetStageCount());
   const double factor = (is_last_stage ? costs.last_stage_factor : 1) / machine_.worker.speed;
-  const auto* stage_durations = FindOrNull(costs.job_durations_by_stage, node_->GetStage());
+  const auto* stage_durations = FindOrNull(costs.job_durations_by_stage, label.stage);
   const auto& durations = stage_durations != nullptr ? *stage_durations : costs.job_durations;
   const Duration duration = world_.AddJitter(ScaleDuration(durations.at(label.name), factor));
-  world_.Trace(machine_.worker.name, "job {} step {} microbatch {}, for {} us", label.name,
-               label.step, label.microbatch, duration.count());
+  world_.Trace(machine_.worker.name, "job {} stage {} step {} microbatch {}, for {} us", label.name,
+               label.stage, label.step, label.microbatch, duration.count());
   const auto execute_job = [this] {
     ThreadPool pool;
     return compute_jobs_.front().run(pool);

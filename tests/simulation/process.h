@@ -30,6 +30,10 @@ class Process : public Host, public Endpoint, public std::enable_shared_from_thi
   void InterruptDiskJob();
 
   bool IsPaused() const { return is_paused_; }
+  // Of the home stage; null if there is none in memory.
+  const StateInfo* FindHomeStateInfo() const {
+    return node_->FindNewestStateInfo(Stage(machine_.worker.stage));
+  }
   Node& GetNode() { return *node_; }
 
   void DeliverInput(std::function<void(Node&)> input) override;

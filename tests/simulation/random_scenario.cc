@@ -2,15 +2,14 @@
 
 #include <fmt/format.h>
 
-#include "protocol/scheduling/site_lanes.h"
 #include "stage/stage_engine.h"
 #include "support/minimal_run.h"
 
 namespace farpipe::simulation {
 namespace {
 
-// A run with more microbatches is wide: it has enough replicas for site lanes and for trees with
-// inner nodes, and always takes the paths of a large cluster.
+// A run with more microbatches is wide: it has enough replicas for shares of sites and for trees
+// with inner nodes, and always takes the paths of a large cluster.
 constexpr int kMaxNarrowMicrobatches = 12;
 
 std::string GetSiteName(int index) { return fmt::format("site{}", index); }
@@ -80,15 +79,14 @@ ScaleThresholds DrawThresholds(bool is_wide, SeededRandom& random) {
     return {.max_small_cluster_workers = 5,
             .max_idle_sessions = 4,
             .max_small_stage_replicas = 2,
-            .min_lane_replicas = 1,
-            .max_small_step_microbatches = 0};
+            .max_small_step_microbatches = 0,
+            .min_window_microbatches = 2};
   }
   if (random.DrawBool(0.5)) return {};
   return {.max_small_cluster_workers = random.DrawElement<size_t>({2, 5, 32}),
           .max_idle_sessions = random.DrawElement<size_t>({0, 4, 24}),
           .max_small_stage_replicas = random.DrawElement<size_t>({1, 2, 8}),
           .max_plain_message_bytes = random.DrawElement<size_t>({0, 128}),
-          .min_lane_replicas = random.DrawElement<int>({1, 1, 8}),
           .max_small_step_microbatches = random.DrawElement<int>({0, 128}),
           .min_link_window_bytes = random.DrawElement<uint32_t>({512, 16384})};
 }
@@ -114,33 +112,33 @@ RunInputs DrawRun(SeededRandom& random) {
 }
 
 Scenario DrawScenario(const RunDefinition& definition, SeededRandom& random) {
-  const RuntimeSettings runtime{.commit_every = random.DrawElement<int>({0, 0, 0, 2, 3}),
-                                .keep_last = random.DrawInteger(1, 3),
-                                .snapshot_every = random.DrawInteger(2, 5),
-                                .keep_snapshots = random.DrawInteger(1, 2),
-                                .history_mib = random.DrawElement<int>({0, 1024}),
-                                .activation_memory_mib = random.DrawElement<int>({0, 512}),
-                                .peer_timeout_ms = random.DrawElement<int>({600, 1500}),
-                                .disk_timeout_ms = random.DrawElement<int>({1000, 3000}),
-                                .replay_delay_ms = random.DrawElement<int>({500, 3000}),
-                                .audit_every = random.DrawElement<int>({0, 1, 1, 3}),
-                                .routing = random.DrawElement<std::string>({"dynamic", "planned"}),
-                                .rebalance_delay_ms = random.DrawElement<int>({0, 0, 100, 1000})};
+  const RuntimeSettings runtime{
+      .commit_every = random.DrawElement<int>({0, 0, 0, 2, 3}),
+      .keep_last = random.DrawInteger(1, 3),
+      .snapshot_every = random.DrawInteger(2, 5),
+      .keep_snapshots = random.DrawInteger(1, 2),
+      .history_mib = random.DrawElement<int>({0, 1024}),
+      .activation_memory_mib = random.DrawElement<int>({0, 512}),
+      .peer_timeout_ms = random.DrawElement<int>({600, 1500}),
+      .disk_timeout_ms = random.DrawElement<int>({1000, 3000}),
+      .replay_delay_ms = random.DrawElement<int>({500, 3000}),
+      .audit_every = random.DrawElement<int>({0, 1, 1, 3}),
+      .routing = random.DrawElement<std::string>({"dynamic", "planned"}),
+      .rebalance_delay_ms = random.DrawElement<int>({0, 100, 1000, 60000})};
   const bool is_wide = definition.training.microbatches > kMaxNarrowMicrobatches;
   return {.config = {.definition = definition,
                      .cluster = DrawCluster(definition.GetStageCount(), is_wide, random),
                      .runtime = runtime},
           .costs = DrawCosts(random),
           .thresholds = DrawThresholds(is_wide, random),
-          .disk_block_bytes = DrawDiskBlockBytes(definition, random)};
+          .disk_block_bytes = DrawDiskBlockBytes(definition, random),
+          .has_data_everywhere = false};
 }
 
 void UseStandbySites(Scenario& scenario, SeededRandom& random) {
   scenario.thresholds.max_small_stage_replicas = 2;
-  scenario.thresholds.min_lane_replicas = 2;
   const RunDefinition& definition = scenario.config.definition;
-  const int computing_replica_count =
-      CountReplicasForOneSite(definition.training.microbatches, scenario.thresholds);
+  const int computing_replica_count = std::max(definition.training.microbatches / 4, 2);
   const int site_count = random.DrawElement<int>({3, 3, 4});
   const int computing_site = random.DrawInteger(0, site_count - 1);
   ClusterConfig& cluster = scenario.config.cluster;

@@ -13,7 +13,7 @@ constexpr Duration kMaxReportDelay = 300ms;
 
 // A replay, or a move to another stage, makes a replica drop its newer states.
 bool HasStateInMemory(const Machine& machine, Stage stage, Step min_step) {
-  const StateInfo* newest = machine.process->GetNode().GetNewestStateInfo();
+  const StateInfo* newest = machine.process->GetNode().FindNewestStateInfo(stage);
   return newest != nullptr && newest->stage == stage && newest->step >= min_step;
 }
 

@@ -54,6 +54,7 @@ struct Scenario {
   size_t disk_block_bytes = NodeOptions().disk_block_bytes;
   WorkerName faulty_worker;  // The one that computes wrong bits, if any.
   bool has_malformed_frames = false;
+  bool has_data_everywhere = true;  // Otherwise some workers cannot host stage 0.
 };
 
 inline double ConvertToSeconds(Duration duration) {

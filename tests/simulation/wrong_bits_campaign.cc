@@ -65,8 +65,7 @@ class WrongBitsCampaign {
   }
 
   bool HasWrongState(const Machine& machine) const {
-    const StateInfo* info =
-        machine.process ? machine.process->GetNode().GetNewestStateInfo() : nullptr;
+    const StateInfo* info = machine.process ? machine.process->FindHomeStateInfo() : nullptr;
     return info != nullptr && info->step > Step(0) &&
            info->digest !=
                cluster_.oracle().GetCommit(info->step).state_digests.at(info->stage.value());

@@ -47,7 +47,7 @@ Delta EncodeDelta(size_t type, ByteSpan encoding, ByteSpan base) {
 
 std::optional<Message> DeltaDecoder::Decode(const WorkerName& sender, const Delta& delta,
                                             Time now) {
-  Base& base = bases_[{sender, delta.type}];
+  Base& base = bases_[{sender, delta.type, delta.stage}];
   if (delta.base_checksum == 0) base.encoding.clear();
   if (delta.base_checksum != ComputeChecksum(base.encoding)) return std::nullopt;
   base = {Decompress(delta.bytes, base.encoding), now};

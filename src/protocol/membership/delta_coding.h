@@ -20,7 +20,7 @@ Bytes Decompress(ByteSpan compressed, ByteSpan base);
 // be empty.
 Delta EncodeDelta(size_t type, ByteSpan encoding, ByteSpan base);
 
-// Remembers the last delta-coded message of each type from each sender.
+// Remembers the last delta-coded message of each type and stage from each sender.
 class DeltaDecoder {
  public:
   // Returns nothing if `delta` has another base than the remembered one, because a message was lost
@@ -34,7 +34,7 @@ class DeltaDecoder {
     Time receive_time{};
   };
 
-  std::map<std::pair<WorkerName, size_t>, Base> bases_;
+  std::map<std::tuple<WorkerName, size_t, Stage>, Base> bases_;
 };
 
 }  // namespace farpipe

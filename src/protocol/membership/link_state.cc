@@ -25,6 +25,9 @@ LinkState::LinkState(Context& context, Membership& membership, Router& router)
                   .stage = context.options.stage,
                   .site = context.options.site,
                   .address = context.options.address,
+                  .has_home_stage = context.options.has_home_stage,
+                  .hosted_stages = {context.hosted_stages.begin(), context.hosted_stages.end()},
+                  .max_stage_count = context.options.max_stage_count,
                   .has_data = context.options.dataset != nullptr} {
   PublishOwnRecord();
   membership_.Recompute(excluded_, context.now);
@@ -111,12 +114,14 @@ void LinkState::SendReachableRecords(const WorkerName& peer) {
 }
 
 void LinkState::SetOwnCondition(bool ready, const std::string& disk_error) {
-  const Stage stage = context_.options.stage;
-  if (std::tie(own_record_.ready, own_record_.disk_error, own_record_.stage) ==
-      std::tie(ready, disk_error, stage)) {
+  const std::set<Stage>& stages = context_.hosted_stages;
+  if (own_record_.ready == ready && own_record_.disk_error == disk_error &&
+      std::equal(stages.begin(), stages.end(), own_record_.hosted_stages.begin(),
+                 own_record_.hosted_stages.end())) {
     return;
   }
-  own_record_.stage = stage;
+  own_record_.stage = context_.options.stage;
+  own_record_.hosted_stages.assign(stages.begin(), stages.end());
   own_record_.ready = ready;
   own_record_.disk_error = disk_error;
   own_record_changed_ = true;

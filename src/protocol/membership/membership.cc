@@ -24,7 +24,7 @@ auto GetSortKey(const Presence& record) { return std::tie(record.site, record.st
 }  // namespace
 
 Membership::Membership(WorkerName own_name, int stage_count)
-    : own_name_(std::move(own_name)), replicas_(stage_count) {}
+    : own_name_(std::move(own_name)), replicas_(stage_count), leaders_(stage_count) {}
 
 Membership::Member* Membership::FindMember(std::string_view name) const {
   const auto* member = FindOrNull(members_, name);
@@ -175,6 +175,8 @@ void Membership::Recompute(const std::set<WorkerName>& excluded, Time now) {
   reachable_.clear();
   unreachable_.clear();
   for (auto& replicas : replicas_) replicas.clear();
+  std::fill(leaders_.begin(), leaders_.end(), nullptr);
+  max_replica_count_ = 0;
   digest_ = {};
   link_throughputs_.clear();
   for (const Member* member : sorted_members_) {
@@ -184,7 +186,13 @@ void Membership::Recompute(const std::set<WorkerName>& excluded, Time now) {
       continue;
     }
     reachable_.push_back(&record);
-    if (record.ready) replicas_[record.stage.value()].push_back(&record);
+    for (const Stage stage : record.hosted_stages) {
+      if (!record.ready) break;
+      replicas_[stage.value()].push_back(&record);
+      max_replica_count_ = std::max(max_replica_count_, replicas_[stage.value()].size());
+      const Presence*& leader = leaders_[stage.value()];
+      if (leader == nullptr || (leader->stage != stage && record.stage == stage)) leader = &record;
+    }
     digest_ = digest_ + member->record_digest;
     for (const auto& [site, throughput] : record.link_throughputs) {
       link_throughputs_[{record.site, site}] = throughput;
@@ -255,9 +263,10 @@ const std::vector<const Presence*>& Membership::ListReplicas(Stage stage) const 
   return replicas_.at(stage.value());
 }
 
-const Presence* Membership::FindLeader(Stage stage) const {
-  const std::vector<const Presence*>& replicas = ListReplicas(stage);
-  return replicas.empty() ? nullptr : replicas.front();
+const Presence* Membership::FindCoordinator() const {
+  const auto last = std::find_if(reachable_.rbegin(), reachable_.rend(),
+                                 [](const Presence* worker) { return worker->ready; });
+  return last != reachable_.rend() ? *last : nullptr;
 }
 
 }  // namespace farpipe

@@ -48,10 +48,13 @@ class Membership {
   // Sorted by site, stage and name. Includes this worker and no excluded worker.
   const std::vector<const Presence*>& ListReachable() const { return reachable_; }
   const std::vector<const Presence*>& ListUnreachable() const { return unreachable_; }
-  // The reachable and ready workers of `stage`, sorted by site and name.
+  // The reachable and ready workers that host `stage`, in the order of ListReachable.
   const std::vector<const Presence*>& ListReplicas(Stage stage) const;
-  // Returns null if the stage has no replica.
-  const Presence* FindLeader(Stage stage) const;
+  size_t GetMaxReplicaCount() const { return max_replica_count_; }
+  // Returns the first replica, preferring those whose Presence::stage it is, or null.
+  const Presence* FindLeader(Stage stage) const { return leaders_.at(stage.value()); }
+  // Returns the last ready worker, which in a large cluster is no leader, or null.
+  const Presence* FindCoordinator() const;
 
   const Gateways& gateways() const { return gateways_; }
   // Payload bytes per second from one site to another. Empty unless the link has recently had more
@@ -93,6 +96,8 @@ class Membership {
   std::vector<std::vector<const Presence*>> replicas_;
   Gateways gateways_;
   std::map<std::pair<std::string, std::string>, double> link_throughputs_;
+  std::vector<const Presence*> leaders_;
+  size_t max_replica_count_ = 0;
   uint64_t version_ = 0;
   Digest digest_;
   bool is_ring_closed_ = false;

@@ -65,6 +65,10 @@ class Validator {
   }
 
   void Check(const Presence& record) const {
+    const std::vector<Stage>& stages = record.hosted_stages;
+    Require(
+        std::adjacent_find(stages.begin(), stages.end(), std::greater_equal<>()) == stages.end(),
+        "the hosted stages of a record are not in ascending order");
     for (const auto& [site, throughput] : record.link_throughputs) {
       Require(throughput >= 0, "a link's throughput is negative or NaN");
     }
@@ -94,12 +98,15 @@ class Validator {
       Require(receipt.info.step == step && receipt.info.stage == summary.stage,
               "a receipt is filed under another step or stage");
     }
-    for (const auto& [site, capacity] : summary.capacities) {
-      Require(capacity.replica_count >= 0 && capacity.replica_count <= UINT16_MAX,
-              "a site's replica_count is outside 0 to 65535");
-    }
   }
-
+  void Check(const StageShares& stage) const {
+    int64_t total_count = 0;
+    for (const Share& share : stage.shares) {
+      Require(share.microbatch_count > 0, "a share has no microbatch");
+      total_count += share.microbatch_count;
+    }
+    Require(total_count == context_.GetTraining().microbatches, "shares do not add up to the step");
+  }
   void Check(const ReductionOrders& orders) const {
     MicrobatchSet covered = orders.own;
     for (const auto* sources : {&orders.children, &orders.peers}) {

@@ -47,9 +47,10 @@ class Overlay {
     return router_.ListGateways(destination);
   }
   // See Router::SendChunk.
-  void SendChunk(const WorkerName& destination, std::vector<WorkerName> gateways,
-                 const Chunk& chunk, SharedBytes payload, const char* traffic_kind) {
-    router_.SendChunk(destination, std::move(gateways), chunk, std::move(payload), traffic_kind);
+  size_t SendChunk(const WorkerName& destination, std::vector<WorkerName> gateways,
+                   const Chunk& chunk, SharedBytes payload, const char* traffic_kind) {
+    return router_.SendChunk(destination, std::move(gateways), chunk, std::move(payload),
+                             traffic_kind);
   }
   // Sends `message` if it differs from the last one of its type to `destination`, or may have been
   // lost. Call it on every reconciliation, for as long as the value holds.

@@ -6,10 +6,11 @@
 namespace farpipe {
 
 void Publisher::Publish(const WorkerName& destination, Message message) {
-  Publication& publication = publications_[{destination, message.index()}];
+  const Stage stage = GetMessageStage(message);
+  Publication& publication = publications_[{destination, message.index(), stage}];
   const uint64_t version = membership_.GetVersion();
   if (std::exchange(publication.membership_version, version) != version) {
-    publication.waypoints = ListWaypoints(context_, membership_, destination);
+    publication.waypoints = ListWaypoints(context_, membership_, stage, destination);
   }
   const bool is_direct = publication.waypoints.empty() && router_.sessions().contains(destination);
   const uint64_t route_version =
@@ -30,19 +31,23 @@ void Publisher::SendPublication(const WorkerName& destination, Publication& publ
   Bytes encoding = Serialize(publication.message);
   const bool is_plain = encoding.size() <= context_.options.thresholds.max_plain_message_bytes;
   if (is_plain) return router_.Send(destination, publication.message, publication.waypoints);
-  router_.Send(destination, EncodeDelta(publication.message.index(), encoding, publication.base),
-               publication.waypoints);
+  Delta delta = EncodeDelta(publication.message.index(), encoding, publication.base);
+  delta.stage = GetMessageStage(publication.message);
+  router_.Send(destination, std::move(delta), publication.waypoints);
   publication.base = std::move(encoding);
 }
 
 bool Publisher::ExpandDelta(Packet& packet) {
   const auto* delta = std::get_if<Delta>(&packet.message);
   if (delta == nullptr) return true;
+  if (delta->stage < Stage(0) || delta->stage >= Stage(context_.GetStageCount())) {
+    throw Error("malformed message: a delta has stage {}", delta->stage);
+  }
   std::optional<Message> message = delta_decoder_.Decode(packet.source, *delta, context_.now);
   if (!message) {
     // A new leader refuses a delta from every replica, and must not dial them all.
-    router_.Send(packet.source, DeltaRefusal{delta->type},
-                 ListWaypoints(context_, membership_, packet.source));
+    router_.Send(packet.source, DeltaRefusal{delta->type, delta->stage},
+                 ListWaypoints(context_, membership_, delta->stage, packet.source));
     return false;
   }
   packet.message = std::move(*message);
@@ -50,7 +55,7 @@ bool Publisher::ExpandDelta(Packet& packet) {
 }
 
 void Publisher::OnRefusal(const WorkerName& source, const DeltaRefusal& refusal) {
-  if (Publication* publication = FindOrNull(publications_, {source, refusal.type})) {
+  if (Publication* publication = FindOrNull(publications_, {source, refusal.type, refusal.stage})) {
     publication->base.clear();
     SendPublication(source, *publication);
   }

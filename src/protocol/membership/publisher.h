@@ -48,7 +48,7 @@ class Publisher {
   const Membership& membership_;
   Router& router_;
   DeltaDecoder delta_decoder_;
-  std::map<std::pair<WorkerName, size_t>, Publication> publications_;
+  std::map<std::tuple<WorkerName, size_t, Stage>, Publication> publications_;
 };
 
 }  // namespace farpipe

@@ -93,9 +93,12 @@ void Router::Send(const WorkerName& destination, Message message,
   }
 }
 
-void Router::SendChunk(const WorkerName& destination, std::vector<WorkerName> gateways,
-                       const Chunk& chunk, SharedBytes payload, const char* traffic_kind) {
-  Forward(CreatePacket(destination, chunk, std::move(gateways)), std::move(payload), traffic_kind);
+size_t Router::SendChunk(const WorkerName& destination, std::vector<WorkerName> gateways,
+                         const Chunk& chunk, SharedBytes payload, const char* traffic_kind) {
+  Packet packet = CreatePacket(destination, chunk, std::move(gateways));
+  const size_t size_bytes = Serialize(packet).size() + payload.size();
+  Forward(std::move(packet), std::move(payload), traffic_kind);
+  return size_bytes;
 }
 
 std::vector<WorkerName> Router::ListGateways(const WorkerName& destination) const {
@@ -108,7 +111,7 @@ std::vector<WorkerName> Router::ListGateways(const WorkerName& destination) cons
 
 bool Router::IsBundled(const Message& message) const {
   return (IsReport(message) || EncodesAnyOf<Orders, PresenceUpdate>(message)) &&
-         IsLargeStage(context_, membership_);
+         HasLargeStage(context_, membership_);
 }
 
 std::pair<const WorkerName, Router::Session>* Router::SelectSession(const Packet& packet) {

@@ -39,9 +39,9 @@ class Router {
   // Returns the gateways that lead to `destination`, or none if it is in this site.
   std::vector<WorkerName> ListGateways(const WorkerName& destination) const;
   // The chunk passes `gateways`, and is counted as sent to the site of `destination` by this
-  // worker.
-  void SendChunk(const WorkerName& destination, std::vector<WorkerName> gateways,
-                 const Chunk& chunk, SharedBytes payload, const char* traffic_kind);
+  // worker. Returns the size of its frame.
+  size_t SendChunk(const WorkerName& destination, std::vector<WorkerName> gateways,
+                   const Chunk& chunk, SharedBytes payload, const char* traffic_kind);
   // Passes queued chunks to the sessions that can take them.
   void ServeLinks();
   LinkThroughputs ListLinkThroughputs() const;

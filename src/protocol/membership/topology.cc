@@ -21,16 +21,6 @@ Records FindSite(Records records, const std::string& site) {
           })};
 }
 
-// `records` is sorted by stage.
-Records FindStage(Records records, Stage stage) {
-  const auto begin =
-      std::partition_point(records.begin(), records.end(),
-                           [&](const Presence* record) { return record->stage < stage; });
-  return {begin, std::partition_point(begin, records.end(), [&](const Presence* record) {
-            return record->stage == stage;
-          })};
-}
-
 void AddShortcuts(Records site, const Presence& own, int rotation, RingPosition& position) {
   // Subtraction wraps around, so this worker is at 0 and its predecessor is the farthest.
   const auto get_distance = [&](const Presence* record) {
@@ -71,18 +61,22 @@ RingPosition FindRingPosition(const Context& context, const Membership& membersh
 }
 
 std::vector<WorkerName> ListWaypoints(const Context& context, const Membership& membership,
-                                      const WorkerName& destination) {
-  const Records replicas = membership.ListReplicas(context.options.stage);
+                                      Stage stage, const WorkerName& destination) {
+  const Records replicas = membership.ListReplicas(stage);
   if (replicas.size() <= context.options.thresholds.max_small_stage_replicas) return {};
-  const Presence* leader = replicas.front();
+  const Presence* leader = membership.FindLeader(stage);
   const bool is_leader = leader->name == context.GetName();
   if (!is_leader && leader->name != destination) return {};
   const Presence* replica = membership.FindRecord(is_leader ? destination : context.GetName());
-  if (replica == nullptr || replica->stage != context.options.stage) return {};
+  if (replica == nullptr) return {};
   // Workers that are not ready count too. During a start, each replica knows that it is ready
   // before it knows that of the others, and would take itself for its site's root.
-  const Records site =
-      FindStage(FindSite(membership.ListReachable(), replica->site), replica->stage);
+  std::vector<const Presence*> site;
+  for (const Presence* worker : FindSite(membership.ListReachable(), replica->site)) {
+    if (ContainsValue(worker->hosted_stages, stage)) site.push_back(worker);
+  }
+  std::stable_partition(site.begin(), site.end(),
+                        [&](const Presence* worker) { return worker->stage == stage; });
   size_t index = std::find(site.begin(), site.end(), replica) - site.begin();
   if (index == site.size()) return {};
   std::vector<WorkerName> waypoints;

@@ -26,6 +26,6 @@ RingPosition FindRingPosition(const Context& context, const Membership& membersh
 // replicas, from this worker to `destination`; none for any other pair. The tree is that of the
 // reduction while all replicas contribute, so it needs few sessions of its own.
 std::vector<WorkerName> ListWaypoints(const Context& context, const Membership& membership,
-                                      const WorkerName& destination);
+                                      Stage stage, const WorkerName& destination);
 
 }  // namespace farpipe

@@ -19,15 +19,18 @@ struct Presence {
   WorkerName name;
   uint64_t sequence = 0;
   uint64_t incarnation = 0;
-  Stage stage;
+  Stage stage;  // Its home stage, or else the first that it hosts.
   std::string site;
   std::string address;
-  bool ready = false;  // It knows what its disk holds, or that the disk has failed.
+  bool has_home_stage = true;
+  std::vector<Stage> hosted_stages;
+  int max_stage_count = 1;  // That its memory and disk can hold.
+  bool ready = false;       // It knows what its disk holds, or that the disk has failed.
   std::string disk_error;
   bool has_data = false;             // It could serve stage 0.
   LinkThroughputs link_throughputs;  // Measured as the gateway of these links.
-  FARPIPE_MESSAGE(Presence, name, sequence, incarnation, stage, site, address, ready, disk_error,
-                  has_data, link_throughputs)
+  FARPIPE_MESSAGE(Presence, name, sequence, incarnation, stage, site, address, has_home_stage,
+                  hosted_stages, max_stage_count, ready, disk_error, has_data, link_throughputs)
 };
 
 // Flooded to everyone when it changes.

@@ -15,13 +15,24 @@
 
 namespace farpipe {
 
-// A microbatch and the replicas of the neighbouring stages that own it; empty while unknown.
+// The workers from which a microbatch's activation and gradient come; empty while unknown.
 struct Route {
-  Microbatch microbatch;
   WorkerName upstream;
   WorkerName downstream;
-  FARPIPE_MESSAGE(Route, microbatch, upstream, downstream)
+  FARPIPE_FIELDS(upstream, downstream)
+  auto operator<=>(const Route&) const = default;
 };
+
+// Few routes serve all of a replica's microbatches, so orders stay small however many there are.
+using Routes = std::map<Route, MicrobatchSet>;
+
+// Returns null if `routes` does not cover `microbatch`.
+inline const Route* FindRoute(const Routes& routes, Microbatch microbatch) {
+  for (const auto& [route, microbatches] : routes) {
+    if (microbatches.Contains(microbatch)) return &route;
+  }
+  return nullptr;
+}
 
 struct SumSource {
   WorkerName worker;
@@ -45,10 +56,10 @@ struct TaskOrders {
   // Whether the routes' gradients are still to be summed. Otherwise the stage has its total, and
   // they only say which messages to recompute if a neighbouring stage asks.
   bool contribute = false;
-  std::vector<Route> routes;
+  Routes routes;
   MicrobatchSet subtract;  // Summed here and by their owner too.
-  std::vector<Route> audits;
-  std::vector<Route> validation_routes;
+  std::map<Microbatch, Route> audits;
+  std::map<Microbatch, Route> validation_routes;
   WorkerName codec_source;
   FARPIPE_MESSAGE(TaskOrders, contribute, routes, subtract, audits, validation_routes, codec_source)
 };
@@ -76,10 +87,9 @@ struct Orders {
   Step oldest_needed_total;
   std::optional<CommitProposal> proposal;
   RetentionLimits retention;
-  std::optional<Stage> move_to;  // The worker has no work left here, and serves this stage next.
-  Stage stage;                   // Sender and receiver may both have moved since.
+  Stage stage;
   FARPIPE_MESSAGE(Orders, epoch, base_step, load, tasks, reductions, oldest_needed_total, proposal,
-                  retention, move_to, stage)
+                  retention, stage)
 };
 
 // Asks a worker of any stage to store states of the sender's stage.

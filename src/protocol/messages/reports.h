@@ -66,7 +66,10 @@ struct TaskCosts {
   int64_t forward_us = 0;
   int64_t backward_us = 0;
   int64_t weight_gradient_us = 0;
-  FARPIPE_MESSAGE(TaskCosts, forward_us, backward_us, weight_gradient_us)
+  int64_t update_us = 0;
+  bool is_complete = false;  // Each of the three tasks has been measured.
+  FARPIPE_MESSAGE(TaskCosts, forward_us, backward_us, weight_gradient_us, update_us, is_complete)
+  // Of one microbatch.
   int64_t GetTotal() const { return forward_us + backward_us + weight_gradient_us; }
 };
 
@@ -78,6 +81,8 @@ struct TaskResult {
 };
 
 struct StepProgress {
+  // For this step on the same worker: the remaining tasks of its other stages, and its audits.
+  int64_t other_work_us = 0;
   MicrobatchSet assigned;
   MicrobatchSet forward_started;
   MicrobatchSet backward_started;
@@ -90,8 +95,8 @@ struct StepProgress {
   std::map<Microbatch, TaskResult> results;  // Of the sample and of the audits that it ran.
   std::map<Microbatch, int64_t> validation_losses;
   bool has_stopped = false;  // It knows that the stage has its total, and sums nothing more.
-  FARPIPE_MESSAGE(StepProgress, assigned, forward_started, backward_started, summed, inputs,
-                  gradients, outputs, input_gradients, sample, results, validation_losses,
+  FARPIPE_MESSAGE(StepProgress, other_work_us, assigned, forward_started, backward_started, summed,
+                  inputs, gradients, outputs, input_gradients, sample, results, validation_losses,
                   has_stopped)
 };
 
@@ -100,13 +105,15 @@ struct Progress {
   TaskCosts costs;  // Zero until measured.
   std::map<Step, StepProgress> steps;
   Stage stage;
-  FARPIPE_MESSAGE(Progress, epoch, costs, steps, stage)
+  uint64_t max_sum_bytes = 0;  // Of the encoded sums that it has held.
+  FARPIPE_MESSAGE(Progress, epoch, costs, steps, stage, max_sum_bytes)
 };
 
 struct Statistics {
   TrafficCounters sent_bytes;
-  TaskCounts task_counts;
-  FARPIPE_MESSAGE(Statistics, sent_bytes, task_counts)
+  std::map<Stage, StageCounters> stage_counters;
+  Stage stage;  // Presence::stage, whose leader receives it.
+  FARPIPE_MESSAGE(Statistics, sent_bytes, stage_counters, stage)
 };
 
 }  // namespace farpipe

@@ -15,21 +15,10 @@
 
 namespace farpipe {
 
-// How many microbatches of a step stay in each site through all stages; empty if none do.
-using SiteShares = std::map<std::string, int>;
-// The microbatches that have moved to each site since.
-using LaneMoves = std::map<std::string, MicrobatchSet>;
-
-struct SiteLanes {
-  SiteShares shares;
-  LaneMoves moves;
-  FARPIPE_MESSAGE(SiteLanes, shares, moves)
-};
-
 // Which replica sends each microbatch's message to the neighbouring stage that receives this.
 struct Placement {
-  std::vector<WorkerName> members;
-  std::vector<uint16_t> owners;  // For each microbatch, an index into `members`.
+  std::vector<WorkerName> members;  // From the one with the largest share.
+  std::vector<uint16_t> owners;     // For each microbatch, an index into `members`.
   FARPIPE_MESSAGE(Placement, members, owners)
 };
 
@@ -44,23 +33,6 @@ struct StageReceipt {
                   parent_feedback_digest)
 };
 
-// The current replicas of one stage in one site.
-struct SiteCapacity {
-  int replica_count = 0;
-  float microbatches_per_second = 0;
-  FARPIPE_MESSAGE(SiteCapacity, replica_count, microbatches_per_second)
-};
-using Capacities = std::map<std::string, SiteCapacity>;
-
-// A replica that its stage would give up first.
-struct SpareReplica {
-  WorkerName name;
-  float microbatches_per_second = 0;
-  FARPIPE_MESSAGE(SpareReplica, name, microbatches_per_second)
-};
-// The new stage of each worker that is to move.
-using StageMoves = std::map<WorkerName, Stage>;
-
 struct StageSummary {
   Stage stage;
   Digest epoch;
@@ -70,14 +42,12 @@ struct StageSummary {
   std::set<Step> mirrored_steps;
   Step mirroring_step;  // See RetentionLimits.
   std::map<Step, StageReceipt> receipts;
-  std::map<Step, Placement> placements;  // Only for the neighbouring stages.
-  Capacities capacities;
-  std::map<Step, SiteLanes> lanes;           // Only from stage 0.
-  std::vector<SpareReplica> spare_replicas;  // Only for stage 0.
-  StageMoves moves;                          // Only from stage 0.
+  // The senders of activations for the next stage's leader, and of gradients for the previous
+  // one's.
+  std::map<Step, Placement> forward_placements;
+  std::map<Step, Placement> backward_placements;
   FARPIPE_MESSAGE(StageSummary, stage, epoch, commit_step, replaying, available_steps,
-                  mirrored_steps, mirroring_step, receipts, placements, capacities, lanes,
-                  spare_replicas, moves)
+                  mirrored_steps, mirroring_step, receipts, forward_placements, backward_placements)
 };
 
 }  // namespace farpipe

@@ -2,6 +2,7 @@
 
 // Messages that transfer objects.
 
+#include <array>
 #include <optional>
 #include <string>
 #include <vector>
@@ -22,6 +23,13 @@ enum class ObjectKind : uint8_t {
   kState
 };
 
+// The kinds of TrafficCounters.
+inline const char* GetObjectKindName(ObjectKind kind) {
+  constexpr std::array kNames = {"codec",      "sum",      "gradient", "validation",
+                                 "activation", "feedback", "state"};
+  return kNames.at(static_cast<size_t>(kind));
+}
+
 // Names a value of the run. Whoever computes it gets the same value. Keys sort by urgency.
 struct ObjectKey {
   Step step;  // For feedback, the step whose update needs it.
@@ -32,6 +40,16 @@ struct ObjectKey {
   std::optional<Digest> digest;  // Of a state.
   FARPIPE_MESSAGE(ObjectKey, step, kind, stage, microbatch, microbatches, digest)
   bool operator<(const ObjectKey& other) const { return GetFields() < other.GetFields(); }
+
+  // The stages that compute it and that need it.
+  Stage GetProducer() const {
+    return kind == ObjectKind::kGradient || kind == ObjectKind::kFeedback ? stage + 1 : stage;
+  }
+  Stage GetConsumer() const {
+    const bool is_forward = kind == ObjectKind::kActivation || kind == ObjectKind::kCodec ||
+                            kind == ObjectKind::kValidation;
+    return is_forward ? stage + 1 : stage;
+  }
 };
 
 struct ObjectRequest {

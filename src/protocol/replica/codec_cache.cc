@@ -3,7 +3,7 @@
 namespace farpipe {
 
 void CodecCache::AddRequests(Step step, const WorkerName& source, ObjectSources& requests) const {
-  if (!context_.node.IsFirstStage() && !versions_.contains(step)) {
+  if (!context_.IsFirstStage() && !versions_.contains(step)) {
     AddRequest(requests, GetKey(step), source);
   }
 }
@@ -13,7 +13,7 @@ void CodecCache::Discard(Step step) {
 }
 
 std::optional<CodecPtr> CodecCache::Find(Step step) const {
-  if (context_.node.IsFirstStage()) return CodecPtr();
+  if (context_.IsFirstStage()) return CodecPtr();
   const Version* version = FindOrNull(versions_, step);
   if (version == nullptr || version->codec == nullptr) return std::nullopt;
   return version->codec;
@@ -35,7 +35,8 @@ std::optional<ComputeJob> CodecCache::CreateJob() {
                           versions_[step] = {bytes, codec};
                         };
                       },
-                      .on_failure = [this, step](bool) { Discard(step); }};
+                      .on_failure = [this, step](bool) { Discard(step); },
+                      .priority = {step, JobRank::kLoad}};
   }
   return std::nullopt;
 }

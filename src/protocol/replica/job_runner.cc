@@ -1,27 +1,45 @@
 #include "protocol/replica/job_runner.h"
 
+#include <cmath>
+
 #include "codec/errors.h"
 
 namespace farpipe {
 namespace {
 
-// The weight of a new duration in its moving average.
-constexpr double kSampleWeight = 0.2;
+// The weights of a new duration in the two moving averages.
+constexpr double kSlowdownWeight = 0.15;
+constexpr double kDurationWeight = 0.05;
+// The weight in the slowdown after a pause, in which the worker's speed may have changed unseen.
+constexpr double kWeightAfterPause = 0.5;
+constexpr int kPauseTaskCount = 8;
+// Until a kind of job has this many samples, they say nothing about the slowdown.
+constexpr int kMinSampleCount = 2;
 
 }  // namespace
 
+void KeepMoreUrgentJob(std::optional<ComputeJob> candidate, std::optional<ComputeJob>& best) {
+  if (candidate && (!best || candidate->priority < best->priority)) best = std::move(candidate);
+}
+
 bool JobRunner::CanStartTask() const {
-  return jobs_.empty() || (jobs_.front().task.has_value() &&
+  return jobs_.empty() || (jobs_.front().is_task &&
                            std::cmp_less(jobs_.size(), context_.options.max_concurrent_jobs));
 }
 
 void JobRunner::Start(ComputeJob job) {
   FARPIPE_CHECK(job.task ? CanStartTask() : !IsBusy());
   Advance();
-  StartedJob* started = &jobs_.emplace_back(StartedJob{job.task});
-  context_.task_counts.forward += job.task == TaskKind::kForward ? 1 : 0;
-  context_.task_counts.backward += job.task == TaskKind::kBackward ? 1 : 0;
+  if (job.on_start) job.on_start();
   JobLabel label = job.label;
+  StartedJob* started = &jobs_.emplace_back(StartedJob{job.task.has_value()});
+  if (job.task || label.name == std::string_view("update")) {
+    started->average =
+        &averages_[label.stage][job.task ? static_cast<size_t>(*job.task) : kUpdateIndex];
+  }
+  StageCounters& counters = context_.stage_counters[label.stage];
+  counters.forward_count += job.task == TaskKind::kForward ? 1 : 0;
+  counters.backward_count += job.task == TaskKind::kBackward ? 1 : 0;
   label.is_urgent = job.task != TaskKind::kWeightGradient && context_.GetStageCount() > 1;
   context_.host.SubmitCompute(
       label,
@@ -34,7 +52,7 @@ void JobRunner::Start(ComputeJob job) {
           const bool was_refused = dynamic_cast<const RefusalError*>(&error) != nullptr;
           completion = [this, started, label = job.label, on_failure = job.on_failure, was_refused,
                         message = std::string(error.what())] {
-            started->has_failed = true;
+            started->average = nullptr;
             OnFailure(label, message, was_refused);
             if (on_failure) on_failure(was_refused);
           };
@@ -49,11 +67,11 @@ void JobRunner::Start(ComputeJob job) {
 
 void JobRunner::OnFailure(const JobLabel& label, const std::string& message, bool was_refused) {
   context_.RecordEvent({.kind = was_refused ? EventKind::kRefuse : EventKind::kWarning,
-                        .stage = context_.options.stage,
+                        .stage = label.stage,
                         .step = label.step,
                         .microbatch = label.microbatch,
                         .detail = message});
-  if (!was_refused && !failures_.emplace(label.step, label.microbatch).second) {
+  if (!was_refused && !failures_.emplace(label.stage, label.step, label.microbatch).second) {
     context_.run_failure = fmt::format("{} (twice, on worker {})", message, context_.GetName());
   }
 }
@@ -62,34 +80,42 @@ void JobRunner::Advance() {
   const Duration elapsed = context_.now - std::exchange(advance_time_, context_.now);
   for (StartedJob& job : jobs_) {
     job.duration_us += static_cast<double>(elapsed.count()) / static_cast<double>(jobs_.size());
-    if (job.is_complete && !job.has_failed && job.task) AddSample(*job.task, job.duration_us);
+    if (job.is_complete && job.average != nullptr) AddSample(job);
   }
   jobs_.remove_if([](const StartedJob& job) { return job.is_complete; });
 }
 
-void JobRunner::AddSample(TaskKind task, double duration_us) {
-  Average& average = averages_[static_cast<size_t>(task)];
-  const double weight = std::max(kSampleWeight, 1.0 / ++average.sample_count);
-  average.duration_us += weight * (std::max(duration_us, 1.0) - average.duration_us);
+void JobRunner::AddSample(const StartedJob& job) {
+  Average& average = *job.average;
+  const double duration_us = std::max(job.duration_us, 1.0);
+  const auto pause_us =
+      static_cast<double>((context_.now - std::exchange(sample_time_, context_.now)).count());
+  if (++average.sample_count > kMinSampleCount) {
+    const double weight =
+        pause_us > kPauseTaskCount * duration_us ? kWeightAfterPause : kSlowdownWeight;
+    slowdown_ += weight * (duration_us / average.duration_us - slowdown_);
+  }
+  const double weight = std::max(kDurationWeight, 1.0 / average.sample_count);
+  average.duration_us += weight * (duration_us / slowdown_ - average.duration_us);
 }
 
-TaskCosts JobRunner::EstimateCosts() const {
-  const auto& [forward, backward, weight_gradient] = averages_;
-  if (forward.sample_count == 0) return {};
-  double scale = 1;
+TaskCosts JobRunner::EstimateCosts(Stage stage) const {
+  const auto* averages = FindOrNull(averages_, stage);
+  if (averages == nullptr || averages->front().sample_count == 0) return {};
+  const auto& [forward, backward, weight_gradient, update] = *averages;
+  double slowdown = slowdown_;
   for (const StartedJob& job : jobs_) {
-    if (!job.task) continue;
-    const Average& expected = averages_[static_cast<size_t>(*job.task)];
-    if (expected.sample_count > 0 && job.duration_us > 2 * expected.duration_us) {
-      scale += kSampleWeight * (job.duration_us / expected.duration_us - 1);
-    }
+    if (job.average == nullptr || job.average->sample_count == 0) continue;
+    const double elapsed = job.duration_us / job.average->duration_us;
+    if (elapsed > 2 * slowdown_) slowdown += kSlowdownWeight * (elapsed - slowdown_);
   }
   // A task that has not run yet is taken to be as long as the forward task.
   const auto estimate = [&, forward_us = forward.duration_us](const Average& average) {
-    return static_cast<int64_t>(scale *
-                                (average.sample_count > 0 ? average.duration_us : forward_us));
+    return std::max<int64_t>(
+        std::llround(slowdown * (average.sample_count > 0 ? average.duration_us : forward_us)), 1);
   };
-  return {estimate(forward), estimate(backward), estimate(weight_gradient)};
+  return {estimate(forward), estimate(backward), estimate(weight_gradient),
+          update.sample_count > 0 ? estimate(update) : 0, weight_gradient.sample_count > 0};
 }
 
 }  // namespace farpipe

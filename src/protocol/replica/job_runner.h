@@ -5,7 +5,6 @@
 #include <list>
 #include <optional>
 #include <set>
-#include <string>
 
 #include "protocol/context.h"
 #include "protocol/messages.h"
@@ -15,6 +14,31 @@ namespace farpipe {
 // The three tasks of a microbatch.
 enum class TaskKind : uint8_t { kForward, kBackward, kWeightGradient };
 
+// From the most urgent.
+enum class JobRank : uint8_t {
+  kLoad,
+  kSum,  // Before the update, because other replicas wait for it.
+  kUpdate,
+  kValidation,
+  kFeedsPipeline,  // A forward task, or a weight gradient that frees memory for one.
+  kBackward,
+  kForward,
+  kWeightGradient,
+  kForwardOverBudget,
+  kForwardUnstored,
+  kAudit,
+  kBlocked
+};
+
+// The job with the lowest one runs next, whichever stage it belongs to.
+struct JobPriority {
+  Step step;
+  JobRank rank = JobRank::kLoad;
+  int order = 0;
+  auto operator<=>(const JobPriority&) const = default;
+};
+
+// Creating a job has no effect, so the replicas of a worker can each propose one.
 struct ComputeJob {
   JobLabel label;
   std::optional<TaskKind> task;
@@ -22,7 +46,12 @@ struct ComputeJob {
   // Called if `run` throws Error: discards the inputs if they were refused, and otherwise whatever
   // the job may have modified, so that the job is planned again.
   std::function<void(bool was_refused)> on_failure;
+  std::function<void()> on_start;
+  JobPriority priority;
 };
+
+// Replaces `best` if `candidate` is more urgent.
+void KeepMoreUrgentJob(std::optional<ComputeJob> candidate, std::optional<ComputeJob>& best);
 
 // Runs compute jobs and measures this worker's speed. Up to NodeOptions::max_concurrent_jobs tasks
 // of distinct microbatches run at once; a job that is not a task runs alone. Nothing is queued, so
@@ -37,31 +66,36 @@ class JobRunner {
   void Start(ComputeJob job);
   // Call before anything else after a completion, to time it.
   void Advance();
-  // The time for which a task occupies the whole worker: concurrent tasks share the elapsed time
-  // equally. Includes the delay of a running task that is overdue.
-  TaskCosts EstimateCosts() const;
+
+  // The time for which a job occupies the whole worker: concurrent tasks share the elapsed time
+  // equally. Includes the delay of a running task that is overdue. Zero until `stage` has run one.
+  TaskCosts EstimateCosts(Stage stage) const;
 
  private:
+  // A job's duration is `duration_us` times `slowdown_`. The first follows its own samples slowly,
+  // and the second those of all jobs quickly, so one stage's tasks show the speed for the others.
   struct Average {
     double duration_us = 0;
     int sample_count = 0;
   };
-
+  static constexpr size_t kUpdateIndex = 3;  // After the TaskKinds.
   struct StartedJob {
-    std::optional<TaskKind> task;
-    double duration_us = 0;  // Its share of the time until `advance_time_`.
+    bool is_task = false;
+    Average* average = nullptr;  // Null if the job is not measured.
+    double duration_us = 0;      // Its share of the time until `advance_time_`.
     bool is_complete = false;
-    bool has_failed = false;
   };
 
-  void AddSample(TaskKind task, double duration_us);
+  void AddSample(const StartedJob& job);
   void OnFailure(const JobLabel& label, const std::string& message, bool was_refused);
 
   Context& context_;
   std::list<StartedJob> jobs_;  // Completions point to the elements.
   Time advance_time_{};
-  std::array<Average, 3> averages_;
-  std::set<std::pair<Step, Microbatch>> failures_;
+  std::map<Stage, std::array<Average, kUpdateIndex + 1>> averages_;
+  double slowdown_ = 1;
+  Time sample_time_{};
+  std::set<std::tuple<Stage, Step, Microbatch>> failures_;
 };
 
 }  // namespace farpipe

@@ -6,10 +6,11 @@
 namespace farpipe {
 namespace {
 
-// Returns the other stages of `stages`, except for the kMaxCopyStageCount nearest to `own_stage`.
-std::vector<Stage> ListExcessStages(const std::set<Stage>& stages, Stage own_stage) {
+// Returns those of `stages` that are not hosted, except for the kMaxCopyStageCount nearest.
+std::vector<Stage> ListExcessStages(const std::set<Stage>& stages, const Context& context) {
   std::vector<Stage> excess(stages.begin(), stages.end());
-  std::erase(excess, own_stage);
+  std::erase_if(excess, [&](Stage stage) { return context.hosted_stages.contains(stage); });
+  const Stage own_stage = context.options.stage;
   std::stable_sort(excess.begin(), excess.end(), [&](Stage left, Stage right) {
     return std::abs(left - own_stage) > std::abs(right - own_stage);
   });
@@ -19,33 +20,36 @@ std::vector<Stage> ListExcessStages(const std::set<Stage>& stages, Stage own_sta
 
 }  // namespace
 
-void LeaderReporter::PublishProgress(const WorkerName& leader) {
+void LeaderReporter::PublishProgress() {
   if (context_.now < next_progress_time_ || !std::exchange(has_progress_changed_, false)) return;
-  next_progress_time_ = context_.now + ComputeBatchingDelay(context_, overlay_.membership());
-  overlay_.Publish(leader, executor_.replica().GetProgress());
+  next_progress_time_ = context_.now + ComputeRoundInterval(context_, overlay_.membership());
+  for (const Stage stage : context_.hosted_stages) {
+    if (const Presence* leader = overlay_.membership().FindLeader(stage)) {
+      overlay_.Publish(leader->name, replicas_.GetProgress(stage));
+    }
+  }
 }
 
 void LeaderReporter::PublishReports() {
-  const Stage own_stage = context_.options.stage;
-  std::set<Stage> stages = executor_.ListCopyStages();
+  PublishProgress();
+  std::set<Stage> stages = replicas_.ListCopyStages();
   stages.merge(archive_.ListCurrentStages());
-  const std::vector<Stage> excess_stages = ListExcessStages(stages, own_stage);
+  const std::vector<Stage> excess_stages = ListExcessStages(stages, context_);
   stages.insert(archive_.ListStages().begin(), archive_.ListStages().end());
-  stages.insert(own_stage);
+  stages.insert(context_.hosted_stages.begin(), context_.hosted_stages.end());
   for (const Stage stage : stages) {
     const Presence* leader = overlay_.membership().FindLeader(stage);
     if (leader == nullptr) continue;
     Inventory inventory{stage, context_.epoch};
-    inventory.has_slow_copy = executor_.fetcher().HasSlowCopy(stage);
+    inventory.has_slow_copy = replicas_.fetcher().HasSlowCopy(stage);
     inventory.is_overloaded =
-        ContainsValue(excess_stages, stage) || executor_.fetcher().IsFetching();
+        ContainsValue(excess_stages, stage) || replicas_.fetcher().IsFetching();
     // What a hung disk holds cannot be read, and must not keep the others from replaying it.
     if (!disk_.IsHung()) inventory.checkpoints = archive_.ListValid(stage);
-    if (stage == own_stage) {
+    if (const Replica* replica = FindOrNull(replicas_.replicas(), stage)) {
       inventory.commit_step = ledger_.GetCommitStep();
-      executor_.replica().AddToInventory(inventory);
-      inventory.incoming_states = executor_.fetcher().ListIncomingStates();
-      PublishProgress(leader->name);
+      replica->AddToInventory(inventory);
+      inventory.incoming_states = replicas_.fetcher().ListIncomingStates();
     }
     overlay_.Publish(leader->name, std::move(inventory));
   }

@@ -1,35 +1,35 @@
 #pragma once
 
-#include "protocol/replica/order_executor.h"
+#include "protocol/replica/replica_set.h"
 
 namespace farpipe {
 
 // Reports this worker's inventory to the leader of every stage of which it has held a state, and
-// its progress to its own leader.
+// its progress to the leaders of those that it hosts.
 class LeaderReporter {
  public:
   LeaderReporter(const Context& context, Overlay& overlay, const Disk& disk, const Ledger& ledger,
-                 const Archive& archive, const OrderExecutor& executor)
+                 const Archive& archive, const ReplicaSet& replicas)
       : context_(context),
         overlay_(overlay),
         disk_(disk),
         ledger_(ledger),
         archive_(archive),
-        executor_(executor) {}
+        replicas_(replicas) {}
 
   // Progress is published only after this call, because arriving messages alone do not justify it.
   void MarkProgressChanged() { has_progress_changed_ = true; }
   void PublishReports();
 
  private:
-  void PublishProgress(const WorkerName& leader);
+  void PublishProgress();
 
   const Context& context_;
   Overlay& overlay_;
   const Disk& disk_;
   const Ledger& ledger_;
   const Archive& archive_;
-  const OrderExecutor& executor_;
+  const ReplicaSet& replicas_;
   bool has_progress_changed_ = true;
   Time next_progress_time_ = Time::min();
 };

@@ -35,12 +35,12 @@ void Reduction::SetOrders(const ReductionOrders& orders) {
 }
 
 bool Reduction::IsComplete() const {
-  return !total_.empty() && (context_.node.IsLastStage() || !feedback_.empty());
+  return !total_.empty() && (context_.IsLastStage() || !feedback_.empty());
 }
 
 void Reduction::AddRequests(ObjectSources& requests) const {
   if (IsComplete()) return;
-  if (!context_.node.IsLastStage() && feedback_.empty()) {
+  if (!context_.IsLastStage() && feedback_.empty()) {
     AddRequest(requests, GetFeedbackKey(), orders_.feedback_source);
   }
   const auto request_missing = [&](const std::vector<SumSource>& sources) {
@@ -57,6 +57,7 @@ void Reduction::OnObject(const ReceivedObject& object) {
     feedback_ = object.bytes;
   } else {
     sums_[object.key.microbatches] = object.bytes;
+    context_.max_sum_bytes = std::max<uint64_t>(context_.max_sum_bytes, object.bytes.size());
     UpdateTotal();
   }
 }

@@ -41,7 +41,7 @@ class Reduction {
 
  private:
   ObjectKey GetSumKey(const MicrobatchSet& microbatches) const {
-    return {step_, ObjectKind::kSum, context_.node.options.stage, {}, microbatches};
+    return {step_, ObjectKind::kSum, context_.stage, {}, microbatches};
   }
   ObjectKey GetFeedbackKey() const {
     return {step_, ObjectKind::kFeedback, context_.GetOutputBoundary()};

@@ -1,34 +1,31 @@
 #include "protocol/replica/replica.h"
 
+#include <climits>
+
 #include <limits>
 
 namespace farpipe {
 
-Replica::Replica(Context& context, ObjectReceiver& receiver, StateFetcher& fetcher,
-                 const Ledger& ledger)
+Replica::Replica(Context& context, Stage stage, ObjectReceiver& receiver, StateFetcher& fetcher,
+                 const Ledger& ledger, const JobRunner& runner)
     : context_{context, receiver,
                std::make_shared<StageEngine>(context.options.definition, context.options.run_id,
-                                             context.options.stage, context.options.dataset)},
+                                             stage, context.options.dataset),
+               stage},
       fetcher_(fetcher),
       ledger_(ledger),
-      activation_slot_count_(context.options.settings.CountActivationSlots(
-          context_.engine->GetActivationSizeBytes(), context.GetStageCount())),
-      runner_(context),
+      runner_(runner),
+      activation_size_bytes_(std::max<size_t>(context_.engine->GetActivationSizeBytes(), 1)),
       states_(context_),
       codecs_(context_) {}
 
-bool Replica::EnterEpoch() {
-  runner_.Advance();
-  if (epoch_ == context_.node.epoch) return true;
-  if (runner_.IsBusy()) return false;
-  epoch_ = context_.node.epoch;
+void Replica::EnterEpoch() {
   orders_ = {.base_step = orders_.base_step};
   first_commit_step_ = solo_commit_step_ = std::nullopt;
   steps_.clear();
   reductions_.clear();
   codecs_.DropThrough(Step(std::numeric_limits<int64_t>::max()));
   states_.DropUncommitted(ledger_);
-  return true;
 }
 
 void Replica::OnObject(const ReceivedObject& object) {
@@ -61,7 +58,7 @@ SharedBytes Replica::FindObject(const ObjectKey& key) {
     case ObjectKind::kCodec:
       if (!is_own) return codecs_.FindBytes(key.step);
       if (const StatePtr state = states_.FindForTasks(key.step)) {
-        if (!context_.node.IsLastStage()) return GetCodecBytes(state, key.step);
+        if (!context_.IsLastStage()) return GetCodecBytes(state, key.step);
       }
       return {};
     case ObjectKind::kFeedback:
@@ -149,32 +146,43 @@ std::optional<ComputeJob> Replica::CreateLoadJob() {
   return states_.CreateLoadJob(bytes, step);
 }
 
-// Sums come before the update, because other replicas wait for them.
 std::optional<ComputeJob> Replica::CreateReductionJob(const std::set<ObjectKey>& demand) {
   for (auto& [step, reduction] : reductions_) {
     const StepWork* work = FindOrNull(steps_, step);
     const auto own_sum =
         work != nullptr ? work->training.FindSum(reduction.GetOwnMicrobatches()) : std::nullopt;
-    if (std::optional<ComputeJob> job = reduction.CreateJob(own_sum, demand)) return job;
+    if (std::optional<ComputeJob> job = reduction.CreateJob(own_sum, demand)) {
+      job->priority = {Step(0), JobRank::kSum, context_.stage.value()};
+      return job;
+    }
   }
   const std::optional<Step> newest_step = states_.GetNewestStep();
   if (!newest_step || *newest_step >= orders_.base_step + kMaxUncommittedSteps) return std::nullopt;
-  Reduction* next = FindOrNull(reductions_, *newest_step + 1);
+  const Step step = *newest_step + 1;
+  Reduction* next = FindOrNull(reductions_, step);
   if (next == nullptr || !next->IsComplete()) return std::nullopt;
-  return states_.CreateUpdateJob(*next);
+  ComputeJob job = states_.CreateUpdateJob(*next);
+  job.priority = {step, JobRank::kUpdate, context_.stage.value()};
+  // No stage waits for a standby's update, so it lets the next step's first microbatches pass.
+  if (const StepWork* work = FindOrNull(steps_, step + 1);
+      work != nullptr && !work->training.IsNeeded()) {
+    job.priority = {step + 1, JobRank::kForward, context_.node.GetTraining().microbatches / 8};
+  }
+  return job;
 }
 
 // An earlier step never waits for the slots that a later one occupies.
-std::optional<ComputeJob> Replica::CreateTaskJob() {
-  int free_slot_count = activation_slot_count_;
+std::optional<ComputeJob> Replica::CreateTaskJob(size_t budget_bytes) {
+  auto free_slot_count =
+      static_cast<int>(std::clamp<size_t>(budget_bytes / activation_size_bytes_, 1, INT_MAX));
   for (auto& [step, work] : steps_) {
     free_slot_count -= work.training.CountStoredActivations();
     if (const StatePtr state = states_.Find(step)) {
       if (std::optional<ComputeJob> job = work.validation.CreateJob(state)) return job;
     }
     if (const StatePtr state = states_.FindForTasks(step)) {
-      if (std::optional<ComputeJob> job =
-              work.training.CreateJob(state, free_slot_count, runner_.EstimateCosts())) {
+      if (std::optional<ComputeJob> job = work.training.CreateJob(
+              state, free_slot_count, runner_.EstimateCosts(context_.stage))) {
         return job;
       }
     }
@@ -190,25 +198,40 @@ void Replica::ObserveReplicaCount(size_t replica_count) {
   if (replica_count == 1 && commit_step > *first_commit_step_) solo_commit_step_ = commit_step;
 }
 
-void Replica::Advance(const std::set<ObjectKey>& demand, Archive& archive,
-                      ObjectSources& requests) {
+void Replica::Advance(const std::set<ObjectKey>& demand, Archive& archive) {
   states_.SaveAll(archive);
   if (!runner_.IsBusy()) DropUnneeded();
   ApplyOrders(demand);
-  AddRequests(requests);
-  StartJobs(demand);
+  load_job_ = CreateLoadJob();
 }
 
-// A job that must run alone waits for the running tasks, and no further task overtakes it.
-void Replica::StartJobs(const std::set<ObjectKey>& demand) {
-  std::optional<ComputeJob> job = CreateLoadJob();
-  while (runner_.CanStartTask()) {
-    if (!job) job = CreateReductionJob(demand);
-    if (!job) job = codecs_.CreateJob();
-    if (!job) job = CreateTaskJob();
-    if (!job || (!job->task && runner_.IsBusy())) return;
-    runner_.Start(*std::exchange(job, std::nullopt));
+std::optional<ComputeJob> Replica::CreateJob(const std::set<ObjectKey>& demand,
+                                             size_t activation_budget_bytes) {
+  std::optional<ComputeJob> job = load_job_;
+  if (!job) {
+    job = CreateReductionJob(demand);
+    KeepMoreUrgentJob(codecs_.CreateJob(), job);
+    KeepMoreUrgentJob(CreateTaskJob(activation_budget_bytes), job);
   }
+  if (job) job->label.stage = context_.stage;
+  return job;
+}
+
+size_t Replica::EstimateActivationBytes() const {
+  int count = 1;
+  for (const auto& [step, work] : steps_) count = std::max(count, work.training.GetAssignedCount());
+  return count * activation_size_bytes_;
+}
+
+bool Replica::IsNeeded() const {
+  return std::any_of(steps_.begin(), steps_.end(),
+                     [](const auto& entry) { return entry.second.training.IsNeeded(); });
+}
+
+RemainingWork Replica::EstimateRemainingWork(Step step) const {
+  const StepWork* work = FindOrNull(steps_, step);
+  if (work == nullptr) return {};
+  return work->training.EstimateRemainingWork(runner_.EstimateCosts(context_.stage));
 }
 
 void Replica::AddToInventory(Inventory& inventory) const {
@@ -225,7 +248,11 @@ const StateInfo* Replica::FindNewestStateInfo() const {
 }
 
 Progress Replica::GetProgress() const {
-  Progress progress{epoch_, runner_.EstimateCosts(), {}, context_.node.options.stage};
+  Progress progress{context_.node.epoch,
+                    runner_.EstimateCosts(context_.stage),
+                    {},
+                    context_.stage,
+                    context_.max_sum_bytes};
   for (const auto& [step, work] : steps_) {
     StepProgress& step_progress = progress.steps[step] = work.training.GetProgress();
     step_progress.validation_losses = work.validation.GetLosses();

@@ -13,18 +13,16 @@
 
 namespace farpipe {
 
-// The computing role of a worker: it follows its leader's latest orders, and chooses the next job.
-// Orders only say where work is done; no order can change a result.
+// One stage on one worker: it follows the latest orders of the stage's leader, and proposes the
+// next job. Orders only say where work is done; no order can change a result.
 class Replica {
  public:
-  Replica(Context& context, ObjectReceiver& receiver, StateFetcher& fetcher, const Ledger& ledger);
+  Replica(Context& context, Stage stage, ObjectReceiver& receiver, StateFetcher& fetcher,
+          const Ledger& ledger, const JobRunner& runner);
 
   void SetOrders(const Orders& orders) { orders_ = orders; }
-  // Call first: drops the work of an old epoch. Until that is possible it returns false, and no
-  // other method may be called.
-  bool EnterEpoch();
-  bool CanStartTask() const { return runner_.CanStartTask(); }
-  bool IsIdle() const { return !runner_.IsBusy(); }
+  // Drops the work of the previous epoch. Requires that no job is running.
+  void EnterEpoch();
 
   void OnObject(const ReceivedObject& object);
   SharedBytes FindObject(const ObjectKey& key);
@@ -32,9 +30,19 @@ class Replica {
 
   // Maintains Inventory::solo_commit_step.
   void ObserveReplicaCount(size_t replica_count);
-  // Starts the next jobs and adds the objects that it lacks to `requests`.
-  void Advance(const std::set<ObjectKey>& demand, Archive& archive, ObjectSources& requests);
+  // Applies the orders. `demand` holds the objects that subscribers are waiting for.
+  void Advance(const std::set<ObjectKey>& demand, Archive& archive);
+  // Adds the objects that it lacks.
+  void AddRequests(ObjectSources& requests) const;
+  // Returns its most urgent job. After a job has completed, Advance must be called first.
+  std::optional<ComputeJob> CreateJob(const std::set<ObjectKey>& demand,
+                                      size_t activation_budget_bytes);
 
+  // What it would store if it deferred every weight gradient of a step.
+  size_t EstimateActivationBytes() const;
+  RemainingWork EstimateRemainingWork(Step step) const;
+  // Whether an uncommitted step has work of this replica.
+  bool IsNeeded() const;
   void AddToInventory(Inventory& inventory) const;
   Progress GetProgress() const;
   const StateInfo* FindNewestStateInfo() const;
@@ -47,22 +55,20 @@ class Replica {
 
   void DropUnneeded();
   void ApplyOrders(const std::set<ObjectKey>& demand);
-  void AddRequests(ObjectSources& requests) const;
-  void StartJobs(const std::set<ObjectKey>& demand);
   std::optional<ComputeJob> CreateLoadJob();
   std::optional<ComputeJob> CreateReductionJob(const std::set<ObjectKey>& demand);
-  std::optional<ComputeJob> CreateTaskJob();
+  std::optional<ComputeJob> CreateTaskJob(size_t budget_bytes);
 
   ReplicaContext context_;
   StateFetcher& fetcher_;
   const Ledger& ledger_;
-  int activation_slot_count_;
-  Digest epoch_;
+  const JobRunner& runner_;
+  const size_t activation_size_bytes_;
   // The last commit when it first had the committed state in this epoch.
   std::optional<Step> first_commit_step_;
   std::optional<Step> solo_commit_step_;
   Orders orders_;
-  JobRunner runner_;
+  std::optional<ComputeJob> load_job_;
   StateChain states_;
   CodecCache codecs_;
   std::map<Step, StepWork> steps_;

@@ -14,9 +14,13 @@ struct ReplicaContext {
   Context& node;
   ObjectReceiver& receiver;
   std::shared_ptr<const StageEngine> engine;
+  Stage stage;
+  uint64_t max_sum_bytes = 0;  // Of the encoded sums that the replica has held.
 
-  Stage GetInputBoundary() const { return node.options.stage - 1; }
-  Stage GetOutputBoundary() const { return node.options.stage; }
+  bool IsFirstStage() const { return stage == Stage(0); }
+  bool IsLastStage() const { return stage + 1 == Stage(node.GetStageCount()); }
+  Stage GetInputBoundary() const { return stage - 1; }
+  Stage GetOutputBoundary() const { return stage; }
 };
 
 // The sum of the gradients that a replica has computed itself.

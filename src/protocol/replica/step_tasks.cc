@@ -4,56 +4,78 @@
 
 namespace farpipe {
 
+namespace {
+
 // When its forward tasks have run out, a replica takes one gradient per backward task. It never
 // waits for one if the microbatches in flight cover a round trip through the later stages.
-double ComputeInFlightTarget(Duration round_trip, const TaskCosts& costs) {
-  constexpr double kRoundTripMargin = 1.25;
-  return kRoundTripMargin * static_cast<double>(round_trip.count()) /
-         static_cast<double>(std::max<int64_t>(costs.backward_us, 1));
+constexpr double kRoundTripMargin = 1.25;
+
+}  // namespace
+
+// The window advances by half of its size at a time, because each change renews the subscriptions.
+// It always holds the first unfinished microbatch, so the lowest of all stages can always proceed.
+std::vector<Microbatch> StepTasks::ListWindow() const {
+  const Context& node = context_.node;
+  const int size =
+      std::max(node.options.thresholds.min_window_microbatches, 4 * node.GetStageCount());
+  std::vector<Microbatch> window = assigned_.ListMembersExcept(summed_, size);
+  if (std::ssize(window) < size) return window;
+  const int64_t stride =
+      std::max<int64_t>(int64_t{size} / 2 * node.GetTraining().microbatches / assigned_count_, 1);
+  const int64_t end = (window.front().value() / stride + 2) * stride;
+  std::erase_if(window, [&](Microbatch microbatch) { return microbatch.value() >= end; });
+  return window;
+}
+
+// Another stage may ask for a message that was lost with its receiver, or refused.
+void StepTasks::AddDemandedItems(const TaskOrders& orders, const std::set<ObjectKey>& demand) {
+  for (auto key = demand.lower_bound({step_}); key != demand.end() && key->step == step_; ++key) {
+    const Microbatch microbatch = key->microbatch;
+    const bool is_gradient =
+        key->kind == ObjectKind::kGradient && key->stage == context_.GetInputBoundary();
+    const bool is_activation =
+        key->kind == ObjectKind::kActivation && key->stage == context_.GetOutputBoundary();
+    if ((!is_gradient && !is_activation) || !assigned_.Contains(microbatch) ||
+        (contributes_ && !summed_.Contains(microbatch)) || !FindObject(*key).empty()) {
+      continue;
+    }
+    // Gradients sort first, and their goal includes the activation.
+    items_.try_emplace(microbatch, WorkItem{*FindRoute(orders.routes, microbatch),
+                                            is_gradient ? Goal::kBackward : Goal::kForward});
+  }
 }
 
 void StepTasks::SetOrders(const TaskOrders& orders, bool has_total,
                           const std::set<ObjectKey>& demand) {
-  const bool contributes = orders.contribute && !has_total;
+  contributes_ = orders.contribute && !has_total;
   if (has_total && !HasRunningTask()) sum_.reset();
   is_restart_pending_ = false;
-  has_stopped_ = !contributes && !orders.routes.empty();
   assigned_ = {};
-  duties_.clear();
-  for (const Route& route : orders.routes) assigned_.Insert(route.microbatch);
-  if (contributes) AddSubtractions(orders);
-  for (const Route& route : orders.routes) {
-    const Microbatch microbatch = route.microbatch;
-    const Work& work = work_[microbatch];
-    if (contributes && !summed_.Contains(microbatch)) {
-      duties_.push_back({route, Goal::kAdd});
-    } else if (work.input_gradient.empty() &&
-               demand.contains(
-                   GetKey(ObjectKind::kGradient, context_.GetInputBoundary(), microbatch))) {
-      duties_.push_back({route, Goal::kBackward});
-    } else if (work.output.empty() &&
-               demand.contains(
-                   GetKey(ObjectKind::kActivation, context_.GetOutputBoundary(), microbatch))) {
-      duties_.push_back({route, Goal::kForward});
+  for (const auto& entry : orders.routes) assigned_.InsertAll(entry.second);
+  assigned_count_ = assigned_.size();
+  const std::map<Microbatch, WorkItem> previous_items = std::exchange(items_, {});
+  if (contributes_) {
+    AddSubtractions(orders);
+    for (const Microbatch microbatch : ListWindow()) {
+      items_.try_emplace(microbatch, WorkItem{*FindRoute(orders.routes, microbatch), Goal::kAdd});
     }
   }
-  MicrobatchSet active;
-  for (const Duty& duty : duties_) active.Insert(duty.route.microbatch);
-  for (const Route& route : orders.audits) {
-    if (results_.contains(route.microbatch) || active.Contains(route.microbatch)) continue;
-    work_.try_emplace(route.microbatch);
-    active.Insert(route.microbatch);
-    duties_.push_back({route, Goal::kAudit});
+  AddDemandedItems(orders, demand);
+  for (const auto& [microbatch, route] : orders.audits) {
+    if (!results_.contains(microbatch))
+      items_.try_emplace(microbatch, WorkItem{route, Goal::kAudit});
   }
-  for (auto& [microbatch, work] : work_) {
-    if (!active.Contains(microbatch)) work.activations.reset();
+  for (auto& [microbatch, item] : items_) item.work = &work_[microbatch];
+  for (const auto& [microbatch, item] : previous_items) {
+    if (!items_.contains(microbatch) && !item.work->start_time && item.work->input.empty() &&
+        item.work->output_gradient.empty()) {
+      work_.erase(microbatch);
+    }
   }
-  // While a cluster starts, a replica may own thousands of microbatches for a moment.
-  std::erase_if(work_, [&](const auto& entry) {
-    const auto& [microbatch, work] = entry;
-    return !assigned_.Contains(microbatch) && !active.Contains(microbatch) &&
-           !summed_.Contains(microbatch) && !work.running_task && work.input.empty() &&
-           work.output.empty() && work.output_gradient.empty() && work.input_gradient.empty();
+  std::erase_if(active_, [&](Microbatch microbatch) {
+    Work& work = work_.at(microbatch);
+    if (!items_.contains(microbatch)) work.activations.reset();
+    return work.activations == nullptr && !work.running_task;
   });
 }
 
@@ -64,48 +86,47 @@ void StepTasks::AddSubtractions(const TaskOrders& orders) {
   for (const Microbatch microbatch : orders.subtract.ListMembers()) {
     if (!summed_.Contains(microbatch)) continue;
     has_inputs = has_inputs && HasInput(work_.at(microbatch)) && HasGradient(work_.at(microbatch));
-    duties_.push_back({{microbatch}, Goal::kSubtract});
+    items_[microbatch].goal = Goal::kSubtract;
   }
   const bool was_released = sum_ == nullptr && !summed_.empty();
-  if (has_inputs && !was_released && 2 * static_cast<int>(duties_.size()) <= summed_.size()) return;
+  if (has_inputs && !was_released && 2 * std::ssize(items_) <= summed_.size()) return;
   is_restart_pending_ = HasRunningTask();
   if (is_restart_pending_) return;
   for (const Microbatch microbatch : summed_.ListMembers()) {
     context_.node.RecordEvent({.kind = EventKind::kSubtract,
-                               .stage = context_.node.options.stage,
+                               .stage = context_.stage,
                                .step = step_,
                                .microbatch = microbatch});
   }
-  duties_.clear();
+  items_.clear();
   sum_.reset();
   summed_ = {};
   gradients_digest_ = {};
 }
 
 bool StepTasks::HasRunningTask() const {
-  return std::any_of(work_.begin(), work_.end(),
-                     [](const auto& entry) { return entry.second.running_task.has_value(); });
+  return std::any_of(active_.begin(), active_.end(), [&](Microbatch microbatch) {
+    return work_.at(microbatch).running_task.has_value();
+  });
 }
 
 bool StepTasks::HasInput(const Work& work) const {
-  return context_.node.IsFirstStage() || !work.input.empty();
+  return context_.IsFirstStage() || !work.input.empty();
 }
 
 bool StepTasks::HasGradient(const Work& work) const {
-  return context_.node.IsLastStage() || !work.output_gradient.empty();
+  return context_.IsLastStage() || !work.output_gradient.empty();
 }
 
 void StepTasks::AddRequests(ObjectSources& requests) const {
-  for (const auto& [route, goal] : duties_) {
-    const Work& work = work_.at(route.microbatch);
-    if (!HasInput(work)) {
-      AddRequest(requests,
-                 GetKey(ObjectKind::kActivation, context_.GetInputBoundary(), route.microbatch),
+  for (const auto& [microbatch, item] : items_) {
+    const auto& [route, goal, work] = item;
+    if (!HasInput(*work)) {
+      AddRequest(requests, GetKey(ObjectKind::kActivation, context_.GetInputBoundary(), microbatch),
                  route.upstream);
     }
-    if (goal != Goal::kForward && !HasGradient(work)) {
-      AddRequest(requests,
-                 GetKey(ObjectKind::kGradient, context_.GetOutputBoundary(), route.microbatch),
+    if (goal != Goal::kForward && !HasGradient(*work)) {
+      AddRequest(requests, GetKey(ObjectKind::kGradient, context_.GetOutputBoundary(), microbatch),
                  route.downstream);
     }
   }
@@ -140,55 +161,48 @@ void StepTasks::Discard(const ObjectKey& key) {
   work_.at(key.microbatch).activations.reset();
 }
 
-int StepTasks::CountStoredActivations() const {
-  return static_cast<int>(std::count_if(work_.begin(), work_.end(), [](const auto& entry) {
-    return entry.second.activations != nullptr || entry.second.running_task;
-  }));
-}
-
 bool StepTasks::NeedsMoreInFlight(const TaskCosts& costs) const {
   if (!round_trip_) return false;
   int in_flight_count = 0;
   bool has_waiting_input = false;
-  for (const auto& [route, goal] : duties_) {
-    const Work& work = work_.at(route.microbatch);
-    if (goal == Goal::kAudit) continue;
+  for (const auto& [microbatch, item] : items_) {
+    if (item.goal == Goal::kAudit) continue;
+    const Work& work = *item.work;
     const bool is_started = work.activations != nullptr || work.running_task;
     in_flight_count += is_started && !work.backward_done ? 1 : 0;
     has_waiting_input = has_waiting_input || (!is_started && HasInput(work));
   }
-  return has_waiting_input && in_flight_count < ComputeInFlightTarget(*round_trip_, costs);
+  return has_waiting_input && static_cast<double>(in_flight_count * costs.backward_us) <
+                                  kRoundTripMargin * static_cast<double>(round_trip_->count());
 }
 
 // Beyond the budget, a forward task is repeated later. That pays only while the later stages do not
 // have enough microbatches in flight.
 bool StepTasks::IsFilling() const {
-  const auto in_flight_count = std::count_if(duties_.begin(), duties_.end(), [&](const Duty& duty) {
-    const Work& work = work_.at(duty.route.microbatch);
-    return !work.output.empty() && !HasGradient(work);
+  const auto in_flight_count = std::count_if(items_.begin(), items_.end(), [&](const auto& entry) {
+    return !entry.second.work->output.empty() && !HasGradient(*entry.second.work);
   });
-  return in_flight_count <
-         2 * (Stage(context_.node.GetStageCount() - 1) - context_.node.options.stage);
+  return in_flight_count < 2 * (Stage(context_.node.GetStageCount() - 1) - context_.stage);
 }
 
 // A stored microbatch waits only for later stages, and the last stage waits for none, so a full
 // budget cannot deadlock.
-StepTasks::Rank StepTasks::GetRank(const Duty& duty, const Work& work,
-                                   const RankInputs& inputs) const {
-  if (duty.goal == Goal::kAudit) {
-    return HasInput(work) && HasGradient(work) ? Rank::kAudit : Rank::kBlocked;
+JobRank StepTasks::GetRank(const WorkItem& item, const RankInputs& inputs) const {
+  const Work& work = *item.work;
+  if (item.goal == Goal::kAudit) {
+    return HasInput(work) && HasGradient(work) ? JobRank::kAudit : JobRank::kBlocked;
   }
-  if (work.activations != nullptr && duty.goal != Goal::kForward) {
-    if (!work.backward_done) return HasGradient(work) ? Rank::kBackward : Rank::kBlocked;
+  if (work.activations != nullptr && item.goal != Goal::kForward) {
+    if (!work.backward_done) return HasGradient(work) ? JobRank::kBackward : JobRank::kBlocked;
     const bool blocks_forward = inputs.needs_more_in_flight && !inputs.has_free_slot;
-    return blocks_forward ? Rank::kFeedsPipeline : Rank::kWeightGradient;
+    return blocks_forward ? JobRank::kFeedsPipeline : JobRank::kWeightGradient;
   }
-  if (!HasInput(work)) return Rank::kBlocked;
-  if (inputs.has_free_slot || duty.goal == Goal::kForward) {
-    return inputs.needs_more_in_flight ? Rank::kFeedsPipeline : Rank::kForward;
+  if (!HasInput(work)) return JobRank::kBlocked;
+  if (inputs.has_free_slot || item.goal == Goal::kForward) {
+    return inputs.needs_more_in_flight ? JobRank::kFeedsPipeline : JobRank::kForward;
   }
-  if (HasGradient(work)) return Rank::kForwardOverBudget;
-  return work.output.empty() && inputs.is_filling ? Rank::kForwardUnstored : Rank::kBlocked;
+  if (HasGradient(work)) return JobRank::kForwardOverBudget;
+  return work.output.empty() && inputs.is_filling ? JobRank::kForwardUnstored : JobRank::kBlocked;
 }
 
 std::optional<ComputeJob> StepTasks::CreateJob(const StatePtr& state, int free_slot_count,
@@ -196,151 +210,50 @@ std::optional<ComputeJob> StepTasks::CreateJob(const StatePtr& state, int free_s
   const std::optional<CodecPtr> codec = codecs_.Find(step_);
   if (!codec || is_restart_pending_) return std::nullopt;
   const RankInputs inputs{.has_free_slot = free_slot_count > 0,
-                          .is_filling = IsFilling(),
+                          .is_filling = free_slot_count <= 0 && IsFilling(),
                           .needs_more_in_flight = NeedsMoreInFlight(costs)};
   // Concurrent tasks never add to the one microbatch by which the budget may be exceeded.
   const bool may_allocate = inputs.has_free_slot || !HasRunningTask();
-
-  const Duty* best = nullptr;
-  Rank best_rank = Rank::kBlocked;
-  for (const Duty& duty : duties_) {
-    const Work& work = work_.at(duty.route.microbatch);
-    if (work.running_task || (work.activations == nullptr && !may_allocate)) continue;
-    const Rank rank = GetRank(duty, work, inputs);
-    if (rank < best_rank) {
-      best = &duty;
-      best_rank = rank;
+  Microbatch microbatch;
+  JobRank rank = JobRank::kBlocked;
+  for (const auto& [candidate, item] : items_) {
+    if (item.work->running_task || (item.work->activations == nullptr && !may_allocate)) continue;
+    if (const JobRank candidate_rank = GetRank(item, inputs); candidate_rank < rank) {
+      microbatch = candidate;
+      rank = candidate_rank;
     }
   }
-  if (best == nullptr) return std::nullopt;
-  const Microbatch microbatch = best->route.microbatch;
-  const Work& work = work_.at(microbatch);
-  if (work.activations == nullptr || best->goal == Goal::kForward) {
-    return CreateForwardJob(state, *codec, microbatch,
-                            best->goal != Goal::kForward && best_rank != Rank::kForwardUnstored);
+  if (rank == JobRank::kBlocked) return std::nullopt;
+  const auto& [route, goal, work] = items_.at(microbatch);
+  ComputeJob job;
+  if (work->activations == nullptr || goal == Goal::kForward) {
+    job = CreateForwardJob(state, *codec, microbatch,
+                           goal != Goal::kForward && rank != JobRank::kForwardUnstored);
+  } else {
+    job = work->backward_done ? CreateWeightGradientJob(microbatch, goal)
+                              : CreateBackwardJob(microbatch);
   }
-  if (!work.backward_done) return CreateBackwardJob(microbatch);
-  return CreateWeightGradientJob(microbatch, best->goal);
-}
-
-// Sets the microbatch's `running_task` until `job` completes or fails.
-ComputeJob StepTasks::MarkRunning(ComputeJob job) {
-  Work& work = work_.at(job.label.microbatch);
-  work.running_task = job.task;
-  job.run = [&work, run = std::move(job.run)](ThreadPool& pool) -> Completion {
-    return [&work, completion = run(pool)] {
-      work.running_task.reset();
-      completion();
-    };
-  };
-  job.on_failure = [&work, on_failure = std::move(job.on_failure)](bool was_refused) {
-    work.running_task.reset();
-    on_failure(was_refused);
-  };
+  // The next step needs the earliest stage's update first.
+  job.priority = {step_, rank,
+                  rank == JobRank::kWeightGradient ? context_.stage.value() : microbatch.value()};
   return job;
 }
 
-ComputeJob StepTasks::CreateForwardJob(const StatePtr& state, const CodecPtr& codec,
-                                       Microbatch microbatch, bool stores) {
-  std::optional<Time>& start_time = work_.at(microbatch).start_time;
-  if (!start_time) start_time = context_.node.now;
-  const ObjectKey input_key =
-      GetKey(ObjectKind::kActivation, context_.GetInputBoundary(), microbatch);
-  const auto run =
-      [this, engine = context_.engine, state, input_key, microbatch, stores,
-       input = StageInput{codec, work_.at(microbatch).input}](ThreadPool& pool) -> Completion {
-    ForwardResult result = engine->RunForward(state, input_key.step, microbatch, input, pool);
-    if (!stores) result.activations.reset();
-    return [this, input_key, microbatch, result, decoded = TraceInput(input),
-            encoded = TraceMessage(result.message)] {
-      Work& work = work_.at(microbatch);
-      work.output = result.message;
-      work.activations = result.activations;
-      work.backward_done = false;
-      work.output_codec_digest = encoded ? encoded->codec_digest : Digest();
-      work.inputs_digest = decoded ? decoded->digest : Digest();
-      RecordMessageEvent(context_.node, EventKind::kDecode, input_key, decoded);
-      RecordMessageEvent(context_.node, EventKind::kEncode,
-                         GetKey(ObjectKind::kActivation, context_.GetOutputBoundary(), microbatch),
-                         encoded);
-    };
-  };
-  const auto on_failure = [this, input_key](bool was_refused) {
-    if (!was_refused) return;
-    GetMessage(input_key) = {};
-    context_.receiver.MarkRefused(input_key);
-    codecs_.Discard(step_);
-  };
-  return MarkRunning({{"forward", step_, microbatch}, TaskKind::kForward, run, on_failure});
-}
-
-ComputeJob StepTasks::CreateBackwardJob(Microbatch microbatch) {
-  const Work& current = work_.at(microbatch);
-  const ObjectKey input_key =
-      GetKey(ObjectKind::kGradient, context_.GetOutputBoundary(), microbatch);
-  const auto run = [this, engine = context_.engine, input_key, microbatch,
-                    activations = current.activations, gradient = current.output_gradient,
-                    pinned_codec = current.output_codec_digest](ThreadPool& pool) -> Completion {
-    const SharedBytes message = engine->RunBackward(*activations, gradient, pool);
-    std::optional<MessageTrace> decoded = TraceMessage(gradient);
-    if (decoded) decoded->codec_digest = pinned_codec;
-    return [this, input_key, microbatch, message, decoded, encoded = TraceMessage(message)] {
-      Work& work = work_.at(microbatch);
-      work.input_gradient = message;
-      work.backward_done = true;
-      if (decoded) work.inputs_digest = work.inputs_digest + decoded->digest;
-      RecordMessageEvent(context_.node, EventKind::kDecode, input_key, decoded);
-      RecordMessageEvent(context_.node, EventKind::kEncode,
-                         GetKey(ObjectKind::kGradient, context_.GetInputBoundary(), microbatch),
-                         encoded);
-    };
-  };
-  const auto on_failure = [this, input_key](bool was_refused) {
-    if (was_refused) {
-      GetMessage(input_key) = {};
-      context_.receiver.MarkRefused(input_key);
-    } else {
-      work_.at(input_key.microbatch).activations.reset();
-    }
-  };
-  return MarkRunning({{"backward", step_, microbatch}, TaskKind::kBackward, run, on_failure});
-}
-
-ComputeJob StepTasks::CreateWeightGradientJob(Microbatch microbatch, Goal goal) {
-  if (goal == Goal::kAdd && sum_ == nullptr) sum_ = context_.engine->CreateSum(step_);
-  const bool changes_sum = goal == Goal::kAdd || goal == Goal::kSubtract;
-  const auto run = [this, engine = context_.engine, microbatch, goal,
-                    activations = work_.at(microbatch).activations,
-                    sum = changes_sum ? sum_ : nullptr](ThreadPool& pool) -> Completion {
-    const Digest digest =
-        engine->RunWeightGradient(*activations, sum.get(), goal == Goal::kSubtract ? -1 : 1, pool);
-    return [this, microbatch, goal, digest] { OnWeightGradient(microbatch, goal, digest); };
-  };
-  const auto on_failure = [this, microbatch](bool) { work_.at(microbatch).activations.reset(); };
-  return MarkRunning(
-      {{"weight_gradient", step_, microbatch}, TaskKind::kWeightGradient, run, on_failure});
-}
-
-void StepTasks::OnWeightGradient(Microbatch microbatch, Goal goal, Digest digest) {
-  work_.at(microbatch).activations.reset();
-  if (goal == Goal::kAdd && !sample_) sample_ = microbatch;
-  if (goal == Goal::kAudit || sample_ == microbatch) {
-    results_.try_emplace(microbatch, TaskResult{work_.at(microbatch).inputs_digest, digest});
+RemainingWork StepTasks::EstimateRemainingWork(const TaskCosts& costs) const {
+  RemainingWork remaining;
+  if (contributes_) remaining.own_us = CountUnfinished() * costs.GetTotal();
+  for (const auto& [microbatch, item] : items_) {
+    if (item.goal == Goal::kAudit) remaining.audit_us += costs.GetTotal();
+    if (item.work->activations == nullptr || (item.goal != Goal::kAdd && item.goal != Goal::kAudit))
+      continue;
+    (item.goal == Goal::kAdd ? remaining.own_us : remaining.audit_us) -=
+        costs.forward_us + (item.work->backward_done ? costs.backward_us : 0);
   }
-  if (goal == Goal::kAdd) {
-    summed_.Insert(microbatch);
-    gradients_digest_ = gradients_digest_ + digest;
-  } else if (goal == Goal::kSubtract) {
-    summed_.Erase(microbatch);
-    gradients_digest_ = gradients_digest_ - digest;
-  } else {
-    return;
-  }
-  context_.node.RecordEvent({.kind = goal == Goal::kAdd ? EventKind::kAdd : EventKind::kSubtract,
-                             .stage = context_.node.options.stage,
-                             .step = step_,
-                             .microbatch = microbatch,
-                             .digest = digest});
+  return remaining;
+}
+
+int StepTasks::CountUnfinished() const {
+  return static_cast<int>(assigned_.ListMembersExcept(summed_, SIZE_MAX).size());
 }
 
 std::optional<OwnSum> StepTasks::FindSum(const MicrobatchSet& microbatches) const {
@@ -354,7 +267,7 @@ StepProgress StepTasks::GetProgress() const {
                         .summed = summed_,
                         .sample = sample_,
                         .results = results_,
-                        .has_stopped = has_stopped_};
+                        .has_stopped = !contributes_ && !assigned_.empty()};
   for (const auto& [microbatch, work] : work_) {
     const bool is_running_forward = work.running_task == TaskKind::kForward;
     if (is_running_forward) progress.forward_started.Insert(microbatch);

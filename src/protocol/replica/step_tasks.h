@@ -12,9 +12,11 @@
 
 namespace farpipe {
 
-// Forward tasks precede backward tasks while fewer microbatches than this are between the two.
-// `round_trip` is from the start of a forward task until its gradient arrives.
-double ComputeInFlightTarget(Duration round_trip, const TaskCosts& costs);
+// The time of the tasks that a replica has still to run in a step.
+struct RemainingWork {
+  int64_t own_us = 0;
+  int64_t audit_us = 0;
+};
 
 // One replica's microbatches of one step. It keeps every message that it has received or produced
 // until the step commits, and computes whatever its orders or its subscribers lack.
@@ -31,12 +33,16 @@ class StepTasks {
   // Forgets a message that a subscriber has refused, so that it is recomputed.
   void Discard(const ObjectKey& key);
 
-  // Returns the most urgent task of a microbatch that has none running; the caller must start it.
+  // Returns the most urgent task of a microbatch that has none running.
   // `free_slot_count` more activations fit in the memory budget.
   std::optional<ComputeJob> CreateJob(const StatePtr& state, int free_slot_count,
                                       const TaskCosts& costs);
   // Includes those of running tasks.
-  int CountStoredActivations() const;
+  int CountStoredActivations() const { return static_cast<int>(active_.size()); }
+  int GetAssignedCount() const { return assigned_count_; }
+  // Whether the stage's commit of this step may depend on this replica.
+  bool IsNeeded() const { return !assigned_.empty() || !items_.empty() || !results_.empty(); }
+  RemainingWork EstimateRemainingWork(const TaskCosts& costs) const;
 
   // Returns the sum if it holds exactly `microbatches`.
   std::optional<OwnSum> FindSum(const MicrobatchSet& microbatches) const;
@@ -45,10 +51,6 @@ class StepTasks {
  private:
   // How far a microbatch must be taken.
   enum class Goal : uint8_t { kForward, kBackward, kAdd, kSubtract, kAudit };
-  struct Duty {
-    Route route;
-    Goal goal;
-  };
   struct Work {
     SharedBytes input;
     SharedBytes output;
@@ -61,16 +63,10 @@ class StepTasks {
     Digest output_codec_digest;
     Digest inputs_digest;
   };
-  // From the most urgent. Within a rank, the lowest microbatch comes first.
-  enum class Rank : uint8_t {
-    kFeedsPipeline,  // A forward task, or a weight gradient that frees a slot for one.
-    kBackward,
-    kForward,
-    kWeightGradient,
-    kForwardOverBudget,
-    kForwardUnstored,
-    kAudit,
-    kBlocked
+  struct WorkItem {
+    Route route;
+    Goal goal = Goal::kAdd;
+    Work* work = nullptr;
   };
   struct RankInputs {
     bool has_free_slot;
@@ -82,13 +78,16 @@ class StepTasks {
     return {step_, kind, boundary, microbatch};
   }
   SharedBytes& GetMessage(const ObjectKey& key);
+  std::vector<Microbatch> ListWindow() const;
+  int CountUnfinished() const;
+  void AddDemandedItems(const TaskOrders& orders, const std::set<ObjectKey>& demand);
   void AddSubtractions(const TaskOrders& orders);
   bool HasRunningTask() const;
   bool HasInput(const Work& work) const;
   bool HasGradient(const Work& work) const;
   bool NeedsMoreInFlight(const TaskCosts& costs) const;
   bool IsFilling() const;
-  Rank GetRank(const Duty& duty, const Work& work, const RankInputs& inputs) const;
+  JobRank GetRank(const WorkItem& item, const RankInputs& inputs) const;
   ComputeJob MarkRunning(ComputeJob job);
   ComputeJob CreateForwardJob(const StatePtr& state, const CodecPtr& codec, Microbatch microbatch,
                               bool stores);
@@ -100,8 +99,10 @@ class StepTasks {
   CodecCache& codecs_;
   Step step_;
   MicrobatchSet assigned_;
-  bool has_stopped_ = false;
-  std::vector<Duty> duties_;
+  int assigned_count_ = 0;
+  bool contributes_ = false;
+  std::map<Microbatch, WorkItem> items_;  // Bounded, however many microbatches are assigned.
+  std::set<Microbatch> active_;           // With stored activations or a running task.
   std::map<Microbatch, Work> work_;
   std::shared_ptr<GradientSum> sum_;
   MicrobatchSet summed_;

@@ -2,29 +2,28 @@
 
 namespace farpipe {
 
-void ValidationTasks::SetOrders(const std::vector<Route>& routes,
+void ValidationTasks::SetOrders(const std::map<Microbatch, Route>& routes,
                                 const std::set<ObjectKey>& demand) {
   pending_.clear();
-  for (const Route& route : routes) {
-    const ObjectKey output_key = GetKey(context_.GetOutputBoundary(), route.microbatch);
-    if (context_.node.IsLastStage()
-            ? !losses_.contains(route.microbatch)
-            : demand.contains(output_key) && !messages_.contains(output_key)) {
-      pending_.push_back(route);
+  for (const auto& [microbatch, route] : routes) {
+    const ObjectKey output_key = GetKey(context_.GetOutputBoundary(), microbatch);
+    if (context_.IsLastStage() ? !losses_.contains(microbatch)
+                               : demand.contains(output_key) && !messages_.contains(output_key)) {
+      pending_.emplace(microbatch, route);
     }
   }
 }
 
 void ValidationTasks::AddRequests(ObjectSources& requests) const {
-  if (context_.node.IsFirstStage()) return;
-  for (const Route& route : pending_) {
-    const ObjectKey key = GetKey(context_.GetInputBoundary(), route.microbatch);
+  if (context_.IsFirstStage()) return;
+  for (const auto& [microbatch, route] : pending_) {
+    const ObjectKey key = GetKey(context_.GetInputBoundary(), microbatch);
     if (!messages_.contains(key)) AddRequest(requests, key, route.upstream);
   }
   // The source must not change while microbatches finish, or the transfer would start again.
   const auto last = std::find_if(pending_.rbegin(), pending_.rend(),
-                                 [](const Route& route) { return !route.upstream.empty(); });
-  if (last != pending_.rend()) codecs_.AddRequests(GetCodecStep(), last->upstream, requests);
+                                 [](const auto& entry) { return !entry.second.upstream.empty(); });
+  if (last != pending_.rend()) codecs_.AddRequests(GetCodecStep(), last->second.upstream, requests);
 }
 
 SharedBytes ValidationTasks::FindObject(const ObjectKey& key) const {
@@ -34,13 +33,13 @@ SharedBytes ValidationTasks::FindObject(const ObjectKey& key) const {
 
 std::optional<ComputeJob> ValidationTasks::CreateJob(const StatePtr& state) {
   const std::optional<CodecPtr> codec = codecs_.Find(GetCodecStep());
-  const auto route = std::find_if(pending_.begin(), pending_.end(), [&](const Route& candidate) {
-    return context_.node.IsFirstStage() ||
-           messages_.contains(GetKey(context_.GetInputBoundary(), candidate.microbatch));
+  const auto route = std::find_if(pending_.begin(), pending_.end(), [&](const auto& candidate) {
+    return context_.IsFirstStage() ||
+           messages_.contains(GetKey(context_.GetInputBoundary(), candidate.first));
   });
   if (!codec || route == pending_.end()) return std::nullopt;
-  const ObjectKey input_key = GetKey(context_.GetInputBoundary(), route->microbatch);
-  const ObjectKey output_key = GetKey(context_.GetOutputBoundary(), route->microbatch);
+  const ObjectKey input_key = GetKey(context_.GetInputBoundary(), route->first);
+  const ObjectKey output_key = GetKey(context_.GetOutputBoundary(), route->first);
   const auto run = [this, engine = context_.engine, state, input_key, output_key,
                     input =
                         StageInput{*codec, FindObject(input_key)}](ThreadPool& pool) -> Completion {
@@ -48,7 +47,7 @@ std::optional<ComputeJob> ValidationTasks::CreateJob(const StatePtr& state) {
     return [this, input_key, output_key, result, decoded = TraceInput(input),
             encoded = TraceMessage(result.message)] {
       messages_.erase(input_key);
-      if (context_.node.IsLastStage()) {
+      if (context_.IsLastStage()) {
         losses_[input_key.microbatch] = result.loss_sum;
       } else {
         messages_[output_key] = result.message;
@@ -63,7 +62,8 @@ std::optional<ComputeJob> ValidationTasks::CreateJob(const StatePtr& state) {
     context_.receiver.MarkRefused(input_key);
     codecs_.Discard(GetCodecStep());
   };
-  return ComputeJob{{"validation", step_, route->microbatch}, std::nullopt, run, on_failure};
+  return ComputeJob{{"validation", step_, route->first}, std::nullopt, run, on_failure, nullptr,
+                    {step_, JobRank::kValidation}};
 }
 
 }  // namespace farpipe

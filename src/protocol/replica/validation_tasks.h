@@ -18,7 +18,7 @@ class ValidationTasks {
   ValidationTasks(ReplicaContext& context, CodecCache& codecs, Step step)
       : context_(context), codecs_(codecs), step_(step) {}
 
-  void SetOrders(const std::vector<Route>& routes, const std::set<ObjectKey>& demand);
+  void SetOrders(const std::map<Microbatch, Route>& routes, const std::set<ObjectKey>& demand);
   void AddRequests(ObjectSources& requests) const;
   void OnObject(const ReceivedObject& object) { messages_[object.key] = object.bytes; }
   SharedBytes FindObject(const ObjectKey& key) const;
@@ -37,7 +37,7 @@ class ValidationTasks {
   ReplicaContext& context_;
   CodecCache& codecs_;
   Step step_;
-  std::vector<Route> pending_;
+  std::map<Microbatch, Route> pending_;
   std::map<ObjectKey, SharedBytes> messages_;
   std::map<Microbatch, int64_t> losses_;
 };

@@ -69,17 +69,12 @@ bool AddAuditOrders(const StageEvidence& evidence, const StepPlan& plan,
     // The inputs come from the member that offers the sample, or else from where its owner's do.
     const size_t target = offering_member.value_or(plan.owners()[sample.value()]);
     const WorkerName& target_name = plan.members()[target]->GetName();
-    Route route{sample, target_name, target_name};
-    if (!offering_member) {
-      const std::vector<Route>& routes = orders[target].tasks.routes;
-      route = *std::find_if(routes.begin(), routes.end(), [&, sample = sample](const Route& own) {
-        return own.microbatch == sample;
-      });
-    }
+    const Route route = offering_member ? Route{target_name, target_name}
+                                        : *FindRoute(orders[target].tasks.routes, sample);
     const std::optional<size_t> auditor =
         results.contains(target_name) ? FindNextAuditor(plan.members(), target, results) : target;
     if (!auditor) continue;
-    orders[*auditor].tasks.audits.push_back(route);
+    orders[*auditor].tasks.audits.emplace(sample, route);
     breaks_tie |= !AreUnanimous(results);
   }
   return breaks_tie;

@@ -65,7 +65,7 @@ const ReplicaView& CatchUpPlanner::FindRingSource(const StageView& view, const R
   for (size_t distance = 1;; ++distance) {
     FARPIPE_CHECK(distance < sites_.size());
     const std::string& site =
-        sites_[GetRingPredecessor(context_.options.stage, sites_.size(), own_index, distance)];
+        sites_[GetRingPredecessor(view.stage, sites_.size(), own_index, distance)];
     const ReplicaView* requester = nullptr;
     for (const ReplicaView& other : view.replicas) {
       if (other.presence->site != site) continue;

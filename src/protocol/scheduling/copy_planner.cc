@@ -75,8 +75,7 @@ const Presence* CopyPlanner::FindTarget(const Holders& holders, bool mirrors,
                                         const Holders& skipped) const {
   const bool needs_site = mirrors && !holders.empty() && !SpansSites(holders);
   if (holders.size() >= kCopyCount && !needs_site) return nullptr;
-  const NodeOptions& own = context_.options;
-  const std::string& site = holders.empty() ? own.site : holders.front()->site;
+  const std::string& site = holders.empty() ? context_.options.site : holders.front()->site;
   const Presence* best = nullptr;
   CopyTargetRank best_rank;
   for (const Presence* worker : membership_.ListReachable()) {
@@ -86,7 +85,7 @@ const Presence* CopyPlanner::FindTarget(const Holders& holders, bool mirrors,
       continue;
     }
     const CopyTargetRank rank =
-        RankCopyTarget(*worker, own.stage, site, needs_site, GetPenaltyTime(worker->name));
+        RankCopyTarget(*worker, stage_, site, needs_site, GetPenaltyTime(worker->name));
     if (best == nullptr || rank < best_rank) {
       best = worker;
       best_rank = rank;

@@ -19,8 +19,8 @@ CopyTargetRank RankCopyTarget(const Presence& worker, Stage stage, const std::st
 // Decides where the further copies of a stage's states go.
 class CopyPlanner {
  public:
-  CopyPlanner(const Context& context, const Membership& membership)
-      : context_(context), membership_(membership) {}
+  CopyPlanner(const Context& context, Stage stage, const Membership& membership)
+      : context_(context), stage_(stage), membership_(membership) {}
 
   // Whether the state is on two disks in two sites, as far as the reachable workers allow.
   bool IsMirrored(const StateView& state) const;
@@ -58,6 +58,7 @@ class CopyPlanner {
   void SelectSnapshot(const StageView& view, const RetentionLimits& limits);
 
   const Context& context_;
+  const Stage stage_;
   const Membership& membership_;
   std::optional<Step> mirroring_step_;
   std::map<Step, SaveTimes> save_times_;

@@ -2,36 +2,36 @@
 
 #include "protocol/batching.h"
 #include "protocol/scheduling/plan_orders.h"
-#include "protocol/scheduling/site_lanes.h"
 #include "protocol/scheduling/stage_status.h"
 
 namespace farpipe {
 namespace {
 
-constexpr float kSpeedTolerance = 0.08F;
+// A measured time is reported again within a step if it changes by this part.
+constexpr int64_t kTimeToleranceDivisor = 6;
+// A step with many microbatches waits this long for the coordinator's first shares.
+constexpr Duration kMaxSharesWait = seconds(30);
 
-const Placement* FindPlacement(const StageSummary* summary, Step step) {
-  return summary != nullptr ? FindOrNull(summary->placements, step) : nullptr;
+const Placement* FindPlacement(const StageSummary* summary,
+                               std::map<Step, Placement> StageSummary::*placements, Step step) {
+  return summary != nullptr ? FindOrNull(summary->*placements, step) : nullptr;
 }
 
 }  // namespace
 
-Leader::Leader(Context& context, Overlay& overlay, const Ledger& ledger,
-               InvalidationLog& invalidations, const LeaderInboxes& inboxes)
+Leader::Leader(Context& context, Stage stage, Overlay& overlay, const Ledger& ledger,
+               InvalidationLog& invalidations, const StageInboxes& inboxes)
     : context_(context),
+      stage_(stage),
       overlay_(overlay),
       ledger_(ledger),
-      inboxes_(inboxes),
-      committer_(context, context.options.stage, overlay.membership(), ledger, invalidations,
-                 inboxes),
-      run_(context, overlay.membership(), ledger, inboxes.summaries),
-      copy_planner_(context, overlay.membership()),
+      inboxes_(inboxes[stage.value()]),
+      committer_(context, stage, overlay.membership(), ledger, invalidations, inboxes_),
+      run_(context, overlay.membership(), ledger, inboxes),
+      copy_planner_(context, stage, overlay.membership()),
       catch_up_planner_(context, overlay.membership()),
-      rebalancer_(context, overlay.membership(), run_),
-      donor_(context),
-      start_gate_(context),
-      exchange_timer_(context),
-      report_gate_(context.now) {}
+      report_gate_(context.now),
+      creation_time_(context.now) {}
 
 // Orders from an old commit, or from a part of the stage, would make replicas discard good work.
 bool Leader::IsInformed(const StageView& view) {
@@ -44,7 +44,7 @@ bool Leader::IsInformed(const StageView& view) {
 }
 
 StageSummary Leader::SummarizeStates(const StageView& view) const {
-  StageSummary summary{context_.options.stage, context_.epoch, view.commit_step};
+  StageSummary summary{stage_, context_.epoch, view.commit_step};
   for (const auto& [step, state] : view.states) {
     summary.available_steps.insert(step);
     if (context_.retention.IsSnapshotStep(step) && copy_planner_.IsMirrored(state)) {
@@ -54,83 +54,76 @@ StageSummary Leader::SummarizeStates(const StageView& view) const {
   return summary;
 }
 
-// Speeds are sampled once per step and after a large change, so that their noise causes no traffic.
-std::vector<Capacities> Leader::UpdateCapacities(const StageView& view) {
-  Capacities current;
+// Times are sampled once per step and after a large change, so that their noise causes no traffic.
+void Leader::PublishTimes(const StageView& view) {
+  // The solver needs every stage. While a cluster starts, this saves many short-lived sessions.
+  for (Stage stage; stage < Stage(context_.GetStageCount()); ++stage) {
+    if (overlay_.membership().FindLeader(stage) == nullptr) return;
+  }
+  StageTimes times{stage_, view.front_step + 1};
+  for (const auto& [step, plan] : plans_) {
+    if (plan.has_started()) times.unstarted_step = std::max(times.unstarted_step, step + 1);
+  }
   for (const ReplicaView& replica : view.replicas) {
     if (!view.IsCurrent(replica, view.front_step + 1)) continue;
-    SiteCapacity& capacity = current[replica.presence->site];
-    ++capacity.replica_count;
-    capacity.microbatches_per_second += replica.GetMicrobatchesPerSecond();
+    const TaskCosts costs = replica.progress != nullptr ? replica.progress->costs : TaskCosts();
+    if (replica.progress != nullptr)
+      times.sum_bytes = std::max(times.sum_bytes, replica.progress->max_sum_bytes);
+    times.replicas.push_back(
+        {replica.GetName(), costs.is_complete ? replica.costs.GetTotal() : 0, costs.update_us});
   }
-  const auto is_similar = [](const auto& left, const auto& right) {
-    const float speed = right.second.microbatches_per_second;
-    return left.first == right.first && left.second.replica_count == right.second.replica_count &&
-           std::abs(left.second.microbatches_per_second - speed) <= kSpeedTolerance * speed;
+  const auto is_similar = [](const ReplicaTimes& left, const ReplicaTimes& right) {
+    return left.worker == right.worker && std::abs(left.microbatch_us - right.microbatch_us) <=
+                                              right.microbatch_us / kTimeToleranceDivisor;
   };
-  if (std::exchange(capacities_step_, view.front_step) != view.front_step ||
-      !std::equal(current.begin(), current.end(), capacities_.begin(), capacities_.end(),
-                  is_similar)) {
-    capacities_ = std::move(current);
+  if (times.unstarted_step != times_.unstarted_step ||
+      !std::equal(times.replicas.begin(), times.replicas.end(), times_.replicas.begin(),
+                  times_.replicas.end(), is_similar)) {
+    times_ = std::move(times);
   }
-  std::vector<Capacities> all;
-  for (Stage stage; stage < Stage(context_.GetStageCount()); ++stage) {
-    const StageSummary* summary = run_.FindSummary(stage);
-    if (summary == nullptr && stage != context_.options.stage) return {};
-    all.push_back(stage == context_.options.stage ? capacities_ : summary->capacities);
+  if (const Presence* coordinator = overlay_.membership().FindCoordinator()) {
+    overlay_.Publish(coordinator->name, times_);
   }
-  return all;
 }
 
-void Leader::UpdateMoves(const StageView& view, const std::vector<Capacities>& capacities) {
-  if (context_.IsFirstStage() && !plans_.empty()) {
-    rebalancer_.Update(capacities, plans_.rbegin()->second.lanes().shares, donor_.spare_replicas());
-  }
-  const StageSummary* first_stage = run_.FindSummary(Stage(0));
-  donor_.Update(view, first_stage != nullptr && !context_.IsFirstStage() ? first_stage->moves
-                                                                         : rebalancer_.moves());
+const StageShares* Leader::FindShares() const {
+  const Presence* coordinator = overlay_.membership().FindCoordinator();
+  return coordinator != nullptr ? inboxes_.shares.Find(coordinator->name) : nullptr;
+}
+
+// The first few replicas of a large cluster must not take the whole first step.
+bool Leader::MayPlan(const StageView& view) const {
+  const auto has_work = [](const ReplicaView& replica) {
+    return replica.progress != nullptr && !replica.progress->steps.empty();
+  };
+  return !plans_.empty() || FindShares() != nullptr ||
+         context_.GetTraining().microbatches <=
+             context_.options.thresholds.max_small_step_microbatches ||
+         context_.now >= creation_time_ + kMaxSharesWait ||
+         std::any_of(view.replicas.begin(), view.replicas.end(), has_work);
 }
 
 // Plans exist one step ahead of the work, so that subscriptions are in place when it starts. The
 // plan of the base step remains for replicas that are still receiving its sums.
-void Leader::UpdatePlans(const StageView& view, const std::vector<Capacities>& capacities) {
+void Leader::UpdatePlans(const StageView& view) {
   const Step last_step =
       std::min(context_.GetFinalStep(), view.front_step + 2 + context_.GetTraining().update_delay);
   std::erase_if(plans_, [&](const auto& entry) {
     return entry.first < view.base_step || entry.first > last_step;
   });
   for (Step step = view.base_step + 1; step <= last_step; ++step) {
-    // Stage 0 may plan the step later, and will probably keep its shares.
-    const StepPlan* previous = FindOrNull(plans_, step - 1);
-    plans_.try_emplace(step, context_, step,
-                       previous != nullptr ? previous->lanes().shares : SiteShares());
+    plans_.try_emplace(step, context_, step);
   }
-  if (context_.IsFirstStage()) exchange_timer_.Update(view);
-  const StageSummary* first_stage = run_.FindSummary(Stage(0));
-  const ScaleThresholds& thresholds = context_.options.thresholds;
-  const Capacities site_speeds = context_.IsFirstStage()
-                                     ? FindSlowestStages(capacities, thresholds.min_lane_replicas)
-                                     : Capacities();
-  for (auto& [step, plan] : plans_) {
-    SiteLanes lanes = plan.lanes();
-    if (context_.IsFirstStage() && (!plan.is_imminent() || lanes.shares.empty())) {
-      lanes.shares = ChooseSiteShares(capacities, context_.GetTraining().microbatches, lanes.shares,
-                                      thresholds, exchange_timer_.EstimateDuration());
-    } else if (first_stage != nullptr && first_stage->lanes.contains(step)) {
-      lanes = first_stage->lanes.at(step);
-    }
-    plan.Update(view, lanes, site_speeds, donor_.leavers());
-  }
+  for (auto& [step, plan] : plans_) plan.Update(view, FindShares());
 }
 
 bool Leader::AddPlanOrders(const StageView& view, const StepPlan& plan,
                            OrdersByWorker& orders) const {
   const Step step = plan.step();
-  const Stage stage = context_.options.stage;
-  std::vector<MemberOrders> member_orders =
-      CreateMemberOrders(context_, overlay_.membership(), view, plan,
-                         {FindPlacement(run_.FindSummary(stage - 1), step),
-                          FindPlacement(run_.FindSummary(stage + 1), step)});
+  std::vector<MemberOrders> member_orders = CreateMemberOrders(
+      context_, overlay_.membership(), view, plan,
+      {FindPlacement(run_.FindSummary(stage_ - 1), &StageSummary::forward_placements, step),
+       FindPlacement(run_.FindSummary(stage_ + 1), &StageSummary::backward_placements, step)});
   const bool breaks_tie = step > view.base_step && committer_.NeedsAudit(step) &&
                           AddAuditOrders(committer_.evidence(), plan, member_orders);
   // Once a total exists that this tree did not produce, the replicas get that one instead.
@@ -153,14 +146,13 @@ void Leader::PublishOrders(const StageView& view, OrdersByWorker& orders,
         oldest_needed_total, catch_up_planner_.AddOrders(view, replica, orders[replica.GetName()]));
   }
   for (auto& [worker, worker_orders] : orders) {
-    worker_orders.stage = context_.options.stage;
+    worker_orders.stage = stage_;
     worker_orders.epoch = context_.epoch;
     worker_orders.base_step = view.base_step;
     worker_orders.oldest_needed_total = oldest_needed_total;
     std::erase_if(worker_orders.reductions,
                   [&](const auto& entry) { return entry.first < oldest_needed_total; });
     worker_orders.proposal = proposal;
-    worker_orders.move_to = donor_.FindMove(worker, plans_);
     worker_orders.retention = run_.GetRetentionLimits();
     overlay_.Publish(worker, std::move(worker_orders));
   }
@@ -171,44 +163,45 @@ void Leader::PublishCopyOrders(const StageView& view) {
   for (const WorkerName& target : std::exchange(copy_targets_, {})) copies.try_emplace(target);
   for (auto& [target, states] : copies) {
     if (!states.empty()) copy_targets_.insert(target);
-    overlay_.Publish(target, CopyOrders{context_.options.stage, context_.epoch, std::move(states)});
+    overlay_.Publish(target, CopyOrders{stage_, context_.epoch, std::move(states)});
   }
 }
 
 void Leader::PublishSummary(const StageView& view, StageSummary summary) {
   summary.replaying = run_.IsReplaying();
   summary.mirroring_step = run_.GetRetentionLimits().mirroring_step;
-  summary.capacities = capacities_;
-  summary.moves = rebalancer_.moves();
-  for (const auto& [step, plan] : plans_) {
-    if (context_.IsFirstStage()) summary.lanes[step] = plan.lanes();
-  }
+  const Membership& membership = overlay_.membership();
+  const auto is_leader = [&](const Presence* worker, Stage stage) {
+    return stage >= Stage(0) && stage < Stage(context_.GetStageCount()) &&
+           membership.FindLeader(stage) == worker;
+  };
+  std::vector<const Presence*> receivers;
   for (Stage stage; stage < Stage(context_.GetStageCount()); ++stage) {
-    const Presence* leader = overlay_.membership().FindLeader(stage);
-    if (leader == nullptr || stage == summary.stage) continue;
-    summary.spare_replicas =
-        stage == Stage(0) ? donor_.spare_replicas() : std::vector<SpareReplica>();
-    summary.placements.clear();
+    const Presence* leader = membership.FindLeader(stage);
+    if (leader == nullptr || stage == stage_ || ContainsValue(receivers, leader)) continue;
+    receivers.push_back(leader);
+    StageSummary own_summary = summary;
     for (const auto& [step, plan] : plans_) {
-      if (step > view.base_step && std::abs(stage - summary.stage) == 1) {
-        summary.placements[step] = plan.CreatePlacement(stage > summary.stage);
-      }
+      if (step <= view.base_step) continue;
+      if (is_leader(leader, stage_ + 1))
+        own_summary.forward_placements[step] = plan.CreatePlacement(true);
+      if (is_leader(leader, stage_ - 1))
+        own_summary.backward_placements[step] = plan.CreatePlacement(false);
     }
-    overlay_.Publish(leader->name, summary);
+    overlay_.Publish(leader->name, std::move(own_summary));
   }
 }
 
 void Leader::Advance(const std::set<WorkerName>& status_requesters) {
-  StageView view(context_, overlay_.membership(), ledger_, inboxes_);
+  StageView view(context_, stage_, overlay_.membership(), ledger_, inboxes_);
   if (!IsInformed(view)) return;
   StageSummary summary = SummarizeStates(view);
   run_.Update(summary);
   view.SetBaseStep(run_.GetBaseStep());
-  const std::vector<Capacities> capacities = UpdateCapacities(view);
-  UpdateMoves(view, capacities);
   second_site_gate_.Update(view);
-  const bool may_plan = start_gate_.Update(view, capacities, run_.FindSummary(Stage(0)));
-  if (may_plan) UpdatePlans(view, capacities);
+  const bool may_plan = MayPlan(view);
+  if (may_plan) UpdatePlans(view);
+  PublishTimes(view);
 
   committer_.CollectEvidence(view.base_step);
   OrdersByWorker orders;

@@ -9,24 +9,20 @@
 #include "protocol/scheduling/audit_planner.h"
 #include "protocol/scheduling/catch_up_planner.h"
 #include "protocol/scheduling/copy_planner.h"
-#include "protocol/scheduling/exchange_timer.h"
 #include "protocol/scheduling/report_gate.h"
 #include "protocol/scheduling/run_tracker.h"
 #include "protocol/scheduling/second_site_gate.h"
-#include "protocol/scheduling/stage_donor.h"
-#include "protocol/scheduling/stage_rebalancer.h"
-#include "protocol/scheduling/start_gate.h"
 #include "protocol/scheduling/step_plan.h"
 
 namespace farpipe {
 
-// The scheduling role of one worker per stage, for one epoch. It turns the stage's reports and the
-// other stages' summaries into orders. Two leaders of one stage may waste work, but cannot change a
-// result.
+// The scheduling role of one worker per stage, for one epoch. It turns the stage's reports, the
+// coordinator's shares and the other stages' summaries into orders. Two leaders of one stage may
+// waste work, but cannot change a result.
 class Leader {
  public:
-  Leader(Context& context, Overlay& overlay, const Ledger& ledger, InvalidationLog& invalidations,
-         const LeaderInboxes& inboxes);
+  Leader(Context& context, Stage stage, Overlay& overlay, const Ledger& ledger,
+         InvalidationLog& invalidations, const StageInboxes& inboxes);
 
   // Also answers the status requests of `status_requesters`.
   void Advance(const std::set<WorkerName>& status_requesters);
@@ -36,10 +32,11 @@ class Leader {
 
   bool IsInformed(const StageView& view);
   StageSummary SummarizeStates(const StageView& view) const;
-  // Returns the capacities of all stages, or none while one is unknown.
-  std::vector<Capacities> UpdateCapacities(const StageView& view);
-  void UpdateMoves(const StageView& view, const std::vector<Capacities>& capacities);
-  void UpdatePlans(const StageView& view, const std::vector<Capacities>& capacities);
+  // Returns the coordinator's latest shares, or null.
+  const StageShares* FindShares() const;
+  bool MayPlan(const StageView& view) const;
+  void UpdatePlans(const StageView& view);
+  void PublishTimes(const StageView& view);
   // Returns whether it ordered an audit that may settle a dispute.
   bool AddPlanOrders(const StageView& view, const StepPlan& plan, OrdersByWorker& orders) const;
   void PublishOrders(const StageView& view, OrdersByWorker& orders,
@@ -48,6 +45,7 @@ class Leader {
   void PublishSummary(const StageView& view, StageSummary summary);
 
   Context& context_;
+  const Stage stage_;
   Overlay& overlay_;
   const Ledger& ledger_;
   const LeaderInboxes& inboxes_;
@@ -56,14 +54,10 @@ class Leader {
   CopyPlanner copy_planner_;
   CatchUpPlanner catch_up_planner_;
   SecondSiteGate second_site_gate_;
-  StageRebalancer rebalancer_;  // Idle except in stage 0.
-  StageDonor donor_;
-  StartGate start_gate_;
-  ExchangeTimer exchange_timer_;
   ReportGate report_gate_;
+  const Time creation_time_;
   std::map<Step, StepPlan> plans_;
-  Capacities capacities_;
-  Step capacities_step_;
+  StageTimes times_;
   std::set<WorkerName> copy_targets_;
 };
 

@@ -30,47 +30,45 @@ WorkerName FindNearestOwner(const Placement* placement, const std::string& site,
   return nearest;
 }
 
-// A microbatch that has moved gets its messages from a replica in the same site that has them, so
-// that they cross the boundary only once.
-void RedirectToLocalCopies(const StepPlan& plan, std::vector<MemberOrders>& orders) {
-  for (const ReplicaView* holder : plan.members()) {
-    const StepProgress* progress = holder->FindProgress(plan.step());
+// Returns the holder of each microbatch's message among the other members in its owner's site, or
+// kNoOwner. A microbatch that has moved gets it from there, so that it crosses the boundary once.
+Owners FindLocalCopies(const StepPlan& plan, MicrobatchSet StepProgress::*messages) {
+  Owners holders(plan.owners().size(), kNoOwner);
+  for (int member = 0; member < std::ssize(plan.members()); ++member) {
+    const ReplicaView& holder = *plan.members()[member];
+    const StepProgress* progress = holder.FindProgress(plan.step());
     if (progress == nullptr) continue;
-    const auto redirect = [&](const MicrobatchSet& held, WorkerName Route::*source) {
-      for (const Microbatch microbatch : held.ListMembers()) {
-        if (static_cast<size_t>(microbatch.value()) >= plan.owners().size()) return;
-        const int owner = plan.owners()[microbatch.value()];
-        const ReplicaView* replica = plan.members()[owner];
-        if (replica == holder || replica->presence->site != holder->presence->site) continue;
-        std::vector<Route>& routes = orders[owner].tasks.routes;
-        const auto route = std::find_if(routes.begin(), routes.end(), [&](const Route& candidate) {
-          return candidate.microbatch == microbatch;
-        });
-        (*route).*source = holder->GetName();
+    for (const Microbatch microbatch : (progress->*messages).ListMembers()) {
+      const int owner = plan.owners().at(microbatch.value());
+      if (owner != member && plan.members()[owner]->presence->site == holder.presence->site) {
+        holders[microbatch.value()] = member;
       }
-    };
-    redirect(progress->inputs, &Route::upstream);
-    redirect(progress->gradients, &Route::downstream);
+    }
   }
+  return holders;
 }
 
 void AddRoutes(const Context& context, const StageView& view, const StepPlan& plan,
                const NeighborPlacements& neighbors, std::vector<MemberOrders>& orders) {
-  const size_t microbatch_count = plan.owners().size();
-  const auto create_route = [&](size_t index) {
-    return Route{Microbatch(static_cast<int>(index)),
-                 FindOwner(neighbors.upstream, index % microbatch_count),
-                 FindOwner(neighbors.downstream, index % microbatch_count)};
+  const int microbatch_count = context.GetTraining().microbatches;
+  const Owners input_holders = FindLocalCopies(plan, &StepProgress::inputs);
+  const Owners gradient_holders = FindLocalCopies(plan, &StepProgress::gradients);
+  const auto find_source = [&](const Owners& holders, const Placement* placement, int index) {
+    return holders[index] != kNoOwner ? plan.members()[holders[index]]->GetName()
+                                      : FindOwner(placement, index);
   };
-  for (size_t index = 0; index < microbatch_count; ++index) {
+  for (int index = 0; index < microbatch_count; ++index) {
     MemberOrders& owner = orders[plan.owners()[index]];
-    owner.tasks.routes.push_back(create_route(index));
-    owner.reduction.own.Insert(owner.tasks.routes.back().microbatch);
+    const Route route{find_source(input_holders, neighbors.upstream, index),
+                      find_source(gradient_holders, neighbors.downstream, index)};
+    owner.tasks.routes[route].Insert(Microbatch(index));
+    owner.reduction.own.Insert(Microbatch(index));
   }
   if (!context.NeedsValidation(plan.step()) || plan.step() <= view.commit_step) return;
   for (int index = 0; index < context.GetTraining().validation_microbatches; ++index) {
-    orders[plan.forward_senders()[index % microbatch_count]].tasks.validation_routes.push_back(
-        create_route(index));
+    const int position = index % microbatch_count;
+    orders[plan.forward_senders()[position]].tasks.validation_routes[Microbatch(index)] = {
+        FindOwner(neighbors.upstream, position), FindOwner(neighbors.downstream, position)};
   }
 }
 
@@ -82,10 +80,8 @@ std::vector<MemberOrders> CreateMemberOrders(const Context& context, const Membe
   std::vector<MemberOrders> orders(plan.members().size());
   if (orders.empty()) return orders;
   AddRoutes(context, view, plan, neighbors, orders);
-  RedirectToLocalCopies(plan, orders);
-  const std::vector<TreeNode> nodes =
-      BuildReductionTree(plan.members(), plan.owners(), plan.slow_members(), context.options.stage,
-                         context.options.thresholds);
+  const std::vector<TreeNode> nodes = BuildReductionTree(
+      plan.members(), plan.owners(), plan.share_counts(), view.stage, context.options.thresholds);
   const auto get_presence = [&](const TreeNode& node) -> const Presence& {
     return *plan.members()[node.member]->presence;
   };
@@ -122,7 +118,7 @@ std::vector<MemberOrders> CreateMemberOrders(const Context& context, const Membe
       if (other.parent || &other == &node || other.subtree.empty()) continue;
       reduction.peers.push_back({get_presence(other).name, other.subtree});
     }
-    // Replicas of other sites that are no members fetch the root's sum too.
+    // Replicas of other sites that are catching up fetch the root's sum too.
     reduction.compact = spans_sites;
   }
   return orders;

@@ -5,7 +5,7 @@
 #include <span>
 #include <vector>
 
-#include "protocol/scheduling/balancing.h"
+#include "protocol/scheduling/assignment.h"
 #include "protocol/scheduling/stage_view.h"
 
 namespace farpipe {
@@ -19,18 +19,14 @@ struct TreeNode {
   MicrobatchSet subtree;
 };
 
-// Returns those of `members` that are much slower than the median of their site.
-std::set<WorkerName> FindSlowMembers(std::span<const ReplicaView* const> members);
-
 // Returns one node for each of `members`, which are sorted by site and which `owners` indexes.
 //
 // Sums are reduced in a tree inside each site, and the roots exchange theirs; a few replicas in one
-// site are all roots. In a large stage, one root adds the others' sums and returns the total, and
-// `slow_members` are leaves where possible. The codec and the feedback enter each site once and
-// descend the same tree.
+// site are all roots. In a large stage, one root adds the others' sums and returns the total. An
+// inner node sends the total once per child, so those with the smallest `share_counts` are the
+// leaves. The codec and the feedback enter each site once and descend the same tree.
 std::vector<TreeNode> BuildReductionTree(std::span<const ReplicaView* const> members,
-                                         const Owners& owners,
-                                         const std::set<WorkerName>& slow_members, Stage stage,
-                                         const ScaleThresholds& thresholds);
+                                         const Owners& owners, std::span<const int> share_counts,
+                                         Stage stage, const ScaleThresholds& thresholds);
 
 }  // namespace farpipe

@@ -7,10 +7,9 @@ namespace farpipe {
 const StageSummary* RunTracker::FindSummary(Stage stage) const {
   if (stage < Stage(0) || stage >= Stage(context_.GetStageCount())) return nullptr;
   const Presence* leader = membership_.FindLeader(stage);
-  const StageSummary* summary = leader != nullptr ? summaries_.Find(leader->name) : nullptr;
-  return summary != nullptr && summary->stage == stage && summary->epoch == context_.epoch
-             ? summary
-             : nullptr;
+  const StageSummary* summary =
+      leader != nullptr ? inboxes_[stage.value()].summaries.Find(leader->name) : nullptr;
+  return summary != nullptr && summary->epoch == context_.epoch ? summary : nullptr;
 }
 
 std::vector<const StageSummary*> RunTracker::ListSummaries(const StageSummary& own_summary) const {

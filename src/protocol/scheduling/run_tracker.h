@@ -9,13 +9,13 @@
 
 namespace farpipe {
 
-// What a leader derives from all stages' summaries. There is no leader of the run: each stage's
+// What a leader derives from all stages' summaries. Each stage's
 // leader reaches the same conclusions by itself.
 class RunTracker {
  public:
   RunTracker(const Context& context, const Membership& membership, const Ledger& ledger,
-             const Inbox<StageSummary>& summaries)
-      : context_(context), membership_(membership), ledger_(ledger), summaries_(summaries) {}
+             const StageInboxes& inboxes)
+      : context_(context), membership_(membership), ledger_(ledger), inboxes_(inboxes) {}
 
   // Returns the summary of another stage's current leader, or null.
   const StageSummary* FindSummary(Stage stage) const;
@@ -36,7 +36,7 @@ class RunTracker {
   const Context& context_;
   const Membership& membership_;
   const Ledger& ledger_;
-  const Inbox<StageSummary>& summaries_;
+  const StageInboxes& inboxes_;
   std::optional<Step> replay_step_;
   RetentionLimits limits_;
   Step last_commit_step_;

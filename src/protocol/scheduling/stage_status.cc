@@ -10,7 +10,7 @@ namespace {
 WorkerStatus DescribeReplica(const StageView& view, const ReplicaView& replica,
                              const StepPlan* plan) {
   const Presence& presence = *replica.presence;
-  WorkerStatus status{presence.name, presence.stage, presence.site, presence.address};
+  WorkerStatus status{presence.name, view.stage, presence.site, presence.address};
   status.error = presence.disk_error;
   if (!replica.inventory->states.empty()) {
     status.state_step = replica.inventory->states.back().info.step;
@@ -24,7 +24,10 @@ WorkerStatus DescribeReplica(const StageView& view, const ReplicaView& replica,
     status.finished_microbatches = progress->summed.size();
   }
   if (view.IsCurrent(replica, step)) {
-    status.state = status.assigned_microbatches > 0 ? "computing" : "standby";
+    const StepProgress* progress = replica.FindProgress(step);
+    const bool has_other_work =
+        progress != nullptr && progress->other_work_us > 0 && presence.hosted_stages.size() > 1;
+    status.state = status.assigned_microbatches > 0 || has_other_work ? "computing" : "standby";
     return status;
   }
   status.state = "catching_up";
@@ -76,7 +79,7 @@ StatusReply DescribeStage(const Context& context, const StageView& view,
                           const Inbox<Statistics>& statistics,
                           const std::map<Step, StepPlan>& plans,
                           const std::string& missing_for_receipt) {
-  StatusReply reply{{context.options.stage, context.GetName(), missing_for_receipt},
+  StatusReply reply{{view.stage, context.GetName(), missing_for_receipt},
                     view.base_step,
                     view.base_step < view.commit_step};
   for (const auto& [step, state] : view.states) {
@@ -90,7 +93,7 @@ StatusReply DescribeStage(const Context& context, const StageView& view,
     reply.workers.push_back(DescribeReplica(view, replica, plan));
     if (const Statistics* found = statistics.Find(replica.GetName())) {
       reply.workers.back().sent_bytes = found->sent_bytes;
-      reply.workers.back().task_counts = found->task_counts;
+      reply.workers.back().stage_counters = found->stage_counters;
     }
   }
   DescribeWait(context, view, plan, reply);

@@ -52,9 +52,9 @@ StateSource StateView::CreateSource(const Presence& target) const {
   return source;
 }
 
-StageView::StageView(const Context& context, const Membership& membership, const Ledger& ledger,
-                     const LeaderInboxes& inboxes)
-    : commit_step(ledger.GetCommitStep()), committed_step(ledger.GetCommittedStep()) {
+StageView::StageView(const Context& context, Stage stage, const Membership& membership,
+                     const Ledger& ledger, const LeaderInboxes& inboxes)
+    : stage(stage), commit_step(ledger.GetCommitStep()), committed_step(ledger.GetCommittedStep()) {
   CollectStates(context, ledger, inboxes.inventories);
   CollectReplicas(context, membership, inboxes);
   EstimateCosts();
@@ -62,7 +62,6 @@ StageView::StageView(const Context& context, const Membership& membership, const
 
 void StageView::CollectStates(const Context& context, const Ledger& ledger,
                               const Inbox<Inventory>& reports) {
-  const Stage stage = context.options.stage;
   std::map<Step, std::map<Digest, StateView>> variants;
   const auto get_variant = [&](const StateInfo& info) -> StateView& {
     const auto [entry, inserted] = variants[info.step].try_emplace(info.digest);
@@ -95,7 +94,6 @@ void StageView::CollectStates(const Context& context, const Ledger& ledger,
 
 void StageView::CollectReplicas(const Context& context, const Membership& membership,
                                 const LeaderInboxes& inboxes) {
-  const Stage stage = context.options.stage;
   replica_count = membership.ListReplicas(stage).size();
   for (const Presence* presence : membership.ListReplicas(stage)) {
     const Inventory* inventory = inboxes.inventories.Find(presence->name);

@@ -16,7 +16,6 @@ struct ReplicaView {
   TaskCosts costs;                     // The stage's median until it has been measured.
 
   const WorkerName& GetName() const { return presence->name; }
-  float GetMicrobatchesPerSecond() const { return 1e6F / static_cast<float>(costs.GetTotal()); }
   // Returns its newest state, if its states begin at or before `base_step`.
   std::optional<Step> GetUsableStep(Step base_step) const;
   const StepProgress* FindProgress(Step step) const;
@@ -34,7 +33,7 @@ struct StateView {
 
 // A leader's snapshot of its stage, from the latest reports. Valid until the next input.
 struct StageView {
-  StageView(const Context& context, const Membership& membership, const Ledger& ledger,
+  StageView(const Context& context, Stage stage, const Membership& membership, const Ledger& ledger,
             const LeaderInboxes& inboxes);
 
   // Completes the view once the step that work continues from is known.
@@ -51,6 +50,7 @@ struct StageView {
     return totals.contains(step) || (step <= commit_step && states.contains(step));
   }
 
+  Stage stage;
   Step commit_step;
   Step committed_step;  // See Ledger::GetCommittedStep.
   Step base_step;

@@ -1,44 +1,30 @@
 #include "protocol/scheduling/step_plan.h"
 
+#include <numeric>
+
 #include "base/random.h"
-#include "protocol/scheduling/lane_moves.h"
 #include "protocol/scheduling/reduction_tree.h"
-#include "protocol/scheduling/site_lanes.h"
 
 namespace farpipe {
 namespace {
 
 constexpr Duration kMinTreeWait = seconds(2);
 constexpr Duration kMaxTreeWait = seconds(120);
-// A large stage assigns a started step again when it has grown by this part.
-constexpr size_t kGrowthDivisor = 4;
-// A site computes alone only while it has the members for a majority in an audit, and one member
-// for this many microbatches.
-constexpr size_t kMinAuditMemberCount = 3;
-constexpr size_t kMaxMicrobatchesPerSiteMember = 8;
+// For a majority in an audit.
+constexpr int kMinMemberCount = 3;
+// Bounds the estimates, whatever a report says.
+constexpr int64_t kMaxOtherWorkUs = int64_t{1} << 52;
 
 }  // namespace
 
-StepPlan::StepPlan(const Context& context, Step step, SiteShares shares)
+StepPlan::StepPlan(const Context& context, Step step)
     : context_(context),
       step_(step),
+      order_(CreateAssignmentOrder(context.GetTraining().microbatches)),
       owners_(context.GetTraining().microbatches, kNoOwner),
       forward_senders_(owners_),
       backward_senders_(owners_),
-      version_(RandomStream{context.options.incarnation}.GetBits(context.now.count())),
-      lanes_{std::move(shares)} {}
-
-const std::string* StepPlan::FindComputingSite(const StageView& view) const {
-  if (lanes_.shares.size() != 1) return nullptr;
-  const std::string& site = lanes_.shares.begin()->first;
-  const size_t replica_count =
-      std::count_if(view.replicas.begin(), view.replicas.end(), [&](const ReplicaView& replica) {
-        return replica.presence->site == site && view.IsCurrent(replica, step_);
-      });
-  const size_t min_replica_count =
-      std::max(kMinAuditMemberCount, owners_.size() / kMaxMicrobatchesPerSiteMember);
-  return replica_count >= min_replica_count ? &site : nullptr;
-}
+      version_(RandomStream{context.options.incarnation}.GetBits(context.now.count())) {}
 
 bool StepPlan::UpdateMembers(const StageView& view) {
   std::map<Identity, int> previous_indices;
@@ -47,13 +33,19 @@ bool StepPlan::UpdateMembers(const StageView& view) {
   }
   std::vector<Identity> identities;
   std::vector<int> new_indices(identities_.size(), kNoOwner);
-  const std::string* computing_site = FindComputingSite(view);
-  // Work that a replica of another site has taken under earlier shares remains, and is audited.
+  // CatchUpPlanner supplies a site without a share, so that its lag does not disturb the plan. Work
+  // that it has taken under earlier shares remains, and is audited.
+  std::set<std::string_view> sites;
+  for (const Share& share : shares_) sites.insert(share.site);
+  const bool has_quorum =
+      std::count_if(view.replicas.begin(), view.replicas.end(), [&](const ReplicaView& replica) {
+        return sites.contains(replica.presence->site) && view.IsCurrent(replica, step_);
+      }) >= kMinMemberCount;
   const auto is_remote_standby = [&](const ReplicaView& replica, const int* previous_index) {
-    if (computing_site == nullptr || replica.presence->site == *computing_site) return false;
+    if (!has_quorum || sites.contains(replica.presence->site)) return false;
     const StepProgress* progress = replica.FindProgress(step_);
     return (progress == nullptr || progress->results.empty()) &&
-           (previous_index == nullptr || !ContainsValue(owners_, *previous_index));
+           (previous_index == nullptr || !has_started_ || !ContainsValue(owners_, *previous_index));
   };
   const auto collect = [&](bool admits) {
     members_.clear();
@@ -86,9 +78,7 @@ void StepPlan::UpdateSenders(MicrobatchSet StepProgress::*messages, Owners& send
     const StepProgress* progress =
         sender != kNoOwner ? members_[sender]->FindProgress(step_) : nullptr;
     if (progress == nullptr ||
-        !(progress->*messages).Contains(Microbatch(static_cast<int>(index))) ||
-        (!lanes_.shares.empty() &&
-         members_[sender]->presence->site != members_[owners_[index]]->presence->site)) {
+        !(progress->*messages).Contains(Microbatch(static_cast<int>(index)))) {
       sender = owners_[index];
     }
   }
@@ -103,6 +93,9 @@ std::vector<ReplicaLoad> StepPlan::EstimateLoads(const StageView& view) const {
     // The longer a replica has been late for the step, the longer it is expected to remain so.
     if (open_time_ && member->GetUsableStep(view.base_step) < oldest_parent) {
       load.delay_us = (context_.now - *open_time_).count();
+    }
+    if (load.progress != nullptr) {
+      load.delay_us += std::clamp<int64_t>(load.progress->other_work_us, 0, kMaxOtherWorkUs);
     }
     loads.push_back(load);
   }
@@ -135,103 +128,104 @@ void StepPlan::AdoptReportedWork(const std::vector<ReplicaLoad>& loads) {
   }
 }
 
-std::vector<Lane> StepPlan::CreateLanes(const StageMoves& leavers, LaneUse use) const {
-  const auto is_leaving = [&](const auto* member) { return leavers.contains(member->GetName()); };
-  const bool has_staying_member = !std::all_of(members_.begin(), members_.end(), is_leaving);
-  std::vector<const Presence*> candidates;
+StepPlan::MembersBySite StepPlan::GroupMembersBySite() const {
+  MembersBySite sites;
+  for (int member = 0; member < std::ssize(members_); ++member) {
+    sites[members_[member]->presence->site].push_back(member);
+  }
+  return sites;
+}
+
+bool StepPlan::UpdateShares(const StageShares* shares) {
+  if (shares == nullptr || shares->shares == shares_) return false;
+  const bool applies =
+      shares->first_step == Step(0) || (step_ >= shares->first_step && !has_started_);
+  if (!applies && !shares_.empty()) return false;
+  shares_ = shares->shares;
+  return true;
+}
+
+void StepPlan::FollowShares(const std::vector<ReplicaLoad>& loads) {
+  std::map<std::string_view, int> indices;
   for (const ReplicaView* member : members_) {
-    candidates.push_back(has_staying_member && is_leaving(member) ? nullptr : member->presence);
+    indices.emplace(member->GetName(), static_cast<int>(indices.size()));
   }
-  if (use == LaneUse::kRebalancing) return GroupForRebalancing(candidates, lanes_.shares);
-  return SplitIntoLanes(candidates, lanes_.shares, static_cast<int>(owners_.size()));
-}
-
-void StepPlan::AssignLanes(const std::vector<ReplicaLoad>& loads, const StageMoves& leavers,
-                           Owners& owners) const {
-  if (!ContainsValue(owners, kNoOwner)) return;
-  for (const Lane& lane : CreateLanes(leavers, LaneUse::kAssignment))
-    AssignOrphans(loads, lane, owners);
-}
-
-// While a cluster starts, the first replicas take the whole step. Moving its microbatches one at a
-// time would leave every replica with neighbours all over the other stages and sites.
-bool StepPlan::HasOutgrownAssignment() const {
-  return members_.size() > context_.options.thresholds.max_small_stage_replicas &&
-         members_.size() > assignment_member_count_ + assignment_member_count_ / kGrowthDivisor;
-}
-
-void StepPlan::ReleaseUnstartedWork(const std::vector<ReplicaLoad>& loads) {
-  assignment_member_count_ = members_.size();
-  for (size_t index = 0; index < owners_.size(); ++index) {
-    const Microbatch microbatch(static_cast<int>(index));
-    const StepProgress* progress =
-        owners_[index] != kNoOwner ? loads[owners_[index]].progress : nullptr;
-    if (progress == nullptr || !(progress->forward_started.Contains(microbatch) ||
-                                 progress->summed.Contains(microbatch))) {
-      owners_[index] = kNoOwner;
+  auto next = order_.begin();
+  for (const Share& share : shares_) {
+    const int* member = FindOrNull(indices, share.worker);
+    for (const auto end = next + share.microbatch_count; next != end; ++next) {
+      int& owner = owners_[*next];
+      const StepProgress* progress = owner != kNoOwner ? loads[owner].progress : nullptr;
+      const bool is_returning =
+          progress != nullptr && (progress->gradients.Contains(Microbatch(*next)) ||
+                                  progress->backward_started.Contains(Microbatch(*next)) ||
+                                  progress->summed.Contains(Microbatch(*next)));
+      if (member != nullptr && !is_returning &&
+          (owner == kNoOwner || members_[owner]->presence->site != share.site)) {
+        owner = *member;
+      }
     }
   }
 }
 
-void StepPlan::MoveBetweenLanes(const std::vector<ReplicaLoad>& loads,
-                                std::span<const Lane> sites) {
-  std::vector<const std::string*> member_sites;
-  member_sites.reserve(members_.size());
-  for (const ReplicaView* member : members_) member_sites.push_back(&member->presence->site);
-  const LanePlan plan{member_sites, loads, owners_};
-  ExtendLaneMoves(plan, site_speeds_, context_.GetStageCount(), lanes_.moves);
-  ApplyLaneMoves(plan, sites, lanes_.moves);
-}
-
-// Until the step starts, the microbatches are assigned anew when the conditions change, and once
-// more with the latest speeds just before it does.
-void StepPlan::Balance(const StageView& view, const std::vector<ReplicaLoad>& loads,
-                       const StageMoves& leavers, bool must_reassign) {
-  const bool has_started = std::any_of(loads.begin(), loads.end(), [](const ReplicaLoad& load) {
-    return load.progress != nullptr &&
-           !(load.progress->forward_started.empty() && load.progress->summed.empty());
-  });
-  const bool was_imminent = is_imminent_;
-  is_imminent_ = open_time_ || view.IsFinished(step_ - 1 - context_.GetTraining().update_delay);
-  if (!was_imminent && (must_reassign || is_imminent_)) slow_members_ = FindSlowMembers(members_);
-  if (!has_started && (must_reassign || is_imminent_ != was_imminent)) {
-    Owners candidate(owners_.size(), kNoOwner);
-    AssignLanes(loads, leavers, candidate);
-    if (must_reassign ||
-        IsSignificantGain(EstimateFinishUs(loads, owners_), EstimateFinishUs(loads, candidate))) {
-      owners_ = candidate;
+void StepPlan::AssignRemaining(const std::vector<ReplicaLoad>& loads) {
+  if (!ContainsValue(owners_, kNoOwner)) return;
+  const MembersBySite sites = GroupMembersBySite();
+  std::map<std::string_view, std::vector<int>> unowned_by_site;
+  auto next = order_.begin();
+  for (const Share& share : shares_) {
+    for (const auto end = next + share.microbatch_count; next != end; ++next) {
+      if (owners_[*next] == kNoOwner) unowned_by_site[share.site].push_back(*next);
     }
-    assignment_member_count_ = members_.size();
-    return;
   }
-  AdoptReportedWork(loads);
-  if (HasOutgrownAssignment()) ReleaseUnstartedWork(loads);
-  AssignLanes(loads, leavers, owners_);
-  if (context_.options.settings.routing == "dynamic" && has_started && step_ > view.base_step) {
-    const std::vector<Lane> groups = CreateLanes(leavers, LaneUse::kRebalancing);
-    if (lanes_.shares.size() > 1) MoveBetweenLanes(loads, groups);
-    for (const Lane& group : groups) RebalanceOwners(loads, group.replicas, owners_);
+  for (const auto& [site, microbatches] : unowned_by_site) {
+    if (sites.contains(site)) AssignUnowned(loads, sites.at(site), microbatches, owners_);
   }
+  std::vector<int> unowned = order_;
+  std::erase_if(unowned, [&](int microbatch) { return owners_[microbatch] != kNoOwner; });
+  std::vector<int> all_members(members_.size());
+  std::iota(all_members.begin(), all_members.end(), 0);
+  AssignUnowned(loads, all_members, unowned, owners_);
 }
 
-void StepPlan::Update(const StageView& view, const SiteLanes& lanes, const Capacities& site_speeds,
-                      const StageMoves& leavers) {
+void StepPlan::Update(const StageView& view, const StageShares* shares) {
   const Owners previous_owners = owners_;
-  const bool shares_changed = std::exchange(lanes_, lanes).shares != lanes.shares;
+  const bool is_finished = view.IsFinished(step_);
+  has_started_ =
+      is_finished ||
+      std::any_of(view.replicas.begin(), view.replicas.end(), [&](const ReplicaView& replica) {
+        const StepProgress* progress = replica.FindProgress(step_);
+        return progress != nullptr && !(progress->forward_started.empty() &&
+                                        progress->summed.empty() && progress->inputs.empty());
+      });
+  const bool shares_changed = !is_finished && UpdateShares(shares);
   const bool members_changed = UpdateMembers(view);
-  if (shares_changed) assignment_member_count_ = 0;
-  site_speeds_ = site_speeds;
+  if (!open_time_ && !members_.empty() &&
+      view.front_step >= step_ - 1 - context_.GetTraining().update_delay) {
+    open_time_ = context_.now;
+  }
+  const std::vector<ReplicaLoad> loads = EstimateLoads(view);
   duplicates_.assign(members_.size(), {});
-  if (!members_.empty()) {
-    if (!open_time_ && view.front_step >= step_ - 1 - context_.GetTraining().update_delay) {
-      open_time_ = context_.now;
-    }
-    const std::vector<ReplicaLoad> loads = EstimateLoads(view);
-    if (!view.IsFinished(step_)) {
-      Balance(view, loads, leavers, members_changed || shares_changed);
-    } else if (ContainsValue(owners_, kNoOwner)) {
-      AdoptReportedWork(loads);
-      AssignLanes(loads, leavers, owners_);
+  if (members_changed || shares_changed) {
+    std::map<std::string_view, int> counts;
+    for (const Share& share : shares_) counts[share.worker] = share.microbatch_count;
+    share_counts_.clear();
+    for (const ReplicaView* member : members_) share_counts_.push_back(counts[member->GetName()]);
+  }
+  if (!members_.empty() && !has_started_ && (members_changed || shares_changed)) {
+    std::fill(owners_.begin(), owners_.end(), kNoOwner);
+    FollowShares(loads);
+    AssignRemaining(loads);
+    for (const auto& site : GroupMembersBySite())
+      GiveLastToFastReplicas(loads, site.second, owners_);
+  } else if (!members_.empty() && (!is_finished || ContainsValue(owners_, kNoOwner))) {
+    AdoptReportedWork(loads);
+    if (shares_changed) FollowShares(loads);
+    AssignRemaining(loads);
+    // A microbatch that changed its site in one stage alone would cross a link four times.
+    if (context_.options.settings.routing == "dynamic" && has_started_ && !is_finished &&
+        step_ > view.base_step) {
+      for (const auto& site : GroupMembersBySite()) RebalanceOwners(loads, site.second, owners_);
     }
   }
   UpdateSenders(&StepProgress::outputs, forward_senders_);
@@ -252,12 +246,6 @@ bool StepPlan::UsesTree(const StageView& view) const {
   return !tree_deadline_ || (HasOwnTotal(view) && context_.now < *tree_deadline_);
 }
 
-bool StepPlan::HasWork(const WorkerName& worker) const {
-  return std::any_of(owners_.begin(), owners_.end(), [&](int owner) {
-    return owner != kNoOwner && identities_[owner].first == worker;
-  });
-}
-
 bool StepPlan::HasOwnTotal(const StageView& view) const {
   const auto* holders = FindOrNull(view.totals, step_);
   return holders != nullptr &&
@@ -270,16 +258,17 @@ bool StepPlan::HasOwnTotal(const StageView& view) const {
 Placement StepPlan::CreatePlacement(bool is_forward) const {
   Placement placement;
   if (members_.empty()) return placement;
-  // The neighbours get the codec and the feedback from a site's first member. A slow one is a leaf
-  // of the reduction tree, and so the last to have them.
-  std::vector<int> positions(identities_.size());
-  for (const bool is_slow : {false, true}) {
-    for (size_t member = 0; member < identities_.size(); ++member) {
-      const WorkerName& name = identities_[member].first;
-      if (slow_members_.contains(name) != is_slow) continue;
-      positions[member] = static_cast<int>(placement.members.size());
-      placement.members.push_back(name);
-    }
+  // The neighbours get the codec and the feedback from a site's first member, so that is a fast
+  // one.
+  std::vector<size_t> members(identities_.size());
+  std::iota(members.begin(), members.end(), size_t{0});
+  std::stable_sort(members.begin(), members.end(), [&](size_t left, size_t right) {
+    return share_counts_[left] > share_counts_[right];
+  });
+  std::vector<int> positions(members.size());
+  for (const size_t member : members) {
+    positions[member] = static_cast<int>(placement.members.size());
+    placement.members.push_back(identities_[member].first);
   }
   for (const int sender : is_forward ? forward_senders_ : backward_senders_) {
     placement.owners.push_back(positions.at(sender));

@@ -20,7 +20,7 @@ class ObjectSender {
 
   // Returns the keys whose previous copy a subscriber has refused since the last call.
   std::vector<ObjectKey> TakeRefusedKeys() { return std::exchange(refused_keys_, {}); }
-  // Sends what `open_object` has a reader for (it returns null otherwise). Returns the keys that
+  // Sends what `open_object` has a reader for. Returns the keys that
   // are requested and missing. Call it at least twice a second while transfers are waiting.
   std::set<ObjectKey> Serve(const ObjectOpener& open_object);
 

@@ -12,27 +12,6 @@ constexpr uint64_t kDataWindowBytes = uint64_t{8} << 20;
 constexpr uint64_t kBackgroundWindowBytes = uint64_t{4} << 20;
 constexpr Duration kProbeInterval = milliseconds(500);
 
-const char* GetTrafficKind(const Context& context, const ObjectKey& key) {
-  const bool is_output_boundary = key.stage == context.options.stage;
-  switch (key.kind) {
-    case ObjectKind::kActivation:
-      return is_output_boundary ? "activation" : "relay";
-    case ObjectKind::kCodec:
-      return is_output_boundary ? "codec" : "relay";
-    case ObjectKind::kGradient:
-      return is_output_boundary ? "relay" : "gradient";
-    case ObjectKind::kFeedback:
-      return is_output_boundary ? "relay" : "feedback";
-    case ObjectKind::kValidation:
-      return "validation";
-    case ObjectKind::kSum:
-      return "sum";
-    case ObjectKind::kState:
-      break;
-  }
-  return "state";
-}
-
 }  // namespace
 
 Subscriber::Subscriber(Context& context, Overlay& overlay, const Packet& packet, uint64_t stream_id)
@@ -94,7 +73,9 @@ void Subscriber::OpenObjects(const ObjectOpener& open_object, std::set<ObjectKey
   }
   for (auto& [key, transfer] : transfers_) {
     if (transfer.is_sent || transfer.reader) continue;
-    transfer.reader = open_object(key);
+    OpenedObject object = open_object(key);
+    transfer.reader = std::move(object.reader);
+    transfer.is_relayed = object.is_relayed;
     if (!transfer.reader) {
       missing.insert(key);
       continue;
@@ -149,8 +130,10 @@ void Subscriber::SendChunk(bool background, ObjectPart part, const ObjectKey& ke
     chunk.deadline = deadline;
     chunk.link_position = window->AddChunk(length);
   }
-  overlay_.SendChunk(name_, stream.gateways, chunk, part.bytes.GetSlice(0, length),
-                     GetTrafficKind(context_, key));
+  const char* traffic_kind = transfer.is_relayed ? "relay" : GetObjectKindName(key.kind);
+  const Stage stage = transfer.is_relayed ? key.GetConsumer() : key.GetProducer();
+  context_.stage_counters[stage].sent_bytes[traffic_kind] += overlay_.SendChunk(
+      name_, stream.gateways, chunk, part.bytes.GetSlice(0, length), traffic_kind);
   stream.position += length;
   stream.last_send_time = context_.now;
   transfer.offset = offset + length;

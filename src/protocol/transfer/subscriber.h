@@ -11,7 +11,12 @@
 
 namespace farpipe {
 
-using ObjectOpener = std::function<ObjectReader(const ObjectKey&)>;
+struct OpenedObject {
+  ObjectReader reader;      // Null if the worker lacks the object.
+  bool is_relayed = false;  // It was received from another stage, rather than computed here.
+};
+
+using ObjectOpener = std::function<OpenedObject(const ObjectKey&)>;
 
 // The transfers to one process, in two streams of chunks with a window each. The background stream
 // carries states, and whatever else only a lagging replica needs.
@@ -52,6 +57,7 @@ class Subscriber {
     ObjectReader reader;
     bool background = false;  // Chosen when the object is opened.
     bool is_sent = false;
+    bool is_relayed = false;
   };
   struct Stream {
     uint64_t position = 0;

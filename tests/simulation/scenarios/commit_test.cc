@@ -47,7 +47,7 @@ class CommitTest : public testing::Test {
   }
 
   bool HasWrongState(const WorkerName& name) {
-    const StateInfo* info = cluster_->GetMachine(name).process->GetNode().GetNewestStateInfo();
+    const StateInfo* info = cluster_->GetMachine(name).process->FindHomeStateInfo();
     return info != nullptr && info->digest != oracle_.GetCommit(info->step).state_digests.front();
   }
 
@@ -125,16 +125,18 @@ TEST_F(CommitTest, NoWorkerExitsBeforeTheFinalStepIsInASecondSite) {
 }
 
 TEST_F(CommitTest, AWorkerThatMissedTheEndSaysSoAndFinishesWithARestartedOne) {
-  StartCluster(CreateScenario({{"a", 0, "east"}, {"b", 0, "east"}, {"c", 1, "east"}}))
-      .RunUntilCommit(Step(5));
+  Scenario scenario = CreateScenario({{"a", 0, "east"}, {"b", 0, "east"}, {"c", 1, "east"}});
+  scenario.config.runtime.rebalance_delay_ms = 0;
+  StartCluster(std::move(scenario)).RunUntilCommit(Step(5));
   cluster_->KillWorker(cluster_->GetMachine("b"));
   WaitForExit({"a", "c"}, kFinished);
   const auto count_warnings = [&] {
     const size_t* count = FindOrNull(cluster_->checker().GetEventCounts(), EventKind::kWarning);
     return count != nullptr ? *count : 0;
   };
-  const size_t earlier_warning_count = count_warnings();
   cluster_->StartWorker(cluster_->GetMachine("b"));
+  cluster_->RunFor(5s);  // The kill may have torn its commit log, which is a warning too.
+  const size_t earlier_warning_count = count_warnings();
   cluster_->RunFor(600s);
   EXPECT_EQ(count_warnings(), earlier_warning_count + 1);
   cluster_->StartWorker(cluster_->GetMachine("c"));
@@ -166,7 +168,8 @@ TEST_F(CommitTest, ACommitIntervalDividesTheWritesAndSurvivesTheLossOfAStage) {
   Cluster& cluster = StartCluster(std::move(scenario));
   Node& node = cluster.GetMachine("a").process->GetNode();
   const auto has_state = [&] {
-    return node.GetNewestStateInfo() != nullptr && node.GetNewestStateInfo()->step >= Step(40);
+    return node.FindNewestStateInfo(Stage(0)) != nullptr &&
+           node.FindNewestStateInfo(Stage(0))->step >= Step(40);
   };
   ASSERT_TRUE(cluster.RunUntil(has_state, 600s));
   EXPECT_EQ(node.GetStatus().last_commit.value_or(CommitRecord()).step, Step(25));

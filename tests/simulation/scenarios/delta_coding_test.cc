@@ -9,12 +9,11 @@ namespace {
 
 Message CreateOrders(const WorkerName& last_upstream) {
   Orders orders;
-  std::vector<Route>& routes = orders.tasks[Step(1)].routes;
+  std::map<Microbatch, Route>& routes = orders.tasks[Step(1)].validation_routes;
   for (int index = 0; index < 200; ++index) {
-    routes.push_back(
-        {Microbatch(index * 7), std::to_string(index * 31), std::to_string(index * 17)});
+    routes[Microbatch(index * 7)] = {std::to_string(index * 31), std::to_string(index * 17)};
   }
-  routes.back().upstream = last_upstream;
+  routes.rbegin()->second.upstream = last_upstream;
   return orders;
 }
 

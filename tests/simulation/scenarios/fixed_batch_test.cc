@@ -10,7 +10,6 @@
 namespace farpipe::simulation {
 namespace {
 
-// Lanes begin at 48 workers, and one site can take the whole step from 96.
 constexpr std::array kWorkerCounts = {24, 54, 90, 102, 150};
 // The mean step of two seeds differs by up to this factor.
 constexpr double kNoiseFactor = 1.05;
@@ -42,7 +41,8 @@ TEST(FixedBatchTest, ALargerClusterIsNoSlowerIfLinksLimitTheStep) {
   const SiteLoss largest = ExpectNoSlowerStep(1, 4);
   // A total takes 1.5 s of a link, so no link may carry two per step.
   EXPECT_LE(largest.earlier_step_seconds, 2);
-  EXPECT_LE(largest.gap_seconds, 3 * largest.later_step_seconds);
+  // The silence takes one step to detect, and the two remaining sites share one link for all sums.
+  EXPECT_LE(largest.gap_seconds, 4.5 * largest.earlier_step_seconds);
 }
 
 TEST(FixedBatchTest, ALargerClusterIsNoSlowerIfTasksLimitTheStep) {
@@ -64,7 +64,7 @@ TEST(FixedBatchTest, EveryStageIsCurrentInASecondSiteAgainAfterAPartition) {
     cluster.RunUntilCommit(step);
     std::set<Stage> standby_stages;
     for (const Machine* machine : cluster.ListMachines()) {
-      const StateInfo* state = machine->process->GetNode().GetNewestStateInfo();
+      const StateInfo* state = machine->process->FindHomeStateInfo();
       if (machine->worker.site != "central" && state != nullptr && state->step >= step) {
         standby_stages.insert(state->stage);
       }

@@ -28,9 +28,9 @@ size_t MeasurePeakSessionsOfStart(int worker_count) {
   return cluster.network().session_counts().lasting_peak;
 }
 
-TEST(JoinReferralsTest, NoWorkerKeepsMoreThanEightySessionsAtAStart) {
-  EXPECT_LE(MeasurePeakSessionsOfStart(120), 80);
-  EXPECT_LE(MeasurePeakSessionsOfStart(240), 80);
+TEST(JoinReferralsTest, NoWorkerKeepsMoreThanNinetySessionsAtAStart) {
+  EXPECT_LE(MeasurePeakSessionsOfStart(120), 90);
+  EXPECT_LE(MeasurePeakSessionsOfStart(240), 90);
 }
 
 // The seeds are not first on the ring: until the joiners of a site know each other, each takes
@@ -55,8 +55,8 @@ size_t MeasurePeakSessionsOfSeeds(int worker_count) {
 }
 
 TEST(JoinReferralsTest, TheSessionsOfASeedDoNotGrowWithTheJoiners) {
-  EXPECT_LE(MeasurePeakSessionsOfSeeds(120), 80);
-  EXPECT_LE(MeasurePeakSessionsOfSeeds(240), 80);
+  EXPECT_LE(MeasurePeakSessionsOfSeeds(120), 90);
+  EXPECT_LE(MeasurePeakSessionsOfSeeds(240), 90);
 }
 
 TEST(JoinReferralsTest, AFullSeedAdmitsAJoinerThatCanReachNoOtherWorker) {

@@ -87,7 +87,7 @@ TEST_F(LargeStateTest, ARestartOnASlowDiskReadsEachCheckpointOnceWithoutATimeout
       ASSERT_FALSE(worker.name == "a" && !worker.error.empty()) << worker.error;
     }
   }
-  ASSERT_NE(machine.process->GetNode().GetNewestStateInfo(), nullptr);
+  ASSERT_NE(machine.process->FindHomeStateInfo(), nullptr);
   EXPECT_NEAR(static_cast<double>(machine.read_bytes) / GetStateBytes(), checkpoint_count, 0.5);
   cluster.StartAllWorkers();
   FinishRun();
@@ -217,11 +217,15 @@ TEST_F(LargeStateTest, AJoinerAfterARestartFetchesOneState) {
     }
   });
   cluster.StartAllWorkers();
-  WaitUntil([&] { return joiner.process->GetNode().GetNewestStateInfo() != nullptr; });
+  // State 0 is computed, if the joiner is ready before the others have read their logs.
+  WaitUntil([&] {
+    const StateInfo* state = joiner.process->FindHomeStateInfo();
+    return state != nullptr && state->step > Step(0);
+  });
   // The uncommitted states have lost their audits, so they are computed again.
   EXPECT_THAT(requested_steps, testing::ElementsAre(Step(1)));
   EXPECT_NEAR(static_cast<double>(sent_bytes) / GetStateBytes(), 1, 0.2);
-  EXPECT_EQ(joiner.process->GetNode().GetNewestStateInfo()->step, Step(1));
+  EXPECT_EQ(joiner.process->FindHomeStateInfo()->step, Step(1));
   FinishRun();
 }
 
@@ -255,7 +259,7 @@ class JoinerTest : public testing::Test {
   }
 
   static Step GetStateStep(const Machine& machine) {
-    const StateInfo* info = machine.process->GetNode().GetNewestStateInfo();
+    const StateInfo* info = machine.process->FindHomeStateInfo();
     return info != nullptr ? info->step : Step(0);
   }
 

@@ -22,6 +22,8 @@ class RecoveryTest : public testing::Test {
     scenario.config.runtime.snapshot_every = 5;
     scenario.config.runtime.keep_snapshots = 2;
     scenario.faulty_worker = faulty_worker;
+    // A guest would be one more replica of the faulty worker's stage.
+    if (!faulty_worker.empty()) scenario.config.runtime.rebalance_delay_ms = 0;
     cluster_.emplace(std::move(scenario), oracle_, 1);
     for (Machine* machine : cluster_->ListMachines()) {
       if (machine->worker.name != faulty_worker) cluster_->StartWorker(*machine);
@@ -158,7 +160,10 @@ TEST_F(RecoveryTest, OneSiteWithEveryStageGoesOnAlone) {
 
 TEST_F(RecoveryTest, AnUnreachableStageStallsTheRunIsNamedAndResumes) {
   Cluster& cluster = StartCluster("fenmark", Step(3));
-  for (const char* name : {"s5a", "s5b"}) cluster.CutPower(cluster.GetMachine(name));
+  const MachineList hosts = cluster.ListMachines([](const Machine& machine) {
+    return machine.process->GetNode().GetHostedStages().contains(Stage(5));
+  });
+  for (Machine* host : hosts) cluster.CutPower(*host);
   cluster.RunFor(5s);
   const Step stalled_step = cluster.checker().GetCommitStep();
   cluster.RunFor(60s);
@@ -166,7 +171,7 @@ TEST_F(RecoveryTest, AnUnreachableStageStallsTheRunIsNamedAndResumes) {
   const RunStatus status = GetStatus("s0b");
   EXPECT_EQ(status.phase, "stalled");
   EXPECT_THAT(status.waiting_for, HasSubstr("stage 5"));
-  cluster.StartWorker(cluster.GetMachine("s5b"));
+  cluster.StartAllWorkers();
   FinishRun();
 }
 

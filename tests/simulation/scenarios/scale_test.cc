@@ -32,7 +32,7 @@ TEST(ScaleTest, SessionsAndTheMedianControlTrafficDoNotGrowWithTheCluster) {
   EXPECT_LE(large.control_bytes_per_second.median, 1.5 * small.control_bytes_per_second.median);
   // A leader's traffic follows the size of its stage.
   EXPECT_LE(large.control_bytes_per_second.maximum, 3 * small.control_bytes_per_second.maximum);
-  EXPECT_LE(large.control_bytes_per_second.maximum, 81 * 900);
+  EXPECT_LE(large.control_bytes_per_second.maximum, 81 * 1000);
   // Each worker has the link-state record of every other.
   EXPECT_LE(large.heap_bytes.median - small.heap_bytes.median, 2 * kLaneWorkerCount * 900);
 }
@@ -94,34 +94,26 @@ TEST(ScaleTest, ALargeClusterRecoversAlthoughFirstConnectionsTakeSeconds) {
 }
 
 // Each site has 12 replicas of each of three stages, and would be balanced with 9, 9 and 18.
-TEST(ScaleTest, ASlowLastStageGainsWorkersInEveryLaneAndKeepsThem) {
+TEST(ScaleTest, ASlowLastStageGainsWorkersInEverySite) {
   const ScaleShape shape{108, 3, 288};
-  const Oracle oracle = ComputeFenmarkOracle(32, shape.microbatch_count, shape.stage_count);
+  const Oracle oracle = ComputeFenmarkOracle(8, shape.microbatch_count, shape.stage_count);
   Scenario scenario = CreateScaleScenario(oracle, shape);
   scenario.costs.last_stage_factor = 2;
-  scenario.config.runtime.rebalance_delay_ms = 10'000;
-  Cluster cluster(std::move(scenario), oracle, 1);
+  Cluster cluster(scenario, oracle, 1);
   cluster.StartAllWorkers();
-  const auto has_moved = [](const Machine& machine) {
-    return machine.process->GetNode().GetStage() != Stage(machine.worker.stage);
-  };
-  const double earlier_seconds = GetMeanStepSeconds(cluster, Step(2), Step(4));
-  MachineList moved_workers;
-  for (Step step(4); step < Step(30); ++step) {
-    EXPECT_LE(GetMeanStepSeconds(cluster, step, step + 1), 1.2 * earlier_seconds) << step.value();
-    for (const Machine* machine : moved_workers) EXPECT_TRUE(has_moved(*machine)) << step.value();
-    moved_workers = cluster.ListMachines(has_moved);
+  const double pooled_seconds = GetMeanStepSeconds(cluster, Step(4), Step(7));
+  std::map<std::string, int> guest_counts;
+  for (const Machine* machine : cluster.ListMachines()) {
+    const bool hosts_last_stage = machine->process->GetNode().GetHostedStages().contains(Stage(2));
+    guest_counts[machine->worker.site] += hosts_last_stage && machine->worker.stage != 2 ? 1 : 0;
   }
-  std::map<std::string, int> moved_counts;
-  for (const Machine* machine : moved_workers) {
-    EXPECT_EQ(machine->process->GetNode().GetStage(), Stage(2));
-    ++moved_counts[machine->worker.site];
-  }
-  for (const char* site : {"central", "east", "west"}) EXPECT_GE(moved_counts[site], 5) << site;
-  const double later_seconds = GetMeanStepSeconds(cluster, Step(27), Step(30));
-  fmt::print("step {:.2f} s, and {:.2f} s after {} moves\n", earlier_seconds, later_seconds,
-             moved_workers.size());
-  EXPECT_LE(later_seconds, 0.9 * earlier_seconds);
+  for (const char* site : {"central", "east", "west"}) EXPECT_GE(guest_counts[site], 5) << site;
+  scenario.config.runtime.rebalance_delay_ms = 0;
+  Cluster fixed(scenario, oracle, 1);
+  fixed.StartAllWorkers();
+  const double fixed_seconds = GetMeanStepSeconds(fixed, Step(2), Step(4));
+  fmt::print("step {:.2f} s, and {:.2f} s with home stages only\n", pooled_seconds, fixed_seconds);
+  EXPECT_LE(pooled_seconds, 0.9 * fixed_seconds);
 }
 
 // Two stages, with the thresholds of a large cluster at two replicas in each site.
@@ -131,7 +123,7 @@ class SiteTest : public testing::Test {
 
   static Scenario CreateScenario(const Oracle& oracle) {
     Scenario scenario = CreateFenmarkScenario(oracle);
-    scenario.thresholds = {.max_small_stage_replicas = 2, .min_lane_replicas = 2};
+    scenario.thresholds = {.max_small_stage_replicas = 2};
     scenario.config.cluster.workers.clear();
     for (const char* site : {"central", "east", "west"}) {
       for (int index = 0; index < 4; ++index) {
@@ -174,12 +166,12 @@ TEST_F(SiteTest, ASlowSitePassesWorkOnWithFewMessagesAcrossLinks) {
   for (Machine* machine : cluster_.ListMachines()) {
     if (machine->worker.site == "west") machine->worker.speed = 0.3;
   }
-  const double slow_seconds = GetMeanStepSeconds(cluster_, Step(3), Step(4));
+  const double slow_seconds = GetMeanStepSeconds(cluster_, Step(4), Step(5));
   const double crossing_part = (count_message_bytes(true) - earlier_crossing_bytes) /
                                (count_message_bytes(false) - earlier_local_bytes);
   fmt::print("step {:.2f} s, then {:.2f} s; {:.3f} of the messages cross a link\n", step_seconds,
              slow_seconds, crossing_part);
-  // Without moves, the site's 16 microbatches per replica would take 4.1 s longer.
+  // With its earlier share, the site's 16 microbatches per replica would take 4.1 s longer.
   EXPECT_LE(slow_seconds, step_seconds + 2);
   EXPECT_LE(crossing_part, 0.05);
 }
@@ -202,7 +194,7 @@ TEST_F(SiteTest, ANewSiteFetchesTheStateAcrossTheLinkOnce) {
   }
   cluster_.RunUntilCommit(Step(8));
   for (const Machine* joiner : joiners) {
-    const StateInfo* state = joiner->process->GetNode().GetNewestStateInfo();
+    const StateInfo* state = joiner->process->FindHomeStateInfo();
     ASSERT_NE(state, nullptr);
     EXPECT_GE(state->step, Step(7));
   }

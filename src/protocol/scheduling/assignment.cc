@@ -1,4 +1,6 @@
-#include "protocol/scheduling/balancing.h"
+#include "protocol/scheduling/assignment.h"
+
+#include "protocol/context.h"
 
 #include <algorithm>
 #include <numeric>
@@ -9,6 +11,8 @@ namespace {
 
 constexpr int64_t kMinGainUs = 20'000;
 constexpr int64_t kMinGainDivisor = 25;
+// At most this part of a site's microbatches counts as the last ones.
+constexpr int kMaxLastDivisor = 8;
 // 2^32 divided by the golden ratio.
 constexpr uint32_t kGoldenRatioStep = 0x9e3779b9;
 
@@ -71,53 +75,72 @@ std::vector<int> SelectContributors(std::span<const ReplicaLoad> loads, std::vec
   return replicas;
 }
 
+// Whether a gain from `current_us` to `candidate_us` exceeds the noise of the measurements.
+bool IsSignificantGain(int64_t current_us, int64_t candidate_us) {
+  return current_us - candidate_us > kMinGainUs + current_us / kMinGainDivisor;
+}
+
+bool IsMuchSlower(const ReplicaLoad& replica, const ReplicaLoad& other) {
+  return 2 * replica.costs.GetTotal() > 3 * other.costs.GetTotal();
+}
+
 // Whether `owner` is much slower than `other`, or has gradients queued. If not, its started
 // microbatches wait for a link or a later stage, and moving them would only send them twice.
 bool DelaysStartedWork(const ReplicaLoad& owner, const ReplicaLoad& other) {
-  if (2 * owner.costs.GetTotal() > 3 * other.costs.GetTotal()) return true;
-  const std::vector<Microbatch> arrived = owner.progress->gradients.ListMembers();
+  if (IsMuchSlower(owner, other)) return true;
+  const StepProgress& progress = *owner.progress;
+  const std::vector<Microbatch> arrived =
+      progress.gradients.ListMembersExcept(progress.summed, SIZE_MAX);
   return std::count_if(arrived.begin(), arrived.end(), [&](Microbatch microbatch) {
-           return owner.progress->assigned.Contains(microbatch) &&
-                  !owner.progress->summed.Contains(microbatch);
+           return progress.assigned.Contains(microbatch) &&
+                  !progress.backward_started.Contains(microbatch);
          }) > 2;
 }
 
 }  // namespace
 
-Lane CreateFullLane(size_t replica_count, int microbatch_count) {
-  Lane lane{std::vector<int>(replica_count), std::vector<int>(microbatch_count)};
-  std::iota(lane.replicas.begin(), lane.replicas.end(), 0);
-  std::iota(lane.microbatches.begin(), lane.microbatches.end(), 0);
-  std::sort(lane.microbatches.begin(), lane.microbatches.end(), [](uint32_t left, uint32_t right) {
+std::vector<int> CreateAssignmentOrder(int microbatch_count) {
+  std::vector<int> order(microbatch_count);
+  std::iota(order.begin(), order.end(), 0);
+  std::sort(order.begin(), order.end(), [](uint32_t left, uint32_t right) {
     return left * kGoldenRatioStep < right * kGoldenRatioStep;
   });
-  return lane;
+  return order;
 }
 
-void AssignOrphans(std::span<const ReplicaLoad> loads, const Lane& lane, Owners& owners) {
-  std::vector<int> orphans = lane.microbatches;
-  std::erase_if(orphans, [&](int microbatch) { return owners[microbatch] != kNoOwner; });
-  if (orphans.empty()) return;
+void AssignUnowned(std::span<const ReplicaLoad> loads, std::span<const int> replicas,
+                   std::span<const int> microbatches, Owners& owners) {
+  const size_t count = microbatches.size();
   const std::vector<int64_t> finish_us = EstimateFinishTimes(loads, owners);
-  const int64_t deadline_us = CountShares(loads, lane.replicas, finish_us, orphans.size()).second;
+  const int64_t deadline_us = CountShares(loads, replicas, finish_us, count).second;
   const std::vector<int> contributors =
-      SelectContributors(loads, lane.replicas, finish_us, orphans.size(), deadline_us);
-  const std::vector<int> shares = CountShares(loads, contributors, finish_us, orphans.size()).first;
-  auto next = orphans.begin();
-  for (const int replica : lane.replicas) {
-    for (int count = 0; count < shares[replica]; ++count) owners[*next++] = replica;
+      SelectContributors(loads, {replicas.begin(), replicas.end()}, finish_us, count, deadline_us);
+  const std::vector<int> shares = CountShares(loads, contributors, finish_us, count).first;
+  auto next = microbatches.begin();
+  for (const int replica : replicas) {
+    for (int index = 0; index < shares[replica]; ++index) owners[*next++] = replica;
   }
 }
 
-int64_t EstimateFinishUs(std::span<const ReplicaLoad> loads, const Owners& owners) {
-  const std::vector<int64_t> finish_us = EstimateFinishTimes(loads, owners);
-  int64_t last_us = 0;
-  for (const int owner : owners) last_us = std::max(last_us, finish_us.at(owner));
-  return last_us;
-}
-
-bool IsSignificantGain(int64_t current_us, int64_t candidate_us) {
-  return current_us - candidate_us > kMinGainUs + current_us / kMinGainDivisor;
+void GiveLastToFastReplicas(std::span<const ReplicaLoad> loads, std::span<const int> replicas,
+                            Owners& owners) {
+  const ReplicaLoad& fastest =
+      loads[*std::min_element(replicas.begin(), replicas.end(), [&](int left, int right) {
+        return loads[left].costs.GetTotal() < loads[right].costs.GetTotal();
+      })];
+  std::vector<int*> slots;
+  for (int& owner : owners) {
+    if (owner >= replicas.front() && owner <= replicas.back()) slots.push_back(&owner);
+  }
+  const auto is_slow = [&](const int* owner) { return IsMuchSlower(loads[*owner], fastest); };
+  const auto last_count = std::min(std::ssize(replicas), std::ssize(slots) / kMaxLastDivisor);
+  auto partner = slots.rbegin() + last_count;
+  for (auto slot = slots.rbegin(); slot != slots.rbegin() + last_count; ++slot) {
+    if (!is_slow(*slot)) continue;
+    partner = std::find_if_not(partner, slots.rend(), is_slow);
+    if (partner == slots.rend()) return;
+    std::swap(**slot, **partner);
+  }
 }
 
 void RebalanceOwners(std::span<const ReplicaLoad> loads, std::span<const int> replicas,
@@ -148,7 +171,9 @@ void RebalanceOwners(std::span<const ReplicaLoad> loads, std::span<const int> re
     const bool is_started = remaining_us < loads[from].costs.GetTotal();
     if (is_started && !DelaysStartedWork(loads[from], loads[to])) return;
     // A started microbatch must also be sent again, and its owner may finish it meanwhile.
-    const int64_t penalty_us = is_started ? cost_us : 0;
+    // One more contributor costs an audit.
+    const int64_t penalty_us =
+        (is_started ? cost_us : 0) + (ContainsValue(owners, to) ? 0 : cost_us);
     if (!IsSignificantGain(finish_us[from], finish_us[to] + cost_us + penalty_us)) return;
     owners[index] = to;
     queues[from].pop_back();

@@ -1,0 +1,99 @@
+#include "planner/step_estimate.h"
+
+#include <algorithm>
+
+#include "launcher/local_network.h"
+#include "protocol/scheduling/cluster_model.h"
+
+namespace farpipe {
+namespace {
+
+// `workers` is sorted by site.
+ClusterModel CreateModel(const Config& config, const std::vector<WorkerConfig>& workers,
+                         const std::vector<StageProfile>& profiles) {
+  ClusterModel cluster = CreateClusterModel(config.definition, config.runtime);
+  for (size_t stage = 0; stage < profiles.size(); ++stage) {
+    const StageCost& cost = profiles[stage].tasks;
+    cluster.stages[stage].microbatch_work =
+        cost.forward_seconds + cost.backward_seconds + cost.weight_gradient_seconds;
+    cluster.stages[stage].update_work = cost.update_seconds;
+  }
+  for (const WorkerConfig& worker : workers) {
+    cluster.workers.push_back({worker.site, worker.speed * worker.threads});
+    if (worker.stage != kNoHomeStage) cluster.workers.back().home_stage = worker.stage;
+  }
+  for (const auto& [sites, link] : GetLinkProperties(config.cluster.links)) {
+    cluster.links[sites] = {link.bytes_per_second, link.delay_seconds};
+  }
+  return cluster;
+}
+
+// A stage with one replica has its second copy stored by the nearest other worker.
+void AddSaves(const ClusterModel& cluster, const Hosting& hosting,
+              const std::vector<StageProfile>& profiles, const Hardware& hardware,
+              StepEstimate& estimate) {
+  std::vector<std::vector<size_t>> hosts(profiles.size());
+  std::vector<double> written_bytes(hosting.size());
+  for (size_t worker = 0; worker < hosting.size(); ++worker) {
+    for (const int stage : hosting[worker]) {
+      hosts[stage].push_back(worker);
+      written_bytes[worker] += profiles[stage].state_bytes;
+    }
+  }
+  for (size_t stage = 0; stage < hosts.size(); ++stage) {
+    if (hosts[stage].size() > 1 || hosting.size() == 1) continue;
+    const size_t host = hosts[stage].front();
+    const std::string& site = cluster.workers[host].site;
+    const auto get_rank = [&](size_t worker) {
+      const WorkerModel& model = cluster.workers[worker];
+      return std::tuple(worker == host, model.site != site,
+                        std::abs(model.home_stage.value_or(0) - static_cast<int>(stage)));
+    };
+    size_t target = 0;
+    for (size_t worker = 1; worker < hosting.size(); ++worker) {
+      if (get_rank(worker) < get_rank(target)) target = worker;
+    }
+    written_bytes[target] += profiles[stage].state_bytes;
+    const auto link = cluster.links.find({site, cluster.workers[target].site});
+    if (link == cluster.links.end()) continue;
+    const double bytes = estimate.link_bytes[link->first] += profiles[stage].state_bytes;
+    estimate.seconds = std::max(estimate.seconds, bytes / link->second.bytes_per_second);
+  }
+  for (const double bytes : written_bytes) {
+    estimate.disk_bytes += bytes;
+    estimate.seconds =
+        std::max(estimate.seconds, bytes * 1e-6 / hardware.disk_megabytes_per_second);
+  }
+}
+
+}  // namespace
+
+StepEstimate EstimateStep(const Config& config, const std::vector<StageProfile>& profiles,
+                          const Hardware& hardware) {
+  std::vector<WorkerConfig> workers = config.cluster.workers;
+  std::sort(workers.begin(), workers.end(), [](const auto& left, const auto& right) {
+    return std::tie(left.site, left.stage, left.name) <
+           std::tie(right.site, right.stage, right.name);
+  });
+  const ClusterModel cluster = CreateModel(config, workers, profiles);
+  const Hosting hosting =
+      ChooseHosting(cluster, Hosting(workers.size()), config.runtime.rebalance_delay_ms > 0);
+  const Allocation allocation = AllocateMicrobatches(cluster, hosting);
+  StepEstimate estimate{allocation.step_seconds, allocation.link_bytes};
+  AddSaves(cluster, hosting, profiles, hardware, estimate);
+  std::set<std::map<std::string, int>> distinct_shares;
+  for (const std::vector<int>& counts : allocation.microbatch_counts) {
+    std::map<std::string, int> shares;
+    for (size_t worker = 0; worker < workers.size(); ++worker) {
+      if (counts[worker] > 0) shares[workers[worker].site] += counts[worker];
+    }
+    distinct_shares.insert(std::move(shares));
+  }
+  if (distinct_shares.size() == 1) estimate.site_shares = *distinct_shares.begin();
+  for (size_t worker = 0; worker < workers.size(); ++worker) {
+    estimate.hosted_stages[workers[worker].name] = hosting[worker];
+  }
+  return estimate;
+}
+
+}  // namespace farpipe

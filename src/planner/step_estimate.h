@@ -1,0 +1,26 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "planner/cost_model.h"
+
+namespace farpipe {
+
+// A fault-free step, once the workers host the stages that the solver gives them.
+struct StepEstimate {
+  double seconds = 0;
+  std::map<SitePair, double> link_bytes;
+  double disk_bytes = 0;                               // Written by all workers together.
+  std::map<std::string, std::set<int>> hosted_stages;  // By worker.
+  std::map<std::string, int> site_shares;  // Microbatches; empty unless all stages have the same.
+};
+
+// The solver's own prediction, which takes a millisecond and so can rank many candidates.
+// Requires a valid cluster.
+StepEstimate EstimateStep(const Config& config, const std::vector<StageProfile>& profiles,
+                          const Hardware& hardware);
+
+}  // namespace farpipe

@@ -1,0 +1,53 @@
+#pragma once
+
+// Messages to and from the coordinator.
+
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "protocol/host.h"
+#include "protocol/messages/message_fields.h"
+
+namespace farpipe {
+
+// Both times are 0 until they are measured.
+struct ReplicaTimes {
+  WorkerName worker;
+  int64_t microbatch_us = 0;
+  int64_t update_us = 0;
+  FARPIPE_MESSAGE(ReplicaTimes, worker, microbatch_us, update_us)
+};
+
+// From a stage's leader.
+struct StageTimes {
+  Stage stage;
+  Step unstarted_step;                 // The first step of which no task has begun.
+  std::vector<ReplicaTimes> replicas;  // The current ones.
+  uint64_t sum_bytes = 0;              // Of an encoded gradient sum; 0 until there is one.
+  FARPIPE_MESSAGE(StageTimes, stage, unstarted_step, replicas, sum_bytes)
+};
+
+struct Share {
+  WorkerName worker;
+  std::string site;
+  int microbatch_count = 0;
+  FARPIPE_MESSAGE(Share, worker, site, microbatch_count)
+};
+
+// To a stage's leader: how its replicas divide each step from `first_step` on.
+struct StageShares {
+  Stage stage;
+  Step first_step;
+  std::vector<Share> shares;  // Sorted by site; only those with microbatches.
+  FARPIPE_MESSAGE(StageShares, stage, first_step, shares)
+};
+
+// To a worker that hosts other stages than these.
+struct HostingOrders {
+  std::set<Stage> stages;
+  FARPIPE_MESSAGE(HostingOrders, stages)
+};
+
+}  // namespace farpipe

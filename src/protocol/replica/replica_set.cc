@@ -1,0 +1,209 @@
+#include "protocol/replica/replica_set.h"
+
+#include "protocol/storage/state_reader.h"
+
+namespace farpipe {
+namespace {
+
+bool IsMessage(const ObjectKey& key) {
+  return key.kind == ObjectKind::kActivation || key.kind == ObjectKind::kGradient;
+}
+
+}  // namespace
+
+ReplicaSet::ReplicaSet(Context& context, Overlay& overlay, const Disk& disk, Ledger& ledger,
+                       Archive& archive, const StageInboxes& inboxes)
+    : context_(context),
+      membership_(overlay.membership()),
+      disk_(disk),
+      ledger_(ledger),
+      archive_(archive),
+      inboxes_(inboxes),
+      sender_(context, overlay),
+      loader_(context, ledger, archive),
+      fetcher_(context, archive, loader_, disk),
+      receiver_(context, overlay, fetcher_),
+      runner_(context),
+      hosting_orders_(context, membership_) {
+  if (context.options.has_home_stage) AddReplica(context.options.stage);
+}
+
+void ReplicaSet::AddReplica(Stage stage) {
+  replicas_.try_emplace(stage, context_, stage, receiver_, fetcher_, ledger_, runner_);
+  context_.hosted_stages.insert(stage);
+}
+
+Replica* ReplicaSet::FindConsumer(const ObjectKey& key) {
+  return FindOrNull(replicas_, key.GetConsumer());
+}
+
+bool ReplicaSet::OnChunk(const WorkerName& source, const Chunk& chunk, const SharedBytes& payload) {
+  const std::optional<ReceivedObject> object = receiver_.OnChunk(source, chunk, payload);
+  if (!object) return false;
+  if (Replica* consumer = FindConsumer(object->key)) consumer->OnObject(*object);
+  return runner_.CanStartTask() || !IsMessage(object->key);
+}
+
+// The checkpoints of a dropped stage stay, and count as copies until retention deletes them.
+void ReplicaSet::ApplyHostingOrders() {
+  const Presence* coordinator = membership_.FindCoordinator();
+  const HostingOrders* orders =
+      coordinator != nullptr ? hosting_orders_.Find(coordinator->name) : nullptr;
+  if (orders == nullptr || orders->stages == context_.hosted_stages) return;
+  NodeOptions& options = context_.options;
+  for (const Stage stage : orders->stages) {
+    if (stage > Stage(0) || options.dataset != nullptr) AddReplica(stage);
+  }
+  // A job's completion refers to the replica that created it.
+  std::erase_if(replicas_, [&](const auto& entry) {
+    const auto& [stage, replica] = entry;
+    return !orders->stages.contains(stage) && !runner_.IsBusy() && !replica.IsNeeded() &&
+           !(options.has_home_stage && stage == options.stage) &&
+           context_.hosted_stages.erase(stage) > 0;
+  });
+  if (!options.has_home_stage && !replicas_.empty()) options.stage = replicas_.begin()->first;
+}
+
+void ReplicaSet::ApplyOrders(Stage stage, Replica& replica) {
+  replica.ObserveReplicaCount(membership_.ListReplicas(stage).size());
+  const Presence* leader = membership_.FindLeader(stage);
+  const Orders* orders =
+      leader != nullptr ? inboxes_[stage.value()].orders.Find(leader->name) : nullptr;
+  if (orders == nullptr || orders->epoch != context_.epoch) return;
+  replica.SetOrders(*orders);
+  archive_.SetRetentionLimits(orders->retention);
+  if (orders->proposal) ledger_.Propose(*orders->proposal);
+}
+
+// An auditor must get the very message that this worker has consumed. A codec version and feedback
+// are the newest at their producer.
+std::pair<SharedBytes, Stage> ReplicaSet::FindObject(const ObjectKey& key) {
+  std::array stages{key.GetProducer(), key.GetConsumer()};
+  if (IsMessage(key)) std::swap(stages[0], stages[1]);
+  for (const Stage stage : stages) {
+    Replica* replica = FindOrNull(replicas_, stage);
+    if (replica == nullptr) continue;
+    if (SharedBytes bytes = replica->FindObject(key); !bytes.empty()) return {bytes, stage};
+  }
+  return {};
+}
+
+OpenedObject ReplicaSet::OpenObject(const ObjectKey& key) {
+  if (!key.digest) {
+    const auto [bytes, stage] = FindObject(key);
+    return {CreateMemoryReader(bytes), stage != key.GetProducer()};
+  }
+  return {CreateStateReader(context_, disk_, archive_, *key.digest,
+                            [this, key] { return FindObject(key).first; })};
+}
+
+bool ReplicaSet::ServeLocalRequests(ObjectSources& requests, std::set<ObjectKey>& demand) {
+  bool has_changed = false;
+  local_demand_.clear();
+  std::erase_if(requests, [&](const auto& entry) {
+    const auto& [key, source] = entry;
+    if (source != context_.GetName()) return false;
+    Replica* producer = FindOrNull(replicas_, key.GetProducer());
+    const SharedBytes bytes = producer != nullptr ? producer->FindObject(key) : SharedBytes();
+    if (bytes.empty()) {
+      local_demand_.insert(key);
+      has_changed |= demand.insert(key).second;
+    } else {
+      FindConsumer(key)->OnObject({key, source, bytes});
+      context_.stage_counters[key.GetProducer()].sent_bytes[GetObjectKindName(key.kind)] +=
+          bytes.size();
+    }
+    return true;
+  });
+  return has_changed;
+}
+
+// A job that must run alone waits for the running tasks, and no further task overtakes it.
+void ReplicaSet::StartJobs(const std::set<ObjectKey>& demand) {
+  double total_bytes = 0;
+  for (const auto& [stage, replica] : replicas_) {
+    total_bytes += static_cast<double>(replica.EstimateActivationBytes());
+  }
+  const NodeOptions& options = context_.options;
+  const double budget_bytes =
+      std::max(static_cast<double>(options.min_activation_bytes),
+               static_cast<double>(options.memory_bytes) -
+                   static_cast<double>(replicas_.size() * options.replica_bytes));
+  while (runner_.CanStartTask()) {
+    std::optional<ComputeJob> job;
+    for (auto& [stage, replica] : replicas_) {
+      const double part = static_cast<double>(replica.EstimateActivationBytes()) / total_bytes;
+      KeepMoreUrgentJob(replica.CreateJob(demand, static_cast<size_t>(part * budget_bytes)), job);
+    }
+    if (!job || (!job->task && runner_.IsBusy())) return;
+    runner_.Start(std::move(*job));
+  }
+}
+
+void ReplicaSet::SaveOrderedCopies() {
+  for (const LeaderInboxes& inboxes : inboxes_) {
+    inboxes.copy_orders.ForEach([&](const Presence&, const CopyOrders& copies) {
+      for (const StateSource& source : copies.states) {
+        // A replica saves its resident states itself.
+        if (copies.epoch == context_.epoch && FindObject(GetStateKey(source.info)).first.empty()) {
+          fetcher_.Copy(source);
+        }
+      }
+    });
+  }
+}
+
+std::set<Stage> ReplicaSet::ListCopyStages() const {
+  std::set<Stage> stages;
+  for (const LeaderInboxes& inboxes : inboxes_) {
+    inboxes.copy_orders.ForEach([&](const Presence&, const CopyOrders& copies) {
+      if (!copies.states.empty()) stages.insert(copies.stage);
+    });
+  }
+  return stages;
+}
+
+Progress ReplicaSet::GetProgress(Stage stage) const {
+  Progress progress = replicas_.at(stage).GetProgress();
+  for (auto& [step, step_progress] : progress.steps) {
+    for (const auto& [other_stage, replica] : replicas_) {
+      const RemainingWork remaining = replica.EstimateRemainingWork(step);
+      step_progress.other_work_us +=
+          remaining.audit_us + (other_stage != stage ? remaining.own_us : 0);
+    }
+  }
+  return progress;
+}
+
+bool ReplicaSet::Advance() {
+  runner_.Advance();
+  if (epoch_ != context_.epoch) {
+    if (runner_.IsBusy()) return false;
+    epoch_ = context_.epoch;
+    for (auto& [stage, replica] : replicas_) replica.EnterEpoch();
+  }
+  ApplyHostingOrders();
+  for (const ObjectKey& key : sender_.TakeRefusedKeys()) {
+    for (const Stage stage : {key.GetProducer(), key.GetConsumer()}) {
+      if (Replica* replica = FindOrNull(replicas_, stage)) replica->Discard(key);
+    }
+  }
+  std::set<ObjectKey> demand = sender_.Serve([&](const ObjectKey& key) { return OpenObject(key); });
+  demand.merge(local_demand_);
+  ObjectSources requests;
+  for (auto& [stage, replica] : replicas_) {
+    ApplyOrders(stage, replica);
+    replica.Advance(demand, archive_);
+    replica.AddRequests(requests);
+  }
+  // New local demand reaches its producer in the next round.
+  context_.has_completion |= ServeLocalRequests(requests, demand);
+  StartJobs(demand);
+  SaveOrderedCopies();
+  loader_.Advance();
+  fetcher_.AddRequests(receiver_, requests);
+  receiver_.SetRequests(requests);
+  return true;
+}
+
+}  // namespace farpipe

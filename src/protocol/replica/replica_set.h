@@ -1,0 +1,71 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "protocol/inbox.h"
+#include "protocol/replica/replica.h"
+#include "protocol/storage/checkpoint_loader.h"
+#include "protocol/transfer/object_sender.h"
+
+namespace farpipe {
+
+// The replicas of one worker, which share its threads, its memory for activations, its transfers
+// and its disk. It also stores the copies of other stages' states that their leaders order.
+class ReplicaSet {
+ public:
+  ReplicaSet(Context& context, Overlay& overlay, const Disk& disk, Ledger& ledger, Archive& archive,
+             const StageInboxes& inboxes);
+
+  void OnHostingOrders(const Packet& packet, HostingOrders orders) {
+    hosting_orders_.Store(packet, std::move(orders));
+  }
+  // Returns whether `chunk` completed an object that cannot wait for the next Advance. Throws Error
+  // if it is malformed.
+  bool OnChunk(const WorkerName& source, const Chunk& chunk, const SharedBytes& payload);
+  // Returns false, with no object served or requested, while a job of an old epoch is running.
+  // It may change Context::hosted_stages.
+  bool Advance();
+
+  ObjectSender& sender() { return sender_; }
+  ObjectReceiver& receiver() { return receiver_; }
+  const StateFetcher& fetcher() const { return fetcher_; }
+  const std::map<Stage, Replica>& replicas() const { return replicas_; }
+  // The stages whose leaders ask this worker for copies.
+  std::set<Stage> ListCopyStages() const;
+  // Requires that `stage` is hosted.
+  Progress GetProgress(Stage stage) const;
+
+ private:
+  void AddReplica(Stage stage);
+  void ApplyHostingOrders();
+  void ApplyOrders(Stage stage, Replica& replica);
+  // Returns the replica that receives the objects of `key`, or null.
+  Replica* FindConsumer(const ObjectKey& key);
+  // Returns the object, and the stage whose replica holds it.
+  std::pair<SharedBytes, Stage> FindObject(const ObjectKey& key);
+  OpenedObject OpenObject(const ObjectKey& key);
+  // Passes on the requested objects whose source is this worker, and moves those that do not exist
+  // yet to `demand`. Returns whether that changed anything.
+  bool ServeLocalRequests(ObjectSources& requests, std::set<ObjectKey>& demand);
+  void StartJobs(const std::set<ObjectKey>& demand);
+  void SaveOrderedCopies();
+
+  Context& context_;
+  const Membership& membership_;
+  const Disk& disk_;
+  Ledger& ledger_;
+  Archive& archive_;
+  const StageInboxes& inboxes_;
+  ObjectSender sender_;
+  CheckpointLoader loader_;
+  StateFetcher fetcher_;
+  ObjectReceiver receiver_;
+  JobRunner runner_;
+  std::map<Stage, Replica> replicas_;
+  Inbox<HostingOrders> hosting_orders_;
+  std::set<ObjectKey> local_demand_;
+  Digest epoch_;
+};
+
+}  // namespace farpipe

@@ -1,0 +1,32 @@
+#pragma once
+
+// Builds the solver's input from a run's definition and from measured times.
+
+#include <vector>
+
+#include "config/runtime_settings.h"
+#include "protocol/scheduling/solver.h"
+
+namespace farpipe {
+
+struct RunDefinition;
+
+// The multiplications and additions of one microbatch's forward and backward pass in the matrix
+// products of a stage's layers and head. Attention counts its causal half; the codec is excluded.
+double CountStageFlops(const RunDefinition& definition, int stage);
+
+// Returns a model without workers and links, whose unit of work is one operation.
+ClusterModel CreateClusterModel(const RunDefinition& definition, const RuntimeSettings& settings);
+
+struct ReplicaMeasurement {
+  double microbatch_seconds = 0;
+  double update_seconds = 0;  // 0 if unknown.
+};
+
+// Sets the workers' speeds and corrects the stages' work, from each worker's measurements by stage.
+// Only a worker that has measured two stages tells a slow stage from slow workers. A worker without
+// a measurement gets the median speed.
+void FitClusterModel(const std::vector<std::map<int, ReplicaMeasurement>>& measurements,
+                     ClusterModel& cluster);
+
+}  // namespace farpipe
