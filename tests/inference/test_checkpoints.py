@@ -6,8 +6,8 @@ import shutil
 import pytest
 
 from launched_run import check_success, read_json_lines
-from trained_run import (SEQUENCE_LENGTH, UNCOMPRESSED, VOCAB_SIZE, export_model, prepare_corpus,
-                         requires_transformers, run_training, run_transformers)
+from trained_run import (SEQUENCE_COUNT, SEQUENCE_LENGTH, UNCOMPRESSED, VOCAB_SIZE, export_model,
+                         prepare_corpus, requires_transformers, run_training, run_transformers)
 
 pytestmark = requires_transformers
 
@@ -85,8 +85,8 @@ class Checkpoints:
         requests = [{"directory": path, "sequences": self.sequences} for path in paths.values()]
         return dict(zip(paths, run_transformers(self.directory, {"describe": requests, **request})))
 
-    def run_frozen_step(self, run_name, name, settings=None):
-        """The [model] table has only layers_per_stage."""
+    def run_from_checkpoint(self, run_name, name, settings=None):
+        """One step at a rate of 0, by default. The [model] table has only layers_per_stage."""
         unset = ["vocab_size", "hidden_size", "intermediate_size", "num_attention_heads"]
         return run_training(self.directory, run_name, {
             **UNCOMPRESSED, **{f"model.{key}": None for key in unset}, "training.steps": 1,
@@ -94,10 +94,10 @@ class Checkpoints:
             "optimizer.learning_rate": 0, "data.initial_weights": name, **(settings or {})})
 
     def read_loss(self, run_name):
-        return read_json_lines(self.directory / run_name / "commits.jsonl")[0]["validation_loss"]
+        return read_json_lines(self.directory / run_name / "commits.jsonl")[-1]["validation_loss"]
 
     def check_refused(self, name, expected_text, settings=None):
-        result = self.run_frozen_step("refused", name, settings)
+        result = self.run_from_checkpoint("refused", name, settings)
         assert result.returncode == 1 and expected_text in result.stderr, name
         assert not (self.directory / "refused").exists()
 
@@ -110,7 +110,7 @@ def checkpoints(tmp_path_factory):
 def check_round_trips(checkpoints):
     exports = {}
     for name, model in ACCEPTED.items():
-        result = check_success(checkpoints.run_frozen_step(f"run_{name}", name))
+        result = check_success(checkpoints.run_from_checkpoint(f"run_{name}", name))
         assert checkpoints.read_loss(f"run_{name}") == pytest.approx(
             checkpoints.results[name]["loss"], rel=1e-3), name
         assert ("unties" in result.stderr) == ("tie_word_embeddings" in model["config"]), name
@@ -133,15 +133,33 @@ def check_round_trips(checkpoints):
 
 def check_losses_in_int8(checkpoints):
     for name in ACCEPTED:
-        check_success(checkpoints.run_frozen_step(f"int8_{name}", name,
-                                                  {"training.precision": "int8"}))
+        check_success(checkpoints.run_from_checkpoint(f"int8_{name}", name,
+                                                      {"training.precision": "int8"}))
         assert checkpoints.read_loss(f"int8_{name}") == pytest.approx(
             checkpoints.results[name]["loss"], rel=2e-3), name
 
 
+def check_compressed_training(checkpoints):
+    """At the default ratio, a trained checkpoint remains a plain model of its type."""
+    settings = {"compression.ratio": 8, "compression.rank": None, "compression.bits": None,
+                "compression.quantizer": None, "training.precision": "int8", "training.steps": 3,
+                "training.microbatch_size": SEQUENCE_COUNT, "training.validation_microbatches": 1,
+                "optimizer.learning_rate": 0.01}
+    exports = {}
+    for name in ["llama3", "qwen2", "qwen3"]:
+        check_success(checkpoints.run_from_checkpoint(f"tuned_{name}", name, settings))
+        exports[name] = export_model(checkpoints.directory / f"tuned_{name}",
+                                     checkpoints.directory / f"tuned_export_{name}")
+        assert not list(exports[name].glob("modeling*"))
+    for name, result in checkpoints.describe_models(exports).items():
+        assert result["class"] == checkpoints.results[name]["class"]
+        assert result["loss"] < 0.99 * checkpoints.results[name]["loss"]
+        assert result["loss"] == pytest.approx(checkpoints.read_loss(f"tuned_{name}"), rel=2e-3)
+
+
 def check_given_settings(checkpoints):
-    check_success(checkpoints.run_frozen_step("repeated", "qwen2",
-                                              {"model.num_key_value_heads": 4}))
+    check_success(checkpoints.run_from_checkpoint("repeated", "qwen2",
+                                                  {"model.num_key_value_heads": 4}))
     assert checkpoints.read_loss("repeated") == pytest.approx(checkpoints.results["qwen2"]["loss"],
                                                               rel=1e-3)
     checkpoints.check_refused("llama_absent_keys", "rope_theta = 10000", {"model.rope_theta": 5e5})
@@ -162,6 +180,7 @@ def check_missing_head(checkpoints):
 def test_checkpoints_have_the_loss_of_transformers_or_are_refused(checkpoints):
     check_round_trips(checkpoints)
     check_losses_in_int8(checkpoints)
+    check_compressed_training(checkpoints)
     check_given_settings(checkpoints)
     check_missing_head(checkpoints)
     for name, (_, expected_text) in REFUSED.items():
