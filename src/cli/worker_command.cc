@@ -69,8 +69,8 @@ void AddWorkerCommand(CLI::App& app) {
                   "Reports commits to this descriptor instead of commits.jsonl; used by `launch`")
       ->type_name("N");
   command
-      .add_option("--disk-delay-fd", options->disk_delay_descriptor,
-                  "Reads the delay of each disk operation from this descriptor; used by `launch`")
+      .add_option("--fault-fd", options->fault_descriptor,
+                  "Reads injected faults from this descriptor; used by `launch`")
       ->type_name("N");
   command.callback([config_options, options] {
     options->config = config_options->Read();

@@ -17,7 +17,8 @@ bool KillsTargets(FaultAction action) {
   return action != FaultAction::kPause && action != FaultAction::kResume &&
          action != FaultAction::kSetSpeed && action != FaultAction::kAdd &&
          action != FaultAction::kBackupDisk && action != FaultAction::kFillDisk &&
-         action != FaultAction::kSlowDisk && action != FaultAction::kHangDisk;
+         action != FaultAction::kSlowDisk && action != FaultAction::kHangDisk &&
+         action != FaultAction::kWrongCodec;
 }
 
 }  // namespace
@@ -147,6 +148,9 @@ FaultInjector::Action FaultInjector::ApplyToWorker(const Fault& fault, int worke
     case FaultAction::kHangDisk:
       worker.SetDiskDelay(fault.delay_seconds);
       return [&worker] { worker.SetDiskDelay(0); };
+    case FaultAction::kWrongCodec:
+      worker.RequestWrongCodecMessage();
+      return nullptr;
     case FaultAction::kAdd:
       members_.insert(worker_index);
       worker.Start();

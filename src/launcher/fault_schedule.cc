@@ -17,7 +17,7 @@ struct ActionSyntax {
 };
 
 // In the order of FaultAction.
-constexpr std::array<ActionSyntax, 17> kActions = {{
+constexpr std::array<ActionSyntax, 18> kActions = {{
     {"kill", true},
     {"restart", false},
     {"pause", true},
@@ -33,6 +33,7 @@ constexpr std::array<ActionSyntax, 17> kActions = {{
     {"fill_disk", true},
     {"slow_disk", true},
     {"hang_disk", true},
+    {"wrong_codec", false},
     {"partition", true},
     {"heal", false},
 }};

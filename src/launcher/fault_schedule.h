@@ -27,6 +27,7 @@ enum class FaultAction : uint8_t {
   kFillDisk,
   kSlowDisk,
   kHangDisk,
+  kWrongCodec,
   kPartition,
   kHeal,
 };

@@ -12,6 +12,7 @@
 
 #include "launcher/core_reservation.h"
 #include "launcher/speed_limiter.h"
+#include "worker/injected_faults.h"
 
 namespace farpipe {
 namespace {
@@ -64,7 +65,7 @@ LocalWorker::LocalWorker(asio::io_context& io_context, Options options, Delegate
       options_(std::move(options)),
       delegate_(delegate),
       restart_timer_(io_context),
-      disk_delay_file_(CheckSystemCall(memfd_create("disk_delay", MFD_CLOEXEC), "create a file")) {}
+      fault_file_(CheckSystemCall(memfd_create("faults", MFD_CLOEXEC), "create a file")) {}
 
 LocalWorker::~LocalWorker() = default;
 
@@ -88,10 +89,10 @@ void LocalWorker::Start() {
   ProcessOptions process_options{.arguments = delegate_.BuildCommandLine(*this),
                                  .cores = process->cores.cores(),
                                  .output_descriptor = output.get(),
-                                 .inherited_descriptors = {write_end.get(), disk_delay_file_.get()},
+                                 .inherited_descriptors = {write_end.get(), fault_file_.get()},
                                  .nice_increment = options_.nice_increment};
   process_options.arguments.push_back(fmt::format("--report-fd={}", write_end.get()));
-  process_options.arguments.push_back(fmt::format("--disk-delay-fd={}", disk_delay_file_.get()));
+  process_options.arguments.push_back(fmt::format("--fault-fd={}", fault_file_.get()));
   if (!config().isa.empty()) process_options.environment = {"FARPIPE_ISA=" + config().isa};
   const pid_t pid = process->child.emplace(process_options).pid();
   process->limiter.emplace(pid, config().speed);
@@ -190,8 +191,16 @@ void LocalWorker::SetDiskFull(bool is_full) {
 }
 
 void LocalWorker::SetDiskDelay(double delay_seconds) {
-  CheckSystemCall(pwrite(disk_delay_file_.get(), &delay_seconds, sizeof(delay_seconds), 0),
+  CheckSystemCall(pwrite(fault_file_.get(), &delay_seconds, sizeof(delay_seconds),
+                         offsetof(InjectedFaults, disk_delay_seconds)),
                   "set a disk delay");
+}
+
+void LocalWorker::RequestWrongCodecMessage() {
+  const bool is_pending = true;
+  CheckSystemCall(pwrite(fault_file_.get(), &is_pending, sizeof(is_pending),
+                         offsetof(InjectedFaults, has_wrong_codec_message)),
+                  "request a message with a wrong codec version");
 }
 
 void LocalWorker::SetSpeed(double speed) {

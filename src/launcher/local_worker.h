@@ -65,6 +65,7 @@ class LocalWorker {
   // These three outlast restarts. A full disk fails every write to a file, through RLIMIT_FSIZE.
   void SetDiskFull(bool is_full);
   void SetDiskDelay(double delay_seconds);
+  void RequestWrongCodecMessage();
   void SetSpeed(double speed);
   // Calls `function` while every thread of the process, if there is one, is stopped.
   void RunWhileStopped(const std::function<void()>& function);
@@ -93,7 +94,7 @@ class LocalWorker {
   asio::steady_timer restart_timer_;
   std::unique_ptr<Process> process_;
   State state_ = State::kDown;
-  const FileDescriptor disk_delay_file_;
+  const FileDescriptor fault_file_;
   bool is_disk_full_ = false;
   bool is_pinned_ = false;
   int start_count_ = 0;

@@ -61,6 +61,9 @@ class Host {
   // follows when that becomes true.
   virtual bool IsWritable(const WorkerName& /*peer*/) const { return true; }
 
+  // Fault injection may replace an activation that has just been received.
+  virtual void InterceptActivation(SharedBytes& /*message*/) {}
+
   // Compute jobs may run concurrently and complete in any order; disk jobs run one at a time, in
   // order. A job touches only what it captured and handles Error itself. A disk job may never
   // return.

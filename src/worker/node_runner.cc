@@ -3,7 +3,7 @@
 #include <thread>
 
 #include "base/cpu_time.h"
-#include "worker/disk_delay.h"
+#include "worker/injected_faults.h"
 #include "worker/state_directory.h"
 #include "worker/thread_affinity.h"
 
@@ -79,6 +79,10 @@ bool NodeRunner::IsWritable(const WorkerName& peer) const {
   return dependencies_.transport.IsWritable(peer);
 }
 
+void NodeRunner::InterceptActivation(SharedBytes& message) {
+  InjectWrongCodec(dependencies_.options.fault_descriptor, message);
+}
+
 void NodeRunner::SubmitCompute(JobLabel label, std::function<Completion(ThreadPool&)> job) {
   // Urgent jobs finish one after the other. The rest get one thread each, which costs the least.
   const int64_t priority = label.is_urgent ? ++urgent_job_count_ : INT64_MAX;
@@ -90,7 +94,7 @@ void NodeRunner::SubmitCompute(JobLabel label, std::function<Completion(ThreadPo
 
 void NodeRunner::SubmitDisk(std::function<Completion(Store&)> job) {
   disk_thread_.Submit([this, job = std::move(job)] {
-    WaitForDiskDelay(dependencies_.options.disk_delay_descriptor);
+    WaitForDiskDelay(dependencies_.options.fault_descriptor);
     RunJob(
         {.name = "disk"}, [&] { return job(store_); }, nullptr);
   });

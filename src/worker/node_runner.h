@@ -49,6 +49,7 @@ class NodeRunner final : private Host {
   void Disconnect(const WorkerName& peer) override;
   void Send(const WorkerName& peer, Priority priority, Frame frame) override;
   bool IsWritable(const WorkerName& peer) const override;
+  void InterceptActivation(SharedBytes& message) override;
   void SubmitCompute(JobLabel label, std::function<Completion(ThreadPool&)> job) override;
   void SubmitDisk(std::function<Completion(Store&)> job) override;
   void RecordEvent(const Event& event) override;

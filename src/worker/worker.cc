@@ -401,8 +401,7 @@ void Worker::ExitProcess() {
     const std::string host = ParseAddress(options_.listen_address).host;
     if (is_listening_)
       arguments.push_back("--listen=" + FormatAddress({host, transport_.GetListenPort()}));
-    RestartProcess(std::move(arguments),
-                   {options_.report_descriptor, options_.disk_delay_descriptor});
+    RestartProcess(std::move(arguments), {options_.report_descriptor, options_.fault_descriptor});
   }
   if (runner_) runner_->FlushOutput(Clock::now() + kExitTimeout);
   if (trace_) trace_->Flush(Clock::now() + kExitTimeout);

@@ -29,7 +29,7 @@ struct WorkerOptions {
 
   std::string monitor_address;       // See Monitor.
   int report_descriptor = -1;        // See WorkerReport.
-  int disk_delay_descriptor = -1;    // See WaitForDiskDelay.
+  int fault_descriptor = -1;         // See InjectedFaults.
   std::filesystem::path trace_path;  // Empty for no trace.
 };
 

@@ -3,7 +3,7 @@
 import json
 import shutil
 
-from launched_run import create_workers, read_json_lines, run_farpipe
+from launched_run import FIXED_STAGES, create_fault, create_workers, read_json_lines, run_farpipe
 
 
 def alter_event(directory, worker, kind, **fields):
@@ -43,3 +43,11 @@ def test_verify_names_each_alteration(run, tmp_path):
         violations = [line for line in result.stdout.splitlines() if line.startswith("violation")]
         assert result.returncode == 1
         assert any(expected_text in line for line in violations), result.stdout
+
+
+def test_message_with_a_wrong_codec_version_is_refused_and_counted(run):
+    run.launch_and_check(create_workers([1, 1, 1]), FIXED_STAGES,
+                         [create_fault("wrong_codec", "s1a", after_step=2)])
+    (refusal,) = run.read_events("s1a", "refuse")
+    assert "its codec digest is" in refusal["detail"]
+    assert "1 refusals" in run_farpipe("verify", run.output_directory).stdout

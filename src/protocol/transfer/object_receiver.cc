@@ -164,6 +164,7 @@ std::optional<ReceivedObject> ObjectReceiver::OnChunk(const WorkerName& source_n
 
   SharedBytes bytes = AssembleObject(request->received, chunk.object_size, payload);
   if (bytes.empty()) return std::nullopt;
+  if (key->second.kind == ObjectKind::kActivation) context_.host.InterceptActivation(bytes);
   ReceivedObject object{std::move(key->second), source_name, std::move(bytes)};
   source->keys.erase(key);
   requests_.erase(object.key);
