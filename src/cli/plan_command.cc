@@ -6,6 +6,7 @@
 #include "cli/commands.h"
 #include "cli/config_options.h"
 #include "model/fingerprint.h"
+#include "planner/loss_estimate.h"
 #include "planner/placement_search.h"
 #include "planner/plan_report.h"
 #include "stage/load_config.h"
@@ -18,14 +19,38 @@ struct PlanOptions {
   Hardware hardware;
   std::string output_path;
   double max_ratio = 0;  // 0 keeps the configured codecs.
+  std::optional<double> max_loss_gap_percent;
   bool predicts_only = false;
   bool prints_json = false;
 };
 
-Config ProposeConfig(Config config, const PlanOptions& options, CostModel& cost_model) {
+Config ProposeWithRatios(Config config, double max_ratio, CostModel& cost_model) {
+  SetUniformRatio(config, max_ratio);
+  return ProposeRatios(ProposePlacement(config, cost_model), max_ratio, cost_model);
+}
+
+Config ProposeWithinLossGap(const Config& config, double max_percent, CostModel& cost_model) {
+  for (const double ratio : {64, 32, 8}) {
+    Config uniform = config;
+    SetUniformRatio(uniform, ratio);
+    try {
+      if (!EstimateLossGapPercent(uniform.definition)) continue;
+    } catch (const Error&) {
+      continue;  // A step has too few tokens for this ratio.
+    }
+    Config proposal = ProposeWithRatios(config, ratio, cost_model);
+    const std::optional<double> percent = EstimateLossGapPercent(proposal.definition);
+    if (percent && *percent <= max_percent) return proposal;
+  }
+  return ProposeWithRatios(config, 1, cost_model);
+}
+
+Config ProposeConfig(const Config& config, const PlanOptions& options, CostModel& cost_model) {
+  if (options.max_loss_gap_percent) {
+    return ProposeWithinLossGap(config, *options.max_loss_gap_percent, cost_model);
+  }
   if (options.max_ratio == 0) return ProposePlacement(config, cost_model);
-  SetUniformRatio(config, options.max_ratio);
-  return ProposeRatios(ProposePlacement(config, cost_model), options.max_ratio, cost_model);
+  return ProposeWithRatios(config, options.max_ratio, cost_model);
 }
 
 void RunPlan(const PlanOptions& options) {
@@ -69,8 +94,14 @@ void AddPlanCommand(CLI::App& app) {
           .add_option("--max-ratio", options->max_ratio,
                       "The highest compression ratio to propose; default: keep [compression]")
           ->check(CLI::Range(1.0, 1024.0));
+  CLI::Option* max_loss_gap =
+      command
+          .add_option("--max-loss-gap", options->max_loss_gap_percent,
+                      "Proposes ratios whose measured cost in loss is at most this many percent")
+          ->check(CLI::Range(0.0, 100.0))
+          ->excludes(max_ratio);
   command.add_flag("--predict-only", options->predicts_only, "Predicts CONFIG as it is")
-      ->excludes(output, max_ratio);
+      ->excludes(output, max_ratio, max_loss_gap);
   command
       .add_option("--teraflops", options->hardware.teraflops,
                   "Sustained TFLOP/s of a worker of speed 1; default: measure this machine's cores")

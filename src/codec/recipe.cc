@@ -32,19 +32,14 @@ Recipe ChooseStandardRecipe(const BoundarySettings& settings, int hidden_size) {
 }
 
 int ChooseMeanCount(const BoundarySettings& settings, const PipelineShape& shape) {
-  // The table and the version's two matrices share a quarter of a step's bytes.
-  constexpr double kVersionFraction = 0.25;
-  constexpr double kMinTableFraction = 0.04;
-  constexpr double kMatrixBits = 2 * 8;
+  constexpr double kBudgetFraction = 0.04;
   constexpr int kMinMeanCount = 16;
   constexpr int kMaxMeanCount = 2048;  // Every microbatch adds a term of this many rows.
   const double step_bits_per_axis =
       16 / settings.ratio * shape.GetRowCount() * shape.microbatch_count;
-  const double table_bits_per_axis =
-      std::max(kVersionFraction * step_bits_per_axis - kMatrixBits * shape.hidden_size,
-               kMinTableFraction * step_bits_per_axis);
-  const auto count = static_cast<int>(std::min<double>(
-      table_bits_per_axis / kTokenMeanBits, std::min(shape.vocab_size + 1, kMaxMeanCount)));
+  const auto count =
+      static_cast<int>(std::min<double>(kBudgetFraction * step_bits_per_axis / kTokenMeanBits,
+                                        std::min(shape.vocab_size + 1, kMaxMeanCount)));
   return count < kMinMeanCount ? 0 : count;
 }
 

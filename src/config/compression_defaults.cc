@@ -26,14 +26,17 @@ bool CompressesAnyBoundary(const CompressionSettings& compression) {
 
 }  // namespace
 
-void SetDefaultMethod(RunDefinition& definition) {
+bool SuitsSubspaceMethod(const RunDefinition& definition) {
   const StartingPoint& start = definition.starting_point;
-  const bool suits_subspace =
-      start.is_trained ? start.has_projectors : definition.optimizer.name == "muon";
+  return start.is_trained ? start.has_projectors : definition.optimizer.name == "muon";
+}
+
+void SetDefaultMethod(RunDefinition& definition) {
   CompressionSettings& compression = definition.compression;
   // An uncompressed run is a standard model too, so that a fork of it may turn compression on.
   compression.standard_model =
-      !(suits_subspace && CompressesAnyBoundary(compression)) && !DescribesSubspace(compression);
+      !(SuitsSubspaceMethod(definition) && CompressesAnyBoundary(compression)) &&
+      !DescribesSubspace(compression);
 }
 
 void SetDefaultCalibrationSteps(RunDefinition& definition) {

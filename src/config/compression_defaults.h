@@ -8,7 +8,9 @@
 namespace farpipe {
 
 // The subspace method keeps the loss within 3% only if Muon shapes the weights around the subspace
-// from the first step. Other runs get a standard model, unless their settings describe a subspace.
+// from the first step.
+bool SuitsSubspaceMethod(const RunDefinition& definition);
+// Other runs get a standard model, unless their settings describe a subspace.
 void SetDefaultMethod(RunDefinition& definition);
 // Only trained weights have principal axes for a projector to find.
 void SetDefaultCalibrationSteps(RunDefinition& definition);

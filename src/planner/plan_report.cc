@@ -4,6 +4,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "planner/loss_estimate.h"
+
 namespace farpipe {
 namespace {
 
@@ -102,7 +104,9 @@ Json DescribePlan(const Config& config, const Prediction& prediction) {
         {"bytes_per_step", bytes},
         {"limit_seconds", limit == prediction.limit.link_seconds.end() ? 0 : limit->second}};
   }
+  const std::optional<double> loss_gap = EstimateLossGapPercent(config.definition);
   return {{"step_seconds", prediction.step_seconds},
+          {"loss_gap_percent", loss_gap ? Json(*loss_gap) : Json()},
           {"tokens_per_second",
            static_cast<double>(config.definition.GetTokensPerStep()) / prediction.step_seconds},
           {"steps", config.definition.training.steps},
@@ -127,6 +131,10 @@ std::string FormatPlan(const Json& plan) {
       plan["steps"].get<int64_t>(), plan["bottleneck"].get<std::string>(),
       get_number("step_limit_seconds"));
   text += FormatScheduling(plan) + FormatStages(plan["stages"]);
+  text += plan["loss_gap_percent"].is_null()
+              ? "  loss: not measured for these compression settings\n"
+              : fmt::format("  loss: about {:.1f}% above uncompressed training\n",
+                            get_number("loss_gap_percent"));
   for (const auto& link : plan["links"].items()) {
     text += fmt::format("  link {}: {:.1f} MB per step, busy for {:.2f} s\n", link.key(),
                         link.value()["bytes_per_step"].get<double>() / 1e6,

@@ -83,6 +83,7 @@ TEST(StandardModelTest, TokenMeansRemoveWhatDependsOnTheFrequentTokens) {
   // The table has fewer rows than the vocabulary, and the tokens in use have the highest IDs.
   PipelineShape shape = kShape;
   shape.vocab_size = 3000;
+  shape.microbatch_count = 64;
   TestBoundary boundary(shape, kStandard);
   ASSERT_LT(boundary.codec.layout().mean_count, 2700);
   for (size_t i = 0; i < boundary.tokens.size(); ++i) {

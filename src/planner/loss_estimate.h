@@ -1,0 +1,14 @@
+#pragma once
+
+#include <optional>
+
+#include "config/run_definition.h"
+
+namespace farpipe {
+
+// Estimates by how many percent compression raises the validation loss, from the runs of
+// docs/compression.md. Returns nothing if a boundary has a ratio or settings that those runs do not
+// cover.
+std::optional<double> EstimateLossGapPercent(const RunDefinition& definition);
+
+}  // namespace farpipe
