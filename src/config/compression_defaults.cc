@@ -24,11 +24,23 @@ bool CompressesAnyBoundary(const CompressionSettings& compression) {
                              [](const auto& entry) { return entry.second.ratio > 1; });
 }
 
+// A table is no larger than a layer's attention matrices, unless it is small anyway.
+int ComputeAnchorRank(const ModelSettings& model) {
+  constexpr int64_t kSmallTableSize = 1 << 20;
+  const int64_t hidden_size = model.hidden_size;
+  const int64_t max_rank =
+      std::max(4 * hidden_size * hidden_size, kSmallTableSize) / model.vocab_size;
+  return static_cast<int>(std::min(hidden_size / 2, max_rank >= 8 ? max_rank / 8 * 8 : max_rank));
+}
+
 }  // namespace
 
 bool SuitsSubspaceMethod(const RunDefinition& definition) {
   const StartingPoint& start = definition.starting_point;
-  return start.is_trained ? start.has_projectors : definition.optimizer.name == "muon";
+  if (start.is_trained) return start.has_projectors;
+  const int given_rank = definition.compression.anchor_rank;
+  const int anchor_rank = given_rank != 0 ? given_rank : ComputeAnchorRank(definition.model);
+  return definition.optimizer.name == "muon" && anchor_rank >= definition.model.hidden_size / 8;
 }
 
 void SetDefaultMethod(RunDefinition& definition) {
@@ -48,16 +60,11 @@ void SetDefaultCalibrationSteps(RunDefinition& definition) {
 }
 
 void SetDefaultAnchorRank(RunDefinition& definition) {
-  // A table is no larger than a layer's attention matrices, unless it is small anyway.
-  constexpr int64_t kSmallTableSize = 1 << 20;
-  const int64_t hidden_size = definition.model.hidden_size;
-  const int64_t max_rank =
-      std::max(4 * hidden_size * hidden_size, kSmallTableSize) / definition.model.vocab_size;
-  int64_t rank = definition.starting_point.anchor_rank;
-  if (rank == 0) rank = std::min(hidden_size / 2, max_rank >= 8 ? max_rank / 8 * 8 : max_rank);
+  int rank = definition.starting_point.anchor_rank;
+  if (rank == 0) rank = ComputeAnchorRank(definition.model);
   // 0 stands for half of the hidden size.
-  if (rank != hidden_size / 2 && !definition.compression.standard_model) {
-    definition.compression.anchor_rank = static_cast<int>(rank);
+  if (rank != definition.model.hidden_size / 2 && !definition.compression.standard_model) {
+    definition.compression.anchor_rank = rank;
   }
 }
 

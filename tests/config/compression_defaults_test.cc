@@ -27,6 +27,11 @@ TEST(CompressionDefaultsTest, OnlyMuonFromScratchAndItsModelsUseTheSubspaceMetho
   EXPECT_TRUE(IsStandard({"compression.ratio=1"}));
 }
 
+TEST(CompressionDefaultsTest, AVocabularyTooLargeForAnchorsGetsAStandardModel) {
+  EXPECT_FALSE(IsStandard({"model.hidden_size=2048", "model.vocab_size=32000"}));
+  EXPECT_TRUE(IsStandard({"model.hidden_size=2048", "model.vocab_size=128256"}));
+}
+
 TEST(CompressionDefaultsTest, GivenSettingsChooseTheMethod) {
   EXPECT_TRUE(IsStandard({"compression.standard_model=true"}));
   EXPECT_FALSE(IsStandard({"optimizer.name=adamw", "compression.standard_model=false"}));
@@ -45,9 +50,9 @@ TEST(CompressionDefaultsTest, OnlyASubspaceOverPlainTrainedWeightsIsCalibrated) 
 
 TEST(CompressionDefaultsTest, AnchorsAddAtMostATenthToTheLargeModel) {
   for (const int vocab_size : {32000, 128256}) {
-    const RunDefinition definition =
-        CreateDefinition({"model.hidden_size=2048", "model.intermediate_size=5504",
-                          "model.vocab_size=" + std::to_string(vocab_size)});
+    const RunDefinition definition = CreateDefinition(
+        {"model.hidden_size=2048", "model.intermediate_size=5504",
+         "compression.standard_model=false", "model.vocab_size=" + std::to_string(vocab_size)});
     const CompressionLayout layout =
         ResolveCompression(definition.compression, definition.GetPipelineShape());
     size_t model_count = 0;
