@@ -2,6 +2,9 @@
 
 #include <sys/resource.h>
 
+#include <algorithm>
+#include <cstddef>
+
 namespace farpipe {
 
 // Raises the soft limit on open descriptors, often 1024, to the hard limit.
@@ -10,6 +13,14 @@ inline void RaiseDescriptorLimit() {
   getrlimit(RLIMIT_NOFILE, &limit);
   limit.rlim_cur = limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+// The open connections that a port may hold for clients that have not proved the secret. Both ports
+// together leave three quarters of the descriptors to sessions and files.
+inline size_t GetMaxAnonymousConnectionCount() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  return std::clamp<size_t>(limit.rlim_cur / 8, 1, 1024);
 }
 
 }  // namespace farpipe

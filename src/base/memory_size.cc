@@ -5,44 +5,23 @@
 #include <algorithm>
 #include <cstdint>
 #include <fstream>
-#include <string>
+
+#include "base/cgroup.h"
 
 namespace farpipe {
-namespace {
 
-namespace fs = std::filesystem;
-
-// A missing file, or one that says "max", sets no limit.
-size_t ReadLeastLimitBytes(fs::path directory, const fs::path& group, const char* file_name) {
+size_t ReadCgroupMemoryLimitBytes(const std::filesystem::path& root) {
   size_t least_bytes = SIZE_MAX;
-  for (const fs::path& component : group) {
-    directory /= component.relative_path();
-    size_t limit_bytes = 0;
-    if (std::ifstream(directory / file_name) >> limit_bytes) {
-      least_bytes = std::min(least_bytes, limit_bytes);
+  for (const std::filesystem::path& directory : ListCgroupDirectories("memory", root)) {
+    // A missing file, or one that says "max", sets no limit.
+    for (const char* file_name : {"memory.max", "memory.limit_in_bytes"}) {
+      size_t limit_bytes = 0;
+      if (std::ifstream(directory / file_name) >> limit_bytes) {
+        least_bytes = std::min(least_bytes, limit_bytes);
+      }
     }
   }
   return least_bytes;
-}
-
-}  // namespace
-
-size_t ReadCgroupMemoryLimitBytes(const fs::path& root) {
-  const fs::path mount = root / "sys/fs/cgroup";
-  size_t limit_bytes = SIZE_MAX;
-  std::ifstream file(root / "proc/self/cgroup");
-  // A line is "ID:CONTROLLERS:GROUP". Version 2 names no controllers.
-  for (std::string id, controllers, group; std::getline(file, id, ':') &&
-                                           std::getline(file, controllers, ':') &&
-                                           std::getline(file, group);) {
-    if (controllers.empty()) {
-      limit_bytes = std::min(limit_bytes, ReadLeastLimitBytes(mount, group, "memory.max"));
-    } else if (controllers == "memory") {
-      limit_bytes = std::min(limit_bytes,
-                             ReadLeastLimitBytes(mount / "memory", group, "memory.limit_in_bytes"));
-    }
-  }
-  return limit_bytes;
 }
 
 size_t GetMemorySizeBytes() {

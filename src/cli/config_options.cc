@@ -2,7 +2,7 @@
 
 #include <CLI/CLI.hpp>
 
-#include "base/cpu_count.h"
+#include "base/cgroup.h"
 
 namespace farpipe {
 
@@ -28,7 +28,7 @@ void AddForkOption(CLI::App& command, std::optional<Step>& fork_step, const char
 }
 
 void AddThreadsOption(CLI::App& command, int& thread_count) {
-  thread_count = CountAvailableCpus();
+  thread_count = CountUsableCpus();
   command.add_option("--threads", thread_count, "Compute threads; results do not depend on it")
       ->check(CLI::Range(1, 1024))
       ->capture_default_str();

@@ -6,6 +6,7 @@
 #include <exception>
 
 #include "cli/commands.h"
+#include "cli/version.h"
 
 namespace {
 
@@ -31,7 +32,7 @@ int main(int argc, char** argv) {
   try {
     CLI::App app("Trains one language model as a pipeline across machines joined by slow links.",
                  "farpipe");
-    app.set_version_flag("--version", FARPIPE_VERSION);
+    app.set_version_flag("--version", farpipe::GetVersion());
     app.require_subcommand(0, 1);
     farpipe::AddPrepareCommand(app);
     farpipe::AddTrainCommand(app);

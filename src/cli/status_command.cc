@@ -22,7 +22,7 @@ void AddStatusCommand(CLI::App& app) {
   const auto prints_json = std::make_shared<bool>();
   command.add_flag("--json", *prints_json, "Prints one JSON object");
   command.callback([options, prints_json] {
-    const StatusReport status = RunLocator(options->target, options->secret_file).GetStatus();
+    const StatusDocument status = RunLocator(options->target, options->secret_file).GetStatus();
     fmt::print("{}", *prints_json ? FormatStatusJson(status) : FormatStatus(status));
   });
 }
@@ -38,7 +38,7 @@ void AddStopCommand(CLI::App& app) {
   AddTargetOptions(command, *options);
   command.callback([options] {
     RunLocator locator(options->target, options->secret_file);
-    const StatusReport status = locator.client().StopRun(locator.FindWorker().address);
+    const StatusDocument status = locator.client().FetchStatusDocument(locator.AskWorkers(kAlertsRequest).address, kStopRequest);
     fmt::print("{}", FormatStopResult(status));
   });
 }

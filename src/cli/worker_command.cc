@@ -3,6 +3,7 @@
 
 #include "cli/commands.h"
 #include "cli/config_options.h"
+#include "cli/version.h"
 #include "worker/worker.h"
 
 namespace farpipe {
@@ -75,6 +76,7 @@ void AddWorkerCommand(CLI::App& app) {
   command.callback([config_options, options] {
     options->config = config_options->Read();
     options->fork_step = config_options->fork_step;
+    options->version = GetVersion();
     options->thread_count = config_options->thread_count;
     std::erase(options->join_addresses, "");
     RunWorker(*options);

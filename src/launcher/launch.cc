@@ -3,13 +3,16 @@
 #include <nlohmann/json.hpp>
 
 #include "base/descriptor_limit.h"
+#include "base/memory_size.h"
 #include "base/text_file.h"
 #include "fork/recovery_advice.h"
+#include "launcher/alert_printer.h"
 #include "launcher/local_cluster.h"
 #include "launcher/trace_merge.h"
 #include "monitor/monitor.h"
 #include "stage/run_inputs.h"
 #include "trainer/run_progress.h"
+#include "worker/memory_check.h"
 
 namespace farpipe {
 namespace {
@@ -25,10 +28,31 @@ FaultSchedule LoadFaultSchedule(const std::filesystem::path& path, const Config&
   }
 }
 
+// Each worker checks only its own needs, and the kernel would kill them in turn.
+void CheckClusterMemory(const Config& config) {
+  const auto definition = std::make_shared<RunDefinition>(config.definition);
+  std::map<int, size_t> bytes_by_stage;
+  size_t total_bytes = 0;
+  for (const WorkerConfig& worker : config.cluster.workers) {
+    size_t& min_bytes = bytes_by_stage[worker.stage];
+    if (min_bytes == 0) {
+      const StageEngine engine(definition, Digest(), Stage(worker.stage), /*dataset=*/nullptr);
+      min_bytes = EstimateWorkerMemory(engine, config.runtime, worker.threads).min_bytes;
+    }
+    total_bytes += min_bytes;
+  }
+  if (total_bytes <= GetMemorySizeBytes()) return;
+  throw Error(
+      "the {} workers of [cluster] need at least {} MiB of memory, but this process may use only "
+      "{} MiB; use a smaller model, fewer workers, or `farpipe worker` on several machines",
+      config.cluster.workers.size(), total_bytes >> 20, GetMemorySizeBytes() >> 20);
+}
+
 }  // namespace
 
 int LaunchRun(LaunchOptions options) {
   ValidateCluster(options.config);
+  CheckClusterMemory(options.config);
   FaultSchedule schedule = LoadFaultSchedule(options.faults_path, options.config);
   for (auto* workers : {&options.config.cluster.workers, &schedule.workers}) {
     for (WorkerConfig& worker : *workers) worker.threads *= options.thread_multiplier;
@@ -62,7 +86,9 @@ int LaunchRun(LaunchOptions options) {
   monitor.Start(RunLocator(output.path(), {}), output.path(), options.config);
   if (!monitor.url().empty()) fmt::print("Status page: {}\n", monitor.url());
   std::fflush(stdout);
+  std::jthread alert_printer = StartAlertPrinter(output.path());
   cluster.RunWorkers();
+  alert_printer.request_stop();
 
   output.RecoverCommits();
   report.WriteSummary(cluster.BuildSummary());
@@ -70,6 +96,8 @@ int LaunchRun(LaunchOptions options) {
     MergeTraces(output.GetTraceDirectory(), output.path() / "trace.json");
     std::filesystem::remove_all(output.GetTraceDirectory());
   }
+  const char* const end_phase = cluster.failure().empty() ? "stopped" : "failed";
+  monitor.AnnounceEnd(output.IsRunFinished() ? "finished" : end_phase, cluster.failure());
   if (output.IsRunFinished()) return 0;
   if (!cluster.failure().empty()) {
     throw Error("{}", AddRecoveryAdvice(cluster.failure(), output.config(), output.path(),

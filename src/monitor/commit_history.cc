@@ -3,13 +3,18 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 
+#include "base/median.h"
+#include "trainer/step_rate.h"
+
 namespace farpipe {
 namespace {
 
 using Json = nlohmann::json;
 
-// Lines that follow each other faster were copied from a commit log, and their times mean nothing.
-constexpr double kMinStepSeconds = 1e-3;
+// A step that arrives this many times faster than the preceding ones belongs to their burst.
+constexpr double kBurstFactor = 100;
+// More would merge into a band.
+constexpr size_t kMaxValidationPointCount = 40;
 
 }  // namespace
 
@@ -19,25 +24,44 @@ CommitHistory::CommitHistory(std::filesystem::path path, int64_t tokens_per_step
 Json CommitHistory::ReadCurves(size_t max_point_count) {
   ReadNewLines();
   Json losses = Json::array();
-  Json goodputs = Json::array();
   const size_t steps_per_point = commits_.size() / max_point_count + 1;
   for (size_t begin = 0; begin < commits_.size(); begin += steps_per_point) {
     const size_t end = std::min(begin + steps_per_point, commits_.size());
     double loss_sum = 0;
-    double seconds = 0;
-    double tokens = 0;
-    for (size_t index = begin; index < end; ++index) {
-      loss_sum += commits_[index].loss;
-      const double step_seconds = index > 0 ? commits_[index].time - commits_[index - 1].time : 0;
-      if (step_seconds < kMinStepSeconds) continue;
-      seconds += step_seconds;
-      tokens += static_cast<double>(tokens_per_step_);
-    }
+    for (size_t index = begin; index < end; ++index) loss_sum += commits_[index].loss;
     losses.push_back({end, loss_sum / static_cast<double>(end - begin)});
-    if (seconds > 0) goodputs.push_back({end, tokens / seconds});
   }
-  return {
-      {"loss", losses}, {"validation_loss", validation_losses_}, {"tokens_per_second", goodputs}};
+  Json validation_losses = Json::array();
+  const size_t count = validation_losses_.size();
+  const size_t stride = count / kMaxValidationPointCount + 1;
+  for (size_t index = (count - 1) % stride; index < count; index += stride) {
+    validation_losses.push_back(validation_losses_[index]);
+  }
+  return {{"loss", losses},
+          {"validation_loss", validation_losses},
+          {"tokens_per_second", ComputeGoodputCurve(steps_per_point)}};
+}
+
+// A point ends with the last step of a burst, so its time is that of all its steps.
+Json CommitHistory::ComputeGoodputCurve(size_t min_step_count) const {
+  using Point = std::pair<size_t, double>;
+  std::vector<Point> points;
+  for (size_t begin = 0, end = 1; end < commits_.size(); ++end) {
+    const double seconds = commits_[end].time - commits_[begin].time;
+    const double step_seconds = seconds / static_cast<double>(end - begin);
+    if (seconds < 0) begin = end;  // The wall clock was set back.
+    if (seconds < StepRate::kMinIntervalSeconds || end - begin < min_step_count) continue;
+    if (end + 1 < commits_.size() &&
+        commits_[end + 1].time - commits_[end].time < step_seconds / kBurstFactor) {
+      continue;
+    }
+    points.emplace_back(end + 1, static_cast<double>(tokens_per_step_) / step_seconds);
+    begin = end;
+  }
+  // Lines that were copied from a commit log have the time of the copy.
+  const double max_goodput = StepRate::kOutlierFactor * ComputeLowerMedian(points, &Point::second);
+  std::erase_if(points, [&](const Point& point) { return point.second > max_goodput; });
+  return points;
 }
 
 void CommitHistory::ReadNewLines() {

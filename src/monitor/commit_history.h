@@ -22,6 +22,7 @@ class CommitHistory {
   };
 
   void ReadNewLines();
+  nlohmann::json ComputeGoodputCurve(size_t min_step_count) const;
 
   std::filesystem::path path_;
   int64_t tokens_per_step_;

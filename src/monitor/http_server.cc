@@ -1,12 +1,15 @@
 #include "monitor/http_server.h"
 
 #include <event2/buffer.h>
+#include <event2/bufferevent.h>
 #include <event2/event.h>
 #include <event2/http.h>
+#include <event2/listener.h>
 #include <fcntl.h>
 
 #include <csignal>
 
+#include "base/descriptor_limit.h"
 #include "base/error.h"
 #include "transport/socket.h"
 
@@ -16,6 +19,7 @@ namespace {
 constexpr int kIdleTimeoutSeconds = 10;
 constexpr int kMaxHeaderBytes = 32 << 10;
 constexpr int kHttpForbidden = 403;
+constexpr std::chrono::milliseconds kAcceptRetryInterval{100};
 constexpr timeval kStopPollInterval{0, 100'000};
 
 void SendResponse(evhttp_request* request, int status, const char* content_type,
@@ -54,7 +58,19 @@ HttpServer::HttpServer(const Address& address)
   is_loopback_ = acceptor.local_endpoint().address().is_loopback();
   acceptor.native_non_blocking(true);
   fcntl(acceptor.native_handle(), F_SETFD, FD_CLOEXEC);
-  FARPIPE_CHECK(evhttp_accept_socket(server_.get(), acceptor.release()) == 0);
+  evhttp_bound_socket* const socket =
+      evhttp_accept_socket_with_handle(server_.get(), acceptor.release());
+  FARPIPE_CHECK(socket != nullptr);
+  // By default, a lack of descriptors prints a warning in a busy loop.
+  evconnlistener_set_error_cb(evhttp_bound_socket_get_listener(socket), [](evconnlistener*, void*) {
+    std::this_thread::sleep_for(kAcceptRetryInterval);
+  });
+  evhttp_set_bevcb(
+      server_.get(),
+      [](event_base* /*base*/, void* self) {
+        return static_cast<HttpServer*>(self)->AddConnection();
+      },
+      this);
   evhttp_set_allowed_methods(server_.get(), EVHTTP_REQ_GET);
   evhttp_set_timeout(server_.get(), kIdleTimeoutSeconds);
   evhttp_set_max_headers_size(server_.get(), kMaxHeaderBytes);
@@ -84,6 +100,22 @@ void HttpServer::Start(std::map<std::string, Route> routes) {
       event_base_dispatch(event_base_.get());
     }
   });
+}
+
+bufferevent* HttpServer::AddConnection() {
+  std::erase_if(connections_, [](const std::shared_ptr<bufferevent>& connection) {
+    bufferevent_event_cb on_event = nullptr;  // Null once the server has closed the connection.
+    bufferevent_getcb(connection.get(), nullptr, nullptr, &on_event, nullptr);
+    return on_event == nullptr;
+  });
+  if (connections_.size() >= GetMaxAnonymousConnectionCount()) {
+    bufferevent_trigger_event(connections_.front().get(), BEV_EVENT_READING | BEV_EVENT_EOF, 0);
+    connections_.pop_front();
+  }
+  bufferevent* const connection = bufferevent_socket_new(event_base_.get(), -1, 0);
+  bufferevent_incref(connection);
+  connections_.emplace_back(connection, bufferevent_decref);
+  return connection;
 }
 
 void HttpServer::HandleRequest(evhttp_request* request) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <deque>
 #include <functional>
 #include <map>
 #include <memory>
@@ -9,6 +10,7 @@
 
 #include "transport/address.h"
 
+struct bufferevent;
 struct event_base;
 struct evhttp;
 struct evhttp_request;
@@ -32,10 +34,13 @@ class HttpServer {
   uint16_t port() const { return port_; }
 
  private:
+  // Closes the oldest connection if there are too many.
+  bufferevent* AddConnection();
   void HandleRequest(evhttp_request* request) const;
 
   std::shared_ptr<event_base> event_base_;
   std::shared_ptr<evhttp> server_;
+  std::deque<std::shared_ptr<bufferevent>> connections_;  // By order of arrival.
   uint16_t port_ = 0;
   bool is_loopback_ = false;
   std::map<std::string, Route> routes_;

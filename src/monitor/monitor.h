@@ -1,7 +1,10 @@
 #pragma once
 
+#include <chrono>
+#include <condition_variable>
 #include <filesystem>
 #include <memory>
+#include <mutex>
 #include <string>
 
 #include "config/config.h"
@@ -21,12 +24,25 @@ class Monitor {
   // The curves come from `directory`/commits.jsonl, and the links' rates from `config`.
   void Start(RunLocator locator, const std::filesystem::path& directory, const Config& config);
 
+  // From now on the status has `phase`, `message` and the last commit on disk. If a page is open,
+  // blocks until it has fetched that, for a few seconds at most.
+  void AnnounceEnd(const std::string& phase, const std::string& message);
+
   // Empty if the monitor is off.
   const std::string& url() const { return url_; }
 
  private:
-  std::unique_ptr<HttpServer> server_;
+  using Clock = std::chrono::steady_clock;
+
+  StatusDocument GetStatus(RunLocator& locator, const std::filesystem::path& directory);
+
   std::string url_;
+  std::mutex mutex_;  // For the next four.
+  std::condition_variable end_fetched_;
+  std::string end_phase_;
+  std::string end_message_;
+  Clock::time_point page_expiry_time_;  // Until then, a page that has not seen the end is open.
+  std::unique_ptr<HttpServer> server_;
 };
 
 }  // namespace farpipe

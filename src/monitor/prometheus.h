@@ -2,11 +2,11 @@
 
 #include <string>
 
-#include "monitor/status_report.h"
+#include "monitor/status_document.h"
 
 namespace farpipe {
 
 // The whole run in Prometheus's text format. docs/monitoring.md lists the metrics.
-std::string FormatPrometheusMetrics(const StatusReport& report);
+std::string FormatPrometheusMetrics(const StatusDocument& status);
 
 }  // namespace farpipe

@@ -2,18 +2,21 @@
 
 #include <algorithm>
 #include <fstream>
+#include <future>
 #include <sstream>
 
 #include "config/config.h"
 #include "store/state_directories.h"
 #include "store/store_reader.h"
 #include "trainer/run_report.h"
-#include "transport/connection.h"
+#include "transport/query.h"
 
 namespace farpipe {
 namespace {
 
 namespace fs = std::filesystem;
+
+constexpr size_t kMaxConcurrentQueries = 32;
 
 std::string ReadSecret(const std::string& target, const fs::path& secret_file) {
   if (!fs::is_directory(target) && target.find(':') == std::string::npos) {
@@ -33,6 +36,33 @@ std::string ReadSecret(const std::string& target, const fs::path& secret_file) {
   return ReadSecretFile(secret_file.empty() ? launch_secret : secret_file);
 }
 
+std::vector<fs::path> ListWorkerDirectories(const fs::path& directory) {
+  const fs::path workers_directory = directory / kWorkersDirectoryName;
+  if (!fs::is_directory(workers_directory)) return {directory};
+  std::vector<fs::path> directories(fs::directory_iterator(workers_directory), {});
+  std::sort(directories.begin(), directories.end());
+  return directories;
+}
+
+bool IsAdvancing(const StatusDocument& status) {
+  return status.at("phase") != kStartingPhase && status.at("phase") != "stalled" &&
+         !status.value("is_overdue", false);
+}
+
+// Greater is better.
+auto RankStatus(const StatusDocument& status) {
+  return std::tuple(status.at("phase") != kStartingPhase, IsAdvancing(status),
+                    GetCommittedStep(status), -std::ssize(status.at("alerts")));
+}
+
+bool ReachesAddress(const StatusDocument& status, const std::string& address) {
+  const StatusDocument& workers = status.at("workers");
+  return status.at("phase") != kStartingPhase &&
+         std::any_of(workers.begin(), workers.end(), [&](const StatusDocument& worker) {
+           return worker.at("address") == address && worker.at("state") != "unreachable";
+         });
+}
+
 }  // namespace
 
 RunLocator::RunLocator(const std::string& target, const fs::path& secret_file)
@@ -40,52 +70,72 @@ RunLocator::RunLocator(const std::string& target, const fs::path& secret_file)
       is_directory_(fs::is_directory(target)),
       client_(ReadSecret(target, secret_file)) {}
 
-RunLocator::Contact RunLocator::FindWorker() {
+RunLocator::Answer RunLocator::AskWorkers(std::string_view request) {
   std::vector<std::string> addresses = ListAddresses();
+  const bool is_single_worker = addresses.size() == 1;
   std::stable_partition(addresses.begin(), addresses.end(),
                         [this](const std::string& address) { return address == last_address_; });
-  std::optional<Contact> contact;
+  std::optional<Answer> best;
   std::string failure = "no worker has started";
-  for (const std::string& address : addresses) {
-    try {
-      contact = Contact{address, client_.FetchStatus(address)};
-      last_address_ = address;
-      if (contact->status.run.phase != kStartingPhase) break;
-    } catch (const MismatchError&) {
-      if (addresses.size() == 1) throw;
-      failure = fmt::format("the worker at {} has another secret or protocol version", address);
-    } catch (const Error& error) {
-      failure = error.what();
+  bool has_timeout = false;
+  for (size_t batch_size = 1; !addresses.empty() && !(best && IsAdvancing(best->status));
+       batch_size = kMaxConcurrentQueries) {
+    std::map<std::string, std::future<StatusDocument>> replies;
+    for (; !addresses.empty() && replies.size() < batch_size; addresses.erase(addresses.begin())) {
+      replies[addresses.front()] = std::async(
+          std::launch::async, &WorkerClient::FetchStatusDocument, &client_, addresses.front(), request);
+    }
+    for (auto& [address, reply] : replies) {
+      try {
+        StatusDocument status = reply.get();
+        std::erase_if(addresses,
+                      [&](const std::string& other) { return ReachesAddress(status, other); });
+        if (!best || RankStatus(status) > RankStatus(best->status)) {
+          best = Answer{address, std::move(status)};
+        }
+      } catch (const MismatchError&) {
+        if (is_single_worker) throw;
+        failure = fmt::format("the worker at {} has another secret or protocol version", address);
+      } catch (const Error& error) {
+        has_timeout |= dynamic_cast<const QueryTimeoutError*>(&error) != nullptr;
+        failure = error.what();
+      }
     }
   }
-  if (!contact) throw Error("no worker of {} answers: {}", target_, failure);
-  return *contact;
+  if (!best) {
+    const std::string message = fmt::format("no worker of {} answers: {}", target_, failure);
+    if (has_timeout) throw QueryTimeoutError("{}", message);
+    throw Error("{}", message);
+  }
+  last_address_ = best->address;
+  return *best;
 }
 
-StatusReport RunLocator::GetStatus() {
+RunLocator::Contact RunLocator::FindWorker() {
+  const std::string address = AskWorkers().address;
+  return {address, client_.FetchStatus(address)};
+}
+
+StatusDocument RunLocator::GetStatus(std::string_view request) {
   try {
-    return FindWorker().status;
+    return AskWorkers(request).status;
   } catch (const MismatchError&) {
     throw;
-  } catch (const Error&) {
+  } catch (const Error& error) {
     if (!is_directory_ || !fs::exists(fs::path(target_) / kResolvedConfigName)) throw;
-    return ReadStatusFromDisk();
+    StatusReport report = ReadStatusFromDisk(target_);
+    if (dynamic_cast<const QueryTimeoutError*>(&error) != nullptr) {
+      report.run.phase = "unresponsive";
+    }
+    return CreateStatusDocument(report);
   }
-}
-
-std::vector<fs::path> RunLocator::ListStateDirectories() const {
-  const fs::path workers_directory = fs::path(target_) / kWorkersDirectoryName;
-  if (!fs::is_directory(workers_directory)) return {target_};
-  std::vector<fs::path> directories(fs::directory_iterator(workers_directory), {});
-  std::sort(directories.begin(), directories.end());
-  return directories;
 }
 
 std::vector<std::string> RunLocator::ListAddresses() const {
   std::vector<std::string> addresses;
   std::string address;
   if (is_directory_) {
-    for (const fs::path& directory : ListStateDirectories()) {
+    for (const fs::path& directory : ListWorkerDirectories(target_)) {
       if (std::ifstream(directory / kAddressFileName) >> address) addresses.push_back(address);
     }
   } else {
@@ -95,21 +145,24 @@ std::vector<std::string> RunLocator::ListAddresses() const {
   return addresses;
 }
 
-StatusReport RunLocator::ReadStatusFromDisk() const {
+StatusReport ReadStatusFromDisk(const fs::path& run_directory) {
   StatusReport report;
   RunStatus& run = report.run;
-  const Config config = ReadConfig(fs::path(target_) / kResolvedConfigName, {});
-  run.final_step = Step(config.definition.training.steps);
-  for (const fs::path& directory : ListStateDirectories()) {
+  const Config config = ReadConfig(run_directory / kResolvedConfigName, {});
+  for (const fs::path& directory : ListWorkerDirectories(run_directory)) {
     try {
       const StoreReader reader(GetPosixFileSystem(), directory);
       if (const auto metadata = reader.ReadMetadata()) run.run_id = metadata->run_id;
       const std::vector<CommitRecord> commits = reader.ReadCommits(report.GetCommittedStep() + 1);
+      for (const CommitRecord& record : commits) {
+        if (record.validation_loss) report.last_validation = record;
+      }
       if (!commits.empty()) run.last_commit = commits.back();
     } catch (const Error&) {
       // Other workers hold the same commits.
     }
   }
+  report.FillFromConfig(config);
   run.phase = report.GetCommittedStep() == run.final_step ? "finished" : "not_running";
   return report;
 }

@@ -11,6 +11,9 @@ namespace farpipe {
 // The file of a state directory that holds the address at which its worker can be reached locally.
 inline constexpr const char* kAddressFileName = "address";
 
+// Returns what the files of `launch` or of a worker say, in phase "finished" or "not_running".
+StatusReport ReadStatusFromDisk(const std::filesystem::path& directory);
+
 // Finds a worker of a run that answers.
 class RunLocator {
  public:
@@ -18,23 +21,28 @@ class RunLocator {
   // addresses. An empty `secret_file` means the one in the output directory. Throws Error.
   RunLocator(const std::string& target, const std::filesystem::path& secret_file);
 
+  struct Answer {
+    std::string address;
+    StatusDocument status;
+  };
+  // Asks the worker that answered last. If it sees trouble, asks those that it cannot reach too,
+  // and returns the answer of the side that is furthest ahead. Throws Error if none answers.
+  Answer AskWorkers(std::string_view request = kStatusRequest);
+
   struct Contact {
     std::string address;
     StatusReport status;
   };
-  // Asks the workers in turn, starting with the one that answered last, and prefers one that has
-  // joined the run. Throws Error if none answers.
+  // The same for clients that need equal protocol versions anyway.
   Contact FindWorker();
 
-  // FindWorker's status or, if no worker of a directory answers, what its files say.
-  StatusReport GetStatus();
+  // AskWorkers's status or, if no worker of a directory answers, what its files say.
+  StatusDocument GetStatus(std::string_view request = kStatusRequest);
 
   const WorkerClient& client() const { return client_; }
 
  private:
-  std::vector<std::filesystem::path> ListStateDirectories() const;
   std::vector<std::string> ListAddresses() const;
-  StatusReport ReadStatusFromDisk() const;
 
   std::string target_;
   bool is_directory_;

@@ -6,13 +6,15 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "monitor/status_document.h"
+#include "trainer/run_progress.h"
+
 namespace farpipe {
 namespace {
 
 using Json = nlohmann::ordered_json;
 
 constexpr int kJsonFormatVersion = 1;
-constexpr int kMaxNamedAbsenceMinutes = 10;
 
 using farpipe::ConvertToJson;
 
@@ -68,65 +70,52 @@ Json DescribeBoundaries(const StatusReport& report) {
   for (Stage boundary; boundary.value() + 1 < std::ssize(report.run.stages); ++boundary) {
     boundaries.push_back(
         {{"boundary", boundary.value()},
+         {"target_ratio", ConvertToJson(report.target_ratios.at(boundary.value()))},
          {"forward_ratio", ConvertToJson(report.ComputeCompressionRatio(boundary, true))},
          {"backward_ratio", ConvertToJson(report.ComputeCompressionRatio(boundary + 1, false))}});
   }
   return boundaries;
 }
 
-using TableRow = std::vector<std::string>;
-
-std::string FormatTable(const std::vector<TableRow>& rows) {
-  std::vector<size_t> widths(rows[0].size());
-  for (const TableRow& row : rows) {
-    for (size_t column = 0; column < row.size(); ++column) {
-      widths[column] = std::max(widths[column], row[column].size());
-    }
+Json DescribeLinks(const std::vector<LinkStatus>& links) {
+  Json array = Json::array();
+  for (const LinkStatus& link : links) {
+    array.push_back({{"source_site", link.source_site},
+                     {"destination_site", link.destination_site},
+                     {"max_mbit_per_second", link.bytes_per_second * 8e-6}});
   }
-  std::string text;
-  for (const TableRow& row : rows) {
-    for (size_t column = 0; column < row.size(); ++column) {
-      text += fmt::format("{:{}}", row[column], widths[column] + 2);
-    }
-    text.erase(text.find_last_not_of(' ') + 1).push_back('\n');
-  }
-  return text;
-}
-
-std::string FormatWorkers(std::vector<WorkerStatus> workers) {
-  std::sort(workers.begin(), workers.end(), [](const auto& left, const auto& right) {
-    return std::tie(left.stage, left.name) < std::tie(right.stage, right.name);
-  });
-  std::vector<TableRow> rows = {{"STAGE", "WORKER", "SITE", "ADDRESS", "STATE", "STEP",
-                                 "MICROBATCHES", "TIME EACH", "ERROR"}};
-  for (const WorkerStatus& worker : workers) {
-    rows.push_back(
-        {fmt::to_string(worker.stage), worker.name, worker.site, worker.address, worker.state,
-         worker.state_step ? fmt::to_string(*worker.state_step) : "-",
-         fmt::format("{}/{}", worker.finished_microbatches, worker.assigned_microbatches),
-         worker.microbatch_seconds > 0 ? fmt::format("{:.1f} ms", worker.microbatch_seconds * 1e3)
-                                       : "-",
-         worker.error});
-  }
-  return FormatTable(rows);
-}
-
-std::string FormatLastCommit(const StatusReport& report) {
-  if (!report.run.last_commit) return fmt::format("none of {} steps", report.run.final_step);
-  const CommitRecord& commit = *report.run.last_commit;
-  std::string text =
-      fmt::format("step {} of {}, loss {:.4f}, digest {}", commit.step, report.run.final_step,
-                  commit.loss, ComputeCommitDigest(commit).ToHex());
-  if (report.seconds_since_commit) {
-    text += fmt::format(", {:.1f} s ago", *report.seconds_since_commit);
-  }
-  return text;
+  return array;
 }
 
 }  // namespace
 
+void StatusReport::FillFromConfig(const Config& config) {
+  const RunDefinition& definition = config.definition;
+  run.final_step = Step(definition.training.steps);
+  tokens_per_step = definition.GetTokensPerStep();
+  uncompressed_message_bytes =
+      int64_t{2} * definition.GetTokensPerMicrobatch() * definition.model.hidden_size;
+  // The node of a fork has the ID of the original run.
+  if (config.history.size() > 1) run.run_id = config.history.back().run_id;
+  const BoundarySettings& defaults = definition.compression.defaults;
+  auto overrides = definition.compression.boundaries;
+  for (int boundary = 0; boundary + 1 < definition.GetStageCount(); ++boundary) {
+    const BoundarySettings& own = overrides[boundary];
+    const bool is_enforced = own.rank + defaults.rank == 0 || own.bits + defaults.bits == 0;
+    const double ratio = own.ratio > 0 ? own.ratio : defaults.ratio;
+    target_ratios.push_back(is_enforced && ratio > 1 ? std::optional(ratio) : std::nullopt);
+  }
+  if (!run.last_commit || GetCommittedStep() < Step(definition.origin.fork.step)) return;
+  const RunProgress progress =
+      ComputeRunProgress(definition, GetCommittedStep(), run.train_token_count);
+  learning_rate = progress.learning_rate;
+  token_count = progress.token_count;
+  epoch_count = progress.epoch_count;
+}
+
 std::optional<double> StatusReport::GetTokensPerSecond() const {
   if (!step_seconds) return std::nullopt;
+  if (is_overdue || run.phase == "stalled") return 0;
   return static_cast<double>(tokens_per_step) / *step_seconds;
 }
 
@@ -146,59 +135,39 @@ std::optional<double> StatusReport::ComputeCompressionRatio(Stage sender, bool i
          static_cast<double>(total_bytes);
 }
 
-std::string FormatStatusJson(const StatusReport& report) {
+StatusDocument CreateStatusDocument(const StatusReport& report) {
   const RunStatus& run = report.run;
-  const Json json = {{"format_version", kJsonFormatVersion},
-                     {"run_id", run.run_id.ToHex()},
-                     {"reporter", run.reporter},
-                     {"phase", run.phase},
-                     {"waiting_for", run.waiting_for},
-                     {"final_step", run.final_step.value()},
-                     {"last_commit", run.last_commit ? ConvertToJson(*run.last_commit) : Json()},
-                     {"seconds_since_commit", ConvertToJson(report.seconds_since_commit)},
-                     {"step_seconds", ConvertToJson(report.step_seconds)},
-                     {"tokens_per_second", ConvertToJson(report.GetTokensPerSecond())},
-                     {"stages", ConvertToJson(run.stages)},
-                     {"boundaries", DescribeBoundaries(report)},
-                     {"workers", ConvertToJson(run.workers)}};
-  // An error text may quote a path that is not UTF-8.
-  return json.dump(2, ' ', /*ensure_ascii=*/false, Json::error_handler_t::replace) + "\n";
-}
-
-std::string FormatStopResult(const StatusReport& report) {
-  std::string text = fmt::format("Stopped after step {}.\n", report.GetCommittedStep());
-  int absent_count = 0;
-  for (const WorkerStatus& worker : report.run.workers) {
-    if (worker.state != "unreachable") continue;
-    if (worker.unreachable_seconds > kMaxNamedAbsenceMinutes * 60) {
-      ++absent_count;
-    } else {
-      text +=
-          fmt::format("Worker {} at {} was unreachable{}, and may still be running.\n", worker.name,
-                      worker.address, worker.error.empty() ? "" : " (" + worker.error + ")");
-    }
+  const auto& validation = report.last_validation;
+  StatusDocument status = {
+      {"format_version", kJsonFormatVersion},
+      {"run_id", run.run_id.ToHex()},
+      {"reporter", run.reporter},
+      {"reporter_version", report.version},
+      {"phase", run.phase},
+      {"waiting_for", run.waiting_for},
+      {"final_step", run.final_step.value()},
+      {"last_commit", run.last_commit ? ConvertToJson(*run.last_commit) : Json()},
+      {"validation_step", validation ? Json(validation->step.value()) : Json()},
+      {"validation_loss", validation ? ConvertToJson(validation->validation_loss) : Json()},
+      {"learning_rate", ConvertToJson(report.learning_rate)},
+      {"tokens_seen", report.token_count ? Json(*report.token_count) : Json()},
+      {"epochs", ConvertToJson(report.epoch_count)},
+      {"seconds_since_commit", ConvertToJson(report.seconds_since_commit)},
+      {"is_overdue", report.is_overdue},
+      {"step_seconds", ConvertToJson(report.step_seconds)},
+      {"tokens_per_second", ConvertToJson(report.GetTokensPerSecond())},
+      {"stages", ConvertToJson(run.stages)},
+      {"boundaries", DescribeBoundaries(report)},
+      {"links", DescribeLinks(run.links)},
+      {"workers", ConvertToJson(run.workers)}};
+  for (Json& worker : status.at("workers")) {
+    const auto found = run.conditions.find(worker.at("name"));
+    const auto condition = found != run.conditions.end() ? found->second : WorkerCondition();
+    worker["has_disk_error"] = condition.has_disk_error;
+    worker["relative_speed"] = condition.relative_speed;
   }
-  if (absent_count == 0) return text;
-  return text + fmt::format("Not listed: {} worker(s) unreachable for more than {} minutes.\n",
-                            absent_count, kMaxNamedAbsenceMinutes);
-}
-
-std::string FormatStatus(const StatusReport& report) {
-  const RunStatus& run = report.run;
-  std::vector<TableRow> rows = {
-      {"Run:", run.run_id.ToHex()},
-      {"Phase:", run.phase + (run.reporter.empty() ? "" : ", as seen by " + run.reporter)},
-      {"Last commit:", FormatLastCommit(report)}};
-  if (const std::optional<double> tokens_per_second = report.GetTokensPerSecond()) {
-    rows.push_back({"Goodput:", fmt::format("{:.0f} tokens/s", *tokens_per_second)});
-  }
-  if (!run.waiting_for.empty()) rows.push_back({"Waiting for:", run.waiting_for});
-  for (const StageStatus& stage : run.stages) {
-    if (stage.waiting_for.empty()) continue;
-    rows.push_back({fmt::format("  stage {}:", stage.stage), stage.waiting_for});
-  }
-  if (run.workers.empty()) return FormatTable(rows);
-  return fmt::format("{}\n{}", FormatTable(rows), FormatWorkers(run.workers));
+  AddDiagnosis(status);
+  return status;
 }
 
 }  // namespace farpipe

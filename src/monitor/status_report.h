@@ -1,8 +1,10 @@
 #pragma once
 
+#include <nlohmann/json_fwd.hpp>
 #include <optional>
 #include <string>
 
+#include "config/config.h"
 #include "protocol/status.h"
 
 namespace farpipe {
@@ -15,9 +17,20 @@ struct StatusReport {
   int64_t uncompressed_message_bytes = 0;
   std::optional<double> step_seconds;  // The mean of the last few steps.
   std::optional<double> seconds_since_commit;
+  bool is_overdue = false;  // The next commit is several times later than usual.
+  std::optional<CommitRecord> last_validation;
+  std::optional<double> learning_rate;
+  std::optional<int64_t> token_count;
+  std::optional<double> epoch_count;
+  std::string version;
+  // Per boundary; empty where it is not compressed, or `rank` and `bits` decide.
+  std::vector<std::optional<double>> target_ratios;
   FARPIPE_FIELDS(run, tokens_per_step, uncompressed_message_bytes, step_seconds,
-                 seconds_since_commit)
+                 seconds_since_commit, is_overdue, last_validation, learning_rate, token_count,
+                 epoch_count, version, target_ratios)
 
+  // Sets the fields that follow from `config` and `run`.
+  void FillFromConfig(const Config& config);
   std::optional<double> GetTokensPerSecond() const;
   // The compression ratio of the messages that `sender` sends forward or backward, over the
   // lifetimes of its reachable replicas. Empty until it has sent any.
@@ -25,11 +38,7 @@ struct StatusReport {
   Step GetCommittedStep() const { return run.last_commit ? run.last_commit->step : Step(0); }
 };
 
-// The output of `farpipe status --json`.
-std::string FormatStatusJson(const StatusReport& report);
-// The output of `farpipe status`.
-std::string FormatStatus(const StatusReport& report);
-// Names the workers that the request to stop may have missed.
-std::string FormatStopResult(const StatusReport& report);
+// Returns a StatusDocument.
+nlohmann::ordered_json CreateStatusDocument(const StatusReport& report);
 
 }  // namespace farpipe

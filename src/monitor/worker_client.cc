@@ -11,20 +11,20 @@ constexpr Duration kStatusTimeout = std::chrono::seconds(3);
 constexpr Duration kStopTimeout = std::chrono::seconds(20);
 constexpr Duration kDiskTimeout = std::chrono::seconds(60);
 
-StatusReport QueryStatus(const std::string& address, const TlsContext& tls_context,
-                         const Query& query, Duration timeout) {
-  return Deserialize<StatusReport>(SendQuery(address, tls_context, Serialize(query), timeout),
-                                   "status of the worker at " + address);
-}
-
 }  // namespace
 
 StatusReport WorkerClient::FetchStatus(const std::string& address) const {
-  return QueryStatus(address, *tls_context_, StatusQuery(), kStatusTimeout);
+  return Deserialize<StatusReport>(
+      SendQuery(address, *tls_context_, Serialize(Query(StatusQuery())), kStatusTimeout),
+      "status of the worker at " + address);
 }
 
-StatusReport WorkerClient::StopRun(const std::string& address) const {
-  return QueryStatus(address, *tls_context_, StopQuery(), kStopTimeout);
+StatusDocument WorkerClient::FetchStatusDocument(const std::string& address,
+                                                 std::string_view request) const {
+  const Bytes reply =
+      SendQuery(address, *tls_context_, Bytes(request.begin(), request.end()),
+                request == kStopRequest ? kStopTimeout : kStatusTimeout, /*is_stable=*/true);
+  return StatusDocument::parse(reply);
 }
 
 SharedBytes WorkerClient::QueryCheckpoints(const std::string& address,

@@ -5,17 +5,20 @@
 #include <variant>
 
 #include "config/run_history.h"
+#include "monitor/status_document.h"
 #include "monitor/status_report.h"
 #include "store/checkpoint_query.h"
 #include "transport/tls_context.h"
 
 namespace farpipe {
 
-// The requests of the client channel. WorkerClient's methods define the replies.
+// The requests that work between releases. Each is plain text, and its reply is a StatusDocument.
+inline constexpr std::string_view kStatusRequest = "status";
+inline constexpr std::string_view kAlertsRequest = "alerts";  // See Node::GetStatus(false).
+inline constexpr std::string_view kStopRequest = "stop";      // Answered when the worker has ended.
+
+// The requests that need equal protocol versions. WorkerClient's methods define the replies.
 struct StatusQuery {
-  FARPIPE_FIELDS()
-};
-struct StopQuery {
   FARPIPE_FIELDS()
 };
 struct ForkInventoryQuery {
@@ -26,7 +29,7 @@ struct ForkQuery {
   RunHistory history;
   FARPIPE_FIELDS(history)
 };
-using Query = std::variant<StatusQuery, StopQuery, CheckpointQuery, ForkInventoryQuery, ForkQuery>;
+using Query = std::variant<StatusQuery, CheckpointQuery, ForkInventoryQuery, ForkQuery>;
 
 struct ForkInventory {
   RunHistory history;
@@ -42,8 +45,8 @@ class WorkerClient {
 
   // Covers the whole run, with each worker's address.
   StatusReport FetchStatus(const std::string& address) const;
-  // Ends the run at its last commit, and returns the worker's last status.
-  StatusReport StopRun(const std::string& address) const;
+  // `request` is one of the texts above.
+  StatusDocument FetchStatusDocument(const std::string& address, std::string_view request) const;
   // Returns AnswerCheckpointQuery of the worker's state directory.
   SharedBytes QueryCheckpoints(const std::string& address, const CheckpointQuery& query) const;
   // With `holds_checkpoints`, the worker then leaves its disk unchanged for a few seconds, so that

@@ -71,6 +71,8 @@ class Host {
   virtual void SubmitDisk(std::function<Completion(Store&)> job) = 0;
 
   virtual void RecordEvent(const Event& event) = 0;
+  // Below 1 while this machine computes much more slowly than it used to. Only for the status.
+  virtual double GetRelativeSpeed() const { return 1; }
 };
 
 }  // namespace farpipe

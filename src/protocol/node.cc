@@ -335,9 +335,9 @@ Time Node::Advance(Time now) { return implementation_->Advance(now); }
 
 void Node::RequestStop() { implementation_->termination.RequestStop(); }
 
-RunStatus Node::GetStatus() {
+RunStatus Node::GetStatus(bool polls_leaders) {
   implementation_->needs_reconcile = true;
-  return implementation_->status.GetStatus();
+  return implementation_->status.GetStatus(polls_leaders);
 }
 
 const std::set<Stage>& Node::GetHostedStages() const {

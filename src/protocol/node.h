@@ -77,7 +77,8 @@ class Node {
 
   // The status of other stages is requested on demand, so it is complete from about one round trip
   // after the first call, and stays current while calls are at most 10 s apart.
-  RunStatus GetStatus();
+  // Without `polls_leaders` it costs no traffic, and lacks the progress of stages and workers.
+  RunStatus GetStatus(bool polls_leaders = true);
   const std::set<Stage>& GetHostedStages() const;
   const TrafficCounters& GetSentBytes() const;
   const std::map<Stage, StageCounters>& GetStageCounters() const;

@@ -63,6 +63,21 @@ struct StageStatus {
   bool operator==(const StageStatus&) const = default;
 };
 
+// What a worker floods about its own machine, and so is known without asking any leader.
+struct WorkerCondition {
+  bool has_disk_error = false;
+  double relative_speed = 1;  // See Host::GetRelativeSpeed.
+  FARPIPE_FIELDS(has_disk_error, relative_speed)
+};
+
+// One direction of a link that has recently had more to send than it could take.
+struct LinkStatus {
+  std::string source_site;
+  std::string destination_site;
+  double bytes_per_second = 0;
+  FARPIPE_FIELDS(source_site, destination_site, bytes_per_second)
+};
+
 // The whole run, as one worker sees it.
 struct RunStatus {
   WorkerName reporter;
@@ -73,7 +88,10 @@ struct RunStatus {
   std::string waiting_for;  // One sentence: what the next commit is waiting for.
   std::vector<StageStatus> stages;
   std::vector<WorkerStatus> workers;
-  FARPIPE_FIELDS(reporter, run_id, final_step, last_commit, phase, waiting_for, stages, workers)
+  std::map<WorkerName, WorkerCondition> conditions;  // Of the reachable workers.
+  std::vector<LinkStatus> links;
+  int64_t train_token_count = 0;  // 0 if no worker with data is reachable.
+  FARPIPE_FIELDS(reporter, run_id, final_step, last_commit, phase, waiting_for, stages, workers, conditions, links, train_token_count)
 };
 
 }  // namespace farpipe

@@ -17,6 +17,23 @@ constexpr int kBatchingDelaysPerSample = 100;
 // Otherwise weeks of preemptions would fill the status with machines that no longer exist.
 constexpr Duration kMaxListedAbsence = std::chrono::hours(24);
 
+void AddConditionsAndLinks(const Membership& membership, RunStatus& status) {
+  std::set<std::string> sites;
+  for (const Presence* worker : membership.ListReachable()) {
+    sites.insert(worker->site);
+    status.conditions[worker->name] = {!worker->disk_error.empty(), worker->relative_speed};
+    status.train_token_count = std::max(status.train_token_count, worker->train_token_count);
+  }
+  for (const std::string& source : sites) {
+    for (const std::string& destination : sites) {
+      if (source == destination) continue;
+      if (const auto throughput = membership.FindLinkThroughput(source, destination)) {
+        status.links.push_back({source, destination, *throughput});
+      }
+    }
+  }
+}
+
 }  // namespace
 
 void StatusService::TrackUnreachableWorkers() {
@@ -29,6 +46,7 @@ void StatusService::TrackUnreachableWorkers() {
 
 void StatusService::Advance() {
   if (context_.now >= next_tracking_time_) TrackUnreachableWorkers();
+  overlay_.SetRelativeSpeed(static_cast<float>(context_.host.GetRelativeSpeed()));
   const Membership& membership = overlay_.membership();
   const Presence* own_leader = membership.FindLeader(context_.options.stage);
   if (own_leader != nullptr && context_.now >= next_statistics_time_) {
@@ -133,8 +151,8 @@ void StatusService::DescribeEnd(const std::vector<Stage>& missing_stages, RunSta
   }
 }
 
-RunStatus StatusService::GetStatus() {
-  poll_until_ = context_.now + kPollDuration;
+RunStatus StatusService::GetStatus(bool polls_leaders) {
+  if (polls_leaders) poll_until_ = context_.now + kPollDuration;
   const Step commit_step = ledger_.GetCommitStep();
   RunStatus status{context_.GetName(), context_.options.run_id, context_.GetFinalStep()};
   if (const CommitRecord* record = ledger_.FindRecord(ledger_.GetCommittedStep()))
@@ -143,6 +161,7 @@ RunStatus StatusService::GetStatus() {
   std::vector<Stage> missing_stages;
   const StatusReply* cause = AddStageReplies(status, missing_stages);
   AddSilentWorkers(status);
+  AddConditionsAndLinks(overlay_.membership(), status);
 
   status.phase = "training";
   if (!disk_.IsOpen() && (commit_step == Step(0) || ledger_.IsFetching())) {

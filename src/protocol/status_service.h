@@ -27,7 +27,7 @@ class StatusService {
 
   // Polls the leaders while GetStatus is being called, and reports this worker's traffic.
   void Advance();
-  RunStatus GetStatus();
+  RunStatus GetStatus(bool polls_leaders);
 
  private:
   void TrackUnreachableWorkers();

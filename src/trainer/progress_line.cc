@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <chrono>
 #include <cmath>
 #include <cstdio>
 #include <string>
@@ -9,7 +10,9 @@
 namespace farpipe {
 namespace {
 
-constexpr size_t kRateWindowCommits = 10;
+double GetMonotonicSeconds() {
+  return std::chrono::duration<double>(std::chrono::steady_clock::now().time_since_epoch()).count();
+}
 
 std::string FormatDuration(double seconds) {
   const auto total = std::llround(seconds);
@@ -20,17 +23,14 @@ std::string FormatDuration(double seconds) {
 
 ProgressLine::ProgressLine(const RunDefinition& definition)
     : step_count_(definition.training.steps),
-      tokens_per_step_(definition.GetTokensPerStep()),
-      recent_times_{{0, Clock::now()}} {}
+      tokens_per_step_(definition.GetTokensPerStep()) {
+  step_rate_.AddCommit(0, GetMonotonicSeconds());
+}
 
 void ProgressLine::PrintCommit(const CommitRecord& record, int64_t new_step_count,
                                std::optional<double> compression_ratio) {
-  recent_times_.emplace_back(recent_times_.back().first + new_step_count, Clock::now());
-  if (recent_times_.size() > kRateWindowCommits + 1) recent_times_.pop_front();
-  const auto& [first_count, first_time] = recent_times_.front();
-  const auto& [last_count, last_time] = recent_times_.back();
-  const std::chrono::duration<double> window = last_time - first_time;
-  const double step_seconds = window.count() / static_cast<double>(last_count - first_count);
+  step_rate_.AddCommit(new_step_count_ += new_step_count, GetMonotonicSeconds());
+  const double step_seconds = step_rate_.EstimateStepSeconds().value_or(0);
 
   std::string line =
       fmt::format("step {}/{}  loss {:.4f}  {:.0f} tokens/s", record.step, step_count_, record.loss,

@@ -1,12 +1,10 @@
 #pragma once
 
-#include <chrono>
-#include <deque>
 #include <optional>
-#include <utility>
 
 #include "config/run_definition.h"
 #include "stage/state_info.h"
+#include "trainer/step_rate.h"
 
 namespace farpipe {
 
@@ -21,12 +19,10 @@ class ProgressLine {
                    std::optional<double> compression_ratio);
 
  private:
-  using Clock = std::chrono::steady_clock;
-
   int64_t step_count_;
   int64_t tokens_per_step_;
-  std::deque<std::pair<int64_t, Clock::time_point>>
-      recent_times_;  // With the steps until then.  // Of the start and of the latest commits.
+  int64_t new_step_count_ = 0;  // Since the start.
+  StepRate step_rate_;
 };
 
 }  // namespace farpipe

@@ -15,7 +15,9 @@ inline constexpr uint32_t kProtocolVersion = 5;
 
 // The first message of every connection, from the client.
 struct Greeting {
-  enum class Purpose : uint8_t { kControl, kBulk, kQuery };
+  // A kStableQuery is answered whatever the two protocol versions are. No release may change the
+  // TLS settings, the framing, this message or the query's ReplyHeader.
+  enum class Purpose : uint8_t { kControl, kBulk, kQuery, kStableQuery };
   uint32_t protocol_version = kProtocolVersion;
   Purpose purpose = Purpose::kControl;
   uint64_t session_id = 0;  // Random; pairs a session's control and bulk connections.

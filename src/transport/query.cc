@@ -11,6 +11,8 @@ namespace {
 // How long a client may leave one frame of the reply unread, or the handler may take.
 constexpr Duration kServerTimeout = std::chrono::minutes(2);
 
+constexpr uint32_t kFirstStableQueryVersion = 5;
+
 // Followed by frames whose payloads make up the body.
 struct ReplyHeader {
   std::string error;
@@ -39,14 +41,15 @@ Task<QueryReply> RunHandler(const QueryHandler& handler, SharedBytes request) {
 }
 
 Task<> RunClient(ConnectionPtr connection, const std::string& address, const TlsContext& context,
-                 const Frame& request, Duration timeout, Bytes& body) {
+                 const Frame& request, Duration timeout, bool is_stable, Bytes& body) {
   connection->SetTimeout(timeout);
   co_await connection->ConnectSocket(address, std::string(), /*socket_buffer_bytes=*/0);
   co_await connection->Authenticate(context, Connection::Role::kClient);
-  connection->AppendMessage(Greeting{.purpose = Greeting::Purpose::kQuery});
+  connection->AppendMessage(Greeting{.purpose = is_stable ? Greeting::Purpose::kStableQuery : Greeting::Purpose::kQuery});
   connection->AppendFrame(request);
   co_await connection->Flush();
-  co_await ReadProtocolVersion(*connection);
+  const auto version = co_await connection->ReadMessage<uint32_t>("protocol version");
+  if (!is_stable || version < kFirstStableQueryVersion) CheckProtocolVersion(version);
   const auto header = co_await connection->ReadMessage<ReplyHeader>("query reply");
   if (!header.error.empty()) throw Error("{}", header.error);
   while (body.size() < header.body_bytes) {
@@ -76,18 +79,22 @@ Task<> ServeQuery(ConnectionPtr connection, QueryHandler handler) {
 }
 
 Bytes SendQuery(const std::string& address, const TlsContext& context, Bytes request,
-                Duration timeout) {
+                Duration timeout, bool is_stable) {
   const Frame frame{SharedBytes(std::move(request)), {}};
   Bytes body;
+  const auto start_time = std::chrono::steady_clock::now();
   asio::io_context io_context;
   const auto connection = std::make_shared<Connection>(asio::ip::tcp::socket(io_context));
   SpawnTask(io_context.get_executor(),
-            RunClient(connection, address, context, frame, timeout, body));
+            RunClient(connection, address, context, frame, timeout, is_stable, body));
   try {
     io_context.run();
   } catch (const MismatchError& error) {
     throw MismatchError("worker at {}: {}", address, error.what());
   } catch (const Error& error) {
+    if (std::chrono::steady_clock::now() - start_time >= timeout) {
+      throw QueryTimeoutError("worker at {}: {}", address, error.what());
+    }
     throw Error("worker at {}: {}", address, error.what());
   }
   return body;

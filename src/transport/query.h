@@ -21,9 +21,16 @@ using QueryHandler = std::function<void(const SharedBytes& request, QueryRespond
 // Answers the request that follows the greeting on `connection`.
 Task<> ServeQuery(ConnectionPtr connection, QueryHandler handler);
 
+// The worker neither answered nor refused the connection.
+class QueryTimeoutError : public Error {
+ public:
+  using Error::Error;
+};
+
 // Blocks until the reply is complete. Throws Error, naming `address`, if the worker is unreachable,
-// has another secret, reports an error, or makes no progress for `timeout`.
+// has another secret, reports an error, or makes no progress for `timeout`. Only a stable query
+// works between protocol versions.
 Bytes SendQuery(const std::string& address, const TlsContext& context, Bytes request,
-                Duration timeout);
+                Duration timeout, bool is_stable = false);
 
 }  // namespace farpipe

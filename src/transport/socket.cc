@@ -119,6 +119,12 @@ Task<> OpenProxyTunnel(tcp::socket& socket, std::string address) {
                                     "\r\n\r\n", token);
   }
   if (error) throw Error("the proxy did not answer: {}", error.message());
+  // The proxy of `launch` emulates a network, and must not appear in its errors.
+  constexpr std::string_view kErrorHeader = "\r\nDestination-Error: ";
+  if (const size_t offset = response.find(kErrorHeader); offset != std::string::npos) {
+    const std::string value = response.substr(offset + kErrorHeader.size());
+    throw Error("{}", value.substr(0, value.find('\r')));
+  }
   const std::string status_line = response.substr(0, response.find('\r'));
   if (!status_line.starts_with("HTTP/1.1 200") && !status_line.starts_with("HTTP/1.0 200")) {
     throw Error("the proxy answered: {}", status_line);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <random>
 
+#include "base/descriptor_limit.h"
 #include "transport/socket.h"
 #include "transport/transport.h"
 
@@ -11,8 +12,6 @@ namespace {
 
 using asio::ip::tcp;
 
-// Beyond this the oldest is closed, so clients without the secret cannot lock others out.
-constexpr size_t kMaxUnauthenticatedConnections = 1024;
 constexpr int kMaxAcceptBatch = 32;
 constexpr Duration kRetryInterval = std::chrono::milliseconds(100);
 // The session of a dead process closes within its timeout; one that outlasts this many belongs
@@ -49,7 +48,8 @@ Task<> Transport::ServeConnection(tcp::socket socket) {
   const std::string client_host = socket.remote_endpoint(ignored).address().to_string();
   const auto connection = std::make_shared<Connection>(std::move(socket));
   connection->SetTimeout(GetHandshakeTimeout());
-  if (unauthenticated_connections_.size() >= kMaxUnauthenticatedConnections) {
+  // The oldest is closed, so clients without the secret cannot lock others out.
+  if (unauthenticated_connections_.size() >= GetMaxAnonymousConnectionCount()) {
     unauthenticated_connections_.extract(unauthenticated_connections_.begin())
         .mapped()
         ->Close("too many unauthenticated connections");
@@ -68,7 +68,9 @@ Task<> Transport::ServeConnection(tcp::socket socket) {
     if (greeting.purpose == Greeting::Purpose::kControl) AppendHello(*connection);
     const bool accepts_sessions = waiting_for_.empty();  // As the hello says.
     co_await connection->Flush();
-    CheckProtocolVersion(greeting.protocol_version);
+    if (greeting.purpose != Greeting::Purpose::kStableQuery) {
+      CheckProtocolVersion(greeting.protocol_version);
+    }
     if (greeting.purpose == Greeting::Purpose::kControl) {
       if (accepts_sessions) {
         co_await NegotiateSession(connection, greeting.session_id);

@@ -15,7 +15,9 @@
 namespace farpipe {
 namespace {
 
-constexpr size_t kStepsPerMean = 8;
+// A commit is overdue after this many of the usual intervals, plus the margin.
+constexpr double kOverdueFactor = 3;
+constexpr double kOverdueMarginSeconds = 5;
 
 // Blocks until the previous report has been read, so that the run cannot outpace the launcher and
 // its fault schedule. The launcher reads at once unless it is starved of CPU time, and its workers
@@ -56,13 +58,16 @@ void CommitReporter::ReportNewCommits(const Node& node) {
       totals_.max_orthogonality_error = std::max(totals_.max_orthogonality_error, error->second);
     }
   }
-  std::vector<CommitRecord> commits = node.GetCommitsAfter(
-      recent_commit_times_.empty() ? Step(0) : recent_commit_times_.back().first);
+  std::vector<CommitRecord> commits = node.GetCommitsAfter(last_step_);
   if (commits.empty()) return;
-  // Several records at once come from the disk or from catching up, and say nothing about speed.
-  if (commits.size() > kStepsPerMean / 2) recent_commit_times_.clear();
-  recent_commit_times_.emplace_back(commits.back().step, Clock::now());
-  if (recent_commit_times_.size() > kStepsPerMean + 1) recent_commit_times_.pop_front();
+  for (const CommitRecord& record : commits) {
+    if (record.validation_loss) last_validation_ = record;
+  }
+  last_commit_time_ = Clock::now();
+  // The first records may come from the disk or from catching up, and say nothing about speed.
+  if (std::exchange(last_step_, commits.back().step) > Step(0) || last_step_ == Step(1)) {
+    step_rate_.AddCommit(last_step_.value(), ConvertToSeconds(last_commit_time_.time_since_epoch()));
+  }
   SubmitReport(node, std::move(commits));
 }
 
@@ -72,12 +77,12 @@ void CommitReporter::ReportExit(const Node& node, Clock::time_point deadline) {
 }
 
 void CommitReporter::FillTimes(StatusReport& status) const {
-  if (recent_commit_times_.size() < 2) return;
-  const auto& [first_step, first_time] = recent_commit_times_.front();
-  const auto& [last_step, last_time] = recent_commit_times_.back();
-  status.seconds_since_commit = ConvertToSeconds(Clock::now() - last_time);
-  status.step_seconds =
-      ConvertToSeconds(last_time - first_time) / static_cast<double>(last_step - first_step);
+  status.last_validation = last_validation_;
+  status.step_seconds = step_rate_.EstimateStepSeconds();
+  if (!status.step_seconds) return;
+  status.seconds_since_commit = ConvertToSeconds(Clock::now() - last_commit_time_);
+  status.is_overdue = *status.seconds_since_commit >
+                      kOverdueFactor * step_rate_.GetArrivalSeconds() + kOverdueMarginSeconds;
 }
 
 void CommitReporter::SubmitReport(const Node& node, std::vector<CommitRecord> commits) {

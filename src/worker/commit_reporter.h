@@ -1,12 +1,12 @@
 #pragma once
 
 #include <chrono>
-#include <deque>
 #include <optional>
 
 #include "monitor/status_report.h"
 #include "protocol/node.h"
 #include "trainer/run_report.h"
+#include "trainer/step_rate.h"
 #include "worker/job_thread.h"
 #include "worker/report.h"
 #include "worker/worker_options.h"
@@ -26,7 +26,7 @@ class CommitReporter {
   void AddJob(const JobLabel& label, double cpu_seconds);
   void ReportNewCommits(const Node& node);
   void ReportExit(const Node& node, Clock::time_point deadline);
-  // Sets the fields of `status` that come from the times of the commits.
+  // Sets the fields of `status` that come from earlier commits and their times.
   void FillTimes(StatusReport& status) const;
 
  private:
@@ -39,7 +39,10 @@ class CommitReporter {
   const Digest run_id_;
   const int64_t train_token_count_;
   WorkerReport totals_;
-  std::deque<std::pair<Step, Clock::time_point>> recent_commit_times_;
+  Step last_step_;
+  Clock::time_point last_commit_time_;
+  StepRate step_rate_;
+  std::optional<CommitRecord> last_validation_;
   std::optional<RunReport> run_report_;  // Used by `thread_` only.
   JobThread thread_{"report"};
 };

@@ -115,12 +115,18 @@ void NodeRunner::RunJob(const JobLabel& label, FunctionRef<Completion()> job,
   } catch (...) {
     completion = [exception = std::current_exception()] { std::rethrow_exception(exception); };
   }
-  const double cpu_seconds = GetThreadCpuSeconds() - start_cpu_seconds +
-                             (pool != nullptr ? pool->GetBorrowedCpuSeconds() : 0);
+  const double borrowed_seconds = pool != nullptr ? pool->GetBorrowedCpuSeconds() : 0;
+  const double cpu_seconds = GetThreadCpuSeconds() - start_cpu_seconds + borrowed_seconds;
   const auto track = pool != nullptr ? TraceWriter::Track::kCompute : TraceWriter::Track::kDisk;
-  asio::post(dependencies_.io_context, [this, track, label, start, end = Clock::now(), cpu_seconds,
+  asio::post(dependencies_.io_context, [this, track, label, start, end = Clock::now(), cpu_seconds, borrowed_seconds,
                                         completion = std::move(completion)] {
     reporter_.AddJob(label, cpu_seconds);
+    if (track == TraceWriter::Track::kCompute) {
+      // With the helpers' time, the duration does not depend on how many threads were free.
+      using Seconds = std::chrono::duration<double>;
+      speed_tracker_.AddJob(label.name, Seconds(end - start).count() + borrowed_seconds,
+                            Seconds(end - start_time_).count());
+    }
     if (dependencies_.trace != nullptr) dependencies_.trace->AddJob(track, label, start, end);
     if (completion && !has_ended_) completion();
     // Not scheduled: a compute thread may be idle until the node submits its next job.

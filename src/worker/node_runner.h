@@ -12,6 +12,7 @@
 #include "worker/commit_reporter.h"
 #include "worker/console.h"
 #include "worker/job_thread.h"
+#include "worker/speed_tracker.h"
 #include "worker/trace_writer.h"
 
 namespace farpipe {
@@ -53,6 +54,7 @@ class NodeRunner final : private Host {
   void SubmitCompute(JobLabel label, std::function<Completion(ThreadPool&)> job) override;
   void SubmitDisk(std::function<Completion(Store&)> job) override;
   void RecordEvent(const Event& event) override;
+  double GetRelativeSpeed() const override { return speed_tracker_.GetRelativeSpeed(); }
 
   // Runs `job` on the calling thread, and its completion on the event loop. `pool` is null for a
   // disk job.
@@ -69,6 +71,7 @@ class NodeRunner final : private Host {
   JobThread disk_thread_{"disk"};
   std::unique_ptr<EventLogWriter> event_log_;
   CommitReporter reporter_;
+  SpeedTracker speed_tracker_;
   asio::steady_timer advance_timer_;
   bool is_advance_scheduled_ = false;
   bool has_ended_ = false;

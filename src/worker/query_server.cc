@@ -8,6 +8,11 @@ namespace {
 constexpr std::chrono::milliseconds kStatusCollectionTime{500};
 constexpr std::chrono::seconds kStatusLifetime{8};
 
+QueryReply CreateDocumentReply(const StatusReport& report) {
+  const std::string text = FormatStatusJson(CreateStatusDocument(report));
+  return {"", SharedBytes(Bytes(text.begin(), text.end()))};
+}
+
 }  // namespace
 
 QueryServer::QueryServer(asio::io_context& io_context, const std::filesystem::path& state_directory,
@@ -17,30 +22,47 @@ QueryServer::QueryServer(asio::io_context& io_context, const std::filesystem::pa
       callbacks_(std::move(callbacks)) {}
 
 void QueryServer::HandleRequest(const SharedBytes& request, const QueryResponder& respond) {
-  std::visit([&](const auto& query) { this->HandleQuery(query, respond); },
-             Deserialize<Query>(request.span(), "query"));
+  const std::string_view text = AsText(request.span());
+  if (text == kStatusRequest) {
+    CollectStatus([respond](const StatusReport& report) { respond(CreateDocumentReply(report)); });
+  } else if (text == kAlertsRequest) {
+    respond(CreateDocumentReply(callbacks_.get_status(false)));
+  } else if (text == kStopRequest) {
+    if (stop_responders_.empty()) workers_before_stop_ = callbacks_.get_status(false).run.workers;
+    stop_responders_.push_back(respond);
+    callbacks_.request_stop();
+  } else {
+    std::visit([&](const auto& query) { this->HandleQuery(query, respond); },
+               Deserialize<Query>(request.span(), "query"));
+  }
 }
 
 void QueryServer::AnswerStopQueries() {
+  if (stop_responders_.empty()) return;
+  StatusReport report = callbacks_.get_status(false);
+  // By now, the workers that have obeyed are unreachable too.
+  report.run.workers = workers_before_stop_;
   for (const QueryResponder& respond : std::exchange(stop_responders_, {})) {
-    RespondWithStatus(respond);
+    respond(CreateDocumentReply(report));
   }
 }
 
 void QueryServer::HandleQuery(StatusQuery /*query*/, const QueryResponder& respond) {
+  CollectStatus(
+      [respond](const StatusReport& report) { respond({"", SharedBytes(Serialize(report))}); });
+}
+
+void QueryServer::CollectStatus(std::function<void(const StatusReport&)> on_collected) {
   const auto now = std::chrono::steady_clock::now();
   if (now >= status_expiry_time_) {
-    callbacks_.get_status();
+    callbacks_.get_status(true);
     status_complete_time_ = now + kStatusCollectionTime;
   }
   status_expiry_time_ = now + kStatusLifetime;
   const auto timer = std::make_shared<asio::steady_timer>(io_context_, status_complete_time_);
-  timer->async_wait([this, timer, respond](asio::error_code) { RespondWithStatus(respond); });
-}
-
-void QueryServer::HandleQuery(StopQuery /*query*/, const QueryResponder& respond) {
-  stop_responders_.push_back(respond);
-  callbacks_.request_stop();
+  timer->async_wait([this, timer, on_collected = std::move(on_collected)](asio::error_code) {
+    on_collected(callbacks_.get_status(true));
+  });
 }
 
 void QueryServer::HandleQuery(const CheckpointQuery& query, const QueryResponder& respond) {
@@ -83,10 +105,6 @@ void QueryServer::SubmitDiskJob(std::function<SharedBytes()> read_disk,
   if (!disk_thread_.SubmitUnlessBacklogged(CreateDiskJob(std::move(read_disk), respond))) {
     respond({"too many queries are waiting for the disk", {}});
   }
-}
-
-void QueryServer::RespondWithStatus(const QueryResponder& respond) const {
-  respond({"", SharedBytes(Serialize(callbacks_.get_status()))});
 }
 
 }  // namespace farpipe

@@ -15,7 +15,7 @@ namespace farpipe {
 class QueryServer {
  public:
   struct Callbacks {
-    std::function<StatusReport()> get_status;
+    std::function<StatusReport(bool polls_leaders)> get_status;
     std::function<void()> request_stop;
     // Runs a job in the order of the node's own writes, and delays the later ones.
     std::function<void(std::function<void()>)> hold_disk;
@@ -32,7 +32,6 @@ class QueryServer {
 
  private:
   void HandleQuery(StatusQuery query, const QueryResponder& respond);
-  void HandleQuery(StopQuery query, const QueryResponder& respond);
   void HandleQuery(const CheckpointQuery& query, const QueryResponder& respond);
   void HandleQuery(ForkInventoryQuery query, const QueryResponder& respond);
   void HandleQuery(const ForkQuery& query, const QueryResponder& respond) const;
@@ -40,12 +39,14 @@ class QueryServer {
   std::function<void()> CreateDiskJob(std::function<SharedBytes()> read_disk,
                                       QueryResponder respond);
   void SubmitDiskJob(std::function<SharedBytes()> read_disk, const QueryResponder& respond);
-  void RespondWithStatus(const QueryResponder& respond) const;
+  // Calls `on_collected` once the leaders have had the time to answer.
+  void CollectStatus(std::function<void(const StatusReport&)> on_collected);
 
   asio::io_context& io_context_;
   const StoreReader reader_;
   const Callbacks callbacks_;
   std::vector<QueryResponder> stop_responders_;
+  std::vector<WorkerStatus> workers_before_stop_;
   std::chrono::steady_clock::time_point status_complete_time_;
   std::chrono::steady_clock::time_point status_expiry_time_;
   JobThread disk_thread_{"query"};

@@ -70,7 +70,7 @@ class Worker final : private TransportListener {
   void StartNodeIfAdmitted();
   // Null before the worker has joined a run and once it is exiting.
   Node* GetNodeForInput();
-  StatusReport GetStatus();
+  StatusReport GetStatus(bool polls_leaders);
   void RequestStop();
   void HoldDisk(std::function<void()> job);
   void StartFork(const RunHistory& history);
@@ -112,7 +112,7 @@ Worker::Worker(const WorkerOptions& options, StartupState state)
                  std::random_device()()),
       query_server_(
           io_context_, options.state_directory,
-          {[this] { return GetStatus(); }, [this] { RequestStop(); },
+          {std::bind_front(&Worker::GetStatus, this), [this] { RequestStop(); },
            std::bind_front(&Worker::HoldDisk, this), std::bind_front(&Worker::StartFork, this)}) {
   for (const std::string& warning : state.warnings) console_.PrintWarning(warning);
 }
@@ -320,22 +320,18 @@ Node* Worker::GetNodeForInput() {
   return runner_ && !outcome_ ? &runner_->GetNodeForInput() : nullptr;
 }
 
-StatusReport Worker::GetStatus() {
-  const RunDefinition& definition = options_.config.definition;
-  StatusReport status{
-      .run = {.reporter = options_.name,
-              .final_step = Step(definition.training.steps),
-              .phase = std::string(kStartingPhase),
-              .waiting_for = waiting_for_.empty() ? admission_.DescribeWait()
-                                                  : fmt::format("worker {} is waiting for {}",
-                                                                options_.name, waiting_for_)},
-      .tokens_per_step = definition.GetTokensPerStep(),
-      .uncompressed_message_bytes =
-          int64_t{2} * definition.GetTokensPerMicrobatch() * definition.model.hidden_size};
+StatusReport Worker::GetStatus(bool polls_leaders) {
+  StatusReport status{.run = {.reporter = options_.name, .phase = std::string(kStartingPhase)},
+                      .version = options_.version};
   if (runner_) {
-    status.run = runner_->GetNodeForInput().GetStatus();
+    status.run = runner_->GetNodeForInput().GetStatus(polls_leaders);
     runner_->reporter().FillTimes(status);
+  } else if (waiting_for_.empty()) {
+    status.run.waiting_for = admission_.DescribeWait();
+  } else {
+    status.run.waiting_for = fmt::format("worker {} is waiting for {}", options_.name, waiting_for_);
   }
+  status.FillFromConfig(options_.config);
   return status;
 }
 
@@ -412,6 +408,11 @@ void Worker::ExitProcess() {
   }
   if (!outcome_->message.empty()) {
     console_.PrintLine((has_failed ? "farpipe: error: " : "") + outcome_->message);
+  }
+  if (monitor_ && signal_number_ == 0) {
+    const bool has_finished = outcome_->kind == NodeOutcome::Kind::kFinished;
+    monitor_->AnnounceEnd(has_failed ? "failed" : (has_finished ? "finished" : "stopped"),
+                          outcome_->message);
   }
   console_.Flush(Clock::now() + kExitTimeout);
   if (signal_number_ != 0) {

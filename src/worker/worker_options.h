@@ -13,6 +13,7 @@ namespace farpipe {
 struct WorkerOptions {
   Config config;  // RunWorker completes it.
   std::optional<Step> fork_step;
+  std::string version;  // Of this program, for the status.
   std::string name;
   int stage = kNoHomeStage;
   size_t memory_mib = 0;  // 0 for all that the process may use.

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "base/cgroup.h"
+#include "base/cpu_count.h"
 #include "base/text_file.h"
 #include "support/temporary_directory.h"
 
@@ -41,6 +43,25 @@ TEST_F(CgroupLimitTest, IsReadInAVersion1Container) {
   WriteFile("proc/self/cgroup", "5:cpu,cpuacct:/docker/abc\n4:memory:/docker/abc\n0::/\n");
   WriteFile("sys/fs/cgroup/memory/memory.limit_in_bytes", "4096\n");
   EXPECT_EQ(ReadLimit(), 4096);
+}
+
+TEST_F(CgroupLimitTest, CpuQuotaIsRoundedUpAndInherited) {
+  WriteFile("proc/self/cgroup", "0::/pod/container\n");
+  WriteFile("sys/fs/cgroup/pod/container/cpu.max", "max 100000\n");
+  EXPECT_EQ(CountUsableCpus(root_.path()), CountAvailableCpus());
+  WriteFile("sys/fs/cgroup/pod/container/cpu.max", "150000 100000\n");
+  EXPECT_EQ(CountUsableCpus(root_.path()), std::min(2, CountAvailableCpus()));
+  WriteFile("sys/fs/cgroup/pod/cpu.max", "20000 100000\n");
+  EXPECT_EQ(CountUsableCpus(root_.path()), 1);
+}
+
+TEST_F(CgroupLimitTest, CpuQuotaIsReadInAVersion1Container) {
+  WriteFile("proc/self/cgroup", "5:cpu,cpuacct:/docker/abc\n");
+  WriteFile("sys/fs/cgroup/cpu/cpu.cfs_period_us", "100000\n");
+  WriteFile("sys/fs/cgroup/cpu/cpu.cfs_quota_us", "-1\n");
+  EXPECT_EQ(CountUsableCpus(root_.path()), CountAvailableCpus());
+  WriteFile("sys/fs/cgroup/cpu/cpu.cfs_quota_us", "100000\n");
+  EXPECT_EQ(CountUsableCpus(root_.path()), 1);
 }
 
 }  // namespace

@@ -1,24 +1,18 @@
 "use strict";
-// Polls status.json and history.json. All text enters the page as text nodes, never as markup.
+// Polls page.json. All text enters the page as text nodes, never as markup.
 
-const POLL_INTERVAL_MS = 1000;
 const REQUEST_TIMEOUT_MS = 15000;
+const UNREACHABLE_DELAY_MS = 5000;  // Workers exit a few seconds before their launcher says why.
 const LINK_WINDOW_MS = 30000;
-const SLOW_SPEED = 0.4;  // Half-speed replicas are ordinary.
+const MIN_BOTTLENECK_USE = 0.6;
+const MAX_ORTHOGONALITY_ERROR = 1e-6;
 const MAX_CARDS_PER_CELL = 5;
-const MAX_ERRORS = 10;
+const MAX_ALERTS = 5;
 const MISSING = "–";
 
 function createElement(tag, className, ...children) {
   const element = document.createElement(tag);
   element.className = className;
-  element.append(...children);
-  return element;
-}
-
-function createSvgElement(tag, attributes, ...children) {
-  const element = document.createElementNS("http://www.w3.org/2000/svg", tag);
-  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
   element.append(...children);
   return element;
 }
@@ -34,10 +28,10 @@ function setChildren(id, children) {
 }
 
 function fillTable(id, headings, rows, emptyText) {
-  const createRow = (tag, cells) =>
-    createElement("tr", "", ...cells.map(cell => createElement(tag, "", cell)));
+  const createRow = (tag, cells, className = "") =>
+    createElement("tr", className, ...cells.map(cell => createElement(tag, "", cell)));
   setChildren(id, rows.length === 0 ? [createRow("th", [emptyText])]
-    : [createRow("th", headings), ...rows.map(row => createRow("td", row))]);
+    : [createRow("th", headings), ...rows.map(row => createRow("td", row.cells, row.className))]);
 }
 
 const formatOptional = (value, format) => (value == null ? MISSING : format(value));
@@ -60,153 +54,155 @@ const getRate = worker =>
   (isUp(worker) && worker.microbatch_seconds > 0 ? 1 / worker.microbatch_seconds : 0);
 const computeSum = values => values.reduce((sum, value) => sum + value, 0);
 
-const isCommitOverdue = status =>
-  status.phase === "training" && status.seconds_since_commit > 3 * status.step_seconds + 5;
+const listStages = worker => (worker.hosted_stages?.length ? worker.hosted_stages : [worker.stage]);
+const listCutSites = status => status.sites.filter(site => site.reachable_count === 0).map(site => site.name);
+const isAdvancing = status => status.phase === "training" && status.tokens_per_second > 0;
+
+function getDisplayedPhase(status) {
+  if (status.phase !== "training") return status.phase;
+  if (status.is_overdue) return "delayed";
+  return status.health === "ok" ? "training" : "degraded";
+}
 
 function renderBanner(phase, text) {
   document.getElementById("banner").className = phase;
-  setChildren("phase", [phase]);
+  setChildren("phase", [phase.replace("_", " ")]);
   setChildren("waiting-for", [text]);
+  document.getElementById("waiting-for").title = text;
+}
+
+function renderAlerts(alerts) {
+  const items = alerts.slice(0, MAX_ALERTS).map(alert => createElement("li", alert.severity,
+    createElement("b", "", `${alert.message}.`), ` ${alert.advice}`));
+  if (alerts.length > MAX_ALERTS) {
+    items.push(createElement("li", "muted",
+      `${alerts.length - MAX_ALERTS} more; farpipe status lists them all.`));
+  }
+  setChildren("alerts", items);
 }
 
 function renderSummary(status, history) {
   const step = status.last_commit?.step ?? 0;
-  const isAdvancing = status.phase === "training" && status.step_seconds != null;
-  const validation = history.validation_loss.at(-1);
-  const upCount = status.workers.filter(isUp).length;
+  const isLive = isAdvancing(status);
+  const hasWorkers = status.workers.length > 0 && status.phase !== "finished";
   const tiles = [
     ["Committed step", `${step} / ${status.final_step}`, createBar(step / status.final_step)],
     ["Loss", formatOptional(status.last_commit?.loss, loss => loss.toFixed(4)),
-      validation ? `validation ${validation[1].toFixed(4)} at step ${validation[0]}` : ""],
-    ["Goodput", isAdvancing ? `${formatNumber(status.tokens_per_second)} tokens/s` : MISSING,
-      isAdvancing ? `${formatDuration(status.step_seconds)} per step` : ""],
+      `learning rate ${formatOptional(status.learning_rate, rate => rate.toPrecision(3))}`],
+    ["Validation loss", formatOptional(status.validation_loss, loss => loss.toFixed(4)),
+      status.validation_step ? `at step ${status.validation_step}` : ""],
+    ["Tokens seen", formatNumber(status.tokens_seen),
+      status.epochs == null ? "" : `${formatNumber(status.epochs)} epochs`],
+    ["Tokens per second", formatNumber(status.tokens_per_second),
+      isLive ? `${formatDuration(status.step_seconds)} per step` : ""],
     ["Since the last commit",
       formatOptional(status.seconds_since_commit, seconds => formatDuration(Math.ceil(seconds))), ""],
-    ["Time left",
-      formatDuration(isAdvancing ? (status.final_step - step) * status.step_seconds : null), ""],
-    ["Workers up", `${upCount} / ${status.workers.length}`, ""],
+    ["Time left", formatDuration(isLive ? (status.final_step - step) * status.step_seconds : null), ""],
+    ["Workers up",
+      hasWorkers ? `${status.workers.filter(isUp).length} / ${status.workers.length}` : MISSING, ""],
   ];
   setChildren("summary", tiles.map(([label, value, detail]) => createElement("div", "tile",
     createElement("small", "", label), createElement("b", "", value),
     createElement("small", "", detail))));
-  setChildren("run", [`run ${status.run_id.slice(0, 12)}, as seen by ${status.reporter}`]);
-  document.title = `${status.phase} ${step}/${status.final_step} · farpipe`;
+  setChildren("run",
+    [`run ${status.run_id.slice(0, 12)}${status.reporter && `, as seen by ${status.reporter}`}`]);
+  document.title = `${getDisplayedPhase(status)} ${step}/${status.final_step} · farpipe`;
+  renderChart("loss-chart", history.loss, history.validation_loss, false);
+  renderChart("goodput-chart", history.tokens_per_second, [], true);
 }
 
-function getDisplayedState(worker, speed, isStalled) {
-  if (worker.state !== "computing") return worker.state;
-  return isStalled ? "waiting" : speed > 0 && speed < SLOW_SPEED ? "straggler" : "computing";
+function getDisplayedState(worker, isStalled) {
+  if (!isUp(worker)) return worker.state;
+  if (worker.has_disk_error) return "disk_error";
+  if (worker.relative_speed < 1) return "straggler";
+  return isStalled && worker.state === "computing" ? "waiting" : worker.state;
 }
 
-function createWorkerMarker(worker, fastestRate, isStalled) {
-  const speed = getRate(worker) / fastestRate;
-  const state = getDisplayedState(worker, speed, isStalled);
+function createWorkerMarker(worker, isStalled) {
+  const state = getDisplayedState(worker, isStalled);
   const marker = createElement("span", `marker ${state}`);
-  marker.title = `${worker.name}: ${state}${speed > 0 ? `, ${formatPercent(speed)} speed` : ""}`;
+  marker.title = `${worker.name}: ${state}`;
   return marker;
 }
 
-function createWorkerCard(worker, fastestRate, isStalled) {
-  const speed = getRate(worker) / fastestRate;
-  const state = getDisplayedState(worker, speed, isStalled);
+// The figures are those of the worker's home stage, so its other stages only name it.
+function createWorkerCard(worker, stage, isStalled) {
+  const state = getDisplayedState(worker, isStalled);
+  if (worker.stage !== stage) return createElement("div", `guest ${state}`, `+ ${worker.name}`);
   const share = worker.assigned_microbatches > 0
     ? `${worker.finished_microbatches}/${worker.assigned_microbatches}` : "";
   const card = createElement("div", `worker ${state}`,
     createElement("div", "row", createElement("b", "", worker.name),
-      createElement("span", "", speed > 0 ? `${formatPercent(speed)} speed` : "")),
+      createElement("span", "", worker.relative_speed < 1 ? `${formatPercent(worker.relative_speed)} speed`
+        : getRate(worker) > 0 ? formatDuration(worker.microbatch_seconds) : "")),
     createElement("div", "row", createElement("span", "state", state.replace("_", " ")),
       createElement("small", "", share)),
     createBar(worker.finished_microbatches / worker.assigned_microbatches));
-  card.dataset.name = worker.name;
-  card.title = `${worker.address}\nstate of step ${worker.state_step ?? MISSING}\n` +
-    `${formatDuration(worker.microbatch_seconds || null)} per microbatch`;
+  card.title = `${worker.name} at ${worker.address}\nstate of step ${worker.state_step ?? MISSING}`;
   return card;
 }
 
-// A large cell has a marker for each worker, and a card for the one that is down or slowest.
-function createWorkerCell(workers, fastestRate, isStalled) {
-  const createCard = worker => createWorkerCard(worker, fastestRate, isStalled);
+// A large cell has a marker for each worker, and a card for the one in the worst condition.
+function createWorkerCell(workers, stage, isStalled) {
+  const createCard = worker => createWorkerCard(worker, stage, isStalled);
   if (workers.length <= MAX_CARDS_PER_CELL) return createElement("div", "", ...workers.map(createCard));
-  const slowest = workers.reduce((left, right) => (getRate(right) < getRate(left) ? right : left));
-  return createElement("div", "", createCard(slowest), createElement("div", "markers",
-    ...workers.map(worker => createWorkerMarker(worker, fastestRate, isStalled))));
+  const getCondition = worker => (isUp(worker) && !worker.error ? worker.relative_speed : 0);
+  const worst = workers.reduce((left, right) => (getCondition(right) < getCondition(left) ? right : left));
+  return createElement("div", "", createCard(worst),
+    createElement("div", "markers", ...workers.map(worker => createWorkerMarker(worker, isStalled))),
+    createElement("small", "count", `${workers.length} workers`));
 }
 
 // Spans the columns of the site's stages, so sites with different stages share a row.
-function createSiteBlock(site, status, fastestRates) {
-  const workers = status.workers.filter(worker => worker.site === site);
-  const firstStage = Math.min(...workers.map(worker => worker.stage));
-  const lastStage = Math.max(...workers.map(worker => worker.stage));
+function createSiteBlock(site, status) {
+  const workers = status.workers.filter(worker => worker.site === site.name);
+  const stages = workers.flatMap(listStages);
+  const [firstStage, lastStage] = [Math.min(...stages), Math.max(...stages)];
   const cells = createElement("div", "columns");
   for (let stage = firstStage; stage <= lastStage; ++stage) {
-    cells.append(createWorkerCell(workers.filter(worker => worker.stage === stage),
-      fastestRates[stage], status.phase === "stalled"));
+    const replicas = workers.filter(worker => listStages(worker).includes(stage));
+    replicas.sort((left, right) => (right.stage === stage) - (left.stage === stage));
+    cells.append(createWorkerCell(replicas, stage, status.phase === "stalled"));
   }
-  const block = createElement("div", "site", createElement("h3", "", site), cells);
+  const isCut = site.reachable_count === 0;
+  const block = createElement("div", isCut ? "site cut" : "site",
+    createElement("h3", "", isCut ? `${site.name} · cut off` : site.name), cells);
   block.style.gridColumn = `${firstStage + 1} / ${lastStage + 2}`;
   return block;
 }
 
-function createStageHeading(stage, capacity, isSlowest) {
+// The fraction of a step for which the stage's busiest replica computes it.
+function computeStageUse(status, stage) {
+  if (!isAdvancing(status)) return 0;
+  const seconds = status.workers.filter(worker => worker.stage === stage && isUp(worker))
+    .map(worker => worker.assigned_microbatches * worker.microbatch_seconds);
+  return Math.min(Math.max(0, ...seconds) / status.step_seconds, 1);
+}
+
+function createStageHeading(stage, use, isBottleneck) {
   const isLost = stage.leader === "";
-  const detail = capacity > 0 ? `${formatNumber(capacity)} microbatches/s` : MISSING;
-  const heading = createElement("h3", isLost ? "stalled" : isSlowest ? "slow" : "",
-    `Stage ${stage.stage}${isSlowest ? " · slowest" : ""}`,
-    createElement("small", "", isLost ? "no reachable replica" : detail));
+  const heading = createElement("h3", isLost ? "stalled" : isBottleneck ? "bottleneck" : "",
+    `Stage ${stage.stage}${isBottleneck ? " · bottleneck" : ""}`, createElement("small", "",
+      isLost ? "no reachable replica" : use > 0 ? `${formatPercent(use)} busy` : MISSING));
   heading.style.gridArea = `1 / ${stage.stage + 1}`;
   heading.title = stage.waiting_for && `waiting for ${stage.waiting_for}`;
   return heading;
 }
 
-function renderPipeline(status) {
-  const replicas = status.stages.map(({stage}) =>
-    status.workers.filter(worker => worker.stage === stage));
-  const capacities = replicas.map(workers => computeSum(workers.map(getRate)));
-  const minCapacity = Math.min(...capacities);
-  const slowestIndex = minCapacity > 0 && replicas.length > 1 ? capacities.indexOf(minCapacity) : -1;
-  const headings = status.stages.map((stage, index) =>
-    createStageHeading(stage, capacities[index], index === slowestIndex));
-  const fastestRates = replicas.map(workers => Math.max(...workers.map(getRate)));
-  const sites = [...new Set(status.workers.map(worker => worker.site))];
-  setChildren("pipeline",
-    [...headings, ...sites.map(site => createSiteBlock(site, status, fastestRates))]);
-  setChildren("errors", status.workers.filter(worker => worker.error).slice(0, MAX_ERRORS).map(
-    worker => createElement("li", "", `${worker.name} at ${worker.address}: ${worker.error}`)));
+// Returns the stage or link that is in use for the largest part of the time, or undefined if none
+// is busy enough to set the pace.
+function findBottleneck(status, links) {
+  const candidates = [...links.map(link => [link, isAdvancing(status) ? link.use ?? 0 : 0]),
+    ...status.stages.map(stage => [stage, computeStageUse(status, stage.stage)])];
+  return candidates.filter(([, use]) => use >= MIN_BOTTLENECK_USE)
+    .sort((left, right) => right[1] - left[1])[0]?.[0];
 }
 
-// Returns multiples of 1, 2 or 5 times a power of ten that enclose [low, high].
-function computeTicks(low, high, minInterval) {
-  const roughInterval = Math.max((high - low) / 5, minInterval);
-  const power = 10 ** Math.floor(Math.log10(roughInterval));
-  const interval = power * [1, 2, 5, 10].find(factor => factor * power >= roughInterval);
-  const first = Math.floor(low / interval);
-  const count = Math.max(Math.ceil(high / interval) - first, 1) + 1;
-  return Array.from({length: count}, (_, index) => (first + index) * interval);
-}
-
-function renderChart(id, curve, dots, startsAtZero) {
-  if (curve.length === 0) {
-    return setChildren(id, [createSvgElement("text", {x: 0, y: 20}, "No data yet")]);
-  }
-  const {width, height} = document.getElementById(id).getBoundingClientRect();
-  const values = [...curve, ...dots].map(point => point[1]);
-  const xTicks = computeTicks(0, curve.at(-1)[0], 1);
-  const yTicks = computeTicks(startsAtZero ? 0 : Math.min(...values), Math.max(...values), 0.01);
-  const createScale = (ticks, start, end) => value =>
-    start + (end - start) * (value - ticks[0]) / (ticks.at(-1) - ticks[0]);
-  const getX = createScale(xTicks, 44, width - 16);
-  const getY = createScale(yTicks, height - 20, 8);
-  setChildren(id, [
-    ...yTicks.flatMap(tick => [
-      createSvgElement("line", {x1: getX(0), x2: width - 16, y1: getY(tick), y2: getY(tick)}),
-      createSvgElement("text", {x: 38, y: getY(tick) + 4, "text-anchor": "end"}, formatNumber(tick)),
-    ]),
-    ...xTicks.map(tick => createSvgElement("text",
-      {x: getX(tick), y: height - 3, "text-anchor": "middle"}, formatNumber(tick))),
-    createSvgElement("polyline", {points: curve.map(([x, y]) => `${getX(x)},${getY(y)}`).join(" ")}),
-    ...dots.map(([x, y]) => createSvgElement("circle", {cx: getX(x), cy: getY(y), r: 3.5},
-      createSvgElement("title", {}, `step ${x}: ${y.toFixed(4)}`))),
-  ]);
+function renderPipeline(status, bottleneck) {
+  setChildren("pipeline", [
+    ...status.stages.map(stage =>
+      createStageHeading(stage, computeStageUse(status, stage.stage), stage === bottleneck)),
+    ...status.sites.map(site => createSiteBlock(site, status))]);
 }
 
 // Turns the workers' byte counters into rates between sites.
@@ -231,69 +227,122 @@ class LinkMeter {
     this.#samples.push({timeMs, increments});
   }
 
-  computeLinks() {
+  // Returns Mbit/s by kind.
+  computeRates(sourceSite, destinationSite) {
     const seconds = (this.#samples.at(-1).timeMs - this.#samples[0].timeMs) / 1000;
-    const links = new Map();
+    const rates = {};
     const increments = this.#samples.slice(1).flatMap(sample => sample.increments);
     for (const {source, destination, kind, bytes} of increments) {
-      const name = `${source} → ${destination}`;
-      if (!links.has(name)) links.set(name, {name, sites: [source, destination], rates: {}});
-      const {rates} = links.get(name);
+      if (source !== sourceSite || destination !== destinationSite) continue;
       rates[kind] = (rates[kind] ?? 0) + 8e-6 * bytes / seconds;
     }
-    return [...links.values()].sort((left, right) => left.name.localeCompare(right.name));
+    return rates;
   }
 }
 
-function renderLinks(links, configuredLinks) {
-  const rows = links.map(({name, sites, rates}) => {
+// One entry per direction. The limit is the configured one, or else what the workers have measured.
+function listLinks(status, configuredLinks, linkMeter) {
+  const names = status.sites.map(site => site.name);
+  const cutSites = listCutSites(status);
+  return names.flatMap(source => names.filter(name => name !== source).map(destination => {
+    const rates = linkMeter.computeRates(source, destination);
     const rate = computeSum(Object.values(rates));
-    const limit = configuredLinks.find(link => sites.every(site => link.sites.includes(site)))
-      ?.mbit_per_second;
-    const [kind, kindRate] = Object.entries(rates).sort((left, right) => right[1] - left[1])[0];
-    return [name, rate.toFixed(2), formatNumber(limit), limit ? createBar(rate / limit) : "",
-      formatPercent(limit && rate / limit),
-      rate > 0 ? `${kind} ${formatPercent(kindRate / rate)}` : MISSING];
+    const limit = configuredLinks.find(link => link.sites.includes(source) && link.sites.includes(destination))
+      ?.mbit_per_second ?? status.links.find(link =>
+      link.source_site === source && link.destination_site === destination)?.max_mbit_per_second;
+    return {name: `${source} → ${destination}`, rates, rate, limit,
+      use: limit ? Math.min(rate / limit, 1) : null,
+      isCut: cutSites.includes(source) || cutSites.includes(destination)};
+  }));
+}
+
+function renderLinks(links, bottleneck) {
+  const rows = links.map(link => {
+    const {name, rates, rate, limit, use} = link;
+    if (link.isCut) return {className: "cut", cells: [name, "cut", MISSING, formatNumber(limit), MISSING]};
+    const [kind, kindRate] = Object.entries(rates).sort((left, right) => right[1] - left[1])[0] ?? [];
+    return {className: link === bottleneck ? "bottleneck" : "", cells: [name,
+      createElement("div", "use", `${link === bottleneck ? "bottleneck, " : ""}${formatPercent(use)}`, createBar(use)),
+      rate.toFixed(2), formatNumber(limit), rate > 0 ? `${kind} ${formatPercent(kindRate / rate)}` : MISSING]};
   });
-  fillTable("links", ["Link", "Mbit/s", "Limit", "", "Use", "Largest kind"], rows,
-    "No traffic between sites measured yet");
+  fillTable("links", ["Link", "Use", "Mbit/s", "Limit", "Largest kind"], rows, "No link between sites");
 }
 
 function renderBoundaries(status) {
-  const rows = status.boundaries.map(({boundary, forward_ratio, backward_ratio}) => {
+  const rows = status.boundaries.map(({boundary, target_ratio: target, forward_ratio, backward_ratio}) => {
     const {metrics} = status.stages[boundary];
-    return [`${boundary} → ${boundary + 1}`, formatRatio(forward_ratio), formatRatio(backward_ratio),
+    const ratios = [forward_ratio, backward_ratio].filter(ratio => ratio != null);
+    const problem = metrics.orthogonality_error > MAX_ORTHOGONALITY_ERROR ? "drift"
+      : status.alerts.some(alert => alert.kind === "boundary_creep" && alert.subject === `${boundary}`) ? "creep"
+        : ratios.some(ratio => ratio < target - 0.05) ? "below target" : "";
+    return {className: problem && "warning", cells: [`${boundary} → ${boundary + 1}`,
+      problem || (ratios.length > 0 ? createElement("span", "ok", "ok") : MISSING),
+      formatRatio(target), formatRatio(forward_ratio), formatRatio(backward_ratio),
       formatOptional(metrics.orthogonality_error, error => error.toExponential(1)),
       formatPercent(metrics.retained_energy), formatPercent(metrics.quantization_error),
-      formatPercent(metrics.codebook_use)];
+      formatPercent(metrics.codebook_use)]};
   });
-  fillTable("boundaries", ["Stages", "Forward ratio", "Backward ratio", "Orthogonality error",
-    "Retained energy", "Quantization error", "Codebook use"], rows, "No boundary");
+  fillTable("boundaries", ["Stages", "Health", "Target ratio", "Forward ratio", "Backward ratio",
+    "Orthogonality (limit 1e-6)", "Retained energy", "Quantization error", "Codebook use"], rows, "No boundary");
 }
 
-async function fetchJson(path) {
-  const response = await fetch(path, {signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS)});
-  if (!response.ok) throw new Error(await response.text());
-  return response.json();
+function describeState(status) {
+  const step = status.last_commit?.step ?? 0;
+  if (status.phase === "finished") return `All ${status.final_step} steps are committed.`;
+  if (status.phase === "stopped") return `Stopped after step ${step}. The same command resumes the run.`;
+  return status.waiting_for;
 }
 
-async function refreshPage(linkMeter) {
-  try {
-    const [status, history] = await Promise.all(["status.json", "history.json"].map(fetchJson));
-    linkMeter.addStatus(status, performance.now());
-    renderBanner(isCommitOverdue(status) ? "delayed" : status.phase, status.waiting_for);
-    renderSummary(status, history);
-    renderPipeline(status);
-    renderChart("loss-chart", history.loss, history.validation_loss, false);
-    renderChart("goodput-chart", history.tokens_per_second, [], true);
-    renderLinks(linkMeter.computeLinks(), history.links);
-    renderBoundaries(status);
-  } catch (error) {
-    renderBanner("offline", `The run has ended or cannot be reached (${error.message.trim()}). ` +
-      "The last known state is below.");
-    document.title = "offline · farpipe";
+function renderPage(status, history, linkMeter) {
+  renderBanner(getDisplayedPhase(status), describeState(status));
+  renderAlerts(status.alerts);
+  renderSummary(status, history);
+  // Without workers, these sections keep their last state.
+  const isStale = status.workers.length === 0 || status.phase === "finished";
+  document.querySelector("main").className = isStale ? "stale" : "";
+  if (isStale) return;
+  linkMeter.addStatus(status, performance.now());
+  const links = listLinks(status, history.links, linkMeter);
+  const bottleneck = findBottleneck(status, links);
+  renderPipeline(status, bottleneck);
+  renderLinks(links, bottleneck);
+  renderBoundaries(status);
+}
+
+class Poller {
+  #linkMeter = new LinkMeter();
+  #isPending = false;
+  #answerTimeMs = performance.now();
+  #hasEnded = false;
+
+  async refreshPage() {
+    if (this.#isPending) return;
+    this.#isPending = true;
+    const data = await this.#fetchData().catch(error => this.#showFailure(error));
+    this.#isPending = false;
+    if (!data) return;
+    this.#answerTimeMs = performance.now();
+    this.#hasEnded = data.status.has_ended || data.status.phase === "finished";
+    renderPage(data.status, data.history, this.#linkMeter);
   }
-  setTimeout(refreshPage, POLL_INTERVAL_MS, linkMeter);
+
+  async #fetchData() {
+    const response = await fetch("page.json", {signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS)});
+    if (!response.ok) throw new Error(await response.text());
+    return response.json();
+  }
+
+  #showFailure(error) {
+    const seconds = (performance.now() - this.#answerTimeMs) / 1000;
+    if (this.#hasEnded || 1000 * seconds < UNREACHABLE_DELAY_MS) return;
+    renderBanner("unreachable", `No answer for ${formatDuration(Math.round(seconds))} ` +
+      `(${error.message.trim()}). The run may be going on; the last known state is below.`);
+    document.querySelector("main").className = "stale";
+    document.title = "unreachable · farpipe";
+  }
 }
 
-refreshPage(new LinkMeter());
+const poller = new Poller();
+const timer = new Worker("timer.js");
+timer.onmessage = () => poller.refreshPage();
+poller.refreshPage();

@@ -1,6 +1,7 @@
 #include "protocol/membership/link_state.h"
 
 #include "base/random.h"
+#include "data/dataset.h"
 
 namespace farpipe {
 namespace {
@@ -28,7 +29,8 @@ LinkState::LinkState(Context& context, Membership& membership, Router& router)
                   .has_home_stage = context.options.has_home_stage,
                   .hosted_stages = {context.hosted_stages.begin(), context.hosted_stages.end()},
                   .max_stage_count = context.options.max_stage_count,
-                  .has_data = context.options.dataset != nullptr} {
+                  .has_data = context.options.dataset != nullptr,
+                  .train_token_count = context.options.dataset ? context.options.dataset->train_token_count() : 0} {
   PublishOwnRecord();
   membership_.Recompute(excluded_, context.now);
 }
@@ -130,6 +132,10 @@ void LinkState::SetOwnCondition(bool ready, const std::string& disk_error) {
 void LinkState::SetLinkThroughputs(LinkThroughputs throughputs) {
   own_record_changed_ |= own_record_.link_throughputs != throughputs;
   own_record_.link_throughputs = std::move(throughputs);
+}
+
+void LinkState::SetRelativeSpeed(float speed) {
+  own_record_changed_ |= std::exchange(own_record_.relative_speed, speed) != speed;
 }
 
 void LinkState::SetExcluded(std::set<WorkerName> excluded) {

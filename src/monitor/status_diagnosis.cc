@@ -1,0 +1,125 @@
+// Decides what is wrong with a run and what its operator can do. `status`, the page, Prometheus and
+// `launch` all show these alerts.
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <map>
+
+#include "monitor/status_document.h"
+
+namespace farpipe {
+namespace {
+
+using Json = StatusDocument;
+
+struct SiteCounts {
+  int worker_count = 0;
+  int reachable_count = 0;
+};
+using Sites = std::map<std::string, SiteCounts>;
+
+// `kind` and `subject` identify an alert for as long as it lasts.
+void AddAlert(Json& alerts, const char* kind, const std::string& subject, std::string message,
+              std::string advice, const char* severity = "warning") {
+  alerts.push_back({{"kind", kind},
+                    {"subject", subject},
+                    {"severity", severity},
+                    {"message", std::move(message)},
+                    {"advice", std::move(advice)}});
+}
+
+void AddStallAlerts(const Json& status, const Sites& sites, Json& alerts) {
+  const auto reachable_site_count = std::count_if(
+      sites.begin(), sites.end(), [](const auto& site) { return site.second.reachable_count > 0; });
+  if (reachable_site_count == 1 && sites.size() > 1) {
+    AddAlert(alerts, "isolated", "",
+             fmt::format("worker {} reaches no other site", status.value("reporter", "")),
+             "If its own site is cut off, the others may be advancing: ask a worker there.",
+             "error");
+  }
+  std::vector<int> stages;
+  for (const Json& stage : status.at("stages")) {
+    if (stage.value("leader", "").empty()) stages.push_back(stage.at("stage"));
+  }
+  AddAlert(alerts, "stalled", "",
+           fmt::format("no replica of stage {} is reachable", fmt::join(stages, ", ")),
+           "Restart one, repair its link, or start a new worker with that --stage and an empty "
+           "state directory. The run then continues by itself.",
+           "error");
+}
+
+void AddWorkerAlerts(const Json& worker, const Sites& sites, Json& alerts) {
+  const std::string name = worker.at("name");
+  const std::string error = worker.at("error");
+  if (worker.at("state") == "unreachable") {
+    const SiteCounts& site = sites.at(worker.at("site"));
+    if (site.reachable_count == 0 && site.worker_count > 1) return;  // Its site has the alert.
+    AddAlert(alerts, "worker_unreachable", name,
+             fmt::format("worker {} at {} is unreachable{}{}", name, worker.value("address", ""),
+                         error.empty() ? "" : ": ", error),
+             "Check that its process runs and is not paused, and that its port is open.");
+  } else if (worker.at("state") == "excluded") {
+    AddAlert(alerts, "worker_excluded", name, fmt::format("worker {} is excluded: {}", name, error),
+             "Replace its machine.");
+  } else if (!error.empty()) {
+    AddAlert(alerts, "worker_error", name, fmt::format("worker {}: {}", name, error),
+             worker.value("has_disk_error", false)
+                 ? "Free space or replace the disk. Until then, its peers hold the checkpoints."
+                 : "");
+  }
+  if (const double speed = worker.value("relative_speed", 1.0); speed < 1) {
+    AddAlert(alerts, "straggler", name,
+             fmt::format("worker {} computes at {:.0f}% of its usual speed", name, 100 * speed),
+             "Look for other processes or throttling on its machine.");
+  }
+}
+
+void AddRunAlerts(const Json& status, const Sites& sites, Json& alerts) {
+  if (status.at("phase") == "stalled") {
+    AddStallAlerts(status, sites, alerts);
+  } else if (status.at("phase") == "unresponsive") {
+    AddAlert(alerts, "unresponsive", "", "the workers accept connections, but do not answer",
+             "Check whether they or their launcher are paused (kill -CONT), or out of memory.",
+             "error");
+  } else if (status.value("is_overdue", false)) {
+    AddAlert(alerts, "overdue", "",
+             fmt::format("no step has committed for {:.0f} s",
+                         status.value("seconds_since_commit", 0.0)),
+             "`farpipe status` says what the step is waiting for.");
+  }
+  for (const auto& [name, site] : sites) {
+    if (site.reachable_count > 0 || site.worker_count == 1) continue;
+    AddAlert(alerts, "site_unreachable", name,
+             fmt::format("site {} is cut off: none of its {} workers is reachable", name,
+                         site.worker_count),
+             "Check its links and machines. Its workers catch up when they return.");
+  }
+}
+
+}  // namespace
+
+void AddDiagnosis(StatusDocument& status) {
+  Sites sites;
+  for (const Json& worker : status.at("workers")) {
+    SiteCounts& site = sites[worker.at("site")];
+    ++site.worker_count;
+    site.reachable_count += worker.at("state") != "unreachable";
+  }
+  status["sites"] = Json::array();
+  for (const auto& [name, site] : sites) {
+    status["sites"].push_back({{"name", name},
+                               {"worker_count", site.worker_count},
+                               {"reachable_count", site.reachable_count}});
+  }
+  Json alerts = Json::array();
+  if (status.at("phase") != "finished") {  // Workers that have finished are unreachable.
+    AddRunAlerts(status, sites, alerts);
+    for (const Json& worker : status.at("workers")) AddWorkerAlerts(worker, sites, alerts);
+  }
+  status["health"] = alerts.empty() ? Json("ok") : alerts.front().at("severity");
+  status["alerts"] = std::move(alerts);
+}
+
+}  // namespace farpipe

@@ -1,0 +1,139 @@
+// A StatusDocument as text.
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "monitor/status_document.h"
+
+namespace farpipe {
+namespace {
+
+using Json = StatusDocument;
+
+constexpr int kMaxNamedAbsenceMinutes = 10;
+
+using TableRow = std::vector<std::string>;
+
+std::string FormatTable(const std::vector<TableRow>& rows) {
+  std::vector<size_t> widths(rows[0].size());
+  for (const TableRow& row : rows) {
+    for (size_t column = 0; column < row.size(); ++column) {
+      widths[column] = std::max(widths[column], row[column].size());
+    }
+  }
+  std::string text;
+  for (const TableRow& row : rows) {
+    for (size_t column = 0; column < row.size(); ++column) {
+      text += fmt::format("{:{}}", row[column], widths[column] + 2);
+    }
+    text.erase(text.find_last_not_of(' ') + 1).push_back('\n');
+  }
+  return text;
+}
+
+// A string without quotes, a list with commas, and "-" for null.
+std::string FormatValue(const Json& value) {
+  if (value.is_null()) return "-";
+  if (value.is_string()) return value;
+  if (!value.is_array()) return value.dump();
+  std::string text;
+  for (const Json& element : value) text += (text.empty() ? "" : ",") + element.dump();
+  return text;
+}
+
+std::string FormatWorkers(const Json& workers) {
+  std::vector<TableRow> rows = {{"STAGE", "WORKER", "SITE", "ADDRESS", "STATE", "STEP",
+                                 "MICROBATCHES", "TIME EACH", "ERROR"}};
+  for (const Json& worker : workers) {
+    const Json hosted_stages = worker.value("hosted_stages", Json());
+    TableRow row = {FormatValue(hosted_stages.empty() ? worker.at("stage") : hosted_stages)};
+    for (const char* key : {"name", "site", "address", "state", "state_step"}) {
+      row.push_back(FormatValue(worker.at(key)));
+    }
+    row.push_back(fmt::format("{}/{}", worker.value("finished_microbatches", 0),
+                              worker.value("assigned_microbatches", 0)));
+    const double seconds = worker.at("microbatch_seconds");
+    row.push_back(seconds > 0 ? fmt::format("{:.1f} ms", seconds * 1e3) : "-");
+    row.push_back(worker.at("error"));
+    rows.push_back(std::move(row));
+  }
+  return FormatTable(rows);
+}
+
+// Returns nothing if `key` is absent or null.
+std::string FormatNumber(const Json& object, const char* key, const char* format) {
+  const Json value = object.value(key, Json());
+  return value.is_number() ? fmt::format(fmt::runtime(format), value.get<double>()) : "";
+}
+
+std::string FormatLastCommit(const Json& status) {
+  const Json& commit = status.at("last_commit");
+  const int64_t final_step = status.at("final_step");
+  if (commit.is_null()) return fmt::format("none of {} steps", final_step);
+  return fmt::format("step {} of {}{}, digest {}{}", GetCommittedStep(status), final_step,
+                     FormatNumber(commit, "loss", ", loss {:.4f}"), commit.value("digest", ""),
+                     FormatNumber(status, "seconds_since_commit", ", {:.1f} s ago"));
+}
+
+}  // namespace
+
+int64_t GetCommittedStep(const StatusDocument& status) {
+  const Json& commit = status.at("last_commit");
+  return commit.is_null() ? 0 : commit.at("step").get<int64_t>();
+}
+
+std::string FormatStatusJson(const StatusDocument& status) {
+  // An error text may quote a path that is not UTF-8.
+  return status.dump(2, ' ', /*ensure_ascii=*/false, Json::error_handler_t::replace) + "\n";
+}
+
+std::string FormatAlert(const StatusDocument& alert) {
+  const std::string advice = alert.at("advice");
+  return fmt::format("{}.{}{}", alert.value("message", ""), advice.empty() ? "" : " ", advice);
+}
+
+std::string FormatStopResult(const StatusDocument& status) {
+  std::string text = fmt::format("Stopped after step {}.\n", GetCommittedStep(status));
+  int absent_count = 0;
+  for (const Json& worker : status.at("workers")) {
+    if (worker.at("state") != "unreachable") continue;
+    if (worker.at("unreachable_seconds") > kMaxNamedAbsenceMinutes * 60) {
+      ++absent_count;
+      continue;
+    }
+    const std::string error = worker.at("error");
+    text += fmt::format("Worker {} at {} was unreachable{}, and may still be running.\n",
+                        worker.value("name", ""), worker.value("address", ""),
+                        error.empty() ? "" : " (" + error + ")");
+  }
+  if (absent_count == 0) return text;
+  return text + fmt::format("Not listed: {} worker(s) unreachable for more than {} minutes.\n",
+                            absent_count, kMaxNamedAbsenceMinutes);
+}
+
+std::string FormatStatus(const StatusDocument& status) {
+  const std::string reporter = status.at("reporter");
+  std::vector<TableRow> rows = {
+      {"Run:", status.at("run_id")},
+      {"Phase:", status.value("phase", "") + (reporter.empty() ? "" : ", as seen by " + reporter)},
+      {"Last commit:", FormatLastCommit(status)},
+      {"Validation:", FormatNumber(status, "validation_loss", "loss {:.4f}") +
+                          FormatNumber(status, "validation_step", " at step {:.0f}")},
+      {"Progress:", FormatNumber(status, "tokens_seen", "{:.0f} tokens") +
+                        FormatNumber(status, "epochs", ", {:.2f} epochs") +
+                        FormatNumber(status, "learning_rate", ", learning rate {:.3g}")},
+      {"Goodput:", FormatNumber(status, "tokens_per_second", "{:.0f} tokens/s")},
+      {"Waiting for:", status.at("waiting_for")}};
+  for (const Json& stage : status.at("stages")) {
+    rows.push_back({fmt::format("  stage {}:", stage.value("stage", 0)), stage.at("waiting_for")});
+  }
+  for (const Json& alert : status.at("alerts")) {
+    rows.push_back({alert.at("severity") == "error" ? "Error:" : "Warning:", FormatAlert(alert)});
+  }
+  std::erase_if(rows, [](const TableRow& row) { return row[1].empty(); });
+  if (status.at("workers").empty()) return FormatTable(rows);
+  return fmt::format("{}\n{}", FormatTable(rows), FormatWorkers(status.at("workers")));
+}
+
+}  // namespace farpipe
