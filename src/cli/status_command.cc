@@ -38,7 +38,8 @@ void AddStopCommand(CLI::App& app) {
   AddTargetOptions(command, *options);
   command.callback([options] {
     RunLocator locator(options->target, options->secret_file);
-    const StatusDocument status = locator.client().FetchStatusDocument(locator.AskWorkers(kAlertsRequest).address, kStopRequest);
+    const StatusDocument status = locator.client().FetchStatusDocument(
+        locator.AskWorkers(kAlertsRequest).address, kStopRequest);
     fmt::print("{}", FormatStopResult(status));
   });
 }

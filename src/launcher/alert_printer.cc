@@ -36,7 +36,8 @@ class AlertPrinter {
 }  // namespace
 
 std::jthread StartAlertPrinter(const std::filesystem::path& output_directory) {
-  return std::jthread([locator = RunLocator(output_directory, {})](const std::stop_token& stop) mutable {
+  return std::jthread([locator =
+                           RunLocator(output_directory, {})](const std::stop_token& stop) mutable {
     sigset_t signals;  // They belong to the main thread.
     sigfillset(&signals);
     pthread_sigmask(SIG_BLOCK, &signals, nullptr);

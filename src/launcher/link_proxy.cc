@@ -147,7 +147,8 @@ void LinkProxy::ConnectToDestination(const TunnelPtr& tunnel) {
   server->async_connect(
       {asio::ip::address_v4::loopback(), topology_.endpoints[tunnel->destination].port},
       [this, tunnel, server](const asio::error_code& error) {
-        SendResponse(*tunnel->client, error ? "502 Bad Gateway\r\nDestination-Error: " + error.message() : "200 OK");
+        SendResponse(*tunnel->client,
+                     error ? "502 Bad Gateway\r\nDestination-Error: " + error.message() : "200 OK");
         if (error) return;
         StartFlow(tunnel->source, tunnel->destination, tunnel->client, server);
         StartFlow(tunnel->destination, tunnel->source, server, tunnel->client);

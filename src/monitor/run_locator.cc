@@ -82,8 +82,9 @@ RunLocator::Answer RunLocator::AskWorkers(std::string_view request) {
        batch_size = kMaxConcurrentQueries) {
     std::map<std::string, std::future<StatusDocument>> replies;
     for (; !addresses.empty() && replies.size() < batch_size; addresses.erase(addresses.begin())) {
-      replies[addresses.front()] = std::async(
-          std::launch::async, &WorkerClient::FetchStatusDocument, &client_, addresses.front(), request);
+      replies[addresses.front()] =
+          std::async(std::launch::async, &WorkerClient::FetchStatusDocument, &client_,
+                     addresses.front(), request);
     }
     for (auto& [address, reply] : replies) {
       try {

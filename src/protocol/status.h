@@ -91,7 +91,8 @@ struct RunStatus {
   std::map<WorkerName, WorkerCondition> conditions;  // Of the reachable workers.
   std::vector<LinkStatus> links;
   int64_t train_token_count = 0;  // 0 if no worker with data is reachable.
-  FARPIPE_FIELDS(reporter, run_id, final_step, last_commit, phase, waiting_for, stages, workers, conditions, links, train_token_count)
+  FARPIPE_FIELDS(reporter, run_id, final_step, last_commit, phase, waiting_for, stages, workers,
+                 conditions, links, train_token_count)
 };
 
 }  // namespace farpipe

@@ -45,7 +45,8 @@ Task<> RunClient(ConnectionPtr connection, const std::string& address, const Tls
   connection->SetTimeout(timeout);
   co_await connection->ConnectSocket(address, std::string(), /*socket_buffer_bytes=*/0);
   co_await connection->Authenticate(context, Connection::Role::kClient);
-  connection->AppendMessage(Greeting{.purpose = is_stable ? Greeting::Purpose::kStableQuery : Greeting::Purpose::kQuery});
+  connection->AppendMessage(
+      Greeting{.purpose = is_stable ? Greeting::Purpose::kStableQuery : Greeting::Purpose::kQuery});
   connection->AppendFrame(request);
   co_await connection->Flush();
   const auto version = co_await connection->ReadMessage<uint32_t>("protocol version");

@@ -66,7 +66,8 @@ void CommitReporter::ReportNewCommits(const Node& node) {
   last_commit_time_ = Clock::now();
   // The first records may come from the disk or from catching up, and say nothing about speed.
   if (std::exchange(last_step_, commits.back().step) > Step(0) || last_step_ == Step(1)) {
-    step_rate_.AddCommit(last_step_.value(), ConvertToSeconds(last_commit_time_.time_since_epoch()));
+    step_rate_.AddCommit(last_step_.value(),
+                         ConvertToSeconds(last_commit_time_.time_since_epoch()));
   }
   SubmitReport(node, std::move(commits));
 }

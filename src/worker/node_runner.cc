@@ -118,8 +118,8 @@ void NodeRunner::RunJob(const JobLabel& label, FunctionRef<Completion()> job,
   const double borrowed_seconds = pool != nullptr ? pool->GetBorrowedCpuSeconds() : 0;
   const double cpu_seconds = GetThreadCpuSeconds() - start_cpu_seconds + borrowed_seconds;
   const auto track = pool != nullptr ? TraceWriter::Track::kCompute : TraceWriter::Track::kDisk;
-  asio::post(dependencies_.io_context, [this, track, label, start, end = Clock::now(), cpu_seconds, borrowed_seconds,
-                                        completion = std::move(completion)] {
+  asio::post(dependencies_.io_context, [this, track, label, start, end = Clock::now(), cpu_seconds,
+                                        borrowed_seconds, completion = std::move(completion)] {
     reporter_.AddJob(label, cpu_seconds);
     if (track == TraceWriter::Track::kCompute) {
       // With the helpers' time, the duration does not depend on how many threads were free.

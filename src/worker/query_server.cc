@@ -48,8 +48,9 @@ void QueryServer::AnswerStopQueries() {
 }
 
 void QueryServer::HandleQuery(StatusQuery /*query*/, const QueryResponder& respond) {
-  CollectStatus(
-      [respond](const StatusReport& report) { respond({"", SharedBytes(Serialize(report))}); });
+  CollectStatus([respond](const StatusReport& report) {
+    respond({"", SharedBytes(Serialize(report))});
+  });
 }
 
 void QueryServer::CollectStatus(std::function<void(const StatusReport&)> on_collected) {

@@ -114,6 +114,12 @@ def wait_until(condition, description):
     return value
 
 
+def wait_for_monitor(log_path):
+    """Returns HOST:PORT."""
+    return wait_until(lambda: re.search(r"Status page: http://(127\.0\.0\.1:\d+)/",
+                                        log_path.read_text()), "the monitor listens")[1]
+
+
 def run_farpipe(*arguments):
     return subprocess.run([BINARY, *map(str, arguments)], capture_output=True, text=True,
                           timeout=TIMEOUT_SECONDS)

@@ -1,27 +1,22 @@
-"""The status page in Chromium, Prometheus metrics and TensorBoard files."""
+"""Prometheus metrics, TensorBoard files, `status` and the alerts of `launch`."""
 
+import contextlib
 import http.client
 import json
 import os
 import pathlib
 import re
-import shutil
+import resource
+import signal
+import socket
 import subprocess
 
 import pytest
-from launched_run import (ENDLESS_RUN, FIXED_STAGES, TIMEOUT_SECONDS, create_fault, create_workers,
-                          wait_until)
+from launched_run import (ENDLESS_RUN, TIMEOUT_SECONDS, check_success, create_fault,
+                          create_workers, run_farpipe, wait_for_monitor, wait_until)
 from prometheus_client.parser import text_string_to_metric_families
-from selenium import webdriver
-from selenium.webdriver.chrome.service import Service
 
 PEER_PYTHON = os.environ.get("FARPIPE_PEER_PYTHON")
-
-
-def wait_for_monitor(log_path):
-    """Returns HOST:PORT."""
-    return wait_until(lambda: re.search(r"Status page: http://(127\.0\.0\.1:\d+)/",
-                                        log_path.read_text()), "the monitor listens")[1]
 
 
 def fetch_page(address, path, headers=None):
@@ -36,66 +31,6 @@ def fetch_samples(address):
     status, text = fetch_page(address, "/metrics")
     families = text_string_to_metric_families(text if status == 200 else "")
     return {family.samples[0].name: family.samples for family in families}
-
-
-@pytest.fixture
-def browser(tmp_path):
-    options = webdriver.ChromeOptions()
-    options.binary_location = shutil.which("chromium")
-    for flag in ["headless", "disable-gpu", "disable-quic", "no-first-run", "disable-sync",
-                 "disable-background-networking", "disable-component-update",
-                 f"user-data-dir={tmp_path / 'browser'}", *["no-sandbox"] * (os.geteuid() == 0)]:
-        options.add_argument(f"--{flag}")
-    with webdriver.Chrome(service=Service(shutil.which("chromedriver")), options=options) as driver:
-        yield driver
-
-
-def read_texts(browser, selector):
-    """One script call, because the page replaces its elements every second."""
-    return browser.execute_script(
-        "return [...document.querySelectorAll(arguments[0])].map(element => element.textContent)",
-        selector)
-
-
-def test_page_follows_a_run_through_a_stall_to_its_end(run, browser):
-    run.configure(create_workers([2, 1, 1]), {**ENDLESS_RUN, **FIXED_STAGES})
-    launch = run.start_launch("--no-restart")
-    browser.get(f"http://{wait_for_monitor(run.log_path)}/")
-    wait_until(lambda: len(read_texts(browser, ".worker")) == 4
-               and len(read_texts(browser, "polyline")) == 2
-               and "east → central" in read_texts(browser, "#links td")
-               and "×" in read_texts(browser, "#boundaries")[0]
-               and read_texts(browser, "#phase") == ["training"], "the page is complete")
-
-    os.kill(run.read_pid("s1a"), 9)
-    wait_until(lambda: read_texts(browser, "#phase") == ["stalled"]
-               and read_texts(browser, ".worker.unreachable b") == ["s1a"]
-               and "stage 1" in read_texts(browser, "#waiting-for")[0], "it shows a stall")
-    assert [entry for entry in browser.get_log("browser") if entry["source"] != "network"] == []
-
-    launch.terminate()
-    wait_until(lambda: read_texts(browser, "#phase") == ["offline"], "the page notices the end")
-
-
-def test_page_marks_a_straggler_and_shows_errors_as_text(run, browser):
-    run.configure(create_workers([2]), {**ENDLESS_RUN, "model.layers_per_stage": [1]})
-    run.start_launch()
-    address = wait_for_monitor(run.log_path)
-    status = run.wait_for_status(lambda status: len(status["workers"]) == 2, "both have joined")
-    markup = "<img src=x> & <b>bold</b>"
-    status["workers"][0].update(state="computing", microbatch_seconds=0.3)
-    status["workers"][1].update(state="computing", microbatch_seconds=1.0, error=markup)
-    browser.get(f"http://{address}/")
-    slow_text, error_text = browser.execute_script(
-        "renderPipeline(arguments[0]); return ['.straggler', '#errors'].map("
-        "selector => document.querySelector(selector).textContent)", status)
-    assert slow_text.startswith("s0b30% speedstraggler")
-    assert error_text.endswith(markup)
-
-    status["workers"] += [{**status["workers"][0], "name": f"w{index}"} for index in range(98)]
-    assert browser.execute_script(
-        "renderPipeline(arguments[0]); return ['.marker', '.marker.straggler', '.worker.straggler']"
-        ".map(selector => document.querySelectorAll(selector).length)", status) == [100, 1, 1]
 
 
 def test_launch_and_worker_serve_prometheus_metrics(run):
@@ -120,6 +55,73 @@ def test_launch_and_worker_serve_prometheus_metrics(run):
         assert all(sample.value < 1e-6 for sample in samples["farpipe_stage_orthogonality_error"])
         assert fetch_page(address, "/../secret")[0] == 404
         assert fetch_page(address, "/status.json", {"Host": "rebound.example"})[0] == 403
+
+
+def test_launch_prints_an_alert_and_its_end(run):
+    run.configure(create_workers([2, 1, 1]), ENDLESS_RUN,
+                  [create_fault("pause", "s0b", after_step=3)])
+    run.start_launch()
+    wait_until(lambda: re.search("warning: worker s0b at .* is unreachable",
+                                 run.log_path.read_text()), "the alert is printed")
+    run.end_pause("s0b")
+    wait_until(lambda: "resolved: worker_unreachable of s0b" in run.log_path.read_text(),
+               "its end is printed")
+
+
+def test_workers_of_a_paused_launcher_are_unresponsive(run):
+    run.configure(create_workers([1, 1, 1]), ENDLESS_RUN)
+    launch = run.start_launch()
+    run.wait_for_step(3, launch)
+    launch.send_signal(signal.SIGSTOP)
+    for name in ["s0a", "s1a", "s2a"]:  # They would block at their second commit from now.
+        os.kill(run.read_pid(name), signal.SIGSTOP)
+    status = run.read_status()
+    assert (status["phase"], status["health"]) == ("unresponsive", "error")
+    assert status["last_commit"]["step"] >= 3
+
+
+def test_stop_names_only_the_worker_that_it_missed(run):
+    run.configure(create_workers([2, 2, 2]), ENDLESS_RUN,
+                  [create_fault("remove", "s1b", after_step=3)])
+    run.start_launch()
+    run.wait_for_status(lambda status: [worker["state"] == "unreachable" for worker in
+                                        status["workers"]] == [False] * 3 + [True] + [False] * 2,
+                        "one worker is missing")
+    output = check_success(run_farpipe("stop", run.output_directory)).stdout
+    assert re.findall(r"Worker (\w+) at", output) == ["s1b"]
+
+
+def test_idle_connections_leave_descriptors_for_saving(run):
+    run.configure(create_workers([1]), {**ENDLESS_RUN, "model.layers_per_stage": [1]})
+    secret_path = run.directory / "secret"
+    secret_path.touch(0o600)
+    secret_path.write_text("0123456789abcdef")
+    worker = run.start_worker("a", 0, join=[""], secret_path=secret_path)
+    log_path = run.directory / "a.log"
+    monitor_address = wait_for_monitor(log_path)
+    resource.prlimit(worker.pid, resource.RLIMIT_NOFILE, (128, 128))
+    worker_address = re.search(r"reachable at (\S+)", log_path.read_text())[1]
+    with contextlib.ExitStack() as connections:
+        for address in [worker_address, monitor_address] * 200:
+            connections.enter_context(
+                socket.create_connection(("127.0.0.1", int(address.split(":")[1]))))
+        line_count = log_path.read_text().count("\nstep ")
+        wait_until(lambda: log_path.read_text().count("\nstep ") > line_count + 20, "steps commit")
+        assert fetch_samples(monitor_address)["farpipe_healthy"]
+    assert "open files" not in log_path.read_text()
+
+
+def test_version_names_the_build():
+    assert re.fullmatch(r"\d+\.\d+\.\d+\+[0-9a-f]{12}\n", run_farpipe("--version").stdout)
+
+
+def test_launch_refuses_a_model_that_exceeds_the_memory(run):
+    run.configure(create_workers([1, 1, 1]), {
+        "model.hidden_size": 16384, "model.intermediate_size": 65536,
+        "model.num_attention_heads": 128, "model.layers_per_stage": [200] * 3})
+    assert run.launch() == 1
+    assert "MiB of memory" in run.log_path.read_text()
+    assert not run.output_directory.exists()
 
 
 @pytest.mark.skipif(not PEER_PYTHON, reason="TensorBoard needs FARPIPE_PEER_PYTHON")

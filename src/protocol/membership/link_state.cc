@@ -30,7 +30,8 @@ LinkState::LinkState(Context& context, Membership& membership, Router& router)
                   .hosted_stages = {context.hosted_stages.begin(), context.hosted_stages.end()},
                   .max_stage_count = context.options.max_stage_count,
                   .has_data = context.options.dataset != nullptr,
-                  .train_token_count = context.options.dataset ? context.options.dataset->train_token_count() : 0} {
+                  .train_token_count =
+                      context.options.dataset ? context.options.dataset->train_token_count() : 0} {
   PublishOwnRecord();
   membership_.Recompute(excluded_, context.now);
 }
