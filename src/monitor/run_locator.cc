@@ -6,6 +6,7 @@
 #include <sstream>
 
 #include "config/config.h"
+#include "store/run_files.h"
 #include "store/state_directories.h"
 #include "store/store_reader.h"
 #include "trainer/run_report.h"
@@ -149,16 +150,19 @@ std::vector<std::string> RunLocator::ListAddresses() const {
 StatusReport ReadStatusFromDisk(const fs::path& run_directory) {
   StatusReport report;
   RunStatus& run = report.run;
-  const Config config = ReadConfig(run_directory / kResolvedConfigName, {});
+  Config config = ReadConfig(run_directory / kResolvedConfigName, {});
+  config.history = ReadRunHistory(run_directory);
+  if (!config.history.empty())
+    config.definition = ParseDefinition(config.history.back().definition);
   for (const fs::path& directory : ListWorkerDirectories(run_directory)) {
     try {
       const StoreReader reader(GetPosixFileSystem(), directory);
       if (const auto metadata = reader.ReadMetadata()) run.run_id = metadata->run_id;
-      const std::vector<CommitRecord> commits = reader.ReadCommits(report.GetCommittedStep() + 1);
-      for (const CommitRecord& record : commits) {
+      for (const CommitRecord& record : reader.ReadCommits(report.GetCommittedStep() + 1)) {
         if (record.validation_loss) report.last_validation = record;
       }
-      if (!commits.empty()) run.last_commit = commits.back();
+      const std::optional<CommitRecord> last = reader.ReadLastCommit();
+      if (last && last->step > report.GetCommittedStep()) run.last_commit = last;
     } catch (const Error&) {
       // Other workers hold the same commits.
     }

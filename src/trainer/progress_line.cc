@@ -22,8 +22,7 @@ std::string FormatDuration(double seconds) {
 }  // namespace
 
 ProgressLine::ProgressLine(const RunDefinition& definition)
-    : step_count_(definition.training.steps),
-      tokens_per_step_(definition.GetTokensPerStep()) {
+    : step_count_(definition.training.steps), tokens_per_step_(definition.GetTokensPerStep()) {
   step_rate_.AddCommit(0, GetMonotonicSeconds());
 }
 

@@ -59,7 +59,6 @@ void WriteContactFiles(const fs::path& directory, const std::string& local_addre
 
 void PrepareStateDirectory(const fs::path& directory, const RunIdentity& run,
                            const std::string& local_address) {
-  FileSystem& file_system = GetPosixFileSystem();
   CreatePrivateStateDirectory(directory);
   WriteContactFiles(directory, local_address);
   if (!ReadIdentity(directory)) WriteIdentity(directory, {{}, run.definition, run.data_digest});

@@ -329,7 +329,8 @@ StatusReport Worker::GetStatus(bool polls_leaders) {
   } else if (waiting_for_.empty()) {
     status.run.waiting_for = admission_.DescribeWait();
   } else {
-    status.run.waiting_for = fmt::format("worker {} is waiting for {}", options_.name, waiting_for_);
+    status.run.waiting_for =
+        fmt::format("worker {} is waiting for {}", options_.name, waiting_for_);
   }
   status.FillFromConfig(options_.config);
   return status;

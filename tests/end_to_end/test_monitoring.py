@@ -45,13 +45,17 @@ def test_launch_and_worker_serve_prometheus_metrics(run):
             samples = fetch_samples(address)
             return (len(samples.get("farpipe_compression_ratio", [])) == 4
                     and len(samples["farpipe_worker_state"]) == 4
-                    and {"farpipe_loss", "farpipe_stage_orthogonality_error"} <= samples.keys()
+                    and {"farpipe_validation_loss",
+                         "farpipe_stage_orthogonality_error"} <= samples.keys()
                     and samples)
 
         samples = wait_until(fetch_complete_samples, "the metrics cover every worker")
         step = int(samples["farpipe_committed_step"][0].value)
         run.wait_for_step(step, launch)
         assert samples["farpipe_loss"][0].value == run.read_commits()[step - 1]["loss"]
+        assert samples["farpipe_tokens_seen"][0].value == step * 6 * 16
+        assert samples["farpipe_epochs"][0].value == pytest.approx(step * 6 * 16 / 20000, rel=0.01)
+        assert samples["farpipe_learning_rate"][0].value > 0
         assert all(sample.value < 1e-6 for sample in samples["farpipe_stage_orthogonality_error"])
         assert fetch_page(address, "/../secret")[0] == 404
         assert fetch_page(address, "/status.json", {"Host": "rebound.example"})[0] == 403

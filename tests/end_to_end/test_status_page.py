@@ -121,7 +121,7 @@ def test_page_renders_given_states(run, browser):
         return browser.execute_script("""
             const [status, selector, rate] = arguments;
             renderPage(status, {loss: [], validation_loss: [], tokens_per_second: [],
-              target_ratios: [8, 8], links: [{sites: ["east", "central"], mbit_per_second: 10}]},
+              links: [{sites: ["east", "central"], mbit_per_second: 10}]},
               {addStatus() {}, computeRates: source => ({sum: source === "east" ? rate : 0})});
             return [...document.querySelectorAll(selector)].map(element => element.textContent);
             """, status, selector, link_mbit_per_second)
@@ -131,8 +131,8 @@ def test_page_renders_given_states(run, browser):
     status["workers"][3]["microbatch_seconds"] = 4.5
     assert render(".bottleneck", 3) == ["Stage 2 · bottleneck90% busy"]
 
-    status["boundaries"][0].update(forward_ratio=8.1, backward_ratio=8.0)
-    status["boundaries"][1].update(forward_ratio=8.1, backward_ratio=5.0)
+    status["boundaries"][0].update(target_ratio=8, forward_ratio=8.1, backward_ratio=8.0)
+    status["boundaries"][1].update(target_ratio=8, forward_ratio=8.1, backward_ratio=5.0)
     assert render("#boundaries td:nth-child(2)") == ["ok", "below target"]
 
     markup = "<img src=x> & <b>bold</b>"

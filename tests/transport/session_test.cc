@@ -146,6 +146,36 @@ TEST_F(QueryTest, ReportsErrorsAndNeedsTheSecret) {
               testing::ThrowsMessage<MismatchError>(HasSubstr("the secrets differ")));
 }
 
+Task<> SendQueryOfALaterRelease(ConnectionPtr connection, std::string address,
+                                Greeting::Purpose purpose) {
+  const TlsContext context(kTestSecret);
+  co_await connection->ConnectSocket(address, std::string(), /*socket_buffer_bytes=*/0);
+  co_await connection->Authenticate(context, Connection::Role::kClient);
+  connection->AppendMessage(Greeting{.protocol_version = kProtocolVersion + 1, .purpose = purpose});
+  connection->AppendMessage(purpose);
+  co_await connection->Flush();
+  co_await connection->ReadFrame();
+}
+
+TEST_F(QueryTest, OnlyAStableQueryIsServedForAnotherProtocolVersion) {
+  TestPeer& server = AddPeer("a");
+  std::vector<Greeting::Purpose> served;
+  server.query_handler = [&](const SharedBytes& request, const QueryResponder& respond) {
+    served.push_back(Deserialize<Greeting::Purpose>(request.span(), "request"));
+    respond({});
+  };
+  for (const auto purpose : {Greeting::Purpose::kQuery, Greeting::Purpose::kStableQuery}) {
+    const auto connection = std::make_shared<Connection>(asio::ip::tcp::socket(server.io_context));
+    bool has_ended = false;
+    asio::co_spawn(server.io_context,
+                   SendQueryOfALaterRelease(connection, server.GetAddress(), purpose),
+                   [&](const std::exception_ptr& /*error*/) { has_ended = true; });
+    ASSERT_TRUE(RunUntil([&] { return has_ended; }));
+  }
+  ASSERT_TRUE(RunUntil([&] { return !served.empty(); }));
+  EXPECT_EQ(served, std::vector{Greeting::Purpose::kStableQuery});
+}
+
 // One side completes the handshake first, and its frame arrives with its last handshake message.
 TEST_F(TransportTest, ASessionIsReportedBeforeAFrameThatIsAlreadyWaiting) {
   TestPeer& client = AddPeer("a");
