@@ -11,6 +11,7 @@
 #include "launcher/trace_merge.h"
 #include "monitor/monitor.h"
 #include "stage/run_inputs.h"
+#include "trainer/model_size.h"
 #include "trainer/run_progress.h"
 #include "worker/memory_check.h"
 
@@ -30,6 +31,10 @@ FaultSchedule LoadFaultSchedule(const std::filesystem::path& path, const Config&
 
 // Each worker checks only its own needs, and the kernel would kill them in turn.
 void CheckClusterMemory(const Config& config) {
+  std::vector<Stage> stages;
+  stages.reserve(config.cluster.workers.size());
+  for (const WorkerConfig& worker : config.cluster.workers) stages.emplace_back(worker.stage);
+  CheckWeightsFitMemory(config.definition, stages);
   const auto definition = std::make_shared<RunDefinition>(config.definition);
   std::map<int, size_t> bytes_by_stage;
   size_t total_bytes = 0;

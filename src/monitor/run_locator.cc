@@ -50,10 +50,23 @@ bool IsAdvancing(const StatusDocument& status) {
          !status.value("is_overdue", false);
 }
 
+int64_t CountReachableWorkers(const StatusDocument& status) {
+  const StatusDocument& workers = status.at("workers");
+  return std::count_if(workers.begin(), workers.end(), [](const StatusDocument& worker) {
+    return worker.at("state") != "unreachable";
+  });
+}
+
+// No other side of a partition can have a better answer.
+bool IsConclusive(const StatusDocument& status) {
+  return IsAdvancing(status) &&
+         2 * CountReachableWorkers(status) >= std::ssize(status.at("workers"));
+}
+
 // Greater is better.
 auto RankStatus(const StatusDocument& status) {
   return std::tuple(status.at("phase") != kStartingPhase, IsAdvancing(status),
-                    GetCommittedStep(status), -std::ssize(status.at("alerts")));
+                    CountReachableWorkers(status), GetCommittedStep(status));
 }
 
 bool ReachesAddress(const StatusDocument& status, const std::string& address) {
@@ -79,7 +92,7 @@ RunLocator::Answer RunLocator::AskWorkers(std::string_view request) {
   std::optional<Answer> best;
   std::string failure = "no worker has started";
   bool has_timeout = false;
-  for (size_t batch_size = 1; !addresses.empty() && !(best && IsAdvancing(best->status));
+  for (size_t batch_size = 1; !addresses.empty() && !(best && IsConclusive(best->status));
        batch_size = kMaxConcurrentQueries) {
     std::map<std::string, std::future<StatusDocument>> replies;
     for (; !addresses.empty() && replies.size() < batch_size; addresses.erase(addresses.begin())) {

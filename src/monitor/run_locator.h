@@ -26,7 +26,7 @@ class RunLocator {
     StatusDocument status;
   };
   // Asks the worker that answered last. If it sees trouble, asks those that it cannot reach too,
-  // and returns the answer of the side that is furthest ahead. Throws Error if none answers.
+  // and returns the answer of the largest side that advances. Throws Error if none answers.
   Answer AskWorkers(std::string_view request = kStatusRequest);
 
   struct Contact {

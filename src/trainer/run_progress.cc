@@ -1,6 +1,7 @@
 #include "trainer/run_progress.h"
 
 #include <fmt/format.h>
+#include "trainer/model_size.h"
 
 namespace farpipe {
 
@@ -26,9 +27,7 @@ std::string DescribeRun(const Config& config) {
   size_t model_count = 0;
   size_t boundary_count = 0;
   for (Stage stage; stage < Stage(definition.GetStageCount()); ++stage) {
-    for (const TensorSpec& tensor : ListTensors(definition.GetStageShape(stage))) {
-      model_count += tensor.row_count * tensor.column_count;
-    }
+    model_count += CountStageParameters(definition, stage);
     if (stage == Stage(0)) continue;
     boundary_count +=
         static_cast<size_t>(definition.model.vocab_size) * layout.anchor_ranks[stage.value()];

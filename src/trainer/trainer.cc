@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <future>
 #include <nlohmann/json.hpp>
+#include <numeric>
 
 #include "fork/directory_switch.h"
 #include "fork/recovery_advice.h"
@@ -10,6 +11,7 @@
 #include "store/state_directories.h"
 #include "store/store.h"
 #include "trainer/local_pipeline.h"
+#include "trainer/model_size.h"
 #include "trainer/run_progress.h"
 #include "trainer/run_report.h"
 
@@ -203,6 +205,9 @@ class Trainer {
 
 void RunTraining(const Config& config, const std::filesystem::path& output_directory,
                  int thread_count) {
+  std::vector<Stage> stages(config.definition.GetStageCount());
+  std::iota(stages.begin(), stages.end(), Stage(0));
+  CheckWeightsFitMemory(config.definition, stages);
   const RunInputs inputs = OpenRunInputs(config, output_directory);
   if (!config.history.empty()) {
     const std::filesystem::path state_directory = output_directory / kTrainerStateDirectoryName;

@@ -124,7 +124,8 @@ void NodeRunner::RunJob(const JobLabel& label, FunctionRef<Completion()> job,
     if (track == TraceWriter::Track::kCompute) {
       // With the helpers' time, the duration does not depend on how many threads were free.
       using Seconds = std::chrono::duration<double>;
-      speed_tracker_.AddJob(label.name, Seconds(end - start).count() + borrowed_seconds,
+      speed_tracker_.AddJob(fmt::format("{} {}", label.name, label.stage),
+                            Seconds(end - start).count() + borrowed_seconds,
                             Seconds(end - start_time_).count());
     }
     if (dependencies_.trace != nullptr) dependencies_.trace->AddJob(track, label, start, end);

@@ -14,7 +14,7 @@ constexpr size_t kWindowCount = 5;
 constexpr double kStragglerSpeed = 0.65;
 constexpr double kRecoveredSpeed = 0.8;
 // Each change of the result is flooded to all workers.
-constexpr double kMinReportedChange = 0.15;
+constexpr double kMinReportedChange = 0.1;
 constexpr double kBaselineDecay = 0.99;  // Per window.
 
 }  // namespace

@@ -9,6 +9,7 @@
 #include "protocol/context.h"
 #include "stage/stage_engine.h"
 #include "store/free_space.h"
+#include "trainer/model_size.h"
 #include "worker/memory_check.h"
 #include "worker/state_directory.h"
 
@@ -109,6 +110,7 @@ StartupState LoadStartupState(WorkerOptions& options) {
     state.warnings.push_back(fmt::format(
         "the secret has fewer than {} characters and can be guessed", kMinSafeSecretBytes));
   }
+  CheckWeightsFitMemory(config.definition, {state.node.stage});
   std::vector<WorkerMemory> memories;
   std::vector<uint64_t> state_sizes_bytes;
   std::optional<std::string> memory_warning;

@@ -80,10 +80,11 @@ def test_page_shows_the_final_figures_of_a_finished_run(run, browser):
         "30 / 30", f"{commit['loss']:.4f}", f"{commit['validation_loss']:.4f}"]
 
 
-def test_page_shows_the_side_that_advances_and_then_a_lost_launcher(run, browser):
-    run.configure(create_workers([3, 3, 3], spread=True), ENDLESS_RUN,
-                  [create_fault("remove", "s1c", after_step=3),  # The site lacks a stage.
-                   create_fault("partition", "east", after_step=3)])
+@pytest.mark.parametrize("replica_count", [2, 3])  # With 3, the first site advances too.
+def test_page_shows_the_side_that_advances_and_then_a_lost_launcher(run, browser, replica_count):
+    run.configure(create_workers([3, replica_count, 3], spread=True),
+                  {**ENDLESS_RUN, **FIXED_STAGES},
+                  [create_fault("partition", "east", after_step=3)])
     launch = open_page(run, browser)
     wait_for_texts(browser, ".site.cut h3", ["east · cut off"])
     wait_for_texts(browser, "#phase", ["degraded"])

@@ -6,6 +6,7 @@ const UNREACHABLE_DELAY_MS = 5000;  // Workers exit a few seconds before their l
 const LINK_WINDOW_MS = 30000;
 const MIN_BOTTLENECK_USE = 0.6;
 const MAX_ORTHOGONALITY_ERROR = 1e-6;
+const MIN_RATIO_FRACTION = 0.97;  // The counters of a step in progress lag.
 const MAX_CARDS_PER_CELL = 5;
 const MAX_ALERTS = 5;
 const MISSING = "–";
@@ -252,14 +253,17 @@ function listLinks(status, configuredLinks, linkMeter) {
       link.source_site === source && link.destination_site === destination)?.max_mbit_per_second;
     return {name: `${source} → ${destination}`, rates, rate, limit,
       use: limit ? Math.min(rate / limit, 1) : null,
-      isCut: cutSites.includes(source) || cutSites.includes(destination)};
+      cutSiteCount: cutSites.includes(source) + cutSites.includes(destination)};
   }));
 }
 
 function renderLinks(links, bottleneck) {
   const rows = links.map(link => {
     const {name, rates, rate, limit, use} = link;
-    if (link.isCut) return {className: "cut", cells: [name, "cut", MISSING, formatNumber(limit), MISSING]};
+    if (link.cutSiteCount > 0) {
+      const state = link.cutSiteCount === 1 ? "cut" : "unknown";
+      return {className: state, cells: [name, state, MISSING, formatNumber(limit), MISSING]};
+    }
     const [kind, kindRate] = Object.entries(rates).sort((left, right) => right[1] - left[1])[0] ?? [];
     return {className: link === bottleneck ? "bottleneck" : "", cells: [name,
       createElement("div", "use", `${link === bottleneck ? "bottleneck, " : ""}${formatPercent(use)}`, createBar(use)),
@@ -274,7 +278,7 @@ function renderBoundaries(status) {
     const ratios = [forward_ratio, backward_ratio].filter(ratio => ratio != null);
     const problem = metrics.orthogonality_error > MAX_ORTHOGONALITY_ERROR ? "drift"
       : status.alerts.some(alert => alert.kind === "boundary_creep" && alert.subject === `${boundary}`) ? "creep"
-        : ratios.some(ratio => ratio < target - 0.05) ? "below target" : "";
+        : ratios.some(ratio => ratio < MIN_RATIO_FRACTION * target) ? "below target" : "";
     return {className: problem && "warning", cells: [`${boundary} → ${boundary + 1}`,
       problem || (ratios.length > 0 ? createElement("span", "ok", "ok") : MISSING),
       formatRatio(target), formatRatio(forward_ratio), formatRatio(backward_ratio),

@@ -31,7 +31,9 @@ struct Presence {
   LinkThroughputs link_throughputs;  // Measured as the gateway of these links.
   float relative_speed = 1;          // See Host::GetRelativeSpeed.
   int64_t train_token_count = 0;     // Of its data; 0 without data.
-  FARPIPE_MESSAGE(Presence, name, sequence, incarnation, stage, site, address, has_home_stage, hosted_stages, max_stage_count, ready, disk_error, has_data, link_throughputs, relative_speed, train_token_count)
+  FARPIPE_MESSAGE(Presence, name, sequence, incarnation, stage, site, address, has_home_stage,
+                  hosted_stages, max_stage_count, ready, disk_error, has_data, link_throughputs,
+                  relative_speed, train_token_count)
 };
 
 // Flooded to everyone when it changes.
