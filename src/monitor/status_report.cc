@@ -53,6 +53,13 @@ Json ConvertToJson(const WorkerStatus& worker) {
           {"sent_bytes", worker.sent_bytes}};
 }
 
+Json ConvertToJson(const ReplicaStatus& replica) {
+  return {{"stage", replica.stage.value()},
+          {"microbatch_seconds", replica.microbatch_seconds},
+          {"assigned_microbatches", replica.assigned_microbatches},
+          {"finished_microbatches", replica.finished_microbatches}};
+}
+
 template <typename T>
 Json ConvertToJson(const std::vector<T>& values) {
   Json array = Json::array();
@@ -165,6 +172,9 @@ StatusDocument CreateStatusDocument(const StatusReport& report) {
     const auto condition = found != run.conditions.end() ? found->second : WorkerCondition();
     worker["has_disk_error"] = condition.has_disk_error;
     worker["relative_speed"] = condition.relative_speed;
+    const auto replicas = run.replicas.find(worker.at("name"));
+    worker["replicas"] =
+        replicas != run.replicas.end() ? ConvertToJson(replicas->second) : Json::array();
   }
   AddDiagnosis(status);
   return status;

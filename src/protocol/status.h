@@ -70,6 +70,15 @@ struct WorkerCondition {
   FARPIPE_FIELDS(has_disk_error, relative_speed)
 };
 
+// A worker's part in the oldest unfinished step of one stage that it hosts.
+struct ReplicaStatus {
+  Stage stage;
+  double microbatch_seconds = 0;
+  int assigned_microbatches = 0;
+  int finished_microbatches = 0;
+  FARPIPE_FIELDS(stage, microbatch_seconds, assigned_microbatches, finished_microbatches)
+};
+
 // One direction of a link that has recently had more to send than it could take.
 struct LinkStatus {
   std::string source_site;
@@ -89,10 +98,11 @@ struct RunStatus {
   std::vector<StageStatus> stages;
   std::vector<WorkerStatus> workers;
   std::map<WorkerName, WorkerCondition> conditions;  // Of the reachable workers.
+  std::map<WorkerName, std::vector<ReplicaStatus>> replicas;
   std::vector<LinkStatus> links;
   int64_t train_token_count = 0;  // 0 if no worker with data is reachable.
   FARPIPE_FIELDS(reporter, run_id, final_step, last_commit, phase, waiting_for, stages, workers,
-                 conditions, links, train_token_count)
+                 conditions, replicas, links, train_token_count)
 };
 
 }  // namespace farpipe

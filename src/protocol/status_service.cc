@@ -160,6 +160,11 @@ RunStatus StatusService::GetStatus(bool polls_leaders) {
 
   std::vector<Stage> missing_stages;
   const StatusReply* cause = AddStageReplies(status, missing_stages);
+  for (const WorkerStatus& worker : status.workers) {
+    status.replicas[worker.name].push_back({worker.stage, worker.microbatch_seconds,
+                                            worker.assigned_microbatches,
+                                            worker.finished_microbatches});
+  }
   AddSilentWorkers(status);
   AddConditionsAndLinks(overlay_.membership(), status);
 

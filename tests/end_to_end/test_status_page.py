@@ -108,7 +108,7 @@ def test_page_marks_a_full_disk_and_a_lone_straggler(run, browser):
 
 
 def test_page_renders_given_states(run, browser):
-    run.configure(create_workers([2, 1, 1]), ENDLESS_RUN)
+    run.configure(create_workers([2, 1, 1]), {**ENDLESS_RUN, **FIXED_STAGES})
     open_page(run, browser)
     status = run.wait_for_status(lambda status: len(status["workers"]) == 4
                                  and status["tokens_per_second"], "all have joined")
@@ -116,7 +116,8 @@ def test_page_renders_given_states(run, browser):
     browser.execute_script("timer.terminate()")
     status["step_seconds"] = 10
     for worker in status["workers"]:
-        worker.update(assigned_microbatches=2, microbatch_seconds=1, relative_speed=1)
+        worker.update(relative_speed=1, hosted_stages=[worker["stage"]], replicas=[
+            {"stage": worker["stage"], "assigned_microbatches": 2, "microbatch_seconds": 1}])
 
     def render(selector, link_mbit_per_second=0):
         return browser.execute_script("""
@@ -129,7 +130,7 @@ def test_page_renders_given_states(run, browser):
 
     assert render(".bottleneck") == []
     assert [text[:24] for text in render(".bottleneck", 9.9)] == ["east → centralbottleneck"]
-    status["workers"][3]["microbatch_seconds"] = 4.5
+    status["workers"][3]["replicas"][0]["microbatch_seconds"] = 4.5
     assert render(".bottleneck", 3) == ["Stage 2 · bottleneck90% busy"]
 
     status["boundaries"][0].update(target_ratio=8, forward_ratio=8.1, backward_ratio=8.0)
@@ -142,7 +143,7 @@ def test_page_renders_given_states(run, browser):
     assert alerts[0].startswith(markup) and alerts[-1].startswith("3 more")
 
     status["workers"][2]["hosted_stages"] = [1, 2]
-    assert "+ s1a" in render(".guest")
+    assert render(".guest b") == ["s1a"]
     status["workers"] += [{**status["workers"][0], "name": f"w{index}"} for index in range(98)]
     status["workers"][50]["relative_speed"] = 0.3
     assert len(render(".marker")) >= 100

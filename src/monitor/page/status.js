@@ -51,8 +51,6 @@ function formatDuration(seconds) {
 }
 
 const isUp = worker => worker.state !== "unreachable" && worker.state !== "excluded";
-const getRate = worker =>
-  (isUp(worker) && worker.microbatch_seconds > 0 ? 1 / worker.microbatch_seconds : 0);
 const computeSum = values => values.reduce((sum, value) => sum + value, 0);
 
 const listStages = worker => (worker.hosted_stages?.length ? worker.hosted_stages : [worker.stage]);
@@ -126,19 +124,19 @@ function createWorkerMarker(worker, isStalled) {
   return marker;
 }
 
-// The figures are those of the worker's home stage, so its other stages only name it.
+// A worker has a card under each stage that it hosts.
 function createWorkerCard(worker, stage, isStalled) {
   const state = getDisplayedState(worker, isStalled);
-  if (worker.stage !== stage) return createElement("div", `guest ${state}`, `+ ${worker.name}`);
-  const share = worker.assigned_microbatches > 0
-    ? `${worker.finished_microbatches}/${worker.assigned_microbatches}` : "";
-  const card = createElement("div", `worker ${state}`,
-    createElement("div", "row", createElement("b", "", worker.name),
-      createElement("span", "", worker.relative_speed < 1 ? `${formatPercent(worker.relative_speed)} speed`
-        : getRate(worker) > 0 ? formatDuration(worker.microbatch_seconds) : "")),
+  const replica = (isUp(worker) && worker.replicas.find(entry => entry.stage === stage)) || {};
+  const share = replica.assigned_microbatches > 0
+    ? `${replica.finished_microbatches}/${replica.assigned_microbatches}` : "";
+  const speed = worker.relative_speed < 1 ? `${formatPercent(worker.relative_speed)} speed`
+    : formatDuration(replica.microbatch_seconds || null);
+  const card = createElement("div", `${worker.stage === stage ? "worker" : "guest"} ${state}`,
+    createElement("div", "row", createElement("b", "", worker.name), createElement("span", "", speed)),
     createElement("div", "row", createElement("span", "state", state.replace("_", " ")),
       createElement("small", "", share)),
-    createBar(worker.finished_microbatches / worker.assigned_microbatches));
+    createBar(replica.finished_microbatches / replica.assigned_microbatches));
   card.title = `${worker.name} at ${worker.address}\nstate of step ${worker.state_step ?? MISSING}`;
   return card;
 }
@@ -172,11 +170,13 @@ function createSiteBlock(site, status) {
   return block;
 }
 
-// The fraction of a step for which the stage's busiest replica computes it.
+// The fraction of a step for which the busiest worker with a share of the stage computes.
 function computeStageUse(status, stage) {
   if (!isAdvancing(status)) return 0;
-  const seconds = status.workers.filter(worker => worker.stage === stage && isUp(worker))
-    .map(worker => worker.assigned_microbatches * worker.microbatch_seconds);
+  const hasShare = replica => replica.stage === stage && replica.assigned_microbatches > 0;
+  const seconds = status.workers.filter(worker => isUp(worker) && worker.replicas.some(hasShare))
+    .map(worker => computeSum(worker.replicas.map(replica =>
+      replica.assigned_microbatches * replica.microbatch_seconds)));
   return Math.min(Math.max(0, ...seconds) / status.step_seconds, 1);
 }
 
