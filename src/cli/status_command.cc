@@ -37,9 +37,7 @@ void AddStopCommand(CLI::App& app) {
   const auto options = std::make_shared<TargetOptions>();
   AddTargetOptions(command, *options);
   command.callback([options] {
-    RunLocator locator(options->target, options->secret_file);
-    const StatusDocument status = locator.client().FetchStatusDocument(
-        locator.AskWorkers(kAlertsRequest).address, kStopRequest);
+    const StatusDocument status = RunLocator(options->target, options->secret_file).StopRun();
     fmt::print("{}", FormatStopResult(status));
   });
 }

@@ -18,6 +18,7 @@ class AlertPrinter {
   void Update(const StatusDocument& status) {
     std::map<std::string, int> previous_counts = std::exchange(poll_counts_, {});
     for (const StatusDocument& alert : status.at("alerts")) {
+      if (alert.value("kind", "").ends_with("_creep")) continue;  // RunReport prints these.
       const std::string subject = alert.at("subject");
       const std::string key = alert.value("kind", "") + (subject.empty() ? "" : " of " + subject);
       if ((poll_counts_[key] = previous_counts[key] + 1) == 2) {

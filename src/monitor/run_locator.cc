@@ -85,7 +85,11 @@ RunLocator::RunLocator(const std::string& target, const fs::path& secret_file)
       client_(ReadSecret(target, secret_file)) {}
 
 RunLocator::Answer RunLocator::AskWorkers(std::string_view request) {
-  std::vector<std::string> addresses = ListAddresses();
+  return AskWorkers(request, ListAddresses());
+}
+
+RunLocator::Answer RunLocator::AskWorkers(std::string_view request,
+                                          std::vector<std::string> addresses) {
   const bool is_single_worker = addresses.size() == 1;
   std::stable_partition(addresses.begin(), addresses.end(),
                         [this](const std::string& address) { return address == last_address_; });
@@ -124,6 +128,33 @@ RunLocator::Answer RunLocator::AskWorkers(std::string_view request) {
   }
   last_address_ = best->address;
   return *best;
+}
+
+StatusDocument RunLocator::StopRun() {
+  std::vector<std::string> addresses = ListAddresses();
+  const auto stop_one_side = [&] {
+    const std::string address = AskWorkers(kAlertsRequest, addresses).address;
+    StatusDocument side = client_.FetchStatusDocument(address, kStopRequest);
+    std::erase_if(addresses, [&](const std::string& other) {
+      return other == address || ReachesAddress(side, other);
+    });
+    return side;
+  };
+  StatusDocument status = stop_one_side();
+  try {
+    while (!addresses.empty()) {
+      const StatusDocument side = stop_one_side();
+      for (StatusDocument& worker : status.at("workers")) {
+        if (ReachesAddress(side, worker.at("address"))) worker["state"] = "stopped";
+      }
+      if (GetCommittedStep(side) > GetCommittedStep(status)) {
+        status["last_commit"] = side.at("last_commit");
+      }
+    }
+  } catch (const Error&) {
+    // No other worker answers.
+  }
+  return status;
 }
 
 RunLocator::Contact RunLocator::FindWorker() {

@@ -39,9 +39,14 @@ class RunLocator {
   // AskWorkers's status or, if no worker of a directory answers, what its files say.
   StatusDocument GetStatus(std::string_view request = kStatusRequest);
 
+  // Ends the run on every side of a partition that the target names. Returns the last status, in
+  // which the workers that no request has reached are unreachable.
+  StatusDocument StopRun();
+
   const WorkerClient& client() const { return client_; }
 
  private:
+  Answer AskWorkers(std::string_view request, std::vector<std::string> addresses);
   std::vector<std::string> ListAddresses() const;
 
   std::string target_;

@@ -98,6 +98,19 @@ void AddRunAlerts(const Json& status, const Sites& sites, Json& alerts) {
   }
 }
 
+void AddCreepAlerts(const Json& status, Json& alerts) {
+  constexpr const char* kAdvice =
+      "If it lasts, fork the run from an earlier snapshot, with a lower learning rate or ratio.";
+  if (const std::string creep = status.at("loss_creep"); !creep.empty()) {
+    AddAlert(alerts, "loss_creep", "", creep, kAdvice);
+  }
+  for (const Json& boundary : status.at("boundaries")) {
+    if (const std::string creep = boundary.at("creep"); !creep.empty()) {
+      AddAlert(alerts, "boundary_creep", boundary.at("boundary").dump(), creep, kAdvice);
+    }
+  }
+}
+
 }  // namespace
 
 void AddDiagnosis(StatusDocument& status) {
@@ -118,6 +131,7 @@ void AddDiagnosis(StatusDocument& status) {
     AddRunAlerts(status, sites, alerts);
     for (const Json& worker : status.at("workers")) AddWorkerAlerts(worker, sites, alerts);
   }
+  AddCreepAlerts(status, alerts);
   status["health"] = alerts.empty() ? Json("ok") : alerts.front().at("severity");
   status["alerts"] = std::move(alerts);
 }

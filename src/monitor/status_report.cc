@@ -75,8 +75,10 @@ bool IsBoundaryTraffic(const std::string& kind, bool is_forward) {
 Json DescribeBoundaries(const StatusReport& report) {
   Json boundaries = Json::array();
   for (Stage boundary; boundary.value() + 1 < std::ssize(report.run.stages); ++boundary) {
+    const auto creep = report.run.boundary_creep.find(boundary);
     boundaries.push_back(
         {{"boundary", boundary.value()},
+         {"creep", creep != report.run.boundary_creep.end() ? creep->second : ""},
          {"target_ratio", ConvertToJson(report.target_ratios.at(boundary.value()))},
          {"forward_ratio", ConvertToJson(report.ComputeCompressionRatio(boundary, true))},
          {"backward_ratio", ConvertToJson(report.ComputeCompressionRatio(boundary + 1, false))}});
@@ -156,6 +158,7 @@ StatusDocument CreateStatusDocument(const StatusReport& report) {
       {"last_commit", run.last_commit ? ConvertToJson(*run.last_commit) : Json()},
       {"validation_step", validation ? Json(validation->step.value()) : Json()},
       {"validation_loss", validation ? ConvertToJson(validation->validation_loss) : Json()},
+      {"loss_creep", report.loss_creep},
       {"learning_rate", ConvertToJson(report.learning_rate)},
       {"tokens_seen", report.token_count ? Json(*report.token_count) : Json()},
       {"epochs", ConvertToJson(report.epoch_count)},

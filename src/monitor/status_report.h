@@ -23,11 +23,12 @@ struct StatusReport {
   std::optional<int64_t> token_count;
   std::optional<double> epoch_count;
   std::string version;
+  std::string loss_creep;  // Creep::FormatMessage, or empty.
   // Per boundary; empty where it is not compressed, or `rank` and `bits` decide.
   std::vector<std::optional<double>> target_ratios;
   FARPIPE_FIELDS(run, tokens_per_step, uncompressed_message_bytes, step_seconds,
                  seconds_since_commit, is_overdue, last_validation, learning_rate, token_count,
-                 epoch_count, version, target_ratios)
+                 epoch_count, version, loss_creep, target_ratios)
 
   // Sets the fields that follow from `config` and `run`.
   void FillFromConfig(const Config& config);

@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <functional>
+#include <map>
 #include <string>
 
 #include "base/bytes.h"
@@ -73,6 +74,8 @@ class Host {
   virtual void RecordEvent(const Event& event) = 0;
   // Below 1 while this machine computes much more slowly than it used to. Only for the status.
   virtual double GetRelativeSpeed() const { return 1; }
+  // A sentence for each hosted stage whose boundary has a metric that creeps. Only for the status.
+  virtual std::map<Stage, std::string> DescribeBoundaryCreep() const { return {}; }
 };
 
 }  // namespace farpipe

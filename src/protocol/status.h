@@ -99,10 +99,11 @@ struct RunStatus {
   std::vector<WorkerStatus> workers;
   std::map<WorkerName, WorkerCondition> conditions;  // Of the reachable workers.
   std::map<WorkerName, std::vector<ReplicaStatus>> replicas;
+  std::map<Stage, std::string> boundary_creep;  // See Host::DescribeBoundaryCreep.
   std::vector<LinkStatus> links;
   int64_t train_token_count = 0;  // 0 if no worker with data is reachable.
   FARPIPE_FIELDS(reporter, run_id, final_step, last_commit, phase, waiting_for, stages, workers,
-                 conditions, replicas, links, train_token_count)
+                 conditions, replicas, boundary_creep, links, train_token_count)
 };
 
 }  // namespace farpipe

@@ -17,11 +17,26 @@ constexpr int kBatchingDelaysPerSample = 100;
 // Otherwise weeks of preemptions would fill the status with machines that no longer exist.
 constexpr Duration kMaxListedAbsence = std::chrono::hours(24);
 
+// `status.workers` still has an entry for each stage that a worker hosts.
+void AddReplicas(RunStatus& status) {
+  std::set<WorkerName> computing;
+  for (const WorkerStatus& worker : status.workers) {
+    if (worker.state == "computing") computing.insert(worker.name);
+    status.replicas[worker.name].push_back({worker.stage, worker.microbatch_seconds,
+                                            worker.assigned_microbatches,
+                                            worker.finished_microbatches});
+  }
+  for (WorkerStatus& worker : status.workers) {
+    if (worker.state == "standby" && computing.contains(worker.name)) worker.state = "computing";
+  }
+}
+
 void AddConditionsAndLinks(const Membership& membership, RunStatus& status) {
   std::set<std::string> sites;
   for (const Presence* worker : membership.ListReachable()) {
     sites.insert(worker->site);
     status.conditions[worker->name] = {!worker->disk_error.empty(), worker->relative_speed};
+    status.boundary_creep.insert(worker->boundary_creep.begin(), worker->boundary_creep.end());
     status.train_token_count = std::max(status.train_token_count, worker->train_token_count);
   }
   for (const std::string& source : sites) {
@@ -46,7 +61,7 @@ void StatusService::TrackUnreachableWorkers() {
 
 void StatusService::Advance() {
   if (context_.now >= next_tracking_time_) TrackUnreachableWorkers();
-  overlay_.SetRelativeSpeed(static_cast<float>(context_.host.GetRelativeSpeed()));
+  overlay_.SetHostCondition(static_cast<float>(context_.host.GetRelativeSpeed()), context_.host.DescribeBoundaryCreep());
   const Membership& membership = overlay_.membership();
   const Presence* own_leader = membership.FindLeader(context_.options.stage);
   if (own_leader != nullptr && context_.now >= next_statistics_time_) {
@@ -160,11 +175,7 @@ RunStatus StatusService::GetStatus(bool polls_leaders) {
 
   std::vector<Stage> missing_stages;
   const StatusReply* cause = AddStageReplies(status, missing_stages);
-  for (const WorkerStatus& worker : status.workers) {
-    status.replicas[worker.name].push_back({worker.stage, worker.microbatch_seconds,
-                                            worker.assigned_microbatches,
-                                            worker.finished_microbatches});
-  }
+  AddReplicas(status);
   AddSilentWorkers(status);
   AddConditionsAndLinks(overlay_.membership(), status);
 

@@ -34,6 +34,19 @@ void WriteToPipe(int descriptor, ByteSpan bytes) {
   }
 }
 
+CreepDetector ReadStoredLosses(const std::filesystem::path& state_directory) {
+  CreepDetector detector;
+  try {
+    const StoreReader reader(GetPosixFileSystem(), state_directory);
+    for (const CommitRecord& record : reader.ReadCommits(Step(1))) {
+      detector.AddLoss(record.step, record.loss);
+    }
+  } catch (const Error&) {
+    // The node reports a failed disk.
+  }
+  return detector;
+}
+
 double ConvertToSeconds(std::chrono::duration<double> duration) { return duration.count(); }
 
 }  // namespace
@@ -63,6 +76,7 @@ void CommitReporter::ReportNewCommits(const Node& node) {
   for (const CommitRecord& record : commits) {
     if (record.validation_loss) last_validation_ = record;
   }
+  UpdateCreep(node, commits);
   last_commit_time_ = Clock::now();
   // The first records may come from the disk or from catching up, and say nothing about speed.
   if (std::exchange(last_step_, commits.back().step) > Step(0) || last_step_ == Step(1)) {
@@ -72,12 +86,38 @@ void CommitReporter::ReportNewCommits(const Node& node) {
   SubmitReport(node, std::move(commits));
 }
 
+void CommitReporter::UpdateCreep(const Node& node, const std::vector<CommitRecord>& commits) {
+  if (last_step_ == Step(0) && commits.front().step > Step(1)) {
+    const auto task = std::make_shared<std::packaged_task<CreepDetector()>>(
+        std::bind_front(ReadStoredLosses, options_.state_directory));
+    stored_losses_ = task->get_future();
+    thread_.Submit([task] { (*task)(); });
+  }
+  if (stored_losses_.valid() &&
+      stored_losses_.wait_for(std::chrono::seconds(0)) == std::future_status::ready) {
+    loss_creep_detector_ = stored_losses_.get();
+  }
+  for (const CommitRecord& record : commits) loss_creep_detector_.AddLoss(record.step, record.loss);
+  for (const Stage stage : node.GetHostedStages()) {
+    if (const StateInfo* state = node.FindNewestStateInfo(stage)) {
+      boundary_creep_detector_.AddMetrics(stage, state->step, state->metrics);
+    }
+  }
+  boundary_creep_.clear();
+  for (const Creep& creep : boundary_creep_detector_.ListCreep()) {
+    if (creep.stage && node.GetHostedStages().contains(*creep.stage)) {
+      boundary_creep_.emplace(*creep.stage, creep.FormatMessage());
+    }
+  }
+}
+
 void CommitReporter::ReportExit(const Node& node, Clock::time_point deadline) {
   SubmitReport(node, {});
   thread_.WaitUntilIdle(deadline);
 }
 
 void CommitReporter::FillTimes(StatusReport& status) const {
+  for (const Creep& creep : loss_creep_detector_.ListCreep()) status.loss_creep = creep.FormatMessage();
   status.last_validation = last_validation_;
   status.step_seconds = step_rate_.EstimateStepSeconds();
   if (!status.step_seconds) return;

@@ -1,10 +1,12 @@
 #pragma once
 
 #include <chrono>
+#include <future>
 #include <optional>
 
 #include "monitor/status_report.h"
 #include "protocol/node.h"
+#include "trainer/creep_detector.h"
 #include "trainer/run_report.h"
 #include "trainer/step_rate.h"
 #include "worker/job_thread.h"
@@ -28,8 +30,10 @@ class CommitReporter {
   void ReportExit(const Node& node, Clock::time_point deadline);
   // Sets the fields of `status` that come from earlier commits and their times.
   void FillTimes(StatusReport& status) const;
+  const std::map<Stage, std::string>& boundary_creep() const { return boundary_creep_; }
 
  private:
+  void UpdateCreep(const Node& node, const std::vector<CommitRecord>& commits);
   void SubmitReport(const Node& node, std::vector<CommitRecord> commits);
   // These run on `thread_`.
   void WriteCommitFiles(const WorkerReport& report);
@@ -42,6 +46,10 @@ class CommitReporter {
   Step last_step_;
   Clock::time_point last_commit_time_;
   StepRate step_rate_;
+  CreepDetector loss_creep_detector_;
+  std::future<CreepDetector> stored_losses_;  // Of the commit log; replaces the above once read.
+  CreepDetector boundary_creep_detector_;
+  std::map<Stage, std::string> boundary_creep_;
   std::optional<CommitRecord> last_validation_;
   std::optional<RunReport> run_report_;  // Used by `thread_` only.
   JobThread thread_{"report"};

@@ -95,6 +95,15 @@ def test_stop_names_only_the_worker_that_it_missed(run):
     assert re.findall(r"Worker (\w+) at", output) == ["s1b"]
 
 
+def test_stop_ends_both_sides_of_a_partition(run):
+    run.configure(create_workers([3, 3, 3], spread=True), ENDLESS_RUN,
+                  [create_fault("partition", "east", after_step=3)])
+    launch = run.start_launch()
+    run.wait_for_status(lambda status: "site east is cut off" in str(status["alerts"]), "it is cut")
+    assert "unreachable" not in check_success(run_farpipe("stop", run.output_directory)).stdout
+    assert launch.wait(TIMEOUT_SECONDS) == 0
+
+
 def test_idle_connections_leave_descriptors_for_saving(run):
     run.configure(create_workers([1]), {**ENDLESS_RUN, "model.layers_per_stage": [1]})
     secret_path = run.directory / "secret"

@@ -87,15 +87,15 @@ function renderSummary(status, history) {
   const tiles = [
     ["Committed step", `${step} / ${status.final_step}`, createBar(step / status.final_step)],
     ["Loss", formatOptional(status.last_commit?.loss, loss => loss.toFixed(4)),
-      `learning rate ${formatOptional(status.learning_rate, rate => rate.toPrecision(3))}`],
+      `learning rate ${formatOptional(status.learning_rate, rate => rate.toExponential(1))}`],
     ["Validation loss", formatOptional(status.validation_loss, loss => loss.toFixed(4)),
       status.validation_step ? `at step ${status.validation_step}` : ""],
     ["Tokens seen", formatNumber(status.tokens_seen),
       status.epochs == null ? "" : `${formatNumber(status.epochs)} epochs`],
     ["Tokens per second", formatNumber(status.tokens_per_second),
       isLive ? `${formatDuration(status.step_seconds)} per step` : ""],
-    ["Since the last commit",
-      formatOptional(status.seconds_since_commit, seconds => formatDuration(Math.ceil(seconds))), ""],
+    ["Last commit",
+      formatOptional(status.seconds_since_commit, seconds => `${formatDuration(Math.ceil(seconds))} ago`), ""],
     ["Time left", formatDuration(isLive ? (status.final_step - step) * status.step_seconds : null), ""],
     ["Workers up",
       hasWorkers ? `${status.workers.filter(isUp).length} / ${status.workers.length}` : MISSING, ""],
@@ -132,10 +132,12 @@ function createWorkerCard(worker, stage, isStalled) {
     ? `${replica.finished_microbatches}/${replica.assigned_microbatches}` : "";
   const speed = worker.relative_speed < 1 ? `${formatPercent(worker.relative_speed)} speed`
     : formatDuration(replica.microbatch_seconds || null);
+  const name = createElement("b", "", worker.name);
+  const rows = worker.stage !== stage ? [[name, createElement("small", "", share)]]
+    : [[name, createElement("span", "", speed)],
+      [createElement("span", "state", state.replace("_", " ")), createElement("small", "", share)]];
   const card = createElement("div", `${worker.stage === stage ? "worker" : "guest"} ${state}`,
-    createElement("div", "row", createElement("b", "", worker.name), createElement("span", "", speed)),
-    createElement("div", "row", createElement("span", "state", state.replace("_", " ")),
-      createElement("small", "", share)),
+    ...rows.map(cells => createElement("div", "row", ...cells)),
     createBar(replica.finished_microbatches / replica.assigned_microbatches));
   card.title = `${worker.name} at ${worker.address}\nstate of step ${worker.state_step ?? MISSING}`;
   return card;
@@ -273,11 +275,11 @@ function renderLinks(links, bottleneck) {
 }
 
 function renderBoundaries(status) {
-  const rows = status.boundaries.map(({boundary, target_ratio: target, forward_ratio, backward_ratio}) => {
+  const rows = status.boundaries.map(({boundary, creep, target_ratio: target, forward_ratio, backward_ratio}) => {
     const {metrics} = status.stages[boundary];
     const ratios = [forward_ratio, backward_ratio].filter(ratio => ratio != null);
     const problem = metrics.orthogonality_error > MAX_ORTHOGONALITY_ERROR ? "drift"
-      : status.alerts.some(alert => alert.kind === "boundary_creep" && alert.subject === `${boundary}`) ? "creep"
+      : creep ? "creep"
         : ratios.some(ratio => ratio < MIN_RATIO_FRACTION * target) ? "below target" : "";
     return {className: problem && "warning", cells: [`${boundary} → ${boundary + 1}`,
       problem || (ratios.length > 0 ? createElement("span", "ok", "ok") : MISSING),

@@ -135,7 +135,8 @@ void LinkState::SetLinkThroughputs(LinkThroughputs throughputs) {
   own_record_.link_throughputs = std::move(throughputs);
 }
 
-void LinkState::SetRelativeSpeed(float speed) {
+void LinkState::SetHostCondition(float speed, const std::map<Stage, std::string>& creep) {
+  own_record_changed_ |= std::exchange(own_record_.boundary_creep, creep) != creep;
   own_record_changed_ |= std::exchange(own_record_.relative_speed, speed) != speed;
 }
 

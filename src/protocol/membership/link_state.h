@@ -25,7 +25,7 @@ class LinkState {
 
   void SetOwnCondition(bool ready, const std::string& disk_error);
   void SetLinkThroughputs(LinkThroughputs throughputs);
-  void SetRelativeSpeed(float speed);
+  void SetHostCondition(float speed, const std::map<Stage, std::string>& creep);
   void SetExcluded(std::set<WorkerName> excluded);
   // Floods changes and recomputes the membership. Returns the time at which it has more to do.
   Time Advance();
