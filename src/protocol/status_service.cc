@@ -61,7 +61,8 @@ void StatusService::TrackUnreachableWorkers() {
 
 void StatusService::Advance() {
   if (context_.now >= next_tracking_time_) TrackUnreachableWorkers();
-  overlay_.SetHostCondition(static_cast<float>(context_.host.GetRelativeSpeed()), context_.host.DescribeBoundaryCreep());
+  overlay_.SetHostCondition(static_cast<float>(context_.host.GetRelativeSpeed()),
+                            context_.host.DescribeBoundaryCreep());
   const Membership& membership = overlay_.membership();
   const Presence* own_leader = membership.FindLeader(context_.options.stage);
   if (own_leader != nullptr && context_.now >= next_statistics_time_) {

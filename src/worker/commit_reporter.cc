@@ -117,7 +117,8 @@ void CommitReporter::ReportExit(const Node& node, Clock::time_point deadline) {
 }
 
 void CommitReporter::FillTimes(StatusReport& status) const {
-  for (const Creep& creep : loss_creep_detector_.ListCreep()) status.loss_creep = creep.FormatMessage();
+  for (const Creep& creep : loss_creep_detector_.ListCreep())
+    status.loss_creep = creep.FormatMessage();
   status.last_validation = last_validation_;
   status.step_seconds = step_rate_.EstimateStepSeconds();
   if (!status.step_seconds) return;

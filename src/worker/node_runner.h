@@ -54,7 +54,9 @@ class NodeRunner final : private Host {
   void SubmitCompute(JobLabel label, std::function<Completion(ThreadPool&)> job) override;
   void SubmitDisk(std::function<Completion(Store&)> job) override;
   void RecordEvent(const Event& event) override;
-  std::map<Stage, std::string> DescribeBoundaryCreep() const override { return reporter_.boundary_creep(); }
+  std::map<Stage, std::string> DescribeBoundaryCreep() const override {
+    return reporter_.boundary_creep();
+  }
   double GetRelativeSpeed() const override { return speed_tracker_.GetRelativeSpeed(); }
 
   // Runs `job` on the calling thread, and its completion on the event loop. `pool` is null for a

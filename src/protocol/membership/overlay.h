@@ -30,7 +30,9 @@ class Overlay {
   void SetOwnCondition(bool ready, const std::string& disk_error) {
     link_state_.SetOwnCondition(ready, disk_error);
   }
-  void SetHostCondition(float speed, const std::map<Stage, std::string>& creep) { link_state_.SetHostCondition(speed, creep); }
+  void SetHostCondition(float speed, const std::map<Stage, std::string>& creep) {
+    link_state_.SetHostCondition(speed, creep);
+  }
   void SetExcluded(std::set<WorkerName> excluded) { link_state_.SetExcluded(std::move(excluded)); }
   // Floods changes and opens and closes sessions. Returns the time at which it has more to do.
   Time Advance();

@@ -27,11 +27,11 @@ struct Presence {
   int max_stage_count = 1;  // That its memory and disk can hold.
   bool ready = false;       // It knows what its disk holds, or that the disk has failed.
   std::string disk_error;
-  bool has_data = false;             // It could serve stage 0.
-  LinkThroughputs link_throughputs;  // Measured as the gateway of these links.
-  float relative_speed = 1;          // See Host::GetRelativeSpeed.
+  bool has_data = false;                        // It could serve stage 0.
+  LinkThroughputs link_throughputs;             // Measured as the gateway of these links.
+  float relative_speed = 1;                     // See Host::GetRelativeSpeed.
   std::map<Stage, std::string> boundary_creep;  // See Host::DescribeBoundaryCreep.
-  int64_t train_token_count = 0;     // Of its data; 0 without data.
+  int64_t train_token_count = 0;                // Of its data; 0 without data.
   FARPIPE_MESSAGE(Presence, name, sequence, incarnation, stage, site, address, has_home_stage,
                   hosted_stages, max_stage_count, ready, disk_error, has_data, link_throughputs,
                   relative_speed, boundary_creep, train_token_count)
