@@ -150,7 +150,7 @@ void Node::Implementation::DispatchPacket(Packet packet, const SharedBytes& payl
       [&](const Subscription& request) { replicas.sender().OnSubscription(packet, request); },
       [&](const Chunk& chunk) { needs_reconcile |= replicas.OnChunk(source, chunk, payload); },
       [&](const ChunkAck& ack) { replicas.sender().OnAck(source, ack); },
-      [&](const LinkCredit& credit) { replicas.sender().OnCredit(source, credit); },
+      [&](const LinkCredit& credit) { replicas.sender().OnCredit(credit); },
       [&](const ChunkBacklog& backlog) { replicas.receiver().OnBacklog(source, backlog); },
       [&](Orders& orders) { inbox.orders.Store(packet, std::move(orders)); },
       [&](CopyOrders& orders) { inbox.copy_orders.Store(packet, std::move(orders)); },

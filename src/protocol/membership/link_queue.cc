@@ -9,7 +9,6 @@ namespace {
 // A window hides the round trip to a busy source. What waits in it cannot be overtaken by a more
 // urgent chunk of the same source.
 constexpr double kWindowSeconds = 0.05;
-constexpr uint32_t kMaxWindowBytes = 4 << 20;
 // Bounds the entries of probes, which take no window.
 constexpr size_t kMaxFlowEntries = 1 << 16;
 constexpr double kAveragingSeconds = 4;

@@ -20,6 +20,8 @@ class LinkQueue {
     const Chunk& GetChunk() const { return std::get<Chunk>(packet.message); }
   };
 
+  static constexpr uint32_t kMaxWindowBytes = 4 << 20;
+
   explicit LinkQueue(uint32_t min_window_bytes) : min_window_bytes_(min_window_bytes) {}
 
   // Drops the chunk if its source is far beyond its window.

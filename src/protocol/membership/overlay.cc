@@ -32,9 +32,25 @@ std::vector<Packet> Overlay::OnFrame(const WorkerName& peer, const Frame& frame)
     if (!publisher_.ExpandDelta(packet)) continue;
     ValidateMessage(context_, packet.message);
     if (!referrals_.FilterMessage(peer, packet.message) || ConsumePacket(peer, packet)) continue;
+    CreditBypassedGateway(packet);
     packets.push_back(std::move(packet));
   }
   return packets;
+}
+
+// In a partial partition, the route to the sender's gateway can lead through the chunk's
+// destination. The gateway then never sees the chunk, and has no queue to protect.
+void Overlay::CreditBypassedGateway(const Packet& packet) {
+  const auto* chunk = std::get_if<Chunk>(&packet.message);
+  const auto is_remote = [&](const WorkerName& waypoint) {
+    const Presence* record = membership_.FindRecord(waypoint);
+    return record != nullptr && record->site != context_.options.site;
+  };
+  if (chunk != nullptr &&
+      std::any_of(packet.waypoints.begin(), packet.waypoints.end(), is_remote)) {
+    Send(packet.source, LinkCredit{context_.options.site, chunk->background, chunk->link_position,
+                                   LinkQueue::kMaxWindowBytes});
+  }
 }
 
 bool Overlay::ConsumePacket(const WorkerName& peer, const Packet& packet) {

@@ -90,6 +90,7 @@ class Overlay {
  private:
   // Returns whether `packet` was one of the overlay's own.
   bool ConsumePacket(const WorkerName& peer, const Packet& packet);
+  void CreditBypassedGateway(const Packet& packet);
   void MaintainSessions();
 
   Context& context_;

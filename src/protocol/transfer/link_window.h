@@ -18,8 +18,7 @@ class LinkWindow {
     gateway_ = gateway;
     credited_position_ = position_;
   }
-  void OnCredit(const WorkerName& gateway, const LinkCredit& credit) {
-    if (gateway != gateway_) return;
+  void OnCredit(const LinkCredit& credit) {
     credited_position_ = std::clamp(credit.link_position, credited_position_, position_);
     window_bytes_ = std::max(credit.window_bytes, uint32_t{2});
   }

@@ -20,9 +20,9 @@ void ObjectSender::OnAck(const WorkerName& name, const ChunkAck& ack) {
     SendChunks(*site, ack.background);
 }
 
-void ObjectSender::OnCredit(const WorkerName& gateway, const LinkCredit& credit) {
+void ObjectSender::OnCredit(const LinkCredit& credit) {
   if (LinkWindow* window = FindOrNull(windows_, {credit.site, credit.background})) {
-    window->OnCredit(gateway, credit);
+    window->OnCredit(credit);
     SendChunks(credit.site, credit.background);
   }
 }

@@ -16,7 +16,7 @@ class ObjectSender {
 
   void OnSubscription(const Packet& packet, const Subscription& subscription);
   void OnAck(const WorkerName& name, const ChunkAck& ack);
-  void OnCredit(const WorkerName& gateway, const LinkCredit& credit);
+  void OnCredit(const LinkCredit& credit);
 
   // Returns the keys whose previous copy a subscriber has refused since the last call.
   std::vector<ObjectKey> TakeRefusedKeys() { return std::exchange(refused_keys_, {}); }

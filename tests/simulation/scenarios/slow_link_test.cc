@@ -51,6 +51,19 @@ TEST_F(SlowLinkTest, TheLinkIsBusyForMostOfAStep) {
   EXPECT_GT(link_seconds / step_seconds, 0.78);
 }
 
+TEST_F(SlowLinkTest, ASenderWhoseRouteToItsGatewayPassesTheReceiverGoesOn) {
+  ASSERT_EQ(gateways_.size(), 2);
+  const WorkerName sender = gateways_[0] == "s2a" ? "s2b" : "s2a";
+  for (const Machine* machine : cluster_.ListMachines()) {
+    const WorkerName& name = machine->worker.name;
+    if (name == sender || name == "s3a") continue;
+    cluster_.network().CutPath(sender, name);
+    cluster_.network().CutPath(name, sender);
+  }
+  cluster_.RunUntilCommit(Step(6));
+  EXPECT_EQ(cluster_.network().ListPeers(sender), std::vector<WorkerName>{"s3a"});
+}
+
 class GatewayFaultTest : public SlowLinkTest, public testing::WithParamInterface<int> {};
 
 TEST_P(GatewayFaultTest, ASilentGatewayCostsLessThanHalfAStep) {
