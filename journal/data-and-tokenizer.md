@@ -18,7 +18,8 @@ Validation uses a golden-ratio stride, because a run reads only a prefix of its 
 
 The digest covers tokens widened to `int32` in fixed blocks, not file bytes, so that re-sharding or
 converting keeps the run ID. The vocabulary check needs the same pass. Both take under 0.33 s for
-240M cached tokens. The cost is a full read at each start, which matters for terabytes on slow disks.
+240M cached tokens. The full read at each start was later replaced by a stored index
+([token-integrity.md](token-integrity.md)).
 
 ## One file for workers
 
@@ -50,4 +51,5 @@ and `generate`.
 
 Encoding runs at 1.2 to 1.7 MB/s per core, nearly all of it in SentencePiece's byte-pair encoder, and
 reached 50 MB/s on 32 shared cores. A cache of encoded words should be several times faster, but is
-exact only for some models, and `prepare` runs once per corpus; it was not built.
+exact only for some models, and `prepare` runs once per corpus; it was not built at first
+([prepare-inputs.md](prepare-inputs.md) has it).
