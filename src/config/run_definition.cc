@@ -107,6 +107,10 @@ int64_t CountPassedBatches(const RunDefinition& definition, Step step) {
   return step.value() - fork_step + (has_skipped ? range[1] - range[0] + 1 : 0);
 }
 
+bool SupportsInt8(const ModelSettings& model) {
+  return static_cast<size_t>(model.GetHeadSize()) <= kMaxInt8BlockSize;
+}
+
 }  // namespace
 
 int ModelSettings::GetLayerCount() const {
@@ -177,6 +181,10 @@ StageShape RunDefinition::GetStageShape(Stage stage) const {
           .number_format = GetNumberFormat()};
 }
 
+void SetDefaultPrecision(RunDefinition& definition) {
+  if (SupportsInt8(definition.model)) definition.training.precision = "int8";
+}
+
 void ValidateDefinition(const RunDefinition& definition) {
   ValidateModel(definition.model);
   ValidateStages(definition.model);
@@ -194,8 +202,7 @@ void ValidateDefinition(const RunDefinition& definition) {
     throw Error("training.microbatch_size ({}) x training.sequence_length ({}) must be at most {}",
                 training.microbatch_size, training.sequence_length, kMaxTokensPerMicrobatch);
   }
-  if (definition.GetNumberFormat() == NumberFormat::kInt8 &&
-      static_cast<size_t>(definition.model.GetHeadSize()) > kMaxInt8BlockSize) {
+  if (definition.GetNumberFormat() == NumberFormat::kInt8 && !SupportsInt8(definition.model)) {
     throw Error(
         "training.precision = \"int8\" supports attention heads of at most {} elements, got {}; "
         "set it to \"bf16\"",

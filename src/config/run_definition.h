@@ -132,6 +132,9 @@ struct RunDefinition {
   StageShape GetStageShape(Stage stage) const;
 };
 
+// Selects int8 wherever its kernels support the model.
+void SetDefaultPrecision(RunDefinition& definition);
+
 // Throws Error, naming the settings, if their values are inconsistent.
 void ValidateDefinition(const RunDefinition& definition);
 

@@ -95,7 +95,8 @@ std::vector<Setting> ListSettings(RunDefinition& definition) {
       {.name = "training.precision",
        .field = &training.precision,
        .choices = {"int8", "bf16"},
-       .legacy_value = "\"bf16\""},
+       .legacy_value = "\"bf16\"",
+       .set_default = SetDefaultPrecision},
       {"training.skip_batches", &training.skip_batches, 1, 1e9, {}, "[]"},
 
       {.name = "optimizer.name", .field = &optimizer.name, .choices = {"muon", "adamw"}},
