@@ -48,7 +48,8 @@ int32_t SampleToken(std::span<const float> logits, const SamplingOptions& option
 LanguageModel::LanguageModel(ModelTensors tensors, ThreadPool& pool)
     : tensors_(std::move(tensors)), caches_(tensors_.definition.GetStageCount()) {
   for (Stage stage; stage.value() < tensors_.definition.GetStageCount(); ++stage) {
-    const StageShape shape = tensors_.definition.GetStageShape(stage);
+    StageShape shape = tensors_.definition.GetStageShape(stage);
+    shape.is_forward_only = true;
     std::vector<std::span<const float>> parameters;
     for (const TensorSpec& spec : ListTensors(shape)) {
       parameters.emplace_back(GetMatrix(spec.name).data, spec.row_count * spec.column_count);

@@ -45,6 +45,15 @@ void ThreadPool::ParallelFor(size_t task_count, FunctionRef<void(size_t)> task) 
   }
 }
 
+void ThreadPool::ParallelForNested(size_t task_count, FunctionRef<void(size_t, ThreadPool&)> task) {
+  ParallelFor(task_count, [&](size_t index) {
+    if (scheduler_ == nullptr) return task(index, *this);
+    ThreadPool nested(*scheduler_, priority_);
+    task(index, nested);
+    borrowed_cpu_seconds_ += nested.borrowed_cpu_seconds_;
+  });
+}
+
 void ThreadPool::ParallelForRanges(size_t count, size_t range_size,
                                    FunctionRef<void(size_t, size_t)> task) {
   ParallelFor((count + range_size - 1) / range_size, [&](size_t index) {

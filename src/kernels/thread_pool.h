@@ -49,6 +49,9 @@ class ThreadPool {
   // do not depend on the thread count.
   void ParallelForRanges(size_t count, size_t range_size, FunctionRef<void(size_t, size_t)> task);
 
+  // ParallelFor for a few large tasks. Each gets a pool of the same threads for its own loops.
+  void ParallelForNested(size_t task_count, FunctionRef<void(size_t, ThreadPool&)> task);
+
  private:
   friend class JobScheduler;
   ThreadPool(JobScheduler& scheduler, int64_t priority);

@@ -20,7 +20,9 @@ Linear::Linear(const StageShape& shape, const ModuleParameters& parameters, Thre
     : format_(shape.number_format),
       tensor_index_(parameters.weight.tensor_index),
       forward_weight_(format_, Transpose(parameters.weight.values), pool),
-      backward_weight_(format_, parameters.weight.values, pool) {
+      backward_weight_(shape.is_forward_only
+                           ? PackedFactor()
+                           : PackedFactor(format_, parameters.weight.values, pool)) {
   if (!parameters.bias) return;
   bias_tensor_index_ = parameters.bias->tensor_index;
   bias_.assign(parameters.bias->values.data, parameters.bias->values.GetRow(1));

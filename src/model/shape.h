@@ -38,6 +38,7 @@ struct StageShape {
   bool has_head = false;  // The final norm, the output projection and the loss.
 
   NumberFormat number_format = NumberFormat::kBf16;
+  bool is_forward_only = false;  // Halves the packed weights of a model that has no backward pass.
 
   size_t GetQuerySize() const { return head_count * head_size; }
   size_t GetKeyValueSize() const { return key_value_head_count * head_size; }

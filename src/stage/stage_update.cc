@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 
 #include "base/random.h"
 #include "stage/fixed_point_loss.h"
@@ -68,13 +69,13 @@ class StepTotal {
     return terms;
   }
 
-  double ComputeNorm(size_t tensor_count) {
-    double square_sum = 0;
-    for (size_t index = 0; index < tensor_count; ++index) {
+  double ComputeNorm(size_t tensor_count, ThreadPool& pool) {
+    std::vector<double> square_sums(tensor_count);
+    pool.ParallelFor(tensor_count, [&](size_t index) {
       const MatrixView<float> tensor = GetTensor(index);
-      square_sum += ComputeSquareSum({tensor.data, tensor.GetRow(tensor.row_count)});
-    }
-    return std::sqrt(square_sum);
+      square_sums[index] = ComputeSquareSum({tensor.data, tensor.GetRow(tensor.row_count)});
+    });
+    return std::sqrt(std::accumulate(square_sums.begin(), square_sums.end(), 0.0));
   }
 
  private:
@@ -93,9 +94,9 @@ std::map<std::string, double> UpdateParameters(const StageContext& context,
                                                StepTotal& total, StateBuilder& builder,
                                                ThreadPool& pool) {
   const Step step = parent.info.step + 1;
-  const double gradient_norm = total.ComputeNorm(context.parameters.size());
-  double weight_square_sum = 0;
-  for (size_t index = 0; index < context.parameters.size(); ++index) {
+  const double gradient_norm = total.ComputeNorm(context.parameters.size(), pool);
+  std::vector<double> square_sums(context.parameters.size());
+  pool.ParallelForNested(square_sums.size(), [&](size_t index, ThreadPool& nested_pool) {
     const Parameter& parameter = context.parameters[index];
     const auto get_array = [&](Slot slot) {
       return ArrayUpdate{parameter.GetSlot(parent.bytes.span(), slot),
@@ -113,13 +114,17 @@ std::map<std::string, double> UpdateParameters(const StageContext& context,
                   .first_moment = get_array(Slot::kFirstMoment),
                   .second_moment = get_array(Slot::kSecondMoment),
                   .last_update = get_array(Slot::kLastUpdate)},
-                 pool);
+                 nested_pool);
     CopySlot(weights.before, builder.GetSlot(parameter, Slot::kPreviousWeights));
-    weight_square_sum += ComputeSquareSum(weights.after);
+    square_sums[index] = ComputeSquareSum(weights.after);
+  });
+  double weight_square_sum = 0;
+  for (size_t index = 0; index < square_sums.size(); ++index) {
+    weight_square_sum += square_sums[index];
     if (!std::isfinite(weight_square_sum)) {
       throw NonFiniteError(
           "stage {}, step {}: the update of all microbatches makes the norm of {} non-finite",
-          context.stage, step, parameter.name);
+          context.stage, step, context.parameters[index].name);
     }
   }
   return {{"gradient_norm", gradient_norm}, {"weight_norm", std::sqrt(weight_square_sum)}};

@@ -61,6 +61,20 @@ TEST(ThreadPoolTest, AcceptsNestedAndConcurrentCalls) {
   EXPECT_EQ(run_count, 2 * 100 * 4 * 5);
 }
 
+TEST(ThreadPoolTest, NestedPoolsShareTheThreads) {
+  for (const int thread_count : {1, 4}) {
+    ThreadPool pool(thread_count);
+    std::atomic<int> run_count = 0;
+    for (int round = 0; round < 100; ++round) {
+      pool.ParallelForNested(3, [&](size_t, ThreadPool& nested) {
+        EXPECT_EQ(nested.GetAvailableThreadCount(), thread_count);
+        nested.ParallelFor(5, [&](size_t) { ++run_count; });
+      });
+    }
+    EXPECT_EQ(run_count, 100 * 3 * 5);
+  }
+}
+
 TEST(ThreadPoolTest, RethrowsErrorOfLowestIndex) {
   ThreadPool pool(4);
   const auto fail_from_five = [](size_t index) {
