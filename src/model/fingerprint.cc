@@ -16,7 +16,7 @@
 namespace farpipe {
 namespace {
 
-constexpr Digest kExpectedFingerprint = {0x4f53ec66d6f9cc62, 0x07397b1887e0820f};
+constexpr Digest kExpectedFingerprint = {0x707913851dc020c0, 0xa6150ca2c0c2d59b};
 
 template <typename T, size_t kExtent>
 Digest HashValues(std::span<T, kExtent> values) {

@@ -16,13 +16,15 @@ Matrix<float> Multiply(const Operand& left, const PackedFactor& right, ThreadPoo
 
 }  // namespace
 
-Linear::Linear(const StageShape& shape, const ModuleParameters& parameters, ThreadPool& pool)
+Linear::Linear(const StageShape& shape, const ModuleParameters& parameters, ThreadPool& pool,
+               OutputGradientKind kind)
     : format_(shape.number_format),
       tensor_index_(parameters.weight.tensor_index),
-      forward_weight_(format_, Transpose(parameters.weight.values), pool),
-      backward_weight_(shape.is_forward_only
-                           ? PackedFactor()
-                           : PackedFactor(format_, parameters.weight.values, pool)) {
+      forward_weight_(format_, Transpose(parameters.weight.values), pool) {
+  if (!shape.is_forward_only) {
+    backward_weight_ = {kind == OutputGradientKind::kLogits ? NumberFormat::kBf16 : format_,
+                        parameters.weight.values, pool};
+  }
   if (!parameters.bias) return;
   bias_tensor_index_ = parameters.bias->tensor_index;
   bias_.assign(parameters.bias->values.data, parameters.bias->values.GetRow(1));

@@ -9,7 +9,7 @@ namespace farpipe {
 
 OutputHead::OutputHead(const StageShape& shape, const StageParameters& parameters, ThreadPool& pool)
     : norm_(parameters.GetModule(Module::kFinalNorm), shape.norm_epsilon),
-      projection_(shape, parameters.GetModule(Module::kHead), pool),
+      projection_(shape, parameters.GetModule(Module::kHead), pool, OutputGradientKind::kLogits),
       z_loss_(shape.z_loss) {}
 
 double OutputHead::RunForward(MatrixView<const float> hidden, std::span<const uint32_t> targets,

@@ -1,5 +1,6 @@
 """Compares losses, every gradient and the optimizer steps with reference_trainer.py."""
 
+import itertools
 import json
 import pathlib
 import subprocess
@@ -13,6 +14,7 @@ from reference_trainer import ReferenceOptimizer, compute_loss_and_gradients
 UNCOMPRESSED = ["compression={ratio=1,rank=0,bits=0}"]
 # A lossy quantizer has no counterpart in the reference. The large step makes updates measurable.
 PROJECTED = ["compression={quantizer='bf16',rank=12,bits=16,projector_step=2}"]
+GRADIENT_TOLERANCES = {"bf16": 0.02, "int8": 0.03}
 VARIANTS = {
     "one_stage": [*UNCOMPRESSED, "model.layers_per_stage=[2]", "training.microbatches=1"],
     "uneven_stages": [*UNCOMPRESSED, "model.layers_per_stage=[0,2,1,0]", "optimizer.clip_norm=0",
@@ -73,13 +75,17 @@ class DumpedRun:
         return max(0, step_index - self.settings["training.update_delay"])
 
 
-@pytest.fixture(scope="module", params=VARIANTS)
+@pytest.fixture(scope="module", params=itertools.product(VARIANTS, GRADIENT_TOLERANCES),
+                ids="-".join)
 def dumped_run(request):
     torch.set_num_threads(1)
-    return DumpedRun(VARIANTS[request.param])
+    variant, precision = request.param
+    return DumpedRun([*VARIANTS[variant], f"training.precision={precision}"])
 
 
 def test_loss_and_every_gradient(dumped_run):
+    # The definition omits a setting that has the value of release 0.1.0.
+    tolerance = GRADIENT_TOLERANCES[dumped_run.settings.get("training.precision", "bf16")]
     for index, tokens in enumerate(dumped_run.tokens):
         weights = dumped_run.weights[dumped_run.get_weights_index(index)]
         loss, gradients = compute_loss_and_gradients(dumped_run.settings, weights, tokens)
@@ -87,7 +93,7 @@ def test_loss_and_every_gradient(dumped_run):
         assert gradients.keys() == dumped_run.gradients[index].keys()
         for name, expected in gradients.items():
             error = measure_relative_error(dumped_run.gradients[index][name], expected)
-            assert error < 0.02, f"step {index + 1}, {name}"
+            assert error < tolerance, f"step {index + 1}, {name}"
 
 
 @pytest.mark.parametrize("variant", ["llama3", "qwen2", "qwen3"])
