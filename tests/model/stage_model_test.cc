@@ -242,6 +242,20 @@ TEST_P(WholeModelTest, CachedTokensGiveTheResultOfTheWholeSequence) {
   }
 }
 
+// The logit gradients of a token add up to zero, so a component that all rows of the head share has
+// no effect. It has one if the small probabilities are rounded away.
+TEST_P(WholeModelTest, InputGradientKeepsTheSmallProbabilities) {
+  StageShape shape = SetFormat(CreateShape(16, 2, 20, 0, false, true), GetParam());
+  shape.vocab_size = 4096;
+  RandomStage stage(shape, 1);
+  for (float& value : stage.tensors.back().span()) value = 0.05F * value + 0.05F;
+  const ReferenceResult expected = RunReferenceModel(
+      shape, stage.parameters, stage.batch, stage.input.span(), stage.output_gradient.span());
+  Matrix<float> gradient = RunStage(shape, stage, pool_).input_gradient;
+  for (float& value : gradient.span()) value /= kLossScale;
+  EXPECT_LT(ComputeRelativeError(gradient.span(), expected.input_gradient), 0.03);
+}
+
 TEST_P(WholeModelTest, RefusesTokenOutsideVocabulary) {
   for (uint32_t* token : {&stage_.tokens.front(), &stage_.tokens.back()}) {
     *token = 37;

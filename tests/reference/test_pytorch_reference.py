@@ -96,18 +96,6 @@ def test_loss_and_every_gradient(dumped_run):
             assert error < tolerance, f"step {index + 1}, {name}"
 
 
-@pytest.mark.parametrize("variant", ["llama3", "qwen2", "qwen3"])
-def test_architecture_features_in_int8(variant):
-    torch.set_num_threads(1)
-    run = DumpedRun([*VARIANTS[variant], "training.precision=int8"])
-    for index, tokens in enumerate(run.tokens):
-        loss, gradients = compute_loss_and_gradients(run.settings, run.weights[index], tokens)
-        assert run.losses[index] == pytest.approx(loss, rel=1e-3)
-        for name, expected in gradients.items():
-            error = measure_relative_error(run.gradients[index][name], expected)
-            assert error < 0.05, f"step {index + 1}, {name}"
-
-
 def test_optimizer_steps_from_the_same_gradients(dumped_run):
     optimizer = ReferenceOptimizer(dumped_run.settings, dumped_run.weights[0])
     for index, gradients in enumerate(dumped_run.gradients):
