@@ -25,12 +25,16 @@ BlockFactors ComputeBlockFactors(const float* balance, size_t size) {
   return factors;
 }
 
-// Returns the largest magnitude in each lane.
+// Returns the largest magnitude in each lane. The row `prefetch_offset` elements later is
+// prefetched: the passes over `rotated` interrupt the stream too often for the hardware to do it.
 template <typename T>
 HWY_INLINE Int32Vector RotateRow(const T* source, size_t size, const BlockFactors& factors,
-                                 float* rotated) {
+                                 size_t prefetch_offset, float* rotated) {
   Int32Vector maximum = hn::Zero(kInt32Tag);
   for (size_t i = 0; i < size; i += kGroupSize) {
+    const char* const later = reinterpret_cast<const char*>(source + prefetch_offset + i);
+    FARPIPE_UNROLL
+    for (size_t line = 0; line < sizeof(T); ++line) __builtin_prefetch(later + line * 64, 0, 2);
     const Group group = LoadRotatedGroup(source + i, size - i, &factors[i]);
     StoreGroup(group, rotated + i);
     FARPIPE_UNROLL
@@ -51,9 +55,9 @@ void QuantizeRowsOf(MatrixView<const T> source, const float* balance, MatrixView
   for (size_t first = 0; first < source.row_count; first += kLaneCount) {
     const size_t row_count = std::min(kLaneCount, source.row_count - first);
     for (size_t row = 0; row < row_count; ++row) {
-      hn::Store(
-          RotateRow(source.GetRow(first + row), source.column_count, factors, &rotated[row * size]),
-          kInt32Tag, &maxima[row * kLaneCount]);
+      hn::Store(RotateRow(source.GetRow(first + row), source.column_count, factors,
+                          2 * kLaneCount * source.stride, &rotated[row * size]),
+                kInt32Tag, &maxima[row * kLaneCount]);
     }
     const Quantization quantization = ChooseQuantization(FindRowMaxima(maxima.data()));
     StoreFloats(quantization.scale, scales + first, row_count);
