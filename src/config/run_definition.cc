@@ -182,7 +182,9 @@ StageShape RunDefinition::GetStageShape(Stage stage) const {
 }
 
 void SetDefaultPrecision(RunDefinition& definition) {
-  if (SupportsInt8(definition.model)) definition.training.precision = "int8";
+  if (SupportsInt8(definition.model) && definition.optimizer.name == "muon") {
+    definition.training.precision = "int8";
+  }
 }
 
 void ValidateDefinition(const RunDefinition& definition) {

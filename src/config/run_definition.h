@@ -132,7 +132,8 @@ struct RunDefinition {
   StageShape GetStageShape(Stage stage) const;
 };
 
-// Selects int8 wherever its kernels support the model.
+// Selects int8 for Muon, wherever its kernels support the model. With AdamW it is as fast, but off
+// because it cost more than 0.5% of loss; see journal/int8-products.md.
 void SetDefaultPrecision(RunDefinition& definition);
 
 // Throws Error, naming the settings, if their values are inconsistent.
