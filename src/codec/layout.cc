@@ -24,6 +24,10 @@ constexpr double kTransportFraction = 0.02;
 constexpr int kPreciseSyncBits = 16;
 constexpr int kCompactSyncBits = 8;
 
+// A trained model depends on its subspaces, so a fork keeps their ranks while a quantizer with
+// fractional bits has at least this many (journal/forks.md).
+constexpr double kMinForkBits = 1.4;
+
 // Fills in the sizes and ratios of a layout whose other fields are set.
 void MeasureLayout(const PipelineShape& shape, BoundaryLayout& layout) {
   const CodecContext context{shape, layout};
@@ -69,8 +73,12 @@ class BoundaryResolver {
  public:
   // `table` is the settings' TOML table, for error messages.
   BoundaryResolver(const CompressionSettings& common, BoundarySettings settings,
-                   const PipelineShape& shape, std::string table)
-      : common_(common), settings_(std::move(settings)), shape_(shape), table_(std::move(table)) {
+                   const PipelineShape& shape, std::string table, int parent_rank)
+      : common_(common),
+        settings_(std::move(settings)),
+        shape_(shape),
+        table_(std::move(table)),
+        parent_rank_(parent_rank) {
     if (settings_.quantizer.empty()) settings_.quantizer = ChooseQuantizer(settings_);
     if (settings_.backward_quantizer.empty()) settings_.backward_quantizer = settings_.quantizer;
     if (settings_.backward_bits == 0) settings_.backward_bits = settings_.bits;
@@ -90,9 +98,14 @@ class BoundaryResolver {
                           kPreciseSyncBits);
     }
     // Overheads can leave too few bits for the recipe's rank, above all with small batches.
-    const Recipe recipe = common_.standard_model
-                              ? ChooseStandardRecipe(settings_, shape_.hidden_size)
-                              : ChooseRecipe(settings_, shape_.hidden_size);
+    Recipe recipe = common_.standard_model ? ChooseStandardRecipe(settings_, shape_.hidden_size)
+                                           : ChooseRecipe(settings_, shape_.hidden_size);
+    if (parent_rank_ > 0 && settings_.rank == 0 && settings_.bits == 0) {
+      recipe.rank = parent_rank_;
+      if (types_[kForward]->bits_increment < 1) {
+        recipe.min_bits = std::min(recipe.min_bits, kMinForkBits);
+      }
+    }
     const int min_rank = std::max(settings_.rank, 1);
     std::optional<BoundaryLayout> layout;
     for (int rank = recipe.rank; rank >= min_rank; rank = GetNextLowerRank(rank)) {
@@ -193,6 +206,7 @@ class BoundaryResolver {
   BoundarySettings settings_;
   const PipelineShape& shape_;
   std::string table_;
+  int parent_rank_;
   std::array<const QuantizerType*, 2> types_{};
 };
 
@@ -207,7 +221,15 @@ BoundaryLayout ResolveBoundary(const CompressionSettings& common, const Pipeline
   if (!(settings.ratio >= 1)) {
     throw Error("{}.ratio ({:g}) must be at least 1", table, settings.ratio);
   }
-  if (settings.ratio > 1) return BoundaryResolver(common, settings, shape, table).Resolve();
+  const int parent_rank =
+      boundary < std::ssize(shape.parent_ranks) ? shape.parent_ranks[boundary] : 0;
+  if (settings.ratio > 1)
+    return BoundaryResolver(common, settings, shape, table, parent_rank).Resolve();
+  if (parent_rank > 0) {  // The subspace is part of the model, so only the rounding can go.
+    return BoundaryResolver(common, {.ratio = 1, .rank = parent_rank, .bits = 16}, shape, table,
+                            parent_rank)
+        .Resolve();
+  }
   BoundaryLayout layout{.forward = {"bf16", 16}, .backward = {"bf16", 16}};
   MeasureLayout(shape, layout);
   return layout;

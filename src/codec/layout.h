@@ -20,6 +20,8 @@ struct PipelineShape {
   int microbatch_size = 0;  // Sequences.
   int sequence_length = 0;
   int update_delay = 0;
+  // In a fork, the rank of each of its parent's subspaces; 0 where the boundary had none.
+  std::vector<int> parent_ranks;
 
   int GetRowCount() const { return microbatch_size * sequence_length; }
   // Each sequence has one more token than rows: the last row's target.

@@ -56,6 +56,7 @@ CodecParameters ConvertCodecParameters(const CodecContext& context,
   }
   if (!context.layout.IsCompressed()) return parameters;
 
+  parameters.token_averages.AssignFrom(parent.parameters.token_averages);
   const bool keeps_rank = context.rank() == parent_context.rank();
   if (!keeps_rank) parameters.projector = ResizeProjector(context, parent, pool);
   for (const DirectionIndex index : kDirectionIndices) {

@@ -122,6 +122,24 @@ std::vector<int32_t> TokenAverages::ListTokens() const {
   return list;
 }
 
+void TokenAverages::AssignFrom(const TokenAverages& source) {
+  if (means.row_count() == 0 || source.means.row_count() == 0) return;
+  frequencies = CopyMatrix(source.frequencies);
+  const std::vector<int32_t> source_rows =
+      IndexTokens(source.ListTokens(), frequencies.column_count());
+  const std::vector<int32_t> selected =
+      SelectFrequentTokens(frequencies.span(), tokens.column_count());
+  const size_t source_shared_row = source.tokens.column_count();
+  for (size_t row = 0; row <= selected.size(); ++row) {
+    const bool is_shared = row == selected.size();
+    const size_t source_row = is_shared ? source_shared_row : source_rows[selected[row]];
+    std::ranges::copy(source.means.view().GetRowSpan(source_row), means.view().GetRow(row));
+    weights(0, row) =
+        is_shared || source_row != source_shared_row ? source.weights(0, source_row) : 0;
+    if (!is_shared) tokens(0, row) = static_cast<float>(selected[row]);
+  }
+}
+
 void TokenAverages::Update(const TokenMeans& version, const Matrix<float>& expansion,
                            const Matrix<float>& step_frequencies,
                            const Matrix<float>& remainder_sums, ThreadPool& pool) {

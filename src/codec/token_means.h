@@ -59,6 +59,8 @@ struct TokenAverages {
   static TokenAverages CreateZero(const PipelineShape& shape, int mean_count);
 
   std::vector<int32_t> ListTokens() const;
+  // Fills the rows with the most frequent tokens of `source`, which may have more or fewer.
+  void AssignFrom(const TokenAverages& source);
   // Applies one step's terms, which were measured against `version`, and gives the rows to the most
   // frequent tokens. `expansion` (hidden_size x rank) maps the version's coordinates back.
   void Update(const TokenMeans& version, const Matrix<float>& expansion,

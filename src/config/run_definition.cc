@@ -29,7 +29,8 @@ std::vector<Setting> ListStoredSettings(RunDefinition& definition) {
                    {"fork_commit", &origin.fork.commit_digest, 0, 0, {}, "\"\""},
                    {"fork_token_count", &origin.fork.token_count, 0, kMaxCount, {}, "0"},
                    {"fork_data_position", &origin.fork.data_position, 0, kMaxCount, {}, "0"},
-                   {"fork_state_sizes", &origin.fork.state_sizes_bytes, 0, kMaxCount, {}, "[]"}});
+                   {"fork_state_sizes", &origin.fork.state_sizes_bytes, 0, kMaxCount, {}, "[]"},
+                   {"fork_ranks", &origin.fork.ranks, 0, 1 << 15, {}, "[]"}});
   return settings;
 }
 
@@ -151,7 +152,8 @@ PipelineShape RunDefinition::GetPipelineShape() const {
           .microbatch_count = training.microbatches,
           .microbatch_size = training.microbatch_size,
           .sequence_length = training.sequence_length,
-          .update_delay = training.update_delay};
+          .update_delay = training.update_delay,
+          .parent_ranks = origin.fork.ranks};
 }
 
 StageShape RunDefinition::GetStageShape(Stage stage) const {

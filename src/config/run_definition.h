@@ -84,6 +84,7 @@ struct ForkPoint {
   int64_t token_count = 0;    // Tokens trained on up to `step`.
   int64_t data_position = 0;  // Tokens of the training data that were read or skipped up to `step`.
   std::vector<double> state_sizes_bytes;  // For each stage, a bound on its state after `step`.
+  std::vector<int> ranks;                 // PipelineShape::parent_ranks.
 };
 
 // The part of a definition that is not configured.

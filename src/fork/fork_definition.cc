@@ -41,6 +41,17 @@ void CheckAnchorsAreUnchanged(const StageContext& parent, const StageContext& fo
       fork.stage);
 }
 
+std::vector<int> ListSubspaceRanks(const RunDefinition& definition) {
+  const CompressionLayout layout =
+      ResolveCompression(definition.compression, definition.GetPipelineShape());
+  std::vector<int> ranks;
+  ranks.reserve(layout.boundaries.size());
+  for (const BoundaryLayout& boundary : layout.boundaries) {
+    ranks.push_back(boundary.IsSubspace() ? boundary.rank : 0);
+  }
+  return ranks;
+}
+
 void CheckSteps(const Config& config, const RunDefinition& parent, Step fork_step) {
   const TrainingSettings& training = config.definition.training;
   if (Step(training.steps) < fork_step) {
@@ -87,7 +98,16 @@ RunRecord CreateFork(const RunHistory& history, const RunCommit& commit, Config 
     inherited.origin.fork.state_sizes_bytes.push_back(
         static_cast<double>(GetMaxStateSizeBytes(parent_stages.back())));
   }
+  inherited.origin.fork.ranks = ListSubspaceRanks(*parent);
   ResolveDefinition(config, &inherited);
+  // Subspaces cannot be added to a trained model, but a standard model's boundaries can compress.
+  const auto has_subspace = [](const RunDefinition& definition) {
+    return std::ranges::any_of(ListSubspaceRanks(definition), [](int rank) { return rank > 0; });
+  };
+  if (!has_subspace(*parent) && has_subspace(config.definition)) {
+    inherited.compression.standard_model = true;
+    ResolveDefinition(config, &inherited);
+  }
 
   CheckModelIsUnchanged(*parent, config.definition);
   CheckSteps(config, *parent, step);

@@ -124,6 +124,24 @@ def test_continues_from_the_whole_state_with_other_settings(run, settings, monke
     check_success(run_farpipe("export", run.directory / "train", "--output", "model"))
 
 
+@pytest.mark.parametrize("is_standard, parent_ratio, ratio", [
+    (False, 4, 2), (False, 3, 4), (False, 4, 1), (False, 1, 3), (True, 3, 4), (True, 4, 1)])
+def test_changing_the_ratio_keeps_the_loss_within_one_percent(run, is_standard, parent_ratio,
+                                                              ratio):
+    run.configure([], {**ALL_SNAPSHOTS, "training.sequence_length": 128, "training.steps": 25,
+                       "compression.quantizer": "", "compression.rank": 0, "compression.bits": 0})
+    parent = train_commits(run, settings={"compression.ratio": parent_ratio,
+                                          "compression.standard_model": is_standard})
+    fork = train_commits(run, "train", 15, {"compression.ratio": ratio})
+    assert fork[15]["loss"] != parent[15]["loss"]
+    assert [commit["loss"] for commit in fork] == pytest.approx(
+        [commit["loss"] for commit in parent], rel=0.01)
+    assert json.loads((run.directory / "train/summary.json").read_text())[
+        "min_compression_ratio"] > 0.95 * ratio
+    unchanged = train_commits(run, "train", 20)
+    assert list_losses(unchanged) == list_losses(fork)
+
+
 @pytest.mark.parametrize("fork_step, settings, message", [
     (11, {}, r"not retained; the steps available to --fork-at are \[5, 10, 15, 20, 25, 29, 30\]"),
     (31, {}, "the last commit is step 30"),
