@@ -21,7 +21,7 @@ using std::chrono::seconds;
 inline constexpr Duration kRefreshInterval = seconds(2);
 // A level-triggered message that has not been refreshed for this long is void.
 inline constexpr Duration kMessageLifetime = 4 * kRefreshInterval;
-// Updates run at most this many steps ahead of the last commit.
+// Updates run at most this many steps ahead of the last agreed step.
 inline constexpr int kMaxUncommittedSteps = 2;
 // The steps of which a worker can hold checkpoints besides the retained ones: the uncommitted
 // steps, one that waits for its deletion, the newest mirrored snapshot and the one that is being

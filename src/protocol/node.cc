@@ -69,7 +69,7 @@ struct Node::Implementation {
   // The values that the previous round saw.
   Digest epoch;
   uint64_t membership_version = 0;
-  Step commit_step;
+  Step agreed_step;
   Time next_tick_time = Time::min();
   Time next_reconcile_time = Time::min();
   Time next_leader_time = Time::min();
@@ -141,7 +141,7 @@ void Node::Implementation::DispatchPacket(Packet packet, const SharedBytes& payl
       [&](const Gossip& gossip) {
         invalidations.Merge(gossip.invalidations);
         termination.OnGossip(source, gossip);
-        ledger.OnPeerCommitStep(source, gossip.commit_step);
+        ledger.OnPeerAgreedStep(source, gossip.agreed_step);
         overlay.OnMembershipDigest(source, gossip.membership_digest);
       },
       [&](const CommitUpdate& update) { ledger.OnUpdate(source, update); },
@@ -223,7 +223,7 @@ void Node::Implementation::Reconcile() {
   }
   metadata.Advance();
   needs_reconcile |= context.hosted_stages != previous_stages;
-  overlay.PublishGossip(ledger.GetCommitStep(), invalidations.List());
+  overlay.PublishGossip(ledger.GetAgreedStep(), invalidations.List());
   status.Advance();
 }
 
@@ -250,7 +250,7 @@ Time Node::Implementation::AdvanceCoordinator() {
     return Time::max();
   }
   if (!coordinator) coordinator.emplace(context, overlay, inboxes);
-  return coordinator->Advance(ledger.GetCommitStep());
+  return coordinator->Advance(ledger.GetAgreedStep());
 }
 
 Time Node::Implementation::RunRound() {
@@ -264,7 +264,7 @@ Time Node::Implementation::RunRound() {
   if (std::exchange(membership_version, membership.GetVersion()) != membership.GetVersion()) {
     MarkAllChanged();
   }
-  if (std::exchange(commit_step, ledger.GetCommitStep()) != ledger.GetCommitStep()) {
+  if (std::exchange(agreed_step, ledger.GetAgreedStep()) != ledger.GetAgreedStep()) {
     MarkAllChanged();
     next_leader_time = context.now;  // Updates may be waiting for the new base step.
   }
@@ -272,7 +272,7 @@ Time Node::Implementation::RunRound() {
   DispatchLoopbackPackets();
   if (context.now >= next_leader_time) AdvanceLeaders();
   DispatchLoopbackPackets();
-  needs_reconcile |= epoch != context.epoch || commit_step != ledger.GetCommitStep();
+  needs_reconcile |= epoch != context.epoch || agreed_step != ledger.GetAgreedStep();
   return overlay_time;
 }
 

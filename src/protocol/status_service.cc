@@ -125,7 +125,7 @@ void StatusService::AddSilentWorkers(RunStatus& status) const {
 
 const StatusReply* StatusService::AddStageReplies(RunStatus& status,
                                                   std::vector<Stage>& missing_stages) const {
-  const Step commit_step = ledger_.GetCommitStep();
+  const Step agreed_step = ledger_.GetAgreedStep();
   // A stage that is blocked explains the others' waits. Otherwise gradients flow backwards, so the
   // last stage that is waiting does.
   const StatusReply* cause = nullptr;
@@ -142,7 +142,7 @@ const StatusReply* StatusService::AddStageReplies(RunStatus& status,
       status.stages.push_back(reply->stage);
       status.workers.insert(status.workers.end(), reply->workers.begin(), reply->workers.end());
       // A reply from before the last commit describes a wait that has ended.
-      if (reply->base_step < commit_step && !reply->is_replaying) {
+      if (reply->base_step < agreed_step && !reply->is_replaying) {
         status.stages.back().waiting_for.clear();
       } else if (!reply->stage.waiting_for.empty() && (cause == nullptr || !cause->is_blocked)) {
         cause = reply;
@@ -169,7 +169,7 @@ void StatusService::DescribeEnd(const std::vector<Stage>& missing_stages, RunSta
 
 RunStatus StatusService::GetStatus(bool polls_leaders) {
   if (polls_leaders) poll_until_ = context_.now + kPollDuration;
-  const Step commit_step = ledger_.GetCommitStep();
+  const Step agreed_step = ledger_.GetAgreedStep();
   RunStatus status{context_.GetName(), context_.options.run_id, context_.GetFinalStep()};
   if (const CommitRecord* record = ledger_.FindRecord(ledger_.GetCommittedStep()))
     status.last_commit = *record;
@@ -181,21 +181,21 @@ RunStatus StatusService::GetStatus(bool polls_leaders) {
   AddConditionsAndLinks(overlay_.membership(), status);
 
   status.phase = "training";
-  if (!disk_.IsOpen() && (commit_step == Step(0) || ledger_.IsFetching())) {
+  if (!disk_.IsOpen() && (agreed_step == Step(0) || ledger_.IsFetching())) {
     // The last commit is unknown until the log has been read, or fetched from a peer.
     status.last_commit.reset();
     status.phase = kStartingPhase;
     status.waiting_for =
         fmt::format("worker {} is opening its state directory{}{}", context_.GetName(),
                     disk_.IsReady() ? ": " : "", disk_.GetError());
-  } else if (commit_step >= context_.GetFinalStep()) {
+  } else if (agreed_step >= context_.GetFinalStep()) {
     DescribeEnd(missing_stages, status);
   } else if (!missing_stages.empty()) {
     status.phase = "stalled";
     status.waiting_for = fmt::format("step {} is waiting for a reachable replica of stage {}",
-                                     commit_step + 1, fmt::join(missing_stages, ", stage "));
+                                     agreed_step + 1, fmt::join(missing_stages, ", stage "));
   } else if (cause == nullptr) {
-    status.waiting_for = fmt::format("step {} is in progress", commit_step + 1);
+    status.waiting_for = fmt::format("step {} is in progress", agreed_step + 1);
   } else {
     if (cause->is_replaying) status.phase = "replaying";
     status.waiting_for = fmt::format("{}step {}: stage {} is waiting for {}",

@@ -17,7 +17,7 @@ void Termination::OnGossip(const WorkerName& peer, const Gossip& gossip) {
   if (Gossip* known = FindOrNull(neighbor_gossip_, peer)) {
     // A neighbour that missed the end may need many requests for the commit log.
     const bool is_fetching =
-        gossip.commit_step > known->commit_step && gossip.commit_step < ledger_.GetCommitStep();
+        gossip.agreed_step > known->agreed_step && gossip.agreed_step < ledger_.GetAgreedStep();
     if (is_fetching && context_.is_final_step_mirrored) linger_start_time_ = context_.now;
     *known = gossip;
   }
@@ -69,7 +69,7 @@ void Termination::WriteFinishedMarker() {
 
 bool Termination::HasLaggingNeighbor() const {
   return std::any_of(neighbor_gossip_.begin(), neighbor_gossip_.end(), [&](const auto& entry) {
-    return entry.second.commit_step < ledger_.GetCommitStep() ||
+    return entry.second.agreed_step < ledger_.GetAgreedStep() ||
            (context_.is_final_step_mirrored && !entry.second.is_final_step_mirrored);
   });
 }

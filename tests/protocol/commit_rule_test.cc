@@ -53,9 +53,9 @@ struct Facts {
     for (auto& [sample, results] : GetStep().results) results.erase("b");
   }
 
-  void AddJoiner(std::optional<Step> solo_commit_step, std::optional<Step> joiner_step) {
+  void AddJoiner(std::optional<Step> solo_agreed_step, std::optional<Step> joiner_step) {
     ForgetB();
-    evidence.replicas.front().solo_commit_step = solo_commit_step;
+    evidence.replicas.front().solo_agreed_step = solo_agreed_step;
     evidence.replicas.push_back({"c", joiner_step});
   }
 

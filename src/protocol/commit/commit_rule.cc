@@ -61,8 +61,8 @@ const WorkerName* FindUnauditedReplica(const StageEvidence& evidence, Step step)
   const auto has_parent = [&](const auto& replica) { return replica.state_step >= step - 1; };
   if (std::count_if(replicas.begin(), replicas.end(), has_parent) != 1) return nullptr;
   const ReplicaEvidence& current = *std::find_if(replicas.begin(), replicas.end(), has_parent);
-  if (!current.solo_commit_step) return nullptr;
-  const Step solo_step = *current.solo_commit_step;
+  if (!current.solo_agreed_step) return nullptr;
+  const Step solo_step = *current.solo_agreed_step;
   Step joiner_step = solo_step;
   for (const ReplicaEvidence& replica : replicas) {
     if (&replica != &current)

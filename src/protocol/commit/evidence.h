@@ -19,7 +19,7 @@ using ResultsByWorker = std::map<WorkerName, TaskResult>;
 struct ReplicaEvidence {
   WorkerName name;
   std::optional<Step> state_step;        // Its newest usable state; empty if it has reported none.
-  std::optional<Step> solo_commit_step;  // See Inventory::solo_commit_step.
+  std::optional<Step> solo_agreed_step;  // See Inventory::solo_agreed_step.
 };
 
 // One candidate for the stage's state after a step.

@@ -22,12 +22,12 @@ std::set<Step> ListCommonSteps(const std::vector<const StageSummary*>& summaries
 
 RetentionLimits ComputeRetentionLimits(const RetentionPolicy& policy,
                                        const std::vector<const StageSummary*>& summaries,
-                                       Step commit_step, const RetentionLimits& previous) {
+                                       Step agreed_step, const RetentionLimits& previous) {
   std::set<Step> available =
-      ListCommonSteps(summaries, &StageSummary::available_steps, commit_step);
+      ListCommonSteps(summaries, &StageSummary::available_steps, agreed_step);
   RetentionLimits limits{
       *available.rbegin(),
-      *ListCommonSteps(summaries, &StageSummary::mirrored_steps, commit_step).rbegin()};
+      *ListCommonSteps(summaries, &StageSummary::mirrored_steps, agreed_step).rbegin()};
   std::erase_if(available, [&](Step step) {
     return step <= limits.mirrored_step || !policy.IsSnapshotStep(step);
   });

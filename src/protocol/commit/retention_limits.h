@@ -12,7 +12,7 @@ namespace farpipe {
 // is mirrored, so that a slow link completes some snapshot in every stage.
 RetentionLimits ComputeRetentionLimits(const RetentionPolicy& policy,
                                        const std::vector<const StageSummary*>& summaries,
-                                       Step commit_step, const RetentionLimits& previous);
+                                       Step agreed_step, const RetentionLimits& previous);
 
 // Whether a worker whose own commit log ends at `log_end` keeps the checkpoints of `step`.
 bool IsRetainedByWorker(const RetentionPolicy& policy, const RetentionLimits& limits, Step log_end,

@@ -16,7 +16,7 @@ void StageCommitter::CollectStates() {
   inboxes_.inventories.ForEach([&](const Presence& worker, const Inventory& inventory) {
     if (inventory.stage != stage_ || inventory.epoch != context_.epoch) return;
     for (const auto& [info, epoch] : inventory.checkpoints) {
-      if (info.stage == stage_ && info.step > ledger_.GetCommitStep() && epoch == context_.epoch) {
+      if (info.stage == stage_ && info.step > ledger_.GetAgreedStep() && epoch == context_.epoch) {
         get_state(info).disk_holders[worker.name] = worker.site;
       }
     }
@@ -35,7 +35,7 @@ void StageCommitter::CollectReplicas() {
     const Inventory* inventory = inboxes_.inventories.Find(worker->name);
     if (inventory != nullptr && inventory->stage == stage_ && inventory->epoch == context_.epoch) {
       replica.state_step = inventory->GetUsableStep(base_step_);
-      replica.solo_commit_step = inventory->solo_commit_step;
+      replica.solo_agreed_step = inventory->solo_agreed_step;
     }
     const Progress* progress = inboxes_.progress.Find(worker->name);
     if (progress == nullptr || progress->stage != stage_ || progress->epoch != context_.epoch)
@@ -55,7 +55,7 @@ void StageCommitter::CollectReplicas() {
 void StageCommitter::CollectEvidence(Step base_step) {
   base_step_ = base_step;
   std::map<Step, StepEvidence>& steps = evidence_.steps;
-  steps.erase(steps.begin(), steps.upper_bound(ledger_.GetCommitStep()));
+  steps.erase(steps.begin(), steps.upper_bound(ledger_.GetAgreedStep()));
   for (auto& [step, step_evidence] : steps) {
     for (auto& [digest, state] : step_evidence.states) state.disk_holders.clear();
   }
@@ -85,8 +85,8 @@ ReceiptDecision StageCommitter::DecideStep(Step step) const {
 
 std::map<Step, StageReceipt> StageCommitter::IssueReceipts() const {
   std::map<Step, StageReceipt> receipts;
-  const Step commit_step = ledger_.GetCommitStep();
-  for (Step step = commit_step + 1; step <= commit_step + kMaxUncommittedSteps; ++step) {
+  const Step agreed_step = ledger_.GetAgreedStep();
+  for (Step step = agreed_step + 1; step <= agreed_step + kMaxUncommittedSteps; ++step) {
     ReceiptDecision decision = DecideStep(step);
     if (auto* receipt = std::get_if<StageReceipt>(&decision)) receipts[step] = std::move(*receipt);
   }
@@ -95,11 +95,11 @@ std::map<Step, StageReceipt> StageCommitter::IssueReceipts() const {
 
 std::optional<CommitProposal> StageCommitter::ProposeCommit(
     const std::vector<const StageReceipt*>& receipts) {
-  const Step commit_step = ledger_.GetCommitStep();
+  const Step agreed_step = ledger_.GetAgreedStep();
   try {
-    return DecideCommit(*context_.options.definition, ledger_.FindRecord(commit_step), receipts);
+    return DecideCommit(*context_.options.definition, ledger_.FindRecord(agreed_step), receipts);
   } catch (const Error& error) {
-    dispute_ = {commit_step + 1, error.what()};
+    dispute_ = {agreed_step + 1, error.what()};
     return std::nullopt;
   }
 }
@@ -130,7 +130,7 @@ bool StageCommitter::ResolveDisputes(bool is_tie_break_ordered) {
 
 std::string StageCommitter::DescribeWait() const {
   if (dispute_) return "a third result, because " + dispute_->description;
-  const ReceiptDecision decision = DecideStep(ledger_.GetCommitStep() + 1);
+  const ReceiptDecision decision = DecideStep(ledger_.GetAgreedStep() + 1);
   const auto* missing = std::get_if<MissingEvidence>(&decision);
   if (missing == nullptr || *missing == MissingEvidence::kState) return "";
   return std::string(DescribeMissingEvidence(*missing));

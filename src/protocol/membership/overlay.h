@@ -61,7 +61,7 @@ class Overlay {
     publisher_.Publish(destination, std::move(message));
   }
   // Publishes the membership digest and these values to all neighbours.
-  void PublishGossip(Step commit_step, const std::set<Invalidation>& invalidations);
+  void PublishGossip(Step agreed_step, const std::set<Invalidation>& invalidations);
   // Call it after all that may send. Returns the time at which it has more to do.
   Time FlushBundles() { return router_.FlushBundles(); }
   // Serves the links first, because this worker's own chunks return credit by loopback.
@@ -76,8 +76,8 @@ class Overlay {
   }
   // The same for SendThroughGateways.
   uint64_t GetGatewayRouteVersion(const WorkerName& destination) const;
-  // The last commit of PublishGossip.
-  Step GetCommitStep() const { return gossip_.commit_step; }
+  // The last agreed step of PublishGossip.
+  Step GetAgreedStep() const { return gossip_.agreed_step; }
   // The bounded subset of neighbours that floods go to.
   std::vector<WorkerName> ListFloodPeers() const { return link_state_.ListFloodPeers(); }
   std::vector<WorkerName> ListNeighbors() const;

@@ -24,10 +24,10 @@ struct Invalidation {
 // Lets a neighbour find out what it has missed.
 struct Gossip {
   Digest membership_digest;
-  Step commit_step;
+  Step agreed_step;
   std::set<Invalidation> invalidations;
   bool is_final_step_mirrored = false;
-  FARPIPE_MESSAGE(Gossip, membership_digest, commit_step, invalidations, is_final_step_mirrored)
+  FARPIPE_MESSAGE(Gossip, membership_digest, agreed_step, invalidations, is_final_step_mirrored)
 };
 
 // The record of a step on which all stages agree.

@@ -41,7 +41,7 @@ struct HeldState {
 struct Inventory {
   Stage stage;
   Digest epoch;
-  Step commit_step;
+  Step agreed_step;
   std::vector<CheckpointEntry> checkpoints;
   std::vector<HeldState> states;    // In memory, of consecutive steps.
   std::map<Step, uint64_t> totals;  // Complete update inputs, with the plan version that made them.
@@ -51,9 +51,9 @@ struct Inventory {
   bool is_overloaded = false;
   bool has_slow_copy = false;  // Its disk has held up a copy for runtime.disk_timeout_ms in all.
   // The last commit after which it was its stage's only reachable replica, in this epoch.
-  std::optional<Step> solo_commit_step;
-  FARPIPE_MESSAGE(Inventory, stage, epoch, commit_step, checkpoints, states, totals,
-                  incoming_states, is_overloaded, has_slow_copy, solo_commit_step)
+  std::optional<Step> solo_agreed_step;
+  FARPIPE_MESSAGE(Inventory, stage, epoch, agreed_step, checkpoints, states, totals,
+                  incoming_states, is_overloaded, has_slow_copy, solo_agreed_step)
 
   // Returns its newest state in memory, if its states begin at or before `base_step`.
   std::optional<Step> GetUsableStep(Step base_step) const {

@@ -36,7 +36,7 @@ struct StageReceipt {
 struct StageSummary {
   Stage stage;
   Digest epoch;
-  Step commit_step;
+  Step agreed_step;
   bool replaying = false;
   std::set<Step> available_steps;
   std::set<Step> mirrored_steps;
@@ -46,7 +46,7 @@ struct StageSummary {
   // one's.
   std::map<Step, Placement> forward_placements;
   std::map<Step, Placement> backward_placements;
-  FARPIPE_MESSAGE(StageSummary, stage, epoch, commit_step, replaying, available_steps,
+  FARPIPE_MESSAGE(StageSummary, stage, epoch, agreed_step, replaying, available_steps,
                   mirrored_steps, mirroring_step, receipts, forward_placements, backward_placements)
 };
 

@@ -47,7 +47,7 @@ void LeaderReporter::PublishReports() {
     // What a hung disk holds cannot be read, and must not keep the others from replaying it.
     if (!disk_.IsHung()) inventory.checkpoints = archive_.ListValid(stage);
     if (const Replica* replica = FindOrNull(replicas_.replicas(), stage)) {
-      inventory.commit_step = ledger_.GetCommitStep();
+      inventory.agreed_step = ledger_.GetAgreedStep();
       replica->AddToInventory(inventory);
       inventory.incoming_states = replicas_.fetcher().ListIncomingStates();
     }

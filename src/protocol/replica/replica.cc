@@ -21,7 +21,7 @@ Replica::Replica(Context& context, Stage stage, ObjectReceiver& receiver, StateF
 
 void Replica::EnterEpoch() {
   orders_ = {.base_step = orders_.base_step};
-  first_commit_step_ = solo_commit_step_ = std::nullopt;
+  first_agreed_step_ = solo_agreed_step_ = std::nullopt;
   steps_.clear();
   reductions_.clear();
   codecs_.DropThrough(Step(std::numeric_limits<int64_t>::max()));
@@ -192,10 +192,10 @@ std::optional<ComputeJob> Replica::CreateTaskJob(size_t budget_bytes) {
 
 // Every worker is alone until it has met its peers, so that counts only after a further commit.
 void Replica::ObserveReplicaCount(size_t replica_count) {
-  const Step commit_step = ledger_.GetCommitStep();
-  if (states_.Find(commit_step) == nullptr) return;
-  if (!first_commit_step_) first_commit_step_ = commit_step;
-  if (replica_count == 1 && commit_step > *first_commit_step_) solo_commit_step_ = commit_step;
+  const Step agreed_step = ledger_.GetAgreedStep();
+  if (states_.Find(agreed_step) == nullptr) return;
+  if (!first_agreed_step_) first_agreed_step_ = agreed_step;
+  if (replica_count == 1 && agreed_step > *first_agreed_step_) solo_agreed_step_ = agreed_step;
 }
 
 void Replica::Advance(const std::set<ObjectKey>& demand, Archive& archive) {
@@ -236,7 +236,7 @@ RemainingWork Replica::EstimateRemainingWork(Step step) const {
 
 void Replica::AddToInventory(Inventory& inventory) const {
   inventory.states = states_.ListHeld();
-  inventory.solo_commit_step = solo_commit_step_;
+  inventory.solo_agreed_step = solo_agreed_step_;
   for (const auto& [step, reduction] : reductions_) {
     if (reduction.IsComplete()) inventory.totals[step] = reduction.GetPlanVersion();
   }

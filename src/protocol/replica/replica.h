@@ -28,7 +28,7 @@ class Replica {
   SharedBytes FindObject(const ObjectKey& key);
   void Discard(const ObjectKey& key);
 
-  // Maintains Inventory::solo_commit_step.
+  // Maintains Inventory::solo_agreed_step.
   void ObserveReplicaCount(size_t replica_count);
   // Applies the orders. `demand` holds the objects that subscribers are waiting for.
   void Advance(const std::set<ObjectKey>& demand, Archive& archive);
@@ -65,8 +65,8 @@ class Replica {
   const JobRunner& runner_;
   const size_t activation_size_bytes_;
   // The last commit when it first had the committed state in this epoch.
-  std::optional<Step> first_commit_step_;
-  std::optional<Step> solo_commit_step_;
+  std::optional<Step> first_agreed_step_;
+  std::optional<Step> solo_agreed_step_;
   Orders orders_;
   std::optional<ComputeJob> load_job_;
   StateChain states_;

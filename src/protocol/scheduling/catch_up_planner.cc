@@ -137,7 +137,7 @@ Step CatchUpPlanner::AddOrders(const StageView& view, const ReplicaView& replica
     state_step = orders.load ? orders.load->info.step : view.base_step;
   } else if (const StateView* next = FindOrNull(view.states, *state_step + 1);
              next != nullptr &&
-             *state_step < std::min(view.commit_step, view.base_step + kMaxUncommittedSteps) &&
+             *state_step < std::min(view.agreed_step, view.base_step + kMaxUncommittedSteps) &&
              !view.totals.contains(*state_step + 1)) {
     // Only committed states are loaded: the commit rule counts the replicas that compute a state.
     if (!AwaitsSiteCopy(view, replica, next->info)) {

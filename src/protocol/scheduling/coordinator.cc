@@ -102,11 +102,11 @@ void Coordinator::UpdateLinks(ClusterModel& cluster) {
 
 // A stage is added at once. It is dropped after runtime.rebalance_delay_ms, or at once before the
 // first commit, and only when all replicas that replace it are current.
-Hosting Coordinator::UpdateHosting(const Snapshot& snapshot, Step commit_step) {
+Hosting Coordinator::UpdateHosting(const Snapshot& snapshot, Step agreed_step) {
   const Duration delay = milliseconds(context_.options.settings.rebalance_delay_ms);
   Hosting ordered =
       ChooseHosting(snapshot.cluster, snapshot.hosted,
-                    snapshot.is_measured && commit_step > Step(0) && delay > Duration());
+                    snapshot.is_measured && agreed_step > Step(0) && delay > Duration());
   std::set<int> unsettled_stages;
   for (size_t worker = 0; worker < ordered.size(); ++worker) {
     for (const int stage : ordered[worker]) {
@@ -121,7 +121,7 @@ Hosting Coordinator::UpdateHosting(const Snapshot& snapshot, Step commit_step) {
       if (ordered[worker].contains(stage)) continue;
       const auto entry = *previous_times.try_emplace({name, stage}, context_.now).first;
       surplus_times_.insert(entry);
-      const bool is_due = commit_step == Step(0) || context_.now >= entry.second + delay;
+      const bool is_due = agreed_step == Step(0) || context_.now >= entry.second + delay;
       if (!is_due || unsettled_stages.contains(stage)) ordered[worker].insert(stage);
     }
     if (ordered[worker] != snapshot.hosted[worker]) {
@@ -190,12 +190,12 @@ void Coordinator::UpdateShares(const Snapshot& snapshot, const Hosting& ordered)
   }
 }
 
-Time Coordinator::Advance(Step commit_step) {
+Time Coordinator::Advance(Step agreed_step) {
   if (context_.now < next_time_) return next_time_;
   Snapshot snapshot = TakeSnapshot();
   UpdateLinks(snapshot.cluster);
   next_time_ = context_.now + kMinInterval + kIntervalPerWorker * std::ssize(snapshot.workers);
-  const Hosting ordered = UpdateHosting(snapshot, commit_step);
+  const Hosting ordered = UpdateHosting(snapshot, agreed_step);
   if (snapshot.is_complete && HasStoppedGrowing(snapshot)) UpdateShares(snapshot, ordered);
   for (const StageShares& stage : shares_) {
     if (const Presence* leader = overlay_.membership().FindLeader(stage.stage)) {

@@ -16,7 +16,7 @@ class Coordinator {
   Coordinator(const Context& context, Overlay& overlay, const StageInboxes& inboxes);
 
   // Returns the time before which further calls do nothing.
-  Time Advance(Step commit_step);
+  Time Advance(Step agreed_step);
 
  private:
   // The ready workers, with one element each in every member.
@@ -33,7 +33,7 @@ class Coordinator {
   Snapshot TakeSnapshot() const;
   void UpdateLinks(ClusterModel& cluster);
   // Returns the stages that each worker is to host.
-  Hosting UpdateHosting(const Snapshot& snapshot, Step commit_step);
+  Hosting UpdateHosting(const Snapshot& snapshot, Step agreed_step);
   // With many microbatches, the first step waits until no further replica has joined for a while.
   // Otherwise the first few would take all of it.
   bool HasStoppedGrowing(const Snapshot& snapshot);

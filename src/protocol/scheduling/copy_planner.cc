@@ -146,8 +146,8 @@ void CopyPlanner::SelectSnapshot(const StageView& view, const RetentionLimits& l
   }
   const auto needs_mirror = [&](Step step) {
     const StateView* state = FindOrNull(view.states, step);
-    return context_.retention.IsRetainedSnapshot(step, view.commit_step) &&
-           step <= view.commit_step && state != nullptr && !IsMirrored(*state);
+    return context_.retention.IsRetainedSnapshot(step, view.agreed_step) &&
+           step <= view.agreed_step && state != nullptr && !IsMirrored(*state);
   };
   if (mirroring_step_ && needs_mirror(*mirroring_step_)) return;
   mirroring_step_.reset();
@@ -160,7 +160,7 @@ std::map<WorkerName, std::vector<StateSource>> CopyPlanner::PlanCopies(
     const StageView& view, const RetentionLimits& limits) {
   UpdateTargetConditions(view);
   SelectSnapshot(view, limits);
-  save_times_.erase(save_times_.begin(), save_times_.upper_bound(view.commit_step));
+  save_times_.erase(save_times_.begin(), save_times_.upper_bound(view.agreed_step));
   std::map<WorkerName, std::vector<StateSource>> copies;
   for (const auto& [step, state] : view.states) {
     const bool mirrors = step == mirroring_step_;
@@ -172,8 +172,8 @@ std::map<WorkerName, std::vector<StateSource>> CopyPlanner::PlanCopies(
     // A disk that is slow, but within its timeout, must not set the rate of commits.
     Holders slow_holders;
     bool needs_site = mirrors;
-    if (step >= view.commit_step) UpdateSlowDisks(view, state);
-    if (step > view.commit_step) {
+    if (step >= view.agreed_step) UpdateSlowDisks(view, state);
+    if (step > view.agreed_step) {
       slow_holders = holders;
       std::erase_if(holders, [&](const Presence* holder) {
         return slow_disks_.contains(holder->name) && !ContainsValue(state.disk_holders, holder);
@@ -186,7 +186,7 @@ std::map<WorkerName, std::vector<StateSource>> CopyPlanner::PlanCopies(
       copies[target->name].push_back(state.CreateSource(*target));
       holders.push_back(target);
     }
-    if (step <= view.commit_step) continue;
+    if (step <= view.agreed_step) continue;
     if (const Presence* target = FindHedgeTarget(view, state, holders, slow_holders)) {
       copies[target->name].push_back(state.CreateSource(*target));
     }

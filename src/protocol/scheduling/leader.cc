@@ -40,11 +40,11 @@ bool Leader::IsInformed(const StageView& view) {
   const bool has_reports =
       report_gate_.Update(context_.now, view.replica_count, view.has_all_reports && !is_alone,
                           ComputeBatchingDelay(context_, overlay_.membership()));
-  return has_reports && view.reported_commit_step <= view.commit_step;
+  return has_reports && view.reported_agreed_step <= view.agreed_step;
 }
 
 StageSummary Leader::SummarizeStates(const StageView& view) const {
-  StageSummary summary{stage_, context_.epoch, view.commit_step};
+  StageSummary summary{stage_, context_.epoch, view.agreed_step};
   for (const auto& [step, state] : view.states) {
     summary.available_steps.insert(step);
     if (context_.retention.IsSnapshotStep(step) && copy_planner_.IsMirrored(state)) {

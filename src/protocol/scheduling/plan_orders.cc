@@ -64,7 +64,7 @@ void AddRoutes(const Context& context, const StageView& view, const StepPlan& pl
     owner.tasks.routes[route].Insert(Microbatch(index));
     owner.reduction.own.Insert(Microbatch(index));
   }
-  if (!context.NeedsValidation(plan.step()) || plan.step() <= view.commit_step) return;
+  if (!context.NeedsValidation(plan.step()) || plan.step() <= view.agreed_step) return;
   for (int index = 0; index < context.GetTraining().validation_microbatches; ++index) {
     const int position = index % microbatch_count;
     orders[plan.forward_senders()[position]].tasks.validation_routes[Microbatch(index)] = {

@@ -22,20 +22,20 @@ std::vector<const StageSummary*> RunTracker::ListSummaries(const StageSummary& o
 }
 
 void RunTracker::Update(const StageSummary& own_summary) {
-  const Step commit_step = ledger_.GetCommitStep();
-  if (std::exchange(last_commit_step_, commit_step) != commit_step) unavailable_since_.reset();
+  const Step agreed_step = ledger_.GetAgreedStep();
+  if (std::exchange(last_agreed_step_, agreed_step) != agreed_step) unavailable_since_.reset();
   const std::vector<const StageSummary*> summaries = ListSummaries(own_summary);
   if (summaries.empty()) {
     unavailable_since_.reset();
     return;
   }
-  limits_ = ComputeRetentionLimits(context_.retention, summaries, commit_step, limits_);
+  limits_ = ComputeRetentionLimits(context_.retention, summaries, agreed_step, limits_);
   const Step common_step = limits_.common_step;
 
   bool is_lagging = false;
   bool others_replay = false;
   for (const StageSummary* summary : summaries) {
-    is_lagging = is_lagging || summary->commit_step > commit_step;
+    is_lagging = is_lagging || summary->agreed_step > agreed_step;
     others_replay = others_replay || (summary != &own_summary && summary->replaying);
   }
   // Going back discards work in memory, so a report that is only late must not cause it.
@@ -48,14 +48,14 @@ void RunTracker::Update(const StageSummary& own_summary) {
     if (is_lagging || !(has_waited || (others_replay && !replay_step_))) return;
   }
   unavailable_since_.reset();
-  replay_step_ = common_step < commit_step ? std::optional(common_step) : std::nullopt;
+  replay_step_ = common_step < agreed_step ? std::optional(common_step) : std::nullopt;
 }
 
 std::vector<const StageReceipt*> RunTracker::ListNextReceipts(
     const StageSummary& own_summary) const {
   std::vector<const StageReceipt*> receipts;
   for (const StageSummary* summary : ListSummaries(own_summary)) {
-    receipts.push_back(FindOrNull(summary->receipts, ledger_.GetCommitStep() + 1));
+    receipts.push_back(FindOrNull(summary->receipts, ledger_.GetAgreedStep() + 1));
   }
   return receipts;
 }

@@ -22,7 +22,7 @@ class RunTracker {
 
   // Chooses the step that work continues from, and the retention limits.
   void Update(const StageSummary& own_summary);
-  Step GetBaseStep() const { return replay_step_.value_or(ledger_.GetCommitStep()); }
+  Step GetBaseStep() const { return replay_step_.value_or(ledger_.GetAgreedStep()); }
   bool IsReplaying() const { return replay_step_.has_value(); }
   const RetentionLimits& GetRetentionLimits() const { return limits_; }
 
@@ -39,7 +39,7 @@ class RunTracker {
   const StageInboxes& inboxes_;
   std::optional<Step> replay_step_;
   RetentionLimits limits_;
-  Step last_commit_step_;
+  Step last_agreed_step_;
   std::optional<Time> unavailable_since_;  // Of the base step, in some stage.
 };
 

@@ -25,13 +25,13 @@ std::vector<std::optional<Step>> ListSiteSteps(const StageView& view) {
 
 void SecondSiteGate::Update(const StageView& view) {
   const std::vector<std::optional<Step>> site_steps = ListSiteSteps(view);
-  if (site_steps.size() < 2 || site_steps[1] >= view.commit_step) {
+  if (site_steps.size() < 2 || site_steps[1] >= view.agreed_step) {
     *this = {};
     return;
   }
-  if (!start_step_) start_step_ = view.commit_step;
+  if (!start_step_) start_step_ = view.agreed_step;
   // At this lag, CatchUpPlanner starts again from the committed state.
-  if (view.commit_step - *std::max(start_step_, site_steps[1]) > CatchUpPlanner::kMaxLagSteps) {
+  if (view.agreed_step - *std::max(start_step_, site_steps[1]) > CatchUpPlanner::kMaxLagSteps) {
     is_open_ = false;
   }
 }

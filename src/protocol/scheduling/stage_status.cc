@@ -81,7 +81,7 @@ StatusReply DescribeStage(const Context& context, const StageView& view,
                           const std::string& missing_for_receipt) {
   StatusReply reply{{view.stage, context.GetName(), missing_for_receipt},
                     view.base_step,
-                    view.base_step < view.commit_step};
+                    view.base_step < view.agreed_step};
   for (const auto& [step, state] : view.states) {
     if (step <= view.front_step) reply.stage.metrics = state.info.metrics;
     for (const Presence* holder : state.disk_holders) {

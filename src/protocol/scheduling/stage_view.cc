@@ -54,7 +54,7 @@ StateSource StateView::CreateSource(const Presence& target) const {
 
 StageView::StageView(const Context& context, Stage stage, const Membership& membership,
                      const Ledger& ledger, const LeaderInboxes& inboxes)
-    : stage(stage), commit_step(ledger.GetCommitStep()), committed_step(ledger.GetCommittedStep()) {
+    : stage(stage), agreed_step(ledger.GetAgreedStep()), committed_step(ledger.GetCommittedStep()) {
   CollectStates(context, ledger, inboxes.inventories);
   CollectReplicas(context, membership, inboxes);
   EstimateCosts();
@@ -69,7 +69,7 @@ void StageView::CollectStates(const Context& context, const Ledger& ledger,
     return entry->second;
   };
   reports.ForEach([&](const Presence& holder, const Inventory& inventory) {
-    reported_commit_step = std::max(reported_commit_step, inventory.commit_step);
+    reported_agreed_step = std::max(reported_agreed_step, inventory.agreed_step);
     if (inventory.stage != stage || inventory.epoch != context.epoch) return;
     if (inventory.has_slow_copy) slow_copy_targets.push_back(&holder);
     if (inventory.is_overloaded) overloaded_workers.push_back(holder.name);

@@ -47,16 +47,16 @@ struct StageView {
   // Whether the stage needs no more gradients for `step`. An uncommitted state does not suffice:
   // without its total, no second replica could confirm it.
   bool IsFinished(Step step) const {
-    return totals.contains(step) || (step <= commit_step && states.contains(step));
+    return totals.contains(step) || (step <= agreed_step && states.contains(step));
   }
 
   Stage stage;
-  Step commit_step;
+  Step agreed_step;
   Step committed_step;  // See Ledger::GetCommittedStep.
   Step base_step;
   Step front_step;  // The newest usable state of any replica.
-  // The newest commit that any report mentions; beyond `commit_step` while the ledger lags.
-  Step reported_commit_step;
+  // The newest commit that any report mentions; beyond `agreed_step` while the ledger lags.
+  Step reported_agreed_step;
   bool has_all_reports = true;
   size_t replica_count = 0;           // Including those that have not reported.
   std::vector<ReplicaView> replicas;  // Those that have reported, sorted by site and name.

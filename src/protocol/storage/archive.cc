@@ -50,7 +50,7 @@ std::vector<CheckpointEntry> Archive::ListValid(Stage stage) const {
   for (const auto& [digest, stored] : entries_) {
     const CheckpointEntry& entry = stored.header.entry;
     if (entry.info.stage == stage && IsValid(entry) &&
-        (stored.is_verified || entry.info.step <= ledger_.GetCommitStep())) {
+        (stored.is_verified || entry.info.step <= ledger_.GetAgreedStep())) {
       valid.push_back(entry);
     }
   }
@@ -75,7 +75,7 @@ std::set<Stage> Archive::ListCurrentStages() const {
 
 // The next commit waits for the oldest uncommitted state; committed ones are on other disks.
 std::pair<bool, Step> Archive::GetWriteRank(const StateInfo& info) const {
-  return {info.step <= ledger_.GetCommitStep(), info.step};
+  return {info.step <= ledger_.GetAgreedStep(), info.step};
 }
 
 void Archive::Save(const StateInfo& info, const SharedBytes& bytes) {

@@ -12,7 +12,7 @@ SharedBytes CheckpointLoader::Load(Digest digest) {
 }
 
 bool CheckpointLoader::IsResumeState(const StateInfo& info) const {
-  return context_.hosted_stages.contains(info.stage) && info.step == ledger_.GetCommitStep();
+  return context_.hosted_stages.contains(info.stage) && info.step == ledger_.GetAgreedStep();
 }
 
 CheckpointLoader::Pass* CheckpointLoader::BeginPass(Digest digest, bool keeps_state) {

@@ -12,7 +12,7 @@ constexpr Duration kRequestInterval = milliseconds(200);
 }  // namespace
 
 const CommitRecord* Ledger::FindRecord(Step step) const {
-  if (records_.empty() || step < records_.front().step || step > GetCommitStep()) return nullptr;
+  if (records_.empty() || step < records_.front().step || step > GetAgreedStep()) return nullptr;
   return &records_[step - records_.front().step];
 }
 
@@ -20,7 +20,7 @@ std::vector<CommitRecord> Ledger::ListRecordsAfter(Step step, size_t max_count) 
   std::vector<CommitRecord> records;
   if (records_.empty()) return records;
   for (Step next = std::max(step + 1, records_.front().step);
-       next <= GetCommitStep() && records.size() < max_count; ++next) {
+       next <= GetAgreedStep() && records.size() < max_count; ++next) {
     records.push_back(*FindRecord(next));
   }
   return records;
@@ -34,7 +34,7 @@ std::vector<CommitRecord> Ledger::ListCommittedAfter(Step step) const {
 }
 
 bool Ledger::IsValid(const StateInfo& info, Digest epoch) const {
-  if (info.step > GetCommitStep()) return epoch == context_.epoch;
+  if (info.step > GetAgreedStep()) return epoch == context_.epoch;
   const CommitRecord* record = FindRecord(info.step);
   return record == nullptr || record->state_digests.at(info.stage.value()) == info.digest;
 }
@@ -45,9 +45,9 @@ Digest Ledger::ComputeLastDigest() const {
 
 bool Ledger::Learn(const CommitRecord& record) {
   if (record.state_digests.size() != static_cast<size_t>(context_.GetStageCount())) return false;
-  if (record.step > GetCommitStep() + 1) return false;
+  if (record.step > GetAgreedStep() + 1) return false;
   bool conflicts = false;
-  if (record.step <= GetCommitStep()) {
+  if (record.step <= GetAgreedStep()) {
     const CommitRecord* known = FindRecord(record.step);
     conflicts = known != nullptr && *known != record;
   } else {
@@ -69,13 +69,13 @@ void Ledger::OnStoreOpened(const std::vector<CommitRecord>& recent_commits) {
   // Records learned while the disk hung are kept only if they continue the log.
   const std::deque<CommitRecord> learned =
       std::exchange(records_, {recent_commits.begin(), recent_commits.end()});
-  durable_step_ = GetCommitStep();
+  durable_step_ = GetAgreedStep();
   for (const CommitRecord& record : learned) Learn(record);
-  committed_step_ = std::clamp(committed_step_, durable_step_, GetCommitStep());
+  committed_step_ = std::clamp(committed_step_, durable_step_, GetAgreedStep());
 }
 
 void Ledger::OnUpdate(const WorkerName& peer, const CommitUpdate& update) {
-  const Step previous_step = GetCommitStep();
+  const Step previous_step = GetAgreedStep();
   for (const CommitRecord& record : update.records) {
     if (!Learn(record)) return RequestRecords(peer);
   }
@@ -83,7 +83,7 @@ void Ledger::OnUpdate(const WorkerName& peer, const CommitUpdate& update) {
     committed_step_ =
         std::max(committed_step_, std::min(update.committed_step, update.records.back().step));
   }
-  if (GetCommitStep() == previous_step) return;
+  if (GetAgreedStep() == previous_step) return;
   is_fetching_ = update.records.size() == kMaxRecordsPerUpdate;
   if (is_fetching_) {
     next_request_time_ = context_.now;
@@ -91,19 +91,19 @@ void Ledger::OnUpdate(const WorkerName& peer, const CommitUpdate& update) {
   }
 }
 
-void Ledger::OnPeerCommitStep(const WorkerName& peer, Step commit_step) {
-  if (commit_step > GetCommitStep()) RequestRecords(peer);
+void Ledger::OnPeerAgreedStep(const WorkerName& peer, Step agreed_step) {
+  if (agreed_step > GetAgreedStep()) RequestRecords(peer);
 }
 
 void Ledger::RequestRecords(const WorkerName& peer) {
   if (context_.now < next_request_time_ || !disk_.IsReady()) return;
   next_request_time_ = context_.now + kRequestInterval;
-  overlay_.Send(peer, CommitRequest{GetCommitStep() + 1});
+  overlay_.Send(peer, CommitRequest{GetAgreedStep() + 1});
 }
 
 void Ledger::OnRequest(const WorkerName& peer, const CommitRequest& request) {
   const Step first_step = request.first_step;
-  if (first_step < Step(1) || first_step > GetCommitStep()) return;
+  if (first_step < Step(1) || first_step > GetAgreedStep()) return;
   if (FindRecord(first_step) != nullptr) {
     overlay_.Send(peer, CommitUpdate{ListRecordsAfter(first_step - 1, kMaxRecordsPerUpdate),
                                      committed_step_});
@@ -120,14 +120,14 @@ void Ledger::OnRequest(const WorkerName& peer, const CommitRequest& request) {
 
 void Ledger::Propose(const CommitProposal& proposal) {
   const CommitRecord& record = proposal.record;
-  if (record.step == GetCommitStep() + 1 && record.parent_digest == ComputeLastDigest()) {
+  if (record.step == GetAgreedStep() + 1 && record.parent_digest == ComputeLastDigest()) {
     proposal_ = proposal;
   }
 }
 
 void Ledger::AppendRecords() {
   std::vector<CommitRecord> records = ListCommittedAfter(durable_step_);
-  if (proposal_ && proposal_->record.step == GetCommitStep() + 1) {
+  if (proposal_ && proposal_->record.step == GetAgreedStep() + 1) {
     records = ListRecordsAfter(durable_step_, SIZE_MAX);
     records.push_back(proposal_->record);
   }
@@ -156,13 +156,13 @@ void Ledger::AppendRecords() {
 
 void Ledger::Advance() {
   if (proposal_ && !proposal_->is_durable) Learn(std::exchange(proposal_, std::nullopt)->record);
-  if (announced_step_ < GetCommitStep()) {
+  if (announced_step_ < GetAgreedStep()) {
     const CommitUpdate update{
-        ListRecordsAfter(std::max(announced_step_, GetCommitStep() - kMaxAnnouncedRecords),
+        ListRecordsAfter(std::max(announced_step_, GetAgreedStep() - kMaxAnnouncedRecords),
                          kMaxAnnouncedRecords),
         committed_step_};
     for (const WorkerName& peer : overlay_.ListFloodPeers()) overlay_.Send(peer, update);
-    announced_step_ = GetCommitStep();
+    announced_step_ = GetAgreedStep();
   }
   // After a conflict, the known records may not continue the local log.
   if (disk_.IsOpen() && !is_appending_ && !has_conflict_ && disk_.IsRetryDue()) AppendRecords();

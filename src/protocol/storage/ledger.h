@@ -24,13 +24,13 @@ class Ledger {
   void OnStoreOpened(const std::vector<CommitRecord>& recent_commits);
   void OnUpdate(const WorkerName& peer, const CommitUpdate& update);
   void OnRequest(const WorkerName& peer, const CommitRequest& request);
-  void OnPeerCommitStep(const WorkerName& peer, Step commit_step);
+  void OnPeerAgreedStep(const WorkerName& peer, Step agreed_step);
   // Announces the record of the next step; a durable one only after appending it to the log.
   void Propose(const CommitProposal& proposal);
   void WithdrawProposal() { proposal_.reset(); }
   void Advance();
 
-  Step GetCommitStep() const { return records_.empty() ? Step(0) : records_.back().step; }
+  Step GetAgreedStep() const { return records_.empty() ? Step(0) : records_.back().step; }
   Step GetCommittedStep() const { return committed_step_; }
   // The end of the local commit log.
   Step GetDurableStep() const { return durable_step_; }

@@ -81,7 +81,7 @@ void Subscriber::OpenObjects(const ObjectOpener& open_object, std::set<ObjectKey
       continue;
     }
     transfer.background = key.kind == ObjectKind::kState ||
-                          (key.kind == ObjectKind::kSum && key.step <= overlay_.GetCommitStep());
+                          (key.kind == ObjectKind::kSum && key.step <= overlay_.GetAgreedStep());
     open_transfers_.emplace(ComputeDeadline(*context_.options.definition, key), key);
   }
 }
