@@ -18,8 +18,8 @@ endforeach()
 install(FILES packaging/farpipe-worker@.service DESTINATION lib/systemd/system)
 install(DIRECTORY configs DESTINATION share/farpipe)
 install(PROGRAMS scripts/build_corpus.py DESTINATION share/farpipe/scripts)
-install(DIRECTORY docs DESTINATION ${documentation_directory})
-install(FILES README.md CHANGELOG.md LICENSE DESTINATION ${documentation_directory} OPTIONAL)
+install(DIRECTORY docs journal DESTINATION ${documentation_directory})
+install(FILES README.md CHANGELOG.md CONTRIBUTING.md LICENSE DESTINATION ${documentation_directory})
 
 # The licences of the libraries that are linked statically or bundled.
 file(STRINGS packages.txt library_lines REGEX "^build .*-dev$")
