@@ -67,7 +67,9 @@ void AddForkCommand(CLI::App& app) {
     CheckOverridesAreForkable(options->config.overrides);
     const Config config = ReadForkConfig(*options);
     RunLocator locator(options->target.target, options->target.secret_file);
-    const ForkResult result = ForkCluster(locator, config, options->config.fork_step);
+    const std::string& target = options->target.target;
+    const ForkResult result = ForkCluster(locator, config, options->config.fork_step,
+                                          std::filesystem::is_directory(target) ? target : "");
     fmt::print("{}\n{} workers have switched to it.\n", DescribeFork(result.history),
                result.switched_count);
     if (result.absent_workers.empty()) return;

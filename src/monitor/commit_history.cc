@@ -66,7 +66,15 @@ Json CommitHistory::ComputeGoodputCurve(size_t min_step_count) const {
 
 void CommitHistory::ReadNewLines() {
   std::ifstream file(path_, std::ios::binary);
-  file.seekg(static_cast<std::streamoff>(read_bytes_));
+  // A fork replaces the file by one that has the same beginning, and may be shorter or longer.
+  std::string stored_line;
+  file.seekg(static_cast<std::streamoff>(read_bytes_ - last_line_.size()));
+  if (!last_line_.empty() &&
+      (!std::getline(file, stored_line) || stored_line + "\n" != last_line_)) {
+    *this = CommitHistory(path_, tokens_per_step_);
+    file.clear();
+    file.seekg(0);
+  }
   for (std::string line; std::getline(file, line) && !file.eof();) {
     const Json commit = Json::parse(line, nullptr, /*allow_exceptions=*/false);
     if (!commit.is_object() || commit.value("step", Json()) != commits_.size() + 1) {
@@ -78,6 +86,7 @@ void CommitHistory::ReadNewLines() {
       validation_losses_.emplace_back(commits_.size(), commit.at("validation_loss"));
     }
     read_bytes_ += line.size() + 1;
+    last_line_ = line + "\n";
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <nlohmann/json_fwd.hpp>
+#include <string>
 #include <vector>
 
 namespace farpipe {
@@ -27,6 +28,7 @@ class CommitHistory {
   std::filesystem::path path_;
   int64_t tokens_per_step_;
   size_t read_bytes_ = 0;
+  std::string last_line_;        // The end of those bytes.
   std::vector<Commit> commits_;  // From step 1.
   std::vector<std::pair<size_t, double>> validation_losses_;
 };

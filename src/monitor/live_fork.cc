@@ -34,13 +34,14 @@ class ClusterFork {
     addresses_[status.reporter] = contact.address;
   }
 
-  ForkResult Run(const Config& config, std::optional<Step> step) {
+  ForkResult Run(const Config& config, std::optional<Step> step,
+                 const std::filesystem::path& record_directory) {
     // The first round finds every error, and reads the data, while the run continues.
     RetainedCommits commits = CollectCommits(/*holds_checkpoints=*/false);
     const RunRecord current = result_.history.back();
     const Digest data_digest = config.data.train.empty()
                                    ? current.data_digest.value()
-                                   : ComputeDataDigest(config, result_.history, {});
+                                   : ComputeDataDigest(config, result_.history, record_directory);
     CreateFork(result_.history, commits.SelectCommit(step), config, data_digest);
 
     commits = CollectCommits(/*holds_checkpoints=*/true);
@@ -96,8 +97,9 @@ class ClusterFork {
 
 }  // namespace
 
-ForkResult ForkCluster(RunLocator& locator, const Config& config, std::optional<Step> step) {
-  return ClusterFork(locator).Run(config, step);
+ForkResult ForkCluster(RunLocator& locator, const Config& config, std::optional<Step> step,
+                       const std::filesystem::path& record_directory) {
+  return ClusterFork(locator).Run(config, step, record_directory);
 }
 
 }  // namespace farpipe

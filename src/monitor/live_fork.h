@@ -18,6 +18,8 @@ struct ForkResult {
 // `farpipe fork`: makes a running cluster continue from the commit of `step`, or from its newest,
 // with the settings that `config` gives. If `config` names data, it is read on this machine. Throws
 // Error, with the run unchanged, unless the workers that answer hold every stage of that commit.
-ForkResult ForkCluster(RunLocator& locator, const Config& config, std::optional<Step> step);
+// `record_directory` is that of OpenRunInputs.
+ForkResult ForkCluster(RunLocator& locator, const Config& config, std::optional<Step> step,
+                       const std::filesystem::path& record_directory);
 
 }  // namespace farpipe

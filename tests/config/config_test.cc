@@ -93,7 +93,8 @@ TEST(ConfigTest, ErrorsNameTheSetting) {
   }
   EXPECT_ERROR(Error, ParseConfig("[model]\nhidden_size = = 3", ".", {}), "line 2");
   EXPECT_ERROR(Error, LoadConfig("missing.toml", {}), "missing.toml: No such file");
-  EXPECT_ERROR(Error, ValidateCluster(LoadConfig(kFenmarkPath, {"cluster.workers=[{name='a'}]"})),
+  EXPECT_ERROR(Error,
+               ValidateCluster(LoadConfig(kFenmarkPath, {"cluster.workers=[{name='a',stage=0}]"})),
                "no worker for stage 1");
 }
 

@@ -232,6 +232,21 @@ def test_forks_a_running_cluster_and_a_paused_worker_follows(run):
     assert run.launch() == 0  # The original command stays valid.
 
 
+def test_forks_twice_in_succession_with_a_commit_interval(run):
+    run.configure(create_workers([2, 1, 1]), {**ENDLESS_RUN, "checkpoint.commit_every": 4})
+    launcher = run.start_launch()
+    run.wait_for_step(10, launcher)
+    check_success(run_farpipe("fork", run.output_directory, "--set=training.microbatches=4"))
+    wait_until((run.output_directory / "forks.json").exists, "the launcher follows the fork")
+    step = json.loads((run.output_directory / "forks.json").read_text())["runs"][1]["fork_step"]
+    ending = {"training.steps": step + 7}
+    wait_until(lambda: run_farpipe("fork", run.output_directory, "--fork-at", step,
+                                   *format_overrides(ending)).returncode == 0, "the second fork")
+    assert launcher.wait(TIMEOUT_SECONDS) == 0
+    assert remove_times(run.read_commits()) == train_reference_fork(
+        run, step, {"training.microbatches": 4, **ending})
+
+
 def start_worker(run, stage, name, *arguments):
     """The worker joins the one named `first`, or is that one."""
     first_address = run.get_worker_directory("first") / "address"

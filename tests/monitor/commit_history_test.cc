@@ -57,5 +57,21 @@ TEST(StepRateTest, IgnoresAStallAndCatchingUpButFollowsALastingChange) {
   EXPECT_EQ(rate.GetArrivalSeconds(), 300);
 }
 
+TEST(CommitHistoryTest, FollowsAFileThatAForkReplaced) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path path = directory.path() / "commits.jsonl";
+  CommitHistory history(path, 4000);
+  for (const auto& [step_count, loss] : {std::pair(5, 7), std::pair(3, 8), std::pair(6, 9)}) {
+    std::string text;
+    for (int step = 1; step <= step_count; ++step) {
+      text += nlohmann::json({{"step", step}, {"loss", loss}, {"time", step}}).dump() + "\n";
+    }
+    WriteTextFile(path, text);
+    const nlohmann::json losses = history.ReadCurves(500).at("loss");
+    EXPECT_EQ(losses.size(), step_count);
+    EXPECT_EQ(losses.front().at(1), loss);
+  }
+}
+
 }  // namespace
 }  // namespace farpipe
