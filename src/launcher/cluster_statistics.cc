@@ -166,7 +166,7 @@ Json ClusterStatistics::DescribeCompute(const std::vector<StageCost>& costs,
           {"workers", workers},
           {"model_flops_per_step", flops * config_.definition.training.microbatches},
           {"model_flops_per_core_second", flops / task_seconds},
-          {"peak_flops_per_core_second", MeasurePeakFlops()}};
+          {"peak_flops_per_core_second", MeasurePeakFlops(config_.definition.GetNumberFormat())}};
 }
 
 Json ClusterStatistics::BuildSummary(int64_t step_count, bool is_finished,

@@ -8,8 +8,10 @@ namespace farpipe {
 namespace {
 
 constexpr double kMinWindowSeconds = 1;
-constexpr double kMinWindowBusySeconds = 0.1;
+constexpr double kMinWindowBusySeconds = 0.05;
 constexpr size_t kWindowCount = 5;
+// Jobs that first appear during a slowdown, as those of a newly hosted stage do, are no evidence.
+constexpr int64_t kMinBaselineWindowCount = 3;
 // The gap between the two keeps the mark from flickering.
 constexpr double kStragglerSpeed = 0.65;
 constexpr double kRecoveredSpeed = 0.8;
@@ -35,16 +37,20 @@ void SpeedTracker::AddJob(const std::string& kind, double duration_seconds, doub
 
 void SpeedTracker::CloseWindow() {
   double expected_seconds = 0;
+  double actual_seconds = 0;
   for (const auto& [kind, totals] : window_) {
-    const Totals& baseline = baselines_.try_emplace(kind, totals).first->second;
-    expected_seconds += totals.count * baseline.seconds / baseline.count;
+    const Baseline& baseline = baselines_[kind];
+    if (baseline.window_count < kMinBaselineWindowCount) continue;
+    expected_seconds += totals.count * baseline.totals.seconds / baseline.totals.count;
+    actual_seconds += totals.seconds;
   }
-  recent_speeds_.push_back(expected_seconds / window_busy_seconds_);
-  if (recent_speeds_.back() >= kStragglerSpeed && relative_speed_ == 1) {
+  if (actual_seconds > 0) recent_speeds_.push_back(expected_seconds / actual_seconds);
+  if (recent_speeds_.empty() || recent_speeds_.back() >= kStragglerSpeed) {
     for (const auto& [kind, totals] : window_) {
-      Totals& baseline = baselines_[kind];
-      baseline = {kBaselineDecay * baseline.count + totals.count,
-                  kBaselineDecay * baseline.seconds + totals.seconds};
+      Baseline& baseline = baselines_[kind];
+      baseline = {{kBaselineDecay * baseline.totals.count + totals.count,
+                   kBaselineDecay * baseline.totals.seconds + totals.seconds},
+                  baseline.window_count + 1};
     }
   }
   if (recent_speeds_.size() < kWindowCount) return;

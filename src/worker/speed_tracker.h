@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <deque>
 #include <map>
 #include <string>
@@ -21,10 +22,14 @@ class SpeedTracker {
     double count = 0;
     double seconds = 0;
   };
+  struct Baseline {
+    Totals totals;
+    int64_t window_count = 0;
+  };
 
   void CloseWindow();
 
-  std::map<std::string, Totals> baselines_;
+  std::map<std::string, Baseline> baselines_;
   std::map<std::string, Totals> window_;
   double window_busy_seconds_ = 0;
   double window_start_seconds_ = 0;

@@ -100,7 +100,7 @@ def test_page_marks_a_full_disk_and_a_lone_straggler(run, browser):
                   {**ENDLESS_RUN, **FIXED_STAGES, "model.hidden_size": 128,
                    "model.intermediate_size": 512, "training.sequence_length": 128},
                   [create_fault("fill_disk", "s0b", after_step=3),
-                   create_fault("set_speed", "s2a", speed=0.05, after_step=40)])
+                   create_fault("set_speed", "s2a", speed=0.05, after_step=40, after_seconds=5)])
     open_page(run, browser)
     wait_for_texts(browser, ".worker.disk_error b", ["s0b"])
     wait_for_texts(browser, "#phase", ["degraded"])

@@ -41,5 +41,14 @@ TEST_F(SpeedTrackerTest, ASlowdownIsMarkedForAsLongAsItLasts) {
   EXPECT_EQ(tracker_.GetRelativeSpeed(), 1);
 }
 
+TEST_F(SpeedTrackerTest, JobsThatAreNewDuringASlowdownDoNotHideIt) {
+  Compute(1, 20);
+  for (int round = 0; round < 20; ++round) {
+    Compute(0.3, 0.1);
+    Compute(0.3, 1, "forward of another stage", 0.3);
+  }
+  EXPECT_NEAR(tracker_.GetRelativeSpeed(), 0.3, 0.02);
+}
+
 }  // namespace
 }  // namespace farpipe
