@@ -47,7 +47,7 @@ std::string AddRecoveryAdvice(const std::string& failure, const Config& config,
   return fmt::format(
       "{}\nThe run diverged. To continue from step {} with a lower learning rate, run this{}:\n"
       "  {} --fork-at {} --set optimizer.learning_rate={}",
-      failure, step, has_all_stages ? "" : " on every worker of stage 0, and restart the others",
+      failure, step, has_all_stages ? "" : ", and the other workers with the options that it adds",
       FormatCurrentCommand(config), step, rate);
 }
 
