@@ -67,7 +67,7 @@ void ObjectSender::SendChunks(const std::string& site, bool background) {
       best = *std::move(next);
     }
     if (receiver == nullptr) return;
-    receiver->SendChunk(background, std::move(best.part), best.key, window);
+    receiver->SendChunk(background, best.part, best.key, window);
   }
 }
 

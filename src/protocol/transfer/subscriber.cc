@@ -114,7 +114,7 @@ std::optional<Subscriber::NextChunk> Subscriber::FindNextChunk(bool background) 
   return FindReadyChunk(background);
 }
 
-void Subscriber::SendChunk(bool background, ObjectPart part, const ObjectKey& key,
+void Subscriber::SendChunk(bool background, const ObjectPart& part, const ObjectKey& key,
                            LinkWindow* window) {
   Transfer& transfer = transfers_.at(key);
   Stream& stream = GetStream(background);
