@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "monitor/status_document.h"
 #include "monitor/status_report.h"
 #include "simulation/fenmark_scenario.h"
 #include "simulation/stale_codec_filter.h"
@@ -82,7 +83,9 @@ TEST_F(RecoveryTest, StopNamesOnlyWorkersThatWereLostRecently) {
   cluster.RunFor(660s);
   cluster.KillWorker(cluster.GetMachine("s1b"));
   cluster.RunFor(30s);
-  const std::string text = FormatStopResult({.run = GetStatus("s0a")});
+  StatusReport report{.run = GetStatus("s0a")};
+  report.FillFromConfig(cluster.world().scenario.config);
+  const std::string text = FormatStopResult(CreateStatusDocument(report));
   EXPECT_THAT(text, HasSubstr("Worker s1b"));
   EXPECT_THAT(text, testing::Not(HasSubstr("s7")));
   EXPECT_THAT(text, HasSubstr("4 worker(s) unreachable for more than 10 minutes"));
