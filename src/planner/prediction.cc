@@ -6,6 +6,7 @@
 
 #include "launcher/local_network.h"
 #include "protocol/scheduling/copy_planner.h"
+#include "store/retention_policy.h"
 
 namespace farpipe {
 namespace {
@@ -105,8 +106,10 @@ Prediction PredictRun(const Config& config, CostModel& cost_model) {
   const std::vector<StageCost> costs = ListTaskCosts(prediction.profiles);
   // Mirrors use only the time in which a link is idle, so they do not limit the step.
   prediction.limit = ComputeStepLimit(config, costs, step.link_bytes);
+  const auto commit_interval =
+      static_cast<double>(CreateRetentionPolicy(config.runtime, config.definition).commit_every);
   for (size_t stage = 0; stage < costs.size(); ++stage) {
-    prediction.limit.AddResource(prediction.profiles[stage].state_bytes * 1e-6 /
+    prediction.limit.AddResource(prediction.profiles[stage].state_bytes / commit_interval * 1e-6 /
                                      cost_model.hardware().disk_megabytes_per_second,
                                  fmt::format("disk of stage {}", stage));
   }

@@ -4,6 +4,7 @@
 
 #include "launcher/local_network.h"
 #include "protocol/scheduling/cluster_model.h"
+#include "store/retention_policy.h"
 
 namespace farpipe {
 namespace {
@@ -30,14 +31,14 @@ ClusterModel CreateModel(const Config& config, const std::vector<WorkerConfig>& 
 
 // A stage with one replica has its second copy stored by the nearest other worker.
 void AddSaves(const ClusterModel& cluster, const Hosting& hosting,
-              const std::vector<StageProfile>& profiles, const Hardware& hardware,
-              StepEstimate& estimate) {
+              const std::vector<StageProfile>& profiles, double commit_interval,
+              const Hardware& hardware, StepEstimate& estimate) {
   std::vector<std::vector<size_t>> hosts(profiles.size());
   std::vector<double> written_bytes(hosting.size());
   for (size_t worker = 0; worker < hosting.size(); ++worker) {
     for (const int stage : hosting[worker]) {
       hosts[stage].push_back(worker);
-      written_bytes[worker] += profiles[stage].state_bytes;
+      written_bytes[worker] += profiles[stage].state_bytes / commit_interval;
     }
   }
   for (size_t stage = 0; stage < hosts.size(); ++stage) {
@@ -53,10 +54,11 @@ void AddSaves(const ClusterModel& cluster, const Hosting& hosting,
     for (size_t worker = 1; worker < hosting.size(); ++worker) {
       if (get_rank(worker) < get_rank(target)) target = worker;
     }
-    written_bytes[target] += profiles[stage].state_bytes;
+    written_bytes[target] += profiles[stage].state_bytes / commit_interval;
     const auto link = cluster.links.find({site, cluster.workers[target].site});
     if (link == cluster.links.end()) continue;
-    const double bytes = estimate.link_bytes[link->first] += profiles[stage].state_bytes;
+    const double bytes = estimate.link_bytes[link->first] +=
+        profiles[stage].state_bytes / commit_interval;
     estimate.seconds = std::max(estimate.seconds, bytes / link->second.bytes_per_second);
   }
   for (const double bytes : written_bytes) {
@@ -80,7 +82,10 @@ StepEstimate EstimateStep(const Config& config, const std::vector<StageProfile>&
       ChooseHosting(cluster, Hosting(workers.size()), config.runtime.rebalance_delay_ms > 0);
   const Allocation allocation = AllocateMicrobatches(cluster, hosting);
   StepEstimate estimate{allocation.step_seconds, allocation.link_bytes};
-  AddSaves(cluster, hosting, profiles, hardware, estimate);
+  AddSaves(
+      cluster, hosting, profiles,
+      static_cast<double>(CreateRetentionPolicy(config.runtime, config.definition).commit_every),
+      hardware, estimate);
   std::set<std::map<std::string, int>> distinct_shares;
   for (const std::vector<int>& counts : allocation.microbatch_counts) {
     std::map<std::string, int> shares;
