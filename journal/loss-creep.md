@@ -34,7 +34,15 @@ probably at a rare token whose rows had decayed to nothing before a norm.
 
 ## Detection
 
-A step's loss varies much more than the 1.5% of this rise, so `CreepDetector` compares means of windows, and requires
-two in a row beyond four standard errors. It keeps 16 to 32 windows and doubles their length, so it needs no setting and constant memory.
+A step's loss has a deviation of 0.46, and the rise is 0.03. `CreepDetector` keeps 16 to 32 windows and doubles their length, so it needs no setting and constant memory.
+The rules were replayed on the losses of the first two runs above, and on 100 or 200 flat series of Gaussian noise:
+
+| rule | first report without gain decay | with it | flat series with a report |
+| --- | --- | --- | --- |
+| The last two windows exceed the best by 1% plus four standard errors (the first version) | never | never | |
+| By 1% and by four standard errors | never | never | 0% |
+| By 1% and by three | step 86,400, for one window | never | 10% |
+| **Four, for the last two windows or for the last quarter of the run** | step 86,400, to the end | never | 1.5% |
+
 Boundary errors rise in healthy runs as the activations gain entropy, so they are compared only within the second half of the run, by a factor of 2.
-The thresholds were tested on synthetic series only; a rise as small as this run's is close to the limit of detection.
+That factor was tested on synthetic series only.

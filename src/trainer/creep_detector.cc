@@ -51,16 +51,29 @@ void CreepDetector::Series::Add(Step step, double value) {
   window_size *= 2;
 }
 
-const CreepDetector::Window* CreepDetector::Series::FindBetterWindow(size_t first_index,
-                                                                     double tolerance) const {
-  if (windows.size() < first_index + 3) return nullptr;
+auto CreepDetector::Series::FindRise(size_t first_index, double tolerance) const
+    -> std::optional<std::pair<Window, Window>> {
+  if (windows.size() < first_index + 3) return std::nullopt;
+  const auto is_worse = [&](const Window& recent, const Window& best) {
+    const double noise = std::sqrt(recent.ComputeVarianceOfMean() + best.ComputeVarianceOfMean());
+    return recent.GetMean() - best.GetMean() >
+           std::max(tolerance * best.GetMean(), kStandardErrorCount * noise);
+  };
   const std::span candidates = std::span(windows).subspan(first_index);
   const Window& best = *std::ranges::min_element(candidates, {}, &Window::GetMean);
-  const bool has_crept = std::ranges::all_of(candidates.last(2), [&](const Window& window) {
-    const double noise = std::sqrt(window.ComputeVarianceOfMean() + best.ComputeVarianceOfMean());
-    return window.GetMean() > best.GetMean() * (1 + tolerance) + kStandardErrorCount * noise;
-  });
-  return has_crept ? &best : nullptr;
+  if (is_worse(candidates.back(), best) && is_worse(candidates[candidates.size() - 2], best)) {
+    return std::pair(best, candidates.back());
+  }
+  // A slower rise shows only in means over a quarter of the windows.
+  const size_t length = candidates.size() / 4;
+  if (length < 2) return std::nullopt;
+  std::vector<Window> quarters(candidates.size() - length + 1);
+  for (size_t first = 0; first < quarters.size(); ++first) {
+    for (const Window& window : candidates.subspan(first, length)) quarters[first].Add(window);
+  }
+  const Window& best_quarter = *std::ranges::min_element(quarters, {}, &Window::GetMean);
+  if (!is_worse(quarters.back(), best_quarter)) return std::nullopt;
+  return std::pair(best_quarter, quarters.back());
 }
 
 void CreepDetector::AddLoss(Step step, double loss) { loss_.Add(step, loss); }
@@ -76,12 +89,11 @@ std::vector<Creep> CreepDetector::ListCreep() const {
   std::vector<Creep> list;
   const auto check_series = [&](const Series& series, const std::string& name,
                                 std::optional<Stage> stage) {
-    const Window* best = stage
-                             ? series.FindBetterWindow(series.windows.size() / 2, kMetricTolerance)
-                             : series.FindBetterWindow(0, kLossTolerance);
-    if (best == nullptr) return;
-    list.push_back(
-        {name, stage, best->GetMean(), best->last_step, series.windows.back().GetMean()});
+    const auto rise = stage ? series.FindRise(series.windows.size() / 2, kMetricTolerance)
+                            : series.FindRise(0, kLossTolerance);
+    if (!rise) return;
+    const auto& [best, recent] = *rise;
+    list.push_back({name, stage, best.GetMean(), best.last_step, recent.GetMean()});
   };
   check_series(loss_, "loss", std::nullopt);
   for (const auto& [key, series] : metrics_) check_series(series, key.second, key.first);

@@ -15,7 +15,7 @@ struct Creep {
   std::optional<Stage> stage;  // The owner of the boundary; none for the loss.
   double best_value = 0;       // The mean of the best window of steps.
   Step best_step;              // The last step of that window.
-  double recent_value = 0;     // The mean of the latest complete window.
+  double recent_value = 0;     // The mean of the latest steps.
 
   std::string FormatMessage() const;
 };
@@ -51,9 +51,9 @@ class CreepDetector {
     Step last_step;
 
     void Add(Step step, double value);
-    // Returns the best window from `first_index` on, if the last two exceed it by more than
-    // `tolerance` times its mean, beyond their noise.
-    const Window* FindBetterWindow(size_t first_index, double tolerance) const;
+    // Considers the windows from `first_index` on. Returns the best and the latest level, if the
+    // latest is higher by more than `tolerance` times the best, and by more than their noise.
+    std::optional<std::pair<Window, Window>> FindRise(size_t first_index, double tolerance) const;
   };
 
   Series loss_;

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <cmath>
 #include <functional>
 
@@ -39,6 +40,13 @@ TEST(CreepDetectorTest, ReportsARiseFarBelowTheNoiseOfOneStep) {
   EXPECT_EQ(list[0].name, "loss");
   EXPECT_NEAR(list[0].best_value, 2.03, 0.02);
   EXPECT_NEAR(list[0].recent_value, 2.11, 0.02);
+}
+
+TEST(CreepDetectorTest, ReportsARiseThatNoSingleWindowShows) {
+  CreepDetector detector;
+  EXPECT_GT(FindFirstReport(detector, 100000, 0.46,
+                            [](int step) { return 2 + std::max(step - 50000, 0) * 8e-7; }),
+            50000);
 }
 
 TEST(CreepDetectorTest, StopsReportingAfterARecovery) {
