@@ -5,7 +5,7 @@ Each line of that file is one run of configs/fenmark.toml: its name, corpus, set
 that measured it, the run that it is compared with, and its results.
 
 Examples:
-  benchmarks/loss_study.py run half_uncompressed half_32x  # Trains, and replaces their results.
+  benchmarks/loss_study.py run narrow_muon narrow_muon_8x  # Trains, and replaces their results.
   benchmarks/loss_study.py table
   benchmarks/loss_study.py plot                            # Needs python3-matplotlib.
 """
@@ -58,7 +58,10 @@ def measure_run(run: Run) -> None:
                     f"data.validation={json.dumps([str(corpus_directory / 'val_*.bin')])}",
                     *run.settings]:
         command += ["--set", setting]
-    subprocess.run(command, check=True)
+    subprocess.run(command, check=True, cwd=REPOSITORY)
+    if not (output_directory / "export").exists():  # Other runs start from these weights.
+        subprocess.run([BINARY, "export", output_directory, "--output",
+                        output_directory / "export"], check=True)
     commits = map(json.loads, (output_directory / "commits.jsonl").read_text().splitlines())
     run.validation_losses = {str(commit["step"]): round(commit["validation_loss"], 4)
                              for commit in commits if "validation_loss" in commit}

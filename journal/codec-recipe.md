@@ -17,7 +17,7 @@ to 0.6% (`fenmark`), so differences under about 0.5% mean nothing.
 | half width | farpipe 9167212 | 256 | 32 x 1,024 | 400 | 0.02 or 0.04 |
 | `fenmark` | farpipe | 512 | 64 x 2,048 | 400 | 0.04 |
 
-The last two are in `benchmarks/loss_results.jsonl`, and `docs/compression.md` has their tables.
+The last two are in `benchmarks/loss_results.jsonl`, and `codec-losses-0.1.0.md` has their tables.
 
 ## 1. Keep the embedding off the link
 

@@ -16,9 +16,9 @@ struct BoundaryGap {
 };
 
 // From the runs at the width of `fenmark` in docs/compression.md.
-constexpr std::array kSubspaceGaps = {BoundaryGap{8, 0.5 / 7}, BoundaryGap{32, 1.7 / 2},
-                                      BoundaryGap{64, 2.8 / 2}};
-constexpr std::array kStandardGaps = {BoundaryGap{8, 3.0 / 7}};
+constexpr std::array kSubspaceGaps = {BoundaryGap{8, 0.5 / 7}, BoundaryGap{32, 2.1 / 2},
+                                      BoundaryGap{64, 3.4 / 2}};
+constexpr std::array kStandardGaps = {BoundaryGap{8, 4.3 / 7}};
 
 // A layout's ratio is at or slightly above the configured one.
 constexpr double kRatioTolerance = 1.05;
