@@ -1,6 +1,7 @@
 #include "config/run_definition.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <map>

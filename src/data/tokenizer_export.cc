@@ -1,6 +1,7 @@
 #include "data/tokenizer_export.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <openssl/evp.h>
 
 #include <algorithm>

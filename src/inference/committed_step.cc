@@ -1,6 +1,7 @@
 #include "inference/committed_step.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <map>

@@ -1,6 +1,7 @@
 #include "launcher/fault_injector.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <nlohmann/json.hpp>
 

@@ -1,6 +1,7 @@
 #include "launcher/local_cluster.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <csignal>

@@ -1,6 +1,7 @@
 #include "protocol/status_service.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <tuple>
 

@@ -1,6 +1,7 @@
 #include "stage/initial_weights.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <cmath>

@@ -1,6 +1,7 @@
 #include "stage/stage_state.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <cstring>

@@ -1,6 +1,7 @@
 #include "simulation/cluster.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include "store/event_json.h"
 

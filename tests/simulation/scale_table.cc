@@ -1,6 +1,7 @@
 #include "simulation/scale_table.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 

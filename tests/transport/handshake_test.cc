@@ -156,10 +156,10 @@ TEST(AddressTest, ParsesHostsAndRefusesMalformedText) {
 TEST(SecretFileTest, IgnoresByteOrderMarkAndLineEndings) {
   const std::string path = fmt::format("{}/secret_{}", testing::TempDir(), getpid());
   WriteTextFile(path, "\xEF\xBB\xBF two words\r\n\r\n");
-  std::filesystem::permissions(path, std::filesystem::perms(0644));
+  std::filesystem::permissions(path, static_cast<std::filesystem::perms>(0644));
   EXPECT_THAT([&] { ReadSecretFile(path); },
               testing::ThrowsMessage<Error>(HasSubstr("world-readable")));
-  std::filesystem::permissions(path, std::filesystem::perms(0640));
+  std::filesystem::permissions(path, static_cast<std::filesystem::perms>(0640));
   EXPECT_EQ(ReadSecretFile(path), "two words");
   WriteTextFile(path, "\n");
   EXPECT_THAT([&] { ReadSecretFile(path); },

@@ -1,6 +1,7 @@
 #include "protocol/scheduling/stage_status.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include "protocol/scheduling/catch_up_planner.h"
 
