@@ -67,7 +67,7 @@ def run_plan(config_path: pathlib.Path, arguments: list[str]) -> dict[str, Any]:
 def compare_prediction(name: str, step_count: int, extra_arguments: list[str]) -> list[str]:
     config_path = REPOSITORY / "configs" / f"{'fenmark' if name.isdigit() else name}.toml"
     # "step_seconds" is for the configured stages, so no worker may move during the measurement.
-    common_arguments = ["--set=runtime.rebalance_delay_ms=0", *extra_arguments]
+    common_arguments = extra_arguments
     arguments = (generate_overrides(int(name)) if name.isdigit() else []) + common_arguments
     plan = nominal_plan = run_plan(config_path, arguments)
     if name.isdigit():

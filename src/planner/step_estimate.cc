@@ -77,7 +77,14 @@ StepEstimate EstimateStep(const Config& config, const std::vector<StageProfile>&
     return std::tie(left.site, left.stage, left.name) <
            std::tie(right.site, right.stage, right.name);
   });
-  const ClusterModel cluster = CreateModel(config, workers, profiles);
+  ClusterModel cluster = CreateModel(config, workers, profiles);
+  const LinkModel lan{hardware.lan_mbit_per_second * 1e6 / 8};
+  for (const SiteRange& source : ListSites(cluster)) {
+    for (const SiteRange& destination : ListSites(cluster)) {
+      if (source.name != destination.name)
+        cluster.links.try_emplace({source.name, destination.name}, lan);
+    }
+  }
   const Hosting hosting =
       ChooseHosting(cluster, Hosting(workers.size()), config.runtime.rebalance_delay_ms > 0);
   const Allocation allocation = AllocateMicrobatches(cluster, hosting);
@@ -86,6 +93,17 @@ StepEstimate EstimateStep(const Config& config, const std::vector<StageProfile>&
       cluster, hosting, profiles,
       static_cast<double>(CreateRetentionPolicy(config.runtime, config.definition).commit_every),
       hardware, estimate);
+  // A worker's network interface sends its messages in both directions, and its sums.
+  for (size_t worker = 0; worker < workers.size() && workers.size() > 1; ++worker) {
+    double bytes = 0;
+    for (const int stage : hosting[worker]) {
+      const double gradient_bytes = stage > 0 ? cluster.stages[stage - 1].message_bytes : 0;
+      bytes += allocation.microbatch_counts[stage][worker] *
+                   (cluster.stages[stage].message_bytes + gradient_bytes) +
+               cluster.stages[stage].sum_bytes;
+    }
+    estimate.seconds = std::max(estimate.seconds, bytes / lan.bytes_per_second);
+  }
   std::set<std::map<std::string, int>> distinct_shares;
   for (const std::vector<int>& counts : allocation.microbatch_counts) {
     std::map<std::string, int> shares;

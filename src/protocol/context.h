@@ -43,6 +43,9 @@ struct Context {
   bool is_final_step_mirrored = false;
   const RetentionPolicy retention = CreateRetentionPolicy(options.settings, *options.definition);
   std::map<Stage, StageCounters> stage_counters;
+  // A codec version and feedback cross a boundary once, to the root of the stage's reduction tree.
+  // What the replicas of these stages receive is replica traffic, wherever it comes from.
+  std::set<Stage> secondary_stages;
   std::set<Stage> hosted_stages =
       options.has_home_stage ? std::set{options.stage} : std::set<Stage>();
 

@@ -188,7 +188,7 @@ class FaultCampaign {
     std::set<int> stages;
     bool has_healthy_disk = false;
     for (const Machine* machine : machines) {
-      stages.insert(machine->worker.stage);
+      if (machine->worker.stage != kNoHomeStage) stages.insert(machine->worker.stage);
       has_healthy_disk = has_healthy_disk || machine->disk_fault == DiskFault::kNone;
     }
     return has_healthy_disk && std::ssize(stages) == cluster_.oracle().definition->GetStageCount();

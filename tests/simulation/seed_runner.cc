@@ -16,6 +16,7 @@ constexpr uint64_t kSeedsPerDefinition = 8;
 constexpr uint64_t kWrongBitsSeedInterval = 13;
 constexpr uint64_t kStandbySitesSeedInterval = 17;
 
+constexpr uint64_t kNoHomeStageSeedInterval = 5;
 enum StreamKey : uint64_t { kDefinitionStream, kScenarioStream };
 
 thread_local uint64_t current_seed = 0;
@@ -44,6 +45,11 @@ void RunSeed(uint64_t seed, const Oracle& oracle, TraceLevel trace_level, std::m
   Scenario scenario = DrawScenario(*oracle.definition, random);
   if (seed % kStandbySitesSeedInterval == 0) UseStandbySites(scenario, random);
   if (seed % kWrongBitsSeedInterval == 0) AddFaultyWorker(scenario, random);
+  if (seed % kNoHomeStageSeedInterval == 0 && scenario.faulty_worker.empty()) {
+    for (WorkerConfig& worker : scenario.config.cluster.workers) {
+      if (random.DrawBool(0.4)) worker.stage = kNoHomeStage;
+    }
+  }
   if (trace_level != TraceLevel::kNone) fmt::print("{}\n", FormatConfig(scenario.config));
   Cluster cluster(std::move(scenario), oracle, seed, trace_level);
   const std::string failure = RunCampaign(cluster);

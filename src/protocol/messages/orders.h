@@ -61,7 +61,9 @@ struct TaskOrders {
   std::map<Microbatch, Route> audits;
   std::map<Microbatch, Route> validation_routes;
   WorkerName codec_source;
-  FARPIPE_MESSAGE(TaskOrders, contribute, routes, subtract, audits, validation_routes, codec_source)
+  bool is_secondary = false;  // See Context::secondary_stages.
+  FARPIPE_MESSAGE(TaskOrders, contribute, routes, subtract, audits, validation_routes, codec_source,
+                  is_secondary)
 };
 
 struct StateSource {

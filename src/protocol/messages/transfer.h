@@ -41,6 +41,9 @@ struct ObjectKey {
   FARPIPE_MESSAGE(ObjectKey, step, kind, stage, microbatch, microbatches, digest)
   bool operator<(const ObjectKey& other) const { return GetFields() < other.GetFields(); }
 
+  bool IsSynchronization() const {
+    return kind == ObjectKind::kCodec || kind == ObjectKind::kFeedback;
+  }
   // The stages that compute it and that need it.
   Stage GetProducer() const {
     return kind == ObjectKind::kGradient || kind == ObjectKind::kFeedback ? stage + 1 : stage;
@@ -56,8 +59,9 @@ struct ObjectRequest {
   uint64_t id = 0;
   ObjectKey key;
   uint64_t offset = 0;
-  bool recompute = false;  // The previous copy was refused.
-  FARPIPE_MESSAGE(ObjectRequest, id, key, offset, recompute)
+  bool recompute = false;        // The previous copy was refused.
+  bool is_replica_copy = false;  // Another replica of the subscriber's stage gets it too.
+  FARPIPE_MESSAGE(ObjectRequest, id, key, offset, recompute, is_replica_copy)
 };
 
 // All that the sender asks of one source, to be sent as soon as it exists.

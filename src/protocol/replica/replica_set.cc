@@ -71,6 +71,11 @@ void ReplicaSet::ApplyOrders(Stage stage, Replica& replica) {
       leader != nullptr ? inboxes_[stage.value()].orders.Find(leader->name) : nullptr;
   if (orders == nullptr || orders->epoch != context_.epoch) return;
   replica.SetOrders(*orders);
+  if (orders->tasks.empty() || orders->tasks.rbegin()->second.is_secondary) {
+    context_.secondary_stages.insert(stage);
+  } else {
+    context_.secondary_stages.erase(stage);
+  }
   archive_.SetRetentionLimits(orders->retention);
   if (orders->proposal) ledger_.Propose(*orders->proposal);
 }
@@ -110,8 +115,10 @@ bool ReplicaSet::ServeLocalRequests(ObjectSources& requests, std::set<ObjectKey>
       has_changed |= demand.insert(key).second;
     } else {
       FindConsumer(key)->OnObject({key, source, bytes});
-      context_.stage_counters[key.GetProducer()].sent_bytes[GetObjectKindName(key.kind)] +=
-          bytes.size();
+      if (!key.IsSynchronization() || !context_.secondary_stages.contains(key.GetConsumer())) {
+        context_.stage_counters[key.GetProducer()].sent_bytes[GetObjectKindName(key.kind)] +=
+            bytes.size();
+      }
     }
     return true;
   });

@@ -175,7 +175,7 @@ std::map<WorkerName, std::vector<StateSource>> CopyPlanner::PlanCopies(
     if (step >= view.agreed_step) UpdateSlowDisks(view, state);
     if (step > view.agreed_step) {
       slow_holders = holders;
-      std::erase_if(holders, [&](const Presence* holder) {
+      std::erase_if(holders, [&, &state = state](const Presence* holder) {
         return slow_disks_.contains(holder->name) && !ContainsValue(state.disk_holders, holder);
       });
       // A state crosses a link only for a slow disk: a replica that is late waits for that link.

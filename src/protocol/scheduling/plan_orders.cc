@@ -96,6 +96,7 @@ std::vector<MemberOrders> CreateMemberOrders(const Context& context, const Membe
     auto& [tasks, reduction] = orders[node.member];
     const Presence& presence = get_presence(node);
     tasks.contribute = !view.IsFinished(plan.step());
+    tasks.is_secondary = &node != &nodes.front();
     tasks.subtract = plan.GetDuplicates(node.member);
     reduction.plan_version = has_one_root && node.parent ? plan.member_version() : plan.version();
     if (node.feeder) {

@@ -81,7 +81,9 @@ void ObjectReceiver::Subscribe(const WorkerName& name, Source& source, bool is_w
   for (auto entry = source.keys.upper_bound(source.last_request_id); entry != source.keys.end();
        ++entry) {
     const auto& [id, key] = *entry;
-    subscription.requests.push_back({id, key, GetReceivedSize(key), requests_.at(key).recompute});
+    subscription.requests.push_back(
+        {id, key, GetReceivedSize(key), requests_.at(key).recompute,
+         key.IsSynchronization() && context_.secondary_stages.contains(key.GetConsumer())});
   }
   source.sequence = sequence_;
   source.last_request_id = request_count_;

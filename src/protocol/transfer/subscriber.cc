@@ -45,6 +45,7 @@ void Subscriber::OnSubscription(const Subscription& subscription,
       if (restarts) transfer = {request.id, request.offset, transfer.reader, transfer.background};
     } else {
       transfer = {request.id, request.offset};
+      transfer.is_relayed = request.is_replica_copy;
       if (request.recompute) refused_keys.push_back(request.key);
     }
   }
@@ -75,7 +76,7 @@ void Subscriber::OpenObjects(const ObjectOpener& open_object, std::set<ObjectKey
     if (transfer.is_sent || transfer.reader) continue;
     OpenedObject object = open_object(key);
     transfer.reader = std::move(object.reader);
-    transfer.is_relayed = object.is_relayed;
+    transfer.is_relayed |= transfer.reader && object.is_relayed;
     if (!transfer.reader) {
       missing.insert(key);
       continue;

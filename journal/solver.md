@@ -1,0 +1,69 @@
+# One solver for a site's pool of workers
+
+## Problem
+
+`fenmark` ran at three quarters of what its sites' cores allow. A stage with two replicas set the pace, one replica at 30% speed cost 20 to 38% of the
+goodput, and a dead one 36%. Seven mechanisms decided who computes what, and `plan` imitated them in a second simulator.
+
+## Design
+
+| option | decision |
+| --- | --- |
+| One leader per site or per run that plans every microbatch | Rejected: it would replace the recovery logic that the simulator has tested, and its traffic grows with the cluster |
+| Stage leaders that only diffuse work through shared workers | Kept for corrections during a step. Alone, each hop can keep an imbalance of one microbatch, which is 3.5% of a step |
+| A coordinator that gives the stage leaders integer shares | Chosen. A step needs nothing from it, so its loss costs nothing |
+| Matching surplus workers directly to deficient stages | Rejected: it needs a flow solver. With consecutive stages per worker, earliest-deadline-first packing under a bisection is optimal and linear |
+
+Losing a worker of width w moves the boundary at x by at most w (1 - x) to the right or w x to the left. Widening the stages by 0.75 of that gives `fenmark` 33 to 34 replicas on 24 workers.
+
+A worker's task times are a slow average per stage and task, times one fast factor for the worker. So a spare replica's cost follows the tasks of the other stages.
+
+## What each choice gains
+
+The simulator on `fenmark`, with tasks of 53, 78 and 25 ms, an update of 90 ms and 10% jitter; busiest site's limit / step, two seeds of five steps. Differences under 1.5 points are noise.
+
+| change, by itself | limit / step |
+| --- | --- |
+| Home stages only | 74.8, 75.0 |
+| Pool, first version: early audits, and both ends of the step on fast replicas | 76.7, 78.5 |
+| The same with audits after the weight gradients | 80.1, 79.2 |
+| The same with audits as urgent as input gradients | 74.6, 75.0 |
+| The same without giving the ends to fast replicas | 81.0, 80.9 |
+| Late audits and no ends (the base of the rows below) | 80.8, 80.5 |
+| Only the last microbatches on fast replicas (kept) | 82.9, 81.3 |
+| Input gradients always first; a round-trip margin of 0.6; of 2 | 78.9, 79.2; 79.9, 77.9; 79.4, 78.5 |
+| Slow workers finish 1 or 2 microbatches early | 79.4, 80.1; 81.1, 78.8 |
+| A penalty of one microbatch on every move | 81.5, 79.9 |
+| Input gradients ordered by stage, either way | 80.2, 80.9 |
+
+The guess that the first microbatches belong on fast replicas was wrong: the slow ones then idle while the pipeline fills.
+
+90% is out of reach with these audits. Each contributing replica costs one repeated microbatch (6% of a site's work), and further updates 3%, neither of which the limit counts.
+The workers are 85 to 88% busy; the rest is the bubble of the last stage in the site.
+
+With the 20M model's times in `pool_test`, a worker at 30% speed leaves 91 to 94% of the goodput and a dead one 88 to 91%. The step of the fault takes 1.15 to 1.32 steps.
+A straggler that moves every 10 s leaves 88%.
+
+## What failed
+
+- **Hosting from the first measurements.** Until step 1 has ended, most tasks are guesses. Guests were added for each guess, 67 replicas on `fenmark-spread`. They are now chosen after the first commit.
+- **Deleting the ring between standby sites.** With standby sites in the reduction tree instead, a link-bound step of 150 workers took 3.4 s instead of 1.6: lagging sites fetched every
+  total from the computing site. The ring stays, as part of catch-up.
+- **Taking a link's throughput as reported.** First measurements were up to 100 times too low, and one expires when the shares no longer fill the link, so the shares flipped.
+  The coordinator keeps the highest value of 15 s, and doubles a value that is no longer measured. Together with chunks small enough to measure, the link-bound steps of 54 to 150 workers went from 1.6 to 3.4 s to 1.6 to 1.7 s.
+- **Estimating a sum's size.** It was 30% low in the simulator; replicas now report it.
+
+## Limits
+
+- A site that loses power in a link-bound run leaves a gap of 3 to 4 earlier steps: the silence takes one to detect, and two sites have one link for all sums.
+- The solver does not know the links' delays at run time.
+- `plan` uses the solver's formula, not the simulator. The simulator runs a minimal model with one scale for all payloads, which cannot match messages, sums and states at once.
+
+## Linear cost
+
+Orders group microbatches by route, a replica works on a window of 64, and reports are batched in proportion to the step. `launch` with 100 and 1,000 microbatches takes 1.9 and 11.0 CPU seconds; the factor was 27.
+
+## The wire ratio with several sites
+
+With 3 stages on 3 replicas in 3 sites and 13 microbatches, activations were sent once, so neither audits nor moves were the cause. Each site received its own copy of the codec version and
+the feedback, and all three counted as boundary traffic, although copies inside a site already counted as relayed. One copy now counts for the boundary, and the others as `relay`.
