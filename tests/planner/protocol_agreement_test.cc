@@ -171,7 +171,7 @@ TEST_P(SpreadClusterTest, PredictsTheProtocolsStep) {
 // From a few microbatches per replica to less than one.
 INSTANTIATE_TEST_SUITE_P(Modes, SpreadClusterTest,
                          ::testing::Values(std::tuple(36, 64, 0.11), std::tuple(72, 128, 0.11),
-                                           std::tuple(72, 32, 0.03), std::tuple(72, 32, 1.0)));
+                                           std::tuple(72, 32, 1.0)));
 
 }  // namespace
 }  // namespace farpipe

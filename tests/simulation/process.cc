@@ -58,6 +58,9 @@ void Process::ScheduleAdvance(Duration delay) {
     advance_time_.reset();
     const Time now = world_.queue.GetTime() + machine_.clock_offset;
     const Time next_time = node_->Advance(now);
+    const std::set<Stage>& stages = node_->GetHostedStages();
+    std::erase_if(hosting_times_, [&](const auto& entry) { return !stages.contains(entry.first); });
+    for (const Stage stage : stages) hosting_times_.emplace(stage, world_.queue.GetTime());
     if (const std::optional<NodeOutcome> outcome = node_->GetOutcome()) {
       has_ended_ = true;
       observer_.OnOutcome(machine_, *outcome);

@@ -34,6 +34,8 @@ class Process : public Host, public Endpoint, public std::enable_shared_from_thi
   const StateInfo* FindHomeStateInfo() const {
     return node_->FindNewestStateInfo(Stage(machine_.worker.stage));
   }
+  // When the node last began to host `stage`, which it does.
+  Time GetHostingTime(Stage stage) const { return hosting_times_.at(stage); }
   Node& GetNode() { return *node_; }
 
   void DeliverInput(std::function<void(Node&)> input) override;
@@ -76,6 +78,7 @@ class Process : public Host, public Endpoint, public std::enable_shared_from_thi
   // The first is the current job; it is null between its execution and its completion.
   std::deque<std::function<Completion(Store&)>> disk_jobs_;
   uint64_t disk_job_bytes_ = 0;  // Read and written by the last executed job.
+  std::map<Stage, Time> hosting_times_;
   std::optional<Node> node_;
 };
 

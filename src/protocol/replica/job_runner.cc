@@ -93,7 +93,9 @@ void JobRunner::AddSample(const StartedJob& job) {
   if (++average.sample_count > kMinSampleCount) {
     const double weight =
         pause_us > kPauseTaskCount * duration_us ? kWeightAfterPause : kSlowdownWeight;
-    slowdown_ += weight * (duration_us / average.duration_us - slowdown_);
+    // Concurrent tasks share the time unevenly, so each says less.
+    slowdown_ += weight / context_.options.max_concurrent_jobs *
+                 (duration_us / average.duration_us - slowdown_);
   }
   const double weight = std::max(kDurationWeight, 1.0 / average.sample_count);
   average.duration_us += weight * (duration_us / slowdown_ - average.duration_us);
@@ -107,7 +109,8 @@ TaskCosts JobRunner::EstimateCosts(Stage stage) const {
   for (const StartedJob& job : jobs_) {
     if (job.average == nullptr || job.average->sample_count == 0) continue;
     const double elapsed = job.duration_us / job.average->duration_us;
-    if (elapsed > 2 * slowdown_) slowdown += kSlowdownWeight * (elapsed - slowdown_);
+    if (elapsed > 2 * slowdown_)
+      slowdown += kSlowdownWeight / context_.options.max_concurrent_jobs * (elapsed - slowdown_);
   }
   // A task that has not run yet is taken to be as long as the forward task.
   const auto estimate = [&, forward_us = forward.duration_us](const Average& average) {

@@ -1,6 +1,7 @@
 #include "protocol/scheduling/coordinator.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "protocol/scheduling/cluster_model.h"
 
@@ -12,8 +13,8 @@ constexpr Duration kMinInterval = milliseconds(50);
 constexpr Duration kIntervalPerWorker = milliseconds(2);
 // New shares must shorten the step to this part, so that the noise of measurements moves nothing.
 constexpr double kShareChangeThreshold = 0.98;
-// Steps that have started follow new shares of the sites if those shorten a step to this part.
-constexpr double kUrgentChangeThreshold = 0.75;
+// The sites' shares stand for this many steps, so that their effect is measured before they change.
+constexpr int kMinSiteShareSteps = 2;
 // Far below the time that a microbatch adds to a step, unless there are many replicas.
 constexpr Duration kQuietTimePerMicrobatch = milliseconds(4);
 constexpr Duration kMaxQuietTime = seconds(3);
@@ -100,8 +101,8 @@ void Coordinator::UpdateLinks(ClusterModel& cluster) {
   }
 }
 
-// A stage is added at once. It is dropped after runtime.rebalance_delay_ms, or at once before the
-// first commit, and only when all replicas that replace it are current.
+// A stage is added at once. A worker keeps one that it no longer needs for
+// runtime.rebalance_delay_ms, and drops any only when all replicas that replace it are current.
 Hosting Coordinator::UpdateHosting(const Snapshot& snapshot, Step agreed_step) {
   const Duration delay = milliseconds(context_.options.settings.rebalance_delay_ms);
   Hosting ordered =
@@ -117,11 +118,13 @@ Hosting Coordinator::UpdateHosting(const Snapshot& snapshot, Step agreed_step) {
   const std::set<WorkerName> previous_workers = std::exchange(ordered_workers_, {});
   for (size_t worker = 0; worker < ordered.size(); ++worker) {
     const WorkerName& name = snapshot.workers[worker]->name;
+    const size_t needed_count = ordered[worker].size();
     for (const int stage : snapshot.hosted[worker]) {
       if (ordered[worker].contains(stage)) continue;
       const auto entry = *previous_times.try_emplace({name, stage}, context_.now).first;
       surplus_times_.insert(entry);
-      const bool is_due = agreed_step == Step(0) || context_.now >= entry.second + delay;
+      const bool is_due = agreed_step == Step(0) || ordered[worker].size() > needed_count ||
+                          context_.now >= entry.second + delay;
       if (!is_due || unsettled_stages.contains(stage)) ordered[worker].insert(stage);
     }
     if (ordered[worker] != snapshot.hosted[worker]) {
@@ -171,12 +174,19 @@ void Coordinator::UpdateShares(const Snapshot& snapshot, const Hosting& ordered)
       }
     }
   }
-  const Allocation allocation = AllocateMicrobatches(cluster, usable, site_shares_);
-  const double previous_seconds = PredictStepSeconds(cluster, usable, previous_counts);
-  if (allocation.step_seconds >= kShareChangeThreshold * previous_seconds) return;
-  const bool is_urgent =
-      std::exchange(site_shares_, allocation.site_shares) != allocation.site_shares &&
-      allocation.step_seconds < kUrgentChangeThreshold * previous_seconds;
+  Allocation allocation = AllocateWithinSites(cluster, usable, site_shares_);
+  // Only the loss of a site's share justifies repeating the forward tasks of a started step.
+  const bool is_urgent = std::isinf(allocation.step_seconds);
+  if (is_urgent || snapshot.unstarted_step >= site_shares_step_ + kMinSiteShareSteps) {
+    allocation = AllocateMicrobatches(cluster, usable, site_shares_);
+  }
+  if (allocation.step_seconds >=
+      kShareChangeThreshold * PredictStepSeconds(cluster, usable, previous_counts))
+    return;
+  if (std::exchange(site_shares_, allocation.site_shares) != allocation.site_shares) {
+    // Shares from before the first measurements may be corrected at once.
+    site_shares_step_ = snapshot.unstarted_step - (snapshot.is_measured ? 0 : kMinSiteShareSteps);
+  }
   shares_.resize(cluster.stages.size());
   for (int stage = 0; stage < std::ssize(shares_); ++stage) {
     StageShares next{Stage(stage), is_urgent ? Step(0) : snapshot.unstarted_step};

@@ -51,6 +51,7 @@ class Coordinator {
   Time growth_time_{};
   std::vector<StageShares> shares_;
   SiteShares site_shares_;
+  Step site_shares_step_;  // The first to which they apply.
   // The highest recent throughput of each link direction, and when it was measured.
   std::map<std::pair<std::string, std::string>, std::pair<double, Time>> throughputs_;
 };

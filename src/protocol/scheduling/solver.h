@@ -62,6 +62,10 @@ struct Allocation {
 Allocation AllocateMicrobatches(const ClusterModel& cluster, const Hosting& hosting,
                                 const SiteShares& previous_shares = {});
 
+// The same with each site's share fixed. The step is infinite if a site cannot compute its share.
+Allocation AllocateWithinSites(const ClusterModel& cluster, const Hosting& hosting,
+                               const SiteShares& site_shares);
+
 // Infinite unless the counts of each stage add up to the step.
 double PredictStepSeconds(const ClusterModel& cluster, const Hosting& hosting,
                           const std::vector<std::vector<int>>& microbatch_counts);

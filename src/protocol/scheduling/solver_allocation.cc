@@ -13,7 +13,7 @@ constexpr int kBisectionCount = 14;
 constexpr int kWeightIterationCount = 6;
 // Other shares of the sites must shorten the step to this part, because the change costs new
 // sessions.
-constexpr double kSiteChangeThreshold = 0.93;
+constexpr double kSiteChangeThreshold = 0.87;
 // Weight gradients and updates fill the rest of a microbatch's round trip (journal/solver.md).
 constexpr double kExposedRoundTripPart = 0.3;
 
@@ -353,6 +353,11 @@ std::vector<SiteRange> ListSites(const ClusterModel& cluster) {
 double PredictStepSeconds(const ClusterModel& cluster, const Hosting& hosting,
                           const std::vector<std::vector<int>>& microbatch_counts) {
   return Allocator(cluster, hosting).Predict(microbatch_counts).step_seconds;
+}
+
+Allocation AllocateWithinSites(const ClusterModel& cluster, const Hosting& hosting,
+                               const SiteShares& site_shares) {
+  return Allocator(cluster, hosting).KeepSiteShares(site_shares);
 }
 
 // One site after another becomes a standby, from the one that balancing gives the least work.

@@ -224,11 +224,15 @@ Hosting ChooseHosting(const ClusterModel& cluster, const Hosting& current, bool 
   for (const std::set<int>& stages : minimal) hosted_stages.insert(stages.begin(), stages.end());
   if (!allows_guests || hosted_stages.size() < cluster.stages.size()) return minimal;
   Hosting balanced = create_hosting(0);
-  Hosting spare = create_hosting(kSpareMargin);
   const double minimal_seconds = AllocateMicrobatches(cluster, minimal).step_seconds;
   const double balanced_seconds = AllocateMicrobatches(cluster, balanced).step_seconds;
-  if (AllocateMicrobatches(cluster, spare).step_seconds <=
-      kHostingTolerance * std::min(minimal_seconds, balanced_seconds)) {
+  // Where sites share stages, they are each other's spares.
+  size_t site_stage_count = 0;
+  for (const SitePool& pool : pools) site_stage_count += pool.work.size();
+  Hosting spare = create_hosting(kSpareMargin);
+  if (site_stage_count < 2 * cluster.stages.size() &&
+      AllocateMicrobatches(cluster, spare).step_seconds <=
+          kHostingTolerance * std::min(minimal_seconds, balanced_seconds)) {
     return spare;
   }
   return kHostingTolerance * balanced_seconds < minimal_seconds ? balanced : minimal;
