@@ -13,6 +13,7 @@ constexpr double kSpareMargin = 0.75;
 constexpr double kHostingTolerance = 1.05;
 // A worker is no guest of a stage that would get less than this part of its time.
 constexpr double kMinOverlap = 0.03;
+constexpr double kMinMicrobatchesPerWorker = 32;
 constexpr int kWeightIterationCount = 20;
 
 // The work that a site does for each of its stages.
@@ -186,6 +187,17 @@ void WrapStages(const ClusterModel& cluster, const SitePool& pool, std::optional
   }
 }
 
+// With about one worker per stage, nearly every worker would be a guest, and pay for its updates,
+// audits and messages. The prediction understates that (journal/solver.md).
+bool CanAffordGuests(const ClusterModel& cluster, const SitePool& pool) {
+  double microbatch_count = 0;
+  for (const auto& [stage, work] : pool.work) {
+    microbatch_count += cluster.microbatch_count * work / cluster.stages[stage].microbatch_work;
+  }
+  return pool.workers.size() >= 2 * pool.work.size() ||
+         microbatch_count >= kMinMicrobatchesPerWorker * static_cast<double>(pool.workers.size());
+}
+
 // A stage that has no host in its site keeps a present one, or else goes to the worker without a
 // home stage that hosts the fewest.
 void CoverStages(const ClusterModel& cluster, const SitePool& pool, const Hosting& current,
@@ -214,7 +226,7 @@ Hosting ChooseHosting(const ClusterModel& cluster, const Hosting& current, bool 
   const auto create_hosting = [&](std::optional<double> margin) {
     Hosting hosting(cluster.workers.size());
     for (const SitePool& pool : pools) {
-      WrapStages(cluster, pool, margin, hosting);
+      WrapStages(cluster, pool, CanAffordGuests(cluster, pool) ? margin : std::nullopt, hosting);
       CoverStages(cluster, pool, current, hosting);
     }
     return hosting;
