@@ -41,7 +41,8 @@ void CheckClusterMemory(const Config& config) {
   for (const WorkerConfig& worker : config.cluster.workers) {
     size_t& min_bytes = bytes_by_stage[worker.stage];
     if (min_bytes == 0) {
-      const StageEngine engine(definition, Digest(), Stage(worker.stage), /*dataset=*/nullptr);
+      const StageEngine engine(definition, Digest(), Stage(std::max(worker.stage, 0)),
+                               /*dataset=*/nullptr);
       min_bytes = EstimateWorkerMemory(engine, config.runtime, worker.threads).min_bytes;
     }
     total_bytes += min_bytes;

@@ -13,7 +13,7 @@ using ::testing::ElementsAre;
 
 ClusterModel CreateCluster(int stage_count, std::vector<WorkerModel> workers) {
   return {.microbatch_count = 64,
-          .stages = std::vector<StageModel>(stage_count, {1, 0.5, 1, 10}),
+          .stages = std::vector<StageWork>(stage_count, {1, 0.5, 1, 10}),
           .workers = std::move(workers)};
 }
 

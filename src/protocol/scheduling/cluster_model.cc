@@ -58,7 +58,7 @@ ClusterModel CreateClusterModel(const RunDefinition& definition, const RuntimeSe
 
 void FitClusterModel(const std::vector<std::map<int, ReplicaMeasurement>>& measurements,
                      ClusterModel& cluster) {
-  const std::vector<StageModel> estimates = cluster.stages;
+  const std::vector<StageWork> estimates = cluster.stages;
   for (int stage = 1; stage < std::ssize(estimates); ++stage) {
     std::vector<double> ratios;
     for (const auto& by_stage : measurements) {
@@ -92,7 +92,7 @@ void FitClusterModel(const std::vector<std::map<int, ReplicaMeasurement>>& measu
     if (measurements[worker].empty()) cluster.workers[worker].speed = median_speed;
   }
   for (size_t stage = 0; stage < estimates.size(); ++stage) {
-    StageModel& model = cluster.stages[stage];
+    StageWork& model = cluster.stages[stage];
     model.update_work = ComputeMedian(update_work[stage], model.microbatch_work);
   }
 }

@@ -13,7 +13,7 @@
 namespace farpipe {
 
 // Work is in any one unit; a worker does `speed` units per second.
-struct StageModel {
+struct StageWork {
   double microbatch_work = 1;  // Of the three tasks.
   double update_work = 0;
   double message_bytes = 0;  // Of one activation for the next stage, and of its gradient.
@@ -38,7 +38,7 @@ struct ClusterModel {
   double audits_per_step = 1;  // Microbatches that are repeated for each contributing replica.
   bool is_synchronous = true;  // A step starts only after the previous one's update.
   int max_small_stage_replicas = 8;  // See ScaleThresholds.
-  std::vector<StageModel> stages;
+  std::vector<StageWork> stages;
   std::vector<WorkerModel> workers;  // Sorted by site.
   // From one site to another. A link without an entry is never the bottleneck.
   std::map<std::pair<std::string, std::string>, LinkModel> links;

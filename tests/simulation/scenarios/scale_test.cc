@@ -166,7 +166,8 @@ TEST_F(SiteTest, ASlowSitePassesWorkOnWithFewMessagesAcrossLinks) {
   for (Machine* machine : cluster_.ListMachines()) {
     if (machine->worker.site == "west") machine->worker.speed = 0.3;
   }
-  const double slow_seconds = GetMeanStepSeconds(cluster_, Step(4), Step(5));
+  // The sites' shares change at most every second step.
+  const double slow_seconds = GetMeanStepSeconds(cluster_, Step(6), Step(7));
   const double crossing_part = (count_message_bytes(true) - earlier_crossing_bytes) /
                                (count_message_bytes(false) - earlier_local_bytes);
   fmt::print("step {:.2f} s, then {:.2f} s; {:.3f} of the messages cross a link\n", step_seconds,
