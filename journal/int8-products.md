@@ -46,9 +46,9 @@ uncompressed, AdamW at 0.003, seed 1:
 | that, and attention | | 2.9235 |
 
 - **The head.** A row of logit gradients has one value near -1, and the probabilities in its block round to zero, rotation or not. That product stays in
-  bf16. Wrong guess: that this explained the final gap too. It explains the first 50 steps only.
+  bf16. Wrong guess: that this explained the final gap too. With AdamW it explains the first 50 steps only; it was most of the gap of the 12-layer model below.
 - **Attention** explains the rest. Second wrong guess: that its small weights and score gradients round to zero in the same way. A fixed dither gave
-  2.9845, so it was removed. With the dither, seed 2 gave 2.9554 and seed 3 2.9542 (bf16: 2.9399), and Muon 2.1339 against 2.1348 without. (Its first version diverged, because a
+  2.9845, so it was removed. With the dither, seeds 2 and 3 gave 2.9554 and 2.9542 (bf16: 2.9348 and 2.9399), and Muon 2.1339 against 2.1348 without. (Its first version diverged, because a
   dithered weight below zero wrapped to 255.) The cause is open. Not tried: subtracting the keys' mean, scores in bf16, and normalizing the output by the
   sum of the rounded weights. Until then AdamW defaults to bf16.
 
@@ -59,10 +59,10 @@ had the projector's products in bf16, but not yet the weighted axes. "First vers
 
 | run | bf16, uncompressed | int8 |
 | --- | --- | --- |
-| `fenmark`, first version, step 300 | 1.7718 | 1.7775 |
+| `fenmark`, first version | 1.6554 | 1.6561 |
 | `fenmark`, 8x, first version, step 100, seeds 1 to 3 | 2.9662, 2.9729, 2.9739 | 3.0461, 3.0370, 3.0072 |
-| Half width, 1,500 steps | 1.7137 | first version 1.7197 |
-| Hidden size 768, 12 layers, step 200 | 3.2074 | 3.2245; first version 3.2379 |
+| Half width, 1,500 steps | 1.7137 | 1.7206; first version 1.7197 |
+| Hidden size 768, 12 layers | 2.2786 (2.5985 at step 300) | 2.2839 (2.6102; first version 2.6590) |
 | Half width | 2.1287 | 2.1348; first version 2.1375 |
 | Half width, 1,500 steps, 8x | 1.7137 | 1.7655, which misses 3% by 0.02; there was no bf16 run at 8x to divide the gap |
 
