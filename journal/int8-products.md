@@ -60,7 +60,7 @@ had the projector's products in bf16, but not yet the weighted axes. "First vers
 | run | bf16, uncompressed | int8 |
 | --- | --- | --- |
 | `fenmark`, first version | 1.6554 | 1.6561 |
-| `fenmark`, 8x, first version, step 100, seeds 1 to 3 | 2.9662, 2.9729, 2.9739 | 3.0461, 3.0370, 3.0072 |
+| `fenmark`, 8x, seeds 1 to 3 | 1.6554, 1.6512, 1.6609 | 1.6731, 1.6704, 1.6710 (bf16 at 8x: 1.6750, 1.6701, 1.6699) |
 | Half width, 1,500 steps | 1.7137 | 1.7206; first version 1.7197 |
 | Hidden size 768, 12 layers | 2.2786 (2.5985 at step 300) | 2.2839 (2.6102; first version 2.6590) |
 | Half width | 2.1287 | 2.1348; first version 2.1375 |
