@@ -15,17 +15,24 @@ namespace {
 namespace fs = std::filesystem;
 
 // Returns the entries of `directory` that belong to one run.
-std::vector<fs::path> ListRunEntries(const fs::path& directory) {
-  const StoreReader store(GetPosixFileSystem(), directory);
-  std::vector<fs::path> paths = RetentionFiles(GetPosixFileSystem(), directory).ListRunPaths();
-  paths.insert(paths.end(), {store.GetCommitDirectory(), store.GetCheckpointDirectory(),
-                             store.GetMetadataPath()});
-  for (const char* name :
-       {kIdentityName, kRunName, kCommitsName, kSummaryName, kTensorBoardDirectoryName}) {
+std::vector<fs::path> ListRunEntries(const fs::path& directory, DirectoryKind kind) {
+  FileSystem& file_system = GetPosixFileSystem();
+  std::vector<fs::path> paths;
+  for (const char* name : {kRunName, kCommitsName, kSummaryName, kTensorBoardDirectoryName}) {
     paths.push_back(directory / name);
   }
-  for (const std::string& name : GetPosixFileSystem().ListDirectory(directory)) {
-    if (name.starts_with("events.") && name.ends_with(".jsonl")) paths.push_back(directory / name);
+  // In an output directory, entries with the names of a store's are the user's.
+  if (kind == DirectoryKind::kState) {
+    const StoreReader store(file_system, directory);
+    const std::vector<fs::path> retention = RetentionFiles(file_system, directory).ListRunPaths();
+    paths.insert(paths.end(), retention.begin(), retention.end());
+    paths.insert(paths.end(), {store.GetCommitDirectory(), store.GetCheckpointDirectory(),
+                               store.GetMetadataPath(), directory / kIdentityName});
+    for (const std::string& name : file_system.ListDirectory(directory)) {
+      if (name.starts_with("events.") && name.ends_with(".jsonl")) {
+        paths.push_back(directory / name);
+      }
+    }
   }
   std::erase_if(paths, [](const fs::path& path) { return !fs::exists(path); });
   return paths;
@@ -43,11 +50,11 @@ void LinkFile(const fs::path& source, const fs::path& target) {
 }
 
 // The parent's directory gets its name last, so its existence says that every entry has moved.
-void ArchiveRun(const fs::path& directory, const fs::path& parent_directory) {
+void ArchiveRun(const fs::path& directory, DirectoryKind kind, const fs::path& parent_directory) {
   FileSystem& file_system = GetPosixFileSystem();
   const fs::path staging_directory = parent_directory.string() + ".moving";
   CreateDurableDirectory(file_system, staging_directory);
-  for (const fs::path& path : ListRunEntries(directory)) {
+  for (const fs::path& path : ListRunEntries(directory, kind)) {
     file_system.RenameFile(path, staging_directory / path.filename());
   }
   // The workers of `launch` may be reading this one.
@@ -111,7 +118,8 @@ void CreateForkFiles(const fs::path& directory, const RunHistory& history) {
 
 }  // namespace
 
-void SwitchToFork(const fs::path& relative_directory, const RunHistory& history) {
+void SwitchToFork(const fs::path& relative_directory, DirectoryKind kind,
+                  const RunHistory& history) {
   if (history.size() < 2) return;
   FileSystem& file_system = GetPosixFileSystem();
   const fs::path directory = StoreReader(file_system, relative_directory).GetDirectory();
@@ -126,10 +134,15 @@ void SwitchToFork(const fs::path& relative_directory, const RunHistory& history)
   if (run_index + 1 == std::ssize(history)) return;
 
   try {
-    WritePendingHistory(directory, history);
     const fs::path parent_directory = GetParentDirectory(directory, run_index);
-    if (!fs::exists(parent_directory)) ArchiveRun(directory, parent_directory);
-    for (const fs::path& path : ListRunEntries(directory)) fs::remove_all(path);  // After a crash.
+    if (fs::exists(parent_directory) && !fs::exists(directory / kPendingForksName)) {
+      throw Error("cannot move the files of the fork's parent to {}, which exists; move it away",
+                  parent_directory.string());
+    }
+    WritePendingHistory(directory, history);
+    if (!fs::exists(parent_directory)) ArchiveRun(directory, kind, parent_directory);
+    // What an interrupted switch has created.
+    for (const fs::path& path : ListRunEntries(directory, kind)) fs::remove_all(path);
     CreateForkFiles(directory, history);
   } catch (const fs::filesystem_error& error) {
     throw Error("{}", error.what());

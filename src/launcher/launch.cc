@@ -33,7 +33,11 @@ FaultSchedule LoadFaultSchedule(const std::filesystem::path& path, const Config&
 void CheckClusterMemory(const Config& config) {
   std::vector<Stage> stages;
   stages.reserve(config.cluster.workers.size());
-  for (const WorkerConfig& worker : config.cluster.workers) stages.emplace_back(worker.stage);
+  // A worker without a stage may host any; the first stands for them.
+  const auto get_stage = [](const WorkerConfig& worker) {
+    return Stage(std::max(worker.stage, 0));
+  };
+  for (const WorkerConfig& worker : config.cluster.workers) stages.push_back(get_stage(worker));
   CheckWeightsFitMemory(config.definition, stages);
   const auto definition = std::make_shared<RunDefinition>(config.definition);
   std::map<int, size_t> bytes_by_stage;
@@ -41,8 +45,7 @@ void CheckClusterMemory(const Config& config) {
   for (const WorkerConfig& worker : config.cluster.workers) {
     size_t& min_bytes = bytes_by_stage[worker.stage];
     if (min_bytes == 0) {
-      const StageEngine engine(definition, Digest(), Stage(std::max(worker.stage, 0)),
-                               /*dataset=*/nullptr);
+      const StageEngine engine(definition, Digest(), get_stage(worker), /*dataset=*/nullptr);
       min_bytes = EstimateWorkerMemory(engine, config.runtime, worker.threads).min_bytes;
     }
     total_bytes += min_bytes;

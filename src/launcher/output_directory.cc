@@ -72,7 +72,7 @@ OutputDirectory::OutputDirectory(const fs::path& path, const Config& config,
   for (const fs::path& directory : ListWorkerDirectories()) {
     const auto lock = WaitForLock(directory);
     CheckRunId(directory, run_id_);
-    SwitchToFork(directory, config_.history);
+    SwitchToFork(directory, DirectoryKind::kState, config_.history);
   }
   report_.Start();
   CreateSecret(GetSecretPath());
@@ -104,7 +104,7 @@ RunReport OutputDirectory::OpenReport() const {
   if (!config_.history.empty() && fs::exists(path_ / kTrainerStateDirectoryName)) {
     throw Error("{} holds a run of `farpipe train`", path_.string());
   }
-  SwitchToFork(path_, config_.history);
+  SwitchToFork(path_, DirectoryKind::kOutput, config_.history);
   return {path_, config_, run_id_, train_token_count_};
 }
 

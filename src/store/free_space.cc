@@ -10,7 +10,7 @@ namespace farpipe {
 uint64_t EstimateCheckpointBytes(const RetentionPolicy& policy, uint64_t state_size_bytes,
                                  int64_t transient_step_count) {
   const int64_t step_count = policy.GetMaxRetainedCount() + transient_step_count;
-  return std::min(step_count, policy.final_step.value() + 1) * state_size_bytes;
+  return std::min(step_count, policy.CountCheckpointSteps() + 1) * state_size_bytes;
 }
 
 uint64_t SumOwnAndCopiedStateBytes(std::vector<uint64_t> state_sizes_bytes, Stage stage) {

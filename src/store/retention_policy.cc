@@ -27,6 +27,16 @@ int64_t CountMultiples(int64_t divisor, Step after_step, Step last_step) {
   return last_step.value() / divisor - after_step.value() / divisor;
 }
 
+// The final step is a checkpoint step whatever its number.
+int64_t CountCheckpointsBetween(const RetentionPolicy& policy, Step after_step, Step last_step) {
+  const Step end_step = std::min(last_step, policy.final_step - 1);
+  return CountMultiples(policy.commit_every, after_step, end_step) +
+         CountMultiples(policy.snapshot_every, after_step, end_step) -
+         CountMultiples(std::lcm(policy.commit_every, policy.snapshot_every), after_step,
+                        end_step) +
+         (last_step >= policy.final_step ? 1 : 0);
+}
+
 int CountLevels(int64_t snapshot_count) {
   return std::bit_width(static_cast<uint64_t>(snapshot_count));
 }
@@ -65,14 +75,11 @@ bool RetentionPolicy::IsRetainedSnapshot(Step step, Step commit_step) const {
 bool RetentionPolicy::IsRetained(Step step, Step commit_step) const {
   if (step >= commit_step || step == origin_step || IsRetainedSnapshot(step, commit_step))
     return true;
-  // The final step is a checkpoint step whatever its number.
-  const Step last_step = std::min(commit_step, final_step - 1);
-  const int64_t later_checkpoint_count =
-      CountMultiples(commit_every, step, last_step) +
-      CountMultiples(snapshot_every, step, last_step) -
-      CountMultiples(std::lcm(commit_every, snapshot_every), step, last_step) +
-      (commit_step >= final_step ? 1 : 0);
-  return later_checkpoint_count < keep_last;
+  return CountCheckpointsBetween(*this, step, commit_step) < keep_last;
+}
+
+int64_t RetentionPolicy::CountCheckpointSteps() const {
+  return CountCheckpointsBetween(*this, Step(0), final_step);
 }
 
 int64_t RetentionPolicy::GetMaxRetainedCount() const {

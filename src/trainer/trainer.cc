@@ -216,8 +216,8 @@ void RunTraining(const Config& config, const std::filesystem::path& output_direc
     }
     const auto lock = GetPosixFileSystem().LockDirectory(output_directory);
     const auto state_lock = GetPosixFileSystem().LockDirectory(state_directory);
-    SwitchToFork(output_directory, config.history);
-    SwitchToFork(state_directory, config.history);
+    SwitchToFork(output_directory, DirectoryKind::kOutput, config.history);
+    SwitchToFork(state_directory, DirectoryKind::kState, config.history);
   }
   try {
     Trainer(config, inputs, output_directory, thread_count).Run();

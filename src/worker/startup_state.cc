@@ -43,7 +43,7 @@ void SwitchStateDirectory(const std::filesystem::path& directory, const RunHisto
   const auto lock = GetPosixFileSystem().LockDirectory(directory);
   for (bool has_warned = false;; has_warned = true) {
     try {
-      return SwitchToFork(directory, history);
+      return SwitchToFork(directory, DirectoryKind::kState, history);
     } catch (const Error& error) {
       if (!has_warned) fmt::print(stderr, "farpipe: warning: {}; retrying\n", error.what());
       std::this_thread::sleep_for(std::chrono::seconds(1));

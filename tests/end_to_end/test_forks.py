@@ -312,3 +312,35 @@ def test_a_new_worker_takes_unset_settings_from_its_first_peer(run):
                start_worker(run, 1, "second", *format_overrides(settings)[1:])]
     assert [worker.wait(TIMEOUT_SECONDS) for worker in workers] == [0, 0]
     assert read_commits(run.get_worker_directory("second")) == expected
+
+
+def test_fork_refuses_an_existing_parent_directory_and_deletes_nothing(run):
+    run.configure([], {"training.steps": 6})
+    train_commits(run)
+    state_directory = run.directory / "train/state"
+    (state_directory / "parents/0").mkdir(parents=True)
+    files = read_tree(state_directory)
+    result = train(run, fork_step=6, settings={"training.steps": 8})
+    assert result.returncode == 1 and "parents/0, which exists" in result.stderr
+    assert read_tree(state_directory) == files
+
+    (state_directory / "parents/0").rmdir()
+    assert len(train_commits(run, fork_step=6, settings={"training.steps": 8})) == 8
+
+
+def test_fork_leaves_the_users_files_in_the_output_directory(run):
+    run.configure([], {"training.steps": 6})
+    train_commits(run)
+    path = run.directory / "train/checkpoints/notes.txt"
+    path.parent.mkdir()
+    path.write_text("notes")
+    train_commits(run, fork_step=6, settings={"training.steps": 8})
+    assert path.read_text() == "notes"
+
+
+def test_replica_with_a_longer_commit_interval_saves_what_its_leader_needs(run):
+    configure_workers(run, {**ENDLESS_RUN, "model.layers_per_stage": [1]})
+    start_worker(run, 0, "first", "--set=checkpoint.commit_every=1")
+    start_worker(run, 0, "second", "--set=checkpoint.commit_every=1000000",
+                 "--set=checkpoint.snapshot_every=1000000")
+    wait_until(lambda: len(run.read_events("second", "save")) >= 20, "both workers save")

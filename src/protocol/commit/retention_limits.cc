@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/context.h"
+
 namespace farpipe {
 namespace {
 
@@ -28,6 +30,9 @@ RetentionLimits ComputeRetentionLimits(const RetentionPolicy& policy,
   RetentionLimits limits{
       *available.rbegin(),
       *ListCommonSteps(summaries, &StageSummary::mirrored_steps, agreed_step).rbegin()};
+  for (Step step = agreed_step + 1; step <= agreed_step + kMaxUncommittedSteps; ++step) {
+    if (policy.IsCheckpointStep(step)) limits.checkpoint_steps.push_back(step);
+  }
   std::erase_if(available, [&](Step step) {
     return step <= limits.mirrored_step || !policy.IsSnapshotStep(step);
   });

@@ -77,7 +77,9 @@ struct RetentionLimits {
   Step common_step;     // The newest committed step whose state every stage holds.
   Step mirrored_step;   // The newest snapshot that is mirrored for every stage.
   Step mirroring_step;  // The later snapshot that all stages are mirroring, or 0.
-  FARPIPE_MESSAGE(RetentionLimits, common_step, mirrored_step, mirroring_step)
+  // The next steps whose states the leader needs on disk. A replica's own settings may differ.
+  std::vector<Step> checkpoint_steps;
+  FARPIPE_MESSAGE(RetentionLimits, common_step, mirrored_step, mirroring_step, checkpoint_steps)
 };
 
 struct Orders {

@@ -27,6 +27,8 @@ bool Archive::IsValid(const CheckpointEntry& entry) const {
 void Archive::SetRetentionLimits(const RetentionLimits& limits) {
   limits_ = {limits.common_step, std::max(limits.mirrored_step, limits_.mirrored_step),
              limits.mirroring_step};
+  ordered_steps_.insert(limits.checkpoint_steps.begin(), limits.checkpoint_steps.end());
+  ordered_steps_.erase(ordered_steps_.begin(), ordered_steps_.lower_bound(ledger_.GetAgreedStep()));
   context_.is_final_step_mirrored |= limits.mirrored_step == context_.GetFinalStep();
 }
 
@@ -79,7 +81,8 @@ std::pair<bool, Step> Archive::GetWriteRank(const StateInfo& info) const {
 }
 
 void Archive::Save(const StateInfo& info, const SharedBytes& bytes) {
-  const bool is_checkpoint_step = context_.retention.IsCheckpointStep(info.step);
+  const bool is_checkpoint_step =
+      context_.retention.IsCheckpointStep(info.step) || ordered_steps_.contains(info.step);
   const bool is_probe = disk_.IsProbeDue() && HasFile(info.digest);
   if (!is_probe && !(is_checkpoint_step && IsNeeded(info))) return;
   if (!save_request_ || GetWriteRank(info) < GetWriteRank(save_request_->first)) {
