@@ -1,1 +1,1 @@
-farpipe_add_library(launcher farpipe_monitor farpipe_protocol farpipe_trainer farpipe_store)
+farpipe_add_library(launcher farpipe_worker farpipe_monitor farpipe_protocol farpipe_trainer farpipe_store)
