@@ -143,7 +143,6 @@ void AddFaultyWorker(Scenario& scenario, SeededRandom& random) {
   workers.push_back({scenario.faulty_worker, stage, random.DrawElement(workers).site,
                      random.DrawElement<double>({1, 20})});
   scenario.config.runtime.audit_every = 1;
-  scenario.config.runtime.rebalance_delay_ms = 0;
 }
 
 void RunWrongBitsCampaign(Cluster& cluster) { WrongBitsCampaign(cluster).Run(); }
