@@ -30,8 +30,15 @@ void SecondSiteGate::Update(const StageView& view) {
     return;
   }
   if (!start_step_) start_step_ = view.agreed_step;
-  // At this lag, CatchUpPlanner starts again from the committed state.
-  if (view.agreed_step - *std::max(start_step_, site_steps[1]) > CatchUpPlanner::kMaxLagSteps) {
+  // A site that applies totals as fast as they are made would keep its lag for ever, so its
+  // progress earns no further commits. Behind a lone replica it does: the commit rule shrinks that
+  // lag.
+  const auto is_current = [&](const ReplicaView& replica) {
+    return replica.GetUsableStep(view.base_step) >= view.agreed_step;
+  };
+  const bool is_lone = std::count_if(view.replicas.begin(), view.replicas.end(), is_current) <= 1;
+  const Step reference_step = is_lone ? *std::max(start_step_, site_steps[1]) : *start_step_;
+  if (view.agreed_step - reference_step > CatchUpPlanner::kMaxLagSteps) {
     is_open_ = false;
   }
 }

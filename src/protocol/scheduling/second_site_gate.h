@@ -7,7 +7,7 @@
 namespace farpipe {
 
 // While a stage's current replicas are in one site, no link paces its commits, so they can outrun
-// every state transfer to another site. When they have outrun one, they wait for the next.
+// every catch-up of another site. After CatchUpPlanner::kMaxLagSteps, they wait for it.
 class SecondSiteGate {
  public:
   void Update(const StageView& view);
