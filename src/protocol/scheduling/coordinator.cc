@@ -18,12 +18,29 @@ constexpr int kMinSiteShareSteps = 2;
 // Far below the time that a microbatch adds to a step, unless there are many replicas.
 constexpr Duration kQuietTimePerMicrobatch = milliseconds(4);
 constexpr Duration kMaxQuietTime = seconds(3);
-constexpr Duration kThroughputLifetime = seconds(15);
+constexpr Duration kThroughputLifetime = seconds(60);
 // Bounds the solver's input, whatever a report says.
 constexpr int64_t kMaxMeasuredUs = int64_t{1} << 38;
 
 double ConvertToSeconds(int64_t duration_us) {
   return 1e-6 * static_cast<double>(std::clamp<int64_t>(duration_us, 0, kMaxMeasuredUs));
+}
+
+// Removes the new stages for which a worker has no room until it has dropped others, unless no
+// worker hosts them. One stage always remains.
+void DeferExcessStages(const ClusterModel& cluster, const Hosting& hosted, Hosting& ordered) {
+  std::set<int> hosted_stages;
+  for (const std::set<int>& stages : hosted) hosted_stages.insert(stages.begin(), stages.end());
+  for (size_t worker = 0; worker < ordered.size(); ++worker) {
+    auto stage_count = std::ssize(hosted[worker]);
+    for (const int stage : std::set(ordered[worker])) {
+      if (!hosted[worker].contains(stage) &&
+          ++stage_count > cluster.workers[worker].max_stage_count &&
+          hosted_stages.contains(stage) && ordered[worker].size() > 1) {
+        ordered[worker].erase(stage);
+      }
+    }
+  }
 }
 
 }  // namespace
@@ -114,6 +131,7 @@ Hosting Coordinator::UpdateHosting(const Snapshot& snapshot, Step agreed_step) {
       if (!snapshot.current[worker].contains(stage)) unsettled_stages.insert(stage);
     }
   }
+  DeferExcessStages(snapshot.cluster, snapshot.hosted, ordered);
   auto previous_times = std::exchange(surplus_times_, {});
   const std::set<WorkerName> previous_workers = std::exchange(ordered_workers_, {});
   for (size_t worker = 0; worker < ordered.size(); ++worker) {
@@ -201,7 +219,10 @@ void Coordinator::UpdateShares(const Snapshot& snapshot, const Hosting& ordered)
 }
 
 Time Coordinator::Advance(Step agreed_step) {
-  if (context_.now < next_time_) return next_time_;
+  // The share of a lost worker is reassigned at once.
+  const size_t worker_count = overlay_.membership().ListReachable().size();
+  const bool has_lost_worker = std::exchange(worker_count_, worker_count) > worker_count;
+  if (context_.now < next_time_ && !has_lost_worker) return next_time_;
   Snapshot snapshot = TakeSnapshot();
   UpdateLinks(snapshot.cluster);
   next_time_ = context_.now + kMinInterval + kIntervalPerWorker * std::ssize(snapshot.workers);

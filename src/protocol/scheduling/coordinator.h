@@ -44,6 +44,7 @@ class Coordinator {
   const StageInboxes& inboxes_;
   const ClusterModel empty_cluster_;
   Time next_time_ = Time::min();
+  size_t worker_count_ = 0;
   // Since when each hosted stage has been missing from the solver's choice.
   std::map<std::pair<WorkerName, int>, Time> surplus_times_;
   std::set<WorkerName> ordered_workers_;  // Those whose last HostingOrders may still be in effect.

@@ -54,6 +54,7 @@ struct Allocation {
   std::vector<std::vector<int>> microbatch_counts;  // By stage, then by worker.
   SiteShares site_shares;
   double step_seconds = std::numeric_limits<double>::infinity();
+  double compute_seconds = 0;                                        // Of the busiest worker.
   std::map<std::pair<std::string, std::string>, double> link_bytes;  // Per step.
 };
 

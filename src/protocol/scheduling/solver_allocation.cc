@@ -14,6 +14,11 @@ constexpr int kWeightIterationCount = 6;
 // Other shares of the sites must shorten the step to this part, because the change costs new
 // sessions.
 constexpr double kSiteChangeThreshold = 0.87;
+// A site becomes a standby only if that shortens the step to this part, because measured
+// throughputs err on the low side.
+constexpr double kStandbyThreshold = 0.8;
+// Any gain suffices if the remaining workers are busy for less than this part of the step.
+constexpr double kIdleComputePart = 0.25;
 // Weight gradients and updates fill the rest of a microbatch's round trip (journal/solver.md).
 constexpr double kExposedRoundTripPart = 0.3;
 
@@ -24,6 +29,7 @@ struct Prediction {
   double step_seconds = kInfinity;
   std::vector<double> site_seconds;  // For which its busiest worker or link is busy.
   SiteMatrix link_bytes;
+  double compute_seconds = 0;
 };
 
 class Allocator {
@@ -246,10 +252,11 @@ Prediction Allocator::Predict(const Counts& counts) const {
       const LinkModel& link = links_[from][to];
       const double seconds = bytes[from][to] / link.bytes_per_second;
       link_seconds = std::max(link_seconds, seconds);
-      message_seconds =
-          std::max(message_seconds, seconds - sum_bytes[from][to] / link.bytes_per_second);
+      // A smaller share shortens a site's messages, but not its sums.
+      const double site_seconds = seconds - sum_bytes[from][to] / link.bytes_per_second;
+      message_seconds = std::max(message_seconds, site_seconds);
       for (const size_t site : {from, to}) {
-        prediction.site_seconds[site] = std::max(prediction.site_seconds[site], seconds);
+        prediction.site_seconds[site] = std::max(prediction.site_seconds[site], site_seconds);
       }
       if (exchange_bytes[from][to] == 0) continue;
       exchange_seconds = std::max(
@@ -257,6 +264,7 @@ Prediction Allocator::Predict(const Counts& counts) const {
     }
   }
   prediction.link_bytes = std::move(bytes);
+  prediction.compute_seconds = compute_seconds;
   // A link cannot do other work while the pipeline fills and drains.
   const double pipeline_seconds =
       std::max(
@@ -292,6 +300,7 @@ Allocation Allocator::Allocate(const Counts& quotas, std::vector<double>& site_s
   }
   Prediction prediction = Predict(allocation.microbatch_counts);
   allocation.step_seconds = prediction.step_seconds;
+  allocation.compute_seconds = prediction.compute_seconds;
   site_seconds = std::move(prediction.site_seconds);
   for (size_t from = 0; from < prediction.link_bytes.size(); ++from) {
     for (size_t to = 0; to < sites_.size(); ++to) {
@@ -367,12 +376,15 @@ Allocation AllocateMicrobatches(const ClusterModel& cluster, const Hosting& host
   const Allocation kept = allocator.KeepSiteShares(previous_shares);
   std::vector<double> weights = allocator.CreateWeights();
   Allocation best = allocator.BalanceSites(weights);
+  const double max_standby_seconds = kStandbyThreshold * best.step_seconds;
   while (std::count(weights.begin(), weights.end(), 0.0) + 1 < std::ssize(weights)) {
     *std::min_element(weights.begin(), weights.end(), [](double left, double right) {
       return std::pair(left == 0, left) < std::pair(right == 0, right);
     }) = 0;
     Allocation candidate = allocator.BalanceSites(weights);
-    if (candidate.step_seconds < best.step_seconds) best = std::move(candidate);
+    const bool is_justified = candidate.step_seconds < max_standby_seconds ||
+                              candidate.compute_seconds < kIdleComputePart * candidate.step_seconds;
+    if (is_justified && candidate.step_seconds < best.step_seconds) best = std::move(candidate);
   }
   return best.step_seconds < kSiteChangeThreshold * kept.step_seconds ? best : kept;
 }

@@ -11,6 +11,9 @@ namespace {
 constexpr double kSpareMargin = 0.75;
 // Spare replicas may lengthen the step by this factor, and other guests must shorten it by it.
 constexpr double kHostingTolerance = 1.05;
+// Where sites share stages, guests also add sums to the links, and on real machines they cost more
+// than the prediction says (journal/solver.md).
+constexpr double kSharedStageHostingTolerance = 1.3;
 // A worker is no guest of a stage that would get less than this part of its time.
 constexpr double kMinOverlap = 0.03;
 constexpr double kMinMicrobatchesPerWorker = 32;
@@ -206,16 +209,17 @@ void CoverStages(const ClusterModel& cluster, const SitePool& pool, const Hostin
     const int stage = entry.first;
     const auto get_rank = [&](size_t worker) {
       const WorkerModel& model = cluster.workers[worker];
-      int rank = 3;
-      if (!model.home_stage && CanAddStage(model, hosting[worker], stage)) rank = 2;
-      if (current[worker].contains(stage)) rank = 1;
+      const bool can_add = CanAddStage(model, hosting[worker], stage);
+      int rank = 4;
+      if (!model.home_stage && can_add) rank = 2;
+      if (current[worker].contains(stage)) rank = can_add ? 1 : 3;
       if (hosting[worker].contains(stage)) rank = 0;
       return std::pair(rank, hosting[worker].size());
     };
     const size_t worker = *std::min_element(
         pool.workers.begin(), pool.workers.end(),
         [&](size_t left, size_t right) { return get_rank(left) < get_rank(right); });
-    if (get_rank(worker).first < 3) hosting[worker].insert(stage);
+    if (get_rank(worker).first < 4) hosting[worker].insert(stage);
   }
 }
 
@@ -241,10 +245,12 @@ Hosting ChooseHosting(const ClusterModel& cluster, const Hosting& current, bool 
   // Where sites share stages, they are each other's spares.
   size_t site_stage_count = 0;
   for (const SitePool& pool : pools) site_stage_count += pool.work.size();
+  if (site_stage_count >= 2 * cluster.stages.size()) {
+    return kSharedStageHostingTolerance * balanced_seconds < minimal_seconds ? balanced : minimal;
+  }
   Hosting spare = create_hosting(kSpareMargin);
-  if (site_stage_count < 2 * cluster.stages.size() &&
-      AllocateMicrobatches(cluster, spare).step_seconds <=
-          kHostingTolerance * std::min(minimal_seconds, balanced_seconds)) {
+  if (AllocateMicrobatches(cluster, spare).step_seconds <=
+      kHostingTolerance * std::min(minimal_seconds, balanced_seconds)) {
     return spare;
   }
   return kHostingTolerance * balanced_seconds < minimal_seconds ? balanced : minimal;
