@@ -175,7 +175,56 @@ Such a worker said `training`, with no commit, for 10 s. It now says `starting` 
 exited on `stop`, on a frozen file system. With a disk thread that blocks on a FIFO it does exit, which is now a test. The likely cause is a
 thread in an uninterruptible wait, which keeps the process until the call returns; that was not confirmed.
 
+## int8, power losses and a fork
+
+Two runs of `configs/1300m.toml` at commit 39f69fa, with `training.steps = 99` and `training.microbatches = 4`, so 8,192 tokens per step, in int8
+and with the derived commit interval of 25. Each was forked at commit 25 with `training.steps = 27` and `optimizer.learning_rate = 0.01`.
+The machines were virtual, with AMD EPYC cores (AVX-512 VNNI) and 4 GiB per core, in one site whose network was made of tunnels. Speeds
+vary between such machines, and each figure is from one run. Memory is `VmHWM`, and disk writes are `write_bytes` of `/proc/PID/io`.
+
+| | 8 workers with `--stage` | 4 workers without |
+| --- | --- | --- |
+| Cores per worker | 5; 6 on stage 7 | 8 |
+| Stages per worker | 1 | 2 to 5 |
+| Faults | Two power losses, a full disk | None |
+| Seconds per step, steps 2 to 25: mean (range) | 22.6 (20.8 to 24.5) | 35.8 (26.3 to 53.3) |
+| Tokens/s over those steps | 363 | 229 |
+| Busy cores per worker | 1.9 to 2.9 | 3.5 to 4.9 |
+| The last update of step 25 to its commit, s | at most 51 | 41 |
+| Peak memory of stage 0; 1 to 6; 7, GiB | 10.4; 8.7 to 8.9; 12.4 | 17.7 to 25.1 per worker; 29.3 after the fork |
+| The bound that those workers print, GiB | 24.9; 19.8; 27.7 | |
+| Disk writes through commit 25, MB per step and worker | 58 to 198 | 198 to 328 |
+| The same for all workers, GB per step | 1.04 | 1.08 |
+| `farpipe fork`, s | 1.5 | under 2 |
+
+States have 1.90, 1.36 and 2.07 GiB. Nearly all writes are the checkpoint of step 25, once on its stage's disk and once on another. A worker
+wrote under 0.2 MB in the steps before it, so an interval of 1 would write about 25 times as much. The steps go on while the copies are made.
+With 4 microbatches in 8 stages the pipeline is mostly empty, so these rates are not comparable with the 290 tokens/s of release 0.1.0, which had 8
+microbatches and a commit at every step.
+
+**Power losses.** Each one killed all eight workers and dropped their unsynced writes. The first came within a minute of commit 25. It left
+`commits.jsonl` empty, the restart restored it from the commit log, and stage 0 had updated step 26 again 36 s after the restart. The second came
+while the fork's step 27 was being copied, with partial files on four disks, one of which was full. The run finished 98 s after that restart.
+
+**Digests.** All 12 workers of both runs list the same 27 commit digests. `farpipe train` was not run, because it needed 57 GiB at these shapes and the
+largest machine had 32. So the reference is the run without faults, which divided the stages and microbatches differently.
+
+Two settings were outside the documented sizing:
+
+- The check at start asked for 32 GiB of disk, and the disks had 7.7 and 23.7 GiB. It counted six checkpoints although the run has four
+  checkpoint steps; commit 700c654 limits the count. Each state directory was created on a larger file system and then moved, since a restart only warns. The peak use was 2.8 to
+  7.7 GiB in the first run, where one disk filled up, and 15.4 to 19.6 GiB in the second.
+- By the bound, a worker with 32 GiB hosts one stage of this model. The four workers therefore had `--memory-mib 81920`.
+
+The runs showed three more defects of that commit:
+
+- **A worker hosted more stages than its limit,** up to 5 where its disk allowed 3, and the hosting kept changing without any fault. Workers then spent
+  their time on fetching states and on a second replica's updates and audits, which is the likely cause of the lower rate.
+- **A fork gave workers without `--stage` other stages than those on their disks.** One had stages 0 to 2 before, and 4 to 7 after. So states crossed the
+  network, the fork's first step ended after 96 s, and that worker's peak rose from 20.5 to 29.3 GiB.
+- **A worker printed no line for its first commit,** which it takes for one recovered from its disk. At an interval of 25 that hides 25 steps.
+
 ## Not measured
 
-On real disks at this size: power loss, a slow disk at restart (the simulator covers both), and mirrors. At this size: more than two replicas of a
-stage, 64 microbatches, `update_delay = 1` and vector quantization.
+On real disks at this size: a slow disk at restart (the simulator covers it), and mirrors. At this size: int8 against `farpipe train`, a power loss with
+several stages per worker, more than two replicas of a stage, 64 microbatches, `update_delay = 1` and vector quantization.
