@@ -53,7 +53,7 @@ A straggler that moves every 10 s leaves 88%.
   The coordinator keeps the highest value of 60 s, and doubles a value that is no longer measured. Together with chunks small enough to measure, the link-bound steps of 54 to 150 workers went from 1.6 to 3.4 s to 1.6 to 1.7 s.
 - **Estimating a sum's size.** It was 30% low in the simulator; replicas now report it.
 - **Trusting the prediction on real machines.** Links of 200 Mbit/s with 0.1% loss were measured at 23 to 150, so sites lost their whole share, and guests doubled the updates of 96 workers.
-  A site's sums no longer shrink its share, a standby needs a predicted gain of 20%, and guests need 30% where sites share stages. A site with about one worker per stage has no guests
+  A site's sums no longer shrink its share, a standby needs a predicted gain of 20% (60% with small stages, also to stay one), and guests need 30% where sites share stages. A site with about one worker per stage has no guests
   unless each worker has 32 microbatches.
 
 ## Real runs
@@ -78,6 +78,7 @@ So the pool absorbs faults, gains nothing measurable without one, and **was slow
 | Control bytes per second of a leader, per replica | 900 | 1,000 |
 | Gap after a site's loss, link-bound | 3 later steps | 7 earlier steps; issue 11 asked for 3 |
 | A slow site passes work on | from the step of the fault | from step 6 to step 7 |
+| `solver_test`: a site behind a slow link computes nothing | 0.3 bytes/s, any stage | 0.3 with large stages, 0.03 with small ones |
 | Wire ratios of two runs, end to end | equal | within 0.2% |
 | `pool_test`, which replaces `rebalancing_test` | issue 13 asks for 90% of the limit | 75%, and 40% on `fenmark-spread`; 1.35 steps with a fault; not run in sanitizer builds |
 

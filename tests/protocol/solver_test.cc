@@ -69,9 +69,23 @@ TEST(SolverTest, ASiteBehindASlowLinkComputesNothing) {
   ClusterModel cluster = CreateCluster(2, {{"a", 1, 0}, {"a", 1, 1}, {"b", 1, 0}, {"b", 1, 1}});
   const Hosting hosting{{0}, {1}, {0}, {1}};
   EXPECT_THAT(AllocateMicrobatches(cluster, hosting).site_shares.at("b"), ElementsAre(32, 32));
+  const auto count_sites = [&](double bytes_per_second) {
+    cluster.links[{"a", "b"}] = cluster.links[{"b", "a"}] = {bytes_per_second};
+    return CountComputingSites(AllocateMicrobatches(cluster, hosting).site_shares);
+  };
+  // Small stages need a larger gain.
+  EXPECT_EQ(count_sites(0.3), 2);
+  EXPECT_EQ(count_sites(0.03), 1);
+  cluster.max_small_stage_replicas = 1;
+  EXPECT_EQ(count_sites(0.3), 1);
+}
+
+TEST(SolverTest, ASiteThatJoinedLateGetsAShareDespiteALowThroughputEstimate) {
+  ClusterModel cluster = CreateCluster(2, {{"a", 1, 0}, {"a", 1, 1}, {"b", 1, 0}, {"b", 1, 1}});
   cluster.links[{"a", "b"}] = cluster.links[{"b", "a"}] = {0.3};
-  const SiteShares shares = AllocateMicrobatches(cluster, hosting).site_shares;
-  EXPECT_EQ(shares.at("a")[0] * shares.at("b")[0], 0);
+  const Allocation allocation =
+      AllocateMicrobatches(cluster, {{0}, {1}, {0}, {1}}, {{"a", {64, 64}}});
+  EXPECT_THAT(allocation.site_shares.at("b"), ElementsAre(32, 32));
 }
 
 TEST(SolverTest, OnlyAWorkerWithTwoStagesTellsASlowStageFromSlowWorkers) {

@@ -198,8 +198,11 @@ void Coordinator::UpdateShares(const Snapshot& snapshot, const Hosting& ordered)
   if (is_urgent || snapshot.unstarted_step >= site_shares_step_ + kMinSiteShareSteps) {
     allocation = AllocateMicrobatches(cluster, usable, site_shares_);
   }
-  if (allocation.step_seconds >=
-      kShareChangeThreshold * PredictStepSeconds(cluster, usable, previous_counts))
+  const bool adds_site =
+      CountComputingSites(allocation.site_shares) > CountComputingSites(site_shares_);
+  if (!adds_site &&
+      allocation.step_seconds >=
+          kShareChangeThreshold * PredictStepSeconds(cluster, usable, previous_counts))
     return;
   if (std::exchange(site_shares_, allocation.site_shares) != allocation.site_shares) {
     // Shares from before the first measurements may be corrected at once.

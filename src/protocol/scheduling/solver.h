@@ -50,6 +50,8 @@ using Hosting = std::vector<std::set<int>>;
 // The microbatches of each stage that each site computes.
 using SiteShares = std::map<std::string, std::vector<int>>;
 
+int CountComputingSites(const SiteShares& site_shares);
+
 struct Allocation {
   std::vector<std::vector<int>> microbatch_counts;  // By stage, then by worker.
   SiteShares site_shares;

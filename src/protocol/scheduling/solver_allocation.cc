@@ -17,6 +17,8 @@ constexpr double kSiteChangeThreshold = 0.87;
 // A site becomes a standby only if that shortens the step to this part, because measured
 // throughputs err on the low side.
 constexpr double kStandbyThreshold = 0.8;
+// Standby sites of small stages form no ring, so they save less traffic.
+constexpr double kSmallStageStandbyThreshold = 0.4;
 // Any gain suffices if the remaining workers are busy for less than this part of the step.
 constexpr double kIdleComputePart = 0.25;
 // Weight gradients and updates fill the rest of a microbatch's round trip (journal/solver.md).
@@ -43,6 +45,11 @@ class Allocator {
   std::vector<double> CreateWeights() const;
   // The step is infinite if a site cannot compute its share.
   Allocation KeepSiteShares(const SiteShares& shares) const;
+
+  bool HasOnlySmallStages() const {
+    return *std::max_element(host_counts_.begin(), host_counts_.end()) <=
+           cluster_.max_small_stage_replicas;
+  }
 
  private:
   double GetAuditCount(size_t stage) const {
@@ -376,17 +383,36 @@ Allocation AllocateMicrobatches(const ClusterModel& cluster, const Hosting& host
   const Allocation kept = allocator.KeepSiteShares(previous_shares);
   std::vector<double> weights = allocator.CreateWeights();
   Allocation best = allocator.BalanceSites(weights);
-  const double max_standby_seconds = kStandbyThreshold * best.step_seconds;
+  const double max_standby_seconds =
+      (allocator.HasOnlySmallStages() ? kSmallStageStandbyThreshold : kStandbyThreshold) *
+      best.step_seconds;
+  const auto justifies_standby = [&](const Allocation& allocation, double max_seconds) {
+    return allocation.step_seconds < max_seconds ||
+           allocation.compute_seconds < kIdleComputePart * allocation.step_seconds;
+  };
   while (std::count(weights.begin(), weights.end(), 0.0) + 1 < std::ssize(weights)) {
     *std::min_element(weights.begin(), weights.end(), [](double left, double right) {
       return std::pair(left == 0, left) < std::pair(right == 0, right);
     }) = 0;
     Allocation candidate = allocator.BalanceSites(weights);
-    const bool is_justified = candidate.step_seconds < max_standby_seconds ||
-                              candidate.compute_seconds < kIdleComputePart * candidate.step_seconds;
-    if (is_justified && candidate.step_seconds < best.step_seconds) best = std::move(candidate);
+    if (justifies_standby(candidate, max_standby_seconds) &&
+        candidate.step_seconds < best.step_seconds) {
+      best = std::move(candidate);
+    }
+  }
+  // A site that joined late must not stay a standby merely because the shares are kept.
+  if (CountComputingSites(best.site_shares) > CountComputingSites(kept.site_shares) &&
+      !justifies_standby(kept, max_standby_seconds / kSiteChangeThreshold)) {
+    return best;
   }
   return best.step_seconds < kSiteChangeThreshold * kept.step_seconds ? best : kept;
+}
+
+int CountComputingSites(const SiteShares& site_shares) {
+  return static_cast<int>(
+      std::count_if(site_shares.begin(), site_shares.end(), [](const auto& entry) {
+        return std::accumulate(entry.second.begin(), entry.second.end(), 0) > 0;
+      }));
 }
 
 }  // namespace farpipe
