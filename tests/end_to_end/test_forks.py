@@ -341,6 +341,7 @@ def test_fork_leaves_the_users_files_in_the_output_directory(run):
 def test_replica_with_a_longer_commit_interval_saves_what_its_leader_needs(run):
     configure_workers(run, {**ENDLESS_RUN, "model.layers_per_stage": [1]})
     start_worker(run, 0, "first", "--set=checkpoint.commit_every=1")
-    start_worker(run, 0, "second", "--set=checkpoint.commit_every=1000000",
+    start_worker(run, 0, "second", "--set=checkpoint.commit_every=1000",
                  "--set=checkpoint.snapshot_every=1000000")
-    wait_until(lambda: len(run.read_events("second", "save")) >= 20, "both workers save")
+    wait_until(lambda: sum(event["step"] % 1000 != 0 for event in run.read_events("second", "save"))
+               >= 20, "both workers save")
