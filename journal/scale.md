@@ -1,6 +1,6 @@
 # From 24 to 1,000 workers
 
-The first four sections describe the first design and its runs on 100 and 400 machines; the rest, the redesign.
+The first four sections describe the first design and its runs on 100 and 400 machines; the following ones, the redesign; the last, the pool scheduler.
 
 ## What had to change before any run
 
@@ -170,3 +170,50 @@ the commit. A target of 80% by nominal speed means 12.3 s. More microbatches per
 
 With 64 microbatches, 400 machines took 9.3 and 8.8 s over steps 3 to 7, and 96 took 8.0. The first run's steps 8 and 9 took 5.8 and 5.0 s. All three sites
 computed in the traced steps, so the runs ended before the leaders chose one site, if they would have.
+
+## 24 and 96 machines with the pool scheduler
+
+**On clusters with every stage in every site, the pool scheduler is slower than 0.1.0, although it computes in int8. This is not fixed.**
+
+The method is that of [0.1.0](measurements-0.1.0.md#separate-machines): one-core AMD EPYC virtual machines with AVX-512 VNNI, on shared hosts, in three
+sites, a third of each stage at half speed, and twice as many microbatches as workers. The links had 200 Mbit/s and round trips of 40, 65 and 90 ms, and, unlike
+then, up to 4 ms of jitter and 0.1% loss each way, with an MTU of 1,500. All runs used the same machines, once each, for 1 to 3 minutes. All builds but 0.1.0
+were compiled with `-O1` outside the numeric code, which handicaps their protocol and gateways by an unmeasured amount.
+
+The table has the seconds between commits. The first figure counts from the last start; all workers started within 1.3 s.
+
+| build | 24 workers | 96 workers | goodput per nominal speed at 96, from step 3 on |
+| --- | --- | --- | --- |
+| 0.1.0 (b6c7bb7) | 20.1, 10.5, 9.9, 9.5, 10.5 | 36.0, 17.4, 13.5, 13.3 | 74% |
+| 39f69fa | 27.7, 26.6, over 25 | 33.7, 38.5, over 22 | |
+| 09ef714, with the fixes of 700c654 | 25.6, 15.4, 14.0, 18.9 | 25.5, 22.0, 16.4, 22.9 | 84% |
+| The same, with `runtime.rebalance_delay_ms = 0` | 19.9, 16.9, 15.6, 15.3 | 24.1, 17.3, 16.0, 12.4, 11.0 | 118% |
+| A draft of 095683e | 34.5, 17.8 | 24.1, 17.7, 14.2, 17.3 | |
+| 3462644, built just before its commit | 21.1, 30.2, over 20 | 21.7, 16.6, 15.3, 14.2, 18.0 | |
+
+The higher percentages come from slow runs on 24 workers, and are no gain. Against the 24 workers of 0.1.0, the 96 of 3462644 reach 63%.
+Every commit of the new builds, on every machine whose log was collected, equals that of `farpipe train` at 39f69fa. No reference was computed for 0.1.0.
+
+| seen in the traces and in `status` | consequence |
+| --- | --- |
+| The 200 Mbit/s links were measured at 14 to 150 Mbit/s. Loss, the gateway's shared core and short samples are candidates; they were not separated | The solver probably overprices the exchange of sums. Every new build left one or two of the three sites without microbatches at 24 workers. At 3462644, one site computed all of steps 2 and 3, and step 4 used three again. Stricter thresholds for a standby (095683e, 3462644) did not prevent it |
+| Step 1 of a small batch appears to be divided before all workers are ready, and microbatches do not move between sites | In the draft of 095683e, one worker computed nearly all 48 microbatches of the last stage |
+| At 39f69fa, workers hosted up to 8 stages. At 09ef714, 96 workers ran about 180 updates per step instead of 96 | Peak memory was 1.7 GiB, against 1.0 without guests. The run of 3462644 had no guests and 1.1 GiB |
+| At 3462644, all sites of the 96 computed, and tasks took 470 s per step in all | Workers were about 30% busy. The waiting was not traced |
+
+Not tried: never making a site of small stages a standby, a run without loss, and a release build.
+
+### Faults and a fixed batch
+
+These ran only on the draft of 095683e. On 96 workers, steps 3 and 4 took 15.7 s on average.
+
+| fault | longest commit gap, s | steps |
+| --- | --- | --- |
+| 10 workers killed | 18.7 | 1.2 |
+| 10 empty workers joined 25 s later; all computed within 10 s | 17.4 | 1.1 |
+| A computing site cut off, without the coordinator; both sides went on committing | 29.4 | 1.9 |
+
+With 64 microbatches, 24 workers took 43.8 s for the first commit and had no second one 19 s later, so their step is unknown. 96 workers took 15.6, 13.7, 9.0 and 12.2 s,
+and moved all work from two sites to the third between steps 3 and 4. For 0.1.0, on other machines and without loss, the steps were 12.2 and 8.0 s.
+
+No run had more than 96 machines, or stages spread unevenly.
