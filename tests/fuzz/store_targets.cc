@@ -27,10 +27,14 @@ StoreContents OpenStore(ByteSpan input, const std::string& path, StoredRecordKin
   for (const auto& [entry, state_size_bytes] : contents.checkpoints) {
     FARPIPE_CHECK(ComputeDigest(store.LoadCheckpoint(entry.info).span()) == entry.info.digest);
   }
-  // Opening has removed the damage.
+  // Opening has removed the damage, except in front of the intact commit records that it keeps.
+  const Bytes kept_content = file_system.GetImage()[path];
   StoreContents reopened = store.Open(10);
   store.VerifyCheckpoints(reopened);
-  FARPIPE_CHECK(reopened.damage_reports.empty());
+  FARPIPE_CHECK(reopened.recent_commits == contents.recent_commits);
+  FARPIPE_CHECK(file_system.GetImage()[path] == kept_content);
+  FARPIPE_CHECK(reopened.damage_reports.empty() ||
+                StoreReader(file_system, "/state").ReadLastCommit().has_value());
   return contents;
 }
 
