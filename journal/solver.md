@@ -68,6 +68,10 @@ Three machines of 8 cores, one per site, `fenmark`'s links at an MTU of 1,500, a
 | `fenmark-spread` | 8.8 | 15.7 at first; 12.2 with shares that stand for two steps; 14.5 with home stages only |
 
 So the pool absorbs faults, gains nothing measurable without one, and **was slower than b6c7bb7 where every site has every stage**. All of these precede the last item above.
+With it (3462644), `fenmark-spread` took 10.2 against 9.0 s on one set of machines, and 9.5 against 9.6 s on another, where a port conflict left the pool without s0b.
+
+**Open regression.** On 24 one-core machines with 0.1% loss, 3462644 took 21 to 30 s per step, and b6c7bb7 10; on 96 machines, 14 to 18 s against 13.4. One site received all microbatches for two steps.
+The likely cause is the first link samples, which pass any threshold. Next to try: no standby for small stages until a link has been measured over whole steps.
 
 ## Regressions: test limits that were relaxed
 
@@ -84,7 +88,9 @@ So the pool absorbs faults, gains nothing measurable without one, and **was slow
 
 ## Limits
 
-- Summaries go from every stage to every stage, so the cost is not linear in the stages: 8 steps of a tiny model took 1.3 CPU seconds on 4 stages and 13 on 40.
+- Summaries go from every stage to every stage, so the cost is not linear in the stages: 8 steps of a tiny model took 1.5 CPU seconds on 4 stages and 39 on 40 (b6c7bb7: 1.4 and 60).
+- Seed 2321683, one of 19,400 on 3462644, fails without a wrong commit: a replica repeats a step with a faulty worker, unaware that the others have committed it. All workers then exit, instead of that replica reloading.
+- Workers without a home stage keep all replicas of a stage in one site.
 - Workers without a home stage can keep exchanging stages without a fault (4 workers, 8 stages, 4 microbatches).
 - A site that loses power in a link-bound run leaves a gap of 3 to 4 earlier steps: the silence takes one to detect, and two sites have one link for all sums.
 - The solver does not know the links' delays at run time.
