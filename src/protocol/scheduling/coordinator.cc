@@ -100,6 +100,9 @@ Coordinator::Snapshot Coordinator::TakeSnapshot() const {
 // A short measurement errs on the low side, so the highest one counts for a while. A link that the
 // shares no longer fill is not measured; its estimate then grows, until the solver tries it again.
 void Coordinator::UpdateLinks(ClusterModel& cluster) {
+  // Idling a site of a small cluster costs a third of its speed or more, and on lossy links the
+  // estimates are too low to justify that (journal/solver.md).
+  if (cluster.workers.size() <= cluster.stages.size() * cluster.max_small_stage_replicas) return;
   const std::vector<SiteRange> sites = ListSites(cluster);
   for (const SiteRange& source : sites) {
     for (const SiteRange& destination : sites) {
