@@ -65,7 +65,7 @@ No promise was violated in either pass.
 | Pauses before a power loss that a write triggered, of 81 | 59 | 28 |
 | Fewest disks with a stage's state of the last printed step, after a power loss | 2 | 2 |
 | Fewest sites for the same in U | 2 | 2 |
-| Commit gap at a power loss, of which about 7 s pass before the restart | 4 to 16 s | 8 to 12 s |
+| Commit gap at a power loss, of which about 7 s pass before the restart | up to 16 s | up to 12 s |
 
 - The slow, the full and the hung disk together caused no gap over 4 s, and status named the last two. With all disks full, the runs waited for
   "more durable copies", and resumed by themselves. In pass 2 a few steps still committed then; deletions free space, and the harness refilled it only every 0.3 s.
