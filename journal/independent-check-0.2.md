@@ -2,7 +2,7 @@
 
 This repeats the [earlier check](independent-check.md) on the new scheduler, transport, commit interval and forks. Its author wrote none of the
 code, and derived the recorder and the checker from the requirements and the manual. The same script ran twice: pass 1 on commit 8953ecd, and
-pass 2 on 4e34248, after the last change to the protocol.
+pass 2 on 4e34248. Commit a295d6c, which keeps every site of a small cluster computing, came later and was not checked.
 
 ## What is promised
 
