@@ -104,3 +104,9 @@ Orders group microbatches by route, a replica works on a window of 64, and repor
 
 With 3 stages on 3 replicas in 3 sites and 13 microbatches, activations were sent once, so neither audits nor moves were the cause. Each site received its own copy of the codec version and
 the feedback, and all three counted as boundary traffic, although copies inside a site already counted as relayed. One copy now counts for the boundary, and the others as `relay`.
+
+## No measured throughputs in small clusters
+
+On 24 machines with lossy links, the first samples of 200 Mbit/s links were as low as 14, and one site got the whole step: 30 s against the 10 s of 0.1.0.
+No threshold on the predicted gain prevented it. With up to 8 workers per stage the coordinator now gives the solver no throughputs, so every site
+computes, as in 0.1.0. A site of such a cluster behind a really bad link therefore keeps its share. Why the samples are low is not established.

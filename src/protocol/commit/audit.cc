@@ -122,9 +122,11 @@ std::optional<Dispute> FindFirstDispute(const StageEvidence& evidence) {
     if (HasDisputedStates(step_evidence)) {
       const auto has_author = [](const auto& entry) { return !entry.second.authors.empty(); };
       const auto& states = step_evidence.states;
+      // A replica that drops its state of a committed step loads the committed one, if it is held.
+      const std::optional<Digest>& committed = step_evidence.committed_digest;
       return Dispute{step, DescribeDisputedStates(step_evidence),
-                     !step_evidence.committed_digest &&
-                         std::count_if(states.begin(), states.end(), has_author) < 2};
+                     committed ? states.contains(*committed)
+                               : std::count_if(states.begin(), states.end(), has_author) < 2};
     }
     for (const auto& [digest, state] : step_evidence.states) {
       if (AuditTotal(step_evidence, state, FindUnauditedReplica(evidence, step)) ==

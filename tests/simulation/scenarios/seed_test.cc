@@ -12,6 +12,11 @@ TEST(SeedTest, RandomScenariosAreSafeAndLive) {
   EXPECT_GT(results.commit_count, 64 * 6);
 }
 
+// A replica repeats a step with a faulty worker, unaware that the other workers have committed it.
+TEST(SeedTest, AWrongStateOfACommittedStepDoesNotEndTheRun) {
+  EXPECT_THAT(RunSeeds(2321683, 1, 1, TraceLevel::kNone).failures, testing::IsEmpty());
+}
+
 TEST(SeedTest, ASeedRepeatsExactly) {
   const SeedResults first = RunSeeds(100, 12, 1, TraceLevel::kNone);
   const SeedResults second = RunSeeds(100, 12, 2, TraceLevel::kNone);
