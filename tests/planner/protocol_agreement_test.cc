@@ -1,6 +1,7 @@
 // Compares the planner's model with the real protocol under tests/simulation, at equal task times.
 // A failure means that the scheduler and the model have diverged.
 
+#include <fmt/ranges.h>
 #include <gtest/gtest.h>
 
 #include <cstdlib>
