@@ -95,3 +95,6 @@ No promise was violated in either pass.
 - Check B compares checkpoint names across machines and contents on each machine; `verify --all-workers` never saw all checkpoints together.
 - Power losses and forks left the current run's event logs with the microbatch lists of only 4 to 49% of the committed states, so E rests on A.
 - A pause precedes each power loss by a few seconds, so it fixes where the worker was, but a write that had begun could complete.
+
+Two changes came after the second pass and were not checked on separate machines: small clusters give the solver no throughputs, and a wrong state of a committed step is
+reloaded instead of ending the run.

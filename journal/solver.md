@@ -110,3 +110,11 @@ the feedback, and all three counted as boundary traffic, although copies inside 
 On 24 machines with lossy links, the first samples of 200 Mbit/s links were as low as 14, and one site got the whole step: 30 s against the 10 s of 0.1.0.
 No threshold on the predicted gain prevented it. With up to 8 workers per stage the coordinator now gives the solver no throughputs, so every site
 computes, as in 0.1.0. A site of such a cluster behind a really bad link therefore keeps its share. Why the samples are low is not established.
+
+With that change, 24 other machines took 27.1 (with the start), 18.3, 13.7, 19.4, 13.9 and 12.6 s. All three sites computed in every step, but the mean of 15.6 s
+is still far from 10. In step 1 one worker ran all 48 microbatches of stage 2. The next thing to look at is the sums' time through gateways on one-core machines.
+
+## `fenmark` against 0.1.0
+
+`launch` on 32 Zen 3 cores, steps 3 to 5, alternating, with int8 and the pool together: 7,185, 7,825 and 7,410 tokens/s against 5,605, 5,749 and 5,605, which is 1.32 times
+(target 1.8). The busiest site's limit was 12.8 to 13.4 s, 73 to 76% of the step (target 90%). The microbatch alone is 1.4 times as fast on this CPU, so the pool has no measured gain.

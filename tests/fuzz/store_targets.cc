@@ -21,8 +21,11 @@ StoreContents OpenStore(ByteSpan input, const std::string& path, StoredRecordKin
   }
   FakeFileSystem file_system;
   file_system.SetFileContent(path, content);
+  const StoreReader reader(file_system, "/state");
+  const std::optional<CommitRecord> last_record = reader.ReadLastCommit();
   Store store(file_system, "/state", kSampleRunId);
   StoreContents contents = store.Open(10);
+  FARPIPE_CHECK(reader.ReadLastCommit() == last_record);
   store.VerifyCheckpoints(contents);
   for (const auto& [entry, state_size_bytes] : contents.checkpoints) {
     FARPIPE_CHECK(ComputeDigest(store.LoadCheckpoint(entry.info).span()) == entry.info.digest);
@@ -33,8 +36,13 @@ StoreContents OpenStore(ByteSpan input, const std::string& path, StoredRecordKin
   store.VerifyCheckpoints(reopened);
   FARPIPE_CHECK(reopened.recent_commits == contents.recent_commits);
   FARPIPE_CHECK(file_system.GetImage()[path] == kept_content);
-  FARPIPE_CHECK(reopened.damage_reports.empty() ||
-                StoreReader(file_system, "/state").ReadLastCommit().has_value());
+  // The file ends with its last intact record, so no torn tail is left.
+  Bytes expected_end;
+  if (last_record) AppendStoredRecord(kind, Serialize(*last_record), expected_end);
+  const bool is_chain_complete =
+      !contents.recent_commits.empty() && contents.recent_commits.back() == last_record;
+  FARPIPE_CHECK(!is_chain_complete || AsText(kept_content).ends_with(AsText(expected_end)));
+  FARPIPE_CHECK(reopened.damage_reports.empty() || last_record.has_value());
   return contents;
 }
 
