@@ -2,6 +2,7 @@ cmake_minimum_required(VERSION 3.22)
 project(farpipe VERSION 0.2.0 LANGUAGES CXX)
 
 include(cmake/options.cmake)
+include(cmake/libraries.cmake)
 include(cmake/targets.cmake)
 
 # Each library depends only on those before it.

@@ -1,5 +1,3 @@
-set(OPENSSL_USE_STATIC_LIBS ON)
-find_package(OpenSSL 3 REQUIRED)
 farpipe_add_library(transport farpipe_stage OpenSSL::SSL)
 # Asio 1.22 does not detect libstdc++'s coroutines under Clang.
 target_compile_definitions(farpipe_transport PUBLIC ASIO_HAS_CO_AWAIT=1 ASIO_HAS_STD_COROUTINE=1)
