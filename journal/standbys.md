@@ -88,3 +88,9 @@ delay only if it saw that the leaver had vanished. If the leaver merely stopped 
 - A move's gain is uncertain: a stage may be slow because of its layers or its machines. Assuming the greater gain costs a second batch, and cannot overshoot.
 - The old rule also moved a worker to whichever of several equal stages measured 1% slower, which gained nothing and used up the spare worker. A batch must now speed up the slowest stage by 3%.
 - The first version gave up on a move after ten delays. A worker needs about four steps to leave, which can be longer, so the limit is in steps.
+
+## A lag that does not shrink
+
+After a healed partition, one stage's second site stayed 3 to 6 steps behind: it applied totals as fast as they were made, and the gate measured only the lag.
+Closing the gate 9 steps after the catch-up began fixed that, but stopped a lone replica's commits after 9 steps, where the commit rule lets them go on for up to 16
+while a joiner catches up. The gate therefore counts the second site's progress only behind a lone replica.
