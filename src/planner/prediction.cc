@@ -5,7 +5,7 @@
 #include <set>
 
 #include "launcher/local_network.h"
-#include "protocol/scheduling/copy_planner.h"
+#include "protocol/durability/copy_planner.h"
 #include "store/retention_policy.h"
 
 namespace farpipe {

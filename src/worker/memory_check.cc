@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <climits>
 
-#include "protocol/scheduling/catch_up_planner.h"
+#include "protocol/durability/catch_up_planner.h"
 #include "stage/stage_context.h"
 
 namespace farpipe {

@@ -6,12 +6,12 @@
 #include <string>
 
 #include "protocol/commit/stage_committer.h"
+#include "protocol/durability/catch_up_planner.h"
+#include "protocol/durability/copy_planner.h"
+#include "protocol/durability/second_site_gate.h"
 #include "protocol/scheduling/audit_planner.h"
-#include "protocol/scheduling/catch_up_planner.h"
-#include "protocol/scheduling/copy_planner.h"
 #include "protocol/scheduling/report_gate.h"
 #include "protocol/scheduling/run_tracker.h"
-#include "protocol/scheduling/second_site_gate.h"
 #include "protocol/scheduling/step_plan.h"
 
 namespace farpipe {

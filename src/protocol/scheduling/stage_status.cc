@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
-#include "protocol/scheduling/catch_up_planner.h"
+#include "protocol/durability/catch_up_planner.h"
 
 namespace farpipe {
 namespace {

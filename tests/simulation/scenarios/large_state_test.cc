@@ -3,8 +3,8 @@
 #include <gmock/gmock.h>
 
 #include "base/serialize.h"
+#include "protocol/durability/catch_up_planner.h"
 #include "protocol/messages.h"
-#include "protocol/scheduling/catch_up_planner.h"
 #include "simulation/damaged_state_filter.h"
 #include "simulation/fenmark_scenario.h"
 #include "store/free_space.h"

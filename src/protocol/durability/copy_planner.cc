@@ -1,4 +1,4 @@
-#include "protocol/scheduling/copy_planner.h"
+#include "protocol/durability/copy_planner.h"
 
 #include <cstdlib>
 

@@ -1,8 +1,8 @@
-#include "protocol/scheduling/second_site_gate.h"
+#include "protocol/durability/second_site_gate.h"
 
 #include <algorithm>
 
-#include "protocol/scheduling/catch_up_planner.h"
+#include "protocol/durability/catch_up_planner.h"
 
 namespace farpipe {
 namespace {

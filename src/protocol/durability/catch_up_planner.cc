@@ -1,4 +1,4 @@
-#include "protocol/scheduling/catch_up_planner.h"
+#include "protocol/durability/catch_up_planner.h"
 
 namespace farpipe {
 
