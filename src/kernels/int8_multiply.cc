@@ -5,6 +5,7 @@
 
 #include "base/error.h"
 #include "kernels/int8_panel.h"
+#include "kernels/prefetch.h"
 
 #define HWY_TARGET_INCLUDE "kernels/int8_multiply.cc"
 #include "kernels/simd.h"
@@ -15,28 +16,27 @@ HWY_BEFORE_NAMESPACE();
 namespace farpipe::HWY_NAMESPACE {
 namespace {
 
-// What a word holds in the tile loop. Without VNNI, bytes are widened to 16 bits first: VPMADDUBSW
-// would saturate, and VPMADDWD has twice the rate of a floating-point multiply-add.
-enum class WordFormat { kBytes, kWidened };
+// How the tile loop multiplies a word. kQuads is VPDPBUSD. kPairs is VPMADDUBSW and VPMADDWD, which
+// saturates unless the product has `pair_sums_fit_int16`. kWidened is VPMADDWD on bytes that were
+// widened to 16 bits first.
+enum class WordFormat { kQuads, kPairs, kWidened };
 
-// A product of at most kTileWidth columns. Widened panels have no other columns between their rows.
+// A product of at most kTileWidth columns. Without VNNI, these columns are copied out of the panel.
 template <WordFormat kFormat>
-constexpr size_t kPanelStride = kFormat == WordFormat::kBytes ? kPanelWidth : kTileWidth;
+constexpr size_t kPanelStride = kFormat == WordFormat::kQuads ? kPanelWidth : kTileWidth;
 
-// Advances by `stride_bytes` per two words of each tile.
-struct Prefetch {
-  const char* address;
-  size_t stride_bytes;
+// Each advances once per two words of a tile.
+struct Prefetches {
+  PrefetchCursor next_panel;
+  PrefetchQueue& queue = GetPrefetchQueue();
 };
 
 // The operands of one block of one tile, apart from the words.
 struct TileBlock {
-  const uint32_t* right_end;
-  const void* column_offsets;
+  const uint32_t* right_loop_end;  // Two words before the end of the block.
+  const int32_t* column_offsets;
   const float* row_scales;
   const float* column_scales;
-  const float* previous;  // What the scaled sums are added to.
-  size_t previous_stride_bytes;
   float* output;
   size_t output_stride_bytes;
 };
@@ -66,8 +66,9 @@ struct TileBlock {
       "xmm26", "xmm27", "xmm28", "xmm29"
 #endif
 // clang-format off
+#define FARPIPE_SUMS "0,1,2,3,4,5,6,7,8,9,10,11,12,13,14,15,16,17,18,19,20,21,22,23"
 #define FARPIPE_FOR_EACH_SUM(text) \
-  ".irp sum, 0,1,2,3,4,5,6,7,8,9,10,11,12,13,14,15,16,17,18,19,20,21,22,23\n" \
+  ".irp sum, " FARPIPE_SUMS "\n" \
   ".if \\sum < %c[rows] * %c[vectors]\n" \
   ".set .Lrow, \\sum / %c[vectors]\n" \
   ".set .Lvector, \\sum - .Lrow * %c[vectors]\n" text ".endif\n.endr\n"
@@ -75,140 +76,176 @@ struct TileBlock {
   ".irp column, " FARPIPE_COLUMNS "\n" \
   ".set .Lcolumn, \\column & (%c[vectors] - 1)\n" text ".endr\n"
 #define FARPIPE_SUM FARPIPE_VECTOR "\\sum"
+#define FARPIPE_TOTAL FARPIPE_VECTOR "\\total"
 #define FARPIPE_COLUMN FARPIPE_VECTOR "\\column"
 
-// Advances `left`, `right` and `prefetch` to the end of the block.
-template <WordFormat kFormat, bool kHasColumnScales, size_t kRowCount>
-HWY_INLINE void MultiplyTileBlock(const TileBlock& block, LeftWords& left, const uint32_t*& right,
-                                  Prefetch& prefetch) {
-  const char* first = nullptr;
-  const char* second = nullptr;
-  const char* third = nullptr;
+// sums += left * right for word 0 or 1 of a pair. `row_text` follows the last product of each row.
+// `fourth` is the address of the fourth row of `left`.
+#define FARPIPE_MULTIPLY_WORD(word, row_text) \
+  FARPIPE_FOR_EACH_COLUMN( \
+      "vmovups " #word " * %c[panel_stride] + .Lcolumn * %c[bytes](%[right]), " FARPIPE_COLUMN "\n") \
+  FARPIPE_FOR_EACH_SUM( \
+      ".if .Lvector == 0\n" \
+      ".if .Lrow == 0\n vpbroadcastd (%[left]), " FARPIPE_FACTOR "\n" \
+      ".elseif .Lrow < 3\n vpbroadcastd (%[left], %[row_stride], .Lrow), " FARPIPE_FACTOR "\n" \
+      ".elseif .Lrow == 3\n vpbroadcastd (%[fourth]), " FARPIPE_FACTOR "\n" \
+      ".else\n vpbroadcastd (%[fourth], %[row_stride], .Lrow - 3), " FARPIPE_FACTOR "\n" \
+      ".endif\n.endif\n" \
+      FARPIPE_FOR_EACH_COLUMN( \
+          ".if .Lcolumn == .Lvector\n" \
+          ".if %c[is_quads]\n" \
+          "vpdpbusd " FARPIPE_COLUMN ", " FARPIPE_FACTOR ", " FARPIPE_SUM "\n" \
+          ".else\n" \
+          ".if %c[is_pairs]\n" \
+          "vpmaddubsw " FARPIPE_COLUMN ", " FARPIPE_FACTOR ", " FARPIPE_TEMPORARY "\n" \
+          "vpmaddwd %[ones], " FARPIPE_TEMPORARY ", " FARPIPE_TEMPORARY "\n" \
+          ".else\n" \
+          "vpmaddwd " FARPIPE_COLUMN ", " FARPIPE_FACTOR ", " FARPIPE_TEMPORARY "\n" \
+          ".endif\n" \
+          "vpaddd " FARPIPE_TEMPORARY ", " FARPIPE_SUM ", " FARPIPE_SUM "\n" \
+          ".endif\n.endif\n") \
+      ".if .Lvector == %c[vectors] - 1\n" row_text ".endif\n") \
+  "add %[depth_stride], %[left]\n" \
+  "add %[depth_stride], %[fourth]\n"
+// output = float(sums) * column scales * row scale + (output or 0), for row .Lrow.
+#define FARPIPE_STORE_ROW \
+  "vbroadcastss 4 * .Lrow(%[row_scales]), " FARPIPE_FACTOR "\n" \
+  ".if %c[accumulate] == 0\n" \
+  "vxorps " FARPIPE_TEMPORARY ", " FARPIPE_TEMPORARY ", " FARPIPE_TEMPORARY "\n" \
+  ".endif\n" \
+  ".irp total, " FARPIPE_SUMS "\n" \
+  ".if \\total / %c[vectors] == .Lrow\n" \
+  ".set .Loffset, (\\total - .Lrow * %c[vectors]) * %c[bytes]\n" \
+  "vcvtdq2ps " FARPIPE_TOTAL ", " FARPIPE_TOTAL "\n" \
+  ".if %c[has_column_scales]\n" \
+  "vmulps .Loffset(%[column_scales]), " FARPIPE_TOTAL ", " FARPIPE_TOTAL "\n" \
+  ".endif\n" \
+  ".if %c[accumulate]\n" \
+  "vfmadd213ps .Loffset(%[output]), " FARPIPE_FACTOR ", " FARPIPE_TOTAL "\n" \
+  ".else\n" \
+  "vfmadd213ps " FARPIPE_TEMPORARY ", " FARPIPE_FACTOR ", " FARPIPE_TOTAL "\n" \
+  ".endif\n" \
+  "vmovups " FARPIPE_TOTAL ", .Loffset(%[output])\n" \
+  ".endif\n.endr\n" \
+  "add %[output_stride], %[output]\n"
+#define FARPIPE_PREFETCH(cursor) \
+  "prefetcht1 (%[" #cursor "])\n" \
+  "add %[" #cursor "_stride], %[" #cursor "]\n"
+
+alignas(64) constexpr auto kOnes = [] {
+  std::array<int16_t, 2 * kLaneCount> ones{};
+  ones.fill(1);
+  return ones;
+}();
+
+// Advances `left`, `right` and the cursors to the end of the block. Each row is scaled and stored
+// between the last products of the later rows, which keeps the multipliers busy.
+template <WordFormat kFormat, bool kHasColumnScales, bool kAccumulate, size_t kRowCount>
+HWY_INLINE void MultiplyTileBlock(TileBlock block, LeftWords& left, const uint32_t*& right,
+                                  PrefetchCursor& next_panel, PrefetchCursor& queued) {
+  const char* fourth = nullptr;
   asm volatile(
       // sums = column offsets
-      "mov %c[offsets](%[block]), %[first]\n"
+      "mov %[offsets], %[fourth]\n"
       FARPIPE_FOR_EACH_SUM(
           ".if .Lrow == 0\n"
-          "vmovups .Lvector * %c[bytes](%[first]), " FARPIPE_SUM "\n"
+          "vmovups .Lvector * %c[bytes](%[fourth]), " FARPIPE_SUM "\n"
           ".endif\n")
       FARPIPE_FOR_EACH_SUM(
           ".irp source, 0,1,2,3\n"
           ".if (.Lrow > 0) & (\\source == .Lvector)\n"
           "vmovaps " FARPIPE_VECTOR "\\source, " FARPIPE_SUM "\n"
           ".endif\n.endr\n")
-      // sums += left * right, two words at a time. `second` is the address of the fourth row.
-      "lea (%[left], %[row_stride], 2), %[second]\n"
-      "add %[row_stride], %[second]\n"
+      "lea (%[left], %[row_stride], 2), %[fourth]\n"
+      "add %[row_stride], %[fourth]\n"
       ".p2align 5\n"
       "1:\n"
-      "prefetcht1 (%[prefetch])\n"
-      "add %[prefetch_stride], %[prefetch]\n"
-      ".irp word, 0, 1\n"
-      FARPIPE_FOR_EACH_COLUMN(
-          "vmovups \\word * %c[panel_stride] + .Lcolumn * %c[bytes](%[right]), " FARPIPE_COLUMN "\n")
-      FARPIPE_FOR_EACH_SUM(
-          ".if .Lvector == 0\n"
-          ".if .Lrow == 0\n vpbroadcastd (%[left]), " FARPIPE_FACTOR "\n"
-          ".elseif .Lrow < 3\n vpbroadcastd (%[left], %[row_stride], .Lrow), " FARPIPE_FACTOR "\n"
-          ".elseif .Lrow == 3\n vpbroadcastd (%[second]), " FARPIPE_FACTOR "\n"
-          ".else\n vpbroadcastd (%[second], %[row_stride], .Lrow - 3), " FARPIPE_FACTOR "\n"
-          ".endif\n.endif\n"
-          FARPIPE_FOR_EACH_COLUMN(
-              ".if .Lcolumn == .Lvector\n"
-              ".if %c[is_widened]\n"
-              "vpmaddwd " FARPIPE_COLUMN ", " FARPIPE_FACTOR ", " FARPIPE_TEMPORARY "\n"
-              "vpaddd " FARPIPE_TEMPORARY ", " FARPIPE_SUM ", " FARPIPE_SUM "\n"
-              ".else\n"
-              "vpdpbusd " FARPIPE_COLUMN ", " FARPIPE_FACTOR ", " FARPIPE_SUM "\n"
-              ".endif\n.endif\n"))
-      "add %[depth_stride], %[left]\n"
-      "add %[depth_stride], %[second]\n"
-      ".endr\n"
+      FARPIPE_PREFETCH(next_panel)
+      FARPIPE_MULTIPLY_WORD(0, "")
+      FARPIPE_PREFETCH(queued)
+      FARPIPE_MULTIPLY_WORD(1, "")
       "add $2 * %c[panel_stride], %[right]\n"
-      "cmp %c[right_end](%[block]), %[right]\n"
+      "cmp %[right_loop_end], %[right]\n"
       "jne 1b\n"
-      // output = float(sums) * column scales * row scales + previous
-      ".if %c[has_column_scales]\n"
-      "mov %c[column_scales](%[block]), %[first]\n"
-      FARPIPE_FOR_EACH_COLUMN("vmovups .Lcolumn * %c[bytes](%[first]), " FARPIPE_COLUMN "\n")
-      ".endif\n"
-      "mov %c[row_scales](%[block]), %[first]\n"
-      "mov %c[previous](%[block]), %[second]\n"
-      "mov %c[output](%[block]), %[third]\n"
-      FARPIPE_FOR_EACH_SUM(
-          ".if .Lvector == 0\n vbroadcastss 4 * .Lrow(%[first]), " FARPIPE_FACTOR "\n.endif\n"
-          "vcvtdq2ps " FARPIPE_SUM ", " FARPIPE_SUM "\n"
-          FARPIPE_FOR_EACH_COLUMN(
-              ".if %c[has_column_scales] & (.Lcolumn == .Lvector)\n"
-              "vmulps " FARPIPE_COLUMN ", " FARPIPE_SUM ", " FARPIPE_SUM "\n"
-              ".endif\n")
-          "vfmadd213ps .Lvector * %c[bytes](%[second]), " FARPIPE_FACTOR ", " FARPIPE_SUM "\n"
-          "vmovups " FARPIPE_SUM ", .Lvector * %c[bytes](%[third])\n"
-          ".if .Lvector == %c[vectors] - 1\n"
-          "add %c[previous] + 8(%[block]), %[second]\n"
-          "add %c[output] + 8(%[block]), %[third]\n"
-          ".endif\n")
-      : [left] "+&r"(left.data), [right] "+&r"(right), [prefetch] "+&r"(prefetch.address),
-        [first] "=&r"(first), [second] "=&r"(second), [third] "=&r"(third)
-      : [block] "r"(&block), [row_stride] "r"(left.row_stride_bytes),
-        [depth_stride] "r"(left.depth_stride_bytes), [prefetch_stride] "r"(prefetch.stride_bytes),
-        [rows] "i"(kRowCount), [vectors] "i"(kTileVectorCount), [bytes] "i"(HWY_MAX_BYTES),
+      FARPIPE_PREFETCH(next_panel)
+      FARPIPE_MULTIPLY_WORD(0, "")
+      FARPIPE_MULTIPLY_WORD(1, FARPIPE_STORE_ROW)
+      : [left] "+&r"(left.data), [right] "+&r"(right), [next_panel] "+&r"(next_panel.address),
+        [queued] "+&r"(queued.address), [fourth] "=&r"(fourth), [output] "+&r"(block.output)
+      : [row_stride] "r"(left.row_stride_bytes), [depth_stride] "r"(left.depth_stride_bytes),
+        [row_scales] "r"(block.row_scales), [column_scales] "r"(block.column_scales),
+        [next_panel_stride] "rm"(next_panel.stride_bytes), [queued_stride] "rm"(queued.stride_bytes),
+        [right_loop_end] "rm"(block.right_loop_end), [offsets] "rm"(block.column_offsets),
+        [output_stride] "rm"(block.output_stride_bytes), [ones] "m"(kOnes),
+        [rows] "i"(kRowCount), [bytes] "i"(HWY_MAX_BYTES),
         [panel_stride] "i"(kPanelStride<kFormat> * kWordBytes),
-        [is_widened] "i"(int{kFormat == WordFormat::kWidened}),
-        [has_column_scales] "i"(int{kHasColumnScales}),
-        [right_end] "i"(offsetof(TileBlock, right_end)),
-        [offsets] "i"(offsetof(TileBlock, column_offsets)),
-        [row_scales] "i"(offsetof(TileBlock, row_scales)),
-        [column_scales] "i"(offsetof(TileBlock, column_scales)),
-        [previous] "i"(offsetof(TileBlock, previous)), [output] "i"(offsetof(TileBlock, output))
+        [is_quads] "i"(int{kFormat == WordFormat::kQuads}),
+        [is_pairs] "i"(int{kFormat == WordFormat::kPairs}),
+        [has_column_scales] "i"(int{kHasColumnScales}), [accumulate] "i"(int{kAccumulate}),
+        [vectors] "i"(kTileVectorCount)
       : "cc", "memory", "xmm0", "xmm1", "xmm2", "xmm3", "xmm4", "xmm5", "xmm6", "xmm7", "xmm8",
         "xmm9", "xmm10", "xmm11", "xmm12", "xmm13", "xmm14", "xmm15" FARPIPE_UPPER_REGISTERS);
+  right += 2 * kPanelStride<kFormat>;
 }
 // clang-format on
 
-// Multiplies rows [first_row, end_row) of a product of kTileWidth columns.
-template <WordFormat kFormat, bool kHasColumnScales, size_t kRowCount>
-void MultiplyTiles(const Int8PanelProduct& product, size_t first_row, size_t end_row,
-                   Prefetch& prefetch) {
-  alignas(64) static constexpr std::array<float, kTileWidth> kZeros{};
-  const uint32_t* const panel_end = product.panel + product.depth * kPanelStride<kFormat>;
-  const size_t stride_bytes = product.output.stride * sizeof(float);
-  for (size_t row = first_row; row < end_row; row += kRowCount) {
-    LeftWords left = product.left.Advance(row, 0);
-    const uint32_t* right = product.panel;
-    float* const output = product.output.GetRow(row);
-    // The first block hides the time to load the output.
+template <size_t kRowCount>
+HWY_INLINE void PrefetchTile(const float* tile, size_t stride) {
+  FARPIPE_UNROLL
+  for (size_t row = 0; row < kRowCount; ++row) {
     FARPIPE_UNROLL
-    for (size_t i = 0; i < kRowCount; ++i) {
-      FARPIPE_UNROLL
-      for (size_t column = 0; column < kTileWidth; column += 64 / sizeof(float)) {
-        __builtin_prefetch(output + i * product.output.stride + column);
-      }
-    }
-    for (size_t block = 0; right != panel_end; ++block) {
-      const bool accumulate = block > 0 || product.accumulate;
-      MultiplyTileBlock<kFormat, kHasColumnScales, kRowCount>(
-          {right + std::min<size_t>(product.block_depth * kPanelStride<kFormat>, panel_end - right),
-           product.column_offsets != nullptr
-               ? static_cast<const void*>(product.column_offsets + block * kPanelWidth)
-               : kZeros.data(),
-           product.row_scales + block * product.row_scale_stride + row,
-           kHasColumnScales ? product.column_scales + block * kPanelWidth : nullptr,
-           accumulate ? output : kZeros.data(), accumulate ? stride_bytes : 0, output,
-           stride_bytes},
-          left, right, prefetch);
+    for (size_t column = 0; column < kTileWidth; column += kCacheLineBytes / sizeof(float)) {
+      __builtin_prefetch(tile + row * stride + column);
     }
   }
 }
 
+// Multiplies rows [first_row, end_row) of a product of kTileWidth columns.
+template <WordFormat kFormat, bool kHasColumnScales, size_t kRowCount>
+void MultiplyTiles(const Int8PanelProduct& shared_product, size_t first_row, size_t end_row,
+                   Prefetches& prefetches) {
+  alignas(64) static constexpr std::array<int32_t, kTileWidth> kZeros{};
+  constexpr size_t kStride = kPanelStride<kFormat>;
+  // The assembly may write to any memory but these copies.
+  const Int8PanelProduct product = shared_product;
+  PrefetchCursor next_panel = prefetches.next_panel;
+  PrefetchCursor queued = prefetches.queue.cursor();
+  const uint32_t* const panel_end = product.panel + product.depth * kStride;
+  for (size_t row = first_row; row < end_row; row += kRowCount) {
+    LeftWords left = product.left.Advance(row, 0);
+    const uint32_t* right = product.panel;
+    float* const output = product.output.GetRow(row);
+    // The first block hides the time to load the output, unless it is only one group.
+    if (product.depth > kGroupDepth) PrefetchTile<kRowCount>(output, product.output.stride);
+    for (size_t index = 0; right != panel_end; ++index) {
+      const TileBlock block{
+          right + std::min<size_t>(product.block_depth * kStride, panel_end - right) - 2 * kStride,
+          product.column_offsets != nullptr ? product.column_offsets + index * kPanelWidth
+                                            : kZeros.data(),
+          product.row_scales + index * product.row_scale_stride + row,
+          kHasColumnScales ? product.column_scales + index * kPanelWidth : nullptr,
+          output,
+          product.output.stride * sizeof(float)};
+      index > 0 || product.accumulate
+          ? MultiplyTileBlock<kFormat, kHasColumnScales, true, kRowCount>(block, left, right,
+                                                                          next_panel, queued)
+          : MultiplyTileBlock<kFormat, kHasColumnScales, false, kRowCount>(block, left, right,
+                                                                           next_panel, queued);
+      if (HWY_UNLIKELY(queued.address >= queued.end)) queued = prefetches.queue.PopRange();
+    }
+  }
+  prefetches.next_panel = next_panel;
+  prefetches.queue.cursor() = queued;
+}
+
 template <WordFormat kFormat, bool kHasColumnScales, size_t... kIndices>
-void MultiplyAllTiles(const Int8PanelProduct& product, Prefetch& prefetch,
+void MultiplyAllTiles(const Int8PanelProduct& product, Prefetches& prefetches,
                       std::index_sequence<kIndices...> /*indices*/) {
   static constexpr std::array kFunctions = {
       MultiplyTiles<kFormat, kHasColumnScales, kIndices + 1>...};
   for (size_t row = 0; row < product.output.row_count;) {
     const auto [tile_row_count, tile_count] = ChooseTiles(product.output.row_count - row);
-    kFunctions[tile_row_count - 1](product, row, row + tile_row_count * tile_count, prefetch);
+    kFunctions[tile_row_count - 1](product, row, row + tile_row_count * tile_count, prefetches);
     row += tile_row_count * tile_count;
   }
 }
@@ -217,7 +254,7 @@ void MultiplyAllTiles(const Int8PanelProduct& product, Prefetch& prefetch,
 // goes through a padded copy.
 template <WordFormat kFormat>
 void MultiplyStrip(Int8PanelProduct product, size_t column, const uint32_t* panel,
-                   Prefetch& prefetch) {
+                   Prefetches& prefetches) {
   const MatrixView<float> output = product.output.SliceColumns(column, kTileWidth);
   product.panel = panel;
   product.output = output;
@@ -230,18 +267,19 @@ void MultiplyStrip(Int8PanelProduct product, size_t column, const uint32_t* pane
     if (product.accumulate) CopyMatrix<float>(output, product.output);
   }
   constexpr auto kIndices = std::make_index_sequence<kMaxTileRowCount>();
-  product.column_scales != nullptr ? MultiplyAllTiles<kFormat, true>(product, prefetch, kIndices)
-                                   : MultiplyAllTiles<kFormat, false>(product, prefetch, kIndices);
+  product.column_scales != nullptr
+      ? MultiplyAllTiles<kFormat, true>(product, prefetches, kIndices)
+      : MultiplyAllTiles<kFormat, false>(product, prefetches, kIndices);
   _mm256_zeroupper();  // The compiler does not know that the assembly uses whole registers.
   if (output.column_count < kTileWidth) CopyMatrix<float>(product.output, output);
 }
 
 // Spreads the prefetches of the next panel over all tiles. Each covers two words of a tile.
-Prefetch StartPrefetch(const Int8PanelProduct& product, size_t tile_words_per_word) {
+Prefetches StartPrefetches(const Int8PanelProduct& product, size_t tile_words_per_word) {
   const size_t tile_count = DivideRoundingUp(product.output.row_count, kMaxTileRowCount) *
                             DivideRoundingUp(product.output.column_count, kTileWidth);
-  return {reinterpret_cast<const char*>(product.next_panel),
-          DivideRoundingUp(2 * kPanelWidth * kWordBytes, tile_count * tile_words_per_word)};
+  return {{reinterpret_cast<const char*>(product.next_panel),
+           DivideRoundingUp(2 * kPanelWidth * kWordBytes, tile_count * tile_words_per_word)}};
 }
 
 // Writes the even bytes of each word as one word, and the odd bytes as another. Byte is int8_t or
@@ -267,6 +305,16 @@ void WidenPanel(const uint32_t* panel, size_t depth_count, size_t width, uint32_
   }
 }
 
+void CopyStrip(const uint32_t* panel, size_t depth_count, uint32_t* strip) {
+  for (size_t depth = 0; depth < depth_count; ++depth) {
+    FARPIPE_UNROLL
+    for (size_t i = 0; i < kTileWidth; i += kLaneCount) {
+      hn::Store(hn::LoadU(kUint32Tag, panel + depth * kPanelWidth + i), kUint32Tag,
+                strip + depth * kTileWidth + i);
+    }
+  }
+}
+
 LeftWords WidenLeft(const LeftWords& left, size_t row_count, size_t depth, uint32_t* widened) {
   if (left.depth_stride_bytes != kWordBytes) {
     const size_t width = RoundUp(row_count, kLaneCount);
@@ -284,23 +332,28 @@ LeftWords WidenLeft(const LeftWords& left, size_t row_count, size_t depth, uint3
   return LeftWords::ViewRows(rows);
 }
 
-// Widens whole blocks of at most kMaxInt8BlockSize elements in all, so that a strip stays in L1.
-void MultiplyWidened(const Int8PanelProduct& product) {
+// Takes whole blocks of at most kMaxInt8BlockSize elements in all, so that a strip stays in L1.
+template <WordFormat kFormat>
+void MultiplyCopiedStrips(const Int8PanelProduct& product) {
   constexpr size_t kMaxDepth = kMaxInt8BlockSize / kWordBytes;
+  constexpr bool kWidens = kFormat == WordFormat::kWidened;
   alignas(64) std::array<uint32_t, kMaxPanelProductRowCount*(2 * kMaxDepth + kGroupDepth)> left;
   alignas(64) std::array<uint32_t, 2 * kMaxDepth * kTileWidth> right;
   const size_t chunk_depth = kMaxDepth / product.block_depth * product.block_depth;
-  Prefetch prefetch = StartPrefetch(product, 2);
+  Prefetches prefetches = StartPrefetches(product, kWidens ? 2 : 1);
   for (size_t first = 0; first < product.depth; first += chunk_depth) {
     const size_t depth = std::min(chunk_depth, product.depth - first);
     Int8PanelProduct chunk = product.SliceBlocks(first / product.block_depth, depth);
     const uint32_t* const panel = chunk.panel;
-    chunk.left = WidenLeft(chunk.left, product.output.row_count, depth, left.data());
-    chunk.depth *= 2;
-    chunk.block_depth *= 2;
+    if constexpr (kWidens) {
+      chunk.left = WidenLeft(chunk.left, product.output.row_count, depth, left.data());
+      chunk.depth *= 2;
+      chunk.block_depth *= 2;
+    }
     for (size_t column = 0; column < product.output.column_count; column += kTileWidth) {
-      WidenPanel<int8_t>(panel + column, depth, kTileWidth, right.data());
-      MultiplyStrip<WordFormat::kWidened>(chunk, column, right.data(), prefetch);
+      kWidens ? WidenPanel<int8_t>(panel + column, depth, kTileWidth, right.data())
+              : CopyStrip(panel + column, depth, right.data());
+      MultiplyStrip<kFormat>(chunk, column, right.data(), prefetches);
     }
   }
 }
@@ -310,11 +363,12 @@ void MultiplyWidened(const Int8PanelProduct& product) {
 void MultiplyInt8Panel(const Int8PanelProduct& product) {
 #if HWY_TARGET != HWY_AVX2
   if (GetIsa() >= Isa::kAvx512Vnni) {
-    Prefetch prefetch = StartPrefetch(product, 1);
-    return MultiplyStrip<WordFormat::kBytes>(product, 0, product.panel, prefetch);
+    Prefetches prefetches = StartPrefetches(product, 1);
+    return MultiplyStrip<WordFormat::kQuads>(product, 0, product.panel, prefetches);
   }
 #endif
-  MultiplyWidened(product);
+  product.pair_sums_fit_int16 ? MultiplyCopiedStrips<WordFormat::kPairs>(product)
+                              : MultiplyCopiedStrips<WordFormat::kWidened>(product);
 }
 
 }  // namespace farpipe::HWY_NAMESPACE

@@ -34,10 +34,14 @@ constexpr size_t ComputeInt8Depth(size_t inner_size) {
 void QuantizeRows(const Operand& source, const float* balance, MatrixView<uint32_t> words,
                   float* scales);
 
+// The position of a matrix in the products that it is packed for. kPairLimitedRight chooses a scale
+// that also keeps the sums of bytes 0 and 1, and of bytes 2 and 3, of each word within 128. That
+// adds 30% to its rounding error, and saves a quarter of the time of its products without VNNI.
+enum class FactorSide { kRight, kPairLimitedRight, kTransposedLeft };
+
 // Quantizes each column of `source`, which is not transposed and is at most kMaxInt8BlockSize by
-// kPanelWidth, as one block of a panel. `scales` has kPanelWidth elements. With `is_left`, the
-// bytes are those of a transposed left factor.
-void QuantizeColumns(const Operand& source, const float* balance, bool is_left, uint32_t* panel,
+// kPanelWidth, as one block of a panel. `scales` has kPanelWidth elements.
+void QuantizeColumns(const Operand& source, const float* balance, FactorSide side, uint32_t* panel,
                      float* scales);
 
 // sums[row] = the sum of the squares of a row of `source`, which holds fp32 values.
@@ -61,6 +65,9 @@ struct Int8PanelProduct {
   bool accumulate;
   // The panel of the next call, which is prefetched into L2 during this one.
   const uint32_t* next_panel = panel;
+  // Promises that the two products of bytes 0 and 1, and those of bytes 2 and 3, of any left and
+  // right word have a sum within int16.
+  bool pair_sums_fit_int16 = false;
 
   // The part of the product from `first_block`, of at most `max_depth` words.
   Int8PanelProduct SliceBlocks(size_t first_block, size_t max_depth) const;

@@ -79,7 +79,7 @@ constexpr size_t kStripWidth = 32;
 constexpr size_t kStripVectorCount = kStripWidth / kLaneCount;
 
 // Rotates one group of rows of a strip into `rotated` [kGroupSize][kStripWidth].
-template <typename T>
+template <bool kLimitsPairs, typename T>
 HWY_INLINE void RotateStripGroup(const T* source, size_t stride, const float* factors,
                                  float* rotated,
                                  std::array<Int32Vector, kStripVectorCount>& maxima) {
@@ -111,12 +111,16 @@ HWY_INLINE void RotateStripGroup(const T* source, size_t stride, const float* fa
       for (size_t i = 0; i < kRadix; ++i) {
         StoreFloats(vectors[i], values + i * kRadix * kStripWidth);
         maxima[v] = hn::Max(maxima[v], GetMagnitudeBits(vectors[i]));
+        constexpr size_t kPairOffset = kGroupDepth / kRadix;
+        if (kLimitsPairs && (i & kPairOffset) == 0) {
+          maxima[v] = hn::Max(maxima[v], GetMagnitudeBits(vectors[i] + vectors[i | kPairOffset]));
+        }
       }
     }
   }
 }
 
-template <typename T>
+template <bool kLimitsPairs, typename T>
 void QuantizeStrip(MatrixView<const T> source, const BlockFactors& factors, uint32_t sign_bits,
                    uint32_t* panel, float* scales) {
   alignas(64) std::array<float, kMaxInt8BlockSize * kStripWidth> rotated;
@@ -130,7 +134,8 @@ void QuantizeStrip(MatrixView<const T> source, const BlockFactors& factors, uint
       CopyMatrix(group, {padded.data(), group.row_count, group.column_count, kStripWidth});
       group = {padded.data(), kGroupSize, kStripWidth};
     }
-    RotateStripGroup(group.data, group.stride, &factors[row], &rotated[row * kStripWidth], maxima);
+    RotateStripGroup<kLimitsPairs>(group.data, group.stride, &factors[row],
+                                   &rotated[row * kStripWidth], maxima);
   }
   const size_t depth_count = ComputeInt8Depth(source.row_count);
   for (size_t v = 0; v < kStripVectorCount; ++v) {
@@ -149,12 +154,17 @@ void QuantizeStrip(MatrixView<const T> source, const BlockFactors& factors, uint
 }
 
 template <typename T>
-void QuantizeColumnsOf(MatrixView<const T> source, const float* balance, bool is_left,
+void QuantizeColumnsOf(MatrixView<const T> source, const float* balance, FactorSide side,
                        uint32_t* panel, float* scales) {
   const BlockFactors factors = ComputeBlockFactors(balance, source.row_count);
   for (size_t column = 0; column < kPanelWidth; column += kStripWidth) {
-    QuantizeStrip(source.SliceColumns(std::min(column, source.column_count), kStripWidth), factors,
-                  is_left ? 0 : kByteSignBits, panel + column, scales + column);
+    (side == FactorSide::kPairLimitedRight
+         ? QuantizeStrip<true, T>
+         : QuantizeStrip<false, T>)(source.SliceColumns(std::min(column, source.column_count),
+                                                        kStripWidth),
+                                    factors,
+                                    side == FactorSide::kTransposedLeft ? 0 : kByteSignBits,
+                                    panel + column, scales + column);
   }
 }
 
@@ -166,10 +176,10 @@ void QuantizeRows(const Operand& source, const float* balance, MatrixView<uint32
                    : QuantizeRowsOf(source.GetStorage<float>(), balance, words, scales);
 }
 
-void QuantizeColumns(const Operand& source, const float* balance, bool is_left, uint32_t* panel,
+void QuantizeColumns(const Operand& source, const float* balance, FactorSide side, uint32_t* panel,
                      float* scales) {
-  source.is_bf16() ? QuantizeColumnsOf(source.GetStorage<Bf16>(), balance, is_left, panel, scales)
-                   : QuantizeColumnsOf(source.GetStorage<float>(), balance, is_left, panel, scales);
+  source.is_bf16() ? QuantizeColumnsOf(source.GetStorage<Bf16>(), balance, side, panel, scales)
+                   : QuantizeColumnsOf(source.GetStorage<float>(), balance, side, panel, scales);
 }
 
 void ComputeRowSquareSums(const Operand& source, float* sums) {
@@ -218,10 +228,10 @@ void QuantizeRows(const Operand& source, const float* balance, MatrixView<uint32
   FARPIPE_DISPATCH(QuantizeRows)(source, balance, words, scales);
 }
 
-void QuantizeColumns(const Operand& source, const float* balance, bool is_left, uint32_t* panel,
+void QuantizeColumns(const Operand& source, const float* balance, FactorSide side, uint32_t* panel,
                      float* scales) {
   FARPIPE_CHECK(!source.is_transposed() && source.GetRowCount() <= kMaxInt8BlockSize);
-  FARPIPE_DISPATCH(QuantizeColumns)(source, balance, is_left, panel, scales);
+  FARPIPE_DISPATCH(QuantizeColumns)(source, balance, side, panel, scales);
 }
 
 void ComputeRowSquareSums(const Operand& source, float* sums) {

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <bit>
 #include <cmath>
 #include <limits>
 #include <utility>
@@ -35,17 +36,19 @@ Matrix<float> CopyTransposed(const Matrix<float>& source) {
   return result;
 }
 
-Matrix<float> Multiply(const Matrix<float>& left, const Operand& right, ThreadPool& pool) {
+Matrix<float> Multiply(const Matrix<float>& left, const Operand& right, ThreadPool& pool,
+                       FactorSide side = FactorSide::kRight) {
   Matrix<float> product(left.row_count(), right.GetColumnCount());
-  MultiplyInt8(left, Int8Panels(right, pool), product.view(), pool);
+  MultiplyInt8(left, Int8Panels(right, side, pool), product.view(), pool);
   return product;
 }
 
 // left * right as a weight gradient is computed: in blocks of 128 of the inner dimension.
-Matrix<float> MultiplyPanels(const Matrix<float>& left, const Matrix<float>& right) {
+Matrix<float> MultiplyPanels(const Matrix<float>& left, const Matrix<float>& right,
+                             FactorSide side = FactorSide::kRight) {
   const ScopedFlushToZero flush_to_zero;
   Int8Panels left_panels(right.row_count(), left.row_count(), 128, FactorSide::kTransposedLeft);
-  Int8Panels right_panels(right.row_count(), right.column_count(), 128, FactorSide::kRight);
+  Int8Panels right_panels(right.row_count(), right.column_count(), 128, side);
   left_panels.PackRows(0, CopyTransposed(left));
   right_panels.PackRows(0, right);
   Matrix<float> product(left.row_count(), right.column_count());
@@ -79,6 +82,19 @@ TEST_P(Int8ShapeTest, MatchesFp64WithSameBitsEverywhere) {
   });
 }
 
+TEST_P(Int8ShapeTest, PairLimitedFactorMatchesFp64WithSameBitsEverywhere) {
+  ExpectSameBitsEverywhere([&](ThreadPool& pool) {
+    Digest digest;
+    for (const Matrix<float>& product :
+         {Multiply(left_, right_, pool, FactorSide::kPairLimitedRight),
+          MultiplyPanels(left_, right_, FactorSide::kPairLimitedRight)}) {
+      EXPECT_LT(ComputeRelativeError(product.span(), expected_), 1.2 * kTolerance);
+      digest = digest + ComputeMatrixDigest(product);
+    }
+    return digest;
+  });
+}
+
 TEST_P(Int8ShapeTest, AccumulatesIntoAViewAndLeavesItsSurroundings) {
   ExpectSameBitsEverywhere([&](ThreadPool& pool) {
     const Matrix<float> product = Multiply(left_, right_, pool);
@@ -86,7 +102,8 @@ TEST_P(Int8ShapeTest, AccumulatesIntoAViewAndLeavesItsSurroundings) {
     std::ranges::fill(storage.span(), 3.0F);
     const MatrixView<float> output =
         storage.view().SliceRows(0, product.row_count()).SliceColumns(1, product.column_count());
-    MultiplyInt8(left_, Int8Panels(right_, pool), output, pool, OutputMode::kAccumulate);
+    MultiplyInt8(left_, Int8Panels(right_, FactorSide::kRight, pool), output, pool,
+                 OutputMode::kAccumulate);
     const Digest digest = ComputeMatrixDigest(storage);
     for (size_t row = 0; row < output.row_count; ++row) {
       for (size_t column = 0; column < output.column_count; ++column) {
@@ -121,6 +138,26 @@ TEST(Int8GemmTest, ExtremeBytesDoNotSaturate) {
                          output.view(), false});
       for (const float sum : output.span()) EXPECT_EQ(sum, 512 * 127 * value) << GetIsaName(isa);
     }
+  }
+}
+
+TEST(Int8GemmTest, PairLimitedFactorCannotSaturate) {
+  const ScopedFlushToZero flush_to_zero;
+  Matrix<float> source = CreateRandomMatrix(kMaxInt8BlockSize, kPanelWidth, 3);
+  // The rotation gives all elements of a single value's group the same magnitude.
+  for (size_t row = 0; row < kPanelWidth / 2; ++row) source(row, row) = 1e6F;
+  for (const Isa isa : ListAvailableIsas()) {
+    const ScopedIsa scoped_isa(isa);
+    std::vector<uint32_t> panel(ComputeInt8Depth(source.row_count()) * kPanelWidth);
+    std::array<float, kPanelWidth> scales{};
+    QuantizeColumns(source, nullptr, FactorSide::kPairLimitedRight, panel.data(), scales.data());
+    int max_pair_sum = 0;
+    for (const uint32_t word : panel) {
+      const auto bytes = std::bit_cast<std::array<int8_t, kWordBytes>>(word);
+      max_pair_sum =
+          std::max({max_pair_sum, std::abs(bytes[0] + bytes[1]), std::abs(bytes[2] + bytes[3])});
+    }
+    EXPECT_EQ(max_pair_sum, 128) << GetIsaName(isa);
   }
 }
 

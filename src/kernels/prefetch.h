@@ -1,0 +1,57 @@
+#pragma once
+
+// A row kernel that reads or writes a block in memory waits for it, while a matrix product leaves
+// the memory idle. So a task names what it will touch next, and its thread's int8 products load
+// that into L2 meanwhile. This never changes a result.
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <span>
+
+#include "kernels/matrix.h"
+
+namespace farpipe {
+
+inline constexpr size_t kCacheLineBytes = 64;
+
+// A product prefetches `address` and adds `stride_bytes`. It may pass `end` by a few lines.
+struct PrefetchCursor {
+  const char* address;
+  size_t stride_bytes;
+  const char* end;
+};
+
+// The ranges that one thread has yet to prefetch. They are never dereferenced, so they may dangle.
+class PrefetchQueue {
+ public:
+  // Forgets the ranges that no product has reached.
+  void Clear();
+  // Does nothing if the queue is full.
+  void Push(std::span<const std::byte> range);
+  // `rows` is contiguous.
+  template <typename T>
+  void Push(MatrixView<T> rows) {
+    Push(std::as_bytes(std::span(rows.data, rows.row_count * rows.stride)));
+  }
+
+  // The position in the current range.
+  PrefetchCursor& cursor() { return cursor_; }
+  // Starts the next range. Without one, returns a cursor that never advances or ends.
+  PrefetchCursor PopRange();
+
+ private:
+  static constexpr size_t kCapacity = 32;
+  static constexpr std::array<char, 2> kIdleBytes{};
+  static constexpr PrefetchCursor kIdleCursor{&kIdleBytes[0], 0, &kIdleBytes[1]};
+
+  PrefetchCursor cursor_ = kIdleCursor;
+  std::array<std::span<const std::byte>, kCapacity> ranges_;
+  size_t pushed_count_ = 0;
+  size_t popped_count_ = 0;
+};
+
+// Returns the calling thread's queue.
+PrefetchQueue& GetPrefetchQueue();
+
+}  // namespace farpipe
