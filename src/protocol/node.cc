@@ -192,6 +192,7 @@ void Node::Implementation::DispatchFrames() {
 }
 
 void Node::Implementation::DispatchLoopbackPackets() {
+  replicas.sender().ResumeBlockedSends();
   // A link's gateway and its own sender answer each other.
   for (auto packets = overlay.TakeLoopbackPackets(); !packets.empty();
        packets = overlay.TakeLoopbackPackets()) {
@@ -303,6 +304,15 @@ Time Node::Implementation::Advance(Time now) {
   return std::min({leaders.empty() ? Time::max() : next_tick_time, coordinator_time,
                    next_reconcile_time, overlay_time,
                    changed_stages.empty() ? Time::max() : std::max(now, next_leader_time)});
+}
+
+const LinkConfig* NodeOptions::FindLink(const std::string& first_site,
+                                        const std::string& second_site) const {
+  for (const LinkConfig& link : links) {
+    if (std::minmax(link.sites[0], link.sites[1]) == std::minmax(first_site, second_site))
+      return &link;
+  }
+  return nullptr;
 }
 
 Node::Node(NodeOptions options, Host& host)

@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "config/runtime_settings.h"
+#include "config/config.h"
 #include "protocol/host.h"
 #include "protocol/scale_thresholds.h"
 #include "protocol/status.h"
@@ -24,7 +24,8 @@ struct NodeOptions {
   Stage stage;
   bool has_home_stage = true;
   std::string site;
-  std::string address;  // Where other workers can connect to this one.
+  std::vector<LinkConfig> links;  // Those whose rates are configured.
+  std::string address;            // Where other workers can connect to this one.
   std::vector<std::string> join_addresses;
   uint64_t incarnation = 0;  // Random; distinguishes this process from earlier ones of its name.
   std::shared_ptr<const RunDefinition> definition;
@@ -43,6 +44,8 @@ struct NodeOptions {
   // The most bytes of a state that one disk job moves. The simulator lowers it to fit its states.
   size_t disk_block_bytes = size_t{32} << 20;
 
+  // Returns null unless the link between the two sites is configured.
+  const LinkConfig* FindLink(const std::string& first_site, const std::string& second_site) const;
   // The unit in which a state moves between the disk and the network.
   size_t GetTransferBlockBytes() const { return disk_block_bytes / 8; }
 };

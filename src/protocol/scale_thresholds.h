@@ -22,6 +22,8 @@ struct ScaleThresholds {
   int max_small_step_microbatches = 128;
   // A replica works on about this many of its first unfinished microbatches of a step.
   int min_window_microbatches = 64;
+  // Chunks pass a slower link through gateways.
+  double min_direct_mbit_per_second = 1000;
   // The least that a worker may have waiting at a link's gateway, in each class of chunks.
   uint32_t min_link_window_bytes = 64 << 10;
 };

@@ -92,6 +92,7 @@ StartupState LoadStartupState(WorkerOptions& options) {
                 .stage = Stage(std::max(options.stage, 0)),
                 .has_home_stage = options.stage != kNoHomeStage,
                 .site = options.site,
+                .links = config.cluster.links,
                 .join_addresses = options.join_addresses,
                 .incarnation = std::uniform_int_distribution<uint64_t>()(device),
                 .definition = std::make_shared<RunDefinition>(config.definition),

@@ -104,6 +104,7 @@ void Cluster::StartWorker(Machine& machine) {
                           .stage = Stage(std::max(worker.stage, 0)),
                           .has_home_stage = worker.stage != kNoHomeStage,
                           .site = worker.site,
+                          .links = world_.scenario.ListWorkerLinks(),
                           .address = worker.name,
                           .join_addresses = machine.join_addresses,
                           .incarnation = world_.random.DrawBits(),
@@ -114,7 +115,7 @@ void Cluster::StartWorker(Machine& machine) {
                           .min_activation_bytes = activation_mib < 0
                                                       ? size_t{1} << 40
                                                       : static_cast<size_t>(activation_mib) << 20,
-                          .thresholds = world_.scenario.thresholds,
+                          .thresholds = world_.scenario.GetWorkerThresholds(),
                           .disk_block_bytes = world_.scenario.disk_block_bytes});
 }
 

@@ -55,6 +55,20 @@ struct Scenario {
   WorkerName faulty_worker;  // The one that computes wrong bits, if any.
   bool has_malformed_frames = false;
   bool has_data_everywhere = true;  // Otherwise some workers cannot host stage 0.
+  bool hides_link_rates = false;    // The workers' configuration has no `cluster.links`.
+
+  // Workers count unscaled payload bytes, so these divide rates by CostModel::payload_scale.
+  std::vector<LinkConfig> ListWorkerLinks() const {
+    std::vector<LinkConfig> links = config.cluster.links;
+    if (hides_link_rates) links.clear();
+    for (LinkConfig& link : links) link.mbit_per_second /= costs.payload_scale;
+    return links;
+  }
+  ScaleThresholds GetWorkerThresholds() const {
+    ScaleThresholds scaled = thresholds;
+    scaled.min_direct_mbit_per_second /= costs.payload_scale;
+    return scaled;
+  }
 };
 
 inline double ConvertToSeconds(Duration duration) {

@@ -71,7 +71,10 @@ void Overlay::MaintainSessions() {
   for (const WorkerName& name : link_state_.ring().successors) {
     if (!sessions.contains(name)) dialer_.Dial(membership_.FindRecord(name)->address);
   }
-  const std::set<WorkerName>& gateway_peers = membership_.gateways().peers();
+  std::set<WorkerName> gateway_peers = membership_.gateways().peers();
+  std::erase_if(gateway_peers, [&](const WorkerName& name) {
+    return !slow_links().Contains(membership_.FindRecord(name)->site);
+  });
   for (const WorkerName& name : gateway_peers) {
     if (!sessions.contains(name)) dialer_.Dial(membership_.FindRecord(name)->address);
   }

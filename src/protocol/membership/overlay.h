@@ -41,14 +41,15 @@ class Overlay {
   void Send(const WorkerName& destination, Message message) {
     router_.Send(destination, std::move(message));
   }
-  // The same through the gateways of a link, for the messages of transfers. Few sessions then cross
-  // the link, however many pairs of workers use it.
+  // The same through the gateways of a slow link, for the messages of transfers. Few sessions then
+  // cross the link, however many pairs of workers use it.
   void SendThroughGateways(const WorkerName& destination, Message message) {
     router_.Send(destination, std::move(message), ListGateways(destination));
   }
   std::vector<WorkerName> ListGateways(const WorkerName& destination) const {
     return router_.ListGateways(destination);
   }
+  bool IsWritable(const WorkerName& destination) const { return router_.IsWritable(destination); }
   // See Router::SendChunk.
   size_t SendChunk(const WorkerName& destination, std::vector<WorkerName> gateways,
                    const Chunk& chunk, SharedBytes payload, const char* traffic_kind) {
@@ -83,6 +84,7 @@ class Overlay {
   std::vector<WorkerName> ListNeighbors() const;
 
   const Membership& membership() const { return membership_; }
+  SlowLinks& slow_links() { return router_.slow_links(); }
   Dialer& dialer() { return dialer_; }
   const Dialer& dialer() const { return dialer_; }
   const TrafficCounters& sent_bytes() const { return router_.sent_bytes(); }

@@ -103,10 +103,16 @@ size_t Router::SendChunk(const WorkerName& destination, std::vector<WorkerName> 
 
 std::vector<WorkerName> Router::ListGateways(const WorkerName& destination) const {
   const Presence* record = membership_.FindRecord(destination);
-  if (record == nullptr) return {};
+  if (record == nullptr || !slow_links_.Contains(record->site)) return {};
   std::vector<WorkerName> gateways = membership_.gateways().ListPath(record->site);
   std::erase(gateways, destination);
   return gateways;
+}
+
+bool Router::IsWritable(const WorkerName& destination) const {
+  const WorkerName* next_hop =
+      sessions_.contains(destination) ? &destination : membership_.FindNextHop(destination);
+  return next_hop == nullptr || context_.host.IsWritable(*next_hop);
 }
 
 bool Router::IsBundled(const Message& message) const {

@@ -8,12 +8,13 @@
 #include "protocol/membership/dialer.h"
 #include "protocol/membership/link_queue.h"
 #include "protocol/membership/membership.h"
+#include "protocol/membership/slow_links.h"
 
 namespace farpipe {
 
 // Sends packets over this worker's sessions: directly where a session can be opened, otherwise
 // through other workers. In a large stage, the reports, orders and records that share a hop share
-// a frame. As the gateway of a link, it queues the chunks of its site for that link.
+// a frame. As the gateway of a slow link, it queues the chunks of its site for that link.
 class Router {
  public:
   struct Session {
@@ -36,12 +37,14 @@ class Router {
 
   // Best effort. A message to this worker is queued for TakeLoopbackPackets.
   void Send(const WorkerName& destination, Message message, std::vector<WorkerName> waypoints = {});
-  // Returns the gateways that lead to `destination`, or none if it is in this site.
+  // Returns the gateways that lead to `destination`, or none unless a slow link does.
   std::vector<WorkerName> ListGateways(const WorkerName& destination) const;
   // The chunk passes `gateways`, and is counted as sent to the site of `destination` by this
   // worker. Returns the size of its frame.
   size_t SendChunk(const WorkerName& destination, std::vector<WorkerName> gateways,
                    const Chunk& chunk, SharedBytes payload, const char* traffic_kind);
+  // Whether the first hop to `destination` can take a chunk now. See Host::IsWritable.
+  bool IsWritable(const WorkerName& destination) const;
   // Passes queued chunks to the sessions that can take them.
   void ServeLinks();
   LinkThroughputs ListLinkThroughputs() const;
@@ -52,6 +55,7 @@ class Router {
   // Changes whenever a message to `destination` may have been lost or forgotten.
   uint64_t GetRouteVersion(const WorkerName& destination) const;
   const std::map<WorkerName, Session>& sessions() const { return sessions_; }
+  SlowLinks& slow_links() { return slow_links_; }
   const TrafficCounters& sent_bytes() const { return sent_bytes_; }
 
  private:
@@ -72,6 +76,7 @@ class Router {
   Context& context_;
   const Membership& membership_;
   Dialer& dialer_;
+  SlowLinks slow_links_{context_};
   std::map<WorkerName, Session> sessions_;
   uint64_t session_count_ = 0;
   std::map<WorkerName, Time> flush_times_;        // Of the sessions with queued packets.

@@ -1,6 +1,6 @@
 #include "protocol/scheduling/plan_orders.h"
 
-#include "protocol/scheduling/reduction_tree.h"
+#include "protocol/scheduling/reduction_orders.h"
 
 namespace farpipe {
 namespace {
@@ -10,24 +10,6 @@ WorkerName FindOwner(const Placement* placement, size_t microbatch) {
   if (placement == nullptr || microbatch >= placement->owners.size()) return "";
   const size_t owner = placement->owners[microbatch];
   return owner < placement->members.size() ? placement->members[owner] : "";
-}
-
-// Prefers a replica that computes, because a standby's state may be late.
-WorkerName FindNearestOwner(const Placement* placement, const std::string& site,
-                            const Membership& membership) {
-  if (placement == nullptr) return "";
-  std::vector<bool> is_owner(placement->members.size());
-  for (const size_t owner : placement->owners) {
-    if (owner < is_owner.size()) is_owner[owner] = true;
-  }
-  WorkerName nearest;
-  for (size_t index = 0; index < is_owner.size(); ++index) {
-    const Presence* presence = membership.FindReachable(placement->members[index]);
-    if (!is_owner[index] || presence == nullptr) continue;
-    if (presence->site == site) return presence->name;
-    if (nearest.empty()) nearest = presence->name;
-  }
-  return nearest;
 }
 
 // Returns the holder of each microbatch's message among the other members in its owner's site, or
@@ -80,48 +62,11 @@ std::vector<MemberOrders> CreateMemberOrders(const Context& context, const Membe
   std::vector<MemberOrders> orders(plan.members().size());
   if (orders.empty()) return orders;
   AddRoutes(context, view, plan, neighbors, orders);
-  const std::vector<TreeNode> nodes = BuildReductionTree(
-      plan.members(), plan.owners(), plan.share_counts(), view.stage, context.options.thresholds);
-  const auto get_presence = [&](const TreeNode& node) -> const Presence& {
-    return *plan.members()[node.member]->presence;
-  };
-  const MicrobatchSet all = MicrobatchSet::CreateFull(context.GetTraining().microbatches);
-  const bool spans_sites =
-      view.replicas.front().presence->site != view.replicas.back().presence->site;
-  // With several roots, a total below one of them does not show that the others can complete
-  // theirs.
-  const bool has_one_root = std::count_if(nodes.begin(), nodes.end(),
-                                          [](const TreeNode& node) { return !node.parent; }) == 1;
-  for (const TreeNode& node : nodes) {
-    auto& [tasks, reduction] = orders[node.member];
-    const Presence& presence = get_presence(node);
-    tasks.contribute = !view.IsFinished(plan.step());
-    tasks.is_secondary = &node != &nodes.front();
-    tasks.subtract = plan.GetDuplicates(node.member);
-    reduction.plan_version = has_one_root && node.parent ? plan.member_version() : plan.version();
-    if (node.feeder) {
-      tasks.codec_source = reduction.feedback_source = get_presence(nodes[*node.feeder]).name;
-    } else {
-      tasks.codec_source = FindNearestOwner(neighbors.upstream, presence.site, membership);
-      reduction.feedback_source = FindNearestOwner(neighbors.downstream, presence.site, membership);
-    }
-    if (node.parent) {
-      const TreeNode& parent = nodes[*node.parent];
-      reduction.peers.push_back({get_presence(parent).name, all});
-      if (get_presence(parent).site != presence.site) {
-        reduction.compact = orders[parent.member].reduction.compact = true;
-      }
-      if (node.subtree.empty()) continue;
-      orders[parent.member].reduction.children.push_back({presence.name, node.subtree});
-      continue;
-    }
-    for (const TreeNode& other : nodes) {
-      if (other.parent || &other == &node || other.subtree.empty()) continue;
-      reduction.peers.push_back({get_presence(other).name, other.subtree});
-    }
-    // Replicas of other sites that are catching up fetch the root's sum too.
-    reduction.compact = spans_sites;
+  for (size_t member = 0; member < orders.size(); ++member) {
+    orders[member].tasks.contribute = !view.IsFinished(plan.step());
+    orders[member].tasks.subtract = plan.GetDuplicates(member);
   }
+  AddReductionOrders(context, membership, view, plan, neighbors, orders);
   return orders;
 }
 

@@ -27,6 +27,12 @@ void ObjectSender::OnCredit(const LinkCredit& credit) {
   }
 }
 
+void ObjectSender::ResumeBlockedSends() {
+  for (const auto& [site, background] : std::exchange(blocked_classes_, {})) {
+    SendChunks(site, background);
+  }
+}
+
 std::set<ObjectKey> ObjectSender::Serve(const ObjectOpener& open_object) {
   std::erase_if(subscribers_, [](const auto& entry) { return entry.second.HasExpired(); });
   std::set<ObjectKey> missing;
@@ -46,6 +52,7 @@ std::set<ObjectKey> ObjectSender::Serve(const ObjectOpener& open_object) {
 }
 
 LinkWindow* ObjectSender::FindWindow(const std::string& site, bool background) {
+  if (!overlay_.slow_links().Contains(site)) return nullptr;
   const std::vector<WorkerName> gateways = overlay_.membership().gateways().ListPath(site);
   if (gateways.empty()) return nullptr;
   const uint32_t window_bytes = context_.options.thresholds.min_link_window_bytes;
@@ -56,19 +63,28 @@ LinkWindow* ObjectSender::FindWindow(const std::string& site, bool background) {
 
 void ObjectSender::SendChunks(const std::string& site, bool background) {
   LinkWindow* const window = FindWindow(site, background);
-  while (window == nullptr || window->IsOpen()) {
+  const bool is_remote = site != context_.options.site;
+  uint64_t sent_bytes = 0;
+  bool is_blocked = false;
+  while (true) {
     Subscriber* receiver = nullptr;
     Subscriber::NextChunk best;
     for (auto& [name, subscriber] : subscribers_) {
       if (subscriber.site() != site) continue;
       std::optional<Subscriber::NextChunk> next = subscriber.FindNextChunk(background);
       if (!next || (receiver != nullptr && best.rank <= next->rank)) continue;
+      if (window != nullptr ? !window->IsOpen() : is_remote && !overlay_.IsWritable(name)) {
+        is_blocked = true;
+        continue;
+      }
       receiver = &subscriber;
       best = *std::move(next);
     }
-    if (receiver == nullptr) return;
-    receiver->SendChunk(background, best.part, best.key, window);
+    if (receiver == nullptr) break;
+    sent_bytes += receiver->SendChunk(background, best.part, best.key, window);
   }
+  if (is_blocked && window == nullptr) blocked_classes_.emplace(site, background);
+  if (is_remote) overlay_.slow_links().RecordSend(site, background, sent_bytes, is_blocked);
 }
 
 }  // namespace farpipe

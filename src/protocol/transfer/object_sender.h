@@ -9,7 +9,8 @@
 namespace farpipe {
 
 // Serves subscriptions in chunks, in the order of their deadlines. Chunks for another site leave
-// only as fast as the link's gateway returns credit, so a later, more urgent object overtakes them.
+// only as fast as their session, or a slow link's gateway, takes them, so a later, more urgent
+// object overtakes them.
 class ObjectSender {
  public:
   ObjectSender(Context& context, Overlay& overlay) : context_(context), overlay_(overlay) {}
@@ -17,6 +18,8 @@ class ObjectSender {
   void OnSubscription(const Packet& packet, const Subscription& subscription);
   void OnAck(const WorkerName& name, const ChunkAck& ack);
   void OnCredit(const LinkCredit& credit);
+  // Call whenever a session may have become writable.
+  void ResumeBlockedSends();
 
   // Returns the keys whose previous copy a subscriber has refused since the last call.
   std::vector<ObjectKey> TakeRefusedKeys() { return std::exchange(refused_keys_, {}); }
@@ -25,14 +28,17 @@ class ObjectSender {
   std::set<ObjectKey> Serve(const ObjectOpener& open_object);
 
  private:
-  // Returns null for this worker's own site.
+  using LinkClass = std::pair<std::string, bool>;  // A site, and Chunk::background.
+
+  // Returns null unless the chunks for `site` pass gateways.
   LinkWindow* FindWindow(const std::string& site, bool background);
   void SendChunks(const std::string& site, bool background);
 
   Context& context_;
   Overlay& overlay_;
   std::map<WorkerName, Subscriber> subscribers_;
-  std::map<std::pair<std::string, bool>, LinkWindow> windows_;  // By site and Chunk::background.
+  std::map<LinkClass, LinkWindow> windows_;
+  std::set<LinkClass> blocked_classes_;  // With a chunk that a direct session has refused.
   std::vector<ObjectKey> refused_keys_;
   uint64_t subscriber_count_ = 0;
 };

@@ -115,8 +115,8 @@ std::optional<Subscriber::NextChunk> Subscriber::FindNextChunk(bool background) 
   return FindReadyChunk(background);
 }
 
-void Subscriber::SendChunk(bool background, const ObjectPart& part, const ObjectKey& key,
-                           LinkWindow* window) {
+size_t Subscriber::SendChunk(bool background, const ObjectPart& part, const ObjectKey& key,
+                             LinkWindow* window) {
   Transfer& transfer = transfers_.at(key);
   Stream& stream = GetStream(background);
   // An offset past the end yields an empty chunk, which makes the subscriber start again.
@@ -138,10 +138,12 @@ void Subscriber::SendChunk(bool background, const ObjectPart& part, const Object
   stream.position += length;
   stream.last_send_time = context_.now;
   transfer.offset = offset + length;
-  if (transfer.offset < size) return;
-  transfer.reader = nullptr;
-  transfer.is_sent = true;
-  open_transfers_.erase({deadline, key});
+  if (transfer.offset >= size) {
+    transfer.reader = nullptr;
+    transfer.is_sent = true;
+    open_transfers_.erase({deadline, key});
+  }
+  return length;
 }
 
 void Subscriber::SendProbeIfDue(bool background, LinkWindow* window) {

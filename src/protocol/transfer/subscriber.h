@@ -40,8 +40,9 @@ class Subscriber {
 
   // Returns the most urgent chunk that is ready, if the stream's window has room.
   std::optional<NextChunk> FindNextChunk(bool background);
-  // `window` is that of the link to the subscriber, or null inside a site.
-  void SendChunk(bool background, const ObjectPart& part, const ObjectKey& key, LinkWindow* window);
+  // `window` is that of the gateway, if there is one. Returns the size of the payload.
+  size_t SendChunk(bool background, const ObjectPart& part, const ObjectKey& key,
+                   LinkWindow* window);
   // A probe reveals lost chunks, and recovers lost acknowledgements and credits.
   void SendProbeIfDue(bool background, LinkWindow* window);
 
