@@ -1,19 +1,10 @@
 #include "kernels/factor.h"
 
 namespace farpipe {
-namespace {
-
-bool LimitsPairs(NumberFormat /*format*/) { return false; }
-
-FactorSide ChooseSide(NumberFormat format, FactorSide side) {
-  return side == FactorSide::kRight && LimitsPairs(format) ? FactorSide::kPairLimitedRight : side;
-}
-
-}  // namespace
 
 PackedFactor::PackedFactor(NumberFormat format, const Operand& source, ThreadPool& pool) {
   if (format == NumberFormat::kInt8) {
-    matrix_.emplace<Int8Panels>(source, ChooseSide(format, FactorSide::kRight), pool);
+    matrix_.emplace<Int8Panels>(source, pool);
   } else {
     matrix_.emplace<PackedMatrix>(source, pool);
   }
@@ -22,7 +13,7 @@ PackedFactor::PackedFactor(NumberFormat format, const Operand& source, ThreadPoo
 PackedFactor::PackedFactor(NumberFormat format, size_t row_count, size_t column_count,
                            size_t block_size, FactorSide side) {
   if (format == NumberFormat::kInt8) {
-    matrix_.emplace<Int8Panels>(row_count, column_count, block_size, ChooseSide(format, side));
+    matrix_.emplace<Int8Panels>(row_count, column_count, block_size, side);
   } else {
     matrix_.emplace<PackedMatrix>(row_count, column_count);
   }

@@ -56,7 +56,7 @@ void MultiplyBlock(std::span<const LeftRows> left, size_t row_stride, const Int8
             output.SliceRows(index * row_stride, row_stride).SliceColumns(offset, kPanelWidth),
             mode == OutputMode::kAccumulate,
             next_panel,
-            right.side() == FactorSide::kPairLimitedRight};
+            true};
         MultiplyInt8Panel(product.SliceBlocks(first / block_depth, chunk_depth));
       }
     }
@@ -90,8 +90,9 @@ Int8Panels::Int8Panels(size_t row_count, size_t column_count, size_t block_size,
       panel_size_(CountWordsPerPanel(row_count, block_size)),
       storage_(DivideRoundingUp(column_count, kPanelWidth) * panel_size_) {}
 
-Int8Panels::Int8Panels(const Operand& source, FactorSide side, ThreadPool& pool)
-    : Int8Panels(source.GetRowCount(), source.GetColumnCount(), kMaxInt8BlockSize, side) {
+Int8Panels::Int8Panels(const Operand& source, ThreadPool& pool)
+    : Int8Panels(source.GetRowCount(), source.GetColumnCount(), kMaxInt8BlockSize,
+                 FactorSide::kRight) {
   balance_ = ComputeBalance(source, pool);
   std::vector<float> inverses = balance_;
   for (float& value : inverses) value = 1 / value;
@@ -167,7 +168,7 @@ void MultiplyInt8(const Operand& left, const Int8Panels& right, MatrixView<float
 
 void MultiplyTransposedRows(const Int8Panels& left, const Int8Panels& right, size_t first_row,
                             MatrixView<float> output) {
-  FARPIPE_CHECK(left.side() == FactorSide::kTransposedLeft && right.side() != left.side());
+  FARPIPE_CHECK(left.side() == FactorSide::kTransposedLeft && right.side() == FactorSide::kRight);
   FARPIPE_CHECK(left.row_count() == right.row_count() && left.block_size() == right.block_size());
   FARPIPE_CHECK(first_row % kPanelWidth == 0 &&
                 first_row + output.row_count <= left.column_count());

@@ -16,7 +16,7 @@ class Int8Panels {
   // its relative norm, and the matching column of a left factor is multiplied by it. Without that,
   // a large channel with small weights, or the reverse, would set the rounding error of all
   // channels.
-  Int8Panels(const Operand& source, FactorSide side, ThreadPool& pool);
+  Int8Panels(const Operand& source, ThreadPool& pool);
   // Uninitialized until PackRows has covered every row. `block_size` is a multiple of kGroupSize,
   // and at most kMaxInt8BlockSize.
   Int8Panels(size_t row_count, size_t column_count, size_t block_size, FactorSide side);

@@ -34,10 +34,10 @@ constexpr size_t ComputeInt8Depth(size_t inner_size) {
 void QuantizeRows(const Operand& source, const float* balance, MatrixView<uint32_t> words,
                   float* scales);
 
-// The position of a matrix in the products that it is packed for. kPairLimitedRight chooses a scale
-// that also keeps the sums of bytes 0 and 1, and of bytes 2 and 3, of each word within 128. That
-// adds 30% to its rounding error, and saves a quarter of the time of its products without VNNI.
-enum class FactorSide { kRight, kPairLimitedRight, kTransposedLeft };
+// The position of a matrix in the products that it is packed for. The scale of a right factor also
+// keeps the sums of bytes 0 and 1, and of bytes 2 and 3, of each word within 128, so that
+// VPMADDUBSW cannot saturate. That adds 30% to its rounding error (journal/microbatch-passes.md).
+enum class FactorSide { kRight, kTransposedLeft };
 
 // Quantizes each column of `source`, which is not transposed and is at most kMaxInt8BlockSize by
 // kPanelWidth, as one block of a panel. `scales` has kPanelWidth elements.

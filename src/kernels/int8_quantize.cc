@@ -158,7 +158,7 @@ void QuantizeColumnsOf(MatrixView<const T> source, const float* balance, FactorS
                        uint32_t* panel, float* scales) {
   const BlockFactors factors = ComputeBlockFactors(balance, source.row_count);
   for (size_t column = 0; column < kPanelWidth; column += kStripWidth) {
-    (side == FactorSide::kPairLimitedRight
+    (side == FactorSide::kRight
          ? QuantizeStrip<true, T>
          : QuantizeStrip<false, T>)(source.SliceColumns(std::min(column, source.column_count),
                                                         kStripWidth),

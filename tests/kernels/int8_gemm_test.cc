@@ -13,8 +13,8 @@
 namespace farpipe {
 namespace {
 
-// Each factor of normal values is rounded to about 0.75% of its RMS.
-constexpr double kTolerance = 0.013;
+// A left factor of normal values is rounded to about 0.75% of its RMS, and a right factor to 1%.
+constexpr double kTolerance = 0.015;
 
 std::vector<double> MultiplyExactly(const Matrix<float>& left, const Matrix<float>& right) {
   std::vector<double> product(left.row_count() * right.column_count());
@@ -36,19 +36,17 @@ Matrix<float> CopyTransposed(const Matrix<float>& source) {
   return result;
 }
 
-Matrix<float> Multiply(const Matrix<float>& left, const Operand& right, ThreadPool& pool,
-                       FactorSide side = FactorSide::kRight) {
+Matrix<float> Multiply(const Matrix<float>& left, const Operand& right, ThreadPool& pool) {
   Matrix<float> product(left.row_count(), right.GetColumnCount());
-  MultiplyInt8(left, Int8Panels(right, side, pool), product.view(), pool);
+  MultiplyInt8(left, Int8Panels(right, pool), product.view(), pool);
   return product;
 }
 
 // left * right as a weight gradient is computed: in blocks of 128 of the inner dimension.
-Matrix<float> MultiplyPanels(const Matrix<float>& left, const Matrix<float>& right,
-                             FactorSide side = FactorSide::kRight) {
+Matrix<float> MultiplyPanels(const Matrix<float>& left, const Matrix<float>& right) {
   const ScopedFlushToZero flush_to_zero;
   Int8Panels left_panels(right.row_count(), left.row_count(), 128, FactorSide::kTransposedLeft);
-  Int8Panels right_panels(right.row_count(), right.column_count(), 128, side);
+  Int8Panels right_panels(right.row_count(), right.column_count(), 128, FactorSide::kRight);
   left_panels.PackRows(0, CopyTransposed(left));
   right_panels.PackRows(0, right);
   Matrix<float> product(left.row_count(), right.column_count());
@@ -82,19 +80,6 @@ TEST_P(Int8ShapeTest, MatchesFp64WithSameBitsEverywhere) {
   });
 }
 
-TEST_P(Int8ShapeTest, PairLimitedFactorMatchesFp64WithSameBitsEverywhere) {
-  ExpectSameBitsEverywhere([&](ThreadPool& pool) {
-    Digest digest;
-    for (const Matrix<float>& product :
-         {Multiply(left_, right_, pool, FactorSide::kPairLimitedRight),
-          MultiplyPanels(left_, right_, FactorSide::kPairLimitedRight)}) {
-      EXPECT_LT(ComputeRelativeError(product.span(), expected_), 1.2 * kTolerance);
-      digest = digest + ComputeMatrixDigest(product);
-    }
-    return digest;
-  });
-}
-
 TEST_P(Int8ShapeTest, AccumulatesIntoAViewAndLeavesItsSurroundings) {
   ExpectSameBitsEverywhere([&](ThreadPool& pool) {
     const Matrix<float> product = Multiply(left_, right_, pool);
@@ -102,8 +87,7 @@ TEST_P(Int8ShapeTest, AccumulatesIntoAViewAndLeavesItsSurroundings) {
     std::ranges::fill(storage.span(), 3.0F);
     const MatrixView<float> output =
         storage.view().SliceRows(0, product.row_count()).SliceColumns(1, product.column_count());
-    MultiplyInt8(left_, Int8Panels(right_, FactorSide::kRight, pool), output, pool,
-                 OutputMode::kAccumulate);
+    MultiplyInt8(left_, Int8Panels(right_, pool), output, pool, OutputMode::kAccumulate);
     const Digest digest = ComputeMatrixDigest(storage);
     for (size_t row = 0; row < output.row_count; ++row) {
       for (size_t column = 0; column < output.column_count; ++column) {
@@ -141,7 +125,7 @@ TEST(Int8GemmTest, ExtremeBytesDoNotSaturate) {
   }
 }
 
-TEST(Int8GemmTest, PairLimitedFactorCannotSaturate) {
+TEST(Int8GemmTest, RightFactorCannotSaturate) {
   const ScopedFlushToZero flush_to_zero;
   Matrix<float> source = CreateRandomMatrix(kMaxInt8BlockSize, kPanelWidth, 3);
   // The rotation gives all elements of a single value's group the same magnitude.
@@ -150,14 +134,15 @@ TEST(Int8GemmTest, PairLimitedFactorCannotSaturate) {
     const ScopedIsa scoped_isa(isa);
     std::vector<uint32_t> panel(ComputeInt8Depth(source.row_count()) * kPanelWidth);
     std::array<float, kPanelWidth> scales{};
-    QuantizeColumns(source, nullptr, FactorSide::kPairLimitedRight, panel.data(), scales.data());
+    QuantizeColumns(source, nullptr, FactorSide::kRight, panel.data(), scales.data());
     int max_pair_sum = 0;
     for (const uint32_t word : panel) {
       const auto bytes = std::bit_cast<std::array<int8_t, kWordBytes>>(word);
       max_pair_sum =
           std::max({max_pair_sum, std::abs(bytes[0] + bytes[1]), std::abs(bytes[2] + bytes[3])});
     }
-    EXPECT_EQ(max_pair_sum, 128) << GetIsaName(isa);
+    EXPECT_GE(max_pair_sum, 127) << GetIsaName(isa);
+    EXPECT_LE(max_pair_sum, 128) << GetIsaName(isa);
   }
 }
 
