@@ -1,0 +1,210 @@
+#!/usr/bin/python3
+"""Times builds of farpipe alternately on separate machines, with one worker per machine.
+
+Start the same command on every host. The hosts exchange nothing: run k starts at
+--start-time + k * --slot-seconds by each host's clock, and is killed shortly before the next.
+Each host writes one file per run; collect them and pass them to report_steps.py.
+
+Example:
+  benchmarks/compare_builds.py configs/fenmark.toml --output results --start-time 1800000000 \\
+      --site east=a1,a2,... --site central=b1,b2,... --site west=c1,c2,... \\
+      --run 'old old/farpipe' --run 'new build/farpipe' \\
+      --run 'straggler build/farpipe --fault s5b:0.3:30:90'
+
+A run is LABEL BINARY [options]:
+  --fault NAME:SPEED:BEGIN:END  slows a full-speed worker between two seconds of the run; 0 kills it
+  --without NAME                leaves out a worker, or a site
+Its other options, such as --set, go to `farpipe worker`.
+"""
+
+import argparse
+import contextlib
+import gzip
+import json
+import os
+import pathlib
+import shlex
+import signal
+import socket
+import subprocess
+import tempfile
+import time
+import tomllib
+from typing import Any
+
+PAUSE_SECONDS = 2  # Between two runs.
+DUTY_CYCLE_SECONDS = 0.05
+SAMPLE_INTERVAL_SECONDS = 0.5
+
+Record = dict[str, Any]
+
+
+def create_spread_workers(worker_count: int, stage_count: int, sites: list[str]) -> list[Record]:
+    """Puts every stage in every site, with a third of the workers at half speed."""
+    workers = []
+    for index in range(worker_count):
+        stage, replica = index % stage_count, index // stage_count
+        workers.append({"name": f"w{index}", "stage": stage,
+                        "site": sites[(stage + replica) % len(sites)],
+                        "speed": 0.5 if (replica + replica // 3) % 3 == 2 else 1.0})
+    return workers
+
+
+def assign_hosts(workers: list[Record], hosts_by_site: dict[str, list[str]]) -> None:
+    for site in {worker["site"] for worker in workers}:
+        members = [worker for worker in workers if worker["site"] == site]
+        hosts = hosts_by_site.get(site, [])
+        if len(hosts) < len(members):
+            raise SystemExit(f"site {site} needs {len(members)} hosts, but has {len(hosts)}")
+        for worker, host in zip(members, hosts):
+            worker["host"] = host
+
+
+def read_json_lines(path: pathlib.Path) -> list[Record]:
+    """Skips the lines that are not objects, such as one that the kill has truncated."""
+    records = []
+    for line in path.read_text().splitlines() if path.exists() else []:
+        with contextlib.suppress(ValueError):
+            records.append(json.loads(line.rstrip(",")))
+    return records
+
+
+def sample_cpu_seconds(pid: int) -> list[float]:
+    """Returns the time, and the CPU seconds of the process and of its event loop."""
+    def read_seconds(path: str) -> float:
+        fields = pathlib.Path(path).read_text().rsplit(")", 1)[1].split()
+        return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+    return [time.time(), read_seconds(f"/proc/{pid}/stat"),
+            read_seconds(f"/proc/{pid}/task/{pid}/stat")]
+
+
+def supervise_worker(pid: int, faults: list[list[float]], start_time: float,
+                     end_time: float) -> list[list[float]]:
+    """Applies the faults until `end_time`. Returns the CPU samples."""
+    samples: list[list[float]] = []
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+        while (now := time.time()) < end_time:
+            if not samples or now >= samples[-1][0] + SAMPLE_INTERVAL_SECONDS:
+                samples.append(sample_cpu_seconds(pid))
+            speed = min((speed for speed, begin, end in faults if begin <= now - start_time < end),
+                        default=1)
+            if speed == 1:
+                time.sleep(DUTY_CYCLE_SECONDS if faults else SAMPLE_INTERVAL_SECONDS)
+                continue
+            if speed == 0:
+                os.kill(pid, signal.SIGKILL)
+                break
+            os.kill(pid, signal.SIGSTOP)
+            time.sleep(DUTY_CYCLE_SECONDS * (1 - speed))
+            os.kill(pid, signal.SIGCONT)
+            time.sleep(DUTY_CYCLE_SECONDS * speed)
+    return samples
+
+
+def read_trace(path: pathlib.Path) -> Record:
+    """Returns the jobs in wall-clock seconds, and the bytes received from each peer."""
+    offset = time.time() - time.monotonic()
+    jobs = []
+    received_bytes: dict[str, int] = {}
+    for event in read_json_lines(path):
+        if event["ph"] != "X":
+            continue
+        direction, _, peer = event["name"].partition(" ")
+        if direction == "from":
+            received_bytes[peer] = received_bytes.get(peer, 0) + event["args"]["bytes"]
+        elif not peer:
+            start = event["ts"] / 1e6 + offset
+            jobs.append({"name": event["name"], "start": round(start, 4),
+                         "end": round(start + event["dur"] / 1e6, 4), **event["args"]})
+    return {"jobs": jobs, "received_bytes": received_bytes}
+
+
+def run_worker(command: list[str], worker: Record, faults: list[list[float]], start_time: float,
+               end_time: float) -> Record:
+    with tempfile.TemporaryDirectory() as directory_name:
+        directory = pathlib.Path(directory_name)
+        (directory / "secret").touch(0o600)
+        (directory / "secret").write_text(f"compare_builds {start_time:.0f}".ljust(64, "-"))
+        command = [*command, "--name", worker["name"], "--stage", str(worker["stage"]),
+                   "--site", worker["site"], "--state-dir", str(directory / "state"),
+                   "--secret-file", str(directory / "secret"), "--threads", "1",
+                   "--trace", str(directory / "trace.json")]
+        is_throttled = worker.get("speed", 1) < 1
+        if is_throttled:
+            command = [command[0], "throttle", "--speed", str(worker["speed"]), "--", *command]
+        time.sleep(max(start_time - time.time(), 0))
+        with open(directory / "log", "w") as log:
+            process = subprocess.Popen(command, stdout=log, stderr=log, start_new_session=True)
+        try:
+            time.sleep(1)
+            children = pathlib.Path(f"/proc/{process.pid}/task").glob("*/children")
+            child_pids = [int(pid) for path in children for pid in path.read_text().split()]
+            pid = child_pids[0] if is_throttled and child_pids else process.pid
+            samples = supervise_worker(pid, faults, start_time, end_time)
+        finally:
+            os.killpg(process.pid, signal.SIGKILL)
+            process.wait()
+        return {**worker, "start_time": start_time, "cpu_samples": samples,
+                "commits": read_json_lines(directory / "state" / "commits.jsonl"),
+                "log": (directory / "log").read_text(errors="replace")[-4000:],
+                **read_trace(directory / "trace.json")}
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__,
+                                     formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("config", type=pathlib.Path)
+    parser.add_argument("--site", action="append", required=True, metavar="NAME=HOST,...",
+                        help="the site's workers take its hosts in order; further hosts idle")
+    parser.add_argument("--host", default=socket.gethostname(), help="this host, as in --site")
+    parser.add_argument("--run", action="append", required=True, type=shlex.split)
+    parser.add_argument("--start-time", type=float, required=True, help="in Unix seconds")
+    parser.add_argument("--slot-seconds", type=float, default=75)
+    parser.add_argument("--repeats", type=int, default=3)
+    parser.add_argument("--spread", type=int, metavar="N", help="replaces the cluster by N workers "
+                        "with every stage in every site, and two microbatches per worker")
+    parser.add_argument("--port", type=int, default=7400)
+    parser.add_argument("--output", type=pathlib.Path, required=True)
+    return parser.parse_args()
+
+
+def main() -> None:
+    arguments = parse_arguments()
+    run_parser = argparse.ArgumentParser(allow_abbrev=False)
+    run_parser.add_argument("--fault", action="append", default=[], type=lambda t: t.split(":"))
+    run_parser.add_argument("--without", action="append", default=[])
+    config = tomllib.loads(arguments.config.read_text())
+    hosts_by_site = {name: hosts.split(",")
+                     for name, hosts in (site.split("=") for site in arguments.site)}
+    settings = []
+    if arguments.spread:
+        workers = create_spread_workers(arguments.spread, len(config["model"]["layers_per_stage"]),
+                                        list(hosts_by_site))
+        settings = ["--set", f"training.microbatches={2 * arguments.spread}"]
+    else:
+        workers = config["cluster"]["workers"]
+    assign_hosts(workers, hosts_by_site)
+    arguments.output.mkdir(parents=True, exist_ok=True)
+
+    for index, (label, binary, *options) in enumerate(arguments.run * arguments.repeats):
+        run, worker_options = run_parser.parse_known_args(options)
+        members = [worker for worker in workers
+                   if not {worker["name"], worker["site"]} & set(run.without)]
+        worker = next((worker for worker in members if worker["host"] == arguments.host), None)
+        if worker is None:
+            continue
+        seeds = {member["site"]: f"{member['host']}:{arguments.port}" for member in members}
+        start_time = arguments.start_time + index * arguments.slot_seconds
+        result = run_worker(
+            [binary, "worker", str(arguments.config), *settings, *worker_options,
+             "--listen", f"0.0.0.0:{arguments.port}", "--join", ",".join(seeds.values()),
+             "--advertise", f"{arguments.host}:{arguments.port}"],
+            worker, [list(map(float, values)) for name, *values in run.fault
+                     if name == worker["name"]],
+            start_time, start_time + arguments.slot_seconds - PAUSE_SECONDS)
+        path = arguments.output / f"{start_time:.0f}-{worker['name']}.json.gz"
+        path.write_bytes(gzip.compress(json.dumps({"label": label, **result}).encode()))
+
+
+if __name__ == "__main__":
+    main()
