@@ -13,8 +13,9 @@ namespace farpipe {
 size_t ReadCgroupMemoryLimitBytes(const std::filesystem::path& root) {
   size_t least_bytes = SIZE_MAX;
   for (const std::filesystem::path& directory : ListCgroupDirectories("memory", root)) {
-    // A missing file, or one that says "max", sets no limit.
-    for (const char* file_name : {"memory.max", "memory.limit_in_bytes"}) {
+    // Above memory.high the kernel throttles the process until it stalls. A missing file, or one
+    // that says "max", sets no limit.
+    for (const char* file_name : {"memory.max", "memory.high", "memory.limit_in_bytes"}) {
       size_t limit_bytes = 0;
       if (std::ifstream(directory / file_name) >> limit_bytes) {
         least_bytes = std::min(least_bytes, limit_bytes);

@@ -22,9 +22,9 @@ void RunEvaluate(const EvaluateOptions& options) {
   const std::vector<std::string> patterns = options.data_patterns.empty()
                                                 ? options.model.ReadRecordedData().validation
                                                 : options.data_patterns;
-  const CommittedStep step = options.model.Load();
+  const StoredModel model = options.model.LoadModel();
+  const CommittedStep& step = model.step;
   if (patterns.empty()) throw Error("no validation data is recorded for this run; pass --data");
-  const std::optional<Digest> run_tokenizer = options.model.IdentifyRunTokenizer(step).FindDigest();
   int microbatch_count = step.definition.training.validation_microbatches;
   if (options.microbatch_count > 0) microbatch_count = options.microbatch_count;
   if (microbatch_count == 0) microbatch_count = TrainingSettings().validation_microbatches;
@@ -34,8 +34,7 @@ void RunEvaluate(const EvaluateOptions& options) {
       std::make_shared<const Dataset>(
           Dataset::Open({.validation_patterns = patterns}, GetSamplingSettings(step.definition))),
       step.run_id};
-  const std::optional<Digest> data_tokenizer = inputs.dataset->tokenizer().FindDigest();
-  if (run_tokenizer && data_tokenizer && run_tokenizer != data_tokenizer) {
+  if (model.tokenizer.DiffersFrom(inputs.dataset->tokenizer())) {
     throw Error("{} belongs to another tokenizer than this run's", patterns.front());
   }
   const double loss = LocalPipeline(inputs, options.thread_count, step.record, step.state_bytes)

@@ -16,11 +16,13 @@ struct ExportOptions {
 };
 
 void RunExport(const ExportOptions& options) {
-  const CommittedStep step = options.model.Load();
-  const auto tokenizer = options.model.LoadRunTokenizer(step, options.tokenizer_path);
+  const StoredModel model = options.model.LoadModel();
+  const CommittedStep& step = model.step;
+  const std::optional<TokenizerFile> tokenizer = model.SelectTokenizer(options.tokenizer_path);
   const bool is_bf16 = options.dtype == "bf16" || options.dtype == "bfloat16";
-  ExportModel(step, tokenizer.get(), is_bf16 ? ExportType::kBf16 : ExportType::kFp32,
-              options.output_directory);
+  ExportModel(step, tokenizer, is_bf16 ? ExportType::kBf16 : ExportType::kFp32,
+              options.output_directory,
+              options.model.ComputeDeniedOutputModes(options.output_directory));
   fmt::print("exported step {} to {}{}\n", step.record.step, options.output_directory,
              tokenizer ? "" : ", without a tokenizer: pass --tokenizer to include one");
 }

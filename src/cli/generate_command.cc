@@ -18,11 +18,12 @@ struct GenerateOptions {
 };
 
 void RunGenerate(const GenerateOptions& options) {
-  const CommittedStep step = options.model.Load();
-  const auto tokenizer = options.model.LoadRunTokenizer(step, options.tokenizer_path);
-  if (!tokenizer) throw Error("the tokenizer of this run is not recorded; pass --tokenizer");
+  const StoredModel stored = options.model.LoadModel();
+  const std::optional<TokenizerFile> file = stored.SelectTokenizer(options.tokenizer_path);
+  if (!file) throw Error("the tokenizer of this run is not recorded; pass --tokenizer");
+  const std::unique_ptr<Tokenizer> tokenizer = LoadTokenizer(*file);
   ThreadPool pool(options.thread_count);
-  LanguageModel model(CollectModelTensors(step), pool);
+  LanguageModel model(CollectModelTensors(stored.step), pool);
   GenerateText(model, *tokenizer, options.prompt, options.sampling, pool,
                [](std::string_view text) {
                  fmt::print("{}", text);

@@ -2,21 +2,54 @@
 
 #include <CLI/CLI.hpp>
 
+#include "base/permissions.h"
+#include "data/tokenizer_record.h"
+#include "data/vocabulary.h"
 #include "model/fingerprint.h"
 #include "stage/run_inputs.h"
 #include "trainer/run_report.h"
 
 namespace farpipe {
 
-CommittedStep ModelOptions::Load() const {
-  SelectVerifiedIsa();
+std::vector<CheckpointSource> ModelOptions::ListSources() const {
   std::vector<CheckpointSource> holders;
   for (const std::string& source : sources) {
     const std::vector<CheckpointSource> found =
         secret_file.empty() ? ListDirectorySources(source) : ListWorkerSources(source, secret_file);
     holders.insert(holders.end(), found.begin(), found.end());
   }
-  return LoadCommittedStep(holders, step > 0 ? std::optional(Step(step)) : std::nullopt);
+  return holders;
+}
+
+StoredModel ModelOptions::LoadModel() const {
+  SelectVerifiedIsa();
+  const std::vector<CheckpointSource> holders = ListSources();
+  // The tokenizer comes first, because running workers may exit during a long download.
+  DataTokenizer tokenizer;
+  for (const std::string& source : sources) {
+    if (secret_file.empty() && !tokenizer.FindDigest()) tokenizer = ReadRecordedTokenizer(source);
+  }
+  if (!tokenizer.file) {
+    DataTokenizer recorded = FindRecordedTokenizer(holders);
+    if (recorded.FindDigest()) tokenizer = std::move(recorded);
+  }
+  CommittedStep committed =
+      LoadCommittedStep(holders, step > 0 ? std::optional(Step(step)) : std::nullopt);
+  if (!tokenizer.file) {
+    DataTokenizer of_data = IdentifyDataTokenizer(committed);
+    if (of_data.FindDigest()) tokenizer = std::move(of_data);
+  }
+  return {std::move(committed), std::move(tokenizer)};
+}
+
+mode_t ModelOptions::ComputeDeniedOutputModes(const std::filesystem::path& output_path) const {
+  if (!secret_file.empty()) return ComputeDeniedModes(secret_file, output_path);
+  mode_t modes = 0;
+  for (const CheckpointSource& source : ListSources()) {
+    const StoreReader reader(GetPosixFileSystem(), source.name);
+    modes |= ComputeDeniedModes(reader.GetCheckpointDirectory(), output_path);
+  }
+  return modes;
 }
 
 DataConfig ModelOptions::ReadRecordedData() const {
@@ -27,11 +60,7 @@ DataConfig ModelOptions::ReadRecordedData() const {
   return {};
 }
 
-DataTokenizer ModelOptions::IdentifyRunTokenizer(const CommittedStep& step) const {
-  for (const std::string& source : sources) {
-    if (auto file = FindRecordedTokenizer(source)) return {.file = std::move(file)};
-  }
-  // The run has no copy, so the tokenizer beside its data counts if that data is unchanged.
+DataTokenizer ModelOptions::IdentifyDataTokenizer(const CommittedStep& step) const {
   try {
     const RunInputs inputs =
         OpenRunInputs({.definition = step.definition, .data = ReadRecordedData()}, sources.front());
@@ -42,30 +71,26 @@ DataTokenizer ModelOptions::IdentifyRunTokenizer(const CommittedStep& step) cons
   return {};
 }
 
-std::unique_ptr<Tokenizer> ModelOptions::LoadRunTokenizer(const CommittedStep& step,
-                                                          const std::string& given_path) const {
-  const DataTokenizer known = IdentifyRunTokenizer(step);
-  const std::optional<Digest> digest = known.FindDigest();
-  std::optional<TokenizerFile> file = known.file;
-  if (!given_path.empty()) {
-    const TokenizerFile given = ReadTokenizerFile(given_path);
-    if (digest && *digest != given.ComputeContentDigest()) {
-      throw Error("{} is not the tokenizer of this run{}", given_path,
-                  file ? ", which is " + file->name : "'s data");
-    }
-    if (!file || !given.config.empty()) file = given;
+std::optional<TokenizerFile> StoredModel::SelectTokenizer(const std::string& given_path) const {
+  if (given_path.empty()) return tokenizer.file;
+  TokenizerFile given = ReadTokenizerFile(given_path);
+  if (tokenizer.DiffersFrom({.file = given})) {
+    throw Error("{} is not the tokenizer of this run{}", given_path,
+                tokenizer.file ? ", which is " + tokenizer.file->name : "'s data");
   }
-  if (!file) return nullptr;
-  auto tokenizer = LoadTokenizer(*file);
+  if (tokenizer.file && (!tokenizer.file->source_files.empty() || given.source_files.empty())) {
+    return tokenizer.file;
+  }
   // Models pad their vocabulary, but by less than this share.
   constexpr int kPaddingDivisor = 8;
   const int vocab_size = step.definition.model.vocab_size;
-  if (tokenizer->GetVocabSize() > vocab_size ||
-      (!digest && tokenizer->GetVocabSize() < vocab_size - vocab_size / kPaddingDivisor)) {
-    throw Error("{} has {} tokens, but the run's model.vocab_size is {}", file->name,
-                tokenizer->GetVocabSize(), vocab_size);
+  const int token_count = Vocabulary(given).GetSize();
+  if (token_count > vocab_size ||
+      (!tokenizer.FindDigest() && token_count < vocab_size - vocab_size / kPaddingDivisor)) {
+    throw Error("{} has {} tokens, but the run's model.vocab_size is {}", given_path, token_count,
+                vocab_size);
   }
-  return tokenizer;
+  return given;
 }
 
 void AddModelOptions(CLI::App& command, ModelOptions& options) {

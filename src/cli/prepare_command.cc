@@ -37,6 +37,12 @@ void RunPrepare(const PrepareArguments& arguments) {
   const int32_t end_id = result.tokenizer.end_of_document_id;
   fmt::print("documents: {}; end-of-document token: {}\n", result.document_count,
              end_id >= 0 ? std::to_string(end_id) : "none");
+  if (result.start_of_document_id >= 0) {
+    fmt::print("start-of-document token: {}\n", result.start_of_document_id);
+  }
+  if (!result.is_world_readable_input) {
+    fmt::print("other users cannot read an input, so they cannot read the output either\n");
+  }
   if (arguments.skips_bad_lines) fmt::print("bad lines skipped: {}\n", bad_line_count);
   if (result.has_cut_document) {
     fmt::print("one document is most of the input, so its end is validation text\n");
@@ -68,9 +74,14 @@ void AddPrepareCommand(CLI::App& app) {
       ->add_option("--tokenizer", options->tokenizer_path,
                    "Use this SentencePiece model or tokenizer.json instead of training one")
       ->check(CLI::ExistingFile);
-  command->add_option("--end-token", options->end_token,
-                      "The token of a tokenizer.json that ends a document; default: eos_token of "
-                      "the tokenizer_config.json beside it");
+  command->add_option_function<std::string>(
+      "--start-token",
+      [options](const std::string& token) { options->document_tokens.start_token = token; },
+      "The token that starts a document, or '' for none; default: the one that transformers adds");
+  command->add_option_function<std::string>(
+      "--end-token",
+      [options](const std::string& token) { options->document_tokens.end_token = token; },
+      "The token that ends a document; default: that of the tokenizer's model");
   static const std::map<std::string, TextFormat> kFormats = {{"auto", TextFormat::kAutomatic},
                                                              {"text", TextFormat::kPlainText},
                                                              {"jsonl", TextFormat::kJsonLines}};

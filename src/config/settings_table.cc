@@ -3,6 +3,7 @@
 #include <charconv>
 
 #include "config/compression_defaults.h"
+#include "config/optimizer_defaults.h"
 
 namespace farpipe {
 namespace {
@@ -100,10 +101,22 @@ std::vector<Setting> ListSettings(RunDefinition& definition) {
       {"training.skip_batches", &training.skip_batches, 1, 1e9, {}, "[]"},
 
       {.name = "optimizer.name", .field = &optimizer.name, .choices = {"muon", "adamw"}},
-      {"optimizer.learning_rate", &optimizer.learning_rate, 0, 1e30},
-      {"optimizer.embedding_rate_scale", &optimizer.embedding_rate_scale, 0, 1e6},
-      {"optimizer.head_rate_scale", &optimizer.head_rate_scale, 0, 1e6},
-      {"optimizer.gain_rate_scale", &optimizer.gain_rate_scale, 0, 1e6},
+      {.name = "optimizer.learning_rate",
+       .field = &optimizer.learning_rate,
+       .maximum = 1e30,
+       .set_default = SetDefaultLearningRate},
+      {.name = "optimizer.embedding_rate_scale",
+       .field = &optimizer.embedding_rate_scale,
+       .maximum = 1e6,
+       .set_default = SetDefaultEmbeddingRateScale},
+      {.name = "optimizer.head_rate_scale",
+       .field = &optimizer.head_rate_scale,
+       .maximum = 1e6,
+       .set_default = SetDefaultHeadRateScale},
+      {.name = "optimizer.gain_rate_scale",
+       .field = &optimizer.gain_rate_scale,
+       .maximum = 1e6,
+       .set_default = SetDefaultGainRateScale},
       {"optimizer.warmup_steps", &optimizer.warmup_steps},
       {.name = "optimizer.decay", .field = &optimizer.decay, .choices = {"linear", "cosine"}},
       {"optimizer.decay_fraction", &optimizer.decay_fraction, 0, 1},

@@ -22,12 +22,17 @@ constexpr const char* kInstallingName = ".prepare-installing";  // The new files
 
 }  // namespace
 
+bool IsHuggingFaceFile(const fs::path& path) {
+  return path.filename() == kTokenizerJsonFileName || path.filename() == kTokenizerConfigFileName;
+}
+
 bool IsCorpusFile(const fs::path& path) {
-  constexpr std::array kPatterns = {kSentencePieceFileName, kTokenizerJsonFileName,
-                                    kTokenizerConfigFileName, "train_*.bin", "val_*.bin"};
-  return std::any_of(kPatterns.begin(), kPatterns.end(), [&](const char* pattern) {
-    return fnmatch(pattern, path.filename().c_str(), 0) == 0;
-  });
+  constexpr std::array kPatterns = {kSentencePieceFileName, kDocumentTokensFileName,
+                                    kTokenizerSourceDirectoryName, "train_*.bin", "val_*.bin"};
+  return IsHuggingFaceFile(path) ||
+         std::any_of(kPatterns.begin(), kPatterns.end(), [&](const char* pattern) {
+           return fnmatch(pattern, path.filename().c_str(), 0) == 0;
+         });
 }
 
 std::vector<fs::path> ListCorpusFiles(const fs::path& directory) {
@@ -78,8 +83,7 @@ void CorpusReplacement::InstallCommittedCorpus() {
   if (fs::exists(directory_ / kCommittedName)) {
     locked_directory_.SyncContent();
     for (const fs::path& path : ListCorpusFiles(directory_)) {
-      // Beside a tokenizer.model, JSON files are not part of the corpus.
-      if (path.extension() != ".json") fs::remove(path);
+      if (!IsHuggingFaceFile(path)) fs::remove_all(path);
     }
     locked_directory_.SyncContent();
     fs::rename(directory_ / kCommittedName, directory_ / kInstallingName);

@@ -8,6 +8,8 @@
 
 namespace farpipe {
 
+// Returns whether `path` names a file that is part of a corpus only if its tokenizer is JSON.
+bool IsHuggingFaceFile(const std::filesystem::path& path);
 // Returns whether `path` has the name of a file that `prepare` writes.
 bool IsCorpusFile(const std::filesystem::path& path);
 std::vector<std::filesystem::path> ListCorpusFiles(const std::filesystem::path& directory);

@@ -4,13 +4,55 @@
 #include <set>
 
 #include "data/shard_sequence.h"
+#include "data/vocabulary.h"
 
 namespace farpipe {
+namespace {
+
+// Returns the checkpoint's tokenizer, preferably in the format that the data names.
+std::optional<TokenizerFile> ReadCheckpointTokenizer(const std::filesystem::path& directory,
+                                                     const FileContents& files,
+                                                     std::optional<Digest> data_digest) {
+  std::optional<TokenizerFile> file;
+  for (const char* name : {kSentencePieceFileName, kTokenizerJsonFileName}) {
+    if (files.contains(name) && (!file || ComputeDigest(AsBytes(files.at(name))) == data_digest)) {
+      file = ReadStoredTokenizerFile(directory / name);
+    }
+  }
+  return file;
+}
+
+void CheckSameVocabulary(const DataTokenizer& data, const TokenizerFile& checkpoint) {
+  if (!data.DiffersFrom({.file = checkpoint})) return;
+  if (!data.file) {
+    throw Error(
+        "data.train was prepared with another tokenizer file than {} of data.initial_weights; "
+        "prepare it with that --tokenizer, or put its own beside the shards if the two have the "
+        "same vocabulary",
+        checkpoint.name);
+  }
+  if (!Vocabulary(*data.file).IsCompatibleWith(Vocabulary(checkpoint))) {
+    throw Error(
+        "data.train belongs to the tokenizer {}, but data.initial_weights to one with another "
+        "vocabulary; prepare the data with --tokenizer {}",
+        data.file->name, checkpoint.name);
+  }
+}
+
+}  // namespace
 
 std::optional<Digest> DataTokenizer::FindDigest() const {
   if (identity) return identity->digest;
   if (file) return file->ComputeContentDigest();
   return std::nullopt;
+}
+
+bool DataTokenizer::DiffersFrom(const DataTokenizer& other) const {
+  const std::optional<Digest> digest = FindDigest();
+  const std::optional<Digest> other_digest = other.FindDigest();
+  return digest && other_digest && digest != other_digest &&
+         !(file && file->MatchesDigest(*other_digest)) &&
+         !(other.file && other.file->MatchesDigest(*digest));
 }
 
 DataTokenizer IdentifyTokenizer(const std::vector<Shard>& shards, int vocab_size) {
@@ -52,6 +94,25 @@ DataTokenizer IdentifyTokenizer(const std::vector<Shard>& shards, int vocab_size
     }
   }
   return tokenizer;
+}
+
+void AdoptCheckpointTokenizer(const std::filesystem::path& checkpoint_directory,
+                              DataTokenizer& tokenizer) {
+  const FileContents files = ReadSourceFiles(checkpoint_directory);
+  if (auto file = ReadCheckpointTokenizer(checkpoint_directory, files, tokenizer.FindDigest())) {
+    CheckSameVocabulary(tokenizer, *file);
+    if (!tokenizer.file) tokenizer.file = std::move(file);
+  }
+  if (!tokenizer.file) return;
+  FileContents& source_files = tokenizer.file->source_files;
+  if (HasTokenizerSettings(files)) {
+    source_files = files;
+  } else if (!source_files.empty()) {
+    for (const char* name : {kModelConfigFileName, kGenerationConfigFileName}) {
+      source_files.erase(name);
+      if (files.contains(name)) source_files[name] = files.at(name);
+    }
+  }
 }
 
 std::optional<int32_t> FindEndOfDocumentId(const std::vector<std::string>& patterns) {

@@ -12,14 +12,22 @@ namespace farpipe {
 // What is known about the tokenizer that wrote some token files.
 struct DataTokenizer {
   std::optional<TokenizerIdentity> identity;  // from the headers that `prepare` writes
-  std::optional<TokenizerFile> file;          // from beside the token files
+  std::optional<TokenizerFile> file;          // from beside the token files, or from the checkpoint
+  FARPIPE_FIELDS(identity, file)
 
   std::optional<Digest> FindDigest() const;
+  // True only if both are known, and differ.
+  bool DiffersFrom(const DataTokenizer& other) const;
 };
 
 // Throws Error, naming two files, if the shards' headers and the tokenizer files beside them do not
 // all agree, and if the tokenizer has more than `vocab_size` tokens.
 DataTokenizer IdentifyTokenizer(const std::vector<Shard>& shards, int vocab_size);
+
+// Replaces the settings of `tokenizer` by those in the directory of a run's initial weights. Throws
+// Error if the tokenizer there has another vocabulary.
+void AdoptCheckpointTokenizer(const std::filesystem::path& checkpoint_directory,
+                              DataTokenizer& tokenizer);
 
 // Returns the ID of the token that ends the documents of the files that match `patterns`, if
 // `prepare` wrote them. Throws Error if they cannot be opened.

@@ -10,13 +10,13 @@
 
 #include "base/random.h"
 #include "data/corpus_directory.h"
+#include "data/tokenizer_record.h"
 
 namespace farpipe {
 namespace {
 
 constexpr uint64_t kWindowOrderPurpose = 0x64617461;  // "data"
 constexpr const char* kIndexDirectoryName = "data_index";
-constexpr const char* kTokenizerDirectoryName = "tokenizer";
 
 // Returns the image of `index` under the permutation of [0, count) that `key` selects: a Feistel
 // network on the enclosing power of four, applied until the result is in range.
@@ -94,19 +94,6 @@ void CheckDisjoint(const std::vector<Shard>& train, const std::vector<Shard>& va
   }
 }
 
-void CheckRecordedTokenizer(const DataTokenizer& tokenizer,
-                            const std::filesystem::path& directory) {
-  const std::optional<Digest> digest = tokenizer.FindDigest();
-  if (!digest || directory.empty()) return;
-  const std::optional<TokenizerFile> recorded = FindRecordedTokenizer(directory);
-  if (recorded && recorded->ComputeContentDigest() != *digest) {
-    throw Error(
-        "data.train belongs to another tokenizer than the run in {}; prepare it with --tokenizer "
-        "{}, or start a new run in another directory",
-        directory.string(), recorded->name);
-  }
-}
-
 void CheckDirectories(const DataSources& sources) {
   for (const auto* patterns : {&sources.train_patterns, &sources.validation_patterns}) {
     for (const std::filesystem::path pattern : *patterns) {
@@ -116,11 +103,6 @@ void CheckDirectories(const DataSources& sources) {
 }
 
 }  // namespace
-
-std::optional<TokenizerFile> FindRecordedTokenizer(const std::filesystem::path& directory) {
-  const auto path = FindTokenizerFile(directory / kTokenizerDirectoryName);
-  return path ? std::optional(ReadTokenizerFile(*path)) : std::nullopt;
-}
 
 Dataset::Dataset(std::vector<Source> sources, TokenStream validation, DataTokenizer tokenizer,
                  const SamplingSettings& settings)
@@ -167,7 +149,7 @@ Dataset Dataset::Open(const DataSources& sources, const SamplingSettings& settin
   CheckDisjoint(shards, validation.shards());
   shards.insert(shards.end(), validation.shards().begin(), validation.shards().end());
   DataTokenizer tokenizer = IdentifyTokenizer(shards, settings.vocab_size);
-  CheckRecordedTokenizer(tokenizer, sources.record_directory);
+  ResolveRunTokenizer(sources.record_directory, sources.checkpoint_directory, tokenizer);
 
   const auto open_stream = [&](ShardSequence& files) {
     const std::filesystem::path& directory = sources.record_directory;
@@ -199,12 +181,7 @@ int64_t Dataset::train_token_count() const {
 }
 
 void Dataset::SaveRecord(const std::filesystem::path& directory) const {
-  if (tokenizer_.file && !FindTokenizerFile(directory / kTokenizerDirectoryName)) {
-    std::filesystem::create_directory(directory / kTokenizerDirectoryName);
-    WriteTokenizerFile(*tokenizer_.file, directory / kTokenizerDirectoryName);
-    ReadOnlyFile(directory / kTokenizerDirectoryName).SyncContent();
-    ReadOnlyFile(directory).SyncContent();
-  }
+  RecordTokenizer(tokenizer_, directory);
   const std::filesystem::path index_directory = directory / kIndexDirectoryName;
   std::filesystem::create_directory(index_directory);
   std::set<std::filesystem::path> paths = {validation_.SaveIndex(index_directory)};

@@ -29,10 +29,8 @@ struct DataSources {
   // Where an earlier Dataset may have saved its record. Unchanged files are then not read again,
   // and the tokenizer must be the recorded one.
   std::filesystem::path record_directory;
+  std::filesystem::path checkpoint_directory;  // Of the run's initial weights, if it has any.
 };
-
-// Returns the tokenizer that Dataset::SaveRecord stored in `directory`.
-std::optional<TokenizerFile> FindRecordedTokenizer(const std::filesystem::path& directory);
 
 // The training and validation tokens of a run. Immutable and thread-safe. A read throws Error if a
 // file has changed since the start.

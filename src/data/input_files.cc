@@ -1,6 +1,7 @@
 #include "data/input_files.h"
 
 #include <algorithm>
+#include <regex>
 
 #include "base/error.h"
 #include "base/text_file.h"
@@ -12,6 +13,14 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// Hidden files, and those that Spark, Hive, Dask and Delta Lake put beside the parts of a table.
+bool IsMetadata(const fs::path& path) {
+  static const std::regex kNamePattern(
+      R"(\..*|_(SUCCESS|metadata|common_metadata|spark_metadata|temporary|delta_log)|)"
+      R"(_(started|committed)_.*|.*_\$folder\$)");
+  return std::regex_match(path.filename().native(), kNamePattern);
+}
+
 std::vector<std::string> ListDirectory(const fs::path& directory,
                                        const fs::path& output_directory) {
   std::vector<std::string> paths;
@@ -20,13 +29,12 @@ std::vector<std::string> ListDirectory(const fs::path& directory,
        entry != fs::recursive_directory_iterator(); ++entry) {
     const fs::path& path = entry->path();
     std::error_code ignored;
-    if (path.filename().native().starts_with('.')) {
+    if (IsMetadata(path) ||
+        (IsCorpusFile(path) && fs::equivalent(path.parent_path(), output_directory, ignored))) {
       entry.disable_recursion_pending();
     } else if (!entry->exists()) {
       throw Error("cannot open {}: the target of the link does not exist", path.string());
-    } else if (entry->is_regular_file() &&
-               !(IsCorpusFile(path) &&
-                 fs::equivalent(path.parent_path(), output_directory, ignored))) {
+    } else if (entry->is_regular_file()) {
       paths.push_back(path);
     }
   }

@@ -23,24 +23,13 @@ std::string_view SelectContext(const TokenizerInput& input) {
 
 class JsonTokenizer : public Tokenizer {
  public:
-  explicit JsonTokenizer(TokenizerFile file)
-      : file_(std::move(file)), end_token_(file_.ReadEndToken()) {
+  explicit JsonTokenizer(TokenizerFile file) : file_(std::move(file)) {
     auto client = std::make_unique<PythonClient>();
-    const std::vector<std::string> sizes = LoadInClient(*client);
+    vocab_size_ = std::stoi(LoadInClient(*client).at(0));
     clients_.ReturnObject(std::move(client));
-    vocab_size_ = std::stoi(sizes.at(0));
-    end_of_document_id_ = std::stoi(sizes.at(1));
-    if (end_token_.empty()) {
-      throw Error(
-          "{} does not say which token ends a document; pass --end-token, or put a {} with "
-          "eos_token beside it",
-          file_.name, kTokenizerConfigFileName);
-    }
-    if (end_of_document_id_ < 0) throw Error("{} has no token \"{}\"", file_.name, end_token_);
   }
 
   int GetVocabSize() const override { return vocab_size_; }
-  int32_t GetEndOfDocumentId() const override { return end_of_document_id_; }
   const TokenizerFile& GetFile() const override { return file_; }
 
   std::vector<std::vector<int32_t>> EncodeBatch(
@@ -68,7 +57,7 @@ class JsonTokenizer : public Tokenizer {
 
  private:
   std::vector<std::string> LoadInClient(PythonClient& client) const {
-    return client.CallFunction("load_tokenizer", {file_.content, end_token_}, "load " + file_.name);
+    return client.CallFunction("load_tokenizer", {file_.content}, "load " + file_.name);
   }
 
   std::vector<std::string> CallIdleClient(std::string_view name,
@@ -85,9 +74,7 @@ class JsonTokenizer : public Tokenizer {
   }
 
   TokenizerFile file_;
-  std::string end_token_;
   int vocab_size_ = 0;
-  int32_t end_of_document_id_ = -1;
   mutable ObjectPool<PythonClient> clients_;
 };
 

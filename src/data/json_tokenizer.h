@@ -5,7 +5,6 @@
 namespace farpipe {
 
 // Loads a tokenizer.json with the tokenizers library, in one Python process per calling thread.
-// Throws Error if the token that ends a document is unknown.
 std::unique_ptr<Tokenizer> LoadJsonTokenizer(TokenizerFile file);
 
 }  // namespace farpipe

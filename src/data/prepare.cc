@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "base/permissions.h"
 #include "data/characters.h"
 #include "data/corpus_directory.h"
 #include "data/corpus_writer.h"
@@ -59,10 +60,11 @@ class TextSampler {
 class CorpusEncoder {
  public:
   CorpusEncoder(const PrepareOptions& options, const Tokenizer& tokenizer,
-                const fs::path& directory)
+                const DocumentTokens& document_tokens, const fs::path& directory)
       : tokenizer_(tokenizer),
         result_{.tokenizer = {tokenizer.GetFile().ComputeContentDigest(), tokenizer.GetVocabSize(),
-                              tokenizer.GetEndOfDocumentId()}},
+                              document_tokens.end_id},
+                .start_of_document_id = document_tokens.start_id},
         pool_(options.thread_count),
         writer_(directory, result_.tokenizer, options.max_shard_tokens,
                 options.validation_fraction) {}
@@ -113,9 +115,11 @@ class CorpusEncoder {
   }
 
   void WritePassage(const Passage& passage, std::vector<int32_t>& tokens) {
-    const int32_t end_of_document = tokenizer_.GetEndOfDocumentId();
+    const int32_t start_id = result_.start_of_document_id;
+    const int32_t end_id = result_.tokenizer.end_of_document_id;
     if (passage.starts_document) writer_.StartDocument(passage.document_hash);
-    if (passage.ends_document && end_of_document >= 0) tokens.push_back(end_of_document);
+    if (passage.starts_document && start_id >= 0) writer_.AppendTokens({&start_id, 1});
+    if (passage.ends_document && end_id >= 0) tokens.push_back(end_id);
     writer_.AppendTokens(tokens);
   }
 
@@ -132,7 +136,7 @@ class CorpusEncoder {
 void CheckNothingIsReplaced(const PrepareOptions& options, const Tokenizer* tokenizer) {
   const bool is_json = tokenizer != nullptr && tokenizer->GetFile().IsJson();
   for (const fs::path& path : ListCorpusFiles(options.output_directory)) {
-    if (path.extension() == ".json" && !is_json) continue;
+    if (IsHuggingFaceFile(path) && !is_json) continue;
     if (tokenizer != nullptr) {
       const fs::path source = path.filename() == kTokenizerConfigFileName
                                   ? options.tokenizer_path.parent_path() / kTokenizerConfigFileName
@@ -145,14 +149,8 @@ void CheckNothingIsReplaced(const PrepareOptions& options, const Tokenizer* toke
 
 // Returns null if a tokenizer is to be trained.
 std::unique_ptr<Tokenizer> LoadGivenTokenizer(const PrepareOptions& options) {
-  TokenizerFile file;
-  if (!options.tokenizer_path.empty()) file = ReadTokenizerFile(options.tokenizer_path);
-  if (!options.end_token.empty()) {
-    if (!file.IsJson()) throw Error("--end-token needs a tokenizer.json as --tokenizer");
-    file.SetEndToken(options.end_token);
-  }
   if (options.tokenizer_path.empty()) return nullptr;
-  auto tokenizer = LoadTokenizer(file);
+  auto tokenizer = LoadTokenizer(options.tokenizer_path);
   if (options.vocab_size != 0 && tokenizer->GetVocabSize() > options.vocab_size) {
     throw Error("{} has {} tokens, more than --vocab-size ({})", options.tokenizer_path.string(),
                 tokenizer->GetVocabSize(), options.vocab_size);
@@ -193,12 +191,23 @@ std::unique_ptr<Tokenizer> TrainOnInput(const std::vector<InputFile>& files,
                         options.vocab_size);
 }
 
+mode_t ComputeDeniedInputModes(const std::vector<InputFile>& files,
+                               const fs::path& output_directory) {
+  mode_t modes = 0;
+  for (const InputFile& file : files) {
+    modes |= ComputeDeniedModes(file.path == "-" ? "/dev/stdin" : file.path, output_directory);
+  }
+  return modes;
+}
+
 }  // namespace
 
 PrepareResult PrepareCorpus(const PrepareOptions& options,
                             const ProgressCallback& report_progress) {
   std::vector<InputFile> files = ListInputFiles(options.input_paths, options.output_directory);
   std::unique_ptr<Tokenizer> tokenizer = LoadGivenTokenizer(options);
+  const mode_t denied_modes = ComputeDeniedInputModes(files, options.output_directory);
+  const ScopedUmask restricted_umask(denied_modes);
   CorpusReplacement replacement(options.output_directory);
   if (!options.overwrite) CheckNothingIsReplaced(options, tokenizer.get());
   ReadOptions reading = options.reading;
@@ -209,11 +218,19 @@ PrepareResult PrepareCorpus(const PrepareOptions& options,
     if (reading.report_bad_line) reading.report_bad_line = [](const std::string&) {};
   }
 
-  WriteTokenizerFile(tokenizer->GetFile(), replacement.staging_directory());
-  CorpusEncoder encoder(options, *tokenizer, replacement.staging_directory());
+  TokenizerFile file = tokenizer->GetFile();
+  const DocumentTokens tokens = SelectDocumentTokens(file, options.document_tokens);
+  const auto& [start_token, end_token] = options.document_tokens;
+  // A SentencePiece model without settings implies its tokens.
+  if (file.IsJson() || !file.source_files.empty() || start_token || end_token) {
+    file.document_tokens = tokens;
+  }
+  WriteTokenizerFile(file, replacement.staging_directory());
+  CorpusEncoder encoder(options, *tokenizer, tokens, replacement.staging_directory());
   VisitPassages(files, reading, "encoding", report_progress,
                 [&](Passage passage) { encoder.AddPassage(std::move(passage)); });
-  const PrepareResult result = encoder.FinishShards();
+  PrepareResult result = encoder.FinishShards();
+  result.is_world_readable_input = (denied_modes & S_IROTH) == 0;
   replacement.CommitCorpus();
   return result;
 }

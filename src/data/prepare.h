@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "data/document_tokens.h"
 #include "data/passage_reader.h"
 #include "data/progress.h"
 #include "data/tokenizer_file.h"
@@ -18,7 +19,7 @@ struct PrepareOptions {
   std::filesystem::path tokenizer_path;
   // With tokenizer_path, an upper bound on the model's size, or 0 for none.
   int vocab_size = 0;
-  std::string end_token;  // of a tokenizer.json; if empty, that of its tokenizer_config.json
+  GivenDocumentTokens document_tokens;
   ReadOptions reading;
   double validation_fraction = 0.01;
   int32_t max_shard_tokens = 100'000'000;
@@ -28,6 +29,8 @@ struct PrepareOptions {
 
 struct PrepareResult {
   TokenizerIdentity tokenizer;
+  int32_t start_of_document_id = -1;
+  bool is_world_readable_input = true;
   int64_t document_count = 0;
   int64_t text_bytes = 0;
   int64_t train_token_count = 0;
@@ -37,7 +40,7 @@ struct PrepareResult {
 
 // Writes the tokenizer, train_*.bin and val_*.bin. With tokenizer_path, the input is read once. The
 // output does not depend on thread_count, and memory does not grow with the input. If it throws
-// Error, existing output is unchanged.
+// Error, existing output is unchanged. It is accessible only to those who can read every input.
 PrepareResult PrepareCorpus(const PrepareOptions& options, const ProgressCallback& report_progress);
 
 }  // namespace farpipe

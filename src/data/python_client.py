@@ -22,8 +22,8 @@ class Client:
         self.tokenizer: Any = None
         self.batches: Iterator[Any] = iter(())
 
-    def load_tokenizer(self, content: bytes, end_token: bytes) -> list[bytes]:
-        """Returns the vocabulary size and the ID of `end_token`, or -1."""
+    def load_tokenizer(self, content: bytes) -> list[bytes]:
+        """Returns the vocabulary size."""
         import tokenizers
         self.tokenizer = tokenizers.Tokenizer.from_str(content.decode("utf-8-sig"))
         self.tokenizer.no_truncation()
@@ -31,9 +31,7 @@ class Client:
         self.tokenizer.encode_special_tokens = True  # Their spelling in a document is text.
         if getattr(self.tokenizer.model, "dropout", None):
             self.tokenizer.model.dropout = None
-        vocabulary = self.tokenizer.get_vocab()
-        return [b"%d" % (max(vocabulary.values()) + 1),
-                b"%d" % vocabulary.get(end_token.decode(), -1)]
+        return [b"%d" % (max(self.tokenizer.get_vocab().values()) + 1)]
 
     def encode_texts(self, *texts: bytes) -> list[bytes]:
         encodings = self.tokenizer.encode_batch_fast([text.decode() for text in texts],

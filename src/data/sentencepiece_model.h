@@ -32,19 +32,20 @@ struct SentencePieceModel {
   Algorithm algorithm = Algorithm::kUnigram;
   bool has_byte_fallback = false;
   bool treats_space_as_suffix = false;
+  std::string end_piece = "</s>";
   std::string character_map;  // the compiled normalization rules
   bool adds_dummy_prefix = true;
   bool removes_extra_whitespace = true;
   bool escapes_whitespace = true;
 
-  // `content` is a model that SentencePiece has loaded.
+  // Throws protozero::exception if `content` is not a Protocol Buffers message.
   explicit SentencePieceModel(const std::string& content) {
     for (protozero::pbf_reader model(content); model.next();) {
-      if (model.tag() == 1) {
+      if (HasField(model, 1, kBytes)) {
         ReadPiece(model.get_message());
-      } else if (model.tag() == 2) {
+      } else if (HasField(model, 2, kBytes)) {
         ReadTrainerSpec(model.get_message());
-      } else if (model.tag() == 3) {
+      } else if (HasField(model, 3, kBytes)) {
         ReadNormalizerSpec(model.get_message());
       } else {
         model.skip();
@@ -58,14 +59,23 @@ struct SentencePieceModel {
   }
 
  private:
+  static constexpr auto kBytes = protozero::pbf_wire_type::length_delimited;
+  static constexpr auto kFloat = protozero::pbf_wire_type::fixed32;
+  static constexpr auto kVarint = protozero::pbf_wire_type::varint;
+
+  static bool HasField(const protozero::pbf_reader& message, uint32_t tag,
+                       protozero::pbf_wire_type type) {
+    return message.tag() == tag && message.wire_type() == type;
+  }
+
   void ReadPiece(protozero::pbf_reader message) {
     Piece& piece = pieces.emplace_back();
     while (message.next()) {
-      if (message.tag() == 1) {
+      if (HasField(message, 1, kBytes)) {
         piece.text = message.get_string();
-      } else if (message.tag() == 2) {
+      } else if (HasField(message, 2, kFloat)) {
         piece.score = message.get_float();
-      } else if (message.tag() == 3) {
+      } else if (HasField(message, 3, kVarint)) {
         piece.type = static_cast<PieceType>(message.get_enum());
       } else {
         message.skip();
@@ -75,12 +85,14 @@ struct SentencePieceModel {
 
   void ReadTrainerSpec(protozero::pbf_reader message) {
     while (message.next()) {
-      if (message.tag() == 3) {
+      if (HasField(message, 3, kVarint)) {
         algorithm = static_cast<Algorithm>(message.get_enum());
-      } else if (message.tag() == 24) {
+      } else if (HasField(message, 24, kVarint)) {
         treats_space_as_suffix = message.get_bool();
-      } else if (message.tag() == 35) {
+      } else if (HasField(message, 35, kVarint)) {
         has_byte_fallback = message.get_bool();
+      } else if (HasField(message, 47, kBytes)) {
+        end_piece = message.get_string();
       } else {
         message.skip();
       }
@@ -89,13 +101,13 @@ struct SentencePieceModel {
 
   void ReadNormalizerSpec(protozero::pbf_reader message) {
     while (message.next()) {
-      if (message.tag() == 2) {
+      if (HasField(message, 2, kBytes)) {
         character_map = message.get_bytes();
-      } else if (message.tag() == 3) {
+      } else if (HasField(message, 3, kVarint)) {
         adds_dummy_prefix = message.get_bool();
-      } else if (message.tag() == 4) {
+      } else if (HasField(message, 4, kVarint)) {
         removes_extra_whitespace = message.get_bool();
-      } else if (message.tag() == 5) {
+      } else if (HasField(message, 5, kVarint)) {
         escapes_whitespace = message.get_bool();
       } else {
         message.skip();

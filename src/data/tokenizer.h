@@ -27,8 +27,6 @@ class Tokenizer {
   virtual ~Tokenizer() = default;
 
   virtual int GetVocabSize() const = 0;
-  // Returns the ID of the token that ends a document, or -1 if the model has none.
-  virtual int32_t GetEndOfDocumentId() const = 0;
   virtual const TokenizerFile& GetFile() const = 0;
 
   // No special token is added, and none is recognized in the text.

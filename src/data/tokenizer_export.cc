@@ -9,8 +9,11 @@
 #include <regex>
 #include <unordered_set>
 
+#include "base/error.h"
 #include "base/text_file.h"
+#include "data/document_tokens.h"
 #include "data/sentencepiece_model.h"
+#include "data/vocabulary.h"
 
 namespace farpipe {
 namespace {
@@ -150,16 +153,15 @@ Json ConvertToJson(SentencePieceModel model) {
           {"decoder", CreateDecoder(model)}};
 }
 
-Json CreatePostProcessor(const std::string& end_token, int32_t end_id) {
-  const Json start = {{"SpecialToken", {{"id", end_token}, {"type_id", 0}}}};
+Json CreatePostProcessor(const std::string& token, int32_t token_id) {
+  const Json start = {{"SpecialToken", {{"id", token}, {"type_id", 0}}}};
   const auto create_sequence = [](const char* id) -> Json {
     return {{"Sequence", {{"id", id}, {"type_id", 0}}}};
   };
   return {{"type", "TemplateProcessing"},
           {"single", {start, create_sequence("A")}},
           {"pair", {start, create_sequence("A"), start, create_sequence("B")}},
-          {"special_tokens",
-           {{end_token, {{"id", end_token}, {"ids", {end_id}}, {"tokens", {end_token}}}}}}};
+          {"special_tokens", {{token, {{"id", token}, {"ids", {token_id}}, {"tokens", {token}}}}}}};
 }
 
 // For this model type, AutoTokenizer replaces the rules of tokenizer.json by Qwen's, unless the
@@ -171,20 +173,49 @@ void KeepRulesForQwen2(Json& config, const std::filesystem::path& directory) {
                 fmt::format("from transformers import {}\n", class_name));
 }
 
-}  // namespace
+Json DescribeTokenIds(const DocumentTokens& tokens) {
+  const auto describe_id = [](int32_t id) { return id >= 0 ? Json(id) : Json(); };
+  // Without a start token, each document follows the token that ends the one before.
+  return {{"bos_token_id", describe_id(tokens.start_id >= 0 ? tokens.start_id : tokens.end_id)},
+          {"eos_token_id", describe_id(tokens.end_id)}};
+}
 
-void ExportTokenizer(const Tokenizer& tokenizer, std::string_view model_type,
-                     bool prepends_end_token, const std::filesystem::path& directory) {
-  const TokenizerFile& file = tokenizer.GetFile();
-  const int32_t end_id = tokenizer.GetEndOfDocumentId();
+Json CopySourceFiles(const TokenizerFile& file, const TokenizerExportOptions& options,
+                     const std::filesystem::path& directory) {
+  FileContents files = file.source_files;
+  const auto model_config_file = files.extract(kModelConfigFileName);
+  const Json model_config =
+      model_config_file ? Json::parse(model_config_file.mapped()) : Json::object();
+  if (!options.continues_checkpoint) files.erase(kGenerationConfigFileName);
+  WriteFileContents(files, directory);
+
+  Json config = Json::parse(files.at(kTokenizerConfigFileName));
+  const std::string class_name = config.value("tokenizer_class", "Qwen2Tokenizer");
+  if (options.model_type == "qwen2" && model_config.value("model_type", "") != "qwen2" &&
+      !class_name.starts_with("Qwen2") && !config.contains("auto_map")) {
+    KeepRulesForQwen2(config, directory);
+    WriteTextFile(directory / kTokenizerConfigFileName, config.dump(2) + "\n");
+  }
+
+  if (!options.continues_checkpoint || !model_config_file) {
+    return DescribeTokenIds(SelectDocumentTokens(file));
+  }
+  Json token_ids = Json::object();
+  for (const auto& entry : model_config.items()) {
+    if (entry.key().ends_with("_token_id")) token_ids[entry.key()] = entry.value();
+  }
+  return token_ids;
+}
+
+Json CreateFiles(const TokenizerFile& file, const TokenizerExportOptions& options,
+                 const std::filesystem::path& directory) {
+  const DocumentTokens tokens = SelectDocumentTokens(file);
   Json rules;
-  std::string end_token;
   bool needs_sentencepiece = false;
   if (file.IsJson()) {
     rules = Json::parse(file.content);
     rules["truncation"] = rules["padding"] = nullptr;
     if (rules["model"].contains("dropout")) rules["model"]["dropout"] = nullptr;
-    end_token = file.ReadEndToken();
   } else {
     const SentencePieceModel model(file.content);
     rules = ConvertToJson(model);
@@ -193,25 +224,39 @@ void ExportTokenizer(const Tokenizer& tokenizer, std::string_view model_type,
     needs_sentencepiece =
         rules.is_null() ||
         (model.algorithm == SentencePieceModel::Algorithm::kUnigram && !model.has_byte_fallback);
-    if (end_id >= 0) end_token = model.pieces.at(end_id).text;
-    WriteTokenizerFile(file, directory);
+    WriteTextFile(directory / kSentencePieceFileName, file.content);
   }
   Json config = {{"tokenizer_class", "PreTrainedTokenizerFast"},
                  {"model_input_names", Json::array({"input_ids", "attention_mask"})},
                  {"clean_up_tokenization_spaces", false},
                  {"split_special_tokens", true}};
-  if (end_id >= 0) config["bos_token"] = config["eos_token"] = end_token;
-  prepends_end_token = prepends_end_token && end_id >= 0;
+  const Vocabulary vocabulary(file);
+  const int32_t first_id = tokens.start_id >= 0 ? tokens.start_id : tokens.end_id;
+  if (first_id >= 0) config["bos_token"] = vocabulary.GetText(first_id);
+  if (tokens.end_id >= 0) config["eos_token"] = vocabulary.GetText(tokens.end_id);
+  const bool prepends_token = tokens.start_id >= 0 || (options.prepends_end_token && first_id >= 0);
   if (needs_sentencepiece) {
     config["tokenizer_class"] = "SentencePieceBackend";
-    config["special_tokens_pattern"] = prepends_end_token ? "bos" : "none";
+    config["special_tokens_pattern"] = prepends_token ? "bos" : "none";
   }
   if (!rules.is_null()) {
-    rules["post_processor"] = prepends_end_token ? CreatePostProcessor(end_token, end_id) : Json();
+    rules["post_processor"] =
+        prepends_token ? CreatePostProcessor(vocabulary.GetText(first_id), first_id) : Json();
     WriteTextFile(directory / kTokenizerJsonFileName, rules.dump() + "\n");
   }
-  if (model_type == "qwen2") KeepRulesForQwen2(config, directory);
+  if (options.model_type == "qwen2") KeepRulesForQwen2(config, directory);
   WriteTextFile(directory / kTokenizerConfigFileName, config.dump(2) + "\n");
+  return DescribeTokenIds(tokens);
+}
+
+}  // namespace
+
+Json ExportTokenizer(const TokenizerFile& file, const TokenizerExportOptions& options,
+                     const std::filesystem::path& directory) try {
+  return HasTokenizerSettings(file.source_files) ? CopySourceFiles(file, options, directory)
+                                                 : CreateFiles(file, options, directory);
+} catch (const Json::exception& error) {
+  throw Error("the settings beside {} are malformed: {:.200}", file.name, error.what());
 }
 
 }  // namespace farpipe

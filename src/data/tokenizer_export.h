@@ -1,16 +1,25 @@
 #pragma once
 
 #include <filesystem>
-#include <string_view>
+#include <nlohmann/json_fwd.hpp>
+#include <string>
 
-#include "data/tokenizer.h"
+#include "data/tokenizer_file.h"
 
 namespace farpipe {
 
-// Writes the files with which transformers' AutoTokenizer, for a model of `model_type`, gives a
-// document the IDs of Tokenizer::Encode. With `prepends_end_token`, they follow the token that ends
-// the document before.
-void ExportTokenizer(const Tokenizer& tokenizer, std::string_view model_type,
-                     bool prepends_end_token, const std::filesystem::path& directory);
+struct TokenizerExportOptions {
+  std::string model_type;
+  // The model continues a checkpoint, whose special tokens and generation settings still apply.
+  bool continues_checkpoint = false;
+  // In training, a document attended to the token that ends the document before.
+  bool prepends_end_token = false;
+};
+
+// Writes the files for transformers' AutoTokenizer: the source files unchanged if there are any,
+// and otherwise ones that give a document the IDs that it had in training. Returns the token IDs
+// for the model's config.json. Throws Error.
+nlohmann::json ExportTokenizer(const TokenizerFile& file, const TokenizerExportOptions& options,
+                               const std::filesystem::path& directory);
 
 }  // namespace farpipe

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <map>
 #include <optional>
 #include <string>
 
@@ -14,19 +15,37 @@ namespace farpipe {
 inline constexpr const char* kSentencePieceFileName = "tokenizer.model";
 inline constexpr const char* kTokenizerJsonFileName = "tokenizer.json";
 inline constexpr const char* kTokenizerConfigFileName = "tokenizer_config.json";
+inline constexpr const char* kModelConfigFileName = "config.json";
+inline constexpr const char* kGenerationConfigFileName = "generation_config.json";
+// What WriteTokenizerFile adds for TokenizerFile::document_tokens and source_files.
+inline constexpr const char* kDocumentTokensFileName = "document_tokens.json";
+inline constexpr const char* kTokenizerSourceDirectoryName = "tokenizer_source";
+
+// The tokens around each document. -1 stands for none.
+struct DocumentTokens {
+  int32_t start_id = -1;
+  int32_t end_id = -1;
+  FARPIPE_FIELDS(start_id, end_id)
+};
+
+// The content of files, by relative path.
+using FileContents = std::map<std::string, std::string>;
 
 // A SentencePiece model or a Hugging Face tokenizer.json.
 struct TokenizerFile {
   std::string name;  // for error messages
   std::string content;
-  // A tokenizer.json does not say which token ends a document; its tokenizer_config.json does.
-  std::string config;
+  std::string config;  // the tokenizer_config.json beside a tokenizer.json
+  // The unchanged files from which transformers loads this tokenizer, and the config.json and
+  // generation_config.json of its model. Empty unless it came from such a directory.
+  FileContents source_files;
+  std::optional<DocumentTokens> document_tokens;  // if `prepare` chose them
+  FARPIPE_FIELDS(name, content, config, source_files, document_tokens)
 
   bool IsJson() const;
-  // Returns eos_token of `config`, or nothing. Throws Error if `config` is malformed.
-  std::string ReadEndToken() const;
-  void SetEndToken(const std::string& token);
   Digest ComputeContentDigest() const;
+  // Whether `digest` is that of the content, or of the same tokenizer in the other format.
+  bool MatchesDigest(Digest digest) const;
 };
 
 // What `prepare` records in each shard about the tokenizer that wrote it.
@@ -34,15 +53,25 @@ struct TokenizerIdentity {
   Digest digest;  // of the file's content
   int32_t vocab_size = 0;
   int32_t end_of_document_id = -1;
+  FARPIPE_FIELDS(digest, vocab_size, end_of_document_id)
 };
 
-// Also reads the tokenizer_config.json beside a tokenizer.json, if there is one. Throws Error.
+// Returns the files of `directory` that belong to TokenizerFile::source_files. Throws Error.
+FileContents ReadSourceFiles(const std::filesystem::path& directory);
+// Whether `files` suffice for transformers' AutoTokenizer to select a class.
+bool HasTokenizerSettings(const FileContents& files);
+void WriteFileContents(const FileContents& files, const std::filesystem::path& directory);
+
+// Reads the tokenizer at `path`, with the settings that transformers or WriteTokenizerFile put
+// beside it. Throws Error.
 TokenizerFile ReadTokenizerFile(const std::filesystem::path& path);
+// The same for a directory that only WriteTokenizerFile wrote to.
+TokenizerFile ReadStoredTokenizerFile(const std::filesystem::path& path);
 
 // Returns the path of the tokenizer.model, or else of the tokenizer.json, in `directory`.
 std::optional<std::filesystem::path> FindTokenizerFile(const std::filesystem::path& directory);
 
-// Writes the files that FindTokenizerFile and ReadTokenizerFile read.
+// FindTokenizerFile finds the result only once it is complete.
 void WriteTokenizerFile(const TokenizerFile& file, const std::filesystem::path& directory);
 
 }  // namespace farpipe

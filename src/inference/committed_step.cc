@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "base/serialize.h"
+#include "data/tokenizer_record.h"
 #include "kernels/thread_pool.h"
 #include "monitor/run_locator.h"
 #include "stage/stage_state.h"
@@ -131,9 +132,10 @@ std::vector<CheckpointSource> ListDirectorySources(const std::filesystem::path& 
   for (const std::filesystem::path& candidate :
        ListStateDirectories(GetPosixFileSystem(), directory)) {
     const StoreReader reader(GetPosixFileSystem(), candidate);
-    sources.push_back({candidate, [reader](const CheckpointQuery& query) {
-                         return AnswerCheckpointQuery(reader, query);
-                       }});
+    sources.push_back(
+        {candidate,
+         [reader](const CheckpointQuery& query) { return AnswerCheckpointQuery(reader, query); },
+         [candidate] { return ReadRecordedTokenizer(candidate); }});
   }
   if (sources.empty()) {
     throw Error(
@@ -153,11 +155,27 @@ std::vector<CheckpointSource> ListWorkerSources(const std::string& target,
   for (const WorkerStatus& worker : status.workers) {
     if (worker.state == "unreachable") continue;
     const std::string address = worker.name == status.reporter ? contact.address : worker.address;
-    sources.push_back({"worker " + worker.name, [locator, address](const CheckpointQuery& query) {
+    sources.push_back({"worker " + worker.name,
+                       [locator, address](const CheckpointQuery& query) {
                          return locator->client().QueryCheckpoints(address, query);
-                       }});
+                       },
+                       [locator, address] { return locator->client().FetchTokenizer(address); }});
   }
   return sources;
+}
+
+DataTokenizer FindRecordedTokenizer(const std::vector<CheckpointSource>& sources) {
+  DataTokenizer tokenizer;
+  for (const CheckpointSource& source : sources) {
+    try {
+      DataTokenizer recorded = source.read_tokenizer();
+      if (recorded.file) return recorded;
+      if (recorded.identity) tokenizer = std::move(recorded);
+    } catch (const Error& error) {
+      PrintWarning(source, error);
+    }
+  }
+  return tokenizer;
 }
 
 CommittedStep LoadCommittedStep(const std::vector<CheckpointSource>& sources,

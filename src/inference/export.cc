@@ -5,12 +5,14 @@
 #include <nlohmann/json.hpp>
 #include <regex>
 
+#include "base/permissions.h"
 #include "base/text_file.h"
 #include "data/tokenizer_export.h"
 #include "inference/model_tensors.h"
 #include "inference/modeling_source.h"
 #include "kernels/buffer.h"
 #include "kernels/convert.h"
+#include "stage/initial_weights.h"
 #include "stage/transformers_config.h"
 #include "store/file_system.h"
 
@@ -39,17 +41,14 @@ int64_t GetMaxPositionCount(const RunDefinition& definition) {
   return std::max<int64_t>(count, definition.training.sequence_length);
 }
 
-Json CreateModelConfig(const CommittedStep& step, const ModelTensors& model,
-                       const Tokenizer* tokenizer, ExportType type) {
+Json CreateModelConfig(const CommittedStep& step, const ModelTensors& model, ExportType type) {
   const ModelSettings& settings = model.definition.model;
-  const int32_t end_id = tokenizer != nullptr ? tokenizer->GetEndOfDocumentId() : -1;
   Json config = DescribeModel(settings);
   config.update({{"max_position_embeddings", GetMaxPositionCount(model.definition)},
                  {"tie_word_embeddings", false},
                  {"torch_dtype", type == ExportType::kBf16 ? "bfloat16" : "float32"},
-                 // In training, each document follows the token that ends the one before.
-                 {"bos_token_id", end_id >= 0 ? Json(end_id) : Json()},
-                 {"eos_token_id", end_id >= 0 ? Json(end_id) : Json()},
+                 {"bos_token_id", nullptr},
+                 {"eos_token_id", nullptr},
                  {"farpipe_commit",
                   {{"run_id", step.run_id.ToHex()},
                    {"step", step.record.step.value()},
@@ -85,27 +84,31 @@ void RoundTensors(TensorMap& tensors) {
   }
 }
 
-void WriteFiles(const CommittedStep& step, const Tokenizer* tokenizer, ExportType type,
-                const std::filesystem::path& directory) {
+void WriteFiles(const CommittedStep& step, const std::optional<TokenizerFile>& tokenizer,
+                ExportType type, const std::filesystem::path& directory) {
   ModelTensors model = CollectModelTensors(step);
   if (type == ExportType::kBf16) RoundTensors(model.weights);
-  const Json config = CreateModelConfig(step, model, tokenizer, type);
+  Json config = CreateModelConfig(step, model, type);
+  if (tokenizer) {
+    const TokenizerExportOptions options{
+        .model_type = config["model_type"],
+        .continues_checkpoint = !model.definition.origin.initial_weights_digest.empty(),
+        .prepends_end_token = !model.definition.training.mask_documents};
+    config.update(ExportTokenizer(*tokenizer, options, directory));
+  }
   WriteTextFile(directory / "config.json", config.dump(2) + "\n");
   WriteSafetensors(directory / "model.safetensors", model.weights);
   if (model.IsCompressed()) {
-    WriteSafetensors(directory / "codec_states.safetensors", model.codec_states);
+    WriteSafetensors(directory / kCodecStatesFileName, model.codec_states);
     WriteTextFile(directory / "modeling_farpipe.py", CreateModelingSource(model.definition.model));
-  }
-  if (tokenizer != nullptr) {
-    ExportTokenizer(*tokenizer, config["model_type"].get<std::string>(),
-                    !model.definition.training.mask_documents, directory);
   }
 }
 
 }  // namespace
 
-void ExportModel(const CommittedStep& step, const Tokenizer* tokenizer, ExportType type,
-                 const std::filesystem::path& output_directory) {
+void ExportModel(const CommittedStep& step, const std::optional<TokenizerFile>& tokenizer,
+                 ExportType type, const std::filesystem::path& output_directory,
+                 mode_t denied_modes) {
   const std::filesystem::path target =
       std::filesystem::weakly_canonical(std::filesystem::absolute(output_directory) / "file")
           .parent_path();
@@ -114,7 +117,10 @@ void ExportModel(const CommittedStep& step, const Tokenizer* tokenizer, ExportTy
     throw Error("{} exists and is not an empty directory", output_directory.string());
   }
   const std::filesystem::path temporary = fmt::format("{}.{}.tmp", target.string(), getpid());
-  std::filesystem::create_directories(temporary);
+  std::filesystem::create_directories(target.parent_path());
+  // The export takes the place of an existing empty directory.
+  const ScopedUmask restricted_umask(denied_modes | ComputeDeniedModes(target, target));
+  std::filesystem::create_directory(temporary);
   try {
     WriteFiles(step, tokenizer, type, temporary);
     GetPosixFileSystem().SyncDirectory(temporary);

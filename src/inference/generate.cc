@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/random.h"
+#include "data/document_tokens.h"
 #include "kernels/gemm.h"
 #include "kernels/math.h"
 #include "stage/initial_weights.h"
@@ -147,10 +148,11 @@ void GenerateText(LanguageModel& model, const Tokenizer& tokenizer, std::string_
     throw Error("the tokenizer has {} tokens, but model.vocab_size is {}", tokenizer.GetVocabSize(),
                 model.GetVocabSize());
   }
-  // In training, each document follows the token that ends the one before.
-  const int32_t end_id = tokenizer.GetEndOfDocumentId();
+  const auto [start_id, end_id] = SelectDocumentTokens(tokenizer.GetFile());
+  // Without a start token, each document follows the token that ends the one before.
+  const int32_t first_id = start_id >= 0 ? start_id : end_id;
   std::vector<int32_t> tokens = tokenizer.Encode(prompt);
-  if (end_id >= 0) tokens.insert(tokens.begin(), end_id);
+  if (first_id >= 0) tokens.insert(tokens.begin(), first_id);
   if (tokens.empty())
     throw Error("the prompt is empty, and the tokenizer has no end-of-text token");
 

@@ -32,6 +32,12 @@ SharedBytes WorkerClient::QueryCheckpoints(const std::string& address,
   return SharedBytes(SendQuery(address, *tls_context_, Serialize(Query(query)), kDiskTimeout));
 }
 
+DataTokenizer WorkerClient::FetchTokenizer(const std::string& address) const {
+  return Deserialize<DataTokenizer>(
+      SendQuery(address, *tls_context_, Serialize(Query(TokenizerQuery())), kDiskTimeout),
+      "tokenizer of the worker at " + address);
+}
+
 ForkInventory WorkerClient::FetchForkInventory(const std::string& address,
                                                bool holds_checkpoints) const {
   const Query query = ForkInventoryQuery{holds_checkpoints};

@@ -5,6 +5,7 @@
 #include <variant>
 
 #include "config/run_history.h"
+#include "data/data_tokenizer.h"
 #include "monitor/status_document.h"
 #include "monitor/status_report.h"
 #include "store/checkpoint_query.h"
@@ -29,7 +30,11 @@ struct ForkQuery {
   RunHistory history;
   FARPIPE_FIELDS(history)
 };
-using Query = std::variant<StatusQuery, CheckpointQuery, ForkInventoryQuery, ForkQuery>;
+struct TokenizerQuery {
+  FARPIPE_FIELDS()
+};
+using Query =
+    std::variant<StatusQuery, CheckpointQuery, ForkInventoryQuery, ForkQuery, TokenizerQuery>;
 
 struct ForkInventory {
   RunHistory history;
@@ -49,6 +54,8 @@ class WorkerClient {
   StatusDocument FetchStatusDocument(const std::string& address, std::string_view request) const;
   // Returns AnswerCheckpointQuery of the worker's state directory.
   SharedBytes QueryCheckpoints(const std::string& address, const CheckpointQuery& query) const;
+  // Returns ReadRecordedTokenizer of the worker's state directory.
+  DataTokenizer FetchTokenizer(const std::string& address) const;
   // With `holds_checkpoints`, the worker then leaves its disk unchanged for a few seconds, so that
   // StartFork can still use any state of the result.
   ForkInventory FetchForkInventory(const std::string& address, bool holds_checkpoints) const;

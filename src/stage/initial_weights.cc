@@ -9,6 +9,7 @@
 #include <numeric>
 #include <set>
 
+#include "base/median.h"
 #include "base/serialize.h"
 #include "base/text_file.h"
 #include "data/mapped_file.h"
@@ -19,14 +20,44 @@ namespace {
 
 using Path = std::filesystem::path;
 
-TensorMap MapTensors(const Path& path) {
-  std::set<Path> paths = {path};
-  if (std::filesystem::is_directory(path)) {
-    paths.clear();
-    for (const auto& entry : std::filesystem::directory_iterator(path)) {
-      if (entry.path().extension() == ".safetensors") paths.insert(entry.path());
+// Returns the shards that an index of transformers lists. Throws Error if one is missing.
+std::set<Path> ListIndexedFiles(const Path& index_path) try {
+  const auto index = nlohmann::json::parse(ReadTextFile(index_path));
+  std::set<Path> paths;
+  for (const auto& entry : index.at("weight_map").items()) {
+    const std::string shard = entry.value();
+    if (!std::filesystem::exists(*paths.insert(index_path.parent_path() / shard).first)) {
+      throw Error("{} lists {} for tensor {}, but that file is missing", index_path.string(), shard,
+                  entry.key());
     }
   }
+  return paths;
+} catch (const nlohmann::json::exception& error) {
+  throw Error("{} is malformed: {}", index_path.string(), error.what());
+}
+
+// Selects the files that transformers loads, or else every safetensors file.
+std::set<Path> ListWeightFiles(const Path& path) {
+  namespace fs = std::filesystem;
+  if (!fs::is_directory(path)) return {path};
+  std::set<Path> paths;
+  if (fs::exists(path / "model.safetensors")) {
+    paths = {path / "model.safetensors"};
+  } else if (fs::exists(path / "model.safetensors.index.json")) {
+    paths = ListIndexedFiles(path / "model.safetensors.index.json");
+  }
+  const bool is_unnamed = paths.empty();
+  for (const Path& entry : fs::directory_iterator(path)) {
+    // transformers would apply an adapter, so its tensors must be seen, to be refused.
+    const bool is_addition =
+        entry.stem() == "adapter_model" || entry.filename() == kCodecStatesFileName;
+    if (entry.extension() == ".safetensors" && (is_unnamed || is_addition)) paths.insert(entry);
+  }
+  return paths;
+}
+
+TensorMap MapTensors(const Path& path) {
+  const std::set<Path> paths = ListWeightFiles(path);
   if (paths.empty()) {
     throw Error("{} has no .safetensors file; `farpipe export` writes one from a run",
                 path.string());
@@ -45,24 +76,6 @@ TensorMap MapTensors(const Path& path) {
     }
   }
   return tensors;
-}
-
-// Throws Error unless the directory has every file that its index of shards lists.
-void CheckShards(const Path& directory) {
-  const Path path = directory / "model.safetensors.index.json";
-  if (!std::filesystem::exists(path) || std::filesystem::exists(directory / "model.safetensors"))
-    return;
-  try {
-    const auto index = nlohmann::json::parse(ReadTextFile(path));
-    for (const auto& entry : index.at("weight_map").items()) {
-      const std::string shard = entry.value();
-      if (std::filesystem::exists(directory / shard)) continue;
-      throw Error("{} lists {} for tensor {}, but that file is missing", path.string(), shard,
-                  entry.key());
-    }
-  } catch (const nlohmann::json::exception& error) {
-    throw Error("{} is malformed: {}", path.string(), error.what());
-  }
 }
 
 // Older Llama checkpoints store the rotary frequencies, which are not parameters. "base_model."
@@ -91,6 +104,25 @@ void RepeatSharedHeads(const StageShape& shape, StoredTensor& tensor) {
   tensor.bytes = SharedBytes(std::move(repeated));
 }
 
+// Returns the RMS of evenly spaced rows, or 0 if the matrix is not one of finite floats.
+double EstimateRms(const StoredTensor& matrix) try {
+  constexpr size_t kSampledRowCount = 16;
+  const size_t row_count = matrix.shape[0];
+  if (row_count == 0 || matrix.shape[1] > matrix.bytes.size() / row_count) return 0;
+  const size_t row_size_bytes = matrix.bytes.size() / row_count;
+  std::vector<float> row(matrix.shape[1]);
+  double square_sum = 0;
+  for (size_t index = 0; index < kSampledRowCount; ++index) {
+    const size_t offset = index * row_count / kSampledRowCount * row_size_bytes;
+    ReadFloats({matrix.dtype, {}, matrix.bytes.GetSlice(offset, row_size_bytes)}, row);
+    for (const double value : row) square_sum += value * value;
+  }
+  const double rms = std::sqrt(square_sum / static_cast<double>(kSampledRowCount * row.size()));
+  return std::isfinite(rms) ? rms : 0;
+} catch (const Error&) {
+  return 0;  // InitialWeights reports it, with the tensor's name.
+}
+
 }  // namespace
 
 std::string GetAnchorTableName(Stage stage) { return fmt::format("anchors.{}.weight", stage); }
@@ -102,18 +134,23 @@ std::string GetCodecStateName(Stage boundary) { return fmt::format("codec_states
 
 StartingPoint InspectInitialWeights(const Path& path) {
   StartingPoint point{.is_trained = true};
+  std::vector<double> rms_values;
   for (const auto& [name, tensor] : MapTensors(path)) {
+    if (name.ends_with("_proj.weight") && tensor.shape.size() == 2) {
+      rms_values.push_back(EstimateRms(tensor));
+    }
     point.has_projectors |= name.starts_with("projectors.");
     if (name.starts_with("anchors.") && name.ends_with(".weight") && tensor.shape.size() == 2) {
       point.anchor_rank = static_cast<int>(tensor.shape[1]);
     }
   }
+  point.weight_rms = ComputeLowerMedian(rms_values);
   return point;
 }
 
 InitialWeights::InitialWeights(const Path& path, const RunDefinition& definition)
-    : tensors_(MapTensors(path)) {
-  CheckShards(path);
+    : directory_(std::filesystem::is_directory(path) ? path : path.parent_path()),
+      tensors_(MapTensors(path)) {
   if (const std::optional<TransformersConfig> config = ReadTransformersConfig(path)) {
     CheckSameModel(*config, definition);
     if (config->has_tied_head) UntieHead();

@@ -10,6 +10,8 @@
 
 namespace farpipe {
 
+inline constexpr const char* kCodecStatesFileName = "codec_states.safetensors";
+
 // The names of a compressed model's tensors, beside those of ListTensors.
 std::string GetAnchorTableName(Stage stage);
 std::string GetAnchorExpansionName(Stage stage);
@@ -17,16 +19,18 @@ std::string GetProjectorName(Stage boundary);
 // The codec's whole state as bytes, from which a new run takes the projector.
 std::string GetCodecStateName(Stage boundary);
 
-// Reads only the names and shapes of the tensors at `path`. Throws Error.
+// Reads the names and shapes of the tensors at `path`, and a sample of their values. Throws Error.
 StartingPoint InspectInitialWeights(const std::filesystem::path& path);
 
 // The weights that a run starts from: the output of `farpipe export`, or a checkpoint that
 // transformers wrote.
 class InitialWeights {
  public:
-  // Maps a safetensors file, or all of those in a directory. Throws Error, naming the tensor or
-  // the setting, unless they describe the model of `definition`.
+  // Maps a safetensors file, or the weight files of a directory. Throws Error, naming the tensor
+  // or the setting, unless they describe the model of `definition`.
   InitialWeights(const std::filesystem::path& path, const RunDefinition& definition);
+
+  const std::filesystem::path& directory() const { return directory_; }
 
   // Covers the tensors' names, types and values, but not their division into files.
   const Digest& digest() const { return digest_; }
@@ -44,6 +48,7 @@ class InitialWeights {
   void UntieHead();
   void AdaptModelTensors(const RunDefinition& definition);
 
+  std::filesystem::path directory_;
   TensorMap tensors_;
   Digest digest_;
   bool has_untied_head_ = false;

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "stage/initial_weights.h"
+
 namespace farpipe {
 namespace {
 
@@ -9,8 +11,10 @@ RunInputs OpenConfiguredInputs(const Config& config,
                                const std::filesystem::path& record_directory) {
   const DataConfig& data = config.data;
   if (data.train.empty()) throw Error("data.train must name at least one shard");
+  const auto& initial_weights = config.definition.initial_weights;
   Dataset dataset =
-      Dataset::Open({data.train, data.validation, data.train_weights, record_directory},
+      Dataset::Open({data.train, data.validation, data.train_weights, record_directory,
+                     initial_weights ? initial_weights->directory() : ""},
                     GetSamplingSettings(config.definition));
   const TrainingSettings& training = config.definition.training;
   const std::optional<TokenizerIdentity>& tokenizer = dataset.tokenizer().identity;

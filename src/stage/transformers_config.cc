@@ -134,6 +134,8 @@ int ReadSlidingWindow(const Json& config) {
 ModelSettings ReadModelSettings(const Json& config) {
   RequireValue(config, "hidden_act", "silu");
   RequireValue(config, "mlp_bias", false);
+  RequireValue(config, "is_causal", true);
+  RequireValue(config, "use_bidirectional_attention", false);
   if (HasValue(config, "auto_map"))
     throw Error("auto_map names custom code, whose function is unknown");
   if (HasValue(config, "quantization_config"))

@@ -30,7 +30,8 @@ void ReplaceFile(FileSystem& file_system, const std::filesystem::path& path,
 void CreateDurableDirectory(FileSystem& file_system, const std::filesystem::path& path) {
   const std::filesystem::path parent = path.parent_path();
   // An empty parent may stem from an earlier attempt that failed before it synced that entry.
-  if (parent != path && file_system.ListDirectory(parent).empty()) {
+  // The parent of an existing directory is not empty, and may be unreadable.
+  if (!file_system.Exists(path) && file_system.ListDirectory(parent).empty()) {
     CreateDurableDirectory(file_system, parent);
   }
   file_system.CreateDirectory(path);

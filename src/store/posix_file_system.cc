@@ -133,7 +133,14 @@ class PosixFileSystem final : public FileSystem {
     return names;
   }
 
-  void SyncDirectory(const Path& path) override { PosixFile(path, O_RDONLY | O_DIRECTORY).Sync(); }
+  void SyncDirectory(const Path& path) override {
+    const auto is_denied = [&](int mode) {
+      return faccessat(AT_FDCWD, path.c_str(), mode, AT_EACCESS) != 0 && errno != ENOENT;
+    };
+    // Such a directory cannot be opened, and has no entry that this user made.
+    if (is_denied(R_OK) && errno == EACCES && is_denied(W_OK)) return;
+    PosixFile(path, O_RDONLY | O_DIRECTORY).Sync();
+  }
 
   std::unique_ptr<DirectoryLock> LockDirectory(const Path& path) override {
     auto directory = std::make_unique<PosixFile>(path, O_RDONLY | O_DIRECTORY);

@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "base/cpu_time.h"
+#include "data/dataset.h"
 #include "worker/injected_faults.h"
 #include "worker/state_directory.h"
 #include "worker/thread_affinity.h"
@@ -26,13 +27,14 @@ NodeRunner::NodeRunner(Dependencies dependencies, NodeOptions node_options)
       reporter_(dependencies_.options, node_options),
       advance_timer_(dependencies_.io_context) {
   const Transport& transport = dependencies_.transport;
-  SubmitDisk([this, run = transport.GetRunIdentity(),
+  SubmitDisk([this, run = transport.GetRunIdentity(), dataset = node_options.dataset,
               address = GetLocalAddress(dependencies_.options, transport.GetListenPort())](
                  Store& /*store*/) -> Completion {
     try {
       PrepareStateDirectory(dependencies_.options.state_directory, run, address);
+      if (dataset) dataset->SaveRecord(dependencies_.options.state_directory);
       return [] {};
-    } catch (const Error& error) {
+    } catch (const std::runtime_error& error) {
       return [this, error] { dependencies_.console.PrintWarning(error.what()); };
     }
   });

@@ -1,4 +1,6 @@
 #include "worker/query_server.h"
+
+#include "data/tokenizer_record.h"
 #include "store/run_files.h"
 
 namespace farpipe {
@@ -68,6 +70,12 @@ void QueryServer::CollectStatus(std::function<void(const StatusReport&)> on_coll
 
 void QueryServer::HandleQuery(const CheckpointQuery& query, const QueryResponder& respond) {
   SubmitDiskJob([this, query] { return AnswerCheckpointQuery(reader_, query); }, respond);
+}
+
+void QueryServer::HandleQuery(TokenizerQuery /*query*/, const QueryResponder& respond) {
+  SubmitDiskJob(
+      [this] { return SharedBytes(Serialize(ReadRecordedTokenizer(reader_.GetDirectory()))); },
+      respond);
 }
 
 void QueryServer::HandleQuery(ForkInventoryQuery query, const QueryResponder& respond) {

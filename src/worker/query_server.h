@@ -33,6 +33,7 @@ class QueryServer {
  private:
   void HandleQuery(StatusQuery query, const QueryResponder& respond);
   void HandleQuery(const CheckpointQuery& query, const QueryResponder& respond);
+  void HandleQuery(TokenizerQuery query, const QueryResponder& respond);
   void HandleQuery(ForkInventoryQuery query, const QueryResponder& respond);
   void HandleQuery(const ForkQuery& query, const QueryResponder& respond) const;
   // Returns a job for another thread that responds with the result or the error of `read_disk`.

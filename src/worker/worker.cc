@@ -297,13 +297,6 @@ void Worker::StartNodeIfAdmitted() {
     console_.PrintWarning("this worker's data differs from the run's, so it cannot host stage 0");
     node_options_.dataset = nullptr;
   }
-  startup_thread_.Submit([dataset = node_options_.dataset, directory = options_.state_directory] {
-    try {
-      if (dataset) dataset->SaveRecord(directory);
-    } catch (const std::runtime_error&) {
-      // The store reports a failing disk. The next start reads the data again.
-    }
-  });
   transport_.SettleRunIdentity();
   node_options_.run_id = ComputeOriginalRunId(options_.config, *data_digest);
   const RunHistory& history = options_.config.history;

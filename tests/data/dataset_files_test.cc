@@ -8,6 +8,7 @@
 #include "data/dataset.h"
 #include "data/shard_writer.h"
 #include "data/test_files.h"
+#include "data/tokenizer_record.h"
 
 namespace farpipe {
 namespace {
@@ -141,7 +142,7 @@ TEST_F(DatasetFilesTest, ShardsAndRunHaveOneTokenizer) {
   Dataset::Open({{first_path}}, kSettings).SaveRecord(GetPath("run"));
   ExpectOpenError({.train_patterns = {second_path}, .record_directory = GetPath("run")},
                   "another tokenizer than .*run/tokenizer/tokenizer.model");
-  EXPECT_EQ(FindRecordedTokenizer(GetPath("run")).value_or(TokenizerFile()).content, "first");
+  EXPECT_EQ(ReadRecordedTokenizer(GetPath("run")).file.value_or(TokenizerFile()).content, "first");
 }
 
 }  // namespace

@@ -68,7 +68,8 @@ class PrepareTest : public FileTest {
     const std::vector<int32_t> tokens = ReadAllTokens(output_name + "/" + side + "_*.bin");
     std::multiset<std::string> texts;
     for (auto start = tokens.begin(); start != tokens.end();) {
-      const auto end = std::find(start, tokens.end(), tokenizer->GetEndOfDocumentId());
+      const auto end =
+          std::find(start, tokens.end(), SelectDocumentTokens(tokenizer->GetFile()).end_id);
       texts.insert(tokenizer->Decode({start, end}));
       start = end == tokens.end() ? end : end + 1;
     }
@@ -151,7 +152,8 @@ TEST_F(PrepareTest, JsonLinesRecordsAreDocuments) {
       CreateOptions(WriteFile("all.JSONL", lines + R"({"body": ""})"), "records");
   records.reading.text_field = "body";
   EXPECT_TRUE(RunPrepare(records) == RunPrepare(files));
-  const int32_t end_id = LoadTokenizer(GetPath("files/tokenizer.model"))->GetEndOfDocumentId();
+  const int32_t end_id =
+      SelectDocumentTokens(ReadTokenizerFile(GetPath("files/tokenizer.model"))).end_id;
   EXPECT_THAT(ReadAllTokens("files/*.bin"), testing::Contains(end_id).Times(20));
 }
 

@@ -39,7 +39,6 @@ class SentencePieceTokenizer : public Tokenizer {
   }
 
   int GetVocabSize() const override { return processor_.GetPieceSize(); }
-  int32_t GetEndOfDocumentId() const override { return processor_.eos_id(); }
   const TokenizerFile& GetFile() const override { return file_; }
 
   std::vector<std::vector<int32_t>> EncodeBatch(

@@ -1,0 +1,24 @@
+#pragma once
+
+// A run's copy of its tokenizer, in tokenizer/ of an output directory or a state directory.
+
+#include <filesystem>
+
+#include "data/data_tokenizer.h"
+
+namespace farpipe {
+
+// The result is empty if nothing is recorded. Throws Error.
+DataTokenizer ReadRecordedTokenizer(const std::filesystem::path& run_directory);
+
+// Durably adds what the record lacks. Never replaces a recorded tokenizer.
+void RecordTokenizer(const DataTokenizer& tokenizer, const std::filesystem::path& run_directory);
+
+// Throws Error if `tokenizer` differs from the one in `run_directory`. A run that has no record yet
+// takes the tokenizer in `checkpoint_directory`, as AdoptCheckpointTokenizer does. Either path may
+// be empty.
+void ResolveRunTokenizer(const std::filesystem::path& run_directory,
+                         const std::filesystem::path& checkpoint_directory,
+                         DataTokenizer& tokenizer);
+
+}  // namespace farpipe

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+#include <string_view>
+
+#include "data/tokenizer_file.h"
+
+namespace farpipe {
+
+// The tokens of a tokenizer, read without its library.
+class Vocabulary {
+ public:
+  // Throws Error if `file` is not a tokenizer.
+  explicit Vocabulary(const TokenizerFile& file);
+
+  int GetSize() const { return tokens_.empty() ? 0 : tokens_.rbegin()->first + 1; }
+  // Returns -1 if there is no such token.
+  int32_t FindId(std::string_view text) const;
+  const std::string& GetText(int32_t id) const { return tokens_.at(id).text; }
+  bool IsSpecial(int32_t id) const { return tokens_.contains(id) && tokens_.at(id).is_special; }
+
+  // Whether each ID has the same text in both, so that they suit the same embedding. Special tokens
+  // may differ: instruction tuning adds and renames them.
+  bool IsCompatibleWith(const Vocabulary& other) const;
+
+ private:
+  struct Token {
+    std::string text;
+    bool is_special = false;
+  };
+
+  void ReadJson(const std::string& content);
+  bool IsSubsetOf(const Vocabulary& other) const;
+
+  std::map<int32_t, Token> tokens_;
+};
+
+}  // namespace farpipe
