@@ -9,7 +9,7 @@ namespace farpipe {
 namespace {
 
 // AdamW's learning rate, as a share of the weights' RMS.
-constexpr double kRelativeLearningRate = 1e-3;
+constexpr double kRelativeLearningRate = 3e-4;
 // The typical RMS of AdamW's update at a rate of 1. That of Muon's is 1 / sqrt(hidden_size).
 constexpr double kAdamWUpdateRms = 0.2;
 

@@ -13,12 +13,20 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Hidden files, and those that Spark, Hive, Dask and Delta Lake put beside the parts of a table.
-bool IsMetadata(const fs::path& path) {
-  static const std::regex kNamePattern(
-      R"(\..*|_(SUCCESS|metadata|common_metadata|spark_metadata|temporary|delta_log)|)"
-      R"(_(started|committed)_.*|.*_\$folder\$)");
-  return std::regex_match(path.filename().native(), kNamePattern);
+// Spark, Hive, Dask and Delta Lake put metadata beside the parts of a table, under names that start
+// with an underscore. Their readers skip those. Among text files, such a name is ordinary.
+void RemoveTableMetadata(const fs::path& directory, std::vector<std::string>& paths) {
+  static const std::regex kPartPattern(R"(part[-.]\d{5}.*|.*\.(parquet|parq|pq))");
+  const auto is_metadata = [&](const fs::path& path) {
+    return std::ranges::any_of(path.lexically_relative(directory), [](const fs::path& name) {
+      return name.native().starts_with('_') && name.native().find('=') == std::string::npos;
+    });
+  };
+  if (std::ranges::any_of(paths, [&](const fs::path& path) {
+        return std::regex_match(path.filename().native(), kPartPattern) && !is_metadata(path);
+      })) {
+    std::erase_if(paths, is_metadata);
+  }
 }
 
 std::vector<std::string> ListDirectory(const fs::path& directory,
@@ -29,7 +37,7 @@ std::vector<std::string> ListDirectory(const fs::path& directory,
        entry != fs::recursive_directory_iterator(); ++entry) {
     const fs::path& path = entry->path();
     std::error_code ignored;
-    if (IsMetadata(path) ||
+    if (path.filename().native().starts_with('.') ||
         (IsCorpusFile(path) && fs::equivalent(path.parent_path(), output_directory, ignored))) {
       entry.disable_recursion_pending();
     } else if (!entry->exists()) {
@@ -38,6 +46,7 @@ std::vector<std::string> ListDirectory(const fs::path& directory,
       paths.push_back(path);
     }
   }
+  RemoveTableMetadata(directory, paths);
   if (paths.empty()) throw Error("the directory {} has no input files", directory.string());
   std::sort(paths.begin(), paths.end());
   return paths;

@@ -4,6 +4,7 @@
 #include <zlib.h>
 #include <zstd.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <cstring>
 #include <optional>
@@ -52,6 +53,12 @@ class GzipDecoder {
   ~GzipDecoder() { inflateEnd(&stream_); }
 
   DecodingResult DecodeBytes(std::span<char> input, std::span<char> output) {
+    // Tapes and block devices pad a member with zeros, which gzip and Python ignore.
+    if (stream_.total_in == 0 && !input.empty() && input[0] == '\0') {
+      const std::string_view bytes(input.data(), input.size());
+      return {.input_size = std::min(bytes.find_first_not_of('\0'), bytes.size()),
+              .ends_member = true};
+    }
     stream_.next_in = reinterpret_cast<Bytef*>(input.data());
     stream_.avail_in = input.size();
     stream_.next_out = reinterpret_cast<Bytef*>(output.data());

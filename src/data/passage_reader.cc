@@ -3,10 +3,10 @@
 #include <utf8.h>
 
 #include <algorithm>
-#include <nlohmann/json.hpp>
 #include <regex>
 
 #include "base/error.h"
+#include "data/json_record.h"
 #include "data/line_reader.h"
 #include "data/python_client.h"
 
@@ -20,6 +20,12 @@ constexpr size_t kMaxJsonLineBytes = 1 << 30;
 // Returns the size of the longest prefix that is valid UTF-8.
 size_t CountValidBytes(std::string_view text) {
   return utf8::find_invalid(text.begin(), text.end()) - text.begin();
+}
+
+bool HasJsonField(std::string_view line, const std::string& field) try {
+  return ExtractJsonField(line, field).has_value();
+} catch (const Error&) {
+  return false;
 }
 
 // A JSON array or an indented object counts too, so that it is refused instead of read as text. So
@@ -38,9 +44,7 @@ bool IsJson(const std::string& name, LineReader& lines, const std::string& text_
   }
   for (int i = 0; i < kInspectedLines && !text.empty(); ++i) {
     const std::string_view line = text.substr(0, text.find('\n'));
-    if (line.starts_with('{') && nlohmann::json::parse(line, nullptr, false).contains(text_field)) {
-      return true;
-    }
+    if (line.starts_with('{') && HasJsonField(line, text_field)) return true;
     text.remove_prefix(std::min(line.size() + 1, text.size()));
   }
   return false;
@@ -120,22 +124,20 @@ void PassageReader::ReadJsonLine(std::string_view line, const std::string& name,
     return RejectLine(fmt::format("{}:{}: byte 0x00 is not UTF-8 text; convert the file to UTF-8",
                                   name, line_number));
   }
-  nlohmann::json record;
+  std::optional<std::string> text;
   try {
-    record = nlohmann::json::parse(line);
-  } catch (const nlohmann::json::exception& error) {
-    const std::string_view cause = error.what();  // It ends with a quotation of the input.
+    text = ExtractJsonField(line, options_.text_field);
+  } catch (const Error& error) {
     return RejectLine(
-        fmt::format("{}:{}: invalid JSON ({:.200}); write one object per line or set --format",
-                    name, line_number, cause.substr(0, cause.find("; last read"))));
+        fmt::format("{}:{}: invalid JSON ({}); write one object per line or set --format", name,
+                    line_number, error.what()));
   }
-  const auto field = record.find(options_.text_field);
-  if (field == record.end() || !field->is_string()) {
+  if (!text) {
     return RejectLine(fmt::format(
         "{}:{}: expected a JSON object with the string field \"{}\"; set --text-field or --format",
         name, line_number, options_.text_field));
   }
-  AddDocument(field->get_ref<const std::string&>());
+  AddDocument(*text);
 }
 
 void PassageReader::ReadParquet(const InputFile& file, int64_t start_bytes) {

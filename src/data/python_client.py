@@ -46,6 +46,8 @@ class Client:
         import pyarrow.parquet
         file = pyarrow.parquet.ParquetFile(open(path, "rb"), buffer_size=1 << 20, pre_buffer=False,
                                            page_checksum_verification=True)
+        if file.metadata.num_rows == 0:  # An empty partition may lack the column or its type.
+            return [b"0"]
         schema, name = file.schema_arrow, column_name.decode()
         if name not in schema.names:
             raise ValueError(f"it has no column \"{name}\", only {schema.names}; see --text-field")

@@ -7,11 +7,13 @@
 #include <cstring>
 #include <limits>
 #include <numeric>
+#include <ranges>
 #include <regex>
 #include <string_view>
 #include <vector>
 
 #include "data/file_signature.h"
+#include "data/numpy_header.h"
 
 namespace farpipe {
 namespace {
@@ -30,7 +32,6 @@ constexpr int32_t kTokenizerMarker = 0x50524146;  // "FARP"
 constexpr size_t kTokenizerMarkerIndex = 3;
 static_assert(sizeof(TokenizerIdentity) == 24);
 
-constexpr std::string_view kNumpyMagic = "\x93NUMPY";
 constexpr int64_t kInspectedBytes = 1 << 16;
 
 File OpenRegularFile(const std::filesystem::path& path) {
@@ -103,44 +104,17 @@ Shard ParseMegatronShard(const File& file, const File& index) {
   return CheckFileSize({file, 0, token_count, type == kInt32Type ? 4 : 2}, index->name());
 }
 
-// The header is a Python literal: {'descr': '<u2', 'fortran_order': False, 'shape': (3, 4), }
 Shard ParseNumpyShard(const File& file) {
-  constexpr int64_t kVersionOffset = 6;
-  constexpr int64_t kLengthOffset = 8;
-  constexpr int64_t kMaxHeaderBytes = 1024;
-  const bool is_version_1 = ReadField<uint8_t>(file, kVersionOffset) == 1;
-  const int64_t header_size = is_version_1 ? ReadField<uint16_t>(file, kLengthOffset)
-                                           : ReadField<uint32_t>(file, kLengthOffset);
-  const int64_t header_offset = kLengthOffset + (is_version_1 ? 2 : 4);
-  std::string header(std::min(header_size, kMaxHeaderBytes), '\0');
-  file->ReadBytes(header_offset, std::as_writable_bytes(std::span(header)));
-
-  static const std::regex kHeaderPattern(
-      R"(\{'descr': '([^']*)', 'fortran_order': (True|False), 'shape': \(([0-9, ]*)\),? ?\}\s*)");
-  static const std::regex kTypePattern(R"(\|u1|<[iu][248])");
-  static const std::regex kDimensionPattern("[0-9]{1,15}");
-  std::smatch fields;
-  if (!std::regex_match(header, fields, kHeaderPattern)) {
-    throw Error("{} has a NumPy header that does not describe an array of integers", file->name());
-  }
-  const std::string type = fields[1];
-  if (!std::regex_match(type, kTypePattern)) {
-    throw Error("{} has NumPy type '{}', expected uint8 or little-endian integers of 16 to 64 bits",
-                file->name(), type);
-  }
-  int64_t token_count = 1;
-  int dimension_count = 0;
-  for (std::sregex_iterator dimension(fields[3].first, fields[3].second, kDimensionPattern);
-       dimension != std::sregex_iterator(); ++dimension, ++dimension_count) {
-    if (__builtin_mul_overflow(token_count, std::stoll(dimension->str()), &token_count)) {
-      throw Error("{} is malformed: its NumPy shape is ({})", file->name(), fields[3].str());
-    }
-  }
-  if (fields[2] == "True" && dimension_count > 1) {
-    throw Error("{} is in Fortran order; save numpy.ascontiguousarray(array)", file->name());
-  }
-  return CheckFileSize({file, header_offset + header_size, token_count, type.back() - '0'},
-                       "its header");
+  const NumpyHeader header = ReadNumpyHeader(*file);
+  Shard shard{.file = file,
+              .offset_bytes = header.data_offset_bytes,
+              .token_count = header.element_count,
+              .token_size_bytes = header.element_size_bytes,
+              .is_signed = header.is_signed,
+              .is_big_endian = header.is_big_endian};
+  if (header.is_column_major && header.shape.size() > 1) shard.column_major_shape = header.shape;
+  // numpy.load would ignore further bytes, and with them the tokens of an appended array.
+  return CheckFileSize(shard, "its header");
 }
 
 // Tokens below 256 contain a zero byte, and most others are not UTF-8.
@@ -190,13 +164,42 @@ Shard ParseHeaderlessShard(const File& file, std::string_view prefix) {
   return {file, 0, file->size_bytes() / 2, 2};
 }
 
+// Reads the tokens from `position` on, in row-major order. Each column of the rows that they touch
+// is contiguous in the file.
+template <typename Token>
+void ReadColumnMajor(const Shard& shard, int64_t position, std::span<Token> tokens) {
+  const std::vector<int64_t>& shape = shard.column_major_shape;
+  const int64_t row_size = shard.token_count / shape[0];
+  std::vector<Token> column;
+  for (int64_t first = 0; first < std::min(row_size, std::ssize(tokens)); ++first) {
+    int64_t stored_index = 0;
+    int64_t remaining_index = position + first;
+    for (const int64_t size : std::views::reverse(shape)) {
+      stored_index = stored_index * size + remaining_index % size;
+      remaining_index /= size;
+    }
+    column.resize((tokens.size() - first - 1) / row_size + 1);
+    shard.file->ReadBytes(shard.offset_bytes + stored_index * shard.token_size_bytes,
+                          std::as_writable_bytes(std::span(column)));
+    for (size_t row = 0; row < column.size(); ++row) tokens[first + row * row_size] = column[row];
+  }
+}
+
 template <typename Token>
 void ReadAndConvert(const Shard& shard, int64_t position, std::span<int32_t> output) {
   using Limits = std::numeric_limits<int32_t>;
-  const auto tokens = std::make_unique_for_overwrite<Token[]>(output.size());
-  shard.file->ReadBytes(shard.offset_bytes + position * shard.token_size_bytes,
-                        std::as_writable_bytes(std::span(tokens.get(), output.size())));
-  std::transform(tokens.get(), tokens.get() + output.size(), output.begin(), [](Token token) {
+  const auto storage = std::make_unique_for_overwrite<Token[]>(output.size());
+  const std::span tokens(storage.get(), output.size());
+  if (shard.column_major_shape.empty()) {
+    shard.file->ReadBytes(shard.offset_bytes + position * shard.token_size_bytes,
+                          std::as_writable_bytes(tokens));
+  } else if (!tokens.empty()) {
+    ReadColumnMajor(shard, position, tokens);
+  }
+  if (shard.is_big_endian) {
+    for (Token& token : tokens) std::ranges::reverse(std::as_writable_bytes(std::span(&token, 1)));
+  }
+  std::ranges::transform(tokens, output.begin(), [](Token token) {
     return static_cast<int32_t>(std::clamp<int64_t>(token, Limits::min(), Limits::max()));
   });
 }
@@ -207,9 +210,11 @@ void Shard::ReadTokens(int64_t position, std::span<int32_t> output) const {
   FARPIPE_CHECK(position >= 0 && position + std::ssize(output) <= token_count);
   switch (token_size_bytes) {
     case 1:
-      return ReadAndConvert<uint8_t>(*this, position, output);
+      return (is_signed ? ReadAndConvert<int8_t> : ReadAndConvert<uint8_t>)(*this, position,
+                                                                            output);
     case 2:
-      return ReadAndConvert<uint16_t>(*this, position, output);
+      return (is_signed ? ReadAndConvert<int16_t> : ReadAndConvert<uint16_t>)(*this, position,
+                                                                              output);
     case 4:
       return ReadAndConvert<int32_t>(*this, position, output);
     default:

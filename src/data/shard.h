@@ -10,18 +10,22 @@
 #include <optional>
 #include <span>
 #include <string>
+#include <vector>
 
 #include "data/read_only_file.h"
 #include "data/tokenizer_file.h"
 
 namespace farpipe {
 
-// The little-endian tokens of one file.
+// The tokens of one file.
 struct Shard {
   std::shared_ptr<const ReadOnlyFile> file;
   int64_t offset_bytes = 0;  // of the first token
   int64_t token_count = 0;
-  int token_size_bytes = 2;  // 1 or 2 (unsigned), 4 or 8 (signed)
+  int token_size_bytes = 2;  // 1, 2, 4 or 8
+  bool is_signed = false;    // of 1 or 2 bytes; wider tokens are always read as signed
+  bool is_big_endian = false;
+  std::vector<int64_t> column_major_shape;  // empty if the tokens are stored in their order
   std::optional<TokenizerIdentity> tokenizer;
 
   // Clamps 64-bit values to the range of the output. Throws Error if the file has become shorter.

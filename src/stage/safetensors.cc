@@ -91,12 +91,14 @@ void ReadFloats(const StoredTensor& tensor, std::span<float> values) {
   const ByteSpan bytes = tensor.bytes.span();
   if (tensor.dtype == "F32") {
     ConvertElements<float>(bytes, values, [](float value) { return value; });
+  } else if (tensor.dtype == "F64") {
+    ConvertElements<double>(bytes, values, [](double value) { return static_cast<float>(value); });
   } else if (tensor.dtype == "BF16") {
     ConvertElements<Bf16>(bytes, values, [](Bf16 value) { return ConvertToFloat(value); });
   } else if (tensor.dtype == "F16") {
     ConvertElements<uint16_t>(bytes, values, ConvertHalfToFloat);
   } else {
-    throw Error("expected the type F32, BF16 or F16, but found {}", tensor.dtype);
+    throw Error("expected the type F64, F32, BF16 or F16, but found {}", tensor.dtype);
   }
 }
 

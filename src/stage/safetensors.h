@@ -26,7 +26,7 @@ TensorMap ParseSafetensors(const SharedBytes& file);
 // Replaces `path` once the new file is complete.
 void WriteSafetensors(const std::filesystem::path& path, const TensorMap& tensors);
 
-// Converts an F32, BF16 or F16 tensor of `values.size()` elements. Throws Error otherwise.
+// Converts an F64, F32, BF16 or F16 tensor of `values.size()` elements. Throws Error otherwise.
 void ReadFloats(const StoredTensor& tensor, std::span<float> values);
 
 }  // namespace farpipe

@@ -38,6 +38,13 @@ TEST_F(CgroupLimitTest, IsTheLeastOfTheGroupAndItsAncestors) {
   EXPECT_EQ(ReadLimit(), 2000);
 }
 
+TEST_F(CgroupLimitTest, IncludesTheThrottlingLimit) {
+  WriteFile("proc/self/cgroup", "0::/\n");
+  WriteFile("sys/fs/cgroup/memory.max", "3000\n");
+  WriteFile("sys/fs/cgroup/memory.high", "2000\n");
+  EXPECT_EQ(ReadLimit(), 2000);
+}
+
 // A container sees its own group at the mount point, under the host's name for it.
 TEST_F(CgroupLimitTest, IsReadInAVersion1Container) {
   WriteFile("proc/self/cgroup", "5:cpu,cpuacct:/docker/abc\n4:memory:/docker/abc\n0::/\n");

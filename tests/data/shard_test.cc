@@ -2,6 +2,8 @@
 
 #include <numeric>
 
+#include <numeric>
+
 #include "base/random.h"
 #include "data/dataset.h"
 #include "data/shard_writer.h"
@@ -32,12 +34,15 @@ std::string PackMegatronIndex(char type_code, int64_t token_size_bytes) {
          PackIntegers<int64_t>({0, 2 * token_size_bytes}) + PackIntegers<int64_t>({0, 1, 2});
 }
 
+std::string PackNumpyDictionary(const std::string& dictionary) {
+  return std::string("\x93NUMPY\1\0", 8) +
+         PackIntegers<uint16_t>({static_cast<uint16_t>(dictionary.size())}) + dictionary;
+}
+
 std::string PackNumpyHeader(std::string_view type, std::string_view shape,
                             std::string_view is_fortran = "False") {
-  const std::string header = fmt::format(
-      "{{'descr': '{}', 'fortran_order': {}, 'shape': {}, }}  \n", type, is_fortran, shape);
-  return std::string("\x93NUMPY\1\0", 8) +
-         PackIntegers<uint16_t>({static_cast<uint16_t>(header.size())}) + header;
+  return PackNumpyDictionary(fmt::format(
+      "{{'descr': '{}', 'fortran_order': {}, 'shape': {}, }}  \n", type, is_fortran, shape));
 }
 
 class ShardTest : public FileTest {
@@ -75,6 +80,39 @@ TEST_F(ShardTest, EveryFormatAndDivisionGivesTheSameTokensAndDigest) {
     EXPECT_EQ(ReadAllTokens(pattern), wide) << pattern;
     EXPECT_EQ(Dataset::Open({{GetPath(pattern)}, {validation_path}}, kSettings).digest(), expected)
         << pattern;
+  }
+}
+
+TEST_F(ShardTest, NumpyHeadersOfOtherWritersAreRead) {
+  const std::string content = PackIntegers<uint16_t>({5, 0, 300});
+  for (const std::string& file :
+       {PackNumpyDictionary(R"({"shape":(3,),"fortran_order":False,"descr":"<u2"})") + content,
+        PackNumpyDictionary("{ 'descr' : '=u2', 'shape' : (1L, 3L), 'fortran_order' : False }" +
+                            std::string(4000, ' ')) +
+            content,
+        PackNumpyHeader("uint16", "(3,)") + content,
+        PackNumpyHeader("<i2", "(3, 1)", "True") + content,
+        PackNumpyHeader(">u2", "(3,)") + std::string("\0\5\0\0\1\x2c", 6)}) {
+    WriteFile("tokens.npy", file);
+    EXPECT_THAT(ReadAllTokens("tokens.npy"), testing::ElementsAre(5, 0, 300)) << file;
+  }
+}
+
+TEST_F(ShardTest, ColumnMajorNumpyArrayIsReadInRowMajorOrder) {
+  std::vector<uint16_t> stored(24);
+  for (uint16_t index = 0; index < 24; ++index) {
+    stored[index / 12 + 2 * (index / 4 % 3) + 6 * (index % 4)] = index;
+  }
+  const Shard shard = OpenShard(
+      WriteFile("tokens.npy", PackNumpyHeader("<u2", "(2, 3, 4)", "True") + PackIntegers(stored)));
+  for (int begin = 0; begin < 24; ++begin) {
+    for (int end = begin; end <= 24; ++end) {
+      std::vector<int32_t> expected(end - begin);
+      std::iota(expected.begin(), expected.end(), begin);
+      std::vector<int32_t> tokens(end - begin);
+      shard.ReadTokens(begin, tokens);
+      EXPECT_EQ(tokens, expected);
+    }
   }
 }
 
@@ -184,8 +222,9 @@ TEST_F(ShardTest, OtherFilesAreNotReadAsTokensWithAnyVocabulary) {
   expect_error("latin1.TXT", "caf\xe9 au lait", " is a .TXT file");
   const std::string content(24, '\1');
   expect_error("a.npy", PackNumpyHeader("<f4", "(6,)") + content, " has NumPy type '<f4'");
-  expect_error("b.npy", PackNumpyHeader(">u2", "(12,)") + content, " has NumPy type '>u2'");
-  expect_error("c.npy", PackNumpyHeader("<u2", "(3, 4)", "True") + content, " is in Fortran order");
+  expect_error("b.npy", PackNumpyHeader("<u2", "(6,)") + content, " is malformed");
+  expect_error("c.npy", PackNumpyHeader("<i2", "(3,)") + PackIntegers<int16_t>({1, 2, -100}),
+               ": token -100 at position 2");
   expect_error("d.npy", PackNumpyHeader("<u2", "(13,)") + content, " is truncated");
   expect_error("e.npy", PackNumpyHeader("<i8", "(3,)") + PackIntegers<int64_t>({1, 2, 1LL << 32}),
                ": token .* at position 2");

@@ -4,6 +4,7 @@ import gzip
 import json
 import os
 import pathlib
+import resource
 import subprocess
 
 import pytest
@@ -22,13 +23,13 @@ def compress_with_zstd(content):
                           check=True).stdout
 
 
-def run_prepare(output_directory, *arguments, stdin=b"", python=PEER_PYTHON):
+def run_prepare(output_directory, *arguments, stdin=b"", python=PEER_PYTHON, **options):
     if "--tokenizer" not in arguments:
         arguments += ("--vocab-size", 300)
     result = subprocess.run(
         [BINARY, "prepare", *map(str, arguments), "--output", output_directory, "--threads", "2"],
         input=stdin, capture_output=True, timeout=TIMEOUT_SECONDS,
-        env={**os.environ, "FARPIPE_PYTHON": python or ""})
+        env={**os.environ, "FARPIPE_PYTHON": python or ""}, **options)
     result.stdout, result.stderr = result.stdout.decode(), result.stderr.decode()
     return result
 
@@ -63,7 +64,7 @@ def test_json_lines_are_recognized_by_content(tmp_path, reference, name, compres
 
 def test_directory_is_read_in_order_without_hidden_files_or_the_output(tmp_path, reference):
     for name, content in {"a/2.jsonl.gz": gzip.compress(b"".join(LINES[1:50])),
-                          "a/1.txt": DOCUMENTS[0].encode(), "b": b"".join(LINES[50:]),
+                          "_a/1.txt": DOCUMENTS[0].encode(), "b": b"".join(LINES[50:]),
                           "_SUCCESS": b"", ".b.crc": b"\0\1", ".git/HEAD": b"main"}.items():
         (tmp_path / name).parent.mkdir(exist_ok=True)
         (tmp_path / name).write_bytes(content)
@@ -81,9 +82,60 @@ def test_damaged_compressed_file_is_refused(tmp_path, compress):
         check_refusal(result, tmp_path / "corpus", f"cannot decompress {tmp_path / 'input'}")
 
 
+def test_zeros_after_gzip_members_are_padding(tmp_path, reference):
+    content = gzip.compress(CONTENT[:1000]) + bytes(3) + gzip.compress(CONTENT[1000:])
+    content += bytes(300_000)
+    assert gzip.decompress(content) == CONTENT
+    check_success(run_prepare(tmp_path / "corpus", "-", stdin=content))
+    assert read_corpus(tmp_path / "corpus") == read_corpus(reference)
+    check_refusal(run_prepare(tmp_path / "other", "-", stdin=content + b"more text"),
+                  tmp_path / "other", "cannot decompress")
+
+
+@pytest.mark.parametrize("value", [
+    "NaN", "[Infinity,-Infinity]", "-1e999", "9" * 400, r'"\ud83d \ude00\\"',
+    '{"text": "inner"}', "[" * 500 + "]" * 500], ids=range(7))
+def test_unused_json_field_may_hold_whatever_python_reads(tmp_path, reference, value):
+    lines = [f'{{"text": 1, "before": {value}, "text": {json.dumps(text)}, "after": {value}}}\n'
+             for text in DOCUMENTS]
+    assert [json.loads(line)["text"] for line in lines] == DOCUMENTS
+    check_success(run_prepare(tmp_path / "corpus", "-", stdin="".join(lines).encode()))
+    assert read_corpus(tmp_path / "corpus") == read_corpus(reference)
+
+
+def test_unpaired_surrogate_becomes_the_replacement_character(tmp_path):
+    for name, text in [("cut", "\ud83d"), ("replaced", "\ufffd")]:
+        record = {"score": float("nan"), "text": f'NaN "\\ud83d \U0001f600 {text}'}
+        check_success(run_prepare(tmp_path / name, "-", stdin=CONTENT + json.dumps(record).encode()))
+    assert read_corpus(tmp_path / "cut") == read_corpus(tmp_path / "replaced")
+
+
+def test_unused_json_field_is_not_held_as_values(tmp_path, reference):
+    limit_bytes = 400 << 20
+    line = LINES[0][:-2] + b', "spans": [' + b"[]," * (20 << 20) + b"1]}\n"
+    check_success(run_prepare(
+        tmp_path / "corpus", "-", "--tokenizer", reference / "tokenizer.model",
+        stdin=b"".join([line, *LINES[1:]]),
+        preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_DATA, (limit_bytes, limit_bytes))))
+    assert read_corpus(tmp_path / "corpus") == read_corpus(reference)
+
+
+@pytest.mark.parametrize("directory_mode, file_mode, expected_mode", [
+    (0o755, 0o644, 0o644), (0o755, 0o640, 0o640), (0o755, 0o600, 0o600), (0o700, 0o644, 0o600)])
+def test_corpus_is_no_more_readable_than_its_input(tmp_path, directory_mode, file_mode,
+                                                   expected_mode):
+    path = tmp_path / "inputs/input.jsonl"
+    path.parent.mkdir()
+    path.write_bytes(CONTENT)
+    path.chmod(file_mode)
+    path.parent.chmod(directory_mode)
+    check_success(run_prepare(tmp_path / "corpus", TEXT_PATH, path, umask=0o022))
+    assert {path.stat().st_mode & 0o777 for path in tmp_path.glob("corpus/*")} == {expected_mode}
+
+
 def test_bad_lines_are_skipped_and_counted_on_request(tmp_path, reference):
     bad_lines = [b'{"text": "cut\n', b'{"text": null}\n', b'{"text": "\xff"}\n', b"[]\n",
-                 b'{"text": "a"}\0b\n', b'{"text": "\\ud800"}\n'] * 2
+                 b'{"text": "a"}\0b\n', b'{"text": "a", "score": nan}\n'] * 2
     (tmp_path / "input.jsonl").write_bytes(b"".join(LINES[:5] + bad_lines + LINES[5:]))
     (tmp_path / "wide.txt").write_bytes("two\nlines".encode("utf-16"))
     (tmp_path / "latin1.txt").write_bytes(b"caf\xe9\n")
@@ -125,6 +177,24 @@ pyarrow.parquet.write_table(table, sys.argv[1], row_group_size=70, compression="
     check_refusal(run_prepare(output, path, "--text-field", "body"), output, "part-0: row 2:")
     check_success(run_prepare(output, path, "--text-field", "body", "--skip-bad-lines"))
     assert read_corpus(output) == read_corpus(reference)
+
+
+@requires_transformers
+def test_parquet_directory_is_read_without_its_metadata(tmp_path, reference):
+    source = """import json, pathlib, sys, pyarrow.parquet
+root, texts = pathlib.Path(sys.argv[1]), json.load(sys.stdin)
+for group, rows in enumerate([texts[:50], texts[50:]]):
+    (root / f"group={group}").mkdir(parents=True)
+    table = pyarrow.table({"text": rows})
+    pyarrow.parquet.write_table(table, root / f"group={group}/data.parquet")
+pyarrow.parquet.write_table(pyarrow.table({"text": []}), root / "empty.parquet")
+pyarrow.parquet.write_metadata(table.schema, root / "_common_metadata")
+(root / "_delta_log").mkdir()
+(root / "_delta_log/0.json").write_text('{"add": {}}')"""
+    subprocess.run([PEER_PYTHON, "-c", source, tmp_path / "table"],
+                   input=json.dumps(DOCUMENTS).encode(), check=True)
+    check_success(run_prepare(tmp_path / "corpus", tmp_path / "table"))
+    assert read_corpus(tmp_path / "corpus") == read_corpus(reference)
 
 
 def test_second_prepare_into_one_directory_is_refused(tmp_path, reference):
