@@ -1,10 +1,23 @@
 #include "kernels/factor.h"
 
+#include "kernels/rms_norm.h"
+
 namespace farpipe {
 
-PackedFactor::PackedFactor(NumberFormat format, const Operand& source, ThreadPool& pool) {
+const Matrix<Bf16>& GainedRows::Round() {
+  if (!rounded_) rounded_ = ApplyGain(rows_, gain_);
+  return *rounded_;
+}
+
+const Int8Rows& GainedRows::Quantize(const Int8Panels& right) {
+  if (!quantized_ || !quantized_->IsQuantizedFor(right)) quantized_.emplace(rows_, gain_, right);
+  return *quantized_;
+}
+
+PackedFactor::PackedFactor(NumberFormat format, const Operand& source, ThreadPool& pool,
+                           const LeftQuantization& left) {
   if (format == NumberFormat::kInt8) {
-    matrix_.emplace<Int8Panels>(source, pool);
+    matrix_.emplace<Int8Panels>(source, pool, left);
   } else {
     matrix_.emplace<PackedMatrix>(source, pool);
   }
@@ -30,6 +43,14 @@ void PackedFactor::PackRows(size_t first_row, const Operand& rows) {
   std::visit([&](auto& matrix) { matrix.PackRows(first_row, rows); }, matrix_);
 }
 
+void PackedFactor::PackRows(size_t first_row, GainedRows rows) {
+  if (auto* panels = std::get_if<Int8Panels>(&matrix_)) {
+    panels->PackRows(first_row, rows.rows_, rows.gain_);
+  } else {
+    PackRows(first_row, rows.Round());
+  }
+}
+
 size_t PackedFactor::GetRowCount() const {
   return std::visit([](const auto& matrix) { return matrix.row_count(); }, matrix_);
 }
@@ -45,6 +66,16 @@ void PackedFactor::MultiplyFromLeft(const Operand& left, MatrixView<float> outpu
   } else {
     MultiplyBf16(left, std::get<PackedMatrix>(matrix_), output, pool, mode);
   }
+}
+
+void PackedFactor::MultiplyFromLeft(GainedRows& left, MatrixView<float> output,
+                                    ThreadPool& pool) const {
+  const auto* panels = std::get_if<Int8Panels>(&matrix_);
+  if (panels == nullptr) return MultiplyFromLeft(left.Round(), output, pool);
+  const Int8Rows& rows = left.Quantize(*panels);
+  ForEachOutputBlock(output, pool, [&](size_t /*row*/, size_t column, MatrixView<float> block) {
+    rows.Multiply(*panels, column, block, OutputMode::kOverwrite);
+  });
 }
 
 void PackedFactor::MultiplyTransposedRows(const PackedFactor& right, size_t first_row,

@@ -39,10 +39,11 @@ void MultiplyBlock(std::span<const LeftRows> left, size_t row_stride, const Int8
     const size_t next_first = first + chunk_depth < depth ? first + chunk_depth : 0;
     for (size_t offset = 0; offset < output.column_count; offset += kPanelWidth) {
       const size_t column = first_column + offset;
+      const bool is_last = offset + kPanelWidth >= output.column_count &&
+                           (next_first > 0 || column + kPanelWidth >= right.column_count());
       const uint32_t* const next_panel =
-          offset + kPanelWidth < output.column_count
-              ? right.GetWords(column + kPanelWidth) + first * kPanelWidth
-              : right.GetWords(first_column) + next_first * kPanelWidth;
+          is_last ? right.GetWords(first_column) + next_first * kPanelWidth
+                  : right.GetWords(column + kPanelWidth) + first * kPanelWidth;
       for (size_t index = 0; index < left.size(); ++index) {
         const Int8PanelProduct product{
             left[index].words,
@@ -63,20 +64,30 @@ void MultiplyBlock(std::span<const LeftRows> left, size_t row_stride, const Int8
   }
 }
 
-std::vector<float> ComputeBalance(const Operand& right, ThreadPool& pool) {
+// Returns the mean over `factors` of each row's squared norm, relative to its factor's mean.
+std::vector<float> ComputeSquareRatios(std::span<const Operand> factors, ThreadPool& pool) {
   constexpr size_t kTaskRowCount = 256;
+  std::vector<float> ratios(factors.front().GetRowCount());
+  std::vector<float> sums(ratios.size());
+  for (const Operand& factor : factors) {
+    pool.ParallelForRanges(sums.size(), kTaskRowCount, [&](size_t begin, size_t end) {
+      ComputeRowSquareSums(factor.SliceRows(begin, end - begin), &sums[begin]);
+    });
+    const float mean =
+        std::accumulate(sums.begin(), sums.end(), 0.0F) / static_cast<float>(sums.size());
+    for (size_t row = 0; row < sums.size(); ++row) {
+      ratios[row] += (mean > 0 ? sums[row] / mean : 1) / static_cast<float>(factors.size());
+    }
+  }
+  return ratios;
+}
+
+std::vector<float> ComputeBalance(std::span<const Operand> factors, ThreadPool& pool) {
   constexpr float kMinSquareRatio = 0x1p-32F;  // Keeps the balance of a row of zeros invertible.
   const ScopedFlushToZero flush_to_zero;
-  std::vector<float> sums(right.GetRowCount());
-  pool.ParallelForRanges(sums.size(), kTaskRowCount, [&](size_t begin, size_t end) {
-    ComputeRowSquareSums(right.SliceRows(begin, end - begin), &sums[begin]);
-  });
-  const float mean =
-      std::accumulate(sums.begin(), sums.end(), 0.0F) / static_cast<float>(sums.size());
-  std::vector<float> balance(RoundUp(sums.size(), kGroupSize), 1);
-  for (size_t row = 0; mean > 0 && row < sums.size(); ++row) {
-    balance[row] = std::sqrt(std::sqrt(std::max(sums[row] / mean, kMinSquareRatio)));
-  }
+  std::vector<float> balance = ComputeSquareRatios(factors, pool);
+  for (float& value : balance) value = std::sqrt(std::sqrt(std::max(value, kMinSquareRatio)));
+  balance.resize(RoundUp(balance.size(), kGroupSize), 1);
   return balance;
 }
 
@@ -90,10 +101,12 @@ Int8Panels::Int8Panels(size_t row_count, size_t column_count, size_t block_size,
       panel_size_(CountWordsPerPanel(row_count, block_size)),
       storage_(DivideRoundingUp(column_count, kPanelWidth) * panel_size_) {}
 
-Int8Panels::Int8Panels(const Operand& source, ThreadPool& pool)
+Int8Panels::Int8Panels(const Operand& source, ThreadPool& pool, const LeftQuantization& left)
     : Int8Panels(source.GetRowCount(), source.GetColumnCount(), kMaxInt8BlockSize,
                  FactorSide::kRight) {
-  balance_ = ComputeBalance(source, pool);
+  balance_ = ComputeBalance(
+      left.shared_factors.empty() ? std::span(&source, 1) : std::span(left.shared_factors), pool);
+  left_rounding_ = left.rounding;
   std::vector<float> inverses = balance_;
   for (float& value : inverses) value = 1 / value;
   const size_t panel_count = DivideRoundingUp(column_count_, kPanelWidth);
@@ -109,7 +122,7 @@ Int8Panels::Int8Panels(const Operand& source, ThreadPool& pool)
   });
 }
 
-void Int8Panels::PackRows(size_t first_row, const Operand& rows) {
+void Int8Panels::PackRows(size_t first_row, const Operand& rows, std::span<const float> gain) {
   const size_t end_row = first_row + rows.GetRowCount();
   FARPIPE_CHECK(first_row % block_size_ == 0 && rows.GetColumnCount() == column_count_);
   FARPIPE_CHECK(end_row == row_count_ || (end_row < row_count_ && end_row % block_size_ == 0));
@@ -117,6 +130,11 @@ void Int8Panels::PackRows(size_t first_row, const Operand& rows) {
     for (size_t column = 0; column < column_count_; column += kPanelWidth) {
       PackBlock(first_row + row, column,
                 rows.SliceRows(row, block_size_).SliceColumns(column, kPanelWidth), nullptr);
+      float* const scales =
+          const_cast<float*>(GetScales(column)) + (first_row + row) / block_size_ * kPanelWidth;
+      for (size_t i = column; i < std::min(column + kPanelWidth, gain.size()); ++i) {
+        scales[i - column] *= gain[i];
+      }
     }
   }
 }
@@ -146,23 +164,39 @@ const int32_t* Int8Panels::GetOffsets(size_t column) const {
                                           CountScalesPerPanel(row_count_, block_size_));
 }
 
+Int8Rows::Int8Rows(const Operand& rows, std::span<const float> gain, const Int8Panels& right)
+    : right_(&right),
+      words_(rows.GetRowCount(), ComputeInt8Depth(rows.GetColumnCount())),
+      scales_(DivideRoundingUp(rows.GetColumnCount(), kMaxInt8BlockSize), rows.GetRowCount()) {
+  FARPIPE_CHECK(rows.GetColumnCount() == right.row_count() && !right.balance().empty());
+  std::vector<float> multipliers(right.balance().begin(), right.balance().end());
+  for (size_t i = 0; i < gain.size(); ++i) multipliers[i] *= gain[i];
+  for (size_t first = 0; first < rows.GetColumnCount(); first += kMaxInt8BlockSize) {
+    QuantizeRows(rows.SliceColumns(first, kMaxInt8BlockSize), &multipliers[first],
+                 words_.view().SliceColumns(first / kWordBytes, kMaxInt8BlockSize / kWordBytes),
+                 scales_.view().GetRow(first / kMaxInt8BlockSize), right.left_rounding());
+  }
+}
+
+bool Int8Rows::IsQuantizedFor(const Int8Panels& right) const {
+  return right.left_rounding() == right_->left_rounding() &&
+         std::ranges::equal(right.balance(), right_->balance());
+}
+
+void Int8Rows::Multiply(const Int8Panels& right, size_t first_column, MatrixView<float> output,
+                        OutputMode mode) const {
+  FARPIPE_CHECK(output.row_count == words_.row_count());
+  FARPIPE_CHECK(first_column + output.column_count <= right.column_count());
+  const LeftRows rows{LeftWords::ViewRows(words_.view()), scales_.span().data(), output.row_count};
+  MultiplyBlock({&rows, 1}, output.row_count, right, first_column, output, mode);
+}
+
 void MultiplyInt8(const Operand& left, const Int8Panels& right, MatrixView<float> output,
                   ThreadPool& pool, OutputMode mode) {
-  const size_t inner_size = left.GetColumnCount();
-  FARPIPE_CHECK(inner_size == right.row_count() && !right.balance().empty());
   FARPIPE_CHECK(output.row_count == left.GetRowCount());
   FARPIPE_CHECK(output.column_count == right.column_count());
   ForEachOutputBlock(output, pool, [&](size_t row, size_t column, MatrixView<float> block) {
-    Matrix<uint32_t> words(block.row_count, ComputeInt8Depth(inner_size));
-    Matrix<float> scales(DivideRoundingUp(inner_size, kMaxInt8BlockSize), block.row_count);
-    for (size_t first = 0; first < inner_size; first += kMaxInt8BlockSize) {
-      QuantizeRows(left.SliceRows(row, block.row_count).SliceColumns(first, kMaxInt8BlockSize),
-                   &right.balance()[first],
-                   words.view().SliceColumns(first / kWordBytes, kMaxInt8BlockSize / kWordBytes),
-                   scales.view().GetRow(first / kMaxInt8BlockSize));
-    }
-    const LeftRows rows{LeftWords::ViewRows(words.view()), scales.span().data(), block.row_count};
-    MultiplyBlock({&rows, 1}, block.row_count, right, column, block, mode);
+    Int8Rows(left.SliceRows(row, block.row_count), {}, right).Multiply(right, column, block, mode);
   });
 }
 

@@ -9,6 +9,14 @@
 
 namespace farpipe {
 
+// How the left factors of a right factor are quantized.
+struct LeftQuantization {
+  // Right factors, this one included, whose rows are balanced together so that they can share their
+  // left factors. Empty stands for this one alone.
+  std::vector<Operand> shared_factors;
+  RowRounding rounding = RowRounding::kNearest;
+};
+
 // A matrix in panels, with one scale per column and block of rows.
 class Int8Panels {
  public:
@@ -16,13 +24,14 @@ class Int8Panels {
   // its relative norm, and the matching column of a left factor is multiplied by it. Without that,
   // a large channel with small weights, or the reverse, would set the rounding error of all
   // channels.
-  Int8Panels(const Operand& source, ThreadPool& pool);
+  Int8Panels(const Operand& source, ThreadPool& pool, const LeftQuantization& left = {});
   // Uninitialized until PackRows has covered every row. `block_size` is a multiple of kGroupSize,
   // and at most kMaxInt8BlockSize.
   Int8Panels(size_t row_count, size_t column_count, size_t block_size, FactorSide side);
 
-  // Sets whole blocks of rows. Thread-safe for disjoint rows. Requires flush-to-zero.
-  void PackRows(size_t first_row, const Operand& rows);
+  // Sets whole blocks of rows, with each column multiplied by its `gain` unless that is empty.
+  // Thread-safe for disjoint rows. Requires flush-to-zero.
+  void PackRows(size_t first_row, const Operand& rows, std::span<const float> gain = {});
 
   size_t row_count() const { return row_count_; }
   size_t column_count() const { return column_count_; }
@@ -30,6 +39,7 @@ class Int8Panels {
   FactorSide side() const { return side_; }
   // The multipliers of a left factor's columns, padded to whole groups.
   std::span<const float> balance() const { return balance_; }
+  RowRounding left_rounding() const { return left_rounding_; }
   static size_t ComputeSizeBytes(size_t row_count, size_t column_count, size_t block_size);
 
   // Of the panel that starts at `column`.
@@ -50,10 +60,30 @@ class Int8Panels {
   size_t panel_size_;  // In words: the values, then the scales, then the offsets.
   Buffer<uint32_t> storage_;
   std::vector<float> balance_;
+  RowRounding left_rounding_ = RowRounding::kNearest;
 };
 
-// output[m, n] = left[m, k] * right[k, n], for any positive k. `left` is not transposed, and gets
-// one scale per row and block of kMaxInt8BlockSize columns.
+// At most kMaxPanelProductRowCount rows of a left factor, with one scale per row and block of
+// kMaxInt8BlockSize columns.
+class Int8Rows {
+ public:
+  // Each column is multiplied by its `gain` unless that is empty. `rows` is not transposed, and
+  // `right` must outlive this object. Requires flush-to-zero.
+  Int8Rows(const Operand& rows, std::span<const float> gain, const Int8Panels& right);
+
+  bool IsQuantizedFor(const Int8Panels& right) const;
+  // output (+)= this * the columns of `right` from `first_column`, a multiple of kPanelWidth, on
+  // the calling thread. Requires IsQuantizedFor(right) and flush-to-zero.
+  void Multiply(const Int8Panels& right, size_t first_column, MatrixView<float> output,
+                OutputMode mode) const;
+
+ private:
+  const Int8Panels* right_;
+  Matrix<uint32_t> words_;
+  Matrix<float> scales_;  // [block, row]
+};
+
+// output[m, n] = left[m, k] * right[k, n], for any positive k. `left` is not transposed.
 void MultiplyInt8(const Operand& left, const Int8Panels& right, MatrixView<float> output,
                   ThreadPool& pool, OutputMode mode = OutputMode::kOverwrite);
 

@@ -29,10 +29,15 @@ constexpr size_t ComputeInt8Depth(size_t inner_size) {
 // In the next two functions, `balance` multiplies the inner dimension before the rotation. It is
 // padded to whole groups, or null for factors of 1.
 
+// kDithered adds a fixed offset below 1/2 that depends on the row and the column. It doubles the
+// variance, but values far below the scale keep their mean over the rows instead of becoming zero.
+enum class RowRounding { kNearest, kDithered };
+
 // Quantizes each row of `source`, which is not transposed and has at most kMaxInt8BlockSize
-// columns, as one block of a left factor. `scales` has one element per row.
+// columns, as one block of a left factor. With kDithered it has at most kMaxPanelProductRowCount
+// rows. `scales` has one element per row.
 void QuantizeRows(const Operand& source, const float* balance, MatrixView<uint32_t> words,
-                  float* scales);
+                  float* scales, RowRounding rounding = RowRounding::kNearest);
 
 // The position of a matrix in the products that it is packed for. The scale of a right factor also
 // keeps the sums of bytes 0 and 1, and of bytes 2 and 3, of each word within 128, so that

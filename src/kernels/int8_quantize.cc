@@ -43,10 +43,29 @@ HWY_INLINE Int32Vector RotateRow(const T* source, size_t size, const BlockFactor
   return maximum;
 }
 
+// The offsets of RowRounding::kDithered, by row + column: multiples of the golden ratio modulo 1.
+alignas(64) constexpr auto kDither = [] {
+  std::array<float, kMaxPanelProductRowCount + kMaxInt8BlockSize> offsets{};
+  for (uint32_t i = 0; i < offsets.size(); ++i) {
+    // Within 0.499, so that no byte overflows.
+    offsets[i] = static_cast<float>(static_cast<int32_t>(i * 0x9e3779b9U) >> 16) * 0x1.ffp-17F;
+  }
+  return offsets;
+}();
+
+// Scales and dithers one group in place.
+HWY_INLINE void DitherGroup(float* values, FloatVector multiplier, const float* offsets) {
+  FARPIPE_UNROLL
+  for (size_t i = 0; i < kGroupSize; i += kLaneCount) {
+    StoreFloats(hn::MulAdd(LoadFloats(values + i), multiplier, LoadFloats(offsets + i)),
+                values + i);
+  }
+}
+
 // Takes kLaneCount rows at a time, whose scales then come from one vector operation.
 template <typename T>
 void QuantizeRowsOf(MatrixView<const T> source, const float* balance, MatrixView<uint32_t> words,
-                    float* scales) {
+                    float* scales, RowRounding rounding) {
   const size_t size = RoundUp(source.column_count, kGroupSize);
   alignas(64) const BlockFactors factors = ComputeBlockFactors(balance, size);
   alignas(64) std::array<float, kLaneCount * kMaxInt8BlockSize> rotated;
@@ -63,7 +82,13 @@ void QuantizeRowsOf(MatrixView<const T> source, const float* balance, MatrixView
     StoreFloats(quantization.scale, scales + first, row_count);
     StoreFloats(quantization.multiplier, multipliers.data());
     for (size_t row = 0; row < row_count; ++row) {
-      const FloatVector multiplier = Broadcast(multipliers[row]);
+      FloatVector multiplier = Broadcast(multipliers[row]);
+      if (rounding == RowRounding::kDithered) {
+        for (size_t i = 0; i < size; i += kGroupSize) {
+          DitherGroup(&rotated[row * size + i], multiplier, &kDither[first + row + i]);
+        }
+        multiplier = Broadcast(1);
+      }
       for (size_t i = 0; i < size; i += kGroupSize) {
         QuantizeGroup(&rotated[row * size + i], multiplier, kLeftByteBias,
                       &words(first + row, i / kWordBytes));
@@ -171,9 +196,9 @@ void QuantizeColumnsOf(MatrixView<const T> source, const float* balance, FactorS
 }  // namespace
 
 void QuantizeRows(const Operand& source, const float* balance, MatrixView<uint32_t> words,
-                  float* scales) {
-  source.is_bf16() ? QuantizeRowsOf(source.GetStorage<Bf16>(), balance, words, scales)
-                   : QuantizeRowsOf(source.GetStorage<float>(), balance, words, scales);
+                  float* scales, RowRounding rounding) {
+  source.is_bf16() ? QuantizeRowsOf(source.GetStorage<Bf16>(), balance, words, scales, rounding)
+                   : QuantizeRowsOf(source.GetStorage<float>(), balance, words, scales, rounding);
 }
 
 void QuantizeColumns(const Operand& source, const float* balance, FactorSide side, uint32_t* panel,
@@ -223,9 +248,11 @@ HWY_AFTER_NAMESPACE();
 namespace farpipe {
 
 void QuantizeRows(const Operand& source, const float* balance, MatrixView<uint32_t> words,
-                  float* scales) {
+                  float* scales, RowRounding rounding) {
   FARPIPE_CHECK(!source.is_transposed() && source.GetColumnCount() <= kMaxInt8BlockSize);
-  FARPIPE_DISPATCH(QuantizeRows)(source, balance, words, scales);
+  FARPIPE_CHECK(rounding == RowRounding::kNearest ||
+                source.GetRowCount() <= kMaxPanelProductRowCount);
+  FARPIPE_DISPATCH(QuantizeRows)(source, balance, words, scales, rounding);
 }
 
 void QuantizeColumns(const Operand& source, const float* balance, FactorSide side, uint32_t* panel,

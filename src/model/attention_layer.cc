@@ -131,7 +131,7 @@ void AttentionLayer::RunTokens(size_t first_token, MatrixView<float> hidden,
         rotary_->Rotate(source, {sequence_length, token, scale}, destination);
       };
     };
-    const Matrix<Bf16> input = norm_.RunForward(block, hidden, activations.norm);
+    GainedRows input = norm_.RunForward(block, hidden, activations.norm);
     const auto project_input = [&](const HeadProjection& projection,
                                    HeadProjection::Activations& kept, const auto& convert) {
       kept.heads.SetRows(token, projection.RunForward(block, input, kept, pool), convert);
@@ -173,10 +173,9 @@ AttentionLayer::OutputGradient AttentionLayer::BackpropagateOutputProjection(
   OutputGradient result{{gradient.row_count, head_count_, head_size_},
                         {head_count_, gradient.row_count}};
   ForEachTokenBlock(gradient.row_count, pool, [&](TokenBlock block) {
-    const Matrix<Bf16> rounded = RoundToBf16(block.Slice(gradient));
-    gradient_factor.PackRows(block.GetFirstToken(), rounded);
-    result.values.SetRows(block.GetFirstToken(), output_.ComputeInputGradient(rounded, pool),
-                          RoundHead);
+    gradient_factor.PackRows(block.GetFirstToken(), block.Slice(gradient));
+    result.values.SetRows(block.GetFirstToken(),
+                          output_.ComputeInputGradient(block.Slice(gradient), pool), RoundHead);
     const MatrixView<const Bf16> output = block.Slice(activations.output.view());
     input_factor.PackRows(block.GetFirstToken(), output);
     for (size_t head = 0; head < head_count_; ++head) {

@@ -19,7 +19,7 @@ FeedForwardLayer::Activations FeedForwardLayer::RunForward(MatrixView<float> hid
                           {token_count, gate_.GetOutputSize()},
                           {token_count, up_.GetOutputSize()}};
   ForEachTokenBlock(token_count, pool, [&](TokenBlock block) {
-    const Matrix<Bf16> input = norm_.RunForward(block, hidden, activations.norm);
+    GainedRows input = norm_.RunForward(block, hidden, activations.norm);
     const MatrixView<Bf16> gate = block.Slice(activations.gate.view());
     const MatrixView<Bf16> up = block.Slice(activations.up.view());
     RoundToBf16(gate_.ComputeOutput(input, pool).view(), gate);
@@ -38,11 +38,10 @@ void FeedForwardLayer::RunBackward(Activations activations, MatrixView<float> gr
   PackedFactor& swiglu_factor = deferred.AddInputFactor(token_count, gate_.GetOutputSize());
   PackedFactor& down_factor = down_.DeferWeightGradient(swiglu_factor, deferred);
   ForEachTokenBlock(token_count, pool, [&](TokenBlock block) {
-    const Matrix<Bf16> rounded = RoundToBf16(block.Slice(gradient));
-    down_factor.PackRows(block.GetFirstToken(), rounded);
+    down_factor.PackRows(block.GetFirstToken(), block.Slice(gradient));
     const SwigluBackwardResult swiglu = BackpropagateSwiglu(
-        down_.ComputeInputGradient(rounded, pool).view(), block.Slice(activations.gate.view()),
-        block.Slice(activations.up.view()));
+        down_.ComputeInputGradient(block.Slice(gradient), pool).view(),
+        block.Slice(activations.gate.view()), block.Slice(activations.up.view()));
     swiglu_factor.PackRows(block.GetFirstToken(), swiglu.output);
     gate_factor.PackRows(block.GetFirstToken(), swiglu.gate_gradient);
     up_factor.PackRows(block.GetFirstToken(), swiglu.up_gradient);

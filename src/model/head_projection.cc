@@ -19,7 +19,7 @@ HeadProjection::Activations HeadProjection::AllocateActivations(size_t token_cou
   return activations;
 }
 
-Matrix<float> HeadProjection::RunForward(TokenBlock block, const Operand& input,
+Matrix<float> HeadProjection::RunForward(TokenBlock block, GainedRows& input,
                                          Activations& activations, ThreadPool& pool) const {
   Matrix<float> output = linear_.ComputeOutput(input, pool);
   if (norm_ && activations.norm) norm_->RunForward(block, output, *activations.norm);

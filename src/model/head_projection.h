@@ -31,7 +31,7 @@ class HeadProjection {
 
   Activations AllocateActivations(size_t token_count) const;
   // `input` and the result hold only the block's rows.
-  Matrix<float> RunForward(TokenBlock block, const Operand& input, Activations& activations,
+  Matrix<float> RunForward(TokenBlock block, GainedRows& input, Activations& activations,
                            ThreadPool& pool) const;
 
   // `input` is a factor in `deferred`.

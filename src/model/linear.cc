@@ -8,29 +8,39 @@
 namespace farpipe {
 namespace {
 
-Matrix<float> Multiply(const Operand& left, const PackedFactor& right, ThreadPool& pool) {
+template <typename Left>
+Matrix<float> Multiply(Left& left, const PackedFactor& right, ThreadPool& pool) {
   Matrix<float> product(left.GetRowCount(), right.GetColumnCount());
   right.MultiplyFromLeft(left, product.view(), pool);
   return product;
 }
 
+LeftQuantization DescribeInput(const ModuleParameters& parameters) {
+  LeftQuantization input;
+  for (const MatrixView<const float>& weight : parameters.weights_of_input) {
+    input.shared_factors.push_back(Transpose(weight));
+  }
+  return input;
+}
+
 }  // namespace
 
 Linear::Linear(const StageShape& shape, const ModuleParameters& parameters, ThreadPool& pool,
-               OutputGradientKind kind)
+               RowRounding output_gradient_rounding)
     : format_(shape.number_format),
       tensor_index_(parameters.weight.tensor_index),
-      forward_weight_(format_, Transpose(parameters.weight.values), pool) {
+      forward_weight_(format_, Transpose(parameters.weight.values), pool,
+                      DescribeInput(parameters)) {
   if (!shape.is_forward_only) {
-    backward_weight_ = {kind == OutputGradientKind::kLogits ? NumberFormat::kBf16 : format_,
-                        parameters.weight.values, pool};
+    backward_weight_ = {
+        format_, parameters.weight.values, pool, {.rounding = output_gradient_rounding}};
   }
   if (!parameters.bias) return;
   bias_tensor_index_ = parameters.bias->tensor_index;
   bias_.assign(parameters.bias->values.data, parameters.bias->values.GetRow(1));
 }
 
-Matrix<float> Linear::ComputeOutput(const Operand& input, ThreadPool& pool) const {
+Matrix<float> Linear::ComputeOutput(GainedRows& input, ThreadPool& pool) const {
   Matrix<float> output = Multiply(input, forward_weight_, pool);
   AddBias(output.view());
   return output;

@@ -8,21 +8,17 @@
 
 namespace farpipe {
 
-// A row of logit gradients has one large value and many tiny ones of one sign. int8 rounds those to
-// zero, which biases the input gradient, so that product takes bf16 (journal/int8-products.md).
-enum class OutputGradientKind { kDense, kLogits };
-
 // output = input * transpose(weight) + bias, with the weight [outputs, inputs] packed for both
 // directions. The bias is optional. This class owns the number format of its three products.
 class Linear {
  public:
   Linear(const StageShape& shape, const ModuleParameters& parameters, ThreadPool& pool,
-         OutputGradientKind kind = OutputGradientKind::kDense);
+         RowRounding output_gradient_rounding = RowRounding::kNearest);
 
   size_t tensor_index() const { return tensor_index_; }
   size_t GetOutputSize() const { return forward_weight_.GetColumnCount(); }
 
-  Matrix<float> ComputeOutput(const Operand& input, ThreadPool& pool) const;
+  Matrix<float> ComputeOutput(GainedRows& input, ThreadPool& pool) const;
   void AddOutput(const Operand& input, MatrixView<float> sum, ThreadPool& pool) const;
 
   Matrix<float> ComputeInputGradient(const Operand& output_gradient, ThreadPool& pool) const;

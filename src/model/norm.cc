@@ -9,12 +9,12 @@ Norm::Norm(const ModuleParameters& parameters, double epsilon)
       gain_(parameters.weight.values.data, parameters.weight.values.GetRow(1)),
       epsilon_(static_cast<float>(epsilon)) {}
 
-Matrix<Bf16> Norm::RunForward(TokenBlock block, MatrixView<const float> hidden,
-                              Activations& activations) const {
+GainedRows Norm::RunForward(TokenBlock block, MatrixView<const float> hidden,
+                            Activations& activations) const {
   const MatrixView<Bf16> normalized = block.Slice(activations.normalized.view());
   NormalizeRows(block.Slice(hidden), epsilon_, normalized,
                 activations.inverse_rms.span().subspan(block.GetFirstToken()));
-  return ApplyGain(normalized, gain_);
+  return {normalized, gain_};
 }
 
 Norm::Deferred Norm::DeferWeightGradient(size_t token_count, DeferredGradients& deferred) const {
@@ -26,7 +26,7 @@ void Norm::RunBackward(TokenBlock block, MatrixView<const float> output_gradient
                        const Activations& activations, const Deferred& deferred,
                        MatrixView<float> gradient) const {
   const MatrixView<const Bf16> normalized = block.Slice(activations.normalized.view());
-  deferred.output.PackRows(block.GetFirstToken(), ApplyGain(normalized, gain_));
+  deferred.output.PackRows(block.GetFirstToken(), {normalized, gain_});
   BackpropagateRmsNorm(output_gradient, normalized,
                        activations.inverse_rms.span().subspan(block.GetFirstToken()), gain_,
                        block.Slice(gradient), deferred.gain_gradients.GetRowSpan(block.index));

@@ -27,9 +27,9 @@ class Norm {
 
   Norm(const ModuleParameters& parameters, double epsilon);
 
-  // Returns the block's output.
-  Matrix<Bf16> RunForward(TokenBlock block, MatrixView<const float> hidden,
-                          Activations& activations) const;
+  // Returns the block's output, which refers to `activations`.
+  GainedRows RunForward(TokenBlock block, MatrixView<const float> hidden,
+                        Activations& activations) const;
 
   Deferred DeferWeightGradient(size_t token_count, DeferredGradients& deferred) const;
   // `output_gradient` holds only the block's rows. Adds the input's gradient to `gradient`.

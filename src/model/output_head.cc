@@ -7,9 +7,11 @@
 
 namespace farpipe {
 
+// A row of logit gradients has one large value and many tiny ones of one sign. Rounding those to
+// zero would bias the input gradient (journal/int8-products.md).
 OutputHead::OutputHead(const StageShape& shape, const StageParameters& parameters, ThreadPool& pool)
     : norm_(parameters.GetModule(Module::kFinalNorm), shape.norm_epsilon),
-      projection_(shape, parameters.GetModule(Module::kHead), pool, OutputGradientKind::kLogits),
+      projection_(shape, parameters.GetModule(Module::kHead), pool, RowRounding::kDithered),
       z_loss_(shape.z_loss) {}
 
 double OutputHead::RunForward(MatrixView<const float> hidden, std::span<const uint32_t> targets,
@@ -22,8 +24,8 @@ double OutputHead::RunForward(MatrixView<const float> hidden, std::span<const ui
   }
   std::vector<double> losses(token_count);
   ForEachTokenBlock(token_count, pool, [&](TokenBlock block) {
-    Matrix<float> logits =
-        projection_.ComputeOutput(norm_.RunForward(block, hidden, kept.norm), pool);
+    GainedRows input = norm_.RunForward(block, hidden, kept.norm);
+    Matrix<float> logits = projection_.ComputeOutput(input, pool);
     Matrix<Bf16> gradient(logits.row_count(), logits.column_count());
     for (size_t row = 0; row < logits.row_count(); ++row) {
       const size_t token = block.GetFirstToken() + row;
@@ -58,7 +60,7 @@ void OutputHead::ComputeLogits(MatrixView<const float> hidden, MatrixView<float>
                                ThreadPool& pool) const {
   Norm::Activations norm(hidden.row_count, hidden.column_count);
   ForEachTokenBlock(hidden.row_count, pool, [&](TokenBlock block) {
-    const Matrix<Bf16> input = norm_.RunForward(block, hidden, norm);
+    GainedRows input = norm_.RunForward(block, hidden, norm);
     CopyMatrix<float>(projection_.ComputeOutput(input, pool).view(), block.Slice(logits));
   });
 }

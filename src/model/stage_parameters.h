@@ -4,6 +4,7 @@
 #include <optional>
 #include <span>
 #include <utility>
+#include <vector>
 
 #include "kernels/matrix.h"
 #include "model/shape.h"
@@ -18,6 +19,8 @@ struct ParameterView {
 struct ModuleParameters {
   ParameterView weight;
   std::optional<ParameterView> bias;
+  // Of all modules that read the same input, if there are several.
+  std::vector<MatrixView<const float>> weights_of_input;
 };
 
 // A stage's parameters by module. Refers to the values without copying them.
