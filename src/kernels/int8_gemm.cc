@@ -9,8 +9,8 @@
 namespace farpipe {
 namespace {
 
-// This many words of each left row stay in L2 while the panels of the right factor stream past.
-constexpr size_t kChunkDepth = 512;
+// This many blocks of each left row stay in L2 while the panels of the right factor stream past.
+constexpr size_t kChunkBlockCount = 4;
 
 size_t CountScalesPerPanel(size_t row_count, size_t block_size) {
   return DivideRoundingUp(row_count, block_size) * kPanelWidth;
@@ -33,8 +33,8 @@ void MultiplyBlock(std::span<const LeftRows> left, size_t row_stride, const Int8
                    size_t first_column, MatrixView<float> output, OutputMode mode) {
   const size_t depth = ComputeInt8Depth(right.row_count());
   const size_t block_depth = right.block_size() / kWordBytes;
-  const size_t chunk_depth =
-      RoundUp(DivideRoundingUp(depth, DivideRoundingUp(depth, kChunkDepth)), block_depth);
+  const size_t chunk_count = DivideRoundingUp(depth, kChunkBlockCount * block_depth);
+  const size_t chunk_depth = RoundUp(DivideRoundingUp(depth, chunk_count), block_depth);
   for (size_t first = 0; first < depth; first += chunk_depth) {
     const size_t next_first = first + chunk_depth < depth ? first + chunk_depth : 0;
     for (size_t offset = 0; offset < output.column_count; offset += kPanelWidth) {

@@ -13,6 +13,8 @@ HWY_BEFORE_NAMESPACE();
 namespace farpipe::HWY_NAMESPACE {
 namespace {
 
+constexpr size_t kPrefetchRowCount = 8;
+
 using BlockFactors = std::array<float, kMaxInt8BlockSize>;
 
 // Returns what a block of `size` elements is multiplied by before the Walsh-Hadamard transform.
@@ -62,37 +64,36 @@ HWY_INLINE void DitherGroup(float* values, FloatVector multiplier, const float* 
   }
 }
 
-// Takes kLaneCount rows at a time, whose scales then come from one vector operation.
+// Each row is rounded after the rotation of the next, which hides the latency of its scale.
 template <typename T>
 void QuantizeRowsOf(MatrixView<const T> source, const float* balance, MatrixView<uint32_t> words,
                     float* scales, RowRounding rounding) {
   const size_t size = RoundUp(source.column_count, kGroupSize);
   alignas(64) const BlockFactors factors = ComputeBlockFactors(balance, size);
-  alignas(64) std::array<float, kLaneCount * kMaxInt8BlockSize> rotated;
-  alignas(64) std::array<int32_t, kLaneCount * kLaneCount> maxima{};
-  alignas(64) std::array<float, kLaneCount> multipliers;
-  for (size_t first = 0; first < source.row_count; first += kLaneCount) {
-    const size_t row_count = std::min(kLaneCount, source.row_count - first);
-    for (size_t row = 0; row < row_count; ++row) {
-      hn::Store(RotateRow(source.GetRow(first + row), source.column_count, factors,
-                          2 * kLaneCount * source.stride, &rotated[row * size]),
-                kInt32Tag, &maxima[row * kLaneCount]);
-    }
-    const Quantization quantization = ChooseQuantization(FindRowMaxima(maxima.data()));
-    StoreFloats(quantization.scale, scales + first, row_count);
-    StoreFloats(quantization.multiplier, multipliers.data());
-    for (size_t row = 0; row < row_count; ++row) {
-      FloatVector multiplier = Broadcast(multipliers[row]);
-      if (rounding == RowRounding::kDithered) {
-        for (size_t i = 0; i < size; i += kGroupSize) {
-          DitherGroup(&rotated[row * size + i], multiplier, &kDither[first + row + i]);
-        }
-        multiplier = Broadcast(1);
-      }
+  alignas(64) std::array<std::array<float, kMaxInt8BlockSize>, 2> rotated;
+  const auto rotate_row = [&](size_t row) HWY_ATTR {
+    const Quantization quantization = ChooseQuantization(hn::MaxOfLanes(
+        kInt32Tag, RotateRow(source.GetRow(row), source.column_count, factors,
+                             kPrefetchRowCount * source.stride, rotated[row % 2].data())));
+    scales[row] = hn::GetLane(quantization.scale);
+    return quantization.multiplier;
+  };
+  FloatVector next_multiplier = hn::Zero(kFloatTag);
+  for (size_t end = 0; end <= source.row_count; ++end) {
+    FloatVector multiplier = next_multiplier;
+    if (end < source.row_count) next_multiplier = rotate_row(end);
+    if (end == 0) continue;
+    const size_t row = end - 1;
+    float* const values = rotated[row % 2].data();
+    if (rounding == RowRounding::kDithered) {
       for (size_t i = 0; i < size; i += kGroupSize) {
-        QuantizeGroup(&rotated[row * size + i], multiplier, kLeftByteBias,
-                      &words(first + row, i / kWordBytes));
+        DitherGroup(values + i, multiplier, &kDither[row + i]);
       }
+      multiplier = Broadcast(1);
+    }
+    uint32_t* const row_words = words.GetRow(row);
+    for (size_t i = 0; i < size; i += kGroupSize) {
+      QuantizeGroup(values + i, multiplier, kLeftByteBias, row_words + i / kWordBytes);
     }
   }
 }
