@@ -68,7 +68,7 @@ void RunStep(TestBoundary& boundary, MinimumTimer& timer) {
 }
 
 void ReportQuantizer(const PipelineShape& shape, const BoundarySettings& settings) {
-  TestBoundary boundary(shape, {.defaults = settings});
+  TestBoundary boundary(shape, {.defaults = settings, .projector_row_interval = 8});
   MinimumTimer timer;
   for (int i = 0; i < kStepCount; ++i) RunStep(boundary, timer);
   const BoundaryLayout& layout = boundary.codec.layout();

@@ -15,7 +15,8 @@ Direction::Direction(const PipelineShape& shape, const BoundaryLayout& layout, b
       {.row_count = static_cast<size_t>(shape.GetRowCount()),
        .column_count = static_cast<size_t>(layout.IsCompressed() ? layout.rank : shape.hidden_size),
        .bits = direction.bits,
-       .is_gradient = is_gradient});
+       .is_gradient = is_gradient,
+       .diffuses_errors = is_gradient && layout.diffuses_errors});
   if (!layout.IsCompressed()) return;
 
   const auto add_term = [&](const std::string& name, size_t row_count, size_t column_count) {

@@ -23,6 +23,7 @@ struct QuantizerShape {
   // Gradients are reconstructed without shrinkage: <decoded, original> = <original, original>.
   // Activations are reconstructed for the least squared error.
   bool is_gradient = false;
+  bool diffuses_errors = false;  // For gradients: see RowPredictor::DiffuseErrors.
 };
 
 // Chooses the factor `scale` for the reconstruction of `row`, and replaces the reconstruction by
@@ -40,7 +41,7 @@ struct QuantizerInputs {
   ConstMatrixView<float> codebook;
   Step step;  // Selects the slice of the codebook that the statistics cover.
   RandomStream random{0};
-  std::vector<int32_t> row_tokens;  // For activations.
+  std::vector<int32_t> row_tokens;  // For activations, and to encode with error diffusion.
 };
 
 struct QuantizationResult {

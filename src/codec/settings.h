@@ -31,6 +31,12 @@ struct CompressionSettings {
   // Weights the activations' axes by the loss's sensitivity in a `transform` code, and projects in
   // bf16. False is the code of release 0.1.0, whose runs keep it (journal/codec-standard-model.md).
   bool weighted_axes = true;
+  // A `transform` code subtracts each gradient row's rounding error from rows with similar tokens,
+  // so that the errors partly cancel in the weights' gradients. On by default for a standard model;
+  // a subspace has too little rounding error to gain from it (journal/codec-error-diffusion.md).
+  bool error_diffusion = false;
+  // The projector learns from one row in this many, which saves that share of two products.
+  int projector_row_interval = 1;
   // For this many steps a subspace's projector follows the activations' principal axes, and only
   // then the gradient of the loss.
   int calibration_steps = 0;
@@ -41,8 +47,9 @@ struct CompressionSettings {
   // Ablations (journal/codec-recipe.md): false removes the anchors, or keeps the initial projector.
   bool anchors = true;
   bool learn_projector = true;
-  FARPIPE_FIELDS(defaults, boundaries, standard_model, weighted_axes, calibration_steps,
-                 anchor_rank, anchor_learning_rate, projector_step, anchors, learn_projector)
+  FARPIPE_FIELDS(defaults, boundaries, standard_model, weighted_axes, error_diffusion,
+                 projector_row_interval, calibration_steps, anchor_rank, anchor_learning_rate,
+                 projector_step, anchors, learn_projector)
 };
 
 }  // namespace farpipe

@@ -51,6 +51,17 @@ void SetDefaultMethod(RunDefinition& definition) {
       !DescribesSubspace(compression);
 }
 
+void SetDefaultErrorDiffusion(RunDefinition& definition) {
+  definition.compression.error_diffusion = definition.compression.standard_model;
+}
+
+void SetDefaultProjectorRowInterval(RunDefinition& definition) {
+  constexpr int64_t kMinSampleRowCount = 16384;
+  constexpr int64_t kMaxInterval = 8;
+  definition.compression.projector_row_interval = static_cast<int>(
+      std::clamp<int64_t>(definition.GetTokensPerStep() / kMinSampleRowCount, 1, kMaxInterval));
+}
+
 void SetDefaultCalibrationSteps(RunDefinition& definition) {
   constexpr int kCalibrationStepCount = 20;
   const StartingPoint& start = definition.starting_point;

@@ -12,6 +12,10 @@ namespace farpipe {
 bool SuitsSubspaceMethod(const RunDefinition& definition);
 // Other runs get a standard model, unless their settings describe a subspace.
 void SetDefaultMethod(RunDefinition& definition);
+// A standard model has about 2 bits per value, at which the gradients' rounding costs loss.
+void SetDefaultErrorDiffusion(RunDefinition& definition);
+// A projector needs only a sample of a large step's rows.
+void SetDefaultProjectorRowInterval(RunDefinition& definition);
 // Only trained weights have principal axes for a projector to find.
 void SetDefaultCalibrationSteps(RunDefinition& definition);
 // Narrows the anchor tables of a large vocabulary, so that their size does not grow with it.
