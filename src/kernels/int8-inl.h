@@ -73,18 +73,34 @@ HWY_INLINE FloatVector CombineLanes(FloatVector values, FloatVector swapped) {
   return hn::MulAdd(values, LoadFloats(kSigns.data()), swapped);
 }
 
-HWY_INLINE void TransformGroup(Group& group) {
-  FARPIPE_UNROLL
-  for (FloatVector& values : group) {
-    values = CombineLanes<0>(values, hn::Shuffle2301(values));
-    values = CombineLanes<1>(values, hn::Shuffle1032(values));
-    values = CombineLanes<2>(values, hn::SwapAdjacentBlocks(values));
+// Goes level by level, because the CPU's scheduler cannot hold the dependency chains of many
+// vectors.
+template <size_t kCount>
+HWY_INLINE void TransformGroups(std::array<Group, kCount>& groups) {
+  const auto update_vectors = [&](const auto& combine) HWY_ATTR {
+    FARPIPE_UNROLL
+    for (Group& group : groups) {
+      FARPIPE_UNROLL
+      for (FloatVector& values : group) values = combine(values);
+    }
+  };
+  update_vectors([](FloatVector x) HWY_ATTR { return CombineLanes<0>(x, hn::Shuffle2301(x)); });
+  update_vectors([](FloatVector x) HWY_ATTR { return CombineLanes<1>(x, hn::Shuffle1032(x)); });
+  update_vectors([](FloatVector x)
+                     HWY_ATTR { return CombineLanes<2>(x, hn::SwapAdjacentBlocks(x)); });
 #if HWY_TARGET != HWY_AVX2
-    values =
-        CombineLanes<3>(values, {_mm512_maskz_shuffle_f32x4(0xffff, values.raw, values.raw, 0x4e)});
+  update_vectors([](FloatVector x) HWY_ATTR {
+    return CombineLanes<3>(x, {_mm512_maskz_shuffle_f32x4(0xffff, x.raw, x.raw, 0x4e)});
+  });
 #endif
-  }
-  TransformAcrossVectors(group);
+  FARPIPE_UNROLL
+  for (Group& group : groups) TransformAcrossVectors(group);
+}
+
+HWY_INLINE void TransformGroup(Group& group) {
+  std::array<Group, 1> groups = {group};
+  TransformGroups(groups);
+  group = groups[0];
 }
 
 HWY_INLINE void MultiplyGroup(Group& group, const float* factors = kRotationFactors.data()) {

@@ -3,6 +3,7 @@
 
 #include "base/error.h"
 #include "kernels/int8_panel.h"
+#include "kernels/prefetch.h"
 
 #define HWY_TARGET_INCLUDE "kernels/int8_quantize.cc"
 #include "kernels/simd.h"
@@ -27,20 +28,52 @@ BlockFactors ComputeBlockFactors(const float* balance, size_t size) {
   return factors;
 }
 
+// Rotates kCount groups, of which the last has `last_size` elements, and returns the largest
+// magnitude in each lane.
+template <size_t kCount, typename T>
+HWY_INLINE Int32Vector RotateGroups(const T* source, size_t last_size, const float* factors,
+                                    float* rotated) {
+  std::array<Group, kCount> groups;
+  FARPIPE_UNROLL
+  for (size_t i = 0; i < kCount; ++i) {
+    groups[i] = LoadGroup(source + i * kGroupSize, i + 1 < kCount ? kGroupSize : last_size);
+  }
+  FARPIPE_UNROLL
+  for (size_t i = 0; i < kCount; ++i) MultiplyGroup(groups[i], factors + i * kGroupSize);
+  TransformGroups(groups);
+  std::array<Int32Vector, kCount> maxima;
+  FARPIPE_UNROLL
+  for (size_t i = 0; i < kCount; ++i) {
+    StoreGroup(groups[i], rotated + i * kGroupSize);
+    FARPIPE_UNROLL
+    for (size_t v = 0; v < kGroupVectorCount; ++v) {
+      const Int32Vector magnitudes = GetMagnitudeBits(groups[i][v]);
+      maxima[i] = v == 0 ? magnitudes : hn::Max(maxima[i], magnitudes);
+    }
+    if (i > 0) maxima[i] = hn::Max(maxima[i], maxima[i - 1]);
+  }
+  return maxima.back();
+}
+
 // Returns the largest magnitude in each lane. The row `prefetch_offset` elements later is
 // prefetched: the passes over `rotated` interrupt the stream too often for the hardware to do it.
 template <typename T>
 HWY_INLINE Int32Vector RotateRow(const T* source, size_t size, const BlockFactors& factors,
                                  size_t prefetch_offset, float* rotated) {
+  constexpr size_t kGroupCount = HWY_TARGET == HWY_AVX2 ? 1 : 4;  // As many as the registers hold.
+  constexpr size_t kStep = kGroupCount * kGroupSize;
   Int32Vector maximum = hn::Zero(kInt32Tag);
-  for (size_t i = 0; i < size; i += kGroupSize) {
-    const char* const later = reinterpret_cast<const char*>(source + prefetch_offset + i);
+  size_t i = 0;
+  for (; i + kStep <= size; i += kStep) {
     FARPIPE_UNROLL
-    for (size_t line = 0; line < sizeof(T); ++line) __builtin_prefetch(later + line * 64, 0, 2);
-    const Group group = LoadRotatedGroup(source + i, size - i, &factors[i]);
-    StoreGroup(group, rotated + i);
-    FARPIPE_UNROLL
-    for (const FloatVector& values : group) maximum = hn::Max(maximum, GetMagnitudeBits(values));
+    for (size_t j = 0; j < kStep; j += kCacheLineBytes / sizeof(T)) {
+      __builtin_prefetch(source + prefetch_offset + i + j, 0, 2);
+    }
+    maximum = hn::Max(maximum,
+                      RotateGroups<kGroupCount>(source + i, kGroupSize, &factors[i], rotated + i));
+  }
+  for (; i < size; i += kGroupSize) {
+    maximum = hn::Max(maximum, RotateGroups<1>(source + i, size - i, &factors[i], rotated + i));
   }
   return maximum;
 }
