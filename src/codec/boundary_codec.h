@@ -16,6 +16,7 @@
 #include "codec/errors.h"
 #include "codec/layout.h"
 #include "kernels/matrix.h"
+#include "kernels/number_format.h"
 #include "kernels/thread_pool.h"
 
 namespace farpipe {
@@ -69,8 +70,9 @@ struct DecodedActivations {
 // throw RefusalError before they modify anything; encoders throw NonFiniteError.
 class BoundaryCodec {
  public:
+  // With kInt8, a subspace with axis weights projects and expands its gradients in int8.
   BoundaryCodec(const PipelineShape& shape, const BoundaryLayout& layout, Digest run_id,
-                Stage boundary, uint64_t seed);
+                Stage boundary, uint64_t seed, NumberFormat model_format = NumberFormat::kBf16);
 
   const BoundaryLayout& layout() const;
 

@@ -6,6 +6,7 @@
 #include "codec/direction.h"
 #include "codec/envelope.h"
 #include "codec/layout.h"
+#include "kernels/number_format.h"
 
 namespace farpipe {
 
@@ -27,6 +28,7 @@ struct CodecContext {
   Digest run_id;
   Stage boundary;
   uint64_t seed = 0;
+  NumberFormat model_format = NumberFormat::kBf16;
   std::array<Direction, 2> directions = {Direction(shape, layout, false),
                                          Direction(shape, layout, true)};
 

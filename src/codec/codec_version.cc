@@ -90,16 +90,34 @@ Matrix<float> CodecVersion::ComputeDecoder(DirectionIndex direction, ThreadPool&
   return ComputeWeightedBasis(direction, Weighting::kUndo, pool);
 }
 
+void CodecVersion::ProjectRows(DirectionIndex direction, const Operand& rows,
+                               MatrixView<float> output, ThreadPool& pool) const {
+  projections_.at(direction).MultiplyFromLeft(rows, output, pool);
+}
+
+void CodecVersion::ExpandRows(DirectionIndex direction, const Operand& rows,
+                              MatrixView<float> output, ThreadPool& pool) const {
+  expansions_.at(sensitivities_.empty() ? kForward : direction)
+      .MultiplyFromLeft(rows, output, pool);
+}
+
 void CodecVersion::PackFactors(const CodecContext& context, ThreadPool& pool) {
   // Axis weights come only with quantizers whose noise is far above the rounding to bf16.
   const bool is_weighted = !sensitivities_.empty();
   const Precision precision = is_weighted ? Precision::kBf16 : Precision::kFp32;
+  const bool has_int8_gradients =
+      is_weighted && context.layout.IsSubspace() && context.model_format == NumberFormat::kInt8;
+  const auto pack_factor = [&](DirectionIndex direction, const Operand& source) {
+    return direction == kBackward && has_int8_gradients
+               ? PackedFactor(NumberFormat::kInt8, source, pool)
+               : PackedFactor(PackedMatrix(source, pool, precision));
+  };
   const Matrix<float> encoder = ComputeEncoder(kForward, pool);
-  projections_[kForward] = PackedMatrix(encoder, pool, precision);
-  projections_[kBackward] = PackedMatrix(ComputeEncoder(kBackward, pool), pool, precision);
-  expansions_[kForward] = PackedMatrix(Transpose(ComputeDecoder(kForward, pool)), pool, precision);
+  projections_[kForward] = pack_factor(kForward, encoder);
+  projections_[kBackward] = pack_factor(kBackward, ComputeEncoder(kBackward, pool));
+  expansions_[kForward] = pack_factor(kForward, Transpose(ComputeDecoder(kForward, pool)));
   if (is_weighted) {
-    expansions_[kBackward] = PackedMatrix(Transpose(encoder), pool, precision);
+    expansions_[kBackward] = pack_factor(kBackward, Transpose(encoder));
     const Matrix<float> rotation = WeightAxes(rotation_, sensitivities_, Weighting::kUndo);
     gradient_rotation_ = PackedMatrix(Transpose(rotation), pool);
   } else if (context.HasBackwardRotation()) {

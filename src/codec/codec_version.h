@@ -8,7 +8,7 @@
 #include "codec/boundary_codec.h"
 #include "codec/codec_context.h"
 #include "codec/token_means.h"
-#include "kernels/gemm.h"
+#include "kernels/factor.h"
 #include "kernels/matrix.h"
 
 namespace farpipe {
@@ -31,14 +31,12 @@ class CodecVersion {
   // except for activations with axis weights.
   Matrix<float> ComputeEncoder(DirectionIndex direction, ThreadPool& pool) const;
   Matrix<float> ComputeDecoder(DirectionIndex direction, ThreadPool& pool) const;
-  // The factors of each message's products. A gradient is expanded from the forward coordinates, by
-  // the transpose of the forward projection.
-  const PackedMatrix& GetProjection(DirectionIndex direction) const {
-    return projections_.at(direction);
-  }
-  const PackedMatrix& GetExpansion(DirectionIndex direction) const {
-    return expansions_.at(sensitivities_.empty() ? kForward : direction);
-  }
+  // The products of each message. A gradient is expanded from the forward coordinates, by the
+  // transpose of the forward projection.
+  void ProjectRows(DirectionIndex direction, const Operand& rows, MatrixView<float> output,
+                   ThreadPool& pool) const;
+  void ExpandRows(DirectionIndex direction, const Operand& rows, MatrixView<float> output,
+                  ThreadPool& pool) const;
   // In bf16, from the backward to the forward coordinates, if the two differ.
   const PackedMatrix& gradient_rotation() const { return gradient_rotation_; }
   const std::optional<TokenMeans>& token_means() const { return token_means_; }
@@ -58,8 +56,8 @@ class CodecVersion {
   std::array<Matrix<float>, 2> bases_;
   Matrix<float> rotation_;  // bases_[kBackward] = bases_[kForward] rotation_, if the two differ.
   std::vector<float> sensitivities_;  // Of the backward axes; empty without axis weights.
-  std::array<PackedMatrix, 2> projections_;
-  std::array<PackedMatrix, 2> expansions_;
+  std::array<PackedFactor, 2> projections_;
+  std::array<PackedFactor, 2> expansions_;
   PackedMatrix gradient_rotation_;
   std::array<Matrix<float>, 2> codebooks_;
   std::optional<TokenMeans> token_means_;

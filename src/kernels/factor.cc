@@ -64,7 +64,9 @@ void PackedFactor::MultiplyFromLeft(const Operand& left, MatrixView<float> outpu
   if (const auto* panels = std::get_if<Int8Panels>(&matrix_)) {
     MultiplyInt8(left, *panels, output, pool, mode);
   } else {
-    MultiplyBf16(left, std::get<PackedMatrix>(matrix_), output, pool, mode);
+    const auto& matrix = std::get<PackedMatrix>(matrix_);
+    matrix.precision() == Precision::kFp32 ? MultiplyFp32(left, matrix, output, pool, mode)
+                                           : MultiplyBf16(left, matrix, output, pool, mode);
   }
 }
 

@@ -4,6 +4,7 @@
 // class does not depend on the format.
 
 #include <optional>
+#include <utility>
 #include <variant>
 
 #include "kernels/gemm.h"
@@ -37,7 +38,9 @@ class GainedRows {
 class PackedFactor {
  public:
   PackedFactor() = default;
-  // A right-hand factor for MultiplyFromLeft, of fp32 values.
+  // A right-hand factor for MultiplyFromLeft, in either Precision.
+  explicit PackedFactor(PackedMatrix matrix) : matrix_(std::move(matrix)) {}
+  // The same, from fp32 values.
   PackedFactor(NumberFormat format, const Operand& source, ThreadPool& pool,
                const LeftQuantization& left = {});
   // A factor of MultiplyTransposedRows. It is uninitialized until PackRows has covered every row,

@@ -56,6 +56,18 @@ TEST_F(BoundaryCodecTest, RefusesEveryDamagedOrTruncatedMessage) {
   }
 }
 
+TEST(BoundaryFormatTest, Int8RoundsOnlyTheGradients) {
+  const auto run_microbatch = [](NumberFormat format) {
+    TestBoundary boundary(kShape, CreateSettings("transform", 6), 1, format);
+    return boundary.RunMicrobatch(boundary.DrawActivations(), boundary.DrawGradient());
+  };
+  const Exchange expected = run_microbatch(NumberFormat::kBf16);
+  const Exchange actual = run_microbatch(NumberFormat::kInt8);
+  EXPECT_TRUE(std::ranges::equal(actual.decoded.hidden.span(), expected.decoded.hidden.span()));
+  EXPECT_FALSE(std::ranges::equal(actual.gradient.span(), expected.gradient.span()));
+  EXPECT_LT(ComputeRelativeError(actual.gradient, expected.gradient), 0.05 * 0.05);
+}
+
 TEST_F(BoundaryCodecTest, RefusesAnotherVersionOfTheSameStep) {
   TestBoundary diverged(kShape, CreateSettings("transform", 4));
   diverged.RunSteps(3, 0.02);

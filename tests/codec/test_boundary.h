@@ -59,10 +59,11 @@ struct TestBoundary {
   static constexpr Digest kRunId{1, 2};
 
   TestBoundary(const PipelineShape& pipeline_shape, const CompressionSettings& settings,
-               int thread_count = 1)
+               int thread_count = 1, NumberFormat model_format = NumberFormat::kBf16)
       : shape(pipeline_shape),
         pool(thread_count),
-        codec(shape, ResolveCompression(settings, shape).boundaries.at(0), kRunId, Stage(0), 7),
+        codec(shape, ResolveCompression(settings, shape).boundaries.at(0), kRunId, Stage(0), 7,
+              model_format),
         state(codec.CreateInitialState(pool)),
         feedback(codec.EncodeFeedback(Step(0), {})) {
     const RandomStream random{3};
