@@ -58,6 +58,9 @@ void AddWorkerCommand(CLI::App& app) {
       ->check(CLI::Range(size_t{1}, size_t{1} << 30));
   command.add_option("--site", options->site, "Shared by the workers of one fast network")
       ->required();
+  command.add_option(
+      "--machine", options->machine,
+      "Shared by the workers of one physical machine; default: its kernel's boot ID");
   command.add_option("--state-dir", options->state_directory, "Holds checkpoints and logs")
       ->type_name("DIR")
       ->required();

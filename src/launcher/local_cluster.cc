@@ -94,6 +94,7 @@ std::vector<std::string> LocalCluster::BuildCommandLine(const LocalWorker& worke
       fmt::format("--memory-mib={}",
                   std::max<size_t>((GetMemorySizeBytes() >> 20) / workers_.size(), 1)),
       "--site=" + config.site,
+      "--machine=" + config.name,  // Each worker emulates one.
       "--state-dir=" + worker.directory().string(),
       "--secret-file=" + output_.GetSecretPath().string(),
       fmt::format("--threads={}", config.threads),

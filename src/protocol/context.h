@@ -6,6 +6,7 @@
 #include <set>
 #include <string>
 #include <utility>
+#include <vector>
 
 #include "config/run_definition.h"
 #include "protocol/host.h"
@@ -40,6 +41,8 @@ struct Context {
   bool has_completion = false;  // A job has completed since the last reconciliation.
   // Set by any state machine that finds that the run cannot continue correctly.
   std::optional<std::string> run_failure;
+  // The steps and errors of the jobs that have refused an input since the last reconciliation.
+  std::vector<std::pair<Step, std::string>> refusals;
   bool is_final_step_mirrored = false;
   const RetentionPolicy retention = CreateRetentionPolicy(options.settings, *options.definition);
   std::map<Stage, StageCounters> stage_counters;

@@ -25,6 +25,8 @@ struct StageContext;
 using StatePtr = std::shared_ptr<const StageState>;
 
 const StateInfo& GetStateInfo(const StageState& state);
+// Hashes the integer total from which ApplyUpdate computed `state`. Zero for any other state.
+Digest GetTotalDigest(const StageState& state);
 // The canonical encoding, which is what a checkpoint stores. Does not copy.
 SharedBytes GetStateBytes(const StatePtr& state);
 // The codec version that the next stage needs for the messages of `step`, where `step` is one that

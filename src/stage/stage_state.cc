@@ -55,6 +55,8 @@ SharedBytes GetStateBytes(const StatePtr& state) {
 
 SharedBytes GetFeedbackBytes(const StatePtr& state) { return state->feedback; }
 
+Digest GetTotalDigest(const StageState& state) { return state.total_digest; }
+
 SharedBytes GetCodecBytes(const StatePtr& state, Step step) {
   FARPIPE_CHECK(state->codec_state != nullptr);
   return GetCodecBytes(*GetCodecVersion(*state->codec_state, step));

@@ -34,6 +34,7 @@ class StageState {
   SharedBytes parent_run_bytes;
   CodecStatePtr codec_state;  // Null on the last stage.
   SharedBytes feedback;       // Empty on the first stage.
+  Digest total_digest;        // See GetTotalDigest.
   std::shared_ptr<ModelCache> model_cache = std::make_shared<ModelCache>();
   // For Slot::kPreviousWeights. Shared with the parent state, which has the same values.
   std::shared_ptr<ModelCache> previous_model_cache = std::make_shared<ModelCache>();

@@ -179,7 +179,8 @@ StatePtr StageEngine::ApplyUpdate(const StatePtr& parent, std::span<const Shared
   // The parent stays until its successor commits, but only a repeated task needs these weights.
   (definition.training.update_delay > 0 ? parent->previous_model_cache : parent->model_cache)
       ->Release();
-  StepTotal total(layout, encoded.ConvertToFloats(pool));
+  Digest total_digest;
+  StepTotal total(layout, encoded.ConvertToFloats(pool, &total_digest));
   const double schedule_factor =
       ComputeScheduleFactor(definition.optimizer, step, definition.training.steps);
 
@@ -207,6 +208,7 @@ StatePtr StageEngine::ApplyUpdate(const StatePtr& parent, std::span<const Shared
        .output_boundary_digest = scalars.output_boundary_digest,
        .loss = ComputeMeanLoss(scalars.loss, definition.training.microbatches),
        .metrics = std::move(metrics)});
+  state->total_digest = total_digest;
   if (definition.training.update_delay > 0) state->previous_model_cache = parent->model_cache;
   return state;
 }

@@ -129,11 +129,17 @@ SharedBytes EncodedTotal::Encode(bool compact, ThreadPool& pool) const {
       pool);
 }
 
-Buffer<float> EncodedTotal::ConvertToFloats(ThreadPool& pool) const {
+Buffer<float> EncodedTotal::ConvertToFloats(ThreadPool& pool, Digest* digest) const {
   Buffer<float> values(layout_.GetValueCount());
+  std::vector<Digest> block_digests(layout_.GetBlockCount());
   pool.ParallelFor(layout_.GetBlockCount(), [&](size_t block) {
-    ConvertSums(DecodeBlock(block).span(), &values[layout_.GetBlockOffset(block)]);
+    Buffer<int64_t> sums = DecodeBlock(block);
+    if (digest != nullptr) block_digests[block] = ComputeDigest(AsBytes(sums.span()));
+    ConvertSums(sums.span(), &values[layout_.GetBlockOffset(block)]);
   });
+  if (digest != nullptr) {
+    *digest = ComputeDigest(AsBytes(std::span(block_digests))) + ComputeDigest(Serialize(scalars_));
+  }
   return values;
 }
 

@@ -33,8 +33,9 @@ class EncodedTotal {
   const ScalarSums& scalars() const { return scalars_; }
 
   SharedBytes Encode(bool compact, ThreadPool& pool) const;
-  // Returns all tensors, at the offsets of the layout.
-  Buffer<float> ConvertToFloats(ThreadPool& pool) const;
+  // Returns all tensors, at the offsets of the layout. `digest`, unless it is null, receives a hash
+  // of the total's integers, which does not depend on how they were grouped or encoded.
+  Buffer<float> ConvertToFloats(ThreadPool& pool, Digest* digest = nullptr) const;
 
  private:
   Buffer<int64_t> DecodeBlock(size_t block) const;

@@ -52,9 +52,14 @@ StoreContents Store::Open(size_t max_recent_commits, Step first_required_step) {
   const auto visit_record = [&](CommitRecord record) {
     if (!recent_commits.empty() && recent_commits.back().step + 1 != record.step) {
       recent_commits.clear();
+      contents.earlier_state_digests.clear();
     }
     recent_commits.push_back(std::move(record));
-    if (recent_commits.size() > max_recent_commits) recent_commits.pop_front();
+    if (recent_commits.size() <= max_recent_commits) return;
+    std::vector<Digest>& digests = contents.earlier_state_digests;
+    digests.insert(digests.end(), recent_commits.front().state_digests.begin(),
+                   recent_commits.front().state_digests.end());
+    recent_commits.pop_front();
   };
   const CommitLogScan scan = commit_log_.Scan(run_id_, visit_record, first_required_step);
   contents.recent_commits.assign(recent_commits.begin(), recent_commits.end());

@@ -19,6 +19,7 @@ namespace farpipe {
 struct StoreContents {
   std::vector<CheckpointHeader> checkpoints;  // Their states are not verified yet.
   std::vector<CommitRecord> recent_commits;   // The end of the commit log, in order.
+  std::vector<Digest> earlier_state_digests;  // Of the commits before them, by step and stage.
   Bytes metadata;                             // The last SaveMetadata, or empty.
   std::vector<std::string> damage_reports;    // One per file that failed verification.
 };

@@ -18,6 +18,7 @@ struct WorkerOptions {
   int stage = kNoHomeStage;
   size_t memory_mib = 0;  // 0 for all that the process may use.
   std::string site;
+  std::string machine;  // Empty for the kernel's boot ID.
   int thread_count = 1;
   std::filesystem::path state_directory;
   std::filesystem::path secret_file;

@@ -77,6 +77,15 @@ struct RuleCase {
   std::set<WorkerName> expected_faulty_workers;
 };
 
+Verdict JudgeFirstDispute(const StageEvidence& evidence) {
+  const std::optional<Dispute> dispute = FindFirstDispute(evidence);
+  return dispute ? JudgeDispute(evidence, dispute->step) : Verdict();
+}
+
+std::set<WorkerName> FindFaultyWorkers(const StageEvidence& evidence) {
+  return JudgeFirstDispute(evidence).faulty_workers;
+}
+
 void CheckCases(const std::vector<RuleCase>& cases) {
   for (const RuleCase& rule_case : cases) {
     SCOPED_TRACE(rule_case.name);
@@ -241,12 +250,119 @@ TEST(CommitRuleTest, ExcludesOnlyAWorkerThatIsOutvotedOnEqualInputs) {
        },
        kAgreement},
       {"a state from a total that was merged differently",
-       [](Facts& facts) { facts.AddStateOfC().info.metrics["gradient_norm"] = 1; }, kAgreement},
+       [](Facts& facts) { facts.AddStateOfC().authors["c"].total_digest = kOtherDigest; },
+       kAgreement},
+      {"a state with another gradient norm of the same total",
+       [](Facts& facts) { facts.AddStateOfC().info.metrics["gradient_norm"] = 1; },
+       kAgreement,
+       {"c"}},
       {"a state from other feedback",
        [](Facts& facts) { facts.AddStateOfC().authors["c"].feedback_digest = kOtherDigest; },
        kAgreement},
       {"a state from another parent",
        [](Facts& facts) { facts.AddStateOfC().info.parent_digest = kOtherDigest; }, kAgreement},
+  });
+}
+
+TEST(CommitRuleTest, CountsTheWorkersOfOneMachineOnce) {
+  const auto share_machine = [](Facts& facts) { facts.evidence.machines = {{"a", 7}, {"b", 7}}; };
+  const auto add_c = [&](Facts& facts) {
+    share_machine(facts);
+    facts.evidence.replicas.push_back({"c", kStep});
+  };
+  CheckCases({
+      {"another machine has a disk", share_machine, kSecondCopy},
+      {"another machine has a copy",
+       [&](Facts& facts) {
+         share_machine(facts);
+         facts.GetState().disk_holders["x"] = "west";
+       }},
+      {"the whole cluster is one machine",
+       [](Facts& facts) {
+         facts.evidence.machines = {{"a", 7}, {"b", 7}, {"x", 7}};
+       }},
+      {"another machine has a replica", add_c, kUpdateAudit},
+      {"it has repeated only the update",
+       [&](Facts& facts) {
+         add_c(facts);
+         facts.GetState().authors["c"] = facts.GetState().authors["a"];
+       },
+       kTaskAudit},
+      {"they do not outvote it",
+       [&](Facts& facts) {
+         add_c(facts);
+         facts.AddStateOfC();
+         facts.GetStep().results[kSampleOfB]["c"] = kWrongResult;
+       },
+       kAgreement},
+  });
+}
+
+TEST(CommitRuleTest, ASuspectNeedsAnotherMachine) {
+  CheckCases({
+      {"two suspects agree",
+       [](Facts& facts) {
+         facts.evidence.suspects = {"a", "b"};
+       }},
+      {"they share a machine",
+       [](Facts& facts) {
+         facts.evidence.suspects = {"b"};
+         facts.evidence.machines = {{"a", 7}, {"b", 7}, {"x", 7}};
+       },
+       kUpdateAudit},
+      {"the only replica",
+       [](Facts& facts) {
+         facts.ForgetB();
+         facts.evidence.suspects = {"a"};
+       },
+       kUpdateAudit},
+      {"ahead of a joiner",
+       [](Facts& facts) {
+         facts.AddJoiner(kStep - 8, {});
+         facts.evidence.suspects = {"a"};
+       },
+       kUpdateAudit},
+  });
+}
+
+TEST(CommitRuleTest, SuspectsTheWorkersThatDisagreeOnEqualInputs) {
+  const auto list_suspects = [](const std::function<void(Facts&)>& change) {
+    Facts facts;
+    change(facts);
+    return JudgeFirstDispute(facts.evidence).suspects;
+  };
+  const auto with_result_of_b = [&](const TaskResult& result) {
+    return list_suspects([&](Facts& facts) { facts.GetStep().results[kSampleOfB]["b"] = result; });
+  };
+  const auto with_total_of_lost_b = [&](const TaskResult& result) {
+    return list_suspects([&](Facts& facts) {
+      facts.ForgetB();
+      facts.GetState().authors["a"].total = CreateProvenance(result);
+    });
+  };
+  using testing::ElementsAre;
+  EXPECT_THAT(with_result_of_b(kWrongResult), ElementsAre("a", "b"));
+  EXPECT_THAT(with_result_of_b({kOtherDigest, kOtherDigest}), ElementsAre());
+  EXPECT_THAT(with_total_of_lost_b(kWrongResult), ElementsAre("a"));
+  EXPECT_THAT(with_total_of_lost_b({kOtherDigest, kOtherDigest}), ElementsAre());
+  EXPECT_THAT(list_suspects([](Facts& facts) { facts.AddStateOfC(); }), ElementsAre());
+  EXPECT_THAT(list_suspects([](Facts& facts) {
+                facts.AddStateOfC().authors["c"].total_digest = kOtherDigest;
+              }),
+              ElementsAre("c"));
+}
+
+TEST(CommitRuleTest, ASiteWithTheLastCommitHoldsTheNextAtAnyCommitInterval) {
+  const auto add_remote_replica = [](Facts& facts, Step state_step) {
+    facts.requirements.last_committed_step = kStep - 5;
+    facts.evidence.replicas.push_back({"x", state_step});
+  };
+  CheckCases({
+      {"it has the last commit", [&](Facts& facts) { add_remote_replica(facts, kStep - 5); },
+       kSecondSite},
+      {"it is catching up", [&](Facts& facts) { add_remote_replica(facts, kStep - 6); }},
+      {"it has taken too long", [](Facts& facts) { facts.evidence.is_second_site_overdue = true; },
+       kSecondSiteReplica},
   });
 }
 

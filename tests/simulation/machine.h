@@ -28,6 +28,7 @@ struct Machine {
   // What this machine computes with; it differs from the run's on a machine with faulty hardware.
   std::shared_ptr<const RunDefinition> definition;
   FakeFileSystem disk;
+  std::string physical_machine;  // See NodeOptions::machine.
   DiskFault disk_fault = DiskFault::kNone;
   Duration disk_delay{0};  // Added to every disk job.
   double disk_bytes_per_second = INFINITY;

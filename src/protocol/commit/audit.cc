@@ -5,7 +5,6 @@
 
 #include <algorithm>
 
-#include "protocol/commit/commit_rule.h"
 #include "protocol/commit/provenance.h"
 #include "protocol/context.h"
 
@@ -33,65 +32,118 @@ std::string DescribeDisputedStates(const StepEvidence& step) {
                      fmt::join(sources, " and "));
 }
 
-void AddOutvotedByResult(const ResultsByWorker& results, std::set<WorkerName>& faulty_workers) {
-  std::map<TaskResult, int> vote_counts;
-  for (const auto& [worker, result] : results) ++vote_counts[result];
-  std::erase_if(vote_counts, [](const auto& entry) { return entry.second < 2; });
-  if (vote_counts.size() != 1) return;
-  const TaskResult& majority = vote_counts.begin()->first;
-  for (const auto& [worker, result] : results) {
-    if (result.inputs == majority.inputs && result != majority) faulty_workers.insert(worker);
-  }
+template <typename Vote>
+void InsertKeys(const std::map<WorkerName, Vote>& votes, std::set<WorkerName>& workers) {
+  for (const auto& [worker, vote] : votes) workers.insert(worker);
 }
 
-// The gradient norm covers the merging of sums, which a provenance does not.
-bool HaveEqualInputs(const StateInfo& left_info, const UpdateInputs& left,
-                     const StateInfo& right_info, const UpdateInputs& right) {
-  const auto get_norm = [](const StateInfo& info) {
-    const double* norm = FindOrNull(info.metrics, "gradient_norm");
-    return norm != nullptr ? *norm : 0;
-  };
-  return left_info.parent_digest == right_info.parent_digest &&
-         left.total.gradients_digest == right.total.gradients_digest &&
-         left.feedback_digest == right.feedback_digest &&
-         get_norm(left_info) == get_norm(right_info);
+template <typename Vote>
+bool IsMajority(const StageEvidence& evidence, const std::map<WorkerName, Vote>& votes) {
+  return evidence.SpansMachines(votes) || (votes.size() >= 2 && HasOneMachine(evidence));
+}
+
+void JudgeResults(const StageEvidence& evidence, const ResultsByWorker& results, Verdict& verdict) {
+  std::map<TaskResult, ResultsByWorker> groups;
+  for (const auto& entry : results) groups[entry.second].insert(entry);
+  const auto is_majority = [&](const auto& group) { return IsMajority(evidence, group.second); };
+  const bool is_decided = std::count_if(groups.begin(), groups.end(), is_majority) == 1;
+  for (const auto& group : groups) {
+    for (const auto& other : groups) {
+      if (&other == &group || other.first.inputs != group.first.inputs) continue;
+      std::set<WorkerName>& workers = !is_decided          ? verdict.suspects
+                                      : is_majority(group) ? verdict.cleared_workers
+                                      : is_majority(other) ? verdict.faulty_workers
+                                                           : verdict.suspects;
+      InsertKeys(group.second, workers);
+    }
+  }
 }
 
 // The commit record counts as one vote, and no other state can be the majority of a committed step.
-void AddOutvotedByState(const StepEvidence& step, std::set<WorkerName>& faulty_workers) {
+const StateEvidence* FindMajorityState(const StageEvidence& evidence, const StepEvidence& step) {
   std::vector<const StateEvidence*> majorities;
   for (const auto& [digest, state] : step.states) {
-    if (state.authors.size() + (step.committed_digest == digest ? 1 : 0) >= 2) {
+    if (step.committed_digest == digest ? !state.authors.empty()
+                                        : IsMajority(evidence, state.authors)) {
       majorities.push_back(&state);
     }
   }
-  if (majorities.size() != 1) return;
-  const StateEvidence& majority = *majorities.front();
-  if (step.committed_digest.value_or(majority.info.digest) != majority.info.digest) return;
+  if (majorities.size() != 1) return nullptr;
+  const Digest digest = majorities.front()->info.digest;
+  return step.committed_digest.value_or(digest) == digest ? majorities.front() : nullptr;
+}
+
+// Compares the inputs of an author of `info` with those of `other`, of which a checkpoint shows
+// only the parent and the messages. No floating-point result of either worker takes part.
+bool MayHaveEqualInputs(const StateInfo& info, const UpdateInputs& inputs,
+                        const StateEvidence& other) {
+  if (info.parent_digest != other.info.parent_digest) return false;
+  if (other.authors.empty()) {
+    return info.input_boundary_digest == other.info.input_boundary_digest &&
+           info.output_boundary_digest == other.info.output_boundary_digest;
+  }
+  const UpdateInputs& other_inputs = other.authors.begin()->second;
+  return inputs.total.gradients_digest == other_inputs.total.gradients_digest &&
+         inputs.feedback_digest == other_inputs.feedback_digest;
+}
+
+void JudgeStates(const StageEvidence& evidence, const StepEvidence& step, Verdict& verdict) {
+  const StateEvidence* majority = FindMajorityState(evidence, step);
   for (const auto& [digest, state] : step.states) {
-    if (&state == &majority) continue;
+    if (&state == majority || step.committed_digest == digest) continue;
     for (const auto& [worker, inputs] : state.authors) {
-      if (HaveEqualInputs(state.info, inputs, majority.info, majority.authors.begin()->second)) {
-        faulty_workers.insert(worker);
+      for (const auto& [other_digest, other] : step.states) {
+        if (&other == &state || !MayHaveEqualInputs(state.info, inputs, other)) continue;
+        // With another total, the error may be that of the worker that merged the sums.
+        if (&other == majority &&
+            inputs.total_digest == other.authors.begin()->second.total_digest) {
+          verdict.faulty_workers.insert(worker);
+          InsertKeys(other.authors, verdict.cleared_workers);
+        } else {
+          verdict.suspects.insert(worker);
+        }
       }
     }
   }
 }
 
-TotalAudit AuditProvenance(const StepEvidence& step, const SumProvenance& total,
-                           const WorkerName* unaudited_replica) {
-  if (total.samples.empty()) return TotalAudit::kIncomplete;
-  Digest samples_digest;
+// Returns what `total.samples_digest` must be, or nothing unless each sample has unanimous results.
+std::optional<Digest> SumSampleDigests(const StepEvidence& step, const SumProvenance& total) {
+  if (total.samples.empty()) return std::nullopt;
+  Digest digest;
   for (const Microbatch sample : total.samples) {
     const ResultsByWorker* results = FindOrNull(step.results, sample);
-    if (results == nullptr || !HasEnoughVotes(*results, unaudited_replica) ||
-        !AreUnanimous(*results)) {
-      return TotalAudit::kIncomplete;
-    }
-    samples_digest = samples_digest + ComputeSampleDigest(sample, results->begin()->second);
+    if (results == nullptr || results->empty() || !AreUnanimous(*results)) return std::nullopt;
+    digest = digest + ComputeSampleDigest(sample, results->begin()->second);
   }
-  return samples_digest == total.samples_digest ? TotalAudit::kConfirmed
-                                                : TotalAudit::kContradicted;
+  return digest;
+}
+
+// A contributor that has reported nothing disagrees with the workers that recomputed its sample.
+void JudgeTotal(const StageEvidence& evidence, const StepEvidence& step, const SumProvenance& total,
+                Verdict& verdict) {
+  const std::optional<Digest> digest = SumSampleDigests(step, total);
+  if (!digest || digest == total.samples_digest ||
+      !HaveEqualSampleInputs(*digest, total.samples_digest)) {
+    return;
+  }
+  for (const Microbatch sample : total.samples) {
+    const ResultsByWorker& results = step.results.at(sample);
+    if (!evidence.SpansMachines(results)) InsertKeys(results, verdict.suspects);
+  }
+}
+
+TotalAudit AuditProvenance(const StepEvidence& step, const SumProvenance& total,
+                           const AuditQuorum& quorum) {
+  const std::optional<Digest> digest = SumSampleDigests(step, total);
+  if (!digest) return TotalAudit::kIncomplete;
+  if (digest != total.samples_digest) return TotalAudit::kContradicted;
+  const auto is_confirmed = [&](Microbatch sample) {
+    return quorum.IsMetBy(step.results.at(sample));
+  };
+  return std::all_of(total.samples.begin(), total.samples.end(), is_confirmed)
+             ? TotalAudit::kConfirmed
+             : TotalAudit::kIncomplete;
 }
 
 }  // namespace
@@ -100,13 +152,13 @@ bool AreUnanimous(const ResultsByWorker& results) { return FindDissent(results) 
 
 // Authors of one state had equal totals, which may have been summed by different workers.
 TotalAudit AuditTotal(const StepEvidence& step, const StateEvidence& state,
-                      const WorkerName* unaudited_replica) {
+                      const AuditQuorum& quorum) {
   TotalAudit best = TotalAudit::kIncomplete;
   const SumProvenance* previous = nullptr;
   for (const auto& [worker, inputs] : state.authors) {
     if (previous != nullptr && *previous == inputs.total) continue;
     previous = &inputs.total;
-    best = std::max(best, AuditProvenance(step, inputs.total, unaudited_replica));
+    best = std::max(best, AuditProvenance(step, inputs.total, quorum));
   }
   return best;
 }
@@ -120,37 +172,48 @@ std::optional<Dispute> FindFirstDispute(const StageEvidence& evidence) {
                                        results.begin()->first, dissent->first, microbatch, step)};
     }
     if (HasDisputedStates(step_evidence)) {
-      const auto has_author = [](const auto& entry) { return !entry.second.authors.empty(); };
-      const auto& states = step_evidence.states;
-      // A replica that drops its state of a committed step loads the committed one, if it is held.
-      const std::optional<Digest>& committed = step_evidence.committed_digest;
-      return Dispute{step, DescribeDisputedStates(step_evidence),
-                     committed ? states.contains(*committed)
-                               : std::count_if(states.begin(), states.end(), has_author) < 2};
+      return Dispute{step, DescribeDisputedStates(step_evidence)};
     }
     for (const auto& [digest, state] : step_evidence.states) {
-      if (AuditTotal(step_evidence, state, FindUnauditedReplica(evidence, step)) ==
-          TotalAudit::kContradicted) {
-        return Dispute{step,
-                       fmt::format("stage {} summed step {} with a result of a lost worker "
-                                   "that its replicas do not reproduce",
-                                   state.info.stage, step),
-                       true};
+      if (AuditTotal(step_evidence, state, {evidence, step}) == TotalAudit::kContradicted) {
+        return Dispute{step, fmt::format("stage {} summed step {} with a result of a lost worker "
+                                         "that its replicas do not reproduce",
+                                         state.info.stage, step)};
       }
     }
   }
   return std::nullopt;
 }
 
-std::set<WorkerName> FindFaultyWorkers(const StageEvidence& evidence) {
-  std::set<WorkerName> faulty_workers;
-  const std::optional<Dispute> dispute = FindFirstDispute(evidence);
-  if (!dispute) return faulty_workers;
-  const StepEvidence& step = evidence.steps.at(dispute->step);
-  for (const auto& [microbatch, results] : step.results)
-    AddOutvotedByResult(results, faulty_workers);
-  AddOutvotedByState(step, faulty_workers);
-  return faulty_workers;
+Verdict JudgeDispute(const StageEvidence& evidence, Step step) {
+  Verdict verdict;
+  const StepEvidence& step_evidence = evidence.steps.at(step);
+  for (const auto& [microbatch, results] : step_evidence.results) {
+    JudgeResults(evidence, results, verdict);
+  }
+  JudgeStates(evidence, step_evidence, verdict);
+  for (const auto& [digest, state] : step_evidence.states) {
+    for (const auto& [worker, inputs] : state.authors) {
+      JudgeTotal(evidence, step_evidence, inputs.total, verdict);
+    }
+  }
+  // A worker that has outvoted another on one result disagrees with it on others too.
+  for (const WorkerName& worker : verdict.faulty_workers) verdict.cleared_workers.erase(worker);
+  std::erase_if(verdict.suspects, [&](const WorkerName& worker) {
+    return verdict.faulty_workers.contains(worker) || verdict.cleared_workers.contains(worker);
+  });
+  return verdict;
+}
+
+bool HasPassedAudit(const StageEvidence& evidence, const StepEvidence& step,
+                    const WorkerName& worker) {
+  const auto is_confirmed = [&](const auto& votes) {
+    return votes.contains(worker) && evidence.SpansMachines(votes);
+  };
+  return std::any_of(step.states.begin(), step.states.end(),
+                     [&](const auto& entry) { return is_confirmed(entry.second.authors); }) &&
+         std::any_of(step.results.begin(), step.results.end(),
+                     [&](const auto& entry) { return is_confirmed(entry.second); });
 }
 
 }  // namespace farpipe

@@ -6,6 +6,7 @@
 #include <set>
 #include <string>
 
+#include "protocol/commit/audit_quorum.h"
 #include "protocol/commit/evidence.h"
 
 namespace farpipe {
@@ -13,8 +14,14 @@ namespace farpipe {
 struct Dispute {
   Step step;
   std::string description;
-  // One side is only a checkpoint or the sum of a lost worker, so repeating the work removes it.
-  bool is_leftover = false;
+};
+
+// What the disagreements of one step show about the workers. The sets are disjoint.
+struct Verdict {
+  std::set<WorkerName> faulty_workers;   // Outvoted on equal inputs.
+  std::set<WorkerName> cleared_workers;  // They outvoted the faulty ones.
+  // Their results differ from another on equal inputs, and no majority shows which is wrong.
+  std::set<WorkerName> suspects;
 };
 
 enum class TotalAudit : uint8_t {
@@ -28,13 +35,17 @@ bool AreUnanimous(const ResultsByWorker& results);
 // Checks the total from which `state` was computed against the results for its samples. It needs no
 // report from the workers that contributed, so it also covers those that have died.
 TotalAudit AuditTotal(const StepEvidence& step, const StateEvidence& state,
-                      const WorkerName* unaudited_replica);
+                      const AuditQuorum& quorum);
 
 // Returns the earliest step with two different results for a microbatch, or two different states.
 std::optional<Dispute> FindFirstDispute(const StageEvidence& evidence);
 
-// Returns the workers that computed another result from the same inputs than two others did, in the
-// step of the first dispute. In later steps, results differ because their parent states do.
-std::set<WorkerName> FindFaultyWorkers(const StageEvidence& evidence);
+// `step` is that of the first dispute. In later steps, results differ because their parents do.
+Verdict JudgeDispute(const StageEvidence& evidence, Step step);
+
+// Whether another machine has reproduced both the update and a microbatch of `worker` in `step`,
+// which is undisputed.
+bool HasPassedAudit(const StageEvidence& evidence, const StepEvidence& step,
+                    const WorkerName& worker);
 
 }  // namespace farpipe

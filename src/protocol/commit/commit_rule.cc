@@ -1,44 +1,24 @@
 #include "protocol/commit/commit_rule.h"
 
 #include <algorithm>
-#include <set>
 
 #include "protocol/commit/audit.h"
 #include "protocol/context.h"
+#include "protocol/durability/second_site.h"
 #include "stage/stage_engine.h"
 
 namespace farpipe {
 namespace {
 
-std::set<std::string> ListSites(const WorkerSites& workers) {
-  std::set<std::string> sites;
-  for (const auto& [worker, site] : workers) sites.insert(site);
-  return sites;
-}
-
-// The sites in which a replica has the parent state of `step` and can save the next one.
-std::set<std::string> ListCurrentSites(const StageEvidence& evidence, Step step) {
-  std::set<std::string> sites;
-  for (const ReplicaEvidence& replica : evidence.replicas) {
-    const std::string* site = FindOrNull(evidence.working_disks, replica.name);
-    if (site != nullptr && replica.state_step >= step - 1) sites.insert(*site);
-  }
-  return sites;
-}
-
-// One copy suffices only if no other reachable worker has a working disk.
+// Two machines, or else two workers, as far as the working disks allow.
 bool HasSecondCopy(const StageEvidence& evidence, const WorkerSites& holders) {
-  const auto is_holder = [&](const auto& disk) { return holders.contains(disk.first); };
-  return holders.size() >= 2 ||
-         (holders.size() == 1 &&
-          std::all_of(evidence.working_disks.begin(), evidence.working_disks.end(), is_holder));
-}
-
-bool HasSecondSite(const StageEvidence& evidence, const WorkerSites& holders, Step step) {
-  std::set<std::string> sites = ListSites(holders);
-  if (sites.size() >= 2) return true;
-  sites.merge(ListCurrentSites(evidence, step));
-  return sites.size() < 2;
+  if (holders.empty()) return false;
+  const auto adds_nothing = [&](const auto& disk) {
+    return holders.contains(disk.first) ||
+           (holders.size() >= 2 && evidence.AreOnOneMachine(disk.first, holders.begin()->first));
+  };
+  return evidence.SpansMachines(holders) ||
+         std::all_of(evidence.working_disks.begin(), evidence.working_disks.end(), adds_nothing);
 }
 
 std::optional<int64_t> SumValidationLosses(const StepEvidence& step, int microbatch_count) {
@@ -53,26 +33,8 @@ std::optional<int64_t> SumValidationLosses(const StepEvidence& step, int microba
 
 }  // namespace
 
-// The lead may grow by one step for every two that a joiner applies. So it shrinks however slow the
-// joiner is, and audits resume within 2 * kMaxUnauditedLeadSteps steps.
-const WorkerName* FindUnauditedReplica(const StageEvidence& evidence, Step step) {
-  const std::vector<ReplicaEvidence>& replicas = evidence.replicas;
-  if (replicas.size() == 1) return &replicas.front().name;
-  const auto has_parent = [&](const auto& replica) { return replica.state_step >= step - 1; };
-  if (std::count_if(replicas.begin(), replicas.end(), has_parent) != 1) return nullptr;
-  const ReplicaEvidence& current = *std::find_if(replicas.begin(), replicas.end(), has_parent);
-  if (!current.solo_agreed_step) return nullptr;
-  const Step solo_step = *current.solo_agreed_step;
-  Step joiner_step = solo_step;
-  for (const ReplicaEvidence& replica : replicas) {
-    if (&replica != &current)
-      joiner_step = std::max(joiner_step, replica.state_step.value_or(Step(0)));
-  }
-  const int64_t max_lead = kMaxUnauditedLeadSteps + (joiner_step - solo_step) / 2;
-  return step - solo_step <= max_lead ? &current.name : nullptr;
-}
-
 ReceiptDecision DecideReceipt(const StageEvidence& evidence, const StepRequirements& requirements) {
+  if (evidence.is_second_site_overdue) return MissingEvidence::kSecondSiteReplica;
   const StepEvidence* step = FindOrNull(evidence.steps, requirements.step);
   if (step == nullptr || step->states.empty()) return MissingEvidence::kState;
   const std::optional<Dispute> dispute = FindFirstDispute(evidence);
@@ -81,9 +43,9 @@ ReceiptDecision DecideReceipt(const StageEvidence& evidence, const StepRequireme
   if (state.authors.empty()) return MissingEvidence::kState;
 
   if (requirements.needs_audit) {
-    const WorkerName* unaudited = FindUnauditedReplica(evidence, requirements.step);
-    if (!HasEnoughVotes(state.authors, unaudited)) return MissingEvidence::kUpdateAudit;
-    if (AuditTotal(*step, state, unaudited) != TotalAudit::kConfirmed) {
+    const AuditQuorum quorum(evidence, requirements.step);
+    if (!quorum.IsMetBy(state.authors)) return MissingEvidence::kUpdateAudit;
+    if (AuditTotal(*step, state, quorum) != TotalAudit::kConfirmed) {
       return MissingEvidence::kTaskAudit;
     }
   }
@@ -93,7 +55,7 @@ ReceiptDecision DecideReceipt(const StageEvidence& evidence, const StepRequireme
                        .parent_feedback_digest = inputs.parent_feedback_digest};
   if (requirements.needs_checkpoint) {
     if (!HasSecondCopy(evidence, state.disk_holders)) return MissingEvidence::kSecondCopy;
-    if (!HasSecondSite(evidence, state.disk_holders, requirements.step)) {
+    if (!HasSecondSite(evidence, state.disk_holders, requirements.last_committed_step)) {
       return MissingEvidence::kSecondSite;
     }
     receipt.is_durable = true;
@@ -119,6 +81,8 @@ std::string_view DescribeMissingEvidence(MissingEvidence missing) {
       return "more durable copies of its state";
     case MissingEvidence::kSecondSite:
       return "more durable copies of its state, in a second site";
+    case MissingEvidence::kSecondSiteReplica:
+      return "a replica in a second site to catch up";
     case MissingEvidence::kValidation:
       break;
   }

@@ -16,25 +16,24 @@ namespace farpipe {
 
 struct RunDefinition;
 
-// How far a stage that ran on one replica may commit ahead of a joiner without an audit.
-inline constexpr int kMaxUnauditedLeadSteps = 8;
-
 // What the run's settings demand of one step of one stage.
 struct StepRequirements {
   Step step;
   bool needs_audit = true;
   int validation_microbatch_count = 0;
   bool needs_checkpoint = true;  // Otherwise the step is committed by a later one.
+  Step last_committed_step = step - 1;
 };
 
 // The first condition that the evidence does not establish.
 enum class MissingEvidence : uint8_t {
   kState,        // No worker has computed the state in this epoch.
   kAgreement,    // Two workers disagree on a state or a microbatch of this or an earlier step.
-  kUpdateAudit,  // No second worker has computed the state.
+  kUpdateAudit,  // No second machine has computed the state.
   kTaskAudit,    // A sample of a worker that contributed to the state is not confirmed.
   kSecondCopy,
   kSecondSite,
+  kSecondSiteReplica,
   kValidation,
 };
 using ReceiptDecision = std::variant<MissingEvidence, StageReceipt>;
@@ -51,15 +50,5 @@ std::string_view DescribeMissingEvidence(MissingEvidence missing);
 std::optional<CommitProposal> DecideCommit(const RunDefinition& definition,
                                            const CommitRecord* parent,
                                            const std::vector<const StageReceipt*>& receipts);
-
-// Returns the replica whose results for `step` need no confirmation, or null. That is the stage's
-// only replica, or one that was running alone and is still the only one with the parent state.
-const WorkerName* FindUnauditedReplica(const StageEvidence& evidence, Step step);
-
-// Whether two workers, or `unaudited_replica` (which may be null), are among the keys of `votes`.
-template <typename Vote>
-bool HasEnoughVotes(const std::map<WorkerName, Vote>& votes, const WorkerName* unaudited_replica) {
-  return votes.size() >= 2 || (unaudited_replica != nullptr && votes.contains(*unaudited_replica));
-}
 
 }  // namespace farpipe

@@ -3,11 +3,14 @@
 // The facts from which a stage's part of a commit is decided. They are plain values, keyed by
 // worker name: a worker counts once, however many stages it hosts and however often it restarts.
 
+#include <algorithm>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
+#include "protocol/messages/membership.h"
 #include "protocol/messages/reports.h"
 
 namespace farpipe {
@@ -40,6 +43,23 @@ struct StageEvidence {
   std::vector<ReplicaEvidence> replicas;
   WorkerSites working_disks;  // The reachable workers, of any stage, that report no disk error.
   std::map<Step, StepEvidence> steps;
+  std::map<WorkerName, MachineId> machines;  // A worker without an entry has its own machine.
+  std::set<WorkerName> suspects;             // The workers with an open Suspicion.
+  bool is_second_site_overdue = false;       // See SecondSiteLag.
+
+  bool AreOnOneMachine(const WorkerName& left, const WorkerName& right) const {
+    const auto left_entry = machines.find(left);
+    const auto right_entry = machines.find(right);
+    return left == right || (left_entry != machines.end() && right_entry != machines.end() &&
+                             left_entry->second == right_entry->second);
+  }
+  // Whether the keys of `workers` are on two machines or more.
+  template <typename Value>
+  bool SpansMachines(const std::map<WorkerName, Value>& workers) const {
+    return std::any_of(workers.begin(), workers.end(), [&](const auto& entry) {
+      return !AreOnOneMachine(entry.first, workers.begin()->first);
+    });
+  }
 };
 
 }  // namespace farpipe

@@ -17,8 +17,11 @@ using ProvenanceSize = uint32_t;
 Digest ComputeSampleDigest(Microbatch sample, const TaskResult& result) {
   const std::array<Digest, 3> parts = {Digest{0, static_cast<uint64_t>(sample.value())},
                                        result.inputs, result.outputs};
-  return ComputeDigest(AsBytes(std::span(parts)));
+  return {ComputeDigest(AsBytes(std::span(parts).first(2))).high,
+          ComputeDigest(AsBytes(std::span(parts))).low};
 }
+
+bool HaveEqualSampleInputs(Digest left, Digest right) { return left.high == right.high; }
 
 void AddProvenance(const SumProvenance& term, SumProvenance& total) {
   total.samples.insert(total.samples.end(), term.samples.begin(), term.samples.end());

@@ -12,7 +12,10 @@ struct SumWithProvenance {
   SumProvenance provenance;
 };
 
+// The high half covers only the inputs. Digests add half by half, so the same holds for a sum.
 Digest ComputeSampleDigest(Microbatch sample, const TaskResult& result);
+// Compares two sums of ComputeSampleDigest.
+bool HaveEqualSampleInputs(Digest left, Digest right);
 void AddProvenance(const SumProvenance& term, SumProvenance& total);
 
 SharedBytes AppendProvenance(const SharedBytes& sum, const SumProvenance& provenance);

@@ -6,9 +6,7 @@ namespace farpipe {
 void StageCommitter::CollectStates() {
   const auto get_state = [&](const StateInfo& info) -> StateEvidence& {
     StepEvidence& step = evidence_.steps[info.step];
-    if (const CommitRecord* record = ledger_.FindRecord(info.step)) {
-      step.committed_digest = record->state_digests.at(stage_.value());
-    }
+    step.committed_digest = ledger_.FindStateDigest(info.step, stage_);
     const auto [entry, is_new] = step.states.try_emplace(info.digest);
     if (is_new) entry->second.info = info;
     return entry->second;
@@ -63,24 +61,60 @@ void StageCommitter::CollectEvidence(Step base_step) {
     evidence_.working_disks.clear();
     for (const Presence* worker : membership_.ListReachable()) {
       if (worker->disk_error.empty()) evidence_.working_disks[worker->name] = worker->site;
+      if (worker->machine_id != kUnsharedMachine) {
+        evidence_.machines[worker->name] = worker->machine_id;
+      }
     }
   }
   CollectStates();
   CollectReplicas();
+  second_site_lag_.Update(evidence_, ledger_.GetAgreedStep());
+  evidence_.is_second_site_overdue = second_site_lag_.is_overdue();
   dispute_ = FindFirstDispute(evidence_);
+  verdict_ = dispute_ ? JudgeDispute(evidence_, dispute_->step) : Verdict();
+  UpdateSuspects();
+}
+
+void StageCommitter::UpdateSuspects() {
+  for (const WorkerName& worker : verdict_.cleared_workers) invalidations_.ClearSuspect(worker);
+  evidence_.suspects.clear();
+  const std::set<WorkerName> excluded_workers = invalidations_.ListExcluded();
+  for (const auto& entry : invalidations_.suspicions()) {
+    const WorkerName& worker = entry.first;
+    if (!entry.second.IsOpen() || excluded_workers.contains(worker)) continue;
+    const auto clears_worker = [&](const auto& step) {
+      return HasPassedAudit(evidence_, step.second, worker);
+    };
+    if (!dispute_ && std::any_of(evidence_.steps.lower_bound(entry.second.step),
+                                 evidence_.steps.end(), clears_worker)) {
+      invalidations_.ClearSuspect(worker);
+    } else {
+      evidence_.suspects.insert(worker);
+    }
+  }
+  for (const ReplicaEvidence& replica : evidence_.replicas) {
+    if (FindSuspectOnMachine(evidence_, replica.name) == nullptr) continue;
+    last_suspect_step_ = ledger_.GetAgreedStep() + kMaxUncommittedSteps + 1;
+  }
+}
+
+const WorkerName* StageCommitter::FindUnconfirmableSuspect() const {
+  return HasOneMachine(evidence_) ? FindSuspectOnMachine(evidence_, evidence_.replicas.front().name)
+                                  : nullptr;
 }
 
 bool StageCommitter::NeedsAudit(Step step) const {
   const int interval = context_.options.settings.audit_every;
-  return interval != 0 && (step.value() - 1) % interval == 0;
+  return step <= last_suspect_step_ || (interval != 0 && (step.value() - 1) % interval == 0);
 }
 
 ReceiptDecision StageCommitter::DecideStep(Step step) const {
   const bool validates =
       stage_ == Stage(context_.GetStageCount() - 1) && context_.NeedsValidation(step);
-  return DecideReceipt(evidence_, {step, NeedsAudit(step),
-                                   validates ? context_.GetTraining().validation_microbatches : 0,
-                                   context_.retention.IsCheckpointStep(step)});
+  return DecideReceipt(
+      evidence_,
+      {step, NeedsAudit(step), validates ? context_.GetTraining().validation_microbatches : 0,
+       context_.retention.IsCheckpointStep(step), ledger_.GetCommittedStep()});
 }
 
 std::map<Step, StageReceipt> StageCommitter::IssueReceipts() const {
@@ -117,18 +151,28 @@ bool StageCommitter::ResolveDisputes(bool is_tie_break_ordered) {
     return true;
   }
   const Digest epoch = context_.epoch;
-  for (const WorkerName& worker : FindFaultyWorkers(evidence_)) invalidations_.Merge({{worker}});
+  for (const WorkerName& worker : verdict_.faulty_workers) invalidations_.Merge({{worker}});
   if (!dispute_start_time_ || is_tie_break_ordered || ExpectsState(*dispute_)) {
     dispute_start_time_ = context_.now;
   } else if (epoch == context_.epoch &&
              context_.now >=
-                 *dispute_start_time_ + milliseconds(context_.options.settings.replay_delay_ms)) {
-    invalidations_.RepeatWork(dispute_->step, dispute_->description, !dispute_->is_leftover);
+                 *dispute_start_time_ + invalidations_.GetDisputeTimeout(dispute_->step)) {
+    const auto is_party = [&](const auto& replica) {
+      return verdict_.suspects.contains(replica.name);
+    };
+    invalidations_.RepeatWork(
+        dispute_->step, dispute_->description,
+        std::count_if(evidence_.replicas.begin(), evidence_.replicas.end(), is_party) >= 2);
   }
   return epoch == context_.epoch;
 }
 
 std::string StageCommitter::DescribeWait() const {
+  if (const WorkerName* suspect = FindUnconfirmableSuspect()) {
+    return fmt::format(
+        "a replica on another machine, because worker {} disagreed with another on step {}",
+        *suspect, invalidations_.suspicions().at(*suspect).step);
+  }
   if (dispute_) return "a third result, because " + dispute_->description;
   const ReceiptDecision decision = DecideStep(ledger_.GetAgreedStep() + 1);
   const auto* missing = std::get_if<MissingEvidence>(&decision);

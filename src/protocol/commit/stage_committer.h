@@ -8,6 +8,7 @@
 #include "protocol/commit/audit.h"
 #include "protocol/commit/commit_rule.h"
 #include "protocol/commit/invalidation_log.h"
+#include "protocol/durability/second_site.h"
 #include "protocol/inbox.h"
 #include "protocol/storage/ledger.h"
 
@@ -31,12 +32,14 @@ class StageCommitter {
   void CollectEvidence(Step base_step);
   const StageEvidence& evidence() const { return evidence_; }
   bool NeedsAudit(Step step) const;
+  // Whether the stage cannot commit until it has a replica on another machine.
+  bool NeedsFurtherReplica() const { return FindUnconfirmableSuspect() != nullptr; }
 
   std::map<Step, StageReceipt> IssueReceipts() const;
   // `receipts` holds each stage's receipt for the next step, or null.
   std::optional<CommitProposal> ProposeCommit(const std::vector<const StageReceipt*>& receipts);
-  // Excludes outvoted workers, and has the work repeated if a dispute outlasts
-  // runtime.replay_delay_ms with no further result to come. Returns whether the epoch continues.
+  // Excludes outvoted workers, and has the work repeated if a dispute outlasts its timeout with
+  // no further result to come. Returns whether the epoch continues.
   bool ResolveDisputes(bool is_tie_break_ordered);
 
   // What the next receipt lacks; empty if it is complete, or its state is still being computed.
@@ -45,6 +48,10 @@ class StageCommitter {
  private:
   void CollectStates();
   void CollectReplicas();
+  // Publishes the suspects of the dispute at once, and clears those that have passed an audit.
+  void UpdateSuspects();
+  // Returns a suspect on the machine that has all of the stage's replicas, or null.
+  const WorkerName* FindUnconfirmableSuspect() const;
   ReceiptDecision DecideStep(Step step) const;
   // Whether a replica is still to compute a state that may settle `dispute`.
   bool ExpectsState(const Dispute& dispute) const;
@@ -58,7 +65,10 @@ class StageCommitter {
   Step base_step_;
   StageEvidence evidence_;
   std::optional<uint64_t> membership_version_;  // Of `evidence_.working_disks`.
+  SecondSiteLag second_site_lag_;
+  Step last_suspect_step_;  // The last step to which a suspect may have contributed.
   std::optional<Dispute> dispute_;
+  Verdict verdict_;
   std::optional<Time> dispute_start_time_;
 };
 

@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "protocol/durability/second_site.h"
 #include "protocol/scheduling/stage_view.h"
 
 namespace farpipe {
@@ -19,8 +20,7 @@ size_t GetRingPredecessor(Stage stage, size_t site_count, size_t site_index, siz
 // When a whole site lags, each total and, in a large stage, the state cross the link only once.
 class CatchUpPlanner {
  public:
-  // A replica that lags by more steps starts again from a newer state.
-  static constexpr int kMaxLagSteps = 8;
+  static constexpr int kMaxLagSteps = farpipe::kMaxLagSteps;
 
   CatchUpPlanner(const Context& context, const Membership& membership)
       : context_(context), membership_(membership) {}

@@ -74,18 +74,24 @@ Time CopyPlanner::GetPenaltyTime(const WorkerName& worker) const {
 const Presence* CopyPlanner::FindTarget(const Holders& holders, bool mirrors,
                                         const Holders& skipped) const {
   const bool needs_site = mirrors && !holders.empty() && !SpansSites(holders);
-  if (holders.size() >= kCopyCount && !needs_site) return nullptr;
+  const auto is_new_machine = [&](const Presence* worker) {
+    return holders.empty() || !AreOnOneMachine(*worker, *holders.front());
+  };
+  const bool needs_machine = std::none_of(holders.begin(), holders.end(), is_new_machine);
+  if (!needs_machine && !needs_site) return nullptr;
   const std::string& site = holders.empty() ? context_.options.site : holders.front()->site;
   const Presence* best = nullptr;
-  CopyTargetRank best_rank;
+  std::pair<bool, CopyTargetRank> best_rank;
   for (const Presence* worker : membership_.ListReachable()) {
-    const bool is_local = worker->site == site;
-    if (!worker->disk_error.empty() || (holders.size() >= kCopyCount && is_local) ||
-        ContainsValue(holders, worker) || ContainsValue(skipped, worker)) {
+    const bool adds_machine = needs_machine && is_new_machine(worker);
+    const bool is_useful =
+        adds_machine || (needs_site && worker->site != site) || holders.size() < kCopyCount;
+    if (!is_useful || !worker->disk_error.empty() || ContainsValue(holders, worker) ||
+        ContainsValue(skipped, worker)) {
       continue;
     }
-    const CopyTargetRank rank =
-        RankCopyTarget(*worker, stage_, site, needs_site, GetPenaltyTime(worker->name));
+    const std::pair rank(!adds_machine, RankCopyTarget(*worker, stage_, site, needs_site,
+                                                       GetPenaltyTime(worker->name)));
     if (best == nullptr || rank < best_rank) {
       best = worker;
       best_rank = rank;

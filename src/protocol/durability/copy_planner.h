@@ -22,7 +22,7 @@ class CopyPlanner {
   CopyPlanner(const Context& context, Stage stage, const Membership& membership)
       : context_(context), stage_(stage), membership_(membership) {}
 
-  // Whether the state is on two disks in two sites, as far as the reachable workers allow.
+  // Whether the state is on two machines in two sites, as far as the reachable workers allow.
   bool IsMirrored(const StateView& state) const;
 
   // Returns the states that each worker must fetch and store: those that the replicas will not

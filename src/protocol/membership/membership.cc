@@ -263,10 +263,18 @@ const std::vector<const Presence*>& Membership::ListReplicas(Stage stage) const 
   return replicas_.at(stage.value());
 }
 
+// The coordinator's orders change Presence::stage of a worker without a home stage, so that must
+// not affect the choice: two such workers could displace each other without end.
 const Presence* Membership::FindCoordinator() const {
-  const auto last = std::find_if(reachable_.rbegin(), reachable_.rend(),
-                                 [](const Presence* worker) { return worker->ready; });
-  return last != reachable_.rend() ? *last : nullptr;
+  const Presence* coordinator = nullptr;
+  for (auto entry = reachable_.rbegin(); entry != reachable_.rend(); ++entry) {
+    const Presence* worker = *entry;
+    if (coordinator != nullptr && worker->site != coordinator->site) break;
+    if (!worker->ready) continue;
+    if (worker->has_home_stage) return worker;
+    if (coordinator == nullptr || worker->name > coordinator->name) coordinator = worker;
+  }
+  return coordinator;
 }
 
 }  // namespace farpipe

@@ -62,7 +62,8 @@ class Overlay {
     publisher_.Publish(destination, std::move(message));
   }
   // Publishes the membership digest and these values to all neighbours.
-  void PublishGossip(Step agreed_step, const std::set<Invalidation>& invalidations);
+  void PublishGossip(Step agreed_step, const std::set<Invalidation>& invalidations,
+                     const Suspicions& suspicions = {});
   // Call it after all that may send. Returns the time at which it has more to do.
   Time FlushBundles() { return router_.FlushBundles(); }
   // Serves the links first, because this worker's own chunks return credit by loopback.

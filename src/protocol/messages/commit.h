@@ -2,6 +2,7 @@
 
 // Messages that spread commits, audit findings and the end of the run between neighbours.
 
+#include <map>
 #include <set>
 #include <string>
 #include <vector>
@@ -21,13 +22,25 @@ struct Invalidation {
   bool operator<(const Invalidation& other) const { return GetFields() < other.GetFields(); }
 };
 
+// A worker's part in a disagreement that no majority has settled. The greater value is the newer.
+struct Suspicion {
+  uint32_t version = 0;  // Odd while the worker is a suspect, and even once it has been cleared.
+  Step step;             // Only an audit of this step or a later one clears the worker.
+  FARPIPE_MESSAGE(Suspicion, version, step)
+  bool operator<(const Suspicion& other) const { return GetFields() < other.GetFields(); }
+  bool IsOpen() const { return version % 2 == 1; }
+};
+using Suspicions = std::map<WorkerName, Suspicion>;
+
 // Lets a neighbour find out what it has missed.
 struct Gossip {
   Digest membership_digest;
   Step agreed_step;
   std::set<Invalidation> invalidations;
   bool is_final_step_mirrored = false;
-  FARPIPE_MESSAGE(Gossip, membership_digest, agreed_step, invalidations, is_final_step_mirrored)
+  Suspicions suspicions;
+  FARPIPE_MESSAGE(Gossip, membership_digest, agreed_step, invalidations, is_final_step_mirrored,
+                  suspicions)
 };
 
 // The record of a step on which all stages agree.

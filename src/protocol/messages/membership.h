@@ -14,6 +14,10 @@ namespace farpipe {
 // Payload bytes per second, by destination site.
 using LinkThroughputs = std::map<std::string, float>;
 
+// Equal for the workers of one machine, which count as one copy of a state and as one auditor.
+using MachineId = uint64_t;
+inline constexpr MachineId kUnsharedMachine = 0;
+
 // What every worker knows about each worker.
 struct Presence {
   WorkerName name;
@@ -32,10 +36,16 @@ struct Presence {
   float relative_speed = 1;                     // See Host::GetRelativeSpeed.
   std::map<Stage, std::string> boundary_creep;  // See Host::DescribeBoundaryCreep.
   int64_t train_token_count = 0;                // Of its data; 0 without data.
+  MachineId machine_id = kUnsharedMachine;
   FARPIPE_MESSAGE(Presence, name, sequence, incarnation, stage, site, address, has_home_stage,
                   hosted_stages, max_stage_count, ready, disk_error, has_data, link_throughputs,
-                  relative_speed, boundary_creep, train_token_count)
+                  relative_speed, boundary_creep, train_token_count, machine_id)
 };
+
+inline bool AreOnOneMachine(const Presence& left, const Presence& right) {
+  return left.name == right.name ||
+         (left.machine_id != kUnsharedMachine && left.machine_id == right.machine_id);
+}
 
 // Flooded to everyone when it changes.
 struct LinkStateRecord {

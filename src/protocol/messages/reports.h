@@ -28,7 +28,8 @@ struct UpdateInputs {
   SumProvenance total;
   Digest feedback_digest;         // Of the next stage's feedback.
   Digest parent_feedback_digest;  // Of the parent state's feedback, for the previous stage.
-  FARPIPE_MESSAGE(UpdateInputs, total, feedback_digest, parent_feedback_digest)
+  Digest total_digest;            // See GetTotalDigest.
+  FARPIPE_MESSAGE(UpdateInputs, total, feedback_digest, parent_feedback_digest, total_digest)
 };
 
 struct HeldState {

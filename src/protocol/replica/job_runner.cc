@@ -71,6 +71,10 @@ void JobRunner::OnFailure(const JobLabel& label, const std::string& message, boo
                         .step = label.step,
                         .microbatch = label.microbatch,
                         .detail = message});
+  // A load refuses only what was damaged on its way, and the next transfer repairs that.
+  if (was_refused && label.name != std::string_view("load")) {
+    context_.refusals.emplace_back(label.step, message);
+  }
   if (!was_refused && !failures_.emplace(label.stage, label.step, label.microbatch).second) {
     context_.run_failure = fmt::format("{} (twice, on worker {})", message, context_.GetName());
   }

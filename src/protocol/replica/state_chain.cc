@@ -9,8 +9,8 @@ void StateChain::DropUnneeded(Step base_step) {
 
 void StateChain::DropUncommitted(const Ledger& ledger) {
   const auto first_void = std::find_if(states_.begin(), states_.end(), [&](const auto& entry) {
-    return ledger.FindRecord(entry.first) == nullptr ||
-           !ledger.IsValid(GetStateInfo(*entry.second.state), {});
+    const StateInfo& info = GetStateInfo(*entry.second.state);
+    return ledger.FindStateDigest(info.step, info.stage) != info.digest;
   });
   states_.erase(first_void, states_.end());
 }
@@ -60,7 +60,8 @@ ComputeJob StateChain::CreateUpdateJob(Reduction& reduction) {
     const StatePtr state = engine->ApplyUpdate(parent, ListSumBytes(total), feedback, pool);
     return [this, state, total,
             inputs = UpdateInputs{MergeProvenances(total), ComputeDigest(feedback.span()),
-                                  ComputeDigest(GetFeedbackBytes(parent).span())}] {
+                                  ComputeDigest(GetFeedbackBytes(parent).span()),
+                                  GetTotalDigest(*state)}] {
       const StateInfo& info = GetStateInfo(*state);
       Event event{.kind = EventKind::kUpdate,
                   .stage = info.stage,

@@ -1,27 +1,19 @@
 #include "protocol/scheduling/audit_planner.h"
 
-#include <limits>
+#include <tuple>
 
 #include "protocol/commit/audit.h"
-#include "protocol/commit/commit_rule.h"
 
 namespace farpipe {
 namespace {
 
-// 0 is the best: an auditor in the target's site. One that is much slower than the target would
-// delay its own next step, so it ranks behind one that is not.
-int RankAuditor(const TaskCosts& auditor, const TaskCosts& target, bool is_remote) {
-  const bool is_slow = 2 * auditor.GetTotal() > 3 * target.GetTotal();
-  return (is_remote ? 2 : 0) + (is_slow ? 1 : 0);
-}
-
-// Returns the samples of the members and of every total, each with the member that offers it. The
+// Returns the samples of the replicas and of every total, each with the replica that offers it. The
 // sample of a lost worker has none.
-std::map<Microbatch, std::optional<size_t>> ListSamples(const StepEvidence& evidence,
-                                                        const StepPlan& plan) {
-  std::map<Microbatch, std::optional<size_t>> samples;
-  for (size_t member = 0; member < plan.members().size(); ++member) {
-    const StepProgress* progress = plan.members()[member]->FindProgress(plan.step());
+std::map<Microbatch, const ReplicaView*> ListSamples(const StepEvidence& evidence,
+                                                     const StepPlan& plan) {
+  std::map<Microbatch, const ReplicaView*> samples;
+  for (const ReplicaView* member : plan.members()) {
+    const StepProgress* progress = member->FindProgress(plan.step());
     if (progress != nullptr && progress->sample) samples.try_emplace(*progress->sample, member);
   }
   for (const auto& [digest, state] : evidence.states) {
@@ -35,46 +27,67 @@ std::map<Microbatch, std::optional<size_t>> ListSamples(const StepEvidence& evid
   return samples;
 }
 
-}  // namespace
-
-std::optional<size_t> FindNextAuditor(std::span<const ReplicaView* const> members, size_t target,
-                                      const ResultsByWorker& results) {
-  std::optional<size_t> best;
-  int best_rank = std::numeric_limits<int>::max();
-  for (size_t distance = 1; distance < members.size() && best_rank > 0; ++distance) {
-    const size_t index = (target + distance) % members.size();
-    const ReplicaView& member = *members[index];
-    const bool is_remote = member.presence->site != members[target]->presence->site;
-    const int rank = RankAuditor(member.costs, members[target]->costs, is_remote);
-    if (rank < best_rank && !results.contains(member.GetName())) {
-      best = index;
+// Returns the replica that recomputes `sample` for `target`, or null. One that has begun continues.
+// Otherwise it is the nearest following one of the best rank: in the target's site, and not much
+// slower than the target, or it would delay its own next step.
+const ReplicaView* FindAuditor(const StageEvidence& evidence, const StageView& view, Step step,
+                               const ReplicaView& target, Microbatch sample,
+                               const ResultsByWorker& results) {
+  const bool has_one_machine = HasOneMachine(evidence);
+  const size_t target_index = &target - view.replicas.data();
+  const ReplicaView* best = nullptr;
+  std::tuple<bool, bool, bool> best_rank;
+  for (size_t distance = 1; distance < view.replicas.size(); ++distance) {
+    const ReplicaView& replica = view.replicas[(target_index + distance) % view.replicas.size()];
+    const auto is_on_its_machine = [&](const auto& entry) {
+      return evidence.AreOnOneMachine(entry.first, replica.GetName());
+    };
+    if (results.contains(replica.GetName()) || !view.IsCurrent(replica, step)) continue;
+    const bool adds_machine = std::none_of(results.begin(), results.end(), is_on_its_machine);
+    // Between two machines that disagree, a further worker of either is no third vote.
+    if (!adds_machine && !has_one_machine) continue;
+    const StepProgress* progress = replica.FindProgress(step);
+    const std::tuple rank(progress == nullptr || !progress->forward_started.Contains(sample),
+                          replica.presence->site != target.presence->site,
+                          2 * replica.costs.GetTotal() > 3 * target.costs.GetTotal());
+    if (best == nullptr || rank < best_rank) {
+      best = &replica;
       best_rank = rank;
     }
   }
   return best;
 }
 
-bool AddAuditOrders(const StageEvidence& evidence, const StepPlan& plan,
-                    std::vector<MemberOrders>& orders) {
-  const StepEvidence* step = FindOrNull(evidence.steps, plan.step());
-  if (step == nullptr || orders.empty()) return false;
-  const WorkerName* unaudited_replica = FindUnauditedReplica(evidence, plan.step());
+}  // namespace
+
+bool AddAuditOrders(const StageEvidence& evidence, const StageView& view, const StepPlan& plan,
+                    std::map<WorkerName, Orders>& orders) {
+  const Step step = plan.step();
+  const StepEvidence* step_evidence = FindOrNull(evidence.steps, step);
+  if (step_evidence == nullptr || plan.members().empty()) return false;
+  const AuditQuorum quorum(evidence, step);
   const ResultsByWorker no_results;
   bool breaks_tie = false;
-  for (const auto& [sample, offering_member] : ListSamples(*step, plan)) {
-    const ResultsByWorker* found = FindOrNull(step->results, sample);
+  for (const auto& [sample, offering_replica] : ListSamples(*step_evidence, plan)) {
+    const ResultsByWorker* found = FindOrNull(step_evidence->results, sample);
     const ResultsByWorker& results = found != nullptr ? *found : no_results;
-    if (HasEnoughVotes(results, unaudited_replica) && AreUnanimous(results)) continue;
+    if (quorum.IsMetBy(results) && AreUnanimous(results)) continue;
     if (sample.value() >= std::ssize(plan.owners())) continue;
-    // The inputs come from the member that offers the sample, or else from where its owner's do.
-    const size_t target = offering_member.value_or(plan.owners()[sample.value()]);
-    const WorkerName& target_name = plan.members()[target]->GetName();
-    const Route route = offering_member ? Route{target_name, target_name}
-                                        : *FindRoute(orders[target].tasks.routes, sample);
-    const std::optional<size_t> auditor =
-        results.contains(target_name) ? FindNextAuditor(plan.members(), target, results) : target;
-    if (!auditor) continue;
-    orders[*auditor].tasks.audits.emplace(sample, route);
+    // The inputs come from the replica that offers the sample, or else from where its owner's do.
+    const ReplicaView& target = offering_replica != nullptr
+                                    ? *offering_replica
+                                    : *plan.members()[plan.owners()[sample.value()]];
+    const WorkerName& target_name = target.GetName();
+    const Route route = offering_replica != nullptr
+                            ? Route{target_name, target_name}
+                            : *FindRoute(orders[target_name].tasks[step].routes, sample);
+    const ReplicaView* auditor = results.contains(target_name)
+                                     ? FindAuditor(evidence, view, step, target, sample, results)
+                                     : &target;
+    if (auditor == nullptr) continue;
+    orders[auditor->GetName()]
+        .tasks.try_emplace(step, TaskOrders{.codec_source = target_name, .is_secondary = true})
+        .first->second.audits.emplace(sample, route);
     breaks_tie |= !AreUnanimous(results);
   }
   return breaks_tie;

@@ -1,22 +1,16 @@
 #pragma once
 
-#include <optional>
-#include <span>
-#include <vector>
+#include <map>
 
 #include "protocol/commit/evidence.h"
-#include "protocol/scheduling/plan_orders.h"
+#include "protocol/scheduling/step_plan.h"
 
 namespace farpipe {
 
-// Returns the member that audits `members[target]`: the nearest following one of the best rank that
-// is not among `results`.
-std::optional<size_t> FindNextAuditor(std::span<const ReplicaView* const> members, size_t target,
-                                      const ResultsByWorker& results);
-
 // Orders one more result for each sample of the plan's step that the commit rule cannot accept yet.
-// `orders` has one element per member. Returns whether one of them may settle a disagreement.
-bool AddAuditOrders(const StageEvidence& evidence, const StepPlan& plan,
-                    std::vector<MemberOrders>& orders);
+// Any current replica can be the auditor. `orders` must hold the tasks of the plan's members.
+// Returns whether one of the results may settle a disagreement.
+bool AddAuditOrders(const StageEvidence& evidence, const StageView& view, const StepPlan& plan,
+                    std::map<WorkerName, Orders>& orders);
 
 }  // namespace farpipe

@@ -124,8 +124,6 @@ bool Leader::AddPlanOrders(const StageView& view, const StepPlan& plan,
       context_, overlay_.membership(), view, plan,
       {FindPlacement(run_.FindSummary(stage_ - 1), &StageSummary::forward_placements, step),
        FindPlacement(run_.FindSummary(stage_ + 1), &StageSummary::backward_placements, step)});
-  const bool breaks_tie = step > view.base_step && committer_.NeedsAudit(step) &&
-                          AddAuditOrders(committer_.evidence(), plan, member_orders);
   // Once a total exists that this tree did not produce, the replicas get that one instead.
   const bool uses_tree = plan.UsesTree(view);
   for (size_t member = 0; member < member_orders.size(); ++member) {
@@ -134,7 +132,8 @@ bool Leader::AddPlanOrders(const StageView& view, const StepPlan& plan,
     if (step > view.base_step) worker_orders.tasks[step] = std::move(tasks);
     if (uses_tree) worker_orders.reductions[step] = std::move(reduction);
   }
-  return breaks_tie;
+  return step > view.base_step && committer_.NeedsAudit(step) &&
+         AddAuditOrders(committer_.evidence(), view, plan, orders);
 }
 
 void Leader::PublishOrders(const StageView& view, OrdersByWorker& orders,
@@ -198,7 +197,6 @@ void Leader::Advance(const std::set<WorkerName>& status_requesters) {
   StageSummary summary = SummarizeStates(view);
   run_.Update(summary);
   view.SetBaseStep(run_.GetBaseStep());
-  second_site_gate_.Update(view);
   const bool may_plan = MayPlan(view);
   if (may_plan) UpdatePlans(view);
   PublishTimes(view);
@@ -211,8 +209,6 @@ void Leader::Advance(const std::set<WorkerName>& status_requesters) {
   std::string waiting_for;
   if (!may_plan) {
     waiting_for = "the workers that are still joining";
-  } else if (!second_site_gate_.is_open()) {
-    waiting_for = "a replica in a second site to catch up";
   } else {
     summary.receipts = committer_.IssueReceipts();
   }

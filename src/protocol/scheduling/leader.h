@@ -8,8 +8,8 @@
 #include "protocol/commit/stage_committer.h"
 #include "protocol/durability/catch_up_planner.h"
 #include "protocol/durability/copy_planner.h"
-#include "protocol/durability/second_site_gate.h"
 #include "protocol/scheduling/audit_planner.h"
+#include "protocol/scheduling/plan_orders.h"
 #include "protocol/scheduling/report_gate.h"
 #include "protocol/scheduling/run_tracker.h"
 #include "protocol/scheduling/step_plan.h"
@@ -53,7 +53,6 @@ class Leader {
   RunTracker run_;
   CopyPlanner copy_planner_;
   CatchUpPlanner catch_up_planner_;
-  SecondSiteGate second_site_gate_;
   ReportGate report_gate_;
   const Time creation_time_;
   std::map<Step, StepPlan> plans_;

@@ -85,7 +85,7 @@ void StageView::CollectStates(const Context& context, const Ledger& ledger,
   for (auto& [step, by_digest] : variants) {
     for (auto& [digest, variant] : by_digest) {
       const bool is_valid = ledger.IsValid(variant.info, context.epoch);
-      if (is_valid && (by_digest.size() == 1 || ledger.FindRecord(step) != nullptr)) {
+      if (is_valid && (by_digest.size() == 1 || ledger.FindStateDigest(step, stage))) {
         states[step] = std::move(variant);
       }
     }

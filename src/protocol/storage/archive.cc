@@ -7,6 +7,9 @@ namespace farpipe {
 
 using Status = StateWrite::Status;
 
+// Writes and commits wait behind at most this many reads.
+constexpr int kMaxReadJobCount = 4;
+
 void Archive::OnStoreOpened(const std::vector<CheckpointHeader>& checkpoints) {
   for (const CheckpointHeader& header : checkpoints) AddEntry(header, false);
 }
@@ -114,16 +117,30 @@ void Archive::ReadBlock(const std::shared_ptr<StateRead>& read, uint64_t offset,
                         std::function<void()> on_read) {
   FARPIPE_CHECK(!read->is_busy);
   read->is_busy = true;
+  waiting_reads_.push_back({read, offset, std::move(buffer), output, std::move(on_read)});
+  StartReads();
+}
+
+// A subscriber that comes and goes must not fill the disk's queue with blocks that nobody expects.
+void Archive::StartReads() {
+  std::erase_if(waiting_reads_, [](const BlockRead& block) { return block.read.expired(); });
+  for (; !waiting_reads_.empty() && read_job_count_ < kMaxReadJobCount;
+       waiting_reads_.pop_front()) {
+    SubmitRead(waiting_reads_.front());
+  }
+}
+
+void Archive::SubmitRead(const BlockRead& block) {
   ++read_job_count_;
+  const std::shared_ptr<StateRead> read = block.read.lock();
   disk_.Submit(
-      [this, read, offset, buffer = std::move(buffer), output,
-       on_read = std::move(on_read)](Store& store) -> Completion {
+      [this, read, block](Store& store) -> Completion {
         try {
-          store.ReadCheckpointBlock(*read->reader, offset, output);
+          store.ReadCheckpointBlock(*read->reader, block.offset, block.output);
         } catch (const DamageError& error) {
           return [this, read, error] { OnReadFailed(*read, error.what(), true); };
         }
-        return [this, read, on_read] {
+        return [this, read, on_read = block.on_read] {
           read->is_busy = false;
           --read_job_count_;
           if (Entry* entry = FindEntry(*read)) entry->is_verified |= read->reader->IsVerified();
@@ -246,6 +263,7 @@ void Archive::OnWriteEnded(StateWrite& write, Status status) {
 }
 
 void Archive::Advance() {
+  StartReads();
   for (auto& [digest, entry] : entries_) {
     std::erase_if(entry.reads, [](const auto& read) { return read.expired(); });
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <optional>
 #include <set>
@@ -71,6 +72,15 @@ class Archive {
     std::vector<std::weak_ptr<StateRead>> reads;
   };
 
+  // The arguments of ReadBlock.
+  struct BlockRead {
+    std::weak_ptr<StateRead> read;
+    uint64_t offset = 0;
+    std::shared_ptr<Buffer<uint8_t>> buffer;
+    std::span<uint8_t> output;
+    std::function<void()> on_read;
+  };
+
   bool IsValid(const CheckpointEntry& entry) const;
   bool IsExpired(const CheckpointEntry& entry) const;
   // Lower ranks are written first.
@@ -78,6 +88,8 @@ class Archive {
   void AddEntry(const CheckpointHeader& header, bool is_verified);
   // Returns null if the file has been deleted or written again since `read` began.
   Entry* FindEntry(const StateRead& read);
+  void StartReads();
+  void SubmitRead(const BlockRead& block);
   void OnReadFailed(StateRead& read, const std::string& error, bool is_damaged);
 
   void SubmitRemoval(std::function<void(Store&)> remove_file);
@@ -101,6 +113,7 @@ class Archive {
   std::vector<std::shared_ptr<StateWrite>> copies_;
   uint64_t file_count_ = 0;
   bool is_writing_ = false;
+  std::deque<BlockRead> waiting_reads_;
   int read_job_count_ = 0;
 };
 

@@ -16,6 +16,14 @@ const CommitRecord* Ledger::FindRecord(Step step) const {
   return &records_[step - records_.front().step];
 }
 
+std::optional<Digest> Ledger::FindStateDigest(Step step, Stage stage) const {
+  if (step < Step(1) || step > GetAgreedStep()) return std::nullopt;
+  if (const CommitRecord* record = FindRecord(step)) return record->state_digests.at(stage.value());
+  const int64_t index = std::ssize(earlier_state_digests_) + stage.value() -
+                        (records_.front().step - step) * context_.GetStageCount();
+  return index >= 0 ? std::optional(earlier_state_digests_.at(index)) : std::nullopt;
+}
+
 std::vector<CommitRecord> Ledger::ListRecordsAfter(Step step, size_t max_count) const {
   std::vector<CommitRecord> records;
   if (records_.empty()) return records;
@@ -35,8 +43,7 @@ std::vector<CommitRecord> Ledger::ListCommittedAfter(Step step) const {
 
 bool Ledger::IsValid(const StateInfo& info, Digest epoch) const {
   if (info.step > GetAgreedStep()) return epoch == context_.epoch;
-  const CommitRecord* record = FindRecord(info.step);
-  return record == nullptr || record->state_digests.at(info.stage.value()) == info.digest;
+  return FindStateDigest(info.step, info.stage).value_or(info.digest) == info.digest;
 }
 
 Digest Ledger::ComputeLastDigest() const {
@@ -64,8 +71,10 @@ bool Ledger::Learn(const CommitRecord& record) {
   return !conflicts;
 }
 
-void Ledger::OnStoreOpened(const std::vector<CommitRecord>& recent_commits) {
+void Ledger::OnStoreOpened(const std::vector<CommitRecord>& recent_commits,
+                           const std::vector<Digest>& earlier_state_digests) {
   if (recent_commits.empty()) return;
+  earlier_state_digests_.assign(earlier_state_digests.begin(), earlier_state_digests.end());
   // Records learned while the disk hung are kept only if they continue the log.
   const std::deque<CommitRecord> learned =
       std::exchange(records_, {recent_commits.begin(), recent_commits.end()});
@@ -169,6 +178,8 @@ void Ledger::Advance() {
   // A proposal is repeated for as long as it holds; a kept one could outlive its epoch.
   proposal_.reset();
   while (records_.size() > kMaxRecordsInMemory && records_.front().step < durable_step_) {
+    const std::vector<Digest>& digests = records_.front().state_digests;
+    earlier_state_digests_.insert(earlier_state_digests_.end(), digests.begin(), digests.end());
     records_.pop_front();
   }
 }

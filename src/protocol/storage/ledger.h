@@ -21,7 +21,9 @@ class Ledger {
   Ledger(Context& context, Overlay& overlay, Disk& disk)
       : context_(context), overlay_(overlay), disk_(disk) {}
 
-  void OnStoreOpened(const std::vector<CommitRecord>& recent_commits);
+  // See StoreContents.
+  void OnStoreOpened(const std::vector<CommitRecord>& recent_commits,
+                     const std::vector<Digest>& earlier_state_digests = {});
   void OnUpdate(const WorkerName& peer, const CommitUpdate& update);
   void OnRequest(const WorkerName& peer, const CommitRequest& request);
   void OnPeerAgreedStep(const WorkerName& peer, Step agreed_step);
@@ -39,6 +41,8 @@ class Ledger {
   bool IsFetching() const { return is_fetching_; }
   // Returns null if `step` is uncommitted or too old.
   const CommitRecord* FindRecord(Step step) const;
+  // Covers every agreed step, so that a replay of any length is checked against the log.
+  std::optional<Digest> FindStateDigest(Step step, Stage stage) const;
   std::vector<CommitRecord> ListRecordsAfter(Step step, size_t max_count) const;
   std::vector<CommitRecord> ListCommittedAfter(Step step) const;
 
@@ -57,6 +61,7 @@ class Ledger {
   Overlay& overlay_;
   Disk& disk_;
   std::deque<CommitRecord> records_;
+  std::deque<Digest> earlier_state_digests_;  // Of the steps before `records_`, by step and stage.
   std::optional<CommitProposal> proposal_;
   bool is_appending_ = false;
   bool is_fetching_ = false;

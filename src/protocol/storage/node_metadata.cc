@@ -14,6 +14,7 @@ constexpr Duration kAddressInterval = milliseconds(500);
 void NodeMetadata::OnStoreOpened(ByteSpan bytes) {
   if (bytes.empty()) return;
   saved_ = Deserialize<Contents>(bytes, "worker metadata");
+  invalidations_.MergeSuspicions(saved_.suspicions);
   std::set<Invalidation> stored;
   for (const auto& [excluded, step] : saved_.invalidations) {
     Invalidation invalidation{excluded, step};
@@ -25,11 +26,13 @@ void NodeMetadata::OnStoreOpened(ByteSpan bytes) {
 
 void NodeMetadata::Advance() {
   if (!disk_.IsOpen() || is_saving_ || !disk_.IsRetryDue()) return;
-  Contents contents;
+  Contents contents{.suspicions = invalidations_.suspicions()};
   for (const Invalidation& invalidation : invalidations_.List()) {
     contents.invalidations.push_back({invalidation.excluded, invalidation.step});
   }
-  if (context_.now < next_address_time_ && contents.invalidations == saved_.invalidations) return;
+  const bool are_findings_saved =
+      contents.invalidations == saved_.invalidations && contents.suspicions == saved_.suspicions;
+  if (context_.now < next_address_time_ && are_findings_saved) return;
   next_address_time_ = context_.now + kAddressInterval;
   for (const WorkerName& peer : overlay_.ListFloodPeers()) {
     if (const Presence* record = overlay_.membership().FindRecord(peer)) {
@@ -39,7 +42,7 @@ void NodeMetadata::Advance() {
   const auto is_saved = [&](const auto& address) {
     return ContainsValue(saved_.addresses, address);
   };
-  if (contents.invalidations == saved_.invalidations &&
+  if (are_findings_saved &&
       std::all_of(contents.addresses.begin(), contents.addresses.end(), is_saved)) {
     return;
   }

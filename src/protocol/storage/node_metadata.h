@@ -10,8 +10,8 @@
 
 namespace farpipe {
 
-// Keeps on disk what a worker must remember besides checkpoints and commits: the invalidations, and
-// some addresses through which to rejoin after the workers in its `--join` list have left.
+// Keeps on disk what a worker must remember besides checkpoints and commits: the audit findings,
+// and some addresses through which to rejoin after the workers in its `--join` list have left.
 class NodeMetadata {
  public:
   NodeMetadata(Context& context, Overlay& overlay, Disk& disk, InvalidationLog& invalidations)
@@ -32,7 +32,8 @@ class NodeMetadata {
   struct Contents {
     std::vector<StoredInvalidation> invalidations;  // Sorted.
     std::vector<std::string> addresses;             // The most recent neighbours first.
-    FARPIPE_MESSAGE(Contents, invalidations, addresses)
+    Suspicions suspicions;
+    FARPIPE_MESSAGE(Contents, invalidations, addresses, suspicions)
   };
 
   Context& context_;

@@ -1,0 +1,26 @@
+#include "protocol/commit/refusal_monitor.h"
+
+namespace farpipe {
+namespace {
+
+constexpr int kMinRecurrenceCount = 4;
+
+}  // namespace
+
+void RefusalMonitor::CheckRefusals(Step agreed_step) {
+  const std::pair scope(context_.epoch, agreed_step);
+  if (std::exchange(scope_, scope) != scope) recurrences_.clear();
+  for (const auto& [step, error] : std::exchange(context_.refusals, {})) {
+    // The parents of later steps are still being audited, which may show who is wrong.
+    if (step > agreed_step + 1) continue;
+    Recurrence& recurrence =
+        recurrences_.try_emplace(error, Recurrence{context_.now}).first->second;
+    if (++recurrence.count >= kMinRecurrenceCount &&
+        context_.now >= recurrence.start_time + invalidations_.GetDisputeTimeout(step)) {
+      return invalidations_.RepeatWork(
+          step, fmt::format("worker {} repeatedly {}", context_.GetName(), error), false);
+    }
+  }
+}
+
+}  // namespace farpipe
