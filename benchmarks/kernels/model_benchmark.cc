@@ -111,13 +111,11 @@ void RunAttention(benchmark::State& state, bool is_backward) {
   const AttentionInputs inputs{operands[0].view(), operands[1].view(), operands[2].view()};
   Matrix<Bf16> output(kLength, head_size);
   Buffer<float> log_sums(kLength);
-  Buffer<float> means(kLength);
   const ScopedFlushToZero flush_to_zero;
   RunAttentionForward(format, inputs, output.view(), log_sums.span());
   while (state.KeepRunning()) {
     if (is_backward) {
-      ComputeMeanWeightGradients(format, output.view(), operands[3].view(), means.span());
-      RunAttentionBackward(format, inputs, log_sums.span(), means.span(), operands[3].view());
+      RunAttentionBackward(format, inputs, {output.view(), log_sums.span()}, operands[3].view());
     } else {
       RunAttentionForward(format, inputs, output.view(), log_sums.span());
     }

@@ -2,6 +2,8 @@
 
 // Causal attention for one head of one sequence, on the calling thread, which must have
 // flush-to-zero set. Memory is linear in the sequence length.
+//
+// NumberFormat::kInt8 changes to bf16 from the first query whose scores would be inaccurate.
 
 #include <span>
 
@@ -33,14 +35,14 @@ struct AttentionGradients {
   Matrix<float> value;
 };
 
-// means[query] = output[query] . output_gradient[query]: the weighted mean of the gradients of the
-// query's weights. This is all that the backward pass needs of the output.
-void ComputeMeanWeightGradients(NumberFormat format, MatrixView<const Bf16> output,
-                                MatrixView<const Bf16> output_gradient, std::span<float> means);
+// What RunAttentionForward wrote, for every query.
+struct AttentionResult {
+  MatrixView<const Bf16> output;
+  std::span<const float> log_sums;
+};
 
 AttentionGradients RunAttentionBackward(NumberFormat format, const AttentionInputs& inputs,
-                                        std::span<const float> log_sums,
-                                        std::span<const float> mean_weight_gradients,
+                                        const AttentionResult& result,
                                         MatrixView<const Bf16> output_gradient);
 
 }  // namespace farpipe

@@ -1,4 +1,4 @@
-// What the forward and backward int8 attention kernels share. Include after kernels/simd.h.
+// The operands of the int8 attention kernels. Include after kernels/simd.h.
 //
 // As in kernels/attention-inl.h, scores have one key per row and one query per lane.
 
@@ -10,165 +10,118 @@
 #endif
 
 #include <algorithm>
-#include <limits>
 
-#include "kernels/int8-inl.h"
+#include "kernels/int8_attention.h"
+#include "kernels/int8_attention_tile-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace farpipe::HWY_NAMESPACE {
 
-inline constexpr size_t kSquareSize = kGroupSize;
-static_assert(kSquareSize == kPanelWidth);
-// The squares of one call of the microkernel, whose operands then stay in L1.
-inline constexpr size_t kSquaresPerProduct = 4;
+// The head as a left factor of a product over features.
+inline const RowBlock* GetRowBlocks(const QuantizedHead& head, size_t square) {
+  return reinterpret_cast<const RowBlock*>(head.GetBlock(square, 0));
+}
 
-struct alignas(64) Square {
-  std::array<float, kSquareSize * kSquareSize> values;
-
-  float* GetRow(size_t key) { return &values[key * kSquareSize]; }
-  MatrixView<float> view() { return {values.data(), kSquareSize, kSquareSize}; }
-};
-
-// The rows of a head as a left factor, padded with zero rows to whole squares.
-class QuantizedHead {
- public:
-  explicit QuantizedHead(MatrixView<const Bf16> rows)
-      : words_(RoundUp(rows.row_count, kSquareSize), ComputeInt8Depth(rows.column_count)),
-        scales_(words_.row_count()) {
-    farpipe::QuantizeRows(rows, nullptr, words_.view(), scales_.data());
-    std::ranges::fill(words_.span().subspan(rows.row_count * GetDepth()), kByteSignBits);
-    std::ranges::fill(scales_.span().subspan(rows.row_count), 0x1p-60F);
-  }
-
-  size_t GetDepth() const { return words_.column_count(); }
-  MatrixView<const uint32_t> words() const { return words_.view(); }
-  std::span<const float> scales() const { return scales_.span(); }
-
- private:
-  Matrix<uint32_t> words_;
-  Buffer<float> scales_;
-};
-
-// The transpose of kSquareSize rows of a head, as a right factor.
-class TransposedRows {
- public:
-  TransposedRows(const QuantizedHead& head, size_t first_token)
-      : scales_(&head.scales()[first_token]), panel_(head.GetDepth(), kPanelWidth) {
-    const MatrixView<const float> words{
-        reinterpret_cast<const float*>(head.words().GetRow(first_token)), kSquareSize,
-        head.GetDepth()};
-    farpipe::PackPanels(Precision::kFp32, Transpose(words), panel_.span().data(), 0);
-    for (uint32_t& word : panel_.span()) word ^= kByteSignBits;
-    farpipe::ComputeColumnOffsets(panel_.span().data(), head.GetDepth(), offsets_.data());
-  }
-
-  // square[key][query] = key_scales[key] * query_scales[query] * the integer product
-  void MultiplyByKeys(const QuantizedHead& keys, size_t first_key, const float* key_scales,
-                      const float* query_scales, Square& square) const {
-    farpipe::MultiplyInt8Panel({LeftWords::ViewRows(keys.words()).Advance(first_key, 0),
-                                panel_.span().data(), keys.GetDepth(), keys.GetDepth(), key_scales,
-                                0, query_scales, offsets_.data(), square.view(), false});
-  }
-
-  // Scores of keys after the query are -infinity.
-  void ComputeScores(const QuantizedHead& keys, size_t first_key, bool is_diagonal,
-                     Square& scores) const {
-    MultiplyByKeys(keys, first_key, &keys.scales()[first_key], scales_, scores);
-    for (size_t key = 1; is_diagonal && key < kSquareSize; ++key) {
-      std::fill_n(scores.GetRow(key), key, -std::numeric_limits<float>::infinity());
-    }
-  }
-
- private:
-  const float* scales_;
-  Matrix<uint32_t> panel_;
-  alignas(64) std::array<int32_t, kPanelWidth> offsets_;
-};
-
-// The integers of a head as a right factor whose inner dimension is the tokens.
-class TokenPanels {
- public:
-  // `has_offsets` is for left factors that store their values plus 128.
-  TokenPanels(const QuantizedHead& head, bool has_offsets)
-      : square_count_(head.words().row_count / kSquareSize),
-        words_(head.GetDepth() / kGroupDepth * square_count_, kGroupDepth * kPanelWidth),
-        offsets_(has_offsets ? words_.row_count() : 0, kPanelWidth) {
-    for (size_t index = 0; index < words_.row_count(); ++index) {
-      PackSquare(head.words()
-                     .SliceRows(index % square_count_ * kSquareSize, kSquareSize)
-                     .SliceColumns(index / square_count_ * kGroupDepth, kGroupDepth),
-                 &words_(index, 0));
-      if (has_offsets) {
-        farpipe::ComputeColumnOffsets(&words_(index, 0), kGroupDepth, &offsets_(index, 0));
-      }
-    }
-  }
-
-  // output (+)= left * the rows of `square_count` squares from `first_token`. `row_scales` is
-  // [square][kSquareSize], and `output` has a whole number of groups of columns.
-  void MultiplyFromLeft(LeftWords left, const float* row_scales, size_t first_token,
-                        size_t square_count, MatrixView<float> output, bool accumulate) const {
-    for (size_t column = 0; column < output.column_count; column += kPanelWidth) {
-      const size_t index = column / kPanelWidth * square_count_ + first_token / kSquareSize;
-      farpipe::MultiplyInt8Panel({left, &words_(index, 0), square_count * kGroupDepth, kGroupDepth,
-                                  row_scales, kSquareSize, nullptr,
-                                  offsets_.row_count() != 0 ? &offsets_(index, 0) : nullptr,
-                                  output.SliceColumns(column, kPanelWidth), accumulate});
-    }
-  }
-
- private:
-  // Transposes the bytes of the words of tokens i, i + 16, i + 32 and i + 48.
-  static void PackSquare(MatrixView<const uint32_t> rows, uint32_t* panel) {
-    const Uint32Vector even_bytes = hn::Set(kUint32Tag, 0x00ff00ff);
-    const Uint32Vector lower_half = hn::Set(kUint32Tag, 0x0000ffff);
-    const auto select = [](Uint32Vector mask, Uint32Vector set, Uint32Vector clear)
-                            HWY_ATTR { return (mask & set) | hn::AndNot(mask, clear); };
+// `panel` is kGroupDepth x kPanelWidth words of bytes plus 128. `left_zero_byte` is what the left
+// factors add to their values. Adds to the offsets of `total`.
+inline void StorePanel(const uint32_t* panel, int left_zero_byte, StripBlock& block,
+                       RightBlock& total) {
+  const hn::ScalableTag<int16_t> pair_tag;
+  const auto ones = hn::Set(kUint32Tag, 0x01010101).raw;
+  const auto factors = hn::Set(pair_tag, static_cast<int16_t>(-left_zero_byte)).raw;
+  for (size_t column = 0; column < kPanelWidth; column += kLaneCount) {
+    auto sums = hn::Zero(pair_tag);
+    FARPIPE_UNROLL
     for (size_t depth = 0; depth < kGroupDepth; ++depth) {
-      for (size_t lane = 0; lane < kGroupDepth; lane += kLaneCount) {
-        std::array<Uint32Vector, kWordBytes> pairs;
-        FARPIPE_UNROLL
-        for (size_t i = 0; i < kWordBytes; i += 2) {
-          const Uint32Vector first = hn::LoadU(kUint32Tag, &rows(depth + i * kGroupDepth, lane));
-          const Uint32Vector second =
-              hn::LoadU(kUint32Tag, &rows(depth + (i + 1) * kGroupDepth, lane));
-          pairs[i] = select(even_bytes, first, hn::ShiftLeft<8>(second));
-          pairs[i + 1] = select(even_bytes, hn::ShiftRight<8>(first), second);
-        }
-        const auto store = [&](size_t byte, Uint32Vector words) HWY_ATTR {
-          hn::StoreU(words ^ hn::Set(kUint32Tag, kByteSignBits), kUint32Tag,
-                     panel + depth * kPanelWidth + byte * kGroupDepth + lane);
-        };
-        FARPIPE_UNROLL
-        for (size_t i = 0; i < 2; ++i) {
-          store(i, select(lower_half, pairs[i], hn::ShiftLeft<16>(pairs[i + 2])));
-          store(i + 2, select(lower_half, hn::ShiftRight<16>(pairs[i]), pairs[i + 2]));
-        }
+      const Uint32Vector words = hn::Load(kUint32Tag, panel + depth * kPanelWidth + column) ^
+                                 hn::Set(kUint32Tag, kByteSignBits);
+      hn::Store(words, kUint32Tag, &block.words[StripBlock::GetOffset(column, depth)]);
+      sums += decltype(sums){FARPIPE_INTRINSIC(maddubs_epi16)(ones, words.raw)};
+    }
+    int32_t* const offsets = &total.offsets[column];
+    hn::Store(hn::Load(kInt32Tag, offsets) +
+                  Int32Vector{FARPIPE_INTRINSIC(madd_epi16)(sums.raw, factors)},
+              kInt32Tag, offsets);
+  }
+}
+
+// Packs one square of the head as a right factor of a product over features, one block per group.
+// The first block has the offsets of all.
+inline void PackTransposedSquare(const QuantizedHead& head, size_t square, RightBlock* blocks) {
+  blocks->offsets = {};
+  for (size_t group = 0; group < head.GetGroupCount(); ++group) {
+    alignas(64) std::array<uint32_t, kGroupDepth * kPanelWidth> panel;
+    const MatrixView<const float> words{
+        reinterpret_cast<const float*>(head.GetBlock(square, group)), kSquareSize, kGroupDepth};
+    farpipe::PackPanels(Precision::kFp32, Transpose(words), panel.data(), 0);
+    StorePanel(panel.data(), 128, blocks[group].block, *blocks);
+  }
+}
+
+// The tokens of word i: keys are 4 i to 4 i + 3, and queries are i, i + 16, i + 32 and i + 48. In
+// both cases, a word's bytes then come from one lane of four vectors of scores.
+enum class TokenKind { kKeys, kQueries };
+
+// Writes kGroupDepth x kPanelWidth words whose inner dimension is the tokens.
+inline void TransposeBytes(MatrixView<const uint32_t> rows, TokenKind kind, uint32_t* panel) {
+  const size_t word_stride = kind == TokenKind::kKeys ? kWordBytes : 1;
+  const size_t byte_stride = kind == TokenKind::kKeys ? 1 : kGroupDepth;
+  const Uint32Vector even_bytes = hn::Set(kUint32Tag, 0x00ff00ff);
+  const Uint32Vector lower_half = hn::Set(kUint32Tag, 0x0000ffff);
+  const auto select = [](Uint32Vector mask, Uint32Vector set, Uint32Vector clear)
+                          HWY_ATTR { return (mask & set) | hn::AndNot(mask, clear); };
+  for (size_t depth = 0; depth < kGroupDepth; ++depth) {
+    for (size_t lane = 0; lane < kGroupDepth; lane += kLaneCount) {
+      std::array<Uint32Vector, kWordBytes> pairs;
+      FARPIPE_UNROLL
+      for (size_t i = 0; i < kWordBytes; i += 2) {
+        const size_t token = depth * word_stride + i * byte_stride;
+        const Uint32Vector first = hn::LoadU(kUint32Tag, &rows(token, lane));
+        const Uint32Vector second = hn::LoadU(kUint32Tag, &rows(token + byte_stride, lane));
+        pairs[i] = select(even_bytes, first, hn::ShiftLeft<8>(second));
+        pairs[i + 1] = select(even_bytes, hn::ShiftRight<8>(first), second);
+      }
+      const auto store = [&](size_t byte, Uint32Vector words) HWY_ATTR {
+        hn::StoreU(words, kUint32Tag, panel + depth * kPanelWidth + byte * kGroupDepth + lane);
+      };
+      FARPIPE_UNROLL
+      for (size_t i = 0; i < 2; ++i) {
+        store(i, select(lower_half, pairs[i], hn::ShiftLeft<16>(pairs[i + 2])));
+        store(i + 2, select(lower_half, hn::ShiftRight<16>(pairs[i]), pairs[i + 2]));
       }
     }
   }
+}
 
-  size_t square_count_;
-  // One row per group of features and square of tokens.
-  Matrix<uint32_t> words_;
-  Matrix<int32_t> offsets_;
-};
+// Packs one block of the head as a right factor of a product over tokens.
+inline void PackTokenBlock(const QuantizedHead& head, size_t square, size_t group, TokenKind kind,
+                           int left_zero_byte, RightBlock& right) {
+  alignas(64) std::array<uint32_t, kGroupDepth * kPanelWidth> panel;
+  TransposeBytes({head.GetBlock(square, group), kSquareSize, kGroupDepth}, kind, panel.data());
+  right.offsets = {};
+  StorePanel(panel.data(), left_zero_byte, right.block, right);
+}
 
-// The fp32 bits of 2^x are about x * kExponentUnit + kExponentBias.
-inline constexpr float kExponentUnit = 0x1p23F;
-inline constexpr float kExponentBias = 127 * kExponentUnit;
+// Returns all blocks of keys or values: [group][square].
+inline Matrix<RightBlock> PackKeyBlocks(const QuantizedHead& head, int left_zero_byte) {
+  Matrix<RightBlock> blocks(head.GetGroupCount(), head.GetSquareCount());
+  for (size_t group = 0; group < blocks.row_count(); ++group) {
+    for (size_t square = 0; square < blocks.column_count(); ++square) {
+      PackTokenBlock(head, square, group, TokenKind::kKeys, left_zero_byte, blocks(group, square));
+    }
+  }
+  return blocks;
+}
 
-// Returns 2^x, with a relative error below 0.18%, for bits = x * kExponentUnit + kExponentBias.
-// Returns 0 for x <= -127 and for NaN.
-HWY_INLINE FloatVector ComputeExp2FromBits(FloatVector bits) {
-  // The conversion gives INT_MIN for every value that is out of range.
-  const Int32Vector integer =
-      hn::Max(Int32Vector{FARPIPE_INTRINSIC(cvttps_epi32)(bits.raw)}, hn::Zero(kInt32Tag));
-  const FloatVector mantissa = hn::BitCast(
-      kFloatTag, hn::OrAnd(hn::Set(kInt32Tag, 0x3f800000), integer, hn::Set(kInt32Tag, 0x7fffff)));
-  FloatVector power = hn::MulAdd(Broadcast(0.3371894F), mantissa, Broadcast(-0.0167425F));
-  power = hn::MulAdd(power, mantissa, Broadcast(0.6812778F));
-  return power * hn::BitCast(kFloatTag, integer & hn::Set(kInt32Tag, 0x7f800000));
+// MultiplyTokens for every group of features. `right` is [group][square] from `first_square`.
+template <typename Block>
+void MultiplyGroups(std::span<const ScaledBlock<Block>> left, const Matrix<RightBlock>& right,
+                    size_t first_square, size_t first_row, MatrixView<float> output,
+                    bool accumulate) {
+  for (size_t group = 0; group < right.row_count(); ++group) {
+    MultiplyTokens(left, &right(group, first_square), first_row,
+                   output.SliceColumns(group * kGroupSize, kGroupSize), accumulate);
+  }
 }
 
 // Undoes the rotation of a row, whose size is a whole number of groups, and multiplies by `scale`.

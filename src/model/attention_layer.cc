@@ -34,6 +34,11 @@ struct Head {
     return SliceTokens(all.ViewHead(key_value_index));
   }
 
+  // `all` is [tokens, heads * head_size].
+  MatrixView<Bf16> SliceOutput(MatrixView<Bf16> all, size_t head_size) const {
+    return SliceTokens(all).SliceColumns(index * head_size, head_size);
+  }
+
   // `all` is [heads, tokens].
   template <typename T>
   std::span<T> SliceStatistics(MatrixView<T> all) const {
@@ -143,8 +148,7 @@ void AttentionLayer::RunTokens(size_t first_token, MatrixView<float> hidden,
   });
   ForEachHead(activations, group_size_, pool, [&](const Head& head) {
     const AttentionInputs inputs = head.SliceInputs(activations);
-    const MatrixView<Bf16> output = head.SliceTokens(activations.output.view())
-                                        .SliceColumns(head.index * head_size_, head_size_);
+    const MatrixView<Bf16> output = head.SliceOutput(activations.output.view(), head_size_);
     if (first_token > 0 && hidden.row_count == 1) {
       RunAttentionDecode(inputs.query.GetRowSpan(first_token), inputs.key, inputs.value,
                          output.GetRowSpan(first_token));
@@ -164,32 +168,25 @@ void AttentionLayer::RunBackward(Activations activations, MatrixView<float> grad
   BackpropagateInputProjections(activations, gradient, deferred, pool);
 }
 
-AttentionLayer::OutputGradient AttentionLayer::BackpropagateOutputProjection(
-    const Activations& activations, MatrixView<const float> gradient, DeferredGradients& deferred,
-    ThreadPool& pool) const {
+HeadMatrix AttentionLayer::BackpropagateOutputProjection(const Activations& activations,
+                                                         MatrixView<const float> gradient,
+                                                         DeferredGradients& deferred,
+                                                         ThreadPool& pool) const {
   PackedFactor& input_factor =
       deferred.AddInputFactor(gradient.row_count, head_count_ * head_size_);
   PackedFactor& gradient_factor = output_.DeferWeightGradient(input_factor, deferred);
-  OutputGradient result{{gradient.row_count, head_count_, head_size_},
-                        {head_count_, gradient.row_count}};
+  HeadMatrix result(gradient.row_count, head_count_, head_size_);
   ForEachTokenBlock(gradient.row_count, pool, [&](TokenBlock block) {
     gradient_factor.PackRows(block.GetFirstToken(), block.Slice(gradient));
-    result.values.SetRows(block.GetFirstToken(),
-                          output_.ComputeInputGradient(block.Slice(gradient), pool), RoundHead);
-    const MatrixView<const Bf16> output = block.Slice(activations.output.view());
-    input_factor.PackRows(block.GetFirstToken(), output);
-    for (size_t head = 0; head < head_count_; ++head) {
-      ComputeMeanWeightGradients(
-          format_, output.SliceColumns(head * head_size_, head_size_),
-          block.Slice(result.values.ViewHead(head)),
-          result.mean_weight_gradients.view().GetRowSpan(head).subspan(block.GetFirstToken()));
-    }
+    result.SetRows(block.GetFirstToken(), output_.ComputeInputGradient(block.Slice(gradient), pool),
+                   RoundHead);
+    input_factor.PackRows(block.GetFirstToken(), block.Slice(activations.output.view()));
   });
   return result;
 }
 
-void AttentionLayer::BackpropagateHeads(const OutputGradient& output_gradient,
-                                        Activations& activations, ThreadPool& pool) const {
+void AttentionLayer::BackpropagateHeads(const HeadMatrix& output_gradient, Activations& activations,
+                                        ThreadPool& pool) const {
   const size_t task_count = activations.segments.size() * head_count_;
   std::vector<AttentionGradients> gradients(task_count);
   std::vector<std::atomic<size_t>> finished_counts(task_count / group_size_);
@@ -202,9 +199,9 @@ void AttentionLayer::BackpropagateHeads(const OutputGradient& output_gradient,
     };
     AttentionGradients& own = gradients[head.task_index];
     own = RunAttentionBackward(format_, head.SliceInputs(activations),
-                               head.SliceStatistics(activations.log_sums.view()),
-                               head.SliceStatistics(output_gradient.mean_weight_gradients.view()),
-                               head.SliceQueries(output_gradient.values));
+                               {head.SliceOutput(activations.output.view(), head_size_),
+                                head.SliceStatistics(activations.log_sums.view())},
+                               head.SliceQueries(output_gradient));
     // The kernel's missing ln(2) cancels the log2(e) in the query's scale.
     rotate_back(std::move(own.query), score_scale_, head.SliceQueries(activations.query.heads));
     // The head that finishes last in its group is the last to read the shared keys and values.

@@ -40,19 +40,14 @@ class AttentionLayer {
                    ThreadPool& pool) const;
 
  private:
-  // What the heads need of the output's gradient.
-  struct OutputGradient {
-    HeadMatrix values;
-    Matrix<float> mean_weight_gradients;  // [heads, tokens]
-  };
-
   void RunTokens(size_t first_token, MatrixView<float> hidden, Activations& activations,
                  ThreadPool& pool) const;
-  OutputGradient BackpropagateOutputProjection(const Activations& activations,
-                                               MatrixView<const float> gradient,
-                                               DeferredGradients& deferred, ThreadPool& pool) const;
+  // Returns the gradient of `activations.output`.
+  HeadMatrix BackpropagateOutputProjection(const Activations& activations,
+                                           MatrixView<const float> gradient,
+                                           DeferredGradients& deferred, ThreadPool& pool) const;
   // Replaces `query`, `key` and `value` by the gradients of their HeadProjections' outputs.
-  void BackpropagateHeads(const OutputGradient& output_gradient, Activations& activations,
+  void BackpropagateHeads(const HeadMatrix& output_gradient, Activations& activations,
                           ThreadPool& pool) const;
   void BackpropagateInputProjections(const Activations& activations, MatrixView<float> gradient,
                                      DeferredGradients& deferred, ThreadPool& pool) const;

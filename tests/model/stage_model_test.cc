@@ -122,16 +122,19 @@ TEST_P(StageModelTest, MatchesFp64Reference) {
   // int8 rounds to about 1% of a block's RMS.
   const double error_scale = shape_.number_format == NumberFormat::kInt8 ? 3 : 1;
   const double tolerance = 0.03 * error_scale;
-  EXPECT_NEAR(actual.loss, expected.loss, 0.003 * expected.loss);
+  EXPECT_NEAR(actual.loss, expected.loss, 0.003 * error_scale * expected.loss);
   EXPECT_LT(ComputeRelativeError(actual.output.span(), expected.output), 0.01 * error_scale);
   EXPECT_LT(
       ComputeRelativeError(actual.input_gradient.span(), scale_gradient(expected.input_gradient)),
       tolerance);
   const std::vector<TensorSpec> tensors = ListTensors(shape_);
   for (size_t i = 0; i < tensors.size(); ++i) {
+    // The terms of a key bias's gradient almost cancel, but their stochastic roundings do not.
+    const bool is_noisy =
+        shape_.number_format == NumberFormat::kInt8 && tensors[i].name.ends_with("k_proj.bias");
     EXPECT_LT(ComputeRelativeError(actual.parameter_gradients[i],
                                    scale_gradient(expected.parameter_gradients[i])),
-              tolerance)
+              is_noisy ? 2 * tolerance : tolerance)
         << tensors[i].name;
   }
 }

@@ -1,0 +1,18 @@
+#pragma once
+
+// The bf16 kernels behind kernels/attention.h.
+
+#include "kernels/attention.h"
+
+namespace farpipe {
+
+// The rows of `output` and `log_sums` before `first_query` may be overwritten.
+void RunBf16AttentionForward(const AttentionInputs& inputs, MatrixView<Bf16> output,
+                             std::span<float> log_sums, size_t first_query);
+
+// `result` must come from RunBf16AttentionForward.
+AttentionGradients RunBf16AttentionBackward(const AttentionInputs& inputs,
+                                            const AttentionResult& result,
+                                            MatrixView<const Bf16> output_gradient);
+
+}  // namespace farpipe

@@ -1,0 +1,247 @@
+// The tile products and the roundings of the int8 attention kernels. Include after kernels/simd.h.
+//
+// Every product multiplies blocks of 64 x 64 bytes: unsigned ones on the left, signed ones on the
+// right. Without VNNI, VPMADDUBSW adds each pair of products in 16 bits. That is exact because a
+// left factor has 7 bits in a product over tokens, and a right factor's pairs add up to at most 128
+// in a product over features.
+
+#if defined(FARPIPE_KERNELS_INT8_ATTENTION_TILE_INL_H_) == defined(HWY_TARGET_TOGGLE)
+#ifdef FARPIPE_KERNELS_INT8_ATTENTION_TILE_INL_H_
+#undef FARPIPE_KERNELS_INT8_ATTENTION_TILE_INL_H_
+#else
+#define FARPIPE_KERNELS_INT8_ATTENTION_TILE_INL_H_
+#endif
+
+#include <array>
+#include <bit>
+#include <limits>
+
+#include "kernels/int8-inl.h"
+
+// The AVX-512 targets use VPDPBUSD, so a CPU without VNNI runs the AVX2 kernels.
+#undef FARPIPE_DISPATCH_VNNI
+#define FARPIPE_DISPATCH_VNNI(function) \
+  (GetIsa() < Isa::kAvx512Vnni ? N_AVX2::function : FARPIPE_DISPATCH(function))
+
+HWY_BEFORE_NAMESPACE();
+namespace farpipe::HWY_NAMESPACE {
+
+inline constexpr size_t kSquareSize = kGroupSize;
+static_assert(kSquareSize == kPanelWidth);
+// The squares that one pass over an output adds, whose operands then stay in L1.
+inline constexpr size_t kSquaresPerProduct = 4;
+inline constexpr size_t kTileRowCount = 4;
+
+using SumTile = std::array<std::array<Int32Vector, kTileVectorCount>, kTileRowCount>;
+
+// kRows is [index][depth], and kStrips is [index / kTileWidth][depth][index % kTileWidth], where
+// `index` is the row of a left factor or the column of a right factor.
+enum class BlockLayout { kRows, kStrips };
+
+template <BlockLayout kLayout>
+struct alignas(64) WordBlock {
+  static constexpr size_t kIndexStride = kLayout == BlockLayout::kRows ? kGroupDepth : 1;
+  static constexpr size_t kDepthStride = kLayout == BlockLayout::kRows ? 1 : kTileWidth;
+
+  static constexpr size_t GetOffset(size_t index, size_t depth = 0) {
+    return (kLayout == BlockLayout::kRows
+                ? index * kGroupDepth
+                : index / kTileWidth * kTileWidth * kGroupDepth + index % kTileWidth) +
+           depth * kDepthStride;
+  }
+
+  // Stores consecutive words whose bytes are the third bytes of `sums`: see kDitherUnit.
+  HWY_INLINE void StoreDithered(const std::array<FloatVector, kWordBytes>& sums, size_t index,
+                                size_t depth) {
+    const auto get_bits = [&](size_t i) HWY_ATTR { return hn::BitCast(kUint32Tag, sums[i]); };
+#if HWY_TARGET == HWY_AVX2
+    const auto join_halves = [&](size_t i) HWY_ATTR {
+      return _mm256_blend_epi16(hn::ShiftRight<16>(get_bits(i)).raw, get_bits(i + 2).raw, 0xaa);
+    };
+    const Uint32Vector bytes =
+        hn::OrAnd(Uint32Vector{_mm256_slli_epi16(join_halves(1), 8)}, Uint32Vector{join_halves(0)},
+                  hn::Set(kUint32Tag, 0x00ff00ff));
+#else
+    const __m512i third_bytes = _mm512_set4_epi32(0x0e0e0e0e, 0x0a0a0a0a, 0x06060606, 0x02020202);
+    Uint32Vector bytes = get_bits(2);
+    FARPIPE_UNROLL
+    for (size_t i = 0; i < kWordBytes; ++i) {
+      if (i == 2) continue;
+      bytes.raw = _mm512_mask_shuffle_epi8(bytes.raw, 0x1111111111111111U << i, get_bits(i).raw,
+                                           third_bytes);
+    }
+#endif
+    hn::Store(bytes, kUint32Tag, &words[GetOffset(index, depth)]);
+  }
+
+  std::array<uint32_t, kSquareSize * kGroupDepth> words;
+};
+
+using RowBlock = WordBlock<BlockLayout::kRows>;
+using StripBlock = WordBlock<BlockLayout::kStrips>;
+
+// A left factor of unsigned bytes, with one scale per row.
+template <typename Block>
+struct ScaledBlock {
+  Block block;
+  alignas(64) std::array<float, kSquareSize> scales;
+};
+
+// A right factor of signed bytes. A column's sums start at its offset.
+struct RightBlock {
+  StripBlock block;
+  alignas(64) std::array<int32_t, kSquareSize> offsets;
+};
+
+HWY_INLINE void StartTile(const RightBlock& right, size_t column, SumTile& sums) {
+  FARPIPE_UNROLL
+  for (size_t v = 0; v < kTileVectorCount; ++v) {
+    const Int32Vector offsets = hn::Load(kInt32Tag, &right.offsets[column + v * kLaneCount]);
+    FARPIPE_UNROLL
+    for (size_t row = 0; row < kTileRowCount; ++row) sums[row][v] = offsets;
+  }
+}
+
+// This is assembly because GCC 12 reassociates and spills the sums of the intrinsics.
+HWY_INLINE void AddWordProducts(Uint32Vector left, Uint32Vector right, Int32Vector& sum) {
+#if HWY_TARGET == HWY_AVX2
+  __m256i products;
+  asm volatile("vpmaddubsw %3, %2, %1\nvpmaddwd %4, %1, %1\nvpaddd %1, %0, %0"
+               : "+x"(sum.raw), "=&x"(products)
+               : "x"(left.raw), "x"(right.raw), "x"(_mm256_set1_epi16(1)));
+#else
+  asm volatile("vpdpbusd %2, %1, %0" : "+v"(sum.raw) : "v"(left.raw), "v"(right.raw));
+#endif
+}
+
+// sums += left[row:][:] * right[:][column:]
+template <typename Block>
+HWY_INLINE void AccumulateTile(const Block& left, size_t row, const RightBlock& right,
+                               size_t column, SumTile& sums) {
+  const uint32_t* const left_words = &left.words[Block::GetOffset(row)];
+  const uint32_t* const right_words = &right.block.words[StripBlock::GetOffset(column)];
+  FARPIPE_UNROLL
+  for (size_t depth = 0; depth < kGroupDepth; ++depth) {
+    std::array<Uint32Vector, kTileVectorCount> columns;
+    FARPIPE_UNROLL
+    for (size_t v = 0; v < kTileVectorCount; ++v) {
+      columns[v] = hn::Load(kUint32Tag, right_words + depth * kTileWidth + v * kLaneCount);
+    }
+    FARPIPE_UNROLL
+    for (size_t i = 0; i < kTileRowCount; ++i) {
+      const Uint32Vector word =
+          hn::Set(kUint32Tag, left_words[i * Block::kIndexStride + depth * Block::kDepthStride]);
+      FARPIPE_UNROLL
+      for (size_t v = 0; v < kTileVectorCount; ++v) AddWordProducts(word, columns[v], sums[i][v]);
+    }
+  }
+}
+
+// The tile of a product over the features, which are `group_count` blocks of both factors.
+HWY_INLINE SumTile MultiplyFeatures(const RowBlock* left, size_t row, const RightBlock* right,
+                                    size_t column, size_t group_count) {
+  SumTile sums;
+  StartTile(*right, column, sums);
+  size_t group = 0;
+  do {
+    AccumulateTile(left[group], row, right[group], column, sums);
+  } while (++group < group_count);
+  return sums;
+}
+
+// A product over tokens. For each block of `left` and `right` in ascending order:
+//   output = fma(float(the exact sum of products), the row's scale, output),
+// where `output` has kSquareSize columns, whole tiles of rows from `first_row`, and starts at +0
+// without `accumulate`.
+template <typename Block>
+HWY_NOINLINE void MultiplyTokens(std::span<const ScaledBlock<Block>> left, const RightBlock* right,
+                                 size_t first_row, MatrixView<float> output, bool accumulate) {
+  alignas(64) static constexpr std::array<float, kTileWidth> kZeros{};
+  for (size_t column = 0; column < kSquareSize; column += kTileWidth) {
+    for (size_t row = first_row; row < output.row_count; row += kTileRowCount) {
+      float* const destination = &output(row, column);
+      const float* previous = accumulate ? destination : kZeros.data();
+      size_t previous_stride = accumulate ? output.stride : 0;
+      for (size_t index = 0; index < left.size(); ++index) {
+        SumTile sums;
+        StartTile(right[index], column, sums);
+        AccumulateTile(left[index].block, row, right[index], column, sums);
+        FARPIPE_UNROLL
+        for (size_t i = 0; i < kTileRowCount; ++i) {
+          const FloatVector scale = Broadcast(left[index].scales[row + i]);
+          FARPIPE_UNROLL
+          for (size_t v = 0; v < kTileVectorCount; ++v) {
+            StoreFloats(hn::MulAdd(hn::ConvertTo(kFloatTag, sums[i][v]), scale,
+                                   LoadFloats(previous + i * previous_stride + v * kLaneCount)),
+                        destination + i * output.stride + v * kLaneCount);
+          }
+        }
+        previous = destination;
+        previous_stride = output.stride;
+      }
+    }
+  }
+}
+
+// Returns -infinity in the lanes of queries before `key`, and `scores` in the others.
+HWY_INLINE FloatVector MaskLaterKey(FloatVector scores, size_t key, size_t first_query) {
+  const auto key_lane = hn::Set(kInt32Tag, static_cast<int32_t>(key - first_query));
+  return hn::IfThenElse(hn::RebindMask(kFloatTag, hn::Iota(kInt32Tag, 0) < key_lane),
+                        Broadcast(-std::numeric_limits<float>::infinity()), scores);
+}
+
+// Returns 2^x with a relative error below 0.18%, or 0 for x < -126. Requires x <= -1, which makes
+// x - floor(x) exact and so equal on all instruction sets.
+HWY_INLINE FloatVector ComputeWeight(FloatVector x) {
+#if HWY_TARGET == HWY_AVX2
+  x = hn::Max(x, Broadcast(-127));
+  const FloatVector integer = hn::Floor(x);
+  const FloatVector fraction = x - integer;
+#else
+  const FloatVector fraction{_mm512_reduce_ps(x.raw, _MM_FROUND_TO_NEG_INF | _MM_FROUND_NO_EXC)};
+#endif
+  FloatVector power = hn::MulAdd(Broadcast(0.3371894F), fraction, Broadcast(0.6576363F));
+  power = hn::MulAdd(power, fraction, Broadcast(1.0017247F));
+#if HWY_TARGET == HWY_AVX2
+  const auto exponent = hn::BitCast(kUint32Tag, integer + Broadcast(0x1p23F + 127));
+  return power * hn::BitCast(kFloatTag, hn::ShiftLeft<23>(exponent));
+#else
+  return FloatVector{_mm512_maskz_scalef_ps(0xffff, power.raw, x.raw)};
+#endif
+}
+
+// Weights and score gradients are rounded stochastically. Rounding to nearest flushes a sharp
+// head's many small values to zero, and Muon turns that bias into unbounded growth of the scores.
+//
+// A value in multiples of kDitherUnit is added to 1/2 + (kZeroByte + u) * kDitherUnit, with u in
+// (0, 1). The sum is in [1/2, 1), so its third byte is floor(value + u) + kZeroByte, of 7 bits.
+inline constexpr float kDitherUnit = 0x1p-8F;
+// The byte that stands for 0 among signed values.
+inline constexpr int kSignedZeroByte = 64;
+inline constexpr size_t kDitherBitCount = 12;
+inline constexpr size_t kDitherPeriod = size_t{1} << kDitherBitCount;
+
+// A golden-ratio sequence: consecutive elements cover (0, 1) evenly.
+template <int kZeroByte>
+inline constexpr auto kDitherTable = [] {
+  std::array<float, kDitherPeriod + 2 * kSquareSize> table{};
+  for (size_t i = 0; i < table.size(); ++i) {
+    const float fraction = (static_cast<float>(i * 2531 % kDitherPeriod) + 0.5F) / kDitherPeriod;
+    table[i] = 0.5F + (kZeroByte + fraction) * kDitherUnit;
+  }
+  return table;
+}();
+
+// Returns the dither of a square, indexed by key + query. The arguments are the scales of its first
+// query and key, which serve as random bits and do not depend on later tokens.
+template <int kZeroByte>
+HWY_INLINE const float* SelectDither(float query_scale, float key_scale) {
+  const uint32_t seed =
+      std::bit_cast<uint32_t>(query_scale) * 0x85ebca6bU ^ std::bit_cast<uint32_t>(key_scale);
+  return &kDitherTable<kZeroByte>[seed * 0x9e3779b1U >> (32 - kDitherBitCount)];
+}
+
+}  // namespace farpipe::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#endif
