@@ -49,6 +49,7 @@ struct BoundaryLayout {
   bool uses_anchors = false;
   bool is_standard = false;  // Only a lossy code, which validation and inference bypass.
   bool has_axis_weights = false;
+  bool is_axis_aligned = false;  // Of the initial projector.
   bool diffuses_errors = false;
   int projector_row_interval = 1;
   int mean_count = 0;  // Rows of the table of token means; 0 without one.

@@ -13,14 +13,13 @@ inline constexpr size_t kRowsPerTask = 128;
 
 Matrix<float> CreateZeroMatrix(size_t row_count, size_t column_count);
 Matrix<float> CreateIdentityMatrix(size_t size);
-// Returns columns of one fixed, dense, orthogonal size x size matrix: the DCT-IV. Initial
-// projectors are its first columns and the anchors' expansion its last, so that they overlap least.
-Matrix<float> CreateBasisColumns(size_t size, size_t first_column, size_t column_count);
+// Returns columns of one fixed orthogonal size x size matrix: the identity if `is_axis_aligned`,
+// else the DCT-IV. Initial projectors are its first columns and the anchors' expansion its last, so
+// that they overlap least.
+Matrix<float> CreateBasisColumns(size_t size, size_t first_column, size_t column_count,
+                                 bool is_axis_aligned);
 Matrix<float> CopyMatrix(const Matrix<float>& matrix);
 Matrix<float> ComputeProduct(const Operand& left, const Operand& right, ThreadPool& pool);
-// output = left * right, in the precision in which `right` is packed.
-void MultiplyPacked(const Operand& left, const PackedMatrix& right, MatrixView<float> output,
-                    ThreadPool& pool);
 
 float ComputeDot(std::span<const float> left, std::span<const float> right);
 void SubtractRow(std::span<const float> left, const float* right, float* difference);

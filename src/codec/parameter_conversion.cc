@@ -12,7 +12,9 @@ namespace {
 Matrix<float> ResizeProjector(const CodecContext& context, const CodecStateContents& parent,
                               ThreadPool& pool) {
   const size_t parent_rank = parent.parameters.projector.column_count();
-  if (parent_rank == 0) return CreateBasisColumns(context.hidden_size(), 0, context.rank());
+  if (parent_rank == 0)
+    return CreateBasisColumns(context.hidden_size(), 0, context.rank(),
+                              context.layout.is_axis_aligned);
   // Random columns are independent of the parent's, and the same at every boundary.
   Matrix<float> projector = CreateRandomOrthonormal(context.hidden_size(), context.rank(),
                                                     {context.seed, kRotationStream}, pool);

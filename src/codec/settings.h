@@ -37,19 +37,23 @@ struct CompressionSettings {
   bool error_diffusion = false;
   // The projector learns from one row in this many, which saves that share of two products.
   int projector_row_interval = 1;
+  // The initial projector and the anchors' expansion select coordinates, instead of being dense.
+  // AdamW scales each coordinate's step by itself, and so needs this (journal/codec-adamw.md).
+  bool axis_aligned = false;
   // For this many steps a subspace's projector follows the activations' principal axes, and only
   // then the gradient of the loss.
   int calibration_steps = 0;
 
   int anchor_rank = 0;              // 0 is half of the hidden size.
   double anchor_learning_rate = 0;  // AdamW's peak for the anchor tables; 0 is the embedding's.
-  double projector_step = 0.05;     // As a multiple of the optimizer's scheduled learning rate.
+  double anchor_rate_scale = 1;  // Multiplies the embedding's rate if `anchor_learning_rate` is 0.
+  double projector_step = 0.05;  // As a multiple of the optimizer's scheduled learning rate.
   // Ablations (journal/codec-recipe.md): false removes the anchors, or keeps the initial projector.
   bool anchors = true;
   bool learn_projector = true;
   FARPIPE_FIELDS(defaults, boundaries, standard_model, weighted_axes, error_diffusion,
                  projector_row_interval, calibration_steps, anchor_rank, anchor_learning_rate,
-                 projector_step, anchors, learn_projector)
+                 anchor_rate_scale, axis_aligned, projector_step, anchors, learn_projector)
 };
 
 }  // namespace farpipe

@@ -33,6 +33,11 @@ int ComputeAnchorRank(const ModelSettings& model) {
   return static_cast<int>(std::min(hidden_size / 2, max_rank >= 8 ? max_rank / 8 * 8 : max_rank));
 }
 
+bool StartsSubspaceWithAdamW(const RunDefinition& definition) {
+  return definition.optimizer.name == "adamw" && !definition.starting_point.is_trained &&
+         !definition.compression.standard_model;
+}
+
 }  // namespace
 
 bool SuitsSubspaceMethod(const RunDefinition& definition) {
@@ -77,6 +82,14 @@ void SetDefaultAnchorRank(RunDefinition& definition) {
   if (rank != definition.model.hidden_size / 2 && !definition.compression.standard_model) {
     definition.compression.anchor_rank = rank;
   }
+}
+
+void SetDefaultAnchorRateScale(RunDefinition& definition) {
+  if (StartsSubspaceWithAdamW(definition)) definition.compression.anchor_rate_scale = 5;
+}
+
+void SetDefaultAxisAlignment(RunDefinition& definition) {
+  definition.compression.axis_aligned = StartsSubspaceWithAdamW(definition);
 }
 
 }  // namespace farpipe

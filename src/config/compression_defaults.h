@@ -21,4 +21,9 @@ void SetDefaultCalibrationSteps(RunDefinition& definition);
 // Narrows the anchor tables of a large vocabulary, so that their size does not grow with it.
 void SetDefaultAnchorRank(RunDefinition& definition);
 
+// AdamW's rate is far lower than the rate at which Muon's runs train their tables.
+void SetDefaultAnchorRateScale(RunDefinition& definition);
+// Trained anchor tables keep their basis.
+void SetDefaultAxisAlignment(RunDefinition& definition);
+
 }  // namespace farpipe

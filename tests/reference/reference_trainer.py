@@ -140,7 +140,8 @@ class ReferenceOptimizer:
     def get_peak_rate(self, name):
         if name.startswith("anchors."):
             return (self.settings["compression.anchor_learning_rate"]
-                    or self.get_peak_rate("embed_tokens"))
+                    or self.settings["compression.anchor_rate_scale"]
+                    * self.get_peak_rate("embed_tokens"))
         rate = self.settings["optimizer.learning_rate"]
         for text, kind in [("embed_tokens", "embedding"), ("lm_head", "head"), ("norm", "gain"),
                            ("bias", "gain")]:
