@@ -23,11 +23,9 @@ class StaleCodecFilter {
     if (chunk == nullptr || frame.payload.empty()) return;
     const auto key = keys_.find({packet.destination, chunk->request_id});
     if (key == keys_.end() || key->second.kind != ObjectKind::kCodec) return;
-    std::map<Step, SharedBytes>& versions = versions_[key->second.stage];
+    std::map<Step, SharedBytes>& versions = versions_[{key->second.stage, chunk->offset}];
     const auto version = versions.insert_or_assign(key->second.step, frame.payload).first;
-    // One draw per transfer, so that a version of many chunks is as likely to arrive intact.
-    const bool is_last_chunk = chunk->offset + frame.payload.size() == chunk->object_size;
-    if (!is_last_chunk || !random_.DrawBool(probability_)) return;
+    if (!IsAffected(key->first, *chunk, frame.payload.size())) return;
     if (version != versions.begin() && std::prev(version)->second.size() == frame.payload.size()) {
       frame.payload = std::prev(version)->second;
     } else {
@@ -38,10 +36,27 @@ class StaleCodecFilter {
   }
 
  private:
+  using TransferId = std::pair<WorkerName, uint64_t>;  // The subscriber and its request ID.
+
+  // `probability_` applies to a transfer, however many chunks it has. The chunk with a random byte
+  // of an affected transfer is changed, and each later one with the same probability.
+  bool IsAffected(const TransferId& transfer, const Chunk& chunk, uint64_t size_bytes) {
+    uint64_t& first_offset = first_affected_offsets_[transfer];
+    if (chunk.offset == 0) {
+      first_offset = random_.DrawBool(probability_)
+                         ? random_.DrawInteger<uint64_t>(0, chunk.object_size - 1)
+                         : chunk.object_size;
+    }
+    return first_offset < chunk.offset + size_bytes &&
+           (first_offset >= chunk.offset || random_.DrawBool(probability_));
+  }
+
   SeededRandom& random_;
   double probability_;
-  std::map<std::pair<WorkerName, uint64_t>, ObjectKey> keys_;  // By subscriber and request ID.
-  std::map<Stage, std::map<Step, SharedBytes>> versions_;
+  std::map<TransferId, ObjectKey> keys_;
+  std::map<TransferId, uint64_t> first_affected_offsets_;
+  // The chunks of each version, by boundary and offset.
+  std::map<std::pair<Stage, uint64_t>, std::map<Step, SharedBytes>> versions_;
 };
 
 }  // namespace
