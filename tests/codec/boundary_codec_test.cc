@@ -7,6 +7,7 @@
 #include <limits>
 #include <numeric>
 
+#include "codec/codec_version.h"
 #include "codec/envelope.h"
 #include "codec/test_boundary.h"
 #include "kernels/bf16.h"
@@ -198,6 +199,43 @@ TEST(CodecLearningTest, ProjectorFindsThePrincipalSubspaceWithEveryKindOfAxes) {
     // The best 8 of the source's 24 axes hold 0.73 of its energy.
     EXPECT_LT(retained.front(), 0.5) << quantizer;
     EXPECT_GT(std::accumulate(retained.end() - 20, retained.end(), 0.0) / 20, 0.69) << quantizer;
+  }
+}
+
+// Every row is in the sample of exactly one of `interval` consecutive microbatches.
+TEST(CodecLearningTest, SampledProjectorTermsAverageToTheWholeTerm) {
+  constexpr int kInterval = 4;
+  const auto compute_mean_terms = [](int interval) {
+    CompressionSettings settings = CreateSettings("bf16", 16);
+    settings.projector_row_interval = interval;
+    TestBoundary boundary(kShape, settings);
+    Matrix<float> means =
+        CreateZeroMatrix(2, boundary.GetVersion()->GetBasis(kForward).span().size());
+    for (Microbatch microbatch; microbatch < Microbatch(kInterval); ++microbatch) {
+      const Exchange exchange =
+          boundary.RunMicrobatch(boundary.DrawActivations(), boundary.DrawGradient(), microbatch);
+      const std::array terms = {
+          boundary.codec.ComputeOwnerTerms(*exchange.encoded.pass, boundary.pool),
+          boundary.codec.ComputeReceiverTerms(*exchange.decoded.pass, boundary.pool)};
+      for (const DirectionIndex index : kDirectionIndices) {
+        AddScaledRow(terms.at(index).back().data(), 1.0F / kInterval,
+                     means.view().GetRowSpan(index));
+      }
+    }
+    return means;
+  };
+  EXPECT_LT(ComputeRelativeError(compute_mean_terms(kInterval), compute_mean_terms(1)), 1e-10);
+}
+
+TEST(CodecLearningTest, AxisAlignedProjectorStartsWithTheFirstCoordinates) {
+  CompressionSettings settings = CreateSettings("bf16", 16);
+  settings.axis_aligned = true;
+  TestBoundary boundary(kShape, settings);
+  const Matrix<float> hidden = boundary.DrawActivations();
+  const Exchange exchange = boundary.RunMicrobatch(hidden, boundary.DrawGradient());
+  for (size_t column = 0; column < hidden.column_count(); ++column) {
+    const float expected = column < 8 ? ConvertToFloat(RoundToBf16(hidden(5, column))) : 0;
+    EXPECT_EQ(exchange.decoded.hidden(5, column), expected) << column;
   }
 }
 

@@ -7,6 +7,7 @@
 #include <functional>
 #include <ostream>
 
+#include "codec/codec_version.h"
 #include "codec/test_boundary.h"
 #include "kernels/isa.h"
 
@@ -20,24 +21,52 @@ constexpr PipelineShape kShape{.stage_count = 2,
                                .microbatch_size = 2,
                                .sequence_length = 512};
 
+enum class Variant {
+  kSubspace,    // The default in a bf16 run.
+  kInt8,        // The default in an int8 run.
+  kStandard,    // The default of a standard model.
+  kUnweighted,  // The code of release 0.1.0.
+};
+constexpr std::array kVariantNames = {"subspace", "int8", "standard", "unweighted"};
+
 struct ErrorBudget {
   const char* quantizer;
   double bits;
   // Relative squared errors at full rank, after the codec has adapted.
   double activation_error;
   double gradient_error;
+  Variant variant = Variant::kSubspace;
 };
 
-constexpr std::array kErrorBudgets = {
-    ErrorBudget{"bf16", 16, 3e-06, 3e-06},         ErrorBudget{"scalar", 1, 0.38, 0.6},
-    ErrorBudget{"scalar", 2, 0.12, 0.14},          ErrorBudget{"scalar", 3, 0.038, 0.042},
-    ErrorBudget{"scalar", 4, 0.012, 0.013},        ErrorBudget{"scalar", 6, 0.0011, 0.0011},
-    ErrorBudget{"scalar", 8, 9e-05, 9e-05},        ErrorBudget{"transform", 0.5, 0.31, 1.8},
-    ErrorBudget{"transform", 2, 0.045, 0.038},     ErrorBudget{"transform", 4, 0.0027, 0.0018},
-    ErrorBudget{"transform", 6, 0.00024, 0.00018}, ErrorBudget{"rvq", 2, 0.097, 0.112},
-    ErrorBudget{"rvq", 4, 0.012, 0.012},           ErrorBudget{"transform_rvq", 1.5, 0.112, 0.13},
-    ErrorBudget{"transform_rvq", 2, 0.068, 0.076}, ErrorBudget{"transform_rvq", 4, 0.0086, 0.009},
-};
+constexpr auto kErrorBudgets = std::to_array<ErrorBudget>({
+    {"bf16", 16, 3e-06, 3e-06},
+    {"scalar", 1, 0.38, 0.6},
+    {"scalar", 2, 0.12, 0.14},
+    {"scalar", 3, 0.038, 0.042},
+    {"scalar", 4, 0.012, 0.013},
+    {"scalar", 6, 0.0011, 0.0011},
+    {"scalar", 8, 9e-05, 9e-05},
+    {"transform", 0.5, 0.31, 1.8, Variant::kUnweighted},
+    {"transform", 2, 0.045, 0.038, Variant::kUnweighted},
+    {"transform", 4, 0.0027, 0.0018, Variant::kUnweighted},
+    {"transform", 6, 0.00024, 0.00018, Variant::kUnweighted},
+    // Axis weights and error diffusion raise the plain squared error, and lower the part of it that
+    // affects the loss (standard_model_test.cc).
+    {"transform", 0.5, 0.34, 1.8},
+    {"transform", 2, 0.054, 0.038},
+    {"transform", 4, 0.0034, 0.0018},
+    {"transform", 6, 0.00028, 0.0002},
+    {"transform", 2, 0.054, 0.038, Variant::kInt8},
+    {"transform", 6, 0.00028, 0.00037, Variant::kInt8},
+    {"transform", 1, 0.2, 0.48, Variant::kStandard},
+    {"transform", 2, 0.055, 0.045, Variant::kStandard},
+    {"transform", 4, 0.0035, 0.0021, Variant::kStandard},
+    {"rvq", 2, 0.097, 0.112},
+    {"rvq", 4, 0.012, 0.012},
+    {"transform_rvq", 1.5, 0.112, 0.13},
+    {"transform_rvq", 2, 0.068, 0.076},
+    {"transform_rvq", 4, 0.0086, 0.009},
+});
 
 void PrintTo(const ErrorBudget& row, std::ostream* stream) {
   *stream << row.quantizer << " at " << row.bits << " bits";
@@ -45,15 +74,32 @@ void PrintTo(const ErrorBudget& row, std::ostream* stream) {
 
 class QuantizerTest : public testing::TestWithParam<ErrorBudget> {
  protected:
-  static CompressionSettings CreateSettings(int rank) {
-    return {.defaults = {.ratio = 8,
-                         .quantizer = GetParam().quantizer,
-                         .rank = rank,
-                         .bits = GetParam().bits},
-            // The budgets are for the plain squared error.
-            .weighted_axes = false};
+  static TestBoundary CreateBoundary(const PipelineShape& shape, int rank, int thread_count = 1) {
+    const ErrorBudget& row = GetParam();
+    return {shape,
+            {.defaults = {.ratio = 8, .quantizer = row.quantizer, .rank = rank, .bits = row.bits},
+             .standard_model = row.variant == Variant::kStandard,
+             .weighted_axes = row.variant != Variant::kUnweighted,
+             .error_diffusion = row.variant == Variant::kStandard},
+            thread_count,
+            row.variant == Variant::kInt8 ? NumberFormat::kInt8 : NumberFormat::kBf16};
   }
 };
+
+// Returns the relative squared error in the coordinates that the quantizer sees.
+double ComputeCodedError(TestBoundary& boundary, const Matrix<float>& actual,
+                         const Matrix<float>& expected) {
+  const CodecPtr version = boundary.GetVersion();
+  const auto project_rows = [&](const Matrix<float>& rows) {
+    Matrix<float> values =
+        ComputeProduct(rows, version->ComputeEncoder(kForward, boundary.pool), boundary.pool);
+    if (const std::optional<TokenMeans>& means = version->token_means()) {
+      means->AddTo(values.view(), boundary.shape.GetRowTokens(boundary.tokens), -1, boundary.pool);
+    }
+    return values;
+  };
+  return ComputeRelativeError(project_rows(actual), project_rows(expected));
+}
 
 TEST(QuantizerTableTest, EveryQuantizerHasAnErrorBudget) {
   for (const QuantizerType& type : ListQuantizerTypes()) {
@@ -64,7 +110,7 @@ TEST(QuantizerTableTest, EveryQuantizerHasAnErrorBudget) {
 }
 
 TEST_P(QuantizerTest, MeetsErrorBudgetAndReportsIt) {
-  TestBoundary boundary(kShape, CreateSettings(kShape.hidden_size));
+  TestBoundary boundary = CreateBoundary(kShape, kShape.hidden_size);
   boundary.RunSteps(24, 0);
   const Matrix<float> hidden = boundary.DrawActivations();
   const Matrix<float> gradient = boundary.DrawGradient();
@@ -80,8 +126,12 @@ TEST_P(QuantizerTest, MeetsErrorBudgetAndReportsIt) {
   EXPECT_GE(exchange.encoded.message.size(),
             0.97 * static_cast<double>(boundary.codec.layout().forward.message_size_bytes));
 
+  const double coded_error = ComputeCodedError(boundary, exchange.decoded.hidden, hidden);
+  // With axis weights the products are in bf16, whose rounding the metric does not include.
+  const double product_error = boundary.codec.layout().has_axis_weights ? 1e-5 : 0;
   boundary.FinishStep(exchange, 0);
-  EXPECT_NEAR(GetCodecMetrics(*boundary.state).at("quantization_error"), error, 0.02 * error);
+  EXPECT_NEAR(GetCodecMetrics(*boundary.state).at("quantization_error"),
+              coded_error - product_error, 0.02 * coded_error);
   EXPECT_NEAR(GetCodecMetrics(*boundary.state).at("retained_energy"), 1, 1e-4);
 }
 
@@ -90,7 +140,7 @@ TEST_P(QuantizerTest, IsIdenticalForEveryIsaAndThreadCount) {
   shape.hidden_size = 53;
   shape.sequence_length = 301;
   const auto compute_digest = [&](int thread_count) {
-    TestBoundary boundary(shape, CreateSettings(37), thread_count);
+    TestBoundary boundary = CreateBoundary(shape, 37, thread_count);
     boundary.RunSteps(4, 0.01);
     const Exchange exchange =
         boundary.RunMicrobatch(boundary.DrawActivations(), boundary.DrawGradient());
@@ -124,7 +174,7 @@ TEST_P(QuantizerTest, DegenerateInputsStayFiniteAndWithinTheSizeBound) {
   };
   for (const auto& [row_count, rank] : {std::pair{1, 1}, {3, 5}, {40, 12}, {600, 12}}) {
     const PipelineShape shape{2, 12, 2, 1, 1, row_count};
-    TestBoundary boundary(shape, CreateSettings(rank));
+    TestBoundary boundary = CreateBoundary(shape, rank);
     for (size_t index = 0; index < 2 * patterns.size(); ++index) {
       SCOPED_TRACE(testing::Message() << row_count << " rows, pattern " << index);
       Matrix<float> values(row_count, shape.hidden_size);
@@ -168,8 +218,9 @@ TEST_P(QuantizerTest, MalformedPayloadIsRefusedOrDecodedWithinBounds) {
 
 INSTANTIATE_TEST_SUITE_P(, QuantizerTest, testing::ValuesIn(kErrorBudgets),
                          [](const testing::TestParamInfo<ErrorBudget>& info) {
-                           return fmt::format("{}_{:g}_decibits", info.param.quantizer,
-                                              10 * info.param.bits);
+                           return fmt::format(
+                               "{}_{:g}_decibits_{}", info.param.quantizer, 10 * info.param.bits,
+                               kVariantNames.at(static_cast<size_t>(info.param.variant)));
                          });
 
 }  // namespace

@@ -14,7 +14,7 @@ constexpr PipelineShape kShape{.stage_count = 2,
                                .microbatch_count = 16,
                                .microbatch_size = 1,
                                .sequence_length = 1024};
-const CompressionSettings kStandard{.standard_model = true};
+const CompressionSettings kStandard{.standard_model = true, .error_diffusion = true};
 
 Bytes CopyBytes(ByteSpan bytes) { return {bytes.begin(), bytes.end()}; }
 
@@ -77,6 +77,43 @@ TEST(StandardModelTest, GradientsAreNotShrunk) {
       ComputeInnerProduct(exchange.gradient, gradient) / ComputeInnerProduct(gradient, gradient), 1,
       0.02);
   EXPECT_LT(ComputeRelativeError(exchange.gradient, gradient), 0.2);
+}
+
+// The embedding's gradient is the sum of the rows of each token, and other weights' are similar.
+TEST(StandardModelTest, ErrorDiffusionLowersTheErrorOfEachTokensSum) {
+  const auto measure_sum_error = [](bool error_diffusion) {
+    TestBoundary boundary(kShape, {.standard_model = true, .error_diffusion = error_diffusion});
+    boundary.RunSteps(10, 0);
+    const Matrix<float> gradient = boundary.DrawGradient();
+    const auto sum_token_rows = [&](const Matrix<float>& rows) {
+      Matrix<float> sums = CreateZeroMatrix(kShape.vocab_size, kShape.hidden_size);
+      for (size_t row = 0; row < rows.row_count(); ++row) {
+        AddScaledRow(&rows(row, 0), 1, sums.view().GetRowSpan(boundary.tokens[row]));
+      }
+      return sums;
+    };
+    const Exchange exchange = boundary.RunMicrobatch(boundary.DrawActivations(), gradient);
+    return ComputeRelativeError(sum_token_rows(exchange.gradient), sum_token_rows(gradient));
+  };
+  EXPECT_LT(measure_sum_error(true), 0.5 * measure_sum_error(false));
+}
+
+// Each step dithers differently, so the error of the mean falls as 1 / step_count if it has no
+// bias.
+TEST(StandardModelTest, DiffusedErrorsHaveZeroMean) {
+  constexpr int kStepCount = 40;
+  TestBoundary boundary(kShape, kStandard);
+  boundary.RunSteps(10, 0);
+  const Matrix<float> gradient = boundary.DrawGradient();
+  Matrix<float> mean = CreateZeroMatrix(gradient.row_count(), gradient.column_count());
+  double mean_error = 0;
+  for (int step = 0; step < kStepCount; ++step) {
+    const Exchange exchange = boundary.RunMicrobatch(boundary.DrawActivations(), gradient);
+    AddScaledRow(exchange.gradient.span().data(), 1.0F / kStepCount, mean.span());
+    mean_error += ComputeRelativeError(exchange.gradient, gradient) / kStepCount;
+    boundary.FinishStep(exchange, 0);
+  }
+  EXPECT_LT(ComputeRelativeError(mean, gradient), 1.1 * mean_error / kStepCount);
 }
 
 TEST(StandardModelTest, TokenMeansRemoveWhatDependsOnTheFrequentTokens) {

@@ -75,13 +75,14 @@ struct TestBoundary {
   CodecPtr GetVersion() const { return GetCodecVersion(*state, step); }
 
   // The receiver uses its own copy of the version, decoded from bytes.
-  Exchange RunMicrobatch(const Matrix<float>& hidden, const Matrix<float>& gradient) {
+  Exchange RunMicrobatch(const Matrix<float>& hidden, const Matrix<float>& gradient,
+                         Microbatch microbatch = {}) {
     Exchange exchange;
     exchange.encoded = codec.EncodeActivations(GetVersion(), MessageKind::kActivation, step,
-                                               Microbatch(0), tokens, hidden.span(), pool);
+                                               microbatch, tokens, hidden.span(), pool);
     exchange.decoded = codec.DecodeActivations(
         codec.DecodeVersion(step, GetCodecBytes(*GetVersion())), MessageKind::kActivation, step,
-        Microbatch(0), exchange.encoded.message.span(), pool);
+        microbatch, exchange.encoded.message.span(), pool);
     exchange.gradient_message = codec.EncodeGradient(*exchange.decoded.pass, gradient.span(), pool);
     exchange.gradient =
         codec.DecodeGradient(*exchange.encoded.pass, exchange.gradient_message.span(), pool);

@@ -1,5 +1,8 @@
 #include "data/shard.h"
 
+#include <malloc.h>
+
+#include <fstream>
 #include <numeric>
 
 #include <numeric>
@@ -238,6 +241,37 @@ TEST_F(ShardTest, HeaderlessTokensOfEveryVocabularySizeAreRead) {
     WriteFile("tokens.bin", PackIntegers(tokens));
     EXPECT_THAT(ReadAllTokens("tokens.bin"), testing::ElementsAreArray(tokens));
   }
+}
+
+// Returns the resident KiB of the process's mappings of `path`.
+int64_t GetResidentKib(const std::string& path) {
+  std::ifstream mappings("/proc/self/smaps");
+  int64_t resident_kib = 0;
+  bool is_selected = false;
+  for (std::string line; std::getline(mappings, line);) {
+    is_selected = is_selected || line.ends_with(path);
+    if (is_selected && line.starts_with("Rss:")) {
+      resident_kib += std::stoll(line.substr(4));
+      is_selected = false;
+    }
+  }
+  return resident_kib;
+}
+
+int64_t GetAllocatedKib() {
+  const struct mallinfo2 heap = mallinfo2();
+  return static_cast<int64_t>((heap.uordblks + heap.hblkhd) / 1024);
+}
+
+TEST_F(ShardTest, TokensDoNotStayResident) {
+  const std::string path = WriteFile("large.bin", PackLlmcShard(std::vector<uint16_t>(8 << 20, 7)));
+  const int64_t initial_kib = GetAllocatedKib();
+  const Dataset dataset = OpenDataset("large.bin");
+  for (uint64_t sequence = 0; sequence < 200; ++sequence) {
+    ASSERT_THAT(dataset.ReadTrainingSequences(sequence, 1), testing::Each(7));
+  }
+  EXPECT_LT(GetResidentKib(std::filesystem::canonical(path)), 1024);
+  EXPECT_LT(GetAllocatedKib() - initial_kib, 1024);
 }
 
 }  // namespace
