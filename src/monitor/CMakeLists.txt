@@ -4,7 +4,7 @@ farpipe_add_library(monitor farpipe_transport farpipe_store farpipe_trainer ${EV
                     ${EVENT_CORE_LIBRARY})
 
 # Each file of the status page becomes a string literal that monitor.cc includes.
-foreach(name index.html status.css status.js charts.js)
+foreach(name index.html status.css status.js charts.js meters.js)
   set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS page/${name})
   file(READ page/${name} text)
   file(CONFIGURE OUTPUT page/${name}.inc CONTENT "R\"page(@text@)page\"" @ONLY)

@@ -18,10 +18,7 @@ constexpr size_t kMaxValidationPointCount = 40;
 
 }  // namespace
 
-CommitHistory::CommitHistory(std::filesystem::path path, int64_t tokens_per_step)
-    : path_(std::move(path)), tokens_per_step_(tokens_per_step) {}
-
-Json CommitHistory::ReadCurves(size_t max_point_count) {
+Json CommitHistory::ReadCurves(size_t max_point_count, const std::vector<RunSummary>& line) {
   ReadNewLines();
   Json losses = Json::array();
   const size_t steps_per_point = commits_.size() / max_point_count + 1;
@@ -37,25 +34,34 @@ Json CommitHistory::ReadCurves(size_t max_point_count) {
   for (size_t index = (count - 1) % stride; index < count; index += stride) {
     validation_losses.push_back(validation_losses_[index]);
   }
-  return {{"loss", losses},
-          {"validation_loss", validation_losses},
-          {"tokens_per_second", ComputeGoodputCurve(steps_per_point)}};
+  Json goodputs = Json::array();
+  for (size_t index = 0; index < line.size(); ++index) {
+    const size_t limit = index + 1 < line.size() ? line[index + 1].fork_step.value() : SIZE_MAX;
+    for (const Point& point :
+         ComputeGoodputCurve(line[index].fork_step.value(), std::min(limit, commits_.size()),
+                             line[index].tokens_per_step, steps_per_point)) {
+      goodputs.push_back(point);
+    }
+  }
+  return {
+      {"loss", losses}, {"validation_loss", validation_losses}, {"tokens_per_second", goodputs}};
 }
 
 // A point ends with the last step of a burst, so its time is that of all its steps.
-Json CommitHistory::ComputeGoodputCurve(size_t min_step_count) const {
-  using Point = std::pair<size_t, double>;
+std::vector<CommitHistory::Point> CommitHistory::ComputeGoodputCurve(size_t begin, size_t limit,
+                                                                     int64_t tokens_per_step,
+                                                                     size_t min_step_count) const {
   std::vector<Point> points;
-  for (size_t begin = 0, end = 1; end < commits_.size(); ++end) {
+  for (size_t end = begin + 1; end < limit; ++end) {
     const double seconds = commits_[end].time - commits_[begin].time;
     const double step_seconds = seconds / static_cast<double>(end - begin);
     if (seconds < 0) begin = end;  // The wall clock was set back.
     if (seconds < StepRate::kMinIntervalSeconds || end - begin < min_step_count) continue;
-    if (end + 1 < commits_.size() &&
+    if (end + 1 < limit &&
         commits_[end + 1].time - commits_[end].time < step_seconds / kBurstFactor) {
       continue;
     }
-    points.emplace_back(end + 1, static_cast<double>(tokens_per_step_) / step_seconds);
+    points.emplace_back(end + 1, static_cast<double>(tokens_per_step) / step_seconds);
     begin = end;
   }
   // Lines that were copied from a commit log have the time of the copy.
@@ -71,14 +77,14 @@ void CommitHistory::ReadNewLines() {
   file.seekg(static_cast<std::streamoff>(read_bytes_ - last_line_.size()));
   if (!last_line_.empty() &&
       (!std::getline(file, stored_line) || stored_line + "\n" != last_line_)) {
-    *this = CommitHistory(path_, tokens_per_step_);
+    *this = CommitHistory(path_);
     file.clear();
     file.seekg(0);
   }
   for (std::string line; std::getline(file, line) && !file.eof();) {
     const Json commit = Json::parse(line, nullptr, /*allow_exceptions=*/false);
     if (!commit.is_object() || commit.value("step", Json()) != commits_.size() + 1) {
-      *this = CommitHistory(path_, tokens_per_step_);  // The file was rewritten.
+      *this = CommitHistory(path_);  // The file was rewritten.
       return;
     }
     commits_.push_back({commit.at("loss"), commit.at("time")});

@@ -119,14 +119,17 @@ bufferevent* HttpServer::AddConnection() {
 }
 
 void HttpServer::HandleRequest(evhttp_request* request) const {
-  const char* const path = evhttp_uri_get_path(evhttp_request_get_evhttp_uri(request));
+  const evhttp_uri* const uri = evhttp_request_get_evhttp_uri(request);
+  const char* const path = evhttp_uri_get_path(uri);
+  const char* const query = evhttp_uri_get_query(uri);
   const auto route = routes_.find(path != nullptr ? path : "");
   if (is_loopback_ && !HasLoopbackHost(request)) {
     return SendError(request, kHttpForbidden, "the host must be localhost or a loopback address");
   }
   if (route == routes_.end()) return SendError(request, HTTP_NOTFOUND, "no such page");
   try {
-    SendResponse(request, HTTP_OK, route->second.content_type, route->second.create_body());
+    SendResponse(request, HTTP_OK, route->second.content_type,
+                 route->second.create_body(query != nullptr ? query : ""));
   } catch (const std::exception& error) {
     SendError(request, HTTP_SERVUNAVAIL, error.what());
   }

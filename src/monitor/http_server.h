@@ -22,7 +22,8 @@ class HttpServer {
  public:
   struct Route {
     const char* content_type;
-    std::function<std::string()> create_body;  // An exception becomes status 503.
+    // Receives the query of the URL. An exception becomes status 503.
+    std::function<std::string(const std::string&)> create_body;
   };
 
   // Listens, but starts no thread. Throws Error.

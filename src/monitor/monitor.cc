@@ -1,9 +1,11 @@
 #include "monitor/monitor.h"
 
+#include <algorithm>
 #include <nlohmann/json.hpp>
 
 #include "monitor/commit_history.h"
 #include "monitor/prometheus.h"
+#include "store/run_files.h"
 #include "store/state_directories.h"
 
 namespace farpipe {
@@ -11,6 +13,7 @@ namespace {
 
 constexpr size_t kMaxCurvePoints = 500;
 constexpr std::chrono::seconds kPageLifetime{4};  // A page polls every second.
+constexpr size_t kMaxPageIdBytes = 64;
 
 constexpr const char* kPageHtml =
 #include "page/index.html.inc"
@@ -24,6 +27,9 @@ constexpr const char* kPageScript =
 
 constexpr const char* kChartScript =
 #include "page/charts.js.inc"
+    ;
+constexpr const char* kMeterScript =
+#include "page/meters.js.inc"
     ;
 // Browsers throttle the timers of a hidden page, but not those of its web worker.
 constexpr const char* kTimerScript = "setInterval(postMessage, 1000, null);";
@@ -53,39 +59,53 @@ void Monitor::Start(RunLocator locator, const std::filesystem::path& directory,
                            locator = std::make_shared<RunLocator>(std::move(locator))] {
     return GetStatus(*locator, directory);
   };
-  const auto read_history = [history = std::make_shared<CommitHistory>(
-                                 directory / kCommitsName, config.definition.GetTokensPerStep()),
+  const auto read_history = [history = std::make_shared<CommitHistory>(directory / kCommitsName),
+                             tokens_per_step = config.definition.GetTokensPerStep(), directory,
                              cluster = config.cluster] {
-    nlohmann::json json = history->ReadCurves(kMaxCurvePoints);
+    // A live fork changes the directory's history, and not the configuration of `launch`.
+    std::vector<RunSummary> line = SummarizeLine(ReadRunHistory(directory));
+    if (line.empty()) line.push_back({.tokens_per_step = tokens_per_step});
+    nlohmann::json json = history->ReadCurves(kMaxCurvePoints, line);
     json["links"] = DescribeLinks(cluster);
     return json;
   };
-  const auto format_page_data = [=, this] {
-    {
-      const std::lock_guard lock(mutex_);
-      page_expiry_time_ = Clock::now() + kPageLifetime;
-    }
+  const auto format_page_data = [=, this](const std::string& page_id) {
+    RecordPageRequest(page_id, /*has_seen_end=*/false);
     const StatusDocument status = get_status();
     std::string text = fmt::format(R"({{"status":{},"history":{}}})", FormatStatusJson(status),
                                    read_history().dump());
-    const std::lock_guard lock(mutex_);
-    const bool has_ended = status.contains("has_ended");
-    page_expiry_time_ = has_ended ? Clock::time_point() : Clock::now() + kPageLifetime;
-    end_fetched_.notify_all();
+    RecordPageRequest(page_id, status.contains("has_ended"));
     return text;
   };
+  const auto serve_text = [](const char* text) { return [text](auto&&) { return text; }; };
+  constexpr const char* kScriptType = "text/javascript; charset=utf-8";
   server_->Start({
-      {"/", {"text/html; charset=utf-8", [] { return kPageHtml; }}},
-      {"/status.css", {"text/css", [] { return kPageStyle; }}},
-      {"/status.js", {"text/javascript; charset=utf-8", [] { return kPageScript; }}},
-      {"/status.json", {"application/json", [=] { return FormatStatusJson(get_status()); }}},
-      {"/history.json", {"application/json", [=] { return read_history().dump(); }}},
+      {"/", {"text/html; charset=utf-8", serve_text(kPageHtml)}},
+      {"/status.css", {"text/css", serve_text(kPageStyle)}},
+      {"/status.js", {kScriptType, serve_text(kPageScript)}},
+      {"/charts.js", {kScriptType, serve_text(kChartScript)}},
+      {"/meters.js", {kScriptType, serve_text(kMeterScript)}},
+      {"/timer.js", {kScriptType, serve_text(kTimerScript)}},
+      {"/status.json",
+       {"application/json", [=](auto&&) { return FormatStatusJson(get_status()); }}},
+      {"/history.json", {"application/json", [=](auto&&) { return read_history().dump(); }}},
       {"/page.json", {"application/json", format_page_data}},
-      {"/charts.js", {"text/javascript; charset=utf-8", [] { return kChartScript; }}},
-      {"/timer.js", {"text/javascript", [] { return kTimerScript; }}},
       {"/metrics",
-       {"text/plain; version=0.0.4", [=] { return FormatPrometheusMetrics(get_status()); }}},
+       {"text/plain; version=0.0.4",
+        [=](auto&&) { return FormatPrometheusMetrics(get_status()); }}},
   });
+}
+
+void Monitor::RecordPageRequest(const std::string& page_id, bool has_seen_end) {
+  const std::lock_guard lock(mutex_);
+  const Clock::time_point now = Clock::now();
+  std::erase_if(page_expiry_times_, [&](const auto& page) { return page.second <= now; });
+  if (has_seen_end) {
+    page_expiry_times_.erase(page_id);
+    end_fetched_.notify_all();
+  } else {
+    page_expiry_times_[page_id.substr(0, kMaxPageIdBytes)] = now + kPageLifetime;
+  }
 }
 
 StatusDocument Monitor::GetStatus(RunLocator& locator, const std::filesystem::path& directory) {
@@ -109,8 +129,12 @@ void Monitor::AnnounceEnd(const std::string& phase, const std::string& message) 
   std::unique_lock lock(mutex_);
   end_phase_ = phase;
   end_message_ = message;
-  if (Clock::now() >= page_expiry_time_) return;
-  end_fetched_.wait_for(lock, kPageLifetime, [this] { return Clock::now() >= page_expiry_time_; });
+  const auto has_no_open_page = [this] {
+    return std::ranges::all_of(page_expiry_times_,
+                               [](const auto& page) { return page.second <= Clock::now(); });
+  };
+  if (has_no_open_page()) return;
+  end_fetched_.wait_for(lock, kPageLifetime, has_no_open_page);
   lock.unlock();
   std::this_thread::sleep_for(std::chrono::milliseconds(200));  // The response is being sent.
 }

@@ -3,6 +3,7 @@
 #include <chrono>
 #include <condition_variable>
 #include <filesystem>
+#include <map>
 #include <memory>
 #include <mutex>
 #include <string>
@@ -24,8 +25,8 @@ class Monitor {
   // The curves come from `directory`/commits.jsonl, and the links' rates from `config`.
   void Start(RunLocator locator, const std::filesystem::path& directory, const Config& config);
 
-  // From now on the status has `phase`, `message` and the last commit on disk. If a page is open,
-  // blocks until it has fetched that, for a few seconds at most.
+  // From now on the status has `phase`, `message` and the last commit on disk. Blocks until
+  // every open page has fetched that, for a few seconds at most.
   void AnnounceEnd(const std::string& phase, const std::string& message);
 
   // Empty if the monitor is off.
@@ -35,13 +36,15 @@ class Monitor {
   using Clock = std::chrono::steady_clock;
 
   StatusDocument GetStatus(RunLocator& locator, const std::filesystem::path& directory);
+  void RecordPageRequest(const std::string& page_id, bool has_seen_end);
 
   std::string url_;
   std::mutex mutex_;  // For the next four.
   std::condition_variable end_fetched_;
   std::string end_phase_;
   std::string end_message_;
-  Clock::time_point page_expiry_time_;  // Until then, a page that has not seen the end is open.
+  // By the query of page.json. Until then, a page that has not seen the end counts as open.
+  std::map<std::string, Clock::time_point> page_expiry_times_;
   std::unique_ptr<HttpServer> server_;
 };
 

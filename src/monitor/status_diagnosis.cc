@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "monitor/status_document.h"
 
@@ -98,6 +99,20 @@ void AddRunAlerts(const Json& status, const Sites& sites, Json& alerts) {
   }
 }
 
+// `relayed_links` has an entry for each direction that a worker has reported.
+void AddLinkAlerts(const Json& status, Json& alerts) {
+  std::set<std::set<std::string>> reported_links;
+  for (const Json& link : status.value("relayed_links", Json::array())) {
+    const std::set<std::string> sites = {link.at("source_site"), link.at("destination_site")};
+    if (!reported_links.insert(sites).second) continue;
+    AddAlert(alerts, "link_relayed", fmt::to_string(fmt::join(sites, ",")),
+             fmt::format("traffic {} {} is relayed: worker {} cannot connect to {}",
+                         sites.size() > 1 ? "between" : "inside", fmt::join(sites, " and "),
+                         link.value("source_worker", ""), link.value("destination_worker", "")),
+             "Check the link and its firewalls. Other links carry the traffic meanwhile.");
+  }
+}
+
 void AddCreepAlerts(const Json& status, Json& alerts) {
   constexpr const char* kAdvice =
       "If it lasts, fork the run from an earlier snapshot, with a lower learning rate or ratio.";
@@ -109,6 +124,16 @@ void AddCreepAlerts(const Json& status, Json& alerts) {
       AddAlert(alerts, "boundary_creep", boundary.at("boundary").dump(), creep, kAdvice);
     }
   }
+}
+
+// Errors come first, and then the warnings about faults before those that only cost time.
+void SortAlerts(Json& alerts) {
+  std::stable_sort(alerts.begin(), alerts.end(), [](const Json& left, const Json& right) {
+    const auto get_rank = [](const Json& alert) {
+      return std::pair(alert.at("severity") != "error", alert.at("kind") == "straggler");
+    };
+    return get_rank(left) < get_rank(right);
+  });
 }
 
 }  // namespace
@@ -129,9 +154,11 @@ void AddDiagnosis(StatusDocument& status) {
   Json alerts = Json::array();
   if (status.at("phase") != "finished") {  // Workers that have finished are unreachable.
     AddRunAlerts(status, sites, alerts);
+    AddLinkAlerts(status, alerts);
     for (const Json& worker : status.at("workers")) AddWorkerAlerts(worker, sites, alerts);
   }
   AddCreepAlerts(status, alerts);
+  SortAlerts(alerts);
   status["health"] = alerts.empty() ? Json("ok") : alerts.front().at("severity");
   status["alerts"] = std::move(alerts);
 }

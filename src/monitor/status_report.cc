@@ -86,6 +86,17 @@ Json DescribeBoundaries(const StatusReport& report) {
   return boundaries;
 }
 
+Json DescribeForks(const std::vector<RunSummary>& line) {
+  Json forks = Json::array();
+  for (size_t index = 1; index < line.size(); ++index) {
+    const RunSummary& run = line[index];
+    forks.push_back({{"step", run.fork_step.value()},
+                     {"run_id", run.run_id.ToHex()},
+                     {"changes", run.changes}});
+  }
+  return forks;
+}
+
 Json DescribeLinks(const std::vector<LinkStatus>& links) {
   Json array = Json::array();
   for (const LinkStatus& link : links) {
@@ -105,7 +116,10 @@ void StatusReport::FillFromConfig(const Config& config) {
   uncompressed_message_bytes =
       int64_t{2} * definition.GetTokensPerMicrobatch() * definition.model.hidden_size;
   // The node of a fork has the ID of the original run.
-  if (config.history.size() > 1) run.run_id = config.history.back().run_id;
+  if (config.history.size() > 1) {
+    run.run_id = config.history.back().run_id;
+    line = SummarizeLine(config.history);
+  }
   const BoundarySettings& defaults = definition.compression.defaults;
   auto overrides = definition.compression.boundaries;
   for (int boundary = 0; boundary + 1 < definition.GetStageCount(); ++boundary) {
@@ -150,6 +164,7 @@ StatusDocument CreateStatusDocument(const StatusReport& report) {
   StatusDocument status = {
       {"format_version", kJsonFormatVersion},
       {"run_id", run.run_id.ToHex()},
+      {"forks", DescribeForks(report.line)},
       {"reporter", run.reporter},
       {"reporter_version", report.version},
       {"phase", run.phase},

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "config/config.h"
+#include "monitor/fork_summary.h"
 #include "protocol/status.h"
 
 namespace farpipe {
@@ -26,9 +27,10 @@ struct StatusReport {
   std::string loss_creep;  // Creep::FormatMessage, or empty.
   // Per boundary; empty where it is not compressed, or `rank` and `bits` decide.
   std::vector<std::optional<double>> target_ratios;
+  std::vector<RunSummary> line;  // Empty unless the run is a fork.
   FARPIPE_FIELDS(run, tokens_per_step, uncompressed_message_bytes, step_seconds,
                  seconds_since_commit, is_overdue, last_validation, learning_rate, token_count,
-                 epoch_count, version, loss_creep, target_ratios)
+                 epoch_count, version, loss_creep, line, target_ratios)
 
   // Sets the fields that follow from `config` and `run`.
   void FillFromConfig(const Config& config);

@@ -1,6 +1,7 @@
 // A StatusDocument as text.
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 
@@ -127,6 +128,11 @@ std::string FormatStatus(const StatusDocument& status) {
       {"Waiting for:", status.at("waiting_for")}};
   for (const Json& stage : status.at("stages")) {
     rows.push_back({fmt::format("  stage {}:", stage.value("stage", 0)), stage.at("waiting_for")});
+  }
+  for (const Json& fork : status.value("forks", Json::array())) {
+    const std::vector<std::string> changes = fork.at("changes");
+    rows.push_back({"Fork:", fmt::format("after step {}{}{}", fork.value("step", int64_t{0}),
+                                         changes.empty() ? "" : ": ", fmt::join(changes, ", "))});
   }
   for (const Json& alert : status.at("alerts")) {
     rows.push_back({alert.at("severity") == "error" ? "Error:" : "Warning:", FormatAlert(alert)});

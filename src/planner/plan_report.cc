@@ -103,6 +103,8 @@ Json DescribePlan(const Config& config, const Prediction& prediction) {
     const auto limit = prediction.limit.link_seconds.find(sites);
     links[FormatSitePair(sites)] = {
         {"bytes_per_step", bytes},
+        {"busy_seconds",
+         prediction.link_seconds.contains(sites) ? prediction.link_seconds.at(sites) : 0},
         {"limit_seconds", limit == prediction.limit.link_seconds.end() ? 0 : limit->second}};
   }
   const std::optional<double> loss_gap = EstimateLossGapPercent(config.definition);
@@ -117,6 +119,8 @@ Json DescribePlan(const Config& config, const Prediction& prediction) {
           {"disk_bytes_per_step", prediction.disk_bytes},
           {"stages", DescribeStages(config, prediction)},
           {"links", links},
+          {"snapshot_interval_steps", config.runtime.snapshot_every},
+          {"mirror_interval_steps", prediction.mirror_interval_steps},
           {"microbatches_by_site", prediction.site_shares},
           {"site_losses", DescribeSiteLosses(prediction)}};
 }
@@ -139,7 +143,13 @@ std::string FormatPlan(const Json& plan) {
   for (const auto& link : plan["links"].items()) {
     text += fmt::format("  link {}: {:.1f} MB per step, busy for {:.2f} s\n", link.key(),
                         link.value()["bytes_per_step"].get<double>() / 1e6,
-                        link.value()["limit_seconds"].get<double>());
+                        link.value()["busy_seconds"].get<double>());
+  }
+  if (get_number("mirror_interval_steps") > get_number("snapshot_interval_steps")) {
+    text += fmt::format(
+        "  mirrors: the links can carry a snapshot only every {:.0f} steps, although "
+        "checkpoint.snapshot_every is {:.0f}\n",
+        get_number("mirror_interval_steps"), get_number("snapshot_interval_steps"));
   }
   const double disk_bytes = get_number("disk_bytes_per_step");
   text += fmt::format("  disks: {:.1f} MB per step and {:.1f} TB per day, over all workers\n",

@@ -40,6 +40,34 @@ std::map<SitePair, double> CountMirrorBytes(const Config& config,
   return bytes;
 }
 
+// Mirrors take the idle time of a link, or up to half of a contended one, which lengthens the step.
+// If that is not enough for every snapshot, all stages mirror the same fewer ones.
+void AddMirrors(const Config& config, Prediction& prediction) {
+  const std::map<SitePair, LinkProperties> links = GetLinkProperties(config.cluster.links);
+  const std::map<SitePair, double> mirror_bytes = CountMirrorBytes(config, prediction.profiles);
+  for (const auto& [sites, bytes] : mirror_bytes) {
+    if (!links.contains(sites)) continue;
+    const double rate = links.at(sites).bytes_per_second;
+    const double busy_seconds = prediction.link_bytes[sites] / rate;
+    const double seconds_per_step = std::max(prediction.step_seconds - busy_seconds, busy_seconds);
+    prediction.mirror_transfer_steps =
+        std::max(prediction.mirror_transfer_steps, bytes / rate / seconds_per_step);
+  }
+  const auto snapshot_interval = static_cast<double>(config.runtime.snapshot_every);
+  prediction.mirror_interval_steps =
+      snapshot_interval *
+      std::max(1.0, std::ceil(prediction.mirror_transfer_steps / snapshot_interval));
+  for (const auto& [sites, bytes] : mirror_bytes) {
+    prediction.link_bytes[sites] += bytes / prediction.mirror_interval_steps;
+    prediction.disk_bytes += bytes / prediction.mirror_interval_steps;
+  }
+  for (const auto& [sites, bytes] : prediction.link_bytes) {
+    if (!links.contains(sites)) continue;
+    prediction.link_seconds[sites] = bytes / links.at(sites).bytes_per_second;
+    prediction.step_seconds = std::max(prediction.step_seconds, prediction.link_seconds[sites]);
+  }
+}
+
 SiteLoss PredictSiteLoss(Config config, const std::string& site, const Prediction& prediction,
                          CostModel& cost_model) {
   const std::map<SitePair, double> mirror_bytes = CountMirrorBytes(config, prediction.profiles);
@@ -66,7 +94,8 @@ SiteLoss PredictSiteLoss(Config config, const std::string& site, const Predictio
   }
   // The steps during which the newest snapshot was being mirrored are replayed too.
   loss.recovery_seconds =
-      2 * fetch_seconds + config.runtime.snapshot_every * prediction.step_seconds;
+      fetch_seconds + (prediction.mirror_interval_steps + prediction.mirror_transfer_steps) *
+                          prediction.step_seconds;
   return loss;
 }
 
@@ -99,12 +128,10 @@ Prediction PredictRun(const Config& config, CostModel& cost_model) {
   const StepEstimate step = EstimateStep(config, prediction.profiles, cost_model.hardware());
   prediction.link_bytes = step.link_bytes;
   prediction.disk_bytes = step.disk_bytes;
-  for (const auto& [sites, bytes] : CountMirrorBytes(config, prediction.profiles)) {
-    prediction.link_bytes[sites] += bytes / config.runtime.snapshot_every;
-    prediction.disk_bytes += bytes / config.runtime.snapshot_every;
-  }
+  prediction.step_seconds = step.seconds;
+  AddMirrors(config, prediction);
   const std::vector<StageCost> costs = ListTaskCosts(prediction.profiles);
-  // Mirrors use only the time in which a link is idle, so they do not limit the step.
+  // Mirrors can be left out, so they are not part of the limit.
   prediction.limit = ComputeStepLimit(config, costs, step.link_bytes);
   const auto commit_interval =
       static_cast<double>(CreateRetentionPolicy(config.runtime, config.definition).commit_every);
@@ -113,8 +140,8 @@ Prediction PredictRun(const Config& config, CostModel& cost_model) {
                                      cost_model.hardware().disk_megabytes_per_second,
                                  fmt::format("disk of stage {}", stage));
   }
-  prediction.step_seconds = step.seconds;
-  prediction.total_seconds = step.seconds * CountEquivalentSteps(config.definition.training);
+  prediction.total_seconds =
+      prediction.step_seconds * CountEquivalentSteps(config.definition.training);
   prediction.site_shares = step.site_shares;
   prediction.hosted_stages = step.hosted_stages;
   std::set<std::string> sites;

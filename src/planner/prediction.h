@@ -25,10 +25,13 @@ struct Prediction {
   double step_seconds = 0;
   StepLimit limit;
   std::vector<StageProfile> profiles;
-  std::map<SitePair, double> link_bytes;  // Per step, with a share of the snapshots' mirrors.
-  double disk_bytes = 0;                  // Per step, written by all workers together.
-  double total_seconds = 0;               // Of all steps, with validation.
-  std::vector<SiteLoss> site_losses;      // Empty if there is only one site.
+  std::map<SitePair, double> link_bytes;    // Per step, with a share of the snapshots' mirrors.
+  std::map<SitePair, double> link_seconds;  // The time that those take, if the link has a rate.
+  double mirror_interval_steps = 0;         // A multiple of checkpoint.snapshot_every.
+  double mirror_transfer_steps = 0;         // That pass while one snapshot is mirrored.
+  double disk_bytes = 0;                    // Per step, written by all workers together.
+  double total_seconds = 0;                 // Of all steps, with validation.
+  std::vector<SiteLoss> site_losses;        // Empty if there is only one site.
   std::map<std::string, int>
       site_shares;  // Microbatches by site; empty unless all stages have the same.
   std::map<std::string, std::set<int>> hosted_stages;  // By worker.

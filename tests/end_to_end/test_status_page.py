@@ -1,5 +1,6 @@
 """The status page in Chromium."""
 
+import itertools
 import os
 import shutil
 import signal
@@ -107,6 +108,49 @@ def test_page_marks_a_full_disk_and_a_lone_straggler(run, browser):
     wait_until(lambda: "s2a" in read_texts(browser, ".worker.straggler b"), "it is marked")
 
 
+def test_every_open_page_shows_a_fork_and_the_stop(run, browser):
+    run.configure(create_workers([1, 1, 1]), {**ENDLESS_RUN, **FIXED_STAGES})
+    launch = open_page(run, browser)
+    url = browser.current_url
+    for _ in range(2):
+        browser.switch_to.new_window("window")
+        browser.get(url)
+    run.wait_for_step(10, launch)
+    check_success(run_farpipe("fork", run.output_directory, "--set", "training.microbatches=12"))
+    wait_until(lambda: len(read_texts(browser, "#loss-chart .fork")) == 1, "the fork is marked")
+    assert read_texts(browser, "#forks li")[0].endswith(": training.microbatches = 12")
+    for handle in browser.window_handles:
+        browser.switch_to.window(handle)
+        wait_for_texts(browser, "#phase", ["training"])
+    check_success(run_farpipe("stop", run.output_directory))
+    for handle in browser.window_handles:
+        browser.switch_to.window(handle)
+        wait_for_texts(browser, "#phase", ["stopped"])
+
+
+def test_page_claims_no_live_worker_once_nothing_answers(run, browser):
+    run.configure(create_workers([1, 1, 1]), {**ENDLESS_RUN, **FIXED_STAGES})
+    launch = open_page(run, browser)
+    wait_until(lambda: "Workers up3 / 3" in read_texts(browser, ".tile"), "all have joined")
+    launch.kill()
+    wait_for_texts(browser, "#phase", ["unreachable"])
+    assert {"Workers up–", "Tokens per second–", "Time left–"} <= set(read_texts(browser, ".tile"))
+    assert read_texts(browser, ".worker .state") == ["unknown"] * 3
+
+
+def test_bottleneck_follows_a_lasting_change_but_not_noise(run, browser):
+    run.configure(create_workers([1, 1, 1]), ENDLESS_RUN)
+    open_page(run, browser)
+    samples = [[0.8, 0.7], [0.65, 0.9], [0.9, 0.65]] * 20 + [[0.5, 0.95]] * 30 + [[0.2, 0.3]] * 30
+    marks = browser.execute_script("""
+        const meter = new BottleneckMeter();
+        return arguments[0].map(([first, second], index) => {
+          meter.addUses(new Map([["first", first], ["second", second]]), 1000 * index);
+          return meter.getBottleneck();
+        });""", samples)
+    assert [mark for mark, _ in itertools.groupby(marks)] == ["first", "second", None]
+
+
 def test_page_renders_given_states(run, browser):
     run.configure(create_workers([2, 1, 1]), {**ENDLESS_RUN, **FIXED_STAGES})
     open_page(run, browser)
@@ -138,9 +182,14 @@ def test_page_renders_given_states(run, browser):
     assert render("#boundaries td:nth-child(2)") == ["ok", "below target"]
 
     markup = "<img src=x> & <b>bold</b>"
-    status["alerts"] = [{"severity": "warning", "message": markup, "advice": ""}] * 8
-    alerts = render("#alerts li")
-    assert alerts[0].startswith(markup) and alerts[-1].startswith("3 more")
+    kinds = ["worker_unreachable"] * 6 + ["worker_error"] + ["straggler"] * 9
+    status["alerts"] = [{"kind": kind, "subject": f"w{index}", "severity": "warning",
+                         "message": f"{markup} {kind}", "advice": ""}
+                        for index, kind in enumerate(kinds)]
+    assert render("#alerts b") == [
+        f"{markup} worker_unreachable. Likewise 5 more: w1, w2, w3, w4, w5.",
+        f"{markup} worker_error.",
+        f"{markup} straggler. Likewise 8 more: w8, w9, w10, w11, w12, w13, w14, w15."]
 
     status["workers"][2]["hosted_stages"] = [1, 2]
     assert render(".guest b") == ["s1a"]

@@ -11,6 +11,8 @@
 namespace farpipe {
 namespace {
 
+const std::vector<RunSummary> kUnforkedLine = {{.tokens_per_step = 4000}};
+
 // Steps take 4 s, but arrive in pairs, after 100 steps that were copied from a log.
 double GetArrivalTime(int step) {
   return step <= 100 ? step * 0.011 : 4.0 * (step + step % 2 - 100) + step % 2 * -0.002 + 1.1;
@@ -26,13 +28,30 @@ TEST(CommitHistoryTest, GoodputIgnoresBurstsAndValidationIsThinned) {
   }
   WriteTextFile(directory.path() / "commits.jsonl", text);
   const nlohmann::json curves =
-      CommitHistory(directory.path() / "commits.jsonl", 4000).ReadCurves(500);
+      CommitHistory(directory.path() / "commits.jsonl").ReadCurves(500, kUnforkedLine);
   ASSERT_GE(curves.at("tokens_per_second").size(), 99);
   for (const nlohmann::json& point : curves.at("tokens_per_second")) {
     EXPECT_NEAR(point.at(1), 1000, 1) << point;
   }
   EXPECT_LE(curves.at("validation_loss").size(), 40);
   EXPECT_EQ(curves.at("validation_loss").back().at(0), 300);
+}
+
+TEST(CommitHistoryTest, GoodputOfEachStepFollowsTheBatchOfItsOwnRun) {
+  const TemporaryDirectory directory;
+  std::string text;
+  for (int step = 1; step <= 40; ++step) {  // The fork takes 100 s, and has 8 times the batch.
+    const int time = step <= 30 ? 4 * step : 220 + 4 * (step - 30);
+    text += nlohmann::json({{"step", step}, {"loss", 2.0}, {"time", time}}).dump() + "\n";
+  }
+  WriteTextFile(directory.path() / "commits.jsonl", text);
+  const nlohmann::json curves =
+      CommitHistory(directory.path() / "commits.jsonl")
+          .ReadCurves(500, {kUnforkedLine[0], {.fork_step = Step(30), .tokens_per_step = 32000}});
+  EXPECT_EQ(curves.at("tokens_per_second").size(), 38);
+  for (const nlohmann::json& point : curves.at("tokens_per_second")) {
+    EXPECT_EQ(point.at(1), point.at(0) <= 30 ? 1000 : 8000) << point;
+  }
 }
 
 TEST(StepRateTest, IsUnknownAfterOneCommit) {
@@ -60,14 +79,14 @@ TEST(StepRateTest, IgnoresAStallAndCatchingUpButFollowsALastingChange) {
 TEST(CommitHistoryTest, FollowsAFileThatAForkReplaced) {
   const TemporaryDirectory directory;
   const std::filesystem::path path = directory.path() / "commits.jsonl";
-  CommitHistory history(path, 4000);
+  CommitHistory history(path);
   for (const auto& [step_count, loss] : {std::pair(5, 7), std::pair(3, 8), std::pair(6, 9)}) {
     std::string text;
     for (int step = 1; step <= step_count; ++step) {
       text += nlohmann::json({{"step", step}, {"loss", loss}, {"time", step}}).dump() + "\n";
     }
     WriteTextFile(path, text);
-    const nlohmann::json losses = history.ReadCurves(500).at("loss");
+    const nlohmann::json losses = history.ReadCurves(500, kUnforkedLine).at("loss");
     EXPECT_EQ(losses.size(), step_count);
     EXPECT_EQ(losses.front().at(1), loss);
   }

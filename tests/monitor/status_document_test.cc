@@ -54,6 +54,27 @@ TEST_F(StatusDocumentTest, AWorkerThatReachesNoOtherSiteSuspectsItsOwn) {
   EXPECT_THAT(ListAlertKinds(), IsEmpty());
 }
 
+TEST_F(StatusDocumentTest, StragglersComeAfterFaults) {
+  report_.run.conditions["a"].relative_speed = 0.3;
+  report_.run.workers[1].error = "the disk is full";
+  report_.run.workers[2].state = "unreachable";
+  EXPECT_THAT(ListAlertKinds(), ElementsAre("worker_error", "worker_unreachable", "straggler"));
+}
+
+TEST_F(StatusDocumentTest, ListsTheForksOfTheCurrentLineWithTheirChanges) {
+  Config config;
+  config.history = {{.definition = ListDefinition(config.definition)}};
+  for (const auto& [step, microbatch_count] : {std::pair(20, 8), std::pair(10, 16)}) {
+    config.definition.training.microbatches = microbatch_count;
+    config.history.push_back(
+        {.definition = ListDefinition(config.definition), .fork_step = Step(step)});
+  }
+  report_.FillFromConfig(config);
+  const StatusDocument status = CreateStatusDocument(report_);
+  EXPECT_EQ(status.at("forks").size(), 1);  // The second fork abandons the first.
+  EXPECT_THAT(FormatStatus(status), HasSubstr("after step 10: training.microbatches = 16\n"));
+}
+
 TEST_F(StatusDocumentTest, CreepIsInTheTextAndInPrometheus) {
   report_.loss_creep = "the loss has risen";
   report_.run.boundary_creep[Stage(0)] = "the error has risen";

@@ -115,6 +115,21 @@ TEST(PredictionTest, ARemoteReplicaBehindASlowLinkComputesNothing) {
   EXPECT_EQ((prediction.link_bytes[{"west", "east"}]), 0);
 }
 
+TEST(PredictionTest, NoLinkCarriesMoreThanItsRateAllows) {
+  for (const double mbit_per_second : {1.0, 10.0, 1000.0}) {
+    Config config = CreateConfig(mbit_per_second, 8);
+    config.runtime.snapshot_every = 1;
+    CostModel cost_model(kHardware);
+    const Prediction prediction = PredictRun(config, cost_model);
+    for (const auto& [sites, bytes] : prediction.link_bytes) {
+      EXPECT_LE(bytes * 8e-6 / prediction.step_seconds, mbit_per_second * 1.0001);
+    }
+    EXPECT_EQ(prediction.mirror_interval_steps > 1, mbit_per_second < 1000);
+    EXPECT_GT(prediction.site_losses.at(0).recovery_seconds.value_or(0),
+              prediction.mirror_interval_steps * prediction.step_seconds);
+  }
+}
+
 TEST(PredictionTest, UpdateDelayHidesFillAndDrain) {
   Config config = CreateConfig(100, 8);
   CostModel synchronous_model(kHardware);

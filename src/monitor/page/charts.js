@@ -18,7 +18,7 @@ function computeTicks(low, high, minInterval) {
   return Array.from({length: count}, (_, index) => (first + index) * interval);
 }
 
-function renderChart(id, curve, dots, startsAtZero) {
+function renderChart(id, curve, dots, forks, startsAtZero) {
   if (curve.length === 0) {
     return setChildren(id, [createSvgElement("text", {x: 0, y: 20}, "No data yet")]);
   }
@@ -37,6 +37,9 @@ function renderChart(id, curve, dots, startsAtZero) {
     ]),
     ...xTicks.map(tick => createSvgElement("text",
       {x: getX(tick), y: height - 3, "text-anchor": "middle"}, formatNumber(tick))),
+    ...forks.filter(fork => fork.step <= xTicks.at(-1)).map(fork => createSvgElement("line",
+      {class: "fork", x1: getX(fork.step), x2: getX(fork.step), y1: 8, y2: height - 20},
+      createSvgElement("title", {}, describeFork(fork)))),
     createSvgElement("polyline", {points: curve.map(([x, y]) => `${getX(x)},${getY(y)}`).join(" ")}),
     ...dots.map(([x, y]) => createSvgElement("circle", {cx: getX(x), cy: getY(y), r: 2.5},
       createSvgElement("title", {}, `step ${x}: ${y.toFixed(4)}`))),

@@ -3,12 +3,12 @@
 
 const REQUEST_TIMEOUT_MS = 15000;
 const UNREACHABLE_DELAY_MS = 5000;  // Workers exit a few seconds before their launcher says why.
-const LINK_WINDOW_MS = 30000;
-const MIN_BOTTLENECK_USE = 0.6;
 const MAX_ORTHOGONALITY_ERROR = 1e-6;
 const MIN_RATIO_FRACTION = 0.97;  // The counters of a step in progress lag.
 const MAX_CARDS_PER_CELL = 5;
 const MAX_ALERTS = 5;
+const MAX_NAMED_SUBJECTS = 8;
+const MAX_LISTED_FORKS = 3;
 const MISSING = "–";
 
 function createElement(tag, className, ...children) {
@@ -50,11 +50,12 @@ function formatDuration(seconds) {
   return seconds < 172800 ? `${(seconds / 3600).toFixed(1)} h` : `${(seconds / 86400).toFixed(1)} d`;
 }
 
-const isUp = worker => worker.state !== "unreachable" && worker.state !== "excluded";
+const isUp = worker => !["unreachable", "excluded", "unknown"].includes(worker.state);
 const computeSum = values => values.reduce((sum, value) => sum + value, 0);
 
 const listStages = worker => (worker.hosted_stages?.length ? worker.hosted_stages : [worker.stage]);
 const listCutSites = status => status.sites.filter(site => site.reachable_count === 0).map(site => site.name);
+const hasLiveWorkers = status => status.workers.length > 0 && status.phase !== "finished";
 const isAdvancing = status => status.phase === "training" && status.tokens_per_second > 0;
 
 function getDisplayedPhase(status) {
@@ -70,20 +71,32 @@ function renderBanner(phase, text) {
   document.getElementById("waiting-for").title = text;
 }
 
+// Too many alerts take one line for each kind, so that no kind hides another.
 function renderAlerts(alerts) {
-  const items = alerts.slice(0, MAX_ALERTS).map(alert => createElement("li", alert.severity,
-    createElement("b", "", `${alert.message}.`), ` ${alert.advice}`));
-  if (alerts.length > MAX_ALERTS) {
-    items.push(createElement("li", "muted",
-      `${alerts.length - MAX_ALERTS} more; farpipe status lists them all.`));
-  }
-  setChildren("alerts", items);
+  const groups = alerts.length <= MAX_ALERTS ? alerts.map(alert => [alert])
+    : [...new Set(alerts.map(alert => alert.kind))].map(kind => alerts.filter(alert => alert.kind === kind));
+  setChildren("alerts", groups.map(([alert, ...others]) => {
+    const names = others.slice(0, MAX_NAMED_SUBJECTS).map(other => other.subject).join(", ");
+    const rest = others.length === 0 ? ""
+      : ` Likewise ${others.length} more: ${names}${others.length > MAX_NAMED_SUBJECTS ? ", …" : "."}`;
+    return createElement("li", alert.severity,
+      createElement("b", "", `${alert.message}.${rest}`), ` ${alert.advice}`);
+  }));
+}
+
+const describeFork = fork =>
+  `Fork after step ${fork.step}${fork.changes.length > 0 ? ": " : ""}${fork.changes.join(", ")}`;
+
+function renderForks(forks) {
+  const earlierCount = forks.length - MAX_LISTED_FORKS;
+  setChildren("forks", [...(earlierCount > 0 ? [`${earlierCount} earlier; farpipe status lists every fork.`] : []),
+    ...forks.slice(-MAX_LISTED_FORKS).map(describeFork)].map(text => createElement("li", "", text)));
 }
 
 function renderSummary(status, history) {
   const step = status.last_commit?.step ?? 0;
   const isLive = isAdvancing(status);
-  const hasWorkers = status.workers.length > 0 && status.phase !== "finished";
+  const forks = status.forks ?? [];
   const tiles = [
     ["Committed step", `${step} / ${status.final_step}`, createBar(step / status.final_step)],
     ["Loss", formatOptional(status.last_commit?.loss, loss => loss.toFixed(4)),
@@ -98,7 +111,7 @@ function renderSummary(status, history) {
       formatOptional(status.seconds_since_commit, seconds => `${formatDuration(Math.ceil(seconds))} ago`), ""],
     ["Time left", formatDuration(isLive ? (status.final_step - step) * status.step_seconds : null), ""],
     ["Workers up",
-      hasWorkers ? `${status.workers.filter(isUp).length} / ${status.workers.length}` : MISSING, ""],
+      hasLiveWorkers(status) ? `${status.workers.filter(isUp).length} / ${status.workers.length}` : MISSING, ""],
   ];
   setChildren("summary", tiles.map(([label, value, detail]) => createElement("div", "tile",
     createElement("small", "", label), createElement("b", "", value),
@@ -106,8 +119,9 @@ function renderSummary(status, history) {
   setChildren("run",
     [`run ${status.run_id.slice(0, 12)}${status.reporter && `, as seen by ${status.reporter}`}`]);
   document.title = `${getDisplayedPhase(status)} ${step}/${status.final_step} · farpipe`;
-  renderChart("loss-chart", history.loss, history.validation_loss, false);
-  renderChart("goodput-chart", history.tokens_per_second, [], true);
+  renderForks(forks);
+  renderChart("loss-chart", history.loss, history.validation_loss, forks, false);
+  renderChart("goodput-chart", history.tokens_per_second, [], forks, true);
 }
 
 function getDisplayedState(worker, isStalled) {
@@ -192,61 +206,36 @@ function createStageHeading(stage, use, isBottleneck) {
   return heading;
 }
 
-// Returns the stage or link that is in use for the largest part of the time, or undefined if none
-// is busy enough to set the pace.
-function findBottleneck(status, links) {
-  const candidates = [...links.map(link => [link, isAdvancing(status) ? link.use ?? 0 : 0]),
-    ...status.stages.map(stage => [stage, computeStageUse(status, stage.stage)])];
-  return candidates.filter(([, use]) => use >= MIN_BOTTLENECK_USE)
-    .sort((left, right) => right[1] - left[1])[0]?.[0];
+const getStageName = stage => `stage ${stage.stage}`;
+
+function listUses(status, links) {
+  if (!isAdvancing(status)) return new Map();
+  return new Map([...links.filter(link => !link.state).map(link => [link.name, link.use ?? 0]),
+    ...status.stages.map(stage => [getStageName(stage), computeStageUse(status, stage.stage)])]);
 }
 
-function renderPipeline(status, bottleneck) {
-  setChildren("pipeline", [
-    ...status.stages.map(stage =>
-      createStageHeading(stage, computeStageUse(status, stage.stage), stage === bottleneck)),
-    ...status.sites.map(site => createSiteBlock(site, status))]);
+function renderPipeline(status, bottleneckMeter) {
+  const createHeading = stage => (isAdvancing(status)
+    ? createStageHeading(stage, bottleneckMeter.getMeanUse(getStageName(stage)),
+      getStageName(stage) === bottleneckMeter.getBottleneck())
+    : createStageHeading(stage, 0, false));
+  setChildren("pipeline",
+    [...status.stages.map(createHeading), ...status.sites.map(site => createSiteBlock(site, status))]);
 }
 
-// Turns the workers' byte counters into rates between sites.
-class LinkMeter {
-  #counters = new Map();  // The last value of each worker's counter.
-  #samples = [];
-
-  addStatus(status, timeMs) {
-    const increments = [];
-    for (const worker of status.workers) {
-      for (const [destination, bytesByKind] of Object.entries(worker.sent_bytes)) {
-        if (destination === worker.site) continue;
-        for (const [kind, bytes] of Object.entries(bytesByKind)) {
-          const key = `${worker.name} ${destination} ${kind}`;
-          const increment = Math.max(bytes - (this.#counters.get(key) ?? bytes), 0);
-          increments.push({source: worker.site, destination, kind, bytes: increment});
-          this.#counters.set(key, bytes);
-        }
-      }
-    }
-    this.#samples = this.#samples.filter(sample => sample.timeMs > timeMs - LINK_WINDOW_MS);
-    this.#samples.push({timeMs, increments});
-  }
-
-  // Returns Mbit/s by kind.
-  computeRates(sourceSite, destinationSite) {
-    const seconds = (this.#samples.at(-1).timeMs - this.#samples[0].timeMs) / 1000;
-    const rates = {};
-    const increments = this.#samples.slice(1).flatMap(sample => sample.increments);
-    for (const {source, destination, kind, bytes} of increments) {
-      if (source !== sourceSite || destination !== destinationSite) continue;
-      rates[kind] = (rates[kind] ?? 0) + 8e-6 * bytes / seconds;
-    }
-    return rates;
-  }
+// Returns "cut", "unknown" or "relayed", or an empty string for a link that works.
+function getLinkState(status, source, destination) {
+  const cutSites = listCutSites(status);
+  const cutSiteCount = cutSites.includes(source) + cutSites.includes(destination);
+  if (cutSiteCount > 0) return cutSiteCount === 1 ? "cut" : "unknown";
+  const isRelayed = (status.relayed_links ?? []).some(link =>
+    [source, destination].every(site => site === link.source_site || site === link.destination_site));
+  return isRelayed ? "relayed" : "";
 }
 
 // One entry per direction. The limit is the configured one, or else what the workers have measured.
 function listLinks(status, configuredLinks, linkMeter) {
   const names = status.sites.map(site => site.name);
-  const cutSites = listCutSites(status);
   return names.flatMap(source => names.filter(name => name !== source).map(destination => {
     const rates = linkMeter.computeRates(source, destination);
     const rate = computeSum(Object.values(rates));
@@ -255,20 +244,17 @@ function listLinks(status, configuredLinks, linkMeter) {
       link.source_site === source && link.destination_site === destination)?.max_mbit_per_second;
     return {name: `${source} → ${destination}`, rates, rate, limit,
       use: limit ? Math.min(rate / limit, 1) : null,
-      cutSiteCount: cutSites.includes(source) + cutSites.includes(destination)};
+      state: getLinkState(status, source, destination)};
   }));
 }
 
 function renderLinks(links, bottleneck) {
   const rows = links.map(link => {
-    const {name, rates, rate, limit, use} = link;
-    if (link.cutSiteCount > 0) {
-      const state = link.cutSiteCount === 1 ? "cut" : "unknown";
-      return {className: state, cells: [name, state, MISSING, formatNumber(limit), MISSING]};
-    }
+    const {name, rates, rate, limit, use, state} = link;
+    if (state) return {className: state, cells: [name, state, MISSING, formatNumber(limit), MISSING]};
     const [kind, kindRate] = Object.entries(rates).sort((left, right) => right[1] - left[1])[0] ?? [];
-    return {className: link === bottleneck ? "bottleneck" : "", cells: [name,
-      createElement("div", "use", `${link === bottleneck ? "bottleneck, " : ""}${formatPercent(use)}`, createBar(use)),
+    return {className: name === bottleneck ? "bottleneck" : "", cells: [name,
+      createElement("div", "use", `${name === bottleneck ? "bottleneck, " : ""}${formatPercent(use)}`, createBar(use)),
       rate.toFixed(2), formatNumber(limit), rate > 0 ? `${kind} ${formatPercent(kindRate / rate)}` : MISSING]};
   });
   fillTable("links", ["Link", "Use", "Mbit/s", "Limit", "Largest kind"], rows, "No link between sites");
@@ -299,24 +285,34 @@ function describeState(status) {
   return status.waiting_for;
 }
 
-function renderPage(status, history, linkMeter) {
+// Keeps the last layout of the pipeline, without any claim about its present state.
+function renderUnknownWorkers(status) {
+  const workers = status.workers.map(worker => ({...worker, state: "unknown", relative_speed: 1}));
+  renderPipeline({...status, phase: "unknown", workers});
+  fillTable("links", [], [], "No current figures");
+}
+
+function renderPage(status, history, linkMeter, bottleneckMeter = new BottleneckMeter()) {
   renderBanner(getDisplayedPhase(status), describeState(status));
   renderAlerts(status.alerts);
   renderSummary(status, history);
-  // Without workers, these sections keep their last state.
-  const isStale = status.workers.length === 0 || status.phase === "finished";
-  document.querySelector("main").className = isStale ? "stale" : "";
-  if (isStale) return;
+  document.querySelector("main").className = hasLiveWorkers(status) ? "" : "stale";
+  if (!hasLiveWorkers(status)) return;
   linkMeter.addStatus(status, performance.now());
   const links = listLinks(status, history.links, linkMeter);
-  const bottleneck = findBottleneck(status, links);
-  renderPipeline(status, bottleneck);
-  renderLinks(links, bottleneck);
+  bottleneckMeter.addUses(listUses(status, links), performance.now());
+  renderPipeline(status, bottleneckMeter);
+  renderLinks(links, bottleneckMeter.getBottleneck());
   renderBoundaries(status);
 }
 
 class Poller {
   #linkMeter = new LinkMeter();
+  #bottleneckMeter = new BottleneckMeter();
+  // Before the server exits, it waits until each open page has fetched the end of the run.
+  #pageId = Math.random().toString(36).slice(2);
+  #lastData;
+  #lastLiveStatus;
   #isPending = false;
   #answerTimeMs = performance.now();
   #hasEnded = false;
@@ -329,11 +325,21 @@ class Poller {
     if (!data) return;
     this.#answerTimeMs = performance.now();
     this.#hasEnded = data.status.has_ended || data.status.phase === "finished";
-    renderPage(data.status, data.history, this.#linkMeter);
+    this.#lastData = data;
+    this.#renderData(data);
+  }
+
+  #renderData({status, history}) {
+    renderPage(status, history, this.#linkMeter, this.#bottleneckMeter);
+    if (hasLiveWorkers(status)) {
+      this.#lastLiveStatus = status;
+    } else if (this.#lastLiveStatus) {
+      renderUnknownWorkers(this.#lastLiveStatus);
+    }
   }
 
   async #fetchData() {
-    const response = await fetch("page.json", {signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS)});
+    const response = await fetch(`page.json?${this.#pageId}`, {signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS)});
     if (!response.ok) throw new Error(await response.text());
     return response.json();
   }
@@ -341,8 +347,12 @@ class Poller {
   #showFailure(error) {
     const seconds = (performance.now() - this.#answerTimeMs) / 1000;
     if (this.#hasEnded || 1000 * seconds < UNREACHABLE_DELAY_MS) return;
+    if (this.#lastData) {
+      this.#renderData({...this.#lastData, status: {...this.#lastData.status, phase: "unreachable",
+        workers: [], alerts: [], tokens_per_second: null, seconds_since_commit: null}});
+    }
     renderBanner("unreachable", `No answer for ${formatDuration(Math.round(seconds))} ` +
-      `(${error.message.trim()}). The run may be going on; the last known state is below.`);
+      `(${error.message.trim()}). The run may be going on; the last known commit is below.`);
     document.querySelector("main").className = "stale";
     document.title = "unreachable · farpipe";
   }
