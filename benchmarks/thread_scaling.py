@@ -1,12 +1,12 @@
 #!/usr/bin/python3
-"""Measures how much faster workers with several threads are than workers with one.
+"""Compares workers with several threads against as many independent one-thread runs.
 
 Each workload is configs/fenmark.toml cut down to one worker per stage in one site: `worker` has one
-stage, and `pipeline` has four. The ceiling is the total speed of as many independent one-thread
-runs as there are threads; it shows what the machine's shared cores, caches and memory allow.
-Needs a free core per stage and thread.
+stage, `pipeline` has four, and `large` has one stage with the layer shapes of the 1.3B model. A
+step includes its sum, update and commit. The one-thread runs execute at once, so they show what the
+machine's shared cores, caches and memory allow. Needs a free core per stage and thread.
 
-Example: benchmarks/thread_scaling.py worker pipeline --repeats 3
+Example: benchmarks/thread_scaling.py large --threads 24 --repeats 3
 """
 
 import argparse
@@ -18,7 +18,10 @@ import tempfile
 from run_benchmark import REPOSITORY, read_mean_step_seconds, run_launch
 
 # The head costs about as much as a layer, so the last stage of the pipeline has none.
-LAYERS_PER_STAGE = {"worker": [1], "pipeline": [1, 1, 1, 0]}
+LAYERS_PER_STAGE = {"worker": [1], "pipeline": [1, 1, 1, 0], "large": [1]}
+LARGE_ARGUMENTS = ["--set=model.hidden_size=2048", "--set=model.intermediate_size=5632",
+                   "--set=model.num_attention_heads=16", "--set=training.microbatches=16",
+                   "--set=checkpoint.keep_last=1"]
 
 
 def measure_step(workload: str, thread_count: int, step_count: int,
@@ -28,7 +31,8 @@ def measure_step(workload: str, thread_count: int, step_count: int,
     workers = ", ".join(f'{{ name = "s{stage}", stage = {stage} }}' for stage in range(len(layers)))
     arguments = [f"--threads={thread_count}", f"--set=model.layers_per_stage={layers}",
                  f"--set=cluster.workers=[{workers}]", "--set=cluster.links=[]",
-                 "--set=training.microbatches=32", *extra_arguments]
+                 *(LARGE_ARGUMENTS if workload == "large" else ["--set=training.microbatches=32"]),
+                 *extra_arguments]
     with tempfile.TemporaryDirectory() as directory:
         summary = run_launch(REPOSITORY / "configs" / "fenmark.toml", pathlib.Path(directory),
                              step_count, arguments)
@@ -37,18 +41,17 @@ def measure_step(workload: str, thread_count: int, step_count: int,
 
 def compare_thread_counts(workload: str, thread_count: int, step_count: int,
                           extra_arguments: list[str]) -> list[str]:
-    single_seconds, digest = measure_step(workload, 1, step_count, extra_arguments)
     threaded_seconds, threaded_digest = measure_step(workload, thread_count, step_count,
                                                      extra_arguments)
-    if threaded_digest != digest:
-        raise RuntimeError(f"{thread_count} threads gave digest {threaded_digest}, not {digest}")
     with concurrent.futures.ThreadPoolExecutor(thread_count) as executor:
-        copy_seconds = statistics.harmonic_mean(list(executor.map(
-            lambda _: measure_step(workload, 1, step_count, extra_arguments)[0],
-            range(thread_count))))
-    return [workload, f"{single_seconds:.2f}", f"{threaded_seconds:.2f}",
-            f"{single_seconds / threaded_seconds:.2f}",
-            f"{thread_count * single_seconds / copy_seconds:.2f}"]
+        copies = list(executor.map(lambda _: measure_step(workload, 1, step_count, extra_arguments),
+                                   range(thread_count)))
+    for _, digest in copies:
+        if digest != threaded_digest:
+            raise RuntimeError(f"{thread_count} threads gave digest {threaded_digest}, not {digest}")
+    copy_seconds = statistics.harmonic_mean([seconds for seconds, _ in copies])
+    return [workload, f"{threaded_seconds:.2f}", f"{copy_seconds:.2f}",
+            f"{copy_seconds / (thread_count * threaded_seconds):.0%}"]
 
 
 def main() -> None:
@@ -59,7 +62,8 @@ def main() -> None:
     parser.add_argument("--steps", type=int, default=4, help="the first and the last are not timed")
     parser.add_argument("--repeats", type=int, default=1, help="the workloads alternate")
     options, extra_arguments = parser.parse_known_args()
-    header = ["workload", "1 thread, s", f"{options.threads} threads, s", "speedup", "ceiling"]
+    header = ["workload", f"step on {options.threads} threads, s", "step of a one-thread run, s",
+              "share of their total speed"]
     rows = [compare_thread_counts(workload, options.threads, options.steps, extra_arguments)
             for _ in range(options.repeats) for workload in options.workloads]
     for cells in [header, ["---"] * len(header), *rows]:

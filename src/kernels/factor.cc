@@ -1,11 +1,14 @@
 #include "kernels/factor.h"
 
+#include <array>
+
 #include "kernels/rms_norm.h"
 
 namespace farpipe {
 
-const Matrix<Bf16>& GainedRows::Round() {
-  if (!rounded_) rounded_ = ApplyGain(rows_, gain_);
+Operand GainedRows::ApplyGain() {
+  if (gain_.empty()) return rows_;
+  if (!rounded_) rounded_ = farpipe::ApplyGain(rows_.GetStorage<Bf16>(), gain_);
   return *rounded_;
 }
 
@@ -39,15 +42,21 @@ size_t PackedFactor::ComputeSizeBytes(NumberFormat format, size_t row_count, siz
              : PackedMatrix::ComputeSizeBytes(row_count, column_count);
 }
 
-void PackedFactor::PackRows(size_t first_row, const Operand& rows) {
-  std::visit([&](auto& matrix) { matrix.PackRows(first_row, rows); }, matrix_);
+void PackedFactor::PackRows(size_t first_row, const Operand& rows, size_t first_column) {
+  std::visit([&](auto& matrix) { matrix.PackRows(first_row, rows, first_column); }, matrix_);
 }
 
 void PackedFactor::PackRows(size_t first_row, GainedRows rows) {
   if (auto* panels = std::get_if<Int8Panels>(&matrix_)) {
-    panels->PackRows(first_row, rows.rows_, rows.gain_);
+    panels->PackRows(first_row, rows.rows_, 0, rows.gain_);
   } else {
-    PackRows(first_row, rows.Round());
+    PackRows(first_row, rows.ApplyGain());
+  }
+}
+
+void PackedFactor::PrefetchBlock(size_t first_row, size_t first_column, size_t column_count) const {
+  if (const auto* panels = std::get_if<Int8Panels>(&matrix_)) {
+    panels->Prefetch(first_row, panels->block_size(), first_column, column_count);
   }
 }
 
@@ -73,10 +82,30 @@ void PackedFactor::MultiplyFromLeft(const Operand& left, MatrixView<float> outpu
 void PackedFactor::MultiplyFromLeft(GainedRows& left, MatrixView<float> output,
                                     ThreadPool& pool) const {
   const auto* panels = std::get_if<Int8Panels>(&matrix_);
-  if (panels == nullptr) return MultiplyFromLeft(left.Round(), output, pool);
+  if (panels == nullptr) return MultiplyFromLeft(left.ApplyGain(), output, pool);
   const Int8Rows& rows = left.Quantize(*panels);
   ForEachOutputBlock(output, pool, [&](size_t /*row*/, size_t column, MatrixView<float> block) {
     rows.Multiply(*panels, column, block, OutputMode::kOverwrite);
+  });
+}
+
+void PackedFactor::MultiplyFromLeft(GainedRows& left, PanelSink sink, ThreadPool& pool) const {
+  const size_t column_count = GetColumnCount();
+  const auto* panels = std::get_if<Int8Panels>(&matrix_);
+  if (panels == nullptr) {
+    Matrix<float> product(left.GetRowCount(), column_count);
+    MultiplyFromLeft(left, product.view(), pool);
+    for (size_t column = 0; column < column_count; column += kPanelWidth) {
+      sink(column, product.view().SliceColumns(column, kPanelWidth));
+    }
+    return;
+  }
+  const Int8Rows& rows = left.Quantize(*panels);
+  pool.ParallelForRanges(column_count, kPanelWidth, [&](size_t begin, size_t end) {
+    alignas(64) std::array<float, kMaxPanelProductRowCount * kPanelWidth> storage;
+    const MatrixView<float> panel{storage.data(), left.GetRowCount(), end - begin};
+    rows.Multiply(*panels, begin, panel, OutputMode::kOverwrite);
+    sink(begin, panel);
   });
 }
 

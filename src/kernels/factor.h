@@ -13,22 +13,26 @@
 
 namespace farpipe {
 
-// At most kMaxPanelProductRowCount rows with a gain for each column, such as the output of a norm.
-// Consecutive products share the conversion to their format where they can. The views must outlive
-// this object.
+// Receives each panel of a product's columns while it is in cache, possibly on several threads.
+using PanelSink = FunctionRef<void(size_t first_column, MatrixView<float> panel)>;
+
+// At most kMaxPanelProductRowCount rows, which may have a gain for each column as a norm's output
+// does. Consecutive products share the conversion to their format where they can. The views must
+// outlive this object.
 class GainedRows {
  public:
+  explicit GainedRows(const Operand& rows) : rows_(rows) {}
   GainedRows(MatrixView<const Bf16> rows, std::span<const float> gain) : rows_(rows), gain_(gain) {}
 
-  size_t GetRowCount() const { return rows_.row_count; }
+  size_t GetRowCount() const { return rows_.GetRowCount(); }
 
  private:
   friend class PackedFactor;
 
-  const Matrix<Bf16>& Round();
+  Operand ApplyGain();
   const Int8Rows& Quantize(const Int8Panels& right);
 
-  MatrixView<const Bf16> rows_;
+  Operand rows_;
   std::span<const float> gain_;
   std::optional<Matrix<Bf16>> rounded_;
   std::optional<Int8Rows> quantized_;
@@ -51,9 +55,13 @@ class PackedFactor {
   static size_t ComputeSizeBytes(NumberFormat format, size_t row_count, size_t column_count,
                                  size_t block_size);
 
-  // Thread-safe for disjoint rows. Requires flush-to-zero.
-  void PackRows(size_t first_row, const Operand& rows);
+  // Sets whole panels of kPanelWidth columns. Thread-safe for disjoint parts. Requires
+  // flush-to-zero.
+  void PackRows(size_t first_row, const Operand& rows, size_t first_column = 0);
   void PackRows(size_t first_row, GainedRows rows);
+  // Has the next products prefetch what PackRows writes for one block of rows, if that exists.
+  void PrefetchBlock(size_t first_row, size_t first_column = 0,
+                     size_t column_count = SIZE_MAX / 2) const;
 
   size_t GetRowCount() const;
   size_t GetColumnCount() const;
@@ -63,6 +71,7 @@ class PackedFactor {
                         OutputMode mode = OutputMode::kOverwrite) const;
   // The same, with flush-to-zero required.
   void MultiplyFromLeft(GainedRows& left, MatrixView<float> output, ThreadPool& pool) const;
+  void MultiplyFromLeft(GainedRows& left, PanelSink sink, ThreadPool& pool) const;
   // Rows of transpose(this) * right, as in kernels/gemm.h.
   void MultiplyTransposedRows(const PackedFactor& right, size_t first_row,
                               MatrixView<float> output) const;

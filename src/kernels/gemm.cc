@@ -138,11 +138,10 @@ PackedMatrix::PackedMatrix(size_t row_count, size_t column_count)
       column_count_(column_count),
       words_(ComputePanelWordCount(Precision::kBf16, row_count, column_count)) {}
 
-void PackedMatrix::PackRows(size_t first_row, const Operand& rows) {
-  const size_t end_row = first_row + rows.GetRowCount();
-  FARPIPE_CHECK(first_row % 2 == 0 && rows.GetColumnCount() == column_count_);
-  FARPIPE_CHECK(end_row == row_count_ || (end_row < row_count_ && end_row % 2 == 0));
-  PackPanels(precision_, rows, words_.data() + ComputeDepth(precision_, first_row) * kPanelWidth,
+void PackedMatrix::PackRows(size_t first_row, const Operand& rows, size_t first_column) {
+  FARPIPE_CHECK(CoversWholeUnits(first_row, rows.GetRowCount(), 2, row_count_));
+  FARPIPE_CHECK(CoversWholeUnits(first_column, rows.GetColumnCount(), kPanelWidth, column_count_));
+  PackPanels(precision_, rows, const_cast<uint32_t*>(GetPanel(first_row, first_column)),
              ViewPanels(*this).depth * kPanelWidth);
 }
 

@@ -17,8 +17,8 @@ class PackedMatrix {
   // Of bf16 values. Uninitialized until PackRows has covered every row.
   PackedMatrix(size_t row_count, size_t column_count);
 
-  // Sets the rows from `first_row`, which must be even. Thread-safe for disjoint rows.
-  void PackRows(size_t first_row, const Operand& rows);
+  // Sets whole pairs of rows of whole panels. Thread-safe for disjoint parts.
+  void PackRows(size_t first_row, const Operand& rows, size_t first_column = 0);
 
   static size_t ComputeSizeBytes(size_t row_count, size_t column_count);
 

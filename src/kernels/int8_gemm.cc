@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "base/error.h"
+#include "kernels/prefetch.h"
 
 namespace farpipe {
 namespace {
@@ -56,8 +57,7 @@ void MultiplyBlock(std::span<const LeftRows> left, size_t row_stride, const Int8
             right.GetOffsets(column),
             output.SliceRows(index * row_stride, row_stride).SliceColumns(offset, kPanelWidth),
             mode == OutputMode::kAccumulate,
-            next_panel,
-            true};
+            next_panel};
         MultiplyInt8Panel(product.SliceBlocks(first / block_depth, chunk_depth));
       }
     }
@@ -122,20 +122,31 @@ Int8Panels::Int8Panels(const Operand& source, ThreadPool& pool, const LeftQuanti
   });
 }
 
-void Int8Panels::PackRows(size_t first_row, const Operand& rows, std::span<const float> gain) {
-  const size_t end_row = first_row + rows.GetRowCount();
-  FARPIPE_CHECK(first_row % block_size_ == 0 && rows.GetColumnCount() == column_count_);
-  FARPIPE_CHECK(end_row == row_count_ || (end_row < row_count_ && end_row % block_size_ == 0));
+void Int8Panels::PackRows(size_t first_row, const Operand& rows, size_t first_column,
+                          std::span<const float> gain) {
+  FARPIPE_CHECK(CoversWholeUnits(first_row, rows.GetRowCount(), block_size_, row_count_));
+  FARPIPE_CHECK(CoversWholeUnits(first_column, rows.GetColumnCount(), kPanelWidth, column_count_));
   for (size_t row = 0; row < rows.GetRowCount(); row += block_size_) {
-    for (size_t column = 0; column < column_count_; column += kPanelWidth) {
-      PackBlock(first_row + row, column,
+    for (size_t column = 0; column < rows.GetColumnCount(); column += kPanelWidth) {
+      PackBlock(first_row + row, first_column + column,
                 rows.SliceRows(row, block_size_).SliceColumns(column, kPanelWidth), nullptr);
-      float* const scales =
-          const_cast<float*>(GetScales(column)) + (first_row + row) / block_size_ * kPanelWidth;
+      float* const scales = const_cast<float*>(GetScales(first_column + column)) +
+                            (first_row + row) / block_size_ * kPanelWidth;
       for (size_t i = column; i < std::min(column + kPanelWidth, gain.size()); ++i) {
         scales[i - column] *= gain[i];
       }
     }
+  }
+}
+
+void Int8Panels::Prefetch(size_t first_row, size_t row_count, size_t first_column,
+                          size_t column_count) const {
+  if (first_row >= row_count_) return;
+  const size_t depth = ComputeInt8Depth(std::min(row_count, row_count_ - first_row));
+  const size_t end_column = std::min(first_column + column_count, column_count_);
+  for (size_t column = first_column; column < end_column; column += kPanelWidth) {
+    GetPrefetchQueue().Push(MatrixView<const uint32_t>{
+        GetWords(column) + first_row / kWordBytes * kPanelWidth, depth, kPanelWidth});
   }
 }
 
@@ -207,6 +218,7 @@ void MultiplyTransposedRows(const Int8Panels& left, const Int8Panels& right, siz
   FARPIPE_CHECK(first_row % kPanelWidth == 0 &&
                 first_row + output.row_count <= left.column_count());
   FARPIPE_CHECK(output.column_count == right.column_count() && right.row_count() > 0);
+  left.Prefetch(0, left.row_count(), first_row + output.row_count, output.row_count);
   std::vector<LeftRows> panels;
   for (size_t row = first_row; row < first_row + output.row_count; row += kPanelWidth) {
     panels.push_back(

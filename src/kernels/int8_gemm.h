@@ -29,9 +29,12 @@ class Int8Panels {
   // and at most kMaxInt8BlockSize.
   Int8Panels(size_t row_count, size_t column_count, size_t block_size, FactorSide side);
 
-  // Sets whole blocks of rows, with each column multiplied by its `gain` unless that is empty.
-  // Thread-safe for disjoint rows. Requires flush-to-zero.
-  void PackRows(size_t first_row, const Operand& rows, std::span<const float> gain = {});
+  // Sets whole blocks of rows of whole panels, with each column multiplied by its `gain` unless
+  // that is empty. Thread-safe for disjoint parts. Requires flush-to-zero.
+  void PackRows(size_t first_row, const Operand& rows, size_t first_column = 0,
+                std::span<const float> gain = {});
+  // Has the next products prefetch the words of these rows of these panels, as far as they exist.
+  void Prefetch(size_t first_row, size_t row_count, size_t first_column, size_t column_count) const;
 
   size_t row_count() const { return row_count_; }
   size_t column_count() const { return column_count_; }

@@ -16,10 +16,8 @@ HWY_BEFORE_NAMESPACE();
 namespace farpipe::HWY_NAMESPACE {
 namespace {
 
-// How the tile loop multiplies a word. kQuads is VPDPBUSD. kPairs is VPMADDUBSW and VPMADDWD, which
-// saturates unless the product has `pair_sums_fit_int16`. kWidened is VPMADDWD on bytes that were
-// widened to 16 bits first.
-enum class WordFormat { kQuads, kPairs, kWidened };
+// How the tile loop multiplies a word: with VPDPBUSD, or without VNNI with VPMADDUBSW and VPMADDWD.
+enum class WordFormat { kQuads, kPairs };
 
 // A product of at most kTileWidth columns. Without VNNI, these columns are copied out of the panel.
 template <WordFormat kFormat>
@@ -96,12 +94,8 @@ struct TileBlock {
           ".if %c[is_quads]\n" \
           "vpdpbusd " FARPIPE_COLUMN ", " FARPIPE_FACTOR ", " FARPIPE_SUM "\n" \
           ".else\n" \
-          ".if %c[is_pairs]\n" \
           "vpmaddubsw " FARPIPE_COLUMN ", " FARPIPE_FACTOR ", " FARPIPE_TEMPORARY "\n" \
           "vpmaddwd %[ones], " FARPIPE_TEMPORARY ", " FARPIPE_TEMPORARY "\n" \
-          ".else\n" \
-          "vpmaddwd " FARPIPE_COLUMN ", " FARPIPE_FACTOR ", " FARPIPE_TEMPORARY "\n" \
-          ".endif\n" \
           "vpaddd " FARPIPE_TEMPORARY ", " FARPIPE_SUM ", " FARPIPE_SUM "\n" \
           ".endif\n.endif\n") \
       ".if .Lvector == %c[vectors] - 1\n" row_text ".endif\n") \
@@ -117,9 +111,7 @@ struct TileBlock {
   ".if \\total / %c[vectors] == .Lrow\n" \
   ".set .Loffset, (\\total - .Lrow * %c[vectors]) * %c[bytes]\n" \
   "vcvtdq2ps " FARPIPE_TOTAL ", " FARPIPE_TOTAL "\n" \
-  ".if %c[has_column_scales]\n" \
   "vmulps .Loffset(%[column_scales]), " FARPIPE_TOTAL ", " FARPIPE_TOTAL "\n" \
-  ".endif\n" \
   ".if %c[accumulate]\n" \
   "vfmadd213ps .Loffset(%[output]), " FARPIPE_FACTOR ", " FARPIPE_TOTAL "\n" \
   ".else\n" \
@@ -140,7 +132,7 @@ alignas(64) constexpr auto kOnes = [] {
 
 // Advances `left`, `right` and the cursors to the end of the block. Each row is scaled and stored
 // between the last products of the later rows, which keeps the multipliers busy.
-template <WordFormat kFormat, bool kHasColumnScales, bool kAccumulate, size_t kRowCount>
+template <WordFormat kFormat, bool kAccumulate, size_t kRowCount>
 HWY_INLINE void MultiplyTileBlock(TileBlock block, LeftWords& left, const uint32_t*& right,
                                   PrefetchCursor& next_panel, PrefetchCursor& queued) {
   const char* fourth = nullptr;
@@ -180,8 +172,7 @@ HWY_INLINE void MultiplyTileBlock(TileBlock block, LeftWords& left, const uint32
         [rows] "i"(kRowCount), [bytes] "i"(HWY_MAX_BYTES),
         [panel_stride] "i"(kPanelStride<kFormat> * kWordBytes),
         [is_quads] "i"(int{kFormat == WordFormat::kQuads}),
-        [is_pairs] "i"(int{kFormat == WordFormat::kPairs}),
-        [has_column_scales] "i"(int{kHasColumnScales}), [accumulate] "i"(int{kAccumulate}),
+        [accumulate] "i"(int{kAccumulate}),
         [vectors] "i"(kTileVectorCount)
       : "cc", "memory", "xmm0", "xmm1", "xmm2", "xmm3", "xmm4", "xmm5", "xmm6", "xmm7", "xmm8",
         "xmm9", "xmm10", "xmm11", "xmm12", "xmm13", "xmm14", "xmm15" FARPIPE_UPPER_REGISTERS);
@@ -201,10 +192,9 @@ HWY_INLINE void PrefetchTile(const float* tile, size_t stride) {
 }
 
 // Multiplies rows [first_row, end_row) of a product of kTileWidth columns.
-template <WordFormat kFormat, bool kHasColumnScales, size_t kRowCount>
+template <WordFormat kFormat, size_t kRowCount>
 void MultiplyTiles(const Int8PanelProduct& shared_product, size_t first_row, size_t end_row,
                    Prefetches& prefetches) {
-  alignas(64) static constexpr std::array<int32_t, kTileWidth> kZeros{};
   constexpr size_t kStride = kPanelStride<kFormat>;
   // The assembly may write to any memory but these copies.
   const Int8PanelProduct product = shared_product;
@@ -215,22 +205,19 @@ void MultiplyTiles(const Int8PanelProduct& shared_product, size_t first_row, siz
     LeftWords left = product.left.Advance(row, 0);
     const uint32_t* right = product.panel;
     float* const output = product.output.GetRow(row);
-    // The first block hides the time to load the output, unless it is only one group.
-    if (product.depth > kGroupDepth) PrefetchTile<kRowCount>(output, product.output.stride);
+    // The first block hides the time to load the output.
+    PrefetchTile<kRowCount>(output, product.output.stride);
     for (size_t index = 0; right != panel_end; ++index) {
       const TileBlock block{
           right + std::min<size_t>(product.block_depth * kStride, panel_end - right) - 2 * kStride,
-          product.column_offsets != nullptr ? product.column_offsets + index * kPanelWidth
-                                            : kZeros.data(),
+          product.column_offsets + index * kPanelWidth,
           product.row_scales + index * product.row_scale_stride + row,
-          kHasColumnScales ? product.column_scales + index * kPanelWidth : nullptr,
+          product.column_scales + index * kPanelWidth,
           output,
           product.output.stride * sizeof(float)};
       index > 0 || product.accumulate
-          ? MultiplyTileBlock<kFormat, kHasColumnScales, true, kRowCount>(block, left, right,
-                                                                          next_panel, queued)
-          : MultiplyTileBlock<kFormat, kHasColumnScales, false, kRowCount>(block, left, right,
-                                                                           next_panel, queued);
+          ? MultiplyTileBlock<kFormat, true, kRowCount>(block, left, right, next_panel, queued)
+          : MultiplyTileBlock<kFormat, false, kRowCount>(block, left, right, next_panel, queued);
       if (HWY_UNLIKELY(queued.address >= queued.end)) queued = prefetches.queue.PopRange();
     }
   }
@@ -238,11 +225,10 @@ void MultiplyTiles(const Int8PanelProduct& shared_product, size_t first_row, siz
   prefetches.queue.cursor() = queued;
 }
 
-template <WordFormat kFormat, bool kHasColumnScales, size_t... kIndices>
+template <WordFormat kFormat, size_t... kIndices>
 void MultiplyAllTiles(const Int8PanelProduct& product, Prefetches& prefetches,
                       std::index_sequence<kIndices...> /*indices*/) {
-  static constexpr std::array kFunctions = {
-      MultiplyTiles<kFormat, kHasColumnScales, kIndices + 1>...};
+  static constexpr std::array kFunctions = {MultiplyTiles<kFormat, kIndices + 1>...};
   for (size_t row = 0; row < product.output.row_count;) {
     const auto [tile_row_count, tile_count] = ChooseTiles(product.output.row_count - row);
     kFunctions[tile_row_count - 1](product, row, row + tile_row_count * tile_count, prefetches);
@@ -258,51 +244,25 @@ void MultiplyStrip(Int8PanelProduct product, size_t column, const uint32_t* pane
   const MatrixView<float> output = product.output.SliceColumns(column, kTileWidth);
   product.panel = panel;
   product.output = output;
-  if (product.column_scales != nullptr) product.column_scales += column;
-  if (product.column_offsets != nullptr) product.column_offsets += column;
+  product.column_scales += column;
+  product.column_offsets += column;
   alignas(64) std::array<float, kMaxPanelProductRowCount * kTileWidth> padded;
   if (output.column_count < kTileWidth) {
     product.output = {padded.data(), output.row_count, output.column_count, kTileWidth};
     std::fill_n(padded.data(), output.row_count * kTileWidth, 0.0F);
     if (product.accumulate) CopyMatrix<float>(output, product.output);
   }
-  constexpr auto kIndices = std::make_index_sequence<kMaxTileRowCount>();
-  product.column_scales != nullptr
-      ? MultiplyAllTiles<kFormat, true>(product, prefetches, kIndices)
-      : MultiplyAllTiles<kFormat, false>(product, prefetches, kIndices);
+  MultiplyAllTiles<kFormat>(product, prefetches, std::make_index_sequence<kMaxTileRowCount>());
   _mm256_zeroupper();  // The compiler does not know that the assembly uses whole registers.
   if (output.column_count < kTileWidth) CopyMatrix<float>(product.output, output);
 }
 
 // Spreads the prefetches of the next panel over all tiles. Each covers two words of a tile.
-Prefetches StartPrefetches(const Int8PanelProduct& product, size_t tile_words_per_word) {
+Prefetches StartPrefetches(const Int8PanelProduct& product) {
   const size_t tile_count = DivideRoundingUp(product.output.row_count, kMaxTileRowCount) *
                             DivideRoundingUp(product.output.column_count, kTileWidth);
   return {{reinterpret_cast<const char*>(product.next_panel),
-           DivideRoundingUp(2 * kPanelWidth * kWordBytes, tile_count * tile_words_per_word)}};
-}
-
-// Writes the even bytes of each word as one word, and the odd bytes as another. Byte is int8_t or
-// uint8_t.
-template <typename Byte>
-HWY_INLINE void WidenWords(const void* source, uint32_t* even, uint32_t* odd) {
-  const hn::ScalableTag<hwy::MakeWide<Byte>> tag;
-  const auto pairs = hn::BitCast(tag, hn::LoadU(kUint32Tag, static_cast<const uint32_t*>(source)));
-  hn::StoreU(hn::BitCast(kUint32Tag, hn::ShiftRight<8>(hn::ShiftLeft<8>(pairs))), kUint32Tag, even);
-  hn::StoreU(hn::BitCast(kUint32Tag, hn::ShiftRight<8>(pairs)), kUint32Tag, odd);
-}
-
-// In both factors, kLaneCount words of even bytes are followed by as many of odd bytes.
-constexpr size_t GetEvenWordIndex(size_t depth) { return depth + depth / kLaneCount * kLaneCount; }
-
-template <typename Byte>
-void WidenPanel(const uint32_t* panel, size_t depth_count, size_t width, uint32_t* widened) {
-  for (size_t depth = 0; depth < depth_count; ++depth) {
-    uint32_t* const even = widened + GetEvenWordIndex(depth) * width;
-    for (size_t i = 0; i < width; i += kLaneCount) {
-      WidenWords<Byte>(panel + depth * kPanelWidth + i, even + i, even + kLaneCount * width + i);
-    }
-  }
+           DivideRoundingUp(2 * kPanelWidth * kWordBytes, tile_count)}};
 }
 
 void CopyStrip(const uint32_t* panel, size_t depth_count, uint32_t* strip) {
@@ -315,45 +275,17 @@ void CopyStrip(const uint32_t* panel, size_t depth_count, uint32_t* strip) {
   }
 }
 
-LeftWords WidenLeft(const LeftWords& left, size_t row_count, size_t depth, uint32_t* widened) {
-  if (left.depth_stride_bytes != kWordBytes) {
-    const size_t width = RoundUp(row_count, kLaneCount);
-    WidenPanel<uint8_t>(reinterpret_cast<const uint32_t*>(left.data), depth, width, widened);
-    return {reinterpret_cast<const char*>(widened), kWordBytes, width * kWordBytes};
-  }
-  // One more cache line spreads the rows over the cache sets.
-  const MatrixView<uint32_t> rows{widened, row_count, 2 * depth + kGroupDepth};
-  for (size_t row = 0; row < row_count; ++row) {
-    for (size_t i = 0; i < depth; i += kLaneCount) {
-      WidenWords<uint8_t>(left.Advance(row, i).data, &rows(row, 2 * i),
-                          &rows(row, 2 * i + kLaneCount));
-    }
-  }
-  return LeftWords::ViewRows(rows);
-}
-
 // Takes whole blocks of at most kMaxInt8BlockSize elements in all, so that a strip stays in L1.
-template <WordFormat kFormat>
 void MultiplyCopiedStrips(const Int8PanelProduct& product) {
   constexpr size_t kMaxDepth = kMaxInt8BlockSize / kWordBytes;
-  constexpr bool kWidens = kFormat == WordFormat::kWidened;
-  alignas(64) std::array<uint32_t, kMaxPanelProductRowCount*(2 * kMaxDepth + kGroupDepth)> left;
-  alignas(64) std::array<uint32_t, 2 * kMaxDepth * kTileWidth> right;
+  alignas(64) std::array<uint32_t, kMaxDepth * kTileWidth> strip;
   const size_t chunk_depth = kMaxDepth / product.block_depth * product.block_depth;
-  Prefetches prefetches = StartPrefetches(product, kWidens ? 2 : 1);
+  Prefetches prefetches = StartPrefetches(product);
   for (size_t first = 0; first < product.depth; first += chunk_depth) {
-    const size_t depth = std::min(chunk_depth, product.depth - first);
-    Int8PanelProduct chunk = product.SliceBlocks(first / product.block_depth, depth);
-    const uint32_t* const panel = chunk.panel;
-    if constexpr (kWidens) {
-      chunk.left = WidenLeft(chunk.left, product.output.row_count, depth, left.data());
-      chunk.depth *= 2;
-      chunk.block_depth *= 2;
-    }
+    const Int8PanelProduct chunk = product.SliceBlocks(first / product.block_depth, chunk_depth);
     for (size_t column = 0; column < product.output.column_count; column += kTileWidth) {
-      kWidens ? WidenPanel<int8_t>(panel + column, depth, kTileWidth, right.data())
-              : CopyStrip(panel + column, depth, right.data());
-      MultiplyStrip<kFormat>(chunk, column, right.data(), prefetches);
+      CopyStrip(chunk.panel + column, chunk.depth, strip.data());
+      MultiplyStrip<WordFormat::kPairs>(chunk, column, strip.data(), prefetches);
     }
   }
 }
@@ -363,12 +295,11 @@ void MultiplyCopiedStrips(const Int8PanelProduct& product) {
 void MultiplyInt8Panel(const Int8PanelProduct& product) {
 #if HWY_TARGET != HWY_AVX2
   if (GetIsa() >= Isa::kAvx512Vnni) {
-    Prefetches prefetches = StartPrefetches(product, 1);
+    Prefetches prefetches = StartPrefetches(product);
     return MultiplyStrip<WordFormat::kQuads>(product, 0, product.panel, prefetches);
   }
 #endif
-  product.pair_sums_fit_int16 ? MultiplyCopiedStrips<WordFormat::kPairs>(product)
-                              : MultiplyCopiedStrips<WordFormat::kWidened>(product);
+  MultiplyCopiedStrips(product);
 }
 
 }  // namespace farpipe::HWY_NAMESPACE
@@ -384,8 +315,8 @@ Int8PanelProduct Int8PanelProduct::SliceBlocks(size_t first_block, size_t max_de
   slice.panel += first_depth * kPanelWidth;
   slice.depth = std::min(max_depth, depth - first_depth);
   slice.row_scales += first_block * row_scale_stride;
-  if (column_scales != nullptr) slice.column_scales += first_block * kPanelWidth;
-  if (column_offsets != nullptr) slice.column_offsets += first_block * kPanelWidth;
+  slice.column_scales += first_block * kPanelWidth;
+  slice.column_offsets += first_block * kPanelWidth;
   slice.accumulate = accumulate || first_block > 0;
   return slice;
 }

@@ -1,6 +1,6 @@
 #pragma once
 
-// The int8 operand layouts and the microkernel that GEMM and attention share.
+// The int8 operand layouts and the microkernel of GEMM. Attention shares the format.
 //
 // The inner dimension of a product is padded with zeros to groups of kGroupSize. Both factors are
 // multiplied by the same orthogonal matrix in each group: a Hadamard matrix with fixed signs. That
@@ -58,21 +58,18 @@ void ComputeColumnOffsets(const uint32_t* panel, size_t depth, int32_t* offsets)
 
 struct Int8PanelProduct {
   LeftWords left;         // Unsigned bytes.
-  const uint32_t* panel;  // Signed bytes.
+  const uint32_t* panel;  // Signed bytes, within the limits of FactorSide::kRight.
   size_t depth;           // A positive multiple of kGroupDepth, as is `block_depth`.
   size_t block_depth;     // The last block may be shorter.
   const float* row_scales;
   size_t row_scale_stride;  // Elements between the scales of consecutive blocks.
-  // Both are [block][kPanelWidth]. Null stands for scales of 1 and offsets of 0.
+  // Both are [block][kPanelWidth].
   const float* column_scales;
   const int32_t* column_offsets;
   MatrixView<float> output;  // At most kMaxPanelProductRowCount x kPanelWidth.
   bool accumulate;
   // The panel of the next call, which is prefetched into L2 during this one.
   const uint32_t* next_panel = panel;
-  // Promises that the two products of bytes 0 and 1, and those of bytes 2 and 3, of any left and
-  // right word have a sum within int16.
-  bool pair_sums_fit_int16 = false;
 
   // The part of the product from `first_block`, of at most `max_depth` words.
   Int8PanelProduct SliceBlocks(size_t first_block, size_t max_depth) const;

@@ -81,7 +81,7 @@ void JobScheduler::Submit(int64_t priority, std::function<void(ThreadPool&)> job
 void JobScheduler::ServeUntil(FunctionRef<bool()> is_done) {
   const ScopedFlushToZero flush_to_zero;
   for (int generation = generation_; !is_done(); generation = generation_) {
-    if (!RunNextJob() && !RunNextTask(nullptr)) WaitForChange(generation_, generation);
+    if (!RunNextJob() && !RunNextTask(nullptr, nullptr)) WaitForChange(generation_, generation);
   }
 }
 
@@ -114,7 +114,7 @@ std::exception_ptr JobScheduler::RunLoop(ThreadPool& owner, size_t task_count,
   }
   NotifyThreads();
   for (int generation = generation_; loop.unfinished_count > 0; generation = generation_) {
-    if (!RunNextTask(&loop)) WaitForChange(generation_, generation);
+    if (!RunNextTask(&owner, &loop)) WaitForChange(generation_, generation);
   }
   return loop.error.exception();
 }
@@ -131,7 +131,7 @@ bool JobScheduler::RunNextJob() {
   return true;
 }
 
-bool JobScheduler::RunNextTask(Loop* own_loop) {
+bool JobScheduler::RunNextTask(ThreadPool* own_pool, Loop* own_loop) {
   auto lock = Lock();
   if (open_loops_.empty()) return false;
   Loop* loop = open_loops_.front();
@@ -152,7 +152,7 @@ bool JobScheduler::RunNextTask(Loop* own_loop) {
   loop->error.RunGuarded(index, loop->task);
   const double cpu_seconds = GetThreadCpuSeconds() - start_cpu_seconds;
   loop->owner.borrowed_cpu_seconds_ += cpu_seconds;
-  if (own_loop != nullptr) own_loop->owner.borrowed_cpu_seconds_ -= cpu_seconds;
+  if (own_pool != nullptr) own_pool->borrowed_cpu_seconds_ -= cpu_seconds;
   if (--loop->unfinished_count == 0) NotifyThreads();
   return true;
 }

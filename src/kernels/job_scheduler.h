@@ -45,9 +45,10 @@ class JobScheduler {
 
   // Returns the exception of the lowest index that threw, if any.
   std::exception_ptr RunLoop(ThreadPool& owner, size_t task_count, FunctionRef<void(size_t)> task);
-  // These return false if there is nothing to run. `own_loop` is null outside RunLoop.
+  // These return false if there is nothing to run. `own_pool` is null outside a job, and `own_loop`
+  // outside RunLoop.
   bool RunNextJob();
-  bool RunNextTask(Loop* own_loop);
+  bool RunNextTask(ThreadPool* own_pool, Loop* own_loop);
   std::unique_lock<std::mutex> Lock();
   void NotifyThreads();
 

@@ -23,6 +23,12 @@ constexpr size_t ComputeDepth(Precision precision, size_t inner_size) {
   return precision == Precision::kBf16 ? DivideRoundingUp(inner_size, 2) : inner_size;
 }
 
+// Whether [first, first + count) starts and ends at multiples of `unit`, or ends at `size`.
+constexpr bool CoversWholeUnits(size_t first, size_t count, size_t unit, size_t size) {
+  return first % unit == 0 &&
+         (first + count == size || (first + count < size && count % unit == 0));
+}
+
 // A left-hand factor: row-major words, or the transpose of a panel.
 struct LeftWords {
   const char* data = nullptr;

@@ -2,13 +2,9 @@
 
 namespace farpipe {
 
-void PrefetchQueue::Clear() {
-  cursor_ = kIdleCursor;
-  popped_count_ = pushed_count_;
-}
-
 void PrefetchQueue::Push(std::span<const std::byte> range) {
-  if (range.empty() || pushed_count_ - popped_count_ == kCapacity) return;
+  if (range.empty() || range.size() > kMaxRangeBytes || pushed_count_ - popped_count_ == kCapacity)
+    return;
   ranges_[pushed_count_++ % kCapacity] = range;
   if (cursor_.stride_bytes == 0) cursor_ = PopRange();
 }

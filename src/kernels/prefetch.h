@@ -25,9 +25,7 @@ struct PrefetchCursor {
 // The ranges that one thread has yet to prefetch. They are never dereferenced, so they may dangle.
 class PrefetchQueue {
  public:
-  // Forgets the ranges that no product has reached.
-  void Clear();
-  // Does nothing if the queue is full.
+  // Does nothing if the queue is full, or if `range` is too large to stay in L2 until its use.
   void Push(std::span<const std::byte> range);
   // `rows` is contiguous.
   template <typename T>
@@ -41,7 +39,8 @@ class PrefetchQueue {
   PrefetchCursor PopRange();
 
  private:
-  static constexpr size_t kCapacity = 32;
+  static constexpr size_t kCapacity = 64;
+  static constexpr size_t kMaxRangeBytes = size_t{384} << 10;
   static constexpr std::array<char, 2> kIdleBytes{};
   static constexpr PrefetchCursor kIdleCursor{&kIdleBytes[0], 0, &kIdleBytes[1]};
 

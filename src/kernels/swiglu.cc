@@ -17,9 +17,7 @@ HWY_INLINE FloatVector ComputeSigmoid(FloatVector x) {
 
 }  // namespace
 
-Matrix<Bf16> ApplySwiglu(MatrixView<const Bf16> gate, MatrixView<const Bf16> up) {
-  Matrix<Bf16> result(gate.row_count, gate.column_count);
-  const MatrixView<Bf16> output = result.view();
+void ApplySwiglu(MatrixView<const Bf16> gate, MatrixView<const Bf16> up, MatrixView<Bf16> output) {
   for (size_t row = 0; row < gate.row_count; ++row) {
     for (size_t i = 0; i < gate.column_count; i += kLaneCount) {
       const size_t count = gate.column_count - i;
@@ -28,16 +26,11 @@ Matrix<Bf16> ApplySwiglu(MatrixView<const Bf16> gate, MatrixView<const Bf16> up)
                   count);
     }
   }
-  return result;
 }
 
-SwigluBackwardResult BackpropagateSwiglu(MatrixView<const float> output_gradient,
-                                         MatrixView<const Bf16> gate, MatrixView<const Bf16> up) {
-  const auto create_matrix = [&] { return Matrix<Bf16>(gate.row_count, gate.column_count); };
-  SwigluBackwardResult result{create_matrix(), create_matrix(), create_matrix()};
-  const MatrixView<Bf16> output = result.output.view();
-  const MatrixView<Bf16> gate_gradient = result.gate_gradient.view();
-  const MatrixView<Bf16> up_gradient = result.up_gradient.view();
+void BackpropagateSwiglu(MatrixView<const float> output_gradient, MatrixView<const Bf16> gate,
+                         MatrixView<const Bf16> up, SwigluBackwardResult result) {
+  const auto [output, gate_gradient, up_gradient] = result;
   for (size_t row = 0; row < gate.row_count; ++row) {
     for (size_t i = 0; i < gate.column_count; i += kLaneCount) {
       const size_t count = gate.column_count - i;
@@ -52,7 +45,6 @@ SwigluBackwardResult BackpropagateSwiglu(MatrixView<const float> output_gradient
       StoreFloats(gradient * silu, &up_gradient(row, i), count);
     }
   }
-  return result;
 }
 
 }  // namespace farpipe::HWY_NAMESPACE
@@ -61,13 +53,13 @@ HWY_AFTER_NAMESPACE();
 #if HWY_ONCE
 namespace farpipe {
 
-Matrix<Bf16> ApplySwiglu(MatrixView<const Bf16> gate, MatrixView<const Bf16> up) {
-  return FARPIPE_DISPATCH(ApplySwiglu)(gate, up);
+void ApplySwiglu(MatrixView<const Bf16> gate, MatrixView<const Bf16> up, MatrixView<Bf16> output) {
+  FARPIPE_DISPATCH(ApplySwiglu)(gate, up, output);
 }
 
-SwigluBackwardResult BackpropagateSwiglu(MatrixView<const float> output_gradient,
-                                         MatrixView<const Bf16> gate, MatrixView<const Bf16> up) {
-  return FARPIPE_DISPATCH(BackpropagateSwiglu)(output_gradient, gate, up);
+void BackpropagateSwiglu(MatrixView<const float> output_gradient, MatrixView<const Bf16> gate,
+                         MatrixView<const Bf16> up, SwigluBackwardResult result) {
+  FARPIPE_DISPATCH(BackpropagateSwiglu)(output_gradient, gate, up, result);
 }
 
 }  // namespace farpipe

@@ -5,16 +5,16 @@
 
 namespace farpipe {
 
-// Returns silu(gate) * up, element-wise. Requires flush-to-zero.
-Matrix<Bf16> ApplySwiglu(MatrixView<const Bf16> gate, MatrixView<const Bf16> up);
+// output = silu(gate) * up, element-wise. Both functions require flush-to-zero.
+void ApplySwiglu(MatrixView<const Bf16> gate, MatrixView<const Bf16> up, MatrixView<Bf16> output);
 
 struct SwigluBackwardResult {
-  Matrix<Bf16> output;  // ApplySwiglu's, which is cheaper to recompute than to store.
-  Matrix<Bf16> gate_gradient;
-  Matrix<Bf16> up_gradient;
+  MatrixView<Bf16> output;  // ApplySwiglu's, which is cheaper to recompute than to store.
+  MatrixView<Bf16> gate_gradient;
+  MatrixView<Bf16> up_gradient;
 };
 
-SwigluBackwardResult BackpropagateSwiglu(MatrixView<const float> output_gradient,
-                                         MatrixView<const Bf16> gate, MatrixView<const Bf16> up);
+void BackpropagateSwiglu(MatrixView<const float> output_gradient, MatrixView<const Bf16> gate,
+                         MatrixView<const Bf16> up, SwigluBackwardResult result);
 
 }  // namespace farpipe

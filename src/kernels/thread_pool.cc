@@ -3,6 +3,8 @@
 #include <immintrin.h>
 
 #include <algorithm>
+#include <chrono>
+#include <thread>
 
 #include "kernels/job_scheduler.h"
 
@@ -52,6 +54,18 @@ void ThreadPool::ParallelForNested(size_t task_count, FunctionRef<void(size_t, T
     task(index, nested);
     borrowed_cpu_seconds_ += nested.borrowed_cpu_seconds_;
   });
+}
+
+std::unique_lock<std::mutex> ThreadPool::RunTasksUntilLocked(std::mutex& mutex) {
+  if (scheduler_ == nullptr) return std::unique_lock(mutex);
+  // The holder may belong to another scheduler, so nothing notifies this thread of the release.
+  constexpr std::chrono::microseconds kPollInterval(50);
+  const ScopedFlushToZero flush_to_zero;
+  std::unique_lock lock(mutex, std::defer_lock);
+  while (!lock.try_lock()) {
+    if (!scheduler_->RunNextTask(this, nullptr)) std::this_thread::sleep_for(kPollInterval);
+  }
+  return lock;
 }
 
 void ThreadPool::ParallelForRanges(size_t count, size_t range_size,

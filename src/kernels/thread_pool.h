@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
+#include <mutex>
 
 #include "kernels/function_ref.h"
 
@@ -51,6 +52,9 @@ class ThreadPool {
 
   // ParallelFor for a few large tasks. Each gets a pool of the same threads for its own loops.
   void ParallelForNested(size_t task_count, FunctionRef<void(size_t, ThreadPool&)> task);
+
+  // Locks `mutex`, and runs the tasks of other jobs' loops while another job holds it.
+  std::unique_lock<std::mutex> RunTasksUntilLocked(std::mutex& mutex);
 
  private:
   friend class JobScheduler;

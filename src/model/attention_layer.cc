@@ -144,6 +144,7 @@ void AttentionLayer::RunTokens(size_t first_token, MatrixView<float> hidden,
     project_input(query_, activations.query,
                   create_rotation(score_scale_ * std::numbers::log2e_v<float>));
     project_input(key_, activations.key, create_rotation(1));
+    Norm::PrefetchForward(block.GetNext(), hidden, activations.norm);
     project_input(value_, activations.value, RoundHead);
   });
   ForEachHead(activations, group_size_, pool, [&](const Head& head) {
@@ -178,6 +179,11 @@ HeadMatrix AttentionLayer::BackpropagateOutputProjection(const Activations& acti
   HeadMatrix result(gradient.row_count, head_count_, head_size_);
   ForEachTokenBlock(gradient.row_count, pool, [&](TokenBlock block) {
     gradient_factor.PackRows(block.GetFirstToken(), block.Slice(gradient));
+    result.Prefetch(block);
+    block.Prefetch(activations.output.view());
+    input_factor.PrefetchBlock(block.GetFirstToken());
+    block.GetNext().Prefetch(gradient);
+    gradient_factor.PrefetchBlock(block.GetNext().GetFirstToken());
     result.SetRows(block.GetFirstToken(), output_.ComputeInputGradient(block.Slice(gradient), pool),
                    RoundHead);
     input_factor.PackRows(block.GetFirstToken(), block.Slice(activations.output.view()));
@@ -224,10 +230,15 @@ void AttentionLayer::BackpropagateInputProjections(const Activations& activation
   const HeadProjection::Deferred key = key_.DeferWeightGradient(norm.output, deferred);
   const HeadProjection::Deferred value = value_.DeferWeightGradient(norm.output, deferred);
   ForEachTokenBlock(gradient.row_count, pool, [&](TokenBlock block) {
+    HeadProjection::PrefetchBackward(block, activations.key, key);
     Matrix<float> sum = query_.linear().ComputeInputGradient(
         query_.ComputeLinearGradient(block, activations.query, query), pool);
+    HeadProjection::PrefetchBackward(block, activations.value, value);
     key_.linear().AddInputGradient(key_.ComputeLinearGradient(block, activations.key, key),
                                    sum.view(), pool);
+    Norm::PrefetchBackward(block, activations.norm, norm);
+    block.Prefetch(gradient);
+    HeadProjection::PrefetchBackward(block.GetNext(), activations.query, query);
     value_.linear().AddInputGradient(value_.ComputeLinearGradient(block, activations.value, value),
                                      sum.view(), pool);
     norm_.RunBackward(block, sum.view(), activations.norm, norm, gradient);

@@ -1,9 +1,23 @@
 #include "model/feed_forward_layer.h"
 
+#include <algorithm>
+#include <array>
+
 #include "kernels/convert.h"
 #include "kernels/swiglu.h"
 
 namespace farpipe {
+namespace {
+
+// Returns the panel from `column` of one block of the activations, which is empty past the end.
+template <typename T>
+MatrixView<T> ViewPanel(MatrixView<T> block, size_t column) {
+  const size_t first = std::min(column, block.column_count);
+  return {block.data + first * block.row_count, block.row_count,
+          std::min(kPanelWidth, block.column_count - first)};
+}
+
+}  // namespace
 
 FeedForwardLayer::FeedForwardLayer(const StageShape& shape, const StageParameters& parameters,
                                    size_t layer, ThreadPool& pool)
@@ -22,9 +36,21 @@ FeedForwardLayer::Activations FeedForwardLayer::RunForward(MatrixView<float> hid
     GainedRows input = norm_.RunForward(block, hidden, activations.norm);
     const MatrixView<Bf16> gate = block.Slice(activations.gate.view());
     const MatrixView<Bf16> up = block.Slice(activations.up.view());
-    RoundToBf16(gate_.ComputeOutput(input, pool).view(), gate);
-    RoundToBf16(up_.ComputeOutput(input, pool).view(), up);
-    down_.AddOutput(ApplySwiglu(gate, up), block.Slice(hidden), pool);
+    Matrix<Bf16> swiglu(gate.row_count, gate.column_count);
+    const auto keep_gate = [&](size_t column, MatrixView<float> panel) {
+      RoundToBf16(panel, ViewPanel(gate, column));
+    };
+    const auto keep_up = [&](size_t column, MatrixView<float> panel) {
+      RoundToBf16(panel, ViewPanel(up, column));
+      ApplySwiglu(ViewPanel(gate, column), ViewPanel(up, column),
+                  swiglu.view().SliceColumns(column, kPanelWidth));
+    };
+    block.Prefetch(activations.gate.view());
+    gate_.EmitOutput(input, keep_gate, pool);
+    block.Prefetch(activations.up.view());
+    up_.EmitOutput(input, keep_up, pool);
+    Norm::PrefetchForward(block.GetNext(), hidden, activations.norm);
+    down_.AddOutput(swiglu, block.Slice(hidden), pool);
   });
   return activations;
 }
@@ -38,15 +64,37 @@ void FeedForwardLayer::RunBackward(Activations activations, MatrixView<float> gr
   PackedFactor& swiglu_factor = deferred.AddInputFactor(token_count, gate_.GetOutputSize());
   PackedFactor& down_factor = down_.DeferWeightGradient(swiglu_factor, deferred);
   ForEachTokenBlock(token_count, pool, [&](TokenBlock block) {
-    down_factor.PackRows(block.GetFirstToken(), block.Slice(gradient));
-    const SwigluBackwardResult swiglu = BackpropagateSwiglu(
-        down_.ComputeInputGradient(block.Slice(gradient), pool).view(),
-        block.Slice(activations.gate.view()), block.Slice(activations.up.view()));
-    swiglu_factor.PackRows(block.GetFirstToken(), swiglu.output);
-    gate_factor.PackRows(block.GetFirstToken(), swiglu.gate_gradient);
-    up_factor.PackRows(block.GetFirstToken(), swiglu.up_gradient);
-    Matrix<float> sum = gate_.ComputeInputGradient(swiglu.gate_gradient, pool);
-    up_.AddInputGradient(swiglu.up_gradient, sum.view(), pool);
+    const size_t token = block.GetFirstToken();
+    const MatrixView<Bf16> gate = block.Slice(activations.gate.view());
+    const MatrixView<Bf16> up = block.Slice(activations.up.view());
+    Matrix<Bf16> gate_gradient(gate.row_count, gate.column_count);
+    Matrix<Bf16> up_gradient(gate.row_count, gate.column_count);
+    const auto prefetch_panel = [&](size_t column) {
+      GetPrefetchQueue().Push(ViewPanel(gate, column));
+      GetPrefetchQueue().Push(ViewPanel(up, column));
+      for (const PackedFactor* factor : {&swiglu_factor, &gate_factor, &up_factor}) {
+        factor->PrefetchBlock(token, column, kPanelWidth);
+      }
+    };
+    const auto backpropagate_panel = [&](size_t column, MatrixView<float> panel) {
+      alignas(64) std::array<Bf16, kTokenBlockSize * kPanelWidth> output;
+      const SwigluBackwardResult swiglu{{output.data(), panel.row_count, panel.column_count},
+                                        gate_gradient.view().SliceColumns(column, kPanelWidth),
+                                        up_gradient.view().SliceColumns(column, kPanelWidth)};
+      BackpropagateSwiglu(panel, ViewPanel(gate, column), ViewPanel(up, column), swiglu);
+      swiglu_factor.PackRows(token, swiglu.output, column);
+      gate_factor.PackRows(token, swiglu.gate_gradient, column);
+      up_factor.PackRows(token, swiglu.up_gradient, column);
+      prefetch_panel(column + kPanelWidth);
+    };
+    down_factor.PackRows(token, block.Slice(gradient));
+    prefetch_panel(0);
+    down_.EmitInputGradient(block.Slice(gradient), backpropagate_panel, pool);
+    Norm::PrefetchBackward(block, activations.norm, norm);
+    Matrix<float> sum = gate_.ComputeInputGradient(gate_gradient, pool);
+    block.GetNext().Prefetch(gradient);
+    down_factor.PrefetchBlock(block.GetNext().GetFirstToken());
+    up_.AddInputGradient(up_gradient, sum.view(), pool);
     norm_.RunBackward(block, sum.view(), activations.norm, norm, gradient);
   });
 }

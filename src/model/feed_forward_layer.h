@@ -10,7 +10,7 @@ class FeedForwardLayer {
  public:
   struct Activations {
     Norm::Activations norm;
-    // [tokens, intermediate_size]
+    // [tokens, intermediate_size]. Each block of tokens is stored panel after panel.
     Matrix<Bf16> gate;
     Matrix<Bf16> up;
   };

@@ -23,6 +23,11 @@ class HeadMatrix {
     return rows_.view().SliceRows(head * token_count_, token_count_);
   }
 
+  // Has the next products prefetch the block: see kernels/prefetch.h.
+  void Prefetch(TokenBlock block) const {
+    for (size_t head = 0; head < head_count_; ++head) block.Prefetch(ViewHead(head));
+  }
+
   // Calls convert(source, destination) for each head. `rows` begins with `first_token`.
   template <typename Convert>
   void SetRows(size_t first_token, const Matrix<float>& rows, const Convert& convert) {

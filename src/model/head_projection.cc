@@ -21,6 +21,7 @@ HeadProjection::Activations HeadProjection::AllocateActivations(size_t token_cou
 
 Matrix<float> HeadProjection::RunForward(TokenBlock block, GainedRows& input,
                                          Activations& activations, ThreadPool& pool) const {
+  activations.heads.Prefetch(block);
   Matrix<float> output = linear_.ComputeOutput(input, pool);
   if (norm_ && activations.norm) norm_->RunForward(block, output, *activations.norm);
   return output;
@@ -30,6 +31,12 @@ HeadProjection::Deferred HeadProjection::DeferWeightGradient(const PackedFactor&
                                                              DeferredGradients& deferred) const {
   return {linear_.DeferWeightGradient(input, deferred),
           norm_ ? norm_->DeferWeightGradient(input.GetRowCount(), deferred) : MatrixView<float>()};
+}
+
+void HeadProjection::PrefetchBackward(TokenBlock block, const Activations& activations,
+                                      const Deferred& deferred) {
+  activations.heads.Prefetch(block);
+  deferred.output_gradient.PrefetchBlock(block.GetFirstToken());
 }
 
 Matrix<Bf16> HeadProjection::ComputeLinearGradient(TokenBlock block, const Activations& activations,

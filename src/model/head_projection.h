@@ -36,6 +36,9 @@ class HeadProjection {
 
   // `input` is a factor in `deferred`.
   Deferred DeferWeightGradient(const PackedFactor& input, DeferredGradients& deferred) const;
+  // Has the next products prefetch what ComputeLinearGradient touches.
+  static void PrefetchBackward(TokenBlock block, const Activations& activations,
+                               const Deferred& deferred);
   // Returns the block's gradient of the output of linear().
   Matrix<Bf16> ComputeLinearGradient(TokenBlock block, const Activations& activations,
                                      const Deferred& deferred) const;

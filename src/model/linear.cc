@@ -46,6 +46,14 @@ Matrix<float> Linear::ComputeOutput(GainedRows& input, ThreadPool& pool) const {
   return output;
 }
 
+void Linear::EmitOutput(GainedRows& input, PanelSink sink, ThreadPool& pool) const {
+  const auto emit_panel = [&](size_t first_column, MatrixView<float> panel) {
+    AddBias(panel, first_column);
+    sink(first_column, panel);
+  };
+  forward_weight_.MultiplyFromLeft(input, emit_panel, pool);
+}
+
 void Linear::AddOutput(const Operand& input, MatrixView<float> sum, ThreadPool& pool) const {
   forward_weight_.MultiplyFromLeft(input, sum, pool, OutputMode::kAccumulate);
   AddBias(sum);
@@ -53,6 +61,12 @@ void Linear::AddOutput(const Operand& input, MatrixView<float> sum, ThreadPool& 
 
 Matrix<float> Linear::ComputeInputGradient(const Operand& output_gradient, ThreadPool& pool) const {
   return Multiply(output_gradient, backward_weight_, pool);
+}
+
+void Linear::EmitInputGradient(const Operand& output_gradient, PanelSink sink,
+                               ThreadPool& pool) const {
+  GainedRows rows(output_gradient);
+  backward_weight_.MultiplyFromLeft(rows, sink, pool);
 }
 
 void Linear::AddInputGradient(const Operand& output_gradient, MatrixView<float> sum,
@@ -73,10 +87,11 @@ PackedFactor& Linear::DeferWeightGradient(const PackedFactor& input,
   return output_gradient;
 }
 
-void Linear::AddBias(MatrixView<float> output) const {
+void Linear::AddBias(MatrixView<float> output, size_t first_column) const {
   if (bias_.empty()) return;
   for (size_t row = 0; row < output.row_count; ++row) {
-    std::ranges::transform(output.GetRowSpan(row), bias_, output.GetRow(row), std::plus());
+    std::ranges::transform(output.GetRowSpan(row), std::span(bias_).subspan(first_column),
+                           output.GetRow(row), std::plus());
   }
 }
 

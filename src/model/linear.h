@@ -19,9 +19,11 @@ class Linear {
   size_t GetOutputSize() const { return forward_weight_.GetColumnCount(); }
 
   Matrix<float> ComputeOutput(GainedRows& input, ThreadPool& pool) const;
+  void EmitOutput(GainedRows& input, PanelSink sink, ThreadPool& pool) const;
   void AddOutput(const Operand& input, MatrixView<float> sum, ThreadPool& pool) const;
 
   Matrix<float> ComputeInputGradient(const Operand& output_gradient, ThreadPool& pool) const;
+  void EmitInputGradient(const Operand& output_gradient, PanelSink sink, ThreadPool& pool) const;
   void AddInputGradient(const Operand& output_gradient, MatrixView<float> sum,
                         ThreadPool& pool) const;
 
@@ -32,7 +34,7 @@ class Linear {
   PackedFactor& DeferWeightGradient(const PackedFactor& input, DeferredGradients& deferred) const;
 
  private:
-  void AddBias(MatrixView<float> output) const;
+  void AddBias(MatrixView<float> output, size_t first_column = 0) const;
 
   NumberFormat format_;
   size_t tensor_index_;

@@ -17,6 +17,18 @@ GainedRows Norm::RunForward(TokenBlock block, MatrixView<const float> hidden,
   return {normalized, gain_};
 }
 
+void Norm::PrefetchForward(TokenBlock block, MatrixView<const float> hidden,
+                           const Activations& activations) {
+  block.Prefetch(hidden);
+  block.Prefetch(activations.normalized.view());
+}
+
+void Norm::PrefetchBackward(TokenBlock block, const Activations& activations,
+                            const Deferred& deferred) {
+  block.Prefetch(activations.normalized.view());
+  deferred.output.PrefetchBlock(block.GetFirstToken());
+}
+
 Norm::Deferred Norm::DeferWeightGradient(size_t token_count, DeferredGradients& deferred) const {
   return {deferred.AddInputFactor(token_count, gain_.size()),
           deferred.AddPartialSums(tensor_index_, token_count, gain_.size())};

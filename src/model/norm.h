@@ -30,6 +30,11 @@ class Norm {
   // Returns the block's output, which refers to `activations`.
   GainedRows RunForward(TokenBlock block, MatrixView<const float> hidden,
                         Activations& activations) const;
+  // These two have the next products prefetch what the passes touch: see kernels/prefetch.h.
+  static void PrefetchForward(TokenBlock block, MatrixView<const float> hidden,
+                              const Activations& activations);
+  static void PrefetchBackward(TokenBlock block, const Activations& activations,
+                               const Deferred& deferred);
 
   Deferred DeferWeightGradient(size_t token_count, DeferredGradients& deferred) const;
   // `output_gradient` holds only the block's rows. Adds the input's gradient to `gradient`.

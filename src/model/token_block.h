@@ -3,6 +3,7 @@
 #include <cstddef>
 
 #include "kernels/matrix.h"
+#include "kernels/prefetch.h"
 #include "kernels/thread_pool.h"
 
 namespace farpipe {
@@ -19,6 +20,14 @@ struct TokenBlock {
   template <typename T>
   MatrixView<T> Slice(MatrixView<T> all_tokens) const {
     return all_tokens.SliceRows(GetFirstToken(), kTokenBlockSize);
+  }
+
+  // May be past the last token, which only Prefetch accepts.
+  TokenBlock GetNext() const { return {index + 1}; }
+  // Has the next products prefetch this block of `all_tokens`: see kernels/prefetch.h.
+  template <typename T>
+  void Prefetch(MatrixView<T> all_tokens) const {
+    if (GetFirstToken() < all_tokens.row_count) GetPrefetchQueue().Push(Slice(all_tokens));
   }
 };
 

@@ -65,7 +65,7 @@ SharedBytes GetCodecBytes(const StatePtr& state, Step step) {
 std::shared_ptr<const StageModel> ModelCache::GetModel(const StageContext& context,
                                                        ByteSpan state_bytes, Slot slot,
                                                        ThreadPool& pool) {
-  const std::lock_guard lock(mutex_);
+  const std::unique_lock lock = pool.RunTasksUntilLocked(mutex_);
   if (!model_) {
     std::vector<std::span<const float>> tensors;
     for (size_t index = 0; index < context.model_tensor_count; ++index) {

@@ -109,18 +109,19 @@ INSTANTIATE_TEST_SUITE_P(Shapes, Int8ShapeTest,
 TEST(Int8GemmTest, ExtremeBytesDoNotSaturate) {
   constexpr size_t kDepth = kMaxInt8BlockSize / kWordBytes;
   const std::vector<uint32_t> left(kDepth, 0xffffffff);
-  const float scale = 1;
+  const std::vector<float> scales(kPanelWidth, 1);
   for (const Isa isa : ListAvailableIsas()) {
     const ScopedIsa scoped_isa(isa);
-    for (const auto& [word, value] : {std::pair{0x7f7f7f7fU, 127}, {0x81818181U, -127}}) {
+    // Each pair of bytes has the largest sum that a right factor allows.
+    for (const auto& [word, pair_sum] : {std::pair{0x7f01017fU, 128}, {0x81ffff81U, -128}}) {
       const std::vector<uint32_t> panel(kDepth * kPanelWidth, word);
       std::array<int32_t, kPanelWidth> offsets{};
       ComputeColumnOffsets(panel.data(), kDepth, offsets.data());
       Matrix<float> output(1, kPanelWidth);
       MultiplyInt8Panel({LeftWords::ViewRows(MatrixView<const uint32_t>{left.data(), 1, kDepth}),
-                         panel.data(), kDepth, kDepth, &scale, 0, nullptr, offsets.data(),
-                         output.view(), false});
-      for (const float sum : output.span()) EXPECT_EQ(sum, 512 * 127 * value) << GetIsaName(isa);
+                         panel.data(), kDepth, kDepth, scales.data(), 0, scales.data(),
+                         offsets.data(), output.view(), false});
+      for (const float sum : output.span()) EXPECT_EQ(sum, 256 * 127 * pair_sum) << GetIsaName(isa);
     }
   }
 }

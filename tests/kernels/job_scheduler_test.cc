@@ -50,6 +50,20 @@ TEST(JobSchedulerTest, RunsOneJobPerThreadAndGivesAllThreadsToTheLastJob) {
   EXPECT_EQ(task_count, 3);
 }
 
+TEST(JobSchedulerTest, JobsThatWaitForAMutexRunTheTasksOfItsHolder) {
+  JobScheduler scheduler(3);
+  std::latch jobs_running(3);
+  std::latch tasks_running(3);
+  std::mutex mutex;
+  int holder_count = 0;
+  scheduler.RunJobs(3, 3, [&](size_t /*index*/, ThreadPool& pool) {
+    jobs_running.arrive_and_wait();
+    const std::unique_lock lock = pool.RunTasksUntilLocked(mutex);
+    if (holder_count++ == 0) pool.ParallelFor(3, [&](size_t) { tasks_running.arrive_and_wait(); });
+  });
+  EXPECT_EQ(holder_count, 3);
+}
+
 TEST(JobSchedulerTest, AThreadRunsAMoreUrgentJobsTaskBeforeItsOwn) {
   JobScheduler scheduler(2);
   std::latch urgent_loop_open(1);

@@ -51,7 +51,8 @@ TEST_F(RowKernelTest, SwigluIsAccurateForEveryGateUpTo2To30) {
     gate(1, i) = {static_cast<uint16_t>(i | 0x8000)};
   }
   ExpectSameBitsEverywhere([&](ThreadPool& /*pool*/) {
-    const Matrix<Bf16> output = ApplySwiglu(gate.view(), up.view());
+    Matrix<Bf16> output(gate.row_count(), gate.column_count());
+    ApplySwiglu(gate.view(), up.view(), output.view());
     for (size_t i = 0; i < gate.span().size(); ++i) {
       const double x = ConvertToFloat(gate.span()[i]);
       const double expected = x / (1 + std::exp(-x));
