@@ -35,6 +35,12 @@ std::vector<Setting> ListStoredSettings(RunDefinition& definition) {
   return settings;
 }
 
+// A bf16 run stores no int8 version: it keeps its ID, and a fork to int8 gets the current version.
+RunDefinition ClearUnusedInt8Version(RunDefinition definition) {
+  if (definition.GetNumberFormat() != NumberFormat::kInt8) definition.training.int8_version = 1;
+  return definition;
+}
+
 std::vector<std::string> ListMissingLines(const std::vector<std::string>& lines,
                                           const std::vector<std::string>& reference) {
   std::vector<std::string> missing;
@@ -222,7 +228,7 @@ void ValidateDefinition(const RunDefinition& definition) {
 }
 
 std::vector<std::string> ListDefinition(const RunDefinition& definition) {
-  RunDefinition copy = definition;
+  RunDefinition copy = ClearUnusedInt8Version(definition);
   std::vector<std::string> lines;
   for (const Setting& setting : ListStoredSettings(copy)) {
     if (FormatSettingValue(setting) != setting.legacy_value)
@@ -252,12 +258,14 @@ RunDefinition ParseDefinition(const std::vector<std::string>& lines) {
     throw Error("the run has {} = {}, which needs a later release of farpipe",
                 values.begin()->first, values.begin()->second);
   }
+  if (definition.GetNumberFormat() != NumberFormat::kInt8)
+    definition.training.int8_version = kInt8Version;
   ValidateDefinition(definition);
   return definition;
 }
 
 bool IsLegacyDefinition(const RunDefinition& definition) {
-  RunDefinition copy = definition;
+  RunDefinition copy = ClearUnusedInt8Version(definition);
   copy.origin.initial_weights_digest.clear();
   return std::ranges::all_of(ListStoredSettings(copy), [](const Setting& setting) {
     return setting.legacy_value.empty() || FormatSettingValue(setting) == setting.legacy_value;

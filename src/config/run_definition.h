@@ -44,6 +44,10 @@ struct ModelSettings {
   int GetHeadSize() const { return head_dim > 0 ? head_dim : hidden_size / num_attention_heads; }
 };
 
+// The int8 arithmetic of this release. Version 1, of release 0.2.0, lets the attention scores grow
+// without bound, and is no longer computed.
+inline constexpr int kInt8Version = 2;
+
 // The [training] table.
 struct TrainingSettings {
   uint64_t seed = 1;
@@ -58,7 +62,8 @@ struct TrainingSettings {
   // and pipeline fill, drain and replica sums are hidden. It is off because it costs loss per
   // step; turn it on where those dominate the step time. See journal/update-delay.md.
   int update_delay = 0;
-  std::string precision = "bf16";  // Of the operands of matrix products: "bf16" or "int8".
+  std::string precision = "bf16";   // Of the operands of matrix products: "bf16" or "int8".
+  int int8_version = kInt8Version;  // Only stored for "int8".
   // The weight of logsumexp(logits)^2 in the objective, which keeps the logits of long runs from
   // drifting. It is off because short runs gain nothing; 1e-4 is usual. See
   // journal/architectures.md.
@@ -120,6 +125,10 @@ struct RunDefinition {
   }
   NumberFormat GetNumberFormat() const {
     return training.precision == "int8" ? NumberFormat::kInt8 : NumberFormat::kBf16;
+  }
+  // Whether the run can be evaluated, exported and forked, but not trained.
+  bool HasRetiredInt8() const {
+    return GetNumberFormat() == NumberFormat::kInt8 && training.int8_version != kInt8Version;
   }
   bool IsValidationStep(Step step) const;
   // Both count tokens up to and including `step`, which is not before the fork.

@@ -81,6 +81,20 @@ void RoundHead(MatrixView<const float> source, MatrixView<Bf16> destination) {
 
 }  // namespace
 
+double AttentionLayer::Activations::MeasureScore() const {
+  constexpr size_t kSampleStride = 16;
+  double max_sum = 0;
+  for (size_t head = 0; head < log_sums.row_count(); ++head) {
+    double sum = 0;
+    for (size_t end = log_sums.column_count(); end > 0; end -= std::min(end, kSampleStride)) {
+      sum += std::abs(log_sums(head, end - 1));
+    }
+    if (std::isfinite(sum)) max_sum = std::max(max_sum, sum);
+  }
+  return max_sum * std::numbers::ln2 /
+         static_cast<double>(DivideRoundingUp(log_sums.column_count(), kSampleStride));
+}
+
 AttentionLayer::AttentionLayer(const StageShape& shape, const RotaryTable& rotary,
                                const StageParameters& parameters, size_t layer, ThreadPool& pool)
     : format_(shape.number_format),

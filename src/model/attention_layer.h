@@ -23,6 +23,9 @@ class AttentionLayer {
     HeadProjection::Activations value;
     Matrix<Bf16> output;     // [tokens, heads * head_size]
     Matrix<float> log_sums;  // [heads, tokens]
+
+    // See StageModel::MeasureAttentionScore.
+    double MeasureScore() const;
   };
 
   // `rotary` must outlive the layer.

@@ -132,6 +132,14 @@ double StageModel::RunForward(const TokenBatch& batch, MatrixView<float> hidden,
                                     pool);
 }
 
+double StageModel::MeasureAttentionScore(const ModelActivations& activations) {
+  double score = 0;
+  for (const DecoderActivations& layer : activations.contents_->layers) {
+    score = std::max(score, layer.attention.MeasureScore());
+  }
+  return score;
+}
+
 void StageModel::RunInputGradient(ModelActivations& activations, float loss_scale,
                                   MatrixView<float> gradient, ThreadPool& pool) const {
   FARPIPE_CHECK(activations.contents_ && !activations.contents_->deferred);

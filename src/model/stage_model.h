@@ -51,6 +51,10 @@ class StageModel {
   double RunForward(const TokenBatch& batch, MatrixView<float> hidden,
                     ModelActivations* activations, ThreadPool& pool) const;
 
+  // The mean magnitude of the queries' log-sum-exp, which is about their largest score, in the head
+  // where that is largest. It is finite. Call it before RunInputGradient.
+  static double MeasureAttentionScore(const ModelActivations& activations);
+
   // Runs once per forward pass, and frees what the weight gradient does not need. On entry
   // `gradient` is that of the stage's output; with the head it is ignored, and the gradient is that
   // of loss_scale * (the sum returned by RunForward). On return it is that of the stage's input.

@@ -74,10 +74,15 @@ struct StageContext {
   size_t model_tensor_count = 0;
   size_t parameters_end_bytes = 0;  // In the state's encoding.
 
-  // The parameters, then the owner's terms of `output_codec`, then the receiver's of `input_codec`.
+  // The parameters, then the owner's terms of `output_codec`, then the receiver's of `input_codec`,
+  // then the term of stage/attention_scores.h.
   std::shared_ptr<const SumLayout> sum_layout;
   size_t first_receiver_term = 0;
+  size_t end_receiver_term = 0;
 
+  bool HasAttentionScoreTerm() const {
+    return shape.number_format == NumberFormat::kInt8 && shape.layer_count > 0;
+  }
   bool HasInputAnchors() const {
     return input_codec ? input_codec->layout().uses_anchors : anchors.has_value();
   }

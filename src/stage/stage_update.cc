@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "base/random.h"
+#include "stage/attention_scores.h"
 #include "stage/fixed_point_loss.h"
 #include "stage/initial_weights.h"
 #include "stage/stage_state.h"
@@ -196,10 +197,14 @@ StatePtr StageEngine::ApplyUpdate(const StatePtr& parent, std::span<const Shared
   Bytes own_feedback;
   if (context.input_codec) {
     own_feedback = context.input_codec->EncodeFeedback(
-        step, total.CopyTerms(context.first_receiver_term, layout.tensors().size()));
+        step, total.CopyTerms(context.first_receiver_term, context.end_receiver_term));
   }
   StateBuilder builder(context, std::move(codec_state), own_feedback);
   auto metrics = UpdateParameters(context, *parent, schedule_factor, total, builder, pool);
+  if (context.HasAttentionScoreTerm()) {
+    AddAttentionScoreMetrics(definition, total.GetTensor(context.end_receiver_term)(0, 0),
+                             parent->info.metrics, metrics);
+  }
   const ScalarSums& scalars = encoded.scalars();
   const std::shared_ptr<StageState> state = std::move(builder).Finish(
       {.step = step,
