@@ -98,6 +98,7 @@ std::vector<Setting> ListSettings(RunDefinition& definition) {
        .choices = {"int8", "bf16"},
        .legacy_value = "\"bf16\"",
        .set_default = SetDefaultPrecision},
+      {"training.int8_version", &training.int8_version, 1, kInt8Version, {}, "1"},
       {"training.skip_batches", &training.skip_batches, 1, 1e9, {}, "[]"},
 
       {.name = "optimizer.name", .field = &optimizer.name, .choices = {"muon", "adamw"}},

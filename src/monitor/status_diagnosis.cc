@@ -9,6 +9,7 @@
 #include <set>
 
 #include "monitor/status_document.h"
+#include "stage/attention_scores.h"
 
 namespace farpipe {
 namespace {
@@ -123,6 +124,12 @@ void AddCreepAlerts(const Json& status, Json& alerts) {
     if (const std::string creep = boundary.at("creep"); !creep.empty()) {
       AddAlert(alerts, "boundary_creep", boundary.at("boundary").dump(), creep, kAdvice);
     }
+  }
+  for (const Json& stage : status.at("stages")) {
+    const std::string growth =
+        DescribeRunawayScores(Stage(stage.at("stage").get<int>()), stage.at("metrics"));
+    if (!growth.empty())
+      AddAlert(alerts, "score_creep", stage.at("stage").dump(), growth, kRunawayScoresAdvice);
   }
 }
 

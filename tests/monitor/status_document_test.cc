@@ -75,6 +75,13 @@ TEST_F(StatusDocumentTest, ListsTheForksOfTheCurrentLineWithTheirChanges) {
   EXPECT_THAT(FormatStatus(status), HasSubstr("after step 10: training.microbatches = 16\n"));
 }
 
+TEST_F(StatusDocumentTest, AttentionScoresAboveTheirLimitRaiseAlert) {
+  report_.run.stages[1].metrics = {{"attention_score", 1000}, {"attention_score_limit", 1024}};
+  EXPECT_THAT(ListAlertKinds(), IsEmpty());
+  report_.run.stages[1].metrics["attention_score"] = 1100;
+  EXPECT_THAT(ListAlertKinds(), ElementsAre("score_creep"));
+}
+
 TEST_F(StatusDocumentTest, CreepIsInTheTextAndInPrometheus) {
   report_.loss_creep = "the loss has risen";
   report_.run.boundary_creep[Stage(0)] = "the error has risen";
