@@ -1,5 +1,6 @@
 #include "base/memory_size.h"
 
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -28,7 +29,9 @@ size_t ReadCgroupMemoryLimitBytes(const std::filesystem::path& root) {
 size_t GetMemorySizeBytes() {
   const size_t physical_bytes =
       static_cast<size_t>(sysconf(_SC_PHYS_PAGES)) * static_cast<size_t>(sysconf(_SC_PAGESIZE));
-  return std::min(physical_bytes, ReadCgroupMemoryLimitBytes());
+  rlimit data_limit{};
+  getrlimit(RLIMIT_DATA, &data_limit);
+  return std::min({physical_bytes, ReadCgroupMemoryLimitBytes(), size_t{data_limit.rlim_cur}});
 }
 
 }  // namespace farpipe

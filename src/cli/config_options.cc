@@ -18,13 +18,21 @@ void AddSetOption(CLI::App& command, std::vector<std::string>& overrides) {
       ->allow_extra_args(false);
 }
 
-void AddForkOption(CLI::App& command, std::optional<Step>& fork_step, const char* description) {
+void AddForkOptions(CLI::App& command, ConfigOptions& options, const char* description) {
   command
       .add_option_function<int64_t>(
-          "--fork-at", [&fork_step](int64_t step) { fork_step = Step(step); }, description)
+          "--fork-at", [&options](int64_t step) { options.fork_step = Step(step); }, description)
       ->type_name("STEP")
       ->check(CLI::Range(int64_t{1}, int64_t{1'000'000'000}).description(""))
       ->take_last();
+  command
+      .add_option(
+          "--revert", options.reverted_settings,
+          "Lets the fork return this setting, or `data`, to a value that an earlier fork replaced")
+      ->type_name("TABLE.KEY")
+      ->allow_extra_args(false);
+  command.add_flag("--dry-run", options.is_dry_run,
+                   "Checks and describes the run or the fork, and changes nothing");
 }
 
 void AddThreadsOption(CLI::App& command, int& thread_count) {

@@ -19,15 +19,22 @@ struct ConfigOptions {
   int thread_count = 1;
 
   std::optional<Step> fork_step;
+  std::vector<std::string> reverted_settings;
+  bool is_dry_run = false;
 
-  Config Read() const { return ReadConfig(path, overrides); }
+  Config Read() const {
+    Config config = ReadConfig(path, overrides);
+    config.reverted_settings = {reverted_settings.begin(), reverted_settings.end()};
+    return config;
+  }
 };
 
 // Each function registers options that write to its last argument, which must outlive `command`.
 void AddConfigOptions(CLI::App& command, ConfigOptions& options);
 void AddSetOption(CLI::App& command, std::vector<std::string>& overrides);
-void AddForkOption(
-    CLI::App& command, std::optional<Step>& fork_step,
+// Adds --fork-at, with this description, --revert and --dry-run.
+void AddForkOptions(
+    CLI::App& command, ConfigOptions& options,
     const char* description =
         "Continues the directory's run from this retained commit, with the settings now given");
 // Adds --threads, whose default is the number of cores that this process may use.

@@ -21,15 +21,14 @@ struct ForkOptions {
 // A run's directory completes a [data] table that the overrides change in part.
 Config ReadForkConfig(const ForkOptions& options) {
   if (!options.config.path.empty()) return options.config.Read();
-  Config config;
-  ApplyOverrides(config, options.config.overrides);
-  const auto data_setting = config.given_settings.lower_bound("data.");
-  if (data_setting == config.given_settings.end() || !data_setting->starts_with("data.")) {
-    return config;
-  }
+  Config config = ReadOverrides(options.config.overrides);
+  const auto data_setting = std::ranges::find_if(config.given_settings, IsDataSetting);
+  if (data_setting == config.given_settings.end()) return config;
   const auto path = std::filesystem::path(options.target.target) / kResolvedConfigName;
   if (std::filesystem::exists(path)) {
-    config.data = ReadConfig(path, options.config.overrides).data;
+    const Config resolved = ReadConfig(path, options.config.overrides);
+    config.data = resolved.data;
+    config.file_data = resolved.file_data;
   } else if (!config.given_settings.contains("data.train") ||
              !config.given_settings.contains("data.validation")) {
     throw Error("to change {}, pass CONFIG, or set both data.train and data.validation",
@@ -39,9 +38,7 @@ Config ReadForkConfig(const ForkOptions& options) {
 }
 
 void CheckOverridesAreForkable(const std::vector<std::string>& overrides) {
-  Config config;
-  ApplyOverrides(config, overrides);
-  for (const std::string& name : config.given_settings) {
+  for (const std::string& name : ReadOverrides(overrides).given_settings) {
     if (name.starts_with("runtime.") || name.starts_with("checkpoint.")) {
       throw Error("{} is not part of a run's definition: restart the workers to change it", name);
     }
@@ -62,18 +59,22 @@ void AddForkCommand(CLI::App& app) {
   AddTargetOptions(command, options->target);
   command.add_option("CONFIG", options->config.path, "A TOML configuration for the fork");
   AddSetOption(command, options->config.overrides);
-  AddForkOption(command, options->config.fork_step, "A retained commit; default: the newest");
+  AddForkOptions(command, options->config, "A retained commit; default: the newest");
   command.callback([options] {
     CheckOverridesAreForkable(options->config.overrides);
-    const Config config = ReadForkConfig(*options);
-    RunLocator locator(options->target.target, options->target.secret_file);
     const std::string& target = options->target.target;
-    const ForkResult result = ForkCluster(locator, config, options->config.fork_step,
-                                          std::filesystem::is_directory(target) ? target : "");
-    fmt::print("{}\n{} workers have switched to it.\n", DescribeFork(result.history),
-               result.switched_count);
+    const LiveForkOptions fork{ReadForkConfig(*options), options->config.fork_step,
+                               std::filesystem::is_directory(target) ? target : "",
+                               options->config.is_dry_run};
+    RunLocator locator(target, options->target.secret_file);
+    const ForkResult result = ForkCluster(locator, fork);
+    for (const std::string& warning : result.warnings) {
+      fmt::print(stderr, "farpipe: warning: {}\n", warning);
+    }
+    fmt::print("{}\n{} workers {}\n", DescribeFork(result.history), result.worker_count,
+               fork.is_dry_run ? "can run it. Nothing was changed." : "have switched to it.");
     if (result.absent_workers.empty()) return;
-    fmt::print("These follow when they reach one of them: {}.\n",
+    fmt::print("These did not answer, and follow unchecked when they reach the others: {}.\n",
                fmt::join(result.absent_workers, ", "));
   });
 }

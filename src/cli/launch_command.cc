@@ -19,7 +19,7 @@ void AddLaunchCommand(CLI::App& app) {
   const auto config_options = std::make_shared<ConfigOptions>();
   const auto options = std::make_shared<LaunchOptions>();
   AddConfigOptions(command, *config_options);
-  AddForkOption(command, config_options->fork_step);
+  AddForkOptions(command, *config_options);
   command.get_option("--threads")
       ->description("Compute threads of each worker, multiplied by its own `threads` setting")
       ->default_val(1);
@@ -40,6 +40,7 @@ void AddLaunchCommand(CLI::App& app) {
   command.callback([config_options, options] {
     options->config =
         SelectRun(config_options->Read(), options->output_directory, config_options->fork_step);
+    options->is_dry_run = config_options->is_dry_run;
     options->thread_multiplier = config_options->thread_count;
     options->program_path = std::filesystem::read_symlink("/proc/self/exe");
     if (const int signal_number = LaunchRun(*options)) throw CLI::RuntimeError(128 + signal_number);

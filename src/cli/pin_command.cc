@@ -3,9 +3,12 @@
 
 #include <CLI/CLI.hpp>
 #include <memory>
+#include <random>
 
 #include "cli/commands.h"
+#include "store/directory_switch.h"
 #include "store/retention_files.h"
+#include "store/run_files.h"
 #include "store/state_directories.h"
 #include "store/store_reader.h"
 
@@ -20,9 +23,14 @@ struct PinOptions {
   bool removes = false;
 };
 
+using StagesByStep = std::map<Step, std::set<Stage>>;
+
+// What the directories hold together.
 struct StoredSteps {
-  std::map<Step, std::set<Stage>> stages;  // Those of which a directory has a checkpoint.
-  std::set<Step> pins;
+  RunHistory history;
+  PinSet pins;
+  StagesByStep stages;                        // The checkpoints of the current line.
+  std::map<int, StagesByStep> pinned_stages;  // Those of GetPinnedDirectory, by the run's index.
 };
 
 std::vector<Path> FindStateDirectories(const PinOptions& options) {
@@ -38,51 +46,101 @@ std::vector<Path> FindStateDirectories(const PinOptions& options) {
   return all;
 }
 
+// A worker that has missed a fork may hold steps that the fork has left behind.
 StoredSteps ReadStoredSteps(const std::vector<Path>& directories) {
+  FileSystem& file_system = GetPosixFileSystem();
   StoredSteps stored;
   for (const Path& directory : directories) {
-    for (const auto& entry : StoreReader(GetPosixFileSystem(), directory).ListCheckpoints()) {
-      stored.stages[entry.info.step].insert(entry.info.stage);
+    RunHistory history = ReadRunHistory(directory);
+    if (history.size() > stored.history.size()) stored.history = std::move(history);
+  }
+  for (const Path& directory : directories) {
+    const auto add_checkpoints = [&](const Path& path, int run_index, StagesByStep* other_stages) {
+      for (const auto& [info, epoch] : StoreReader(file_system, path).ListCheckpoints()) {
+        StagesByStep* stages =
+            IsInLine(stored.history, run_index, info.step) ? &stored.stages : other_stages;
+        if (stages != nullptr) (*stages)[info.step].insert(info.stage);
+      }
+    };
+    const int current_index = ReadCurrentRunIndex(directory);
+    add_checkpoints(directory, current_index, nullptr);
+    for (int index = 0; index < current_index; ++index) {
+      add_checkpoints(GetPinnedDirectory(directory, index), index, &stored.pinned_stages[index]);
     }
-    stored.pins.merge(RetentionFiles(GetPosixFileSystem(), directory).ListPins());
+    stored.pins.merge(RetentionFiles(file_system, directory).ReadPins());
   }
   return stored;
 }
 
-// Returns the steps to change. Throws Error for one that cannot be.
-std::set<Step> SelectSteps(const PinOptions& options, const StoredSteps& stored) {
-  if (options.removes && options.steps.empty()) return stored.pins;
-  std::set<Step> steps;
+// Returns the entries to add. Throws Error for a step that cannot be changed.
+PinSet CreateChanges(const PinOptions& options, const StoredSteps& stored) {
+  PinSet changes;
+  if (options.removes && options.steps.empty()) {
+    for (Pin pin : ListActivePins(stored.pins)) {
+      pin.is_removal = true;
+      changes.insert(pin);
+    }
+  }
+  const std::set<Step> pinned_steps = ListPinnedSteps(stored.pins, stored.history);
+  std::random_device device;
   for (const int64_t value : options.steps) {
     const Step step(value);
-    if (options.removes && !stored.pins.contains(step)) throw Error("step {} is not pinned", step);
-    if (!options.removes && !stored.stages.contains(step)) {
+    if (options.removes) {
+      PinSet removals = CreateRemovals(stored.pins, stored.history, step);
+      if (removals.empty()) throw Error("step {} is not pinned", step);
+      changes.merge(removals);
+    } else if (!stored.stages.contains(step)) {
       throw Error(
           "no given directory has a checkpoint of step {}; without --step, `farpipe pin` "
           "lists the steps that have one",
           step);
+    } else if (!pinned_steps.contains(step)) {
+      changes.insert({value, GetCurrentRunIndex(stored.history),
+                      std::uniform_int_distribution<uint64_t>()(device)});
     }
-    steps.insert(step);
   }
-  return steps;
+  return changes;
+}
+
+void PrintSteps(StoredSteps stored) {
+  const std::set<Step> pinned_steps = ListPinnedSteps(stored.pins, stored.history);
+  for (const Step step : pinned_steps) stored.stages.try_emplace(step);
+  for (const auto& [step, stages] : stored.stages) {
+    fmt::print("step {}: {}{}\n", step,
+               stages.empty() ? "no checkpoint" : fmt::format("stages {}", fmt::join(stages, " ")),
+               pinned_steps.contains(step) ? ", pinned" : "");
+  }
+  for (const auto& [run_index, steps] : stored.pinned_stages) {
+    for (const auto& [step, stages] : steps) {
+      fmt::print("step {} before a rollback: stages {}, pinned in {}\n", step,
+                 fmt::join(stages, " "), GetPinnedDirectory("", run_index).string());
+    }
+  }
+}
+
+// A directory that release 0.2.0 has forked gets its earlier pins and checkpoints back.
+void CompleteSwitch(const Path& directory) try {
+  const RunHistory history = ReadRunHistory(directory);
+  if (history.size() < 2 || IsHistoryRecorded(GetPosixFileSystem(), directory, history)) return;
+  const auto lock = GetPosixFileSystem().LockDirectory(directory);
+  SwitchToFork(directory, DirectoryKind::kState, history);
+} catch (const DirectoryInUseError&) {
+  // Its worker completes the switch.
 }
 
 void RunPin(const PinOptions& options) {
   const std::vector<Path> directories = FindStateDirectories(options);
-  for (const Step step : SelectSteps(options, ReadStoredSteps(directories))) {
+  for (const Path& directory : directories) CompleteSwitch(directory);
+  StoredSteps stored = ReadStoredSteps(directories);
+  stored.pins.merge(CreateChanges(options, stored));
+  if (options.removes || !options.steps.empty()) {
     for (const Path& directory : directories) {
-      RetentionFiles files(GetPosixFileSystem(), directory);
-      options.removes ? files.RemovePin(step) : files.AddPin(step);
+      RetentionFiles(GetPosixFileSystem(), directory).AddPins(stored.pins);
+      UpdatePinnedDirectories(GetPosixFileSystem(), directory, ReadRunHistory(directory));
     }
   }
   // A running worker may have deleted a checkpoint meanwhile, so the directories are read again.
-  StoredSteps stored = ReadStoredSteps(directories);
-  for (const Step step : stored.pins) stored.stages.try_emplace(step);
-  for (const auto& [step, stages] : stored.stages) {
-    fmt::print("step {}: {}{}\n", step,
-               stages.empty() ? "no checkpoint" : fmt::format("stages {}", fmt::join(stages, " ")),
-               stored.pins.contains(step) ? ", pinned" : "");
-  }
+  PrintSteps(ReadStoredSteps(directories));
 }
 
 }  // namespace

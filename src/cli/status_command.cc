@@ -28,10 +28,10 @@ void AddStatusCommand(CLI::App& app) {
 }
 
 void AddStopCommand(CLI::App& app) {
-  CLI::App& command =
-      *app.add_subcommand("stop", "Ends a run at its last commit, on every reachable worker");
+  CLI::App& command = *app.add_subcommand(
+      "stop", "Saves the steps computed so far, and ends every reachable worker");
   command.footer(
-      "Starting the workers again resumes the run.\n\n"
+      "Starting the workers again resumes the run. A second `stop` does not wait for the save.\n\n"
       "Examples:\n  farpipe stop runs/fenmark\n"
       "  farpipe stop 198.51.100.1:7400 --secret-file secret");
   const auto options = std::make_shared<TargetOptions>();

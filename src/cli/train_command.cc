@@ -18,7 +18,7 @@ void AddTrainCommand(CLI::App& app) {
   CLI::App* command = app.add_subcommand(
       "train", "Trains the whole model in this process; running it again resumes the run");
   AddConfigOptions(*command, options->config);
-  AddForkOption(*command, options->config.fork_step);
+  AddForkOptions(*command, options->config);
   command->add_option("--output", options->output_directory, "Receives commits and checkpoints")
       ->type_name("DIR")
       ->required();
@@ -29,7 +29,8 @@ void AddTrainCommand(CLI::App& app) {
     const Config config =
         SelectRun(options->config.Read(), options->output_directory, options->config.fork_step);
     SelectVerifiedIsa();
-    RunTraining(config, options->output_directory, options->config.thread_count);
+    RunTraining(config, options->output_directory, options->config.thread_count,
+                options->config.is_dry_run);
   });
 }
 

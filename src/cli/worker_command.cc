@@ -46,7 +46,7 @@ void AddWorkerCommand(CLI::App& app) {
   const auto config_options = std::make_shared<ConfigOptions>();
   const auto options = std::make_shared<WorkerOptions>();
   AddConfigOptions(command, *config_options);
-  AddForkOption(command, config_options->fork_step);
+  AddForkOptions(command, *config_options);
   command.add_option("--name", options->name, "Unique in the run")->required();
   command
       .add_option("--stage", options->stage,
@@ -82,6 +82,7 @@ void AddWorkerCommand(CLI::App& app) {
     options->version = GetVersion();
     options->thread_count = config_options->thread_count;
     std::erase(options->join_addresses, "");
+    if (config_options->is_dry_run) return CheckWorker(*options);
     RunWorker(*options);
   });
 }

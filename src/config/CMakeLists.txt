@@ -1,1 +1,1 @@
-farpipe_add_library(config farpipe_codec farpipe_model farpipe_optimizer)
+farpipe_add_library(config farpipe_codec farpipe_data farpipe_model farpipe_optimizer)

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <cctype>
 #include <set>
+#include <utility>
 
 #include "base/error.h"
 #include "base/text_file.h"
@@ -127,7 +128,11 @@ Config ParseSettings(std::string_view text, const std::filesystem::path& base_di
   Config config;
   AssignValue(config, "", ParseToml(text));
   ResolvePaths(config, base_directory);
+  config.file_data = config.data;
+  std::set<std::string> file_settings = std::exchange(config.given_settings, {});
   ApplyOverrides(config, overrides);
+  config.overridden_settings = config.given_settings;
+  config.given_settings.merge(file_settings);
   ValidateClusterEntries(config.cluster);
   return config;
 }
@@ -177,6 +182,10 @@ Config ReadConfig(const std::filesystem::path& path, const std::vector<std::stri
   }
 }
 
+Config ReadOverrides(const std::vector<std::string>& overrides) {
+  return ParseSettings("", ".", overrides);
+}
+
 void ApplyOverrides(Config& config, const std::vector<std::string>& overrides) {
   for (const std::string& assignment : overrides) ApplyOverride(config, assignment);
   ResolvePaths(config, ".");
@@ -193,12 +202,14 @@ std::vector<std::string> ListGivenSettings(Config config) {
   return lines;
 }
 
+bool IsDataSetting(const std::string& name) {
+  return name.starts_with("data.") && name != "data.initial_weights";
+}
+
 std::vector<std::string> ListDataSettings(Config config) {
   std::vector<std::string> lines;
   for (const Setting& setting : ListSettings(config)) {
-    if (setting.name.starts_with("data.") && setting.name != "data.initial_weights") {
-      lines.push_back(FormatSetting(setting));
-    }
+    if (IsDataSetting(setting.name)) lines.push_back(FormatSetting(setting));
   }
   return lines;
 }

@@ -49,10 +49,13 @@ struct Config {
   DataConfig data;
   ClusterConfig cluster;
   RuntimeSettings runtime;
-  std::set<std::string> given_settings;  // The names that the file or an override sets.
+  std::set<std::string> given_settings;       // The names that the file or an override sets.
+  std::set<std::string> overridden_settings;  // Those of them that ReadConfig's overrides set.
+  DataConfig file_data;                       // Without these overrides.
+  std::set<std::string> reverted_settings;    // The values of --revert; see SelectForkChanges.
   RunHistory history;  // Empty unless the run is a fork, which is then its last entry.
 
-  int GetRunIndex() const { return history.empty() ? 0 : static_cast<int>(history.size()) - 1; }
+  int GetRunIndex() const { return GetCurrentRunIndex(history); }
 };
 
 // Reads a TOML file and applies `overrides`, each of the form "table.key=value". The value is TOML,
@@ -61,12 +64,17 @@ struct Config {
 // until ResolveDefinition.
 Config ReadConfig(const std::filesystem::path& path, const std::vector<std::string>& overrides);
 
+// The same for a command without a configuration file.
+Config ReadOverrides(const std::vector<std::string>& overrides);
+
 // Applies overrides as ReadConfig does.
 void ApplyOverrides(Config& config, const std::vector<std::string>& overrides);
 
 // Returns a "table.key = value" line for each setting of the definition that `config` gives.
 std::vector<std::string> ListGivenSettings(Config config);
-// The same for every setting that selects the training and validation data.
+// Whether the setting called `name` selects the training or the validation data.
+bool IsDataSetting(const std::string& name);
+// Returns such a line for each of those settings.
 std::vector<std::string> ListDataSettings(Config config);
 
 // Sets the origin and every setting of the definition that is not given: to its value in `stored`,

@@ -31,7 +31,9 @@ std::vector<Setting> ListStoredSettings(RunDefinition& definition) {
                    {"fork_token_count", &origin.fork.token_count, 0, kMaxCount, {}, "0"},
                    {"fork_data_position", &origin.fork.data_position, 0, kMaxCount, {}, "0"},
                    {"fork_state_sizes", &origin.fork.state_sizes_bytes, 0, kMaxCount, {}, "[]"},
-                   {"fork_ranks", &origin.fork.ranks, 0, 1 << 15, {}, "[]"}});
+                   {"fork_ranks", &origin.fork.ranks, 0, 1 << 15, {}, "[]"},
+                   {"fork_mixture_position", &origin.fork.mixture_position, 0, kMaxCount, {}, "0"},
+                   {"fork_sources", &origin.fork.source_positions, 0, 0, {}, "[]"}});
   return settings;
 }
 
@@ -131,6 +133,13 @@ int64_t RunDefinition::CountTrainedTokens(Step step) const {
 
 int64_t RunDefinition::GetDataPosition(Step step) const {
   return origin.fork.data_position + CountPassedBatches(*this, step) * GetTokensPerStep();
+}
+
+MixtureStart RunDefinition::GetMixtureStart() const {
+  MixtureStart start{origin.fork.mixture_position};
+  std::ranges::transform(origin.fork.source_positions, std::back_inserter(start.sources),
+                         ParseSourcePosition);
+  return start;
 }
 
 uint64_t RunDefinition::GetFirstSequenceIndex(Step step, Microbatch microbatch) const {

@@ -9,6 +9,7 @@
 #include "base/ids.h"
 #include "codec/layout.h"
 #include "codec/settings.h"
+#include "data/mixture.h"
 #include "model/shape.h"
 #include "optimizer/optimizer_settings.h"
 
@@ -90,6 +91,9 @@ struct ForkPoint {
   int64_t data_position = 0;  // Tokens of the training data that were read or skipped up to `step`.
   std::vector<double> state_sizes_bytes;  // For each stage, a bound on its state after `step`.
   std::vector<int> ranks;                 // PipelineShape::parent_ranks.
+  // MixtureStart, with each source as FormatSourcePosition.
+  int64_t mixture_position = 0;
+  std::vector<std::string> source_positions;
 };
 
 // The part of a definition that is not configured.
@@ -134,6 +138,7 @@ struct RunDefinition {
   // Both count tokens up to and including `step`, which is not before the fork.
   int64_t CountTrainedTokens(Step step) const;
   int64_t GetDataPosition(Step step) const;
+  MixtureStart GetMixtureStart() const;
   // The index of the microbatch's first row in the endless sequence of training rows.
   uint64_t GetFirstSequenceIndex(Step step, Microbatch microbatch) const;
   // False if this definition cannot start from the states of `step`: they precede the fork, or they

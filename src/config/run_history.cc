@@ -6,13 +6,46 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "config/run_definition.h"
+#include "config/settings_table.h"
 
 namespace farpipe {
+namespace {
+
+std::vector<std::string> ListSettingLines(RunDefinition definition) {
+  std::vector<std::string> lines;
+  std::ranges::transform(ListSettings(definition), std::back_inserter(lines), FormatSetting);
+  return lines;
+}
+
+std::string DescribeSources(const RunRecord& fork) {
+  const MixtureStart start = ParseDefinition(fork.definition).GetMixtureStart();
+  if (start.sources.empty()) return "";
+  std::vector<int64_t> counts(fork.mixture.size());
+  for (size_t index = 0; index < counts.size(); ++index) {
+    counts[index] = start.sources.at(index).token_count;
+  }
+  return fmt::format("\nIts sources read on after [{}] tokens.", fmt::join(counts, ", "));
+}
+
+}  // namespace
+
+ReplayState ReplayState::Select(const RunHistory& history, int next_index) const {
+  return {change_count + 1,
+          next_index == GetCurrentRunIndex(history) ? std::nullopt : std::optional(next_index)};
+}
+
+int GetCurrentRunIndex(const RunHistory& history) {
+  return std::max(static_cast<int>(history.size()) - 1, 0);
+}
+
+bool HasSameRuns(const RunHistory& left, const RunHistory& right) {
+  return std::ranges::equal(left, right, {}, &RunRecord::run_id, &RunRecord::run_id);
+}
 
 bool ExtendsHistory(const RunHistory& history, const RunHistory& prefix) {
   return history.size() > prefix.size() &&
-         std::equal(prefix.begin(), prefix.end(), history.begin(),
-                    [](const RunRecord& a, const RunRecord& b) { return a.run_id == b.run_id; });
+         HasSameRuns({history.begin(), history.begin() + std::ssize(prefix)}, prefix);
 }
 
 // A parent precedes its forks, so the two paths up the tree meet at their common ancestor.
@@ -26,6 +59,28 @@ Step GetLastSharedStep(const RunHistory& history, int run_index) {
   return step;
 }
 
+bool IsInLine(const RunHistory& history, int run_index, Step step) {
+  const int current_index = GetCurrentRunIndex(history);
+  return run_index == current_index || (run_index >= 0 && run_index < current_index &&
+                                        step <= GetLastSharedStep(history, run_index));
+}
+
+Step FindMaxStep(const RunHistory& history, const RunDefinition& definition) {
+  int64_t step = definition.training.steps;
+  for (const RunRecord& run : history) {
+    step = std::max(step, ParseDefinition(run.definition).training.steps);
+  }
+  return Step(step);
+}
+
+std::set<Step> ListOriginSteps(const RunHistory& history) {
+  std::set<Step> steps;
+  for (int index = GetCurrentRunIndex(history); index > 0; index = history[index].parent_index) {
+    steps.insert(history[index].fork_step);
+  }
+  return steps;
+}
+
 int FindComputingRun(const RunHistory& history, int run_index, Step step) {
   while (run_index > 0 && history.at(run_index).fork_step >= step) {
     run_index = history.at(run_index).parent_index;
@@ -33,19 +88,40 @@ int FindComputingRun(const RunHistory& history, int run_index, Step step) {
   return run_index;
 }
 
+bool AcceptsSettings(const RunRecord& run, std::vector<std::string> settings) {
+  std::erase_if(settings, [&](const std::string& line) {
+    return std::ranges::count(run.superseded_settings, line) > 0 ||
+           (run.data_digest && line == FormatDataLine(*run.data_digest));
+  });
+  return HasSettings(run.definition, settings);
+}
+
+bool HasData(const RunRecord& run, Digest data_digest) {
+  return ComputeRunId(run.definition, data_digest) == run.run_id;
+}
+
+std::string FormatDataLine(Digest data_digest) {
+  return fmt::format("data = \"{}\"", data_digest.ToHex());
+}
+
 std::string DescribeFork(const RunHistory& history) {
   const RunRecord& fork = history.back();
   const RunRecord& parent = history.at(fork.parent_index);
   std::vector<std::string> changes;
-  for (const std::string& line : fork.definition) {
-    const bool is_setting = line.find('.') < line.find('=');
-    if (is_setting && std::ranges::count(parent.definition, line) == 0) changes.push_back(line);
+  for (const std::string& line : ListSettingLines(ParseDefinition(fork.definition))) {
+    if (!HasSettings(parent.definition, {line})) changes.push_back(line);
   }
-  if (parent.data_digest && parent.data_digest != fork.data_digest)
-    changes.emplace_back("other data");
-  return fmt::format("Run {} is a fork of run {} at step {}{}{}.", fork.run_id.ToHex(),
-                     parent.run_id.ToHex(), fork.fork_step, changes.empty() ? "" : ", with ",
-                     fmt::join(changes, ", "));
+  const bool has_other_data = !HasData(parent, fork.data_digest.value());
+  if (has_other_data) changes.emplace_back("other data");
+  std::string text = fmt::format("Run {} is a fork of run {} at step {}{}{}.", fork.run_id.ToHex(),
+                                 parent.run_id.ToHex(), fork.fork_step,
+                                 changes.empty() ? "" : ", with ", fmt::join(changes, ", "));
+  if (has_other_data) text += DescribeSources(fork);
+  for (const std::string& line : fork.superseded_settings) {
+    text += fmt::format("\nIt keeps an earlier fork's {}, and not that of the configuration file.",
+                        line.substr(0, line.find(' ')));
+  }
+  return text;
 }
 
 void ValidateHistory(const RunHistory& history) {

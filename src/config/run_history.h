@@ -1,14 +1,18 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
 #include "base/digest.h"
 #include "base/fields.h"
 #include "base/ids.h"
+#include "data/mixture.h"
 
 namespace farpipe {
+
+struct RunDefinition;
 
 // One run of a directory or a cluster: the original run, or a fork.
 struct RunRecord {
@@ -22,24 +26,63 @@ struct RunRecord {
   bool is_live = false;
   // Overrides of the [data] table, for commands whose own paths name an earlier run's data.
   std::vector<std::string> data_overrides;
-  FARPIPE_FIELDS(run_id, definition, data_digest, parent_index, fork_step, is_live, data_overrides)
+  // What the command that made the fork still gave from an earlier run, and the fork did not take:
+  // lines of the definition, and FormatDataLine.
+  std::vector<std::string> superseded_settings;
+  Mixture mixture;  // Empty if it was not known when the record was made.
+  FARPIPE_FIELDS(run_id, definition, data_digest, parent_index, fork_step, is_live, data_overrides,
+                 superseded_settings, mixture)
 };
 
 // The original run and its forks, in the order of their creation. The last one is the current run.
 // States, messages and the commit log's first record carry the ID of the original run.
 using RunHistory = std::vector<RunRecord>;
 
+// Which run of a history the workers compute. That is the current one, unless its origin was lost
+// and is being replayed. Of two workers with one history, the one with the greater value leads.
+struct ReplayState {
+  int64_t change_count = 0;
+  std::optional<int> run_index;  // Of the earlier run whose steps are replayed.
+  FARPIPE_FIELDS(change_count, run_index)
+  auto operator<=>(const ReplayState&) const = default;
+
+  // Returns the state that computes the run at `next_index` of `history`.
+  ReplayState Select(const RunHistory& history, int next_index) const;
+  // Whether a worker in this state must restart in `other`.
+  bool Follows(const ReplayState& other) const {
+    return run_index != other.run_index && *this < other;
+  }
+};
+
+// An empty history stands for a run that is not a fork.
+int GetCurrentRunIndex(const RunHistory& history);
+
+bool HasSameRuns(const RunHistory& left, const RunHistory& right);
 // Whether `history` has all runs of `prefix` in the same order, and at least one more.
 bool ExtendsHistory(const RunHistory& history, const RunHistory& prefix);
 
 // Returns the last step up to which the commits of the run at `run_index` precede the current run.
 Step GetLastSharedStep(const RunHistory& history, int run_index);
 
+// The current run's line is the sequence of commits that leads to it, and its own. Returns whether
+// that includes `step` of the commit log of the run at `run_index`.
+bool IsInLine(const RunHistory& history, int run_index, Step step);
+// Returns the highest training.steps of `definition` and of any run.
+Step FindMaxStep(const RunHistory& history, const RunDefinition& definition);
+// The steps at which the current run and its ancestors were forked.
+std::set<Step> ListOriginSteps(const RunHistory& history);
+
 // Returns the index of the run that computed `step` in the commit log of the run at `run_index`.
 int FindComputingRun(const RunHistory& history, int run_index, Step step);
 
-// Returns one sentence about the last run of a forked `history`: its ID, its step and what it
-// changes.
+// Whether a command that gives the "table.key = value" lines of `settings` describes `run`.
+bool AcceptsSettings(const RunRecord& run, std::vector<std::string> settings);
+bool HasData(const RunRecord& run, Digest data_digest);
+// Stands for the data among such lines.
+std::string FormatDataLine(Digest data_digest);
+
+// Describes the last run of a forked `history`: its ID, its step, what it changes, and what it
+// keeps against its command.
 std::string DescribeFork(const RunHistory& history);
 
 // Throws Error unless the indices and steps form a tree.

@@ -10,6 +10,7 @@
 
 #include "base/random.h"
 #include "data/corpus_directory.h"
+#include "data/mixture_record.h"
 #include "data/tokenizer_record.h"
 
 namespace farpipe {
@@ -115,7 +116,7 @@ Dataset::Dataset(std::vector<Source> sources, TokenStream validation, DataTokeni
   for (const Source& source : sources_) {
     digests.push_back(source.stream.digest());
     if (sources_.size() > 1) digests.push_back({.low = source.weight});
-    total_weight_ += source.weight;
+    mixture_.push_back({source.stream.digest(), source.weight});
   }
   digests.push_back(validation_.digest());
   digest_ = ComputeDigest(AsBytes(std::span(digests)));
@@ -182,6 +183,7 @@ int64_t Dataset::train_token_count() const {
 
 void Dataset::SaveRecord(const std::filesystem::path& directory) const {
   RecordTokenizer(tokenizer_, directory);
+  WriteMixtureRecord(directory, digest_, mixture_);
   const std::filesystem::path index_directory = directory / kIndexDirectoryName;
   std::filesystem::create_directory(index_directory);
   std::set<std::filesystem::path> paths = {validation_.SaveIndex(index_directory)};
@@ -192,32 +194,19 @@ void Dataset::SaveRecord(const std::filesystem::path& directory) const {
   }
 }
 
-// Of the first n rows, the first source has n * weight / total weight, rounded down. The other
-// sources divide the remaining rows in the same way.
 std::vector<int32_t> Dataset::ReadTrainingSequences(uint64_t first_sequence_index,
                                                     int count) const {
   FARPIPE_CHECK(!sources_.empty());
   std::vector<int32_t> tokens;
   for (int i = 0; i < count; ++i) {
-    uint64_t row = first_sequence_index + i;
-    uint64_t remaining_weight = total_weight_;
-    for (size_t source_index = 0;; ++source_index) {
-      const Source& source = sources_[source_index];
-      const auto count_source_rows = [&](uint64_t row_count) {
-        return static_cast<uint64_t>(__uint128_t{row_count} * source.weight / remaining_weight);
-      };
-      const uint64_t source_row = count_source_rows(row);
-      if (count_source_rows(row + 1) > source_row) {
-        const uint64_t window_count = CountWindows(source.stream, settings_);
-        const RandomStream key = {settings_.seed, kWindowOrderPurpose + (source_index << 32),
-                                  source_row / window_count};
-        AppendWindow(source.stream, PermuteIndex(source_row % window_count, window_count, key),
-                     settings_, tokens);
-        break;
-      }
-      row -= source_row;
-      remaining_weight -= source.weight;
-    }
+    const SourceRow row = LocateRow(mixture_, settings_.mixture_start, settings_.sequence_length,
+                                    first_sequence_index + i);
+    const TokenStream& stream = sources_[row.source_index].stream;
+    const uint64_t window_count = CountWindows(stream, settings_);
+    const RandomStream key = {settings_.seed, kWindowOrderPurpose + (row.order_key << 32),
+                              row.row_index / window_count};
+    AppendWindow(stream, PermuteIndex(row.row_index % window_count, window_count, key), settings_,
+                 tokens);
   }
   return tokens;
 }

@@ -8,6 +8,7 @@
 #include "base/digest.h"
 #include "base/ids.h"
 #include "data/data_tokenizer.h"
+#include "data/mixture.h"
 #include "data/progress.h"
 #include "data/token_stream.h"
 
@@ -19,6 +20,7 @@ struct SamplingSettings {
   int vocab_size = 0;
   int microbatch_size = 1;  // sequences
   int sequence_length = 0;
+  MixtureStart mixture_start;
 };
 
 struct DataSources {
@@ -54,6 +56,7 @@ class Dataset {
   // Covers the token sequences and their weights, but not their paths, file formats or division
   // into shards.
   const Digest& digest() const { return digest_; }
+  const Mixture& mixture() const { return mixture_; }
   const DataTokenizer& tokenizer() const { return tokenizer_; }
   int64_t train_token_count() const;
   int64_t validation_token_count() const { return validation_.token_count(); }
@@ -63,7 +66,7 @@ class Dataset {
   void SaveRecord(const std::filesystem::path& directory) const;
 
   // Returns `count` rows of the endless sequence of training rows, which depends only on the
-  // tokens, the weights, the seed and sequence_length. The sources take turns by their weights.
+  // tokens, the weights and the SamplingSettings. The sources take turns by their weights.
   // Each epoch of a source visits every window of sequence_length targets once, in an order keyed
   // by the seed and the epoch.
   std::vector<int32_t> ReadTrainingSequences(uint64_t first_sequence_index, int count) const;
@@ -82,7 +85,7 @@ class Dataset {
           const SamplingSettings& settings);
 
   std::vector<Source> sources_;
-  uint64_t total_weight_ = 0;
+  Mixture mixture_;
   TokenStream validation_;
   DataTokenizer tokenizer_;
   SamplingSettings settings_;

@@ -5,7 +5,6 @@
 
 #include <algorithm>
 
-#include "stage/run_inputs.h"
 #include "stage/stage_state.h"
 
 namespace farpipe {
@@ -32,12 +31,14 @@ void CheckModelIsUnchanged(const RunDefinition& parent, const RunDefinition& for
 void CheckAnchorsAreUnchanged(const StageContext& parent, const StageContext& fork) {
   const auto describe_anchors = [](const StageContext& context) {
     return std::tuple(context.HasInputAnchors(), context.HasOutputAnchors(),
-                      context.anchors ? context.parameters.back().column_count : 0);
+                      context.anchors ? context.parameters.back().column_count : 0,
+                      context.anchors && context.definition->compression.axis_aligned);
   };
   if (describe_anchors(parent) == describe_anchors(fork)) return;
   throw Error(
       "a fork cannot add, remove or resize the anchor tables of stage {}, which are part of the "
-      "model; keep compression.anchors, compression.anchor_rank and compression.standard_model",
+      "model; keep compression.anchors, compression.anchor_rank, "
+      "compression.axis_aligned and compression.standard_model",
       fork.stage);
 }
 
@@ -66,17 +67,26 @@ void CheckSteps(const Config& config, const RunDefinition& parent, Step fork_ste
   }
 }
 
-}  // namespace
-
-Digest ComputeDataDigest(Config config, const RunHistory& history,
-                         const std::filesystem::path& record_directory) {
-  const RunDefinition current = ParseDefinition(history.back().definition);
-  ResolveDefinition(config, &current);
-  return OpenRunInputs(config, record_directory).dataset->digest();
+void SetMixtureStart(const RunDefinition& parent, const RunRecord& parent_record,
+                     const DataIdentity& data, ForkPoint& fork) {
+  MixtureStart start = parent.GetMixtureStart();
+  if (!HasData(parent_record, data.digest)) {
+    if (data.mixture.empty()) {
+      throw Error("step {} precedes a change of the data; give data.train again", fork.step);
+    }
+    start = ContinueMixture(parent_record.mixture, start, parent.training.sequence_length,
+                            fork.data_position, data.mixture);
+  }
+  fork.mixture_position = start.data_position;
+  std::ranges::transform(start.sources, std::back_inserter(fork.source_positions),
+                         FormatSourcePosition);
 }
 
-RunRecord CreateFork(const RunHistory& history, const RunCommit& commit, Config config,
-                     Digest data_digest) {
+}  // namespace
+
+RunRecord CreateFork(const RunHistory& history, const RunCommit& commit, ForkChanges changes) {
+  Config& config = changes.config;
+  const Digest data_digest = changes.data.digest;
   const Step step = commit.record.step;
   const int parent_index = FindComputingRun(history, commit.run_index, step);
   const auto parent =
@@ -84,7 +94,7 @@ RunRecord CreateFork(const RunHistory& history, const RunCommit& commit, Config 
 
   RunDefinition inherited = ParseDefinition(history.back().definition);
   if (inherited.training.validation_microbatches == 0 && !config.data.validation.empty() &&
-      history.back().data_digest.value_or(data_digest) != data_digest) {
+      !HasData(history.back(), data_digest)) {
     inherited.training.validation_microbatches = TrainingSettings().validation_microbatches;
   }
   inherited.origin = {.initial_weights_digest = parent->origin.initial_weights_digest,
@@ -92,6 +102,7 @@ RunRecord CreateFork(const RunHistory& history, const RunCommit& commit, Config 
                                .commit_digest = ComputeCommitDigest(commit.record).ToHex(),
                                .token_count = parent->CountTrainedTokens(step),
                                .data_position = parent->GetDataPosition(step)}};
+  SetMixtureStart(*parent, history[parent_index], changes.data, inherited.origin.fork);
   std::vector<StageContext> parent_stages;
   for (Stage stage; stage < Stage(parent->GetStageCount()); ++stage) {
     parent_stages.emplace_back(parent, Digest(), stage);
@@ -116,7 +127,14 @@ RunRecord CreateFork(const RunHistory& history, const RunCommit& commit, Config 
     CheckAnchorsAreUnchanged(stage, StageContext(definition, Digest(), stage.stage));
   }
   const std::vector<std::string> lines = ListDefinition(*definition);
-  return {ComputeRunId(lines, data_digest), lines, data_digest, parent_index, step};
+  return {.run_id = ComputeRunId(lines, data_digest),
+          .definition = lines,
+          .data_digest = data_digest,
+          .parent_index = parent_index,
+          .fork_step = step,
+          .data_overrides = changes.data_overrides,
+          .superseded_settings = changes.superseded_settings,
+          .mixture = changes.data.mixture};
 }
 
 }  // namespace farpipe

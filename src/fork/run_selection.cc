@@ -4,6 +4,7 @@
 
 #include "fork/fork_definition.h"
 #include "fork/retained_commits.h"
+#include "fork/stored_mixtures.h"
 #include "stage/initial_weights.h"
 #include "stage/load_config.h"
 #include "store/run_files.h"
@@ -48,19 +49,39 @@ Config CompleteForStoredRun(Config config, const RunHistory& history) {
 // What a command asks for. Members that are empty match every run.
 struct RunRequest {
   const Config& config;
+  std::filesystem::path directory;
   std::optional<Step> fork_step;
   std::optional<Digest> data_digest;
 
+  // Returns whether the command's data can be opened. An existing fork may have other paths, and
+  // creating one reports the error.
+  bool ReadData(const RunHistory& history) try {
+    data_digest = IdentifyData(config, history, directory).digest;
+    return true;
+  } catch (const Error&) {
+    return false;
+  }
+
   bool MatchesAny(std::span<const RunRecord> runs) const {
-    return std::ranges::any_of(runs, [this](const RunRecord& run) {
-      return (!fork_step || run.fork_step == *fork_step) &&
-             (!data_digest || run.data_digest == data_digest) && MatchesRun(config, run);
+    std::vector<std::string> settings = ListGivenSettings(config);
+    if (data_digest) settings.push_back(FormatDataLine(*data_digest));
+    return std::ranges::any_of(runs, [&](const RunRecord& run) {
+      return (!fork_step || run.fork_step == *fork_step) && AcceptsSettings(run, settings);
     });
   }
 };
 
-Config AppendFork(const RunRequest& request, RunHistory history, const RunCommit& commit) {
-  history.push_back(CreateFork(history, commit, request.config, *request.data_digest));
+// `first_run_index` is that of ForkCommand.
+Config AppendFork(const RunRequest& request, RunHistory history, const RunCommit& commit,
+                  int first_run_index) {
+  const int parent_index = FindComputingRun(history, commit.run_index, commit.record.step);
+  AddRecordedMixtures(request.directory, history);
+  const ForkChanges changes = SelectForkChanges(
+      {request.config, parent_index, first_run_index, request.directory}, history);
+  if (!HasData(history[parent_index], changes.data.digest)) {
+    AddMixtureFromData(request.directory, request.config.file_data, parent_index, history);
+  }
+  history.push_back(CreateFork(history, commit, changes));
   return FollowHistory(request.config, history);
 }
 
@@ -72,6 +93,26 @@ std::string DescribeMismatch(Config config, const fs::path& directory, const Run
                      kRunMismatchAdvice);
 }
 
+// `launch` starts only the workers of [cluster], and each reads only its own directory.
+void CheckClusterHoldsCommit(const ClusterConfig& cluster, const fs::path& output_directory,
+                             const CommitRecord& record) {
+  const fs::path workers_directory = output_directory / kWorkersDirectoryName;
+  if (!fs::exists(workers_directory)) return;
+  std::set<Digest> digests;
+  for (const WorkerConfig& worker : cluster.workers) {
+    const StoreReader reader(GetPosixFileSystem(), workers_directory / worker.name);
+    for (const StateInfo& state : ReadInventory(reader).states) digests.insert(state.digest);
+  }
+  for (size_t stage = 0; stage < record.state_digests.size(); ++stage) {
+    if (cluster.workers.empty() || digests.contains(record.state_digests[stage])) continue;
+    throw Error(
+        "no worker of cluster.workers holds stage {} of step {}; keep the workers' names, or "
+        "rename "
+        "their directories in {} too",
+        stage, record.step, workers_directory.string());
+  }
+}
+
 RunWait CreateForkWait(Step fork_step) {
   return {fmt::format("no worker of stage 0 has started a fork at step {} with these settings yet",
                       fork_step),
@@ -80,13 +121,22 @@ RunWait CreateForkWait(Step fork_step) {
 
 }  // namespace
 
-bool MatchesRun(const Config& config, const RunRecord& run) {
-  return HasSettings(run.definition, ListGivenSettings(config));
-}
-
 Config FollowHistory(Config config, const RunHistory& history) {
   config.definition = ParseDefinition(history.back().definition);
   config.history = history;
+  return config;
+}
+
+Config CreateReplayConfig(Config config, int run_index) {
+  config.history.resize(run_index + 1);
+  const RunDefinition stored = ParseDefinition(config.history.back().definition);
+  config.given_settings.clear();
+  config = CompleteConfig(std::move(config), &stored);
+  const auto initial_weights = config.definition.initial_weights;
+  const bool has_same_weights =
+      config.definition.origin.initial_weights_digest == stored.origin.initial_weights_digest;
+  config.definition = stored;
+  if (has_same_weights) config.definition.initial_weights = initial_weights;
   return config;
 }
 
@@ -98,21 +148,22 @@ Config SelectRun(Config config, const fs::path& output_directory, std::optional<
     throw Error("--fork-at needs the directory of a run, but {} has none",
                 output_directory.string());
   }
-  RunRequest request{config, fork_step};
-  if (fork_step) request.data_digest = ComputeDataDigest(config, history, output_directory);
+  RunRequest request{config, output_directory, fork_step};
+  if (fork_step) request.ReadData(history);
   // The command of the last start stays valid through the forks that `farpipe fork` made since.
   auto last_started = history.end() - 1;
   while (last_started != history.begin() && last_started->is_live) --last_started;
   if (request.MatchesAny({last_started, history.end()})) return FollowHistory(config, history);
   if (!fork_step) throw Error("{}", DescribeMismatch(config, output_directory, history.back()));
   const RetainedCommits commits(ReadInventories(output_directory), /*requires_all_stages=*/true);
-  return AppendFork(request, history, commits.SelectCommit(fork_step));
+  const RunCommit& commit = commits.SelectCommit(fork_step);
+  CheckClusterHoldsCommit(config.cluster, output_directory, commit.record);
+  return AppendFork(request, history, commit, static_cast<int>(last_started - history.begin()));
 }
 
-WorkerRun SelectWorkerRun(Config config, const fs::path& state_directory, Stage stage,
-                          std::optional<Step> fork_step) {
-  const RunHistory history = ReadRunHistory(state_directory);
-  RunRequest request{config, fork_step};
+WorkerRun SelectWorkerRun(Config config, const RunHistory& history, const fs::path& state_directory,
+                          int home_stage, std::optional<Step> fork_step) {
+  RunRequest request{config, state_directory, fork_step};
   if (history.empty()) {
     std::optional<RunWait> wait;
     const std::string& weights_path = config.data.initial_weights;
@@ -123,14 +174,7 @@ WorkerRun SelectWorkerRun(Config config, const fs::path& state_directory, Stage 
     if (fork_step) wait = CreateForkWait(*fork_step);
     return {CompleteForNewRun(std::move(config)), wait};
   }
-  try {
-    if (fork_step && stage == Stage(0)) {
-      request.data_digest = ComputeDataDigest(config, history, state_directory);
-    }
-  } catch (const Error&) {
-    // In a fork that exists already, the worker waits for its data as at any restart.
-    if (!request.MatchesAny(history)) throw;
-  }
+  const bool has_data = fork_step && home_stage <= 0 && request.ReadData(history);
   if (request.MatchesAny(history)) return {CompleteForStoredRun(std::move(config), history)};
 
   WorkerRun waiting{config};
@@ -138,7 +182,7 @@ WorkerRun SelectWorkerRun(Config config, const fs::path& state_directory, Stage 
   if (history.size() > 1) waiting.config.history = history;
   if (!fork_step) {
     waiting.wait = {DescribeMismatch(config, state_directory, history.back())};
-  } else if (stage != Stage(0)) {
+  } else if (home_stage != 0 && !has_data) {
     waiting.wait = CreateForkWait(*fork_step);
   } else {
     const RetainedCommits commits(ReadInventories(state_directory), /*requires_all_stages=*/false);
@@ -148,7 +192,10 @@ WorkerRun SelectWorkerRun(Config config, const fs::path& state_directory, Stage 
     } catch (const Error& error) {
       waiting.wait = {error.what()};
     }
-    if (commit != nullptr) return {AppendFork(request, history, *commit)};
+    if (commit != nullptr) {
+      return {.config = AppendFork(request, history, *commit, /*first_run_index=*/0),
+              .is_new_fork = true};
+    }
   }
   return waiting;
 }

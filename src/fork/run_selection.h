@@ -11,11 +11,11 @@
 
 namespace farpipe {
 
-// Whether `run` has every setting of the definition that `config` gives.
-bool MatchesRun(const Config& config, const RunRecord& run);
-
 // Completes `config` for the current run of a forked `history`, whatever settings it gives.
 Config FollowHistory(Config config, const RunHistory& history);
+
+// Returns the configuration that computes the steps of an earlier run of the forked `config`.
+Config CreateReplayConfig(Config config, int run_index);
 
 // Returns the complete configuration of `train` or `launch`: that of a new run, of the directory's
 // current run, or of a new fork at `fork_step`. Config::history is the argument for SwitchToFork.
@@ -32,11 +32,14 @@ struct RunWait {
 struct WorkerRun {
   Config config;
   std::optional<RunWait> wait;
+  bool is_new_fork = false;  // No other worker has it yet.
 };
 
-// The same for a worker. It follows every fork that is newer than its command. Only a worker of
-// stage 0 creates a fork, because the fork's ID covers the data.
-WorkerRun SelectWorkerRun(Config config, const std::filesystem::path& state_directory, Stage stage,
+// The same for a worker of `home_stage`, whose directory has `history`. It follows every fork that
+// is newer than its command. Only a worker that can host stage 0 creates a fork, because the fork's
+// ID covers the data.
+WorkerRun SelectWorkerRun(Config config, const RunHistory& history,
+                          const std::filesystem::path& state_directory, int home_stage,
                           std::optional<Step> fork_step);
 
 }  // namespace farpipe

@@ -16,6 +16,7 @@ struct LaunchOptions {
   int thread_multiplier = 1;          // Multiplies WorkerConfig::threads.
   bool restarts_workers = true;
   bool pins_cores = true;
+  bool is_dry_run = false;
   bool writes_trace = false;
 };
 

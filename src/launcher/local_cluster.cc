@@ -155,6 +155,7 @@ void LocalCluster::OnReport(const LocalWorker& worker, const WorkerReport& previ
     }
     output_.AddCommit(record);
   }
+  for (const CommitRecord& record : report.uncommitted) run_report.AddUncommittedStep(record);
   if (run_report.GetLastStep() > last_step) injector_.OnCommit(run_report.GetLastStep());
 }
 

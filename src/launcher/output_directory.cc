@@ -8,9 +8,9 @@
 #include <array>
 #include <thread>
 
-#include "fork/directory_switch.h"
 #include "fork/run_selection.h"
 #include "launcher/file_descriptor.h"
+#include "store/directory_switch.h"
 #include "store/retention_files.h"
 #include "store/run_files.h"
 #include "store/store_reader.h"

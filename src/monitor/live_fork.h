@@ -9,17 +9,23 @@
 
 namespace farpipe {
 
-struct ForkResult {
-  RunHistory history;
-  int switched_count = 0;
-  std::vector<std::string> absent_workers;  // They learn the fork in their next handshake.
+struct LiveForkOptions {
+  Config config;                           // If it names data, that is read on this machine.
+  std::optional<Step> step;                // Empty for the newest commit.
+  std::filesystem::path record_directory;  // That of OpenRunInputs.
+  bool is_dry_run = false;
 };
 
-// `farpipe fork`: makes a running cluster continue from the commit of `step`, or from its newest,
-// with the settings that `config` gives. If `config` names data, it is read on this machine. Throws
-// Error, with the run unchanged, unless the workers that answer hold every stage of that commit.
-// `record_directory` is that of OpenRunInputs.
-ForkResult ForkCluster(RunLocator& locator, const Config& config, std::optional<Step> step,
-                       const std::filesystem::path& record_directory);
+struct ForkResult {
+  RunHistory history;
+  int worker_count = 0;                     // Of those that have switched or, in a dry run, could.
+  std::vector<std::string> absent_workers;  // They learn the fork in their next handshake.
+  std::vector<std::string> warnings;
+};
+
+// `farpipe fork`: makes a running cluster continue from a commit with other settings. Throws Error,
+// with the run unchanged, unless the workers that answer hold every stage of that commit, and each
+// of them can run the fork.
+ForkResult ForkCluster(RunLocator& locator, const LiveForkOptions& options);
 
 }  // namespace farpipe

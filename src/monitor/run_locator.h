@@ -43,11 +43,12 @@ class RunLocator {
   // which the workers that no request has reached are unreachable.
   StatusDocument StopRun();
 
+  // Those that the target names.
+  std::vector<std::string> ListAddresses() const;
   const WorkerClient& client() const { return client_; }
 
  private:
   Answer AskWorkers(std::string_view request, std::vector<std::string> addresses);
-  std::vector<std::string> ListAddresses() const;
 
   std::string target_;
   bool is_directory_;

@@ -171,6 +171,7 @@ StatusDocument CreateStatusDocument(const StatusReport& report) {
       {"waiting_for", run.waiting_for},
       {"final_step", run.final_step.value()},
       {"last_commit", run.last_commit ? ConvertToJson(*run.last_commit) : Json()},
+      {"last_computed", run.last_agreed ? ConvertToJson(*run.last_agreed) : Json()},
       {"validation_step", validation ? Json(validation->step.value()) : Json()},
       {"validation_loss", validation ? ConvertToJson(validation->validation_loss) : Json()},
       {"loss_creep", report.loss_creep},

@@ -68,6 +68,14 @@ std::string FormatNumber(const Json& object, const char* key, const char* format
   return value.is_number() ? fmt::format(fmt::runtime(format), value.get<double>()) : "";
 }
 
+// Empty unless steps were computed since the last checkpoint.
+std::string FormatUncommittedSteps(const Json& status) {
+  const Json computed = status.value("last_computed", Json());
+  if (computed.is_null() || computed.at("step") <= GetCommittedStep(status)) return "";
+  return fmt::format("; step {} is not saved yet{}", computed.at("step").get<int64_t>(),
+                     FormatNumber(computed, "loss", ", loss {:.4f}"));
+}
+
 std::string FormatLastCommit(const Json& status) {
   const Json& commit = status.at("last_commit");
   const int64_t final_step = status.at("final_step");
@@ -118,7 +126,7 @@ std::string FormatStatus(const StatusDocument& status) {
   std::vector<TableRow> rows = {
       {"Run:", status.at("run_id")},
       {"Phase:", status.value("phase", "") + (reporter.empty() ? "" : ", as seen by " + reporter)},
-      {"Last commit:", FormatLastCommit(status)},
+      {"Last commit:", FormatLastCommit(status) + FormatUncommittedSteps(status)},
       {"Validation:", FormatNumber(status, "validation_loss", "loss {:.4f}") +
                           FormatNumber(status, "validation_step", " at step {:.0f}")},
       {"Progress:", FormatNumber(status, "tokens_seen", "{:.0f} tokens") +

@@ -8,7 +8,9 @@ namespace {
 
 // Each limits the time without progress.
 constexpr Duration kStatusTimeout = std::chrono::seconds(3);
-constexpr Duration kStopTimeout = std::chrono::seconds(20);
+constexpr Duration kSwitchTimeout = std::chrono::seconds(20);
+// For a worker that has just answered, and is saving a step or reading a corpus.
+constexpr Duration kLongTaskTimeout = std::chrono::hours(2);
 constexpr Duration kDiskTimeout = std::chrono::seconds(60);
 
 }  // namespace
@@ -23,7 +25,7 @@ StatusDocument WorkerClient::FetchStatusDocument(const std::string& address,
                                                  std::string_view request) const {
   const Bytes reply =
       SendQuery(address, *tls_context_, Bytes(request.begin(), request.end()),
-                request == kStopRequest ? kStopTimeout : kStatusTimeout, /*is_stable=*/true);
+                request == kStopRequest ? kLongTaskTimeout : kStatusTimeout, /*is_stable=*/true);
   return StatusDocument::parse(reply);
 }
 
@@ -46,8 +48,15 @@ ForkInventory WorkerClient::FetchForkInventory(const std::string& address,
       "inventory of the worker at " + address);
 }
 
+ForkCheck WorkerClient::CheckFork(const std::string& address, const RunHistory& history) const {
+  return Deserialize<ForkCheck>(
+      SendQuery(address, *tls_context_, Serialize(Query(ForkCheckQuery{history})),
+                kLongTaskTimeout),
+      "reply of the worker at " + address);
+}
+
 void WorkerClient::StartFork(const std::string& address, const RunHistory& history) const {
-  SendQuery(address, *tls_context_, Serialize(Query(ForkQuery{history})), kStopTimeout);
+  SendQuery(address, *tls_context_, Serialize(Query(ForkQuery{history})), kSwitchTimeout);
 }
 
 }  // namespace farpipe

@@ -33,13 +33,26 @@ struct ForkQuery {
 struct TokenizerQuery {
   FARPIPE_FIELDS()
 };
-using Query =
-    std::variant<StatusQuery, CheckpointQuery, ForkInventoryQuery, ForkQuery, TokenizerQuery>;
+struct ForkCheckQuery {
+  RunHistory history;
+  FARPIPE_FIELDS(history)
+};
+using Query = std::variant<StatusQuery, CheckpointQuery, ForkInventoryQuery, ForkQuery,
+                           ForkCheckQuery, TokenizerQuery>;
 
 struct ForkInventory {
   RunHistory history;
   CheckpointInventory inventory;
-  FARPIPE_FIELDS(history, inventory)
+  WorkerName name;
+  FARPIPE_FIELDS(history, inventory, name)
+};
+
+// Whether one worker can run a fork.
+struct ForkCheck {
+  std::string error;  // Empty if it can.
+  std::vector<std::string> warnings;
+  bool has_data = false;  // It can host stage 0.
+  FARPIPE_FIELDS(error, warnings, has_data)
 };
 
 // Asks running workers. Every method blocks, and throws Error naming the address. Thread-safe.
@@ -59,6 +72,8 @@ class WorkerClient {
   // With `holds_checkpoints`, the worker then leaves its disk unchanged for a few seconds, so that
   // StartFork can still use any state of the result.
   ForkInventory FetchForkInventory(const std::string& address, bool holds_checkpoints) const;
+  // Changes nothing. It takes as long as the worker needs to read data that is new to it.
+  ForkCheck CheckFork(const std::string& address, const RunHistory& history) const;
   // Returns once the worker has durably recorded the fork. It then restarts in it.
   void StartFork(const std::string& address, const RunHistory& history) const;
 

@@ -11,6 +11,7 @@
 #include "config/run_definition.h"
 #include "protocol/host.h"
 #include "protocol/node.h"
+#include "store/pins.h"
 #include "store/retention_policy.h"
 
 namespace farpipe {
@@ -44,7 +45,12 @@ struct Context {
   // The steps and errors of the jobs that have refused an input since the last reconciliation.
   std::vector<std::pair<Step, std::string>> refusals;
   bool is_final_step_mirrored = false;
-  const RetentionPolicy retention = CreateRetentionPolicy(options.settings, *options.definition);
+  RetentionPolicy retention =
+      CreateRetentionPolicy(options.settings, *options.definition, options.history);
+  PinTable pins{options.history};
+  const int run_index = options.replayed_run_index.value_or(GetCurrentRunIndex(options.history));
+  // The highest training.steps of any run. Exclusions outlast the run that made them.
+  const Step max_step = FindMaxStep(options.history, *options.definition);
   std::map<Stage, StageCounters> stage_counters;
   // A codec version and feedback cross a boundary once, to the root of the stage's reduction tree.
   // What the replicas of these stages receive is replica traffic, wherever it comes from.
@@ -55,7 +61,12 @@ struct Context {
   const WorkerName& GetName() const { return options.name; }
   const TrainingSettings& GetTraining() const { return options.definition->training; }
   int GetStageCount() const { return options.definition->GetStageCount(); }
-  Step GetFinalStep() const { return Step(GetTraining().steps); }
+  // The last step that this node computes. Except in a replay of an earlier run, that is
+  // `retention.final_step`.
+  Step GetFinalStep() const {
+    return options.replayed_run_index ? GetLastSharedStep(options.history, run_index)
+                                      : retention.final_step;
+  }
   bool NeedsValidation(Step step) const {
     return GetTraining().validation_microbatches > 0 && options.definition->IsValidationStep(step);
   }

@@ -13,6 +13,7 @@
 #include "protocol/messages/message_fields.h"
 #include "protocol/messages/orders.h"
 #include "protocol/messages/reports.h"
+#include "protocol/messages/steering.h"
 #include "protocol/messages/summaries.h"
 #include "protocol/messages/transfer.h"
 #include "protocol/status.h"
@@ -60,7 +61,8 @@ using Message =
     std::variant<PresenceUpdate, Gossip, CommitUpdate, CommitRequest, Shutdown, Subscription, Chunk,
                  ChunkAck, Inventory, Progress, Statistics, Orders, CopyOrders, StageSummary,
                  StatusRequest, StatusReply, ChunkBacklog, PresenceRequest, Delta, DeltaRefusal,
-                 LinkCredit, JoinRequest, Referral, Bundle, StageTimes, StageShares, HostingOrders>;
+                 LinkCredit, JoinRequest, Referral, Bundle, StageTimes, StageShares, HostingOrders,
+                 PinUpdate, StopRequest>;
 
 template <typename... Types>
 bool HoldsAnyOf(const Message& message) {

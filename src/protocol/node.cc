@@ -6,7 +6,9 @@
 #include "protocol/scheduling/coordinator.h"
 #include "protocol/scheduling/leader.h"
 #include "protocol/status_service.h"
+#include "protocol/stop_saver.h"
 #include "protocol/storage/node_metadata.h"
+#include "protocol/storage/pin_replicator.h"
 #include "protocol/termination.h"
 #include "store/store.h"
 
@@ -54,6 +56,8 @@ struct Node::Implementation {
   NodeMetadata metadata{context, overlay, disk, invalidations};
   Ledger ledger{context, overlay, disk};
   Archive archive{context, disk, ledger};
+  PinReplicator pins{context, overlay, disk};
+  StopSaver stop_saver{context, overlay, ledger};
   StageInboxes inboxes = StageInboxes(context.GetStageCount(), {context, membership});
   ReplicaSet replicas{context, overlay, disk, ledger, archive, inboxes};
   LeaderReporter reporter{context, overlay, disk, ledger, archive, replicas};
@@ -147,6 +151,8 @@ void Node::Implementation::DispatchPacket(Packet packet, const SharedBytes& payl
       [&](const CommitUpdate& update) { ledger.OnUpdate(source, update); },
       [&](const CommitRequest& request) { ledger.OnRequest(source, request); },
       [&](const Shutdown& shutdown) { termination.OnShutdown(source, shutdown); },
+      [&](const StopRequest& request) { stop_saver.OnRequest(request); },
+      [&](const PinUpdate& update) { context.pins.Merge(update.pins); },
       [&](const Subscription& request) { replicas.sender().OnSubscription(packet, request); },
       [&](const Chunk& chunk) { needs_reconcile |= replicas.OnChunk(source, chunk, payload); },
       [&](const ChunkAck& ack) { replicas.sender().OnAck(source, ack); },
@@ -174,8 +180,8 @@ void Node::Implementation::DispatchPacket(Packet packet, const SharedBytes& payl
       },
   };
   std::visit(handlers, packet.message);
-  needs_reconcile |= HoldsAnyOf<CommitUpdate, CommitRequest, Shutdown, Subscription, Orders,
-                                CopyOrders, HostingOrders, StatusRequest>(packet.message);
+  needs_reconcile |= HoldsAnyOf<PinUpdate, CommitUpdate, CommitRequest, Shutdown, Subscription,
+                                Orders, CopyOrders, HostingOrders, StatusRequest>(packet.message);
 }
 
 void Node::Implementation::DispatchFrames() {
@@ -223,6 +229,7 @@ void Node::Implementation::Reconcile() {
     reporter.PublishReports();
   }
   metadata.Advance();
+  pins.Advance();
   needs_reconcile |= context.hosted_stages != previous_stages;
   overlay.PublishGossip(ledger.GetAgreedStep(), invalidations.List());
   status.Advance();
@@ -298,7 +305,9 @@ Time Node::Implementation::Advance(Time now) {
   const Time coordinator_time = AdvanceCoordinator();
   Time overlay_time = RunRound();
   for (int round = 1; round < kMaxRoundCount && needs_reconcile; ++round) overlay_time = RunRound();
-  termination.Advance(ledger.IsAppending() || archive.IsBusy() || metadata.IsSaving());
+  if (stop_saver.Advance()) termination.RequestStop();
+  termination.Advance(ledger.IsAppending() || pins.IsBusy() || archive.IsBusy() ||
+                      metadata.IsSaving());
   overlay_time = std::min(overlay_time, overlay.FlushBundles());
   if (needs_reconcile || context.has_completion) return now + milliseconds(1);
   return std::min({leaders.empty() ? Time::max() : next_tick_time, coordinator_time,
@@ -325,6 +334,7 @@ void Node::OnSessionOpened(const WorkerName& peer) {
   std::erase_if(implementation_->frames, [&](const auto& entry) { return entry.first == peer; });
   implementation_->overlay.OnSessionOpened(peer);
   implementation_->termination.OnSessionOpened(peer);
+  implementation_->pins.OnSessionOpened(peer);
   implementation_->needs_reconcile = true;
 }
 
@@ -343,7 +353,17 @@ void Node::OnFrame(const WorkerName& peer, const Frame& frame) {
 
 Time Node::Advance(Time now) { return implementation_->Advance(now); }
 
-void Node::RequestStop() { implementation_->termination.RequestStop(); }
+void Node::RequestStop() { implementation_->stop_saver.RequestStop(); }
+
+void Node::ReloadPins() {
+  implementation_->pins.Reload();
+  implementation_->needs_reconcile = true;
+}
+
+std::optional<int> Node::FindRequiredRun() const {
+  const Leader* leader = FindOrNull(implementation_->leaders, Stage(0));
+  return leader != nullptr ? leader->FindRequiredRun() : std::nullopt;
+}
 
 RunStatus Node::GetStatus(bool polls_leaders) {
   implementation_->needs_reconcile = true;
@@ -362,6 +382,11 @@ const TrafficCounters& Node::GetSentBytes() const { return implementation_->over
 
 std::vector<CommitRecord> Node::GetCommitsAfter(Step step) const {
   return implementation_->ledger.ListCommittedAfter(step);
+}
+
+std::vector<CommitRecord> Node::GetUncommittedAfter(Step step) const {
+  const Ledger& ledger = implementation_->ledger;
+  return ledger.ListRecordsAfter(std::max(step, ledger.GetCommittedStep()), SIZE_MAX);
 }
 
 const StateInfo* Node::FindNewestStateInfo(Stage stage) const {

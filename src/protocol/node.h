@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "config/config.h"
+#include "config/run_history.h"
 #include "protocol/host.h"
 #include "protocol/scale_thresholds.h"
 #include "protocol/status.h"
@@ -29,6 +30,9 @@ struct NodeOptions {
   std::vector<std::string> join_addresses;
   uint64_t incarnation = 0;  // Random; distinguishes this process from earlier ones of its name.
   std::shared_ptr<const RunDefinition> definition;
+  RunHistory history;  // Empty unless the run is a fork.
+  // ReplayState::run_index. `definition` and `dataset` are then those of that run.
+  std::optional<int> replayed_run_index;
   std::shared_ptr<const Dataset> dataset;  // Required to host stage 0.
   Digest run_id;
   RuntimeSettings settings;
@@ -75,8 +79,15 @@ class Node {
   // Acts on all inputs so far. Returns the time of the next call if no input comes first.
   Time Advance(Time now);
 
-  // Ends the run, on every reachable worker, at its last commit.
+  // Ends the run on every reachable worker, once the steps computed so far are committed or cannot
+  // be. A second call does not wait for that.
   void RequestStop();
+  // Reads the pins in the state directory again, and spreads the new ones.
+  void ReloadPins();
+  // The index of the run that the workers must restart in, if it is not the one that they compute:
+  // an earlier run if a fork's origin is lost, or a later one once that origin has been replayed.
+  // Only the leader of stage 0 returns one.
+  std::optional<int> FindRequiredRun() const;
 
   // The status of other stages is requested on demand, so it is complete from about one round trip
   // after the first call, and stays current while calls are at most 10 s apart.
@@ -89,6 +100,8 @@ class Node {
   const StateInfo* FindNewestStateInfo(Stage stage) const;
   // The newest commit records that this node knows to be durable on some worker, in order.
   std::vector<CommitRecord> GetCommitsAfter(Step step) const;
+  // The same for the steps on which the stages have agreed, but which are not committed yet.
+  std::vector<CommitRecord> GetUncommittedAfter(Step step) const;
   std::optional<NodeOutcome> GetOutcome() const;
 
  private:

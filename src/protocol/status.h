@@ -102,8 +102,10 @@ struct RunStatus {
   std::map<Stage, std::string> boundary_creep;  // See Host::DescribeBoundaryCreep.
   std::vector<LinkStatus> links;
   int64_t train_token_count = 0;  // 0 if no worker with data is reachable.
-  FARPIPE_FIELDS(reporter, run_id, final_step, last_commit, phase, waiting_for, stages, workers,
-                 conditions, replicas, boundary_creep, links, train_token_count)
+  // The newest step on which all stages agree. It is after `last_commit` between checkpoints.
+  std::optional<CommitRecord> last_agreed;
+  FARPIPE_FIELDS(reporter, run_id, final_step, last_commit, last_agreed, phase, waiting_for, stages,
+                 workers, conditions, replicas, boundary_creep, links, train_token_count)
 };
 
 }  // namespace farpipe

@@ -171,9 +171,10 @@ void StatusService::DescribeEnd(const std::vector<Stage>& missing_stages, RunSta
 RunStatus StatusService::GetStatus(bool polls_leaders) {
   if (polls_leaders) poll_until_ = context_.now + kPollDuration;
   const Step agreed_step = ledger_.GetAgreedStep();
-  RunStatus status{context_.GetName(), context_.options.run_id, context_.GetFinalStep()};
+  RunStatus status{context_.GetName(), context_.options.run_id, context_.retention.final_step};
   if (const CommitRecord* record = ledger_.FindRecord(ledger_.GetCommittedStep()))
     status.last_commit = *record;
+  if (const CommitRecord* record = ledger_.FindRecord(agreed_step)) status.last_agreed = *record;
 
   std::vector<Stage> missing_stages;
   const StatusReply* cause = AddStageReplies(status, missing_stages);
@@ -189,7 +190,7 @@ RunStatus StatusService::GetStatus(bool polls_leaders) {
     status.waiting_for =
         fmt::format("worker {} is opening its state directory{}{}", context_.GetName(),
                     disk_.IsReady() ? ": " : "", disk_.GetError());
-  } else if (agreed_step >= context_.GetFinalStep()) {
+  } else if (agreed_step >= context_.retention.final_step) {
     DescribeEnd(missing_stages, status);
   } else if (!missing_stages.empty()) {
     status.phase = "stalled";

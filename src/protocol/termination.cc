@@ -46,7 +46,8 @@ std::optional<NodeOutcome> Termination::DecideOutcome() {
     return NodeOutcome{shutdown_->failure.empty() ? Kind::kStopped : Kind::kFailed,
                        shutdown_->failure};
   }
-  if (!context_.is_final_step_mirrored || ledger_.GetCommittedStep() < context_.GetFinalStep()) {
+  if (!context_.is_final_step_mirrored ||
+      ledger_.GetCommittedStep() < context_.retention.final_step) {
     return std::nullopt;
   }
   WriteFinishedMarker();
@@ -94,7 +95,8 @@ void Termination::WarnOfPossibleEnd() {
       "{}. If the run has finished meanwhile, start one of the finished workers again, and this "
       "one "
       "finishes too; or end it with `farpipe stop`",
-      stage, kStallWarningDelay / seconds(1), ledger_.GetCommittedStep(), context_.GetFinalStep()));
+      stage, kStallWarningDelay / seconds(1), ledger_.GetCommittedStep(),
+      context_.retention.final_step));
 }
 
 void Termination::Advance(bool is_writing) {

@@ -28,7 +28,7 @@ RunInputs OpenConfiguredInputs(const Config& config,
 
 RunInputs OpenForkInputs(const Config& config, const std::filesystem::path& record_directory) {
   RunInputs inputs = OpenConfiguredInputs(config, record_directory);
-  if (inputs.dataset->digest() != config.history.back().data_digest) {
+  if (!HasData(config.history.back(), inputs.dataset->digest())) {
     throw Error("this data belongs to another run: {}. {}", DescribeRunMismatch({}, {}),
                 kRunMismatchAdvice);
   }
@@ -42,7 +42,8 @@ SamplingSettings GetSamplingSettings(const RunDefinition& definition) {
   return {.seed = definition.training.seed,
           .vocab_size = definition.model.vocab_size,
           .microbatch_size = definition.training.microbatch_size,
-          .sequence_length = definition.training.sequence_length};
+          .sequence_length = definition.training.sequence_length,
+          .mixture_start = definition.GetMixtureStart()};
 }
 
 RunInputs CreateRunInputs(RunDefinition definition, Dataset dataset) {

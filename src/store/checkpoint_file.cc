@@ -1,5 +1,6 @@
 #include "store/checkpoint_file.h"
 
+#include <charconv>
 #include <regex>
 
 #include "base/serialize.h"
@@ -46,6 +47,13 @@ std::optional<std::string_view> ParseCheckpointFileSuffix(std::string_view name)
     return std::nullopt;
   }
   return name.substr(match.length());
+}
+
+Step ParseCheckpointFileStep(std::string_view name) {
+  name.remove_prefix(std::string_view("step").size());
+  int64_t step = 0;
+  std::from_chars(name.data(), name.data() + name.size(), step);
+  return Step(step);
 }
 
 Bytes EncodeCheckpointHeader(const CheckpointHeader& header, const uint8_t* state_address) {

@@ -8,17 +8,12 @@
 namespace farpipe {
 namespace {
 
-StoreReader OpenParent(const StoreReader& reader, int run_index) {
-  return {reader.file_system(), GetParentDirectory(reader.GetDirectory(), run_index)};
-}
-
 SharedBytes LoadState(const StoreReader& reader, const StateInfo& info) {
-  if (!reader.file_system().Exists(reader.GetCheckpointPath(info))) {
-    for (int index = ReadCurrentRunIndex(reader.GetDirectory()); index-- > 0;) {
-      const StoreReader parent = OpenParent(reader, index);
-      if (reader.file_system().Exists(parent.GetCheckpointPath(info))) {
-        return parent.LoadCheckpoint(info);
-      }
+  FileSystem& file_system = reader.file_system();
+  if (!file_system.Exists(reader.GetCheckpointPath(info))) {
+    const int run_count = ReadCurrentRunIndex(reader.GetDirectory(), file_system);
+    for (const auto& [index, earlier] : ListEarlierStores(reader, run_count)) {
+      if (file_system.Exists(earlier.GetCheckpointPath(info))) return earlier.LoadCheckpoint(info);
     }
   }
   return reader.LoadCheckpoint(info);
@@ -46,10 +41,10 @@ std::vector<CommitRecord> ReadCommitsOfSteps(const StoreReader& reader,
 }  // namespace
 
 CheckpointInventory ReadInventory(const StoreReader& reader) {
-  CheckpointInventory inventory{.run_index = ReadCurrentRunIndex(reader.GetDirectory())};
+  CheckpointInventory inventory{
+      .run_index = ReadCurrentRunIndex(reader.GetDirectory(), reader.file_system())};
   std::set<Step> steps = AddStates(reader, inventory);
-  for (int index = 0; index < inventory.run_index; ++index) {
-    const StoreReader parent = OpenParent(reader, index);
+  for (const auto& [index, parent] : ListEarlierStores(reader, inventory.run_index)) {
     std::set<Step> parent_steps = AddStates(parent, inventory);
     for (const CommitRecord& record : ReadCommitsOfSteps(parent, parent_steps)) {
       inventory.parent_commits.push_back({index, record});

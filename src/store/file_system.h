@@ -61,6 +61,8 @@ class FileSystem {
   virtual std::unique_ptr<File> OpenFile(const Path& path, OpenMode mode) = 0;
   // Atomically replaces `target`.
   virtual void RenameFile(const Path& source, const Path& target) = 0;
+  // Gives a file that is never modified in place the further name `target`, which must not exist.
+  virtual void LinkFile(const Path& source, const Path& target) = 0;
   // A missing file is not an error.
   virtual void RemoveFile(const Path& path) = 0;
 

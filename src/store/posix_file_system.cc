@@ -9,6 +9,7 @@
 #include <system_error>
 
 #include "store/file_system.h"
+#include "store/files.h"
 
 namespace farpipe {
 namespace {
@@ -107,6 +108,17 @@ class PosixFileSystem final : public FileSystem {
 
   void RenameFile(const Path& source, const Path& target) override {
     CheckResult(rename(source.c_str(), target.c_str()), "rename", source);
+  }
+
+  void LinkFile(const Path& source, const Path& target) override {
+    if (link(source.c_str(), target.c_str()) == 0) return;
+    // Some file systems have no hard links.
+    const Path copy = target.string() + std::string(kTemporaryExtension);
+    std::error_code error;
+    copy_file(source, copy, std::filesystem::copy_options::overwrite_existing, error);
+    if (error) throw Error("cannot copy {}: {}", source.string(), error.message());
+    OpenFile(copy, OpenMode::kWrite)->Sync();
+    RenameFile(copy, target);
   }
 
   void RemoveFile(const Path& path) override {

@@ -3,18 +3,34 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
-#include <charconv>
 #include <optional>
+#include <regex>
 #include <sstream>
 
 #include "store/files.h"
+#include "store/run_files.h"
 
 namespace farpipe {
 namespace {
 
-constexpr const char* kPolicyName = "retention";
-constexpr const char* kFinishedName = "finished";
 constexpr size_t kMaxTextBytes = 256;
+
+std::string FormatPinName(const Pin& pin) {
+  return fmt::format("{}-{}-{:016x}{}", pin.step, pin.run_index, pin.tag,
+                     pin.is_removal ? ".removed" : "");
+}
+
+constexpr int kUnnamedRunIndex = -1;
+
+// Release 0.2.0 named a pin by its step alone.
+std::optional<Pin> ParsePinName(const std::string& name) {
+  static const std::regex kPattern(R"((\d{1,18})(?:-(\d{1,9})-([0-9a-f]{16})(\.removed)?)?)");
+  std::smatch match;
+  if (!std::regex_match(name, match, kPattern)) return std::nullopt;
+  if (!match[2].matched) return Pin{std::stoll(match[1]), kUnnamedRunIndex};
+  return Pin{std::stoll(match[1]), std::stoi(match[2]), std::stoull(match[3], nullptr, 16),
+             match[4].matched};
+}
 
 std::string FormatPolicy(const RetentionPolicy& policy) {
   return fmt::format("{} {} {} {} {} {}\n", policy.commit_every, policy.keep_last,
@@ -37,50 +53,68 @@ std::optional<RetentionPolicy> ParsePolicy(const std::string& text) {
 }
 
 bool KeepsEverySnapshot(const RetentionPolicy& policy, const RetentionPolicy& previous) {
+  // The count follows the size of a state, which any fork changes. No history is longer than this.
+  constexpr int64_t kMaxHistoryCount = 2 * 64 + 1;
   return policy.snapshot_every == previous.snapshot_every &&
          policy.keep_snapshots >= previous.keep_snapshots &&
-         policy.max_history_count >= previous.max_history_count;
+         policy.max_history_count >= std::min(previous.max_history_count, kMaxHistoryCount);
 }
 
 // Without a `previous` policy, all but the last commits must be assumed to be snapshots.
-std::set<Step> ListEndangeredSteps(const RetentionPolicy& policy,
-                                   const std::optional<RetentionPolicy>& previous,
-                                   const std::set<Step>& steps, Step commit_step) {
-  std::set<Step> endangered;
+std::set<Step> ListExpiringSteps(const RetentionPolicy& policy,
+                                 const std::optional<RetentionPolicy>& previous,
+                                 const std::set<Step>& steps, Step commit_step) {
+  std::set<Step> expiring;
   int64_t later_count = std::ssize(steps);
   for (const Step step : steps) {
     const bool is_among_last = --later_count < policy.keep_last;
     const bool was_snapshot = previous && previous->IsRetainedSnapshot(step, commit_step);
-    const bool is_endangered =
+    const bool is_expiring =
         was_snapshot ? !KeepsEverySnapshot(policy, *previous)
                      : !is_among_last && (!previous || (previous->IsRetained(step, commit_step) &&
                                                         previous->keep_last > policy.keep_last));
-    if (is_endangered) endangered.insert(step);
+    if (is_expiring) expiring.insert(step);
   }
-  return endangered;
+  return expiring;
 }
 
 }  // namespace
 
 std::set<Step> RetentionFiles::ListPins() const {
-  std::set<Step> steps;
-  for (const std::string& name : file_system_.ListDirectory(GetPinDirectory())) {
-    int64_t step = 0;
-    const char* end = name.data() + name.size();
-    if (std::from_chars(name.data(), end, step).ptr == end) steps.insert(Step(step));
-  }
-  return steps;
+  const PinSet pins = ReadPins();
+  if (pins.empty()) return {};
+  return ListPinnedSteps(pins, ReadRunHistory(directory_, file_system_));
 }
 
-void RetentionFiles::AddPin(Step step) {
+PinSet RetentionFiles::ReadPins(std::optional<int> run_index) const {
+  PinSet pins;
+  for (const std::string& name : file_system_.ListDirectory(GetPinDirectory())) {
+    std::optional<Pin> pin = ParsePinName(name);
+    if (!pin) continue;
+    if (pin->run_index == kUnnamedRunIndex) {
+      if (!run_index) run_index = ReadCurrentRunIndex(directory_, file_system_);
+      pin->run_index = *run_index;
+    }
+    pins.insert(*pin);
+  }
+  return pins;
+}
+
+void RetentionFiles::AddPins(const PinSet& pins) {
+  if (pins.empty()) return;
   CreateDurableDirectory(file_system_, GetPinDirectory());
-  file_system_.OpenFile(GetPinDirectory() / std::to_string(step.value()), OpenMode::kWrite)->Sync();
+  for (const Pin& pin : pins) {
+    const std::filesystem::path path = GetPinDirectory() / FormatPinName(pin);
+    if (!file_system_.Exists(path)) file_system_.OpenFile(path, OpenMode::kWrite)->Sync();
+  }
   file_system_.SyncDirectory(GetPinDirectory());
 }
 
-void RetentionFiles::RemovePin(Step step) {
-  if (!file_system_.Exists(GetPinDirectory())) return;
-  file_system_.RemoveFile(GetPinDirectory() / std::to_string(step.value()));
+void RetentionFiles::MigratePins(int run_index) {
+  const PinSet pins = ReadPins(run_index);
+  if (pins.empty()) return;
+  AddPins(pins);
+  for (const Pin& pin : pins) file_system_.RemoveFile(GetPinDirectory() / std::to_string(pin.step));
   file_system_.SyncDirectory(GetPinDirectory());
 }
 
@@ -92,16 +126,22 @@ std::string RetentionFiles::AdoptPolicy(const RetentionPolicy& policy,
   const std::optional<RetentionPolicy> previous = ParsePolicy(previous_text);
   std::set<Step> steps;
   for (const CheckpointHeader& header : checkpoints) {
-    if (header.entry.info.step <= commit_step) steps.insert(header.entry.info.step);
+    const Step step = header.entry.info.step;
+    if (step <= commit_step && !policy.origin_steps.contains(step)) steps.insert(step);
   }
-  const std::set<Step> endangered = ListEndangeredSteps(policy, previous, steps, commit_step);
-  for (const Step step : endangered) AddPin(step);
+  const std::set<Step> expiring = ListExpiringSteps(policy, previous, steps, commit_step);
+  // All workers that see the same change make the same pins.
+  const uint64_t tag = ComputeDigest(AsBytes(previous_text + FormatPolicy(policy))).low;
+  const int run_index = ReadCurrentRunIndex(directory_, file_system_);
+  PinSet pins;
+  for (const Step step : expiring) pins.insert({step.value(), run_index, tag});
+  AddPins(pins);
   WriteText(kPolicyName, FormatPolicy(policy));
-  if (endangered.empty()) return "";
+  if (expiring.empty()) return "";
   return fmt::format(
       "the checkpoints of {} steps from {} to {} were kept under other [checkpoint] settings, and "
       "are now pinned; `farpipe pin {}` lists them, and its option --remove releases them",
-      endangered.size(), *endangered.begin(), *endangered.rbegin(), directory_.string());
+      expiring.size(), *expiring.begin(), *expiring.rbegin(), directory_.string());
 }
 
 bool RetentionFiles::HasPolicy() const { return file_system_.Exists(directory_ / kPolicyName); }
@@ -115,10 +155,6 @@ bool RetentionFiles::IsFinished(Digest run_id) const {
 }
 
 void RetentionFiles::MarkFinished(Digest run_id) { WriteText(kFinishedName, run_id.ToHex()); }
-
-std::vector<std::filesystem::path> RetentionFiles::ListRunPaths() const {
-  return {GetPinDirectory(), directory_ / kPolicyName, directory_ / kFinishedName};
-}
 
 std::string RetentionFiles::ReadText(const char* name) const {
   if (!file_system_.Exists(directory_ / name)) return "";

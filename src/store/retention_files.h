@@ -8,6 +8,7 @@
 
 #include "store/checkpoint_file.h"
 #include "store/file_system.h"
+#include "store/pins.h"
 #include "store/retention_policy.h"
 
 namespace farpipe {
@@ -18,13 +19,19 @@ namespace farpipe {
 // running.
 class RetentionFiles {
  public:
+  static constexpr const char* kPolicyName = "retention";
+  static constexpr const char* kFinishedName = "finished";
+
   RetentionFiles(FileSystem& file_system, const std::filesystem::path& state_directory)
       : file_system_(file_system), directory_(std::filesystem::absolute(state_directory)) {}
 
-  // The committed checkpoints of these steps are never deleted.
+  // The committed checkpoints of these steps of the directory's current line are never deleted.
   std::set<Step> ListPins() const;
-  void AddPin(Step step);
-  void RemovePin(Step step);
+  // A pin of release 0.2.0 names no run, and is one of `run_index`: by default the current run.
+  PinSet ReadPins(std::optional<int> run_index = std::nullopt) const;
+  void AddPins(const PinSet& pins);
+  // Replaces the pins of release 0.2.0 with ones that name `run_index`.
+  void MigratePins(int run_index);
 
   // Records `policy`. If it could delete `checkpoints` sooner than the policy under which they were
   // kept, it first pins them, and returns a message for the user; otherwise an empty string.
@@ -38,9 +45,6 @@ class RetentionFiles {
   // Whether the final step of the run was known to be mirrored.
   bool IsFinished(Digest run_id) const;
   void MarkFinished(Digest run_id);
-
-  // The entries that belong to one run, and not to its forks.
-  std::vector<std::filesystem::path> ListRunPaths() const;
 
  private:
   std::filesystem::path GetPinDirectory() const { return directory_ / "pins"; }

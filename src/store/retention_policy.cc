@@ -56,16 +56,18 @@ bool IsInHistory(int64_t index, int64_t newest_index, int64_t slot_count) {
 }  // namespace
 
 bool RetentionPolicy::IsCheckpointStep(Step step) const {
-  return step.value() % commit_every == 0 || step == origin_step || IsSnapshotStep(step);
+  return step.value() % commit_every == 0 || IsSnapshotStep(step) ||
+         (stop_step && step >= *stop_step);
 }
 
 bool RetentionPolicy::IsSnapshotStep(Step step) const {
-  return step > Step(0) && (step.value() % snapshot_every == 0 || step == final_step);
+  return step > Step(0) &&
+         (step.value() % snapshot_every == 0 || step == final_step || origin_steps.contains(step));
 }
 
 bool RetentionPolicy::IsRetainedSnapshot(Step step, Step commit_step) const {
   if (!IsSnapshotStep(step)) return false;
-  if (step >= commit_step) return true;
+  if (step >= commit_step || origin_steps.contains(step)) return true;
   const int64_t index = step.value() / snapshot_every;
   const int64_t newest_index = commit_step.value() / snapshot_every;
   return newest_index - index < keep_snapshots ||
@@ -73,8 +75,7 @@ bool RetentionPolicy::IsRetainedSnapshot(Step step, Step commit_step) const {
 }
 
 bool RetentionPolicy::IsRetained(Step step, Step commit_step) const {
-  if (step >= commit_step || step == origin_step || IsRetainedSnapshot(step, commit_step))
-    return true;
+  if (step >= commit_step || IsRetainedSnapshot(step, commit_step)) return true;
   return CountCheckpointsBetween(*this, step, commit_step) < keep_last;
 }
 
@@ -87,12 +88,13 @@ int64_t RetentionPolicy::GetMaxRetainedCount() const {
   const int64_t history_count =
       std::min<int64_t>(max_history_count, 2 * CountLevels(snapshot_count) + 1);
   return keep_last + std::min(snapshot_count, keep_snapshots + history_count) +
-         (origin_step > Step(0) ? 1 : 0);
+         std::ssize(origin_steps);
 }
 
 RetentionPolicy CreateRetentionPolicy(const RuntimeSettings& settings,
-                                      const RunDefinition& definition) {
-  const auto shared_definition = std::make_shared<const RunDefinition>(definition);
+                                      const RunDefinition& definition, const RunHistory& history) {
+  const auto shared_definition = std::make_shared<const RunDefinition>(
+      history.empty() ? definition : ParseDefinition(history.back().definition));
   uint64_t max_state_bytes = 1;
   for (Stage stage; stage < Stage(definition.GetStageCount()); ++stage) {
     const StageEngine engine(shared_definition, Digest(), stage, nullptr);
@@ -105,8 +107,8 @@ RetentionPolicy CreateRetentionPolicy(const RuntimeSettings& settings,
           .snapshot_every = settings.snapshot_every,
           .keep_snapshots = settings.keep_snapshots,
           .max_history_count = static_cast<int64_t>(history_bytes / max_state_bytes),
-          .final_step = Step(definition.training.steps),
-          .origin_step = Step(definition.origin.fork.step)};
+          .final_step = Step(shared_definition->training.steps),
+          .origin_steps = ListOriginSteps(history)};
 }
 
 }  // namespace farpipe

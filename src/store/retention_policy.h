@@ -1,8 +1,9 @@
 #pragma once
 
 #include <cstdint>
+#include <set>
 
-#include "base/ids.h"
+#include "config/run_history.h"
 
 namespace farpipe {
 
@@ -18,7 +19,9 @@ struct RetentionPolicy {
   int64_t keep_snapshots = 1;
   int64_t max_history_count = 0;  // Snapshots besides the newest `keep_snapshots`.
   Step final_step;
-  Step origin_step;  // Always retained, because no earlier state leads to it; 0 can be computed.
+  std::set<Step> origin_steps;  // Of the line's forks. They are snapshots that never expire.
+  // From this step on, every step is saved, because the run is about to stop.
+  std::optional<Step> stop_step;
 
   // Whether the states of `step` are saved. That commits it, and the steps before it.
   bool IsCheckpointStep(Step step) const;
@@ -34,7 +37,9 @@ struct RetentionPolicy {
   int64_t GetMaxRetainedCount() const;
 };
 
+// A forked `history` supplies the definition: that of its current run.
 RetentionPolicy CreateRetentionPolicy(const RuntimeSettings& settings,
-                                      const RunDefinition& definition);
+                                      const RunDefinition& definition,
+                                      const RunHistory& history = {});
 
 }  // namespace farpipe

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
-#include "base/text_file.h"
 #include "config/run_definition.h"
 #include "store/files.h"
 #include "store/state_directories.h"
@@ -22,15 +21,20 @@ std::string FormatWithChecksum(Json content) {
   return content.dump(2) + "\n";
 }
 
-void WriteWithChecksum(const fs::path& path, const Json& content) {
-  ReplaceFile(GetPosixFileSystem(), fs::absolute(path),
+void WriteWithChecksum(FileSystem& file_system, const fs::path& path, const Json& content) {
+  ReplaceFile(file_system, fs::absolute(path),
               [&](File& file) { file.Write(0, AsBytes(FormatWithChecksum(content))); });
 }
 
+std::string ReadText(FileSystem& file_system, const fs::path& path) {
+  return std::string(
+      AsText(ReadFilePrefix(*file_system.OpenFile(path, OpenMode::kRead), SIZE_MAX)));
+}
+
 // Returns nothing if the file is missing or damaged.
-std::optional<Json> ReadWithChecksum(const fs::path& path) {
+std::optional<Json> ReadWithChecksum(FileSystem& file_system, const fs::path& path) {
   try {
-    const std::string text = ReadTextFile(path);
+    const std::string text = ReadText(file_system, path);
     Json content = Json::parse(text);
     content.erase("format_version");
     content.erase("checksum");
@@ -43,30 +47,68 @@ std::optional<Json> ReadWithChecksum(const fs::path& path) {
 
 Digest ParseDigest(const Json& text) { return Digest::ParseHex(text.get<std::string>()); }
 
-// Returns no run if the file is missing.
-RunHistory ReadForks(const fs::path& path) {
-  const std::optional<Json> content = ReadWithChecksum(path);
-  if (!content && !fs::exists(path)) return {};
-  if (!content) {
-    throw Error("{} is damaged; replace it with the {} of another directory of the run",
-                path.string(), kForksName);
+Json FormatHistory(const RunHistory& history) {
+  Json runs = Json::array();
+  for (const RunRecord& run : history) {
+    Json mixture = Json::array();
+    for (const auto& [digest, weight] : run.mixture) {
+      mixture.push_back({{"digest", digest.ToHex()}, {"weight", weight}});
+    }
+    runs.push_back({{"run_id", run.run_id.ToHex()},
+                    {"parent_index", run.parent_index},
+                    {"fork_step", run.fork_step.value()},
+                    {"is_live", run.is_live},
+                    {"data_digest", run.data_digest ? Json(run.data_digest->ToHex()) : Json()},
+                    {"data_overrides", run.data_overrides},
+                    {"superseded_settings", run.superseded_settings},
+                    {"mixture", mixture},
+                    {"definition", run.definition}});
   }
+  return {{"runs", runs}};
+}
+
+RunHistory ParseHistory(const Json& content) {
   RunHistory history;
-  for (const Json& run : content->at("runs")) {
+  for (const Json& run : content.at("runs")) {
     const Json& data_digest = run.at("data_digest");
     history.push_back(
         {ParseDigest(run.at("run_id")), run.at("definition"),
          data_digest.is_null() ? std::nullopt : std::optional(ParseDigest(data_digest)),
          run.at("parent_index"), Step(run.at("fork_step").get<int64_t>()), run.at("is_live"),
-         run.at("data_overrides")});
+         run.at("data_overrides"), run.value("superseded_settings", std::vector<std::string>())});
+    for (const Json& source : run.value("mixture", Json::array())) {
+      history.back().mixture.push_back({ParseDigest(source.at("digest")), source.at("weight")});
+    }
   }
   ValidateHistory(history);
   return history;
 }
 
-std::optional<RunRecord> ReadReportedRun(const fs::path& directory) {
+// Reads the first intact file of `names`. Returns no run if none exists.
+RunHistory ReadForks(FileSystem& file_system, const fs::path& directory,
+                     std::initializer_list<const char*> names) {
+  fs::path damaged_path;
+  for (const char* name : names) {
+    if (!file_system.Exists(directory / name)) continue;
+    if (const auto content = ReadWithChecksum(file_system, directory / name)) {
+      return ParseHistory(*content);
+    }
+    if (damaged_path.empty() && file_system.Exists(directory / name)) {
+      damaged_path = directory / name;
+    }
+  }
+  if (damaged_path.empty()) return {};
+  throw Error("{} is damaged or unreadable; replace it with the {} of another directory of the run",
+              damaged_path.string(), kForksName);
+}
+
+RunHistory ReadRecordedForks(FileSystem& file_system, const fs::path& directory) {
+  return ReadForks(file_system, directory, {kForksName, kForksBackupName});
+}
+
+std::optional<RunRecord> ReadReportedRun(FileSystem& file_system, const fs::path& directory) {
   try {
-    const Json run = Json::parse(ReadTextFile(directory / kRunName));
+    const Json run = Json::parse(ReadText(file_system, directory / kRunName));
     return RunRecord{ParseDigest(run.at("run_id")), run.at("definition")};
   } catch (const Json::exception&) {
   } catch (const Error&) {
@@ -76,8 +118,8 @@ std::optional<RunRecord> ReadReportedRun(const fs::path& directory) {
 
 }  // namespace
 
-std::optional<RunRecord> ReadIdentity(const fs::path& directory) {
-  const std::optional<Json> identity = ReadWithChecksum(directory / kIdentityName);
+std::optional<RunRecord> ReadIdentity(const fs::path& directory, FileSystem& file_system) {
+  const std::optional<Json> identity = ReadWithChecksum(file_system, directory / kIdentityName);
   if (!identity) return std::nullopt;
   const std::vector<std::string> definition = identity->at("definition");
   const Digest data_digest = ParseDigest(identity->at("data_digest"));
@@ -85,36 +127,63 @@ std::optional<RunRecord> ReadIdentity(const fs::path& directory) {
 }
 
 void WriteIdentity(const fs::path& directory, const RunRecord& run) {
-  WriteWithChecksum(directory / kIdentityName,
+  WriteWithChecksum(GetPosixFileSystem(), directory / kIdentityName,
                     {{"definition", run.definition}, {"data_digest", run.data_digest->ToHex()}});
 }
 
-RunHistory ReadRunHistory(const fs::path& directory) {
-  for (const char* name : {kPendingForksName, kForksName}) {
-    if (RunHistory history = ReadForks(directory / name); !history.empty()) return history;
-  }
-  std::optional<RunRecord> run = ReadIdentity(directory);
+RunHistory ReadRunHistory(const fs::path& directory, FileSystem& file_system) {
+  RunHistory history = ReadForks(file_system, directory, {kPendingForksName});
+  if (history.empty()) history = ReadRecordedForks(file_system, directory);
+  if (!history.empty()) return history;
+  std::optional<RunRecord> run = ReadIdentity(directory, file_system);
   // A worker's run.json has no checksum, and the worker rewrites it.
-  if (!run && !fs::exists(directory / kIdentityName)) run = ReadReportedRun(directory);
+  if (!run && !file_system.Exists(directory / kIdentityName)) {
+    run = ReadReportedRun(file_system, directory);
+  }
   return run ? RunHistory{*run} : RunHistory();
 }
 
-void WritePendingHistory(const fs::path& directory, const RunHistory& history) {
-  Json runs = Json::array();
-  for (const RunRecord& run : history) {
-    runs.push_back({{"run_id", run.run_id.ToHex()},
-                    {"parent_index", run.parent_index},
-                    {"fork_step", run.fork_step.value()},
-                    {"is_live", run.is_live},
-                    {"data_digest", run.data_digest ? Json(run.data_digest->ToHex()) : Json()},
-                    {"data_overrides", run.data_overrides},
-                    {"definition", run.definition}});
-  }
-  WriteWithChecksum(directory / kPendingForksName, {{"runs", runs}});
+void WritePendingHistory(const fs::path& directory, const RunHistory& history,
+                         FileSystem& file_system) {
+  WriteWithChecksum(file_system, directory / kPendingForksName, FormatHistory(history));
 }
 
-int ReadCurrentRunIndex(const fs::path& directory) {
-  return std::max(static_cast<int>(ReadForks(directory / kForksName).size()) - 1, 0);
+void RecordHistory(FileSystem& file_system, const fs::path& directory, const RunHistory& history) {
+  for (const char* name : {kForksBackupName, kForksName}) {
+    WriteWithChecksum(file_system, directory / name, FormatHistory(history));
+  }
+  file_system.RemoveFile(directory / kPendingForksName);
+  file_system.SyncDirectory(directory);
+}
+
+bool IsHistoryRecorded(FileSystem& file_system, const fs::path& directory,
+                       const RunHistory& history) {
+  const auto has_history = [&](const char* name) {
+    const std::optional<Json> content = ReadWithChecksum(file_system, directory / name);
+    return content && HasSameRuns(ParseHistory(*content), history);
+  };
+  return has_history(kForksName) && has_history(kForksBackupName) &&
+         !file_system.Exists(directory / kPendingForksName);
+}
+
+int ReadCurrentRunIndex(const fs::path& directory, FileSystem& file_system) {
+  return GetCurrentRunIndex(ReadRecordedForks(file_system, directory));
+}
+
+fs::path GetPinnedDirectory(const fs::path& directory, int run_index) {
+  return directory / "pinned" / std::to_string(run_index);
+}
+
+std::vector<std::pair<int, StoreReader>> ListEarlierStores(const StoreReader& store,
+                                                           int run_count) {
+  std::vector<std::pair<int, StoreReader>> stores;
+  for (int index = 0; index < run_count; ++index) {
+    for (const auto get_path : {GetParentDirectory, GetPinnedDirectory}) {
+      stores.emplace_back(index,
+                          StoreReader(store.file_system(), get_path(store.GetDirectory(), index)));
+    }
+  }
+  return stores;
 }
 
 fs::path GetParentDirectory(const fs::path& directory, int run_index) {

@@ -7,28 +7,45 @@
 #include <string>
 
 #include "config/run_history.h"
+#include "store/store_reader.h"
 
 namespace farpipe {
 
 inline constexpr const char* kIdentityName = "identity.json";  // Of a worker.
 inline constexpr const char* kForksName = "forks.json";
+// A second copy, because nothing else says which run the checkpoints belong to.
+inline constexpr const char* kForksBackupName = "forks.backup.json";
 // The history that an unfinished SwitchToFork leads to.
 inline constexpr const char* kPendingForksName = "forks.pending.json";
 
 // Returns the run in a worker's identity file, or nothing if the file is missing or damaged.
-std::optional<RunRecord> ReadIdentity(const std::filesystem::path& directory);
+std::optional<RunRecord> ReadIdentity(const std::filesystem::path& directory,
+                                      FileSystem& file_system = GetPosixFileSystem());
 // Durable. `run` has a data digest.
 void WriteIdentity(const std::filesystem::path& directory, const RunRecord& run);
 
 // Returns the runs of an output directory or a state directory, including a pending fork; none if
 // no intact file records one. Throws Error if the record of its forks is damaged.
-RunHistory ReadRunHistory(const std::filesystem::path& directory);
+RunHistory ReadRunHistory(const std::filesystem::path& directory,
+                          FileSystem& file_system = GetPosixFileSystem());
 // Durably makes `history` the pending one of `directory`.
-void WritePendingHistory(const std::filesystem::path& directory, const RunHistory& history);
+void WritePendingHistory(const std::filesystem::path& directory, const RunHistory& history,
+                         FileSystem& file_system = GetPosixFileSystem());
+// Durably ends a switch to `history`.
+void RecordHistory(FileSystem& file_system, const std::filesystem::path& directory,
+                   const RunHistory& history);
+// Whether RecordHistory has completed, and its files are intact.
+bool IsHistoryRecorded(FileSystem& file_system, const std::filesystem::path& directory,
+                       const RunHistory& history);
 
 // Returns the index of the run that the directory's commits and checkpoints belong to.
-int ReadCurrentRunIndex(const std::filesystem::path& directory);
-// Where a directory keeps the files of an earlier run.
+int ReadCurrentRunIndex(const std::filesystem::path& directory,
+                        FileSystem& file_system = GetPosixFileSystem());
+// Where a directory keeps what it held for an earlier run. The user may remove it.
 std::filesystem::path GetParentDirectory(const std::filesystem::path& directory, int run_index);
+// Where it keeps that run's pinned checkpoints that are not in the current run's line.
+std::filesystem::path GetPinnedDirectory(const std::filesystem::path& directory, int run_index);
+// Returns both for each of the first `run_count` runs, with its index. They may not exist.
+std::vector<std::pair<int, StoreReader>> ListEarlierStores(const StoreReader& store, int run_count);
 
 }  // namespace farpipe

@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "base/serialize.h"
+#include "store/directory_switch.h"
 #include "store/files.h"
 
 namespace farpipe {
@@ -33,9 +34,11 @@ ReadResult ClassifyRead(const std::function<void()>& read_file, std::vector<std:
 
 }  // namespace
 
-Store::Store(FileSystem& file_system, const std::filesystem::path& directory, Digest run_id)
+Store::Store(FileSystem& file_system, const std::filesystem::path& directory, Digest run_id,
+             RunHistory history)
     : file_system_(file_system),
       run_id_(run_id),
+      history_(std::move(history)),
       reader_(file_system, directory),
       commit_log_(file_system, reader_.GetCommitDirectory()) {}
 
@@ -44,6 +47,7 @@ StoreContents Store::Open(size_t max_recent_commits, Step first_required_step) {
   lock_.reset();
   CreateDurableDirectory(file_system_, reader_.GetDirectory());
   lock_ = file_system_.LockDirectory(reader_.GetDirectory());
+  SwitchToFork(reader_.GetDirectory(), DirectoryKind::kState, history_, file_system_);
 
   // Everything is read before anything is changed, so that a refused directory stays as it was.
   StoreContents contents;

@@ -29,8 +29,9 @@ struct StoreContents {
 // checkpoints and commits intact. Not thread-safe.
 class Store {
  public:
-  // Touches no file.
-  Store(FileSystem& file_system, const std::filesystem::path& directory, Digest run_id);
+  // Touches no file. With a forked `history`, Open begins with SwitchToFork.
+  Store(FileSystem& file_system, const std::filesystem::path& directory, Digest run_id,
+        RunHistory history = {});
 
   // Creates the directory if necessary, removes temporary files, verifies the checkpoints' headers
   // and the log's hash chain, and moves damaged files to lost/. It reads no state, so its duration
@@ -75,6 +76,7 @@ class Store {
 
   FileSystem& file_system_;
   Digest run_id_;
+  RunHistory history_;
   StoreReader reader_;
   CommitLog commit_log_;
   std::unique_ptr<DirectoryLock> lock_;

@@ -43,4 +43,12 @@ void ProgressLine::PrintCommit(const CommitRecord& record, int64_t new_step_coun
   std::fflush(stdout);
 }
 
+void ProgressLine::PrintUncommittedStep(const CommitRecord& record) const {
+  std::string line = fmt::format("step {}/{}  loss {:.4f}", record.step, step_count_, record.loss);
+  if (record.validation_loss)
+    line += fmt::format("  validation loss {:.4f}", *record.validation_loss);
+  std::puts((line + "  (not saved yet)").c_str());
+  std::fflush(stdout);
+}
+
 }  // namespace farpipe

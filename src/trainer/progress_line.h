@@ -17,6 +17,7 @@ class ProgressLine {
   // `compression_ratio` is omitted where it is unknown or there is no boundary.
   void PrintCommit(const CommitRecord& record, int64_t new_step_count,
                    std::optional<double> compression_ratio);
+  void PrintUncommittedStep(const CommitRecord& record) const;
 
  private:
   int64_t step_count_;

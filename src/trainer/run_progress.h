@@ -23,4 +23,6 @@ RunProgress ComputeRunProgress(const RunDefinition& definition, Step step,
 // Returns what a command prints at its start: the number of parameters and, for a fork, its origin.
 std::string DescribeRun(const Config& config);
 
+inline constexpr const char* kDryRunMessage = "The checks have passed. Nothing was changed.";
+
 }  // namespace farpipe

@@ -32,7 +32,7 @@ RunReport::RunReport(std::filesystem::path output_directory, Config config, Dige
       config_(std::move(config)),
       run_id_(config_.history.empty() ? run_id : config_.history.back().run_id),
       train_token_count_(train_token_count),
-      retention_(CreateRetentionPolicy(config_.runtime, config_.definition)),
+      retention_(CreateRetentionPolicy(config_.runtime, config_.definition, config_.history)),
       progress_line_(config_.definition),
       tensorboard_(directory_ / kTensorBoardDirectoryName) {
   if (directory_.empty()) throw Error("--output must name a directory, but is empty");
@@ -107,6 +107,19 @@ bool RunReport::AppendCommit(const CommitRecord& record) {
                {"time", GetUnixSeconds()}};
   if (record.validation_loss) line["validation_loss"] = *record.validation_loss;
   AppendTextFile(directory_ / kCommitsName, line.dump() + "\n");
+  if (shown_steps_.erase(record.step) == 0) WriteStepScalars(record);
+  last_step_ = record.step;
+  last_digest_ = digest;
+  loss_ = record.loss;
+  creep_detector_.AddLoss(record.step, record.loss);
+  if (record.validation_loss) {
+    validation_loss_ = record.validation_loss;
+    validation_step_ = record.step;
+  }
+  return true;
+}
+
+void RunReport::WriteStepScalars(const CommitRecord& record) {
   std::map<std::string, double> scalars = {{"loss/training", record.loss}};
   if (record.validation_loss) scalars["loss/validation"] = *record.validation_loss;
   if (record.step > Step(config_.definition.origin.fork.step)) {
@@ -117,15 +130,14 @@ bool RunReport::AppendCommit(const CommitRecord& record) {
     if (progress.epoch_count) scalars["run/epochs"] = *progress.epoch_count;
   }
   tensorboard_.AddScalars(record.step, scalars);
-  last_step_ = record.step;
-  last_digest_ = digest;
-  loss_ = record.loss;
-  creep_detector_.AddLoss(record.step, record.loss);
-  if (record.validation_loss) {
-    validation_loss_ = record.validation_loss;
-    validation_step_ = record.step;
-  }
-  return true;
+}
+
+// TensorBoard discards the points after one whose step goes back, so no step is left out.
+void RunReport::AddUncommittedStep(const CommitRecord& record) {
+  if (record.step != (shown_steps_.empty() ? last_step_ : *shown_steps_.rbegin()) + 1) return;
+  shown_steps_.insert(record.step);
+  progress_line_.PrintUncommittedStep(record);
+  WriteStepScalars(record);
 }
 
 void RunReport::AddCommit(const CommitRecord& record) {

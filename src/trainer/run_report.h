@@ -39,6 +39,9 @@ class RunReport {
   void AddCommit(const CommitRecord& record);
   // The same for a step that an earlier invocation committed but did not report: it is not timed.
   void AddRecoveredCommit(const CommitRecord& record);
+  // Prints the loss of a step between two checkpoints, and writes it for TensorBoard, if it
+  // follows the last step that was reported in either way.
+  void AddUncommittedStep(const CommitRecord& record);
 
   // The smallest ratio over boundaries and directions, from all bytes sent so far.
   void SetCompressionRatio(double ratio) { compression_ratio_ = ratio; }
@@ -54,6 +57,7 @@ class RunReport {
   void CheckRunId() const;
   void ReadCommits();
   bool AppendCommit(const CommitRecord& record);
+  void WriteStepScalars(const CommitRecord& record);
   void WarnOfNewCreep();
 
   std::filesystem::path directory_;
@@ -68,6 +72,7 @@ class RunReport {
   std::set<std::pair<std::string, std::optional<Stage>>> reported_creep_;
 
   Step last_step_;
+  std::set<Step> shown_steps_;  // The later steps that AddUncommittedStep has reported.
   Digest last_digest_;
   size_t intact_size_bytes_ = 0;  // Of commits.jsonl, when it was read.
   std::optional<double> loss_;

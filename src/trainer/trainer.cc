@@ -1,12 +1,14 @@
 #include "trainer/trainer.h"
 
 #include <algorithm>
+#include <atomic>
+#include <csignal>
 #include <future>
 #include <nlohmann/json.hpp>
 #include <numeric>
 
-#include "fork/directory_switch.h"
 #include "fork/recovery_advice.h"
+#include "store/directory_switch.h"
 #include "store/free_space.h"
 #include "store/state_directories.h"
 #include "store/store.h"
@@ -18,6 +20,31 @@
 namespace farpipe {
 namespace {
 
+std::atomic<bool> is_interrupted = false;
+
+// The first interrupt only sets the flag, and a second one ends the process.
+void CatchFirstInterrupt() {
+  struct sigaction action {};
+  action.sa_handler = [](int /*signal_number*/) { is_interrupted = true; };
+  action.sa_flags = static_cast<int>(SA_RESETHAND | SA_RESTART);
+  sigaction(SIGINT, &action, nullptr);
+}
+
+void CheckResources(const Config& config, const RunInputs& inputs,
+                    const std::filesystem::path& output_directory, int thread_count) {
+  const LocalPipeline pipeline(thread_count, inputs);
+  pipeline.CheckMemorySize();
+  uint64_t state_size_bytes = 0;
+  for (const StageEngine& engine : pipeline.engines()) {
+    state_size_bytes += engine.GetStateSizeBytes();
+  }
+  // CommitStep deletes the expired step before the next one is saved.
+  CheckFreeSpace(GetPosixFileSystem(), output_directory / kTrainerStateDirectoryName,
+                 EstimateCheckpointBytes(
+                     CreateRetentionPolicy(config.runtime, config.definition, config.history),
+                     state_size_bytes, /*transient_step_count=*/1));
+}
+
 // Makes a LocalPipeline's steps durable and reports them.
 class Trainer {
  public:
@@ -25,7 +52,7 @@ class Trainer {
           const std::filesystem::path& output_directory, int thread_count)
       : config_(config),
         dataset_(inputs.dataset),
-        retention_(CreateRetentionPolicy(config.runtime, config.definition)),
+        retention_(CreateRetentionPolicy(config.runtime, config.definition, config.history)),
         state_directory_(output_directory / kTrainerStateDirectoryName),
         output_lock_(std::filesystem::exists(output_directory)
                          ? GetPosixFileSystem().LockDirectory(output_directory)
@@ -35,8 +62,6 @@ class Trainer {
         pipeline_(thread_count, inputs) {}
 
   void Run() {
-    pipeline_.CheckMemorySize();
-    CheckDiskSpace();
     // A new run writes nothing if its initial weights turn out to be invalid.
     const bool is_new = !std::filesystem::exists(state_directory_);
     if (is_new) pipeline_.CreateInitialStates();
@@ -50,20 +75,13 @@ class Trainer {
     }
     RunSteps();
     report_.WriteSummary({{"boundaries", DescribeTraffic()}});
+    if (!retention_.stop_step) return;
+    fmt::print("Stopped after step {}. Run the same command again to resume.\n", committed_step_);
+    std::fflush(stdout);
+    std::raise(SIGINT);
   }
 
  private:
-  void CheckDiskSpace() const {
-    uint64_t state_size_bytes = 0;
-    for (const StageEngine& engine : pipeline_.engines()) {
-      state_size_bytes += engine.GetStateSizeBytes();
-    }
-    // CommitStep deletes the expired step before the next one is saved.
-    CheckFreeSpace(GetPosixFileSystem(), state_directory_,
-                   EstimateCheckpointBytes(retention_, state_size_bytes,
-                                           /*transient_step_count=*/1));
-  }
-
   void OpenStore() {
     CreatePrivateStateDirectory(state_directory_);
     if (!output_lock_) {
@@ -115,9 +133,11 @@ class Trainer {
   // Each step's commit overlaps the computation of the next.
   void RunSteps() {
     std::future<void> commit;
-    while (pipeline_.GetStep() < GetFinalStep()) {
+    if (retention_.commit_every > 1) CatchFirstInterrupt();
+    while (pipeline_.GetStep() < GetFinalStep() && !retention_.stop_step) {
       const CommitRecord record = pipeline_.RunStep();
       if (commit.valid()) commit.get();
+      if (is_interrupted) retention_.stop_step = record.step;
       commit = std::async(std::launch::async, &Trainer::CommitStep, this, record,
                           pipeline_.states(), pipeline_.ComputeMinCompressionRatio());
     }
@@ -137,7 +157,7 @@ class Trainer {
     }
     ReportMetrics(states);
     pending_records_.push_back(record);
-    if (!saves) return;
+    if (!saves) return report_.AddUncommittedStep(record);
     SaveStates(states);
     store_.AppendCommits(pending_records_);
     committed_step_ = record.step;
@@ -190,7 +210,7 @@ class Trainer {
 
   const Config& config_;
   std::shared_ptr<const Dataset> dataset_;
-  const RetentionPolicy retention_;
+  RetentionPolicy retention_;
   std::filesystem::path state_directory_;
   std::unique_ptr<DirectoryLock> output_lock_;  // Excludes `launch` and `worker`.
   RunReport report_;
@@ -204,11 +224,13 @@ class Trainer {
 }  // namespace
 
 void RunTraining(const Config& config, const std::filesystem::path& output_directory,
-                 int thread_count) {
+                 int thread_count, bool is_dry_run) {
   std::vector<Stage> stages(config.definition.GetStageCount());
   std::iota(stages.begin(), stages.end(), Stage(0));
   CheckWeightsFitMemory(config.definition, stages);
   const RunInputs inputs = OpenRunInputs(config, output_directory);
+  CheckResources(config, inputs, output_directory, thread_count);
+  if (is_dry_run) return fmt::print("{}\n{}\n", DescribeRun(config), kDryRunMessage);
   if (!config.history.empty()) {
     const std::filesystem::path state_directory = output_directory / kTrainerStateDirectoryName;
     if (std::filesystem::exists(output_directory / kWorkersDirectoryName)) {

@@ -11,6 +11,6 @@ namespace farpipe {
 // `output_directory`. An error in the configuration, the data, the run's identity or the free space
 // is thrown before anything is written.
 void RunTraining(const Config& config, const std::filesystem::path& output_directory,
-                 int thread_count);
+                 int thread_count, bool is_dry_run = false);
 
 }  // namespace farpipe

@@ -18,7 +18,7 @@ bool AcceptsRun(const RunIdentity& local, const RunIdentity& other) {
   return local.required_settings && std::ranges::any_of(ListRuns(other), [&](const RunRecord& run) {
            const bool has_other_data =
                local.data_digest && run.data_digest && local.data_digest != run.data_digest;
-           return !has_other_data && HasSettings(run.definition, *local.required_settings);
+           return !has_other_data && AcceptsSettings(run, *local.required_settings);
          });
 }
 
@@ -26,8 +26,11 @@ bool AcceptsRun(const RunIdentity& local, const RunIdentity& other) {
 
 bool ShouldAdoptRun(const RunIdentity& local, const RunIdentity& other) {
   if (local.numerics_fingerprint != other.numerics_fingerprint) return false;
-  if (!local.required_settings)
-    return other.history.size() > 1 && ExtendsHistory(other.history, ListRuns(local));
+  if (!local.required_settings) {
+    return other.history.size() > 1 &&
+           (ExtendsHistory(other.history, ListRuns(local)) ||
+            (HasSameRuns(other.history, local.history) && local.replay.Follows(other.replay)));
+  }
   if (other.is_waiting || (local.definition == other.definition && !local.is_waiting)) return false;
   // Two new workers of different releases may accept each other's defaults.
   return AcceptsRun(local, other) &&
@@ -45,6 +48,7 @@ void MergeRunIdentity(RunIdentity& local, const RunIdentity& other, std::string_
                         other.numerics_fingerprint.ToHex(), local.numerics_fingerprint.ToHex());
   }
   if (!local.data_digest) local.data_digest = other.data_digest;
+  local.replay = std::max(local.replay, other.replay);
 }
 
 Task<> ReadProtocolVersion(Connection& connection) {

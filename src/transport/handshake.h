@@ -34,7 +34,8 @@ struct RunIdentity {
   // worker to adopt it.
   std::optional<std::vector<std::string>> required_settings;
   bool is_waiting = false;  // The worker opens no session before it has adopted a peer's run.
-  FARPIPE_FIELDS(definition, numerics_fingerprint, data_digest, history, required_settings,
+  ReplayState replay;
+  FARPIPE_FIELDS(replay, definition, numerics_fingerprint, data_digest, history, required_settings,
                  is_waiting)
 };
 
@@ -57,8 +58,9 @@ enum class HandshakeVerdict : uint8_t {
   kNameHeldByNewerWorker,
 };
 
-// Whether a worker of the run `local` must leave it for `other`: that is a later fork of it, or the
-// worker is new and `other` supplies the settings that its configuration leaves unset.
+// Whether a worker of the run `local` must leave it for `other`: that is a later fork or
+// ReplayState of it, or the worker is new and `other` supplies the settings that its configuration
+// leaves unset.
 bool ShouldAdoptRun(const RunIdentity& local, const RunIdentity& other);
 
 // Throws MismatchError, naming `owner` (of `other`) and the difference, unless the runs are the

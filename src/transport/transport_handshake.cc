@@ -75,7 +75,11 @@ Task<> Transport::ServeConnection(tcp::socket socket) {
       if (accepts_sessions) {
         co_await NegotiateSession(connection, greeting.session_id);
       } else {
-        co_await connection->ReadFrame();  // Closing with unread bytes would reset the connection.
+        // A later fork may end what this worker waits for.
+        const auto hello = co_await connection->ReadMessage<Hello>("hello");
+        if (!options_.run.required_settings && ShouldAdoptRun(options_.run, hello.run)) {
+          listener_.OnAdoptableRun(hello.name, hello.run);
+        }
       }
     } else {
       const QueryHandler handler = std::bind_front(&TransportListener::OnQuery, &listener_);
@@ -170,7 +174,10 @@ Task<WorkerName> Transport::NegotiateSession(ConnectionPtr control, uint64_t ses
   if (hello.name == options_.name && hello.incarnation == options_.incarnation) {
     co_return hello.name;
   }
-  if (!hello.waiting_for.empty()) throw Error("it is waiting for {}", hello.waiting_for);
+  if (!hello.waiting_for.empty() &&
+      (hello.run.history.empty() || !ShouldAdoptRun(options_.run, hello.run))) {
+    throw Error("it is waiting for {}", hello.waiting_for);
+  }
   Peer peer{nullptr, hello.incarnation, Clock::now() - Duration(hello.uptime_us)};
   if (ShouldAdoptRun(options_.run, hello.run)) {
     listener_.OnAdoptableRun(hello.name, hello.run);

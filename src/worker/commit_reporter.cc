@@ -9,6 +9,7 @@
 
 #include "base/cpu_time.h"
 #include "data/dataset.h"
+#include "store/run_files.h"
 #include "store/state_directories.h"
 #include "store/store_reader.h"
 
@@ -72,7 +73,12 @@ void CommitReporter::ReportNewCommits(const Node& node) {
     }
   }
   std::vector<CommitRecord> commits = node.GetCommitsAfter(last_step_);
-  if (commits.empty()) return;
+  if (commits.empty()) {
+    std::vector<CommitRecord> uncommitted = node.GetUncommittedAfter(last_uncommitted_step_);
+    if (uncommitted.empty()) return;
+    last_uncommitted_step_ = uncommitted.back().step;
+    return SubmitReport(node, {}, std::move(uncommitted));
+  }
   for (const CommitRecord& record : commits) {
     if (record.validation_loss) last_validation_ = record;
   }
@@ -127,8 +133,10 @@ void CommitReporter::FillTimes(StatusReport& status) const {
                       kOverdueFactor * step_rate_.GetArrivalSeconds() + kOverdueMarginSeconds;
 }
 
-void CommitReporter::SubmitReport(const Node& node, std::vector<CommitRecord> commits) {
+void CommitReporter::SubmitReport(const Node& node, std::vector<CommitRecord> commits,
+                                  std::vector<CommitRecord> uncommitted) {
   WorkerReport report = totals_;
+  report.uncommitted = std::move(uncommitted);
   report.commits = std::move(commits);
   report.run_index = options_.config.GetRunIndex();
   report.sent_bytes = node.GetSentBytes();
@@ -156,10 +164,18 @@ void CommitReporter::SubmitReport(const Node& node, std::vector<CommitRecord> co
 
 void CommitReporter::WriteCommitFiles(const WorkerReport& report) {
   const bool is_first_report = !run_report_;
+  // Until the store has switched to a fork, the files are the parent's.
+  const RunHistory& history = options_.config.history;
+  if (is_first_report && !history.empty() &&
+      !IsHistoryRecorded(GetPosixFileSystem(), options_.state_directory, history)) {
+    return;
+  }
   RunReport& run_report = OpenRunReport();
   run_report.AddOrthogonalityError(report.max_orthogonality_error);
   for (const StateInfo& state : report.states) run_report.AddStateMetrics(state);
-  if (report.commits.empty() || report.commits.front().step > run_report.GetLastStep() + 1) {
+  const std::vector<CommitRecord>& records =
+      report.commits.empty() ? report.uncommitted : report.commits;
+  if (records.empty() || records.front().step > run_report.GetLastStep() + 1) {
     const StoreReader reader(GetPosixFileSystem(), options_.state_directory);
     for (const CommitRecord& record : reader.ReadCommits(run_report.GetLastStep() + 1)) {
       run_report.AddRecoveredCommit(record);
@@ -173,7 +189,8 @@ void CommitReporter::WriteCommitFiles(const WorkerReport& report) {
       run_report.AddCommit(record);
     }
   }
-  if (!report.commits.empty()) return;
+  for (const CommitRecord& record : report.uncommitted) run_report.AddUncommittedStep(record);
+  if (!report.commits.empty() || !report.uncommitted.empty()) return;
   nlohmann::json summary = {{"sent_bytes", report.sent_bytes},
                             {"event_loop_cpu_seconds", report.event_loop_cpu_seconds},
                             {"max_resident_bytes", report.max_resident_bytes}};

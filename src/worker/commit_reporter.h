@@ -34,7 +34,8 @@ class CommitReporter {
 
  private:
   void UpdateCreep(const Node& node, const std::vector<CommitRecord>& commits);
-  void SubmitReport(const Node& node, std::vector<CommitRecord> commits);
+  void SubmitReport(const Node& node, std::vector<CommitRecord> commits,
+                    std::vector<CommitRecord> uncommitted = {});
   // These run on `thread_`.
   void WriteCommitFiles(const WorkerReport& report);
   RunReport& OpenRunReport();
@@ -44,6 +45,7 @@ class CommitReporter {
   const int64_t train_token_count_;
   WorkerReport totals_;
   Step last_step_;
+  Step last_uncommitted_step_;
   Clock::time_point last_commit_time_;
   StepRate step_rate_;
   CreepDetector loss_creep_detector_;

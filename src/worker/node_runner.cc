@@ -20,7 +20,9 @@ constexpr Duration kDiskHoldDuration = std::chrono::seconds(8);
 NodeRunner::NodeRunner(Dependencies dependencies, NodeOptions node_options)
     : dependencies_(std::move(dependencies)),
       scheduler_(dependencies_.options.thread_count),
-      store_(GetPosixFileSystem(), dependencies_.options.state_directory, node_options.run_id),
+      store_(GetPosixFileSystem(), dependencies_.options.state_directory, node_options.run_id,
+             node_options.history),
+      is_replaying_run_(node_options.replayed_run_index.has_value()),
       event_log_(std::make_unique<EventLogWriter>(
           GetPosixFileSystem(), dependencies_.options.state_directory,
           static_cast<uint64_t>(node_options.settings.event_log_mib) << 20)),
@@ -104,7 +106,8 @@ void NodeRunner::SubmitDisk(std::function<Completion(Store&)> job) {
 
 void NodeRunner::RecordEvent(const Event& event) {
   if (event.kind == EventKind::kWarning) dependencies_.console.PrintWarning(event.detail);
-  event_log_->RecordEvent(event);
+  // The log describes the current run, whose steps may have other microbatches.
+  if (!is_replaying_run_ || event.kind != EventKind::kUpdate) event_log_->RecordEvent(event);
 }
 
 void NodeRunner::RunJob(const JobLabel& label, FunctionRef<Completion()> job,

@@ -37,6 +37,7 @@ class NodeRunner final : private Host {
 
   // For delivering an input. Node::Advance follows, once for all inputs that are ready.
   Node& GetNodeForInput();
+  const Node& node() const { return *node_; }
   const CommitReporter& reporter() const { return reporter_; }
 
   // Runs `job` after the node's pending disk jobs, and delays later ones for a few seconds.
@@ -69,7 +70,8 @@ class NodeRunner final : private Host {
   const Clock::time_point start_time_ = Clock::now();
   JobScheduler scheduler_;
   int64_t urgent_job_count_ = 0;
-  Store store_;  // Used by `disk_thread_` only.
+  Store store_;                  // Used by `disk_thread_` only.
+  const bool is_replaying_run_;  // See NodeOptions::replayed_run_index.
   JobThread compute_thread_{"compute"};
   JobThread disk_thread_{"disk"};
   std::unique_ptr<EventLogWriter> event_log_;

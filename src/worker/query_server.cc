@@ -1,6 +1,8 @@
 #include "worker/query_server.h"
 
 #include "data/tokenizer_record.h"
+
+#include "fork/stored_mixtures.h"
 #include "store/run_files.h"
 
 namespace farpipe {
@@ -79,9 +81,10 @@ void QueryServer::HandleQuery(TokenizerQuery /*query*/, const QueryResponder& re
 }
 
 void QueryServer::HandleQuery(ForkInventoryQuery query, const QueryResponder& respond) {
-  const auto read_disk = [this] {
-    return SharedBytes(
-        Serialize(ForkInventory{ReadRunHistory(reader_.GetDirectory()), ReadInventory(reader_)}));
+  const auto read_disk = [this, forks = callbacks_.get_history()] {
+    RunHistory history = forks.empty() ? ReadRunHistory(reader_.GetDirectory()) : forks;
+    AddRecordedMixtures(reader_.GetDirectory(), history);
+    return SharedBytes(Serialize(ForkInventory{history, ReadInventory(reader_), callbacks_.name}));
   };
   if (!query.holds_checkpoints) return SubmitDiskJob(read_disk, respond);
   callbacks_.hold_disk(CreateDiskJob(read_disk, respond));
@@ -94,6 +97,12 @@ void QueryServer::HandleQuery(const ForkQuery& query, const QueryResponder& resp
   } catch (const Error& error) {
     respond({error.what(), {}});
   }
+}
+
+void QueryServer::HandleQuery(const ForkCheckQuery& query, const QueryResponder& respond) {
+  SubmitDiskJob([check = callbacks_.create_fork_check(
+                     query.history)] { return SharedBytes(Serialize(check())); },
+                respond);
 }
 
 std::function<void()> QueryServer::CreateDiskJob(std::function<SharedBytes()> read_disk,

@@ -20,6 +20,10 @@ class QueryServer {
     // Runs a job in the order of the node's own writes, and delays the later ones.
     std::function<void(std::function<void()>)> hold_disk;
     std::function<void(const RunHistory&)> start_fork;  // Throws Error.
+    // Returns a function for another thread.
+    std::function<std::function<ForkCheck()>(const RunHistory&)> create_fork_check;
+    std::function<RunHistory()> get_history;  // Empty unless the run is a fork.
+    WorkerName name;
   };
 
   QueryServer(asio::io_context& io_context, const std::filesystem::path& state_directory,
@@ -36,6 +40,7 @@ class QueryServer {
   void HandleQuery(TokenizerQuery query, const QueryResponder& respond);
   void HandleQuery(ForkInventoryQuery query, const QueryResponder& respond);
   void HandleQuery(const ForkQuery& query, const QueryResponder& respond) const;
+  void HandleQuery(const ForkCheckQuery& query, const QueryResponder& respond);
   // Returns a job for another thread that responds with the result or the error of `read_disk`.
   std::function<void()> CreateDiskJob(std::function<SharedBytes()> read_disk,
                                       QueryResponder respond);

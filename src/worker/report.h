@@ -22,10 +22,11 @@ struct JobTotals {
 };
 
 // What `farpipe worker --report-fd N` writes to descriptor N, as consecutive EncodeReport results:
-// one report whenever the node learns of new commits, and one before the worker exits. Counters are
+// one report whenever the node learns of new steps, and one before the worker exits. Counters are
 // totals since the process started.
 struct WorkerReport {
-  std::vector<CommitRecord> commits;  // Node::GetCommitsAfter the last reported step.
+  std::vector<CommitRecord> commits;      // Node::GetCommitsAfter the last reported step.
+  std::vector<CommitRecord> uncommitted;  // The same for Node::GetUncommittedAfter.
   TrafficCounters sent_bytes;
   std::map<Stage, StageCounters> stage_counters;
   std::map<Stage, std::map<std::string, JobTotals>> jobs;  // By JobLabel::stage and name.
@@ -34,8 +35,8 @@ struct WorkerReport {
   double event_loop_cpu_seconds = 0;   // The protocol, TLS and TCP.
   uint64_t max_resident_bytes = 0;
   int run_index = 0;  // In the RunHistory. A worker restarts in a fork, with the same descriptor.
-  FARPIPE_FIELDS(run_index, commits, sent_bytes, stage_counters, jobs, max_orthogonality_error,
-                 states, event_loop_cpu_seconds, max_resident_bytes)
+  FARPIPE_FIELDS(run_index, commits, uncommitted, sent_bytes, stage_counters, jobs,
+                 max_orthogonality_error, states, event_loop_cpu_seconds, max_resident_bytes)
 };
 
 // The size of the report's encoding in 8 bytes, and then that encoding.

@@ -1,16 +1,18 @@
 #include "worker/startup_state.h"
 
 #include <random>
-#include <thread>
 
 #include "base/memory_size.h"
-#include "fork/directory_switch.h"
 #include "model/fingerprint.h"
 #include "protocol/context.h"
+#include "stage/run_inputs.h"
 #include "stage/stage_engine.h"
+#include "store/directory_switch.h"
 #include "store/free_space.h"
+#include "store/run_files.h"
 #include "trainer/model_size.h"
 #include "worker/memory_check.h"
+#include "worker/run_switch.h"
 #include "worker/state_directory.h"
 
 namespace farpipe {
@@ -37,24 +39,51 @@ RunIdentity CreateRunIdentity(const WorkerOptions& options, bool is_waiting) {
   return run;
 }
 
-// The switch needs a little space, so a full disk is waited for, as at any restart.
-void SwitchStateDirectory(const std::filesystem::path& directory, const RunHistory& history) {
+// The store repeats a switch that fails, as it does every write.
+void SwitchStateDirectory(const std::filesystem::path& directory, const RunHistory& history) try {
   if (history.empty()) return;
   const auto lock = GetPosixFileSystem().LockDirectory(directory);
-  for (bool has_warned = false;; has_warned = true) {
-    try {
-      return SwitchToFork(directory, DirectoryKind::kState, history);
-    } catch (const Error& error) {
-      if (!has_warned) fmt::print(stderr, "farpipe: warning: {}; retrying\n", error.what());
-      std::this_thread::sleep_for(std::chrono::seconds(1));
-    }
+  SwitchToFork(directory, DirectoryKind::kState, history);
+} catch (const DirectoryInUseError&) {
+  throw;
+} catch (const Error& error) {
+  fmt::print(stderr, "farpipe: warning: {}; retrying\n", error.what());
+}
+
+// Sets `options.config`, and the members of the result that say which run the worker is in.
+StartupState SelectStartupRun(WorkerOptions& options, bool& is_new_fork) {
+  const AdoptedRun adopted = TakeAdoptedRun();
+  RunHistory history = ReadRunHistory(options.state_directory);
+  if (adopted.history.size() > history.size()) history = adopted.history;
+  WorkerRun run = SelectWorkerRun(options.config, history, options.state_directory, options.stage,
+                                  options.fork_step);
+  if (run.wait && run.wait->has_deadline && options.join_addresses.empty()) {
+    throw Error("{}", run.wait->reason);
   }
+  options.config = std::move(run.config);
+  is_new_fork = run.is_new_fork;
+  StartupState state{.wait = run.wait, .computed_config = options.config};
+  ReplayState& replay = state.transport.run.replay;
+  if (HasSameRuns(adopted.history, options.config.history)) replay = adopted.replay;
+  if (replay.run_index)
+    state.computed_config = CreateReplayConfig(options.config, *replay.run_index);
+  return state;
 }
 
 uint64_t EstimateRequiredBytes(const Config& config, uint64_t state_size_bytes) {
-  return EstimateCheckpointBytes(CreateRetentionPolicy(config.runtime, config.definition),
-                                 state_size_bytes, kMaxTransientStepCount) +
+  return EstimateCheckpointBytes(
+             CreateRetentionPolicy(config.runtime, config.definition, config.history),
+             state_size_bytes, kMaxTransientStepCount) +
          (static_cast<uint64_t>(config.runtime.event_log_mib) << 20);
+}
+
+std::vector<uint64_t> ListStateSizes(const Config& config) {
+  const auto definition = std::make_shared<const RunDefinition>(config.definition);
+  std::vector<uint64_t> sizes_bytes;
+  for (Stage stage; stage < Stage(definition->GetStageCount()); ++stage) {
+    sizes_bytes.push_back(StageEngine(definition, Digest(), stage, nullptr).GetStateSizeBytes());
+  }
+  return sizes_bytes;
 }
 
 // CheckStateDirectoryCapacity covers the worker's first stage and kMaxCopyStageCount others.
@@ -76,33 +105,63 @@ int CountStorableStages(const WorkerOptions& options,
 
 }  // namespace
 
-StartupState LoadStartupState(WorkerOptions& options) {
-  CheckIsNotOutputDirectory(options.state_directory);
-  WorkerRun run = SelectWorkerRun(options.config, options.state_directory,
-                                  Stage(std::max(options.stage, 0)), options.fork_step);
-  options.config = std::move(run.config);
-  if (run.wait && run.wait->has_deadline && options.join_addresses.empty()) {
-    throw Error("{}", run.wait->reason);
-  }
-  ValidateWorkerOptions(options);
+NodeOptions CreateNodeOptions(const WorkerOptions& options) {
   const Config& config = options.config;
   std::random_device device;
-  StartupState state{.wait = run.wait};
-  state.node = {.name = options.name,
-                .stage = Stage(std::max(options.stage, 0)),
-                .has_home_stage = options.stage != kNoHomeStage,
-                .site = options.site,
-                .links = config.cluster.links,
-                .join_addresses = options.join_addresses,
-                .incarnation = std::uniform_int_distribution<uint64_t>()(device),
-                .definition = std::make_shared<RunDefinition>(config.definition),
-                .settings = config.runtime};
+  return {.name = options.name,
+          .stage = Stage(std::max(options.stage, 0)),
+          .has_home_stage = options.stage != kNoHomeStage,
+          .site = options.site,
+          .links = config.cluster.links,
+          .join_addresses = options.join_addresses,
+          .incarnation = std::uniform_int_distribution<uint64_t>()(device),
+          .definition = std::make_shared<RunDefinition>(config.definition),
+          .history = config.history,
+          .settings = config.runtime};
+}
+
+std::vector<std::string> SetResourceLimits(const WorkerOptions& options, NodeOptions& node) {
+  const Config& config = options.config;
+  CheckWeightsFitMemory(*node.definition, {node.stage});
+  std::vector<WorkerMemory> memories;
+  std::vector<std::string> warnings;
+  for (Stage stage; stage < Stage(config.definition.GetStageCount()); ++stage) {
+    const StageEngine engine(node.definition, Digest(), stage, /*dataset=*/nullptr);
+    memories.push_back(EstimateWorkerMemory(engine, config.runtime, options.thread_count));
+    if (node.has_home_stage && stage != node.stage) continue;
+    if (auto warning = CheckWorkerMemory(memories.back(), stage, GetMemorySizeBytes())) {
+      warnings = {*warning};
+    }
+  }
+  node.max_stage_count = CountStorableStages(options, ListStateSizes(config));
+  SetMemoryLimits(memories,
+                  options.memory_mib > 0 ? options.memory_mib << 20 : GetMemorySizeBytes(), node);
+  return warnings;
+}
+
+void CheckWorkerDisk(const WorkerOptions& options) {
+  const uint64_t state_size_bytes =
+      SumOwnAndCopiedStateBytes(ListStateSizes(options.config), Stage(std::max(options.stage, 0)));
+  CheckStateDirectoryCapacity(options.state_directory,
+                              EstimateRequiredBytes(options.config, state_size_bytes));
+}
+
+StartupState LoadStartupState(WorkerOptions& options, bool is_dry_run) {
+  CheckIsNotOutputDirectory(options.state_directory);
+  bool is_new_fork = false;
+  StartupState state = SelectStartupRun(options, is_new_fork);
+  const ReplayState replay = state.transport.run.replay;
+  ValidateWorkerOptions(options);
+  const Config& config = options.config;
+  state.node = CreateNodeOptions(options);
+  state.node.definition = std::make_shared<RunDefinition>(state.computed_config.definition);
+  state.node.replayed_run_index = replay.run_index;
   state.transport = {
       .name = options.name,
       .incarnation = state.node.incarnation,
       .listen_address = options.listen_address,
       .secret = ReadSecretFile(options.secret_file),
-      .run = CreateRunIdentity(options, run.wait.has_value()),
+      .run = CreateRunIdentity(options, state.wait.has_value()),
       .peer_timeout = std::chrono::milliseconds(config.runtime.peer_timeout_ms),
       .socket_buffer_bytes = config.runtime.socket_buffer_bytes,
       .proxy_address = options.proxy_address,
@@ -111,29 +170,20 @@ StartupState LoadStartupState(WorkerOptions& options) {
     state.warnings.push_back(fmt::format(
         "the secret has fewer than {} characters and can be guessed", kMinSafeSecretBytes));
   }
-  CheckWeightsFitMemory(config.definition, {state.node.stage});
-  std::vector<WorkerMemory> memories;
-  std::vector<uint64_t> state_sizes_bytes;
-  std::optional<std::string> memory_warning;
-  for (Stage stage; stage < Stage(config.definition.GetStageCount()); ++stage) {
-    const StageEngine engine(state.node.definition, Digest(), stage, /*dataset=*/nullptr);
-    memories.push_back(EstimateWorkerMemory(engine, config.runtime, options.thread_count));
-    state_sizes_bytes.push_back(engine.GetStateSizeBytes());
-    if (state.node.has_home_stage && stage != state.node.stage) continue;
-    if (auto warning = CheckWorkerMemory(memories.back(), stage, GetMemorySizeBytes()))
-      memory_warning = warning;
+  state.transport.run.replay = replay;
+  try {
+    std::ranges::copy(SetResourceLimits(options, state.node), std::back_inserter(state.warnings));
+  } catch (const Error& error) {
+    // A worker that exited could not follow the fork that undoes this one.
+    if (config.history.empty() || is_new_fork) throw;
+    state.fork_error = error.what();
   }
-  if (memory_warning) state.warnings.push_back(*memory_warning);
-  state.node.max_stage_count = CountStorableStages(options, state_sizes_bytes);
-  SetMemoryLimits(memories,
-                  options.memory_mib > 0 ? options.memory_mib << 20 : GetMemorySizeBytes(),
-                  state.node);
-  const uint64_t required_bytes =
-      EstimateRequiredBytes(config, SumOwnAndCopiedStateBytes(state_sizes_bytes, state.node.stage));
-  SwitchStateDirectory(options.state_directory, config.history);
+  if (is_new_fork) CheckWorkerDisk(options);
+  if (is_new_fork && options.stage == 0) OpenRunInputs(config, options.state_directory);
+  if (!is_dry_run) SwitchStateDirectory(options.state_directory, config.history);
   state.is_restart = InspectStateDirectory(options.state_directory, state.transport.run);
   try {
-    CheckStateDirectoryCapacity(options.state_directory, required_bytes);
+    CheckWorkerDisk(options);
   } catch (const Error& error) {
     if (!state.is_restart) throw;
     state.warnings.emplace_back(error.what());  // The node retries failed writes, and reports them.

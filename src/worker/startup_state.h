@@ -19,11 +19,21 @@ struct StartupState {
   bool is_restart = false;
   std::vector<std::string> warnings;
   std::optional<RunWait> wait;
+  // That of the run whose steps the worker computes; see ReplayState.
+  Config computed_config;
+  // Why the worker cannot run the fork that it is in. It then waits for a later one.
+  std::string fork_error;
 };
 
 // Completes `options.config` for the run in the state directory, and checks the options, the
 // secret, the memory and that directory. Writes nothing, except to switch it to a fork. Throws
 // Error.
-StartupState LoadStartupState(WorkerOptions& options);
+StartupState LoadStartupState(WorkerOptions& options, bool is_dry_run = false);
+
+// Parts of the above, for a complete `options.config`.
+NodeOptions CreateNodeOptions(const WorkerOptions& options);
+// Returns warnings. Throws Error if the memory does not suffice.
+std::vector<std::string> SetResourceLimits(const WorkerOptions& options, NodeOptions& node);
+void CheckWorkerDisk(const WorkerOptions& options);
 
 }  // namespace farpipe

@@ -38,13 +38,14 @@ bool InspectStateDirectory(const fs::path& directory, RunIdentity& run) {
   FileSystem& file_system = GetPosixFileSystem();
   // Released at once; the store takes the lock for good.
   if (fs::exists(directory)) file_system.LockDirectory(directory);
+  if (!run.history.empty()) return true;
   if (const std::optional<RunRecord> stored = ReadIdentity(directory)) {
     MergeRunIdentity(
         run, {stored->definition, run.numerics_fingerprint, stored->data_digest, run.history},
         "the state directory " + directory.string());
     run.required_settings.reset();
   }
-  return fs::exists(directory / kIdentityName) || fs::exists(directory / kForksName);
+  return fs::exists(directory / kIdentityName);
 }
 
 void CheckStateDirectoryCapacity(const fs::path& directory, uint64_t required_bytes) {
@@ -61,7 +62,9 @@ void PrepareStateDirectory(const fs::path& directory, const RunIdentity& run,
                            const std::string& local_address) {
   CreatePrivateStateDirectory(directory);
   WriteContactFiles(directory, local_address);
-  if (!ReadIdentity(directory)) WriteIdentity(directory, {{}, run.definition, run.data_digest});
+  // The history of a fork includes its identity.
+  if (run.history.empty() && !ReadIdentity(directory))
+    WriteIdentity(directory, {{}, run.definition, run.data_digest});
 }
 
 void RecordAdoptedRun(const fs::path& directory, const RunIdentity& run) {

@@ -4,17 +4,19 @@
 #include <future>
 #include <random>
 
-#include "base/command_line.h"
 #include "base/descriptor_limit.h"
 #include "fork/recovery_advice.h"
 #include "model/fingerprint.h"
 #include "monitor/monitor.h"
 #include "stage/run_inputs.h"
+#include "store/retention_files.h"
 #include "trainer/run_progress.h"
 #include "transport/address.h"
 #include "worker/admission.h"
+#include "worker/fork_check.h"
 #include "worker/node_runner.h"
 #include "worker/query_server.h"
+#include "worker/run_switch.h"
 #include "worker/startup_state.h"
 #include "worker/state_directory.h"
 
@@ -27,6 +29,8 @@ constexpr std::chrono::milliseconds kJoinPollInterval{10};
 // How long an exiting worker waits for its peers, and again for its files.
 constexpr std::chrono::seconds kExitTimeout{2};
 constexpr std::chrono::seconds kStartupRetryInterval{1};
+constexpr std::chrono::milliseconds kWatchInterval{250};
+constexpr std::chrono::seconds kReplayRetryInterval{10};
 // How long a worker whose command contradicts its directory looks for a peer that explains it.
 constexpr std::chrono::seconds kRunWaitTimeout{5};
 
@@ -64,18 +68,25 @@ class Worker final : private TransportListener {
   // Calls `attempt` until it succeeds; at a first start, only once. `resource` is for the status.
   Task<> WaitForResource(std::string resource, Task<> (Worker::*attempt)());
   void SetWaitingFor(std::string waiting_for);
+  // Runs `job` on the startup thread, and returns its result or throws its exception.
+  template <typename Result>
+  Task<Result> RunInBackground(std::function<Result()> job);
+  Task<> CheckFork();
   Task<> OpenListeners();
   Task<> OpenData();
   Task<> JoinRun();
   void StartNodeIfAdmitted();
+  // Each runs for as long as the node does.
+  Task<> WatchPins();
+  Task<> WatchRequiredRun();
   // Null before the worker has joined a run and once it is exiting.
   Node* GetNodeForInput();
   StatusReport GetStatus(bool polls_leaders);
   void RequestStop();
   void HoldDisk(std::function<void()> job);
   void StartFork(const RunHistory& history);
-  // The node's threads cannot be stopped, so the process restarts. Throws Error.
-  void RestartInRun(const RunIdentity& run, const std::string& message);
+  // The node's threads cannot be stopped, so the process restarts.
+  void RestartInRun(AdoptedRun run, const std::string& message);
   void BeginExit(const NodeOutcome& outcome);
   Task<> CloseSessions();
   [[noreturn]] void ExitProcess();
@@ -84,7 +95,9 @@ class Worker final : private TransportListener {
   NodeOptions node_options_;
   const bool is_restart_;
   const std::optional<RunWait> run_wait_;
-  bool is_switching_run_ = false;
+  const Config computed_config_;
+  const std::string fork_error_;
+  std::optional<AdoptedRun> next_run_;
   std::string waiting_for_;  // Empty once the listeners and the data are open.
   bool is_listening_ = false;
   asio::io_context io_context_{1};
@@ -106,6 +119,8 @@ Worker::Worker(const WorkerOptions& options, StartupState state)
       node_options_(std::move(state.node)),
       is_restart_(state.is_restart),
       run_wait_(state.wait),
+      computed_config_(state.computed_config),
+      fork_error_(state.fork_error),
       transport_(io_context_, CreateInitialTransportOptions(state.transport), *this),
       admission_(options.join_addresses,
                  state.is_restart || options.config.definition.GetStageCount() == 1,
@@ -113,7 +128,11 @@ Worker::Worker(const WorkerOptions& options, StartupState state)
       query_server_(
           io_context_, options.state_directory,
           {std::bind_front(&Worker::GetStatus, this), [this] { RequestStop(); },
-           std::bind_front(&Worker::HoldDisk, this), std::bind_front(&Worker::StartFork, this)}) {
+           std::bind_front(&Worker::HoldDisk, this), std::bind_front(&Worker::StartFork, this),
+           [this](const RunHistory& history) {
+             return std::bind_front(farpipe::CheckFork, options_, history);
+           },
+           [this] { return options_.config.history; }, options.name}) {
   for (const std::string& warning : state.warnings) console_.PrintWarning(warning);
 }
 
@@ -174,10 +193,14 @@ void Worker::OnClientRefused(const std::string& host, const std::string& reason)
 void Worker::OnAdoptableRun(const WorkerName& peer, const RunIdentity& run) {
   if (outcome_ || !run.data_digest) return;
   try {
-    RestartInRun(run, fmt::format("Switching to the run of worker {}.", peer));
+    if (!HasSameRuns(run.history, options_.config.history) || run.history.empty()) {
+      RecordAdoptedRun(options_.state_directory, run);
+    }
   } catch (const Error& error) {
     console_.PrintWarning(error.what());
+    if (run.history.empty()) return;
   }
+  RestartInRun({run.history, run.replay}, fmt::format("Switching to the run of worker {}.", peer));
 }
 
 void Worker::OnNameTaken(const std::string& reason) {
@@ -192,11 +215,13 @@ Task<> Worker::Start() {
   co_await WaitForResource("its address", &Worker::OpenListeners);
   if (run_wait_)
     console_.PrintLine("Asking the other workers for the run, because " + run_wait_->reason);
+  if (!run_wait_) co_await WaitForResource("a fork that it can run", &Worker::CheckFork);
   if (!run_wait_) co_await WaitForResource("its data", &Worker::OpenData);
   if (outcome_) co_return;
   RunIdentity run = transport_.GetRunIdentity();
   // The data of a worker with another home stage has no say in the run's identity.
-  if (node_options_.dataset != nullptr && options_.stage <= 0 && !run_wait_) {
+  if (node_options_.dataset != nullptr && options_.stage <= 0 && run.history.empty() &&
+      !run_wait_) {
     run.data_digest = node_options_.dataset->digest();
     MergeRunIdentity(run, transport_.GetRunIdentity(),
                      "the state directory " + options_.state_directory.string());
@@ -231,6 +256,11 @@ Task<> Worker::WaitForResource(std::string resource, Task<> (Worker::*attempt)()
             // `farpipe status DIR` does not find this worker until its disk works.
           }
         });
+    // Another worker may have a later fork.
+    if (is_listening_ && !options_.config.history.empty()) {
+      if (const auto address = admission_.SelectAddress(GetMonotonicTime()))
+        transport_.Connect(*address);
+    }
     co_await SleepFor(kStartupRetryInterval);
   }
 }
@@ -238,6 +268,22 @@ Task<> Worker::WaitForResource(std::string resource, Task<> (Worker::*attempt)()
 void Worker::SetWaitingFor(std::string waiting_for) {
   transport_.RefuseSessions(waiting_for);
   waiting_for_ = std::move(waiting_for);
+}
+
+template <typename Result>
+Task<Result> Worker::RunInBackground(std::function<Result()> job) {
+  const auto task = std::make_shared<std::packaged_task<Result()>>(std::move(job));
+  std::future<Result> result = task->get_future();
+  startup_thread_.Submit([task] { (*task)(); });
+  while (result.wait_for(std::chrono::seconds(0)) != std::future_status::ready) {
+    co_await SleepFor(kJoinPollInterval);
+  }
+  co_return result.get();
+}
+
+Task<> Worker::CheckFork() {
+  if (!fork_error_.empty()) throw Error("{}; `farpipe fork` can undo the fork", fork_error_);
+  co_return;
 }
 
 Task<> Worker::OpenListeners() {
@@ -259,15 +305,10 @@ Task<> Worker::OpenListeners() {
 // Stage 0 needs the data. It lets any other worker host stage 0.
 Task<> Worker::OpenData() {
   if (options_.stage > 0 && options_.config.runtime.rebalance_delay_ms == 0) co_return;
-  const auto task = std::make_shared<std::packaged_task<RunInputs()>>(
-      std::bind_front(OpenRunInputs, std::cref(options_.config), options_.state_directory));
-  std::future<RunInputs> inputs = task->get_future();
-  startup_thread_.Submit([task] { (*task)(); });
-  while (inputs.wait_for(std::chrono::seconds(0)) != std::future_status::ready) {
-    co_await SleepFor(kJoinPollInterval);
-  }
+  const std::function<RunInputs()> open_inputs =
+      std::bind_front(OpenRunInputs, std::cref(computed_config_), options_.state_directory);
   try {
-    node_options_.dataset = inputs.get().dataset;
+    node_options_.dataset = (co_await RunInBackground(open_inputs)).dataset;
   } catch (const Error&) {
     // Without a home stage, the worker that starts a run needs it.
     if (options_.stage == 0 || (options_.stage < 0 && options_.join_addresses.empty())) throw;
@@ -293,7 +334,9 @@ void Worker::StartNodeIfAdmitted() {
   const std::optional<Digest>& data_digest = transport_.GetRunIdentity().data_digest;
   if (runner_ || outcome_ || !data_digest || run_wait_) return;
   if (transport_.GetSessionCount() == 0 && !admission_.MayStartWithoutSession()) return;
-  if (node_options_.dataset && node_options_.dataset->digest() != *data_digest) {
+  // OpenRunInputs has checked the data of a fork.
+  if (node_options_.dataset && options_.config.history.empty() &&
+      node_options_.dataset->digest() != *data_digest) {
     console_.PrintWarning("this worker's data differs from the run's, so it cannot host stage 0");
     node_options_.dataset = nullptr;
   }
@@ -307,6 +350,58 @@ void Worker::StartNodeIfAdmitted() {
       NodeRunner::Dependencies{options_, io_context_, transport_, console_, trace_.get(),
                                [this](const NodeOutcome& outcome) { BeginExit(outcome); }},
       node_options_);
+  SpawnTask(io_context_.get_executor(), WatchPins());
+  if (!history.empty()) SpawnTask(io_context_.get_executor(), WatchRequiredRun());
+}
+
+Task<> Worker::WatchPins() {
+  const std::function<PinSet()> read_pins = [this] {
+    try {
+      return RetentionFiles(GetPosixFileSystem(), options_.state_directory).ReadPins();
+    } catch (const Error&) {
+      return PinSet();  // The node reports a failed disk.
+    }
+  };
+  PinSet known;
+  while (!outcome_) {
+    const PinSet pins = co_await RunInBackground(read_pins);
+    if (std::exchange(known, pins) != pins && !outcome_) GetNodeForInput()->ReloadPins();
+    co_await SleepFor(kWatchInterval);
+  }
+}
+
+// All workers follow this one, so it first makes sure that stage 0 can run.
+Task<> Worker::WatchRequiredRun() {
+  for (; !outcome_; co_await SleepFor(kWatchInterval)) {
+    const std::optional<int> run_index = runner_->node().FindRequiredRun();
+    if (!run_index) continue;
+    const RunHistory& history = options_.config.history;
+    const ReplayState replay = transport_.GetRunIdentity().replay.Select(history, *run_index);
+    const std::function<std::string()> find_error = [this, replay] {
+      try {
+        if (replay.run_index) {
+          OpenRunInputs(CreateReplayConfig(options_.config, *replay.run_index),
+                        options_.state_directory);
+        }
+        return std::string();
+      } catch (const Error& error) {
+        return std::string(error.what());
+      }
+    };
+    const std::string error = co_await RunInBackground(find_error);
+    if (error.empty()) {
+      RestartInRun({history, replay},
+                   fmt::format("{} run {}.",
+                               replay.run_index ? "A fork's origin is unreachable; replaying"
+                                                : "The replay continues in",
+                               history.at(*run_index).run_id.ToHex()));
+    } else {
+      console_.PrintWarning(
+          "a fork's origin is unreachable, and replaying it needs the earlier run's data: " +
+          error);
+      co_await SleepFor(kReplayRetryInterval);
+    }
+  }
 }
 
 Node* Worker::GetNodeForInput() {
@@ -344,7 +439,8 @@ void Worker::HoldDisk(std::function<void()> job) {
 }
 
 void Worker::StartFork(const RunHistory& history) {
-  if (is_switching_run_) return;  // A peer was faster than the client.
+  if (next_run_ && HasSameRuns(next_run_->history, history))
+    return;  // A peer was faster than the client.
   if (outcome_) throw Error("worker {} is exiting", options_.name);
   ValidateHistory(history);
   const RunIdentity& current = transport_.GetRunIdentity();
@@ -356,12 +452,13 @@ void Worker::StartFork(const RunHistory& history) {
   const RunRecord& fork = history.back();
   const RunIdentity run{fork.definition, current.numerics_fingerprint, fork.data_digest, history};
   if (!ShouldAdoptRun(current, run)) throw Error("worker {} has another run", options_.name);
-  RestartInRun(run, "Switching to a fork.");
+  RecordAdoptedRun(options_.state_directory, run);
+  RestartInRun({history}, "Switching to a fork.");
 }
 
-void Worker::RestartInRun(const RunIdentity& run, const std::string& message) {
-  RecordAdoptedRun(options_.state_directory, run);
-  is_switching_run_ = true;
+void Worker::RestartInRun(AdoptedRun run, const std::string& message) {
+  if (outcome_) return;
+  next_run_ = std::move(run);
   BeginExit({NodeOutcome::Kind::kStopped, message});
 }
 
@@ -382,16 +479,16 @@ Task<> Worker::CloseSessions() {
 }
 
 void Worker::ExitProcess() {
-  if (is_switching_run_) {
+  if (next_run_) {
     if (trace_) trace_->Flush(Clock::now() + kExitTimeout);
     console_.PrintLine(outcome_->message);
     console_.Flush(Clock::now() + kExitTimeout);
     // Peers know the port, even if the system chose it.
-    std::vector<std::string> arguments = ReadCommandLine();
+    std::vector<std::string> arguments;
     const std::string host = ParseAddress(options_.listen_address).host;
     if (is_listening_)
       arguments.push_back("--listen=" + FormatAddress({host, transport_.GetListenPort()}));
-    RestartProcess(std::move(arguments), {options_.report_descriptor, options_.fault_descriptor});
+    RestartWorker(options_, arguments, *next_run_);
   }
   if (runner_) runner_->FlushOutput(Clock::now() + kExitTimeout);
   if (trace_) trace_->Flush(Clock::now() + kExitTimeout);
@@ -418,6 +515,19 @@ void Worker::ExitProcess() {
 }
 
 }  // namespace
+
+void CheckWorker(WorkerOptions options) {
+  const StartupState state = LoadStartupState(options, /*is_dry_run=*/true);
+  if (!state.fork_error.empty()) throw Error("{}", state.fork_error);
+  for (const std::string& warning : state.warnings)
+    fmt::print(stderr, "farpipe: warning: {}\n", warning);
+  if (state.wait) {
+    return fmt::print("This worker would ask the others for the run, because {}.\n",
+                      state.wait->reason);
+  }
+  if (options.stage == 0) OpenRunInputs(options.config, options.state_directory);
+  fmt::print("{}\n{}\n", DescribeRun(options.config), kDryRunMessage);
+}
 
 void RunWorker(WorkerOptions options) {
   SelectVerifiedIsa();

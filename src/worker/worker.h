@@ -9,4 +9,7 @@ namespace farpipe {
 // directory are unusable.
 [[noreturn]] void RunWorker(WorkerOptions options);
 
+// Makes the checks of a start and describes the run, but changes nothing. Throws Error.
+void CheckWorker(WorkerOptions options);
+
 }  // namespace farpipe

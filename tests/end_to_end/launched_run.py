@@ -156,11 +156,11 @@ class LaunchedRun:
                    {"faults": faults, "spare_workers": spare_workers})
         self.fault_arguments = ["--faults", self.directory / "faults.toml"] if faults else []
 
-    def start_process(self, arguments, log_path, environment=None):
+    def start_process(self, arguments, log_path, environment=None, **options):
         with open(log_path, "a") as log:
             self.processes.append(subprocess.Popen(
                 [BINARY, *map(str, arguments)], stdout=log, stderr=log, start_new_session=True,
-                env={**os.environ, **(environment or {})}))
+                env={**os.environ, **(environment or {})}, **options))
         return self.processes[-1]
 
     def start_launch(self, *arguments):

@@ -9,39 +9,13 @@ import signal
 import subprocess
 
 import pytest
+from fork_helpers import (ALL_SNAPSHOTS, evaluate, format_overrides, list_losses, read_commits,
+                          train, train_commits)
 from launched_run import (ENDLESS_RUN, FIXED_STAGES, RVQ_SETTINGS, TIMEOUT_SECONDS, check_success,
-                          create_workers, generate_tokens, read_json_lines, read_tree, remove_times,
+                          create_workers, generate_tokens, read_tree, remove_times,
                           run_farpipe, wait_until, write_shard)
 
-ALL_SNAPSHOTS = {"checkpoint.keep_snapshots": 1000}
 CONSTANT_RATE = {"optimizer.decay_fraction": 0}
-
-
-def format_overrides(settings):
-    return [f"--set={name}={json.dumps(value)}" for name, value in (settings or {}).items()]
-
-
-def train(run, name="train", fork_step=None, settings=None):
-    return run_farpipe("train", run.config_path, "--output", run.directory / name, "--threads", 1,
-                       *(["--fork-at", fork_step] if fork_step else []),
-                       *format_overrides(settings))
-
-
-def read_commits(directory):
-    return remove_times(read_json_lines(directory / "commits.jsonl"))
-
-
-def train_commits(run, name="train", fork_step=None, settings=None):
-    check_success(train(run, name, fork_step, settings))
-    return read_commits(run.directory / name)
-
-
-def list_losses(commits):
-    return [(commit["loss"], commit.get("validation_loss")) for commit in commits]
-
-
-def evaluate(*arguments):
-    return json.loads(check_success(run_farpipe("evaluate", *arguments)).stdout)
 
 
 def run_recovery_command(output):
@@ -147,6 +121,7 @@ def test_changing_the_ratio_keeps_the_loss_within_one_percent(run, is_standard, 
     (31, {}, "the last commit is step 30"),
     (10, {"model.intermediate_size": 48}, "cannot change the model.*intermediate_size = 48"),
     (10, {"compression.anchor_rank": 4}, "anchor tables"),
+    (10, {"compression.axis_aligned": True}, "anchor tables"),
     (10, {"training.steps": 9}, r"training.steps \(9\) must be at least"),
     (10, {"training.skip_batches": [8, 12]}, "must start after the step of the fork"),
 ])
@@ -179,11 +154,12 @@ def test_a_divergence_gives_the_command_that_recovers(run, command):
     output = run.directory / "run's output"
     arguments = [command, run.config_path, "--output", output, "--threads", 1]
     check_success(run_farpipe(*arguments))
-    expected = list_losses(read_commits(output))
+    train_commits(run)
+    expected = train_commits(run, "train", 5, {"optimizer.learning_rate": 0.01})
     result = run_farpipe(*arguments, "--fork-at", 10, "--set", "optimizer.learning_rate=1e20")
     assert result.returncode == 1 and "non-finite" in result.stderr
     run_recovery_command(result.stderr)
-    assert list_losses(read_commits(output)) == expected
+    assert read_commits(output) == expected
 
 
 def test_launch_forks_with_a_wiped_worker(run):
@@ -216,7 +192,8 @@ def test_forks_a_running_cluster_and_a_paused_worker_follows(run):
     wait_until((run.output_directory / "forks.json").exists, "the launcher follows the fork")
     run.wait_for_step(first_step + 5, launcher)
     assert not any(event.get("detail") for name in ["s0a", "s0b", "s1a", "s2a", "s2b"]
-                   for event in run.read_events(name, "load") if event["step"] == first_step)
+                   for event in run.read_events(name, "load") if event["step"] == first_step
+                   and event["stage"] == int(name[1]))
     os.kill(pids[1], signal.SIGCONT)
     wait_until((run.get_worker_directory("s1b") / "forks.json").exists, "s1b follows the fork")
     wait_until(lambda: run.read_events("s1b", "update"), "s1b takes part in the fork")

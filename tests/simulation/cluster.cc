@@ -23,9 +23,11 @@ std::string FormatEvent(const Event& event) {
 Cluster::Cluster(Scenario scenario, const Oracle& oracle, uint64_t seed, TraceLevel trace_level)
     : world_{std::move(scenario), SeededRandom({seed}), trace_level},
       oracle_(oracle),
-      network_(world_),
-      checker_(world_, oracle,
-               [this](const Machine& machine) { return ListSettledPeers(machine); }) {
+      network_(world_) {
+  AddRun({.oracle = {&oracle, [](const Oracle* /*borrowed*/) {}}});
+  network_.SetHandshakeFilter([this](const WorkerName& source, const WorkerName& target) {
+    return runs_.size() == 1 || OnHandshake(GetMachine(source), GetMachine(target));
+  });
   for (const WorkerConfig& worker : world_.scenario.config.cluster.workers) AddMachine(worker);
 }
 
@@ -57,9 +59,9 @@ void Cluster::RunFor(Duration duration) {
 }
 
 void Cluster::RunUntilCommit(Step step, Duration timeout) {
-  if (RunUntilStalled([&] { return checker_.GetCommitStep() >= step; }, timeout)) return;
+  if (RunUntilStalled([&] { return checker().GetCommitStep() >= step; }, timeout)) return;
   throw Violation("step {} was not committed within {} s; the last commit is step {}", step,
-                  ConvertToSeconds(timeout), checker_.GetCommitStep());
+                  ConvertToSeconds(timeout), checker().GetCommitStep());
 }
 
 void Cluster::RecordFault(std::string_view subject, std::string_view description) {
@@ -85,8 +87,16 @@ Machine& Cluster::AddMachine(WorkerConfig worker) {
 
 void Cluster::StartWorker(Machine& machine) {
   if (machine.process || machine.is_retired) return;
-  const WorkerConfig& worker = machine.worker;
   RecordMachineFault(machine, "start");
+  StartProcess(machine, ReadRecordedRun(machine).value(), {});
+}
+
+void Cluster::StartProcess(Machine& machine, int run_index, const ReplayState& replay) {
+  const WorkerConfig& worker = machine.worker;
+  const RunHistory& history = runs_[run_index].history;
+  const int computed_index = replay.run_index.value_or(run_index);
+  machine.run_index = run_index;
+  machine.replay = replay;
   machine.join_addresses.clear();
   for (const Machine* other : ListMachines()) {
     if (machine.join_addresses.size() == world_.scenario.join_address_count) break;
@@ -99,24 +109,28 @@ void Cluster::StartWorker(Machine& machine) {
       worker.stage <= 0 || world_.random.DrawBool(0.7) || world_.scenario.has_data_everywhere;
   const int activation_mib = world_.scenario.config.runtime.activation_memory_mib;
   ProcessObserver& observer = *this;
-  machine.process = std::make_shared<Process>(world_, network_, machine, observer, oracle_.run_id);
-  machine.process->Start({.name = worker.name,
-                          .stage = Stage(std::max(worker.stage, 0)),
-                          .has_home_stage = worker.stage != kNoHomeStage,
-                          .site = worker.site,
-                          .links = world_.scenario.ListWorkerLinks(),
-                          .address = worker.name,
-                          .join_addresses = machine.join_addresses,
-                          .incarnation = world_.random.DrawBits(),
-                          .definition = machine.definition,
-                          .dataset = has_data ? oracle_.dataset : nullptr,
-                          .run_id = oracle_.run_id,
-                          .settings = world_.scenario.config.runtime,
-                          .min_activation_bytes = activation_mib < 0
-                                                      ? size_t{1} << 40
-                                                      : static_cast<size_t>(activation_mib) << 20,
-                          .thresholds = world_.scenario.GetWorkerThresholds(),
-                          .disk_block_bytes = world_.scenario.disk_block_bytes});
+  machine.process =
+      std::make_shared<Process>(world_, network_, machine, observer, oracle_.run_id, history);
+  machine.process->Start(
+      {.name = worker.name,
+       .stage = Stage(std::max(worker.stage, 0)),
+       .has_home_stage = worker.stage != kNoHomeStage,
+       .site = worker.site,
+       .links = world_.scenario.ListWorkerLinks(),
+       .address = worker.name,
+       .join_addresses = machine.join_addresses,
+       .incarnation = world_.random.DrawBits(),
+       .definition =
+           computed_index == 0 ? machine.definition : runs_[computed_index].oracle->definition,
+       .history = history,
+       .replayed_run_index = replay.run_index,
+       .dataset = has_data ? oracle_.dataset : nullptr,
+       .run_id = oracle_.run_id,
+       .settings = world_.scenario.config.runtime,
+       .min_activation_bytes =
+           activation_mib < 0 ? size_t{1} << 40 : static_cast<size_t>(activation_mib) << 20,
+       .thresholds = world_.scenario.GetWorkerThresholds(),
+       .disk_block_bytes = world_.scenario.disk_block_bytes});
 }
 
 void Cluster::StartAllWorkers() {
@@ -139,7 +153,7 @@ void Cluster::CutPower(Machine& machine) {
   RecordMachineFault(machine, "power loss");
   EndProcess(machine, false);
   machine.disk.LosePower();
-  checker_.OnDiskChanged(machine);
+  CheckDisk(machine);
 }
 
 void Cluster::RetireMachine(Machine& machine, bool has_power) {
@@ -176,7 +190,7 @@ void Cluster::ReplaceDisk(Machine& machine, const FakeFileSystem::Image& image) 
   KillWorker(machine);
   RecordMachineFault(machine, image.empty() ? "disk wiped" : "disk stale");
   machine.disk.RestoreImage(image);
-  checker_.OnDiskReplaced(machine);
+  CheckReplacedDisk(machine);
 }
 
 void Cluster::DamageFile(Machine& machine) {
@@ -193,7 +207,9 @@ void Cluster::DamageFile(Machine& machine) {
   if (world_.random.DrawBool(0.5)) content.resize(offset);
   RecordMachineFault(machine, fmt::format("{} damaged at byte {}", path, offset));
   machine.disk.SetFileContent(path, content);
-  checker_.OnDiskReplaced(machine);
+  // With every record of its forks damaged, a worker asks its operator for help.
+  if (!ReadRecordedRun(machine)) return ReplaceDisk(machine, {});
+  CheckReplacedDisk(machine);
 }
 
 void Cluster::CutPaths(const MachineList& sources, const MachineList& targets) {
@@ -279,6 +295,11 @@ MachineList Cluster::ListSettledPeers(const Machine& machine) {
   if (world_.queue.GetTime() < std::max(settled_time_, machine.settled_time)) return {};
   for (MachineList& component : ListComponents()) {
     if (std::count(component.begin(), component.end(), &machine) == 0) continue;
+    const auto has_other_run = [&](const Machine* peer) {
+      return peer->run_index != machine.run_index ||
+             peer->replay.run_index != machine.replay.run_index;
+    };
+    if (std::ranges::any_of(component, has_other_run)) return {};
     std::erase_if(component, [&](const Machine* peer) {
       return peer->disk_fault != DiskFault::kNone || world_.queue.GetTime() < peer->settled_time;
     });
@@ -291,15 +312,23 @@ void Cluster::OnEvent(Machine& machine, const Event& event) {
   if (world_.trace_level != TraceLevel::kNone)
     world_.Trace(machine.worker.name, "{}", FormatEvent(event));
   if (event.kind == EventKind::kStart) machine.has_open_store = true;
-  if (event.kind == EventKind::kUpdate && event.step <= checker_.GetCommitStep()) {
+  SafetyChecker& checker = *runs_[machine.run_index].checker;
+  if (event.kind == EventKind::kDelete && machine.pinned_states.contains(event.digest.value())) {
+    throw Violation("{} deleted pinned step {} of stage {}", machine.worker.name, event.step,
+                    event.stage);
+  }
+  if (event.kind == EventKind::kUpdate && event.step <= checker.GetCommitStep()) {
     recomputed_steps_.emplace(event.stage, event.step);
   }
-  checker_.OnEvent(machine, event);
+  // As in NodeRunner::RecordEvent.
+  if (!machine.replay.run_index || event.kind != EventKind::kUpdate)
+    checker.OnEvent(machine, event);
 }
 
 void Cluster::OnOutcome(Machine& machine, const NodeOutcome& outcome) {
   const WorkerName& name = machine.worker.name;
-  if (outcome.kind == NodeOutcome::Kind::kFinished) checker_.OnFinished(machine);
+  if (outcome.kind == NodeOutcome::Kind::kFinished)
+    runs_[machine.run_index].checker->OnFinished(machine);
   RecordMachineFault(machine, "exits: " + outcome.message);
   machine.outcome = outcome;
   if (outcome.kind == NodeOutcome::Kind::kFailed && world_.scenario.faulty_worker.empty()) {
@@ -308,6 +337,8 @@ void Cluster::OnOutcome(Machine& machine, const NodeOutcome& outcome) {
   world_.queue.Schedule(kExitDelay, [this, &machine, process = std::weak_ptr(machine.process)] {
     if (process.expired()) return;
     EndProcess(machine, true);
+    // The operator who forks a run starts the workers that have finished its parent.
+    if (machine.run_index < GetRunCount() - 1) StartWorker(machine);
   });
 }
 

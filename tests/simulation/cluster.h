@@ -4,7 +4,7 @@
 
 #include "simulation/network.h"
 #include "simulation/process.h"
-#include "simulation/safety_checker.h"
+#include "simulation/simulated_run.h"
 
 namespace farpipe::simulation {
 
@@ -56,6 +56,15 @@ class Cluster : private ProcessObserver {
   // Records a fault that was injected through network().
   void RecordFault(std::string_view subject, std::string_view description);
 
+  // Forks `step` of the run at `run_index`, which has committed it. No worker knows the fork yet.
+  void CreateFork(int run_index, Step step, const std::vector<std::string>& overrides);
+  // Tells a running worker the newest fork, as `farpipe fork` does.
+  void AnnounceFork(Machine& machine);
+  // As `farpipe pin` on the directory of a running worker, for a step that its run has committed.
+  void PinStep(Machine& machine, Step step);
+  int GetRunCount() const { return static_cast<int>(runs_.size()); }
+  const SimulatedRun& GetRun(int run_index) const { return runs_.at(run_index); }
+
   Machine& GetMachine(const WorkerName& name);
   // The machines that are not retired.
   MachineList ListMachines(const std::function<bool(const Machine&)>& is_selected = nullptr);
@@ -66,24 +75,39 @@ class Cluster : private ProcessObserver {
 
   World& world() { return world_; }
   Network& network() { return network_; }
-  SafetyChecker& checker() { return checker_; }
-  const Oracle& oracle() const { return oracle_; }
+  // Both are those of the newest fork.
+  SafetyChecker& checker() { return *runs_.back().checker; }
+  const Oracle& oracle() const { return *runs_.back().oracle; }
 
  private:
   void OnEvent(Machine& machine, const Event& event) override;
-  void OnDiskJobEnded(Machine& machine) override { checker_.OnDiskChanged(machine); }
+  void OnDiskJobEnded(Machine& machine) override { CheckDisk(machine); }
+  void OnRunRequired(Machine& machine, int run_index) override;
   void OnOutcome(Machine& machine, const NodeOutcome& outcome) override;
 
   // Unlike a fault of the network, it excuses nothing among the other machines.
   void RecordMachineFault(Machine& machine, std::string_view description);
+  void StartProcess(Machine& machine, int run_index, const ReplayState& replay);
   void EndProcess(Machine& machine, bool has_power);
   bool CanDial(const Machine& source, const Machine& target) const;
   MachineList ListSettledPeers(const Machine& machine);
 
+  SafetyChecker& AddRun(SimulatedRun run);
+  // Returns whether the workers open a session. Otherwise one of them switches to the other's run.
+  bool OnHandshake(Machine& source, Machine& target);
+  // Restarts a running worker, if that run and state are later than its own.
+  void SwitchRun(Machine& machine, int run_index, const ReplayState& replay);
+  void ScheduleSwitch(Machine& machine, int run_index, const ReplayState& replay);
+  // Returns the newest run that the disk records, or nothing if that record is damaged.
+  std::optional<int> ReadRecordedRun(Machine& machine) const;
+  // Both pass the disk to the checker of the run that it holds.
+  void CheckDisk(Machine& machine);
+  void CheckReplacedDisk(Machine& machine);
+
   World world_;
   const Oracle& oracle_;
   Network network_;
-  SafetyChecker checker_;
+  std::deque<SimulatedRun> runs_;
   std::deque<Machine> machines_;
   Time settled_time_{0};
   std::set<std::pair<Stage, Step>> recomputed_steps_;

@@ -11,6 +11,7 @@ namespace {
 // Far above any step of a random scenario.
 constexpr Duration kProgressTimeout = 300s;
 constexpr size_t kMaxMachineCount = 20;
+constexpr int kMaxForkCount = 4;
 
 enum class Fault : uint8_t {
   kKill,
@@ -38,7 +39,7 @@ enum class Fault : uint8_t {
 
 class FaultCampaign {
  public:
-  explicit FaultCampaign(Cluster& cluster) : cluster_(cluster) {
+  FaultCampaign(Cluster& cluster, bool has_forks) : cluster_(cluster), has_forks_(has_forks) {
     // A seed uses a subset of the faults, so that some repeat one kind many times.
     const auto share = random_.DrawElement<double>({0.1, 0.3, 1});
     while (faults_.empty()) {
@@ -54,6 +55,12 @@ class FaultCampaign {
       cluster_.StartWorker(*machine);
       cluster_.RunFor(world_.DrawDuration(0s, start_gap));
     }
+    if (has_forks_) {
+      const Step step(random_.DrawInteger<int64_t>(1, final_step_.value()));
+      cluster_.RunUntil([&] { return IsCommitted(step); }, 60s);
+      cluster_.RunFor(random_.DrawElement<Duration>({0s, 0s, 0s, 50ms, 2s}));
+      ForkRun();
+    }
     for (int round = random_.DrawInteger(0, 8); round > 0 && !IsCommitted(final_step_); --round) {
       RunRound();
     }
@@ -61,7 +68,9 @@ class FaultCampaign {
       RepairEverything();
       FinishRun();
     }
-    cluster_.checker().FinishAudit();
+    for (int index = 0; index < cluster_.GetRunCount(); ++index) {
+      cluster_.GetRun(index).checker->FinishAudit();
+    }
   }
 
  private:
@@ -78,11 +87,46 @@ class FaultCampaign {
     }
     for (int count = random_.DrawInteger(1, 4); count > 0; --count) {
       RunBriefly();
+      if (has_forks_) SteerRun();
       InjectFault(random_.DrawElement(faults_), DrawVictims());
     }
     if (random_.DrawBool(0.5)) RequireOwedProgress();
     RunBriefly();
     RepairFaults(random_.DrawElement<double>({0.5, 1}));
+  }
+
+  void SteerRun() {
+    if (random_.DrawBool(0.2)) ForkRun();
+    Machine& machine = *random_.DrawElement(cluster_.ListMachines());
+    const Step log_end = cluster_.GetRun(machine.run_index).checker->GetLogEnd(machine);
+    if (log_end > Step(0) && random_.DrawBool(0.3)) {
+      cluster_.PinStep(machine, Step(random_.DrawInteger<int64_t>(1, log_end.value())));
+    }
+  }
+
+  // Usually at the last commit. The step need not be retained: a fault could destroy it anyway.
+  void ForkRun() {
+    const int run_count = cluster_.GetRunCount();
+    const int run_index =
+        random_.DrawBool(0.7) ? run_count - 1 : random_.DrawInteger(0, run_count - 1);
+    int64_t step = cluster_.GetRun(run_index).checker->GetCommitStep().value();
+    if (step == 0 || run_count > kMaxForkCount) return;
+    if (random_.DrawBool(0.4)) step = random_.DrawInteger<int64_t>(1, step);
+    const int microbatch_count = cluster_.oracle().definition->training.microbatches;
+    const std::vector<std::string> overrides = {
+        fmt::format("training.steps={}", step + random_.DrawInteger(2, 8)),
+        // Two forks with one definition would be one run.
+        fmt::format("optimizer.learning_rate={}", 0.001 * run_count),
+        random_.DrawElement<std::string>(
+            {fmt::format("training.microbatches={}", random_.DrawInteger(1, microbatch_count + 1)),
+             fmt::format("training.update_delay={}", random_.DrawInteger(0, 1)),
+             fmt::format("training.validate_every={}", random_.DrawInteger(0, 2)),
+             "optimizer.name=adamw"})};
+    cluster_.CreateFork(run_index, Step(step), overrides);
+    final_step_ = cluster_.oracle().GetFinalStep();
+    for (Machine* machine : random_.DrawBool(0.5) ? cluster_.ListMachines() : DrawVictims()) {
+      cluster_.AnnounceFork(*machine);
+    }
   }
 
   // From no time to several timeouts, but not past the next two commits.
@@ -198,8 +242,13 @@ class FaultCampaign {
   // worker has committed.
   void RequireOwedProgress() {
     const Step step = cluster_.checker().GetCommitStep() + 1;
+    const int newest_index = cluster_.GetRunCount() - 1;
     for (const MachineList& component : cluster_.ListComponents()) {
       if (!IsOwedProgress(component)) continue;
+      if (FindNewestRun(component) < newest_index) {
+        RequireProgressOfEarlierRun(component);
+        continue;
+      }
       const auto has_advanced = [&] {
         return IsCommitted(final_step_) ||
                (IsCommitted(step) &&
@@ -211,6 +260,27 @@ class FaultCampaign {
       throw Violation("{} can reach a replica of every stage, but step {} is not committed there",
                       component.front()->worker.name, step);
     }
+  }
+
+  static int FindNewestRun(const MachineList& machines) {
+    return (*std::ranges::max_element(machines, {}, &Machine::run_index))->run_index;
+  }
+
+  // Workers that have not heard of a fork continue its parent.
+  void RequireProgressOfEarlierRun(const MachineList& component) {
+    const int run_index = FindNewestRun(component);
+    const SimulatedRun& run = cluster_.GetRun(run_index);
+    const Step step = run.checker->GetCommitStep() + 1;
+    const auto has_advanced = [&] {
+      return FindNewestRun(component) > run_index ||
+             run.checker->GetCommitStep() == run.oracle->GetFinalStep() ||
+             std::ranges::any_of(component, [&](const Machine* member) {
+               return run.checker->GetLogEnd(*member) >= step;
+             });
+    };
+    if (cluster_.RunUntilStalled(has_advanced, kProgressTimeout)) return;
+    throw Violation("{} can reach a replica of every stage, but step {} of run {} is not committed",
+                    component.front()->worker.name, step, run_index);
   }
 
   void RepairFaults(double probability) {
@@ -228,6 +298,11 @@ class FaultCampaign {
     for (int stage = 0; stage < cluster_.oracle().definition->GetStageCount(); ++stage) {
       const auto is_replica = [&](const Machine& machine) { return machine.worker.stage == stage; };
       if (cluster_.ListMachines(is_replica).empty()) AddReplica(stage);
+    }
+    // The faults may have destroyed every record of the newest fork. Its user then repeats it.
+    while (FindNewestRun(cluster_.ListMachines()) < cluster_.GetRunCount() - 1) {
+      cluster_.AnnounceFork(*random_.DrawElement(cluster_.ListMachines()));
+      cluster_.RunFor(100ms);
     }
   }
 
@@ -249,7 +324,8 @@ class FaultCampaign {
   Cluster& cluster_;
   World& world_ = cluster_.world();
   SeededRandom& random_ = world_.random;
-  const Step final_step_ = cluster_.oracle().GetFinalStep();
+  const bool has_forks_;
+  Step final_step_ = cluster_.oracle().GetFinalStep();
   std::vector<Fault> faults_;
   std::map<WorkerName, FakeFileSystem::Image> old_images_;
   int joiner_count_ = 0;
@@ -257,6 +333,8 @@ class FaultCampaign {
 
 }  // namespace
 
-void RunFaultCampaign(Cluster& cluster) { FaultCampaign(cluster).Run(); }
+void RunFaultCampaign(Cluster& cluster) { FaultCampaign(cluster, false).Run(); }
+
+void RunForkCampaign(Cluster& cluster) { FaultCampaign(cluster, true).Run(); }
 
 }  // namespace farpipe::simulation

@@ -184,6 +184,8 @@ void Network::FinishHandshake(Interface& source, Interface& target, Time deadlin
                           });
   } else if (target.endpoint == nullptr) {
     FailConnect(source, target.name, "connection refused");
+  } else if (handshake_filter_ && !handshake_filter_(source.name, target.name)) {
+    FailConnect(source, target.name, "another run");
   } else if (!source.ends.contains(target.name)) {
     CreateSession(source, target);
   }

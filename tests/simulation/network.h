@@ -68,6 +68,9 @@ class Network {
   void BlockInbound(const WorkerName& name);
   // Ends all cuts and blocks.
   void Heal();
+  // The filter decides whether two processes that have connected open a session.
+  using HandshakeFilter = std::function<bool(const WorkerName& source, const WorkerName& target)>;
+  void SetHandshakeFilter(HandshakeFilter filter) { handshake_filter_ = std::move(filter); }
   void SetFrameFilter(FrameFilter filter) { frame_filter_ = std::move(filter); }
 
   // Whether packets pass in both directions, and `target` accepts connections.
@@ -104,6 +107,7 @@ class Network {
   std::set<std::pair<const Interface*, const Interface*>> cuts_;  // Never iterated.
   std::optional<std::string> isolated_site_;
   FrameFilter frame_filter_;
+  HandshakeFilter handshake_filter_;
   SessionCounts session_counts_;
 };
 

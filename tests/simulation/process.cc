@@ -6,12 +6,12 @@
 namespace farpipe::simulation {
 
 Process::Process(World& world, Network& network, Machine& machine, ProcessObserver& observer,
-                 Digest run_id)
+                 Digest run_id, const RunHistory& history)
     : world_(world),
       network_(network),
       machine_(machine),
       observer_(observer),
-      store_(machine.disk, kStateDirectory, run_id) {}
+      store_(machine.disk, kStateDirectory, run_id, history) {}
 
 void Process::Start(NodeOptions options) {
   network_.AttachProcess(machine_.worker.name, *this);
@@ -61,6 +61,8 @@ void Process::ScheduleAdvance(Duration delay) {
     const std::set<Stage>& stages = node_->GetHostedStages();
     std::erase_if(hosting_times_, [&](const auto& entry) { return !stages.contains(entry.first); });
     for (const Stage stage : stages) hosting_times_.emplace(stage, world_.queue.GetTime());
+    if (const auto run_index = node_->FindRequiredRun())
+      observer_.OnRunRequired(machine_, *run_index);
     if (const std::optional<NodeOutcome> outcome = node_->GetOutcome()) {
       has_ended_ = true;
       observer_.OnOutcome(machine_, *outcome);

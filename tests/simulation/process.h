@@ -13,6 +13,8 @@ class ProcessObserver {
   virtual ~ProcessObserver() = default;
   virtual void OnEvent(Machine& machine, const Event& event) = 0;
   virtual void OnDiskJobEnded(Machine& machine) = 0;
+  // See Node::FindRequiredRun.
+  virtual void OnRunRequired(Machine& machine, int run_index) = 0;
   // Called from within the process, which must not be destroyed before the call returns.
   virtual void OnOutcome(Machine& machine, const NodeOutcome& outcome) = 0;
 };
@@ -21,7 +23,7 @@ class ProcessObserver {
 class Process : public Host, public Endpoint, public std::enable_shared_from_this<Process> {
  public:
   Process(World& world, Network& network, Machine& machine, ProcessObserver& observer,
-          Digest run_id);
+          Digest run_id, const RunHistory& history);
 
   void Start(NodeOptions options);
   void SetPaused(bool is_paused);

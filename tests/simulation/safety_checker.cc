@@ -27,6 +27,10 @@ SafetyChecker::SafetyChecker(const World& world, const Oracle& oracle,
       list_settled_peers_(std::move(list_settled_peers)),
       auditor_(findings_, oracle.definition->training.microbatches) {}
 
+void SafetyChecker::InheritCommits(const SafetyChecker& parent, Step step) {
+  commit_times_.assign(parent.commit_times_.begin(), parent.commit_times_.begin() + step.value());
+}
+
 void SafetyChecker::OnEvent(Machine& machine, const Event& event) {
   ++event_counts_[event.kind];
   auditor_.AddEvent(machine.worker.name, event);

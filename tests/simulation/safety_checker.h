@@ -20,6 +20,9 @@ class SafetyChecker {
 
   SafetyChecker(const World& world, const Oracle& oracle, SettledPeerLister list_settled_peers);
 
+  // For a fork: its commits up to `step` are those that `parent` has checked.
+  void InheritCommits(const SafetyChecker& parent, Step step);
+
   void OnEvent(Machine& machine, const Event& event);
   // Call after the worker has changed its disk, or a power loss has.
   void OnDiskChanged(Machine& machine);

@@ -17,6 +17,8 @@ constexpr uint64_t kWrongBitsSeedInterval = 13;
 constexpr uint64_t kStandbySitesSeedInterval = 17;
 
 constexpr uint64_t kNoHomeStageSeedInterval = 5;
+// Such a seed also runs a second campaign, with forks, on the same machines.
+constexpr uint64_t kForkSeedInterval = 3;
 enum StreamKey : uint64_t { kDefinitionStream, kScenarioStream };
 
 thread_local uint64_t current_seed = 0;
@@ -38,6 +40,21 @@ std::string RunCampaign(Cluster& cluster) {
   }
 }
 
+// Returns the failure, or an empty string.
+std::string RunForkSeed(const Scenario& scenario, const Oracle& oracle, uint64_t seed,
+                        TraceLevel trace_level) {
+  Cluster cluster(scenario, oracle, ~seed, trace_level);
+  try {
+    cluster.world().Trace("", "CAMPAIGN WITH FORKS");
+    RunForkCampaign(cluster);
+    return "";
+  } catch (const std::exception& error) {
+    cluster.world().Trace("", "FAILURE {}", error.what());
+    if (trace_level != TraceLevel::kNone) cluster.TraceStatus();
+    return fmt::format("with forks: {}", error.what());
+  }
+}
+
 void RunSeed(uint64_t seed, const Oracle& oracle, TraceLevel trace_level, std::mutex& mutex,
              SeedResults& results) {
   current_seed = seed;
@@ -54,8 +71,13 @@ void RunSeed(uint64_t seed, const Oracle& oracle, TraceLevel trace_level, std::m
   Cluster cluster(std::move(scenario), oracle, seed, trace_level);
   const std::string failure = RunCampaign(cluster);
   if (trace_level != TraceLevel::kNone) cluster.TraceStatus();
+  const Scenario& used_scenario = cluster.world().scenario;
+  const bool has_forks = seed % kForkSeedInterval == 0 && used_scenario.faulty_worker.empty();
+  const std::string fork_failure =
+      has_forks ? RunForkSeed(used_scenario, oracle, seed, trace_level) : "";
 
   const std::lock_guard lock(mutex);
+  if (!fork_failure.empty()) results.failures[seed] = fork_failure;
   if (!failure.empty()) results.failures[seed] = failure;
   results.simulated_time += cluster.world().queue.GetTime();
   results.commit_count += cluster.checker().GetCommitStep().value();

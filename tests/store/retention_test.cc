@@ -11,11 +11,11 @@ namespace {
 using testing::ElementsAre;
 using testing::IsEmpty;
 
-constexpr RetentionPolicy kPolicy{.keep_last = 2,
-                                  .snapshot_every = 100,
-                                  .keep_snapshots = 4,
-                                  .max_history_count = 7,
-                                  .final_step = Step(100'000)};
+const RetentionPolicy kPolicy{.keep_last = 2,
+                              .snapshot_every = 100,
+                              .keep_snapshots = 4,
+                              .max_history_count = 7,
+                              .final_step = Step(100'000)};
 
 std::vector<int64_t> ListRetained(const RetentionPolicy& policy, int64_t commit_step) {
   std::vector<int64_t> steps;

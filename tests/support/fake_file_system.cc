@@ -157,6 +157,12 @@ void FakeFileSystem::RenameFile(const Path& source, const Path& target) {
   GetParent(source).entries.erase(source.filename());
 }
 
+void FakeFileSystem::LinkFile(const Path& source, const Path& target) {
+  RunFaultHook(FileOperation::kCreate, target);
+  FARPIPE_CHECK(FindInode(source) && !FindInode(target));
+  GetParent(target).entries[target.filename()] = FindInode(source);
+}
+
 void FakeFileSystem::RemoveFile(const Path& path) {
   RunFaultHook(FileOperation::kRemove, path);
   if (FindInode(path)) GetParent(path).entries.erase(path.filename());

@@ -39,6 +39,7 @@ class FakeFileSystem : public FileSystem {
   bool Exists(const Path& path) override;
   std::unique_ptr<File> OpenFile(const Path& path, OpenMode mode) override;
   void RenameFile(const Path& source, const Path& target) override;
+  void LinkFile(const Path& source, const Path& target) override;
   void RemoveFile(const Path& path) override;
   void CreateDirectory(const Path& path) override;
   std::vector<std::string> ListDirectory(const Path& path) override;

@@ -143,23 +143,35 @@ void CopyPlanner::UpdateSlowDisks(const StageView& view, const StateView& state)
   }
 }
 
-// The snapshot that all stages mirror comes first. Without one, the stage keeps to an older one
-// until it is mirrored, so that a slow link completes some.
+void CopyPlanner::SelectStep(const StageView& view, const std::function<bool(Step)>& is_kept,
+                             std::optional<Step>& selected) const {
+  const auto needs_mirror = [&](Step step) {
+    const StateView* state = FindOrNull(view.states, step);
+    return is_kept(step) && step <= view.agreed_step && state != nullptr && !IsMirrored(*state);
+  };
+  if (selected && needs_mirror(*selected)) return;
+  selected.reset();
+  for (const auto& entry : view.states) {
+    if (needs_mirror(entry.first)) selected = entry.first;
+  }
+}
+
+// The snapshot that all stages mirror comes first.
 void CopyPlanner::SelectSnapshot(const StageView& view, const RetentionLimits& limits) {
+  const RetentionPolicy& retention = context_.retention;
+  SelectStep(
+      view,
+      [&](Step step) {
+        return context_.pins.Contains(step) || retention.origin_steps.contains(step);
+      },
+      permanent_step_);
   if (limits.mirroring_step > Step(0)) {
     mirroring_step_ = limits.mirroring_step;
     return;
   }
-  const auto needs_mirror = [&](Step step) {
-    const StateView* state = FindOrNull(view.states, step);
-    return context_.retention.IsRetainedSnapshot(step, view.agreed_step) &&
-           step <= view.agreed_step && state != nullptr && !IsMirrored(*state);
-  };
-  if (mirroring_step_ && needs_mirror(*mirroring_step_)) return;
-  mirroring_step_.reset();
-  for (const auto& entry : view.states) {
-    if (needs_mirror(entry.first)) mirroring_step_ = entry.first;
-  }
+  SelectStep(
+      view, [&](Step step) { return retention.IsRetainedSnapshot(step, view.agreed_step); },
+      mirroring_step_);
 }
 
 std::map<WorkerName, std::vector<StateSource>> CopyPlanner::PlanCopies(
@@ -169,11 +181,10 @@ std::map<WorkerName, std::vector<StateSource>> CopyPlanner::PlanCopies(
   save_times_.erase(save_times_.begin(), save_times_.upper_bound(view.agreed_step));
   std::map<WorkerName, std::vector<StateSource>> copies;
   for (const auto& [step, state] : view.states) {
-    const bool mirrors = step == mirroring_step_;
-    if (step == Step(0) || !context_.retention.IsCheckpointStep(step)) continue;
-    // Workers enter a fork one by one, with the copies of its first state that the parent made.
-    if ((step < view.committed_step || step == context_.retention.origin_step) && !mirrors)
-      continue;
+    const bool mirrors = step == mirroring_step_ || step == permanent_step_;
+    const bool needs_copies =
+        step >= view.committed_step && context_.retention.IsCheckpointStep(step);
+    if (step == Step(0) || !(mirrors || needs_copies)) continue;
     Holders holders = ListExpectedHolders(view, state);
     // A disk that is slow, but within its timeout, must not set the rate of commits.
     Holders slow_holders;

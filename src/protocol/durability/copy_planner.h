@@ -26,7 +26,7 @@ class CopyPlanner {
   bool IsMirrored(const StateView& state) const;
 
   // Returns the states that each worker must fetch and store: those that the replicas will not
-  // make durable by themselves, and one snapshot at a time.
+  // make durable by themselves, one snapshot, and one pinned step or origin.
   std::map<WorkerName, std::vector<StateSource>> PlanCopies(const StageView& view,
                                                             const RetentionLimits& limits);
 
@@ -56,11 +56,17 @@ class CopyPlanner {
   // state's timeout, until it has saved a state before the next commit.
   void UpdateSlowDisks(const StageView& view, const StateView& state);
   void SelectSnapshot(const StageView& view, const RetentionLimits& limits);
+  // Keeps `selected` until it is mirrored, so that a slow link completes some. Then selects the
+  // newest agreed step that `is_kept` and is not mirrored.
+  void SelectStep(const StageView& view, const std::function<bool(Step)>& is_kept,
+                  std::optional<Step>& selected) const;
 
   const Context& context_;
   const Stage stage_;
   const Membership& membership_;
   std::optional<Step> mirroring_step_;
+  // Pinned steps and origins never expire, so they must not wait for a stream of new snapshots.
+  std::optional<Step> permanent_step_;
   std::map<Step, SaveTimes> save_times_;
   std::set<WorkerName> slow_disks_;
   // When each worker last reported a disk error, and Inventory::is_overloaded.

@@ -42,7 +42,7 @@ class Validator {
   }
 
   void Check(const Step& step) const {
-    Require(step >= Step(0) && step <= context_.GetFinalStep() + kMaxStepsAfterFinal,
+    Require(step >= Step(0) && step <= context_.max_step + kMaxStepsAfterFinal,
             "a step is out of range");
   }
 

@@ -31,6 +31,7 @@ StatePtr StateChain::FindForTasks(Step step) const {
 }
 
 bool StateChain::NeedsLoad(Step step, Step base_step) const {
+  if (step > context_.node.GetFinalStep()) return false;  // It belongs to a later run.
   if (states_.contains(step) || !context_.node.options.definition->CanStartFrom(step)) return false;
   return states_.empty() || states_.begin()->first > base_step || states_.rbegin()->first < step;
 }

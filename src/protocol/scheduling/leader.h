@@ -26,6 +26,8 @@ class Leader {
 
   // Also answers the status requests of `status_requesters`.
   void Advance(const std::set<WorkerName>& status_requesters);
+  // See Node::FindRequiredRun.
+  std::optional<int> FindRequiredRun() const { return run_.FindRequiredRun(); }
 
  private:
   using OrdersByWorker = std::map<WorkerName, Orders>;

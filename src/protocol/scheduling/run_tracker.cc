@@ -24,6 +24,7 @@ std::vector<const StageSummary*> RunTracker::ListSummaries(const StageSummary& o
 void RunTracker::Update(const StageSummary& own_summary) {
   const Step agreed_step = ledger_.GetAgreedStep();
   if (std::exchange(last_agreed_step_, agreed_step) != agreed_step) unavailable_since_.reset();
+  required_run_index_.reset();
   const std::vector<const StageSummary*> summaries = ListSummaries(own_summary);
   if (summaries.empty()) {
     unavailable_since_.reset();
@@ -38,13 +39,24 @@ void RunTracker::Update(const StageSummary& own_summary) {
     is_lagging = is_lagging || summary->agreed_step > agreed_step;
     others_replay = others_replay || (summary != &own_summary && summary->replaying);
   }
+  const RunHistory& history = context_.options.history;
+  const int run_index = FindComputingRun(history, GetCurrentRunIndex(history), common_step + 1);
+  // A restart in another run keeps only the states that are on disks.
+  if (run_index > context_.run_index &&
+      (common_step > context_.GetFinalStep() || limits_.mirrored_step == common_step)) {
+    required_run_index_ = run_index;
+  }
   // Going back discards work in memory, so a report that is only late must not cause it.
-  if (common_step < GetBaseStep()) {
-    if (common_step < Step(context_.options.definition->origin.fork.step)) return;
+  if (common_step < GetBaseStep() || run_index < context_.run_index) {
     if (!unavailable_since_ || is_lagging) unavailable_since_ = context_.now;
-    const bool has_waited =
-        context_.now >=
+    const Time replay_time =
         *unavailable_since_ + milliseconds(context_.options.settings.replay_delay_ms);
+    if (run_index < context_.run_index) {
+      // After a restart in another run, a holder needs time to follow.
+      if (context_.now >= replay_time + kMessageLifetime) required_run_index_ = run_index;
+      return;
+    }
+    const bool has_waited = context_.now >= replay_time;
     if (is_lagging || !(has_waited || (others_replay && !replay_step_))) return;
   }
   unavailable_since_.reset();

@@ -24,6 +24,8 @@ class RunTracker {
   void Update(const StageSummary& own_summary);
   Step GetBaseStep() const { return replay_step_.value_or(ledger_.GetAgreedStep()); }
   bool IsReplaying() const { return replay_step_.has_value(); }
+  // See Node::FindRequiredRun.
+  std::optional<int> FindRequiredRun() const { return required_run_index_; }
   const RetentionLimits& GetRetentionLimits() const { return limits_; }
 
   // Returns each stage's receipt for the next commit or null, or none while a stage is unknown.
@@ -38,6 +40,7 @@ class RunTracker {
   const Ledger& ledger_;
   const StageInboxes& inboxes_;
   std::optional<Step> replay_step_;
+  std::optional<int> required_run_index_;
   RetentionLimits limits_;
   Step last_agreed_step_;
   std::optional<Time> unavailable_since_;  // Of the base step, in some stage.

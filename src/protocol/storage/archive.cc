@@ -32,14 +32,15 @@ void Archive::SetRetentionLimits(const RetentionLimits& limits) {
              limits.mirroring_step};
   ordered_steps_.insert(limits.checkpoint_steps.begin(), limits.checkpoint_steps.end());
   ordered_steps_.erase(ordered_steps_.begin(), ordered_steps_.lower_bound(ledger_.GetAgreedStep()));
-  context_.is_final_step_mirrored |= limits.mirrored_step == context_.GetFinalStep();
+  context_.is_final_step_mirrored |= limits.mirrored_step == context_.retention.final_step;
 }
 
 bool Archive::IsExpired(const CheckpointEntry& entry) const {
   const Step step = entry.info.step;
   const Step log_end = ledger_.GetDurableStep();
   if (!IsValid(entry)) return step < log_end;
-  return !IsRetainedByWorker(context_.retention, limits_, log_end, step) && !pins_.contains(step);
+  return !IsRetainedByWorker(context_.retention, limits_, log_end, step) &&
+         !context_.pins.Contains(step);
 }
 
 bool Archive::IsNeeded(const StateInfo& info) const {
@@ -202,12 +203,14 @@ bool Archive::StartDelete() {
   // The user may pin a step at any time, so the job that deletes it reads the pins.
   disk_.Submit(
       [this, entry, is_valid = IsValid(entry.header.entry)](Store& store) -> Completion {
-        const std::set<Step> pins = store.GetRetentionFiles().ListPins();
-        const bool is_pinned = is_valid && pins.contains(entry.header.entry.info.step);
+        const PinSet pins = store.GetRetentionFiles().ReadPins();
+        const bool is_pinned =
+            is_valid &&
+            ListPinnedSteps(pins, context_.options.history).contains(entry.header.entry.info.step);
         if (!is_pinned) store.DeleteCheckpoint(entry.header.entry.info);
         return [this, entry, pins, is_pinned] {
           is_writing_ = false;
-          pins_ = pins;
+          context_.pins.Merge(pins);
           if (is_pinned) return AddEntry(entry.header, entry.is_verified);
           context_.RecordStateEvent(EventKind::kDelete, entry.header.entry.info);
         };

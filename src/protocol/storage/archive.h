@@ -107,7 +107,6 @@ class Archive {
   std::set<Stage> stages_;
   RetentionLimits limits_;
   std::set<Step> ordered_steps_;  // RetentionLimits::checkpoint_steps of all hosted stages.
-  std::set<Step> pins_;           // As of the last attempt to delete a checkpoint.
   std::optional<std::pair<StateInfo, SharedBytes>> save_request_;
   std::shared_ptr<StateWrite> resident_write_;
   std::vector<std::shared_ptr<StateWrite>> copies_;

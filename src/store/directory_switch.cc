@@ -1,0 +1,213 @@
+// No checkpoint or commit leaves the directory's store before the parent's directory durably has
+// it, and every step may be repeated.
+
+#include "store/directory_switch.h"
+
+#include <algorithm>
+
+#include "store/files.h"
+#include "store/report_prefix.h"
+#include "store/retention_files.h"
+#include "store/run_files.h"
+#include "store/state_directories.h"
+#include "store/store_reader.h"
+
+namespace farpipe {
+namespace {
+
+namespace fs = std::filesystem;
+
+void LinkIfMissing(FileSystem& file_system, const fs::path& source, const fs::path& target) {
+  if (file_system.Exists(source) && !file_system.Exists(target)) {
+    file_system.LinkFile(source, target);
+  }
+}
+
+using StepFilter = std::function<bool(Step)>;
+
+// Goes by the files' names, so that a damaged header cannot hide a checkpoint from a later repair.
+std::vector<fs::path> ListCheckpoints(const StoreReader& store, const StepFilter& is_selected) {
+  std::vector<fs::path> paths = store.ListCheckpointPaths();
+  std::erase_if(paths, [&](const fs::path& path) {
+    return !is_selected(ParseCheckpointFileStep(path.filename().native()));
+  });
+  return paths;
+}
+
+void LinkCheckpoints(const StoreReader& source, const StoreReader& target,
+                     const StepFilter& is_selected) {
+  const std::vector<fs::path> paths = ListCheckpoints(source, is_selected);
+  if (paths.empty()) return;
+  FileSystem& file_system = target.file_system();
+  const fs::path directory = target.GetCheckpointDirectory();
+  CreateDurableDirectory(file_system, directory);
+  for (const fs::path& path : paths) LinkIfMissing(file_system, path, directory / path.filename());
+  file_system.SyncDirectory(directory);
+}
+
+void RemoveFiles(FileSystem& file_system, const fs::path& directory,
+                 const std::vector<fs::path>& paths) {
+  for (const fs::path& path : paths) file_system.RemoveFile(directory / path);
+  if (file_system.Exists(directory)) file_system.SyncDirectory(directory);
+}
+
+void RemoveAllFiles(FileSystem& file_system, const fs::path& directory) {
+  const std::vector<std::string> names = file_system.ListDirectory(directory);
+  RemoveFiles(file_system, directory, {names.begin(), names.end()});
+}
+
+void CopyCommits(const StoreReader& source, const StoreReader& target, Step last_step) {
+  FileSystem& file_system = target.file_system();
+  CreateDurableDirectory(file_system, target.GetCommitDirectory());
+  CommitLog(file_system, source.GetCommitDirectory())
+      .CopyPrefix(last_step, target.GetCommitDirectory());
+}
+
+class DirectorySwitch {
+ public:
+  DirectorySwitch(FileSystem& file_system, const fs::path& directory, DirectoryKind kind,
+                  const RunHistory& history)
+      : file_system_(file_system),
+        store_(file_system, directory),
+        // In an output directory, entries with the names of a store's are the user's.
+        has_store_(kind == DirectoryKind::kState),
+        history_(history) {}
+
+  void Run() {
+    const RunHistory stored = ReadRunHistory(directory_, file_system_);
+    if (!HasSameRuns(history_, stored) && !ExtendsHistory(history_, stored)) {
+      throw Error("{} belongs to run {}, which is not an earlier run of fork {}",
+                  directory_.string(), stored.back().run_id.ToHex(),
+                  history_.back().run_id.ToHex());
+    }
+    if (IsHistoryRecorded(file_system_, directory_, history_)) return;
+    if (const int run_index = ReadCurrentRunIndex(directory_, file_system_);
+        run_index != GetCurrentRunIndex(history_)) {
+      LeaveRun(run_index);
+    }
+    if (has_store_) RestoreCheckpoints();
+    RestoreReports(file_system_, directory_, history_);
+    RecordHistory(file_system_, directory_, history_);
+  }
+
+ private:
+  void LeaveRun(int run_index) {
+    const fs::path parent_directory = GetParentDirectory(directory_, run_index);
+    const bool is_archived = file_system_.Exists(parent_directory);
+    if (is_archived && !file_system_.Exists(directory_ / kPendingForksName)) {
+      throw Error("cannot move the files of the fork's parent to {}, which exists; move it away",
+                  parent_directory.string());
+    }
+    WritePendingHistory(directory_, history_, file_system_);
+    if (!is_archived) ArchiveRun(parent_directory);
+    file_system_.SyncDirectory(parent_directory.parent_path());
+    // An interrupted switch to an earlier fork may have restored these.
+    RemoveAllFiles(file_system_, directory_ / kTensorBoardDirectoryName);
+    RemoveFiles(file_system_, directory_, {kCommitsName});
+    if (!has_store_) return;
+    RetentionFiles(file_system_, directory_).MigratePins(run_index);
+    RemoveFiles(
+        file_system_, store_.GetCheckpointDirectory(),
+        ListCheckpoints(store_, [&](Step step) { return !IsInLine(history_, run_index, step); }));
+    RemoveAllFiles(file_system_, store_.GetCommitDirectory());
+    RestoreCommitLog();
+  }
+
+  // The entries that describe one run, and not its line.
+  std::vector<std::string> ListReportNames() const {
+    std::vector<std::string> names = {kRunName, kCommitsName, kSummaryName,
+                                      kTensorBoardDirectoryName};
+    if (!has_store_) return names;
+    names.insert(names.end(), {kIdentityName, RetentionFiles::kFinishedName});
+    for (const std::string& name : file_system_.ListDirectory(directory_)) {
+      if (name.starts_with("events.") && name.ends_with(".jsonl")) names.push_back(name);
+    }
+    return names;
+  }
+
+  // The parent's directory gets its name last, so its existence says that it is complete.
+  void ArchiveRun(const fs::path& parent_directory) {
+    const StoreReader staging(file_system_, parent_directory.string() + ".moving");
+    const fs::path& staging_directory = staging.GetDirectory();
+    CreateDurableDirectory(file_system_, staging_directory);
+    const auto link_file = [&](const fs::path& name) {
+      LinkIfMissing(file_system_, directory_ / name, staging_directory / name);
+    };
+    link_file(kResolvedConfigName);  // The workers of `launch` may be reading it.
+    if (has_store_) {
+      link_file(store_.GetMetadataPath().filename());
+      link_file(RetentionFiles::kPolicyName);
+      LinkCheckpoints(store_, staging, [](Step) { return true; });
+      CopyCommits(store_, staging, Step(INT64_MAX));
+    }
+    for (const std::string& name : ListReportNames()) {
+      if (file_system_.Exists(directory_ / name)) {
+        file_system_.RenameFile(directory_ / name, staging_directory / name);
+      }
+    }
+    file_system_.SyncDirectory(staging_directory);
+    file_system_.SyncDirectory(directory_);
+    file_system_.RenameFile(staging_directory, parent_directory);
+  }
+
+  void RestoreCommitLog() {
+    std::optional<StoreReader> longest;
+    Step end_step;
+    for (const auto& [run_index, earlier] :
+         ListEarlierStores(store_, GetCurrentRunIndex(history_))) {
+      const Step last_step = std::min(earlier.ReadLastCommit().value_or(CommitRecord()).step,
+                                      GetLastSharedStep(history_, run_index));
+      if (last_step <= end_step) continue;
+      end_step = last_step;
+      longest.emplace(earlier);
+    }
+    if (longest) CopyCommits(*longest, store_, end_step);
+  }
+
+  // Retention then deletes those that have expired.
+  void RestoreCheckpoints() {
+    RetentionFiles files(file_system_, directory_);
+    for (const auto& [index, earlier] : ListEarlierStores(store_, GetCurrentRunIndex(history_))) {
+      const int run_index = index;
+      LinkCheckpoints(earlier, store_,
+                      [&](Step step) { return IsInLine(history_, run_index, step); });
+      // Release 0.2.0 moved these to the parent's directory.
+      files.AddPins(RetentionFiles(file_system_, earlier.GetDirectory()).ReadPins(run_index));
+      LinkIfMissing(file_system_, earlier.GetMetadataPath(), store_.GetMetadataPath());
+    }
+    UpdatePinnedDirectories(file_system_, directory_, history_);
+  }
+
+  FileSystem& file_system_;
+  const StoreReader store_;
+  const fs::path& directory_ = store_.GetDirectory();
+  const bool has_store_;
+  const RunHistory& history_;
+};
+
+}  // namespace
+
+void SwitchToFork(const fs::path& directory, DirectoryKind kind, const RunHistory& history,
+                  FileSystem& file_system) {
+  if (history.size() > 1) DirectorySwitch(file_system, directory, kind, history).Run();
+}
+
+void UpdatePinnedDirectories(FileSystem& file_system, const fs::path& directory,
+                             const RunHistory& history) {
+  const PinSet pins = RetentionFiles(file_system, directory).ReadPins();
+  for (int run_index = 0; run_index < GetCurrentRunIndex(history); ++run_index) {
+    std::set<Step> steps =
+        ListPinnedSteps(pins, {history.begin(), history.begin() + run_index + 1});
+    std::erase_if(steps, [&](Step step) { return IsInLine(history, run_index, step); });
+    const StoreReader parent(file_system, GetParentDirectory(directory, run_index));
+    const StoreReader pinned(file_system, GetPinnedDirectory(directory, run_index));
+    const auto is_pinned = [&](Step step) { return steps.contains(step); };
+    RemoveFiles(file_system, pinned.GetCheckpointDirectory(),
+                ListCheckpoints(pinned, std::not_fn(is_pinned)));
+    if (ListCheckpoints(parent, is_pinned).empty()) continue;
+    CopyCommits(parent, pinned, *steps.rbegin());
+    LinkCheckpoints(parent, pinned, is_pinned);
+  }
+}
+
+}  // namespace farpipe

@@ -1,0 +1,41 @@
+#include "worker/fork_check.h"
+
+#include "stage/run_inputs.h"
+#include "worker/startup_state.h"
+
+namespace farpipe {
+namespace {
+
+// Returns the error's text, or an empty string.
+std::string CatchError(const std::function<void()>& check) {
+  try {
+    check();
+    return "";
+  } catch (const Error& error) {
+    return error.what();
+  }
+}
+
+}  // namespace
+
+ForkCheck CheckFork(WorkerOptions options, const RunHistory& history) {
+  ForkCheck check;
+  // A disk that is short of space already must not prevent the fork that would need less.
+  const bool had_space = CatchError([&] { CheckWorkerDisk(options); }).empty();
+  check.error = CatchError([&] {
+    ValidateHistory(history);
+    options.config = FollowHistory(options.config, history);
+    NodeOptions node = CreateNodeOptions(options);
+    check.warnings = SetResourceLimits(options, node);
+    if (had_space) CheckWorkerDisk(options);
+  });
+  if (!check.error.empty() || options.stage > 0) return check;
+  const std::string data_error =
+      CatchError([&] { OpenRunInputs(options.config, options.state_directory); });
+  check.has_data = data_error.empty();
+  if (options.stage == 0) check.error = data_error;
+  if (!check.has_data) check.warnings.push_back("it cannot host stage 0: " + data_error);
+  return check;
+}
+
+}  // namespace farpipe

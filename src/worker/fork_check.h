@@ -1,0 +1,12 @@
+#pragma once
+
+#include "monitor/worker_client.h"
+#include "worker/worker_options.h"
+
+namespace farpipe {
+
+// Finds out whether the worker of `options` could start in the current run of `history`: by its
+// memory, its disk and its data. Writes nothing, and may read all the data.
+ForkCheck CheckFork(WorkerOptions options, const RunHistory& history);
+
+}  // namespace farpipe

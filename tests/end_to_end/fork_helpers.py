@@ -1,0 +1,126 @@
+"""What the tests of forks, pins and `stop` share."""
+
+import json
+import re
+import struct
+
+from launched_run import check_success, read_json_lines, remove_times, run_farpipe, wait_until
+
+ALL_SNAPSHOTS = {"checkpoint.keep_snapshots": 1000}
+
+
+def format_overrides(settings):
+    return [f"--set={name}={json.dumps(value)}" for name, value in (settings or {}).items()]
+
+
+def train(run, name="train", fork_step=None, settings=None, arguments=()):
+    return run_farpipe("train", run.config_path, "--output", run.directory / name, "--threads", 1,
+                       *(["--fork-at", fork_step] if fork_step else []),
+                       *format_overrides(settings), *arguments)
+
+
+def read_commits(directory):
+    return remove_times(read_json_lines(directory / "commits.jsonl"))
+
+
+def train_commits(run, name="train", fork_step=None, settings=None):
+    check_success(train(run, name, fork_step, settings))
+    return read_commits(run.directory / name)
+
+
+def list_losses(commits):
+    return [(commit["loss"], commit.get("validation_loss")) for commit in commits]
+
+
+def evaluate(*arguments):
+    return json.loads(check_success(run_farpipe("evaluate", *arguments)).stdout)
+
+
+def read_runs(directory):
+    return json.loads((directory / "forks.json").read_text())["runs"]
+
+
+def list_pins(*directories):
+    return check_success(run_farpipe("pin", *directories)).stdout
+
+
+def read_loss_curve(directory):
+    """Returns the steps and values of loss/training in the event files, in their order."""
+    points = []
+    pattern = rb"\x10([\x80-\xff]*[\x00-\x7f])\x2a.{1,2}\x0a.\x0a\x0dloss/training\x15(.{4})"
+    for path in sorted((directory / "tensorboard").iterdir()):
+        records = path.read_bytes()
+        while records:
+            (size,) = struct.unpack_from("<Q", records)
+            if match := re.match(pattern, records[21:12 + size], re.DOTALL):
+                step = sum((byte & 127) << 7 * index for index, byte in enumerate(match[1]))
+                points.append((step, struct.unpack("<f", match[2])[0]))
+            records = records[16 + size:]
+    return points
+
+
+class WorkerGroup:
+    """Workers that are started by hand, each with the addresses of those that are running."""
+
+    def __init__(self, run, settings):
+        self.run = run
+        self.processes = {}
+        self.secret_option = ["--secret-file", run.directory / "secret"]
+        run.configure([], {"model.layers_per_stage": [1, 1], **settings})
+        (run.directory / "secret").write_text("a secret of enough characters")
+        (run.directory / "secret").chmod(0o600)
+
+    def get_directory(self, name):
+        return self.run.get_worker_directory(name)
+
+    def start(self, name, stage, *arguments, site="east", limit=None):
+        """`stage` may be None. `limit` is a function that runs in the new process."""
+        address_path = self.get_directory(name) / "address"
+        address_path.unlink(missing_ok=True)
+        addresses = [(self.get_directory(other) / "address").read_text().strip()
+                     for other, process in self.processes.items() if process.poll() is None]
+        self.processes[name] = self.run.start_process(
+            ["worker", self.run.config_path, "--name", name, "--site", site, "--threads", 1,
+             *([] if stage is None else ["--stage", stage]), "--state-dir", self.get_directory(name),
+             "--listen", "127.0.0.1:0", "--join", ",".join(addresses), "--monitor", "off",
+             *self.secret_option, *arguments],
+            self.run.directory / f"{name}.log", preexec_fn=limit)
+        wait_until(address_path.exists, f"{name} listens")
+
+    def kill(self, *names):
+        for name in names:
+            self.processes[name].kill()
+        for name in names:
+            self.processes.pop(name).wait()
+
+    def wait_for_exit(self):
+        """Returns the exit statuses."""
+        processes, self.processes = self.processes.values(), {}
+        wait_until(lambda: all(process.poll() is not None for process in processes), "all exit")
+        return [process.returncode for process in processes]
+
+    def query(self, command, name, *arguments):
+        return run_farpipe(command, self.get_directory(name), *self.secret_option, *arguments)
+
+    def fork(self, name, settings, *arguments):
+        """Returns the fork's step."""
+        result = check_success(self.query("fork", name, *format_overrides(settings), *arguments))
+        return int(re.search(r"at step (\d+)", result.stdout)[1])
+
+    def read_commits(self, name):
+        return read_commits(self.get_directory(name))
+
+    def wait_for_step(self, name, step, run_count=1):
+        directory = self.get_directory(name)
+
+        def has_step():
+            has_run = run_count == 1 or ((directory / "forks.json").exists()
+                                         and len(read_runs(directory)) == run_count)
+            return has_run and len(self.read_commits(name)) >= step
+
+        wait_until(has_step, f"{name} has step {step} of run {run_count - 1}")
+
+    def list_holders(self, step, stage):
+        """Returns the running workers with that checkpoint."""
+        pattern = f"checkpoints/step{step:09}-stage{stage}-*.checkpoint"
+        return [name for name in self.processes if any(self.get_directory(name).glob(pattern))]

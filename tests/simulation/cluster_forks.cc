@@ -1,0 +1,104 @@
+// The part of Cluster that does for forks and pins what `farpipe worker` and its handshake do.
+
+#include "simulation/cluster.h"
+#include "store/files.h"
+#include "store/run_files.h"
+
+namespace farpipe::simulation {
+
+SafetyChecker& Cluster::AddRun(SimulatedRun run) {
+  run.checker = std::make_unique<SafetyChecker>(
+      world_, *run.oracle, [this](const Machine& machine) { return ListSettledPeers(machine); });
+  return *runs_.emplace_back(std::move(run)).checker;
+}
+
+void Cluster::CreateFork(int run_index, Step step, const std::vector<std::string>& overrides) {
+  AddRun(CreateSimulatedFork(runs_, run_index, step, overrides))
+      .InheritCommits(*runs_[run_index].checker, step);
+  RecordFault("", DescribeFork(runs_.back().history));
+  for (Machine& machine : machines_) {
+    if (machine.outcome) StartWorker(machine);
+  }
+}
+
+void Cluster::AnnounceFork(Machine& machine) { SwitchRun(machine, GetRunCount() - 1, {}); }
+
+void Cluster::SwitchRun(Machine& machine, int run_index, const ReplayState& replay) {
+  if (!machine.process || machine.process->IsPaused() || machine.outcome) return;
+  const bool is_new = run_index > machine.run_index;
+  if (!is_new && !(run_index == machine.run_index && machine.replay.Follows(replay))) return;
+  RecordMachineFault(machine, fmt::format("switches to run {}, computing run {}", run_index,
+                                          replay.run_index.value_or(run_index)));
+  EndProcess(machine, true);
+  if (is_new && machine.disk_fault == DiskFault::kNone) {
+    CreateDurableDirectory(machine.disk, kStateDirectory);
+    WritePendingHistory(kStateDirectory, runs_[run_index].history, machine.disk);
+  }
+  StartProcess(machine, run_index, replay);
+}
+
+bool Cluster::OnHandshake(Machine& source, Machine& target) {
+  if (source.run_index == target.run_index && source.replay.run_index == target.replay.run_index) {
+    source.replay = target.replay = std::max(source.replay, target.replay);
+    return true;
+  }
+  for (const auto& [machine, peer] : {std::pair(&source, &target), std::pair(&target, &source)}) {
+    ScheduleSwitch(*machine, peer->run_index, peer->replay);
+  }
+  return false;
+}
+
+void Cluster::OnRunRequired(Machine& machine, int run_index) {
+  ScheduleSwitch(machine, machine.run_index,
+                 machine.replay.Select(runs_[machine.run_index].history, run_index));
+}
+
+void Cluster::ScheduleSwitch(Machine& machine, int run_index, const ReplayState& replay) {
+  world_.queue.Schedule(world_.DrawDuration(0s, 250ms), [this, &machine, run_index, replay,
+                                                         process = std::weak_ptr(machine.process)] {
+    if (!process.expired()) SwitchRun(machine, run_index, replay);
+  });
+}
+
+std::optional<int> Cluster::ReadRecordedRun(Machine& machine) const try {
+  if (runs_.size() == 1) return 0;
+  return GetCurrentRunIndex(ReadRunHistory(kStateDirectory, machine.disk));
+} catch (const Error&) {
+  return std::nullopt;
+}
+
+void Cluster::CheckDisk(Machine& machine) {
+  if (!machine.process || !machine.has_open_store) {
+    // In the middle of a switch, the files are those of two runs.
+    const bool is_switching =
+        runs_.size() > 1 &&
+        machine.disk.Exists(std::filesystem::path(kStateDirectory) / kPendingForksName);
+    machine.disk_run_index = is_switching ? std::nullopt : ReadRecordedRun(machine);
+  }
+  if (!machine.disk_run_index) return;
+  SimulatedRun& run = runs_[*machine.disk_run_index];
+  run.replaced_disks.erase(&machine) > 0 ? run.checker->OnDiskReplaced(machine)
+                                         : run.checker->OnDiskChanged(machine);
+}
+
+void Cluster::CheckReplacedDisk(Machine& machine) {
+  machine.pinned_states.clear();
+  for (SimulatedRun& run : runs_) run.replaced_disks.insert(&machine);
+  CheckDisk(machine);
+}
+
+void Cluster::PinStep(Machine& machine, Step step) {
+  if (!machine.process || !machine.has_open_store || machine.disk_fault != DiskFault::kNone) return;
+  world_.Trace(machine.worker.name, "pins step {}", step);
+  RetentionFiles(machine.disk, kStateDirectory)
+      .AddPins({{step.value(), machine.run_index, world_.random.DrawBits()}});
+  const CommitRecord& commit = runs_[machine.run_index].oracle->GetCommit(step);
+  for (const auto& [info, epoch] : StoreReader(machine.disk, kStateDirectory).ListCheckpoints()) {
+    if (commit.state_digests[info.stage.value()] == info.digest) {
+      machine.pinned_states.insert(info.digest);
+    }
+  }
+  machine.process->DeliverInput([](Node& node) { node.ReloadPins(); });
+}
+
+}  // namespace farpipe::simulation
