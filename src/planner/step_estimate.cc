@@ -2,17 +2,37 @@
 
 #include <algorithm>
 
-#include "launcher/local_network.h"
+#include "planner/step_model.h"
 #include "protocol/scheduling/cluster_model.h"
+#include "stage/stage_context.h"
+#include "stage/stage_engine.h"
 #include "store/retention_policy.h"
 
 namespace farpipe {
 namespace {
 
+std::vector<StageTraffic> ListTraffic(const RunDefinition& definition,
+                                      const std::vector<StageProfile>& profiles) {
+  const double sum_bits = EstimateSumBitsPerValue(
+      definition.optimizer.gradient_bits, std::max(definition.training.microbatches / 2, 1), true);
+  const auto shared_definition = std::make_shared<RunDefinition>(definition);
+  std::vector<StageTraffic> traffic;
+  for (int stage = 0; stage < definition.GetStageCount(); ++stage) {
+    const StageEngine engine(shared_definition, Digest(), Stage(stage), nullptr);
+    const auto& codec = engine.context().output_codec;
+    traffic.push_back({codec ? static_cast<double>(codec->layout().forward.message_size_bytes) : 0,
+                       profiles[stage].summed_value_count * sum_bits / 8});
+  }
+  return traffic;
+}
+
 // `workers` is sorted by site.
-ClusterModel CreateModel(const Config& config, const std::vector<WorkerConfig>& workers,
-                         const std::vector<StageProfile>& profiles) {
-  ClusterModel cluster = CreateClusterModel(config.definition, config.runtime);
+StepModel CreateModel(const Config& config, const std::vector<WorkerConfig>& workers,
+                      const std::vector<StageProfile>& profiles, double lan_bytes_per_second) {
+  StepModel model{CreateClusterModel(config.definition, config.runtime),
+                  ListTraffic(config.definition, profiles), GetLinkProperties(config.cluster.links),
+                  config.definition.training.update_delay == 0};
+  ClusterModel& cluster = model.cluster;
   for (size_t stage = 0; stage < profiles.size(); ++stage) {
     const StageCost& cost = profiles[stage].tasks;
     cluster.stages[stage].microbatch_work =
@@ -23,16 +43,21 @@ ClusterModel CreateModel(const Config& config, const std::vector<WorkerConfig>& 
     cluster.workers.push_back({worker.site, worker.speed * worker.threads});
     if (worker.stage != kNoHomeStage) cluster.workers.back().home_stage = worker.stage;
   }
-  for (const auto& [sites, link] : GetLinkProperties(config.cluster.links)) {
-    cluster.links[sites] = {link.bytes_per_second, link.delay_seconds};
+  for (const SiteRange& source : ListSites(cluster)) {
+    for (const SiteRange& destination : ListSites(cluster)) {
+      if (source.name == destination.name) continue;
+      model.links.try_emplace({source.name, destination.name},
+                              LinkProperties{.bytes_per_second = lan_bytes_per_second});
+    }
   }
-  return cluster;
+  return model;
 }
 
 // A stage with one replica has its second copy stored by the nearest other worker.
-void AddSaves(const ClusterModel& cluster, const Hosting& hosting,
+void AddSaves(const StepModel& step_model, const Hosting& hosting,
               const std::vector<StageProfile>& profiles, double commit_interval,
               const Hardware& hardware, StepEstimate& estimate) {
+  const ClusterModel& cluster = step_model.cluster;
   std::vector<std::vector<size_t>> hosts(profiles.size());
   std::vector<double> written_bytes(hosting.size());
   for (size_t worker = 0; worker < hosting.size(); ++worker) {
@@ -55,8 +80,8 @@ void AddSaves(const ClusterModel& cluster, const Hosting& hosting,
       if (get_rank(worker) < get_rank(target)) target = worker;
     }
     written_bytes[target] += profiles[stage].state_bytes / commit_interval;
-    const auto link = cluster.links.find({site, cluster.workers[target].site});
-    if (link == cluster.links.end()) continue;
+    const auto link = step_model.links.find({site, cluster.workers[target].site});
+    if (link == step_model.links.end()) continue;
     const double bytes = estimate.link_bytes[link->first] +=
         profiles[stage].state_bytes / commit_interval;
     estimate.seconds = std::max(estimate.seconds, bytes / link->second.bytes_per_second);
@@ -77,35 +102,27 @@ StepEstimate EstimateStep(const Config& config, const std::vector<StageProfile>&
     return std::tie(left.site, left.stage, left.name) <
            std::tie(right.site, right.stage, right.name);
   });
-  ClusterModel cluster = CreateModel(config, workers, profiles);
-  const LinkModel lan{hardware.lan_mbit_per_second * 1e6 / 8};
-  for (const SiteRange& source : ListSites(cluster)) {
-    for (const SiteRange& destination : ListSites(cluster)) {
-      if (source.name != destination.name)
-        cluster.links.try_emplace({source.name, destination.name}, lan);
-    }
-  }
-  const Hosting hosting =
-      ChooseHosting(cluster, Hosting(workers.size()), config.runtime.rebalance_delay_ms > 0);
-  const Allocation allocation = AllocateMicrobatches(cluster, hosting);
-  StepEstimate estimate{allocation.step_seconds, allocation.link_bytes};
+  const double lan_bytes_per_second = hardware.lan_mbit_per_second * 1e6 / 8;
+  const StepModel model = CreateModel(config, workers, profiles, lan_bytes_per_second);
+  const ModeledStep step = ModelStep(model, config.runtime.rebalance_delay_ms > 0);
+  const Hosting& hosting = step.hosting;
+  StepEstimate estimate{step.seconds, step.link_bytes};
   AddSaves(
-      cluster, hosting, profiles,
+      model, hosting, profiles,
       static_cast<double>(CreateRetentionPolicy(config.runtime, config.definition).commit_every),
       hardware, estimate);
   // A worker's network interface sends its messages in both directions, and its sums.
   for (size_t worker = 0; worker < workers.size() && workers.size() > 1; ++worker) {
     double bytes = 0;
     for (const int stage : hosting[worker]) {
-      const double gradient_bytes = stage > 0 ? cluster.stages[stage - 1].message_bytes : 0;
-      bytes += allocation.microbatch_counts[stage][worker] *
-                   (cluster.stages[stage].message_bytes + gradient_bytes) +
-               cluster.stages[stage].sum_bytes;
+      const double gradient_bytes = stage > 0 ? model.traffic[stage - 1].message_bytes : 0;
+      bytes += step.counts[stage][worker] * (model.traffic[stage].message_bytes + gradient_bytes) +
+               model.traffic[stage].sum_bytes;
     }
-    estimate.seconds = std::max(estimate.seconds, bytes / lan.bytes_per_second);
+    estimate.seconds = std::max(estimate.seconds, bytes / lan_bytes_per_second);
   }
   std::set<std::map<std::string, int>> distinct_shares;
-  for (const std::vector<int>& counts : allocation.microbatch_counts) {
+  for (const std::vector<int>& counts : step.counts) {
     std::map<std::string, int> shares;
     for (size_t worker = 0; worker < workers.size(); ++worker) {
       if (counts[worker] > 0) shares[workers[worker].site] += counts[worker];

@@ -18,7 +18,7 @@ struct StepEstimate {
   std::map<std::string, int> site_shares;  // Microbatches; empty unless all stages have the same.
 };
 
-// The solver's own prediction, which takes a millisecond and so can rank many candidates.
+// A formula, which takes a millisecond and so can rank many candidates.
 // Requires a valid cluster.
 StepEstimate EstimateStep(const Config& config, const std::vector<StageProfile>& profiles,
                           const Hardware& hardware);

@@ -23,7 +23,7 @@ struct ScaleThresholds {
   // A replica works on about this many of its first unfinished microbatches of a step.
   int min_window_microbatches = 64;
   // Chunks pass a slower link through gateways.
-  double min_direct_mbit_per_second = 1000;
+  double min_direct_mbit_per_second = 100;
   // The least that a worker may have waiting at a link's gateway, in each class of chunks.
   uint32_t min_link_window_bytes = 64 << 10;
 };

@@ -216,8 +216,6 @@ Scenario CreateScaleScenario(const Oracle& oracle, const ScaleShape& shape) {
     duration = ScaleDuration(duration, shape.task_factor);
   }
   scenario.costs.payload_scale *= shape.transfer_factor;
-  // A sum must take several chunks, as a real one does, or no gateway can measure its link.
-  if (shape.transfer_factor > 1) scenario.thresholds.min_link_window_bytes = 1024;
   scenario.costs.max_first_dial_delay = shape.max_first_dial_delay;
   scenario.config.cluster.workers.clear();
   for (int index = 0; index < shape.worker_count; ++index) {

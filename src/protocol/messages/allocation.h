@@ -20,13 +20,21 @@ struct ReplicaTimes {
   FARPIPE_MESSAGE(ReplicaTimes, worker, microbatch_us, update_us)
 };
 
+// How long a stage's last step waited for the sums that two sites exchange.
+struct SiteExchange {
+  std::string first_site;  // Sorts before the second.
+  std::string second_site;
+  int64_t delay_us = 0;
+  FARPIPE_MESSAGE(SiteExchange, first_site, second_site, delay_us)
+};
+
 // From a stage's leader.
 struct StageTimes {
   Stage stage;
   Step unstarted_step;                 // The first step of which no task has begun.
   std::vector<ReplicaTimes> replicas;  // The current ones.
-  uint64_t sum_bytes = 0;              // Of an encoded gradient sum; 0 until there is one.
-  FARPIPE_MESSAGE(StageTimes, stage, unstarted_step, replicas, sum_bytes)
+  std::vector<SiteExchange> exchanges;
+  FARPIPE_MESSAGE(StageTimes, stage, unstarted_step, replicas, exchanges)
 };
 
 struct Share {

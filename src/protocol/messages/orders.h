@@ -92,8 +92,10 @@ struct Orders {
   std::optional<CommitProposal> proposal;
   RetentionLimits retention;
   Stage stage;
+  // For a replica that is leaving: the stage loses nothing if it drops the states up to this step.
+  std::optional<Step> replaced_step;
   FARPIPE_MESSAGE(Orders, epoch, base_step, load, tasks, reductions, oldest_needed_total, proposal,
-                  retention, stage)
+                  retention, stage, replaced_step)
 };
 
 // Asks a worker of any stage to store states of the sender's stage.

@@ -101,13 +101,22 @@ struct StepProgress {
                   has_stopped)
 };
 
+// The times from a replica's own sum of `step` to its total, and to each other site's last sum.
+struct ExchangeTimes {
+  Step step;
+  int64_t total_delay_us = 0;
+  std::map<std::string, int64_t> site_delays_us;
+  FARPIPE_MESSAGE(ExchangeTimes, step, total_delay_us, site_delays_us)
+};
+
 struct Progress {
   Digest epoch;
   TaskCosts costs;  // Zero until measured.
   std::map<Step, StepProgress> steps;
   Stage stage;
-  uint64_t max_sum_bytes = 0;  // Of the encoded sums that it has held.
-  FARPIPE_MESSAGE(Progress, epoch, costs, steps, stage, max_sum_bytes)
+  ExchangeTimes exchange;
+  bool is_leaving = false;  // It drops the stage once Orders::replaced_step allows that.
+  FARPIPE_MESSAGE(Progress, epoch, costs, steps, stage, exchange, is_leaving)
 };
 
 struct Statistics {

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <functional>
 #include <list>
 #include <optional>
@@ -8,6 +7,7 @@
 
 #include "protocol/context.h"
 #include "protocol/messages.h"
+#include "protocol/replica/speed_estimator.h"
 
 namespace farpipe {
 
@@ -72,29 +72,20 @@ class JobRunner {
   TaskCosts EstimateCosts(Stage stage) const;
 
  private:
-  // A job's duration is `duration_us` times `slowdown_`. The first follows its own samples slowly,
-  // and the second those of all jobs quickly, so one stage's tasks show the speed for the others.
-  struct Average {
-    double duration_us = 0;
-    int sample_count = 0;
-  };
-  static constexpr size_t kUpdateIndex = 3;  // After the TaskKinds.
+  static constexpr int kUpdateIndex = 3;  // After the TaskKinds.
   struct StartedJob {
     bool is_task = false;
-    Average* average = nullptr;  // Null if the job is not measured.
-    double duration_us = 0;      // Its share of the time until `advance_time_`.
+    std::optional<SpeedEstimator::JobKind> kind;  // Empty if the job is not measured.
+    double duration_us = 0;                       // Its share of the time until `advance_time_`.
     bool is_complete = false;
   };
 
-  void AddSample(const StartedJob& job);
   void OnFailure(const JobLabel& label, const std::string& message, bool was_refused);
 
   Context& context_;
   std::list<StartedJob> jobs_;  // Completions point to the elements.
   Time advance_time_{};
-  std::map<Stage, std::array<Average, kUpdateIndex + 1>> averages_;
-  double slowdown_ = 1;
-  Time sample_time_{};
+  SpeedEstimator speed_{context_.options.max_concurrent_jobs};
   std::set<std::tuple<Stage, Step, Microbatch>> failures_;
 };
 

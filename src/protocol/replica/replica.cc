@@ -248,11 +248,7 @@ const StateInfo* Replica::FindNewestStateInfo() const {
 }
 
 Progress Replica::GetProgress() const {
-  Progress progress{context_.node.epoch,
-                    runner_.EstimateCosts(context_.stage),
-                    {},
-                    context_.stage,
-                    context_.max_sum_bytes};
+  Progress progress{context_.node.epoch, runner_.EstimateCosts(context_.stage), {}, context_.stage};
   for (const auto& [step, work] : steps_) {
     StepProgress& step_progress = progress.steps[step] = work.training.GetProgress();
     step_progress.validation_losses = work.validation.GetLosses();

@@ -41,7 +41,31 @@ bool ReplicaSet::OnChunk(const WorkerName& source, const Chunk& chunk, const Sha
   const std::optional<ReceivedObject> object = receiver_.OnChunk(source, chunk, payload);
   if (!object) return false;
   if (Replica* consumer = FindConsumer(object->key)) consumer->OnObject(*object);
+  if (const ObjectKey& key = object->key;
+      key.kind == ObjectKind::kSum &&
+      key.microbatches.size() < context_.GetTraining().microbatches) {
+    const Presence* sender = membership_.FindReachable(source);
+    if (sender != nullptr && sender->site != context_.options.site) {
+      exchange_timer_.OnPartialSum(key.stage, key.step, sender->site, context_.now);
+    }
+  }
   return runner_.CanStartTask() || !IsMessage(object->key);
+}
+
+const Orders* ReplicaSet::FindOrders(Stage stage) const {
+  const Presence* leader = membership_.FindLeader(stage);
+  const Orders* orders =
+      leader != nullptr ? inboxes_[stage.value()].orders.Find(leader->name) : nullptr;
+  return orders != nullptr && orders->epoch == context_.epoch ? orders : nullptr;
+}
+
+bool ReplicaSet::CanDropReplica(Stage stage) const {
+  const StateInfo* newest = replicas_.at(stage).FindNewestStateInfo();
+  if (newest == nullptr || newest->step == Step(0)) return true;
+  const Orders* orders = FindOrders(stage);
+  return orders != nullptr && orders->replaced_step >= newest->step &&
+         std::all_of(orders->tasks.begin(), orders->tasks.end(),
+                     [](const auto& entry) { return entry.second.routes.empty(); });
 }
 
 // The checkpoints of a dropped stage stay, and count as copies until retention deletes them.
@@ -49,27 +73,38 @@ void ReplicaSet::ApplyHostingOrders() {
   const Presence* coordinator = membership_.FindCoordinator();
   const HostingOrders* orders =
       coordinator != nullptr ? hosting_orders_.Find(coordinator->name) : nullptr;
+  leaving_stages_.clear();
   if (orders == nullptr || orders->stages == context_.hosted_stages) return;
   NodeOptions& options = context_.options;
-  for (const Stage stage : orders->stages) {
+  for (const Stage stage : std::set(context_.hosted_stages)) {
+    if (orders->stages.contains(stage) || (options.has_home_stage && stage == options.stage)) {
+      continue;
+    }
+    // A job's completion refers to the replica that created it.
+    if (runner_.IsBusy() || !CanDropReplica(stage)) {
+      leaving_stages_.insert(stage);
+      continue;
+    }
+    replicas_.erase(stage);
+    context_.hosted_stages.erase(stage);
+  }
+  // If the memory does not suffice for all, a stage without any replica comes first.
+  std::vector<Stage> stages(orders->stages.begin(), orders->stages.end());
+  std::stable_partition(stages.begin(), stages.end(),
+                        [&](Stage stage) { return membership_.ListReplicas(stage).empty(); });
+  for (const Stage stage : stages) {
+    if (std::ssize(replicas_) >= options.max_stage_count) break;
     if (stage > Stage(0) || options.dataset != nullptr) AddReplica(stage);
   }
-  // A job's completion refers to the replica that created it.
-  std::erase_if(replicas_, [&](const auto& entry) {
-    const auto& [stage, replica] = entry;
-    return !orders->stages.contains(stage) && !runner_.IsBusy() && !replica.IsNeeded() &&
-           !(options.has_home_stage && stage == options.stage) &&
-           context_.hosted_stages.erase(stage) > 0;
-  });
-  if (!options.has_home_stage && !replicas_.empty()) options.stage = replicas_.begin()->first;
+  if (!options.has_home_stage && !replicas_.empty() && !replicas_.contains(options.stage)) {
+    options.stage = replicas_.begin()->first;
+  }
 }
 
 void ReplicaSet::ApplyOrders(Stage stage, Replica& replica) {
   replica.ObserveReplicaCount(membership_.ListReplicas(stage).size());
-  const Presence* leader = membership_.FindLeader(stage);
-  const Orders* orders =
-      leader != nullptr ? inboxes_[stage.value()].orders.Find(leader->name) : nullptr;
-  if (orders == nullptr || orders->epoch != context_.epoch) return;
+  const Orders* orders = FindOrders(stage);
+  if (orders == nullptr) return;
   replica.SetOrders(*orders);
   if (orders->tasks.empty() || orders->tasks.rbegin()->second.is_secondary) {
     context_.secondary_stages.insert(stage);
@@ -143,6 +178,7 @@ void ReplicaSet::StartJobs(const std::set<ObjectKey>& demand) {
       KeepMoreUrgentJob(replica.CreateJob(demand, static_cast<size_t>(part * budget_bytes)), job);
     }
     if (!job || (!job->task && runner_.IsBusy())) return;
+    exchange_timer_.OnJobStarted(job->label, context_.now);
     runner_.Start(std::move(*job));
   }
 }
@@ -172,6 +208,8 @@ std::set<Stage> ReplicaSet::ListCopyStages() const {
 
 Progress ReplicaSet::GetProgress(Stage stage) const {
   Progress progress = replicas_.at(stage).GetProgress();
+  progress.exchange = exchange_timer_.GetTimes(stage);
+  progress.is_leaving = leaving_stages_.contains(stage);
   for (auto& [step, step_progress] : progress.steps) {
     for (const auto& [other_stage, replica] : replicas_) {
       const RemainingWork remaining = replica.EstimateRemainingWork(step);

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "protocol/inbox.h"
+#include "protocol/replica/exchange_timer.h"
 #include "protocol/replica/replica.h"
 #include "protocol/storage/checkpoint_loader.h"
 #include "protocol/transfer/object_sender.h"
@@ -38,6 +39,9 @@ class ReplicaSet {
 
  private:
   void AddReplica(Stage stage);
+  // Returns the orders of the leader of `stage` in this epoch, or null.
+  const Orders* FindOrders(Stage stage) const;
+  bool CanDropReplica(Stage stage) const;
   void ApplyHostingOrders();
   void ApplyOrders(Stage stage, Replica& replica);
   // Returns the replica that receives the objects of `key`, or null.
@@ -64,6 +68,8 @@ class ReplicaSet {
   JobRunner runner_;
   std::map<Stage, Replica> replicas_;
   Inbox<HostingOrders> hosting_orders_;
+  std::set<Stage> leaving_stages_;
+  ExchangeTimer exchange_timer_;
   std::set<ObjectKey> local_demand_;
   Digest epoch_;
 };

@@ -11,8 +11,10 @@ namespace {
 
 constexpr int64_t kMinGainUs = 20'000;
 constexpr int64_t kMinGainDivisor = 25;
-// At most this part of a site's microbatches counts as the last ones.
-constexpr int kMaxLastDivisor = 8;
+// A microbatch that changes its site in one stage crosses a link four times.
+constexpr int64_t kSiteChangeUs = 300'000;
+// Ranks a replica behind all that accept work.
+constexpr int64_t kRefusalUs = int64_t{1} << 56;
 // 2^32 divided by the golden ratio.
 constexpr uint32_t kGoldenRatioStep = 0x9e3779b9;
 
@@ -28,7 +30,9 @@ int64_t EstimateRemainingUs(const ReplicaLoad& load, Microbatch microbatch) {
 // Returns each replica's remaining time, including its delay.
 std::vector<int64_t> EstimateFinishTimes(std::span<const ReplicaLoad> loads, const Owners& owners) {
   std::vector<int64_t> finish_us;
-  for (const ReplicaLoad& load : loads) finish_us.push_back(load.delay_us);
+  for (const ReplicaLoad& load : loads) {
+    finish_us.push_back(load.delay_us + (load.accepts_work ? 0 : kRefusalUs));
+  }
   for (int index = 0; index < static_cast<int>(owners.size()); ++index) {
     const int owner = owners[index];
     if (owner != kNoOwner) finish_us[owner] += EstimateRemainingUs(loads[owner], Microbatch(index));
@@ -97,6 +101,97 @@ bool DelaysStartedWork(const ReplicaLoad& owner, const ReplicaLoad& other) {
          }) > 2;
 }
 
+int64_t CountCommonStages(const ReplicaLoad& left, const ReplicaLoad& right) {
+  return std::count_if(left.hosted_stages.begin(), left.hosted_stages.end(),
+                       [&](Stage stage) { return ContainsValue(right.hosted_stages, stage); });
+}
+
+// One round of moves away from `replicas`.
+class Mover {
+ public:
+  Mover(std::span<const ReplicaLoad> loads, std::span<const int> replicas, Owners& owners)
+      : loads_(loads),
+        replicas_(replicas),
+        owners_(owners),
+        finish_us_(EstimateFinishTimes(loads, owners)),
+        queues_(loads.size()),
+        has_unreported_move_(loads.size()) {
+    for (int index = 0; index < std::ssize(owners); ++index) {
+      const int64_t remaining_us = EstimateRemainingUs(loads[owners[index]], Microbatch(index));
+      if (remaining_us > 0) queues_[owners[index]].emplace_back(remaining_us, index);
+      const StepProgress* progress = loads[owners[index]].progress;
+      if (progress != nullptr && !progress->assigned.Contains(Microbatch(index))) {
+        has_unreported_move_[owners[index]] = true;
+      }
+    }
+    for (const int replica : replicas) std::sort(queues_[replica].begin(), queues_[replica].end());
+  }
+
+  // Returns the last replica to finish among those with unfinished microbatches, or kNoOwner.
+  int FindSource() const {
+    int source = kNoOwner;
+    for (const int replica : replicas_) {
+      if (queues_[replica].empty()) continue;
+      if (source == kNoOwner || finish_us_[replica] > finish_us_[source]) source = replica;
+    }
+    return source;
+  }
+
+  int FindTarget(std::span<const int> replicas) const {
+    return *std::min_element(replicas.begin(), replicas.end(), [&](int left, int right) {
+      return finish_us_[left] + loads_[left].costs.GetTotal() <
+             finish_us_[right] + loads_[right].costs.GetTotal();
+    });
+  }
+
+  // Returns the least advanced and latest microbatch of `source` that `is_selected`.
+  template <typename Predicate>
+  std::optional<int> FindMicrobatch(int source, Predicate is_selected) const {
+    for (auto entry = queues_[source].rbegin(); entry != queues_[source].rend(); ++entry) {
+      if (is_selected(entry->second)) return entry->second;
+    }
+    return std::nullopt;
+  }
+
+  // Moves `microbatch` if that gains more than `penalty_us`, and returns whether it did.
+  bool TryMove(int microbatch, int target, int64_t penalty_us) {
+    const int source = owners_[microbatch];
+    const int64_t remaining_us = EstimateRemainingUs(loads_[source], Microbatch(microbatch));
+    const int64_t cost_us = loads_[target].costs.GetTotal();
+    // The leaders of all stages that both host see the same imbalance, so each corrects its part,
+    // and then waits for reports that include the others' moves.
+    const int64_t leader_count = CountCommonStages(loads_[source], loads_[target]);
+    if (leader_count > 1 && (has_unreported_move_[source] || has_unreported_move_[target])) {
+      return false;
+    }
+    penalty_us += (leader_count - 1) * cost_us;
+    // A started microbatch must also be sent again, and its owner may finish it meanwhile.
+    if (remaining_us < loads_[source].costs.GetTotal()) {
+      if (!DelaysStartedWork(loads_[source], loads_[target])) return false;
+      penalty_us += cost_us;
+    }
+    // One more contributor costs an audit.
+    if (!ContainsValue(owners_, target)) penalty_us += cost_us;
+    if (!IsSignificantGain(finish_us_[source], finish_us_[target] + cost_us + penalty_us)) {
+      return false;
+    }
+    owners_[microbatch] = target;
+    std::erase(queues_[source], std::pair(remaining_us, microbatch));
+    finish_us_[source] -= leader_count * remaining_us;
+    finish_us_[target] += leader_count * cost_us;
+    return true;
+  }
+
+ private:
+  std::span<const ReplicaLoad> loads_;
+  std::span<const int> replicas_;
+  Owners& owners_;
+  std::vector<int64_t> finish_us_;
+  // Each replica's unfinished microbatches, by remaining time and index.
+  std::vector<std::vector<std::pair<int64_t, int>>> queues_;
+  std::vector<bool> has_unreported_move_;
+};
+
 }  // namespace
 
 std::vector<int> CreateAssignmentOrder(int microbatch_count) {
@@ -122,63 +217,42 @@ void AssignUnowned(std::span<const ReplicaLoad> loads, std::span<const int> repl
   }
 }
 
-void GiveLastToFastReplicas(std::span<const ReplicaLoad> loads, std::span<const int> replicas,
-                            Owners& owners) {
-  const ReplicaLoad& fastest =
-      loads[*std::min_element(replicas.begin(), replicas.end(), [&](int left, int right) {
-        return loads[left].costs.GetTotal() < loads[right].costs.GetTotal();
-      })];
-  std::vector<int*> slots;
-  for (int& owner : owners) {
-    if (owner >= replicas.front() && owner <= replicas.back()) slots.push_back(&owner);
-  }
-  const auto is_slow = [&](const int* owner) { return IsMuchSlower(loads[*owner], fastest); };
-  const auto last_count = std::min(std::ssize(replicas), std::ssize(slots) / kMaxLastDivisor);
-  auto partner = slots.rbegin() + last_count;
-  for (auto slot = slots.rbegin(); slot != slots.rbegin() + last_count; ++slot) {
-    if (!is_slow(*slot)) continue;
-    partner = std::find_if_not(partner, slots.rend(), is_slow);
-    if (partner == slots.rend()) return;
-    std::swap(**slot, **partner);
+void MoveWithinSite(std::span<const ReplicaLoad> loads, std::span<const int> replicas,
+                    Owners& owners) {
+  if (replicas.size() < 2) return;
+  Mover mover(loads, replicas, owners);
+  for (int source = mover.FindSource(); source != kNoOwner; source = mover.FindSource()) {
+    const int microbatch = *mover.FindMicrobatch(source, [](int) { return true; });
+    if (!mover.TryMove(microbatch, mover.FindTarget(replicas), 0)) return;
   }
 }
 
-void RebalanceOwners(std::span<const ReplicaLoad> loads, std::span<const int> replicas,
-                     Owners& owners) {
-  std::vector<int64_t> finish_us = EstimateFinishTimes(loads, owners);
-  // Each replica's unfinished microbatches. The last is the least advanced and the latest.
-  std::vector<std::vector<std::pair<int64_t, int>>> queues(loads.size());
-  for (int index = 0; index < static_cast<int>(owners.size()); ++index) {
-    const int64_t remaining_us = EstimateRemainingUs(loads[owners[index]], Microbatch(index));
-    if (remaining_us > 0) queues[owners[index]].emplace_back(remaining_us, index);
-  }
-  for (const int replica : replicas) std::sort(queues[replica].begin(), queues[replica].end());
-  const auto finishes_next_earlier = [&](int left, int right) {
-    return finish_us[left] + loads[left].costs.GetTotal() <
-           finish_us[right] + loads[right].costs.GetTotal();
-  };
-  while (true) {
-    int from = kNoOwner;
-    for (const int replica : replicas) {
-      if (!queues[replica].empty() && (from == kNoOwner || finish_us[replica] > finish_us[from])) {
-        from = replica;
-      }
+void MoveAcrossSites(std::span<const ReplicaLoad> loads, std::span<const std::vector<int>> sites,
+                     std::span<const int> upstream_sites, bool awaits_upstream, Owners& owners) {
+  std::vector<int> targets;
+  std::vector<int> sources;
+  std::vector<int> replica_sites(loads.size(), kNoSite);
+  for (int site = 0; site < std::ssize(sites); ++site) {
+    for (const int replica : sites[site]) {
+      replica_sites[replica] = site;
+      targets.push_back(replica);
+      if (loads[replica].is_overloaded) sources.push_back(replica);
     }
-    if (from == kNoOwner) return;
-    const int to = *std::min_element(replicas.begin(), replicas.end(), finishes_next_earlier);
-    const auto [remaining_us, index] = queues[from].back();
-    const int64_t cost_us = loads[to].costs.GetTotal();
-    const bool is_started = remaining_us < loads[from].costs.GetTotal();
-    if (is_started && !DelaysStartedWork(loads[from], loads[to])) return;
-    // A started microbatch must also be sent again, and its owner may finish it meanwhile.
-    // One more contributor costs an audit.
-    const int64_t penalty_us =
-        (is_started ? cost_us : 0) + (ContainsValue(owners, to) ? 0 : cost_us);
-    if (!IsSignificantGain(finish_us[from], finish_us[to] + cost_us + penalty_us)) return;
-    owners[index] = to;
-    queues[from].pop_back();
-    finish_us[from] -= remaining_us;
-    finish_us[to] += cost_us;
+  }
+  Mover mover(loads, sources, owners);
+  for (int source = mover.FindSource(); source != kNoOwner; source = mover.FindSource()) {
+    const std::optional<int> follower = mover.FindMicrobatch(source, [&](int index) {
+      return upstream_sites[index] != kNoSite && upstream_sites[index] != replica_sites[source];
+    });
+    if (follower &&
+        mover.TryMove(*follower, mover.FindTarget(sites[upstream_sites[*follower]]), 0)) {
+      continue;
+    }
+    const std::optional<int> microbatch = mover.FindMicrobatch(source, [&](int index) {
+      return !awaits_upstream || upstream_sites[index] != replica_sites[source];
+    });
+    if (!microbatch || !mover.TryMove(*microbatch, mover.FindTarget(targets), kSiteChangeUs))
+      return;
   }
 }
 

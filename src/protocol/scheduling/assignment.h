@@ -13,11 +13,15 @@ namespace farpipe {
 // For each microbatch, the index of the replica that owns it.
 using Owners = std::vector<int>;
 inline constexpr int kNoOwner = -1;
+inline constexpr int kNoSite = -1;
 
 struct ReplicaLoad {
   TaskCosts costs;
   int64_t delay_us = 0;                    // Expected time that it does not spend on this stage.
   const StepProgress* progress = nullptr;  // Null if it has not started.
+  bool accepts_work = true;  // Otherwise it gets microbatches only if no other replica can.
+  std::span<const Stage> hosted_stages;
+  bool is_overloaded = false;  // It has far more to do than its share was meant to be.
 };
 
 // Returns all microbatches in a fixed low-discrepancy order: any range of it is spread evenly over
@@ -30,14 +34,16 @@ std::vector<int> CreateAssignmentOrder(int microbatch_count);
 void AssignUnowned(std::span<const ReplicaLoad> loads, std::span<const int> replicas,
                    std::span<const int> microbatches, Owners& owners);
 
-// Exchanges microbatches among `replicas` so that the last ones, for which the other
-// stages wait, belong to fast ones. Each replica keeps its count.
-void GiveLastToFastReplicas(std::span<const ReplicaLoad> loads, std::span<const int> replicas,
-                            Owners& owners);
-
 // Moves microbatches off the last of `replicas` to finish, to others of them, while that is a gain.
 // Queued microbatches move first.
-void RebalanceOwners(std::span<const ReplicaLoad> loads, std::span<const int> replicas,
-                     Owners& owners);
+void MoveWithinSite(std::span<const ReplicaLoad> loads, std::span<const int> replicas,
+                    Owners& owners);
+
+// The same for the overloaded replicas of several `sites`, for a gain that outweighs the links.
+// `upstream_sites` has the index of the site that sends each microbatch's activation, or kNoSite. A
+// microbatch follows the previous stage's move, so that a slow site's work leaves it in all stages
+// without crossing a link. With `awaits_upstream`, it leaves that stage's site in no other way.
+void MoveAcrossSites(std::span<const ReplicaLoad> loads, std::span<const std::vector<int>> sites,
+                     std::span<const int> upstream_sites, bool awaits_upstream, Owners& owners);
 
 }  // namespace farpipe

@@ -3,16 +3,45 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/median.h"
 #include "stage/stage_context.h"
-#include "stage/stage_engine.h"
 
 namespace farpipe {
 namespace {
 
-double ComputeMedian(std::vector<double> values, double fallback) {
-  if (values.empty()) return fallback;
-  std::sort(values.begin(), values.end());
-  return (values[(values.size() - 1) / 2] + values[values.size() / 2]) / 2;
+constexpr Duration kStartDelayPerMicrobatch = std::chrono::milliseconds(4);
+// A tenth of the time of one core with 1 TFLOP/s.
+constexpr double kStartDelayUsPerFlop = 1e-7;
+constexpr Duration kMinStartDelay = std::chrono::milliseconds(200);
+constexpr Duration kMaxStartDelay = std::chrono::seconds(3);
+
+using Measurements = std::vector<std::map<int, ReplicaMeasurement>>;
+
+// Each stage that shares workers with a fitted one is fitted to it. The others keep their work.
+void FitStageWork(const Measurements& measurements, std::vector<StageWork>& stages) {
+  std::vector<std::map<int, std::vector<double>>> ratios(stages.size());
+  for (const auto& by_stage : measurements) {
+    for (const auto& [stage, measurement] : by_stage) {
+      for (const auto& [other, other_measurement] : by_stage) {
+        ratios[stage][other].push_back(other_measurement.microbatch_seconds /
+                                       measurement.microbatch_seconds);
+      }
+    }
+  }
+  std::vector<bool> is_fitted(stages.size());
+  for (int root = 0; root < std::ssize(stages); ++root) {
+    is_fitted[root] = true;
+    std::vector<int> queue{root};
+    for (size_t index = 0; index < queue.size(); ++index) {
+      for (const auto& [other, values] : ratios[queue[index]]) {
+        if (is_fitted[other]) continue;
+        is_fitted[other] = true;
+        stages[other].microbatch_work =
+            stages[queue[index]].microbatch_work * ComputeLowerMedian(values);
+        queue.push_back(other);
+      }
+    }
+  }
 }
 
 }  // namespace
@@ -30,49 +59,40 @@ double CountStageFlops(const RunDefinition& definition, int stage) {
 }
 
 ClusterModel CreateClusterModel(const RunDefinition& definition, const RuntimeSettings& settings) {
-  const int microbatch_count = definition.training.microbatches;
-  ClusterModel cluster{.microbatch_count = microbatch_count,
-                       .audits_per_step = settings.audit_every > 0 ? 1.0 / settings.audit_every : 0,
-                       .is_synchronous = definition.training.update_delay == 0};
-  // An entropy-coded sum of n microbatches takes this many bits per value (journal/planner.md).
-  const double sum_bits =
-      definition.optimizer.gradient_bits + std::max(std::log2(microbatch_count) - 1, 0.0) - 0.8;
-  const auto shared_definition = std::make_shared<RunDefinition>(definition);
+  ClusterModel cluster{
+      .microbatch_count = definition.training.microbatches,
+      .audits_per_step = settings.audit_every > 0 ? 1.0 / settings.audit_every : 0};
   for (int stage = 0; stage < definition.GetStageCount(); ++stage) {
-    const StageEngine engine(shared_definition, Digest(), Stage(stage), nullptr);
-    const StageContext& context = engine.context();
-    const auto value_count = static_cast<double>(context.sum_layout->GetValueCount());
     // A stage without layers still looks up its embedding or passes its boundaries.
-    const double work = std::max(CountStageFlops(definition, stage), value_count);
-    cluster.stages.push_back(
-        {.microbatch_work = work,
-         .update_work = work,
-         .message_bytes =
-             context.output_codec
-                 ? static_cast<double>(context.output_codec->layout().forward.message_size_bytes)
-                 : 0,
-         .sum_bytes = value_count * sum_bits / 8});
+    const StageShape shape = definition.GetStageShape(Stage(stage));
+    const double work = std::max(CountStageFlops(definition, stage),
+                                 static_cast<double>(shape.hidden_size * shape.hidden_size) *
+                                     definition.GetTokensPerMicrobatch());
+    cluster.stages.push_back({.microbatch_work = work, .update_work = work});
   }
   return cluster;
 }
 
+Duration ComputeStartDelay(const NodeOptions& options) {
+  const RunDefinition& definition = *options.definition;
+  const int microbatch_count = definition.training.microbatches;
+  double flops = 0;
+  for (int stage = 0; stage < definition.GetStageCount(); ++stage) {
+    flops += microbatch_count * CountStageFlops(definition, stage);
+  }
+  Duration delay(static_cast<int64_t>(kStartDelayUsPerFlop * flops));
+  if (delay < kMinStartDelay) delay = {};
+  if (microbatch_count > options.thresholds.max_small_step_microbatches) {
+    delay = std::max(delay, kStartDelayPerMicrobatch * microbatch_count);
+  }
+  return std::min(delay, kMaxStartDelay);
+}
+
 void FitClusterModel(const std::vector<std::map<int, ReplicaMeasurement>>& measurements,
                      ClusterModel& cluster) {
-  const std::vector<StageWork> estimates = cluster.stages;
-  for (int stage = 1; stage < std::ssize(estimates); ++stage) {
-    std::vector<double> ratios;
-    for (const auto& by_stage : measurements) {
-      if (!by_stage.contains(stage) || !by_stage.contains(stage - 1)) continue;
-      ratios.push_back(by_stage.at(stage).microbatch_seconds /
-                       by_stage.at(stage - 1).microbatch_seconds);
-    }
-    cluster.stages[stage].microbatch_work =
-        cluster.stages[stage - 1].microbatch_work *
-        ComputeMedian(ratios,
-                      estimates[stage].microbatch_work / estimates[stage - 1].microbatch_work);
-  }
+  FitStageWork(measurements, cluster.stages);
   std::vector<double> speeds;
-  std::vector<std::vector<double>> update_work(estimates.size());
+  std::vector<std::vector<double>> update_work(cluster.stages.size());
   for (size_t worker = 0; worker < measurements.size(); ++worker) {
     if (measurements[worker].empty()) continue;
     double work = 0;
@@ -87,13 +107,14 @@ void FitClusterModel(const std::vector<std::map<int, ReplicaMeasurement>>& measu
       update_work[stage].push_back(measurement.update_seconds * speeds.back());
     }
   }
-  const double median_speed = ComputeMedian(speeds, estimates.front().microbatch_work);
+  const double median_speed =
+      speeds.empty() ? cluster.stages.front().microbatch_work : ComputeLowerMedian(speeds);
   for (size_t worker = 0; worker < measurements.size(); ++worker) {
     if (measurements[worker].empty()) cluster.workers[worker].speed = median_speed;
   }
-  for (size_t stage = 0; stage < estimates.size(); ++stage) {
-    StageWork& model = cluster.stages[stage];
-    model.update_work = ComputeMedian(update_work[stage], model.microbatch_work);
+  for (size_t stage = 0; stage < cluster.stages.size(); ++stage) {
+    if (update_work[stage].empty()) continue;
+    cluster.stages[stage].update_work = ComputeLowerMedian(update_work[stage]);
   }
 }
 

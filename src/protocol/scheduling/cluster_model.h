@@ -2,9 +2,11 @@
 
 // Builds the solver's input from a run's definition and from measured times.
 
+#include <map>
 #include <vector>
 
 #include "config/runtime_settings.h"
+#include "protocol/node.h"
 #include "protocol/scheduling/solver.h"
 
 namespace farpipe {
@@ -15,8 +17,12 @@ struct RunDefinition;
 // products of a stage's layers and head. Attention counts its causal half; the codec is excluded.
 double CountStageFlops(const RunDefinition& definition, int stage);
 
-// Returns a model without workers and links, whose unit of work is one operation.
+// Returns a model without workers, whose unit of work is one operation.
 ClusterModel CreateClusterModel(const RunDefinition& definition, const RuntimeSettings& settings);
+
+// The first step is divided once no replica has joined for this long. It is 0 if the step is so
+// short that a poor division costs less.
+Duration ComputeStartDelay(const NodeOptions& options);
 
 struct ReplicaMeasurement {
   double microbatch_seconds = 0;

@@ -6,6 +6,7 @@
 #include "protocol/inbox.h"
 #include "protocol/membership/overlay.h"
 #include "protocol/scheduling/solver.h"
+#include "protocol/scheduling/standby_selector.h"
 
 namespace farpipe {
 
@@ -24,37 +25,42 @@ class Coordinator {
     std::vector<const Presence*> workers;
     ClusterModel cluster;
     Hosting hosted;
-    Hosting current;          // The hosted stages whose state is current.
-    Step unstarted_step;      // In stage 0.
-    bool is_complete = true;  // Every stage has a current replica.
-    bool is_measured = true;  // Every stage has a measured one.
+    Hosting current;                         // The hosted stages whose state is current.
+    std::vector<ExchangeSeconds> exchanges;  // By stage.
+    Step unstarted_step;                     // In stage 0.
+    bool is_complete = true;                 // Every stage has a current replica.
+    bool is_measured = true;                 // Every stage has a measured one.
+  };
+  // What one process of a worker has been told to host.
+  struct WorkerHosting {
+    uint64_t incarnation = 0;
+    std::set<int> stages;
+    std::map<int, Time> surplus_times;  // Since when the solver has not needed each.
+    Time publication_end_time = Time::min();
   };
 
   Snapshot TakeSnapshot() const;
-  void UpdateLinks(ClusterModel& cluster);
   // Returns the stages that each worker is to host.
-  Hosting UpdateHosting(const Snapshot& snapshot, Step agreed_step);
-  // With many microbatches, the first step waits until no further replica has joined for a while.
-  // Otherwise the first few would take all of it.
+  Hosting UpdateHosting(Snapshot& snapshot, Step agreed_step);
+  void PublishHosting(const Snapshot& snapshot, const Hosting& ordered);
+  // The first step waits until no further replica has joined for a while. Otherwise the first few
+  // would take all of it.
   bool HasStoppedGrowing(const Snapshot& snapshot);
-  void UpdateShares(const Snapshot& snapshot, const Hosting& ordered);
+  void UpdateShares(Snapshot& snapshot, const Hosting& ordered);
 
   const Context& context_;
   Overlay& overlay_;
   const StageInboxes& inboxes_;
-  const ClusterModel empty_cluster_;
+  ClusterModel empty_cluster_;  // Keeps what has been learned about the stages.
+  const Duration start_delay_;
   Time next_time_ = Time::min();
   size_t worker_count_ = 0;
-  // Since when each hosted stage has been missing from the solver's choice.
-  std::map<std::pair<WorkerName, int>, Time> surplus_times_;
-  std::set<WorkerName> ordered_workers_;  // Those whose last HostingOrders may still be in effect.
+  std::map<WorkerName, WorkerHosting> hostings_;
+  Step settled_step_;  // See ClusterModel::is_settling.
   size_t max_replica_count_ = 0;
   Time growth_time_{};
+  StandbySelector standby_selector_;
   std::vector<StageShares> shares_;
-  SiteShares site_shares_;
-  Step site_shares_step_;  // The first to which they apply.
-  // The highest recent throughput of each link direction, and when it was measured.
-  std::map<std::pair<std::string, std::string>, std::pair<double, Time>> throughputs_;
 };
 
 }  // namespace farpipe

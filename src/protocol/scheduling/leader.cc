@@ -1,15 +1,14 @@
 #include "protocol/scheduling/leader.h"
 
 #include "protocol/batching.h"
+#include "protocol/scheduling/cluster_model.h"
 #include "protocol/scheduling/plan_orders.h"
 #include "protocol/scheduling/stage_status.h"
 
 namespace farpipe {
 namespace {
 
-// A measured time is reported again within a step if it changes by this part.
-constexpr int64_t kTimeToleranceDivisor = 6;
-// A step with many microbatches waits this long for the coordinator's first shares.
+// A long first step waits this long for the coordinator's shares.
 constexpr Duration kMaxSharesWait = seconds(30);
 
 const Placement* FindPlacement(const StageSummary* summary,
@@ -31,7 +30,9 @@ Leader::Leader(Context& context, Stage stage, Overlay& overlay, const Ledger& le
       copy_planner_(context, stage, overlay.membership()),
       catch_up_planner_(context, overlay.membership()),
       report_gate_(context.now),
-      creation_time_(context.now) {}
+      shares_deadline_(context.now + (ComputeStartDelay(context.options) > Duration()
+                                          ? kMaxSharesWait
+                                          : Duration())) {}
 
 // Orders from an old commit, or from a part of the stage, would make replicas discard good work.
 bool Leader::IsInformed(const StageView& view) {
@@ -54,35 +55,17 @@ StageSummary Leader::SummarizeStates(const StageView& view) const {
   return summary;
 }
 
-// Times are sampled once per step and after a large change, so that their noise causes no traffic.
 void Leader::PublishTimes(const StageView& view) {
   // The solver needs every stage. While a cluster starts, this saves many short-lived sessions.
   for (Stage stage; stage < Stage(context_.GetStageCount()); ++stage) {
     if (overlay_.membership().FindLeader(stage) == nullptr) return;
   }
-  StageTimes times{stage_, view.front_step + 1};
+  Step unstarted_step = view.front_step + 1;
   for (const auto& [step, plan] : plans_) {
-    if (plan.has_started()) times.unstarted_step = std::max(times.unstarted_step, step + 1);
-  }
-  for (const ReplicaView& replica : view.replicas) {
-    if (!view.IsCurrent(replica, view.front_step + 1)) continue;
-    const TaskCosts costs = replica.progress != nullptr ? replica.progress->costs : TaskCosts();
-    if (replica.progress != nullptr)
-      times.sum_bytes = std::max(times.sum_bytes, replica.progress->max_sum_bytes);
-    times.replicas.push_back(
-        {replica.GetName(), costs.is_complete ? replica.costs.GetTotal() : 0, costs.update_us});
-  }
-  const auto is_similar = [](const ReplicaTimes& left, const ReplicaTimes& right) {
-    return left.worker == right.worker && std::abs(left.microbatch_us - right.microbatch_us) <=
-                                              right.microbatch_us / kTimeToleranceDivisor;
-  };
-  if (times.unstarted_step != times_.unstarted_step ||
-      !std::equal(times.replicas.begin(), times.replicas.end(), times_.replicas.begin(),
-                  times_.replicas.end(), is_similar)) {
-    times_ = std::move(times);
+    if (plan.has_started()) unstarted_step = std::max(unstarted_step, step + 1);
   }
   if (const Presence* coordinator = overlay_.membership().FindCoordinator()) {
-    overlay_.Publish(coordinator->name, times_);
+    overlay_.Publish(coordinator->name, times_reporter_.Update(view, unstarted_step));
   }
 }
 
@@ -96,10 +79,7 @@ bool Leader::MayPlan(const StageView& view) const {
   const auto has_work = [](const ReplicaView& replica) {
     return replica.progress != nullptr && !replica.progress->steps.empty();
   };
-  return !plans_.empty() || FindShares() != nullptr ||
-         context_.GetTraining().microbatches <=
-             context_.options.thresholds.max_small_step_microbatches ||
-         context_.now >= creation_time_ + kMaxSharesWait ||
+  return !plans_.empty() || FindShares() != nullptr || context_.now >= shares_deadline_ ||
          std::any_of(view.replicas.begin(), view.replicas.end(), has_work);
 }
 
@@ -114,7 +94,11 @@ void Leader::UpdatePlans(const StageView& view) {
   for (Step step = view.base_step + 1; step <= last_step; ++step) {
     plans_.try_emplace(step, context_, step);
   }
-  for (auto& [step, plan] : plans_) plan.Update(view, FindShares());
+  for (auto& [step, plan] : plans_) {
+    plan.Update(
+        view, FindShares(), overlay_.membership(),
+        FindPlacement(run_.FindSummary(stage_ - 1), &StageSummary::forward_placements, step));
+  }
 }
 
 bool Leader::AddPlanOrders(const StageView& view, const StepPlan& plan,
@@ -143,6 +127,7 @@ void Leader::PublishOrders(const StageView& view, OrdersByWorker& orders,
   for (const ReplicaView& replica : view.replicas) {
     oldest_needed_total = std::min(
         oldest_needed_total, catch_up_planner_.AddOrders(view, replica, orders[replica.GetName()]));
+    orders[replica.GetName()].replaced_step = view.FindReplacedStep(replica);
   }
   for (auto& [worker, worker_orders] : orders) {
     worker_orders.stage = stage_;

@@ -13,6 +13,7 @@
 #include "protocol/scheduling/report_gate.h"
 #include "protocol/scheduling/run_tracker.h"
 #include "protocol/scheduling/step_plan.h"
+#include "protocol/scheduling/times_reporter.h"
 
 namespace farpipe {
 
@@ -56,9 +57,9 @@ class Leader {
   CopyPlanner copy_planner_;
   CatchUpPlanner catch_up_planner_;
   ReportGate report_gate_;
-  const Time creation_time_;
+  const Time shares_deadline_;  // Until then, the first step waits for the coordinator.
   std::map<Step, StepPlan> plans_;
-  StageTimes times_;
+  TimesReporter times_reporter_;
   std::set<WorkerName> copy_targets_;
 };
 

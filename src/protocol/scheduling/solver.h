@@ -4,7 +4,6 @@
 // functions, which the coordinator calls with measurements and `farpipe plan` with estimates.
 
 #include <limits>
-#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -16,68 +15,55 @@ namespace farpipe {
 struct StageWork {
   double microbatch_work = 1;  // Of the three tasks.
   double update_work = 0;
-  double message_bytes = 0;  // Of one activation for the next stage, and of its gradient.
-  double sum_bytes = 0;      // Of one encoded gradient sum.
+  // Sites whose replicas of this stage only apply the updates, while another site hosts it.
+  std::set<std::string> standby_sites;
 };
 
 struct WorkerModel {
   std::string site;
   double speed = 1;
-  std::optional<int> home_stage;  // Always hosted. Without one, the worker can host any stage.
+  std::optional<int> home_stage;  // Always hosted. Without one, the worker is unassigned.
   bool has_data = true;           // Stage 0 needs the data.
   int max_stage_count = std::numeric_limits<int>::max();
-};
-
-struct LinkModel {
-  double bytes_per_second = std::numeric_limits<double>::infinity();
-  double delay_seconds = 0;  // One way.
 };
 
 struct ClusterModel {
   int microbatch_count = 1;
   double audits_per_step = 1;  // Microbatches that are repeated for each contributing replica.
-  bool is_synchronous = true;  // A step starts only after the previous one's update.
-  int max_small_stage_replicas = 8;  // See ScaleThresholds.
+  double step_seconds = 0;     // As measured; 0 if unknown.
+  // Replicas were added a moment ago, by estimates that their measurements may correct.
+  bool is_settling = false;
   std::vector<StageWork> stages;
   std::vector<WorkerModel> workers;  // Sorted by site.
-  // From one site to another. A link without an entry is never the bottleneck.
-  std::map<std::pair<std::string, std::string>, LinkModel> links;
 };
 
 // The stages of each worker.
 using Hosting = std::vector<std::set<int>>;
 
-// The microbatches of each stage that each site computes.
-using SiteShares = std::map<std::string, std::vector<int>>;
+// By stage, then by worker.
+using MicrobatchCounts = std::vector<std::vector<int>>;
 
-int CountComputingSites(const SiteShares& site_shares);
+// Returns `current` with the fewest changes such that, as far as memory and data allow:
+// - every stage that has no worker of its own is on two unassigned workers, in two sites;
+// - a worker hosts a further stage only if that pays. Unless `allows_secondary_stages`, a worker
+//   with a home stage hosts no other.
+// The result is a fixed point: with the same `cluster`, a second call changes nothing.
+Hosting ChooseHosting(const ClusterModel& cluster, const Hosting& current,
+                      bool allows_secondary_stages);
 
-struct Allocation {
-  std::vector<std::vector<int>> microbatch_counts;  // By stage, then by worker.
-  SiteShares site_shares;
-  double step_seconds = std::numeric_limits<double>::infinity();
-  double compute_seconds = 0;                                        // Of the busiest worker.
-  std::map<std::pair<std::string, std::string>, double> link_bytes;  // Per step.
-};
+// Divides each stage among its hosts, so that the last one finishes as early as possible. Each site
+// gets the same share of all stages that the same sites host, unless unequal shares pay. Every
+// stage must have a host.
+MicrobatchCounts ComputeShares(const ClusterModel& cluster, const Hosting& hosting);
 
-// Minimizes the predicted step. Every stage must have a host. The result keeps
-// `previous_shares` unless others are clearly better.
-Allocation AllocateMicrobatches(const ClusterModel& cluster, const Hosting& hosting,
-                                const SiteShares& previous_shares = {});
+// Returns the time for which each stage's busiest contributor computes in a step. It is infinite
+// unless the counts of the stage's hosts add up to the step.
+std::vector<double> ComputeStageSeconds(const ClusterModel& cluster, const Hosting& hosting,
+                                        const MicrobatchCounts& counts);
 
-// The same with each site's share fixed. The step is infinite if a site cannot compute its share.
-Allocation AllocateWithinSites(const ClusterModel& cluster, const Hosting& hosting,
-                               const SiteShares& site_shares);
-
-// Infinite unless the counts of each stage add up to the step.
-double PredictStepSeconds(const ClusterModel& cluster, const Hosting& hosting,
-                          const std::vector<std::vector<int>>& microbatch_counts);
-
-// Wraps each site's stages around its workers, with spare replicas that absorb the loss of any one
-// worker, as far as the predicted step gains or can afford them. A site's stages are those that its
-// workers with a home stage host. The workers without one take the remaining stages.
-// Unless `allows_guests`, a worker with a home stage hosts no other.
-Hosting ChooseHosting(const ClusterModel& cluster, const Hosting& current, bool allows_guests);
+// Whether shortening the busiest worker's time to `new_seconds` is worth more than the messages
+// that further replicas or unequal shares add, and than the error of the measurements.
+bool IsWorthwhileGain(const ClusterModel& cluster, double seconds, double new_seconds);
 
 // The workers of one site, as a range of ClusterModel::workers.
 struct SiteRange {
@@ -87,5 +73,14 @@ struct SiteRange {
 };
 
 std::vector<SiteRange> ListSites(const ClusterModel& cluster);
+
+// The stages that the same sites host.
+struct StageGroup {
+  std::set<std::string> sites;
+  std::vector<int> stages;
+  bool operator==(const StageGroup&) const = default;
+};
+
+std::vector<StageGroup> ListStageGroups(const ClusterModel& cluster, const Hosting& hosting);
 
 }  // namespace farpipe

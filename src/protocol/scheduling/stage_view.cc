@@ -145,6 +145,22 @@ bool StageView::IsCurrent(const ReplicaView& replica, Step step) const {
   return usable_step && *usable_step >= std::min(front_step, step) - 1;
 }
 
+// If all that hold a state are leaving, the last of them stays.
+std::optional<Step> StageView::FindReplacedStep(const ReplicaView& replica) const {
+  if (!replica.IsLeaving()) return std::nullopt;
+  if (replica.GetUsableStep(base_step) < base_step) {
+    const std::vector<HeldState>& held = replica.inventory->states;
+    return held.empty() ? Step(0) : held.back().info.step;
+  }
+  std::optional<Step> step;
+  for (const ReplicaView& other : replicas) {
+    if (!other.IsLeaving() || &other > &replica) {
+      step = std::max(step, other.GetUsableStep(base_step));
+    }
+  }
+  return step;
+}
+
 const ReplicaView* StageView::FindTotalHolder(Step step, const Presence& target) const {
   const auto* holders = FindOrNull(totals, step);
   if (holders == nullptr) return nullptr;

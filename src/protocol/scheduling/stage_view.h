@@ -19,6 +19,7 @@ struct ReplicaView {
   // Returns its newest state, if its states begin at or before `base_step`.
   std::optional<Step> GetUsableStep(Step base_step) const;
   const StepProgress* FindProgress(Step step) const;
+  bool IsLeaving() const { return progress != nullptr && progress->is_leaving; }
 };
 
 // One state of the stage, and who holds it.
@@ -44,6 +45,8 @@ struct StageView {
   bool IsCurrent(const ReplicaView& replica, Step step) const;
   // Returns the replica nearest to `target` that holds the inputs of the update of `step`, or null.
   const ReplicaView* FindTotalHolder(Step step, const Presence& target) const;
+  // See Orders::replaced_step.
+  std::optional<Step> FindReplacedStep(const ReplicaView& replica) const;
   // Whether the stage needs no more gradients for `step`. An uncommitted state does not suffice:
   // without its total, no second replica could confirm it.
   bool IsFinished(Step step) const {

@@ -14,6 +14,10 @@ constexpr Duration kMaxTreeWait = seconds(120);
 constexpr int kMinMemberCount = 3;
 // Bounds the estimates, whatever a report says.
 constexpr int64_t kMaxOtherWorkUs = int64_t{1} << 52;
+// A member is overloaded if its microbatches take this many times as long as planned.
+constexpr double kOverloadFactor = 1.4;
+// If a whole site is slow, the previous stage's leader notices that within this time.
+constexpr Duration kUpstreamMoveDelay = milliseconds(500);
 
 }  // namespace
 
@@ -97,6 +101,8 @@ std::vector<ReplicaLoad> StepPlan::EstimateLoads(const StageView& view) const {
     if (load.progress != nullptr) {
       load.delay_us += std::clamp<int64_t>(load.progress->other_work_us, 0, kMaxOtherWorkUs);
     }
+    load.accepts_work = !member->IsLeaving();
+    load.hosted_stages = member->presence->hosted_stages;
     loads.push_back(load);
   }
   return loads;
@@ -188,7 +194,62 @@ void StepPlan::AssignRemaining(const std::vector<ReplicaLoad>& loads) {
   AssignUnowned(loads, all_members, unowned, owners_);
 }
 
-void StepPlan::Update(const StageView& view, const StageShares* shares) {
+// A site that merely starts late is not overloaded: its lag is the same in all stages.
+bool StepPlan::MarkOverloaded(std::vector<ReplicaLoad>& loads) const {
+  std::vector<int> owned_counts(loads.size());
+  for (const int owner : owners_) ++owned_counts[owner];
+  int64_t least_us = std::numeric_limits<int64_t>::max();
+  for (const ReplicaLoad& load : loads) least_us = std::min(least_us, load.costs.GetTotal());
+  bool has_marked = false;
+  for (size_t member = 0; member < loads.size(); ++member) {
+    const int64_t* found_us = FindOrNull(planned_costs_us_, members_[member]->GetName());
+    const auto planned_us = static_cast<double>(found_us != nullptr ? *found_us : least_us);
+    const auto cost_us = static_cast<double>(loads[member].costs.GetTotal());
+    has_marked |= loads[member].is_overloaded =
+        !loads[member].accepts_work || cost_us > kOverloadFactor * planned_us ||
+        owned_counts[member] * cost_us > kOverloadFactor * (share_counts_[member] + 1) * planned_us;
+  }
+  return has_marked;
+}
+
+// A site without a share stays without work, because its sum would delay the step.
+void StepPlan::MoveMicrobatches(std::vector<ReplicaLoad> loads, const Membership& membership,
+                                const Placement* upstream) {
+  std::vector<std::vector<int>> sites;
+  std::map<std::string_view, int> site_indices;
+  for (auto& [site, members] : GroupMembersBySite()) {
+    MoveWithinSite(loads, members, owners_);
+    const auto is_local = [&, &site = site](const Share& share) { return share.site == site; };
+    if (std::none_of(shares_.begin(), shares_.end(), is_local)) continue;
+    site_indices[site] = static_cast<int>(sites.size());
+    sites.push_back(std::move(members));
+  }
+  if (sites.size() < 2 || !MarkOverloaded(loads)) return;
+  if (!overload_time_) overload_time_ = context_.now;
+  std::vector<int> upstream_sites(owners_.size(), kNoSite);
+  if (upstream != nullptr && upstream->owners.size() == owners_.size()) {
+    std::vector<int> member_sites;
+    for (const WorkerName& name : upstream->members) {
+      const Presence* presence = membership.FindReachable(name);
+      const int* site = presence != nullptr ? FindOrNull(site_indices, presence->site) : nullptr;
+      member_sites.push_back(site != nullptr ? *site : kNoSite);
+    }
+    for (size_t index = 0; index < owners_.size(); ++index) {
+      const size_t sender = upstream->owners[index];
+      if (sender < member_sites.size()) upstream_sites[index] = member_sites[sender];
+    }
+  }
+  const Owners previous_owners = owners_;
+  MoveAcrossSites(loads, sites, upstream_sites, context_.now < *overload_time_ + kUpstreamMoveDelay,
+                  owners_);
+  // The next stage follows the sender.
+  for (size_t index = 0; index < owners_.size(); ++index) {
+    if (owners_[index] != previous_owners[index]) forward_senders_[index] = owners_[index];
+  }
+}
+
+void StepPlan::Update(const StageView& view, const StageShares* shares,
+                      const Membership& membership, const Placement* upstream) {
   const Owners previous_owners = owners_;
   const bool is_finished = view.IsFinished(step_);
   has_started_ =
@@ -206,6 +267,12 @@ void StepPlan::Update(const StageView& view, const StageShares* shares) {
   }
   const std::vector<ReplicaLoad> loads = EstimateLoads(view);
   duplicates_.assign(members_.size(), {});
+  for (const ReplicaView* member : members_) {
+    if (!shares_changed || member->progress == nullptr || !member->progress->costs.is_complete) {
+      continue;
+    }
+    planned_costs_us_[member->GetName()] = member->costs.GetTotal();
+  }
   if (members_changed || shares_changed) {
     std::map<std::string_view, int> counts;
     for (const Share& share : shares_) counts[share.worker] = share.microbatch_count;
@@ -216,16 +283,12 @@ void StepPlan::Update(const StageView& view, const StageShares* shares) {
     std::fill(owners_.begin(), owners_.end(), kNoOwner);
     FollowShares(loads);
     AssignRemaining(loads);
-    for (const auto& site : GroupMembersBySite())
-      GiveLastToFastReplicas(loads, site.second, owners_);
   } else if (!members_.empty() && (!is_finished || ContainsValue(owners_, kNoOwner))) {
     AdoptReportedWork(loads);
     if (shares_changed) FollowShares(loads);
     AssignRemaining(loads);
-    // A microbatch that changed its site in one stage alone would cross a link four times.
-    if (context_.options.settings.routing == "dynamic" && has_started_ && !is_finished &&
-        step_ > view.base_step) {
-      for (const auto& site : GroupMembersBySite()) RebalanceOwners(loads, site.second, owners_);
+    if (has_started_ && !is_finished && step_ > view.base_step) {
+      MoveMicrobatches(loads, membership, upstream);
     }
   }
   UpdateSenders(&StepProgress::outputs, forward_senders_);

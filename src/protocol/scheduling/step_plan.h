@@ -15,8 +15,10 @@ class StepPlan {
   StepPlan(const Context& context, Step step);
 
   // Replaces lost members and, until the stage has its total, admits and rebalances. Without
-  // `shares`, which may be null, the members divide the step by their speeds.
-  void Update(const StageView& view, const StageShares* shares);
+  // `shares`, which may be null, the members divide the step by their speeds. `upstream` is the
+  // previous stage's placement, or null.
+  void Update(const StageView& view, const StageShares* shares, const Membership& membership,
+              const Placement* upstream);
 
   Step step() const { return step_; }
   // The current replicas of the sites that compute, by site; some may own nothing. Valid with the
@@ -60,6 +62,10 @@ class StepPlan {
   void FollowShares(const std::vector<ReplicaLoad>& loads);
   // A microbatch without an owner stays in the site of its share, if that has a member.
   void AssignRemaining(const std::vector<ReplicaLoad>& loads);
+  // Returns whether it marked any.
+  bool MarkOverloaded(std::vector<ReplicaLoad>& loads) const;
+  void MoveMicrobatches(std::vector<ReplicaLoad> loads, const Membership& membership,
+                        const Placement* upstream);
   // Whether a total exists that was summed under this very plan, so its tree can still finish.
   bool HasOwnTotal(const StageView& view) const;
 
@@ -70,6 +76,7 @@ class StepPlan {
   std::vector<const ReplicaView*> members_;
   std::vector<Share> shares_;
   std::vector<int> share_counts_;
+  std::map<WorkerName, int64_t> planned_costs_us_;  // Of a microbatch, when `shares_` was set.
   Owners owners_;
   Owners forward_senders_;
   Owners backward_senders_;
@@ -78,6 +85,7 @@ class StepPlan {
   uint64_t member_version_ = ~version_;
   bool has_started_ = false;
   std::optional<Time> open_time_;      // When the first replica could start the step.
+  std::optional<Time> overload_time_;  // When a member was first overloaded.
   std::optional<Time> tree_deadline_;  // Set while the step is finished.
 };
 

@@ -21,6 +21,14 @@ double ComputeLimitSeconds(const Scenario& scenario, int stage_count, double spe
          speed;
 }
 
+size_t CountReplicas(Cluster& cluster) {
+  size_t replica_count = 0;
+  for (const Machine* machine : cluster.ListMachines()) {
+    replica_count += machine->process->GetNode().GetHostedStages().size();
+  }
+  return replica_count;
+}
+
 class PoolTest : public testing::Test {
  protected:
   static const Oracle& GetOracle() {
@@ -133,14 +141,11 @@ TEST(HostingTest, AGuestThatIsNoLongerNeededIsDropped) {
   }
   Cluster cluster(scenario, oracle, 1);
   cluster.StartAllWorkers();
-  const auto count_stages = [&] {
-    return cluster.GetMachine("w2").process->GetNode().GetHostedStages().size();
-  };
   cluster.RunUntilCommit(Step(4));
-  EXPECT_EQ(count_stages(), 2);
+  EXPECT_GE(CountReplicas(cluster), 9);
   for (Machine* machine : cluster.ListMachines()) machine->worker.speed = 1;
   cluster.RunUntilCommit(Step(16));
-  EXPECT_EQ(count_stages(), 1);
+  EXPECT_EQ(CountReplicas(cluster), 8);
 }
 
 }  // namespace

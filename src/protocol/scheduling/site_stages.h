@@ -1,0 +1,25 @@
+#pragma once
+
+// The first half of hosting: which stages each site hosts. It depends only on who is present, and
+// not on speeds, so it changes only when a worker joins or leaves.
+
+#include <map>
+#include <vector>
+
+#include "protocol/scheduling/solver.h"
+
+namespace farpipe {
+
+struct SiteStages {
+  SiteRange site;
+  // The stages that the site hosts, each with the number of replicas that it should have there.
+  std::map<int, int> min_host_counts;
+  std::vector<int> quotas;  // By stage: its microbatches, if all sites were equally busy.
+};
+
+// A site hosts the stages that its workers with a home stage host. The unassigned workers take the
+// others, each in two sites, as far as their memory and data allow.
+std::vector<SiteStages> DivideStagesAmongSites(const ClusterModel& cluster, const Hosting& current,
+                                               bool allows_secondary_stages);
+
+}  // namespace farpipe

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <vector>
+
+#include "base/ids.h"
+#include "protocol/host.h"
+#include "protocol/scheduling/solver.h"
+
+namespace farpipe {
+
+using StandbySites = std::vector<std::set<std::string>>;  // By stage.
+// For two sites, in ascending order: how long a stage waits for the exchange of their sums.
+using ExchangeSeconds = std::map<std::pair<std::string, std::string>, double>;
+
+// Returns the choices that differ from `cluster`'s standby sites in one group: its sites become
+// standbys one after another, from the one with the slowest exchanges.
+std::vector<StandbySites> ListStandbyChoices(const ClusterModel& cluster, const Hosting& hosting,
+                                             const std::vector<ExchangeSeconds>& exchanges);
+void SetStandbySites(const StandbySites& sites, ClusterModel& cluster);
+
+// Takes the share from a site whose sums delay the step by more than its work saves. The arrival
+// times of sums suggest a choice, and the time of the steps under that choice decides.
+class StandbySelector {
+ public:
+  void OnAgreedStep(Step step, Time now);
+  // The mean of the recent steps without the extremes, or 0.
+  double GetStepSeconds() const;
+  // Sets `cluster`'s standby sites. `exchanges` are the latest measurements, by stage. A new choice
+  // applies from `unstarted_step`.
+  void Update(const Hosting& hosting, const std::vector<ExchangeSeconds>& exchanges,
+              Step unstarted_step, ClusterModel& cluster);
+
+ private:
+  void ForgetOtherChoices();
+  void RecordExchanges(const std::vector<ExchangeSeconds>& exchanges);
+  double SumExchangeSeconds(const StandbySites& choice) const;
+  StandbySites FindBestChoice(const Hosting& hosting, ClusterModel cluster);
+
+  std::vector<StageGroup> groups_;
+  StandbySites choice_;
+  Step first_step_;  // Of `choice_`. It includes the transition, so it is not measured.
+  Step agreed_step_;
+  Time agreed_time_{};
+  std::deque<double> step_seconds_;
+  int measured_step_count_ = 0;  // Under `choice_`.
+  double measured_seconds_ = 0;
+  bool has_new_step_ = false;
+  std::vector<ExchangeSeconds> exchanges_;
+  // For each choice that has run: the part of a step in which its busiest worker did not compute.
+  std::map<StandbySites, double> overhead_seconds_;
+  int64_t retry_interval_steps_ = 0;
+  Step retry_step_;
+};
+
+}  // namespace farpipe
