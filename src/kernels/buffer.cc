@@ -11,6 +11,7 @@
 #include <mutex>
 #include <new>
 #include <thread>
+#include <utility>
 
 #include "kernels/matrix.h"
 
@@ -19,6 +20,7 @@ namespace {
 
 constexpr size_t kAlignmentBytes = 64;
 constexpr size_t kHugePageBytes = size_t{2} << 20;
+constexpr size_t kRegionBytes = 16 * kHugePageBytes;
 // malloc serves smaller blocks from its own caches, without system calls.
 constexpr size_t kMinCachedBytes = size_t{32} << 10;
 // Used and cached bytes together may exceed the peak of used bytes by an eighth plus
@@ -52,7 +54,7 @@ class BlockCache {
       address = match->address;
       blocks_.erase(match);
     } else {
-      address = MapBlock(size_bytes);
+      address = size_bytes < kHugePageBytes ? CarveBlock(size_bytes) : MapBlock(size_bytes);
       mapped_bytes_ += size_bytes;
     }
     used_bytes_ += size_bytes;
@@ -87,6 +89,16 @@ class BlockCache {
     return own != blocks_.end() ? own : first;
   }
 
+  // Small blocks share huge pages. Each can still be unmapped alone.
+  void* CarveBlock(size_t size_bytes) {
+    if (size_bytes > unused_.size()) {
+      if (!unused_.empty()) munmap(unused_.data(), unused_.size());
+      unused_ = {};
+      unused_ = {static_cast<char*>(MapBlock(kRegionBytes)), kRegionBytes};
+    }
+    return std::exchange(unused_, unused_.subspan(size_bytes)).data();
+  }
+
   void UnmapOldestBlock() {
     const Block& block = blocks_.back();
     ASAN_UNPOISON_MEMORY_REGION(block.address, block.size_bytes);
@@ -97,6 +109,7 @@ class BlockCache {
 
   std::mutex mutex_;
   std::deque<Block> blocks_;
+  std::span<char> unused_;  // The rest of the region that CarveBlock takes from.
   size_t mapped_bytes_ = 0;
   size_t used_bytes_ = 0;
   size_t peak_used_bytes_ = 0;
