@@ -19,10 +19,6 @@ namespace {
 // How the tile loop multiplies a word: with VPDPBUSD, or without VNNI with VPMADDUBSW and VPMADDWD.
 enum class WordFormat { kQuads, kPairs };
 
-// A product of at most kTileWidth columns. Without VNNI, these columns are copied out of the panel.
-template <WordFormat kFormat>
-constexpr size_t kPanelStride = kFormat == WordFormat::kQuads ? kPanelWidth : kTileWidth;
-
 // Each advances once per two words of a tile.
 struct Prefetches {
   PrefetchCursor next_panel;
@@ -170,13 +166,13 @@ HWY_INLINE void MultiplyTileBlock(TileBlock block, LeftWords& left, const uint32
         [right_loop_end] "rm"(block.right_loop_end), [offsets] "rm"(block.column_offsets),
         [output_stride] "rm"(block.output_stride_bytes), [ones] "m"(kOnes),
         [rows] "i"(kRowCount), [bytes] "i"(HWY_MAX_BYTES),
-        [panel_stride] "i"(kPanelStride<kFormat> * kWordBytes),
+        [panel_stride] "i"(kPanelWidth * kWordBytes),
         [is_quads] "i"(int{kFormat == WordFormat::kQuads}),
         [accumulate] "i"(int{kAccumulate}),
         [vectors] "i"(kTileVectorCount)
       : "cc", "memory", "xmm0", "xmm1", "xmm2", "xmm3", "xmm4", "xmm5", "xmm6", "xmm7", "xmm8",
         "xmm9", "xmm10", "xmm11", "xmm12", "xmm13", "xmm14", "xmm15" FARPIPE_UPPER_REGISTERS);
-  right += 2 * kPanelStride<kFormat>;
+  right += 2 * kPanelWidth;
 }
 // clang-format on
 
@@ -195,12 +191,11 @@ HWY_INLINE void PrefetchTile(const float* tile, size_t stride) {
 template <WordFormat kFormat, size_t kRowCount>
 void MultiplyTiles(const Int8PanelProduct& shared_product, size_t first_row, size_t end_row,
                    Prefetches& prefetches) {
-  constexpr size_t kStride = kPanelStride<kFormat>;
   // The assembly may write to any memory but these copies.
   const Int8PanelProduct product = shared_product;
   PrefetchCursor next_panel = prefetches.next_panel;
   PrefetchCursor queued = prefetches.queue.cursor();
-  const uint32_t* const panel_end = product.panel + product.depth * kStride;
+  const uint32_t* const panel_end = product.panel + product.depth * kPanelWidth;
   for (size_t row = first_row; row < end_row; row += kRowCount) {
     LeftWords left = product.left.Advance(row, 0);
     const uint32_t* right = product.panel;
@@ -209,7 +204,8 @@ void MultiplyTiles(const Int8PanelProduct& shared_product, size_t first_row, siz
     PrefetchTile<kRowCount>(output, product.output.stride);
     for (size_t index = 0; right != panel_end; ++index) {
       const TileBlock block{
-          right + std::min<size_t>(product.block_depth * kStride, panel_end - right) - 2 * kStride,
+          right + std::min<size_t>(product.block_depth * kPanelWidth, panel_end - right) -
+              2 * kPanelWidth,
           product.column_offsets + index * kPanelWidth,
           product.row_scales + index * product.row_scale_stride + row,
           product.column_scales + index * kPanelWidth,
@@ -236,13 +232,12 @@ void MultiplyAllTiles(const Int8PanelProduct& product, Prefetches& prefetches,
   }
 }
 
-// Multiplies the kTileWidth columns from `column`, whose words are at `panel`. A narrower output
+// Multiplies the kTileWidth columns from `column`. A narrower output
 // goes through a padded copy.
 template <WordFormat kFormat>
-void MultiplyStrip(Int8PanelProduct product, size_t column, const uint32_t* panel,
-                   Prefetches& prefetches) {
+void MultiplyStrip(Int8PanelProduct product, size_t column, Prefetches& prefetches) {
   const MatrixView<float> output = product.output.SliceColumns(column, kTileWidth);
-  product.panel = panel;
+  product.panel += column;
   product.output = output;
   product.column_scales += column;
   product.column_offsets += column;
@@ -265,28 +260,11 @@ Prefetches StartPrefetches(const Int8PanelProduct& product) {
            DivideRoundingUp(2 * kPanelWidth * kWordBytes, tile_count)}};
 }
 
-void CopyStrip(const uint32_t* panel, size_t depth_count, uint32_t* strip) {
-  for (size_t depth = 0; depth < depth_count; ++depth) {
-    FARPIPE_UNROLL
-    for (size_t i = 0; i < kTileWidth; i += kLaneCount) {
-      hn::Store(hn::LoadU(kUint32Tag, panel + depth * kPanelWidth + i), kUint32Tag,
-                strip + depth * kTileWidth + i);
-    }
-  }
-}
-
-// Takes whole blocks of at most kMaxInt8BlockSize elements in all, so that a strip stays in L1.
-void MultiplyCopiedStrips(const Int8PanelProduct& product) {
-  constexpr size_t kMaxDepth = kMaxInt8BlockSize / kWordBytes;
-  alignas(64) std::array<uint32_t, kMaxDepth * kTileWidth> strip;
-  const size_t chunk_depth = kMaxDepth / product.block_depth * product.block_depth;
+template <WordFormat kFormat>
+void MultiplyStrips(const Int8PanelProduct& product) {
   Prefetches prefetches = StartPrefetches(product);
-  for (size_t first = 0; first < product.depth; first += chunk_depth) {
-    const Int8PanelProduct chunk = product.SliceBlocks(first / product.block_depth, chunk_depth);
-    for (size_t column = 0; column < product.output.column_count; column += kTileWidth) {
-      CopyStrip(chunk.panel + column, chunk.depth, strip.data());
-      MultiplyStrip<WordFormat::kPairs>(chunk, column, strip.data(), prefetches);
-    }
+  for (size_t column = 0; column < product.output.column_count; column += kTileWidth) {
+    MultiplyStrip<kFormat>(product, column, prefetches);
   }
 }
 
@@ -294,12 +272,9 @@ void MultiplyCopiedStrips(const Int8PanelProduct& product) {
 
 void MultiplyInt8Panel(const Int8PanelProduct& product) {
 #if HWY_TARGET != HWY_AVX2
-  if (GetIsa() >= Isa::kAvx512Vnni) {
-    Prefetches prefetches = StartPrefetches(product);
-    return MultiplyStrip<WordFormat::kQuads>(product, 0, product.panel, prefetches);
-  }
+  if (GetIsa() >= Isa::kAvx512Vnni) return MultiplyStrips<WordFormat::kQuads>(product);
 #endif
-  MultiplyCopiedStrips(product);
+  MultiplyStrips<WordFormat::kPairs>(product);
 }
 
 }  // namespace farpipe::HWY_NAMESPACE

@@ -15,6 +15,16 @@ namespace farpipe {
 
 inline constexpr size_t kCacheLineBytes = 64;
 
+// Starts to load `rows` into L2 at once. For a few rows that the hardware would not prefetch.
+template <typename T>
+[[gnu::always_inline]] inline void PrefetchRows(MatrixView<T> rows) {
+  for (size_t row = 0; row < rows.row_count; ++row) {
+    for (size_t i = 0; i < rows.column_count; i += kCacheLineBytes / sizeof(T)) {
+      __builtin_prefetch(&rows(row, i), 0, 2);
+    }
+  }
+}
+
 // A product prefetches `address` and adds `stride_bytes`. It may pass `end` by a few lines.
 struct PrefetchCursor {
   const char* address;
