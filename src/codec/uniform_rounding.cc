@@ -55,29 +55,52 @@ HWY_INLINE float ComputeDeadZoneShift(float value, int level) {
 }
 
 template <bool kIsDithered>
+HWY_INLINE int RoundValue(float value_in_steps, int level, float dither) {
+  const float scaled = value_in_steps * ComputePowerOfTwo(-CountDoublings(level));
+  const float shift = kIsDithered ? dither : ComputeDeadZoneShift(scaled, level);
+  const auto nearest = static_cast<int>(std::nearbyint(scaled + shift));
+  return std::min(std::max(nearest, -INT16_MAX), INT16_MAX);
+}
+
+// Returns the residual in steps. Subtracting the dither leaves an error variance of 1/12. For
+// values below level 0, not subtracting it leaves less, and no bias either.
+HWY_INLINE float ReconstructValue(int code, int level, float dither) {
+  const auto subtracted = std::bit_cast<float>(std::bit_cast<int32_t>(dither) & ~(level >> 31));
+  return (static_cast<float>(code) - subtracted) * ComputePowerOfTwo(CountDoublings(level));
+}
+
+template <bool kIsDithered>
 void RoundValues(RowGrid grid, const float* values, int16_t* HWY_RESTRICT codes) {
   const float inverse_step = 1 / grid.step;
   for (size_t i = 0; i < grid.column_levels.size(); ++i) {
-    const int level = grid.column_levels[i] + grid.row_level;
-    const float scaled = values[i] * inverse_step * ComputePowerOfTwo(-CountDoublings(level));
-    const float shift =
-        kIsDithered ? ComputeDither(grid.dither_key, i) : ComputeDeadZoneShift(scaled, level);
-    const auto nearest = static_cast<int>(std::nearbyint(scaled + shift));
-    codes[i] = static_cast<int16_t>(std::min(std::max(nearest, -INT16_MAX), INT16_MAX));
+    codes[i] = static_cast<int16_t>(RoundValue<kIsDithered>(values[i] * inverse_step,
+                                                            grid.column_levels[i] + grid.row_level,
+                                                            ComputeDither(grid.dither_key, i)));
   }
 }
 
-// Subtracting the dither leaves an error variance of 1/12. For values below level 0, not
-// subtracting it leaves less, and no bias either.
 template <bool kIsDithered>
 void ReconstructValues(RowGrid grid, const int16_t* codes, const float* prediction,
                        float* HWY_RESTRICT values) {
   for (size_t i = 0; i < grid.column_levels.size(); ++i) {
     const int level = grid.column_levels[i] + grid.row_level;
     const float dither = kIsDithered ? ComputeDither(grid.dither_key, i) : 0;
-    const auto subtracted = std::bit_cast<float>(std::bit_cast<int32_t>(dither) & ~(level >> 31));
-    values[i] = prediction[i] + (static_cast<float>(codes[i]) - subtracted) *
-                                    ComputePowerOfTwo(CountDoublings(level)) * grid.step;
+    values[i] = prediction[i] + ReconstructValue(codes[i], level, dither) * grid.step;
+  }
+}
+
+template <bool kIsDithered>
+void QuantizeValues(RowGrid grid, const float* values, const float* prediction,
+                    float* HWY_RESTRICT residuals, int16_t* HWY_RESTRICT codes,
+                    float* HWY_RESTRICT reconstruction) {
+  const float inverse_step = 1 / grid.step;
+  for (size_t i = 0; i < grid.column_levels.size(); ++i) {
+    const int level = grid.column_levels[i] + grid.row_level;
+    const float dither = kIsDithered ? ComputeDither(grid.dither_key, i) : 0;
+    residuals[i] = values[i] - prediction[i];
+    const int code = RoundValue<kIsDithered>(residuals[i] * inverse_step, level, dither);
+    codes[i] = static_cast<int16_t>(code);
+    reconstruction[i] = prediction[i] + ReconstructValue(code, level, dither) * grid.step;
   }
 }
 
@@ -111,6 +134,13 @@ void ReconstructValues(const RowGrid& grid, const int16_t* codes, const float* p
   (grid.dither_key != 0
        ? FARPIPE_DISPATCH(ReconstructValues<true>)
        : FARPIPE_DISPATCH(ReconstructValues<false>))(grid, codes, prediction, values);
+}
+
+void QuantizeValues(const RowGrid& grid, const float* values, const float* prediction,
+                    float* residuals, int16_t* codes, float* reconstruction) {
+  (grid.dither_key != 0 ? FARPIPE_DISPATCH(QuantizeValues<true>)
+                        : FARPIPE_DISPATCH(QuantizeValues<false>))(
+      grid, values, prediction, residuals, codes, reconstruction);
 }
 
 void ComputeEntropyGradient(const RowGrid& grid, const float* values, float* gradient) {

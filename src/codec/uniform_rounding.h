@@ -23,6 +23,9 @@ void RoundValues(const RowGrid& grid, const float* values, int16_t* codes);
 // Sets `values` to the prediction plus the residuals that `codes` stand for.
 void ReconstructValues(const RowGrid& grid, const int16_t* codes, const float* prediction,
                        float* values);
+// Subtracts the prediction, then does both of the above in the same pass.
+void QuantizeValues(const RowGrid& grid, const float* values, const float* prediction,
+                    float* residuals, int16_t* codes, float* reconstruction);
 // The gradient of the row's entropy, up to a factor: value / variance, fading out for values that
 // round to zero.
 void ComputeEntropyGradient(const RowGrid& grid, const float* values, float* gradient);
