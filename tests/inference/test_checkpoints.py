@@ -57,6 +57,7 @@ REFUSED = {
     "yarn": (describe_checkpoint("qwen3", rope_parameters={"rope_type": "yarn", "factor": 4.0}),
              'rope_parameters has the type "yarn"'),
     "gelu": (describe_checkpoint("llama", hidden_act="gelu"), "hidden_act"),
+    "bidirectional": (describe_old_llama(is_causal=False), "is_causal is false"),
     "mlp_bias": (describe_checkpoint("llama", mlp_bias=True), "mlp_bias"),
     "partial_rotation": (describe_old_llama(partial_rotary_factor=0.5), "partial_rotary_factor"),
     "custom_code": (describe_old_llama(auto_map={"AutoModel": "custom.Model"}), "auto_map"),
@@ -177,11 +178,19 @@ def check_missing_head(checkpoints):
     checkpoints.check_refused("incomplete", "lm_head.weight is missing")
 
 
+def check_index_selects_the_files(checkpoints):
+    path = shutil.copytree(checkpoints.directory / "llama2", checkpoints.directory / "cloned")
+    (path / "consolidated.safetensors").write_text("version https://git-lfs.github.com/spec/v1\n")
+    check_success(checkpoints.run_from_checkpoint("run_cloned", "cloned"))
+    assert checkpoints.read_loss("run_cloned") == checkpoints.read_loss("run_llama2")
+
+
 def test_checkpoints_have_the_loss_of_transformers_or_are_refused(checkpoints):
     check_round_trips(checkpoints)
     check_losses_in_int8(checkpoints)
     check_compressed_training(checkpoints)
     check_given_settings(checkpoints)
     check_missing_head(checkpoints)
+    check_index_selects_the_files(checkpoints)
     for name, (_, expected_text) in REFUSED.items():
         checkpoints.check_refused(name, expected_text)

@@ -48,6 +48,11 @@ def test_evaluate_reproduces_the_committed_validation_loss(directory, commits):
     assert result["loss"] == commits[-1]["validation_loss"]
 
 
+def test_export_is_no_more_readable_than_the_checkpoints(snapshot_export):
+    assert {path.stat().st_mode & 0o007
+            for path in [snapshot_export, *snapshot_export.iterdir()]} == {0}
+
+
 def test_errors_name_what_is_available(directory, commits):
     check_error(run_farpipe("evaluate", directory / "main", "--step", 3),
                 "[5, 10, 20, 25, 30, 35, 39, 40]")

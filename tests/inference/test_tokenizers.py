@@ -4,11 +4,12 @@ import json
 import pathlib
 import shutil
 import struct
-import subprocess
 
-from launched_run import check_success, run_farpipe
-from trained_run import (PEER_PYTHON, TEXT_PATH, UNCOMPRESSED, VOCAB_SIZE, export_model,
-                         prepare_corpus, requires_transformers, run_training, train_model)
+from launched_run import (ENDLESS_RUN, LaunchedRun, check_success, read_json_lines, run_farpipe,
+                          wait_until)
+from trained_run import (PEER_PYTHON, TEXT_PATH, UNCOMPRESSED, VOCAB_SIZE, call_client,
+                         export_model, prepare_corpus, requires_transformers, run_training,
+                         train_model)
 
 TEXT = pathlib.Path(TEXT_PATH).read_text()
 DOCUMENTS = [*TEXT.split("\n\n"), TEXT * 2,
@@ -32,9 +33,7 @@ SETTINGS = {**UNCOMPRESSED, "training.steps": 1, "data.validation": "corpus/val_
 
 
 def call_libraries(calls):
-    result = subprocess.run([PEER_PYTHON, pathlib.Path(__file__).with_name("tokenizer_client.py")],
-                            input=json.dumps(calls, default=str), capture_output=True, text=True)
-    return json.loads(check_success(result).stdout)
+    return call_client("tokenizer_client.py", calls)
 
 
 def read_documents(directory, end_id):
@@ -105,6 +104,62 @@ def test_run_never_takes_another_tokenizer(tmp_path):
     assert "another tokenizer" in fork.stderr
     export = export_model(tmp_path / "run", tmp_path / "recorded")
     assert (export / "tokenizer.model").read_bytes() == original
+
+
+def test_shards_without_their_tokenizer_file_still_name_it(tmp_path):
+    prepare_corpus(tmp_path)
+    (tmp_path / "corpus/tokenizer.model").rename(tmp_path / "own.model")
+    train_model(tmp_path, "run", SETTINGS)
+    check_success(run_farpipe("prepare", "/usr/share/common-licenses/Apache-2.0", "--vocab-size",
+                              VOCAB_SIZE, "--overwrite", "--output", tmp_path / "corpus"))
+    result = run_farpipe("export", tmp_path / "run", "--output", tmp_path / "export",
+                         "--tokenizer", tmp_path / "corpus/tokenizer.model")
+    assert "not the tokenizer of this run" in result.stderr
+    export_model(tmp_path / "run", tmp_path / "export", "--tokenizer", tmp_path / "own.model")
+
+
+def test_initial_weights_refuse_shards_of_another_vocabulary(tmp_path):
+    prepare_corpus(tmp_path)
+    train_model(tmp_path, "run", SETTINGS)
+    export = export_model(tmp_path / "run", tmp_path / "export")
+    settings = {**SETTINGS, "data.initial_weights": "export"}
+    (export / "tokenizer.model").unlink()  # Its tokenizer.json has the same vocabulary.
+    train_model(tmp_path, "same", settings)
+
+    check_success(run_farpipe("prepare", "/usr/share/common-licenses/Apache-2.0", "--vocab-size",
+                              VOCAB_SIZE, "--overwrite", "--output", tmp_path / "corpus"))
+    assert "another vocabulary" in run_training(tmp_path, "other", settings).stderr
+    (tmp_path / "corpus/tokenizer.model").unlink()
+    assert "another tokenizer file" in run_training(tmp_path, "other", settings).stderr
+    assert not (tmp_path / "other").exists()
+
+
+def test_new_worker_records_the_tokenizer_and_serves_it(tmp_path):
+    prepare_corpus(tmp_path)
+    check_success(run_farpipe("prepare", "/usr/share/common-licenses/Apache-2.0", "--vocab-size",
+                              VOCAB_SIZE, "--output", tmp_path / "other"))
+    (tmp_path / "secret").touch(0o600)
+    (tmp_path / "secret").write_text("0123456789abcdef" * 4)
+    run = LaunchedRun(tmp_path)
+    run.configure([], {**SETTINGS, **ENDLESS_RUN, "model.layers_per_stage": [1],
+                       "model.vocab_size": 2 * VOCAB_SIZE, "data.train": "corpus/train_*.bin"})
+    secret_arguments = ["--secret-file", tmp_path / "secret"]
+    try:
+        run.start_process(["worker", run.config_path, "--name", "a", "--stage", 0, "--site", "east",
+                           "--state-dir", tmp_path / "state", "--listen", "127.0.0.1:0",
+                           "--threads", 1, *secret_arguments], run.log_path)
+        wait_until(lambda: read_json_lines(tmp_path / "state/commits.jsonl"), "a step commits")
+        original = (tmp_path / "corpus/tokenizer.model").read_bytes()
+        assert (tmp_path / "state/tokenizer/tokenizer.model").read_bytes() == original
+        address = (tmp_path / "state/address").read_text().strip()
+        result = run_farpipe("export", address, "--output", tmp_path / "export", *secret_arguments,
+                             "--tokenizer", tmp_path / "other/tokenizer.model")
+        assert "not the tokenizer of this run" in result.stderr
+        export = export_model(address, tmp_path / "export", *secret_arguments)
+        assert (export / "tokenizer.model").read_bytes() == original
+        assert export.stat().st_mode & 0o077 == 0  # As private as the secret.
+    finally:
+        run.kill_processes()
 
 
 def test_document_masks_take_the_end_token_from_the_corpus(tmp_path):

@@ -31,6 +31,13 @@ def run_transformers(directory, request):
     return json.loads(check_success(result).stdout)
 
 
+def call_client(script_name, calls):
+    """Each call is the name of a function of that script, and its arguments."""
+    result = subprocess.run([PEER_PYTHON, pathlib.Path(__file__).with_name(script_name)],
+                            input=json.dumps(calls, default=str), capture_output=True, text=True)
+    return json.loads(check_success(result).stdout)
+
+
 def prepare_corpus(directory):
     """Also writes sample.bin, all of which SEQUENCE_COUNT validation microbatches read."""
     check_success(run_farpipe("prepare", TEXT_PATH, "--vocab-size", VOCAB_SIZE,
