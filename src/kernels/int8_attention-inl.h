@@ -13,6 +13,7 @@
 
 #include "kernels/int8_attention.h"
 #include "kernels/int8_attention_tile-inl.h"
+#include "kernels/prefetch.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace farpipe::HWY_NAMESPACE {
@@ -124,16 +125,57 @@ void MultiplyGroups(std::span<const ScaledBlock<Block>> left, const Matrix<Right
   }
 }
 
-// Undoes the rotation of a row, whose size is a whole number of groups, and multiplies by `scale`.
-template <typename T>
-HWY_INLINE void RotateRowBack(const float* rotated, float scale, std::span<T> destination) {
-  for (size_t i = 0; i < destination.size(); i += kGroupSize) {
-    Group group = LoadGroup(rotated + i);
-    TransformGroup(group);
-    MultiplyGroup(group);
-    FARPIPE_UNROLL
-    for (FloatVector& values : group) values *= Broadcast(scale);
-    StoreGroup(group, &destination[i], destination.size() - i);
+// The rows that are rotated together, as many as the registers hold.
+inline constexpr size_t kRotatedRowCount = HWY_TARGET == HWY_AVX2 ? 1 : 4;
+using RowGroups = std::array<Group, kRotatedRowCount>;
+
+// Rotates the group from `column` of the rows from `first_row`. Rows past the end are zero.
+HWY_INLINE RowGroups LoadRotatedRows(MatrixView<const Bf16> rows, size_t first_row, size_t column) {
+  alignas(64) std::array<Bf16, kRotatedRowCount * kGroupSize> padded;
+  if (HWY_UNLIKELY(first_row + kRotatedRowCount > rows.row_count ||
+                   column + kGroupSize > rows.column_count)) {
+    padded = {};
+    if (first_row < rows.row_count) {
+      CopyMatrix(rows.SliceRows(first_row, kRotatedRowCount).SliceColumns(column, kGroupSize),
+                 {padded.data(), kRotatedRowCount, kGroupSize});
+    }
+    rows = {padded.data(), kRotatedRowCount, kGroupSize};
+    first_row = column = 0;
+  }
+  RowGroups groups;
+  FARPIPE_UNROLL
+  for (size_t i = 0; i < kRotatedRowCount; ++i) {
+    groups[i] = LoadGroup(&rows(first_row + i, column));
+    MultiplyGroup(groups[i]);
+  }
+  TransformGroups(groups);
+  return groups;
+}
+
+// destination[row] = get_scale(row) * rotated[row] with the rotation undone, from `first_row` on.
+// `rotated` is padded to whole squares and groups, and may be the destination.
+template <typename T, typename GetScale>
+HWY_INLINE void RotateRowsBack(MatrixView<const float> rotated, size_t first_row,
+                               const GetScale& get_scale, MatrixView<T> destination) {
+  for (size_t first = first_row / kRotatedRowCount * kRotatedRowCount;
+       first < destination.row_count; first += kRotatedRowCount) {
+    for (size_t column = 0; column < destination.column_count; column += kGroupSize) {
+      RowGroups groups;
+      FARPIPE_UNROLL
+      for (size_t i = 0; i < kRotatedRowCount; ++i)
+        groups[i] = LoadGroup(&rotated(first + i, column));
+      TransformGroups(groups);
+      FARPIPE_UNROLL
+      for (size_t i = 0; i < kRotatedRowCount; ++i) {
+        const size_t row = first + i;
+        if (row < first_row || row >= destination.row_count) continue;
+        MultiplyGroup(groups[i]);
+        const FloatVector scale = Broadcast(get_scale(row));
+        FARPIPE_UNROLL
+        for (FloatVector& values : groups[i]) values *= scale;
+        StoreGroup(groups[i], &destination(row, column), destination.column_count - column);
+      }
+    }
   }
 }
 

@@ -3,53 +3,29 @@
 #include <algorithm>
 #include <cmath>
 
-#include "kernels/prefetch.h"
-
 #define HWY_TARGET_INCLUDE "kernels/int8_attention.cc"
 #include "kernels/simd.h"
 // After simd.h.
-#include "kernels/int8-inl.h"
+#include "kernels/int8_attention-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace farpipe::HWY_NAMESPACE {
 namespace {
 
-// As many rows as the registers hold.
-constexpr size_t kRotatedRowCount = HWY_TARGET == HWY_AVX2 ? 1 : 4;
 constexpr size_t kPrefetchRowCount = 64;
 
-// Rotates kRotatedRowCount rows from `first_row` into rows of `size` elements; those past the end
-// are zero. Stores, for each row, the largest magnitude in each lane that its scale must cover.
+// Returns the largest magnitude in each lane that the row's scale must cover.
 template <FactorRole kRole>
-HWY_INLINE void RotateHeadRows(MatrixView<const Bf16> rows, size_t first_row, size_t size,
-                               float* rotated, int32_t* maxima) {
-  static constexpr std::array<Bf16, kGroupSize> kZeros{};
-  for (size_t column = 0; column < size; column += kGroupSize) {
-    std::array<Group, kRotatedRowCount> groups;
-    FARPIPE_UNROLL
-    for (size_t i = 0; i < kRotatedRowCount; ++i) {
-      const bool is_padding = first_row + i >= rows.row_count;
-      groups[i] = LoadGroup(is_padding ? kZeros.data() : &rows(first_row + i, column),
-                            rows.column_count - column);
-      MultiplyGroup(groups[i]);
-    }
-    TransformGroups(groups);
-    FARPIPE_UNROLL
-    for (size_t i = 0; i < kRotatedRowCount; ++i) {
-      const Group& group = groups[i];
-      StoreGroup(group, rotated + i * size + column);
-      Int32Vector maximum =
-          column == 0 ? hn::Zero(kInt32Tag) : hn::Load(kInt32Tag, maxima + i * kLaneCount);
-      FARPIPE_UNROLL
-      for (size_t v = 0; v < kGroupVectorCount; ++v) {
-        maximum = hn::Max(maximum, GetMagnitudeBits(group[v]));
-        if (kRole == FactorRole::kRight && v / kWordVectorCount % 2 == 0) {
-          maximum = hn::Max(maximum, GetMagnitudeBits(group[v] + group[v + kWordVectorCount]));
-        }
-      }
-      hn::Store(maximum, kInt32Tag, maxima + i * kLaneCount);
+HWY_INLINE Int32Vector FindGroupMaximum(const Group& group) {
+  Int32Vector maximum = hn::Zero(kInt32Tag);
+  FARPIPE_UNROLL
+  for (size_t v = 0; v < kGroupVectorCount; ++v) {
+    maximum = hn::Max(maximum, GetMagnitudeBits(group[v]));
+    if (kRole == FactorRole::kRight && v / kWordVectorCount % 2 == 0) {
+      maximum = hn::Max(maximum, GetMagnitudeBits(group[v] + group[v + kWordVectorCount]));
     }
   }
+  return maximum;
 }
 
 }  // namespace
@@ -62,10 +38,19 @@ void QuantizeHeadRows(MatrixView<const Bf16> rows, uint32_t* words, std::span<fl
   alignas(64) std::array<int32_t, kLaneCount * kLaneCount> maxima;
   alignas(64) std::array<float, kLaneCount> multipliers;
   for (size_t first = 0; first < scales.size(); first += kLaneCount) {
-    for (size_t i = 0; i < kLaneCount; i += kRotatedRowCount) {
-      const size_t later_row = std::min(first + i + kPrefetchRowCount, rows.row_count);
-      PrefetchRows(rows.SliceRows(later_row, kRotatedRowCount));
-      RotateHeadRows<kRole>(rows, first + i, size, &rotated[i * size], &maxima[i * kLaneCount]);
+    PrefetchRows(rows.SliceRows(std::min(first + kPrefetchRowCount, rows.row_count), kLaneCount));
+    for (size_t column = 0; column < size; column += kGroupSize) {
+      for (size_t row = 0; row < kLaneCount; row += kRotatedRowCount) {
+        const RowGroups groups = LoadRotatedRows(rows, first + row, column);
+        FARPIPE_UNROLL
+        for (size_t i = 0; i < kRotatedRowCount; ++i) {
+          StoreGroup(groups[i], &rotated[(row + i) * size + column]);
+          int32_t* const row_maxima = &maxima[(row + i) * kLaneCount];
+          Int32Vector maximum = FindGroupMaximum<kRole>(groups[i]);
+          if (column > 0) maximum = hn::Max(maximum, hn::Load(kInt32Tag, row_maxima));
+          hn::Store(maximum, kInt32Tag, row_maxima);
+        }
+      }
     }
     const Quantization quantization = ChooseQuantization(FindRowMaxima(maxima.data()));
     StoreFloats(quantization.scale, &scales[first]);

@@ -23,6 +23,10 @@
 #define FARPIPE_DISPATCH_VNNI(function) \
   (GetIsa() < Isa::kAvx512Vnni ? N_AVX2::function : FARPIPE_DISPATCH(function))
 
+// For a lambda that works on a tile, which must stay in registers.
+#undef FARPIPE_KERNEL_LAMBDA
+#define FARPIPE_KERNEL_LAMBDA HWY_ATTR __attribute__((always_inline))
+
 HWY_BEFORE_NAMESPACE();
 namespace farpipe::HWY_NAMESPACE {
 
@@ -32,7 +36,8 @@ static_assert(kSquareSize == kPanelWidth);
 inline constexpr size_t kSquaresPerProduct = 4;
 inline constexpr size_t kTileRowCount = 4;
 
-using SumTile = std::array<std::array<Int32Vector, kTileVectorCount>, kTileRowCount>;
+using SumRow = std::array<Int32Vector, kTileVectorCount>;
+using SumTile = std::array<SumRow, kTileRowCount>;
 
 // kRows is [index][depth], and kStrips is [index / kTileWidth][depth][index % kTileWidth], where
 // `index` is the row of a left factor or the column of a right factor.
@@ -40,14 +45,10 @@ enum class BlockLayout { kRows, kStrips };
 
 template <BlockLayout kLayout>
 struct alignas(64) WordBlock {
-  static constexpr size_t kIndexStride = kLayout == BlockLayout::kRows ? kGroupDepth : 1;
-  static constexpr size_t kDepthStride = kLayout == BlockLayout::kRows ? 1 : kTileWidth;
-
   static constexpr size_t GetOffset(size_t index, size_t depth = 0) {
-    return (kLayout == BlockLayout::kRows
-                ? index * kGroupDepth
-                : index / kTileWidth * kTileWidth * kGroupDepth + index % kTileWidth) +
-           depth * kDepthStride;
+    return kLayout == BlockLayout::kRows
+               ? index * kGroupDepth + depth
+               : (index / kTileWidth * kGroupDepth + depth) * kTileWidth + index % kTileWidth;
   }
 
   // Stores consecutive words whose bytes are the third bytes of `sums`: see kDitherUnit.
@@ -93,13 +94,17 @@ struct RightBlock {
   alignas(64) std::array<int32_t, kSquareSize> offsets;
 };
 
-HWY_INLINE void StartTile(const RightBlock& right, size_t column, SumTile& sums) {
+// `stride` is 0 for the offsets of a RightBlock.
+HWY_INLINE SumTile LoadTile(const int32_t* source, size_t stride) {
+  SumTile sums;
   FARPIPE_UNROLL
-  for (size_t v = 0; v < kTileVectorCount; ++v) {
-    const Int32Vector offsets = hn::Load(kInt32Tag, &right.offsets[column + v * kLaneCount]);
+  for (size_t i = 0; i < kTileRowCount; ++i) {
     FARPIPE_UNROLL
-    for (size_t row = 0; row < kTileRowCount; ++row) sums[row][v] = offsets;
+    for (size_t v = 0; v < kTileVectorCount; ++v) {
+      sums[i][v] = hn::Load(kInt32Tag, source + i * stride + v * kLaneCount);
+    }
   }
+  return sums;
 }
 
 // This is assembly because GCC 12 reassociates and spills the sums of the intrinsics.
@@ -114,39 +119,84 @@ HWY_INLINE void AddWordProducts(Uint32Vector left, Uint32Vector right, Int32Vect
 #endif
 }
 
-// sums += left[row:][:] * right[:][column:]
-template <typename Block>
-HWY_INLINE void AccumulateTile(const Block& left, size_t row, const RightBlock& right,
-                               size_t column, SumTile& sums) {
-  const uint32_t* const left_words = &left.words[Block::GetOffset(row)];
-  const uint32_t* const right_words = &right.block.words[StripBlock::GetOffset(column)];
+// Adds kDepth words to one row of `sums` after another, and calls finish_row(i, sums[i]) for each.
+template <typename Block, size_t kDepth, typename FinishRow>
+HWY_INLINE void AccumulateWords(const uint32_t* left, const uint32_t* right, SumTile& sums,
+                                const FinishRow& finish_row) {
+  std::array<Uint32Vector, kDepth * kTileVectorCount> columns;
   FARPIPE_UNROLL
-  for (size_t depth = 0; depth < kGroupDepth; ++depth) {
-    std::array<Uint32Vector, kTileVectorCount> columns;
+  for (size_t v = 0; v < columns.size(); ++v)
+    columns[v] = hn::Load(kUint32Tag, right + v * kLaneCount);
+  FARPIPE_UNROLL
+  for (size_t i = 0; i < kTileRowCount; ++i) {
     FARPIPE_UNROLL
-    for (size_t v = 0; v < kTileVectorCount; ++v) {
-      columns[v] = hn::Load(kUint32Tag, right_words + depth * kTileWidth + v * kLaneCount);
-    }
-    FARPIPE_UNROLL
-    for (size_t i = 0; i < kTileRowCount; ++i) {
-      const Uint32Vector word =
-          hn::Set(kUint32Tag, left_words[i * Block::kIndexStride + depth * Block::kDepthStride]);
+    for (size_t depth = 0; depth < kDepth; ++depth) {
+      const Uint32Vector word = hn::Set(kUint32Tag, left[Block::GetOffset(i, depth)]);
       FARPIPE_UNROLL
-      for (size_t v = 0; v < kTileVectorCount; ++v) AddWordProducts(word, columns[v], sums[i][v]);
+      for (size_t v = 0; v < kTileVectorCount; ++v) {
+        AddWordProducts(word, columns[depth * kTileVectorCount + v], sums[i][v]);
+      }
     }
+    finish_row(i, sums[i]);
   }
 }
 
-// The tile of a product over the features, which are `group_count` blocks of both factors.
-HWY_INLINE SumTile MultiplyFeatures(const RowBlock* left, size_t row, const RightBlock* right,
-                                    size_t column, size_t group_count) {
-  SumTile sums;
-  StartTile(*right, column, sums);
-  size_t group = 0;
-  do {
-    AccumulateTile(left[group], row, right[group], column, sums);
-  } while (++group < group_count);
-  return sums;
+// Calls finish_row(i, sums[i] + left[row + i][:] * right[:][column:]) for each row of the tile. The
+// last products of the later rows keep the multipliers busy meanwhile.
+template <typename Block, typename FinishRow>
+HWY_INLINE void MultiplyTile(const Block& left, size_t row, const RightBlock& right, size_t column,
+                             SumTile sums, const FinishRow& finish_row) {
+  constexpr size_t kLastDepth = kTileVectorCount / 2;  // As many words as the registers hold.
+  const uint32_t* left_words = &left.words[Block::GetOffset(row)];
+  const uint32_t* right_words = &right.block.words[StripBlock::GetOffset(column)];
+  // Keeps GCC from copying a loop-invariant factor to the stack.
+  asm volatile("" : "+r"(left_words), "+r"(right_words));
+  FARPIPE_UNROLL
+  for (size_t depth = 0; depth < kGroupDepth - kLastDepth; ++depth) {
+    AccumulateWords<Block, 1>(left_words, right_words, sums,
+                              [](size_t /*row*/, const SumRow& /*sums*/) {});
+    left_words += Block::GetOffset(0, 1);
+    right_words += kTileWidth;
+  }
+  AccumulateWords<Block, kLastDepth>(left_words, right_words, sums, finish_row);
+}
+
+// The factors of a product over features: one block of each per group.
+struct FeatureProduct {
+  const RowBlock* left;
+  const RightBlock* right;
+  size_t group_count;
+};
+
+// Writes a tile of the offsets plus the products of all groups but the first.
+inline HWY_NOINLINE void SumLaterGroups(FeatureProduct product, size_t row, size_t column,
+                                        int32_t* tile) {
+  for (size_t group = 1; group < product.group_count; ++group) {
+    MultiplyTile(
+        product.left[group], row, product.right[group], column,
+        LoadTile(group == 1 ? &product.right->offsets[column] : tile, group == 1 ? 0 : kTileWidth),
+        [&](size_t i, const SumRow& sums) FARPIPE_KERNEL_LAMBDA {
+          FARPIPE_UNROLL
+          for (size_t v = 0; v < kTileVectorCount; ++v)
+            hn::Store(sums[v], kInt32Tag, tile + i * kTileWidth + v * kLaneCount);
+        });
+  }
+}
+
+// MultiplyTile over all groups.
+template <typename FinishRow>
+HWY_INLINE void MultiplyFeatures(FeatureProduct product, size_t row, size_t column,
+                                 const FinishRow& finish_row) {
+  alignas(64) std::array<int32_t, kTileRowCount * kTileWidth> tile;
+  const int32_t* start = &product.right->offsets[column];
+  size_t start_stride = 0;
+  if (HWY_UNLIKELY(product.group_count > 1)) {
+    SumLaterGroups(product, row, column, tile.data());
+    start = tile.data();
+    start_stride = kTileWidth;
+  }
+  MultiplyTile(*product.left, row, *product.right, column, LoadTile(start, start_stride),
+               finish_row);
 }
 
 // A product over tokens. For each block of `left` and `right` in ascending order:
@@ -163,19 +213,18 @@ HWY_NOINLINE void MultiplyTokens(std::span<const ScaledBlock<Block>> left, const
       const float* previous = accumulate ? destination : kZeros.data();
       size_t previous_stride = accumulate ? output.stride : 0;
       for (size_t index = 0; index < left.size(); ++index) {
-        SumTile sums;
-        StartTile(right[index], column, sums);
-        AccumulateTile(left[index].block, row, right[index], column, sums);
-        FARPIPE_UNROLL
-        for (size_t i = 0; i < kTileRowCount; ++i) {
-          const FloatVector scale = Broadcast(left[index].scales[row + i]);
-          FARPIPE_UNROLL
-          for (size_t v = 0; v < kTileVectorCount; ++v) {
-            StoreFloats(hn::MulAdd(hn::ConvertTo(kFloatTag, sums[i][v]), scale,
-                                   LoadFloats(previous + i * previous_stride + v * kLaneCount)),
-                        destination + i * output.stride + v * kLaneCount);
-          }
-        }
+        MultiplyTile(
+            left[index].block, row, right[index], column,
+            LoadTile(&right[index].offsets[column], 0),
+            [&](size_t i, const SumRow& sums) FARPIPE_KERNEL_LAMBDA {
+              const FloatVector scale = Broadcast(left[index].scales[row + i]);
+              FARPIPE_UNROLL
+              for (size_t v = 0; v < kTileVectorCount; ++v) {
+                StoreFloats(hn::MulAdd(hn::ConvertTo(kFloatTag, sums[v]), scale,
+                                       LoadFloats(previous + i * previous_stride + v * kLaneCount)),
+                            destination + i * output.stride + v * kLaneCount);
+              }
+            });
         previous = destination;
         previous_stride = output.stride;
       }
