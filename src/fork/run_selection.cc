@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "fork/fork_definition.h"
+#include "fork/int8_upgrade.h"
 #include "fork/retained_commits.h"
 #include "fork/stored_mixtures.h"
 #include "stage/initial_weights.h"
@@ -30,6 +31,10 @@ RunHistory ReadNewestHistory(const fs::path& output_directory) {
 
 Config CompleteForNewRun(Config config) {
   config = CompleteConfig(std::move(config), nullptr);
+  if (config.definition.HasRetiredInt8()) {
+    throw Error("training.int8_version must be {} for a new run, got {}", kInt8Version,
+                config.definition.training.int8_version);
+  }
   const auto& initial_weights = config.definition.initial_weights;
   if (initial_weights && initial_weights->has_untied_head()) {
     fmt::print(stderr,
@@ -71,13 +76,24 @@ struct RunRequest {
   }
 };
 
+Config ResumeRun(const Config& config, const RunHistory& history,
+                 const fs::path& output_directory) {
+  Config stored = CompleteForStoredRun(config, history);
+  // A command that describes another run fails when it opens the directory.
+  const bool is_stored_run = history.size() > 1 || RunRequest{config}.MatchesAny(history);
+  if (!stored.definition.HasRetiredInt8() || !is_stored_run) return stored;
+  const std::optional<RunHistory> upgraded = UpgradeInt8Run(config, history, output_directory);
+  return upgraded ? FollowHistory(config, *upgraded) : stored;
+}
+
 // `first_run_index` is that of ForkCommand.
 Config AppendFork(const RunRequest& request, RunHistory history, const RunCommit& commit,
                   int first_run_index) {
   const int parent_index = FindComputingRun(history, commit.run_index, commit.record.step);
   AddRecordedMixtures(request.directory, history);
-  const ForkChanges changes = SelectForkChanges(
+  ForkChanges changes = SelectForkChanges(
       {request.config, parent_index, first_run_index, request.directory}, history);
+  SetCurrentInt8Version(changes.config);
   if (!HasData(history[parent_index], changes.data.digest)) {
     AddMixtureFromData(request.directory, request.config.file_data, parent_index, history);
   }
@@ -143,7 +159,7 @@ Config CreateReplayConfig(Config config, int run_index) {
 Config SelectRun(Config config, const fs::path& output_directory, std::optional<Step> fork_step) {
   const RunHistory history =
       output_directory.empty() ? RunHistory() : ReadNewestHistory(output_directory);
-  if (!fork_step && history.size() < 2) return CompleteForStoredRun(std::move(config), history);
+  if (!fork_step && history.size() < 2) return ResumeRun(config, history, output_directory);
   if (history.empty()) {
     throw Error("--fork-at needs the directory of a run, but {} has none",
                 output_directory.string());
@@ -153,7 +169,8 @@ Config SelectRun(Config config, const fs::path& output_directory, std::optional<
   // The command of the last start stays valid through the forks that `farpipe fork` made since.
   auto last_started = history.end() - 1;
   while (last_started != history.begin() && last_started->is_live) --last_started;
-  if (request.MatchesAny({last_started, history.end()})) return FollowHistory(config, history);
+  if (request.MatchesAny({last_started, history.end()}))
+    return ResumeRun(config, history, output_directory);
   if (!fork_step) throw Error("{}", DescribeMismatch(config, output_directory, history.back()));
   const RetainedCommits commits(ReadInventories(output_directory), /*requires_all_stages=*/true);
   const RunCommit& commit = commits.SelectCommit(fork_step);
@@ -175,7 +192,13 @@ WorkerRun SelectWorkerRun(Config config, const RunHistory& history, const fs::pa
     return {CompleteForNewRun(std::move(config)), wait};
   }
   const bool has_data = fork_step && home_stage <= 0 && request.ReadData(history);
-  if (request.MatchesAny(history)) return {CompleteForStoredRun(std::move(config), history)};
+  if (request.MatchesAny(history)) {
+    WorkerRun run{CompleteForStoredRun(std::move(config), history)};
+    if (!run.config.definition.HasRetiredInt8()) return run;
+    if (const auto reason = DescribeWorkerInt8Upgrade(history, state_directory))
+      run.wait = {*reason};
+    return run;
+  }
 
   WorkerRun waiting{config};
   waiting.config.definition = ParseDefinition(history.back().definition);

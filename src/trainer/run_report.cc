@@ -8,6 +8,7 @@
 #include "base/error.h"
 #include "base/text_file.h"
 #include "base/wall_clock.h"
+#include "stage/attention_scores.h"
 #include "store/state_directories.h"
 #include "trainer/optional_json.h"
 #include "trainer/run_progress.h"
@@ -183,6 +184,13 @@ void RunReport::AddStateMetrics(const StateInfo& state) {
   if (state.step <= metrics_steps_[state.stage]) return;
   metrics_steps_[state.stage] = state.step;
   creep_detector_.AddMetrics(state.stage, state.step, state.metrics);
+  if (const std::string growth = DescribeRunawayScores(state.stage, state.metrics);
+      !growth.empty() && runaway_stages_.insert(state.stage).second) {
+    std::fputs(
+        fmt::format("farpipe: warning: step {}: {}. {}\n", state.step, growth, kRunawayScoresAdvice)
+            .c_str(),
+        stderr);
+  }
   std::map<std::string, double> scalars;
   for (const auto& [name, value] : state.metrics) {
     scalars[fmt::format("{}/stage_{}", name, state.stage)] = value;

@@ -70,6 +70,7 @@ class RunReport {
   std::map<Stage, Step> metrics_steps_;
   CreepDetector creep_detector_;
   std::set<std::pair<std::string, std::optional<Stage>>> reported_creep_;
+  std::set<Stage> runaway_stages_;  // Those whose attention scores have been reported.
 
   Step last_step_;
   std::set<Step> shown_steps_;  // The later steps that AddUncommittedStep has reported.
