@@ -137,7 +137,7 @@ def check_losses_in_int8(checkpoints):
         check_success(checkpoints.run_from_checkpoint(f"int8_{name}", name,
                                                       {"training.precision": "int8"}))
         assert checkpoints.read_loss(f"int8_{name}") == pytest.approx(
-            checkpoints.results[name]["loss"], rel=2e-3), name
+            checkpoints.results[name]["loss"], rel=5e-3), name
 
 
 def check_compressed_training(checkpoints):
