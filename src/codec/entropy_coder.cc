@@ -53,6 +53,17 @@ HWY_INLINE IntVector ExpandLanes(IntVector values, IntMask mask) {
 #endif
 }
 
+// The inverse of ExpandLanes. On AVX2, Highway 1.0's Compress copies a table of 1 KiB in each call.
+HWY_INLINE IntVector CompressLanes(IntVector values, IntMask mask) {
+#if HWY_TARGET == HWY_AVX2
+  const auto lanes = static_cast<int32_t>(_pext_u32(0x76543210, _mm256_movemask_epi8(mask.raw)));
+  const IntVector indices = SetInt(lanes) >> hn::ShiftLeft<2>(hn::Iota(kInt32Tag, 0));
+  return IntVector{_mm256_permutevar8x32_epi32(values.raw, indices.raw)};
+#else
+  return hn::Compress(values, mask);
+#endif
+}
+
 HWY_INLINE IntVector GetFrequency(IntVector entry) {
   return hn::ShiftRight<kProbabilityBits>(entry) & SetInt(kSlotCount - 1);
 }
@@ -61,7 +72,7 @@ HWY_INLINE IntVector GetFrequency(IntVector entry) {
 HWY_INLINE IntVector EncodeEntries(IntVector state, IntVector entry, uint16_t*& cursor) {
   const IntVector frequency = GetFrequency(entry);
   const IntMask is_full = hn::Not(hn::ShiftRight<31 - kProbabilityBits>(state) < frequency);
-  StoreInts(hn::Compress(state & SetInt(0xffff), is_full), cursor);
+  StoreInts(CompressLanes(state & SetInt(0xffff), is_full), cursor);
   cursor += hn::CountTrue(kInt32Tag, is_full);
   state = hn::IfThenElse(is_full, hn::ShiftRight<16>(state), state);
   // The quotient is below 2^19, so with a reciprocal rounded down the estimate is exact or 1 short.
