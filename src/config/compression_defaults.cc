@@ -43,9 +43,14 @@ bool StartsSubspaceWithAdamW(const RunDefinition& definition) {
 bool SuitsSubspaceMethod(const RunDefinition& definition) {
   const StartingPoint& start = definition.starting_point;
   if (start.is_trained) return start.has_projectors;
+  const int hidden_size = definition.model.hidden_size;
   const int given_rank = definition.compression.anchor_rank;
   const int anchor_rank = given_rank != 0 ? given_rank : ComputeAnchorRank(definition.model);
-  return definition.optimizer.name == "muon" && anchor_rank >= definition.model.hidden_size / 8;
+  // Narrower tables lost more than a standard model, or were not measured.
+  constexpr int kMinNarrowRank = 128;
+  return anchor_rank >= hidden_size / 2 ||
+         (definition.optimizer.name == "muon" &&
+          anchor_rank >= std::max(hidden_size / 4, kMinNarrowRank));
 }
 
 void SetDefaultMethod(RunDefinition& definition) {
@@ -94,7 +99,8 @@ void SetDefaultAnchorRateScale(RunDefinition& definition) {
 }
 
 void SetDefaultAxisAlignment(RunDefinition& definition) {
-  definition.compression.axis_aligned = StartsSubspaceWithAdamW(definition);
+  definition.compression.axis_aligned =
+      StartsSubspaceWithAdamW(definition) || definition.starting_point.has_axis_aligned_anchors;
 }
 
 }  // namespace farpipe

@@ -10,6 +10,8 @@ namespace {
 
 // AdamW's learning rate, as a share of the weights' RMS.
 constexpr double kRelativeLearningRate = 3e-4;
+// AdamW's learning rate from scratch, times sqrt(hidden_size) (journal/codec-adamw.md).
+constexpr double kUnitWidthLearningRate = 0.045;
 // The typical RMS of AdamW's update at a rate of 1. That of Muon's is 1 / sqrt(hidden_size).
 constexpr double kAdamWUpdateRms = 0.2;
 
@@ -29,7 +31,12 @@ void SetRateScale(const RunDefinition& definition, double& scale) {
 }  // namespace
 
 void SetDefaultLearningRate(RunDefinition& definition) {
-  if (!definition.starting_point.is_trained) return;
+  if (!definition.starting_point.is_trained) {
+    if (definition.optimizer.name == "muon") return;
+    definition.optimizer.learning_rate =
+        RoundToTwoDigits(kUnitWidthLearningRate / std::sqrt(definition.model.hidden_size));
+    return;
+  }
   const double ratio = definition.optimizer.name == "muon" ? ComputeMuonRateRatio(definition) : 1;
   definition.optimizer.learning_rate =
       RoundToTwoDigits(kRelativeLearningRate * definition.starting_point.weight_rms * ratio);

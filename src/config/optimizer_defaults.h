@@ -1,7 +1,7 @@
 #pragma once
 
-// The defaults of [optimizer] for a run that starts from trained weights. The fields' initializers
-// suit a random initialization. journal/trained-weights.md has the measurements.
+// The defaults of [optimizer] for AdamW and for trained weights. The fields' initializers suit
+// Muon from scratch. journal/trained-weights.md has the measurements.
 
 #include "config/run_definition.h"
 

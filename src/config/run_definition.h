@@ -108,7 +108,8 @@ struct StartingPoint {
   bool is_trained = false;
   bool has_projectors = false;  // The weights were trained with the subspace method.
   int anchor_rank = 0;          // Of their anchor tables, if they have any.
-  double weight_rms = 0;        // The median over the layers' matrices.
+  bool has_axis_aligned_anchors = false;
+  double weight_rms = 0;  // The median over the layers' matrices.
 };
 
 // With the data's content, this determines every state of a run, bit for bit.

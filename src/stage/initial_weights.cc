@@ -123,6 +123,13 @@ double EstimateRms(const StoredTensor& matrix) try {
   return 0;  // InitialWeights reports it, with the tensor's name.
 }
 
+// An expansion that selects the last coordinates has this row, and a dense one does not.
+bool HasZeroFirstRow(const StoredTensor& matrix) {
+  if (matrix.shape.size() != 2 || matrix.shape[0] == 0) return false;
+  return std::ranges::all_of(matrix.bytes.span().first(matrix.bytes.size() / matrix.shape[0]),
+                             [](uint8_t byte) { return byte == 0; });
+}
+
 }  // namespace
 
 std::string GetAnchorTableName(Stage stage) { return fmt::format("anchors.{}.weight", stage); }
@@ -142,6 +149,9 @@ StartingPoint InspectInitialWeights(const Path& path) {
     point.has_projectors |= name.starts_with("projectors.");
     if (name.starts_with("anchors.") && name.ends_with(".weight") && tensor.shape.size() == 2) {
       point.anchor_rank = static_cast<int>(tensor.shape[1]);
+    }
+    if (name.starts_with("anchors.") && name.ends_with(".expansion")) {
+      point.has_axis_aligned_anchors |= HasZeroFirstRow(tensor);
     }
   }
   point.weight_rms = ComputeLowerMedian(rms_values);

@@ -19,10 +19,10 @@ bool IsStandard(const std::vector<std::string>& overrides, StartingPoint startin
   return CreateDefinition(overrides, starting_point).compression.standard_model;
 }
 
-TEST(CompressionDefaultsTest, OnlyMuonFromScratchAndItsModelsUseTheSubspaceMethod) {
+TEST(CompressionDefaultsTest, OnlyRunsFromScratchAndTheirModelsUseTheSubspaceMethod) {
   EXPECT_FALSE(IsStandard({}));
   EXPECT_FALSE(IsStandard({}, {.is_trained = true, .has_projectors = true}));
-  EXPECT_TRUE(IsStandard({"optimizer.name=adamw"}));
+  EXPECT_FALSE(IsStandard({"optimizer.name=adamw"}));
   EXPECT_TRUE(IsStandard({}, {.is_trained = true}));
   EXPECT_TRUE(IsStandard({"compression.ratio=1"}));
 }
@@ -30,12 +30,50 @@ TEST(CompressionDefaultsTest, OnlyMuonFromScratchAndItsModelsUseTheSubspaceMetho
 TEST(CompressionDefaultsTest, AVocabularyTooLargeForAnchorsGetsAStandardModel) {
   EXPECT_FALSE(IsStandard({"model.hidden_size=2048", "model.vocab_size=32000"}));
   EXPECT_TRUE(IsStandard({"model.hidden_size=2048", "model.vocab_size=128256"}));
+  EXPECT_TRUE(IsStandard({"model.hidden_size=2048", "model.vocab_size=50257"}));
+  EXPECT_TRUE(IsStandard({"model.hidden_size=128", "model.vocab_size=32768"}));
+  EXPECT_TRUE(
+      IsStandard({"model.hidden_size=2048", "model.vocab_size=32000", "optimizer.name=adamw"}));
+}
+
+TEST(CompressionDefaultsTest, AdamWStartsItsSubspaceOnCoordinateAxes) {
+  const RunDefinition adamw = CreateDefinition({"optimizer.name=adamw"});
+  EXPECT_TRUE(adamw.compression.axis_aligned);
+  EXPECT_EQ(adamw.compression.anchor_rate_scale, 5);
+  EXPECT_EQ(adamw.optimizer.learning_rate, 0.002);
+  const RunDefinition muon = CreateDefinition({});
+  EXPECT_FALSE(muon.compression.axis_aligned);
+  EXPECT_EQ(muon.compression.anchor_rate_scale, 1);
+  EXPECT_EQ(muon.optimizer.learning_rate, 0.02);
+}
+
+TEST(CompressionDefaultsTest, TrainedAnchorsKeepTheirBasis) {
+  StartingPoint point{.is_trained = true, .has_projectors = true};
+  EXPECT_FALSE(CreateDefinition({"optimizer.name=adamw"}, point).compression.axis_aligned);
+  point.has_axis_aligned_anchors = true;
+  EXPECT_TRUE(CreateDefinition({}, point).compression.axis_aligned);
+}
+
+TEST(CompressionDefaultsTest, OnlyAStandardModelDiffusesErrors) {
+  EXPECT_FALSE(CreateDefinition({}).compression.error_diffusion);
+  EXPECT_TRUE(CreateDefinition({"compression.standard_model=true"}).compression.error_diffusion);
+}
+
+TEST(CompressionDefaultsTest, OnlyLargeStepsSampleTheProjectorsRows) {
+  const auto get_interval = [](int microbatch_count) {
+    return CreateDefinition({"training.sequence_length=2048",
+                             "training.microbatches=" + std::to_string(microbatch_count)})
+        .compression.projector_row_interval;
+  };
+  EXPECT_EQ(get_interval(8), 1);
+  EXPECT_EQ(get_interval(64), 8);
+  EXPECT_EQ(get_interval(512), 8);
 }
 
 TEST(CompressionDefaultsTest, GivenSettingsChooseTheMethod) {
   EXPECT_TRUE(IsStandard({"compression.standard_model=true"}));
-  EXPECT_FALSE(IsStandard({"optimizer.name=adamw", "compression.standard_model=false"}));
-  EXPECT_FALSE(IsStandard({"optimizer.name=adamw", "compression.boundary.2.rank=64"}));
+  EXPECT_FALSE(IsStandard({"compression.standard_model=false"}, {.is_trained = true}));
+  EXPECT_FALSE(IsStandard({"compression.boundary.2.rank=64"}, {.is_trained = true}));
 }
 
 TEST(CompressionDefaultsTest, OnlyASubspaceOverPlainTrainedWeightsIsCalibrated) {

@@ -27,7 +27,8 @@ def read_tensor_shapes(export_directory):
 
 def test_adamw_trains_a_plain_llama_at_the_default_ratio(tmp_path):
     prepare_corpus(tmp_path)
-    settings = {**DEFAULT_RATIO, "optimizer.name": "adamw", "optimizer.learning_rate": 0.01}
+    settings = {**DEFAULT_RATIO, "optimizer.name": "adamw", "optimizer.learning_rate": 0.01,
+                "compression.standard_model": True}
     commits = train_model(tmp_path, "standard", settings)
     plain_commits = train_model(tmp_path, "plain", {**settings, **UNCOMPRESSED})
     assert read_compression_settings(tmp_path / "standard")["standard_model"]
@@ -50,6 +51,20 @@ def test_adamw_trains_a_plain_llama_at_the_default_ratio(tmp_path):
         **settings, **UNCOMPRESSED, "data.initial_weights": str(export),
         "optimizer.learning_rate": 0, "training.steps": 1})
     assert frozen[-1]["validation_loss"] == loss
+
+
+@pytest.mark.parametrize("source, target", [("adamw", "muon"), ("muon", "adamw")])
+def test_exported_anchors_keep_their_basis_with_another_optimizer(tmp_path, source, target):
+    prepare_corpus(tmp_path)
+    commits = train_model(tmp_path, "source", {
+        **DEFAULT_RATIO, "optimizer.name": source, "optimizer.learning_rate": 0.01})
+    export = export_model(tmp_path / "source", tmp_path / "export")
+    frozen = train_model(tmp_path, "frozen", {
+        **DEFAULT_RATIO, "data.initial_weights": str(export), "optimizer.name": target,
+        "optimizer.learning_rate": 0, "training.steps": 1})
+    for name in ["source", "frozen"]:
+        assert read_compression_settings(tmp_path / name)["axis_aligned"] == (source == "adamw")
+    assert frozen[-1]["validation_loss"] == pytest.approx(commits[-1]["validation_loss"], 1e-3)
 
 
 @pytest.mark.parametrize("source, is_standard", [(UNCOMPRESSED, True), ({}, False)])

@@ -25,7 +25,7 @@ TEST(LossEstimateTest, DoesNotExtrapolate) {
   EXPECT_FALSE(EstimateGap({"compression.ratio=128"}));
   EXPECT_FALSE(EstimateGap({"compression.ratio=16", "compression.standard_model=true"}));
   EXPECT_FALSE(EstimateGap({"compression.quantizer=rvq"}));
-  EXPECT_FALSE(EstimateGap({"optimizer.name=adamw", "compression.standard_model=false"}));
+  EXPECT_FALSE(EstimateGap({"model.vocab_size=128256", "compression.standard_model=false"}));
 }
 
 }  // namespace

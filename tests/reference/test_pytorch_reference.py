@@ -22,6 +22,7 @@ VARIANTS = {
     "adamw": [*UNCOMPRESSED, "optimizer={name='adamw',learning_rate=0.003,weight_decay=2}",
               "optimizer={decay='cosine',decay_fraction=1,final_rate_scale=0.1}"],
     "projected": [*PROJECTED, "optimizer={weight_decay=0.5,clip_norm=0.3}"],
+    "projected_adamw": [*PROJECTED, "optimizer={name='adamw',learning_rate=0.003}"],
     "delayed": [*PROJECTED, "training.update_delay=1", "compression.anchor_learning_rate=0.05"],
     "llama3": [*UNCOMPRESSED, "model={num_attention_heads=6,num_key_value_heads=2}",
                "model.rope_scaling={factor=8,original_max_position_embeddings=16}",
