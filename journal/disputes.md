@@ -1,0 +1,61 @@
+# A dispute outlives its evidence
+
+## The problem
+
+In 0.2.0 a disagreement existed only in a leader's memory, and then as an anonymous "repeat the work". Three faults followed:
+
+| fault | how it showed |
+| --- | --- |
+| The faulty replica restarts first, or the healthy one pauses, after a disagreement. It is then the only replica, and is trusted | Wrong gradients were committed |
+| Exclusion required equal inputs, and the gradient norm stood for the total. The suspect computes that norm in floating point | A worker that rounds toward zero was excluded in 0 of 32 runs; 0.1.0 excluded it in 13 of 24 |
+| A disagreement with a lost worker was repeated without limit, but one between two stages ended the run the second time | Seeds 88208783 and 88218247: healthy workers exit after the faulty one has died |
+
+## Suspects
+
+Workers that differ on equal inputs are recorded at once, in a table that is gossiped and saved but does not change the epoch: a new
+epoch would discard the results that a third vote needs. A suspect's machine never confirms itself. One audit by another machine, of the
+disputed step or a later one, clears it.
+
+Three tests of 0.2.0 required that the healthy survivor of a disagreement finishes alone. Its evidence is the same as that of a faulty
+survivor, so one of the two behaviours had to go.
+
+| option for a lone suspect | result |
+| --- | --- |
+| Mark only the disputed step | The suspect is trusted again one step later. Not built |
+| A setting that names the worker to trust or to exclude | It stays in the configuration and covers later disputes too, and a lost contributor has no name. Not built |
+| Stall until the operator adds a replica | Built first. It gives up promise 4 although other machines are idle |
+| **Another machine of the run hosts the stage as an auditor** | Chosen. The three tests pass unchanged. With the paused replica's remembered results, the auditor even completes a majority. Only a run without such a machine stalls |
+
+A third machine for a live disagreement between two replicas would turn the stop into an exclusion. It is not recruited yet.
+
+A sum's provenance now hashes its samples' inputs separately. A survivor that gets another result from *other* inputs is no suspect,
+or a faulty worker would make suspects in its neighbouring stages.
+
+## Equal inputs
+
+The norm was there because a provenance does not cover the merging of sums: a healthy replica may get a total that a faulty one merged.
+A hash of the total's bytes does not work, since replicas hold different encodings. The update now hashes each block of 64-bit integers
+as it decodes it. A worker whose hash differs is not excluded, but it is a suspect, so nothing that it computes avoids an audit.
+
+## The eight failing seeds of 0.2.0
+
+| seeds | cause | fix | directed test |
+| --- | --- | --- | --- |
+| 88220130, 88212155, 88216785 | The coordinator was the last worker by site, *stage* and name, and its orders change the stage of a worker without a home stage. Two workers displaced each other every millisecond. Each round asked a donor for a state, and up to 30,000 reads were queued ahead of its commits, with no timeout because the disk made progress | The choice ignores that stage, and at most four reads are submitted; abandoned ones are dropped | `CoordinatorChoiceTest`, `DiskQueueTest` |
+| 88203115, 88222589 | The next stage kept the dead worker's activations and codec version, and recomputed each refused gradient from them. No task completed, so no audit saw it | A refusal that recurs is a dispute | `WhatAFaultyWorkerLeavesBehind...` |
+| 88208783, 88218247 | See above | Only a disagreement between two running replicas ends the run the second time, and any other the sixth time | The same |
+| 88210061 | A second site counted only if it had the parent state. With a commit interval above 1, a replica that was one step behind did not count | It counts if it has the last commit. That is the old rule at an interval of 1 | `SecondSiteTest` |
+
+A wrong guess: that the refusals came from a codec version which the faulty worker derived differently from an equal state. Versions are
+stored in the state, so they cannot differ, and votes on codec digests were not needed.
+
+## Machines
+
+Copies and votes are counted by the kernel's boot ID, which containers share and clones of a disk image do not; `/etc/machine-id` is the
+opposite in both. Where the reachable disks or a stage's replicas are on one machine, workers count as before, so a cluster on one
+machine still audits its cores. A stage whose two replicas share a machine now waits for a joiner on another one to load its state.
+
+## Replay against the log
+
+A worker kept 2,048 records in memory, and took any older state as valid. It now keeps every step's state digests, 16 bytes per stage:
+13 MB after 100,000 steps of 8 stages. Reading old records on demand would have bounded that, but makes validity three-valued in every caller.
