@@ -1,6 +1,7 @@
 #include "protocol/node.h"
 
 #include "protocol/batching.h"
+#include "protocol/commit/refusal_monitor.h"
 #include "protocol/replica/leader_reporter.h"
 #include "protocol/replica/replica_set.h"
 #include "protocol/scheduling/coordinator.h"
@@ -53,6 +54,7 @@ struct Node::Implementation {
   const Membership& membership = overlay.membership();
   Disk disk{context};
   InvalidationLog invalidations{context};
+  RefusalMonitor refusal_monitor{context, invalidations};
   NodeMetadata metadata{context, overlay, disk, invalidations};
   Ledger ledger{context, overlay, disk};
   Archive archive{context, disk, ledger};
@@ -115,7 +117,7 @@ void Node::Implementation::OpenStore() {
 
 void Node::Implementation::OnStoreOpened(const StoreContents& contents) {
   disk.ReportOpenedStore();
-  ledger.OnStoreOpened(contents.recent_commits);
+  ledger.OnStoreOpened(contents.recent_commits, contents.earlier_state_digests);
   archive.OnStoreOpened(contents.checkpoints);
   metadata.OnStoreOpened(contents.metadata);
   context.RecordEvent({.kind = EventKind::kStart,
@@ -144,6 +146,7 @@ void Node::Implementation::DispatchPacket(Packet packet, const SharedBytes& payl
       [](const DeltaRefusal&) {},
       [&](const Gossip& gossip) {
         invalidations.Merge(gossip.invalidations);
+        invalidations.MergeSuspicions(gossip.suspicions);
         termination.OnGossip(source, gossip);
         ledger.OnPeerAgreedStep(source, gossip.agreed_step);
         overlay.OnMembershipDigest(source, gossip.membership_digest);
@@ -228,10 +231,11 @@ void Node::Implementation::Reconcile() {
     archive.Advance();
     reporter.PublishReports();
   }
+  refusal_monitor.CheckRefusals(ledger.GetAgreedStep());
   metadata.Advance();
   pins.Advance();
   needs_reconcile |= context.hosted_stages != previous_stages;
-  overlay.PublishGossip(ledger.GetAgreedStep(), invalidations.List());
+  overlay.PublishGossip(ledger.GetAgreedStep(), invalidations.List(), invalidations.suspicions());
   status.Advance();
 }
 

@@ -25,6 +25,7 @@ struct NodeOptions {
   Stage stage;
   bool has_home_stage = true;
   std::string site;
+  std::string machine;            // Equal for the workers of one machine; empty if it has no other.
   std::vector<LinkConfig> links;  // Those whose rates are configured.
   std::string address;            // Where other workers can connect to this one.
   std::vector<std::string> join_addresses;

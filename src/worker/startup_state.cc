@@ -1,5 +1,6 @@
 #include "worker/startup_state.h"
 
+#include <fstream>
 #include <random>
 
 #include "base/memory_size.h"
@@ -103,6 +104,14 @@ int CountStorableStages(const WorkerOptions& options,
   return kMaxCopyStageCount + 1;
 }
 
+// Containers share it with their host, and clones of one disk image do not share it.
+std::string ReadBootId() {
+  constexpr const char* kPath = "/proc/sys/kernel/random/boot_id";
+  std::string boot_id;
+  if (!(std::ifstream(kPath) >> boot_id)) throw Error("cannot read {}; pass --machine", kPath);
+  return boot_id;
+}
+
 }  // namespace
 
 NodeOptions CreateNodeOptions(const WorkerOptions& options) {
@@ -112,6 +121,7 @@ NodeOptions CreateNodeOptions(const WorkerOptions& options) {
           .stage = Stage(std::max(options.stage, 0)),
           .has_home_stage = options.stage != kNoHomeStage,
           .site = options.site,
+          .machine = options.machine.empty() ? ReadBootId() : options.machine,
           .links = config.cluster.links,
           .join_addresses = options.join_addresses,
           .incarnation = std::uniform_int_distribution<uint64_t>()(device),

@@ -369,9 +369,9 @@ TEST(CommitRuleTest, ASiteWithTheLastCommitHoldsTheNextAtAnyCommitInterval) {
 TEST(CommitRuleTest, RequiresEveryValidationMicrobatch) {
   Facts facts;
   facts.requirements.validation_microbatch_count = 2;
-  facts.GetStep().validation_losses = {{Microbatch(1), 5}};
+  facts.GetStep().validation_losses = {{Microbatch(1), {5}}};
   EXPECT_EQ(DecideReceipt(facts.evidence, facts.requirements), ReceiptDecision(kValidation));
-  facts.GetStep().validation_losses[Microbatch(0)] = 7;
+  facts.GetStep().validation_losses[Microbatch(0)] = {7};
   EXPECT_EQ(DecideReceipt(facts.evidence, facts.requirements),
             ReceiptDecision(StageReceipt{facts.GetState().info, 12, true}));
 }
@@ -401,6 +401,17 @@ TEST(CommitRuleTest, CommitsOnlyAgreeingReceiptsOfAllStages) {
   EXPECT_THROW(DecideCommit(*definition, nullptr, {&first, &second}), Error);
   second.parent_feedback_digest = first.feedback_digest;
   second.info.input_boundary_digest = kOtherDigest;
+  EXPECT_THROW(DecideCommit(*definition, nullptr, {&first, &second}), Error);
+}
+
+TEST(CommitRuleTest, CommitsOnlyAValidationLossOfTheReceiptsStates) {
+  const auto definition =
+      CreateMinimalRun(2, "", {"training.validation_microbatches=1"}).definition;
+  const StageReceipt first{{.stage = Stage(0), .step = Step(1), .digest = kStateDigest}};
+  StageReceipt second{{.stage = Stage(1), .step = Step(1), .digest = kOtherDigest}, 5};
+  second.validation_states_digest = kStateDigest + kOtherDigest;
+  EXPECT_NE(DecideCommit(*definition, nullptr, {&first, &second}), std::nullopt);
+  second.validation_states_digest = kOtherDigest + kOtherDigest;
   EXPECT_THROW(DecideCommit(*definition, nullptr, {&first, &second}), Error);
 }
 

@@ -107,6 +107,7 @@ void Cluster::StartProcess(Machine& machine, int run_index, const ReplayState& r
   machine.clock_offset = world_.DrawDuration(0s, 1'000'000s);
   const bool has_data =
       worker.stage <= 0 || world_.random.DrawBool(0.7) || world_.scenario.has_data_everywhere;
+  machine.has_data = has_data;
   const int activation_mib = world_.scenario.config.runtime.activation_memory_mib;
   ProcessObserver& observer = *this;
   machine.process =
@@ -116,6 +117,7 @@ void Cluster::StartProcess(Machine& machine, int run_index, const ReplayState& r
        .stage = Stage(std::max(worker.stage, 0)),
        .has_home_stage = worker.stage != kNoHomeStage,
        .site = worker.site,
+       .machine = machine.physical_machine,
        .links = world_.scenario.ListWorkerLinks(),
        .address = worker.name,
        .join_addresses = machine.join_addresses,

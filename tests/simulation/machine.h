@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cfenv>
 #include <cmath>
 #include <memory>
 #include <optional>
@@ -27,6 +28,7 @@ struct Machine {
   WorkerConfig worker;
   // What this machine computes with; it differs from the run's on a machine with faulty hardware.
   std::shared_ptr<const RunDefinition> definition;
+  int rounding_mode = FE_TONEAREST;  // Of its compute jobs.
   FakeFileSystem disk;
   std::string physical_machine;  // See NodeOptions::machine.
   DiskFault disk_fault = DiskFault::kNone;
@@ -39,6 +41,7 @@ struct Machine {
   std::shared_ptr<Process> process;         // Null while the worker is down.
   std::vector<std::string> join_addresses;  // Of the last process.
   std::optional<NodeOutcome> outcome;       // Of the last process, if it ended by itself.
+  bool has_data = false;                    // In the last process.
   bool has_open_store = false;              // In the last process.
   int run_index = 0;                        // Of the last process.
   ReplayState replay;                       // Of the last process.

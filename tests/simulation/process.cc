@@ -115,7 +115,10 @@ void Process::StartComputeJob() {
                label.stage, label.step, label.microbatch, duration.count());
   const auto execute_job = [this] {
     ThreadPool pool;
-    return compute_jobs_.front().run(pool);
+    std::fesetround(machine_.rounding_mode);
+    Completion result = compute_jobs_.front().run(pool);
+    std::fesetround(FE_TONEAREST);
+    return result;
   };
   Completion completion = is_concurrent && world_.random.DrawBool(0.5) ? execute_job() : nullptr;
   ScheduleAction(duration, [this, execute_job, completion = std::move(completion)]() mutable {

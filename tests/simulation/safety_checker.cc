@@ -34,9 +34,13 @@ void SafetyChecker::InheritCommits(const SafetyChecker& parent, Step step) {
 void SafetyChecker::OnEvent(Machine& machine, const Event& event) {
   ++event_counts_[event.kind];
   auditor_.AddEvent(machine.worker.name, event);
-  const bool is_result = event.kind == EventKind::kAdd || event.kind == EventKind::kEncode;
+  const bool is_result = event.kind == EventKind::kAdd || event.kind == EventKind::kEncode ||
+                         event.kind == EventKind::kUpdate;
   if (is_result && machine.worker.name == world_.scenario.faulty_worker) {
     faulty_steps_.insert({event.step, event.step + 1, event.step + 2});
+  }
+  if (event.kind == EventKind::kExclude && machine.worker.name == world_.scenario.faulty_worker) {
+    faulty_steps_.clear();
   }
   CheckFindings();
   if (event.kind == EventKind::kStart) {
@@ -192,17 +196,24 @@ void SafetyChecker::CheckCopies(const Machine& committer, Step step) {
 }
 
 void SafetyChecker::FinishAudit() {
+  // The run may have ended before an audit found the faulty worker, if no commit depended on it.
+  excused_steps_.merge(faulty_steps_);
   auditor_.Finish({oracle_.commits.begin(), oracle_.commits.begin() + GetCommitStep().value()});
   CheckFindings();
 }
 
-// `verify` is right to report results that a faulty worker caused and no audit discarded, for
-// example because a restart did. Only the oracle can tell that no commit used them.
+void SafetyChecker::ExcuseUncommittedResults() {
+  excused_steps_.insert(faulty_steps_.upper_bound(GetCommitStep()), faulty_steps_.end());
+  faulty_steps_.clear();
+}
+
+// `verify` is right to report results that a faulty worker caused and no audit discarded, because
+// its death did. Only the oracle can tell that no commit used them.
 bool SafetyChecker::IsCausedByFaultyWorker(const std::string& message) const {
   const std::string& faulty_worker = world_.scenario.faulty_worker;
   if (faulty_worker.empty() || !message.starts_with("divergence")) return false;
   if (message.find(" " + faulty_worker + " ") != std::string::npos) return true;
-  return std::any_of(faulty_steps_.begin(), faulty_steps_.end(), [&](Step step) {
+  return std::any_of(excused_steps_.begin(), excused_steps_.end(), [&](Step step) {
     return message.find(fmt::format(" step {} ", step)) != std::string::npos;
   });
 }

@@ -30,6 +30,10 @@ class SafetyChecker {
   void OnDiskReplaced(Machine& machine);
   // Call when the worker exits because the run is finished.
   void OnFinished(const Machine& machine);
+  // Call when the faulty worker is killed. Only in the uncommitted steps to which it has
+  // contributed in its current epoch may correct workers disagree without an audit that discards
+  // the work.
+  void ExcuseUncommittedResults();
   // Runs the checks of `farpipe verify` that need the whole history.
   void FinishAudit();
 
@@ -71,6 +75,7 @@ class SafetyChecker {
   std::map<Digest, std::map<const Machine*, Time>> update_times_;  // By their current process.
   std::vector<Time> commit_times_;
   std::set<Step> faulty_steps_;  // Whose uncommitted results the faulty worker may have changed.
+  std::set<Step> excused_steps_;
   std::map<EventKind, size_t> event_counts_;
 };
 

@@ -55,13 +55,13 @@ std::string RunForkSeed(const Scenario& scenario, const Oracle& oracle, uint64_t
   }
 }
 
-void RunSeed(uint64_t seed, const Oracle& oracle, TraceLevel trace_level, std::mutex& mutex,
-             SeedResults& results) {
+void RunSeed(uint64_t seed, const Oracle& oracle, TraceLevel trace_level, bool adds_faulty_worker,
+             std::mutex& mutex, SeedResults& results) {
   current_seed = seed;
   SeededRandom random({kScenarioStream, seed});
   Scenario scenario = DrawScenario(*oracle.definition, random);
   if (seed % kStandbySitesSeedInterval == 0) UseStandbySites(scenario, random);
-  if (seed % kWrongBitsSeedInterval == 0) AddFaultyWorker(scenario, random);
+  if (adds_faulty_worker || seed % kWrongBitsSeedInterval == 0) AddFaultyWorker(scenario, random);
   if (seed % kNoHomeStageSeedInterval == 0 && scenario.faulty_worker.empty()) {
     for (WorkerConfig& worker : scenario.config.cluster.workers) {
       if (random.DrawBool(0.4)) worker.stage = kNoHomeStage;
@@ -89,7 +89,7 @@ void RunSeed(uint64_t seed, const Oracle& oracle, TraceLevel trace_level, std::m
 }  // namespace
 
 SeedResults RunSeeds(uint64_t first_seed, uint64_t seed_count, int thread_count,
-                     TraceLevel trace_level) {
+                     TraceLevel trace_level, bool adds_faulty_workers) {
   for (const int signal_number : {SIGSEGV, SIGABRT, SIGFPE})
     std::signal(signal_number, ReportCrash);
   const uint64_t end_seed = first_seed + seed_count;
@@ -103,7 +103,7 @@ SeedResults RunSeeds(uint64_t first_seed, uint64_t seed_count, int thread_count,
     const Oracle oracle = ComputeOracle(DrawRun(random));
     for (uint64_t seed = std::max(group * kSeedsPerDefinition, first_seed);
          seed < std::min((group + 1) * kSeedsPerDefinition, end_seed); ++seed) {
-      RunSeed(seed, oracle, trace_level, mutex, results);
+      RunSeed(seed, oracle, trace_level, adds_faulty_workers, mutex, results);
     }
   });
   return results;

@@ -16,8 +16,9 @@ struct SeedResults {
 };
 
 // Runs the random scenario of each seed in [first_seed, first_seed + seed_count). A seed's outcome
-// does not depend on the other arguments.
+// does not depend on `seed_count`, `thread_count` or `trace_level`. With `adds_faulty_workers`,
+// every seed has a worker that computes wrong bits.
 SeedResults RunSeeds(uint64_t first_seed, uint64_t seed_count, int thread_count,
-                     TraceLevel trace_level);
+                     TraceLevel trace_level, bool adds_faulty_workers = false);
 
 }  // namespace farpipe::simulation

@@ -1,5 +1,8 @@
 #include "simulation/wrong_bits_campaign.h"
 
+#include "base/serialize.h"
+#include "protocol/messages.h"
+
 namespace farpipe::simulation {
 namespace {
 
@@ -22,13 +25,19 @@ std::shared_ptr<const RunDefinition> DrawWrongDefinition(RunDefinition definitio
   return std::make_shared<const RunDefinition>(std::move(definition));
 }
 
-// A stage's only known replica is trusted, so no fault leaves the faulty worker alone in its stage.
+// A stage's only known replica is trusted until it has disagreed with another, so only then does a
+// fault leave the faulty worker alone in its stage.
 class WrongBitsCampaign {
  public:
   explicit WrongBitsCampaign(Cluster& cluster) : cluster_(cluster) {}
 
   void Run() {
-    faulty_.definition = DrawWrongDefinition(*faulty_.definition, world_);
+    if (world_.random.DrawBool(0.25)) {
+      world_.Trace("", "wrong rounding");
+      faulty_.rounding_mode = FE_TOWARDZERO;
+    } else {
+      faulty_.definition = DrawWrongDefinition(*faulty_.definition, world_);
+    }
     StartHealthyWorkers();
     const double fault_probability = world_.random.DrawElement<double>({0, 0.3, 1});
     while (checker_.GetCommitStep() < cluster_.oracle().GetFinalStep()) {
@@ -36,6 +45,7 @@ class WrongBitsCampaign {
       if (!checker_.GetEventCounts().contains(EventKind::kExclude) || world_.random.DrawBool(0.5)) {
         cluster_.StartWorker(faulty_);
       }
+      if (world_.random.DrawBool(0.3)) DelayAudits();
       if (world_.random.DrawBool(fault_probability)) InjectFault(step);
       WaitForCommit(step);
     }
@@ -59,9 +69,54 @@ class WrongBitsCampaign {
     const MachineList healthy = ListHealthy();
     for (Machine* machine : healthy) cluster_.StartWorker(*machine);
     const auto has_commit = [&](Machine* machine) { return checker_.GetLogEnd(*machine) >= step; };
-    cluster_.RunUntil([&] { return std::all_of(healthy.begin(), healthy.end(), has_commit); },
-                      kTimeout);
+    RunUntil([&] { return std::all_of(healthy.begin(), healthy.end(), has_commit); });
     cluster_.RunUntilCommit(step, 0s);
+  }
+
+  // Whether the faulty worker is down, and only one other machine of the run can host its stage.
+  bool HasOnlyOnePossibleHost() {
+    const MachineList healthy = ListHealthy();
+    return !faulty_.process && std::ranges::count_if(healthy, [&](const Machine* machine) {
+                                 return faulty_.worker.stage > 0 || machine->has_data;
+                               }) == 1;
+  }
+
+  // Runs for up to kTimeout. If the only possible host of a stage has disagreed with the faulty
+  // worker, nothing shows which of them is the survivor. Only that run gets a further machine.
+  void RunUntil(const std::function<bool()>& is_done) {
+    constexpr Duration kPollInterval = 5s;
+    for (Duration elapsed = 0s; elapsed < kTimeout; elapsed += kPollInterval) {
+      if (cluster_.RunUntil(is_done, kPollInterval)) return;
+      Machine& replica = *ListHealthyReplicas().front();
+      if (HasOnlyOnePossibleHost() && WaitsForFurtherReplica(replica)) {
+        cluster_.StartWorker(
+            cluster_.AddMachine({"added", replica.worker.stage, replica.worker.site}));
+      }
+    }
+  }
+
+  // For a while, the requests for audit inputs between the faulty worker and the other replicas are
+  // lost. Their sums still arrive, so only the commit rule holds back the step.
+  void DelayAudits() {
+    world_.Trace("", "FAULT audits are delayed");
+    const Time end_time = world_.queue.GetTime() + 5s;
+    cluster_.network().SetFrameFilter([&cluster = cluster_, &faulty = faulty_.worker, end_time](
+                                          const WorkerName& /*source*/, Frame& frame) {
+      if (cluster.world().queue.GetTime() > end_time) return;
+      auto packet = Deserialize<Packet>(frame.header.span(), "frame header");
+      auto* subscription = std::get_if<Subscription>(&packet.message);
+      if (subscription == nullptr ||
+          (packet.source != faulty.name && packet.destination != faulty.name) ||
+          cluster.GetMachine(packet.destination).worker.stage != faulty.stage) {
+        return;
+      }
+      std::erase_if(subscription->requests, [&](const ObjectRequest& request) {
+        const ObjectKind kind = request.key.kind;
+        return (kind == ObjectKind::kActivation || kind == ObjectKind::kGradient) &&
+               request.key.GetConsumer() == Stage(faulty.stage);
+      });
+      frame.header = SharedBytes(Serialize(packet));
+    });
   }
 
   bool HasWrongState(const Machine& machine) const {
@@ -73,7 +128,7 @@ class WrongBitsCampaign {
 
   // A fault strikes when wrong bits have just entered some state, or else a few steps after `step`.
   void InjectFault(Step step) {
-    const Machine& observer =
+    Machine& observer =
         world_.random.DrawBool(0.3) ? faulty_ : *world_.random.DrawElement(ListHealthyReplicas());
     const Step last_step = std::min(step + 2, cluster_.oracle().GetFinalStep());
     cluster_.RunUntil(
@@ -81,9 +136,13 @@ class WrongBitsCampaign {
     cluster_.RunFor(
         world_.DrawDuration(0s, world_.random.DrawElement<Duration>({0s, 0s, 20ms, 200ms})));
     if (HasRunFailed() || checker_.GetCommitStep() == cluster_.oracle().GetFinalStep()) return;
+    if (&observer != &faulty_ && HasWrongState(observer) && ListHealthyReplicas().size() > 1 &&
+        world_.random.DrawBool(0.5)) {
+      return OutvoteHealthyWorker(observer);
+    }
     const int kind = world_.random.DrawInteger(0, 3);
     if (kind == 0) return RestartHealthyWorker();
-    cluster_.KillWorker(faulty_);
+    KillFaultyWorker();
     if (kind == 1) return;
     for (Machine* machine : kind == 2 ? ListHealthyReplicas() : ListHealthy()) {
       world_.random.DrawBool(0.5) ? cluster_.KillWorker(*machine) : cluster_.CutPower(*machine);
@@ -91,12 +150,33 @@ class WrongBitsCampaign {
     StartHealthyWorkers();
   }
 
+  // `victim` keeps a state that it has computed correctly from wrong inputs, while the other
+  // replicas commit the right one. It must not be excluded for that.
+  void OutvoteHealthyWorker(Machine& victim) {
+    const Step step = victim.process->FindHomeStateInfo()->step;
+    cluster_.SetPaused(victim, true);
+    KillFaultyWorker();
+    const MachineList others = cluster_.ListMachines(
+        [&](const Machine& machine) { return &machine != &victim && &machine != &faulty_; });
+    for (Machine* machine : others) cluster_.CutPower(*machine);
+    for (Machine* machine : others) cluster_.StartWorker(*machine);
+    cluster_.RunUntil([&] { return checker_.GetCommitStep() >= step; }, 20s);
+    cluster_.SetPaused(victim, false);
+    StartHealthyWorkers();
+  }
+
   void RestartHealthyWorker() {
     Machine& victim = *world_.random.DrawElement(ListHealthy());
-    if (victim.worker.stage == faulty_.worker.stage) cluster_.KillWorker(faulty_);
+    if (victim.worker.stage == faulty_.worker.stage) KillFaultyWorker();
     cluster_.KillWorker(victim);
     victim.worker.stage == faulty_.worker.stage ? StartHealthyWorkers()
                                                 : cluster_.StartWorker(victim);
+  }
+
+  // Its death can discard its results before any audit does.
+  void KillFaultyWorker() {
+    checker_.ExcuseUncommittedResults();
+    cluster_.KillWorker(faulty_);
   }
 
   bool HasRunFailed() {
@@ -108,11 +188,17 @@ class WrongBitsCampaign {
 
   // Without a majority the run stops. It must then resume once the faulty machine is removed.
   void WaitForCommit(Step step) {
-    cluster_.RunUntil([&] { return checker_.GetCommitStep() >= step || HasRunFailed(); }, kTimeout);
+    RunUntil([&] { return checker_.GetCommitStep() >= step || HasRunFailed(); });
     if (!HasRunFailed()) return cluster_.RunUntilCommit(step, 0s);
     if (ListHealthyReplicas().size() > 1 || faulty_.is_retired) {
       throw Violation("the run stopped for a disagreement at step {}, although a majority exists",
                       step);
+    }
+    cluster_.RunFor(kSettlingTime);
+    // The faulty replica returns before the healthy one, and must not commit.
+    for (Machine* machine : cluster_.ListMachines()) cluster_.KillWorker(*machine);
+    for (Machine* machine : cluster_.ListMachines()) {
+      if (machine != ListHealthyReplicas().front()) cluster_.StartWorker(*machine);
     }
     cluster_.RunFor(kSettlingTime);
     cluster_.RetireMachine(faulty_, true);
@@ -129,6 +215,16 @@ class WrongBitsCampaign {
 };
 
 }  // namespace
+
+bool WaitsForFurtherReplica(Machine& machine) {
+  if (!machine.process) return false;
+  const std::vector<StageStatus> stages = machine.process->GetNode().GetStatus().stages;
+  machine.process->DeliverInput([](Node&) {});
+  return std::ranges::any_of(stages, [&](const StageStatus& stage) {
+    return stage.stage == Stage(machine.worker.stage) &&
+           stage.waiting_for.starts_with("a replica on another machine");
+  });
+}
 
 void AddFaultyWorker(Scenario& scenario, SeededRandom& random) {
   std::vector<WorkerConfig>& workers = scenario.config.cluster.workers;

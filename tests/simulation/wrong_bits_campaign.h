@@ -12,4 +12,8 @@ void AddFaultyWorker(Scenario& scenario, SeededRandom& random);
 // before its audits, and other workers, its stage or the whole cluster restart. Throws Violation.
 void RunWrongBitsCampaign(Cluster& cluster);
 
+// Whether the status says that the home stage of `machine` has only a suspect's machine. It is
+// complete one round trip after an earlier call.
+bool WaitsForFurtherReplica(Machine& machine);
+
 }  // namespace farpipe::simulation

@@ -21,14 +21,29 @@ bool HasSecondCopy(const StageEvidence& evidence, const WorkerSites& holders) {
          std::all_of(evidence.working_disks.begin(), evidence.working_disks.end(), adds_nothing);
 }
 
-std::optional<int64_t> SumValidationLosses(const StepEvidence& step, int microbatch_count) {
+// Returns false if a microbatch is missing.
+bool AddValidationLosses(const StepEvidence& step, int microbatch_count, StageReceipt& receipt) {
   uint64_t sum = 0;
   for (Microbatch microbatch; microbatch < Microbatch(microbatch_count); ++microbatch) {
-    const int64_t* loss = FindOrNull(step.validation_losses, microbatch);
-    if (loss == nullptr) return std::nullopt;
-    sum += static_cast<uint64_t>(*loss);
+    const ValidationLoss* loss = FindOrNull(step.validation_losses, microbatch);
+    if (loss == nullptr) return false;
+    sum += static_cast<uint64_t>(loss->loss_sum);
+    receipt.validation_states_digest = receipt.validation_states_digest + loss->states_digest;
   }
-  return static_cast<int64_t>(sum);
+  receipt.validation_loss_sum = static_cast<int64_t>(sum);
+  return true;
+}
+
+// A validation message may outlive the state that it was computed from.
+void CheckValidationStates(const std::vector<StateInfo>& states, int microbatch_count,
+                           Digest validation_states_digest) {
+  Digest expected;
+  for (const StateInfo& state : states) {
+    for (int index = 0; index < microbatch_count; ++index) expected = expected + state.digest;
+  }
+  if (validation_states_digest == expected) return;
+  throw Error("cannot commit step {}: its validation loss was computed from other states",
+              states.front().step);
 }
 
 }  // namespace
@@ -60,10 +75,9 @@ ReceiptDecision DecideReceipt(const StageEvidence& evidence, const StepRequireme
     }
     receipt.is_durable = true;
   }
-  if (requirements.validation_microbatch_count > 0) {
-    receipt.validation_loss_sum =
-        SumValidationLosses(*step, requirements.validation_microbatch_count);
-    if (!receipt.validation_loss_sum) return MissingEvidence::kValidation;
+  if (requirements.validation_microbatch_count > 0 &&
+      !AddValidationLosses(*step, requirements.validation_microbatch_count, receipt)) {
+    return MissingEvidence::kValidation;
   }
   return receipt;
 }
@@ -106,6 +120,8 @@ std::optional<CommitProposal> DecideCommit(const RunDefinition& definition,
   }
   std::optional<double> validation_loss;
   if (const std::optional<int64_t> loss_sum = receipts.back()->validation_loss_sum) {
+    CheckValidationStates(states, definition.training.validation_microbatches,
+                          receipts.back()->validation_states_digest);
     validation_loss = ComputeValidationLoss(definition, *loss_sum);
   }
   const auto is_durable = [](const StageReceipt* receipt) { return receipt->is_durable; };

@@ -36,7 +36,7 @@ struct StepEvidence {
   std::map<Digest, StateEvidence> states;
   std::optional<Digest> committed_digest;
   std::map<Microbatch, ResultsByWorker> results;
-  std::map<Microbatch, int64_t> validation_losses;
+  std::map<Microbatch, ValidationLoss> validation_losses;
 };
 
 struct StageEvidence {

@@ -76,6 +76,9 @@ void StageCommitter::CollectEvidence(Step base_step) {
 }
 
 void StageCommitter::UpdateSuspects() {
+  for (const WorkerName& worker : verdict_.suspects) {
+    invalidations_.AddSuspect(worker, dispute_->step);
+  }
   for (const WorkerName& worker : verdict_.cleared_workers) invalidations_.ClearSuspect(worker);
   evidence_.suspects.clear();
   const std::set<WorkerName> excluded_workers = invalidations_.ListExcluded();
@@ -92,10 +95,14 @@ void StageCommitter::UpdateSuspects() {
       evidence_.suspects.insert(worker);
     }
   }
-  for (const ReplicaEvidence& replica : evidence_.replicas) {
-    if (FindSuspectOnMachine(evidence_, replica.name) == nullptr) continue;
-    last_suspect_step_ = ledger_.GetAgreedStep() + kMaxUncommittedSteps + 1;
-  }
+  if (HasSuspect()) last_suspect_step_ = ledger_.GetAgreedStep() + kMaxUncommittedSteps + 1;
+}
+
+bool StageCommitter::HasSuspect() const {
+  return std::any_of(evidence_.replicas.begin(), evidence_.replicas.end(),
+                     [&](const auto& replica) {
+                       return FindSuspectOnMachine(evidence_, replica.name) != nullptr;
+                     });
 }
 
 const WorkerName* StageCommitter::FindUnconfirmableSuspect() const {

@@ -32,8 +32,8 @@ class StageCommitter {
   void CollectEvidence(Step base_step);
   const StageEvidence& evidence() const { return evidence_; }
   bool NeedsAudit(Step step) const;
-  // Whether the stage cannot commit until it has a replica on another machine.
-  bool NeedsFurtherReplica() const { return FindUnconfirmableSuspect() != nullptr; }
+  // Whether a replica is on the machine of a suspect, so that the stage needs two machines.
+  bool HasSuspect() const;
 
   std::map<Step, StageReceipt> IssueReceipts() const;
   // `receipts` holds each stage's receipt for the next step, or null.

@@ -32,6 +32,9 @@ LinkState::LinkState(Context& context, Membership& membership, Router& router)
                   .has_data = context.options.dataset != nullptr,
                   .train_token_count =
                       context.options.dataset ? context.options.dataset->train_token_count() : 0} {
+  if (!context.options.machine.empty()) {
+    own_record_.machine_id = ComputeDigest(AsBytes(context.options.machine)).low;
+  }
   PublishOwnRecord();
   membership_.Recompute(excluded_, context.now);
 }

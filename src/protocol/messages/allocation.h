@@ -34,7 +34,8 @@ struct StageTimes {
   Step unstarted_step;                 // The first step of which no task has begun.
   std::vector<ReplicaTimes> replicas;  // The current ones.
   std::vector<SiteExchange> exchanges;
-  FARPIPE_MESSAGE(StageTimes, stage, unstarted_step, replicas, exchanges)
+  bool has_suspect = false;  // The stage then needs replicas on two machines.
+  FARPIPE_MESSAGE(StageTimes, stage, unstarted_step, replicas, exchanges, has_suspect)
 };
 
 struct Share {

@@ -81,6 +81,13 @@ struct TaskResult {
   auto operator<=>(const TaskResult&) const = default;
 };
 
+// The result of one validation microbatch.
+struct ValidationLoss {
+  int64_t loss_sum = 0;  // In fixed point.
+  Digest states_digest;  // The sum of the digests of the states that it has passed through.
+  FARPIPE_MESSAGE(ValidationLoss, loss_sum, states_digest)
+};
+
 struct StepProgress {
   // For this step on the same worker: the remaining tasks of its other stages, and its audits.
   int64_t other_work_us = 0;
@@ -94,7 +101,7 @@ struct StepProgress {
   MicrobatchSet input_gradients;  // Whose gradient for the previous stage it holds.
   std::optional<Microbatch> sample;          // The microbatch that it offers for audit.
   std::map<Microbatch, TaskResult> results;  // Of the sample and of the audits that it ran.
-  std::map<Microbatch, int64_t> validation_losses;
+  std::map<Microbatch, ValidationLoss> validation_losses;
   bool has_stopped = false;  // It knows that the stage has its total, and sums nothing more.
   FARPIPE_MESSAGE(StepProgress, other_work_us, assigned, forward_started, backward_started, summed,
                   inputs, gradients, outputs, input_gradients, sample, results, validation_losses,

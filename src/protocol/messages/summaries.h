@@ -29,8 +29,9 @@ struct StageReceipt {
   bool is_durable = false;  // The state is on enough disks.
   Digest feedback_digest;   // See UpdateInputs.
   Digest parent_feedback_digest;
+  Digest validation_states_digest;  // The sum of ValidationLoss::states_digest.
   FARPIPE_MESSAGE(StageReceipt, info, validation_loss_sum, is_durable, feedback_digest,
-                  parent_feedback_digest)
+                  parent_feedback_digest, validation_states_digest)
 };
 
 struct StageSummary {

@@ -1,6 +1,31 @@
 #include "protocol/replica/validation_tasks.h"
 
+#include <cstring>
+
+#include "codec/errors.h"
+
 namespace farpipe {
+namespace {
+
+SharedBytes AppendStatesDigest(const SharedBytes& message, Digest digest) {
+  Bytes bytes(message.span().begin(), message.span().end());
+  const ByteSpan suffix = AsBytes(std::span(&digest, 1));
+  bytes.insert(bytes.end(), suffix.begin(), suffix.end());
+  return SharedBytes(std::move(bytes));
+}
+
+// The inverse. Stage 0 has an empty input.
+std::pair<SharedBytes, Digest> SplitStatesDigest(const SharedBytes& bytes) {
+  if (bytes.empty()) return {};
+  Digest digest;
+  if (bytes.size() <= sizeof(digest)) {
+    throw RefusalError("a validation message of {} bytes has no content", bytes.size());
+  }
+  std::memcpy(&digest, bytes.span().last(sizeof(digest)).data(), sizeof(digest));
+  return {bytes.GetSlice(0, bytes.size() - sizeof(digest)), digest};
+}
+
+}  // namespace
 
 void ValidationTasks::SetOrders(const std::map<Microbatch, Route>& routes,
                                 const std::set<ObjectKey>& demand) {
@@ -40,17 +65,19 @@ std::optional<ComputeJob> ValidationTasks::CreateJob(const StatePtr& state) {
   if (!codec || route == pending_.end()) return std::nullopt;
   const ObjectKey input_key = GetKey(context_.GetInputBoundary(), route->first);
   const ObjectKey output_key = GetKey(context_.GetOutputBoundary(), route->first);
-  const auto run = [this, engine = context_.engine, state, input_key, output_key,
-                    input =
-                        StageInput{*codec, FindObject(input_key)}](ThreadPool& pool) -> Completion {
+  const auto run = [this, engine = context_.engine, state, input_key, output_key, codec = *codec,
+                    bytes = FindObject(input_key)](ThreadPool& pool) -> Completion {
+    const auto [message, earlier_digest] = SplitStatesDigest(bytes);
+    const StageInput input{codec, message};
     const ValidationResult result = engine->RunValidation(state, input_key.microbatch, input, pool);
     return [this, input_key, output_key, result, decoded = TraceInput(input),
-            encoded = TraceMessage(result.message)] {
+            encoded = TraceMessage(result.message),
+            digest = earlier_digest + GetStateInfo(*state).digest] {
       messages_.erase(input_key);
       if (context_.IsLastStage()) {
-        losses_[input_key.microbatch] = result.loss_sum;
+        losses_[input_key.microbatch] = {result.loss_sum, digest};
       } else {
-        messages_[output_key] = result.message;
+        messages_[output_key] = AppendStatesDigest(result.message, digest);
       }
       RecordMessageEvent(context_.node, EventKind::kDecode, input_key, decoded);
       RecordMessageEvent(context_.node, EventKind::kEncode, output_key, encoded);

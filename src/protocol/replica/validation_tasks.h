@@ -12,7 +12,8 @@
 namespace farpipe {
 
 // One replica's validation microbatches for the state after one step. The last stage needs their
-// losses; every other stage computes what the next one asks for.
+// losses; every other stage computes what the next one asks for. Each message ends with
+// ValidationLoss::states_digest of the stages so far.
 class ValidationTasks {
  public:
   ValidationTasks(ReplicaContext& context, CodecCache& codecs, Step step)
@@ -26,7 +27,7 @@ class ValidationTasks {
 
   // `state` is the state after this step.
   std::optional<ComputeJob> CreateJob(const StatePtr& state);
-  const std::map<Microbatch, int64_t>& GetLosses() const { return losses_; }
+  const std::map<Microbatch, ValidationLoss>& GetLosses() const { return losses_; }
 
  private:
   ObjectKey GetKey(Stage boundary, Microbatch microbatch) const {
@@ -39,7 +40,7 @@ class ValidationTasks {
   Step step_;
   std::map<Microbatch, Route> pending_;
   std::map<ObjectKey, SharedBytes> messages_;
-  std::map<Microbatch, int64_t> losses_;
+  std::map<Microbatch, ValidationLoss> losses_;
 };
 
 }  // namespace farpipe

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <numeric>
 
+#include "protocol/scheduling/auditor_hosting.h"
 #include "protocol/scheduling/cluster_model.h"
 
 namespace farpipe {
@@ -122,6 +123,13 @@ Hosting Coordinator::UpdateHosting(Snapshot& snapshot, Step agreed_step) {
   Hosting ordered =
       ChooseHosting(snapshot.cluster, previous,
                     snapshot.is_measured && agreed_step > Step(0) && delay > Duration());
+  for (int stage = 0; stage < context_.GetStageCount(); ++stage) {
+    const Presence* leader = overlay_.membership().FindLeader(Stage(stage));
+    const StageTimes* times =
+        leader != nullptr ? inboxes_[stage].times.Find(leader->name) : nullptr;
+    if (times != nullptr && times->has_suspect)
+      AddAuditorHost(snapshot.workers, snapshot.hosted, stage, ordered);
+  }
   std::set<int> unsettled_stages;
   for (size_t worker = 0; worker < ordered.size(); ++worker) {
     for (const int stage : ordered[worker]) {

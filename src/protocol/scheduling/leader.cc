@@ -65,7 +65,9 @@ void Leader::PublishTimes(const StageView& view) {
     if (plan.has_started()) unstarted_step = std::max(unstarted_step, step + 1);
   }
   if (const Presence* coordinator = overlay_.membership().FindCoordinator()) {
-    overlay_.Publish(coordinator->name, times_reporter_.Update(view, unstarted_step));
+    StageTimes times = times_reporter_.Update(view, unstarted_step);
+    times.has_suspect = committer_.HasSuspect();
+    overlay_.Publish(coordinator->name, std::move(times));
   }
 }
 

@@ -23,7 +23,7 @@ class Ledger {
 
   // See StoreContents.
   void OnStoreOpened(const std::vector<CommitRecord>& recent_commits,
-                     const std::vector<Digest>& earlier_state_digests = {});
+                     const std::vector<Digest>& earlier_state_digests);
   void OnUpdate(const WorkerName& peer, const CommitUpdate& update);
   void OnRequest(const WorkerName& peer, const CommitRequest& request);
   void OnPeerAgreedStep(const WorkerName& peer, Step agreed_step);

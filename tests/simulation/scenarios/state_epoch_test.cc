@@ -3,20 +3,11 @@
 #include <gmock/gmock.h>
 
 #include "protocol/transfer/object_receiver.h"
+#include "simulation/null_host.h"
 #include "support/minimal_run.h"
 
 namespace farpipe {
 namespace {
-
-class NullHost : public Host {
- public:
-  void Connect(const std::string& /*address*/) override {}
-  void Disconnect(const WorkerName& /*peer*/) override {}
-  void Send(const WorkerName& /*peer*/, Priority /*priority*/, Frame /*frame*/) override {}
-  void SubmitCompute(JobLabel /*label*/, std::function<Completion(ThreadPool&)> /*job*/) override {}
-  void SubmitDisk(std::function<Completion(Store&)> /*job*/) override {}
-  void RecordEvent(const Event& /*event*/) override {}
-};
 
 class CountingSink final : public StateSink {
  public:

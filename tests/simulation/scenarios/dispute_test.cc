@@ -1,0 +1,221 @@
+// Disagreements between replicas, and the faults that strike while they are unsettled.
+
+#include <gmock/gmock.h>
+
+#include "protocol/commit/invalidation_log.h"
+#include "protocol/storage/ledger.h"
+#include "simulation/fenmark_scenario.h"
+#include "simulation/wrong_bits_campaign.h"
+#include "store/store_reader.h"
+#include "support/minimal_run.h"
+
+namespace farpipe::simulation {
+namespace {
+
+using testing::HasSubstr;
+
+enum class Defect : uint8_t { kGradients, kUpdates };
+
+// The safety checker compares every commit with the single-process trainer's.
+class DisputeTest : public testing::Test {
+ protected:
+  void CreateCluster(int stage_count, std::vector<WorkerConfig> workers, int step_count = 30) {
+    cluster_.reset();
+    oracle_ = ComputeOracle(CreateMinimalRun(
+        stage_count, "scalar",
+        {fmt::format("training.steps={}", step_count), "training.microbatches=4"}));
+    Scenario scenario = CreateFenmarkScenario(*oracle_);
+    scenario.config.cluster = {std::move(workers), {}};
+    scenario.config.runtime.rebalance_delay_ms = 0;
+    scenario.costs.payload_scale = 1;
+    scenario.faulty_worker = "0wrong";
+    cluster_.emplace(std::move(scenario), *oracle_, 1);
+  }
+
+  // Worker "0wrong" sorts first, so it leads stage 0.
+  Machine& AddFaultyReplica(Defect defect, const WorkerName& name = "0wrong") {
+    RunDefinition definition = *oracle_->definition;
+    if (defect == Defect::kGradients) --definition.optimizer.gradient_bits;
+    if (defect == Defect::kUpdates) definition.optimizer.learning_rate = 0.03;
+    Machine& faulty = cluster_->AddMachine({name, 0, "east"});
+    faulty.definition = std::make_shared<const RunDefinition>(definition);
+    return faulty;
+  }
+
+  // Starts "a" on stage 0 and "b" on stage 1 if there is one, and after two steps the faulty
+  // worker.
+  Machine& StartWithFaultyWorker(int stage_count, Defect defect = Defect::kGradients) {
+    std::vector<WorkerConfig> workers = {{"a", 0, "east"}, {"b", 1, "east"}};
+    workers.resize(stage_count);
+    CreateCluster(stage_count, std::move(workers));
+    cluster_->StartAllWorkers();
+    cluster_->RunUntilCommit(Step(2));
+    Machine& faulty = AddFaultyReplica(defect);
+    cluster_->StartWorker(faulty);
+    return faulty;
+  }
+
+  size_t CountEvents(EventKind kind) {
+    const size_t* count = FindOrNull(cluster_->checker().GetEventCounts(), kind);
+    return count != nullptr ? *count : 0;
+  }
+
+  bool HasWrongState(const Machine& machine) {
+    const StateInfo* info = machine.process ? machine.process->FindHomeStateInfo() : nullptr;
+    return info != nullptr && info->step > Step(0) &&
+           info->digest != oracle_->GetCommit(info->step).state_digests.front();
+  }
+
+  void WaitForAllToExit() {
+    const auto is_running = [](const Machine& machine) { return !!machine.process; };
+    ASSERT_TRUE(
+        cluster_->RunUntil([&] { return cluster_->ListMachines(is_running).empty(); }, 3600s));
+  }
+
+  void ExpectNoCommitFor(Duration duration) {
+    const Step step = cluster_->checker().GetCommitStep();
+    cluster_->RunFor(duration);
+    EXPECT_EQ(cluster_->checker().GetCommitStep(), step);
+  }
+
+  void FinishRun() { cluster_->RunUntilCommit(oracle_->GetFinalStep()); }
+
+  std::optional<Oracle> oracle_;
+  std::optional<Cluster> cluster_;
+};
+
+TEST_F(DisputeTest, AFaultyReplicaThatRestartsFirstCommitsNothing) {
+  Machine& faulty = StartWithFaultyWorker(2);
+  WaitForAllToExit();
+  cluster_->StartWorker(faulty);
+  cluster_->StartWorker(cluster_->GetMachine("b"));
+  ExpectNoCommitFor(600s);
+  cluster_->RetireMachine(faulty, true);
+  cluster_->StartAllWorkers();
+  FinishRun();
+}
+
+// Worker "b" takes on stage 0 as an auditor, and has the same results as the paused replica.
+TEST_F(DisputeTest, AFaultyReplicaIsOutvotedWhileTheHealthyOneIsPaused) {
+  for (const bool is_repeated : {false, true}) {
+    SCOPED_TRACE(is_repeated ? "after the first repetition" : "before it");
+    const Machine& faulty = StartWithFaultyWorker(2);
+    ASSERT_TRUE(cluster_->RunUntil(
+        [&] { return is_repeated ? CountEvents(EventKind::kExclude) > 0 : HasWrongState(faulty); },
+        600s));
+    cluster_->RunFor(3s);
+    cluster_->SetPaused(cluster_->GetMachine("a"), true);
+    FinishRun();
+    EXPECT_THAT(faulty.outcome.value_or(NodeOutcome()).message, HasSubstr("is excluded"));
+  }
+}
+
+TEST_F(DisputeTest, AWorkerThatRoundsWronglyIsExcluded) {
+  CreateCluster(2, {{"a", 0, "east"}, {"b", 0, "east"}, {"c", 1, "east"}});
+  cluster_->StartAllWorkers();
+  cluster_->RunUntilCommit(Step(2));
+  // It is too slow for a microbatch, so only its update differs.
+  Machine& faulty = cluster_->AddMachine({"0wrong", 0, "east", 0.2});
+  faulty.rounding_mode = FE_TOWARDZERO;
+  cluster_->StartWorker(faulty);
+  FinishRun();
+  EXPECT_THAT(faulty.outcome.value_or(NodeOutcome()).message, HasSubstr("is excluded"));
+}
+
+TEST_F(DisputeTest, ASuspectWithoutAnotherMachineStallsAndSaysWhy) {
+  Machine& faulty = StartWithFaultyWorker(1);
+  WaitForAllToExit();
+  cluster_->RetireMachine(faulty, true);
+  cluster_->StartAllWorkers();
+  ExpectNoCommitFor(60s);
+  Machine& survivor = cluster_->GetMachine("a");
+  WaitsForFurtherReplica(survivor);
+  ExpectNoCommitFor(1s);
+  EXPECT_TRUE(WaitsForFurtherReplica(survivor));
+  // One audit clears it, so it then continues alone.
+  Machine& added = cluster_->AddMachine({"added", 0, "east"});
+  cluster_->StartWorker(added);
+  cluster_->RunUntilCommit(cluster_->checker().GetCommitStep() + 3);
+  cluster_->RetireMachine(added, true);
+  FinishRun();
+}
+
+// Stage 1 keeps the faulty worker's messages and codec version, and no leader remembers why.
+TEST_F(DisputeTest, WhatAFaultyWorkerLeavesBehindNeitherStallsNorEndsTheRun) {
+  size_t refusal_count = 0;
+  for (const Defect defect : {Defect::kGradients, Defect::kUpdates}) {
+    for (Duration delay = 0s; delay < 500ms; delay += 50ms) {
+      SCOPED_TRACE(testing::Message() << static_cast<int>(defect) << ", " << delay.count());
+      Machine& faulty = StartWithFaultyWorker(2, defect);
+      faulty.worker.speed = 20;
+      const auto is_repeating = [&] { return CountEvents(EventKind::kExclude) > 0; };
+      ASSERT_TRUE(cluster_->RunUntil(is_repeating, 600s));
+      ASSERT_TRUE(cluster_->RunUntil([&] { return !HasWrongState(faulty); }, 600s));
+      ASSERT_TRUE(cluster_->RunUntil([&] { return HasWrongState(faulty); }, 600s));
+      cluster_->RunFor(delay);
+      cluster_->RetireMachine(faulty, true);
+      cluster_->CutPower(cluster_->GetMachine("a"));
+      const size_t earlier_refusal_count = CountEvents(EventKind::kRefuse);
+      cluster_->StartAllWorkers();
+      FinishRun();
+      refusal_count += CountEvents(EventKind::kRefuse) - earlier_refusal_count;
+    }
+  }
+  EXPECT_GT(refusal_count, 0);
+}
+
+// The only replica disagrees with the commit log, which keeps only its newest records in memory.
+TEST_F(DisputeTest, AWrongReplayIsFoundAtItsFirstStepAndEndsTheRun) {
+  const Step last_step(Ledger::kMaxRecordsInMemory + 20);
+  CreateCluster(1, {{"a", 0, "east"}}, static_cast<int>(last_step.value()) + 100);
+  Machine& healthy = cluster_->GetMachine("a");
+  cluster_->StartWorker(healthy);
+  cluster_->RunUntilCommit(last_step, 36'000s);
+  cluster_->RetireMachine(healthy, true);
+  FakeFileSystem::Image image = healthy.disk.GetImage();
+  std::erase_if(image, [](const auto& file) { return !file.first.ends_with(".log"); });
+  Machine& faulty = AddFaultyReplica(Defect::kUpdates);
+  cluster_->ReplaceDisk(faulty, image);
+  const size_t save_count = CountEvents(EventKind::kSave);
+  cluster_->StartWorker(faulty);
+  WaitForAllToExit();
+  EXPECT_THAT(faulty.outcome.value_or(NodeOutcome()).message,
+              HasSubstr("after step 1 (from 0wrong and the commit log)"));
+  EXPECT_EQ(CountEvents(EventKind::kExclude), kMaxDisputeCount);
+  EXPECT_EQ(CountEvents(EventKind::kSave), save_count);
+}
+
+TEST_F(DisputeTest, TwoWorkersOfAFaultyMachineDoNotOutvoteAHealthyOne) {
+  CreateCluster(2, {{"a", 0, "east"}, {"b", 1, "east"}});
+  cluster_->StartAllWorkers();
+  cluster_->RunUntilCommit(Step(2));
+  for (const char* name : {"0wrong", "1wrong"}) {
+    AddFaultyReplica(Defect::kUpdates, name).physical_machine = "faulty";
+  }
+  cluster_->StartAllWorkers();
+  WaitForAllToExit();
+  EXPECT_THAT(cluster_->GetMachine("a").outcome.value_or(NodeOutcome()).message,
+              HasSubstr("no majority"));
+}
+
+TEST_F(DisputeTest, TheSecondCopyIsOnAnotherMachineIfThereIsOne) {
+  for (const char* machine_of_stage_1 : {"first", "second"}) {
+    CreateCluster(2, {{"a", 0, "east"}, {"b", 0, "east"}, {"c", 1, "east"}, {"d", 1, "east"}});
+    for (Machine* machine : cluster_->ListMachines()) {
+      machine->physical_machine = machine->worker.stage == 0 ? "first" : machine_of_stage_1;
+    }
+    cluster_->StartAllWorkers();
+    cluster_->RunUntilCommit(Step(10));
+    size_t copy_count = 0;
+    for (Machine* machine : cluster_->ListMachines()) {
+      for (const auto& entry : StoreReader(machine->disk, kStateDirectory).ListCheckpoints()) {
+        const bool is_copy = entry.info.stage != Stage(machine->worker.stage);
+        copy_count += is_copy && entry.info.step == Step(10) ? 1 : 0;
+      }
+    }
+    EXPECT_EQ(copy_count, machine_of_stage_1 == std::string_view("first") ? 0 : 2);
+  }
+}
+
+}  // namespace
+}  // namespace farpipe::simulation

@@ -1,0 +1,33 @@
+#include <gmock/gmock.h>
+
+#include "simulation/fenmark_scenario.h"
+#include "store/store_reader.h"
+
+namespace farpipe::simulation {
+namespace {
+
+// The slow standby in the west is several steps behind at each checkpoint step.
+TEST(SecondSiteTest, ALaggingSiteHoldsEveryCommitOfAnInterval) {
+  constexpr int kCommitInterval = 5;
+  const Oracle oracle = ComputeFenmarkOracle(30, 4, 1);
+  Scenario scenario = CreateFenmarkScenario(oracle);
+  scenario.config.cluster = {
+      {{"a", 0, "east"}, {"b", 0, "east"}, {"c", 0, "east"}, {"d", 0, "west", 0.1}},
+      {{{"east", "west"}, 200, 40}}};
+  scenario.config.runtime.commit_every = kCommitInterval;
+  scenario.costs.payload_scale = 1;
+  Cluster cluster(std::move(scenario), oracle, 1);
+  cluster.StartAllWorkers();
+  for (Step step(kCommitInterval); step <= oracle.GetFinalStep(); step = step + kCommitInterval) {
+    cluster.RunUntilCommit(step);
+    std::set<Step> remote_steps;
+    for (const auto& entry :
+         StoreReader(cluster.GetMachine("d").disk, kStateDirectory).ListCheckpoints()) {
+      remote_steps.insert(entry.info.step);
+    }
+    EXPECT_TRUE(remote_steps.contains(step)) << step.value();
+  }
+}
+
+}  // namespace
+}  // namespace farpipe::simulation
