@@ -1,5 +1,7 @@
 # Forks
 
+Release 0.3.0 changed where a fork's files live, and its replay: see [line-of-forks.md](line-of-forks.md).
+
 ## Problem
 
 A run of 0.1.0 could not be changed. After a divergence every restart failed at the same step, and the only way on was an

@@ -53,3 +53,5 @@ The cost: `stop`, and the loss of a whole stage, repeat up to 24 steps. Making `
 Demanding a second site in the final step's commit rule would have left termination unchanged. But the last commit would then come a state
 transfer late, about 20 s per 30 MB state at 12.5 Mbit/s, and distort every goodput and commit gap. So the run has a phase after its last commit.
 A marker file lets a finished worker that restarts exit without the others, and pass the end on to one that missed it.
+
+Pins that spread and a `stop` that saves came later: see [line-of-forks.md](line-of-forks.md).

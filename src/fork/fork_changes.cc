@@ -15,6 +15,7 @@ class ChangeSelector {
       : command_(command), history_(history), changes_{command.config} {}
 
   ForkChanges Run() {
+    changes_.superseded_settings = ListRevertLines(config_);
     for (const std::string& line : ListGivenSettings(config_)) SelectSetting(line);
     SelectData();
     return changes_;
@@ -139,6 +140,13 @@ DataIdentity IdentifyData(Config config, const RunHistory& history,
   config.history.clear();
   const RunInputs inputs = OpenRunInputs(config, record_directory);
   return {inputs.dataset->digest(), inputs.dataset->mixture()};
+}
+
+std::vector<std::string> ListRevertLines(const Config& config) {
+  std::vector<std::string> lines;
+  lines.reserve(config.reverted_settings.size());
+  for (const std::string& name : config.reverted_settings) lines.push_back("--revert " + name);
+  return lines;
 }
 
 ForkChanges SelectForkChanges(const ForkCommand& command, const RunHistory& history) {

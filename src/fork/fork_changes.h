@@ -37,6 +37,10 @@ struct ForkCommand {
   std::filesystem::path record_directory;
 };
 
+// Stands for --revert in RunRecord::superseded_settings. So a command with that option makes a new
+// fork even if an earlier one has its step and its settings.
+std::vector<std::string> ListRevertLines(const Config& config);
+
 // Leaves out each value of the configuration file that an earlier fork has replaced. The same value
 // in a --set option may be a leftover or a decision, so it throws Error, unless it is the parent's
 // value or Config::reverted_settings has it.

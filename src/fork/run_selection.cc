@@ -70,6 +70,7 @@ struct RunRequest {
   bool MatchesAny(std::span<const RunRecord> runs) const {
     std::vector<std::string> settings = ListGivenSettings(config);
     if (data_digest) settings.push_back(FormatDataLine(*data_digest));
+    if (fork_step) std::ranges::copy(ListRevertLines(config), std::back_inserter(settings));
     return std::ranges::any_of(runs, [&](const RunRecord& run) {
       return (!fork_step || run.fork_step == *fork_step) && AcceptsSettings(run, settings);
     });

@@ -67,6 +67,7 @@ int LaunchRun(LaunchOptions options) {
     for (WorkerConfig& worker : *workers) worker.threads *= options.thread_multiplier;
   }
   const RunInputs inputs = OpenRunInputs(options.config, options.output_directory);
+  options.config.data = inputs.data;
   if (options.is_dry_run) {
     fmt::print("{}\n{}\n", DescribeRun(options.config), kDryRunMessage);
     return 0;

@@ -114,6 +114,25 @@ void AddLinkAlerts(const Json& status, Json& alerts) {
   }
 }
 
+void AddHistoryAlerts(const Json& status, Json& alerts) {
+  const auto list_steps = [&](const char* key) {
+    std::set<int64_t> steps;
+    for (const Json& stage : status.at("stages"))
+      steps.merge(stage.value(key, std::set<int64_t>()));
+    return fmt::format("{}", fmt::join(steps, ", "));
+  };
+  if (const std::string steps = list_steps("unmirrored_steps"); !steps.empty()) {
+    AddAlert(alerts, "history_unmirrored", "",
+             fmt::format("step {}, pinned or a fork's origin, is not mirrored yet", steps),
+             "Retire no machine until it is.");
+  }
+  if (const std::string steps = list_steps("lost_pins"); !steps.empty()) {
+    AddAlert(alerts, "pin_lost", "",
+             fmt::format("no reachable worker holds some stage of pinned step {}", steps),
+             "Bring back a worker that holds it, or remove the pin.");
+  }
+}
+
 void AddCreepAlerts(const Json& status, Json& alerts) {
   constexpr const char* kAdvice =
       "If it lasts, fork the run from an earlier snapshot, with a lower learning rate or ratio.";
@@ -162,6 +181,7 @@ void AddDiagnosis(StatusDocument& status) {
   if (status.at("phase") != "finished") {  // Workers that have finished are unreachable.
     AddRunAlerts(status, sites, alerts);
     AddLinkAlerts(status, alerts);
+    AddHistoryAlerts(status, alerts);
     for (const Json& worker : status.at("workers")) AddWorkerAlerts(worker, sites, alerts);
   }
   AddCreepAlerts(status, alerts);

@@ -25,6 +25,12 @@ Json ConvertToJson(const CommitRecord& record) {
           {"validation_loss", ConvertToJson(record.validation_loss)}};
 }
 
+Json ConvertToJson(const std::vector<Step>& steps) {
+  Json array = Json::array();
+  for (const Step step : steps) array.push_back(step.value());
+  return array;
+}
+
 Json ConvertToJson(const StageStatus& stage) {
   Json holders = Json::object();
   for (const auto& [step, names] : stage.checkpoint_holders) holders[fmt::to_string(step)] = names;
@@ -32,7 +38,9 @@ Json ConvertToJson(const StageStatus& stage) {
           {"leader", stage.leader},
           {"waiting_for", stage.waiting_for},
           {"metrics", stage.metrics},
-          {"checkpoint_holders", holders}};
+          {"checkpoint_holders", holders},
+          {"unmirrored_steps", ConvertToJson(stage.unmirrored_steps)},
+          {"lost_pins", ConvertToJson(stage.lost_pins)}};
 }
 
 Json ConvertToJson(const WorkerStatus& worker) {

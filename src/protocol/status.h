@@ -59,7 +59,10 @@ struct StageStatus {
   std::string waiting_for;                // What the next commit needs from this stage, or empty.
   std::map<std::string, double> metrics;  // StateInfo::metrics of its newest state.
   std::map<Step, std::vector<WorkerName>> checkpoint_holders;
-  FARPIPE_FIELDS(stage, leader, waiting_for, metrics, checkpoint_holders)
+  std::vector<Step> unmirrored_steps;  // See CopyPlanner::ListUnmirroredSteps.
+  std::vector<Step> lost_pins;         // See CopyPlanner::ListLostPins.
+  FARPIPE_FIELDS(stage, leader, waiting_for, metrics, checkpoint_holders, unmirrored_steps,
+                 lost_pins)
   bool operator==(const StageStatus&) const = default;
 };
 

@@ -23,7 +23,9 @@ RunInputs OpenConfiguredInputs(const Config& config,
     throw Error("training.end_of_document_token is {}, but the documents of data.train end with {}",
                 training.end_of_document_token, tokenizer->end_of_document_id);
   }
-  return CreateRunInputs(config.definition, std::move(dataset));
+  RunInputs inputs = CreateRunInputs(config.definition, std::move(dataset));
+  inputs.data = data;
+  return inputs;
 }
 
 RunInputs OpenForkInputs(const Config& config, const std::filesystem::path& record_directory) {

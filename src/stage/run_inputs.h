@@ -11,7 +11,8 @@ namespace farpipe {
 struct RunInputs {
   std::shared_ptr<const RunDefinition> definition;
   std::shared_ptr<const Dataset> dataset;
-  Digest run_id;  // For a fork, that of the original run, which its states and messages carry.
+  Digest run_id;    // For a fork, that of the original run, which its states and messages carry.
+  DataConfig data;  // The files that OpenRunInputs has opened, which a fork may have replaced.
 };
 
 SamplingSettings GetSamplingSettings(const RunDefinition& definition);

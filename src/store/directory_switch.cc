@@ -41,6 +41,7 @@ void LinkCheckpoints(const StoreReader& source, const StoreReader& target,
   FileSystem& file_system = target.file_system();
   const fs::path directory = target.GetCheckpointDirectory();
   CreateDurableDirectory(file_system, directory);
+  file_system.RestrictDirectory(directory);
   for (const fs::path& path : paths) LinkIfMissing(file_system, path, directory / path.filename());
   file_system.SyncDirectory(directory);
 }

@@ -68,6 +68,8 @@ class FileSystem {
 
   // An existing directory is not an error. The parent must exist.
   virtual void CreateDirectory(const Path& path) = 0;
+  // Denies a directory to users outside its owner and group, as far as permissions can.
+  virtual void RestrictDirectory(const Path& /*path*/) {}
   // Returns the sorted names of the entries; none if the directory is missing.
   virtual std::vector<std::string> ListDirectory(const Path& path) = 0;
   virtual void SyncDirectory(const Path& path) = 0;

@@ -40,6 +40,7 @@ class PinTable {
   const PinSet& entries() const { return entries_; }
   // Whether `step` of the current line is pinned.
   bool Contains(Step step) const { return steps_.contains(step); }
+  const std::set<Step>& steps() const { return steps_; }
 
  private:
   const RunHistory& history_;

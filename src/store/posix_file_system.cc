@@ -131,6 +131,12 @@ class PosixFileSystem final : public FileSystem {
     if (result < 0 && errno != EEXIST) CheckResult(result, "create directory", path);
   }
 
+  void RestrictDirectory(const Path& path) override {
+    std::error_code ignored;  // The file system may have no permissions, or another owner.
+    permissions(path, std::filesystem::perms::others_all, std::filesystem::perm_options::remove,
+                ignored);
+  }
+
   std::vector<std::string> ListDirectory(const Path& path) override {
     std::vector<std::string> names;
     std::error_code error;

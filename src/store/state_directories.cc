@@ -20,17 +20,12 @@ std::vector<std::filesystem::path> ListStateDirectories(FileSystem& file_system,
 }
 
 void CreatePrivateStateDirectory(const std::filesystem::path& directory) {
-  namespace fs = std::filesystem;
   FileSystem& file_system = GetPosixFileSystem();
   const StoreReader reader(file_system, directory);
-  std::error_code ignored;  // The file system may have no permissions, or another owner.
   CreateDurableDirectory(file_system, reader.GetDirectory());
-  if (file_system.ListDirectory(directory).empty()) {
-    fs::permissions(directory, fs::perms::others_all, fs::perm_options::remove, ignored);
-  }
+  if (file_system.ListDirectory(directory).empty()) file_system.RestrictDirectory(directory);
   file_system.CreateDirectory(reader.GetCheckpointDirectory());
-  fs::permissions(reader.GetCheckpointDirectory(), fs::perms::others_all, fs::perm_options::remove,
-                  ignored);
+  file_system.RestrictDirectory(reader.GetCheckpointDirectory());
 }
 
 }  // namespace farpipe

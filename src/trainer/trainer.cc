@@ -106,7 +106,7 @@ class Trainer {
   void RestorePipeline() {
     for (auto step = checkpoints_.rbegin(); step != checkpoints_.rend(); ++step) {
       const std::vector<CommitRecord> records = store_.ReadCommits(step->first, 1);
-      if (records.empty()) continue;
+      if (records.empty() || !config_.definition.CanStartFrom(step->first)) continue;
       const CommitRecord& record = records.front();
       const auto& digests = record.state_digests;
       if (!std::all_of(digests.begin(), digests.end(),
@@ -242,7 +242,9 @@ void RunTraining(const Config& config, const std::filesystem::path& output_direc
     SwitchToFork(state_directory, DirectoryKind::kState, config.history);
   }
   try {
-    Trainer(config, inputs, output_directory, thread_count).Run();
+    Config resolved = config;
+    resolved.data = inputs.data;
+    Trainer(resolved, inputs, output_directory, thread_count).Run();
   } catch (const NonFiniteError& error) {
     throw Error("{}",
                 AddRecoveryAdvice(error.what(), config, output_directory, /*has_all_stages=*/true));

@@ -61,6 +61,7 @@ def test_an_extension_keeps_what_earlier_forks_changed(run):
     runs = read_runs(output)
     assert len(runs) == 3 and runs[2]["data_digest"] == runs[1]["data_digest"]
     assert LOW_RATE in read_definition(output)
+    assert "other.bin" in (output / "resolved_config.toml").read_text()
     train_commits(run, "train", 10, {"training.steps": 12, "optimizer.learning_rate": 0.02})
     assert "optimizer.learning_rate = 0.02" in read_definition(output)
 
@@ -84,6 +85,22 @@ def test_workers_keep_a_live_fork_and_refuse_an_option_that_would_revert_it(run)
         group.start(name, stage, option, "--revert=optimizer.beta1", *extension)
     assert group.wait_for_exit() == [0, 0]
     assert {LOW_RATE, "optimizer.beta1 = 0.8"} <= set(read_definition(group.get_directory("b")))
+
+
+def test_revert_returns_to_an_earlier_fork_of_the_same_step(run):
+    group = WorkerGroup(run, {**ALL_SNAPSHOTS, "training.steps": 5})
+    good = ["--fork-at=5", "--set=training.steps=7", "--set=training.microbatches=6"]
+    undo = [*good, "--revert=training.microbatches"]
+    for arguments, run_count, microbatch_count in [
+            ([], 1, 6), (good, 2, 6), ([*good, "--set=training.microbatches=2"], 3, 2),
+            (good, 3, 2), (undo, 4, 6), (undo, 4, 6)]:
+        for stage, name in enumerate("ab"):
+            group.start(name, stage, *arguments)
+        assert group.wait_for_exit() == [0, 0]
+        if arguments:
+            runs = read_runs(group.get_directory("b"))
+            assert len(runs) == run_count
+            assert f"training.microbatches = {microbatch_count}" in runs[-1]["definition"]
 
 
 def test_the_original_commands_resume_a_fork_of_stopped_workers(run):

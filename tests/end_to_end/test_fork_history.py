@@ -45,6 +45,7 @@ def test_a_rollback_keeps_the_pins_after_it_and_can_be_undone(run):
     check_success(run_farpipe("pin", output, "--step", "20,25"))
     train_commits(run, "train", 10, {"training.steps": 15, "optimizer.learning_rate": 0.001})
     check_loss_curve(output)
+    assert [path.stat().st_mode & 0o007 for path in output.glob("**/checkpoints")] == [0, 0, 0]
     shutil.rmtree(output / "state/parents")
     assert "step 20 before a rollback: stages 0 1 2, pinned in pinned/0" in list_pins(output)
     assert evaluate(output / "state/pinned/0", "--data", run.directory / "val.bin")[

@@ -143,6 +143,29 @@ void CopyPlanner::UpdateSlowDisks(const StageView& view, const StateView& state)
   }
 }
 
+bool CopyPlanner::IsPermanent(Step step) const {
+  return context_.pins.Contains(step) || context_.retention.origin_steps.contains(step);
+}
+
+std::vector<Step> CopyPlanner::ListUnmirroredSteps(const StageView& view) const {
+  std::vector<Step> steps;
+  for (const auto& [step, state] : view.states) {
+    if (IsPermanent(step) && step <= view.agreed_step && !state.disk_holders.empty() &&
+        !IsMirrored(state)) {
+      steps.push_back(step);
+    }
+  }
+  return steps;
+}
+
+std::vector<Step> CopyPlanner::ListLostPins(const StageView& view) const {
+  std::vector<Step> steps;
+  std::ranges::copy_if(context_.pins.steps(), std::back_inserter(steps), [&](Step step) {
+    return step <= view.agreed_step && !view.states.contains(step);
+  });
+  return steps;
+}
+
 void CopyPlanner::SelectStep(const StageView& view, const std::function<bool(Step)>& is_kept,
                              std::optional<Step>& selected) const {
   const auto needs_mirror = [&](Step step) {
@@ -159,12 +182,7 @@ void CopyPlanner::SelectStep(const StageView& view, const std::function<bool(Ste
 // The snapshot that all stages mirror comes first.
 void CopyPlanner::SelectSnapshot(const StageView& view, const RetentionLimits& limits) {
   const RetentionPolicy& retention = context_.retention;
-  SelectStep(
-      view,
-      [&](Step step) {
-        return context_.pins.Contains(step) || retention.origin_steps.contains(step);
-      },
-      permanent_step_);
+  SelectStep(view, std::bind_front(&CopyPlanner::IsPermanent, this), permanent_step_);
   if (limits.mirroring_step > Step(0)) {
     mirroring_step_ = limits.mirroring_step;
     return;

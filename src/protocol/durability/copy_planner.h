@@ -25,6 +25,11 @@ class CopyPlanner {
   // Whether the state is on two machines in two sites, as far as the reachable workers allow.
   bool IsMirrored(const StateView& state) const;
 
+  // The pinned steps and origins that some reachable disk holds, but that are not mirrored.
+  std::vector<Step> ListUnmirroredSteps(const StageView& view) const;
+  // The pinned steps that no reachable worker holds.
+  std::vector<Step> ListLostPins(const StageView& view) const;
+
   // Returns the states that each worker must fetch and store: those that the replicas will not
   // make durable by themselves, one snapshot, and one pinned step or origin.
   std::map<WorkerName, std::vector<StateSource>> PlanCopies(const StageView& view,
@@ -56,6 +61,7 @@ class CopyPlanner {
   // state's timeout, until it has saved a state before the next commit.
   void UpdateSlowDisks(const StageView& view, const StateView& state);
   void SelectSnapshot(const StageView& view, const RetentionLimits& limits);
+  bool IsPermanent(Step step) const;
   // Keeps `selected` until it is mirrored, so that a slow link completes some. Then selects the
   // newest agreed step that `is_kept` and is not mirrored.
   void SelectStep(const StageView& view, const std::function<bool(Step)>& is_kept,

@@ -52,6 +52,12 @@ StageSummary Leader::SummarizeStates(const StageView& view) const {
       summary.mirrored_steps.insert(step);
     }
   }
+  // The run ends with the mirroring of its final step, and any site may be released after that.
+  const Step final_step = context_.retention.final_step;
+  if (summary.mirrored_steps.contains(final_step) &&
+      !copy_planner_.ListUnmirroredSteps(view).empty()) {
+    summary.mirrored_steps.erase(final_step);
+  }
   return summary;
 }
 
@@ -208,7 +214,9 @@ void Leader::Advance(const std::set<WorkerName>& status_requesters) {
   PublishSummary(view, std::move(summary));
   if (status_requesters.empty()) return;
   if (waiting_for.empty()) waiting_for = committer_.DescribeWait();
-  const StatusReply reply = DescribeStage(context_, view, inboxes_.statistics, plans_, waiting_for);
+  StatusReply reply = DescribeStage(context_, view, inboxes_.statistics, plans_, waiting_for);
+  reply.stage.unmirrored_steps = copy_planner_.ListUnmirroredSteps(view);
+  reply.stage.lost_pins = copy_planner_.ListLostPins(view);
   for (const WorkerName& requester : status_requesters) overlay_.Send(requester, reply);
 }
 

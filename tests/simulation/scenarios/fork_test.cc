@@ -12,9 +12,9 @@ namespace {
 class ForkTest : public testing::Test {
  protected:
   // Two stages of two workers, each stage in its own site.
-  Cluster& StartCluster(Step step, int commit_every = 1) {
+  Cluster& StartCluster(Step step, int keep_last = 2) {
     Scenario scenario{.config = {.definition = *oracle_.definition,
-                                 .runtime = {.commit_every = commit_every,
+                                 .runtime = {.keep_last = keep_last,
                                              .snapshot_every = 20,
                                              .keep_snapshots = 1,
                                              .replay_delay_ms = 1000,
@@ -93,6 +93,26 @@ TEST_F(ForkTest, KeepsSnapshotsPinsAndOriginsWhileEveryMachineIsReplaced) {
   }
   EXPECT_FALSE(RunUntilCommit(Step(120)));
   EXPECT_TRUE(is_history_mirrored());
+}
+
+TEST_F(ForkTest, FinishesOnlyOnceEveryPinIsMirrored) {
+  Cluster& cluster = StartCluster(Step(119), /*keep_last=*/100);
+  for (Step step(50); step < Step(119); ++step) cluster.PinStep(cluster.GetMachine("b"), step);
+  Node& node = cluster.GetMachine("a").process->GetNode();
+  node.GetStatus();
+  cluster.RunFor(2s);
+  EXPECT_FALSE(node.GetStatus().stages.at(1).unmirrored_steps.empty());
+  ASSERT_TRUE(cluster.RunUntil([&] { return cluster.GetMachine("a").outcome.has_value(); }, 600s));
+  for (Step step(50); step < Step(119); ++step) EXPECT_TRUE(IsMirrored(step)) << step.value();
+}
+
+TEST_F(ForkTest, ReportsAPinWithoutACheckpoint) {
+  Cluster& cluster = StartCluster(Step(10));
+  cluster.PinStep(cluster.GetMachine("d"), Step(3));
+  Node& node = cluster.GetMachine("a").process->GetNode();
+  node.GetStatus();
+  cluster.RunFor(2s);
+  EXPECT_EQ(node.GetStatus().stages.at(0).lost_pins, std::vector{Step(3)});
 }
 
 TEST_F(ForkTest, ReplaysFromTheMirroredOriginAfterTheLossOfASite) {
