@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "monitor/status_document.h"
 #include "trainer/run_progress.h"
@@ -92,6 +93,22 @@ Json DescribeBoundaries(const StatusReport& report) {
          {"backward_ratio", ConvertToJson(report.ComputeCompressionRatio(boundary + 1, false))}});
   }
   return boundaries;
+}
+
+// Names one pair of workers for each direction. A report may be older than the loss of its peer.
+Json DescribeRelayedLinks(const RunStatus& run) {
+  Json links = Json::array();
+  std::set<std::pair<std::string, std::string>> directions;
+  for (const WorkerStatus& worker : run.workers) {
+    for (const auto& [site, peer] : worker.relayed_peers) {
+      if (!run.conditions.contains(peer) || !directions.emplace(worker.site, site).second) continue;
+      links.push_back({{"source_site", worker.site},
+                       {"destination_site", site},
+                       {"source_worker", worker.name},
+                       {"destination_worker", peer}});
+    }
+  }
+  return links;
 }
 
 Json DescribeForks(const std::vector<RunSummary>& line) {
@@ -193,6 +210,7 @@ StatusDocument CreateStatusDocument(const StatusReport& report) {
       {"stages", ConvertToJson(run.stages)},
       {"boundaries", DescribeBoundaries(report)},
       {"links", DescribeLinks(run.links)},
+      {"relayed_links", DescribeRelayedLinks(run)},
       {"workers", ConvertToJson(run.workers)}};
   for (Json& worker : status.at("workers")) {
     const auto found = run.conditions.find(worker.at("name"));

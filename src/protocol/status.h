@@ -29,6 +29,9 @@ struct StageCounters {
   bool operator==(const StageCounters&) const = default;
 };
 
+// For each site, a worker there that this one reaches only through others, because dials fail.
+using RelayedPeers = std::map<std::string, WorkerName>;
+
 struct WorkerStatus {
   WorkerName name;
   Stage stage;  // Its home stage, or else the first that it hosts. The progress is that of this
@@ -47,9 +50,10 @@ struct WorkerStatus {
   std::map<Stage, StageCounters> stage_counters;
   double unreachable_seconds = 0;  // At least; as seen by the reporting worker.
   std::vector<Stage> hosted_stages;
+  RelayedPeers relayed_peers;
   FARPIPE_FIELDS(name, stage, site, address, state, error, state_step, microbatch_seconds,
                  assigned_microbatches, finished_microbatches, sent_bytes, stage_counters,
-                 unreachable_seconds, hosted_stages)
+                 unreachable_seconds, hosted_stages, relayed_peers)
   bool operator==(const WorkerStatus&) const = default;
 };
 

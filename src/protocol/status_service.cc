@@ -50,6 +50,17 @@ void AddConditionsAndLinks(const Membership& membership, RunStatus& status) {
   }
 }
 
+RelayedPeers ListRelayedPeers(const Overlay& overlay) {
+  RelayedPeers peers;
+  for (const auto* worker : overlay.membership().ListReachable()) {
+    if (!peers.contains(worker->site) && overlay.dialer().IsBlocked(worker->address) &&
+        !ContainsValue(overlay.ListNeighbors(), worker->name)) {
+      peers[worker->site] = worker->name;
+    }
+  }
+  return peers;
+}
+
 }  // namespace
 
 void StatusService::TrackUnreachableWorkers() {
@@ -72,6 +83,7 @@ void StatusService::Advance() {
       next_sample_time_ =
           context_.now + kBatchingDelaysPerSample * ComputeBatchingDelay(context_, membership);
       statistics_ = {overlay_.sent_bytes(), context_.stage_counters};
+      statistics_.relayed_peers = ListRelayedPeers(overlay_);
     }
     statistics_.stage = context_.options.stage;
     overlay_.Publish(own_leader->name, statistics_);

@@ -96,6 +96,16 @@ def test_page_shows_the_side_that_advances_and_then_a_lost_launcher(run, browser
     wait_for_texts(browser, "#phase", ["unreachable"])
 
 
+def test_page_marks_a_dead_link_while_it_is_relayed(run, browser):
+    run.configure(create_workers([1, 1, 1]), {**ENDLESS_RUN, **FIXED_STAGES},
+                  [create_fault("partition", "east", peers=["central"], after_step=3)])
+    open_page(run, browser)
+    wait_for_texts(browser, "#links .relayed td:first-child", ["central → east", "east → central"])
+    wait_for_texts(browser, "#phase", ["degraded"])
+    alert, = run.wait_for_status(lambda status: len(status["alerts"]) == 1, "one is left")["alerts"]
+    assert (alert["kind"], alert["subject"]) == ("link_relayed", "central,east")
+
+
 def test_page_marks_a_full_disk_and_a_lone_straggler(run, browser):
     run.configure(create_workers([2, 1, 1]),
                   {**ENDLESS_RUN, **FIXED_STAGES, "model.hidden_size": 128,

@@ -1,5 +1,6 @@
 #include "protocol/membership/dialer.h"
 
+#include <algorithm>
 #include <set>
 
 namespace farpipe {
@@ -12,6 +13,9 @@ constexpr Duration kSearchInterval = milliseconds(200);
 constexpr int kMaxDialsPerSearch = 3;
 // In a larger partition, the workers search less often, so that together they dial no more.
 constexpr int64_t kMaxSearcherCount = 32;
+// A worker that has crashed stays reachable for a moment.
+constexpr Duration kMinBlockedDuration = seconds(2);
+constexpr Duration kBlockedLifetime = seconds(30);  // Longer than a dial that times out.
 
 }  // namespace
 
@@ -73,7 +77,25 @@ void Dialer::OnConnected(const std::string& address) {
 }
 
 void Dialer::OnConnectFailed(const std::string& address, const std::string& reason) {
-  if (Attempt* attempt = FindOrNull(attempts_, address)) attempt->failure = reason;
+  Attempt* attempt = FindOrNull(attempts_, address);
+  if (attempt == nullptr) return;
+  attempt->failure = reason;
+  auto& interval = attempt->blocked_interval;
+  if (std::ranges::none_of(membership_.ListReachable(),
+                           [&](const auto* record) { return record->address == address; })) {
+    interval.reset();
+  } else {
+    const bool continues = interval && context_.now < interval->second + kBlockedLifetime;
+    interval = {continues ? interval->first : context_.now, context_.now};
+  }
+}
+
+bool Dialer::IsBlocked(const std::string& address) const {
+  const Attempt* attempt = FindOrNull(attempts_, address);
+  if (attempt == nullptr || !attempt->blocked_interval) return false;
+  const auto [first_time, last_time] = *attempt->blocked_interval;
+  return last_time - first_time >= kMinBlockedDuration &&
+         context_.now < last_time + kBlockedLifetime;
 }
 
 std::string Dialer::GetFailure(const std::string& address) const {

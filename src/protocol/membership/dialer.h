@@ -30,6 +30,8 @@ class Dialer {
   void OnConnectFailed(const std::string& address, const std::string& reason);
   // Returns why the last attempt failed, or an empty string.
   std::string GetFailure(const std::string& address) const;
+  // Whether dials have kept failing, until recently, although the worker there is reachable.
+  bool IsBlocked(const std::string& address) const;
 
  private:
   struct Attempt {
@@ -37,6 +39,8 @@ class Dialer {
     Duration backoff{};
     std::string failure;
     std::optional<Time> request_time;  // Of the first DialAfterDelay since the last session.
+    // The first and the last of the latest failures during which the worker was reachable.
+    std::optional<std::pair<Time, Time>> blocked_interval;
   };
 
   std::vector<std::string> ListUnreachableAddresses() const;

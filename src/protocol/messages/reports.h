@@ -130,7 +130,8 @@ struct Statistics {
   TrafficCounters sent_bytes;
   std::map<Stage, StageCounters> stage_counters;
   Stage stage;  // Presence::stage, whose leader receives it.
-  FARPIPE_MESSAGE(Statistics, sent_bytes, stage_counters, stage)
+  RelayedPeers relayed_peers;
+  FARPIPE_MESSAGE(Statistics, sent_bytes, stage_counters, stage, relayed_peers)
 };
 
 }  // namespace farpipe

@@ -95,6 +95,7 @@ StatusReply DescribeStage(const Context& context, const StageView& view,
     if (const Statistics* found = statistics.Find(replica.GetName())) {
       reply.workers.back().sent_bytes = found->sent_bytes;
       reply.workers.back().stage_counters = found->stage_counters;
+      reply.workers.back().relayed_peers = found->relayed_peers;
     }
   }
   DescribeWait(context, view, plan, reply);
