@@ -46,8 +46,8 @@ std::optional<NodeOutcome> Termination::DecideOutcome() {
     return NodeOutcome{shutdown_->failure.empty() ? Kind::kStopped : Kind::kFailed,
                        shutdown_->failure};
   }
-  if (!context_.is_final_step_mirrored ||
-      ledger_.GetCommittedStep() < context_.retention.final_step) {
+  const Step final_step = context_.retention.final_step;
+  if (!context_.is_final_step_mirrored || ledger_.GetCommittedStep() < final_step) {
     return std::nullopt;
   }
   WriteFinishedMarker();

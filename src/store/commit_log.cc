@@ -139,12 +139,12 @@ void CommitLog::CopyPrefix(Step last_step, const std::filesystem::path& director
   file_system_.CreateDirectory(directory);
   for (const Step first_step : ListSegments()) {
     if (first_step > last_step) break;
-    Bytes bytes;
+    // Damage is copied too, because Append relies on the offsets of the records after it.
     const Segment segment = ReadSegment(first_step);
-    for (const auto& [step, entry] : segment.entries) {
-      if (step > last_step) break;
-      AppendStoredRecord(StoredRecordKind::kCommit, Serialize(entry.record), bytes);
-    }
+    const auto end = segment.entries.upper_bound(last_step);
+    const Bytes bytes =
+        ReadFilePrefix(*file_system_.OpenFile(GetSegmentPath(first_step), OpenMode::kRead),
+                       end == segment.entries.begin() ? 0 : std::prev(end)->second.end_offset);
     ReplaceFile(file_system_, directory / GetSegmentPath(first_step).filename(),
                 [&](File& file) { file.Write(0, bytes); });
   }

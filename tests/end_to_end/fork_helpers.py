@@ -81,9 +81,9 @@ class WorkerGroup:
                      for other, process in self.processes.items() if process.poll() is None]
         self.processes[name] = self.run.start_process(
             ["worker", self.run.config_path, "--name", name, "--site", site, "--threads", 1,
-             *([] if stage is None else ["--stage", stage]), "--state-dir", self.get_directory(name),
-             "--listen", "127.0.0.1:0", "--join", ",".join(addresses), "--monitor", "off",
-             *self.secret_option, *arguments],
+             *([] if stage is None else ["--stage", stage]), "--listen", "127.0.0.1:0",
+             "--state-dir", self.get_directory(name), "--join", ",".join(addresses),
+             "--monitor", "off", *self.secret_option, *arguments],
             self.run.directory / f"{name}.log", preexec_fn=limit)
         wait_until(address_path.exists, f"{name} listens")
 

@@ -179,7 +179,8 @@ def test_a_later_fork_frees_a_worker_that_cannot_run_an_earlier_one(run):
     group.start("a", 0, "--fork-at=3",
                 *format_overrides({"training.steps": 5, "training.microbatch_size": 16384}))
     group.start("b", 1, limit=limit_memory)
-    wait_until(lambda: "waiting for a fork that it can run" in (run.directory / "b.log").read_text(),
+    log_path = run.directory / "b.log"
+    wait_until(lambda: "waiting for a fork that it can run" in log_path.read_text(),
                "b has found that it cannot run the fork")
     addresses = [(group.get_directory(name) / "address").read_text().strip() for name in "ab"]
     check_success(run_farpipe("fork", ",".join(addresses), *group.secret_option,

@@ -139,6 +139,20 @@ TEST_F(ForkTest, ReplaysEveryEarlierRunAfterTheLossOfAllCopies) {
   EXPECT_TRUE(RunUntilCommit(Step(15)));
 }
 
+TEST_F(ForkTest, ALogThatWasDamagedBeforeAForkIsRepairedAfterIt) {
+  Cluster& cluster = StartCluster(Step(10));
+  Machine& machine = cluster.GetMachine("b");
+  FakeFileSystem::Image image = machine.disk.GetImage();
+  image.at("/state/commits/000000000001.log").at(200) ^= 1;
+  // The switch is the first thing that the worker does with the damaged log.
+  cluster.ReplaceDisk(machine, image);
+  cluster.StartWorker(machine);
+  ForkRun(Step(10));
+  cluster.AnnounceFork(machine);
+  RunUntilCommit(Step(14));
+  EXPECT_GE(cluster.checker().GetLogEnd(machine), Step(12));
+}
+
 TEST_F(ForkTest, AWorkerWithAFailedDiskFollowsAFork) {
   Cluster& cluster = StartCluster(Step(4));
   cluster.RetireMachine(cluster.GetMachine("d"), true);
