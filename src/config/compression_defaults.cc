@@ -46,11 +46,10 @@ bool SuitsSubspaceMethod(const RunDefinition& definition) {
   const int hidden_size = definition.model.hidden_size;
   const int given_rank = definition.compression.anchor_rank;
   const int anchor_rank = given_rank != 0 ? given_rank : ComputeAnchorRank(definition.model);
-  // Narrower tables lost more than a standard model, or were not measured.
+  // Narrower tables lost more than a standard model.
   constexpr int kMinNarrowRank = 128;
-  return anchor_rank >= hidden_size / 2 ||
-         (definition.optimizer.name == "muon" &&
-          anchor_rank >= std::max(hidden_size / 4, kMinNarrowRank));
+  return definition.optimizer.name == "muon" &&
+         anchor_rank >= std::clamp(kMinNarrowRank, hidden_size / 4, hidden_size / 2);
 }
 
 void SetDefaultMethod(RunDefinition& definition) {

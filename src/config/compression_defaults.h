@@ -7,8 +7,8 @@
 
 namespace farpipe {
 
-// The subspace method keeps the loss within 3% only if the weights form around the subspace from
-// the first step, and the anchor tables are wide enough.
+// The subspace method keeps the loss within 3% only if Muon shapes the weights around the subspace
+// from the first step, and the anchor tables are wide enough.
 bool SuitsSubspaceMethod(const RunDefinition& definition);
 // Other runs get a standard model, unless their settings describe a subspace.
 void SetDefaultMethod(RunDefinition& definition);

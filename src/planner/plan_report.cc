@@ -5,7 +5,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "planner/loss_estimate.h"
+#include "config/loss_estimate.h"
 
 namespace farpipe {
 namespace {

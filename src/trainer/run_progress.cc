@@ -1,6 +1,8 @@
 #include "trainer/run_progress.h"
 
 #include <fmt/format.h>
+
+#include "config/loss_estimate.h"
 #include "trainer/model_size.h"
 
 namespace farpipe {
@@ -36,6 +38,8 @@ std::string DescribeRun(const Config& config) {
                                  definition.GetStageCount());
   if (boundary_count > 0) text += fmt::format(", and {} more in anchor tables", boundary_count);
   text += ".";
+  if (const std::string notice = DescribeLossRisk(definition); !notice.empty())
+    text += "\n" + notice;
   return config.history.empty() ? text : text + "\n" + DescribeFork(config.history);
 }
 

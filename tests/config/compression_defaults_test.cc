@@ -19,10 +19,10 @@ bool IsStandard(const std::vector<std::string>& overrides, StartingPoint startin
   return CreateDefinition(overrides, starting_point).compression.standard_model;
 }
 
-TEST(CompressionDefaultsTest, OnlyRunsFromScratchAndTheirModelsUseTheSubspaceMethod) {
+TEST(CompressionDefaultsTest, OnlyMuonFromScratchAndItsModelsUseTheSubspaceMethod) {
   EXPECT_FALSE(IsStandard({}));
   EXPECT_FALSE(IsStandard({}, {.is_trained = true, .has_projectors = true}));
-  EXPECT_FALSE(IsStandard({"optimizer.name=adamw"}));
+  EXPECT_TRUE(IsStandard({"optimizer.name=adamw"}));
   EXPECT_TRUE(IsStandard({}, {.is_trained = true}));
   EXPECT_TRUE(IsStandard({"compression.ratio=1"}));
 }
@@ -32,12 +32,11 @@ TEST(CompressionDefaultsTest, AVocabularyTooLargeForAnchorsGetsAStandardModel) {
   EXPECT_TRUE(IsStandard({"model.hidden_size=2048", "model.vocab_size=128256"}));
   EXPECT_TRUE(IsStandard({"model.hidden_size=2048", "model.vocab_size=50257"}));
   EXPECT_TRUE(IsStandard({"model.hidden_size=128", "model.vocab_size=32768"}));
-  EXPECT_TRUE(
-      IsStandard({"model.hidden_size=2048", "model.vocab_size=32000", "optimizer.name=adamw"}));
 }
 
 TEST(CompressionDefaultsTest, AdamWStartsItsSubspaceOnCoordinateAxes) {
-  const RunDefinition adamw = CreateDefinition({"optimizer.name=adamw"});
+  const RunDefinition adamw =
+      CreateDefinition({"optimizer.name=adamw", "compression.standard_model=false"});
   EXPECT_TRUE(adamw.compression.axis_aligned);
   EXPECT_EQ(adamw.compression.anchor_rate_scale, 5);
   EXPECT_EQ(adamw.optimizer.learning_rate, 0.002);
@@ -72,8 +71,8 @@ TEST(CompressionDefaultsTest, OnlyLargeStepsSampleTheProjectorsRows) {
 
 TEST(CompressionDefaultsTest, GivenSettingsChooseTheMethod) {
   EXPECT_TRUE(IsStandard({"compression.standard_model=true"}));
-  EXPECT_FALSE(IsStandard({"compression.standard_model=false"}, {.is_trained = true}));
-  EXPECT_FALSE(IsStandard({"compression.boundary.2.rank=64"}, {.is_trained = true}));
+  EXPECT_FALSE(IsStandard({"optimizer.name=adamw", "compression.standard_model=false"}));
+  EXPECT_FALSE(IsStandard({"optimizer.name=adamw", "compression.boundary.2.rank=64"}));
 }
 
 TEST(CompressionDefaultsTest, OnlyASubspaceOverPlainTrainedWeightsIsCalibrated) {

@@ -27,8 +27,7 @@ def read_tensor_shapes(export_directory):
 
 def test_adamw_trains_a_plain_llama_at_the_default_ratio(tmp_path):
     prepare_corpus(tmp_path)
-    settings = {**DEFAULT_RATIO, "optimizer.name": "adamw", "optimizer.learning_rate": 0.01,
-                "compression.standard_model": True}
+    settings = {**DEFAULT_RATIO, "optimizer.name": "adamw", "optimizer.learning_rate": 0.01}
     commits = train_model(tmp_path, "standard", settings)
     plain_commits = train_model(tmp_path, "plain", {**settings, **UNCOMPRESSED})
     assert read_compression_settings(tmp_path / "standard")["standard_model"]
@@ -57,7 +56,8 @@ def test_adamw_trains_a_plain_llama_at_the_default_ratio(tmp_path):
 def test_exported_anchors_keep_their_basis_with_another_optimizer(tmp_path, source, target):
     prepare_corpus(tmp_path)
     commits = train_model(tmp_path, "source", {
-        **DEFAULT_RATIO, "optimizer.name": source, "optimizer.learning_rate": 0.01})
+        **DEFAULT_RATIO, "optimizer.name": source, "optimizer.learning_rate": 0.01,
+        "compression.standard_model": False})
     export = export_model(tmp_path / "source", tmp_path / "export")
     frozen = train_model(tmp_path, "frozen", {
         **DEFAULT_RATIO, "data.initial_weights": str(export), "optimizer.name": target,

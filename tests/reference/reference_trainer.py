@@ -140,7 +140,7 @@ class ReferenceOptimizer:
     def get_peak_rate(self, name):
         if name.startswith("anchors."):
             return (self.settings["compression.anchor_learning_rate"]
-                    or self.settings["compression.anchor_rate_scale"]
+                    or self.settings.get("compression.anchor_rate_scale", 1)
                     * self.get_peak_rate("embed_tokens"))
         rate = self.settings["optimizer.learning_rate"]
         for text, kind in [("embed_tokens", "embedding"), ("lm_head", "head"), ("norm", "gain"),

@@ -112,8 +112,9 @@ def test_optimizer_steps_from_the_same_gradients(dumped_run):
                 continue
             # Newton-Schulz in bf16 amplifies rounding along the smallest singular values.
             uses_muon = dumped_run.settings["optimizer.name"] == "muon" and "proj" in name
+            is_orthogonalized = uses_muon or name.startswith("projectors.")
             error = measure_relative_error(after[name] - before[name], expected)
-            assert error < (0.1 if uses_muon else 1e-3), f"step {index + 1}, {name}"
+            assert error < (0.1 if is_orthogonalized else 1e-3), f"step {index + 1}, {name}"
 
 
 def test_independent_training_has_the_same_losses(dumped_run):

@@ -1,0 +1,100 @@
+// The constants are fitted to the table in docs/compression.md (journal/codec-loss-estimate.md).
+
+#include "config/loss_estimate.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+
+#include "config/compression_defaults.h"
+
+namespace farpipe {
+namespace {
+
+constexpr double kLimitPercent = 3;
+constexpr double kMeasuredBoundaryCount = 7;
+// A layout's ratio is at or slightly above the configured one.
+constexpr double kRatioTolerance = 1.05;
+
+// Rounding noise adds up over boundaries. All subspaces start equal, so each further narrow one
+// costs less than the last: those parts add as squares.
+struct BoundaryGap {
+  double noise_percent = 0;
+  double rank_percent = 0;
+};
+
+// Stands for all lower ratios too.
+struct SubspaceGap {
+  double ratio;
+  double rank_percent;
+};
+
+constexpr double kSubspaceNoisePercent = 1.2 / kMeasuredBoundaryCount;
+constexpr std::array kSubspaceGaps = {SubspaceGap{8, 0}, SubspaceGap{32, 1}, SubspaceGap{64, 2}};
+
+// Returns a standard model's gap with the bits per value that `fenmark` has at 8x.
+double GetStandardGapPercent(const RunDefinition& definition) {
+  if (definition.starting_point.is_trained) return 0.9;
+  const int hidden_size = definition.model.hidden_size;
+  return hidden_size >= 512 ? 1.9 : hidden_size >= 256 ? 2.3 : 3.1;
+}
+
+// Each bit per value divides the noise by 4. A small step has fewer, because the versions take more
+// of its bytes.
+double ComputeNoiseFactor(const BoundaryLayout& boundary, int hidden_size) {
+  constexpr double kMeasuredBits = 1.85;
+  return std::pow(4, kMeasuredBits - boundary.forward.bits * boundary.rank / hidden_size);
+}
+
+std::optional<BoundaryGap> FindBoundaryGap(const RunDefinition& definition,
+                                           const BoundaryLayout& boundary) {
+  if (!boundary.IsCompressed()) return BoundaryGap();
+  if (boundary.forward.quantizer != "transform" || boundary.backward.quantizer != "transform") {
+    return std::nullopt;
+  }
+  const double ratio = std::min(boundary.forward.ratio, boundary.backward.ratio) / kRatioTolerance;
+  if (boundary.is_standard) {
+    if (ratio > 8) return std::nullopt;
+    return BoundaryGap{GetStandardGapPercent(definition) / kMeasuredBoundaryCount *
+                       ComputeNoiseFactor(boundary, definition.model.hidden_size)};
+  }
+  if (!SuitsSubspaceMethod(definition)) return std::nullopt;
+  for (const SubspaceGap& gap : kSubspaceGaps) {
+    if (ratio <= gap.ratio) return BoundaryGap{kSubspaceNoisePercent, gap.rank_percent};
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+std::optional<double> EstimateLossGapPercent(const RunDefinition& definition) {
+  BoundaryGap total;
+  for (const BoundaryLayout& boundary :
+       ResolveCompression(definition.compression, definition.GetPipelineShape()).boundaries) {
+    const std::optional<BoundaryGap> gap = FindBoundaryGap(definition, boundary);
+    if (!gap) return std::nullopt;
+    total.noise_percent += gap->noise_percent;
+    total.rank_percent = std::hypot(total.rank_percent, gap->rank_percent);
+  }
+  return total.noise_percent + total.rank_percent;
+}
+
+std::string DescribeLossRisk(const RunDefinition& definition) {
+  const std::optional<double> percent = EstimateLossGapPercent(definition);
+  if (!percent) {
+    return fmt::format(
+        "Notice: the runs in docs/compression.md do not cover these compression settings. The "
+        "validation loss may end more than {:g}% above that of uncompressed training.",
+        kLimitPercent);
+  }
+  if (*percent <= kLimitPercent) return "";
+  return fmt::format(
+      "Notice: the validation loss is estimated to end {:.1f}% above that of uncompressed "
+      "training, which exceeds {:g}%. To lower it, compress fewer boundaries, lower "
+      "compression.ratio or raise the tokens per step (docs/compression.md).",
+      *percent, kLimitPercent);
+}
+
+}  // namespace farpipe

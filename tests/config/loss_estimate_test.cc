@@ -1,0 +1,61 @@
+#include "config/loss_estimate.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "config/config.h"
+
+namespace farpipe {
+namespace {
+
+std::optional<double> EstimateGap(const std::vector<std::string>& overrides) {
+  return EstimateLossGapPercent(
+      ParseConfig("model.layers_per_stage = [1, 1, 1, 1]", ".", overrides).definition);
+}
+
+TEST(LossEstimateTest, GrowsWithTheRatioOfEachBoundary) {
+  EXPECT_EQ(EstimateGap({"compression.ratio=1"}), 0);
+  EXPECT_GT(EstimateGap({}), 0);
+  EXPECT_GT(EstimateGap({"compression.boundary.1.ratio=32"}), EstimateGap({}));
+  EXPECT_GT(EstimateGap({"compression.ratio=32"}),
+            EstimateGap({"compression.boundary.1.ratio=32"}));
+  EXPECT_GT(EstimateGap({"compression.standard_model=true"}), EstimateGap({}));
+}
+
+TEST(LossEstimateTest, DoesNotExtrapolate) {
+  EXPECT_FALSE(EstimateGap({"compression.ratio=128"}));
+  EXPECT_FALSE(EstimateGap({"compression.ratio=16", "compression.standard_model=true"}));
+  EXPECT_FALSE(EstimateGap({"compression.quantizer=rvq"}));
+  EXPECT_FALSE(EstimateGap({"optimizer.name=adamw", "compression.standard_model=false"}));
+  EXPECT_FALSE(EstimateGap({"model.vocab_size=128256", "compression.standard_model=false"}));
+}
+
+std::string DescribeRisk(const std::vector<std::string>& overrides) {
+  return DescribeLossRisk(
+      ParseConfig("model.layers_per_stage = [1, 1, 1, 1, 1, 1, 1, 1]", ".", overrides).definition);
+}
+
+TEST(LossEstimateTest, RunsThatWereMeasuredWithinTheLimitHaveNoNotice) {
+  EXPECT_EQ(DescribeRisk({}), "");
+  EXPECT_EQ(DescribeRisk({"compression.ratio=1"}), "");
+  EXPECT_EQ(DescribeRisk({"optimizer.name=adamw"}), "");
+  EXPECT_EQ(DescribeRisk({"model.hidden_size=256", "model.vocab_size=131072"}), "");
+  EXPECT_EQ(DescribeRisk({"compression.ratio=1", "compression.boundary.2.ratio=32",
+                          "compression.boundary.5.ratio=32"}),
+            "");
+}
+
+TEST(LossEstimateTest, RunsThatWereMeasuredAboveTheLimitHaveANoticeWithTheFigure) {
+  const auto has_figure = testing::ContainsRegex("end [34]\\.[0-9]% above");
+  EXPECT_THAT(DescribeRisk({"model.hidden_size=128", "model.vocab_size=32768"}), has_figure);
+  EXPECT_THAT(DescribeRisk({"compression.standard_model=true", "training.microbatches=8"}),
+              has_figure);
+  EXPECT_THAT(DescribeRisk({"compression.ratio=32"}), has_figure);
+  EXPECT_THAT(DescribeRisk({"compression.ratio=1", "compression.boundary.2.ratio=64",
+                            "compression.boundary.5.ratio=64"}),
+              has_figure);
+  EXPECT_THAT(DescribeRisk({"compression.quantizer=rvq"}), testing::HasSubstr("do not cover"));
+}
+
+}  // namespace
+}  // namespace farpipe
