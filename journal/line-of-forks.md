@@ -84,3 +84,10 @@ spare one step, but its record has already been flooded as not durable, and repl
 
 Every third seed runs a second campaign, so that no existing seed's faults changed. It has up to four forks, of any committed step of any earlier run, retained or not,
 announced to some workers only, with pins and all the other faults. No fault excuses it from progress.
+
+The first 8,700 seeds, about 2,700 of them with forks, found two faults that the end-to-end tests had not:
+
+| seeds | fault | fix |
+| --- | --- | --- |
+| 8 | The switch copied a damaged log's intact records without the damage, which moved them. The repair of the gap relies on their offsets | It copies the bytes |
+| 1 | After a replay, the fork finished while one worker was still restarting in it, and that worker waited for good | A fork's workers do not finish within 5 s of their start |

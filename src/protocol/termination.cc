@@ -100,14 +100,18 @@ void Termination::WarnOfPossibleEnd() {
 }
 
 void Termination::Advance(bool is_writing) {
+  if (!start_time_) start_time_ = context_.now;
   if (!pending_outcome_) {
     linger_start_time_ = context_.now;
     pending_outcome_ = DecideOutcome();
   }
   if (!pending_outcome_) return WarnOfPossibleEnd();
+  // Workers enter a fork one by one, and its last step may follow at once.
+  const bool is_switching =
+      !context_.options.history.empty() && !shutdown_ && context_.now < *start_time_ + kMaxLinger;
   // After a restart of a finished worker, those that missed the end need time to connect.
-  const bool is_needed =
-      is_writing || is_writing_marker_ || has_finished_marker_ || HasLaggingNeighbor();
+  const bool is_needed = is_writing || is_writing_marker_ || has_finished_marker_ || is_switching ||
+                         HasLaggingNeighbor();
   const Duration linger = is_needed ? kMaxLinger : kMinLinger;
   if (context_.now >= linger_start_time_ + linger) outcome_ = pending_outcome_;
 }

@@ -55,6 +55,7 @@ class Termination {
   bool is_writing_marker_ = false;
   std::optional<Shutdown> shutdown_;
   std::optional<NodeOutcome> pending_outcome_;  // Becomes `outcome_` when the lingering ends.
+  std::optional<Time> start_time_;
   Time linger_start_time_{};
   std::optional<Time> stall_start_time_;  // Set while a stage has no reachable replica.
   bool has_warned_ = false;
