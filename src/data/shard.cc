@@ -7,7 +7,6 @@
 #include <cstring>
 #include <limits>
 #include <numeric>
-#include <ranges>
 #include <regex>
 #include <string_view>
 #include <vector>
@@ -174,9 +173,9 @@ void ReadColumnMajor(const Shard& shard, int64_t position, std::span<Token> toke
   for (int64_t first = 0; first < std::min(row_size, std::ssize(tokens)); ++first) {
     int64_t stored_index = 0;
     int64_t remaining_index = position + first;
-    for (const int64_t size : std::views::reverse(shape)) {
-      stored_index = stored_index * size + remaining_index % size;
-      remaining_index /= size;
+    for (size_t axis = shape.size(); axis-- > 0;) {
+      stored_index = stored_index * shape[axis] + remaining_index % shape[axis];
+      remaining_index /= shape[axis];
     }
     column.resize((tokens.size() - first - 1) / row_size + 1);
     shard.file->ReadBytes(shard.offset_bytes + stored_index * shard.token_size_bytes,

@@ -106,7 +106,8 @@ def test_unused_json_field_may_hold_whatever_python_reads(tmp_path, reference, v
 def test_unpaired_surrogate_becomes_the_replacement_character(tmp_path):
     for name, text in [("cut", "\ud83d"), ("replaced", "\ufffd")]:
         record = {"score": float("nan"), "text": f'NaN "\\ud83d \U0001f600 {text}'}
-        check_success(run_prepare(tmp_path / name, "-", stdin=CONTENT + json.dumps(record).encode()))
+        content = CONTENT + json.dumps(record).encode()
+        check_success(run_prepare(tmp_path / name, "-", stdin=content))
     assert read_corpus(tmp_path / "cut") == read_corpus(tmp_path / "replaced")
 
 
