@@ -26,7 +26,9 @@ survivor, so one of the two behaviours had to go.
 | Stall until the operator adds a replica | Built first. It gives up promise 4 although other machines are idle |
 | **Another machine of the run hosts the stage as an auditor** | Chosen. The three tests pass unchanged. With the paused replica's remembered results, the auditor even completes a majority. Only a run without such a machine stalls |
 
-A third machine for a live disagreement between two replicas would turn the stop into an exclusion. It is not recruited yet.
+At first, two running replicas that disagreed twice still ended the run, as in 0.2.0. With a faulty worker in every seed, 10 of 2,000
+then failed, because that worker also hosts secondary stages. It ended the run in one stage before another could outvote it, or it was
+excluded and left its opponent a suspect. Now a third machine is recruited, every dispute gets six repetitions, and an exclusion clears the opponents.
 
 A sum's provenance now hashes its samples' inputs separately. A survivor that gets another result from *other* inputs is no suspect,
 or a faulty worker would make suspects in its neighbouring stages.
@@ -43,11 +45,16 @@ as it decodes it. A worker whose hash differs is not excluded, but it is a suspe
 | --- | --- | --- | --- |
 | 88220130, 88212155, 88216785 | The coordinator was the last worker by site, *stage* and name, and its orders change the stage of a worker without a home stage. Two workers displaced each other every millisecond. Each round asked a donor for a state, and up to 30,000 reads were queued ahead of its commits, with no timeout because the disk made progress | The choice ignores that stage, and at most four reads are submitted; abandoned ones are dropped | `CoordinatorChoiceTest`, `DiskQueueTest` |
 | 88203115, 88222589 | The next stage kept the dead worker's activations and codec version, and recomputed each refused gradient from them. No task completed, so no audit saw it | A refusal that recurs is a dispute | `WhatAFaultyWorkerLeavesBehind...` |
-| 88208783, 88218247 | See above | Only a disagreement between two running replicas ends the run the second time, and any other the sixth time | The same |
+| 88208783, 88218247 | See above | Any disagreement ends the run the sixth time, with doubling delays | The same |
 | 88210061 | A second site counted only if it had the parent state. With a commit interval above 1, a replica that was one step behind did not count | It counts if it has the last commit. That is the old rule at an interval of 1 | `SecondSiteTest` |
 
 A wrong guess: that the refusals came from a codec version which the faulty worker derived differently from an equal state. Versions are
 stored in the state, so they cannot differ, and votes on codec digests were not needed.
+
+## Validation
+
+Two of 4,000 seeds with a faulty worker committed a wrong record with the right states. Stage 0's validation messages, computed from a wrong
+state, outlived the worker that died with it. Each validation message now carries the sum of the digests of the states that it has passed.
 
 ## Machines
 

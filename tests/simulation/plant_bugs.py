@@ -34,7 +34,7 @@ BUGS = {
     ],
     "a commit with one copy": [
         ("src/protocol/commit/commit_rule.cc", "return evidence.SpansMachines(holders) ||",
-         "return true ||")
+         "return !holders.empty() ||")
     ],
     "an exit before the final step is mirrored": [
         ("src/protocol/termination.cc", "!context_.is_final_step_mirrored || ", "")

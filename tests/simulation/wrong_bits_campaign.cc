@@ -73,12 +73,10 @@ class WrongBitsCampaign {
     cluster_.RunUntilCommit(step, 0s);
   }
 
-  // Whether the faulty worker is down, and only one other machine of the run can host its stage.
+  // Whether the faulty worker is down, and only one other machine of the run can host stage 0. Any
+  // machine can host the other stages.
   bool HasOnlyOnePossibleHost() {
-    const MachineList healthy = ListHealthy();
-    return !faulty_.process && std::ranges::count_if(healthy, [&](const Machine* machine) {
-                                 return faulty_.worker.stage > 0 || machine->has_data;
-                               }) == 1;
+    return !faulty_.process && std::ranges::count_if(ListHealthy(), &Machine::has_data) == 1;
   }
 
   // Runs for up to kTimeout. If the only possible host of a stage has disagreed with the faulty
@@ -87,7 +85,7 @@ class WrongBitsCampaign {
     constexpr Duration kPollInterval = 5s;
     for (Duration elapsed = 0s; elapsed < kTimeout; elapsed += kPollInterval) {
       if (cluster_.RunUntil(is_done, kPollInterval)) return;
-      Machine& replica = *ListHealthyReplicas().front();
+      Machine& replica = *ListHealthy().front();
       if (HasOnlyOnePossibleHost() && WaitsForFurtherReplica(replica)) {
         cluster_.StartWorker(
             cluster_.AddMachine({"added", replica.worker.stage, replica.worker.site}));

@@ -18,15 +18,38 @@ void InvalidationLog::Merge(const std::set<Invalidation>& invalidations) {
 void InvalidationLog::MergeSuspicions(const Suspicions& suspicions) {
   for (const auto& [worker, suspicion] : suspicions) {
     Suspicion& known = suspicions_[worker];
-    if (!(known < suspicion)) continue;
-    known = suspicion;
-    context_.has_completion = true;
+    if (suspicion.version < known.version || suspicion == known) continue;
+    Suspicion merged = suspicion;
+    if (suspicion.version == known.version) {
+      merged.step = std::max(suspicion.step, known.step);
+      merged.opponents.insert(known.opponents.begin(), known.opponents.end());
+    }
+    context_.has_completion |= std::exchange(known, merged) != merged;
   }
 }
 
-void InvalidationLog::AddSuspect(const WorkerName& worker, Step step) {
-  const Suspicion* known = FindOrNull(suspicions_, worker);
-  MergeSuspicions({{worker, {(known != nullptr ? known->version : 0) | 1, step}}});
+void InvalidationLog::AddSuspects(const std::set<WorkerName>& workers, Step step) {
+  for (const WorkerName& worker : workers) {
+    const Suspicion* known = FindOrNull(suspicions_, worker);
+    Suspicion suspicion{(known != nullptr ? known->version : 0) | 1, step, workers};
+    suspicion.opponents.erase(worker);
+    MergeSuspicions({{worker, suspicion}});
+  }
+}
+
+std::map<WorkerName, Step> InvalidationLog::ListSuspects() const {
+  const auto is_excluded = [&](const WorkerName& worker) {
+    return invalidations_.contains({worker});
+  };
+  std::map<WorkerName, Step> suspects;
+  for (const auto& [worker, suspicion] : suspicions_) {
+    const bool is_explained =
+        !suspicion.opponents.empty() && std::ranges::all_of(suspicion.opponents, is_excluded);
+    if (suspicion.IsOpen() && !is_explained && !is_excluded(worker)) {
+      suspects[worker] = suspicion.step;
+    }
+  }
+  return suspects;
 }
 
 void InvalidationLog::ClearSuspect(const WorkerName& worker) {
@@ -46,9 +69,9 @@ Duration InvalidationLog::GetDisputeTimeout(Step step) const {
 }
 
 // The work is void even if the run fails, so that a restart on repaired machines computes it anew.
-void InvalidationLog::RepeatWork(Step step, const std::string& reason, bool is_between_replicas) {
+void InvalidationLog::RepeatWork(Step step, const std::string& reason) {
   const Invalidation invalidation = CreateNextRepetition(step);
-  if ((invalidation.index + 1) % (is_between_replicas ? 2 : kMaxDisputeCount) == 0) {
+  if ((invalidation.index + 1) % kMaxDisputeCount == 0) {
     context_.run_failure = fmt::format(
         "{}, again after repeating the work, and no majority shows who is wrong; replace the "
         "faulty machine or add a replica to its stage",

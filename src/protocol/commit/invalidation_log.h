@@ -8,7 +8,7 @@
 
 namespace farpipe {
 
-// The run fails at this dispute of one step, if none was between two running replicas.
+// The run fails at this dispute of one step.
 inline constexpr int kMaxDisputeCount = 6;
 
 // What audits have found, which is the same on all workers that reach each other: the set of
@@ -24,14 +24,17 @@ class InvalidationLog {
   // that another stage's audit, which may find the cause, can complete.
   Duration GetDisputeTimeout(Step step) const;
   // Has the uncommitted work repeated. Fails the run at every kMaxDisputeCount-th dispute of
-  // `step`, and at every second if both sides are still replicas.
-  void RepeatWork(Step step, const std::string& reason, bool is_between_replicas);
-  void AddSuspect(const WorkerName& worker, Step step);
+  // `step`.
+  void RepeatWork(Step step, const std::string& reason);
+  // `workers` disagree with each other, or with a worker that is not known.
+  void AddSuspects(const std::set<WorkerName>& workers, Step step);
   void ClearSuspect(const WorkerName& worker);
 
   const std::set<Invalidation>& List() const { return invalidations_; }
   const Suspicions& suspicions() const { return suspicions_; }
   std::set<WorkerName> ListExcluded() const;
+  // With Suspicion::step. A worker whose opponents have all been excluded is no suspect.
+  std::map<WorkerName, Step> ListSuspects() const;
 
  private:
   Invalidation CreateNextRepetition(Step step) const;

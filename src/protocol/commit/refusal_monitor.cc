@@ -18,7 +18,7 @@ void RefusalMonitor::CheckRefusals(Step agreed_step) {
     if (++recurrence.count >= kMinRecurrenceCount &&
         context_.now >= recurrence.start_time + invalidations_.GetDisputeTimeout(step)) {
       return invalidations_.RepeatWork(
-          step, fmt::format("worker {} repeatedly {}", context_.GetName(), error), false);
+          step, fmt::format("worker {} repeatedly {}", context_.GetName(), error));
     }
   }
 }

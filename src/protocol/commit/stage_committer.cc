@@ -76,20 +76,16 @@ void StageCommitter::CollectEvidence(Step base_step) {
 }
 
 void StageCommitter::UpdateSuspects() {
-  for (const WorkerName& worker : verdict_.suspects) {
-    invalidations_.AddSuspect(worker, dispute_->step);
-  }
+  if (dispute_) invalidations_.AddSuspects(verdict_.suspects, dispute_->step);
   for (const WorkerName& worker : verdict_.cleared_workers) invalidations_.ClearSuspect(worker);
   evidence_.suspects.clear();
-  const std::set<WorkerName> excluded_workers = invalidations_.ListExcluded();
-  for (const auto& entry : invalidations_.suspicions()) {
+  for (const auto& entry : invalidations_.ListSuspects()) {
     const WorkerName& worker = entry.first;
-    if (!entry.second.IsOpen() || excluded_workers.contains(worker)) continue;
     const auto clears_worker = [&](const auto& step) {
       return HasPassedAudit(evidence_, step.second, worker);
     };
-    if (!dispute_ && std::any_of(evidence_.steps.lower_bound(entry.second.step),
-                                 evidence_.steps.end(), clears_worker)) {
+    if (!dispute_ && std::any_of(evidence_.steps.lower_bound(entry.second), evidence_.steps.end(),
+                                 clears_worker)) {
       invalidations_.ClearSuspect(worker);
     } else {
       evidence_.suspects.insert(worker);
@@ -164,12 +160,7 @@ bool StageCommitter::ResolveDisputes(bool is_tie_break_ordered) {
   } else if (epoch == context_.epoch &&
              context_.now >=
                  *dispute_start_time_ + invalidations_.GetDisputeTimeout(dispute_->step)) {
-    const auto is_party = [&](const auto& replica) {
-      return verdict_.suspects.contains(replica.name);
-    };
-    invalidations_.RepeatWork(
-        dispute_->step, dispute_->description,
-        std::count_if(evidence_.replicas.begin(), evidence_.replicas.end(), is_party) >= 2);
+    invalidations_.RepeatWork(dispute_->step, dispute_->description);
   }
   return epoch == context_.epoch;
 }

@@ -22,12 +22,12 @@ struct Invalidation {
   bool operator<(const Invalidation& other) const { return GetFields() < other.GetFields(); }
 };
 
-// A worker's part in a disagreement that no majority has settled. The greater value is the newer.
+// A worker's part in a disagreement that no majority has settled.
 struct Suspicion {
   uint32_t version = 0;  // Odd while the worker is a suspect, and even once it has been cleared.
   Step step;             // Only an audit of this step or a later one clears the worker.
-  FARPIPE_MESSAGE(Suspicion, version, step)
-  bool operator<(const Suspicion& other) const { return GetFields() < other.GetFields(); }
+  std::set<WorkerName> opponents;  // Those with whom it disagreed, as far as they are known.
+  FARPIPE_MESSAGE(Suspicion, version, step, opponents)
   bool IsOpen() const { return version % 2 == 1; }
 };
 using Suspicions = std::map<WorkerName, Suspicion>;
