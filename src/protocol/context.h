@@ -10,6 +10,7 @@
 
 #include "config/run_definition.h"
 #include "protocol/host.h"
+#include "protocol/message_counter.h"
 #include "protocol/node.h"
 #include "store/pins.h"
 #include "store/retention_policy.h"
@@ -52,6 +53,7 @@ struct Context {
   // The highest training.steps of any run. Exclusions outlast the run that made them.
   const Step max_step = FindMaxStep(options.history, *options.definition);
   std::map<Stage, StageCounters> stage_counters;
+  MessageCounter message_counter;
   // A codec version and feedback cross a boundary once, to the root of the stage's reduction tree.
   // What the replicas of these stages receive is replica traffic, wherever it comes from.
   std::set<Stage> secondary_stages;

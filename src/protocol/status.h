@@ -20,7 +20,7 @@ using TrafficCounters = std::map<std::string, std::map<std::string, uint64_t>>;
 
 // What a worker has done for one stage since it started.
 struct StageCounters {
-  // Started tasks, each of which produces one message.
+  // The distinct messages that it has sent.
   uint64_t forward_count = 0;
   uint64_t backward_count = 0;
   // By kind, as in TrafficCounters. Includes what it passes to another stage of the same worker.

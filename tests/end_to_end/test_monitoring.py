@@ -12,7 +12,7 @@ import socket
 import subprocess
 
 import pytest
-from launched_run import (ENDLESS_RUN, TIMEOUT_SECONDS, check_success, create_fault,
+from launched_run import (ENDLESS_RUN, FIXED_STAGES, TIMEOUT_SECONDS, check_success, create_fault,
                           create_workers, run_farpipe, wait_for_monitor, wait_until)
 from prometheus_client.parser import text_string_to_metric_families
 
@@ -59,6 +59,20 @@ def test_launch_and_worker_serve_prometheus_metrics(run):
         assert all(sample.value < 1e-6 for sample in samples["farpipe_stage_orthogonality_error"])
         assert fetch_page(address, "/../secret")[0] == 404
         assert fetch_page(address, "/status.json", {"Host": "rebound.example"})[0] == 403
+
+
+def test_audited_tasks_do_not_raise_the_compression_ratio(run):
+    run.configure(create_workers([2, 2, 2]),
+                  {**ENDLESS_RUN, **FIXED_STAGES, "training.microbatches": 4})
+    run.wait_for_step(40, run.start_launch())
+    status = run.wait_for_status(lambda status: sum(
+        bool(worker["sent_bytes"]) for worker in status["workers"]) == 6, "all have reported")
+    sent_bytes = sum(worker["sent_bytes"].get("central", {}).get(kind, 0)
+                     for worker in status["workers"] if worker["stage"] == 0
+                     for kind in ["activation", "codec"])
+    # The counters are older than the commit, and two later steps may be in progress.
+    token_count = (status["last_commit"]["step"] + 3) * 4 * 16
+    assert 0 < status["boundaries"][0]["forward_ratio"] <= 1.02 * 2 * 32 * token_count / sent_bytes
 
 
 def test_launch_prints_an_alert_and_its_end(run):

@@ -24,9 +24,6 @@ void JobRunner::Start(ComputeJob job) {
   if (job.task || label.name == std::string_view("update")) {
     started->kind = {label.stage, job.task ? static_cast<int>(*job.task) : kUpdateIndex};
   }
-  StageCounters& counters = context_.stage_counters[label.stage];
-  counters.forward_count += job.task == TaskKind::kForward ? 1 : 0;
-  counters.backward_count += job.task == TaskKind::kBackward ? 1 : 0;
   label.is_urgent = job.task != TaskKind::kWeightGradient && context_.GetStageCount() > 1;
   context_.host.SubmitCompute(
       label,

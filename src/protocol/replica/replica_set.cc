@@ -150,6 +150,7 @@ bool ReplicaSet::ServeLocalRequests(ObjectSources& requests, std::set<ObjectKey>
       has_changed |= demand.insert(key).second;
     } else {
       FindConsumer(key)->OnObject({key, source, bytes});
+      context_.message_counter.CountObject(key, context_.stage_counters);
       if (!key.IsSynchronization() || !context_.secondary_stages.contains(key.GetConsumer())) {
         context_.stage_counters[key.GetProducer()].sent_bytes[GetObjectKindName(key.kind)] +=
             bytes.size();

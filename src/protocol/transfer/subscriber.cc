@@ -141,6 +141,7 @@ size_t Subscriber::SendChunk(bool background, const ObjectPart& part, const Obje
   if (transfer.offset >= size) {
     transfer.reader = nullptr;
     transfer.is_sent = true;
+    if (!transfer.is_relayed) context_.message_counter.CountObject(key, context_.stage_counters);
     open_transfers_.erase({deadline, key});
   }
   return length;
