@@ -168,35 +168,17 @@ struct FeatureProduct {
   size_t group_count;
 };
 
-// Writes a tile of the offsets plus the products of all groups but the first.
-inline HWY_NOINLINE void SumLaterGroups(FeatureProduct product, size_t row, size_t column,
-                                        int32_t* tile) {
-  for (size_t group = 1; group < product.group_count; ++group) {
-    MultiplyTile(
-        product.left[group], row, product.right[group], column,
-        LoadTile(group == 1 ? &product.right->offsets[column] : tile, group == 1 ? 0 : kTileWidth),
-        [&](size_t i, const SumRow& sums) FARPIPE_KERNEL_LAMBDA {
-          FARPIPE_UNROLL
-          for (size_t v = 0; v < kTileVectorCount; ++v)
-            hn::Store(sums[v], kInt32Tag, tile + i * kTileWidth + v * kLaneCount);
-        });
-  }
-}
-
 // MultiplyTile over all groups.
 template <typename FinishRow>
 HWY_INLINE void MultiplyFeatures(FeatureProduct product, size_t row, size_t column,
                                  const FinishRow& finish_row) {
-  alignas(64) std::array<int32_t, kTileRowCount * kTileWidth> tile;
-  const int32_t* start = &product.right->offsets[column];
-  size_t start_stride = 0;
-  if (HWY_UNLIKELY(product.group_count > 1)) {
-    SumLaterGroups(product, row, column, tile.data());
-    start = tile.data();
-    start_stride = kTileWidth;
+  SumTile sums = LoadTile(&product.right->offsets[column], 0);
+  for (size_t group = 1; group < product.group_count; ++group) {
+    MultiplyTile(product.left[group], row, product.right[group], column, sums,
+                 [&](size_t i, const SumRow& row_sums)
+                     FARPIPE_KERNEL_LAMBDA { sums[i] = row_sums; });
   }
-  MultiplyTile(*product.left, row, *product.right, column, LoadTile(start, start_stride),
-               finish_row);
+  MultiplyTile(*product.left, row, *product.right, column, sums, finish_row);
 }
 
 // A product over tokens. For each block of `left` and `right` in ascending order:
