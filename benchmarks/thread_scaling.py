@@ -40,6 +40,8 @@ def measure_step(workload: str, thread_count: int, step_count: int,
     workers = ", ".join(f'{{ name = "s{stage}", stage = {stage} }}' for stage in range(len(layers)))
     arguments = [f"--threads={thread_count}", f"--set=model.layers_per_stage={layers}",
                  f"--set=cluster.workers=[{workers}]", "--set=cluster.links=[]",
+                 # Otherwise each of the one-thread runs would claim the whole machine's memory.
+                 f"--set=runtime.activation_memory_mib={512 * thread_count}",
                  *(LARGE_ARGUMENTS if workload == "large" else ["--set=training.microbatches=32"]),
                  *extra_arguments]
     with tempfile.TemporaryDirectory() as directory:
