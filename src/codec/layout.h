@@ -51,7 +51,6 @@ struct BoundaryLayout {
   bool has_axis_weights = false;
   bool is_axis_aligned = false;  // Of the initial projector.
   bool diffuses_errors = false;
-  bool has_outlier_rows = false;
   int projector_row_interval = 1;
   int mean_count = 0;  // Rows of the table of token means; 0 without one.
   int calibration_steps = 0;

@@ -42,7 +42,6 @@ struct QuantizerInputs {
   Step step;  // Selects the slice of the codebook that the statistics cover.
   RandomStream random{0};
   std::vector<int32_t> row_tokens;  // For activations, and to encode with error diffusion.
-  size_t reserved_bytes = 0;        // Of the payload, which `transform` then leaves unused.
 };
 
 struct QuantizationResult {

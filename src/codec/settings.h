@@ -35,10 +35,6 @@ struct CompressionSettings {
   // so that the errors partly cancel in the weights' gradients. On by default for a standard model;
   // a subspace has too little rounding error to gain from it (journal/codec-error-diffusion.md).
   bool error_diffusion = false;
-  // A standard model's `transform` code sends its OutlierRows as bf16. On by default from trained
-  // weights, which have such rows. From scratch it only costs a pass over the activations, until
-  // the model forms attention sinks (journal/trained-weights.md).
-  bool exact_outliers = false;
   // The projector learns from one row in this many, which saves that share of two products.
   int projector_row_interval = 1;
   // The initial projector and the anchors' expansion select coordinates, instead of being dense.
@@ -56,9 +52,8 @@ struct CompressionSettings {
   bool anchors = true;
   bool learn_projector = true;
   FARPIPE_FIELDS(defaults, boundaries, standard_model, weighted_axes, error_diffusion,
-                 exact_outliers, projector_row_interval, calibration_steps, anchor_rank,
-                 anchor_learning_rate, anchor_rate_scale, axis_aligned, projector_step, anchors,
-                 learn_projector)
+                 projector_row_interval, calibration_steps, anchor_rank, anchor_learning_rate,
+                 anchor_rate_scale, axis_aligned, projector_step, anchors, learn_projector)
 };
 
 }  // namespace farpipe

@@ -64,11 +64,6 @@ void SetDefaultErrorDiffusion(RunDefinition& definition) {
   definition.compression.error_diffusion = definition.compression.standard_model;
 }
 
-void SetDefaultExactOutliers(RunDefinition& definition) {
-  definition.compression.exact_outliers =
-      definition.compression.standard_model && definition.starting_point.is_trained;
-}
-
 void SetDefaultProjectorRowInterval(RunDefinition& definition) {
   constexpr int64_t kMinSampleRowCount = 16384;
   constexpr int64_t kMaxInterval = 8;

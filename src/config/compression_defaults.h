@@ -14,7 +14,6 @@ bool SuitsSubspaceMethod(const RunDefinition& definition);
 void SetDefaultMethod(RunDefinition& definition);
 // A standard model has about 2 bits per value, at which the gradients' rounding costs loss.
 void SetDefaultErrorDiffusion(RunDefinition& definition);
-void SetDefaultExactOutliers(RunDefinition& definition);
 // A projector needs only a sample of a large step's rows.
 void SetDefaultProjectorRowInterval(RunDefinition& definition);
 // Only trained weights have principal axes for a projector to find.
