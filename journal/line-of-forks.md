@@ -24,7 +24,8 @@ The shared cause is that retention, mirroring, the data position and the setting
 
 The switch used to rename first. It now links and copies first, and removes afterwards, because the simulator's file system does not make a rename between
 directories atomic across a power loss, and POSIX does not either. It runs inside `Store::Open`, so a failed disk is retried like any other.
-The history passes `exec` in a memfd: before, a worker whose disk had failed could not follow a fork, although it is owed a part in progress.
+The history passes `exec` in a pipe: before, a worker whose disk had failed could not follow a fork, although it is owed a part in progress.
+A memfd was tried first, and failed under the file size limit with which `launch` emulates a full disk.
 `forks.json` has a second copy, since the simulator damages random files and nothing else says whose checkpoints a directory holds. If both
 copies, or a pending switch, are damaged, the worker asks its operator, and the simulated operator wipes the disk.
 
@@ -43,6 +44,9 @@ A pinned step that a rollback abandons stays on its machines, in `pinned/N/`, bu
 
 A random tag for the automatic pins after a change of settings would have made one entry per worker and step, so those derive theirs from the two
 policies. Pins and origins have a mirroring slot of their own: on a link that is too slow for all snapshots, the shared slot is never free.
+
+The first version of the command returned once its file was written. The test that replaces every machine then killed that worker before it had read the
+file, and the pin was lost. The command now waits until a neighbour has sent the pin back.
 
 ## A lost origin
 

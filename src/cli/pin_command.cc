@@ -4,8 +4,10 @@
 #include <CLI/CLI.hpp>
 #include <memory>
 #include <random>
+#include <thread>
 
 #include "cli/commands.h"
+#include "monitor/run_locator.h"
 #include "store/directory_switch.h"
 #include "store/retention_files.h"
 #include "store/run_files.h"
@@ -128,6 +130,29 @@ void CompleteSwitch(const Path& directory) try {
   // Its worker completes the switch.
 }
 
+bool IsWorkerRunning(const Path& directory) try {
+  GetPosixFileSystem().LockDirectory(directory);
+  return false;
+} catch (const DirectoryInUseError&) {
+  return true;
+}
+
+// Until then, the change is lost with the worker's machine.
+void WaitUntilShared(const Path& directory, size_t pin_count) {
+  constexpr std::chrono::seconds kTimeout{10};
+  if (!exists(directory / kAddressFileName)) return;
+  const auto deadline = std::chrono::steady_clock::now() + kTimeout;
+  while (RetentionFiles(GetPosixFileSystem(), directory).ReadSharedPinCount() < pin_count) {
+    if (!IsWorkerRunning(directory) || std::chrono::steady_clock::now() > deadline) {
+      return fmt::print(stderr,
+                        "farpipe: warning: no second worker has the change yet; they learn it when "
+                        "they reach the worker of {}\n",
+                        directory.string());
+    }
+    std::this_thread::sleep_for(std::chrono::milliseconds(20));
+  }
+}
+
 void RunPin(const PinOptions& options) {
   const std::vector<Path> directories = FindStateDirectories(options);
   for (const Path& directory : directories) CompleteSwitch(directory);
@@ -138,6 +163,7 @@ void RunPin(const PinOptions& options) {
       RetentionFiles(GetPosixFileSystem(), directory).AddPins(stored.pins);
       UpdatePinnedDirectories(GetPosixFileSystem(), directory, ReadRunHistory(directory));
     }
+    if (directories.size() == 1) WaitUntilShared(directories.front(), stored.pins.size());
   }
   // A running worker may have deleted a checkpoint meanwhile, so the directories are read again.
   PrintSteps(ReadStoredSteps(directories));

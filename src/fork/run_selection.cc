@@ -157,7 +157,8 @@ Config CreateReplayConfig(Config config, int run_index) {
   return config;
 }
 
-Config SelectRun(Config config, const fs::path& output_directory, std::optional<Step> fork_step) {
+Config SelectRun(const Config& config, const fs::path& output_directory,
+                 std::optional<Step> fork_step) {
   const RunHistory history =
       output_directory.empty() ? RunHistory() : ReadNewestHistory(output_directory);
   if (!fork_step && history.size() < 2) return ResumeRun(config, history, output_directory);

@@ -20,7 +20,7 @@ Config CreateReplayConfig(Config config, int run_index);
 // Returns the complete configuration of `train` or `launch`: that of a new run, of the directory's
 // current run, or of a new fork at `fork_step`. Config::history is the argument for SwitchToFork.
 // Throws Error if the directory holds another run, or cannot be forked.
-Config SelectRun(Config config, const std::filesystem::path& output_directory,
+Config SelectRun(const Config& config, const std::filesystem::path& output_directory,
                  std::optional<Step> fork_step);
 
 // A worker cannot start the run that its command describes, and must learn it from a peer.

@@ -155,7 +155,7 @@ void Node::Implementation::DispatchPacket(Packet packet, const SharedBytes& payl
       [&](const CommitRequest& request) { ledger.OnRequest(source, request); },
       [&](const Shutdown& shutdown) { termination.OnShutdown(source, shutdown); },
       [&](const StopRequest& request) { stop_saver.OnRequest(request); },
-      [&](const PinUpdate& update) { context.pins.Merge(update.pins); },
+      [&](const PinUpdate& update) { pins.OnUpdate(update); },
       [&](const Subscription& request) { replicas.sender().OnSubscription(packet, request); },
       [&](const Chunk& chunk) { needs_reconcile |= replicas.OnChunk(source, chunk, payload); },
       [&](const ChunkAck& ack) { replicas.sender().OnAck(source, ack); },

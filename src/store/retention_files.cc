@@ -13,6 +13,7 @@
 namespace farpipe {
 namespace {
 
+constexpr const char* kSharedPinsName = "pins_shared";
 constexpr size_t kMaxTextBytes = 256;
 
 std::string FormatPinName(const Pin& pin) {
@@ -108,6 +109,16 @@ void RetentionFiles::AddPins(const PinSet& pins) {
     if (!file_system_.Exists(path)) file_system_.OpenFile(path, OpenMode::kWrite)->Sync();
   }
   file_system_.SyncDirectory(GetPinDirectory());
+}
+
+size_t RetentionFiles::ReadSharedPinCount() const {
+  size_t count = 0;
+  std::istringstream(ReadText(kSharedPinsName)) >> count;
+  return count;
+}
+
+void RetentionFiles::WriteSharedPinCount(size_t count) {
+  WriteText(kSharedPinsName, fmt::format("{}\n", count));
 }
 
 void RetentionFiles::MigratePins(int run_index) {

@@ -30,6 +30,9 @@ class RetentionFiles {
   // A pin of release 0.2.0 names no run, and is one of `run_index`: by default the current run.
   PinSet ReadPins(std::optional<int> run_index = std::nullopt) const;
   void AddPins(const PinSet& pins);
+  // The number of entries when a second worker was last known to have them all.
+  size_t ReadSharedPinCount() const;
+  void WriteSharedPinCount(size_t count);
   // Replaces the pins of release 0.2.0 with ones that name `run_index`.
   void MigratePins(int run_index);
 

@@ -1,14 +1,15 @@
 #include "worker/run_switch.h"
 
-#include <sys/mman.h>
+#include <fcntl.h>
 #include <unistd.h>
 
+#include <array>
 #include <cstdlib>
 #include <cstring>
+#include <fstream>
 
 #include "base/command_line.h"
 #include "base/serialize.h"
-#include "base/text_file.h"
 
 namespace farpipe {
 namespace {
@@ -21,8 +22,11 @@ constexpr const char* kDescriptorVariable = "FARPIPE_ADOPTED_RUN";
 void RestartWorker(const WorkerOptions& options, const std::vector<std::string>& extra_arguments,
                    const AdoptedRun& run) {
   const Bytes bytes = Serialize(run);
-  const int descriptor = memfd_create("adopted_run", 0);
-  if (descriptor < 0 || write(descriptor, bytes.data(), bytes.size()) != std::ssize(bytes)) {
+  // Unlike a file in memory, a pipe is exempt from the limit on the size of files.
+  std::array<int, 2> ends{};
+  const auto& [descriptor, write_descriptor] = ends;
+  if (pipe(ends.data()) != 0 || fcntl(write_descriptor, F_SETPIPE_SZ, bytes.size()) < 0 ||
+      write(write_descriptor, bytes.data(), bytes.size()) != std::ssize(bytes)) {
     throw Error("cannot pass the run to the restarted worker: {}", std::strerror(errno));
   }
   setenv(kDescriptorVariable, std::to_string(descriptor).c_str(), /*overwrite=*/1);
@@ -40,7 +44,8 @@ AdoptedRun TakeAdoptedRun() {
   if (value == nullptr) return {};
   const int descriptor = std::stoi(value);
   unsetenv(kDescriptorVariable);
-  const std::string bytes = ReadTextFile(fmt::format("/proc/self/fd/{}", descriptor));
+  std::ifstream file(fmt::format("/proc/self/fd/{}", descriptor), std::ios::binary);
+  const std::string bytes(std::istreambuf_iterator<char>(file), {});
   close(descriptor);
   return Deserialize<AdoptedRun>(AsBytes(bytes), "adopted run");
 }

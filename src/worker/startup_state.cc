@@ -48,7 +48,8 @@ void SwitchStateDirectory(const std::filesystem::path& directory, const RunHisto
 } catch (const DirectoryInUseError&) {
   throw;
 } catch (const Error& error) {
-  fmt::print(stderr, "farpipe: warning: {}; retrying\n", error.what());
+  // Unlike fmt::print, this does not throw if the log is on the same full disk.
+  std::fputs(fmt::format("farpipe: warning: {}; retrying\n", error.what()).c_str(), stderr);
 }
 
 // Sets `options.config`, and the members of the result that say which run the worker is in.

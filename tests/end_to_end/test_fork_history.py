@@ -6,7 +6,8 @@ import tarfile
 import pytest
 from fork_helpers import (ALL_SNAPSHOTS, WorkerGroup, evaluate, list_pins, read_commits,
                           read_loss_curve, read_runs, train_commits)
-from launched_run import ENDLESS_RUN, FIXED_STAGES, check_success, run_farpipe, wait_until
+from launched_run import (ENDLESS_RUN, FIXED_STAGES, check_success, create_fault, create_workers,
+                          run_farpipe, wait_until)
 from released_forks import FORK_DIRECTORY, SECOND_FORK
 
 FEW_SNAPSHOTS = {"checkpoint.keep_snapshots": 2, "checkpoint.history_mib": 0}
@@ -134,6 +135,19 @@ def test_a_fork_survives_the_loss_of_a_site(run, keeps_origin):
     check_success(group.query("stop", "a"))
     assert group.wait_for_exit() == [3, 3]
     check_success(run_farpipe("verify", group.get_directory("a"), group.get_directory("c")))
+
+
+def test_a_worker_with_a_full_disk_follows_a_fork(run):
+    run.configure(create_workers([2, 1, 1]), {**ENDLESS_RUN, **FIXED_STAGES},
+                  [create_fault("fill_disk", "s2a", after_step=3)])
+    launcher = run.start_launch()
+    run.wait_for_fault(0)
+    run.wait_for_step(12, launcher)
+    check_success(run_farpipe("fork", run.output_directory, "--fork-at=10",
+                              "--set=training.microbatches=4"))
+    wait_until((run.output_directory / "forks.json").exists, "the launcher follows the fork")
+    run.wait_for_step(20, launcher)
+    assert not (run.get_worker_directory("s2a") / "forks.json").exists()
 
 
 def extract_released_fork(command, directory):

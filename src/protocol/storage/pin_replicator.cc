@@ -10,6 +10,11 @@ constexpr Duration kPinRefreshInterval = seconds(30);
 
 }  // namespace
 
+void PinReplicator::OnUpdate(const PinUpdate& update) {
+  context_.pins.Merge(update.pins);
+  if (update.pins == context_.pins.entries()) shared_count_ = update.pins.size();
+}
+
 void PinReplicator::PublishPins() {
   const PinSet& pins = context_.pins.entries();
   const std::set<WorkerName> new_peers = std::exchange(new_peers_, {});
@@ -25,17 +30,23 @@ void PinReplicator::PublishPins() {
 
 void PinReplicator::SynchronizeDisk() {
   const bool has_new_pins = stored_count_ < context_.pins.entries().size();
-  if (!disk_.IsOpen() || is_busy_ || !disk_.IsRetryDue() || !(needs_reload_ || has_new_pins))
+  const bool is_newly_shared = stored_shared_count_ < shared_count_;
+  if (!disk_.IsOpen() || is_busy_ || !disk_.IsRetryDue() ||
+      !(needs_reload_ || has_new_pins || is_newly_shared)) {
     return;
+  }
   is_busy_ = true;
   needs_reload_ = false;
   disk_.Submit(
-      [this, new_pins = has_new_pins ? context_.pins.entries() : PinSet()](Store& store) {
+      [this, new_pins = has_new_pins ? context_.pins.entries() : PinSet(), is_newly_shared,
+       shared_count = shared_count_](Store& store) {
         RetentionFiles files = store.GetRetentionFiles();
         files.AddPins(new_pins);
-        return Completion([this, stored = files.ReadPins()] {
+        if (is_newly_shared) files.WriteSharedPinCount(shared_count);
+        return Completion([this, stored = files.ReadPins(), shared_count] {
           is_busy_ = false;
           stored_count_ = stored.size();
+          stored_shared_count_ = shared_count;
           context_.pins.Merge(stored);
         });
       },

@@ -13,6 +13,7 @@ class PinReplicator {
       : context_(context), overlay_(overlay), disk_(disk) {}
 
   void OnSessionOpened(const WorkerName& peer) { new_peers_.insert(peer); }
+  void OnUpdate(const PinUpdate& update);
   // `farpipe pin` writes to the disk at any time.
   void Reload() { needs_reload_ = true; }
   void Advance();
@@ -31,6 +32,8 @@ class PinReplicator {
   // Pins are only added, so their count identifies a version.
   size_t stored_count_ = 0;
   size_t published_count_ = 0;
+  size_t shared_count_ = 0;  // A neighbour has reported this version.
+  size_t stored_shared_count_ = 0;
   std::set<WorkerName> new_peers_;
   Time next_refresh_time_ = Time::min();
 };
