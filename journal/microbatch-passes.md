@@ -60,6 +60,9 @@ additions no longer take the multipliers' pipes, and it needs no widening pass. 
 | 7 bits in one factor | Twice that factor's error | no |
 | A scale that covers each pair's sum as well as each value | 1.3 times the right factor's error, so 1.2% instead of 1.06% per product (computed) | yes |
 
+On a loaded Zen 4 with AVX2, in three runs, a product of 128 x 512 x 512 now reaches 77 to 95% of the VPMADDWD peak at its 5th-percentile time, and 73 to 80% at the median.
+A weight gradient reaches 69 to 88%, and 66 to 73%. The share was not measured on a quiet Zen 3.
+
 ## Changes
 
 Each is against the state before it, on Zen 5 unless stated.

@@ -59,7 +59,8 @@ class PackedFactor {
   // flush-to-zero.
   void PackRows(size_t first_row, const Operand& rows, size_t first_column = 0);
   void PackRows(size_t first_row, GainedRows rows);
-  // Has the next products prefetch what PackRows writes for one block of rows, if that exists.
+  // Has the next products prefetch what PackRows writes for one block of rows, as far as it exists.
+  // The default is all columns.
   void PrefetchBlock(size_t first_row, size_t first_column = 0,
                      size_t column_count = SIZE_MAX / 2) const;
 
@@ -69,7 +70,7 @@ class PackedFactor {
   // output (+)= left * this. `left` is not transposed.
   void MultiplyFromLeft(const Operand& left, MatrixView<float> output, ThreadPool& pool,
                         OutputMode mode = OutputMode::kOverwrite) const;
-  // The same, with flush-to-zero required.
+  // The same, into a matrix or a sink. Both require flush-to-zero.
   void MultiplyFromLeft(GainedRows& left, MatrixView<float> output, ThreadPool& pool) const;
   void MultiplyFromLeft(GainedRows& left, PanelSink sink, ThreadPool& pool) const;
   // Rows of transpose(this) * right, as in kernels/gemm.h.

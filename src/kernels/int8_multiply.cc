@@ -232,8 +232,7 @@ void MultiplyAllTiles(const Int8PanelProduct& product, Prefetches& prefetches,
   }
 }
 
-// Multiplies the kTileWidth columns from `column`. A narrower output
-// goes through a padded copy.
+// Multiplies the kTileWidth columns from `column`. A narrower output goes through a padded copy.
 template <WordFormat kFormat>
 void MultiplyStrip(Int8PanelProduct product, size_t column, Prefetches& prefetches) {
   const MatrixView<float> output = product.output.SliceColumns(column, kTileWidth);
