@@ -105,7 +105,12 @@ void Ledger::OnPeerAgreedStep(const WorkerName& peer, Step agreed_step) {
 }
 
 void Ledger::RequestRecords(const WorkerName& peer) {
-  if (context_.now < next_request_time_ || !disk_.IsReady()) return;
+  // The local log may have the records, and the peer repeats its Gossip only after seconds.
+  if (!disk_.IsReady()) {
+    deferred_peer_ = peer;
+    return;
+  }
+  if (context_.now < next_request_time_) return;
   next_request_time_ = context_.now + kRequestInterval;
   overlay_.Send(peer, CommitRequest{GetAgreedStep() + 1});
 }
@@ -164,6 +169,7 @@ void Ledger::AppendRecords() {
 }
 
 void Ledger::Advance() {
+  if (deferred_peer_) RequestRecords(*std::exchange(deferred_peer_, std::nullopt));
   if (proposal_ && !proposal_->is_durable) Learn(std::exchange(proposal_, std::nullopt)->record);
   if (announced_step_ < GetAgreedStep()) {
     const CommitUpdate update{

@@ -69,6 +69,7 @@ class Ledger {
   Step committed_step_;
   Step durable_step_;
   Step announced_step_;
+  std::optional<WorkerName> deferred_peer_;  // It was ahead before the disk was ready.
   Time next_request_time_ = Time::min();
 };
 
