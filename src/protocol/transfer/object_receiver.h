@@ -95,7 +95,8 @@ class ObjectReceiver {
   std::set<ObjectKey> refused_;
   Digest epoch_;
   uint64_t request_count_ = 0;
-  uint64_t sequence_ = 0;
+  // Starts at a random value, so that a chunk for an earlier process matches no generation.
+  uint64_t sequence_ = context_.options.incarnation % (uint64_t{1} << 15);
 };
 
 }  // namespace farpipe
