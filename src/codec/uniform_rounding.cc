@@ -104,6 +104,20 @@ void QuantizeValues(RowGrid grid, const float* values, const float* prediction,
   }
 }
 
+void RoundResiduals(RowGrid grid, const float* residuals, const float* prediction,
+                    int16_t* HWY_RESTRICT codes, float* HWY_RESTRICT reconstruction,
+                    float* HWY_RESTRICT errors) {
+  const float inverse_step = 1 / grid.step;
+  for (size_t i = 0; i < grid.column_levels.size(); ++i) {
+    const int level = grid.column_levels[i] + grid.row_level;
+    const float dither = ComputeDither(grid.dither_key, i);
+    const int code = RoundValue<true>(residuals[i] * inverse_step, level, dither);
+    codes[i] = static_cast<int16_t>(code);
+    reconstruction[i] = prediction[i] + ReconstructValue(code, level, dither) * grid.step;
+    errors[i] = reconstruction[i] - residuals[i] - prediction[i];
+  }
+}
+
 void ComputeEntropyGradient(RowGrid grid, const float* values, float* HWY_RESTRICT gradient) {
   constexpr float kDeadVariance = 0.04F;
   const float inverse_step = 1 / grid.step;
@@ -141,6 +155,11 @@ void QuantizeValues(const RowGrid& grid, const float* values, const float* predi
   (grid.dither_key != 0 ? FARPIPE_DISPATCH(QuantizeValues<true>)
                         : FARPIPE_DISPATCH(QuantizeValues<false>))(
       grid, values, prediction, residuals, codes, reconstruction);
+}
+
+void RoundResiduals(const RowGrid& grid, const float* residuals, const float* prediction,
+                    int16_t* codes, float* reconstruction, float* errors) {
+  FARPIPE_DISPATCH(RoundResiduals)(grid, residuals, prediction, codes, reconstruction, errors);
 }
 
 void ComputeEntropyGradient(const RowGrid& grid, const float* values, float* gradient) {

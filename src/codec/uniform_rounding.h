@@ -26,6 +26,10 @@ void ReconstructValues(const RowGrid& grid, const int16_t* codes, const float* p
 // Subtracts the prediction, then does both of the above in the same pass.
 void QuantizeValues(const RowGrid& grid, const float* values, const float* prediction,
                     float* residuals, int16_t* codes, float* reconstruction);
+// For a dithered grid: rounds and reconstructs, and sets `errors` to the residuals' rounding
+// errors.
+void RoundResiduals(const RowGrid& grid, const float* residuals, const float* prediction,
+                    int16_t* codes, float* reconstruction, float* errors);
 // The gradient of the row's entropy, up to a factor: value / variance, fading out for values that
 // round to zero.
 void ComputeEntropyGradient(const RowGrid& grid, const float* values, float* gradient);

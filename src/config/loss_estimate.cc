@@ -37,8 +37,7 @@ constexpr std::array kSubspaceGaps = {SubspaceGap{8, 0}, SubspaceGap{32, 1}, Sub
 // Returns a standard model's gap with the bits per value that `fenmark` has at 8x.
 double GetStandardGapPercent(const RunDefinition& definition) {
   if (definition.starting_point.is_trained) return 0.9;
-  const int hidden_size = definition.model.hidden_size;
-  return hidden_size >= 512 ? 1.9 : hidden_size >= 256 ? 2.3 : 3.1;
+  return definition.model.hidden_size >= 256 ? 1.9 : 2.6;
 }
 
 // Each bit per value divides the noise by 4. A small step has fewer, because the versions take more
