@@ -26,8 +26,8 @@ The switch used to rename first. It now links and copies first, and removes afte
 directories atomic across a power loss, and POSIX does not either. It runs inside `Store::Open`, so a failed disk is retried like any other.
 The history passes `exec` in a pipe: before, a worker whose disk had failed could not follow a fork, although it is owed a part in progress.
 A memfd was tried first, and failed under the file size limit with which `launch` emulates a full disk.
-`forks.json` has a second copy, since the simulator damages random files and nothing else says whose checkpoints a directory holds. If both
-copies, or a pending switch, are damaged, the worker asks its operator, and the simulated operator wipes the disk.
+`forks.json` has a second copy, since the simulator damages random files and nothing else says whose checkpoints a directory holds. If the
+newest record is damaged in all its copies, the worker asks its operator, and the simulated operator wipes the disk.
 
 A pinned step that a rollback abandons stays on its machines, in `pinned/N/`, but is not mirrored again: it is not in the line.
 
@@ -89,9 +89,10 @@ spare one step, but its record has already been flooded as not durable, and repl
 Every third seed runs a second campaign, so that no existing seed's faults changed. It has up to four forks, of any committed step of any earlier run, retained or not,
 announced to some workers only, with pins and all the other faults. No fault excuses it from progress.
 
-The first 8,700 seeds, about 2,700 of them with forks, found two faults that the end-to-end tests had not:
+About 10,000 campaigns with forks found three faults that the end-to-end tests had not:
 
 | seeds | fault | fix |
 | --- | --- | --- |
 | 8 | The switch copied a damaged log's intact records without the damage, which moved them. The repair of the gap relies on their offsets | It copies the bytes |
 | 1 | After a replay, the fork finished while one worker was still restarting in it, and that worker waited for good | A fork's workers do not finish within 5 s of their start |
+| 1 | Both copies of `forks.json` were damaged while a switch was pending, so the store never opened | The store's files go to `lost/`, and the worker catches up |

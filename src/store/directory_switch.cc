@@ -11,6 +11,7 @@
 #include "store/run_files.h"
 #include "store/state_directories.h"
 #include "store/store_reader.h"
+#include "store/stored_record.h"
 
 namespace farpipe {
 namespace {
@@ -82,8 +83,7 @@ class DirectorySwitch {
                   history_.back().run_id.ToHex());
     }
     if (IsHistoryRecorded(file_system_, directory_, history_)) return;
-    if (const int run_index = ReadCurrentRunIndex(directory_, file_system_);
-        run_index != GetCurrentRunIndex(history_)) {
+    if (const int run_index = RecoverRunIndex(); run_index != GetCurrentRunIndex(history_)) {
       LeaveRun(run_index);
     }
     if (has_store_) RestoreCheckpoints();
@@ -92,6 +92,28 @@ class DirectorySwitch {
   }
 
  private:
+  // If only the pending history is intact, nothing says which run the store holds. Its files then
+  // go to lost/, and it starts with what the parents' directories have.
+  int RecoverRunIndex() {
+    try {
+      return ReadCurrentRunIndex(directory_, file_system_);
+    } catch (const DamageError&) {
+      if (!has_store_) throw;
+    }
+    const fs::path lost_directory = CreateLostDirectory(file_system_, directory_);
+    for (const fs::path& source : {store_.GetCheckpointDirectory(), store_.GetCommitDirectory()}) {
+      if (!file_system_.Exists(source)) continue;
+      for (const std::string& name : file_system_.ListDirectory(source)) {
+        file_system_.RenameFile(source / name, lost_directory / name);
+      }
+      file_system_.SyncDirectory(lost_directory);
+      file_system_.SyncDirectory(source);
+    }
+    RemoveFiles(file_system_, directory_, {RetentionFiles::kFinishedName});
+    RemoveFiles(file_system_, directory_, {kForksBackupName, kForksName});
+    return 0;
+  }
+
   void LeaveRun(int run_index) {
     const fs::path parent_directory = GetParentDirectory(directory_, run_index);
     const bool is_archived = file_system_.Exists(parent_directory);

@@ -6,6 +6,7 @@
 #include "config/run_definition.h"
 #include "store/files.h"
 #include "store/state_directories.h"
+#include "store/stored_record.h"
 
 namespace farpipe {
 namespace {
@@ -31,17 +32,20 @@ std::string ReadText(FileSystem& file_system, const fs::path& path) {
       AsText(ReadFilePrefix(*file_system.OpenFile(path, OpenMode::kRead), SIZE_MAX)));
 }
 
-// Returns nothing if the file is missing or damaged.
-std::optional<Json> ReadWithChecksum(FileSystem& file_system, const fs::path& path) {
-  try {
-    const std::string text = ReadText(file_system, path);
-    Json content = Json::parse(text);
-    content.erase("format_version");
-    content.erase("checksum");
-    if (FormatWithChecksum(content) == text) return content;
-  } catch (const Json::exception&) {
-  } catch (const Error&) {
-  }
+// Returns nothing if the text is damaged.
+std::optional<Json> ParseWithChecksum(const std::string& text) {
+  Json content = Json::parse(text, nullptr, /*allow_exceptions=*/false);
+  if (!content.is_object()) return std::nullopt;
+  content.erase("format_version");
+  content.erase("checksum");
+  if (FormatWithChecksum(content) != text) return std::nullopt;
+  return std::optional<Json>(std::in_place, std::move(content));
+}
+
+// Returns nothing if the file is missing, unreadable or damaged.
+std::optional<Json> ReadWithChecksum(FileSystem& file_system, const fs::path& path) try {
+  return ParseWithChecksum(ReadText(file_system, path));
+} catch (const Error&) {
   return std::nullopt;
 }
 
@@ -84,22 +88,27 @@ RunHistory ParseHistory(const Json& content) {
   return history;
 }
 
-// Reads the first intact file of `names`. Returns no run if none exists.
+// Reads the first intact file of `names`. Returns no run if none exists. Throws DamageError if all
+// that exist are damaged.
 RunHistory ReadForks(FileSystem& file_system, const fs::path& directory,
                      std::initializer_list<const char*> names) {
   fs::path damaged_path;
+  std::exception_ptr read_error;
   for (const char* name : names) {
-    if (!file_system.Exists(directory / name)) continue;
-    if (const auto content = ReadWithChecksum(file_system, directory / name)) {
-      return ParseHistory(*content);
-    }
-    if (damaged_path.empty() && file_system.Exists(directory / name)) {
-      damaged_path = directory / name;
+    const fs::path path = directory / name;
+    if (!file_system.Exists(path)) continue;
+    try {
+      const std::optional<Json> content = ParseWithChecksum(ReadText(file_system, path));
+      if (content) return ParseHistory(*content);
+      if (damaged_path.empty()) damaged_path = path;
+    } catch (const Error&) {
+      if (file_system.Exists(path)) read_error = std::current_exception();
     }
   }
+  if (read_error) std::rethrow_exception(read_error);
   if (damaged_path.empty()) return {};
-  throw Error("{} is damaged or unreadable; replace it with the {} of another directory of the run",
-              damaged_path.string(), kForksName);
+  throw DamageError("{} is damaged; replace it with the {} of a directory that is in the same fork",
+                    damaged_path.string(), kForksName);
 }
 
 RunHistory ReadRecordedForks(FileSystem& file_system, const fs::path& directory) {

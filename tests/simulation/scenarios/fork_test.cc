@@ -153,6 +153,21 @@ TEST_F(ForkTest, ALogThatWasDamagedBeforeAForkIsRepairedAfterIt) {
   EXPECT_GE(cluster.checker().GetLogEnd(machine), Step(12));
 }
 
+TEST_F(ForkTest, ASwitchCompletesAlthoughBothRecordsOfTheEarlierForksAreDamaged) {
+  Cluster& cluster = StartCluster(Step(4));
+  ForkRun(Step(4));
+  RunUntilCommit(Step(10));
+  Machine& machine = cluster.GetMachine("b");
+  ForkRun(Step(10));
+  cluster.AnnounceFork(machine);
+  for (const char* path : {"/state/forks.json", "/state/forks.backup.json"}) {
+    machine.disk.SetFileContent(path, {'{'});
+  }
+  RunUntilCommit(Step(15));
+  EXPECT_GE(cluster.checker().GetLogEnd(machine), Step(13));
+  EXPECT_FALSE(machine.disk.ListDirectory("/state/lost").empty());
+}
+
 TEST_F(ForkTest, AWorkerWithAFailedDiskFollowsAFork) {
   Cluster& cluster = StartCluster(Step(4));
   cluster.RetireMachine(cluster.GetMachine("d"), true);
