@@ -58,9 +58,7 @@ void Process::ScheduleAdvance(Duration delay) {
     advance_time_.reset();
     const Time now = world_.queue.GetTime() + machine_.clock_offset;
     const Time next_time = node_->Advance(now);
-    const std::set<Stage>& stages = node_->GetHostedStages();
-    std::erase_if(hosting_times_, [&](const auto& entry) { return !stages.contains(entry.first); });
-    for (const Stage stage : stages) hosting_times_.emplace(stage, world_.queue.GetTime());
+    UpdateStateTimes();
     if (const auto run_index = node_->FindRequiredRun())
       observer_.OnRunRequired(machine_, *run_index);
     if (const std::optional<NodeOutcome> outcome = node_->GetOutcome()) {
@@ -70,6 +68,28 @@ void Process::ScheduleAdvance(Duration delay) {
       ScheduleAdvance(std::clamp<Time>(next_time, now + 50us, now + 3600s) - now);
     }
   });
+}
+
+void Process::UpdateStateTimes() {
+  const std::set<Stage>& stages = node_->GetHostedStages();
+  std::erase_if(state_times_, [&](const auto& entry) { return !stages.contains(entry.first); });
+  for (const Stage stage : stages) {
+    std::map<Step, Time>& times = state_times_[stage];
+    const StateInfo* newest = node_->FindNewestStateInfo(stage);
+    if (newest == nullptr) {
+      times.clear();
+      continue;
+    }
+    times.emplace(newest->step, GetStateTime(stage, newest->step));
+    times.erase(times.upper_bound(newest->step), times.end());
+  }
+}
+
+Time Process::GetStateTime(Stage stage, Step step) const {
+  if (const auto* times = FindOrNull(state_times_, stage)) {
+    if (const auto entry = times->lower_bound(step); entry != times->end()) return entry->second;
+  }
+  return world_.queue.GetTime();
 }
 
 void Process::Connect(const std::string& address) {

@@ -14,11 +14,11 @@ void RefusalMonitor::CheckRefusals(Step agreed_step) {
     // The parents of later steps are still being audited, which may show who is wrong.
     if (step > agreed_step + 1) continue;
     Recurrence& recurrence =
-        recurrences_.try_emplace(error, Recurrence{context_.now}).first->second;
+        recurrences_.try_emplace({step, error}, Recurrence{context_.now}).first->second;
     if (++recurrence.count >= kMinRecurrenceCount &&
         context_.now >= recurrence.start_time + invalidations_.GetDisputeTimeout(step)) {
       return invalidations_.RepeatWork(
-          step, fmt::format("worker {} repeatedly {}", context_.GetName(), error));
+          step, fmt::format("worker {} keeps refusing an input ({})", context_.GetName(), error));
     }
   }
 }

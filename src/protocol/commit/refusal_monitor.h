@@ -27,7 +27,7 @@ class RefusalMonitor {
   Context& context_;
   InvalidationLog& invalidations_;
   std::pair<Digest, Step> scope_;  // The epoch and the agreed step of `recurrences_`.
-  std::map<std::string, Recurrence> recurrences_;  // By error, which names the task.
+  std::map<std::pair<Step, std::string>, Recurrence> recurrences_;  // By step and error.
 };
 
 }  // namespace farpipe

@@ -164,6 +164,25 @@ TEST_F(DisputeTest, WhatAFaultyWorkerLeavesBehindNeitherStallsNorEndsTheRun) {
   EXPECT_GT(refusal_count, 0);
 }
 
+TEST_F(DisputeTest, AReplicaWithAWrongStateOfACommittedStepReloadsIt) {
+  Machine& faulty = StartWithFaultyWorker(2);
+  Machine& victim = cluster_->GetMachine("a");
+  ASSERT_TRUE(cluster_->RunUntil([&] { return HasWrongState(victim); }, 600s));
+  cluster_->SetPaused(victim, true);
+  cluster_->RetireMachine(faulty, true);
+  cluster_->CutPower(cluster_->GetMachine("b"));
+  cluster_->AddMachine({"c", 0, "east"});
+  cluster_->StartAllWorkers();
+  cluster_->RunUntilCommit(victim.process->FindHomeStateInfo()->step + 1);
+  ASSERT_TRUE(HasWrongState(victim));
+  cluster_->SetPaused(victim, false);
+  WaitForAllToExit();
+  for (const Machine* machine : cluster_->ListMachines()) {
+    EXPECT_EQ(machine->outcome.value_or(NodeOutcome{NodeOutcome::Kind::kStopped}).kind,
+              NodeOutcome::Kind::kFinished);
+  }
+}
+
 // The only replica disagrees with the commit log, which keeps only its newest records in memory.
 TEST_F(DisputeTest, AWrongReplayIsFoundAtItsFirstStepAndEndsTheRun) {
   const Step last_step(Ledger::kMaxRecordsInMemory + 20);
