@@ -56,6 +56,14 @@ stored in the state, so they cannot differ, and votes on codec digests were not 
 Two of 4,000 seeds with a faulty worker committed a wrong record with the right states. Stage 0's validation messages, computed from a wrong
 state, outlived the worker that died with it. Each validation message now carries the sum of the digests of the states that it has passed.
 
+## What further seeds found
+
+| seed | cause | fix |
+| --- | --- | --- |
+| 8810730 | A chunk for a worker's earlier process matched a request of the new one, whose counters had started from 0 again | Generations start at a random value |
+| 8614975 | A replica had loaded a committed state, and then every holder of that commit record left. It never computed the update that it had to confirm | That is a dispute, so the work is repeated |
+| 8811865 | The checker dated a state from its first computation, although a replay had dropped it | The checker follows the time since when it is held |
+
 ## Machines
 
 Copies and votes are counted by the kernel's boot ID, which containers share and clones of a disk image do not; `/etc/machine-id` is the

@@ -73,6 +73,24 @@ void StageCommitter::CollectEvidence(Step base_step) {
   dispute_ = FindFirstDispute(evidence_);
   verdict_ = dispute_ ? JudgeDispute(evidence_, dispute_->step) : Verdict();
   UpdateSuspects();
+  if (!dispute_) dispute_ = FindUnauditableUpdate();
+}
+
+// A replica loads only agreed states, but every worker that knew of the agreement may be lost
+// since. The replica then never computes that update, unless the work is repeated.
+std::optional<Dispute> StageCommitter::FindUnauditableUpdate() const {
+  const Step step = ledger_.GetAgreedStep() + 1;
+  const auto is_loaded = [&](const HeldState& held) {
+    return held.info.step == step && !held.inputs;
+  };
+  for (const ReplicaEvidence& replica : evidence_.replicas) {
+    if (replica.state_step >= step &&
+        std::ranges::any_of(inboxes_.inventories.Find(replica.name)->states, is_loaded)) {
+      return Dispute{step, fmt::format("worker {} has loaded step {}, whose commit is lost",
+                                       replica.name, step)};
+    }
+  }
+  return std::nullopt;
 }
 
 void StageCommitter::UpdateSuspects() {

@@ -52,6 +52,7 @@ class StageCommitter {
   void UpdateSuspects();
   // Returns a suspect on the machine that has all of the stage's replicas, or null.
   const WorkerName* FindUnconfirmableSuspect() const;
+  std::optional<Dispute> FindUnauditableUpdate() const;
   ReceiptDecision DecideStep(Step step) const;
   // Whether a replica is still to compute a state that may settle `dispute`.
   bool ExpectsState(const Dispute& dispute) const;
