@@ -3,6 +3,11 @@
 #include "base/serialize.h"
 
 namespace farpipe {
+namespace {
+
+constexpr int kMaxDoublingCount = 3;
+
+}  // namespace
 
 void InvalidationLog::Merge(const std::set<Invalidation>& invalidations) {
   for (const Invalidation& invalidation : invalidations) {
@@ -65,7 +70,7 @@ Invalidation InvalidationLog::CreateNextRepetition(Step step) const {
 
 Duration InvalidationLog::GetDisputeTimeout(Step step) const {
   return milliseconds(context_.options.settings.replay_delay_ms) *
-         (1 << CreateNextRepetition(step).index % kMaxDisputeCount);
+         (1 << std::min(CreateNextRepetition(step).index % kMaxDisputeCount, kMaxDoublingCount));
 }
 
 // The work is void even if the run fails, so that a restart on repaired machines computes it anew.

@@ -20,7 +20,7 @@ class InvalidationLog {
   void Merge(const std::set<Invalidation>& invalidations);
   void MergeSuspicions(const Suspicions& suspicions);
 
-  // How long a dispute of `step` must last before RepeatWork. It doubles with each repetition, so
+  // How long a dispute of `step` must last before RepeatWork. It doubles up to three times, so
   // that another stage's audit, which may find the cause, can complete.
   Duration GetDisputeTimeout(Step step) const;
   // Has the uncommitted work repeated. Fails the run at every kMaxDisputeCount-th dispute of
