@@ -14,6 +14,7 @@ constexpr Duration kConditionLifetime = seconds(120);
 // any other, but a commit does not wait long for disks that keep failing.
 constexpr Duration kOverloadAge = kConditionLifetime / 2;
 constexpr Duration kMinSaveWait = seconds(1);
+constexpr Duration kMeetingTimeout = seconds(3);
 
 bool SpansSites(const std::vector<const Presence*>& holders) {
   return std::any_of(holders.begin(), holders.end(),
@@ -114,7 +115,18 @@ const Presence* CopyPlanner::FindHedgeTarget(const StageView& view, const StateV
 }
 
 bool CopyPlanner::IsMirrored(const StateView& state) const {
-  return !state.disk_holders.empty() && FindTarget(state.disk_holders, true) == nullptr;
+  return !state.disk_holders.empty() && FindTarget(state.disk_holders, true) == nullptr &&
+         (SpansSites(state.disk_holders) || !IsMeetingPeers());
+}
+
+// A short run must not end in one site only because it has not met the others yet.
+bool CopyPlanner::IsMeetingPeers() const {
+  const auto is_reached = [&](const std::string& address) {
+    return std::ranges::any_of(membership_.ListReachable(),
+                               [&](const Presence* worker) { return worker->address == address; });
+  };
+  return context_.now < start_time_ + kMeetingTimeout &&
+         !std::ranges::all_of(context_.options.join_addresses, is_reached);
 }
 
 bool CopyPlanner::IsOverdue(const StateView& state) {

@@ -45,6 +45,8 @@ class CopyPlanner {
 
   // Returns the holders and the replicas that are about to save the state.
   static Holders ListExpectedHolders(const StageView& view, const StateView& state);
+  // Whether this leader has just begun, and an address in `--join` is not reachable yet.
+  bool IsMeetingPeers() const;
   void UpdateTargetConditions(const StageView& view);
   // The later the result, the worse `worker` is as a target.
   Time GetPenaltyTime(const WorkerName& worker) const;
@@ -70,6 +72,7 @@ class CopyPlanner {
   const Context& context_;
   const Stage stage_;
   const Membership& membership_;
+  const Time start_time_ = context_.now;
   std::optional<Step> mirroring_step_;
   // Pinned steps and origins never expire, so they must not wait for a stream of new snapshots.
   std::optional<Step> permanent_step_;
