@@ -31,12 +31,14 @@ struct SubspaceGap {
   double rank_percent;
 };
 
-constexpr double kSubspaceNoisePercent = 1.2 / kMeasuredBoundaryCount;
+constexpr double kSubspaceNoisePercent = 1.3 / kMeasuredBoundaryCount;
 constexpr std::array kSubspaceGaps = {SubspaceGap{8, 0}, SubspaceGap{32, 1}, SubspaceGap{64, 2}};
 
 // Returns a standard model's gap with the bits per value that `fenmark` has at 8x.
 double GetStandardGapPercent(const RunDefinition& definition) {
   if (definition.starting_point.is_trained) return 0.9;
+  // Compression delays the steep phase, which AdamW has only just left in so short a run.
+  if (definition.optimizer.name == "adamw" && definition.training.steps < 800) return 5.1;
   return definition.model.hidden_size >= 256 ? 1.9 : 2.6;
 }
 
@@ -92,7 +94,7 @@ std::string DescribeLossRisk(const RunDefinition& definition) {
   return fmt::format(
       "Notice: the validation loss is estimated to end {:.1f}% above that of uncompressed "
       "training, which exceeds {:g}%. To lower it, compress fewer boundaries, lower "
-      "compression.ratio or raise the tokens per step (docs/compression.md).",
+      "compression.ratio, or see the remedies in docs/compression.md.",
       *percent, kLimitPercent);
 }
 

@@ -38,7 +38,7 @@ std::string DescribeRisk(const std::vector<std::string>& overrides) {
 TEST(LossEstimateTest, RunsThatWereMeasuredWithinTheLimitHaveNoNotice) {
   EXPECT_EQ(DescribeRisk({}), "");
   EXPECT_EQ(DescribeRisk({"compression.ratio=1"}), "");
-  EXPECT_EQ(DescribeRisk({"optimizer.name=adamw"}), "");
+  EXPECT_EQ(DescribeRisk({"optimizer.name=adamw", "training.steps=800"}), "");
   EXPECT_EQ(DescribeRisk({"model.hidden_size=256", "model.vocab_size=131072"}), "");
   EXPECT_EQ(DescribeRisk({"compression.ratio=1", "compression.boundary.2.ratio=32",
                           "compression.boundary.5.ratio=32"}),
@@ -46,10 +46,11 @@ TEST(LossEstimateTest, RunsThatWereMeasuredWithinTheLimitHaveNoNotice) {
 }
 
 TEST(LossEstimateTest, RunsThatWereMeasuredAboveTheLimitHaveANoticeWithTheFigure) {
-  const auto has_figure = testing::ContainsRegex("end [34]\\.[0-9]% above");
+  const auto has_figure = testing::ContainsRegex("end [345]\\.[0-9]% above");
   EXPECT_THAT(DescribeRisk({"model.hidden_size=128", "model.vocab_size=32768"}), has_figure);
   EXPECT_THAT(DescribeRisk({"compression.standard_model=true", "training.microbatches=8"}),
               has_figure);
+  EXPECT_THAT(DescribeRisk({"optimizer.name=adamw", "training.steps=400"}), has_figure);
   EXPECT_THAT(DescribeRisk({"compression.ratio=32"}), has_figure);
   EXPECT_THAT(DescribeRisk({"compression.ratio=1", "compression.boundary.2.ratio=64",
                             "compression.boundary.5.ratio=64"}),
