@@ -141,6 +141,7 @@ void Node::Implementation::DispatchPacket(Packet packet, const SharedBytes& payl
       [](const PresenceRequest&) {},
       [](const JoinRequest&) {},
       [](const Referral&) {},
+      [](const NetworkProbe&) {},
       [](const Bundle&) {},
       [](const Delta&) {},
       [](const DeltaRefusal&) {},

@@ -34,14 +34,16 @@ std::shared_ptr<GradientSum> StageEngine::CreateSum(Step step) const {
   return std::make_shared<GradientSum>(context_->sum_layout, step);
 }
 
-SharedBytes StageEngine::EncodeSum(const GradientSum& sum, bool compact, ThreadPool& pool) const {
+SharedBytes StageEngine::EncodeSum(const GradientSum& sum, bool compact, ThreadPool& pool,
+                                   SumShard shard) const {
   return EncodeGradientSum(*context_->sum_layout, {context_->run_id, context_->stage, sum.step()},
-                           sum, compact, pool);
+                           sum, compact, pool, shard);
 }
 
 SharedBytes StageEngine::MergeSums(Step step, std::span<const SharedBytes> sums, bool compact,
-                                   ThreadPool& pool) const {
-  return EncodedTotal(*context_->sum_layout, {context_->run_id, context_->stage, step}, sums, pool)
+                                   ThreadPool& pool, SumShard shard) const {
+  return EncodedTotal(*context_->sum_layout, {context_->run_id, context_->stage, step}, sums, pool,
+                      shard)
       .Encode(compact, pool);
 }
 

@@ -11,6 +11,7 @@
 #include "codec/boundary_codec.h"
 #include "codec/errors.h"
 #include "stage/state_info.h"
+#include "stage/sum_shard.h"
 
 namespace farpipe {
 
@@ -96,10 +97,12 @@ class StageEngine {
   std::shared_ptr<GradientSum> CreateSum(Step step) const;
   // A lossless encoding that names its step and its set of microbatches. `compact` spends CPU time
   // on entropy coding, for sums that cross a slow link; decoders accept both forms.
-  SharedBytes EncodeSum(const GradientSum& sum, bool compact, ThreadPool& pool) const;
-  // Adds encoded sums. Throws RefusalError if one is damaged or their sets overlap.
+  SharedBytes EncodeSum(const GradientSum& sum, bool compact, ThreadPool& pool,
+                        SumShard shard = {}) const;
+  // Returns `shard` of the total of encoded sums or shards. Throws RefusalError if one is damaged,
+  // their sets overlap, or they lack a block.
   SharedBytes MergeSums(Step step, std::span<const SharedBytes> sums, bool compact,
-                        ThreadPool& pool) const;
+                        ThreadPool& pool, SumShard shard = {}) const;
   // Returns the state after the next step. `sums` must partition that step's microbatches, and
   // `feedback` is GetFeedbackBytes of the next stage's state at the step of `parent` (empty on the
   // last stage); otherwise throws RefusalError.

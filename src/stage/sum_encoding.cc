@@ -12,7 +12,7 @@
 namespace farpipe {
 namespace {
 
-constexpr uint32_t kFormatVersion = 1;
+constexpr uint32_t kFormatVersion = 2;
 
 // An encoded sum is this prefix, the SumHeader in MessagePack, and the blocks.
 struct SumPrefix {
@@ -23,16 +23,20 @@ struct SumPrefix {
 
 struct SumHeader {
   SumIdentity identity;
+  SumShard shard;
   MicrobatchSet microbatches;
   ScalarSums scalars;
   std::vector<uint32_t> block_sizes_bytes;
-  FARPIPE_FIELDS(identity, microbatches, scalars, block_sizes_bytes)
+  FARPIPE_FIELDS(identity, shard, microbatches, scalars, block_sizes_bytes)
 };
 
 SharedBytes AssembleSum(const SumLayout& layout, SumHeader header,
                         FunctionRef<Bytes(size_t)> encode_block, ThreadPool& pool) {
-  std::vector<Bytes> blocks(layout.GetBlockCount());
-  pool.ParallelFor(blocks.size(), [&](size_t block) { blocks[block] = encode_block(block); });
+  if (header.shard.index != 0) header.scalars = {};
+  std::vector<Bytes> blocks(header.shard.CountBlocks(layout.GetBlockCount()));
+  pool.ParallelFor(blocks.size(), [&](size_t position) {
+    blocks[position] = encode_block(header.shard.GetBlock(position));
+  });
   size_t blocks_size_bytes = 0;
   for (const Bytes& block : blocks) {
     header.block_sizes_bytes.push_back(static_cast<uint32_t>(block.size()));
@@ -77,59 +81,87 @@ SumHeader ParseSum(ByteSpan bytes, std::vector<ByteSpan>& blocks) {
   return header;
 }
 
+void CheckHeader(const SumHeader& header, const SumIdentity& identity, const SumLayout& layout) {
+  if (header.identity != identity) {
+    throw RefusalError(
+        "expected a gradient sum of run {}, stage {}, step {}, but received one of run {}, "
+        "stage {}, step {}",
+        identity.run_id.ToHex(), identity.stage, identity.step, header.identity.run_id.ToHex(),
+        header.identity.stage, header.identity.step);
+  }
+  if (!header.shard.IsValid() ||
+      header.block_sizes_bytes.size() != header.shard.CountBlocks(layout.GetBlockCount())) {
+    throw RefusalError("shard {} of {} of a gradient sum of {} blocks cannot have {} blocks",
+                       header.shard.index, header.shard.count, layout.GetBlockCount(),
+                       header.block_sizes_bytes.size());
+  }
+}
+
 }  // namespace
 
 SharedBytes EncodeGradientSum(const SumLayout& layout, const SumIdentity& identity,
-                              const GradientSum& sum, bool compact, ThreadPool& pool) {
+                              const GradientSum& sum, bool compact, ThreadPool& pool,
+                              SumShard shard) {
   return AssembleSum(
-      layout, {identity, sum.microbatches(), sum.scalars()},
+      layout, {identity, shard, sum.microbatches(), sum.scalars()},
       [&](size_t block) { return EncodeSumBlock(layout, block, sum.GetBlock(block), compact); },
       pool);
 }
 
 EncodedTotal::EncodedTotal(const SumLayout& layout, const SumIdentity& identity,
-                           std::span<const SharedBytes> sums, ThreadPool& pool)
-    : layout_(layout), identity_(identity), blocks_(sums.size()) {
+                           std::span<const SharedBytes> sums, ThreadPool& pool, SumShard shard)
+    : layout_(layout), identity_(identity), shard_(shard), terms_(layout.GetBlockCount()) {
   std::vector<SumHeader> headers(sums.size());
+  std::vector<std::vector<ByteSpan>> blocks(sums.size());
   pool.ParallelFor(sums.size(), [&](size_t index) {
-    headers[index] = ParseSum(sums[index].span(), blocks_[index]);
+    headers[index] = ParseSum(sums[index].span(), blocks[index]);
   });
-  for (const SumHeader& header : headers) {
-    if (header.identity != identity || header.block_sizes_bytes.size() != layout.GetBlockCount()) {
-      throw RefusalError(
-          "expected a gradient sum of run {}, stage {}, step {}, but received one of run {}, "
-          "stage {}, step {}",
-          identity.run_id.ToHex(), identity.stage, identity.step, header.identity.run_id.ToHex(),
-          header.identity.stage, header.identity.step);
-    }
-    if (microbatches_.Intersects(header.microbatches)) {
-      throw RefusalError("two gradient sums of stage {}, step {} contain the same microbatch",
-                         identity.stage, identity.step);
+  std::vector<MicrobatchSet> block_sets(terms_.size());
+  for (size_t index = 0; index < sums.size(); ++index) {
+    const SumHeader& header = headers[index];
+    CheckHeader(header, identity, layout);
+    for (size_t position = 0; position < blocks[index].size(); ++position) {
+      const size_t block = header.shard.GetBlock(position);
+      if (block_sets[block].Intersects(header.microbatches)) {
+        throw RefusalError("two gradient sums of stage {}, step {} contain the same microbatch",
+                           identity.stage, identity.step);
+      }
+      block_sets[block].InsertAll(header.microbatches);
+      terms_[block].push_back(blocks[index][position]);
     }
     microbatches_.InsertAll(header.microbatches);
-    scalars_.Add(header.scalars, 1);
+    if (header.shard.index == 0) scalars_.Add(header.scalars, 1);
+  }
+  for (size_t block = 0; block < block_sets.size(); ++block) {
+    if (shard.ContainsBlock(block) && block_sets[block] != microbatches_) {
+      throw RefusalError(
+          "the gradient sums of stage {}, step {} have block {} of only {} of their {} "
+          "microbatches",
+          identity.stage, identity.step, block, block_sets[block].size(), microbatches_.size());
+    }
   }
 }
 
 Buffer<int64_t> EncodedTotal::DecodeBlock(size_t block) const {
   Buffer<int64_t> values(layout_.GetBlockSize(block));
   std::fill_n(values.data(), values.size(), 0);
-  for (const std::vector<ByteSpan>& sum : blocks_) {
-    AddSumBlock(layout_, block, sum[block], values.span());
-  }
+  for (const ByteSpan term : terms_[block]) AddSumBlock(layout_, block, term, values.span());
   return values;
 }
 
 SharedBytes EncodedTotal::Encode(bool compact, ThreadPool& pool) const {
   return AssembleSum(
-      layout_, {identity_, microbatches_, scalars_},
+      layout_, {identity_, shard_, microbatches_, scalars_},
       [&](size_t block) {
+        const std::vector<ByteSpan>& terms = terms_[block];
+        if (terms.size() == 1) return Bytes(terms.front().begin(), terms.front().end());
         return EncodeSumBlock(layout_, block, DecodeBlock(block).span(), compact);
       },
       pool);
 }
 
 Buffer<float> EncodedTotal::ConvertToFloats(ThreadPool& pool, Digest* digest) const {
+  FARPIPE_CHECK(shard_ == SumShard());
   Buffer<float> values(layout_.GetValueCount());
   std::vector<Digest> block_digests(layout_.GetBlockCount());
   pool.ParallelFor(layout_.GetBlockCount(), [&](size_t block) {

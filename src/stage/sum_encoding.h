@@ -5,6 +5,7 @@
 
 #include "base/bytes.h"
 #include "stage/gradient_sum.h"
+#include "stage/sum_shard.h"
 
 namespace farpipe {
 
@@ -18,23 +19,27 @@ struct SumIdentity {
 };
 
 SharedBytes EncodeGradientSum(const SumLayout& layout, const SumIdentity& identity,
-                              const GradientSum& sum, bool compact, ThreadPool& pool);
+                              const GradientSum& sum, bool compact, ThreadPool& pool,
+                              SumShard shard = {});
 
-// The total of encoded sums. It is decoded block by block, so it never exists as 64-bit integers
-// all at once. All methods throw RefusalError for malformed input.
+// One shard of the total of encoded sums, which may themselves be shards of any count. It is
+// decoded block by block, so it never exists as 64-bit integers all at once. All methods throw
+// RefusalError for malformed input.
 class EncodedTotal {
  public:
-  // Verifies each sum's checksum and identity, and that their sets are disjoint. References
-  // `layout` and the bytes of `sums`.
+  // Verifies each sum's checksum and identity, and that they contain each block of `shard` for the
+  // same microbatches, exactly once. References `layout` and the bytes of `sums`.
   EncodedTotal(const SumLayout& layout, const SumIdentity& identity,
-               std::span<const SharedBytes> sums, ThreadPool& pool);
+               std::span<const SharedBytes> sums, ThreadPool& pool, SumShard shard = {});
 
   const MicrobatchSet& microbatches() const { return microbatches_; }
   const ScalarSums& scalars() const { return scalars_; }
 
+  // A block with a single term keeps its encoding.
   SharedBytes Encode(bool compact, ThreadPool& pool) const;
-  // Returns all tensors, at the offsets of the layout. `digest`, unless it is null, receives a hash
-  // of the total's integers, which does not depend on how they were grouped or encoded.
+  // Requires the whole sum. Returns all tensors, at the offsets of the layout. `digest`, unless it
+  // is null, receives a hash of the total's integers, which does not depend on how they were
+  // grouped or encoded.
   Buffer<float> ConvertToFloats(ThreadPool& pool, Digest* digest = nullptr) const;
 
  private:
@@ -42,9 +47,10 @@ class EncodedTotal {
 
   const SumLayout& layout_;
   SumIdentity identity_;
+  SumShard shard_;
   MicrobatchSet microbatches_;
   ScalarSums scalars_;
-  std::vector<std::vector<ByteSpan>> blocks_;  // By sum, then by block.
+  std::vector<std::vector<ByteSpan>> terms_;  // By block.
 };
 
 }  // namespace farpipe

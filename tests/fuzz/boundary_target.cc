@@ -70,6 +70,7 @@ void AddDecoders(const std::string& quantizer, std::vector<Decoder>& decoders) {
   for (const bool compact : {false, true}) {
     add_decoder(first->EncodeSum(*sum, compact, pool), [=](const SharedBytes& bytes) {
       first->MergeSums(step, std::span(&bytes, 1), compact, pool);
+      run_update(bytes, feedback);
     });
   }
   decoders.push_back({GetStateBytes(first_state), [=](const SharedBytes& state) {

@@ -41,7 +41,7 @@ TEST(ReductionTest, DropPartialSumsKeepsOneTotalThatYieldsTheSameState) {
   const StatePtr parent = engine->CreateInitialState(pool);
   const Step step(1);
 
-  ReductionOrders orders{.plan_version = 7};
+  ReductionOrders orders{.plan_version = 7, .shards = {{}}};
   std::vector<ReceivedObject> partial_sums;
   for (Microbatch microbatch; microbatch < Microbatch(3); ++microbatch) {
     const auto activations = engine->RunForward(parent, step, microbatch, {}, pool).activations;
@@ -50,7 +50,7 @@ TEST(ReductionTest, DropPartialSumsKeepsOneTotalThatYieldsTheSameState) {
     engine->RunWeightGradient(*activations, sum.get(), 1, pool);
     MicrobatchSet microbatches;
     microbatches.Insert(microbatch);
-    orders.peers.push_back({"peer", microbatches});
+    orders.shards[0].peers.push_back({"peer", microbatches});
     ReceivedObject& object = partial_sums.emplace_back();
     object.key = {step, ObjectKind::kSum, Stage(0), {}, microbatches};
     object.bytes =

@@ -3,66 +3,148 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include <deque>
-#include <numeric>
+#include <map>
+#include <set>
 
 namespace farpipe {
 namespace {
 
+using ::testing::Each;
 using ::testing::ElementsAre;
-
-constexpr int kSiteReplicaCount = 17;
+using ::testing::Pair;
 
 class ReductionTreeTest : public ::testing::Test {
  protected:
-  // Replica i of the site is named `site` + i. Its share is 8, over `factors[i]` if present.
-  void AddSite(const std::string& site, const std::map<int, int>& factors) {
-    for (int index = 0; index < kSiteReplicaCount; ++index) {
-      presences_.push_back({.name = site + std::to_string(index), .site = site});
-      const int factor = factors.contains(index) ? factors.at(index) : 1;
-      views_.push_back({.presence = &presences_.back()});
-      share_counts_.push_back(8 / factor);
-      members_.push_back(&views_.back());
+  // Each contributor owns one microbatch.
+  void AddContributors(std::string_view site, const std::vector<double>& weights) {
+    for (const double weight : weights) {
+      members_.push_back({site, weight});
+      members_.back().own.Insert(Microbatch(microbatch_count_++));
     }
   }
-
-  // The first `contributor_count` members own one microbatch each.
-  std::set<WorkerName> ListInnerNodes(int contributor_count) const {
-    Owners owners(contributor_count);
-    std::iota(owners.begin(), owners.end(), 0);
-    const std::vector<TreeNode> nodes =
-        BuildReductionTree(members_, owners, share_counts_, Stage(0), {});
-    std::set<size_t> members;
-    std::set<WorkerName> names;
-    for (const TreeNode& node : nodes) {
-      members.insert(node.member);
-      if (node.parent) names.insert(members_[nodes[*node.parent].member]->GetName());
-    }
-    EXPECT_EQ(members.size(), members_.size());
-    EXPECT_EQ(nodes.front().subtree, MicrobatchSet::CreateFull(contributor_count));
-    return names;
+  void AddStandbys(std::string_view site, int count) {
+    members_.insert(members_.end(), count, {site, 8});
   }
 
- private:
-  std::vector<int> share_counts_;
-  std::deque<Presence> presences_;
-  std::deque<ReplicaView> views_;
-  std::vector<const ReplicaView*> members_;
+  // Also checks that the roots of each tree partition the step, and that no tree has a cycle.
+  std::vector<ReductionTree> BuildTrees() const {
+    std::vector<ReductionTree> trees =
+        BuildReductionTrees(members_, BuildBroadcastTree(members_), Stage(0));
+    for (const ReductionTree& tree : trees) {
+      MicrobatchSet covered;
+      for (size_t member = 0; member < tree.size(); ++member) {
+        size_t depth = 0;
+        for (auto node = tree[member].parent; node && ++depth < 10;) node = tree[*node].parent;
+        EXPECT_LT(depth, 10);
+        if (tree[member].parent) continue;
+        EXPECT_FALSE(covered.Intersects(tree[member].subtree));
+        covered.InsertAll(tree[member].subtree);
+      }
+      EXPECT_EQ(covered, MicrobatchSet::CreateFull(microbatch_count_));
+    }
+    return trees;
+  }
+
+  // Returns, by member, in how many trees it receives a sum from a child.
+  std::vector<int> CountMergedShards() const {
+    std::vector<int> counts(members_.size());
+    for (const ReductionTree& tree : BuildTrees()) {
+      for (size_t member = 0; member < tree.size(); ++member) {
+        counts[member] += tree[member].subtree != members_[member].own ? 1 : 0;
+      }
+    }
+    return counts;
+  }
+
+  // Returns the shards of sums and totals that cross each direction of each link.
+  std::map<std::string, int> CountLinkShards() const {
+    std::map<std::string, int> counts;
+    for (const ReductionTree& tree : BuildTrees()) {
+      for (size_t member = 0; member < tree.size(); ++member) {
+        const std::string site(members_[member].site);
+        const std::string parent_site(members_[tree[member].parent.value_or(member)].site);
+        if (site == parent_site) continue;
+        ++counts[parent_site + site];
+        if (!tree[member].subtree.empty()) ++counts[site + parent_site];
+      }
+    }
+    return counts;
+  }
+
+  std::set<size_t> ListBroadcastParents() const {
+    std::set<size_t> parents;
+    for (const std::optional<size_t> parent : BuildBroadcastTree(members_)) {
+      if (parent) parents.insert(*parent);
+    }
+    return parents;
+  }
+
+  std::vector<TreeMember> members_;
+  int microbatch_count_ = 0;
 };
 
-TEST_F(ReductionTreeTest, EqualReplicasKeepTheirOrder) {
-  AddSite("a", {});
-  EXPECT_THAT(ListInnerNodes(kSiteReplicaCount), ElementsAre("a0", "a1", "a2", "a3"));
+TEST_F(ReductionTreeTest, EqualReplicasKeepTheirOrderInTheBroadcast) {
+  AddContributors("a", std::vector<double>(17, 8));
+  EXPECT_THAT(ListBroadcastParents(), ElementsAre(0, 1, 2, 3));
 }
 
-TEST_F(ReductionTreeTest, ReplicasWithSmallSharesBecomeLeaves) {
-  AddSite("a", {{0, 4}, {2, 2}, {4, 2}});
-  EXPECT_THAT(ListInnerNodes(kSiteReplicaCount), ElementsAre("a1", "a3", "a5", "a6"));
+TEST_F(ReductionTreeTest, ReplicasWithSmallSharesBecomeLeavesOfTheBroadcast) {
+  AddContributors("a", {2, 8, 4, 8, 4});
+  AddContributors("a", std::vector<double>(12, 8));
+  EXPECT_THAT(ListBroadcastParents(), ElementsAre(1, 3, 5, 6));
 }
 
 TEST_F(ReductionTreeTest, ASlowContributorIsNotReplacedByAStandby) {
-  AddSite("a", {{0, 2}, {1, 2}, {2, 2}});
-  EXPECT_THAT(ListInnerNodes(2), ElementsAre("a0", "a1", "a3", "a4", "a5", "a6"));
+  AddContributors("a", {4, 4});
+  AddStandbys("a", 15);
+  EXPECT_THAT(ListBroadcastParents(), ElementsAre(0, 1, 2, 3, 4, 5));
+  const std::vector<int> counts = CountMergedShards();
+  EXPECT_EQ(counts[0] + counts[1], 12);
+}
+
+TEST_F(ReductionTreeTest, EveryLinkOfThreeSitesCarriesTwoThirdsOfASum) {
+  for (const char* site : {"a", "b", "c"}) AddContributors(site, {2, 2, 2, 2});
+  EXPECT_THAT(CountMergedShards(), Each(3));
+  EXPECT_THAT(CountLinkShards(), testing::AllOf(testing::SizeIs(6), Each(Pair(testing::_, 8))));
+}
+
+TEST_F(ReductionTreeTest, ShardsFollowTheWeights) {
+  AddContributors("a", {8, 8, 4, 4, 1});
+  AddStandbys("a", 7);
+  EXPECT_THAT(CountMergedShards(), ElementsAre(4, 4, 2, 2, 0, 0, 0, 0, 0, 0, 0, 0));
+}
+
+TEST_F(ReductionTreeTest, ASiteWithLittleWeightIsNoHub) {
+  AddContributors("a", {1});
+  AddContributors("b", {10});
+  AddContributors("c", {10});
+  EXPECT_THAT(CountMergedShards(), ElementsAre(0, 2, 1));
+}
+
+TEST_F(ReductionTreeTest, TheTotalEntersASiteOfStandbysOnce) {
+  AddContributors("a", std::vector<double>(6, 1));
+  AddStandbys("b", 6);
+  EXPECT_THAT(CountLinkShards(), ElementsAre(Pair("ab", 12)));
+}
+
+TEST_F(ReductionTreeTest, AMemberOfALargeStageHasFewPeersAndChildren) {
+  for (const char* site : {"a", "b", "c"}) {
+    for (int index = 0; index < 42; ++index) AddContributors(site, {index % 3 == 2 ? 1.0 : 2.0});
+  }
+  std::vector<std::set<size_t>> peers(members_.size());
+  std::vector<int> child_counts(members_.size());
+  for (const ReductionTree& tree : BuildTrees()) {
+    for (size_t member = 0; member < tree.size(); ++member) {
+      const std::optional<size_t> parent = tree[member].parent;
+      if (!parent) continue;
+      peers[member].insert(*parent);
+      peers[*parent].insert(member);
+      ++child_counts[*parent];
+    }
+  }
+  EXPECT_THAT(peers, Each(testing::SizeIs(testing::Le(16))));
+  // No member receives more than two whole sums.
+  EXPECT_THAT(child_counts, Each(testing::Le(24)));
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include "simulation/network.h"
 
 #include <array>
+#include <limits>
 #include <list>
 
 #include "base/serialize.h"
@@ -31,6 +32,9 @@ struct Network::Interface {
   bool is_paused = false;
   bool accepts_connections = true;
   double control_bytes = 0;
+  double bytes_per_microsecond = std::numeric_limits<double>::infinity();
+  Time send_end_time{};  // Of the frames so far, at that rate.
+  Time receive_end_time{};
   std::set<std::string> pending_addresses;
   std::set<const Interface*> dialed_targets;  // Never iterated.
   std::map<WorkerName, EndPtr> ends;          // Those that are not closed, by peer.
@@ -101,6 +105,15 @@ void Network::IsolateSite(const std::string& site) {
 
 void Network::BlockInbound(const WorkerName& name) {
   interfaces_.at(name)->accepts_connections = false;
+}
+
+void Network::SetLinkRate(const std::string& source_site, const std::string& target_site,
+                          double mbit_per_second) {
+  GetLink({.site = source_site}, {.site = target_site}).bytes_per_microsecond = mbit_per_second / 8;
+}
+
+void Network::LimitMachineRate(const WorkerName& name, double mbit_per_second) {
+  interfaces_.at(name)->bytes_per_microsecond = mbit_per_second / 8;
 }
 
 void Network::Heal() {
@@ -315,6 +328,18 @@ void Network::TransmitNextSlice(Link& link) {
 
 void Network::ScheduleFrame(const EndPtr& receiver, Priority priority, Frame frame) {
   if (!receiver) return;
+  if (!frame.payload.empty()) {
+    const double size_bytes =
+        static_cast<double>(frame.payload.size()) * world_.scenario.costs.payload_scale;
+    const auto transmit = [&](const Interface& interface, Time& end_time) {
+      end_time = std::max(end_time, world_.queue.GetTime()) +
+                 ScaleDuration(1us, size_bytes / interface.bytes_per_microsecond);
+      Time& arrival_time = receiver->last_arrival_times[static_cast<size_t>(priority)];
+      arrival_time = std::max(arrival_time, end_time);
+    };
+    transmit(receiver->remote, receiver->remote.send_end_time);
+    transmit(receiver->local, receiver->local.receive_end_time);
+  }
   ScheduleArrival(receiver, priority, [end = receiver.get(), frame = std::move(frame)] {
     end->local.endpoint->DeliverInput(
         [&peer = end->remote.name, frame](Node& node) { node.OnFrame(peer, frame); });

@@ -66,6 +66,11 @@ class Network {
   void IsolateSite(const std::string& site);
   // The machine can open connections but not accept them, as behind a NAT.
   void BlockInbound(const WorkerName& name);
+  // Changes one direction of the link between two sites.
+  void SetLinkRate(const std::string& source_site, const std::string& target_site,
+                   double mbit_per_second);
+  // Limits the payloads that the machine sends, and those that it receives, to this rate each.
+  void LimitMachineRate(const WorkerName& name, double mbit_per_second);
   // Ends all cuts and blocks.
   void Heal();
   // The filter decides whether two processes that have connected open a session.

@@ -67,6 +67,7 @@ struct Scenario {
   ScaleThresholds GetWorkerThresholds() const {
     ScaleThresholds scaled = thresholds;
     scaled.min_direct_mbit_per_second /= costs.payload_scale;
+    scaled.min_machine_mbit_per_second /= costs.payload_scale;
     return scaled;
   }
 };

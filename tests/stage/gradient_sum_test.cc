@@ -170,5 +170,28 @@ TEST_F(GradientSumTest, MalformedBlocksAreRefused) {
   EXPECT_GT(refusal_count, 100);
 }
 
+TEST_F(GradientSumTest, ShardsAddUpToTheWholeSumAndAMissingOneIsRefused) {
+  const std::vector<SharedBytes> sums = {EncodeMicrobatches({0, 1}), EncodeMicrobatches({2})};
+  const SharedBytes expected = EncodeMicrobatches({0, 1, 2});
+  for (const uint8_t count : {2, 5, 12}) {
+    std::vector<SharedBytes> shards;
+    for (uint8_t index = 0; index < count; ++index) {
+      const SumShard shard{index, count};
+      std::vector<SharedBytes> terms;
+      terms.reserve(sums.size());
+      for (const SharedBytes& sum : sums) {
+        terms.push_back(
+            EncodedTotal(*layout_, kIdentity, {&sum, 1}, pool_, shard).Encode(false, pool_));
+      }
+      shards.push_back(EncodedTotal(*layout_, kIdentity, terms, pool_, shard).Encode(false, pool_));
+    }
+    EXPECT_EQ(CopyBytes(DecodeSums(shards).Encode(false, pool_)), CopyBytes(expected));
+    shards.push_back(shards.back());
+    EXPECT_ERROR(RefusalError, DecodeSums(shards), "contain the same microbatch");
+    shards.resize(count - 1);
+    EXPECT_ERROR(RefusalError, DecodeSums(shards), "of only 0 of their 3 microbatches");
+  }
+}
+
 }  // namespace
 }  // namespace farpipe

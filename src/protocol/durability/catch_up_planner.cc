@@ -99,8 +99,9 @@ const ReplicaView& CatchUpPlanner::SelectTotalSource(const StageView& view,
   const Orders* previous = FindOrNull(previous_orders_, replica.GetName());
   if (const auto* earlier =
           previous != nullptr ? FindOrNull(previous->reductions, step) : nullptr) {
-    const ReplicaView* sender = view.FindReplica(
-        earlier->peers.size() == 1 ? earlier->peers.front().worker : earlier->feedback_source);
+    const bool has_parent = earlier->shards.size() == 1 && !earlier->shards.front().parent.empty();
+    const ReplicaView* sender =
+        view.FindReplica(has_parent ? earlier->shards.front().parent : earlier->feedback_source);
     if (sender != nullptr &&
         (sender->inventory->totals.contains(step) || ContainsValue(requesters, sender))) {
       source = sender;
@@ -118,10 +119,7 @@ void CatchUpPlanner::AddTotalSources(const StageView& view, const ReplicaView& r
     const auto [entry, inserted] = orders.reductions.try_emplace(step);
     // The next stage may have dropped the state that the feedback came from.
     entry->second.feedback_source = source;
-    if (inserted) {
-      entry->second.peers = {
-          {source, MicrobatchSet::CreateFull(context_.GetTraining().microbatches)}};
-    }
+    if (inserted) entry->second.shards = {{.parent = source}};
   }
 }
 

@@ -1,6 +1,7 @@
 #include "protocol/membership/gateways.h"
 
 #include <algorithm>
+#include <tuple>
 
 #include "base/digest.h"
 #include "base/random.h"
@@ -9,10 +10,12 @@ namespace farpipe {
 namespace {
 
 constexpr size_t kCandidateCount = 2;
+constexpr float kMinRelativeSpeed = 0.5;
 
 struct Candidate {
   const WorkerName* name;
   uint64_t hash;
+  bool is_fast;
 };
 
 // Returns the first candidates of `workers` for their link to `other_site`, the best first.
@@ -22,7 +25,10 @@ std::vector<WorkerName> SelectCandidates(std::vector<Candidate> workers,
   for (Candidate& worker : workers) worker.hash = ranks.GetBits(worker.hash);
   const size_t count = std::min(kCandidateCount, workers.size());
   std::partial_sort(workers.begin(), workers.begin() + static_cast<ptrdiff_t>(count), workers.end(),
-                    [](const auto& left, const auto& right) { return left.hash > right.hash; });
+                    [](const auto& left, const auto& right) {
+                      return std::tie(left.is_fast, left.hash) >
+                             std::tie(right.is_fast, right.hash);
+                    });
   std::vector<WorkerName> names;
   for (size_t index = 0; index < count; ++index) names.push_back(*workers[index].name);
   return names;
@@ -33,7 +39,9 @@ std::vector<WorkerName> SelectCandidates(std::vector<Candidate> workers,
 Gateways::Gateways(const Presence& own_record, const std::vector<const Presence*>& reachable) {
   std::map<std::string, std::vector<Candidate>> sites;
   for (const Presence* worker : reachable) {
-    sites[worker->site].push_back({&worker->name, ComputeDigest(AsBytes(worker->name)).low});
+    sites[worker->site].push_back(
+        {&worker->name, ComputeDigest(AsBytes(worker->name)).low,
+         !worker->IsSlow() && worker->relative_speed >= kMinRelativeSpeed});
   }
   const auto own_site = sites.extract(own_record.site);
   if (!own_site) return;

@@ -11,7 +11,8 @@ namespace farpipe {
 
 // For each link of one site, the two workers whose session carries all objects while the link is
 // slow. Workers that agree on who is reachable select the same ones, by rendezvous hashing: a
-// site's links have different gateways, and each keeps its own while other workers come and go.
+// site's links have different gateways, and each keeps its own while other workers come and go. A
+// slow worker is the last choice.
 class Gateways {
  public:
   Gateways() = default;

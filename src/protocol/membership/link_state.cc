@@ -133,7 +133,8 @@ void LinkState::SetOwnCondition(bool ready, const std::string& disk_error) {
   own_record_changed_ = true;
 }
 
-void LinkState::SetLinkThroughputs(LinkThroughputs throughputs) {
+void LinkState::SetNetworkCondition(LinkThroughputs throughputs, bool is_slow) {
+  own_record_changed_ |= std::exchange(own_record_.has_slow_network, is_slow) != is_slow;
   own_record_changed_ |= own_record_.link_throughputs != throughputs;
   own_record_.link_throughputs = std::move(throughputs);
 }

@@ -24,7 +24,7 @@ class LinkState {
   void OnDigest(const WorkerName& peer, Digest digest);
 
   void SetOwnCondition(bool ready, const std::string& disk_error);
-  void SetLinkThroughputs(LinkThroughputs throughputs);
+  void SetNetworkCondition(LinkThroughputs throughputs, bool is_slow);
   void SetHostCondition(float speed, const std::map<Stage, std::string>& creep);
   void SetExcluded(std::set<WorkerName> excluded);
   // Floods changes and recomputes the membership. Returns the time at which it has more to do.

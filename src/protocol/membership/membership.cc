@@ -191,7 +191,10 @@ void Membership::Recompute(const std::set<WorkerName>& excluded, Time now) {
       replicas_[stage.value()].push_back(&record);
       max_replica_count_ = std::max(max_replica_count_, replicas_[stage.value()].size());
       const Presence*& leader = leaders_[stage.value()];
-      if (leader == nullptr || (leader->stage != stage && record.stage == stage)) leader = &record;
+      const auto get_rank = [&](const Presence& replica) {
+        return std::pair(replica.IsSlow(), replica.stage != stage);
+      };
+      if (leader == nullptr || get_rank(record) < get_rank(*leader)) leader = &record;
     }
     digest_ = digest_ + member->record_digest;
     for (const auto& [site, throughput] : record.link_throughputs) {
@@ -265,12 +268,24 @@ const std::vector<const Presence*>& Membership::ListReplicas(Stage stage) const 
 
 // The coordinator's orders change Presence::stage of a worker without a home stage, so that must
 // not affect the choice: two such workers could displace each other without end.
+bool Membership::IsDispensable(const Presence& worker) const {
+  if (!worker.IsSlow()) return false;
+  int fast_majority = 0;
+  for (const Presence* other : reachable_) {
+    if (other->ready && other->site == worker.site) fast_majority += other->IsSlow() ? -1 : 1;
+  }
+  return fast_majority > 0 &&
+         std::all_of(worker.hosted_stages.begin(), worker.hosted_stages.end(), [&](Stage stage) {
+           return FindLeader(stage) != nullptr && !FindLeader(stage)->IsSlow();
+         });
+}
+
 const Presence* Membership::FindCoordinator() const {
   const Presence* coordinator = nullptr;
   for (auto entry = reachable_.rbegin(); entry != reachable_.rend(); ++entry) {
     const Presence* worker = *entry;
     if (coordinator != nullptr && worker->site != coordinator->site) break;
-    if (!worker->ready) continue;
+    if (!worker->ready || IsDispensable(*worker)) continue;
     if (worker->has_home_stage) return worker;
     if (coordinator == nullptr || worker->name > coordinator->name) coordinator = worker;
   }

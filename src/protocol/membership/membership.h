@@ -51,10 +51,16 @@ class Membership {
   // The reachable and ready workers that host `stage`, in the order of ListReachable.
   const std::vector<const Presence*>& ListReplicas(Stage stage) const;
   size_t GetMaxReplicaCount() const { return max_replica_count_; }
-  // Returns the first replica, preferring those whose Presence::stage it is, or null.
+  // Returns the first replica, preferring those that are not slow and then those whose
+  // Presence::stage it is, or null.
   const Presence* FindLeader(Stage stage) const { return leaders_.at(stage.value()); }
-  // Returns the last ready worker, which in a large cluster is no leader, or null.
+  // Returns the last ready worker, preferring those that are not slow, or null. In a large cluster
+  // it is no leader.
   const Presence* FindCoordinator() const;
+
+  // Whether `worker` is slow, most of its site is not, and others host all of its stages. It then
+  // gets no microbatches.
+  bool IsDispensable(const Presence& worker) const;
 
   const Gateways& gateways() const { return gateways_; }
   // Payload bytes per second from one site to another. Empty unless the link has recently had more

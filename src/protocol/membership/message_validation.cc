@@ -108,18 +108,21 @@ class Validator {
     Require(total_count == context_.GetTraining().microbatches, "shares do not add up to the step");
   }
   void Check(const ReductionOrders& orders) const {
-    MicrobatchSet covered = orders.own;
-    for (const auto* sources : {&orders.children, &orders.peers}) {
-      for (const SumSource& source : *sources) {
-        // A parent's total includes this replica's own sum.
-        if (sources == &orders.peers &&
-            source.microbatches.size() == context_.GetTraining().microbatches) {
-          continue;
+    Require(orders.shards.size() <= kMaxSumShardCount,
+            "the shard count of a reduction is out of range");
+    for (const ShardOrders& shard : orders.shards) {
+      MicrobatchSet covered = orders.own;
+      for (const auto* sources : {&shard.children, &shard.peers}) {
+        for (const SumSource& source : *sources) {
+          Require(!covered.Intersects(source.microbatches), "the sums of a reduction overlap");
+          covered.InsertAll(source.microbatches);
         }
-        Require(!covered.Intersects(source.microbatches), "the sums of a reduction overlap");
-        covered.InsertAll(source.microbatches);
       }
     }
+  }
+
+  void Check(const SumShard& shard) const {
+    Require(shard.IsValid() && shard.count <= kMaxSumShardCount, "a shard is out of range");
   }
 
   const Context& context_;

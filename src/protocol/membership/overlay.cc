@@ -27,11 +27,14 @@ void Overlay::OnSessionClosed(const WorkerName& peer) {
 }
 
 std::vector<Packet> Overlay::OnFrame(const WorkerName& peer, const Frame& frame) {
+  prober_.CountReceivedBytes(frame.payload.size());
   std::vector<Packet> packets;
   for (Packet& packet : router_.OnFrame(peer, frame)) {
     if (!publisher_.ExpandDelta(packet)) continue;
     ValidateMessage(context_, packet.message);
-    if (!referrals_.FilterMessage(peer, packet.message) || ConsumePacket(peer, packet)) continue;
+    if (!referrals_.FilterMessage(peer, packet.message) ||
+        ConsumePacket(peer, packet, frame.payload))
+      continue;
     CreditBypassedGateway(packet);
     packets.push_back(std::move(packet));
   }
@@ -53,13 +56,16 @@ void Overlay::CreditBypassedGateway(const Packet& packet) {
   }
 }
 
-bool Overlay::ConsumePacket(const WorkerName& peer, const Packet& packet) {
+bool Overlay::ConsumePacket(const WorkerName& peer, const Packet& packet,
+                            const SharedBytes& payload) {
   if (const auto* update = std::get_if<PresenceUpdate>(&packet.message)) {
     link_state_.OnUpdate(peer, *update);
   } else if (const auto* request = std::get_if<PresenceRequest>(&packet.message)) {
     link_state_.OnRequest(peer, *request);
   } else if (const auto* refusal = std::get_if<DeltaRefusal>(&packet.message)) {
     publisher_.OnRefusal(packet.source, *refusal);
+  } else if (const auto* probe = std::get_if<NetworkProbe>(&packet.message)) {
+    prober_.OnProbe(peer, *probe, payload);
   } else {
     return false;
   }
@@ -96,7 +102,8 @@ Time Overlay::Advance() {
   if (context_.now >= next_maintenance_time_) {
     next_maintenance_time_ = context_.now + kMaintenanceInterval;
     MaintainSessions();
-    link_state_.SetLinkThroughputs(router_.ListLinkThroughputs());
+    prober_.SendProbeIfDue();
+    link_state_.SetNetworkCondition(router_.ListLinkThroughputs(), prober_.has_slow_network());
     publisher_.DropExpired();
   }
   dialer_.DialUnreachable();

@@ -7,6 +7,7 @@
 
 #include "protocol/membership/join_referrals.h"
 #include "protocol/membership/link_state.h"
+#include "protocol/membership/network_prober.h"
 #include "protocol/membership/publisher.h"
 #include "protocol/membership/router.h"
 
@@ -76,7 +77,8 @@ class Overlay {
   uint64_t GetRouteVersion(const WorkerName& destination) const {
     return router_.GetRouteVersion(destination);
   }
-  // The same for SendThroughGateways.
+  bool HasSession(const WorkerName& peer) const { return router_.sessions().contains(peer); }
+  // The same as GetRouteVersion, for SendThroughGateways.
   uint64_t GetGatewayRouteVersion(const WorkerName& destination) const;
   // The last agreed step of PublishGossip.
   Step GetAgreedStep() const { return gossip_.agreed_step; }
@@ -92,7 +94,7 @@ class Overlay {
 
  private:
   // Returns whether `packet` was one of the overlay's own.
-  bool ConsumePacket(const WorkerName& peer, const Packet& packet);
+  bool ConsumePacket(const WorkerName& peer, const Packet& packet, const SharedBytes& payload);
   void CreditBypassedGateway(const Packet& packet);
   void MaintainSessions();
 
@@ -103,6 +105,7 @@ class Overlay {
   LinkState link_state_{context_, membership_, router_};
   JoinReferrals referrals_{context_, membership_, dialer_, router_, link_state_};
   Publisher publisher_{context_, membership_, router_};
+  NetworkProber prober_{context_, membership_, router_};
   Time next_maintenance_time_ = Time::min();
   Gossip gossip_;
   std::map<WorkerName, Time> next_gossip_times_;  // Of every session.

@@ -15,6 +15,7 @@ constexpr int kBundlesPerBatchingDelay = 16;
 constexpr Duration kTreeDialDelay = seconds(1);
 
 Priority GetPriority(const Message& message) {
+  if (HoldsAnyOf<NetworkProbe>(message)) return Priority::kData;
   const auto* chunk = std::get_if<Chunk>(&message);
   if (chunk == nullptr) return Priority::kControl;
   return chunk->background ? Priority::kBackground : Priority::kData;
@@ -45,8 +46,8 @@ void Router::OnSessionClosed(const WorkerName& peer) {
 
 // Sent messages count too: a subscriber may receive nothing from its source for most of a step.
 void Router::RecordUse(Session& session, const Message& message) const {
-  if (HoldsAnyOf<PresenceUpdate, PresenceRequest, Gossip, CommitUpdate, JoinRequest, Referral>(
-          message)) {
+  if (HoldsAnyOf<PresenceUpdate, PresenceRequest, Gossip, CommitUpdate, JoinRequest, Referral,
+                 NetworkProbe>(message)) {
     return;
   }
   session.is_used = true;
@@ -99,6 +100,11 @@ size_t Router::SendChunk(const WorkerName& destination, std::vector<WorkerName> 
   const size_t size_bytes = Serialize(packet).size() + payload.size();
   Forward(std::move(packet), std::move(payload), traffic_kind);
   return size_bytes;
+}
+
+void Router::SendProbe(const WorkerName& peer, const NetworkProbe& probe, SharedBytes payload) {
+  if (!sessions_.contains(peer)) return;
+  Transmit(peer, CreatePacket(peer, probe, {}), std::move(payload), "probe", peer);
 }
 
 std::vector<WorkerName> Router::ListGateways(const WorkerName& destination) const {

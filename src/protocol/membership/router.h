@@ -43,6 +43,8 @@ class Router {
   // worker. Returns the size of its frame.
   size_t SendChunk(const WorkerName& destination, std::vector<WorkerName> gateways,
                    const Chunk& chunk, SharedBytes payload, const char* traffic_kind);
+  // Does nothing without a session to `peer`.
+  void SendProbe(const WorkerName& peer, const NetworkProbe& probe, SharedBytes payload);
   // Whether the first hop to `destination` can take a chunk now. See Host::IsWritable.
   bool IsWritable(const WorkerName& destination) const;
   // Passes queued chunks to the sessions that can take them.

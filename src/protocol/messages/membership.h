@@ -37,9 +37,13 @@ struct Presence {
   std::map<Stage, std::string> boundary_creep;  // See Host::DescribeBoundaryCreep.
   int64_t train_token_count = 0;                // Of its data; 0 without data.
   MachineId machine_id = kUnsharedMachine;
+  bool has_slow_network = false;  // See NetworkProber.
   FARPIPE_MESSAGE(Presence, name, sequence, incarnation, stage, site, address, has_home_stage,
                   hosted_stages, max_stage_count, ready, disk_error, has_data, link_throughputs,
-                  relative_speed, boundary_creep, train_token_count, machine_id)
+                  relative_speed, boundary_creep, train_token_count, machine_id, has_slow_network)
+
+  // Such a worker gets a role only if no other can take them.
+  bool IsSlow() const { return has_slow_network; }
 };
 
 inline bool AreOnOneMachine(const Presence& left, const Presence& right) {
@@ -65,6 +69,13 @@ struct PresenceUpdate {
 struct PresenceRequest {
   std::vector<uint64_t> known_checksums;  // Of the records that the sender has.
   FARPIPE_MESSAGE(PresenceRequest, known_checksums)
+};
+
+// Describes a payload that the receiver returns at once. See NetworkProber.
+struct NetworkProbe {
+  uint64_t id = 0;
+  bool is_echo = false;
+  FARPIPE_MESSAGE(NetworkProbe, id, is_echo)
 };
 
 // The first message on a session through which a new worker joins. It accepts a referral.

@@ -40,16 +40,22 @@ struct SumSource {
   FARPIPE_MESSAGE(SumSource, worker, microbatches)
 };
 
-// One node of the reduction tree. It merges its own sum with its children's and serves the result.
-// With its peers' sums, or with one peer's sum of all microbatches, it has the total.
+// One node of the tree that reduces one shard. It merges its own sum with its children's and serves
+// the result. It gets the total from its parent, or else by adding its peers' sums.
+struct ShardOrders {
+  std::vector<SumSource> children;
+  std::vector<SumSource> peers;
+  WorkerName parent;
+  bool compact = false;  // Its sum crosses a link between sites.
+  FARPIPE_MESSAGE(ShardOrders, children, peers, parent, compact)
+};
+
 struct ReductionOrders {
   uint64_t plan_version = 0;
   MicrobatchSet own;
-  std::vector<SumSource> children;
-  std::vector<SumSource> peers;
-  bool compact = false;  // Its sum crosses a link between sites.
+  std::vector<ShardOrders> shards;  // By SumShard::index. Empty until the step can start.
   WorkerName feedback_source;
-  FARPIPE_MESSAGE(ReductionOrders, plan_version, own, children, peers, compact, feedback_source)
+  FARPIPE_MESSAGE(ReductionOrders, plan_version, own, shards, feedback_source)
 };
 
 struct TaskOrders {

@@ -10,6 +10,7 @@
 #include "base/microbatch_set.h"
 #include "protocol/host.h"
 #include "protocol/messages/message_fields.h"
+#include "stage/sum_shard.h"
 
 namespace farpipe {
 
@@ -38,7 +39,8 @@ struct ObjectKey {
   Microbatch microbatch;
   MicrobatchSet microbatches;    // Of a sum.
   std::optional<Digest> digest;  // Of a state.
-  FARPIPE_MESSAGE(ObjectKey, step, kind, stage, microbatch, microbatches, digest)
+  SumShard shard;                // Of a sum.
+  FARPIPE_MESSAGE(ObjectKey, step, kind, stage, microbatch, microbatches, digest, shard)
   bool operator<(const ObjectKey& other) const { return GetFields() < other.GetFields(); }
 
   bool IsSynchronization() const {

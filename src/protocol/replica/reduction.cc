@@ -1,35 +1,27 @@
 #include "protocol/replica/reduction.h"
 
-#include "protocol/commit/provenance.h"
-
 namespace farpipe {
-
-std::vector<SharedBytes> ListSumBytes(const Reduction::Sums& sums) {
-  std::vector<SharedBytes> bytes;
-  bytes.reserve(sums.size());
-  for (const auto& entry : sums) bytes.push_back(SplitProvenance(entry.second).sum);
-  return bytes;
-}
-
-SumProvenance MergeProvenances(const Reduction::Sums& sums) {
-  SumProvenance merged;
-  for (const auto& entry : sums) AddProvenance(SplitProvenance(entry.second).provenance, merged);
-  return merged;
-}
 
 Reduction::Reduction(ReplicaContext& context, Step step)
     : context_(context),
       step_(step),
-      all_microbatches_(MicrobatchSet::CreateFull(context.node.GetTraining().microbatches)) {}
+      whole_key_{{}, MicrobatchSet::CreateFull(context.node.GetTraining().microbatches)} {}
 
 void Reduction::SetOrders(const ReductionOrders& orders) {
   if (orders == orders_) return;
   orders_ = orders;
-  subtree_ = orders.own;
-  for (const SumSource& child : orders.children) subtree_.InsertAll(child.microbatches);
-  std::set<MicrobatchSet> expected{orders.own, subtree_, all_microbatches_};
-  for (const SumSource& child : orders.children) expected.insert(child.microbatches);
-  for (const SumSource& peer : orders.peers) expected.insert(peer.microbatches);
+  subtrees_.clear();
+  std::set<SumKey> expected{whole_key_};
+  for (const ShardOrders& node : orders.shards) {
+    const SumShard shard = GetShard(subtrees_.size());
+    SumKey& subtree = subtrees_.emplace_back(SumKey{shard, orders.own});
+    for (const SumSource& child : node.children) {
+      subtree.microbatches.InsertAll(child.microbatches);
+      expected.insert({shard, child.microbatches});
+    }
+    for (const SumSource& peer : node.peers) expected.insert({shard, peer.microbatches});
+    expected.insert({{shard, orders.own}, subtree, {shard, whole_key_.microbatches}});
+  }
   std::erase_if(sums_, [&](const auto& entry) { return !expected.contains(entry.first); });
   UpdateTotal();
 }
@@ -38,33 +30,44 @@ bool Reduction::IsComplete() const {
   return !total_.empty() && (context_.IsLastStage() || !feedback_.empty());
 }
 
-void Reduction::AddRequests(ObjectSources& requests) const {
+bool Reduction::LacksSubtree(size_t index) const {
+  return !subtrees_[index].microbatches.empty() && !sums_.contains(subtrees_[index]);
+}
+
+void Reduction::AddRequests(bool can_start, ObjectSources& requests) const {
   if (IsComplete()) return;
   if (!context_.IsLastStage() && feedback_.empty()) {
     AddRequest(requests, GetFeedbackKey(), orders_.feedback_source);
   }
-  const auto request_missing = [&](const std::vector<SumSource>& sources) {
-    for (const auto& [worker, microbatches] : sources) {
-      if (!sums_.contains(microbatches)) AddRequest(requests, GetSumKey(microbatches), worker);
+  if (orders_.shards.size() > 1 && !can_start) return;
+  for (size_t index = 0; index < orders_.shards.size(); ++index) {
+    const ShardOrders& node = orders_.shards[index];
+    const auto request_missing = [&](const WorkerName& worker, const MicrobatchSet& microbatches) {
+      const SumKey key{GetShard(index), microbatches};
+      if (!sums_.contains(key)) AddRequest(requests, GetObjectKey(key), worker);
+    };
+    if (LacksSubtree(index)) {
+      for (const SumSource& child : node.children)
+        request_missing(child.worker, child.microbatches);
     }
-  };
-  if (!sums_.contains(subtree_)) request_missing(orders_.children);
-  if (total_.empty()) request_missing(orders_.peers);
+    if (!total_.empty()) continue;
+    for (const SumSource& peer : node.peers) request_missing(peer.worker, peer.microbatches);
+    if (!node.parent.empty()) request_missing(node.parent, whole_key_.microbatches);
+  }
 }
 
 void Reduction::OnObject(const ReceivedObject& object) {
   if (object.key.kind == ObjectKind::kFeedback) {
     feedback_ = object.bytes;
   } else {
-    sums_[object.key.microbatches] = object.bytes;
-    context_.max_sum_bytes = std::max<uint64_t>(context_.max_sum_bytes, object.bytes.size());
+    sums_[{object.key.shard, object.key.microbatches}] = object.bytes;
     UpdateTotal();
   }
 }
 
 SharedBytes Reduction::FindObject(const ObjectKey& key) const {
   if (key.kind == ObjectKind::kFeedback) return feedback_;
-  const SharedBytes* bytes = FindOrNull(sums_, key.microbatches);
+  const SharedBytes* bytes = FindOrNull(sums_, {key.shard, key.microbatches});
   return bytes != nullptr ? *bytes : SharedBytes();
 }
 
@@ -78,75 +81,135 @@ void Reduction::DiscardInputs() {
 void Reduction::DropPartialSums() {
   needs_merged_total_ = true;
   if (sums_.size() <= 1 && total_.size() <= 1) return;
-  if (const std::optional<Sums> total = Collect(all_microbatches_, {})) {
-    sums_ = total_ = *total;
+  if (const SharedBytes* total = FindOrNull(sums_, whole_key_)) {
+    sums_ = total_ = {{whole_key_, *total}};
     total_version_ = 0;  // No tree can complete with this node any more.
   }
 }
 
-std::optional<Reduction::Sums> Reduction::Collect(const MicrobatchSet& first,
-                                                  const std::vector<SumSource>& sources) const {
-  Sums collected;
-  if (!first.empty()) collected[first];
-  for (const SumSource& source : sources) collected[source.microbatches];
-  for (auto& [microbatches, bytes] : collected) {
-    const SharedBytes* found = FindOrNull(sums_, microbatches);
-    if (found == nullptr) return std::nullopt;
-    bytes = *found;
+std::optional<EncodedSums> Reduction::Collect(SumShard shard, const MicrobatchSet& first,
+                                              const std::vector<SumSource>& sources) const {
+  EncodedSums collected;
+  const auto add_sum = [&](const MicrobatchSet& microbatches) {
+    const auto entry = sums_.find({shard, microbatches});
+    if (entry != sums_.end()) collected.insert(*entry);
+    return entry != sums_.end();
+  };
+  if (!first.empty() && !add_sum(first)) return std::nullopt;
+  for (const SumSource& source : sources) {
+    if (!add_sum(source.microbatches)) return std::nullopt;
   }
   return collected;
 }
 
+std::optional<EncodedSums> Reduction::CollectShardTotal(size_t index) const {
+  const auto& [shard, subtree] = subtrees_[index];
+  if (std::optional<EncodedSums> total = Collect(shard, whole_key_.microbatches, {})) return total;
+  std::optional<EncodedSums> sums = Collect(shard, subtree, orders_.shards[index].peers);
+  if (!sums) return std::nullopt;
+  MicrobatchSet covered;
+  for (const auto& [key, bytes] : *sums) {
+    FARPIPE_CHECK(!covered.Intersects(key.microbatches));
+    covered.InsertAll(key.microbatches);
+  }
+  return covered == whole_key_.microbatches ? sums : std::nullopt;
+}
+
 void Reduction::UpdateTotal() {
   if (!total_.empty()) return;
-  std::optional<Sums> sums = Collect(all_microbatches_, {});
-  if (!sums) sums = Collect(subtree_, orders_.peers);
-  if (!sums) return;
-  MicrobatchSet covered;
-  for (const auto& entry : *sums) {
-    FARPIPE_CHECK(!covered.Intersects(entry.first));
-    covered.InsertAll(entry.first);
+  EncodedSums total;
+  if (const SharedBytes* whole = FindOrNull(sums_, whole_key_)) {
+    total = {{whole_key_, *whole}};
+  } else {
+    for (size_t index = 0; index < orders_.shards.size(); ++index) {
+      std::optional<EncodedSums> sums = CollectShardTotal(index);
+      if (!sums) return;
+      total.merge(*sums);
+    }
   }
-  if (covered != all_microbatches_) return;
-  total_ = std::move(*sums);
+  total_ = std::move(total);
   total_version_ = orders_.plan_version;
 }
 
 std::optional<ComputeJob> Reduction::CreateJob(const std::optional<OwnSum>& own_sum,
                                                const std::set<ObjectKey>& demand) {
-  if (!sums_.contains(subtree_) && !subtree_.empty() && !IsComplete()) {
-    if (own_sum && !orders_.own.empty() && !sums_.contains(orders_.own)) {
-      const auto run =
-          [this, engine = context_.engine, own = *own_sum, key = GetSumKey(orders_.own),
-           compact = orders_.compact && orders_.children.empty()](ThreadPool& pool) -> Completion {
-        return
-            [this, key,
-             bytes = AppendProvenance(engine->EncodeSum(*own.sum, compact, pool), own.provenance)] {
-              OnObject({key, "", bytes});
-            };
-      };
-      return ComputeJob{.label = {"sum", step_}, .run = run};
-    }
-    if (const std::optional<Sums> sums = Collect(orders_.own, orders_.children)) {
-      return CreateMergeJob(*sums, subtree_, orders_.compact);
+  std::vector<Merge> merges;
+  if (!IsComplete()) {
+    if (std::optional<ComputeJob> job = own_sum ? CreateEncodeJob(*own_sum) : std::nullopt)
+      return job;
+    for (size_t index = 0; index < orders_.shards.size(); ++index) {
+      if (!LacksSubtree(index)) continue;
+      const ShardOrders& node = orders_.shards[index];
+      if (std::optional<EncodedSums> terms = Collect(GetShard(index), orders_.own, node.children)) {
+        merges.push_back({subtrees_[index], *std::move(terms), node.compact});
+      }
     }
   }
-  if (!total_.empty() && !sums_.contains(all_microbatches_) &&
-      (needs_merged_total_ || demand.contains(GetSumKey(all_microbatches_)))) {
-    return CreateMergeJob(total_, all_microbatches_, false);
+  AddDemandedMerges(demand, merges);
+  if (merges.empty() && needs_merged_total_ && !total_.empty() && !sums_.contains(whole_key_)) {
+    merges.push_back({whole_key_, total_});
   }
-  return std::nullopt;
+  if (merges.empty()) return std::nullopt;
+  return CreateMergeJob(std::move(merges));
 }
 
-ComputeJob Reduction::CreateMergeJob(const Sums& sums, const MicrobatchSet& merged, bool compact) {
-  const auto run = [this, engine = context_.engine, sums, key = GetSumKey(merged),
-                    compact](ThreadPool& pool) -> Completion {
-    const SharedBytes sum = engine->MergeSums(key.step, ListSumBytes(sums), compact, pool);
-    return [this, key, bytes = AppendProvenance(sum, MergeProvenances(sums))] {
-      OnObject({key, "", bytes});
-    };
+std::optional<ComputeJob> Reduction::CreateEncodeJob(const OwnSum& own_sum) {
+  std::vector<std::pair<SumKey, bool>> outputs;  // With ShardOrders::compact.
+  for (size_t index = 0; index < orders_.shards.size() && !orders_.own.empty(); ++index) {
+    const ShardOrders& node = orders_.shards[index];
+    SumKey key{GetShard(index), orders_.own};
+    if (LacksSubtree(index) && !sums_.contains(key)) {
+      outputs.emplace_back(std::move(key), node.compact && node.children.empty());
+    }
+  }
+  if (outputs.empty()) return std::nullopt;
+  const auto run = [this, engine = context_.engine, own_sum, outputs](ThreadPool& pool) {
+    EncodedSums results;
+    for (const auto& [key, compact] : outputs) {
+      results[key] = AppendShardProvenance(
+          engine->EncodeSum(*own_sum.sum, compact, pool, key.shard), key.shard, own_sum.provenance);
+    }
+    return CreateCompletion(std::move(results));
+  };
+  return ComputeJob{.label = {"sum", step_}, .run = run};
+}
+
+void Reduction::AddDemandedMerges(const std::set<ObjectKey>& demand,
+                                  std::vector<Merge>& merges) const {
+  const auto is_own_sum = [&](const ObjectKey& key) {
+    return key.step == step_ && key.kind == ObjectKind::kSum && key.stage == context_.stage;
+  };
+  for (auto key = demand.lower_bound({step_, ObjectKind::kSum, context_.stage});
+       key != demand.end() && is_own_sum(*key); ++key) {
+    if (key->microbatches != whole_key_.microbatches) continue;
+    const SumKey result{key->shard, key->microbatches};
+    if (sums_.contains(result)) continue;
+    std::optional<EncodedSums> terms;
+    if (key->shard.count == orders_.shards.size()) terms = CollectShardTotal(key->shard.index);
+    if (!terms && !total_.empty()) terms = total_;
+    if (terms) merges.push_back({result, *std::move(terms)});
+  }
+}
+
+ComputeJob Reduction::CreateMergeJob(std::vector<Merge> merges) {
+  const auto run = [this, engine = context_.engine, step = step_,
+                    merges = std::move(merges)](ThreadPool& pool) {
+    EncodedSums results;
+    for (const auto& [result, terms, compact] : merges) {
+      const SharedBytes sum =
+          engine->MergeSums(step, ListSumBytes(terms), compact, pool, result.shard);
+      results[result] = AppendShardProvenance(sum, result.shard, MergeProvenances(terms));
+    }
+    return CreateCompletion(std::move(results));
   };
   return {.label = {"sum", step_}, .run = run, .on_failure = [this](bool) { DiscardInputs(); }};
+}
+
+Completion Reduction::CreateCompletion(EncodedSums results) {
+  return [this, results = std::move(results)] {
+    sums_.insert(results.begin(), results.end());
+    UpdateTotal();
+  };
 }
 
 }  // namespace farpipe

@@ -6,21 +6,22 @@
 #include <set>
 #include <vector>
 
+#include "protocol/replica/encoded_sums.h"
 #include "protocol/replica/job_runner.h"
 #include "protocol/replica/replica_context.h"
 
 namespace farpipe {
 
-// One replica's node in the reduction tree of one step; it gathers the inputs of the step's update.
-// An encoded sum is named by its set of microbatches, so a change of plan cannot count one twice.
+// One replica's nodes in the reduction trees of one step; it gathers the inputs of the step's
+// update. An encoded sum is named by its shard and its set of microbatches, so a change of plan
+// cannot count one twice.
 class Reduction {
  public:
-  using Sums = std::map<MicrobatchSet, SharedBytes>;  // Each with its provenance appended.
-
   Reduction(ReplicaContext& context, Step step);
 
   void SetOrders(const ReductionOrders& orders);
-  void AddRequests(ObjectSources& requests) const;
+  // Shards are many, so they are requested only once the replica `can_start` the step.
+  void AddRequests(bool can_start, ObjectSources& requests) const;
   void OnObject(const ReceivedObject& object);
   SharedBytes FindObject(const ObjectKey& key) const;
   // Forgets every input after a refusal, so that each is fetched or encoded again.
@@ -34,37 +35,52 @@ class Reduction {
   const MicrobatchSet& GetOwnMicrobatches() const { return orders_.own; }
 
   bool IsComplete() const;
-  // Once complete: the plan's version, sums that partition the step, and the next stage's feedback.
+  // Once complete: the plan's version, sums that partition the step in each shard, and the next
+  // stage's feedback.
   uint64_t GetPlanVersion() const { return total_version_; }
-  const Sums& GetTotal() const { return total_; }
+  const EncodedSums& GetTotal() const { return total_; }
   const SharedBytes& GetFeedback() const { return feedback_; }
 
  private:
-  ObjectKey GetSumKey(const MicrobatchSet& microbatches) const {
-    return {step_, ObjectKind::kSum, context_.stage, {}, microbatches};
+  struct Merge {
+    SumKey result;
+    EncodedSums terms;
+    bool compact = false;
+  };
+
+  SumShard GetShard(size_t index) const {
+    return {static_cast<uint8_t>(index), static_cast<uint8_t>(orders_.shards.size())};
+  }
+  ObjectKey GetObjectKey(const SumKey& key) const {
+    return {step_, ObjectKind::kSum, context_.stage, {}, key.microbatches, {}, key.shard};
   }
   ObjectKey GetFeedbackKey() const {
     return {step_, ObjectKind::kFeedback, context_.GetOutputBoundary()};
   }
-  // Returns the sums of `first` and of `sources`, if they are all here.
-  std::optional<Sums> Collect(const MicrobatchSet& first,
-                              const std::vector<SumSource>& sources) const;
+  // Whether the node of shard `index` has yet to compute the sum that it serves.
+  bool LacksSubtree(size_t index) const;
+  // Returns `shard` of the sums of `first` and of `sources`, if they are all here.
+  std::optional<EncodedSums> Collect(SumShard shard, const MicrobatchSet& first,
+                                     const std::vector<SumSource>& sources) const;
+  // Returns sums that partition the step in shard `index`, if they are here.
+  std::optional<EncodedSums> CollectShardTotal(size_t index) const;
   void UpdateTotal();
-  ComputeJob CreateMergeJob(const Sums& sums, const MicrobatchSet& merged, bool compact);
+  std::optional<ComputeJob> CreateEncodeJob(const OwnSum& own_sum);
+  // Adds the merges that yield the totals, or shards of them, that subscribers are waiting for.
+  void AddDemandedMerges(const std::set<ObjectKey>& demand, std::vector<Merge>& merges) const;
+  ComputeJob CreateMergeJob(std::vector<Merge> merges);
+  Completion CreateCompletion(EncodedSums results);
 
   ReplicaContext& context_;
   Step step_;
-  MicrobatchSet all_microbatches_;
+  SumKey whole_key_;  // Of all microbatches, unsharded.
   ReductionOrders orders_;
-  MicrobatchSet subtree_;  // Its own microbatches and its children's.
-  Sums sums_;
-  Sums total_;
+  std::vector<SumKey> subtrees_;  // By shard: its own microbatches and its children's.
+  EncodedSums sums_;
+  EncodedSums total_;
   uint64_t total_version_ = 0;
   bool needs_merged_total_ = false;
   SharedBytes feedback_;
 };
-
-std::vector<SharedBytes> ListSumBytes(const Reduction::Sums& sums);
-SumProvenance MergeProvenances(const Reduction::Sums& sums);
 
 }  // namespace farpipe

@@ -133,7 +133,9 @@ void Replica::AddRequests(ObjectSources& requests) const {
     work.training.AddRequests(requests);
     work.validation.AddRequests(requests);
   }
-  for (const auto& entry : orders_.reductions) reductions_.at(entry.first).AddRequests(requests);
+  for (const auto& [step, orders] : orders_.reductions) {
+    reductions_.at(step).AddRequests(states_.FindForTasks(step) != nullptr, requests);
+  }
 }
 
 std::optional<ComputeJob> Replica::CreateLoadJob() {

@@ -15,7 +15,6 @@ struct ReplicaContext {
   ObjectReceiver& receiver;
   std::shared_ptr<const StageEngine> engine;
   Stage stage;
-  uint64_t max_sum_bytes = 0;  // Of the encoded sums that the replica has held.
 
   bool IsFirstStage() const { return stage == Stage(0); }
   bool IsLastStage() const { return stage + 1 == Stage(node.GetStageCount()); }

@@ -68,7 +68,9 @@ ComputeJob StateChain::CreateUpdateJob(Reduction& reduction) {
                   .stage = info.stage,
                   .step = info.step,
                   .digest = info.digest};
-      for (const auto& entry : total) event.parts.push_back(entry.first);
+      for (const auto& [key, bytes] : total) {
+        if (key.shard.index == 0) event.parts.push_back(key.microbatches);
+      }
       context_.node.RecordEvent(std::move(event));
       Add(state, inputs);
     };

@@ -64,7 +64,7 @@ Coordinator::Snapshot Coordinator::TakeSnapshot() const {
   snapshot.cluster.step_seconds = standby_selector_.GetStepSeconds();
   std::map<std::string_view, size_t> indices;
   for (const Presence* worker : membership.ListReachable()) {
-    if (!worker->ready) continue;
+    if (!worker->ready || membership.IsDispensable(*worker)) continue;
     indices[worker->name] = snapshot.workers.size();
     snapshot.workers.push_back(worker);
     snapshot.cluster.workers.push_back(

@@ -66,7 +66,7 @@ std::vector<MemberOrders> CreateMemberOrders(const Context& context, const Membe
     orders[member].tasks.contribute = !view.IsFinished(plan.step());
     orders[member].tasks.subtract = plan.GetDuplicates(member);
   }
-  AddReductionOrders(context, membership, view, plan, neighbors, orders);
+  AddReductionOrders(membership, view, plan, neighbors, orders);
   return orders;
 }
 

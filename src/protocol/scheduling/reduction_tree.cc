@@ -1,82 +1,140 @@
 #include "protocol/scheduling/reduction_tree.h"
 
+#include <algorithm>
+#include <map>
 #include <numeric>
+#include <utility>
+
+#include "protocol/context.h"
+#include "stage/sum_shard.h"
 
 namespace farpipe {
 namespace {
 
-std::vector<TreeNode> BuildSiteTrees(std::span<const ReplicaView* const> replicas,
-                                     const Owners& owners, std::span<const int> share_counts) {
-  std::vector<MicrobatchSet> owned_sets(replicas.size());
-  for (int index = 0; index < std::ssize(owners); ++index) {
-    owned_sets[owners[index]].Insert(Microbatch(index));
+constexpr size_t kMaxGroupSize = kTreeFanIn + 1;
+// A site with less of the heaviest site's weight adds no other site's shards.
+constexpr double kMinHubWeightRatio = 1.0 / 3;
+
+struct Site {
+  std::vector<size_t> contributors;
+  double weight = 0;
+};
+
+std::map<std::string_view, Site> GroupContributors(std::span<const TreeMember> members) {
+  std::map<std::string_view, Site> sites;
+  for (size_t member = 0; member < members.size(); ++member) {
+    if (members[member].own.empty()) continue;
+    Site& site = sites[members[member].site];
+    site.contributors.push_back(member);
+    site.weight += members[member].weight;
   }
-  const auto get_site = [&](size_t member) -> const std::string& {
-    return replicas[member]->presence->site;
-  };
-  std::vector<size_t> members(replicas.size());
-  std::iota(members.begin(), members.end(), size_t{0});
-  // A site's standbys form a tree of their own below its last contributor, so they delay no sum.
-  const auto is_in_earlier_heap = [&](size_t left, size_t right) {
-    if (get_site(left) != get_site(right)) return get_site(left) < get_site(right);
-    return !owned_sets[left].empty() && owned_sets[right].empty();
-  };
-  std::stable_sort(members.begin(), members.end(), [&](size_t left, size_t right) {
-    return share_counts[left] > share_counts[right];
-  });
-  std::stable_sort(members.begin(), members.end(), is_in_earlier_heap);
-  const size_t contributor_count = std::count_if(owned_sets.begin(), owned_sets.end(),
-                                                 [](const auto& set) { return !set.empty(); });
-  const bool is_flat = contributor_count <= kTreeFanIn + 1 && members.size() <= 2 * kTreeFanIn &&
-                       get_site(members.front()) == get_site(members.back());
-  std::vector<TreeNode> nodes;
-  for (auto begin = members.begin(); begin != members.end();) {
-    const auto end = std::upper_bound(begin, members.end(), *begin, is_in_earlier_heap);
-    const std::span heap(std::exchange(begin, end), end);
-    const size_t root = nodes.size();
-    for (size_t index = 0; index < heap.size(); ++index) {
-      TreeNode node{.member = heap[index], .subtree = owned_sets[heap[index]]};
-      if (index > 0) {
-        node.feeder = root + (index - 1) / kTreeFanIn;
-      } else if (root > 0 && get_site(nodes.back().member) == get_site(node.member)) {
-        node.feeder = root - 1;
-      }
-      if (is_flat && node.feeder) node.feeder = 0;
-      if (!is_flat) node.parent = node.feeder;
-      nodes.push_back(std::move(node));
-    }
-  }
-  for (auto node = nodes.rbegin(); node != nodes.rend(); ++node) {
-    if (node->parent) nodes[*node->parent].subtree.InsertAll(node->subtree);
-  }
-  return nodes;
+  return sites;
 }
 
-// If n sites exchange their sums, n (n - 1) sums cross the links; through one site, only 2 (n - 1)
-// do, but in two rounds. The stages take different sites, so that all links carry the same.
-void JoinSiteTrees(Stage stage, std::vector<TreeNode>& nodes) {
-  std::vector<size_t> roots;
-  for (size_t index = 0; index < nodes.size(); ++index) {
-    if (!nodes[index].parent && !nodes[index].subtree.empty()) roots.push_back(index);
+void AttachNodes(std::span<const size_t> nodes, size_t parent, ReductionTree& tree) {
+  for (const size_t node : nodes) {
+    if (node == parent) continue;
+    tree[node].parent = parent;
+    tree[parent].subtree.InsertAll(tree[node].subtree);
   }
-  if (roots.size() == 2) return;
-  const size_t hub = roots[stage.value() % roots.size()];
-  for (size_t index = 0; index < nodes.size(); ++index) {
-    if (index == hub || nodes[index].parent) continue;
-    nodes[index].parent = hub;
-    nodes[hub].subtree.InsertAll(nodes[index].subtree);
+}
+
+// Returns the root. Every shard has the same groups, so a member exchanges sums with few others.
+// `merge_counts` holds the merges that each member has been given so far.
+size_t BuildSiteTree(std::span<const TreeMember> members, std::vector<size_t> roots,
+                     std::vector<int>& merge_counts, ReductionTree& tree) {
+  const auto is_less_loaded = [&](size_t left, size_t right) {
+    return (merge_counts[left] + 1) / members[left].weight <
+           (merge_counts[right] + 1) / members[right].weight;
+  };
+  while (roots.size() > 1) {
+    const size_t group_count = (roots.size() + kMaxGroupSize - 1) / kMaxGroupSize;
+    std::vector<size_t> parents;
+    for (size_t index = 0; index < group_count; ++index) {
+      const size_t begin = roots.size() * index / group_count;
+      const size_t end = roots.size() * (index + 1) / group_count;
+      const std::span group = std::span(roots).subspan(begin, end - begin);
+      parents.push_back(*std::min_element(group.begin(), group.end(), is_less_loaded));
+      ++merge_counts[parents.back()];
+      AttachNodes(group, parents.back(), tree);
+    }
+    roots = std::move(parents);
   }
+  return roots.front();
 }
 
 }  // namespace
 
-std::vector<TreeNode> BuildReductionTree(std::span<const ReplicaView* const> members,
-                                         const Owners& owners, std::span<const int> share_counts,
-                                         Stage stage, const ScaleThresholds& thresholds) {
-  std::vector<TreeNode> nodes = BuildSiteTrees(members, owners, share_counts);
-  // In a small stage, the second round costs as much as the bytes save.
-  if (members.size() > thresholds.max_small_stage_replicas) JoinSiteTrees(stage, nodes);
-  return nodes;
+std::vector<std::optional<size_t>> BuildBroadcastTree(std::span<const TreeMember> members) {
+  // A site's standbys form a heap of their own below its last contributor, so they delay none.
+  const auto get_heap = [&](size_t member) {
+    return std::pair(members[member].site, members[member].own.empty());
+  };
+  std::vector<size_t> order(members.size());
+  std::iota(order.begin(), order.end(), size_t{0});
+  std::stable_sort(order.begin(), order.end(), [&](size_t left, size_t right) {
+    return std::pair(get_heap(left), -members[left].weight) <
+           std::pair(get_heap(right), -members[right].weight);
+  });
+  std::vector<std::optional<size_t>> parents(members.size());
+  size_t root = 0;
+  for (size_t position = 1; position < order.size(); ++position) {
+    const size_t member = order[position];
+    if (get_heap(member) == get_heap(order[root])) {
+      parents[member] = order[root + (position - root - 1) / kTreeFanIn];
+      continue;
+    }
+    root = position;
+    const size_t previous = order[position - 1];
+    if (members[previous].site == members[member].site) parents[member] = previous;
+  }
+  return parents;
+}
+
+std::vector<ReductionTree> BuildReductionTrees(
+    std::span<const TreeMember> members, std::span<const std::optional<size_t>> broadcast_parents,
+    Stage stage) {
+  const std::map<std::string_view, Site> sites = GroupContributors(members);
+  ReductionTree leaves;
+  for (const TreeMember& member : members) leaves.push_back({.subtree = member.own});
+  // Two members send the same bytes in one round as they would in two.
+  if (members.size() <= 2) return {leaves};
+
+  // If n sites exchange their sums, n (n - 1) sums cross the links; through a hub only 2 (n - 1)
+  // do. The shards and the stages take different hubs, so that all links carry the same.
+  double max_weight = 0;
+  for (const auto& [name, site] : sites) max_weight = std::max(max_weight, site.weight);
+  std::vector<std::string_view> hubs;
+  for (const auto& [name, site] : sites) {
+    if (site.weight >= kMinHubWeightRatio * max_weight) hubs.push_back(name);
+  }
+  const size_t shard_count = std::min(members.size(), kMaxSumShardCount);
+  std::vector<ReductionTree> trees(shard_count, leaves);
+  std::vector<int> merge_counts(members.size());
+  for (size_t shard = 0; shard < shard_count; ++shard) {
+    ReductionTree& tree = trees[shard];
+    std::map<std::string_view, size_t> site_roots;
+    std::vector<size_t> roots;
+    for (const auto& [name, site] : sites) {
+      roots.push_back(site_roots[name] =
+                          BuildSiteTree(members, site.contributors, merge_counts, tree));
+    }
+    const size_t hub = site_roots.at(hubs[(shard + stage.value()) % hubs.size()]);
+    if (roots.size() != 2) AttachNodes(roots, hub, tree);
+    for (size_t member = 0; member < members.size(); ++member) {
+      if (!members[member].own.empty()) continue;
+      const std::optional<size_t> parent = broadcast_parents[member];
+      const size_t* site_root = FindOrNull(site_roots, members[member].site);
+      if (parent && members[*parent].own.empty()) {
+        tree[member].parent = parent;
+      } else if (site_root != nullptr) {
+        tree[member].parent = *site_root;
+      } else if (roots.size() != 2) {
+        tree[member].parent = hub;
+      }
+    }
+  }
+  return trees;
 }
 
 }  // namespace farpipe

@@ -1,32 +1,43 @@
 #pragma once
 
 #include <optional>
-#include <set>
 #include <span>
+#include <string_view>
 #include <vector>
 
-#include "protocol/scheduling/assignment.h"
-#include "protocol/scheduling/stage_view.h"
+#include "base/ids.h"
+#include "base/microbatch_set.h"
 
 namespace farpipe {
+
+// A replica in the reduction of one step. A contributor has microbatches; a standby has none.
+struct TreeMember {
+  std::string_view site;
+  double weight = 1;  // Positive. It merges shards in proportion to this.
+  MicrobatchSet own;
+};
 
 // A node sends the sum of its subtree to its parent, and gets the total from it. The nodes without
 // a parent exchange their sums.
 struct TreeNode {
-  size_t member = 0;
   std::optional<size_t> parent;
-  std::optional<size_t> feeder;  // The node that passes on the codec and the feedback.
   MicrobatchSet subtree;
 };
 
-// Returns one node for each of `members`, which are sorted by site and which `owners` indexes.
-//
-// Sums are reduced in a tree inside each site, and the roots exchange theirs; a few replicas in one
-// site are all roots. In a large stage, one root adds the others' sums and returns the total. An
-// inner node sends the total once per child, so those with the smallest `share_counts` are the
-// leaves. The codec and the feedback enter each site once and descend the same tree.
-std::vector<TreeNode> BuildReductionTree(std::span<const ReplicaView* const> members,
-                                         const Owners& owners, std::span<const int> share_counts,
-                                         Stage stage, const ScaleThresholds& thresholds);
+// By member.
+using ReductionTree = std::vector<TreeNode>;
+
+// Returns the member from which each of `members`, which are sorted by site, gets the codec and the
+// feedback. They enter a site at one contributor, and descend a tree whose leaves are the standbys
+// and the members of the least weight.
+std::vector<std::optional<size_t>> BuildBroadcastTree(std::span<const TreeMember> members);
+
+// Returns one tree for each shard, with different inner nodes, so that together they are a
+// reduce-scatter and an all-gather: inside each site first, and then across the sites. Two
+// members, or the roots of two sites, exchange their sums instead. Standbys only receive, along
+// `broadcast_parents`.
+std::vector<ReductionTree> BuildReductionTrees(
+    std::span<const TreeMember> members, std::span<const std::optional<size_t>> broadcast_parents,
+    Stage stage);
 
 }  // namespace farpipe

@@ -215,6 +215,9 @@ bool StepPlan::MarkOverloaded(std::vector<ReplicaLoad>& loads) const {
 // A site without a share stays without work, because its sum would delay the step.
 void StepPlan::MoveMicrobatches(std::vector<ReplicaLoad> loads, const Membership& membership,
                                 const Placement* upstream) {
+  for (size_t member = 0; member < loads.size(); ++member) {
+    loads[member].accepts_work &= !membership.IsDispensable(*members_[member]->presence);
+  }
   std::vector<std::vector<int>> sites;
   std::map<std::string_view, int> site_indices;
   for (auto& [site, members] : GroupMembersBySite()) {

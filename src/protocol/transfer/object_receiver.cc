@@ -33,9 +33,13 @@ void ObjectReceiver::AddRequest(const ObjectKey& key, Request& request) {
 
 void ObjectReceiver::SetRequests(const ObjectSources& sources) {
   const bool epoch_changed = std::exchange(epoch_, context_.epoch) != context_.epoch;
+  // Both maps have the same order and mostly the same keys, so one pass compares them.
+  auto next = sources.begin();
   for (auto entry = requests_.begin(); entry != requests_.end();) {
     auto& [key, request] = *entry;
-    const WorkerName* source = FindOrNull(sources, key);
+    if (next == sources.end() || next->first != key) next = sources.lower_bound(key);
+    const WorkerName* source =
+        next != sources.end() && next->first == key ? &next++->second : nullptr;
     if (source != nullptr && *source == request.source && !epoch_changed) {
       ++entry;
       continue;
@@ -54,6 +58,7 @@ void ObjectReceiver::SetRequests(const ObjectSources& sources) {
     }
   }
   for (const auto& [key, source] : sources) {
+    if (requests_.size() == sources.size()) break;
     const auto [entry, inserted] = requests_.try_emplace(key);
     if (!inserted) continue;
     entry->second = {.source = source, .recompute = refused_.contains(key)};

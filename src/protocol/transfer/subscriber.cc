@@ -42,6 +42,7 @@ void Subscriber::OnSubscription(const Subscription& subscription,
     Transfer& transfer = transfers_[request.key];
     if (previous != nullptr && previous->request_id == request.id) {
       transfer = std::move(*previous);
+      if (transfer.is_sent) GetStream(transfer.background).session_version.reset();
       if (restarts) transfer = {request.id, request.offset, transfer.reader, transfer.background};
     } else {
       transfer = {request.id, request.offset};
@@ -95,6 +96,12 @@ bool Subscriber::UpdateGateways(Stream& stream) {
   return true;
 }
 
+std::optional<uint64_t> Subscriber::FindSessionVersion(const Stream& stream) const {
+  if (!stream.gateways.empty() || !gateways_.empty() || !overlay_.HasSession(name_))
+    return std::nullopt;
+  return overlay_.GetRouteVersion(name_);
+}
+
 std::optional<Subscriber::NextChunk> Subscriber::FindReadyChunk(bool background) {
   for (const auto& [deadline, key] : open_transfers_) {
     const Transfer& transfer = transfers_.at(key);
@@ -135,6 +142,10 @@ size_t Subscriber::SendChunk(bool background, const ObjectPart& part, const Obje
   const Stage stage = transfer.is_relayed ? key.GetConsumer() : key.GetProducer();
   context_.stage_counters[stage].sent_bytes[traffic_kind] += overlay_.SendChunk(
       name_, stream.gateways, chunk, part.bytes.GetSlice(0, length), traffic_kind);
+  const std::optional<uint64_t> session_version = FindSessionVersion(stream);
+  const bool has_one_route =
+      stream.acknowledged_position == stream.position || stream.session_version == session_version;
+  stream.session_version = has_one_route ? session_version : std::nullopt;
   stream.position += length;
   stream.last_send_time = context_.now;
   transfer.offset = offset + length;
@@ -150,7 +161,11 @@ size_t Subscriber::SendChunk(bool background, const ObjectPart& part, const Obje
 void Subscriber::SendProbeIfDue(bool background, LinkWindow* window) {
   Stream& stream = GetStream(background);
   if (context_.now < stream.last_send_time + kProbeInterval) return;
-  if (stream.acknowledged_position == stream.position && !FindReadyChunk(background)) return;
+  // A session that is still open has lost nothing.
+  const bool is_delivered = stream.acknowledged_position == stream.position ||
+                            (!background && stream.session_version &&
+                             stream.session_version == FindSessionVersion(stream));
+  if (is_delivered && !FindReadyChunk(background)) return;
   UpdateGateways(stream);
   stream.last_send_time = context_.now;
   overlay_.SendChunk(name_, stream.gateways,

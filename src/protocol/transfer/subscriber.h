@@ -65,11 +65,16 @@ class Subscriber {
     uint64_t acknowledged_position = 0;
     Time last_send_time{};
     std::vector<WorkerName> gateways;  // That all its chunks pass.
+    // Set if all its unacknowledged chunks took the direct session of this route version, and the
+    // subscriber has not asked again for any.
+    std::optional<uint64_t> session_version;
   };
 
   Stream& GetStream(bool background) { return streams_[background ? 1 : 0]; }
   // Returns false while the stream has chunks in flight through other gateways.
   bool UpdateGateways(Stream& stream);
+  // Returns the route version if the stream's next chunk would take a direct session.
+  std::optional<uint64_t> FindSessionVersion(const Stream& stream) const;
   std::optional<NextChunk> FindReadyChunk(bool background);
 
   Context& context_;

@@ -1,0 +1,72 @@
+#include "protocol/membership/network_prober.h"
+
+namespace farpipe {
+namespace {
+
+constexpr Duration kProbeInterval = seconds(10);
+constexpr Duration kEchoTimeout = seconds(2);
+constexpr int kFramesPerProbe = 4;
+// At ScaleThresholds::min_machine_mbit_per_second, which sets the size of a probe. It exceeds the
+// pauses of a machine with little CPU time.
+constexpr Duration kFrameDuration = milliseconds(20);
+// This many results in a row, from different peers, change the verdict.
+constexpr int kMinContraryCount = 5;
+
+}  // namespace
+
+void NetworkProber::OnProbe(const WorkerName& peer, const NetworkProbe& probe,
+                            const SharedBytes& payload) {
+  if (!probe.is_echo) return router_.SendProbe(peer, {probe.id, true}, payload);
+  if (!pending_ || probe.id != probe_count_ || ++pending_->echo_count < kFramesPerProbe) return;
+  // The echoes overlap all but the first frame.
+  const auto bit_count = 8 * static_cast<double>(received_bytes_ - pending_->received_bytes);
+  const auto duration_us =
+      static_cast<double>((context_.now - pending_->send_time - kFrameDuration).count());
+  RecordResult(bit_count < context_.options.thresholds.min_machine_mbit_per_second * duration_us);
+}
+
+void NetworkProber::RecordResult(bool is_slow) {
+  pending_.reset();
+  contrary_count_ = is_slow != has_slow_network_ ? contrary_count_ + 1 : 0;
+  if (contrary_count_ >= kMinContraryCount) {
+    contrary_count_ = 0;
+    has_slow_network_ = is_slow;
+    if (is_slow) {
+      context_.RecordWarning(fmt::format(
+          "this worker reaches the others of site {} at less than {} Mbit/s, and gives up its work "
+          "and its roles until that changes",
+          context_.options.site, context_.options.thresholds.min_machine_mbit_per_second));
+    }
+  }
+  next_time_ = context_.now + (contrary_count_ > 0 ? Duration() : kProbeInterval);
+}
+
+const WorkerName* NetworkProber::SelectPeer() const {
+  std::vector<const WorkerName*> peers;
+  for (const auto& [name, session] : router_.sessions()) {
+    const Presence* record = membership_.FindReachable(name);
+    if (record != nullptr && record->site == context_.options.site) peers.push_back(&name);
+  }
+  return peers.size() >= 2 ? peers[probe_count_ % peers.size()] : nullptr;
+}
+
+void NetworkProber::SendProbeIfDue() {
+  if (pending_ && context_.now > pending_->send_time + kEchoTimeout) RecordResult(true);
+  if (pending_ || context_.now < next_time_) return;
+  const WorkerName* peer = SelectPeer();
+  if (peer == nullptr) {
+    has_slow_network_ = false;
+    return;
+  }
+  const double frame_bytes = context_.options.thresholds.min_machine_mbit_per_second *
+                             static_cast<double>(kFrameDuration.count()) / 8;
+  const SharedBytes payload(
+      Bytes(std::min(static_cast<size_t>(frame_bytes) + 1, kMaxFramePayloadBytes)));
+  pending_ = {context_.now, received_bytes_};
+  ++probe_count_;
+  for (int frame = 0; frame < kFramesPerProbe; ++frame) {
+    router_.SendProbe(*peer, {probe_count_}, payload);
+  }
+}
+
+}  // namespace farpipe

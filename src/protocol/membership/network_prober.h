@@ -1,0 +1,47 @@
+#pragma once
+
+#include <optional>
+
+#include "protocol/membership/router.h"
+
+namespace farpipe {
+
+// Finds out whether this machine's own network is slow, by timing the echo of a payload from other
+// workers of its site, in turn. It needs no other traffic, so a worker that has lost its work also
+// notices when its network has recovered (journal/link-scheduling.md).
+class NetworkProber {
+ public:
+  NetworkProber(Context& context, const Membership& membership, Router& router)
+      : context_(context), membership_(membership), router_(router) {}
+
+  // Call for every frame, because other traffic delays an echo.
+  void CountReceivedBytes(size_t payload_bytes) { received_bytes_ += payload_bytes; }
+  void OnProbe(const WorkerName& peer, const NetworkProbe& probe, const SharedBytes& payload);
+  // Call a few times per second.
+  void SendProbeIfDue();
+
+  bool has_slow_network() const { return has_slow_network_; }
+
+ private:
+  struct PendingProbe {
+    Time send_time{};
+    uint64_t received_bytes = 0;  // At `send_time`.
+    int echo_count = 0;
+  };
+
+  // Returns null with fewer than two candidates, because one cannot tell which end is slow.
+  const WorkerName* SelectPeer() const;
+  void RecordResult(bool is_slow);
+
+  Context& context_;
+  const Membership& membership_;
+  Router& router_;
+  uint64_t received_bytes_ = 0;
+  uint64_t probe_count_ = 0;
+  std::optional<PendingProbe> pending_;
+  Time next_time_ = Time::min();
+  int contrary_count_ = 0;  // The latest results that contradict `has_slow_network_`.
+  bool has_slow_network_ = false;
+};
+
+}  // namespace farpipe
