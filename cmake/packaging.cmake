@@ -16,6 +16,8 @@ foreach(name sentencepiece sentencepiece_train)
 endforeach()
 
 install(FILES packaging/farpipe-worker@.service DESTINATION lib/systemd/system)
+install(FILES packaging/modules-load.conf DESTINATION lib/modules-load.d RENAME farpipe.conf)
+install(FILES packaging/sysctl.conf DESTINATION lib/sysctl.d RENAME 30-farpipe.conf)
 install(DIRECTORY configs DESTINATION share/farpipe)
 install(PROGRAMS scripts/build_corpus.py DESTINATION share/farpipe/scripts)
 install(DIRECTORY docs journal DESTINATION ${documentation_directory})
@@ -36,6 +38,7 @@ set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "Pipeline-parallel language model training
 set(CPACK_STRIP_FILES ON)
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION science)
+set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${PROJECT_SOURCE_DIR}/packaging/postinst)
 # dpkg-shlibdeps would also list the bundled SentencePiece.
 execute_process(COMMAND getconf GNU_LIBC_VERSION OUTPUT_VARIABLE glibc_description)
 string(REGEX MATCH "[0-9.]+" glibc_version "${glibc_description}")

@@ -7,6 +7,7 @@
 #include <cerrno>
 #include <cstring>
 
+#include "transport/output_bio.h"
 #include "transport/socket.h"
 
 namespace farpipe {
@@ -112,7 +113,7 @@ Task<> Connection::Authenticate(const TlsContext& context, Role role) {
   // The trust store is empty, so a server that answers with a certificate is refused.
   if (role == Role::kClient) SSL_set_verify(ssl_.get(), SSL_VERIFY_PEER, nullptr);
   SSL_set_bio(ssl_.get(), BIO_new_socket(socket_.native_handle(), BIO_NOCLOSE),
-              BIO_new(BIO_s_mem()));
+              CreateOutputBio(output_));
   while (true) {
     ERR_clear_error();
     const int result = role == Role::kClient ? SSL_connect(ssl_.get()) : SSL_accept(ssl_.get());
@@ -139,6 +140,7 @@ Task<Frame> Connection::ReadFrame() {
     const int result = SSL_read(ssl_.get(), buffer.data(), static_cast<int>(buffer.size()));
     if (result <= 0) {
       CheckNeedsInput(result);
+      SetWakeThreshold(buffer.size());
       co_await WaitForSocket(tcp::socket::wait_read);
     } else if (std::optional<Frame> frame = decoder_.CommitInput(result)) {
       co_return *std::move(frame);
@@ -158,29 +160,41 @@ void Connection::AppendFrame(const Frame& frame) {
   }
 }
 
-size_t Connection::GetOutputBytes() const {
-  return staged_bytes_.size() + BIO_ctrl_pending(SSL_get_wbio(ssl_.get()));
-}
+size_t Connection::GetOutputBytes() const { return staged_bytes_.size() + output_.size(); }
 
 Task<> Connection::Flush() {
   EncryptStagedBytes();
-  BIO* const output = SSL_get_wbio(ssl_.get());
   size_t sent_bytes = 0;
   while (true) {
     CheckOpen();
-    // Looked up in every iteration, because the reading task may append a TLS alert.
-    char* data = nullptr;
-    const size_t total_bytes = BIO_get_mem_data(output, &data);
+    // Read in every iteration, because the reading task may append a TLS alert.
+    const size_t total_bytes = output_.size();
     if (sent_bytes == total_bytes) break;
     asio::error_code error;
-    sent_bytes += socket_.send(asio::buffer(data + sent_bytes, total_bytes - sent_bytes), 0, error);
+    sent_bytes += socket_.send(asio::buffer(output_) + sent_bytes, 0, error);
     if (error && error != asio::error::would_block) throw Error("{}", error.message());
-    if (sent_bytes < total_bytes) co_await WaitForSocket(tcp::socket::wait_write);
+    if (sent_bytes == total_bytes) continue;
+    bbr_restarter_.OnBlocked(socket_.native_handle(), BbrRestarter::Clock::now());
+    co_await WaitForSocket(tcp::socket::wait_write);
+    bbr_restarter_.OnUnblocked(BbrRestarter::Clock::now());
   }
-  BIO_reset(output);
+  output_.clear();
 }
 
-uint64_t Connection::GetReceivedBytes() const { return BIO_number_read(SSL_get_rbio(ssl_.get())); }
+// OpenSSL may already hold all but one byte of the first record that the frame lacks.
+void Connection::SetWakeThreshold(size_t missing_frame_bytes) {
+  const size_t threshold_bytes =
+      std::max<size_t>(missing_frame_bytes, SSL3_RT_MAX_PLAIN_LENGTH + 1) -
+      SSL3_RT_MAX_PLAIN_LENGTH;
+  if (std::exchange(wake_threshold_bytes_, threshold_bytes) == threshold_bytes) return;
+  socket_.set_option(tcp::socket::receive_low_watermark(static_cast<int>(threshold_bytes)));
+}
+
+uint64_t Connection::GetReceivedBytes() const {
+  asio::error_code ignored;
+  const size_t unread_bytes = wake_threshold_bytes_ > 1 ? socket_.available(ignored) : 0;
+  return BIO_number_read(SSL_get_rbio(ssl_.get())) + unread_bytes;
+}
 
 Duration Connection::GetRoundTripTime() { return Duration(GetTcpInfo(socket_).tcpi_rtt); }
 

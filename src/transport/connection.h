@@ -6,6 +6,7 @@
 #include "base/error.h"
 #include "base/serialize.h"
 #include "transport/asio.h"
+#include "transport/congestion_control.h"
 #include "transport/frame_codec.h"
 #include "transport/tls_context.h"
 
@@ -85,6 +86,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void CheckOpen() const;
   void Encrypt(ByteSpan plaintext);
   void EncryptStagedBytes();
+  // Keeps the kernel from waking the reader for every packet of a long frame.
+  void SetWakeThreshold(size_t missing_frame_bytes);
   Task<> WaitForSocket(asio::socket_base::wait_type type);
   // Call after an OpenSSL function returned `result` <= 0. Throws unless it needs more input.
   void CheckNeedsInput(int result) const;
@@ -95,9 +98,12 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Route route_;
   uint64_t records_per_key_ = 0;
   uint64_t key_record_count_ = 0;  // At least the records that the sending key has protected.
-  std::shared_ptr<SSL> ssl_;       // Reads from the socket, and writes to a memory buffer.
+  Bytes output_;                   // Ciphertext.
+  std::shared_ptr<SSL> ssl_;       // Reads from the socket, and writes to `output_`.
+  size_t wake_threshold_bytes_ = 1;
   FrameDecoder decoder_;
   Bytes staged_bytes_;  // Short pieces of plaintext that will share a TLS record.
+  BbrRestarter bbr_restarter_;
   std::string close_reason_;
 };
 

@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "base/error.h"
+#include "transport/congestion_control.h"
 
 namespace farpipe {
 namespace {
@@ -69,10 +70,8 @@ std::vector<tcp::socket> AcceptQueuedConnections(tcp::acceptor& acceptor, int ma
 }
 
 void ConfigureSocket(int descriptor, int socket_buffer_bytes) {
-  // A kernel that refuses BBR keeps its default, which is slower on lossy links.
-  constexpr std::string_view kCongestionControl = "bbr";
-  setsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, kCongestionControl.data(),
-             kCongestionControl.size());
+  // A kernel that refuses BBR keeps its default; see ListSocketWarnings.
+  SelectBbr(descriptor);
   SetSocketOption(descriptor, IPPROTO_TCP, TCP_NODELAY, 1);
   SetSocketOption(descriptor, IPPROTO_TCP, TCP_NOTSENT_LOWAT, kMaxUnsentBytes);
   if (socket_buffer_bytes > 0) {
@@ -81,6 +80,30 @@ void ConfigureSocket(int descriptor, int socket_buffer_bytes) {
   } else if (AllowsLargeSendBuffers()) {
     SetSocketOption(descriptor, SOL_SOCKET, SO_SNDBUF, kSendBufferBytes);
   }
+}
+
+std::vector<std::string> ListSocketWarnings(int socket_buffer_bytes, bool needs_bbr) {
+  asio::io_context io_context;
+  tcp::socket socket(io_context, tcp::v4());
+  ConfigureSocket(socket.native_handle(), socket_buffer_bytes);
+  std::vector<std::string> warnings;
+  if (const std::string reason = SelectBbr(socket.native_handle()); needs_bbr && !reason.empty()) {
+    warnings.push_back(fmt::format(
+        "the kernel refuses BBR congestion control ({}), so lossy links will be slow; load the "
+        "module tcp_bbr and add bbr to net.ipv4.tcp_allowed_congestion_control",
+        reason));
+  }
+  const auto check_size = [&](auto option, const char* limit_name) {
+    socket.get_option(option);
+    if (option.value() >= socket_buffer_bytes) return;
+    warnings.push_back(fmt::format(
+        "the kernel reduces runtime.socket_buffer_bytes from {} to {}, and does not tune such a "
+        "buffer; raise {}, or remove the setting",
+        socket_buffer_bytes, option.value(), limit_name));
+  };
+  check_size(tcp::socket::send_buffer_size(), "net.core.wmem_max");
+  check_size(tcp::socket::receive_buffer_size(), "net.core.rmem_max");
+  return warnings;
 }
 
 Task<std::vector<tcp::endpoint>> ResolveAddress(Address address) {

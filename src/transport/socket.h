@@ -20,6 +20,10 @@ std::vector<asio::ip::tcp::socket> AcceptQueuedConnections(asio::ip::tcp::accept
 // Sets the options of every connection. `socket_buffer_bytes` 0 leaves the sizes to the kernel.
 void ConfigureSocket(int descriptor, int socket_buffer_bytes);
 
+// Returns a warning for each option of ConfigureSocket that this kernel refuses or reduces.
+// A refusal of BBR is listed only if `needs_bbr`.
+std::vector<std::string> ListSocketWarnings(int socket_buffer_bytes, bool needs_bbr);
+
 // Takes as long as the system's resolver does. Throws Error.
 Task<std::vector<asio::ip::tcp::endpoint>> ResolveAddress(Address address);
 

@@ -12,6 +12,7 @@
 #include "store/free_space.h"
 #include "store/run_files.h"
 #include "trainer/model_size.h"
+#include "transport/socket.h"
 #include "worker/memory_check.h"
 #include "worker/run_switch.h"
 #include "worker/state_directory.h"
@@ -177,6 +178,10 @@ StartupState LoadStartupState(WorkerOptions& options, bool is_dry_run) {
       .socket_buffer_bytes = config.runtime.socket_buffer_bytes,
       .proxy_address = options.proxy_address,
       .no_proxy_addresses = {options.no_proxy_addresses.begin(), options.no_proxy_addresses.end()}};
+  // The connections of a launched worker end on this machine.
+  std::ranges::copy(ListSocketWarnings(config.runtime.socket_buffer_bytes,
+                                       /*needs_bbr=*/options.report_descriptor < 0),
+                    std::back_inserter(state.warnings));
   if (state.transport.secret.size() < kMinSafeSecretBytes) {
     state.warnings.push_back(fmt::format(
         "the secret has fewer than {} characters and can be guessed", kMinSafeSecretBytes));

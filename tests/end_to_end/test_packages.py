@@ -57,6 +57,18 @@ def test_debian_package_depends_on_the_base_system_only(package_directory):
     assert "systemd/system/farpipe-worker@.service" in read_output("dpkg-deb", "-c", package)
 
 
+def test_debian_package_allows_bbr_and_large_socket_buffers(package_directory, tmp_path):
+    read_output("dpkg-deb", "--raw-extract", next(package_directory.glob("*.deb")), tmp_path / "deb")
+    library = tmp_path / "deb/usr/lib"
+    assert "tcp_bbr" in (library / "modules-load.d/farpipe.conf").read_text().splitlines()
+    settings = dict(re.findall(r"^(\S+) = (.*)$", (library / "sysctl.d/30-farpipe.conf").read_text(),
+                               re.MULTILINE))
+    assert "bbr" in settings["net.ipv4.tcp_allowed_congestion_control"].split()
+    assert int(settings["net.core.wmem_max"]) >= 4 << 20
+    script = (tmp_path / "deb/DEBIAN/postinst").read_text()
+    assert set(re.findall(r"--prefix (\S+)", script)) == set(settings)
+
+
 def test_executable_alone_names_the_missing_tokenizer_module(tmp_path):
     result = subprocess.run([shutil.copy(BINARY, tmp_path), *PREPARE_ARGUMENTS], cwd=tmp_path,
                             capture_output=True, text=True)

@@ -1,6 +1,10 @@
 #include "transport/socket.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
+
+#include <climits>
+
+#include "transport/congestion_control.h"
 
 namespace farpipe {
 namespace {
@@ -24,6 +28,20 @@ TEST(SocketTest, QueuedConnectionsAreAcceptedInBatchesWithoutTheClosedOnes) {
   EXPECT_EQ(batch[1].remote_endpoint(), clients[2].local_endpoint());
   EXPECT_EQ(AcceptQueuedConnections(acceptor, 3).size(), 2);
   EXPECT_TRUE(AcceptQueuedConnections(acceptor, 3).empty());
+}
+
+TEST(SocketTest, AReducedBufferSizeIsReportedWithTheKernelsLimit) {
+  EXPECT_THAT(ListSocketWarnings(0, false), testing::IsEmpty());
+  EXPECT_THAT(ListSocketWarnings(16 << 10, false), testing::IsEmpty());
+  EXPECT_THAT(ListSocketWarnings(INT_MAX, false),
+              testing::ElementsAre(testing::HasSubstr("net.core.wmem_max"),
+                                   testing::HasSubstr("net.core.rmem_max")));
+}
+
+TEST(SocketTest, ARefusalOfBbrHasAReason) {
+  asio::io_context io_context;
+  asio::ip::udp::socket socket(io_context, asio::ip::udp::v4());
+  EXPECT_NE(SelectBbr(socket.native_handle()), "");
 }
 
 }  // namespace
