@@ -24,9 +24,6 @@ struct RuntimeSettings {
   // Steps between audits, in which each replica has one microbatch recomputed by another before the
   // step commits. 0 turns audits off.
   int audit_every = 1;
-  // "dynamic" moves queued microbatches between replicas during a step; "planned" keeps the routes
-  // that were planned before the step, unless a replica is lost.
-  std::string routing = "dynamic";
   // How long a worker keeps a further stage that is no longer needed. 0 keeps every worker that has
   // a home stage to that stage.
   int rebalance_delay_ms = 60000;

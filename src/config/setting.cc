@@ -104,6 +104,8 @@ void AssignSetting(const std::vector<Setting>& settings, std::string_view prefix
                    std::string_view name, const toml::node& value) {
   const Setting* found = FindSetting(settings, name);
   if (found == nullptr) {
+    // The config.toml of every run of 0.1.0 and 0.2.0 has this removed setting.
+    if (fmt::format("{}{}", prefix, name) == "runtime.routing") return;
     throw Error("unknown setting {}{}; expected one of: {}", prefix, name,
                 fmt::join(ListAlternatives(settings, name), ", "));
   }

@@ -180,30 +180,28 @@ std::vector<Setting> ListSettings(RunDefinition& definition) {
 std::vector<Setting> ListSettings(Config& config) {
   auto& runtime = config.runtime;
   std::vector<Setting> settings = ListSettings(config.definition);
-  settings.insert(
-      settings.end(),
-      {
-          {"data.train", &config.data.train},
-          {"data.train_weights", &config.data.train_weights, 0, 1e18},
-          {"data.validation", &config.data.validation},
-          {"data.initial_weights", &config.data.initial_weights},
+  settings.insert(settings.end(),
+                  {
+                      {"data.train", &config.data.train},
+                      {"data.train_weights", &config.data.train_weights, 0, 1e18},
+                      {"data.validation", &config.data.validation},
+                      {"data.initial_weights", &config.data.initial_weights},
 
-          {"checkpoint.commit_every", &runtime.commit_every, 0, 1000},
-          {"checkpoint.keep_last", &runtime.keep_last, 1, 1000},
-          {"checkpoint.snapshot_every", &runtime.snapshot_every, 1},
-          {"checkpoint.keep_snapshots", &runtime.keep_snapshots, 1, 100000},
-          {"checkpoint.history_mib", &runtime.history_mib, 0},
+                      {"checkpoint.commit_every", &runtime.commit_every, 0, 1000},
+                      {"checkpoint.keep_last", &runtime.keep_last, 1, 1000},
+                      {"checkpoint.snapshot_every", &runtime.snapshot_every, 1},
+                      {"checkpoint.keep_snapshots", &runtime.keep_snapshots, 1, 100000},
+                      {"checkpoint.history_mib", &runtime.history_mib, 0},
 
-          {"runtime.activation_memory_mib", &runtime.activation_memory_mib, -1},
-          {"runtime.peer_timeout_ms", &runtime.peer_timeout_ms, 1},
-          {"runtime.disk_timeout_ms", &runtime.disk_timeout_ms, 1},
-          {"runtime.replay_delay_ms", &runtime.replay_delay_ms},
-          {"runtime.audit_every", &runtime.audit_every},
-          {.name = "runtime.routing", .field = &runtime.routing, .choices = {"dynamic", "planned"}},
-          {"runtime.rebalance_delay_ms", &runtime.rebalance_delay_ms},
-          {"runtime.socket_buffer_bytes", &runtime.socket_buffer_bytes},
-          {"runtime.event_log_mib", &runtime.event_log_mib, 1},
-      });
+                      {"runtime.activation_memory_mib", &runtime.activation_memory_mib, -1},
+                      {"runtime.peer_timeout_ms", &runtime.peer_timeout_ms, 1},
+                      {"runtime.disk_timeout_ms", &runtime.disk_timeout_ms, 1},
+                      {"runtime.replay_delay_ms", &runtime.replay_delay_ms},
+                      {"runtime.audit_every", &runtime.audit_every},
+                      {"runtime.rebalance_delay_ms", &runtime.rebalance_delay_ms},
+                      {"runtime.socket_buffer_bytes", &runtime.socket_buffer_bytes},
+                      {"runtime.event_log_mib", &runtime.event_log_mib, 1},
+                  });
   return settings;
 }
 

@@ -45,6 +45,8 @@ struct Context {
   std::optional<std::string> run_failure;
   // The steps and errors of the jobs that have refused an input since the last reconciliation.
   std::vector<std::pair<Step, std::string>> refusals;
+  // By the coordinator's measurements, this worker is too slow to lead or to coordinate.
+  bool has_slow_cpu = false;
   bool is_final_step_mirrored = false;
   RetentionPolicy retention =
       CreateRetentionPolicy(options.settings, *options.definition, options.history);

@@ -34,7 +34,7 @@ def test_any_count_of_stages_replicas_and_microbatches(run, replica_counts, micr
     pytest.param(RVQ_SETTINGS, id="rvq"),
     pytest.param({"training.update_delay": 1}, id="update_delay"),
     pytest.param({"optimizer.name": "adamw"}, id="adamw"),
-    pytest.param({"runtime.routing": "planned"}, id="planned_routes"),
+    pytest.param({"runtime.routing": "planned"}, id="removed_setting"),
     pytest.param({"runtime.activation_memory_mib": 0}, id="recomputation"),
     pytest.param({"runtime.audit_every": 0}, id="no_audits"),
     pytest.param({"data.validation": []}, id="no_validation"),

@@ -129,6 +129,7 @@ void Cluster::StartProcess(Machine& machine, int run_index, const ReplayState& r
        .dataset = has_data ? oracle_.dataset : nullptr,
        .run_id = oracle_.run_id,
        .settings = world_.scenario.config.runtime,
+       .max_stage_count = world_.scenario.GetMaxStageCount(worker.name),
        .min_activation_bytes =
            activation_mib < 0 ? size_t{1} << 40 : static_cast<size_t>(activation_mib) << 20,
        .thresholds = world_.scenario.GetWorkerThresholds(),
@@ -314,6 +315,11 @@ void Cluster::OnEvent(Machine& machine, const Event& event) {
   if (world_.trace_level != TraceLevel::kNone)
     world_.Trace(machine.worker.name, "{}", FormatEvent(event));
   if (event.kind == EventKind::kStart) machine.has_open_store = true;
+  if (event.kind == EventKind::kUpdate &&
+      std::ssize(machine.process->GetNode().GetHostedStages()) >
+          world_.scenario.GetMaxStageCount(machine.worker.name)) {
+    throw Violation("{} hosts more stages than its memory allows", machine.worker.name);
+  }
   SafetyChecker& checker = *runs_[machine.run_index].checker;
   if (event.kind == EventKind::kDelete && machine.pinned_states.contains(event.digest.value())) {
     throw Violation("{} deleted pinned step {} of stage {}", machine.worker.name, event.step,

@@ -228,23 +228,33 @@ class FaultCampaign {
          .site = random_.DrawElement(world_.scenario.config.cluster.workers).site}));
   }
 
-  bool IsOwedProgress(const MachineList& machines) const {
-    std::set<int> stages;
-    bool has_healthy_disk = false;
+  // Whether the workers without a home stage have the memory for all stages that are nobody's.
+  bool CanHostEveryStage(const MachineList& machines) const {
+    std::set<int> home_stages;
+    int further_count = 0;
     for (const Machine* machine : machines) {
-      if (machine->worker.stage != kNoHomeStage) stages.insert(machine->worker.stage);
-      has_healthy_disk = has_healthy_disk || machine->disk_fault == DiskFault::kNone;
+      if (machine->worker.stage != kNoHomeStage) {
+        home_stages.insert(machine->worker.stage);
+      } else {
+        further_count += world_.scenario.GetMaxStageCount(machine->worker.name);
+      }
     }
-    return has_healthy_disk && std::ssize(stages) == cluster_.oracle().definition->GetStageCount();
+    return std::ssize(home_stages) + further_count >= cluster_.oracle().definition->GetStageCount();
   }
 
-  // Each component with a replica of every stage and one healthy disk must commit a step that no
+  bool RequiresProgress(const MachineList& machines) const {
+    return CanHostEveryStage(machines) && std::ranges::any_of(machines, [](const Machine* machine) {
+             return machine->disk_fault == DiskFault::kNone;
+           });
+  }
+
+  // Each component that can host every stage and has one healthy disk must commit a step that no
   // worker has committed.
   void RequireOwedProgress() {
     const Step step = cluster_.checker().GetCommitStep() + 1;
     const int newest_index = cluster_.GetRunCount() - 1;
     for (const MachineList& component : cluster_.ListComponents()) {
-      if (!IsOwedProgress(component)) continue;
+      if (!RequiresProgress(component)) continue;
       if (FindNewestRun(component) < newest_index) {
         RequireProgressOfEarlierRun(component);
         continue;
@@ -297,7 +307,10 @@ class FaultCampaign {
     RepairFaults(1);
     for (int stage = 0; stage < cluster_.oracle().definition->GetStageCount(); ++stage) {
       const auto is_replica = [&](const Machine& machine) { return machine.worker.stage == stage; };
-      if (cluster_.ListMachines(is_replica).empty()) AddReplica(stage);
+      if (!CanHostEveryStage(cluster_.ListMachines()) &&
+          cluster_.ListMachines(is_replica).empty()) {
+        AddReplica(stage);
+      }
     }
     // The faults may have destroyed every record of the newest fork. Its user then repeats it.
     while (FindNewestRun(cluster_.ListMachines()) < cluster_.GetRunCount() - 1) {

@@ -1,7 +1,6 @@
 #include "simulation/network.h"
 
 #include <array>
-#include <limits>
 #include <list>
 
 #include "base/serialize.h"
@@ -21,6 +20,32 @@ struct QueuedFrame {
   double remaining_bytes;
 };
 
+// One direction of a machine's own network. It has no limit until SetRate.
+class MachineQueue {
+ public:
+  void SetRate(double mbit_per_second) { bytes_per_microsecond_ = mbit_per_second / 8; }
+
+  // Calls `deliver` once `size_bytes` have passed, after all earlier ones.
+  void Transmit(EventQueue& events, double size_bytes, std::function<void()> deliver) {
+    if (!bytes_per_microsecond_) return deliver();
+    entries_.emplace_back(size_bytes, std::move(deliver));
+    if (entries_.size() == 1) TransmitFirst(events);
+  }
+
+ private:
+  void TransmitFirst(EventQueue& events) {
+    const double duration_us = entries_.front().first / bytes_per_microsecond_.value();
+    events.Schedule(ScaleDuration(1us, duration_us), [this, &events] {
+      entries_.front().second();
+      entries_.pop_front();
+      if (!entries_.empty()) TransmitFirst(events);
+    });
+  }
+
+  std::optional<double> bytes_per_microsecond_;
+  std::list<std::pair<double, std::function<void()>>> entries_;
+};
+
 }  // namespace
 
 struct Network::Interface {
@@ -32,9 +57,8 @@ struct Network::Interface {
   bool is_paused = false;
   bool accepts_connections = true;
   double control_bytes = 0;
-  double bytes_per_microsecond = std::numeric_limits<double>::infinity();
-  Time send_end_time{};  // Of the frames so far, at that rate.
-  Time receive_end_time{};
+  MachineQueue send_queue;
+  MachineQueue receive_queue;
   std::set<std::string> pending_addresses;
   std::set<const Interface*> dialed_targets;  // Never iterated.
   std::map<WorkerName, EndPtr> ends;          // Those that are not closed, by peer.
@@ -113,7 +137,9 @@ void Network::SetLinkRate(const std::string& source_site, const std::string& tar
 }
 
 void Network::LimitMachineRate(const WorkerName& name, double mbit_per_second) {
-  interfaces_.at(name)->bytes_per_microsecond = mbit_per_second / 8;
+  Interface& interface = *interfaces_.at(name);
+  interface.send_queue.SetRate(mbit_per_second);
+  interface.receive_queue.SetRate(mbit_per_second);
 }
 
 void Network::Heal() {
@@ -328,21 +354,17 @@ void Network::TransmitNextSlice(Link& link) {
 
 void Network::ScheduleFrame(const EndPtr& receiver, Priority priority, Frame frame) {
   if (!receiver) return;
-  if (!frame.payload.empty()) {
-    const double size_bytes =
-        static_cast<double>(frame.payload.size()) * world_.scenario.costs.payload_scale;
-    const auto transmit = [&](const Interface& interface, Time& end_time) {
-      end_time = std::max(end_time, world_.queue.GetTime()) +
-                 ScaleDuration(1us, size_bytes / interface.bytes_per_microsecond);
-      Time& arrival_time = receiver->last_arrival_times[static_cast<size_t>(priority)];
-      arrival_time = std::max(arrival_time, end_time);
-    };
-    transmit(receiver->remote, receiver->remote.send_end_time);
-    transmit(receiver->local, receiver->local.receive_end_time);
-  }
-  ScheduleArrival(receiver, priority, [end = receiver.get(), frame = std::move(frame)] {
-    end->local.endpoint->DeliverInput(
-        [&peer = end->remote.name, frame](Node& node) { node.OnFrame(peer, frame); });
+  const double size_bytes =
+      static_cast<double>(frame.payload.size()) * world_.scenario.costs.payload_scale;
+  const auto deliver = [this, receiver, priority, frame = std::move(frame)] {
+    ScheduleArrival(receiver, priority, [end = receiver.get(), frame] {
+      end->local.endpoint->DeliverInput(
+          [&peer = end->remote.name, frame](Node& node) { node.OnFrame(peer, frame); });
+    });
+  };
+  if (priority == Priority::kControl) return deliver();
+  receiver->remote.send_queue.Transmit(world_.queue, size_bytes, [=, this] {
+    receiver->local.receive_queue.Transmit(world_.queue, size_bytes, deliver);
   });
 }
 

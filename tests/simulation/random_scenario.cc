@@ -123,7 +123,6 @@ Scenario DrawScenario(const RunDefinition& definition, SeededRandom& random) {
       .disk_timeout_ms = random.DrawElement<int>({1000, 3000}),
       .replay_delay_ms = random.DrawElement<int>({500, 3000}),
       .audit_every = random.DrawElement<int>({0, 1, 1, 3}),
-      .routing = random.DrawElement<std::string>({"dynamic", "planned"}),
       .rebalance_delay_ms = random.DrawElement<int>({0, 100, 1000, 60000})};
   const bool is_wide = definition.training.microbatches > kMaxNarrowMicrobatches;
   return {.config = {.definition = definition,
@@ -152,6 +151,17 @@ void UseStandbySites(Scenario& scenario, SeededRandom& random) {
       for (int count = 0; count < replica_count; ++count) {
         cluster.workers.push_back(DrawWorker(stage, replica++, site, random));
       }
+    }
+  }
+}
+
+void VaryUnassignedWorkers(Scenario& scenario, SeededRandom& random) {
+  const bool has_home_stages = random.DrawBool(0.6);
+  const auto limit_probability = random.DrawElement<double>({0, 0.5, 1});
+  for (WorkerConfig& worker : scenario.config.cluster.workers) {
+    if (!has_home_stages) worker.stage = kNoHomeStage;
+    if (worker.stage == kNoHomeStage && random.DrawBool(limit_probability)) {
+      scenario.max_stage_counts[worker.name] = random.DrawInteger(1, 2);
     }
   }
 }

@@ -13,4 +13,7 @@ Scenario DrawScenario(const RunDefinition& definition, SeededRandom& random);
 // or three other sites are standbys and pass the totals on to each other.
 void UseStandbySites(Scenario& scenario, SeededRandom& random);
 
+// May take the home stage from every worker, and limits the memory of some that have none.
+void VaryUnassignedWorkers(Scenario& scenario, SeededRandom& random);
+
 }  // namespace farpipe::simulation

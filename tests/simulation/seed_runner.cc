@@ -66,6 +66,7 @@ void RunSeed(uint64_t seed, const Oracle& oracle, TraceLevel trace_level, bool a
     for (WorkerConfig& worker : scenario.config.cluster.workers) {
       if (random.DrawBool(0.4)) worker.stage = kNoHomeStage;
     }
+    VaryUnassignedWorkers(scenario, random);
   }
   if (trace_level != TraceLevel::kNone) fmt::print("{}\n", FormatConfig(scenario.config));
   Cluster cluster(std::move(scenario), oracle, seed, trace_level);

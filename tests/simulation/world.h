@@ -52,10 +52,16 @@ struct Scenario {
   // A worker is given the addresses of this many machines, the oldest first.
   size_t join_address_count = SIZE_MAX;
   size_t disk_block_bytes = NodeOptions().disk_block_bytes;
-  WorkerName faulty_worker;  // The one that computes wrong bits, if any.
+  WorkerName faulty_worker;                    // The one that computes wrong bits, if any.
+  std::map<WorkerName, int> max_stage_counts;  // Of the workers whose memory limits them.
   bool has_malformed_frames = false;
   bool has_data_everywhere = true;  // Otherwise some workers cannot host stage 0.
-  bool hides_link_rates = false;    // The workers' configuration has no `cluster.links`.
+
+  int GetMaxStageCount(const WorkerName& name) const {
+    const auto entry = max_stage_counts.find(name);
+    return entry != max_stage_counts.end() ? entry->second : config.definition.GetStageCount();
+  }
+  bool hides_link_rates = false;  // The workers' configuration has no `cluster.links`.
 
   // Workers count unscaled payload bytes, so these divide rates by CostModel::payload_scale.
   std::vector<LinkConfig> ListWorkerLinks() const {

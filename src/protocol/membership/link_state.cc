@@ -122,6 +122,7 @@ void LinkState::SendReachableRecords(const WorkerName& peer) {
 void LinkState::SetOwnCondition(bool ready, const std::string& disk_error) {
   const std::set<Stage>& stages = context_.hosted_stages;
   if (own_record_.ready == ready && own_record_.disk_error == disk_error &&
+      own_record_.has_slow_cpu == context_.has_slow_cpu &&
       std::equal(stages.begin(), stages.end(), own_record_.hosted_stages.begin(),
                  own_record_.hosted_stages.end())) {
     return;
@@ -129,6 +130,7 @@ void LinkState::SetOwnCondition(bool ready, const std::string& disk_error) {
   own_record_.stage = context_.options.stage;
   own_record_.hosted_stages.assign(stages.begin(), stages.end());
   own_record_.ready = ready;
+  own_record_.has_slow_cpu = context_.has_slow_cpu;
   own_record_.disk_error = disk_error;
   own_record_changed_ = true;
 }

@@ -53,10 +53,11 @@ struct StageShares {
   FARPIPE_MESSAGE(StageShares, stage, first_step, shares)
 };
 
-// To a worker that hosts other stages than these.
+// To a worker whose record differs from them.
 struct HostingOrders {
   std::set<Stage> stages;
-  FARPIPE_MESSAGE(HostingOrders, stages)
+  bool has_slow_cpu = false;  // See Context::has_slow_cpu.
+  FARPIPE_MESSAGE(HostingOrders, stages, has_slow_cpu)
 };
 
 }  // namespace farpipe

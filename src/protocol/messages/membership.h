@@ -38,12 +38,14 @@ struct Presence {
   int64_t train_token_count = 0;                // Of its data; 0 without data.
   MachineId machine_id = kUnsharedMachine;
   bool has_slow_network = false;  // See NetworkProber.
+  bool has_slow_cpu = false;      // See Context::has_slow_cpu.
   FARPIPE_MESSAGE(Presence, name, sequence, incarnation, stage, site, address, has_home_stage,
                   hosted_stages, max_stage_count, ready, disk_error, has_data, link_throughputs,
-                  relative_speed, boundary_creep, train_token_count, machine_id, has_slow_network)
+                  relative_speed, boundary_creep, train_token_count, machine_id, has_slow_network,
+                  has_slow_cpu)
 
   // Such a worker gets a role only if no other can take them.
-  bool IsSlow() const { return has_slow_network; }
+  bool IsSlow() const { return has_slow_network || has_slow_cpu; }
 };
 
 inline bool AreOnOneMachine(const Presence& left, const Presence& right) {

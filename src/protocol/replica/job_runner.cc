@@ -1,10 +1,16 @@
 #include "protocol/replica/job_runner.h"
 
-#include <cmath>
+#include <bit>
 
 #include "codec/errors.h"
 
 namespace farpipe {
+
+namespace {
+
+constexpr int kCostBits = 7;
+
+}  // namespace
 
 void KeepMoreUrgentJob(std::optional<ComputeJob> candidate, std::optional<ComputeJob>& best) {
   if (candidate && (!best || candidate->priority < best->priority)) best = std::move(candidate);
@@ -85,7 +91,11 @@ TaskCosts JobRunner::EstimateCosts(Stage stage) const {
   }
   // A task that has not run yet is taken to be as long as the forward task.
   const auto estimate = [&](std::optional<double> baseline_us) {
-    return std::max<int64_t>(std::llround(slowdown * baseline_us.value_or(*forward_us)), 1);
+    const auto duration_us = static_cast<uint64_t>(slowdown * baseline_us.value_or(*forward_us));
+    // A report is compressed against the previous one, so the low bits must not change with each
+    // job.
+    const int dropped_bits = std::max(static_cast<int>(std::bit_width(duration_us)) - kCostBits, 0);
+    return std::max<int64_t>(static_cast<int64_t>(duration_us >> dropped_bits << dropped_bits), 1);
   };
   const std::optional<double> weight_gradient_us = find_baseline(TaskKind::kWeightGradient);
   const std::optional<double> update_us = speed_.FindBaselineUs({stage, kUpdateIndex});

@@ -59,13 +59,14 @@ const Orders* ReplicaSet::FindOrders(Stage stage) const {
   return orders != nullptr && orders->epoch == context_.epoch ? orders : nullptr;
 }
 
-bool ReplicaSet::CanDropReplica(Stage stage) const {
+bool ReplicaSet::CanDropReplica(Stage stage, bool abandons_work) const {
   const StateInfo* newest = replicas_.at(stage).FindNewestStateInfo();
   if (newest == nullptr || newest->step == Step(0)) return true;
   const Orders* orders = FindOrders(stage);
   return orders != nullptr && orders->replaced_step >= newest->step &&
-         std::all_of(orders->tasks.begin(), orders->tasks.end(),
-                     [](const auto& entry) { return entry.second.routes.empty(); });
+         (abandons_work ||
+          std::all_of(orders->tasks.begin(), orders->tasks.end(),
+                      [](const auto& entry) { return entry.second.routes.empty(); }));
 }
 
 // The checkpoints of a dropped stage stay, and count as copies until retention deletes them.
@@ -74,14 +75,18 @@ void ReplicaSet::ApplyHostingOrders() {
   const HostingOrders* orders =
       coordinator != nullptr ? hosting_orders_.Find(coordinator->name) : nullptr;
   leaving_stages_.clear();
+  if (orders != nullptr) context_.has_slow_cpu = orders->has_slow_cpu;
   if (orders == nullptr || orders->stages == context_.hosted_stages) return;
   NodeOptions& options = context_.options;
+  const auto lacks_replica = [&](Stage stage) { return membership_.ListReplicas(stage).empty(); };
+  // No microbatch finishes until this worker has made room for the missing stage.
+  const bool is_run_stalled = std::ranges::any_of(orders->stages, lacks_replica);
   for (const Stage stage : std::set(context_.hosted_stages)) {
     if (orders->stages.contains(stage) || (options.has_home_stage && stage == options.stage)) {
       continue;
     }
     // A job's completion refers to the replica that created it.
-    if (runner_.IsBusy() || !CanDropReplica(stage)) {
+    if (runner_.IsBusy() || !CanDropReplica(stage, is_run_stalled)) {
       leaving_stages_.insert(stage);
       continue;
     }
@@ -90,8 +95,7 @@ void ReplicaSet::ApplyHostingOrders() {
   }
   // If the memory does not suffice for all, a stage without any replica comes first.
   std::vector<Stage> stages(orders->stages.begin(), orders->stages.end());
-  std::stable_partition(stages.begin(), stages.end(),
-                        [&](Stage stage) { return membership_.ListReplicas(stage).empty(); });
+  std::stable_partition(stages.begin(), stages.end(), lacks_replica);
   for (const Stage stage : stages) {
     if (std::ssize(replicas_) >= options.max_stage_count) break;
     if (stage > Stage(0) || options.dataset != nullptr) AddReplica(stage);

@@ -41,7 +41,7 @@ class ReplicaSet {
   void AddReplica(Stage stage);
   // Returns the orders of the leader of `stage` in this epoch, or null.
   const Orders* FindOrders(Stage stage) const;
-  bool CanDropReplica(Stage stage) const;
+  bool CanDropReplica(Stage stage, bool abandons_work) const;
   void ApplyHostingOrders();
   void ApplyOrders(Stage stage, Replica& replica);
   // Returns the replica that receives the objects of `key`, or null.

@@ -10,8 +10,8 @@
 namespace farpipe {
 
 // Estimates the duration of each kind of job as that kind's baseline times one slowdown of the
-// worker, so one stage's jobs show the speed for the others. The slowdown is a median, which a few
-// interrupted jobs do not move, unless the latest samples agree on a large change.
+// worker, so one stage's jobs show the speed for the others. The slowdown is a clipped mean, which
+// a few interrupted jobs do not move, unless the latest samples agree on a large change.
 class SpeedEstimator {
  public:
   using JobKind = std::pair<Stage, int>;
@@ -32,12 +32,14 @@ class SpeedEstimator {
     int job_count = 0;
   };
 
+  void UpdateSlowdown();
   void CloseSample();
 
   int min_sample_job_count_;
   std::map<JobKind, Durations> baselines_;  // Means.
   std::map<JobKind, Durations> sample_;     // Sums.
   Durations sample_total_;
+  double measured_us_ = 0;
   std::deque<double> slowdowns_;  // One per sample.
   double slowdown_ = 1;
 };

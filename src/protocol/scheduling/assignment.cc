@@ -10,7 +10,7 @@ namespace farpipe {
 namespace {
 
 constexpr int64_t kMinGainUs = 20'000;
-constexpr int64_t kMinGainDivisor = 25;
+constexpr int64_t kMinGainDivisor = 12;
 // A microbatch that changes its site in one stage crosses a link four times.
 constexpr int64_t kSiteChangeUs = 300'000;
 // Ranks a replica behind all that accept work.

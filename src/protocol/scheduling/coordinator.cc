@@ -4,6 +4,7 @@
 #include <cmath>
 #include <numeric>
 
+#include "base/median.h"
 #include "protocol/scheduling/auditor_hosting.h"
 #include "protocol/scheduling/cluster_model.h"
 
@@ -17,6 +18,9 @@ constexpr Duration kIntervalPerWorker = milliseconds(2);
 constexpr double kShareChangeThreshold = 0.98;
 // A new replica is measured in the first whole step after it was added.
 constexpr int kSettlingStepCount = 2;
+// Relative to the median worker. Below the first a worker loses its roles, until it has the second.
+constexpr double kSlowCpuSpeed = 0.25;
+constexpr double kRecoveredCpuSpeed = 0.4;
 // Bounds the solver's input, whatever a report says.
 constexpr int64_t kMaxMeasuredUs = int64_t{1} << 38;
 
@@ -64,7 +68,7 @@ Coordinator::Snapshot Coordinator::TakeSnapshot() const {
   snapshot.cluster.step_seconds = standby_selector_.GetStepSeconds();
   std::map<std::string_view, size_t> indices;
   for (const Presence* worker : membership.ListReachable()) {
-    if (!worker->ready || membership.IsDispensable(*worker)) continue;
+    if (!worker->ready || (worker->has_slow_network && membership.IsDispensable(*worker))) continue;
     indices[worker->name] = snapshot.workers.size();
     snapshot.workers.push_back(worker);
     snapshot.cluster.workers.push_back(
@@ -103,6 +107,19 @@ Coordinator::Snapshot Coordinator::TakeSnapshot() const {
     if (stage == 0) snapshot.unstarted_step = times->unstarted_step;
   }
   FitClusterModel(measurements, snapshot.cluster);
+  // A worker that has fallen behind reports no times, often because it is slow.
+  for (size_t worker = 0; worker < measurements.size(); ++worker) {
+    const Presence& presence = *snapshot.workers[worker];
+    const WorkerHosting* known = FindOrNull(hostings_, presence.name);
+    double& speed = snapshot.cluster.workers[worker].speed;
+    double& measured_speed = snapshot.measured_speeds.emplace_back();
+    if (!measurements[worker].empty()) {
+      measured_speed = speed;
+    } else if (known != nullptr && known->incarnation == presence.incarnation &&
+               known->measured_speed > 0) {
+      measured_speed = speed = known->measured_speed;
+    }
+  }
   return snapshot;
 }
 
@@ -118,6 +135,7 @@ Hosting Coordinator::UpdateHosting(Snapshot& snapshot, Step agreed_step) {
     const bool is_known = known != nullptr && known->incarnation == presence.incarnation;
     if (is_known) previous[worker] = known->stages;
     hostings_[presence.name] = is_known ? std::move(*known) : WorkerHosting{presence.incarnation};
+    hostings_[presence.name].measured_speed = snapshot.measured_speeds[worker];
   }
   snapshot.cluster.is_settling = agreed_step < settled_step_;
   Hosting ordered =
@@ -161,14 +179,24 @@ Hosting Coordinator::UpdateHosting(Snapshot& snapshot, Step agreed_step) {
 
 // Orders are withdrawn by their expiry, so the last ones must be the final ones.
 void Coordinator::PublishHosting(const Snapshot& snapshot, const Hosting& ordered) {
+  std::vector<double> speeds = snapshot.measured_speeds;
+  std::erase(speeds, 0);
+  const double median_speed = -ComputeLowerMedian(speeds, std::negate());
   for (size_t worker = 0; worker < ordered.size(); ++worker) {
-    const WorkerName& name = snapshot.workers[worker]->name;
-    Time& end_time = hostings_.at(name).publication_end_time;
-    if (ordered[worker] != snapshot.hosted[worker]) end_time = context_.now + kMessageLifetime;
+    const Presence& presence = *snapshot.workers[worker];
+    HostingOrders orders{.has_slow_cpu = presence.has_slow_cpu};
+    if (const double speed = snapshot.measured_speeds[worker]; speed > 0 && snapshot.is_measured) {
+      orders.has_slow_cpu =
+          speed < (presence.has_slow_cpu ? kRecoveredCpuSpeed : kSlowCpuSpeed) * median_speed;
+    }
+    Time& end_time = hostings_.at(presence.name).publication_end_time;
+    if (ordered[worker] != snapshot.hosted[worker] ||
+        orders.has_slow_cpu != presence.has_slow_cpu) {
+      end_time = context_.now + kMessageLifetime;
+    }
     if (context_.now > end_time) continue;
-    HostingOrders orders;
     for (const int stage : ordered[worker]) orders.stages.emplace(stage);
-    overlay_.Publish(name, std::move(orders));
+    overlay_.Publish(presence.name, std::move(orders));
   }
 }
 

@@ -24,6 +24,7 @@ class Coordinator {
   struct Snapshot {
     std::vector<const Presence*> workers;
     ClusterModel cluster;
+    std::vector<double> measured_speeds;  // The latest; 0 if there is none.
     Hosting hosted;
     Hosting current;                         // The hosted stages whose state is current.
     std::vector<ExchangeSeconds> exchanges;  // By stage.
@@ -31,9 +32,10 @@ class Coordinator {
     bool is_complete = true;                 // Every stage has a current replica.
     bool is_measured = true;                 // Every stage has a measured one.
   };
-  // What one process of a worker has been told to host.
+  // What is known of one process of a worker, and what it has been told to host.
   struct WorkerHosting {
     uint64_t incarnation = 0;
+    double measured_speed = 0;
     std::set<int> stages;
     std::map<int, Time> surplus_times;  // Since when the solver has not needed each.
     Time publication_end_time = Time::min();

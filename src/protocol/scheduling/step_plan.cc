@@ -10,8 +10,6 @@ namespace {
 
 constexpr Duration kMinTreeWait = seconds(2);
 constexpr Duration kMaxTreeWait = seconds(120);
-// For a majority in an audit.
-constexpr int kMinMemberCount = 3;
 // Bounds the estimates, whatever a report says.
 constexpr int64_t kMaxOtherWorkUs = int64_t{1} << 52;
 // A member is overloaded if its microbatches take this many times as long as planned.
@@ -38,17 +36,17 @@ bool StepPlan::UpdateMembers(const StageView& view) {
   std::vector<Identity> identities;
   std::vector<int> new_indices(identities_.size(), kNoOwner);
   // CatchUpPlanner supplies a site without a share, so that its lag does not disturb the plan. Work
-  // that it has taken under earlier shares remains, and is audited.
+  // that it has taken under earlier shares remains.
   std::set<std::string_view> sites;
   for (const Share& share : shares_) sites.insert(share.site);
-  const bool has_quorum =
-      std::count_if(view.replicas.begin(), view.replicas.end(), [&](const ReplicaView& replica) {
+  const bool has_computing_replica =
+      std::any_of(view.replicas.begin(), view.replicas.end(), [&](const ReplicaView& replica) {
         return sites.contains(replica.presence->site) && view.IsCurrent(replica, step_);
-      }) >= kMinMemberCount;
+      });
   const auto is_remote_standby = [&](const ReplicaView& replica, const int* previous_index) {
-    if (!has_quorum || sites.contains(replica.presence->site)) return false;
+    if (!has_computing_replica || sites.contains(replica.presence->site)) return false;
     const StepProgress* progress = replica.FindProgress(step_);
-    return (progress == nullptr || progress->results.empty()) &&
+    return (progress == nullptr || progress->summed.empty()) &&
            (previous_index == nullptr || !has_started_ || !ContainsValue(owners_, *previous_index));
   };
   const auto collect = [&](bool admits) {
@@ -64,8 +62,7 @@ bool StepPlan::UpdateMembers(const StageView& view) {
       identities.push_back(std::move(identity));
     }
   };
-  // A finished step still admits a second member, as its auditor.
-  collect(!view.IsFinished(step_) || identities_.size() < 2);
+  collect(!view.IsFinished(step_));
   if (members_.empty()) collect(true);
   for (Owners* indices : {&owners_, &forward_senders_, &backward_senders_}) {
     for (int& index : *indices) {
@@ -216,7 +213,8 @@ bool StepPlan::MarkOverloaded(std::vector<ReplicaLoad>& loads) const {
 void StepPlan::MoveMicrobatches(std::vector<ReplicaLoad> loads, const Membership& membership,
                                 const Placement* upstream) {
   for (size_t member = 0; member < loads.size(); ++member) {
-    loads[member].accepts_work &= !membership.IsDispensable(*members_[member]->presence);
+    loads[member].accepts_work &= !members_[member]->presence->has_slow_network ||
+                                  !membership.IsDispensable(*members_[member]->presence);
   }
   std::vector<std::vector<int>> sites;
   std::map<std::string_view, int> site_indices;

@@ -41,8 +41,7 @@ TEST(FixedBatchTest, ALargerClusterIsNoSlowerIfLinksLimitTheStep) {
   const SiteLoss largest = ExpectNoSlowerStep(1, 4);
   // A total takes 1.5 s of a link, so no link may carry two per step.
   EXPECT_LE(largest.earlier_step_seconds, 2);
-  // The silence takes one step to detect, and the two remaining sites share one link for all sums.
-  EXPECT_LE(largest.gap_seconds, 7 * largest.earlier_step_seconds);
+  EXPECT_LE(largest.gap_seconds, 3 * largest.later_step_seconds);
 }
 
 TEST(FixedBatchTest, ALargerClusterIsNoSlowerIfTasksLimitTheStep) {

@@ -29,7 +29,7 @@ size_t MeasurePeakSessionsOfStart(int worker_count) {
 }
 
 TEST(JoinReferralsTest, NoWorkerKeepsMoreThanNinetySessionsAtAStart) {
-  EXPECT_LE(MeasurePeakSessionsOfStart(120), 90);
+  EXPECT_LE(MeasurePeakSessionsOfStart(120), 80);
   EXPECT_LE(MeasurePeakSessionsOfStart(240), 90);
 }
 
@@ -55,8 +55,8 @@ size_t MeasurePeakSessionsOfSeeds(int worker_count) {
 }
 
 TEST(JoinReferralsTest, TheSessionsOfASeedDoNotGrowWithTheJoiners) {
-  EXPECT_LE(MeasurePeakSessionsOfSeeds(120), 90);
-  EXPECT_LE(MeasurePeakSessionsOfSeeds(240), 90);
+  EXPECT_LE(MeasurePeakSessionsOfSeeds(120), 80);
+  EXPECT_LE(MeasurePeakSessionsOfSeeds(240), 80);
 }
 
 TEST(JoinReferralsTest, AFullSeedAdmitsAJoinerThatCanReachNoOtherWorker) {

@@ -29,6 +29,16 @@ size_t CountReplicas(Cluster& cluster) {
   return replica_count;
 }
 
+std::map<std::string, int64_t> CountBackwardTasksBySite(Cluster& cluster) {
+  std::map<std::string, int64_t> counts;
+  for (const Machine* machine : cluster.ListMachines()) {
+    for (const auto& [stage, counters] : machine->process->GetNode().GetStageCounters()) {
+      counts[machine->worker.site] += static_cast<int64_t>(counters.backward_count);
+    }
+  }
+  return counts;
+}
+
 class PoolTest : public testing::Test {
  protected:
   static const Oracle& GetOracle() {
@@ -70,6 +80,47 @@ TEST_F(PoolTest, AStepIsCloseToTheLimitOfTheBusiestSite) {
   EXPECT_GE(limit_seconds / step_seconds, 0.75);
 }
 
+// Home stages alone reach about 55% here.
+TEST_F(PoolTest, ASiteWithASlowStageIsCloseToItsLimit) {
+  for (const char* name : {"s2a", "s2b"}) cluster_.GetMachine(name).worker.speed = 0.6;
+  cluster_.StartAllWorkers();
+  EXPECT_GE(ComputeLimitSeconds(cluster_.world().scenario, 3, 6.2) /
+                GetMeanStepSeconds(cluster_, kSettledStep, Step(8)),
+            0.75);
+}
+
+TEST_F(PoolTest, BalancedStagesGetNoGuestsAndRepeatLittleWork) {
+  for (const char* name : {"s2a", "s2b", "s5a", "s5b"})
+    cluster_.GetMachine(name).worker.speed = 1.25;
+  const auto count_forward_tasks = [&](Step step) {
+    cluster_.RunUntilCommit(step);
+    double count = 0;
+    for (const Machine* machine : cluster_.ListMachines()) {
+      for (const auto& [stage, counters] : machine->process->GetNode().GetStageCounters()) {
+        count += static_cast<double>(counters.forward_count);
+      }
+    }
+    return count;
+  };
+  cluster_.StartAllWorkers();
+  const double earlier_count = count_forward_tasks(kSettledStep);
+  EXPECT_LE(count_forward_tasks(kSettledStep + 8) - earlier_count, 1.07 * 8 * 8 * 64);
+  EXPECT_EQ(CountReplicas(cluster_), 24);
+}
+
+TEST_F(PoolTest, ASlowWorkerLosesItsRoleAndRegainsIt) {
+  const auto get_leader = [&](Step step) {
+    cluster_.RunUntilCommit(step);
+    return cluster_.GetMachine("s1b").process->GetNode().GetStatus().stages.at(1).leader;
+  };
+  cluster_.StartAllWorkers();
+  EXPECT_EQ(get_leader(Step(2)), "s1a");
+  cluster_.GetMachine("s1a").worker.speed = 0.1;
+  EXPECT_EQ(get_leader(Step(4)), "s1b");
+  cluster_.GetMachine("s1a").worker.speed = 1;
+  EXPECT_EQ(get_leader(Step(10)), "s1a");
+}
+
 TEST_F(PoolTest, AStragglerThatMovesEveryTenSecondsIsAbsorbed) {
   const double step_seconds = RunUntilFault();
   const auto is_done = [&] { return cluster_.checker().GetCommitStep() >= Step(15); };
@@ -103,7 +154,7 @@ INSTANTIATE_TEST_SUITE_P(Victims, PoolFaultTest, testing::Values("s0a", "s3a", "
 
 // The minimal model's sums take three times as long on a link as the 20M model's.
 TEST(SpreadPoolTest, EverySiteComputes) {
-  const Oracle oracle = ComputeFenmarkOracle(9);
+  const Oracle oracle = ComputeFenmarkOracle(10);
   Scenario scenario = CreateFenmarkScenario(oracle, "fenmark-spread");
   scenario.thresholds.min_link_window_bytes = 1024;
   Cluster cluster(scenario, oracle, 1);
@@ -112,6 +163,12 @@ TEST(SpreadPoolTest, EverySiteComputes) {
       ComputeLimitSeconds(scenario, 8, 20.5) / GetMeanStepSeconds(cluster, Step(4), Step(8));
   fmt::print("limit / step: {:.3f}\n", part);
   EXPECT_GE(part, 0.4);
+  const std::map<std::string, int64_t> earlier_counts = CountBackwardTasksBySite(cluster);
+  cluster.RunUntilCommit(Step(9));
+  // A site has a third of the speed.
+  for (const auto& [site, count] : CountBackwardTasksBySite(cluster)) {
+    EXPECT_GE(count - earlier_counts.at(site), 8 * 64 / 5) << site;
+  }
 }
 
 TEST(HostingTest, FewerWorkersThanStagesDivideThemWithoutHomeStages) {

@@ -32,7 +32,7 @@ TEST(ScaleTest, SessionsAndTheMedianControlTrafficDoNotGrowWithTheCluster) {
   EXPECT_LE(large.control_bytes_per_second.median, 1.5 * small.control_bytes_per_second.median);
   // A leader's traffic follows the size of its stage.
   EXPECT_LE(large.control_bytes_per_second.maximum, 3 * small.control_bytes_per_second.maximum);
-  EXPECT_LE(large.control_bytes_per_second.maximum, 81 * 1000);
+  EXPECT_LE(large.control_bytes_per_second.maximum, 81 * 900);
   // Each worker has the link-state record of every other.
   EXPECT_LE(large.heap_bytes.median - small.heap_bytes.median, 2 * kLaneWorkerCount * 900);
 }
@@ -94,18 +94,30 @@ TEST(ScaleTest, ALargeClusterRecoversAlthoughFirstConnectionsTakeSeconds) {
 }
 
 // Each site has 12 replicas of each of three stages, and would be balanced with 9, 9 and 18.
-TEST(ScaleTest, ASlowLastStageGainsWorkersInEverySite) {
+TEST(ScaleTest, ASlowLastStageGainsWorkersInEverySiteAndKeepsThem) {
   const ScaleShape shape{108, 3, 288};
-  const Oracle oracle = ComputeFenmarkOracle(8, shape.microbatch_count, shape.stage_count);
+  const Oracle oracle = ComputeFenmarkOracle(32, shape.microbatch_count, shape.stage_count);
   Scenario scenario = CreateScaleScenario(oracle, shape);
   scenario.costs.last_stage_factor = 2;
+  scenario.config.runtime.rebalance_delay_ms = 10'000;
   Cluster cluster(scenario, oracle, 1);
   cluster.StartAllWorkers();
-  const double pooled_seconds = GetMeanStepSeconds(cluster, Step(4), Step(7));
+  const auto is_guest = [](const Machine& machine) {
+    return machine.process->GetNode().GetHostedStages().size() > 1;
+  };
+  const double earlier_seconds = GetMeanStepSeconds(cluster, Step(1), Step(2));
+  MachineList guests;
+  for (Step step(4); step < Step(30); ++step) {
+    EXPECT_LE(GetMeanStepSeconds(cluster, step, step + 1), 1.2 * earlier_seconds) << step.value();
+    for (const Machine* machine : guests) EXPECT_TRUE(is_guest(*machine)) << step.value();
+    guests = cluster.ListMachines(is_guest);
+  }
+  const double pooled_seconds = GetMeanStepSeconds(cluster, Step(27), Step(30));
   std::map<std::string, int> guest_counts;
-  for (const Machine* machine : cluster.ListMachines()) {
-    const bool hosts_last_stage = machine->process->GetNode().GetHostedStages().contains(Stage(2));
-    guest_counts[machine->worker.site] += hosts_last_stage && machine->worker.stage != 2 ? 1 : 0;
+  for (const Machine* machine : guests) {
+    EXPECT_EQ(machine->process->GetNode().GetHostedStages(),
+              std::set({Stage(machine->worker.stage), Stage(2)}));
+    ++guest_counts[machine->worker.site];
   }
   for (const char* site : {"central", "east", "west"}) EXPECT_GE(guest_counts[site], 5) << site;
   scenario.config.runtime.rebalance_delay_ms = 0;
@@ -166,13 +178,12 @@ TEST_F(SiteTest, ASlowSitePassesWorkOnWithFewMessagesAcrossLinks) {
   for (Machine* machine : cluster_.ListMachines()) {
     if (machine->worker.site == "west") machine->worker.speed = 0.3;
   }
-  // The sites' shares change at most every second step.
-  const double slow_seconds = GetMeanStepSeconds(cluster_, Step(6), Step(7));
+  const double slow_seconds = GetMeanStepSeconds(cluster_, Step(3), Step(4));
   const double crossing_part = (count_message_bytes(true) - earlier_crossing_bytes) /
                                (count_message_bytes(false) - earlier_local_bytes);
   fmt::print("step {:.2f} s, then {:.2f} s; {:.3f} of the messages cross a link\n", step_seconds,
              slow_seconds, crossing_part);
-  // With its earlier share, the site's 16 microbatches per replica would take 4.1 s longer.
+  // Without moves, the site's 16 microbatches per replica would take 4.1 s longer.
   EXPECT_LE(slow_seconds, step_seconds + 2);
   EXPECT_LE(crossing_part, 0.05);
 }

@@ -53,7 +53,7 @@ TEST_P(SlowNetworkTest, TheMachineLosesItsRolesAndRegainsThem) {
   EXPECT_FALSE(directing_workers_.contains(GetParam()));
 
   cluster_.network().LimitMachineRate(GetParam(), 10'000);
-  cluster_.RunFor(30s);
+  cluster_.RunFor(15s);
   EXPECT_TRUE(slow_workers_.empty());
   EXPECT_TRUE(directing_workers_.contains(GetParam()));
 }
