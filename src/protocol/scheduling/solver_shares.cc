@@ -15,6 +15,35 @@ constexpr int kBalancingRoundCount = 5;
 
 using SiteQuotas = std::map<std::string, std::vector<int>>;  // Microbatches by site and stage.
 
+// Packs the replicas at their least deadline, and returns it.
+double PackTightly(const ClusterModel& cluster, const std::vector<PackedReplica>& replicas,
+                   const std::vector<int>& quotas, MicrobatchCounts& counts) {
+  const double seconds = FindLeastDeadline(cluster, replicas, quotas);
+  const Packing packing(cluster, replicas, quotas, seconds);
+  for (const PackedReplica& replica : packing.replicas()) {
+    counts[replica.stage][replica.worker] = replica.microbatch_count;
+  }
+  return seconds;
+}
+
+// A packing fills the fastest workers up to the deadline of the slowest stage. This evens out the
+// workers that have one stage, so that a stage with slack finishes early and sends its sum.
+void BalanceDedicatedWorkers(const ClusterModel& cluster,
+                             const std::vector<PackedReplica>& replicas, MicrobatchCounts& counts) {
+  std::map<size_t, int> stage_counts;
+  for (const PackedReplica& replica : replicas) ++stage_counts[replica.worker];
+  if (stage_counts.size() == replicas.size()) return;
+  std::map<int, std::vector<PackedReplica>> dedicated;
+  for (const PackedReplica& replica : replicas) {
+    if (stage_counts[replica.worker] == 1) dedicated[replica.stage].push_back(replica);
+  }
+  for (const auto& [stage, hosts] : dedicated) {
+    std::vector<int> quotas(counts.size());
+    for (const PackedReplica& host : hosts) quotas[stage] += counts[stage][host.worker];
+    PackTightly(cluster, hosts, quotas, counts);
+  }
+}
+
 // Stages that share no worker get separate deadlines, so none is delayed to match another.
 // Returns the latest deadline.
 double AssignQuotas(const ClusterModel& cluster, const std::vector<PackedReplica>& replicas,
@@ -36,12 +65,8 @@ double AssignQuotas(const ClusterModel& cluster, const std::vector<PackedReplica
     for (const PackedReplica& replica : component) {
       component_quotas[replica.stage] = quotas[replica.stage];
     }
-    const double seconds = FindLeastDeadline(cluster, component, component_quotas);
-    const Packing packing(cluster, component, component_quotas, seconds);
-    for (const PackedReplica& replica : packing.replicas()) {
-      counts[replica.stage][replica.worker] = replica.microbatch_count;
-    }
-    max_seconds = std::max(max_seconds, seconds);
+    max_seconds = std::max(max_seconds, PackTightly(cluster, component, component_quotas, counts));
+    BalanceDedicatedWorkers(cluster, component, counts);
   }
   return max_seconds;
 }
