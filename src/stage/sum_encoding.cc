@@ -1,7 +1,9 @@
 #include "stage/sum_encoding.h"
 
 #include <algorithm>
+#include <atomic>
 #include <cstring>
+#include <numeric>
 
 #include "base/serialize.h"
 #include "codec/errors.h"
@@ -27,16 +29,30 @@ struct SumHeader {
   MicrobatchSet microbatches;
   ScalarSums scalars;
   std::vector<uint32_t> block_sizes_bytes;
-  FARPIPE_FIELDS(identity, shard, microbatches, scalars, block_sizes_bytes)
+  // The sum of the shard's values and loss, modulo 2^64. A merge adds those of its terms instead of
+  // computing it, so every replica can check the additions that one replica has made for all.
+  uint64_t value_checksum = 0;
+  FARPIPE_FIELDS(identity, shard, microbatches, scalars, block_sizes_bytes, value_checksum)
 };
 
+uint64_t AddValues(std::span<const int64_t> values) {
+  return std::accumulate(values.begin(), values.end(), uint64_t{0});
+}
+
+uint64_t GetLossTerm(SumShard shard, const ScalarSums& scalars) {
+  return shard.index == 0 ? static_cast<uint64_t>(scalars.loss) : 0;
+}
+
+// `encode_block` may add to `value_checksum`.
 SharedBytes AssembleSum(const SumLayout& layout, SumHeader header,
+                        const std::atomic<uint64_t>& value_checksum,
                         FunctionRef<Bytes(size_t)> encode_block, ThreadPool& pool) {
   if (header.shard.index != 0) header.scalars = {};
   std::vector<Bytes> blocks(header.shard.CountBlocks(layout.GetBlockCount()));
   pool.ParallelFor(blocks.size(), [&](size_t position) {
     blocks[position] = encode_block(header.shard.GetBlock(position));
   });
+  header.value_checksum = value_checksum;
   size_t blocks_size_bytes = 0;
   for (const Bytes& block : blocks) {
     header.block_sizes_bytes.push_back(static_cast<uint32_t>(block.size()));
@@ -102,10 +118,13 @@ void CheckHeader(const SumHeader& header, const SumIdentity& identity, const Sum
 SharedBytes EncodeGradientSum(const SumLayout& layout, const SumIdentity& identity,
                               const GradientSum& sum, bool compact, ThreadPool& pool,
                               SumShard shard) {
-  return AssembleSum(
-      layout, {identity, shard, sum.microbatches(), sum.scalars()},
-      [&](size_t block) { return EncodeSumBlock(layout, block, sum.GetBlock(block), compact); },
-      pool);
+  std::atomic<uint64_t> value_checksum = GetLossTerm(shard, sum.scalars());
+  const auto encode_block = [&](size_t block) {
+    value_checksum += AddValues(sum.GetBlock(block));
+    return EncodeSumBlock(layout, block, sum.GetBlock(block), compact);
+  };
+  return AssembleSum(layout, {identity, shard, sum.microbatches(), sum.scalars()}, value_checksum,
+                     encode_block, pool);
 }
 
 EncodedTotal::EncodedTotal(const SumLayout& layout, const SumIdentity& identity,
@@ -130,6 +149,8 @@ EncodedTotal::EncodedTotal(const SumLayout& layout, const SumIdentity& identity,
       terms_[block].push_back(blocks[index][position]);
     }
     microbatches_.InsertAll(header.microbatches);
+    value_checksum_ += header.value_checksum;
+    has_other_blocks_ |= shard != SumShard() && header.shard != shard;
     if (header.shard.index == 0) scalars_.Add(header.scalars, 1);
   }
   for (size_t block = 0; block < block_sets.size(); ++block) {
@@ -150,25 +171,37 @@ Buffer<int64_t> EncodedTotal::DecodeBlock(size_t block) const {
 }
 
 SharedBytes EncodedTotal::Encode(bool compact, ThreadPool& pool) const {
-  return AssembleSum(
-      layout_, {identity_, shard_, microbatches_, scalars_},
-      [&](size_t block) {
-        const std::vector<ByteSpan>& terms = terms_[block];
-        if (terms.size() == 1) return Bytes(terms.front().begin(), terms.front().end());
-        return EncodeSumBlock(layout_, block, DecodeBlock(block).span(), compact);
-      },
-      pool);
+  std::atomic<uint64_t> value_checksum =
+      has_other_blocks_ ? GetLossTerm(shard_, scalars_) : value_checksum_;
+  const auto encode_block = [&](size_t block) {
+    const std::vector<ByteSpan>& terms = terms_[block];
+    if (terms.size() == 1 && !has_other_blocks_)
+      return Bytes(terms.front().begin(), terms.front().end());
+    const Buffer<int64_t> values = DecodeBlock(block);
+    if (has_other_blocks_) value_checksum += AddValues(values.span());
+    return EncodeSumBlock(layout_, block, values.span(), compact);
+  };
+  return AssembleSum(layout_, {identity_, shard_, microbatches_, scalars_}, value_checksum,
+                     encode_block, pool);
 }
 
 Buffer<float> EncodedTotal::ConvertToFloats(ThreadPool& pool, Digest* digest) const {
   FARPIPE_CHECK(shard_ == SumShard());
   Buffer<float> values(layout_.GetValueCount());
   std::vector<Digest> block_digests(layout_.GetBlockCount());
+  std::atomic<uint64_t> value_checksum = GetLossTerm(shard_, scalars_);
   pool.ParallelFor(layout_.GetBlockCount(), [&](size_t block) {
     Buffer<int64_t> sums = DecodeBlock(block);
     if (digest != nullptr) block_digests[block] = ComputeDigest(AsBytes(sums.span()));
+    value_checksum += AddValues(sums.span());
     ConvertSums(sums.span(), &values[layout_.GetBlockOffset(block)]);
   });
+  if (value_checksum != value_checksum_) {
+    throw RefusalError(
+        "the total of stage {}, step {} is not the sum of its terms; a replica has added them "
+        "wrongly",
+        identity_.stage, identity_.step);
+  }
   if (digest != nullptr) {
     *digest = ComputeDigest(AsBytes(std::span(block_digests))) + ComputeDigest(Serialize(scalars_));
   }

@@ -35,7 +35,7 @@ class EncodedTotal {
   const MicrobatchSet& microbatches() const { return microbatches_; }
   const ScalarSums& scalars() const { return scalars_; }
 
-  // A block with a single term keeps its encoding.
+  // A block with a single term may keep its encoding.
   SharedBytes Encode(bool compact, ThreadPool& pool) const;
   // Requires the whole sum. Returns all tensors, at the offsets of the layout. `digest`, unless it
   // is null, receives a hash of the total's integers, which does not depend on how they were
@@ -50,6 +50,8 @@ class EncodedTotal {
   SumShard shard_;
   MicrobatchSet microbatches_;
   ScalarSums scalars_;
+  uint64_t value_checksum_ = 0;               // The sum of those of the terms.
+  bool has_other_blocks_ = false;             // A term may have blocks outside `shard_`.
   std::vector<std::vector<ByteSpan>> terms_;  // By block.
 };
 

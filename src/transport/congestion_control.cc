@@ -29,19 +29,19 @@ std::string SelectBbr(int descriptor) {
   return SelectCongestionControl(descriptor, "bbr") ? "" : std::generic_category().message(errno);
 }
 
-bool BbrRestarter::OnBlocked(int descriptor, Clock::time_point now) {
+void BbrRestarter::OnBlocked(int descriptor, Clock::time_point now) const {
   const Clock::duration pause = now - unblock_time_;
-  if (pause < kMinPauseRoundTrips * kMinRoundTripTime) return false;
+  if (pause < kMinPauseRoundTrips * kMinRoundTripTime) return;
   tcp_bbr_info bbr{};
   socklen_t size = sizeof(bbr);
   getsockopt(descriptor, IPPROTO_TCP, TCP_CC_INFO, &bbr, &size);
   const std::chrono::microseconds round_trip_time(bbr.bbr_min_rtt);
   if (size != sizeof(bbr) || round_trip_time < kMinRoundTripTime ||
       pause < kMinPauseRoundTrips * round_trip_time || bbr.bbr_pacing_gain > kMaxProbingGain) {
-    return false;
+    return;
   }
   // The kernel initializes an algorithm only when it changes. Every process may select Reno.
-  return SelectCongestionControl(descriptor, "reno") && SelectBbr(descriptor).empty();
+  if (SelectCongestionControl(descriptor, "reno")) SelectBbr(descriptor);
 }
 
 }  // namespace farpipe

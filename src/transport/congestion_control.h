@@ -16,9 +16,8 @@ class BbrRestarter {
  public:
   using Clock = std::chrono::steady_clock;
 
-  // Call when the socket `descriptor` refuses bytes, and again when it takes more. Returns whether
-  // it restarted BBR.
-  bool OnBlocked(int descriptor, Clock::time_point now);
+  // Call when the socket `descriptor` refuses bytes, and again when it takes more.
+  void OnBlocked(int descriptor, Clock::time_point now) const;
   void OnUnblocked(Clock::time_point now) { unblock_time_ = now; }
 
  private:

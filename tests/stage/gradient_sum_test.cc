@@ -1,6 +1,7 @@
 #include "stage/gradient_sum.h"
 
 #include <cmath>
+#include <cstring>
 #include <limits>
 
 #include "codec/errors.h"
@@ -125,6 +126,17 @@ TEST_F(GradientSumTest, RefusesOverlapDamageAndOtherSteps) {
   EXPECT_ERROR(RefusalError, DecodeSums({SharedBytes()}), "truncated");
   EXPECT_ERROR(RefusalError, EncodedTotal(*layout_, {{1, 2}, Stage(3), Step(5)}, {&sum, 1}, pool_),
                "step 5");
+}
+
+TEST_F(GradientSumTest, ATotalThatWasAddedWronglyIsRefusedAlthoughItsChecksumIsRight) {
+  const std::vector<SharedBytes> terms = {EncodeMicrobatches({0}), EncodeMicrobatches({1})};
+  Bytes total = CopyBytes(DecodeSums(terms).Encode(false, pool_));
+  total[total.size() - 20] ^= 1;  // In the low bits of the last row, before the padding.
+  const Digest checksum = ComputeDigest(ByteSpan(total).subspan(sizeof(Digest)));
+  std::memcpy(total.data(), &checksum, sizeof(checksum));
+  const std::vector<SharedBytes> sums = {SharedBytes(total), EncodeMicrobatches({2})};
+  const std::vector<SharedBytes> merged = {DecodeSums(sums).Encode(true, pool_)};
+  EXPECT_ERROR(RefusalError, DecodeSums(merged).ConvertToFloats(pool_), "has added them wrongly");
 }
 
 TEST_F(GradientSumTest, BlockCodingIsLosslessForEveryBitRange) {
