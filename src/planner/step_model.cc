@@ -125,11 +125,13 @@ double StepPredictor::AddSums() {
                                ? std::max(static_cast<double>(counts.size()) - computing_count, 1.0)
                                : 1);
     const double sum_bytes = model_.traffic[stage].sum_bytes;
+    // Each direction carries one site's shards of a sum, and the other's shards of the total.
+    const double shard_bytes = 2 * sum_bytes / computing_count;
     for (const auto& [from, from_count] : counts) {
       for (const auto& [to, to_count] : counts) {
         if (from == to || from_count == 0) continue;
-        step_.link_bytes[{from, to}] += to_count > 0 ? sum_bytes : sum_bytes / sender_count;
-        if (to_count > 0) exchange_bytes[{from, to}] += sum_bytes;
+        step_.link_bytes[{from, to}] += to_count > 0 ? shard_bytes : sum_bytes / sender_count;
+        if (to_count > 0) exchange_bytes[{from, to}] += shard_bytes;
       }
     }
   }

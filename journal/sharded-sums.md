@@ -1,0 +1,48 @@
+# Sums by reduce-scatter and all-gather
+
+## Problem
+
+With every stage in every site, one root per site received its site's sums, sent the result over each link and returned the total. On one-core machines
+that root was the bottleneck of every step, and the links carried n - 1 sums per stage and site. In one site, up to five replicas sent their whole sums
+to each other and to every standby. A prototype with shards took 96 machines from 10.6 to 9.9 s per step, but its orders listed every contributor to every replica.
+
+## Options
+
+| option | outcome |
+| --- | --- |
+| The prototype: every replica knows all contributors and all owners of shards | Orders are quadratic in a stage's replicas, an owner needs a session with its whole site, and each move changes every replica's orders |
+| Ranges of blocks that split further at each level | Not built. Uneven groups misalign the ranges, so a sum would have to be sliced for each request |
+| Trees with a rotated order for each shard | Not built. A replica would have up to 12 parents and 12 children |
+| **One tree per shard, all on the same groups of up to five** | Kept. A node's logic is that of the single tree. With 126 replicas, none has more than 16 peers |
+| Merging on the event loop, as the prototype did | Not kept. A twelfth of a 1.3B stage has 13M values, which would block the protocol |
+| Keeping the exchange of whole sums for up to five replicas in one site | Removed. `fenmark` on 24 machines took 12.95 and 12.29 s with it and 11.55 s without, one run. The sums took 0.41 and 0.43 against 0.44 s, and the event loop 18.6 and 16.8 against 15.5% of the CPU time |
+
+A shard's owner in a group is the member with the fewest merges per unit of its share, so a machine at half speed gets half as many, and one at a tenth none.
+Sites take turns as a shard's hub whatever their shares, because that keeps the links' loads equal; only a site under a third of the largest is skipped.
+
+## Control traffic
+
+The first version failed the scale test. Simulated, 162 workers in two stages, bytes per second:
+
+| each on top of the last | median worker | leader (limit 81,000) |
+| --- | --- | --- |
+| 12 shards, ordered and requested for every planned step | 20,800 | 107,400 |
+| Requested only once the replica can start the step | 13,400 | 92,800 |
+| Ordered only then | 13,300 | 88,900 |
+| zstd level 3 for deltas and bundles, instead of 1 | 13,300 | 86,100 |
+| Level 5 | 13,200 | 80,000, and 84,600 after unrelated changes |
+| 32-bit checksums of delta bases, no probes on an open session, and the new coordinator | 12,700 | 78,100 |
+
+Six shards instead of 12 gave 90,200 against 92,800, so the upper levels were not the cause: a move changes the orders of both of its groups.
+One tree has a median of 4,700 with the same coordinator, so shards cost a worker about 8 kB/s, mostly in subscriptions.
+
+## What shards could get wrong
+
+- **Shards of different plans.** Each shard is named by its microbatches, so two plans can supply the shards of one total, and only shard 0 names the audited samples.
+  A faulty worker that contributed under one plan would then escape its audit. Every shard carries the digest of its gradients, and a total whose shards differ is refused.
+  Naming shards by their contributors would also do, but would change every replica's orders with each move.
+- **A wrong addition.** Replicas that each added all sums disagreed if one of them added wrongly. One owner now adds for all, so each sum carries the sum of its values,
+  which a merge adds instead of computing, and the update checks. A replica that always adds wrongly stalls its stage with refusals; it is not yet excluded for that.
+
+## Measurements
+
