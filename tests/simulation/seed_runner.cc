@@ -17,6 +17,8 @@ constexpr uint64_t kWrongBitsSeedInterval = 13;
 constexpr uint64_t kStandbySitesSeedInterval = 17;
 
 constexpr uint64_t kNoHomeStageSeedInterval = 5;
+// Such a seed has one machine with a slow network, and no configured link rates.
+constexpr uint64_t kSlowNetworkSeedInterval = 11;
 // Such a seed also runs a second campaign, with forks, on the same machines.
 constexpr uint64_t kForkSeedInterval = 3;
 enum StreamKey : uint64_t { kDefinitionStream, kScenarioStream };
@@ -68,8 +70,12 @@ void RunSeed(uint64_t seed, const Oracle& oracle, TraceLevel trace_level, bool a
     }
     VaryUnassignedWorkers(scenario, random);
   }
+  const bool has_slow_network = scenario.hides_link_rates = seed % kSlowNetworkSeedInterval == 0;
   if (trace_level != TraceLevel::kNone) fmt::print("{}\n", FormatConfig(scenario.config));
   Cluster cluster(std::move(scenario), oracle, seed, trace_level);
+  if (has_slow_network) {
+    cluster.network().LimitMachineRate(random.DrawElement(cluster.ListMachines())->worker.name, 10);
+  }
   const std::string failure = RunCampaign(cluster);
   if (trace_level != TraceLevel::kNone) cluster.TraceStatus();
   const Scenario& used_scenario = cluster.world().scenario;

@@ -208,6 +208,14 @@ ComputeJob Reduction::CreateMergeJob(std::vector<Merge> merges) {
 Completion Reduction::CreateCompletion(EncodedSums results) {
   return [this, results = std::move(results)] {
     sums_.insert(results.begin(), results.end());
+    // The children keep their sums, in case the orders change.
+    for (size_t index = 0; index < subtrees_.size(); ++index) {
+      const auto& [shard, subtree] = subtrees_[index];
+      for (const SumSource& child : orders_.shards[index].children) {
+        if (!LacksSubtree(index) && child.microbatches != subtree)
+          sums_.erase({shard, child.microbatches});
+      }
+    }
     UpdateTotal();
   };
 }

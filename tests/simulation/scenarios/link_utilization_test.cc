@@ -46,12 +46,12 @@ class LinkUtilizationTest : public testing::TestWithParam<std::tuple<double, int
   }
 
   // Lets the senders adapt, and returns the part of the link's rate that they then use.
-  double MeasureUtilization(double mbit_per_second) {
+  double MeasureUtilization(double mbit_per_second, int message_count = kMicrobatchCount / 6) {
     cluster_->network().SetLinkRate("a", "b", mbit_per_second);
     RunForMessages(kMicrobatchCount / 8);
     cluster_->network().TakeTraffic();
     const Time start_time = cluster_->world().queue.GetTime();
-    RunForMessages(kMicrobatchCount / 6);
+    RunForMessages(message_count);
     const NetworkTraffic::LinkBytes bytes = cluster_->network().TakeTraffic().links[{"a", "b"}];
     return 8e-6 * bytes.payload_bytes / mbit_per_second /
            ConvertToSeconds(cluster_->world().queue.GetTime() - start_time);
@@ -73,7 +73,8 @@ TEST_P(LinkUtilizationTest, TheLinkStaysFullWhenItsRateChanges) {
 
 TEST_P(LinkUtilizationTest, JitterAndLossDoNotEmptyTheLink) {
   StartCluster(2, 0.01);
-  EXPECT_GT(MeasureUtilization(mbit_per_second_), 0.88);
+  // A round trip can take over a second, so the measurement covers most of the step.
+  EXPECT_GT(MeasureUtilization(mbit_per_second_, 3 * kMicrobatchCount / 4), 0.88);
 }
 
 INSTANTIATE_TEST_SUITE_P(Links, LinkUtilizationTest,
