@@ -25,7 +25,7 @@ struct ScaleThresholds {
   // Chunks pass a slower link through gateways.
   double min_direct_mbit_per_second = 100;
   // A machine that reaches the others of its site at a lower rate has a slow network.
-  double min_machine_mbit_per_second = 50;
+  double min_machine_mbit_per_second = 30;
   // The least that a worker may have waiting at a link's gateway, in each class of chunks.
   uint32_t min_link_window_bytes = 64 << 10;
 };

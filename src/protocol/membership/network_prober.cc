@@ -8,9 +8,11 @@ constexpr Duration kEchoTimeout = seconds(2);
 constexpr int kFramesPerProbe = 4;
 // At ScaleThresholds::min_machine_mbit_per_second, which sets the size of a probe. It exceeds the
 // pauses of a machine with little CPU time.
-constexpr Duration kFrameDuration = milliseconds(20);
+constexpr Duration kFrameDuration = milliseconds(32);
 // This many results in a row, from different peers, change the verdict.
 constexpr int kMinContraryCount = 5;
+// Between slow results, so that one transfer of a state or of sums does not span them all.
+constexpr Duration kConfirmationInterval = seconds(1);
 
 }  // namespace
 
@@ -38,7 +40,9 @@ void NetworkProber::RecordResult(bool is_slow) {
           context_.options.site, context_.options.thresholds.min_machine_mbit_per_second));
     }
   }
-  next_time_ = context_.now + (contrary_count_ > 0 ? Duration() : kProbeInterval);
+  next_time_ = context_.now + (contrary_count_ == 0 ? kProbeInterval
+                               : is_slow            ? kConfirmationInterval
+                                                    : Duration());
 }
 
 const WorkerName* NetworkProber::SelectPeer() const {

@@ -8,6 +8,15 @@ Reduction::Reduction(ReplicaContext& context, Step step)
       whole_key_{{}, MicrobatchSet::CreateFull(context.node.GetTraining().microbatches)} {}
 
 void Reduction::SetOrders(const ReductionOrders& orders) {
+  const bool has_one_source =
+      orders.shards.size() == 1 && orders.own.empty() && !orders.shards.front().parent.empty();
+  if (!has_one_source || orders_.shards.size() <= 1) return ApplyOrders(orders);
+  ReductionOrders sharded = orders;
+  sharded.shards.assign(orders_.shards.size(), orders.shards.front());
+  ApplyOrders(sharded);
+}
+
+void Reduction::ApplyOrders(const ReductionOrders& orders) {
   if (orders == orders_) return;
   orders_ = orders;
   subtrees_.clear();

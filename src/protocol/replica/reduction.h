@@ -19,6 +19,7 @@ class Reduction {
  public:
   Reduction(ReplicaContext& context, Step step);
 
+  // If `orders` replace the trees by one source of the total, only the missing shards are fetched.
   void SetOrders(const ReductionOrders& orders);
   // Shards are many, so they are requested only once the replica `can_start` the step.
   void AddRequests(bool can_start, ObjectSources& requests) const;
@@ -57,6 +58,7 @@ class Reduction {
   ObjectKey GetFeedbackKey() const {
     return {step_, ObjectKind::kFeedback, context_.GetOutputBoundary()};
   }
+  void ApplyOrders(const ReductionOrders& orders);
   // Whether the node of shard `index` has yet to compute the sum that it serves.
   bool LacksSubtree(size_t index) const;
   // Returns `shard` of the sums of `first` and of `sources`, if they are all here.
