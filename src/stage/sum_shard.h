@@ -24,6 +24,7 @@ struct SumShard {
   size_t GetBlock(size_t position) const { return index + position * count; }
 };
 
-inline constexpr size_t kMaxSumShardCount = 12;
+// Twelve balance a site's machines better, but cost more control traffic (journal/sharded-sums.md).
+inline constexpr size_t kMaxSumShardCount = 6;
 
 }  // namespace farpipe

@@ -99,19 +99,19 @@ TEST_F(ReductionTreeTest, ASlowContributorIsNotReplacedByAStandby) {
   AddStandbys("a", 15);
   EXPECT_THAT(ListBroadcastParents(), ElementsAre(0, 1, 2, 3, 4, 5));
   const std::vector<int> counts = CountMergedShards();
-  EXPECT_EQ(counts[0] + counts[1], 12);
+  EXPECT_EQ(counts[0] + counts[1], 6);
 }
 
 TEST_F(ReductionTreeTest, EveryLinkOfThreeSitesCarriesTwoThirdsOfASum) {
-  for (const char* site : {"a", "b", "c"}) AddContributors(site, {2, 2, 2, 2});
-  EXPECT_THAT(CountMergedShards(), Each(3));
-  EXPECT_THAT(CountLinkShards(), testing::AllOf(testing::SizeIs(6), Each(Pair(testing::_, 8))));
+  for (const char* site : {"a", "b", "c"}) AddContributors(site, {2, 2, 2});
+  EXPECT_THAT(CountMergedShards(), Each(2));
+  EXPECT_THAT(CountLinkShards(), testing::AllOf(testing::SizeIs(6), Each(Pair(testing::_, 4))));
 }
 
 TEST_F(ReductionTreeTest, ShardsFollowTheWeights) {
   AddContributors("a", {8, 8, 4, 4, 1});
   AddStandbys("a", 7);
-  EXPECT_THAT(CountMergedShards(), ElementsAre(4, 4, 2, 2, 0, 0, 0, 0, 0, 0, 0, 0));
+  EXPECT_THAT(CountMergedShards(), ElementsAre(2, 2, 1, 1, 0, 0, 0, 0, 0, 0, 0, 0));
 }
 
 TEST_F(ReductionTreeTest, ASiteWithLittleWeightIsNoHub) {
@@ -124,7 +124,7 @@ TEST_F(ReductionTreeTest, ASiteWithLittleWeightIsNoHub) {
 TEST_F(ReductionTreeTest, TheTotalEntersASiteOfStandbysOnce) {
   AddContributors("a", std::vector<double>(6, 1));
   AddStandbys("b", 6);
-  EXPECT_THAT(CountLinkShards(), ElementsAre(Pair("ab", 12)));
+  EXPECT_THAT(CountLinkShards(), ElementsAre(Pair("ab", 6)));
 }
 
 TEST_F(ReductionTreeTest, AMemberOfALargeStageHasFewPeersAndChildren) {
@@ -143,8 +143,8 @@ TEST_F(ReductionTreeTest, AMemberOfALargeStageHasFewPeersAndChildren) {
     }
   }
   EXPECT_THAT(peers, Each(testing::SizeIs(testing::Le(16))));
-  // No member receives more than two whole sums.
-  EXPECT_THAT(child_counts, Each(testing::Le(24)));
+  // No member receives more than three whole sums.
+  EXPECT_THAT(child_counts, Each(testing::Le(18)));
 }
 
 }  // namespace

@@ -140,6 +140,7 @@ TEST_F(GradientSumTest, ATotalThatWasAddedWronglyIsRefusedAlthoughItsChecksumIsR
 }
 
 TEST_F(GradientSumTest, BlockCodingIsLosslessForEveryBitRange) {
+  layout_->AddTensor("enlarges_block_0", kMaxSumShardCount * kRowCount, kColumnCount, 8);
   const RandomStream random = {1};
   std::vector<int64_t> values(layout_->GetBlockSize(0));
   for (size_t index = 0; index < values.size(); ++index) {
@@ -185,7 +186,7 @@ TEST_F(GradientSumTest, MalformedBlocksAreRefused) {
 TEST_F(GradientSumTest, ShardsAddUpToTheWholeSumAndAMissingOneIsRefused) {
   const std::vector<SharedBytes> sums = {EncodeMicrobatches({0, 1}), EncodeMicrobatches({2})};
   const SharedBytes expected = EncodeMicrobatches({0, 1, 2});
-  for (const uint8_t count : {2, 5, 12}) {
+  for (const uint8_t count : {2, 5, 6}) {
     std::vector<SharedBytes> shards;
     for (uint8_t index = 0; index < count; ++index) {
       const SumShard shard{index, count};

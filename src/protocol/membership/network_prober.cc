@@ -28,7 +28,7 @@ void NetworkProber::OnProbe(const WorkerName& peer, const NetworkProbe& probe,
 }
 
 void NetworkProber::RecordResult(bool is_slow) {
-  pending_.reset();
+  const Time send_time = std::exchange(pending_, std::nullopt).value().send_time;
   contrary_count_ = is_slow != has_slow_network_ ? contrary_count_ + 1 : 0;
   if (contrary_count_ >= kMinContraryCount) {
     contrary_count_ = 0;
@@ -40,9 +40,9 @@ void NetworkProber::RecordResult(bool is_slow) {
           context_.options.site, context_.options.thresholds.min_machine_mbit_per_second));
     }
   }
-  next_time_ = context_.now + (contrary_count_ == 0 ? kProbeInterval
-                               : is_slow            ? kConfirmationInterval
-                                                    : Duration());
+  next_time_ = send_time + (contrary_count_ == 0 ? kProbeInterval
+                            : is_slow            ? kConfirmationInterval
+                                                 : Duration());
 }
 
 const WorkerName* NetworkProber::SelectPeer() const {
