@@ -97,7 +97,8 @@ TEST_F(ReductionTreeTest, ReplicasWithSmallSharesBecomeLeavesOfTheBroadcast) {
 TEST_F(ReductionTreeTest, ASlowContributorIsNotReplacedByAStandby) {
   AddContributors("a", {4, 4});
   AddStandbys("a", 15);
-  EXPECT_THAT(ListBroadcastParents(), ElementsAre(0, 1, 2, 3, 4, 5));
+  members_[2].weight = 4;
+  EXPECT_THAT(ListBroadcastParents(), ElementsAre(0, 1, 3, 4, 5, 6));
   const std::vector<int> counts = CountMergedShards();
   EXPECT_EQ(counts[0] + counts[1], 6);
 }
