@@ -79,8 +79,11 @@ void ReplicaSet::ApplyHostingOrders() {
   if (orders == nullptr || orders->stages == context_.hosted_stages) return;
   NodeOptions& options = context_.options;
   const auto lacks_replica = [&](Stage stage) { return membership_.ListReplicas(stage).empty(); };
-  // No microbatch finishes until this worker has made room for the missing stage.
-  const bool is_run_stalled = std::ranges::any_of(orders->stages, lacks_replica);
+  // No microbatch finishes until the workers have made room for a stage that lacks a replica.
+  bool is_run_stalled = false;
+  for (Stage stage; stage < Stage(context_.GetStageCount()); ++stage) {
+    is_run_stalled |= lacks_replica(stage);
+  }
   for (const Stage stage : std::set(context_.hosted_stages)) {
     if (orders->stages.contains(stage) || (options.has_home_stage && stage == options.stage)) {
       continue;

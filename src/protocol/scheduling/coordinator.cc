@@ -16,8 +16,8 @@ constexpr Duration kMinInterval = milliseconds(50);
 constexpr Duration kIntervalPerWorker = milliseconds(2);
 // New shares must shorten the stages to this part, so that the noise of measurements moves nothing.
 constexpr double kShareChangeThreshold = 0.98;
-// A new replica is measured in the first whole step after it was added.
-constexpr int kSettlingStepCount = 2;
+// A stage's work counts as corrected once it has changed by this factor.
+constexpr double kWorkCorrectionFactor = 1.5;
 // Relative to the median worker. Below the first a worker loses its roles, until it has the second.
 constexpr double kSlowCpuSpeed = 0.25;
 constexpr double kRecoveredCpuSpeed = 0.4;
@@ -137,7 +137,13 @@ Hosting Coordinator::UpdateHosting(Snapshot& snapshot, Step agreed_step) {
     hostings_[presence.name] = is_known ? std::move(*known) : WorkerHosting{presence.incarnation};
     hostings_[presence.name].measured_speed = snapshot.measured_speeds[worker];
   }
-  snapshot.cluster.is_settling = agreed_step < settled_step_;
+  planned_work_.resize(snapshot.cluster.stages.size());
+  for (size_t stage = 0; stage < planned_work_.size(); ++stage) {
+    const double work = snapshot.cluster.stages[stage].microbatch_work;
+    double& planned = planned_work_[stage];
+    if (std::max(work, planned) < kWorkCorrectionFactor * std::min(work, planned)) continue;
+    snapshot.cluster.has_corrected_work |= std::exchange(planned, work) > 0;
+  }
   Hosting ordered =
       ChooseHosting(snapshot.cluster, previous,
                     snapshot.is_measured && agreed_step > Step(0) && delay > Duration());
@@ -152,10 +158,6 @@ Hosting Coordinator::UpdateHosting(Snapshot& snapshot, Step agreed_step) {
   for (size_t worker = 0; worker < ordered.size(); ++worker) {
     for (const int stage : ordered[worker]) {
       if (!snapshot.current[worker].contains(stage)) unsettled_stages.insert(stage);
-      if (!previous[worker].contains(stage) && !snapshot.cluster.is_settling &&
-          stage != snapshot.cluster.workers[worker].home_stage) {
-        settled_step_ = agreed_step + kSettlingStepCount + 1;
-      }
     }
   }
   for (size_t worker = 0; worker < ordered.size(); ++worker) {

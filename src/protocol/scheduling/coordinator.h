@@ -58,7 +58,7 @@ class Coordinator {
   Time next_time_ = Time::min();
   size_t worker_count_ = 0;
   std::map<WorkerName, WorkerHosting> hostings_;
-  Step settled_step_;  // See ClusterModel::is_settling.
+  std::vector<double> planned_work_;  // By stage; see ClusterModel::has_corrected_work.
   size_t max_replica_count_ = 0;
   Time growth_time_{};
   StandbySelector standby_selector_;

@@ -157,6 +157,12 @@ std::vector<SiteStages> DivideStagesAmongSites(const ClusterModel& cluster, cons
   for (SiteStages& site : sites) {
     const bool has_spare_workers =
         site.site.end - site.site.begin >= kRedundantHostCount * site.min_host_counts.size();
+    // With about one worker per stage, nearly every worker would host a further one. Where other
+    // sites host the same stages, unequal shares even out the work for less (journal/solver.md).
+    const auto is_exclusive = [&](const auto& entry) { return site_counts[entry.first] == 1; };
+    site.allows_secondary_stages =
+        allows_secondary_stages &&
+        (has_spare_workers || std::ranges::any_of(site.min_host_counts, is_exclusive));
     for (auto& [stage, count] : site.min_host_counts) {
       if (site_counts[stage] == 1 &&
           (free_stages.contains(stage) || (has_spare_workers && allows_secondary_stages))) {

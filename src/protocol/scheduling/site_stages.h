@@ -14,6 +14,7 @@ struct SiteStages {
   SiteRange site;
   // The stages that the site hosts, each with the number of replicas that it should have there.
   std::map<int, int> min_host_counts;
+  bool allows_secondary_stages = false;  // On its workers with a home stage.
   std::vector<int> quotas;  // By stage: its microbatches, if all sites were equally busy.
 };
 

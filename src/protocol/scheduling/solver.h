@@ -31,8 +31,8 @@ struct ClusterModel {
   int microbatch_count = 1;
   double audits_per_step = 1;  // Microbatches that are repeated for each contributing replica.
   double step_seconds = 0;     // As measured; 0 if unknown.
-  // Replicas were added a moment ago, by estimates that their measurements may correct.
-  bool is_settling = false;
+  // Measurements have refuted the stages' work by which the present replicas were chosen.
+  bool has_corrected_work = false;
   std::vector<StageWork> stages;
   std::vector<WorkerModel> workers;  // Sorted by site.
 };
@@ -54,7 +54,7 @@ Hosting ChooseHosting(const ClusterModel& cluster, const Hosting& current,
 // Divides each stage among its hosts, so that the last one finishes as early as possible. Each site
 // gets the same share of all stages that the same sites host, unless unequal shares pay. Every
 // stage must have a host.
-MicrobatchCounts ComputeShares(const ClusterModel& cluster, const Hosting& hosting);
+MicrobatchCounts ComputeShares(ClusterModel cluster, const Hosting& hosting);
 
 // Returns the time for which each stage's busiest contributor computes in a step. It is infinite
 // unless the counts of the stage's hosts add up to the step.

@@ -10,12 +10,13 @@ namespace {
 
 // A replica is neither added nor kept to get closer than this factor to the best time.
 constexpr double kDeadlineTolerance = 1.03;
+// Each further stage adds reports and messages that the packing does not count.
+constexpr size_t kMaxHomeWorkerStageCount = 2;
 
 // The second half of hosting: changes which of one site's workers host its stages.
 class SiteHosting {
  public:
-  SiteHosting(const ClusterModel& cluster, SiteStages stages, bool allows_secondary_stages,
-              Hosting& hosting);
+  SiteHosting(const ClusterModel& cluster, SiteStages stages, Hosting& hosting);
 
   // Gives each stage a host, and each worker a stage.
   void CoverStages();
@@ -23,7 +24,7 @@ class SiteHosting {
   bool AddRedundantHosts();
   bool LacksRedundantHosts() const {
     Hosting hosting = hosting_;
-    return SiteHosting(cluster_, stages_, allows_secondary_stages_, hosting).AddRedundantHosts();
+    return SiteHosting(cluster_, stages_, hosting).AddRedundantHosts();
   }
   double FindDeadline() const { return FindLeastDeadline(cluster_, ListHosts(), stages_.quotas); }
   // The least deadline that further replicas could meet.
@@ -52,17 +53,14 @@ class SiteHosting {
 
   const ClusterModel& cluster_;
   SiteStages stages_;
-  bool allows_secondary_stages_;
   Hosting& hosting_;
   std::vector<size_t> workers_;
   std::vector<int> host_counts_;  // By stage.
 };
 
-SiteHosting::SiteHosting(const ClusterModel& cluster, SiteStages stages,
-                         bool allows_secondary_stages, Hosting& hosting)
+SiteHosting::SiteHosting(const ClusterModel& cluster, SiteStages stages, Hosting& hosting)
     : cluster_(cluster),
       stages_(std::move(stages)),
-      allows_secondary_stages_(allows_secondary_stages),
       hosting_(hosting),
       workers_(stages_.site.end - stages_.site.begin),
       host_counts_(cluster.stages.size()) {
@@ -86,7 +84,8 @@ std::vector<PackedReplica> SiteHosting::ListHosts() const {
 bool SiteHosting::MayHost(size_t worker, int stage) const {
   const WorkerModel& model = cluster_.workers[worker];
   return !hosting_[worker].contains(stage) && (stage > 0 || model.has_data) &&
-         (!model.home_stage || allows_secondary_stages_);
+         (!model.home_stage ||
+          (stages_.allows_secondary_stages && hosting_[worker].size() < kMaxHomeWorkerStageCount));
 }
 
 std::optional<int> SiteHosting::FindSurplusStage(size_t worker, int min_host_count) const {
@@ -211,8 +210,7 @@ double SiteHosting::FindBestDeadline(double present_seconds) const {
   if (present_seconds == 0) return 0;
   return FindLeastDeadline(present_seconds, [&](double seconds) {
     Hosting hosting = hosting_;
-    return SiteHosting(cluster_, stages_, allows_secondary_stages_, hosting)
-        .TryAddReplicas(seconds);
+    return SiteHosting(cluster_, stages_, hosting).TryAddReplicas(seconds);
   });
 }
 
@@ -254,7 +252,7 @@ Hosting ChooseHosting(const ClusterModel& cluster, const Hosting& current,
   const Hosting uncovered = hosting;
   std::vector<SiteHosting> sites;
   for (SiteStages& stages : DivideStagesAmongSites(cluster, hosting, allows_secondary_stages)) {
-    sites.emplace_back(cluster, std::move(stages), allows_secondary_stages, hosting).CoverStages();
+    sites.emplace_back(cluster, std::move(stages), hosting).CoverStages();
   }
   double seconds = 0;
   double best_seconds = 0;
@@ -267,7 +265,7 @@ Hosting ChooseHosting(const ClusterModel& cluster, const Hosting& current,
   }
   // After a worker has joined or left, hosting changes anyway.
   const bool adds_replicas =
-      cluster.is_settling || IsWorthwhileGain(cluster, seconds, best_seconds) ||
+      cluster.has_corrected_work || IsWorthwhileGain(cluster, seconds, best_seconds) ||
       hosting != uncovered ||
       std::any_of(sites.begin(), sites.end(), std::mem_fn(&SiteHosting::LacksRedundantHosts));
   const double deadline_seconds = kDeadlineTolerance * best_seconds;

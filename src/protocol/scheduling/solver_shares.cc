@@ -9,8 +9,11 @@
 namespace farpipe {
 namespace {
 
-// As a part of the step (journal/solver.md).
+// A part of the step, and a time for the further reports and saves (journal/solver.md).
 constexpr double kMinWorthwhileGain = 0.08;
+constexpr double kMinWorthwhileGainSeconds = 0.02;
+// The rest of an update overlaps the pipeline's fill and the other stages' exchange of sums.
+constexpr double kExposedUpdatePart = 0.5;
 constexpr int kBalancingRoundCount = 5;
 
 using SiteQuotas = std::map<std::string, std::vector<int>>;  // Microbatches by site and stage.
@@ -179,10 +182,12 @@ std::vector<StageGroup> ListStageGroups(const ClusterModel& cluster, const Hosti
 }
 
 bool IsWorthwhileGain(const ClusterModel& cluster, double seconds, double new_seconds) {
-  return seconds - new_seconds > kMinWorthwhileGain * std::max(seconds, cluster.step_seconds);
+  return seconds - new_seconds >
+         kMinWorthwhileGainSeconds + kMinWorthwhileGain * std::max(seconds, cluster.step_seconds);
 }
 
-MicrobatchCounts ComputeShares(const ClusterModel& cluster, const Hosting& hosting) {
+MicrobatchCounts ComputeShares(ClusterModel cluster, const Hosting& hosting) {
+  for (StageWork& stage : cluster.stages) stage.update_work *= kExposedUpdatePart;
   const Hosting active = RemoveStandbyReplicas(cluster, hosting);
   MicrobatchCounts counts(cluster.stages.size(), std::vector<int>(cluster.workers.size()));
   const double seconds =

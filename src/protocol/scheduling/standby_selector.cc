@@ -34,6 +34,11 @@ double FindMaxExchangeSeconds(const StageGroup& group,
   return seconds.value_or(max_seconds);
 }
 
+// With n sites, a link carries 2 / n of a sum in each direction.
+double GetSumPart(const StageGroup& group, const StandbySites& choice) {
+  return 2.0 / static_cast<double>(group.sites.size() - choice[group.stages.front()].size());
+}
+
 double ComputeBusiestSeconds(const ClusterModel& cluster, const Hosting& hosting) {
   const std::vector<double> seconds =
       ComputeStageSeconds(cluster, hosting, ComputeShares(cluster, hosting));
@@ -114,10 +119,12 @@ void StandbySelector::ForgetOtherChoices() {
 }
 
 void StandbySelector::RecordExchanges(const std::vector<ExchangeSeconds>& exchanges) {
-  for (size_t stage = 0; stage < exchanges.size(); ++stage) {
-    for (const auto& [sites, seconds] : exchanges[stage]) {
-      if (choice_[stage].contains(sites.first) || choice_[stage].contains(sites.second)) continue;
-      exchanges_[stage][sites] = seconds;
+  for (const StageGroup& group : groups_) {
+    for (const int stage : group.stages) {
+      for (const auto& [sites, seconds] : exchanges[stage]) {
+        if (choice_[stage].contains(sites.first) || choice_[stage].contains(sites.second)) continue;
+        exchanges_[stage][sites] = seconds / GetSumPart(group, choice_);
+      }
     }
   }
 }
@@ -133,7 +140,7 @@ double StandbySelector::SumExchangeSeconds(const StandbySites& choice) const {
         seconds = std::max(seconds, FindMaxExchangeSeconds(group, exchanges_, first, second));
       }
     }
-    total_seconds += seconds;
+    total_seconds += seconds * GetSumPart(group, choice);
   }
   return total_seconds;
 }

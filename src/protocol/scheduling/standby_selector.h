@@ -47,7 +47,7 @@ class StandbySelector {
   int measured_step_count_ = 0;  // Under `choice_`.
   double measured_seconds_ = 0;
   bool has_new_step_ = false;
-  std::vector<ExchangeSeconds> exchanges_;
+  std::vector<ExchangeSeconds> exchanges_;  // As if only the two sites computed.
   // For each choice that has run: the part of a step in which its busiest worker did not compute.
   std::map<StandbySites, double> overhead_seconds_;
   int64_t retry_interval_steps_ = 0;
