@@ -1,33 +1,49 @@
 #include "protocol/scheduling/auditor_hosting.h"
 
+#include <algorithm>
 #include <optional>
 #include <tuple>
 #include <utility>
 
 namespace farpipe {
 
-void AddAuditorHost(const std::vector<const Presence*>& workers, const Hosting& hosted, int stage,
-                    Hosting& ordered) {
-  const Presence* host = nullptr;
-  for (size_t index = 0; index < workers.size(); ++index) {
-    if (!ordered[index].contains(stage)) continue;
-    if (host != nullptr && !AreOnOneMachine(*host, *workers[index])) return;
-    host = workers[index];
-  }
-  if (host == nullptr) return;
-  // One that has begun continues. Otherwise it is the nearest with the fewest stages.
-  std::optional<std::tuple<bool, bool, size_t, size_t>> best_rank;
-  for (size_t index = 0; index < workers.size(); ++index) {
-    const Presence& worker = *workers[index];
-    if (AreOnOneMachine(worker, *host) || (stage == 0 && !worker.has_data) ||
-        std::cmp_greater_equal(ordered[index].size(), worker.max_stage_count)) {
-      continue;
+void AddAuditorHosts(const std::vector<const Presence*>& replicas,
+                     const std::vector<const Presence*>& workers, const Hosting& hosted, int stage,
+                     size_t machine_count, Hosting& ordered) {
+  std::vector<const Presence*> hosts;  // One per machine.
+  const auto is_new_machine = [&](const Presence& worker) {
+    return std::ranges::none_of(
+        hosts, [&](const Presence* host) { return AreOnOneMachine(*host, worker); });
+  };
+  for (size_t index = 0; index < workers.size() && hosts.size() < machine_count; ++index) {
+    if (ordered[index].contains(stage) && is_new_machine(*workers[index])) {
+      hosts.push_back(workers[index]);
     }
-    const std::tuple rank(!hosted[index].contains(stage), worker.site != host->site,
-                          ordered[index].size(), index);
-    if (!best_rank || rank < *best_rank) best_rank = rank;
   }
-  if (best_rank) ordered[std::get<3>(*best_rank)].insert(stage);
+  for (const Presence* replica : replicas) {
+    if (hosts.size() < machine_count && is_new_machine(*replica) &&
+        std::ranges::find(workers, replica) == workers.end()) {
+      hosts.push_back(replica);
+    }
+  }
+  while (!hosts.empty() && hosts.size() < machine_count) {
+    // One that has begun continues. Otherwise it is the nearest with the fewest stages.
+    std::optional<std::tuple<bool, bool, size_t, size_t>> best_rank;
+    for (size_t index = 0; index < workers.size(); ++index) {
+      const Presence& worker = *workers[index];
+      if (!is_new_machine(worker) || (stage == 0 && !worker.has_data) ||
+          std::cmp_greater_equal(ordered[index].size(), worker.max_stage_count)) {
+        continue;
+      }
+      const std::tuple rank(!hosted[index].contains(stage), worker.site != hosts.front()->site,
+                            ordered[index].size(), index);
+      if (!best_rank || rank < *best_rank) best_rank = rank;
+    }
+    if (!best_rank) return;
+    const size_t index = std::get<3>(*best_rank);
+    ordered[index].insert(stage);
+    hosts.push_back(workers[index]);
+  }
 }
 
 }  // namespace farpipe

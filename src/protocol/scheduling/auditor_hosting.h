@@ -7,9 +7,12 @@
 
 namespace farpipe {
 
-// For a stage with a suspect: if `ordered` has `stage` on one machine only, adds it to a worker of
-// another that has the data and the memory. `hosted` and `ordered` are indexed like `workers`.
-void AddAuditorHost(const std::vector<const Presence*>& workers, const Hosting& hosted, int stage,
-                    Hosting& ordered);
+// For a stage with a suspect: if `ordered` has `stage` on some machines, but on fewer than
+// `machine_count`, adds it to workers of others that have the data and the memory. `hosted` and
+// `ordered` are indexed like `workers`. Those of the stage's `replicas` that are not among
+// `workers` get no orders, and so keep the stage.
+void AddAuditorHosts(const std::vector<const Presence*>& replicas,
+                     const std::vector<const Presence*>& workers, const Hosting& hosted, int stage,
+                     size_t machine_count, Hosting& ordered);
 
 }  // namespace farpipe

@@ -16,8 +16,9 @@ constexpr Duration kMinInterval = milliseconds(50);
 constexpr Duration kIntervalPerWorker = milliseconds(2);
 // New shares must shorten the stages to this part, so that the noise of measurements moves nothing.
 constexpr double kShareChangeThreshold = 0.98;
-// A stage's work counts as corrected once it has changed by this factor.
-constexpr double kWorkCorrectionFactor = 1.5;
+// See ClusterModel::has_large_change.
+constexpr double kLargeWorkChangeFactor = 1.5;
+constexpr double kLargeSpeedChangeFactor = 2.5;
 // Relative to the median worker. Below the first a worker loses its roles, until it has the second.
 constexpr double kSlowCpuSpeed = 0.25;
 constexpr double kRecoveredCpuSpeed = 0.4;
@@ -26,6 +27,12 @@ constexpr int64_t kMaxMeasuredUs = int64_t{1} << 38;
 
 double ConvertToSeconds(int64_t duration_us) {
   return 1e-6 * static_cast<double>(std::clamp<int64_t>(duration_us, 0, kMaxMeasuredUs));
+}
+
+// Replaces `planned_value` if it is unset or differs by `factor`, and returns whether it differed.
+bool UpdatePlannedValue(double value, double factor, double& planned_value) {
+  if (std::max(value, planned_value) < factor * std::min(value, planned_value)) return false;
+  return std::exchange(planned_value, value) > 0;
 }
 
 // The mean covers the stages that are not the slowest, whose leaders would repeat the same moves in
@@ -136,13 +143,16 @@ Hosting Coordinator::UpdateHosting(Snapshot& snapshot, Step agreed_step) {
     if (is_known) previous[worker] = known->stages;
     hostings_[presence.name] = is_known ? std::move(*known) : WorkerHosting{presence.incarnation};
     hostings_[presence.name].measured_speed = snapshot.measured_speeds[worker];
+    if (snapshot.measured_speeds[worker] == 0) continue;
+    snapshot.cluster.has_large_change |=
+        UpdatePlannedValue(snapshot.measured_speeds[worker], kLargeSpeedChangeFactor,
+                           hostings_[presence.name].planned_speed);
   }
   planned_work_.resize(snapshot.cluster.stages.size());
   for (size_t stage = 0; stage < planned_work_.size(); ++stage) {
-    const double work = snapshot.cluster.stages[stage].microbatch_work;
-    double& planned = planned_work_[stage];
-    if (std::max(work, planned) < kWorkCorrectionFactor * std::min(work, planned)) continue;
-    snapshot.cluster.has_corrected_work |= std::exchange(planned, work) > 0;
+    snapshot.cluster.has_large_change |=
+        UpdatePlannedValue(snapshot.cluster.stages[stage].microbatch_work, kLargeWorkChangeFactor,
+                           planned_work_[stage]);
   }
   Hosting ordered =
       ChooseHosting(snapshot.cluster, previous,
@@ -151,8 +161,10 @@ Hosting Coordinator::UpdateHosting(Snapshot& snapshot, Step agreed_step) {
     const Presence* leader = overlay_.membership().FindLeader(Stage(stage));
     const StageTimes* times =
         leader != nullptr ? inboxes_[stage].times.Find(leader->name) : nullptr;
+    // Commits need a second machine. A third only spares a stop, so the settings may forbid it.
     if (times != nullptr && times->has_suspect)
-      AddAuditorHost(snapshot.workers, snapshot.hosted, stage, ordered);
+      AddAuditorHosts(overlay_.membership().ListReplicas(Stage(stage)), snapshot.workers,
+                      snapshot.hosted, stage, delay > Duration() ? 3 : 2, ordered);
   }
   std::set<int> unsettled_stages;
   for (size_t worker = 0; worker < ordered.size(); ++worker) {

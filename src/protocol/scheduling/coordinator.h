@@ -36,6 +36,7 @@ class Coordinator {
   struct WorkerHosting {
     uint64_t incarnation = 0;
     double measured_speed = 0;
+    double planned_speed = 0;  // See ClusterModel::has_large_change.
     std::set<int> stages;
     std::map<int, Time> surplus_times;  // Since when the solver has not needed each.
     Time publication_end_time = Time::min();
@@ -58,7 +59,7 @@ class Coordinator {
   Time next_time_ = Time::min();
   size_t worker_count_ = 0;
   std::map<WorkerName, WorkerHosting> hostings_;
-  std::vector<double> planned_work_;  // By stage; see ClusterModel::has_corrected_work.
+  std::vector<double> planned_work_;  // By stage; see ClusterModel::has_large_change.
   size_t max_replica_count_ = 0;
   Time growth_time_{};
   StandbySelector standby_selector_;

@@ -31,8 +31,8 @@ struct ClusterModel {
   int microbatch_count = 1;
   double audits_per_step = 1;  // Microbatches that are repeated for each contributing replica.
   double step_seconds = 0;     // As measured; 0 if unknown.
-  // Measurements have refuted the stages' work by which the present replicas were chosen.
-  bool has_corrected_work = false;
+  // A speed or a stage's work has just changed by far more than noise, so any gain is real.
+  bool has_large_change = false;
   std::vector<StageWork> stages;
   std::vector<WorkerModel> workers;  // Sorted by site.
 };

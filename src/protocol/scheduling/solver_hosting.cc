@@ -265,7 +265,7 @@ Hosting ChooseHosting(const ClusterModel& cluster, const Hosting& current,
   }
   // After a worker has joined or left, hosting changes anyway.
   const bool adds_replicas =
-      cluster.has_corrected_work || IsWorthwhileGain(cluster, seconds, best_seconds) ||
+      cluster.has_large_change || IsWorthwhileGain(cluster, seconds, best_seconds) ||
       hosting != uncovered ||
       std::any_of(sites.begin(), sites.end(), std::mem_fn(&SiteHosting::LacksRedundantHosts));
   const double deadline_seconds = kDeadlineTolerance * best_seconds;

@@ -26,7 +26,7 @@ class DisputeTest : public testing::Test {
         {fmt::format("training.steps={}", step_count), "training.microbatches=4"}));
     Scenario scenario = CreateFenmarkScenario(*oracle_);
     scenario.config.cluster = {std::move(workers), {}};
-    scenario.config.runtime.rebalance_delay_ms = 0;
+    scenario.config.runtime.rebalance_delay_ms = rebalance_delay_ms_;
     scenario.costs.payload_scale = 1;
     scenario.faulty_worker = "0wrong";
     cluster_.emplace(std::move(scenario), *oracle_, 1);
@@ -80,6 +80,7 @@ class DisputeTest : public testing::Test {
 
   void FinishRun() { cluster_->RunUntilCommit(oracle_->GetFinalStep()); }
 
+  int rebalance_delay_ms_ = 0;
   std::optional<Oracle> oracle_;
   std::optional<Cluster> cluster_;
 };
@@ -108,6 +109,13 @@ TEST_F(DisputeTest, AFaultyReplicaIsOutvotedWhileTheHealthyOneIsPaused) {
     FinishRun();
     EXPECT_THAT(faulty.outcome.value_or(NodeOutcome()).message, HasSubstr("is excluded"));
   }
+}
+
+TEST_F(DisputeTest, AThirdMachineDecidesBetweenTwoReplicas) {
+  rebalance_delay_ms_ = 60'000;
+  const Machine& faulty = StartWithFaultyWorker(2);
+  FinishRun();
+  EXPECT_THAT(faulty.outcome.value_or(NodeOutcome()).message, HasSubstr("is excluded"));
 }
 
 TEST_F(DisputeTest, AWorkerThatRoundsWronglyIsExcluded) {
