@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <atomic>
 #include <cstring>
-#include <numeric>
 
 #include "base/serialize.h"
 #include "codec/errors.h"
@@ -36,7 +35,9 @@ struct SumHeader {
 };
 
 uint64_t AddValues(std::span<const int64_t> values) {
-  return std::accumulate(values.begin(), values.end(), uint64_t{0});
+  uint64_t sum = 0;
+  for (const int64_t value : values) sum += static_cast<uint64_t>(value);
+  return sum;
 }
 
 uint64_t GetLossTerm(SumShard shard, const ScalarSums& scalars) {

@@ -58,11 +58,12 @@ def test_debian_package_depends_on_the_base_system_only(package_directory):
 
 
 def test_debian_package_allows_bbr_and_large_socket_buffers(package_directory, tmp_path):
-    read_output("dpkg-deb", "--raw-extract", next(package_directory.glob("*.deb")), tmp_path / "deb")
+    package = next(package_directory.glob("*.deb"))
+    read_output("dpkg-deb", "--raw-extract", package, tmp_path / "deb")
     library = tmp_path / "deb/usr/lib"
     assert "tcp_bbr" in (library / "modules-load.d/farpipe.conf").read_text().splitlines()
-    settings = dict(re.findall(r"^(\S+) = (.*)$", (library / "sysctl.d/30-farpipe.conf").read_text(),
-                               re.MULTILINE))
+    text = (library / "sysctl.d/30-farpipe.conf").read_text()
+    settings = dict(re.findall(r"^(\S+) = (.*)$", text, re.MULTILINE))
     assert "bbr" in settings["net.ipv4.tcp_allowed_congestion_control"].split()
     assert int(settings["net.core.wmem_max"]) >= 4 << 20
     script = (tmp_path / "deb/DEBIAN/postinst").read_text()

@@ -16,14 +16,20 @@ constexpr Duration kConfirmationInterval = seconds(1);
 
 }  // namespace
 
+void NetworkProber::CountReceivedBytes(size_t payload_bytes) {
+  if (!pending_ || payload_bytes == 0) return;
+  std::optional<uint64_t>& received_bytes = pending_->received_bytes;
+  received_bytes = received_bytes ? *received_bytes + payload_bytes : 0;
+}
+
 void NetworkProber::OnProbe(const WorkerName& peer, const NetworkProbe& probe,
                             const SharedBytes& payload) {
   if (!probe.is_echo) return router_.SendProbe(peer, {probe.id, true}, payload);
   if (!pending_ || probe.id != probe_count_ || ++pending_->echo_count < kFramesPerProbe) return;
-  // The echoes overlap all but the first frame.
-  const auto bit_count = 8 * static_cast<double>(received_bytes_ - pending_->received_bytes);
+  // The first frame and its echo pass before any counted byte.
+  const auto bit_count = 8 * static_cast<double>(pending_->received_bytes.value_or(0));
   const auto duration_us =
-      static_cast<double>((context_.now - pending_->send_time - kFrameDuration).count());
+      static_cast<double>((context_.now - pending_->send_time - 2 * kFrameDuration).count());
   RecordResult(bit_count < context_.options.thresholds.min_machine_mbit_per_second * duration_us);
 }
 
@@ -66,7 +72,7 @@ void NetworkProber::SendProbeIfDue() {
                              static_cast<double>(kFrameDuration.count()) / 8;
   const SharedBytes payload(
       Bytes(std::min(static_cast<size_t>(frame_bytes) + 1, kMaxFramePayloadBytes)));
-  pending_ = {context_.now, received_bytes_};
+  pending_ = {context_.now};
   ++probe_count_;
   for (int frame = 0; frame < kFramesPerProbe; ++frame) {
     router_.SendProbe(*peer, {probe_count_}, payload);

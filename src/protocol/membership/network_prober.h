@@ -15,7 +15,7 @@ class NetworkProber {
       : context_(context), membership_(membership), router_(router) {}
 
   // Call for every frame, because other traffic delays an echo.
-  void CountReceivedBytes(size_t payload_bytes) { received_bytes_ += payload_bytes; }
+  void CountReceivedBytes(size_t payload_bytes);
   void OnProbe(const WorkerName& peer, const NetworkProbe& probe, const SharedBytes& payload);
   // Call a few times per second.
   void SendProbeIfDue();
@@ -25,7 +25,8 @@ class NetworkProber {
  private:
   struct PendingProbe {
     Time send_time{};
-    uint64_t received_bytes = 0;  // At `send_time`.
+    // Without the first payload, which may have been on its way before `send_time`.
+    std::optional<uint64_t> received_bytes;
     int echo_count = 0;
   };
 
@@ -36,7 +37,6 @@ class NetworkProber {
   Context& context_;
   const Membership& membership_;
   Router& router_;
-  uint64_t received_bytes_ = 0;
   uint64_t probe_count_ = 0;
   std::optional<PendingProbe> pending_;
   Time next_time_ = Time::min();

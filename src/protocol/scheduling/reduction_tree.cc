@@ -115,6 +115,7 @@ std::vector<ReductionTree> BuildReductionTrees(
     ReductionTree& tree = trees[shard];
     std::map<std::string_view, size_t> site_roots;
     std::vector<size_t> roots;
+    roots.reserve(sites.size());
     for (const auto& [name, site] : sites) {
       roots.push_back(site_roots[name] =
                           BuildSiteTree(members, site.contributors, merge_counts, tree));
