@@ -83,6 +83,7 @@ TEST(SolverTest, FurtherReplicasAbsorbAnyStraggler) {
   for (size_t worker = 0; worker < hosting.size(); ++worker) {
     ClusterModel cluster = CreateUnevenSite();
     cluster.workers[worker].speed *= 0.3;
+    cluster.has_large_change = true;
     const Hosting adapted = ChooseHosting(cluster, hosting, true);
     EXPECT_GE(step_seconds / ComputeBusiestSeconds(cluster, adapted), 0.85) << worker;
   }

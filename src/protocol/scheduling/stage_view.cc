@@ -145,20 +145,22 @@ bool StageView::IsCurrent(const ReplicaView& replica, Step step) const {
   return usable_step && *usable_step >= std::min(front_step, step) - 1;
 }
 
-// If all that hold a state are leaving, the last of them stays.
+// Another leaver may be about to drop its states, so it counts only if no staying replica has one.
+// The last of them then stays.
 std::optional<Step> StageView::FindReplacedStep(const ReplicaView& replica) const {
   if (!replica.IsLeaving()) return std::nullopt;
   if (replica.GetUsableStep(base_step) < base_step) {
     const std::vector<HeldState>& held = replica.inventory->states;
     return held.empty() ? Step(0) : held.back().info.step;
   }
-  std::optional<Step> step;
+  std::optional<Step> staying_step;
+  std::optional<Step> later_step;
   for (const ReplicaView& other : replicas) {
-    if (!other.IsLeaving() || &other > &replica) {
-      step = std::max(step, other.GetUsableStep(base_step));
-    }
+    const std::optional<Step> step = other.GetUsableStep(base_step);
+    if (!other.IsLeaving()) staying_step = std::max(staying_step, step);
+    if (&other > &replica) later_step = std::max(later_step, step);
   }
-  return step;
+  return staying_step ? staying_step : later_step;
 }
 
 const ReplicaView* StageView::FindTotalHolder(Step step, const Presence& target) const {
