@@ -49,7 +49,7 @@ RESULTS
 - **Independent moves by the leaders of stages on the same two workers.** Each corrected the whole imbalance, so microbatches went back and forth: 300 forward passes for 32, and a first step of 27 s instead of 9. Each leader now corrects its part.
 - **Moves across sites for any gain.** A site that merely got its total late lost work in stage 0 alone, and 14% of the messages crossed a link. It is now 0 to 3%.
 - **Accepting any gain for two steps after an addition.** With every stage in every site, noise then grew 24 replicas to 70 on the machines, and the step to 14.5 s. Any gain now counts only in the round of a large change,
-  a worker with a home stage hosts at most one more, and a site with one worker per shared stage has no guests.
+  and a site with one worker per shared stage has no guests. A limit of two stages per worker left a straggler's site at 82%, and was removed.
 - **A gain relative to the step alone.** With steps of 30 ms, guests cost 25% (`one_site`: 390 to 501 commits, and 599 to 613 with the further 20 ms).
 - **A lower median of two steps** for a choice of standby sites. Commits come in bursts (2.6 s, then 0.6 s), so the selector went on trying other sites.
 - **A leaver that keeps its microbatches until it needs the room itself.** If the only free slot lay at the end of a chain of moves, the missing stage was never hosted (2 of 17,000 seeds).

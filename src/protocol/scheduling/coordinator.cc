@@ -143,7 +143,12 @@ Hosting Coordinator::UpdateHosting(Snapshot& snapshot, Step agreed_step) {
     if (is_known) previous[worker] = known->stages;
     hostings_[presence.name] = is_known ? std::move(*known) : WorkerHosting{presence.incarnation};
     hostings_[presence.name].measured_speed = snapshot.measured_speeds[worker];
-    if (snapshot.measured_speeds[worker] == 0) continue;
+    // One worker's speed makes little difference to a large stage.
+    if (snapshot.measured_speeds[worker] == 0 ||
+        overlay_.membership().ListReplicas(presence.stage).size() >
+            context_.options.thresholds.max_small_stage_replicas) {
+      continue;
+    }
     snapshot.cluster.has_large_change |=
         UpdatePlannedValue(snapshot.measured_speeds[worker], kLargeSpeedChangeFactor,
                            hostings_[presence.name].planned_speed);

@@ -10,8 +10,6 @@ namespace {
 
 // A replica is neither added nor kept to get closer than this factor to the best time.
 constexpr double kDeadlineTolerance = 1.03;
-// Each further stage adds reports and messages that the packing does not count.
-constexpr size_t kMaxHomeWorkerStageCount = 2;
 
 // The second half of hosting: changes which of one site's workers host its stages.
 class SiteHosting {
@@ -84,8 +82,7 @@ std::vector<PackedReplica> SiteHosting::ListHosts() const {
 bool SiteHosting::MayHost(size_t worker, int stage) const {
   const WorkerModel& model = cluster_.workers[worker];
   return !hosting_[worker].contains(stage) && (stage > 0 || model.has_data) &&
-         (!model.home_stage ||
-          (stages_.allows_secondary_stages && hosting_[worker].size() < kMaxHomeWorkerStageCount));
+         (!model.home_stage || stages_.allows_secondary_stages);
 }
 
 std::optional<int> SiteHosting::FindSurplusStage(size_t worker, int min_host_count) const {
@@ -262,6 +259,11 @@ Hosting ChooseHosting(const ClusterModel& cluster, const Hosting& current,
     if (site_seconds > best_seconds) {
       best_seconds = std::max(best_seconds, site.FindBestDeadline(site_seconds));
     }
+  }
+  // Unequal shares of the sites may even out the work without further replicas.
+  if (IsWorthwhileGain(cluster, seconds, best_seconds)) {
+    seconds = std::min(seconds, std::ranges::max(ComputeStageSeconds(
+                                    cluster, hosting, ComputeShares(cluster, hosting))));
   }
   // After a worker has joined or left, hosting changes anyway.
   const bool adds_replicas =
