@@ -41,8 +41,6 @@ The simulator on `fenmark`, with static speeds of 0.6 to 1.1, drifts of 15%, sta
 
 Audits are 4.7 points of the further passes at 24 replicas. Without noise, home stages reach 78.6% of the site limit and guests 79.4%.
 
-RESULTS
-
 ## What failed
 
 - **Adding the second host before the replicas that pay.** After the death of s2b, that built a chain of guests, along which started microbatches had to move: 1.38 steps for the step of the fault. The other order gives a star, and 1.18.

@@ -92,19 +92,14 @@ TEST_F(PoolTest, ASiteWithASlowStageIsCloseToItsLimit) {
 TEST_F(PoolTest, BalancedStagesGetNoGuestsAndRepeatLittleWork) {
   for (const char* name : {"s2a", "s2b", "s5a", "s5b"})
     cluster_.GetMachine(name).worker.speed = 1.25;
-  const auto count_forward_tasks = [&](Step step) {
+  const auto count_encodings = [&](Step step) {
     cluster_.RunUntilCommit(step);
-    double count = 0;
-    for (const Machine* machine : cluster_.ListMachines()) {
-      for (const auto& [stage, counters] : machine->process->GetNode().GetStageCounters()) {
-        count += static_cast<double>(counters.forward_count);
-      }
-    }
-    return count;
+    return static_cast<double>(cluster_.checker().GetEventCounts().at(EventKind::kEncode));
   };
   cluster_.StartAllWorkers();
-  const double earlier_count = count_forward_tasks(kSettledStep);
-  EXPECT_LE(count_forward_tasks(kSettledStep + 8) - earlier_count, 1.07 * 8 * 8 * 64);
+  const double earlier_count = count_encodings(kSettledStep);
+  // A microbatch has two messages at each of seven boundaries.
+  EXPECT_LE(count_encodings(kSettledStep + 8) - earlier_count, 1.07 * 8 * 64 * 14);
   EXPECT_EQ(CountReplicas(cluster_), 24);
 }
 
