@@ -188,9 +188,7 @@ SiteLoss ScaleRun::MeasureSiteLoss() {
   return result;
 }
 
-// After the final step, no worker holds the activations of a next one.
 Distribution ScaleRun::MeasureHeaps() {
-  cluster_.RunUntilCommit(oracle_.GetFinalStep());
   std::vector<double> sizes;
   auto heap_bytes = static_cast<double>(MeasureHeapBytes());
   for (Machine* machine : cluster_.ListMachines()) {
