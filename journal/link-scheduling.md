@@ -128,3 +128,70 @@ on a control connection in three steps of 1,900 microbatches. Subscriptions are 
 
 The step at 6.1 Mbit/s took twice its time; its logs were not kept. The steps of the lossy 200 Mbit/s link fall in two groups, near 90 and near 130,
 for a reason that was not found.
+
+## Third design: direct connections, and gateways only on slow links
+
+On 200 Mbit/s links the gateways made release 0.2.0 slower than 0.1.0 when every stage is in every site. Measurements of a prototype showed two causes:
+
+- **BBR's estimate collapses** on a connection that carries sparse messages and meets loss: from 137 to 3 Mbit/s within a second. A 30 MB burst then took 3.1 to 6.8 s
+  instead of 1.6 to 2.0, without farpipe too. A benchmark that saturates the link cannot see this.
+- **A gateway is a bottleneck.** Its 60 ms tasks took 600 ms during the exchange. At 10% speed it left 46% of the goodput, and with a 20 Mbit/s network 9%.
+
+| who decides that a link needs gateways | outcome |
+| --- | --- |
+| The configured rate alone | Kept where there is one. Alone it would overload the slow links of every cluster that configures none, as 0.2.0 allowed |
+| Gateways until one has measured a fast link | Not built. A fast link with sparse messages is never full, so it is never measured |
+| The sum of the senders' rates | Not built. It needs a flood per burst |
+| **Each sender, after a backlog of 3 s at under 100 Mbit/s** | Kept for links without a configured rate. Senders need not agree. It also moves a fast link that is saturated for long to gateways, where one flow does not collapse |
+
+The threshold of 100 Mbit/s was not tuned: it keeps every link that 0.2.0 was measured on below 200 Mbit/s as it was. A direct chunk waits until its session is writable,
+so a change of route leaves little behind, and a sender keeps the order of its deadlines.
+
+Any connection whose socket blocks after a pause of 8 round trips selects its congestion control again, which returns BBR to its startup phase.
+
+24 one-core Zen 5 machines with every stage in every site, `fenmark`'s links with 4 ms of jitter and 0.1% loss, and the solver of 0.2.0. One run of 70 s each,
+so only the first difference is beyond the noise:
+
+| each on top of the last | commit gaps after the first, s |
+| --- | --- |
+| 0.2.0 | 18.6; in a later run 16.1, 15.3 |
+| Direct connections | 11.5, 10.1, 12.4 |
+| [Sharded sums](sharded-sums.md) | 11.2, 9.1 |
+| Restarting BBR | 11.2, 9.7, 7.8, 9.0, 8.3 |
+
+`fenmark-linkbound` on the same machines, alternating, seconds per step: 16.5, 17.3 and 16.5, against 18.2 and 18.4 for 0.2.0 and 19.0 for 0.1.0.
+These builds also have the faster kernels and the new coordinator.
+
+`benchmarks/link_throughput.py --seconds 12` on lossy links without a configured rate, payload Mbit/s, alternating:
+
+| link | first step, two runs | 0.2.0 | later steps | 0.2.0 |
+| --- | --- | --- | --- | --- |
+| 200 Mbit/s, 90 ms | 53, 69 | 67 | 80, 88, 91, 69 | 70, 83 |
+| 50 Mbit/s, 120 ms | 26, 28 | 32 | 37.5, 37.8, 37.3, 39.8 | 38.4, 37.6 |
+| 3 Mbit/s, 150 ms | 1.3, 1.7 | 2.1 | 2.15, 2.27, 2.24, 1.91 | 2.24, 2.35 |
+
+No session timed out. The first step is slower: it now includes the coordinator's wait for joining workers, and 3 s of direct connections. The two were not separated.
+
+The old solver learned link rates from the gateways. Giving it the configured rates instead made it refuse guests in one scenario, and the new coordinator needs neither.
+Gateways still publish their throughput, for the status.
+
+### A machine with a slow network
+
+| how to find it | outcome |
+| --- | --- |
+| The rates of the objects that it receives | Not built. With one replica per stage and site, both ends of a transfer look slow, and a machine that has lost its work is never measured again |
+| An echo of 500 kB from its site's workers in turn; five results in a row under 50 Mbit/s | 6 of 96 loaded machines were taken for slow, because one transfer spanned all five |
+| **The same under 30 Mbit/s, a second apart** | Kept. In the simulator, a 20 Mbit/s machine leaves 99 and 101% of the goodput of `fenmark` and `fenmark-spread` without it |
+
+The limit is absolute, so a machine with 100 Mbit/s among others with 10 Gbit/s is not found. The first payload after a probe's start is left out of its rate: counting it made a slow machine look fast.
+
+### The transport's CPU time
+
+The event loop of four loaded workers on separate machines spent 29 to 43% of its time in the kernel, 3 to 5% in AES-GCM, and most of the rest in the protocol and the allocator.
+It woke 125 to 165 times a second, and the leader's wake-ups took 800 µs on average, so their work matters more than their number. Changes, not measured one by one:
+
+- `SO_RCVLOWAT` wakes a reader once per frame instead of once per batch of packets.
+- Ciphertext goes to a plain buffer. OpenSSL's memory BIO cleared it before each write and after each flush.
+- A stream on a direct session is no longer probed after each pause, because that session loses chunks only by closing.
+
+Not built: heartbeats that wake nobody, estimated at 0.1% of a core.

@@ -12,9 +12,9 @@ to each other and to every standby. A prototype with shards took 96 machines fro
 | --- | --- |
 | The prototype: every replica knows all contributors and all owners of shards | Orders are quadratic in a stage's replicas, an owner needs a session with its whole site, and each move changes every replica's orders |
 | Ranges of blocks that split further at each level | Not built. Uneven groups misalign the ranges, so a sum would have to be sliced for each request |
-| Trees with a rotated order for each shard | Not built. A replica would have up to 12 parents and 12 children |
+| Trees with a rotated order for each shard | Not built. A replica would have a parent and a child for each shard |
 | **One tree per shard, all on the same groups of up to five** | Kept. A node's logic is that of the single tree. With 126 replicas, none has more than 16 peers |
-| Merging on the event loop, as the prototype did | Not kept. A twelfth of a 1.3B stage has 13M values, which would block the protocol |
+| Merging on the event loop, as the prototype did | Not kept. A shard of a 1.3B stage has over 10M values, which would block the protocol |
 | Keeping the exchange of whole sums for up to five replicas in one site | Removed. `fenmark` on 24 machines took 12.95 and 12.29 s with it and 11.55 s without, one run. The sums took 0.41 and 0.43 against 0.44 s, and the event loop 18.6 and 16.8 against 15.5% of the CPU time |
 
 A shard's owner in a group is the member with the fewest merges per unit of its share, so a machine at half speed gets half as many, and one at a tenth none.
@@ -33,8 +33,13 @@ The first version failed the scale test. Simulated, 162 workers in two stages, b
 | Level 5 | 13,200 | 80,000, and 84,600 after unrelated changes |
 | 32-bit checksums of delta bases, no probes on an open session, and the new coordinator | 12,700 | 78,100 |
 
-Six shards instead of 12 gave 90,200 against 92,800, so the upper levels were not the cause: a move changes the orders of both of its groups.
-One tree has a median of 4,700 with the same coordinator, so shards cost a worker about 8 kB/s, mostly in subscriptions.
+| shards, with the new coordinator | 3 | **6** | 12 |
+| --- | --- | --- | --- |
+| Median worker; 4,700 with one tree | 6,600 | 7,900 | 11,500 |
+| Leader | 57,200 | 64,800 | 74,300 |
+
+Twelve shards divide evenly among three sites of four machines, which six do not. Their gain on real machines was never measured, and their cost in control traffic was, so six remain.
+In the simulator a shard's header of about 150 bytes is scaled like its payload, which overstates it: 12 headers were 20 to 40% of a sum.
 
 ## What shards could get wrong
 
@@ -43,6 +48,8 @@ One tree has a median of 4,700 with the same coordinator, so shards cost a worke
   Naming shards by their contributors would also do, but would change every replica's orders with each move.
 - **A wrong addition.** Replicas that each added all sums disagreed if one of them added wrongly. One owner now adds for all, so each sum carries the sum of its values,
   which a merge adds instead of computing, and the update checks. A replica that always adds wrongly stalls its stage with refusals; it is not yet excluded for that.
+- **A change of members after the first total.** The leader then has the other replicas fetch the total from one that has it. On 96 machines a lagging guest left the plan, every
+  replica discarded its shards, and stage 0 waited 7 s for whole totals to cross the links. A replica now keeps its shards and fetches only the missing ones.
 
 ## Measurements
 
