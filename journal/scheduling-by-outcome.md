@@ -58,6 +58,6 @@ Audits are 4.7 points of the further passes at 24 replicas. Without noise, home 
 
 - One intermediate build gave nearly all of each stage to one replica, in four of four runs on the machines (18 s per step). No log named a cause, and no other build did it. Two builds had run at once in its directory.
 - At a start of 240 workers the leader has 85 sessions; 0.1.0's limit was 80.
-- `plan` still uses a formula, and agrees with the simulator within 30%, not 15%. The simulator has no time for the protocol itself, so it shows guests as cheaper than they are.
+- `plan` still uses a formula, and agrees with the simulator within 30%, not 15%. The cluster (72, 32, 0.03) is 33% off and stays out of the test. The simulator has no time for the protocol itself, so it shows guests as cheaper than they are.
 - The test of the wire ratio keeps its tolerance of 0.2%.
 - A choice of standby sites is tried again after 64 steps at the earliest, so a link that recovers is used late.

@@ -1,5 +1,7 @@
 # One solver for a site's pool of workers
 
+This describes release 0.2.0. [scheduling-by-outcome.md](scheduling-by-outcome.md) replaces its decisions, and says which of its test limits are restored.
+
 ## Problem
 
 `fenmark` ran at three quarters of what its sites' cores allow. A stage with two replicas set the pace, one replica at 30% speed cost 20 to 38% of the
