@@ -63,6 +63,7 @@ state, outlived the worker that died with it. Each validation message now carrie
 | 8810730 | A chunk for a worker's earlier process matched a request of the new one, whose counters had started from 0 again | Generations start at a random value |
 | 8614975 | A replica had loaded a committed state, and then every holder of that commit record left. It never computed the update that it had to confirm | That is a dispute, so the work is repeated |
 | 8821053 | A run of 1.8 s finished in one site before that site had met the others | For 3 s, one site is no mirror while an address in `--join` is unreached |
+| 8732998 | Sums that were damaged in transit again and again counted as a dispute, and ended a healthy run | A wrong checksum does not count |
 | 8811865 | The checker dated a state from its first computation, although a replay had dropped it | The checker follows the time since when it is held |
 
 ## Machines

@@ -13,6 +13,8 @@ void RefusalMonitor::CheckRefusals(Step agreed_step) {
   for (const auto& [step, error] : std::exchange(context_.refusals, {})) {
     // The parents of later steps are still being audited, which may show who is wrong.
     if (step > agreed_step + 1) continue;
+    // Damage in transit says nothing about the sender's state, however often it recurs.
+    if (error.find("checksum") != std::string::npos) continue;
     Recurrence& recurrence =
         recurrences_.try_emplace({step, error}, Recurrence{context_.now}).first->second;
     if (++recurrence.count >= kMinRecurrenceCount &&
