@@ -45,6 +45,17 @@ bool Cluster::RunUntil(const std::function<bool()>& is_done, Duration timeout) {
 
 bool Cluster::RunUntilStalled(const std::function<bool()>& is_done, Duration timeout) {
   recomputed_steps_.clear();
+  const auto is_unassigned = [](const Machine& machine) {
+    return machine.worker.stage == kNoHomeStage;
+  };
+  if (runs_.size() == 1 && ListMachines(is_unassigned).empty()) {
+    for (Machine& machine : machines_) machine.compute_duration = {};
+    if (RunUntil(is_done, timeout)) return true;
+    const auto is_saturated = [&](const Machine& machine) {
+      return machine.compute_duration > ScaleDuration(timeout, 0.8);
+    };
+    if (recomputed_steps_.empty() || ListMachines(is_saturated).empty()) return false;
+  }
   while (!is_done()) {
     const size_t count = recomputed_steps_.size();
     if (!RunUntil([&] { return is_done() || recomputed_steps_.size() > count; }, timeout)) {

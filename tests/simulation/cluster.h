@@ -25,8 +25,9 @@ class Cluster : private ProcessObserver {
 
   // Throw Violation if a safety check fails. RunUntil returns false after `timeout`.
   bool RunUntil(const std::function<bool()>& is_done, Duration timeout);
-  // Like RunUntil, but `timeout` starts again when a stage recomputes a committed step for the
-  // first time since the call: a replay of many slow steps is progress, and a repeated one is not.
+  // Like RunUntil, except for a replay whose computation does not fit in `timeout`: it has kept a
+  // worker busy for 80% of that time, or the run has forks or unassigned workers. Then `timeout`
+  // starts again whenever a stage recomputes a committed step for the first time since the call.
   bool RunUntilStalled(const std::function<bool()>& is_done, Duration timeout);
   void RunFor(Duration duration);
   // Throws Violation unless `step` is committed within `timeout`.

@@ -131,6 +131,7 @@ void Process::StartComputeJob() {
   const auto* stage_durations = FindOrNull(costs.job_durations_by_stage, label.stage);
   const auto& durations = stage_durations != nullptr ? *stage_durations : costs.job_durations;
   const Duration duration = world_.AddJitter(ScaleDuration(durations.at(label.name), factor));
+  machine_.compute_duration += duration;
   world_.Trace(machine_.worker.name, "job {} stage {} step {} microbatch {}, for {} us", label.name,
                label.stage, label.step, label.microbatch, duration.count());
   const auto execute_job = [this] {
