@@ -100,8 +100,9 @@ struct Orders {
   Stage stage;
   // For a replica that is leaving: the stage loses nothing if it drops the states up to this step.
   std::optional<Step> replaced_step;
+  Step agreed_step;  // As the leader knows it.
   FARPIPE_MESSAGE(Orders, epoch, base_step, load, tasks, reductions, oldest_needed_total, proposal,
-                  retention, stage, replaced_step)
+                  retention, stage, replaced_step, agreed_step)
 };
 
 // Asks a worker of any stage to store states of the sender's stage.

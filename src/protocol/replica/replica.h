@@ -21,6 +21,11 @@ class Replica {
           const Ledger& ledger, const JobRunner& runner);
 
   void SetOrders(const Orders& orders) { orders_ = orders; }
+  // A leader that returns may have given such orders before it left, or before it has caught up.
+  // They would discard agreed states, which between checkpoints exist only in memory.
+  bool AreOutdated(const Orders& orders) const {
+    return orders.agreed_step < std::min(orders_.agreed_step, ledger_.GetAgreedStep());
+  }
   // Drops the work of the previous epoch. Requires that no job is running.
   void EnterEpoch();
 

@@ -56,7 +56,8 @@ const Orders* ReplicaSet::FindOrders(Stage stage) const {
   const Presence* leader = membership_.FindLeader(stage);
   const Orders* orders =
       leader != nullptr ? inboxes_[stage.value()].orders.Find(leader->name) : nullptr;
-  return orders != nullptr && orders->epoch == context_.epoch ? orders : nullptr;
+  if (orders == nullptr || orders->epoch != context_.epoch) return nullptr;
+  return replicas_.at(stage).AreOutdated(*orders) ? nullptr : orders;
 }
 
 bool ReplicaSet::CanDropReplica(Stage stage, bool abandons_work) const {

@@ -141,6 +141,7 @@ void Leader::PublishOrders(const StageView& view, OrdersByWorker& orders,
     worker_orders.stage = stage_;
     worker_orders.epoch = context_.epoch;
     worker_orders.base_step = view.base_step;
+    worker_orders.agreed_step = view.agreed_step;
     worker_orders.oldest_needed_total = oldest_needed_total;
     std::erase_if(worker_orders.reductions,
                   [&](const auto& entry) { return entry.first < oldest_needed_total; });
