@@ -26,5 +26,6 @@ The estimate moved from the planner to the configuration, because `train`, `laun
 
 ## Where it is wrong
 
-It understates longer runs of SmolLM2 at 0.68 bits: +8% after 100 steps against an estimate of 4.5%. Both get the notice.
+For trained weights the constant was 0.9%, which gave SmolLM2 no notice at 1.25 bits, where it lost 3.0%. At 1.35% the estimates for 0.68, 1.25 and
+1.75 bits are 6.8, 3.1 and 1.6%, against [8, 3.0 and 1.1%](trained-weights.md).
 AdamW on `fenmark` is at +5.5% after 400 steps and +1.5% after 800, so runs of under 800 steps have their own constant. Nothing between was measured.

@@ -36,7 +36,7 @@ constexpr std::array kSubspaceGaps = {SubspaceGap{8, 0}, SubspaceGap{32, 1}, Sub
 
 // Returns a standard model's gap with the bits per value that `fenmark` has at 8x.
 double GetStandardGapPercent(const RunDefinition& definition) {
-  if (definition.starting_point.is_trained) return 0.9;
+  if (definition.starting_point.is_trained) return 1.35;  // journal/trained-weights.md
   // Compression delays the steep phase, which AdamW has only just left in so short a run.
   if (definition.optimizer.name == "adamw" && definition.training.steps < 800) return 5.1;
   return definition.model.hidden_size >= 256 ? 1.9 : 2.6;
