@@ -39,6 +39,22 @@ The norm was there because a provenance does not cover the merging of sums: a he
 A hash of the total's bytes does not work, since replicas hold different encodings. The update now hashes each block of 64-bit integers
 as it decodes it. A worker whose hash differs is not excluded, but it is a suspect, so nothing that it computes avoids an audit.
 
+With real processes, of which one rounds toward zero, that worker was excluded in 16 of 16 runs. With its site also partitioned for up to
+3 s, it was excluded in 14 of 16; the other two finished without an error. All 32 had the digests of `train`.
+
+## The deleted planted bugs
+
+The campaign could not find them, because an audit nearly always ended before the copies did, and the faulty worker's own audits exposed it
+as well. It now loses the requests for audit inputs in both directions for 5 s, and pauses a healthy replica that holds a wrong state while
+the others commit. The rates are still low, so `plant_bugs.py` gives these bugs 2,000 seeds, each with a faulty worker.
+
+| planted bug | failing seeds |
+| --- | --- |
+| A commit without the audit of its total | 5 of 2,000; without the delayed audits, no wrong commit in 1,000 |
+| An exclusion for other inputs | 6 of 2,000 |
+| A suspect that commits alone | 7 of 400 |
+| A commit with one copy | 63 of 400 ordinary seeds |
+
 ## The eight failing seeds of 0.2.0
 
 | seeds | cause | fix | directed test |
@@ -65,6 +81,8 @@ state, outlived the worker that died with it. Each validation message now carrie
 | 8821053 | A run of 1.8 s finished in one site before that site had met the others | For 3 s, one site is no mirror while an address in `--join` is unreached |
 | 8732998 | Sums that were damaged in transit again and again counted as a dispute, and ended a healthy run | A wrong checksum does not count |
 | 8811865 | The checker dated a state from its first computation, although a replay had dropped it | The checker follows the time since when it is held |
+
+A failed guess: delays that double six times add up to 630 s, so a run without a majority seemed to hang. They now stop at 8 times the first.
 
 ## Machines
 
