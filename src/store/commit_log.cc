@@ -17,6 +17,17 @@ constexpr std::string_view kSegmentExtension = ".log";
 
 Step GetSegmentStart(Step step) { return step - (step.value() - 1) % CommitLog::kStepsPerSegment; }
 
+// Accepts only the canonical encoding, because Append relies on each record's size.
+CommitRecord ConsumeCommitRecord(ByteSpan& input, std::string_view path) {
+  ByteSpan framed_record = input;
+  auto record = ConsumeStoredValue<CommitRecord>(StoredRecordKind::kCommit, input, path);
+  if (!std::ranges::equal(ConsumeStoredRecord(StoredRecordKind::kCommit, framed_record, path),
+                          Serialize(record))) {
+    throw DamageError("{} has a non-canonical record of step {}", path, record.step);
+  }
+  return record;
+}
+
 }  // namespace
 
 // The intact records of one segment file, on both sides of any damage.
@@ -57,7 +68,7 @@ CommitLog::Segment CommitLog::ReadSegment(Step step) const {
   for (ByteSpan input = bytes; !input.empty();) {
     const ByteSpan record_input = input;
     try {
-      auto record = ConsumeStoredValue<CommitRecord>(StoredRecordKind::kCommit, input, path);
+      CommitRecord record = ConsumeCommitRecord(input, path);
       if (record.step < next_step || GetSegmentStart(record.step) != GetSegmentStart(step)) {
         throw DamageError("{} has a misplaced record of step {}", path, record.step);
       }

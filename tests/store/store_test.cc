@@ -4,6 +4,7 @@
 
 #include "base/serialize.h"
 #include "store/free_space.h"
+#include "store/stored_record.h"
 #include "support/fake_file_system.h"
 #include "support/sample_history.h"
 
@@ -221,6 +222,19 @@ TEST_F(DamagedLogTest, CutsATornTailWithoutACopy) {
   EXPECT_EQ(Reopen().recent_commits.back(), history_[598]);
   EXPECT_THAT(Reopen().damage_reports, IsEmpty());
   EXPECT_FALSE(file_system_.Exists("/runs/worker/lost"));
+}
+
+TEST_F(DamagedLogTest, ReplacesANonCanonicalRecord) {
+  const FakeFileSystem::Image image = file_system_.GetImage();
+  Bytes payload = Serialize(history_[0]);
+  payload.insert(payload.begin() + 1, 0xcc);  // Encodes the step as a uint8, not as a fixint.
+  ASSERT_EQ(Deserialize<CommitRecord>(payload, "payload"), history_[0]);
+  Bytes content;
+  AppendStoredRecord(StoredRecordKind::kCommit, payload, content);
+  file_system_.SetFileContent(kFirstSegment, content);
+  EXPECT_THAT(Reopen().damage_reports, ElementsAre(HasSubstr("non-canonical record of step 1")));
+  store_->AppendCommits(history_);
+  EXPECT_EQ(file_system_.GetImage().at(kFirstSegment), image.at(kFirstSegment));
 }
 
 TEST_F(StoreTest, IgnoresAndKeepsTheFilesOfTheUser) {
