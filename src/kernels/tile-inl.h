@@ -14,8 +14,13 @@
 #include "kernels/panel.h"
 #include "kernels/vector-inl.h"
 
-// Loops over a tile must be unrolled for it to stay in registers.
+// Loops over a tile must be unrolled for it to stay in registers. With a sanitizer's checks in each
+// copy of the body, a file would take minutes to compile.
+#ifdef FARPIPE_HAS_SANITIZER
+#define FARPIPE_UNROLL
+#else
 #define FARPIPE_UNROLL _Pragma("GCC unroll 16")
+#endif
 
 HWY_BEFORE_NAMESPACE();
 namespace farpipe::HWY_NAMESPACE {
