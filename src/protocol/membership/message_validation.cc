@@ -20,7 +20,7 @@ class Validator {
   template <typename T>
   void Visit(const T& value) const {
     if constexpr (HasFields<T>) {
-      std::apply([this](const auto&... fields) { (Visit(fields), ...); }, value.GetFields());
+      std::apply([&](const auto&... fields) { (Visit(fields), ...); }, value.GetFields());
     } else if constexpr (requires { value.has_value(); }) {
       if (value) Visit(*value);
     } else if constexpr (requires { value.second; }) {
