@@ -13,6 +13,11 @@ constexpr Duration kFrameDuration = milliseconds(32);
 constexpr int kMinContraryCount = 5;
 // Between slow results, so that one transfer of a state or of sums does not span them all.
 constexpr Duration kConfirmationInterval = seconds(1);
+// A fast result has this many times the rate of the limit.
+constexpr double kFastFactor = 2;
+// A worker counts as fast for this many probes after a fast one, because some go to slow peers.
+constexpr uint64_t kFastProbeCount = 3;
+constexpr Duration kMaxHoldDuration = std::chrono::minutes(20);
 
 }  // namespace
 
@@ -24,22 +29,36 @@ void NetworkProber::CountReceivedBytes(size_t payload_bytes) {
 
 void NetworkProber::OnProbe(const WorkerName& peer, const NetworkProbe& probe,
                             const SharedBytes& payload) {
-  if (!probe.is_echo) return router_.SendProbe(peer, {probe.id, true}, payload);
+  if (!probe.is_echo) {
+    const bool is_fast =
+        last_fast_probe_id_ && probe_count_ <= *last_fast_probe_id_ + kFastProbeCount;
+    return router_.SendProbe(peer, {probe.id, true, is_fast}, payload);
+  }
   if (!pending_ || probe.id != probe_count_ || ++pending_->echo_count < kFramesPerProbe) return;
   // The first frame and its echo pass before any counted byte.
   const auto bit_count = 8 * static_cast<double>(pending_->received_bytes.value_or(0));
   const auto duration_us =
       static_cast<double>((context_.now - pending_->send_time - 2 * kFrameDuration).count());
-  RecordResult(bit_count < context_.options.thresholds.min_machine_mbit_per_second * duration_us);
+  const double min_bit_count =
+      context_.options.thresholds.min_machine_mbit_per_second * duration_us;
+  if (bit_count >= kFastFactor * min_bit_count) return RecordResult(Result::kFast);
+  // If the peer is slow too, the site's network is, and no machine is to blame.
+  RecordResult(bit_count < min_bit_count && probe.is_sender_fast ? Result::kSlow
+                                                                 : Result::kUndecided);
 }
 
-void NetworkProber::RecordResult(bool is_slow) {
+void NetworkProber::RecordResult(Result result) {
   const Time send_time = std::exchange(pending_, std::nullopt).value().send_time;
-  contrary_count_ = is_slow != has_slow_network_ ? contrary_count_ + 1 : 0;
+  const bool is_slow = result == Result::kSlow;
+  if (result == Result::kFast) last_fast_probe_id_ = probe_count_;
+  const bool is_contrary = result == (has_slow_network_ ? Result::kFast : Result::kSlow);
+  contrary_count_ = is_contrary ? contrary_count_ + 1 : 0;
   if (contrary_count_ >= kMinContraryCount) {
     contrary_count_ = 0;
     has_slow_network_ = is_slow;
     if (is_slow) {
+      hold_duration_ = std::clamp(2 * hold_duration_, kProbeInterval, kMaxHoldDuration);
+      hold_end_time_ = context_.now + hold_duration_;
       context_.RecordWarning(fmt::format(
           "this worker reaches the others of site {} at less than {} Mbit/s, and gives up its work "
           "and its roles until that changes",
@@ -61,8 +80,8 @@ const WorkerName* NetworkProber::SelectPeer() const {
 }
 
 void NetworkProber::SendProbeIfDue() {
-  if (pending_ && context_.now > pending_->send_time + kEchoTimeout) RecordResult(true);
-  if (pending_ || context_.now < next_time_) return;
+  if (pending_ && context_.now > pending_->send_time + kEchoTimeout) RecordResult(Result::kSlow);
+  if (pending_ || context_.now < std::max(next_time_, hold_end_time_)) return;
   const WorkerName* peer = SelectPeer();
   if (peer == nullptr) {
     has_slow_network_ = false;

@@ -23,6 +23,8 @@ class NetworkProber {
   bool has_slow_network() const { return has_slow_network_; }
 
  private:
+  // Results between slow and fast change no verdict, so a machine near the limit keeps its own.
+  enum class Result : uint8_t { kSlow, kUndecided, kFast };
   struct PendingProbe {
     Time send_time{};
     // Without the first payload, which may have been on its way before `send_time`.
@@ -32,7 +34,7 @@ class NetworkProber {
 
   // Returns null with fewer than two candidates, because one cannot tell which end is slow.
   const WorkerName* SelectPeer() const;
-  void RecordResult(bool is_slow);
+  void RecordResult(Result result);
 
   Context& context_;
   const Membership& membership_;
@@ -41,7 +43,10 @@ class NetworkProber {
   std::optional<PendingProbe> pending_;
   Time next_time_ = Time::min();
   int contrary_count_ = 0;  // The latest results that contradict `has_slow_network_`.
+  std::optional<uint64_t> last_fast_probe_id_;
   bool has_slow_network_ = false;
+  Time hold_end_time_ = Time::min();  // Until then a slow network is not probed.
+  Duration hold_duration_{};          // Doubles with each verdict of a slow network.
 };
 
 }  // namespace farpipe

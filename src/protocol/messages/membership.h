@@ -77,7 +77,8 @@ struct PresenceRequest {
 struct NetworkProbe {
   uint64_t id = 0;
   bool is_echo = false;
-  FARPIPE_MESSAGE(NetworkProbe, id, is_echo)
+  bool is_sender_fast = false;  // In an echo: one of its sender's own last probes was fast.
+  FARPIPE_MESSAGE(NetworkProbe, id, is_echo, is_sender_fast)
 };
 
 // The first message on a session through which a new worker joins. It accepts a referral.
