@@ -80,6 +80,7 @@ state, outlived the worker that died with it. Each validation message now carrie
 | 8614975 | A replica had loaded a committed state, and then every holder of that commit record left. It never computed the update that it had to confirm | That is a dispute, so the work is repeated |
 | 8821053 | A run of 1.8 s finished in one site before that site had met the others | For 3 s, one site is no mirror while an address in `--join` is unreached |
 | 8732998 | Sums that were damaged in transit again and again counted as a dispute, and ended a healthy run | A wrong checksum does not count |
+| 202110225 | Passed, but took minutes: 370,000 floods a second. Orders can declare the coordinator slow, which changes the coordinator, whose stored orders then applied again | A worker forgets the orders of the previous coordinator |
 | 8811865 | The checker dated a state from its first computation, although a replay had dropped it | The checker follows the time since when it is held |
 
 A failed guess: delays that double six times add up to 630 s, so a run without a majority seemed to hang. They now stop at 8 times the first.

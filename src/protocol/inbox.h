@@ -32,6 +32,7 @@ class Inbox {
     }
   }
 
+  void Erase(const WorkerName& sender) { entries_.erase(sender); }
   void Clear() { entries_.clear(); }
   void DropExpired() {
     std::erase_if(entries_, [&](const auto& entry) { return IsExpired(entry.second); });

@@ -73,6 +73,10 @@ bool ReplicaSet::CanDropReplica(Stage stage, bool abandons_work) const {
 // The checkpoints of a dropped stage stay, and count as copies until retention deletes them.
 void ReplicaSet::ApplyHostingOrders() {
   const Presence* coordinator = membership_.FindCoordinator();
+  // Orders can change who coordinates, so those of a coordinator that returns must not apply again.
+  if (coordinator != nullptr && coordinator->name != coordinator_name_) {
+    hosting_orders_.Erase(std::exchange(coordinator_name_, coordinator->name));
+  }
   const HostingOrders* orders =
       coordinator != nullptr ? hosting_orders_.Find(coordinator->name) : nullptr;
   leaving_stages_.clear();

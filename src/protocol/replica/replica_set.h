@@ -68,6 +68,7 @@ class ReplicaSet {
   JobRunner runner_;
   std::map<Stage, Replica> replicas_;
   Inbox<HostingOrders> hosting_orders_;
+  WorkerName coordinator_name_;
   std::set<Stage> leaving_stages_;
   ExchangeTimer exchange_timer_;
   std::set<ObjectKey> local_demand_;
