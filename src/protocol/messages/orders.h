@@ -100,9 +100,10 @@ struct Orders {
   Stage stage;
   // For a replica that is leaving: the stage loses nothing if it drops the states up to this step.
   std::optional<Step> replaced_step;
-  Step agreed_step;  // As the leader knows it.
+  Step agreed_step;               // As the leader knows it.
+  int32_t unavailability_ms = 0;  // See RunTracker::GetUnavailability.
   FARPIPE_MESSAGE(Orders, epoch, base_step, load, tasks, reductions, oldest_needed_total, proposal,
-                  retention, stage, replaced_step, agreed_step)
+                  retention, stage, replaced_step, agreed_step, unavailability_ms)
 };
 
 // Asks a worker of any stage to store states of the sender's stage.

@@ -122,8 +122,9 @@ struct Progress {
   std::map<Step, StepProgress> steps;
   Stage stage;
   ExchangeTimes exchange;
-  bool is_leaving = false;  // It drops the stage once Orders::replaced_step allows that.
-  FARPIPE_MESSAGE(Progress, epoch, costs, steps, stage, exchange, is_leaving)
+  bool is_leaving = false;        // It drops the stage once Orders::replaced_step allows that.
+  int32_t unavailability_ms = 0;  // Of its last orders, for the next leader.
+  FARPIPE_MESSAGE(Progress, epoch, costs, steps, stage, exchange, is_leaving, unavailability_ms)
 };
 
 struct Statistics {

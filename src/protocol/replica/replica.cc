@@ -251,6 +251,9 @@ const StateInfo* Replica::FindNewestStateInfo() const {
 
 Progress Replica::GetProgress() const {
   Progress progress{context_.node.epoch, runner_.EstimateCosts(context_.stage), {}, context_.stage};
+  if (orders_.agreed_step == ledger_.GetAgreedStep()) {
+    progress.unavailability_ms = orders_.unavailability_ms;
+  }
   for (const auto& [step, work] : steps_) {
     StepProgress& step_progress = progress.steps[step] = work.training.GetProgress();
     step_progress.validation_losses = work.validation.GetLosses();

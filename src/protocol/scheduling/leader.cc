@@ -16,6 +16,16 @@ const Placement* FindPlacement(const StageSummary* summary,
   return summary != nullptr ? FindOrNull(summary->*placements, step) : nullptr;
 }
 
+Duration FindReportedUnavailability(const StageView& view) {
+  int32_t duration_ms = 0;
+  for (const ReplicaView& replica : view.replicas) {
+    if (replica.progress != nullptr && replica.inventory->agreed_step == view.agreed_step) {
+      duration_ms = std::max(duration_ms, replica.progress->unavailability_ms);
+    }
+  }
+  return milliseconds(duration_ms);
+}
+
 }  // namespace
 
 Leader::Leader(Context& context, Stage stage, Overlay& overlay, const Ledger& ledger,
@@ -145,6 +155,8 @@ void Leader::PublishOrders(const StageView& view, OrdersByWorker& orders,
     worker_orders.oldest_needed_total = oldest_needed_total;
     std::erase_if(worker_orders.reductions,
                   [&](const auto& entry) { return entry.first < oldest_needed_total; });
+    worker_orders.unavailability_ms = static_cast<int32_t>(
+        std::min<int64_t>(run_.GetUnavailability() / milliseconds(1), INT32_MAX));
     worker_orders.proposal = proposal;
     worker_orders.retention = run_.GetRetentionLimits();
     overlay_.Publish(worker, std::move(worker_orders));
@@ -189,7 +201,7 @@ void Leader::Advance(const std::set<WorkerName>& status_requesters) {
   StageView view(context_, stage_, overlay_.membership(), ledger_, inboxes_);
   if (!IsInformed(view)) return;
   StageSummary summary = SummarizeStates(view);
-  run_.Update(summary);
+  run_.Update(summary, FindReportedUnavailability(view));
   view.SetBaseStep(run_.GetBaseStep());
   const bool may_plan = MayPlan(view);
   if (may_plan) UpdatePlans(view);

@@ -3,6 +3,11 @@
 #include "protocol/commit/retention_limits.h"
 
 namespace farpipe {
+namespace {
+
+constexpr Duration kUnavailabilityResolution = milliseconds(250);
+
+}  // namespace
 
 const StageSummary* RunTracker::FindSummary(Stage stage) const {
   if (stage < Stage(0) || stage >= Stage(context_.GetStageCount())) return nullptr;
@@ -21,9 +26,22 @@ std::vector<const StageSummary*> RunTracker::ListSummaries(const StageSummary& o
   return summaries;
 }
 
-void RunTracker::Update(const StageSummary& own_summary) {
+void RunTracker::ResetUnavailability() {
+  unavailable_since_.reset();
+  unavailability_ = {};
+  inherits_unavailability_ = true;
+}
+
+Duration RunTracker::GetUnavailability() const {
+  return unavailability_ - unavailability_ % kUnavailabilityResolution;
+}
+
+void RunTracker::Update(const StageSummary& own_summary, Duration reported_unavailability) {
   const Step agreed_step = ledger_.GetAgreedStep();
-  if (std::exchange(last_agreed_step_, agreed_step) != agreed_step) unavailable_since_.reset();
+  if (std::exchange(last_agreed_step_, agreed_step) != agreed_step) ResetUnavailability();
+  const Duration elapsed = context_.now - std::exchange(update_time_, context_.now);
+  if (inherits_unavailability_)
+    unavailability_ = std::max(unavailability_, reported_unavailability);
   required_run_index_.reset();
   const std::vector<const StageSummary*> summaries = ListSummaries(own_summary);
   if (summaries.empty()) {
@@ -48,18 +66,22 @@ void RunTracker::Update(const StageSummary& own_summary) {
   }
   // Going back discards work in memory, so a report that is only late must not cause it.
   if (common_step < GetBaseStep() || run_index < context_.run_index) {
-    if (!unavailable_since_ || is_lagging) unavailable_since_ = context_.now;
-    const Time replay_time =
-        *unavailable_since_ + milliseconds(context_.options.settings.replay_delay_ms);
+    if (is_lagging) ResetUnavailability();
+    if (unavailable_since_) unavailability_ += elapsed;
+    if (!unavailable_since_) unavailable_since_ = context_.now;
+    const Duration delay = milliseconds(context_.options.settings.replay_delay_ms);
+    const Duration uninterrupted = context_.now - *unavailable_since_;
     if (run_index < context_.run_index) {
       // After a restart in another run, a holder needs time to follow.
-      if (context_.now >= replay_time + kMessageLifetime) required_run_index_ = run_index;
+      if (uninterrupted >= delay + kMessageLifetime) required_run_index_ = run_index;
       return;
     }
-    const bool has_waited = context_.now >= replay_time;
+    const bool has_waited =
+        unavailability_ >= delay && uninterrupted >= std::min(delay, kRefreshInterval);
     if (is_lagging || !(has_waited || (others_replay && !replay_step_))) return;
   }
-  unavailable_since_.reset();
+  ResetUnavailability();
+  inherits_unavailability_ = false;
   replay_step_ = common_step < agreed_step ? std::optional(common_step) : std::nullopt;
 }
 

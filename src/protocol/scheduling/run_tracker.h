@@ -20,8 +20,12 @@ class RunTracker {
   // Returns the summary of another stage's current leader, or null.
   const StageSummary* FindSummary(Stage stage) const;
 
-  // Chooses the step that work continues from, and the retention limits.
-  void Update(const StageSummary& own_summary);
+  // Chooses the step that work continues from, and the retention limits. `reported_unavailability`
+  // is the longest that the stage's replicas have heard from earlier leaders.
+  void Update(const StageSummary& own_summary, Duration reported_unavailability);
+  // For how long leaders have seen some stage lack the base step, in steps that cause little
+  // traffic.
+  Duration GetUnavailability() const;
   Step GetBaseStep() const { return replay_step_.value_or(ledger_.GetAgreedStep()); }
   bool IsReplaying() const { return replay_step_.has_value(); }
   // See Node::FindRequiredRun.
@@ -32,6 +36,7 @@ class RunTracker {
   std::vector<const StageReceipt*> ListNextReceipts(const StageSummary& own_summary) const;
 
  private:
+  void ResetUnavailability();
   // Returns one summary per stage, or none.
   std::vector<const StageSummary*> ListSummaries(const StageSummary& own_summary) const;
 
@@ -43,7 +48,12 @@ class RunTracker {
   std::optional<int> required_run_index_;
   RetentionLimits limits_;
   Step last_agreed_step_;
-  std::optional<Time> unavailable_since_;  // Of the base step, in some stage.
+  // The base step is missing in some stage. The total survives missing summaries and a change of
+  // leader, or restarts in quick succession would put off a replay for ever.
+  std::optional<Time> unavailable_since_;  // Without an interruption.
+  Time update_time_{};
+  Duration unavailability_{};
+  bool inherits_unavailability_ = true;  // Until this leader sees the base step everywhere.
 };
 
 }  // namespace farpipe
