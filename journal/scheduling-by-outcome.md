@@ -41,6 +41,34 @@ The simulator on `fenmark`, with static speeds of 0.6 to 1.1, drifts of 15%, sta
 
 Audits are 4.7 points of the further passes at 24 replicas. Without noise, home stages reach 78.6% of the site limit and guests 79.4%.
 
+## On the machines
+
+Seconds per step from step 3 on. The new builds also have faster kernels, direct connections and sharded sums, so only the first two rows compare the scheduler alone.
+
+| run | step, s | updates | further forward passes |
+| --- | --- | --- | --- |
+| `fenmark`, home stages only (one run each) | 9.63 | 24 | 7.9% |
+| The same build with guests | 8.83 | 29 | 9.0% |
+| `fenmark`, alternating with the next row | 9.13, 8.78, 8.85 | 27 to 29 | 7.1 to 8.3% |
+| 0.2.0 | 14.72, 15.65, 13.66 | 44 | 19 to 23% |
+| Every stage in every site (one run each) | 8.15 | 24 | 6.4% |
+| 0.2.0; 0.1.0 | 15.40; 10.71 | 24 | 6.8%; 10.9% |
+
+The machines' speeds differ by a factor of two, so guests pay on `fenmark`, and their audits keep the further passes above 7%. Against a step of 8.79 s, s2a at 30% speed gave 8.76 s and the death of s5a 9.75 s.
+
+Small layouts under `launch` on 8 cores; commits in about 20 s, two alternating runs:
+
+| layout | now | 0.2.0 | 0.1.0 |
+| --- | --- | --- | --- |
+| A site behind a link of 40 Mbit/s; without that site | 99, 88; 104, 94 | 40 | 83, 84 |
+| One site, steps of 45 ms | 440, 476 | 327, 294 | 466, 492 |
+| The first worker of a second site at 10% speed, 30 s | 46, 26 | 48 | 28 |
+
+## The time until a replay
+
+A leader restarted `runtime.replay_delay_ms` whenever a summary was missing, and a new leader began at 0, so restarts less than 10 s apart put off a replay for ever. The time now adds up, and
+passes to the next leader through the replicas' reports. After an interruption the state must be missing for a further 2 s, because a report may only be late.
+
 ## What failed
 
 - **Adding the second host before the replicas that pay.** After the death of s2b, that built a chain of guests, along which started microbatches had to move: 1.38 steps for the step of the fault. The other order gives a star, and 1.18.
@@ -57,6 +85,9 @@ Audits are 4.7 points of the further passes at 24 replicas. Without noise, home 
 ## Open
 
 - One intermediate build gave nearly all of each stage to one replica, in four of four runs on the machines (18 s per step). No log named a cause, and no other build did it. Two builds had run at once in its directory.
+- A worker at 10% speed sometimes still halves the goodput (2 of 6 runs of the last layout). The cause is not established; a replica that has fallen behind reports no times.
+- The median worker's heap at a commit depends on how far the next step has got. From 54 to 162 workers it grows by 62 kB with no step in flight, and by 63 to 222 kB in the middle of one, where `scale_test` allows 97.
+  A commit lags the first update by 0.31 and 0.83 s. Leader rounds 2, 4 and 16 times as often during that lag gave 100, 134 and 57 kB, the last with too much control traffic.
 - At a start of 240 workers the leader has 85 sessions; 0.1.0's limit was 80.
 - `plan` still uses a formula, and agrees with the simulator within 30%, not 15%. The cluster (72, 32, 0.03) is 33% off and stays out of the test. The simulator has no time for the protocol itself, so it shows guests as cheaper than they are.
 - The test of the wire ratio keeps its tolerance of 0.2%.
