@@ -181,7 +181,8 @@ Gateways still publish their throughput, for the status.
 | --- | --- |
 | The rates of the objects that it receives | Not built. With one replica per stage and site, both ends of a transfer look slow, and a machine that has lost its work is never measured again |
 | An echo of 500 kB from its site's workers in turn; five results in a row under 50 Mbit/s | 6 of 96 loaded machines were taken for slow, because one transfer spanned all five |
-| **The same under 30 Mbit/s, a second apart** | Kept. In the simulator, a 20 Mbit/s machine leaves 99 and 101% of the goodput of `fenmark` and `fenmark-spread` without it |
+| The same under 30 Mbit/s, a second apart | One of 96, the same half-speed machine in three runs. A 20 Mbit/s machine among 24 gave 10.26 s per step, against 10.13 without it, in one run each. But on loaded machines with 0.5% loss inside the site, the verdict changed about 100 times |
+| **The same, only against peers whose own probes are fast; recovery at twice the rate, after a time that doubles** | Kept. In the simulator, a 20 Mbit/s machine leaves 98 and 100% of the goodput of `fenmark` and `fenmark-spread` without it |
 
 The limit is absolute, so a machine with 100 Mbit/s among others with 10 Gbit/s is not found. The first payload after a probe's start is left out of its rate: counting it made a slow machine look fast.
 

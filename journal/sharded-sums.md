@@ -53,3 +53,14 @@ In the simulator a shard's header of about 150 bytes is scaled like its payload,
 
 ## Measurements
 
+Every stage in every site, one-core Zen 5 machines of shared hosts, `fenmark`'s links with 4 ms of jitter and 0.1% loss. Seconds per step from step 3, each from one run of 65 to 85 s.
+The builds also differ in their schedulers, so no row shows the shards' gain alone; [link-scheduling.md](link-scheduling.md) has the one run that does.
+
+| build | 24 machines | 96 machines |
+| --- | --- | --- |
+| 0.2.0 | 15.3 | 17.1, 16.9 |
+| 12 shards, and whole totals after a change of members; 142 updates per step on 96 | | 15.9, 14.3 |
+| 6 shards, kept after such a change; 63 and 134 updates per step | 12.2, 10.9 | 11.8 |
+| The same without guests | 8.3, 9.2 | 10.4, 10.1 |
+
+The exchange itself took 0.6 to 0.7 s on 24 machines and 1.3 to 1.5 s on 96 without guests, against 0.9 and 2.2 to 2.6 s in 0.2.0. The state of step 2 on 24 machines equals that of `farpipe train`.

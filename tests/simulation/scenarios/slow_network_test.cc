@@ -58,6 +58,24 @@ TEST_P(SlowNetworkTest, TheMachineLosesItsRolesAndRegainsThem) {
   EXPECT_TRUE(directing_workers_.contains(GetParam()));
 }
 
+// The tasks are so long that only probes use the network.
+TEST(SlowSiteNetworkTest, AMachineIsBlamedOnlyIfItsPeersAreFast) {
+  const Oracle oracle = ComputeFenmarkOracle(1);
+  for (const bool are_all_slow : {false, true}) {
+    Scenario scenario = CreateFenmarkScenario(oracle);
+    scenario.costs.job_durations["load"] = 1000s;
+    Cluster cluster(scenario, oracle, 1);
+    for (const Machine* machine : cluster.ListMachines()) {
+      const WorkerName& name = machine->worker.name;
+      if (are_all_slow || name == "s3a") cluster.network().LimitMachineRate(name, 20);
+    }
+    cluster.StartAllWorkers();
+    cluster.RunFor(90s);
+    auto event_counts = cluster.checker().GetEventCounts();
+    EXPECT_EQ(event_counts[EventKind::kWarning], are_all_slow ? 0 : 1);
+  }
+}
+
 // The parameter is a configuration in which s3a has the slow network.
 class SlowNetworkGoodputTest : public testing::TestWithParam<const char*> {};
 
