@@ -95,3 +95,18 @@ machine still audits its cores. A stage whose two replicas share a machine now w
 
 A worker kept 2,048 records in memory, and took any older state as valid. It now keeps every step's state digests, 16 bytes per stage:
 13 MB after 100,000 steps of 8 stages. Reading old records on demand would have bounded that, but makes validity three-valued in every caller.
+
+## Open failures
+
+Nine of 88,400 new seeds failed on a build from shortly before the release's last protocol changes, which shift what a seed does. None committed
+a wrong step. They are not fixed.
+
+| seeds | symptom | probable cause, from the trace only |
+| --- | --- | --- |
+| 212131840, 212161473 | No commit; the middle stage has finished the step, and its neighbours wait for its messages | Their windows of microbatches do not cover what it must recompute |
+| 212242989, with forks | Two replicas stay one step behind after refusing damaged sums, and the audit waits for them | They never get that total again, and do not load the state instead |
+| 212141692, 212171429 | A replay under lasting damage in transit advances, but misses the timeout | Sharded totals are refused again and again |
+| 212170665, with forks | All workers idle after a replay across a fork | Unknown |
+| 212241095 | One side of a partition never sees its replica of stage 0 | Unknown |
+| 212153708 | A commit in one site 2.2 s after the start | The sites had not yet met |
+| 212110725 | No commit within 300 s, while one worker keeps computing | Two steps of both stages take it longer than that |
