@@ -61,6 +61,14 @@ ClusterModel CreateUnevenSite() {
                            {"a", 1, 2}});
 }
 
+TEST(SolverTest, AssignsEveryMicrobatchOfAStageWithoutWork) {
+  for (const double update_work : {0.0, 0.5}) {
+    ClusterModel cluster = CreateCluster(2, {{"east", 1, 0}, {"east", 1, 1}});
+    cluster.stages[0] = {.microbatch_work = 0, .update_work = update_work};
+    EXPECT_THAT(CountSiteShares(cluster, {{0}, {1}}, "east"), ElementsAre(64, 64)) << update_work;
+  }
+}
+
 TEST(SolverTest, ASiteIsBalancedWithFewGuests) {
   const ClusterModel cluster = CreateUnevenSite();
   const Hosting hosting = ChooseFirstHosting(cluster);

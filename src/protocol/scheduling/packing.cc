@@ -80,11 +80,12 @@ PackedReplica* Packing::SelectContendedReplica(const std::vector<PackedReplica*>
 }
 
 int Packing::CountCapacity(size_t worker, int stage, double update_work) const {
+  const double microbatch_work = cluster_.stages[stage].microbatch_work;
+  if (microbatch_work == 0) return cluster_.microbatch_count;
   const double free_work =
       deadline_seconds_ * cluster_.workers[worker].speed - work_[worker] - update_work;
-  return static_cast<int>(std::clamp<double>(
-      free_work / cluster_.stages[stage].microbatch_work - cluster_.audits_per_step, 0,
-      cluster_.microbatch_count));
+  return static_cast<int>(std::clamp<double>(free_work / microbatch_work - cluster_.audits_per_step,
+                                             0, cluster_.microbatch_count));
 }
 
 int Packing::CountCapacityAsNewHost(size_t worker, int stage) const {
