@@ -26,7 +26,7 @@ std::vector<const ReplicaView*> ListExchangingReplicas(const StageView& view) {
 
 // A site that finishes late delays one direction and advances the other, so their mean is the
 // link's part. The means are scaled to the wait of the last replica to finish, which also covers
-// the total's way back.
+// the total's way back. One direction alone, or a mean below zero, shows only the sites' skew.
 std::vector<SiteExchange> MeasureExchanges(const StageView& view) {
   std::map<std::pair<std::string, std::string>, std::vector<double>> delays_us;
   double wait_us = std::numeric_limits<double>::max();
@@ -41,10 +41,10 @@ std::vector<SiteExchange> MeasureExchanges(const StageView& view) {
   double max_us = 1;
   for (const auto& [sites, values] : delays_us) {
     const auto* reverse = FindOrNull(delays_us, {sites.second, sites.first});
-    const double mean_us =
-        (ComputeLowerMedian(values) + ComputeLowerMedian(reverse != nullptr ? *reverse : values)) /
-        2;
-    means_us[std::minmax(sites.first, sites.second)] = std::max(mean_us, 0.0);
+    if (reverse == nullptr) continue;
+    const double mean_us = (ComputeLowerMedian(values) + ComputeLowerMedian(*reverse)) / 2;
+    if (mean_us <= 0) continue;
+    means_us[std::minmax(sites.first, sites.second)] = mean_us;
     max_us = std::max(max_us, mean_us);
   }
   const double scale = std::clamp(wait_us / max_us, 1.0, 2.0);
