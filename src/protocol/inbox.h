@@ -14,6 +14,11 @@ class Inbox {
   Inbox(const Context& context, const Membership& membership)
       : context_(context), membership_(membership) {}
 
+  // Whether Store would only refresh what Find returns.
+  bool IsRefresh(const Packet& packet, const T& message) const {
+    const T* previous = Find(packet.source);
+    return previous != nullptr && *previous == message;
+  }
   void Store(const Packet& packet, T message) {
     entries_[packet.source] = {std::move(message), packet.incarnation, context_.now};
   }

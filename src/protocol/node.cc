@@ -31,6 +31,8 @@ Overloaded(Handlers...) -> Overloaded<Handlers...>;
 }  // namespace
 
 // Connects the state machines. Inputs only update their records; RunRound derives all actions.
+// While every compute thread is busy, new orders wait for the next completion or tick, so
+// that their processing takes time in proportion to the tasks (journal/event-loop.md).
 struct Node::Implementation {
   Implementation(NodeOptions options, Host& host) : context{std::move(options), host} {}
 
@@ -77,6 +79,7 @@ struct Node::Implementation {
   uint64_t membership_version = 0;
   Step agreed_step;
   Time next_tick_time = Time::min();
+  Time next_expiry_time = Time::min();
   Time next_reconcile_time = Time::min();
   Time next_leader_time = Time::min();
 };
@@ -132,8 +135,8 @@ void Node::Implementation::DispatchPacket(Packet packet, const SharedBytes& payl
   const Stage stage = GetMessageStage(packet.message);
   LeaderInboxes& inbox = inboxes[stage.value()];
   const auto store_for_leader = [&](auto& typed_inbox, auto& message) {
+    if (!typed_inbox.IsRefresh(packet, message)) changed_stages.insert(stage);
     typed_inbox.Store(packet, std::move(message));
-    changed_stages.insert(stage);
   };
   const Overloaded handlers{
       // The overlay consumes these.
@@ -157,20 +160,25 @@ void Node::Implementation::DispatchPacket(Packet packet, const SharedBytes& payl
       [&](const Shutdown& shutdown) { termination.OnShutdown(source, shutdown); },
       [&](const StopRequest& request) { stop_saver.OnRequest(request); },
       [&](const PinUpdate& update) { pins.OnUpdate(update); },
-      [&](const Subscription& request) { replicas.sender().OnSubscription(packet, request); },
+      [&](const Subscription& request) {
+        needs_reconcile |= replicas.OnSubscription(packet, request);
+      },
       [&](const Chunk& chunk) { needs_reconcile |= replicas.OnChunk(source, chunk, payload); },
       [&](const ChunkAck& ack) { replicas.sender().OnAck(source, ack); },
       [&](const LinkCredit& credit) { replicas.sender().OnCredit(credit); },
       [&](const ChunkBacklog& backlog) { replicas.receiver().OnBacklog(source, backlog); },
-      [&](Orders& orders) { inbox.orders.Store(packet, std::move(orders)); },
+      [&](Orders& orders) {
+        needs_reconcile |= !replicas.IsSaturated() && !inbox.orders.IsRefresh(packet, orders);
+        inbox.orders.Store(packet, std::move(orders));
+      },
       [&](CopyOrders& orders) { inbox.copy_orders.Store(packet, std::move(orders)); },
       [&](HostingOrders& orders) { replicas.OnHostingOrders(packet, std::move(orders)); },
       [&](Inventory& inventory) { store_for_leader(inbox.inventories, inventory); },
       [&](Progress& progress) { store_for_leader(inbox.progress, progress); },
       [&](StageShares& shares) { store_for_leader(inbox.shares, shares); },
       [&](StageSummary& summary) {
+        if (!inbox.summaries.IsRefresh(packet, summary)) MarkLeadersChanged();
         inbox.summaries.Store(packet, std::move(summary));
-        MarkLeadersChanged();
       },
       [&](StageTimes& times) { inbox.times.Store(packet, std::move(times)); },
       [&](Statistics& counts) { inbox.statistics.Store(packet, std::move(counts)); },
@@ -184,8 +192,8 @@ void Node::Implementation::DispatchPacket(Packet packet, const SharedBytes& payl
       },
   };
   std::visit(handlers, packet.message);
-  needs_reconcile |= HoldsAnyOf<PinUpdate, CommitUpdate, CommitRequest, Shutdown, Subscription,
-                                Orders, CopyOrders, HostingOrders, StatusRequest>(packet.message);
+  needs_reconcile |= HoldsAnyOf<PinUpdate, CommitUpdate, CommitRequest, Shutdown, CopyOrders,
+                                HostingOrders, StatusRequest>(packet.message);
 }
 
 void Node::Implementation::DispatchFrames() {
@@ -295,17 +303,17 @@ Time Node::Implementation::Advance(Time now) {
   if (termination.outcome()) return Time::max();
   disk.Advance();
   DispatchFrames();
-  if (now >= next_tick_time) {
+  const bool has_completion = std::exchange(context.has_completion, false);
+  if (has_completion || now >= next_tick_time) {
     next_tick_time = now + kTickInterval;
     MarkLeadersChanged();
     reporter.MarkProgressChanged();
+  }
+  if (now >= next_expiry_time) {
+    next_expiry_time = now + kRefreshInterval;
     for (LeaderInboxes& inbox : inboxes) inbox.DropExpired();
   }
-  needs_reconcile |= now >= next_reconcile_time;
-  if (std::exchange(context.has_completion, false)) {
-    needs_reconcile = true;
-    reporter.MarkProgressChanged();
-  }
+  needs_reconcile |= has_completion || now >= next_reconcile_time;
 
   const Time coordinator_time = AdvanceCoordinator();
   Time overlay_time = RunRound();

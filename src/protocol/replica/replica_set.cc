@@ -37,6 +37,15 @@ Replica* ReplicaSet::FindConsumer(const ObjectKey& key) {
   return FindOrNull(replicas_, key.GetConsumer());
 }
 
+bool ReplicaSet::OnSubscription(const Packet& packet, const Subscription& subscription) {
+  sender_.OnSubscription(packet, subscription);
+  // A void or refused object must be discarded before any is sent.
+  if (epoch_ != context_.epoch || sender_.HasRefusedKeys() || !disk_.IsReady()) return true;
+  const std::set<ObjectKey> missing =
+      sender_.ServeSubscriber(packet.source, [&](const ObjectKey& key) { return OpenObject(key); });
+  return !IsSaturated() && !missing.empty();
+}
+
 bool ReplicaSet::OnChunk(const WorkerName& source, const Chunk& chunk, const SharedBytes& payload) {
   const std::optional<ReceivedObject> object = receiver_.OnChunk(source, chunk, payload);
   if (!object) return false;

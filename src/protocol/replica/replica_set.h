@@ -24,6 +24,11 @@ class ReplicaSet {
   // Returns whether `chunk` completed an object that cannot wait for the next Advance. Throws Error
   // if it is malformed.
   bool OnChunk(const WorkerName& source, const Chunk& chunk, const SharedBytes& payload);
+  // Sends the requested objects that exist. Returns whether the rest cannot wait for the next
+  // Advance.
+  bool OnSubscription(const Packet& packet, const Subscription& subscription);
+  // Whether no job could start before a running one completes.
+  bool IsSaturated() const { return !runner_.CanStartTask(); }
   // Returns false, with no object served or requested, while a job of an old epoch is running.
   // It may change Context::hosted_stages.
   bool Advance();

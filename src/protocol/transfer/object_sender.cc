@@ -51,6 +51,17 @@ std::set<ObjectKey> ObjectSender::Serve(const ObjectOpener& open_object) {
   return missing;
 }
 
+std::set<ObjectKey> ObjectSender::ServeSubscriber(const WorkerName& name,
+                                                  const ObjectOpener& open_object) {
+  Subscriber& subscriber = subscribers_.at(name);
+  std::set<ObjectKey> missing;
+  subscriber.OpenObjects(open_object, missing);
+  if (const std::optional<std::string>& site = subscriber.site()) {
+    for (const bool background : {false, true}) SendChunks(*site, background);
+  }
+  return missing;
+}
+
 LinkWindow* ObjectSender::FindWindow(const std::string& site, bool background) {
   if (!overlay_.slow_links().Contains(site)) return nullptr;
   const std::vector<WorkerName> gateways = overlay_.membership().gateways().ListPath(site);

@@ -21,11 +21,14 @@ class ObjectSender {
   // Call whenever a session may have become writable.
   void ResumeBlockedSends();
 
+  bool HasRefusedKeys() const { return !refused_keys_.empty(); }
   // Returns the keys whose previous copy a subscriber has refused since the last call.
   std::vector<ObjectKey> TakeRefusedKeys() { return std::exchange(refused_keys_, {}); }
   // Sends what `open_object` has a reader for. Returns the keys that
   // are requested and missing. Call it at least twice a second while transfers are waiting.
   std::set<ObjectKey> Serve(const ObjectOpener& open_object);
+  // The same for the worker whose subscription has just arrived.
+  std::set<ObjectKey> ServeSubscriber(const WorkerName& name, const ObjectOpener& open_object);
 
  private:
   using LinkClass = std::pair<std::string, bool>;  // A site, and Chunk::background.
