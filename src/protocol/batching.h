@@ -14,10 +14,6 @@ inline constexpr Duration kMaxBatchingDelay = kRefreshInterval / 2;
 // A report of progress and a leader's round take time in proportion to the step's microbatches.
 inline constexpr Duration kRoundIntervalPerMicrobatch = std::chrono::microseconds(20);
 
-// A leader hears from every other, so in a deep pipeline its rounds would grow with the stages.
-inline constexpr Duration kRoundIntervalPerStage = std::chrono::milliseconds(3);
-inline constexpr int kMaxUnbatchedStages = 8;
-
 inline bool HasLargeStage(const Context& context, const Membership& membership) {
   return membership.GetMaxReplicaCount() > context.options.thresholds.max_small_stage_replicas;
 }
@@ -32,10 +28,8 @@ inline Duration ComputeBatchingDelay(const Context& context, const Membership& m
 inline Duration ComputeRoundInterval(const Context& context, const Membership& membership) {
   const int count = context.GetTraining().microbatches;
   const bool is_large = count > context.options.thresholds.max_small_step_microbatches;
-  return std::clamp(
-      kRoundIntervalPerMicrobatch * (is_large ? count : 0) +
-          kRoundIntervalPerStage * std::max(context.GetStageCount() - kMaxUnbatchedStages, 0),
-      ComputeBatchingDelay(context, membership), kMaxBatchingDelay);
+  return std::clamp(kRoundIntervalPerMicrobatch * (is_large ? count : 0),
+                    ComputeBatchingDelay(context, membership), kMaxBatchingDelay);
 }
 
 }  // namespace farpipe

@@ -72,6 +72,7 @@ struct LeaderInboxes {
         statistics(context, membership),
         shares(context, membership),
         summaries(context, membership),
+        run_summaries(context, membership),
         times(context, membership),
         orders(context, membership),
         copy_orders(context, membership),
@@ -79,8 +80,8 @@ struct LeaderInboxes {
 
   void DropExpired() {
     std::apply([](auto&... inboxes) { (inboxes.DropExpired(), ...); },
-               std::tie(inventories, progress, statistics, shares, summaries, times, orders,
-                        copy_orders, status_replies));
+               std::tie(inventories, progress, statistics, shares, summaries, run_summaries, times,
+                        orders, copy_orders, status_replies));
   }
 
   // To the stage's leader.
@@ -90,6 +91,7 @@ struct LeaderInboxes {
   Inbox<StageShares> shares;
   // From it.
   Inbox<StageSummary> summaries;
+  Inbox<RunSummary> run_summaries;
   Inbox<StageTimes> times;
   Inbox<Orders> orders;
   Inbox<CopyOrders> copy_orders;

@@ -62,7 +62,7 @@ using Message =
                  ChunkAck, Inventory, Progress, Statistics, Orders, CopyOrders, StageSummary,
                  StatusRequest, StatusReply, ChunkBacklog, PresenceRequest, Delta, DeltaRefusal,
                  LinkCredit, JoinRequest, Referral, Bundle, StageTimes, StageShares, HostingOrders,
-                 PinUpdate, StopRequest, NetworkProbe>;
+                 PinUpdate, StopRequest, NetworkProbe, RunSummary>;
 
 template <typename... Types>
 bool HoldsAnyOf(const Message& message) {

@@ -138,6 +138,10 @@ void Node::Implementation::DispatchPacket(Packet packet, const SharedBytes& payl
     if (!typed_inbox.IsRefresh(packet, message)) changed_stages.insert(stage);
     typed_inbox.Store(packet, std::move(message));
   };
+  const auto store_for_all_leaders = [&](auto& typed_inbox, auto& message) {
+    if (!typed_inbox.IsRefresh(packet, message)) MarkLeadersChanged();
+    typed_inbox.Store(packet, std::move(message));
+  };
   const Overloaded handlers{
       // The overlay consumes these.
       [](const PresenceUpdate&) {},
@@ -176,10 +180,8 @@ void Node::Implementation::DispatchPacket(Packet packet, const SharedBytes& payl
       [&](Inventory& inventory) { store_for_leader(inbox.inventories, inventory); },
       [&](Progress& progress) { store_for_leader(inbox.progress, progress); },
       [&](StageShares& shares) { store_for_leader(inbox.shares, shares); },
-      [&](StageSummary& summary) {
-        if (!inbox.summaries.IsRefresh(packet, summary)) MarkLeadersChanged();
-        inbox.summaries.Store(packet, std::move(summary));
-      },
+      [&](StageSummary& summary) { store_for_all_leaders(inbox.summaries, summary); },
+      [&](RunSummary& summary) { store_for_all_leaders(inbox.run_summaries, summary); },
       [&](StageTimes& times) { inbox.times.Store(packet, std::move(times)); },
       [&](Statistics& counts) { inbox.statistics.Store(packet, std::move(counts)); },
       [&](const StatusRequest&) {

@@ -99,6 +99,16 @@ class Validator {
               "a receipt is filed under another step or stage");
     }
   }
+  void Check(const RunSummary& run) const {
+    Require(run.receipts.empty() || std::ssize(run.receipts) == context_.GetStageCount(),
+            "the receipts of a run's summary do not cover the stages");
+    Stage stage;
+    for (const StageReceipt& receipt : run.receipts) {
+      Require(receipt.info.stage == stage && receipt.info.step == run.receipts.front().info.step,
+              "a receipt is filed under another step or stage");
+      ++stage;
+    }
+  }
   void Check(const StageShares& stage) const {
     int64_t total_count = 0;
     for (const Share& share : stage.shares) {

@@ -34,6 +34,7 @@ struct StageReceipt {
                   parent_feedback_digest, validation_states_digest)
 };
 
+// Goes to the leaders of the neighbouring stages, and of the first stage.
 struct StageSummary {
   Stage stage;
   Digest epoch;
@@ -49,6 +50,17 @@ struct StageSummary {
   std::map<Step, Placement> backward_placements;
   FARPIPE_MESSAGE(StageSummary, stage, epoch, agreed_step, replaying, available_steps,
                   mirrored_steps, mirroring_step, receipts, forward_placements, backward_placements)
+};
+
+// What the first stage's leader has collected from every stage's, so that the messages between
+// leaders grow with the stages and not with their square.
+struct RunSummary {
+  // The steps that all summaries list, and the latest agreed and mirroring steps. Its epoch is
+  // that of the sender. Unset while some stage's summary is missing.
+  std::optional<StageSummary> common;
+  std::set<Stage> replaying_stages;
+  std::vector<StageReceipt> receipts;  // Every stage's for the sender's next commit, or none.
+  FARPIPE_MESSAGE(RunSummary, common, replaying_stages, receipts)
 };
 
 }  // namespace farpipe

@@ -180,11 +180,16 @@ void Leader::PublishSummary(const StageView& view, StageSummary summary) {
     return stage >= Stage(0) && stage < Stage(context_.GetStageCount()) &&
            membership.FindLeader(stage) == worker;
   };
+  const RunSummary run_summary = stage_ == Stage(0) ? run_.SummarizeRun(summary) : RunSummary();
   std::vector<const Presence*> receivers;
   for (Stage stage; stage < Stage(context_.GetStageCount()); ++stage) {
     const Presence* leader = membership.FindLeader(stage);
     if (leader == nullptr || stage == stage_ || ContainsValue(receivers, leader)) continue;
     receivers.push_back(leader);
+    if (stage_ == Stage(0)) overlay_.Publish(leader->name, run_summary);
+    if (!is_leader(leader, stage_ - 1) && !is_leader(leader, stage_ + 1) &&
+        (stage_ == Stage(0) || !is_leader(leader, Stage(0))))
+      continue;
     StageSummary own_summary = summary;
     for (const auto& [step, plan] : plans_) {
       if (step <= view.base_step) continue;

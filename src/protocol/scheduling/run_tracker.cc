@@ -17,7 +17,42 @@ const StageSummary* RunTracker::FindSummary(Stage stage) const {
   return summary != nullptr && summary->epoch == context_.epoch ? summary : nullptr;
 }
 
+const RunSummary* RunTracker::FindRunSummary() const {
+  const Presence* leader = membership_.FindLeader(Stage(0));
+  const RunSummary* run =
+      leader != nullptr ? inboxes_.front().run_summaries.Find(leader->name) : nullptr;
+  return run != nullptr && run->common && run->common->epoch == context_.epoch ? run : nullptr;
+}
+
+RunSummary RunTracker::SummarizeRun(const StageSummary& own_summary) const {
+  RunSummary run;
+  for (const StageSummary* summary : ListSummaries(own_summary)) {
+    StageSummary& common =
+        run.common ? *run.common
+                   : run.common.emplace(StageSummary{.epoch = context_.epoch,
+                                                     .available_steps = summary->available_steps,
+                                                     .mirrored_steps = summary->mirrored_steps});
+    std::erase_if(common.available_steps,
+                  [&](Step step) { return !summary->available_steps.contains(step); });
+    std::erase_if(common.mirrored_steps,
+                  [&](Step step) { return !summary->mirrored_steps.contains(step); });
+    common.agreed_step = std::max(common.agreed_step, summary->agreed_step);
+    common.mirroring_step = std::max(common.mirroring_step, summary->mirroring_step);
+    if (summary->replaying) run.replaying_stages.insert(summary->stage);
+  }
+  const std::vector<const StageReceipt*> receipts = ListNextReceipts(own_summary);
+  if (!ContainsValue(receipts, nullptr)) {
+    for (const StageReceipt* receipt : receipts) run.receipts.push_back(*receipt);
+  }
+  return run;
+}
+
 std::vector<const StageSummary*> RunTracker::ListSummaries(const StageSummary& own_summary) const {
+  if (own_summary.stage != Stage(0)) {
+    const RunSummary* run = FindRunSummary();
+    if (run == nullptr || !run->common) return {};
+    return {&own_summary, &*run->common};
+  }
   std::vector<const StageSummary*> summaries;
   for (Stage stage; stage < Stage(context_.GetStageCount()); ++stage) {
     summaries.push_back(stage == own_summary.stage ? &own_summary : FindSummary(stage));
@@ -52,7 +87,10 @@ void RunTracker::Update(const StageSummary& own_summary, Duration reported_unava
   const Step common_step = limits_.common_step;
 
   bool is_lagging = false;
-  bool others_replay = false;
+  const RunSummary* run = FindRunSummary();
+  bool others_replay = run != nullptr &&
+                       std::ranges::any_of(run->replaying_stages,
+                                           [&](Stage stage) { return stage != own_summary.stage; });
   for (const StageSummary* summary : summaries) {
     is_lagging = is_lagging || summary->agreed_step > agreed_step;
     others_replay = others_replay || (summary != &own_summary && summary->replaying);
@@ -88,8 +126,15 @@ void RunTracker::Update(const StageSummary& own_summary, Duration reported_unava
 std::vector<const StageReceipt*> RunTracker::ListNextReceipts(
     const StageSummary& own_summary) const {
   std::vector<const StageReceipt*> receipts;
-  for (const StageSummary* summary : ListSummaries(own_summary)) {
-    receipts.push_back(FindOrNull(summary->receipts, ledger_.GetAgreedStep() + 1));
+  const Step step = ledger_.GetAgreedStep() + 1;
+  if (own_summary.stage == Stage(0)) {
+    for (const StageSummary* summary : ListSummaries(own_summary)) {
+      receipts.push_back(FindOrNull(summary->receipts, step));
+    }
+  } else if (const RunSummary* run = FindRunSummary();
+             run != nullptr && !run->receipts.empty() && run->receipts.front().info.step == step) {
+    for (const StageReceipt& receipt : run->receipts) receipts.push_back(&receipt);
+    receipts.at(own_summary.stage.value()) = FindOrNull(own_summary.receipts, step);
   }
   return receipts;
 }

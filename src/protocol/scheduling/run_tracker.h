@@ -17,7 +17,8 @@ class RunTracker {
              const StageInboxes& inboxes)
       : context_(context), membership_(membership), ledger_(ledger), inboxes_(inboxes) {}
 
-  // Returns the summary of another stage's current leader, or null.
+  // Returns the summary of another stage's current leader, or null. Only the first stage's leader
+  // gets those of stages that are not its neighbours.
   const StageSummary* FindSummary(Stage stage) const;
 
   // Chooses the step that work continues from, and the retention limits. `reported_unavailability`
@@ -35,9 +36,14 @@ class RunTracker {
   // Returns each stage's receipt for the next commit or null, or none while a stage is unknown.
   std::vector<const StageReceipt*> ListNextReceipts(const StageSummary& own_summary) const;
 
+  // For the first stage's leader.
+  RunSummary SummarizeRun(const StageSummary& own_summary) const;
+
  private:
   void ResetUnavailability();
-  // Returns one summary per stage, or none.
+  // Returns null unless the first stage's current leader has heard from every stage in this epoch.
+  const RunSummary* FindRunSummary() const;
+  // Returns summaries that cover every stage, or none. The first stage's leader has one per stage.
   std::vector<const StageSummary*> ListSummaries(const StageSummary& own_summary) const;
 
   const Context& context_;
