@@ -18,7 +18,7 @@ constexpr size_t kMaxValidationPointCount = 40;
 
 }  // namespace
 
-Json CommitHistory::ReadCurves(size_t max_point_count, const std::vector<RunSummary>& line) {
+Json CommitHistory::ReadCurves(size_t max_point_count, const std::vector<ForkSummary>& line) {
   ReadNewLines();
   Json losses = Json::array();
   const size_t steps_per_point = commits_.size() / max_point_count + 1;

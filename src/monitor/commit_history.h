@@ -17,7 +17,7 @@ class CommitHistory {
   // Reads the new lines, and returns "loss", "validation_loss" and "tokens_per_second" as arrays of
   // [step, value]. Consecutive steps are averaged to give at most `max_point_count` points. `line`
   // is not empty, and gives the size of each step.
-  nlohmann::json ReadCurves(size_t max_point_count, const std::vector<RunSummary>& line);
+  nlohmann::json ReadCurves(size_t max_point_count, const std::vector<ForkSummary>& line);
 
  private:
   struct Commit {

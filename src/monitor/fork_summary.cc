@@ -25,8 +25,8 @@ std::vector<std::string> ListChanges(const RunRecord& parent, const RunRecord& r
 
 }  // namespace
 
-std::vector<RunSummary> SummarizeLine(const RunHistory& history) {
-  std::vector<RunSummary> line;
+std::vector<ForkSummary> SummarizeLine(const RunHistory& history) {
+  std::vector<ForkSummary> line;
   for (size_t index = history.size(); index-- > 0; index = history[index].parent_index + 1) {
     const RunRecord& run = history[index];
     line.push_back({run.fork_step, run.run_id, ParseDefinition(run.definition).GetTokensPerStep(),

@@ -8,7 +8,7 @@
 namespace farpipe {
 
 // A run of the line that leads to the current one.
-struct RunSummary {
+struct ForkSummary {
   Step fork_step;  // It computed the steps after this one. 0 for the original run.
   Digest run_id;
   int64_t tokens_per_step = 0;
@@ -18,6 +18,6 @@ struct RunSummary {
 
 // Returns the original run and the forks that the current run descends from, and then itself.
 // Throws Error.
-std::vector<RunSummary> SummarizeLine(const RunHistory& history);
+std::vector<ForkSummary> SummarizeLine(const RunHistory& history);
 
 }  // namespace farpipe

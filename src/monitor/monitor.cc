@@ -63,7 +63,7 @@ void Monitor::Start(RunLocator locator, const std::filesystem::path& directory,
                              tokens_per_step = config.definition.GetTokensPerStep(), directory,
                              cluster = config.cluster] {
     // A live fork changes the directory's history, and not the configuration of `launch`.
-    std::vector<RunSummary> line = SummarizeLine(ReadRunHistory(directory));
+    std::vector<ForkSummary> line = SummarizeLine(ReadRunHistory(directory));
     if (line.empty()) line.push_back({.tokens_per_step = tokens_per_step});
     nlohmann::json json = history->ReadCurves(kMaxCurvePoints, line);
     json["links"] = DescribeLinks(cluster);

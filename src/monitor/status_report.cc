@@ -111,10 +111,10 @@ Json DescribeRelayedLinks(const RunStatus& run) {
   return links;
 }
 
-Json DescribeForks(const std::vector<RunSummary>& line) {
+Json DescribeForks(const std::vector<ForkSummary>& line) {
   Json forks = Json::array();
   for (size_t index = 1; index < line.size(); ++index) {
-    const RunSummary& run = line[index];
+    const ForkSummary& run = line[index];
     forks.push_back({{"step", run.fork_step.value()},
                      {"run_id", run.run_id.ToHex()},
                      {"changes", run.changes}});

@@ -27,7 +27,7 @@ struct StatusReport {
   std::string loss_creep;  // Creep::FormatMessage, or empty.
   // Per boundary; empty where it is not compressed, or `rank` and `bits` decide.
   std::vector<std::optional<double>> target_ratios;
-  std::vector<RunSummary> line;  // Empty unless the run is a fork.
+  std::vector<ForkSummary> line;  // Empty unless the run is a fork.
   FARPIPE_FIELDS(run, tokens_per_step, uncompressed_message_bytes, step_seconds,
                  seconds_since_commit, is_overdue, last_validation, learning_rate, token_count,
                  epoch_count, version, loss_creep, line, target_ratios)

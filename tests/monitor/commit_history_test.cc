@@ -11,7 +11,7 @@
 namespace farpipe {
 namespace {
 
-const std::vector<RunSummary> kUnforkedLine = {{.tokens_per_step = 4000}};
+const std::vector<ForkSummary> kUnforkedLine = {{.tokens_per_step = 4000}};
 
 // Steps take 4 s, but arrive in pairs, after 100 steps that were copied from a log.
 double GetArrivalTime(int step) {
