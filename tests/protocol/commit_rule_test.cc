@@ -33,7 +33,7 @@ SumProvenance CreateProvenance(const TaskResult& result_of_b) {
 struct Facts {
   Facts() {
     const UpdateInputs inputs{CreateProvenance(kResult)};
-    GetStep().states[kStateDigest] = {{.step = kStep, .digest = kStateDigest},
+    GetStep().states[kStateDigest] = {StateInfo{.step = kStep, .digest = kStateDigest},
                                       {{"a", inputs}, {"b", inputs}},
                                       {{"a", "east"}, {"b", "east"}}};
     for (const Microbatch sample : {kSampleOfA, kSampleOfB}) {
@@ -61,7 +61,7 @@ struct Facts {
 
   // Returns a second state, which c computed from the same inputs.
   StateEvidence& AddStateOfC() {
-    return GetStep().states[kOtherDigest] = {{.step = kStep, .digest = kOtherDigest},
+    return GetStep().states[kOtherDigest] = {StateInfo{.step = kStep, .digest = kOtherDigest},
                                              {{"c", {CreateProvenance(kResult)}}}};
   }
 
