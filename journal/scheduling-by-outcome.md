@@ -78,6 +78,8 @@ passes to the next leader through the replicas' reports. After an interruption t
   and a site with one worker per shared stage has no guests. A limit of two stages per worker left a straggler's site at 82%, and was removed.
 - **A gain relative to the step alone.** With steps of 30 ms, guests cost 25% (`one_site`: 390 to 501 commits, and 599 to 613 with the further 20 ms).
 - **A lower median of two steps** for a choice of standby sites. Commits come in bursts (2.6 s, then 0.6 s), so the selector went on trying other sites.
+- **Comparing untried and measured choices of standby sites by their times alone.** An untried choice is charged with all unexplained overhead, so the selector returned to its first choice and stayed there. Trying
+  a promising choice before a return changed one of 40 random clusters of the planner's test: 2.86 to 2.25 s a step, and 1.9 s once settled.
 - **A leaver that keeps its microbatches until it needs the room itself.** If the only free slot lay at the end of a chain of moves, the missing stage was never hosted (2 of 17,000 seeds).
 - **Making a slow last stage gain 10% from guests,** once sharded sums had shortened the step without guests from 4.12 to 3.46 s. With guests it was 3.22 s. More weight on late stages (3.25 to 3.28), less (3.23), last-to-fast (3.20 to 3.24)
   and free audits (3.18) did not help. Evening out the workers of the stages with slack gave 3.14, six shards instead of twelve 3.03 against 3.38, and counting half of an update 3.01.

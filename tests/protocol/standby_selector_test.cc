@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <array>
+
 namespace farpipe {
 namespace {
 
@@ -64,6 +66,21 @@ TEST_F(StandbySelectorTest, ASiteThatJoinedLateGetsAShare) {
 TEST_F(StandbySelectorTest, AChoiceWhoseStepsAreSlowerIsReverted) {
   RunSteps(10, 0.3, 100);
   EXPECT_EQ(RunSteps(50, 0.3, 100), 50);
+}
+
+// The first choice is slower than the start, and only the second one removes the overhead.
+TEST_F(StandbySelectorTest, AnUntriedChoiceComesBeforeAReturn) {
+  cluster_.workers = {{"a", 1, 0}, {"a", 1, 1}, {"b", 0.01, 0}, {"c", 0.01, 1}};
+  constexpr std::array kStepDurations = {164, 214, 64};  // In seconds, by the standby count.
+  const auto count_standbys = [&] {
+    return cluster_.stages[0].standby_sites.size() + cluster_.stages[1].standby_sites.size();
+  };
+  while (step_ < Step(20)) {
+    now_ += std::chrono::seconds(kStepDurations.at(count_standbys()));
+    selector_.OnAgreedStep(++step_, now_);
+    selector_.Update(hosting_, {{{{"a", "b"}, 40}}, {{{"a", "c"}, 60}}}, step_ + 1, cluster_);
+  }
+  EXPECT_EQ(count_standbys(), 2);
 }
 
 }  // namespace

@@ -157,7 +157,10 @@ StandbySites StandbySelector::FindBestChoice(const Hosting& hosting, ClusterMode
     other_seconds = std::max(other_seconds, seconds - SumExchangeSeconds(choice));
   }
   StandbySites best = choice_;
-  double best_seconds = kSwitchThreshold * (compute_seconds + overhead);
+  const double max_seconds = kSwitchThreshold * (compute_seconds + overhead);
+  // An untried choice that promises a gain comes before a measured one: its estimate includes all
+  // unexplained overhead, so after a return it might never be tried.
+  std::pair best_rank(/*is_measured=*/true, max_seconds);
   for (const StandbySites& choice : choices) {
     const auto measured = overhead_seconds_.find(choice);
     const bool adds_sites = std::equal(
@@ -170,9 +173,10 @@ StandbySites StandbySelector::FindBestChoice(const Hosting& hosting, ClusterMode
                                          : other_seconds + SumExchangeSeconds(choice);
     SetStandbySites(choice, cluster);
     const double seconds = ComputeBusiestSeconds(cluster, hosting) + expected_overhead;
-    if (seconds < best_seconds) {
+    const std::pair rank(measured != overhead_seconds_.end(), seconds);
+    if (seconds < max_seconds && rank < best_rank) {
       best = choice;
-      best_seconds = seconds;
+      best_rank = rank;
     }
   }
   return best;
