@@ -41,6 +41,7 @@ Of the loosenings of 0.2.0, 14 are restored, and those in [the last table](#not-
 | `cluster.cc`, `process.cc`, `fault_campaign.cc`, `seed_runner.cc` | One run and one checker | One checker per run of the history. Every third seed has a second campaign with forks | The same calls without a fork |
 | `random_scenario.cc`, `seed_runner.cc`, `wrong_bits_campaign.cc` | Drew `runtime.routing` | That setting is gone. New draws add memory limits, a slow machine, wrong rounding and delayed audits | The same ranges and more faults, but every seed now gives another scenario. A seed that failed on 0.2.0 proves nothing by passing |
 | `SeedTest.AWrongStateOfACommittedStep…` | Seed 2321683 showed the case | The seed has shifted. `DisputeTest.AReplicaWithAWrongStateOfACommittedStepReloadsIt` forces the case | Replacement |
+| `SeedTest.RandomScenariosAreSafeAndLive` | Two threads | One per CPU | The same seeds and checks; results do not depend on the threads |
 | `CommitRuleTest`, a total that was merged differently | Another `gradient_norm` | Another `total_digest`; another norm alone now excludes the worker | Stricter |
 | `test_a_divergence_gives_the_command_that_recovers` | The losses of the run before the bad fork | The commits and digests of `train`, forked with half the rate | Stricter |
 | `test_forks_a_running_cluster_and_a_paused_worker_follows` | No worker receives any state of the fork's step | None receives its own stage's | The origin is now mirrored, which takes such a copy |
@@ -53,6 +54,8 @@ Of the loosenings of 0.2.0, 14 are restored, and those in [the last table](#not-
 | `test_placement.py`, `planned_routes` | Ran without moves | The same file must still run | The mode is gone |
 | `test_page_renders_given_states` | The first of five alerts, and "3 more" | Every line | Stricter |
 | Refused NumPy files and JSON lines | Big-endian, Fortran order, an unpaired surrogate | These are read and compared; other files are refused | Their reference readers accept them |
+
+A proposal to sample `ScaleTest`'s heaps at the end of a step, after that check had failed, was refused: the heaps are smallest there. The test is unchanged.
 
 ## Not restored
 
