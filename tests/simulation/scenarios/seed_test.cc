@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "base/cpu_count.h"
 #include "simulation/seed_runner.h"
 
 namespace farpipe::simulation {
@@ -7,7 +8,7 @@ namespace {
 
 // `make simulate` runs thousands.
 TEST(SeedTest, RandomScenariosAreSafeAndLive) {
-  const SeedResults results = RunSeeds(0, 64, 2, TraceLevel::kNone);
+  const SeedResults results = RunSeeds(0, 64, CountAvailableCpus(), TraceLevel::kNone);
   EXPECT_THAT(results.failures, testing::IsEmpty());
   EXPECT_GT(results.commit_count, 64 * 6);
 }
