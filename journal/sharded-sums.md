@@ -64,3 +64,24 @@ The builds also differ in their schedulers, so no row shows the shards' gain alo
 | The same without guests | 8.3, 9.2 | 10.4, 10.1 |
 
 The exchange itself took 0.6 to 0.7 s on 24 machines and 1.3 to 1.5 s on 96 without guests, against 0.9 and 2.2 to 2.6 s in 0.2.0. The state of step 2 on 24 machines equals that of `farpipe train`.
+
+### The final build
+
+`benchmarks/compare_builds.py` on one-core Zen 5 virtual machines of shared hosts, at an MTU of 1,500, with `fenmark`'s links, 4 ms of jitter and 0.1% loss.
+Every stage is in every site, a third of the workers run at half speed, and a step has two microbatches per worker. Runs of 70 or 75 s alternate between 0.3.0 and 0.2.0;
+0.1.0 ran just before them. Cells are seconds per step from step 3, one per run. A run of 0.2.0 or 0.1.0 has only one or two such steps.
+
+| machines | 0.3.0 | 0.2.0 | 0.1.0 | gain over 0.2.0, by medians | target |
+| --- | --- | --- | --- | --- | --- |
+| 24 | 8.6, 7.3, 7.7 | 12.5, 12.4, 14.0 | 10.9 | 1.6x | 2x |
+| 96 | 13.1, 10.4, 10.8 | 13.5, 14.0, and one run whose last step, the second, took 21.9 | 14.9, 15.4 | 1.3x | 2.3x |
+
+| 0.3.0 | event loop | repeated forward passes | updates per step | sums, s | busy, s |
+| --- | --- | --- | --- | --- | --- |
+| 24 machines | 7.8 to 8.1% (0.2.0: 13%) | 6.5 to 6.9% | 24 | 0.6 to 0.8 | 4.2 to 4.7 |
+| 96 machines | 16 to 18% (0.2.0: 15%) | 15 to 18% | 122 to 134 | 1.4 to 1.9 | 5.4 to 5.8 |
+
+The digest of step 2 equals that of `farpipe train` at both sizes. On 96 machines the coordinator adds 26 to 38 guests; an earlier build took 10.4 and 10.1 s without guests, and 11.8 s with them.
+
+`fenmark-linkbound` on 24 of the same machines took 17.4 s from step 2, in one run. An hour earlier, builds with the same links took 16.5, 17.3 and 16.5 s,
+alternating with 18.2 and 18.4 s for 0.2.0 and 19.0 s for 0.1.0.
