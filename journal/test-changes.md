@@ -56,6 +56,7 @@ Of the loosenings of 0.2.0, 14 are restored, and those in [the last table](#not-
 | Refused NumPy files and JSON lines | Big-endian, Fortran order, an unpaired surrogate | These are read and compared; other files are refused | Their reference readers accept them |
 
 A proposal to sample `ScaleTest`'s heaps at the end of a step, after that check had failed, was refused: the heaps are smallest there. The test is unchanged.
+The new `slow_host_test.cc` uses unscaled payloads, after a draft with the usual scale had missed its 300 s. So it shows that the slow worker takes the stage, but not how soon with states of real size.
 
 ## Not restored
 
