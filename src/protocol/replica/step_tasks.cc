@@ -202,13 +202,15 @@ JobRank StepTasks::GetRank(const WorkItem& item, const RankInputs& inputs) const
     return inputs.needs_more_in_flight ? JobRank::kFeedsPipeline : JobRank::kForward;
   }
   if (HasGradient(work)) return JobRank::kForwardOverBudget;
-  // A stored microbatch may lie beyond a later stage's window, which waits for the first one.
+  // A stored microbatch may lie beyond a later stage's window. That stage waits for the first
+  // unfinished microbatch, or for any that is recomputed on demand.
   const auto first = std::find_if(items_.begin(), items_.end(), [](const auto& entry) {
     return entry.second.goal == Goal::kAdd;
   });
-  const bool is_first = first != items_.end() && &first->second == &item;
-  return work.output.empty() && (inputs.is_filling || is_first) ? JobRank::kForwardUnstored
-                                                                : JobRank::kBlocked;
+  const bool is_awaited =
+      item.goal == Goal::kBackward || (first != items_.end() && &first->second == &item);
+  return work.output.empty() && (inputs.is_filling || is_awaited) ? JobRank::kForwardUnstored
+                                                                  : JobRank::kBlocked;
 }
 
 std::optional<ComputeJob> StepTasks::CreateJob(const StatePtr& state, int free_slot_count,
