@@ -74,8 +74,15 @@ Coordinator::Snapshot Coordinator::TakeSnapshot() const {
   Snapshot snapshot{.cluster = empty_cluster_};
   snapshot.cluster.step_seconds = standby_selector_.GetStepSeconds();
   std::map<std::string_view, size_t> indices;
+  // A worker with a slow network may be the only one that can host a stage without replicas.
+  bool has_every_stage = true;
+  for (Stage stage; stage < Stage(context_.GetStageCount()); ++stage) {
+    has_every_stage &= !membership.ListReplicas(stage).empty();
+  }
   for (const Presence* worker : membership.ListReachable()) {
-    if (!worker->ready || (worker->has_slow_network && membership.IsDispensable(*worker))) continue;
+    const bool is_omitted =
+        has_every_stage && worker->has_slow_network && membership.IsDispensable(*worker);
+    if (!worker->ready || is_omitted) continue;
     indices[worker->name] = snapshot.workers.size();
     snapshot.workers.push_back(worker);
     snapshot.cluster.workers.push_back(
