@@ -73,12 +73,9 @@ SharedBytes AssembleSum(const SumLayout& layout, SumHeader header,
 
 // Returns the header, and appends the blocks to `blocks`.
 SumHeader ParseSum(ByteSpan bytes, std::vector<ByteSpan>& blocks) {
+  VerifySumChecksum(bytes);
   SumPrefix prefix;
-  if (bytes.size() < sizeof(prefix)) throw RefusalError("a gradient sum is truncated");
   std::memcpy(&prefix, bytes.data(), sizeof(prefix));
-  if (prefix.checksum != ComputeDigest(bytes.subspan(sizeof(Digest)))) {
-    throw RefusalError("a gradient sum has a wrong checksum");
-  }
   bytes = bytes.subspan(sizeof(prefix));
   if (prefix.format_version != kFormatVersion || prefix.header_size_bytes > bytes.size()) {
     throw RefusalError("a gradient sum does not have format version {}", kFormatVersion);
@@ -115,6 +112,15 @@ void CheckHeader(const SumHeader& header, const SumIdentity& identity, const Sum
 }
 
 }  // namespace
+
+void VerifySumChecksum(ByteSpan bytes) {
+  SumPrefix prefix;
+  if (bytes.size() < sizeof(prefix)) throw RefusalError("a gradient sum is truncated");
+  std::memcpy(&prefix, bytes.data(), sizeof(prefix));
+  if (prefix.checksum != ComputeDigest(bytes.subspan(sizeof(Digest)))) {
+    throw RefusalError("a gradient sum has a wrong checksum");
+  }
+}
 
 SharedBytes EncodeGradientSum(const SumLayout& layout, const SumIdentity& identity,
                               const GradientSum& sum, bool compact, ThreadPool& pool,

@@ -22,6 +22,9 @@ SharedBytes EncodeGradientSum(const SumLayout& layout, const SumIdentity& identi
                               const GradientSum& sum, bool compact, ThreadPool& pool,
                               SumShard shard = {});
 
+// Throws RefusalError if the encoded sum in `bytes` is truncated or damaged.
+void VerifySumChecksum(ByteSpan bytes);
+
 // One shard of the total of encoded sums, which may themselves be shards of any count. It is
 // decoded block by block, so it never exists as 64-bit integers all at once. All methods throw
 // RefusalError for malformed input.

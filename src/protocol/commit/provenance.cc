@@ -9,8 +9,13 @@
 namespace farpipe {
 namespace {
 
-// The last bytes of a sum hold the size of the provenance before them.
-using ProvenanceSize = uint32_t;
+// A sum travels as this checksum, its provenance, and its own bytes.
+using ProvenanceChecksum = uint32_t;
+
+// Covers the serialized provenance and the size of the whole. The sum has its own checksum.
+ProvenanceChecksum ComputeChecksum(ByteSpan provenance, size_t total_size_bytes) {
+  return static_cast<ProvenanceChecksum>(ComputeDigest(provenance).low + total_size_bytes);
+}
 
 }  // namespace
 
@@ -32,31 +37,36 @@ void AddProvenance(const SumProvenance& term, SumProvenance& total) {
 
 SharedBytes AppendProvenance(const SharedBytes& sum, const SumProvenance& provenance) {
   const Bytes encoded = Serialize(provenance);
-  const auto size = static_cast<ProvenanceSize>(encoded.size());
+  const size_t total_size_bytes = sizeof(ProvenanceChecksum) + encoded.size() + sum.size();
+  const ProvenanceChecksum checksum = ComputeChecksum(encoded, total_size_bytes);
   Bytes bytes;
-  bytes.reserve(sum.size() + encoded.size() + sizeof(size));
-  for (const ByteSpan part : {sum.span(), ByteSpan(encoded), AsBytes(std::span(&size, 1))}) {
+  bytes.reserve(total_size_bytes);
+  for (const ByteSpan part : {AsBytes(std::span(&checksum, 1)), ByteSpan(encoded), sum.span()}) {
     bytes.insert(bytes.end(), part.begin(), part.end());
   }
   return SharedBytes(std::move(bytes));
 }
 
 SumWithProvenance SplitProvenance(const SharedBytes& bytes) {
-  ProvenanceSize size = 0;
-  if (bytes.size() >= sizeof(size)) {
-    std::memcpy(&size, bytes.span().last(sizeof(size)).data(), sizeof(size));
+  ProvenanceChecksum checksum = 0;
+  if (bytes.size() < sizeof(checksum)) {
+    throw RefusalError("a sum of {} bytes cannot hold a provenance", bytes.size());
   }
-  if (bytes.size() < sizeof(size) + size) {
-    throw RefusalError("a sum of {} bytes cannot hold a provenance of {} bytes", bytes.size(),
-                       size);
-  }
-  const size_t sum_size = bytes.size() - sizeof(size) - size;
+  std::memcpy(&checksum, bytes.span().data(), sizeof(checksum));
+  const ByteSpan content = bytes.span().subspan(sizeof(checksum));
+  SumProvenance provenance;
   try {
-    return {bytes.GetSlice(0, sum_size),
-            Deserialize<SumProvenance>(bytes.span().subspan(sum_size, size), "a sum's provenance")};
+    Decoder decoder(content, "a sum's provenance");
+    serialization::ReadValue(decoder, provenance);
   } catch (const Error& error) {
     throw RefusalError("{}", error.what());
   }
+  // The encoding is canonical, so an intact provenance has this size.
+  const size_t size = Serialize(provenance).size();
+  if (size > content.size() || checksum != ComputeChecksum(content.first(size), bytes.size())) {
+    throw RefusalError("a sum's provenance has a wrong checksum");
+  }
+  return {bytes.GetSlice(sizeof(checksum) + size, content.size() - size), std::move(provenance)};
 }
 
 }  // namespace farpipe

@@ -1,5 +1,9 @@
 #include "protocol/replica/reduction.h"
 
+#include "codec/errors.h"
+#include "protocol/commit/provenance.h"
+#include "stage/sum_encoding.h"
+
 namespace farpipe {
 
 Reduction::Reduction(ReplicaContext& context, Step step)
@@ -68,10 +72,20 @@ void Reduction::AddRequests(bool can_start, ObjectSources& requests) const {
 void Reduction::OnObject(const ReceivedObject& object) {
   if (object.key.kind == ObjectKind::kFeedback) {
     feedback_ = object.bytes;
-  } else {
-    sums_[{object.key.shard, object.key.microbatches}] = object.bytes;
-    UpdateTotal();
+    return;
   }
+  // A replica serves sums that it may never decode, so a damaged one must not be stored. It stays
+  // missing, and is requested again.
+  try {
+    VerifySumChecksum(SplitProvenance(object.bytes).sum.span());
+  } catch (const RefusalError& error) {
+    return context_.node.RecordEvent({.kind = EventKind::kRefuse,
+                                      .stage = context_.stage,
+                                      .step = step_,
+                                      .detail = error.what()});
+  }
+  sums_[{object.key.shard, object.key.microbatches}] = object.bytes;
+  UpdateTotal();
 }
 
 SharedBytes Reduction::FindObject(const ObjectKey& key) const {

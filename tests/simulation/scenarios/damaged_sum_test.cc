@@ -1,0 +1,63 @@
+// Sums that are damaged in transit. The safety checker compares every commit with the
+// single-process trainer.
+
+#include <gtest/gtest.h>
+
+#include "base/serialize.h"
+#include "protocol/messages.h"
+#include "simulation/fenmark_scenario.h"
+
+namespace farpipe::simulation {
+namespace {
+
+class DamagedSumTest : public testing::Test {
+ protected:
+  // Two stages of six replicas, so each sum has six shards, and replicas relay the totals.
+  static Scenario CreateScenario(const Oracle& oracle) {
+    Scenario scenario = CreateFenmarkScenario(oracle);
+    scenario.config.cluster = {};
+    scenario.config.runtime.rebalance_delay_ms = 0;
+    for (int index = 0; index < 12; ++index) {
+      scenario.config.cluster.workers.push_back(
+          {.name = fmt::format("w{}", index), .stage = index % 2, .site = "east"});
+    }
+    return scenario;
+  }
+
+  // Flips one bit in the first chunk of half of all transfers of sums.
+  void DamageSum(const WorkerName& source, Frame& frame) {
+    const auto packet = Deserialize<Packet>(frame.header.span(), "frame header");
+    if (packet.source != source) return;
+    if (const auto* subscription = std::get_if<Subscription>(&packet.message)) {
+      for (const ObjectRequest& request : subscription->requests) {
+        if (request.key.kind == ObjectKind::kSum) sum_requests_.emplace(source, request.id);
+      }
+    }
+    const auto* chunk = std::get_if<Chunk>(&packet.message);
+    SeededRandom& random = cluster_.world().random;
+    if (chunk == nullptr || chunk->offset != 0 || frame.payload.empty() ||
+        !sum_requests_.contains({packet.destination, chunk->request_id}) || !random.DrawBool(0.5)) {
+      return;
+    }
+    Bytes damaged(frame.payload.span().begin(), frame.payload.span().end());
+    damaged[random.DrawInteger<size_t>(0, damaged.size() - 1)] ^= 1;
+    frame.payload = SharedBytes(std::move(damaged));
+  }
+
+  const Oracle oracle_ = ComputeFenmarkOracle(4, 24, 2);
+  Cluster cluster_{CreateScenario(oracle_), oracle_, 1};
+  std::set<std::pair<WorkerName, uint64_t>> sum_requests_;  // The subscriber and its request ID.
+};
+
+TEST_F(DamagedSumTest, ARunCompletesWhileHalfOfAllSumsAreDamaged) {
+  cluster_.network().SetFrameFilter(
+      [this](const WorkerName& source, Frame& frame) { DamageSum(source, frame); });
+  cluster_.StartAllWorkers();
+  cluster_.RunUntilCommit(oracle_.GetFinalStep(), 120s);
+  const auto& event_counts = cluster_.checker().GetEventCounts();
+  EXPECT_GT(event_counts.at(EventKind::kRefuse), 50);
+  EXPECT_FALSE(event_counts.contains(EventKind::kExclude));
+}
+
+}  // namespace
+}  // namespace farpipe::simulation
