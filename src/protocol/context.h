@@ -38,6 +38,7 @@ struct Context {
   NodeOptions options;
   Host& host;
   Time now{};
+  std::optional<Time> start_time;  // The first value of `now`.
   // The digest of the set of invalidations. Uncommitted work of another epoch is void.
   Digest epoch;
   bool has_completion = false;  // A job has completed since the last reconciliation.

@@ -301,6 +301,7 @@ Time Node::Implementation::RunRound() {
 
 Time Node::Implementation::Advance(Time now) {
   context.now = now;
+  if (!context.start_time) context.start_time = now;
   OpenStore();
   if (termination.outcome()) return Time::max();
   disk.Advance();

@@ -119,13 +119,14 @@ bool CopyPlanner::IsMirrored(const StateView& state) const {
          (SpansSites(state.disk_holders) || !IsMeetingPeers());
 }
 
-// A short run must not end in one site only because it has not met the others yet.
+// A short run must not end in one site only because it has not met the others yet. The timeout
+// counts from the worker's start, because a stage's leader may change more often than it expires.
 bool CopyPlanner::IsMeetingPeers() const {
   const auto is_reached = [&](const std::string& address) {
     return std::ranges::any_of(membership_.ListReachable(),
                                [&](const Presence* worker) { return worker->address == address; });
   };
-  return context_.now < start_time_ + kMeetingTimeout &&
+  return context_.now < context_.start_time.value_or(Time()) + kMeetingTimeout &&
          !std::ranges::all_of(context_.options.join_addresses, is_reached);
 }
 

@@ -72,7 +72,6 @@ class CopyPlanner {
   const Context& context_;
   const Stage stage_;
   const Membership& membership_;
-  const Time start_time_ = context_.now;
   std::optional<Step> mirroring_step_;
   // Pinned steps and origins never expire, so they must not wait for a stream of new snapshots.
   std::optional<Step> permanent_step_;
