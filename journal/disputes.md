@@ -96,17 +96,17 @@ machine still audits its cores. A stage whose two replicas share a machine now w
 A worker kept 2,048 records in memory, and took any older state as valid. It now keeps every step's state digests, 16 bytes per stage:
 13 MB after 100,000 steps of 8 stages. Reading old records on demand would have bounded that, but makes validity three-valued in every caller.
 
-## Open failures
+## The last 88,400 seeds
 
-Nine of 88,400 new seeds failed on a build from shortly before the release's last protocol changes, which shift what a seed does. None committed
-a wrong step. They are not fixed.
+Nine failed, on a build from shortly before the last protocol changes, which shift what a seed does. None committed a wrong step.
 
-| seeds | symptom | probable cause, from the trace only |
+| seeds | cause | fix |
 | --- | --- | --- |
-| 212131840, 212161473 | No commit; the middle stage has finished the step, and its neighbours wait for its messages | Their windows of microbatches do not cover what it must recompute |
-| 212242989, with forks | Two replicas stay one step behind after refusing damaged sums, and the audit waits for them | They never get that total again, and do not load the state instead |
-| 212141692, 212171429 | A replay under lasting damage in transit advances, but misses the timeout | Sharded totals are refused again and again |
-| 212170665, with forks | All workers idle after a replay across a fork | Unknown |
-| 212241095 | One side of a partition never sees its replica of stage 0 | Unknown |
-| 212153708 | A commit in one site 2.2 s after the start | The sites had not yet met |
-| 212110725 | No commit within 300 s, while one worker keeps computing | Two steps of both stages take it longer than that |
+| 212131840, 212161473 | With a full activation budget, a stage that had finished its step never repeated the forward pass that its neighbour waited for | A microbatch that is recomputed on demand may run unstored. The seeds themselves were not rerun; `recomputation_test` stalls without the fix |
+| 212242989, 212141692, 212171429 | Replicas relayed sums unchecked, so one damaged copy was served to every retry. The provenance had no checksum | A sum is verified on arrival, and only a damaged one is fetched again |
+| 212170665 | Guests came and went every 224 ms, and each new leader restarted the 3 s wait for other sites | The wait counts from the worker's start. The oscillation is not diagnosed, and the fix has no directed test |
+| 212241095 | The only worker that could host stage 0 had a slow network, so the coordinator left it out | It is left out only while every stage has a replica. The seed was not rerun; `slow_host_test` covers it |
+| 212153708 | **Open.** A site lost all its sessions to the others for 0.2 s at the start, without a fault, and committed alone. `JoinReferrals::FollowReferral` is the suspect | |
+| 212110725 | **Open.** Two steps of both stages take one worker longer than the 300 s | |
+
+Relayed feedback is still stored unchecked, and no simulated fault damages it.
