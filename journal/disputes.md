@@ -110,3 +110,6 @@ Nine failed, on a build from shortly before the last protocol changes, which shi
 | 212110725 | **Open.** Two steps of both stages take one worker longer than the 300 s | |
 
 Relayed feedback is still stored unchecked, and no simulated fault damages it.
+
+On the final code, one of 15,000 seeds from 320000000 fails. **Open:** in 320008410, with forks and stale disks, two workers survive. Stages 0 and 3, both led by one of them,
+wait for "the audit of its update by a second replica" for 300 s.
