@@ -2,7 +2,8 @@
 
 This repeats the [check of 0.2.0](independent-check-0.2.md) on sharded sums, the new scheduler, and forks and pins as one history. It is an
 independent model review: its author wrote none of the code, and derived the recorder and the checker from the requirements and the manual.
-The last pass ran on commit **9ed9b1f** (`0.3.0+8b3ce8613826`). The first pass found a violation of promise 4, which was fixed.
+The last pass ran on the sources of commit **cb3a7a7** (`0.3.0+2d4408627b03`). No pass had a wrong result or lost a commit, a pin or an origin. The first found a
+violation of promise 4, which was fixed. The last found that a stage without a `--stage` worker can lie in one site, against the manual; that is open.
 
 ## What is promised
 
@@ -50,22 +51,23 @@ A changed digest and a removed line in a copy of the record were both reported b
 
 ## Results
 
-| | pass 1 | pass 2 | pass 3 | pass 4 |
-| --- | --- | --- | --- | --- |
-| Build | Before the fixes | With the first fix | Later work in progress | 9ed9b1f |
-| Schedule | All; U's pin failed, and only P rolled back | All | To 300 s, with one machine really replaced | All |
-| Lines of `commits.jsonl`; all equal the reference | 88,976 | 103,069 | 42,706 | 132,447 |
-| Status replies; none differs or goes back | 6,640 | 5,987 | 3,579 | 6,069 |
-| `verify` of one directory; all pass | 162 | 162 | 81 | 162 |
-| Fewest disks and sites with a stage's last commit, after a power loss | 2, 2 | 2, 2 | 2, 2 | 3, 2 |
-| The same for pins and origins, after every disk was replaced | 2, 2 | 2, 2 | | 2, 2 |
-| Step of U, P and K at `stop`, equal on all workers | 820, 403, 980 | 850, 899, 1,386 | | 1,168, 1,158, 1,630 |
-| Longest gap between new steps, s | **78** | 13 | 12 | 13 |
+| | pass 1 | pass 2 | pass 3 | pass 4 | pass 5 |
+| --- | --- | --- | --- | --- | --- |
+| Build | Before the fixes | With the first fix | Later work in progress | 9ed9b1f | cb3a7a7 |
+| Schedule | All; U's pin failed, and only P rolled back | All | To 300 s, with one machine really replaced | All | All |
+| Lines of `commits.jsonl`; all equal the reference | 88,976 | 103,069 | 42,706 | 132,447 | 122,681 |
+| Status replies; none differs or goes back | 6,640 | 5,987 | 3,579 | 6,069 | 6,082 |
+| `verify` of one directory; all pass | 162 | 162 | 81 | 162 | 162 |
+| Fewest disks and sites with a stage's last commit, after a power loss | 2, 2 | 2, 2 | 2, 2 | 3, 2 | 2, and 1 in P |
+| The same for pins and origins, after every disk was replaced | 2, 2 | 2, 2 | | 2, 2 | 2, 2 |
+| Step of U, P and K at `stop`, equal on all workers | 820, 403, 980 | 850, 899, 1,386 | | 1,168, 1,158, 1,630 | 1,095, 985, 1,645 |
+| Longest gap between new steps, s | **78** | 13 | 12 | 13 | 30 |
 
-Pass 1 began its faults about 40 s later than the others. In pass 4, every gap over 6 s was a power loss, the `stop`, or the time with all disks full. Every worker exited
-with 3 after `stop` and with 0 at the end.
+Pass 1 began its faults about 40 s later than the others. In pass 4, every gap over 6 s was a power loss, the `stop`, or the time with all disks full. Pass 5 had two more, during
+the kills and pauses: 6 s in U, and 30 s in P, which lost an unsaved state and replayed under further kills and pauses. Every worker exited with 3 after `stop`
+and with 0 at the end.
 
-**Upgrades** ran on the builds of passes 1 and 2, not on 9ed9b1f. Nine workers of 0.1.0, and of 0.2.0 in bf16 and in int8, wrote about 60 steps; those of 0.2.0
+**Upgrades** ran on the builds of passes 1 and 2, not on later ones. Nine workers of 0.1.0, and of 0.2.0 in bf16 and in int8, wrote about 60 steps; those of 0.2.0
 also pinned a step and forked. The new build continued each run. The int8 workers exited once, and printed the options that then made the fork. After that
 came the removal of `parents/`, a power loss, the replacement of every disk, a fork at the old pin, and the end of the run. All 36,627 commit lines were right.
 
@@ -78,8 +80,10 @@ came the removal of `parents/`, a power loss, the replacement of every disk, a f
 2. **The wait before a replay restarted with each leader,** so restarts 10 s apart postponed it for 78 s. Fixed in d69c924 (`ReplayDelayTest`).
 3. **Busy machines were taken for slow networks:** "gives up its work and its roles" appeared 96 times in pass 1, and 74 in pass 2. This caused the changes of
    leader. After e54fe2c, it appeared 3 times in pass 4.
-4. **A stage with one `--stage` worker can lie in one site,** although workers without `--stage` are in the others. At the `stop`, one of P's four stages had all its
-   copies in one site in pass 2, and three in pass 4. The manual allows this, and the loss of such a site would cost a replay.
+4. **Open: a stage without any `--stage` worker can lie in one site.** The manual promises two if the memory allows it. In pass 5, P's stage 3 was hosted in two or three sites
+   until the other sites dropped it. At the second power loss and at the `stop`, its three copies were all in one site. The cause is unknown.
+   **So can a stage with one `--stage` worker,** although workers without `--stage` are in the others. At the `stop`, one of P's four stages had all its
+   copies in one site in pass 2, and three in pass 4. The manual allows that. In both cases the loss of the site would cost a replay.
 5. `pin` refuses a step that the given worker does not store, although the manual accepts any worker's directory. This was U's failed pin: that worker had been down.
 6. `pin_lost` also appears while the holders are only cut off, restarting or switching to a fork. `farpipe fork` took 4 to 8 s on these busy cores.
 
