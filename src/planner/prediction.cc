@@ -28,9 +28,9 @@ std::map<SitePair, double> CountMirrorBytes(const Config& config,
     if (sites[stage].size() != 1) continue;
     const std::string& site = *sites[stage].begin();
     const auto get_rank = [&](const WorkerConfig& worker) {
-      const Presence presence{
+      const WorkerInfo worker_info{
           .name = worker.name, .stage = Stage(worker.stage), .site = worker.site};
-      return RankCopyTarget(presence, Stage(stage), site, true);
+      return RankCopyTarget(worker_info, Stage(stage), site, true);
     };
     const auto mirror = std::min_element(
         config.cluster.workers.begin(), config.cluster.workers.end(),
@@ -75,13 +75,13 @@ SiteLoss PredictSiteLoss(Config config, const std::string& site, const Predictio
   std::erase_if(config.cluster.workers, [&](const auto& worker) { return worker.site == site; });
   RemoveUnusedLinks(config.cluster);
   const std::vector<WorkerConfig>& workers = config.cluster.workers;
-  const bool has_homeless_worker =
+  const bool has_unassigned_worker =
       std::any_of(workers.begin(), workers.end(),
                   [](const auto& worker) { return worker.stage == kNoHomeStage; });
   SiteLoss loss{site};
   const std::vector<std::set<std::string>> sites = ListSitesByStage(config);
   for (int stage = 0; stage < std::ssize(sites); ++stage) {
-    if (sites[stage].empty() && !has_homeless_worker) loss.lost_stages.push_back(stage);
+    if (sites[stage].empty() && !has_unassigned_worker) loss.lost_stages.push_back(stage);
   }
   if (loss.lost_stages.empty()) {
     loss.step_seconds = PredictStepSeconds(config, cost_model);

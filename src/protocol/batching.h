@@ -5,7 +5,7 @@
 
 namespace farpipe {
 
-// In a stage with many replicas, reports and orders are batched for this long per replica.
+// In a stage with many replicas, reports and assignments are batched for this long per replica.
 // So a leader receives at most 1,000 reports of progress per second.
 inline constexpr Duration kBatchingPerReplica = std::chrono::milliseconds(1);
 // Unchanged messages are refreshed at the same pace, and must not expire.

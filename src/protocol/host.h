@@ -31,7 +31,7 @@ inline constexpr size_t kMaxFramePayloadBytes = size_t{128} << 10;
 // not started to be sent.
 enum class Priority : uint8_t { kControl, kData, kBackground };
 
-// Runs on the node's thread after its job has finished, before the next Node::Advance.
+// Runs on the node's thread after its job has finished, before the next Node::ProcessInputs.
 using Completion = std::function<void()>;
 
 // Describes a compute job for traces and for the simulator's cost model.
@@ -58,7 +58,7 @@ class Host {
   virtual void Disconnect(const WorkerName& peer) = 0;
   // A frame is delivered unless its session closes.
   virtual void Send(const WorkerName& peer, Priority priority, Frame frame) = 0;
-  // Whether no data or background frame for `peer` is waiting for the network. Node::Advance
+  // Whether no data or background frame for `peer` is waiting for the network. Node::ProcessInputs
   // follows when that becomes true.
   virtual bool IsWritable(const WorkerName& /*peer*/) const { return true; }
 

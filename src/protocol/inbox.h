@@ -29,7 +29,7 @@ class Inbox {
     return entry != nullptr && IsCurrent(sender, *entry) ? &entry->message : nullptr;
   }
 
-  // Calls `visit(presence, message)` for each message that Find would return.
+  // Calls `visit(worker_info, message)` for each message that Find would return.
   template <typename Visitor>
   void ForEach(Visitor visit) const {
     for (const auto& [sender, entry] : entries_) {
@@ -54,8 +54,9 @@ class Inbox {
     return context_.now > entry.receive_time + kMessageLifetime;
   }
   bool IsCurrent(const WorkerName& sender, const Entry& entry) const {
-    const Presence* presence = membership_.FindReachable(sender);
-    return presence != nullptr && presence->incarnation == entry.incarnation && !IsExpired(entry);
+    const WorkerInfo* worker_info = membership_.FindReachable(sender);
+    return worker_info != nullptr && worker_info->incarnation == entry.incarnation &&
+           !IsExpired(entry);
   }
 
   const Context& context_;
@@ -74,14 +75,14 @@ struct LeaderInboxes {
         summaries(context, membership),
         run_summaries(context, membership),
         times(context, membership),
-        orders(context, membership),
-        copy_orders(context, membership),
+        assignment(context, membership),
+        copy_assignment(context, membership),
         status_replies(context, membership) {}
 
   void DropExpired() {
     std::apply([](auto&... inboxes) { (inboxes.DropExpired(), ...); },
                std::tie(inventories, progress, statistics, shares, summaries, run_summaries, times,
-                        orders, copy_orders, status_replies));
+                        assignment, copy_assignment, status_replies));
   }
 
   // To the stage's leader.
@@ -93,8 +94,8 @@ struct LeaderInboxes {
   Inbox<StageSummary> summaries;
   Inbox<RunSummary> run_summaries;
   Inbox<StageTimes> times;
-  Inbox<Orders> orders;
-  Inbox<CopyOrders> copy_orders;
+  Inbox<Assignment> assignment;
+  Inbox<CopyAssignment> copy_assignment;
   Inbox<StatusReply> status_replies;
 };
 

@@ -8,10 +8,10 @@
 
 #include "protocol/host.h"
 #include "protocol/messages/allocation.h"
+#include "protocol/messages/assignment.h"
 #include "protocol/messages/commit.h"
 #include "protocol/messages/membership.h"
 #include "protocol/messages/message_fields.h"
-#include "protocol/messages/orders.h"
 #include "protocol/messages/reports.h"
 #include "protocol/messages/steering.h"
 #include "protocol/messages/summaries.h"
@@ -58,11 +58,11 @@ struct Bundle {
 };
 
 using Message =
-    std::variant<PresenceUpdate, Gossip, CommitUpdate, CommitRequest, Shutdown, Subscription, Chunk,
-                 ChunkAck, Inventory, Progress, Statistics, Orders, CopyOrders, StageSummary,
-                 StatusRequest, StatusReply, ChunkBacklog, PresenceRequest, Delta, DeltaRefusal,
-                 LinkCredit, JoinRequest, Referral, Bundle, StageTimes, StageShares, HostingOrders,
-                 PinUpdate, StopRequest, NetworkProbe, RunSummary>;
+    std::variant<WorkerInfoUpdate, Gossip, CommitUpdate, CommitRequest, Shutdown, Subscription,
+                 Chunk, ChunkAck, Inventory, Progress, Statistics, Assignment, CopyAssignment,
+                 StageSummary, StatusRequest, StatusReply, ChunkBacklog, WorkerInfoRequest, Delta,
+                 DeltaRefusal, LinkCredit, JoinRequest, Referral, Bundle, StageTimes, StageShares,
+                 HostingAssignment, PinUpdate, StopRequest, NetworkProbe, RunSummary>;
 
 template <typename... Types>
 bool HoldsAnyOf(const Message& message) {

@@ -17,7 +17,8 @@ namespace farpipe {
 namespace {
 
 constexpr Duration kTickInterval = milliseconds(100);
-// A leader and its own replica answer each other without the network, this many times per Advance.
+// A leader and its own replica answer each other without the network, this many times per
+// ProcessInputs.
 constexpr int kMaxRoundCount = 4;
 
 // Combines lambdas for std::visit, which then fails to compile if a message type has no handler.
@@ -31,7 +32,7 @@ Overloaded(Handlers...) -> Overloaded<Handlers...>;
 }  // namespace
 
 // Connects the state machines. Inputs only update their records; RunRound derives all actions.
-// While every compute thread is busy, new orders wait for the next completion or tick, so
+// While every compute thread is busy, new assignments wait for the next completion or tick, so
 // that their processing takes time in proportion to the tasks (journal/event-loop.md).
 struct Node::Implementation {
   Implementation(NodeOptions options, Host& host) : context{std::move(options), host} {}
@@ -49,7 +50,7 @@ struct Node::Implementation {
   Time AdvanceCoordinator();
   // Returns the time at which the overlay has more to do.
   Time RunRound();
-  Time Advance(Time now);
+  Time ProcessInputs(Time now);
 
   Context context;
   Overlay overlay{context};
@@ -59,12 +60,12 @@ struct Node::Implementation {
   RefusalMonitor refusal_monitor{context, invalidations};
   NodeMetadata metadata{context, overlay, disk, invalidations};
   Ledger ledger{context, overlay, disk};
-  Archive archive{context, disk, ledger};
+  CheckpointManager checkpoint_manager{context, disk, ledger};
   PinReplicator pins{context, overlay, disk};
   StopSaver stop_saver{context, overlay, ledger};
   StageInboxes inboxes = StageInboxes(context.GetStageCount(), {context, membership});
-  ReplicaSet replicas{context, overlay, disk, ledger, archive, inboxes};
-  LeaderReporter reporter{context, overlay, disk, ledger, archive, replicas};
+  ReplicaSet replicas{context, overlay, disk, ledger, checkpoint_manager, inboxes};
+  LeaderReporter reporter{context, overlay, disk, ledger, checkpoint_manager, replicas};
   StatusService status{context, overlay, disk, ledger, invalidations, inboxes};
   Termination termination{context, overlay, disk, ledger, invalidations};
   std::map<Stage, Leader> leaders;
@@ -121,7 +122,7 @@ void Node::Implementation::OpenStore() {
 void Node::Implementation::OnStoreOpened(const StoreContents& contents) {
   disk.ReportOpenedStore();
   ledger.OnStoreOpened(contents.recent_commits, contents.earlier_state_digests);
-  archive.OnStoreOpened(contents.checkpoints);
+  checkpoint_manager.OnStoreOpened(contents.checkpoints);
   metadata.OnStoreOpened(contents.metadata);
   context.RecordEvent({.kind = EventKind::kStart,
                        .stage = context.options.stage,
@@ -144,8 +145,8 @@ void Node::Implementation::DispatchPacket(Packet packet, const SharedBytes& payl
   };
   const Overloaded handlers{
       // The overlay consumes these.
-      [](const PresenceUpdate&) {},
-      [](const PresenceRequest&) {},
+      [](const WorkerInfoUpdate&) {},
+      [](const WorkerInfoRequest&) {},
       [](const JoinRequest&) {},
       [](const Referral&) {},
       [](const NetworkProbe&) {},
@@ -171,12 +172,17 @@ void Node::Implementation::DispatchPacket(Packet packet, const SharedBytes& payl
       [&](const ChunkAck& ack) { replicas.sender().OnAck(source, ack); },
       [&](const LinkCredit& credit) { replicas.sender().OnCredit(credit); },
       [&](const ChunkBacklog& backlog) { replicas.receiver().OnBacklog(source, backlog); },
-      [&](Orders& orders) {
-        needs_reconcile |= !replicas.IsSaturated() && !inbox.orders.IsRefresh(packet, orders);
-        inbox.orders.Store(packet, std::move(orders));
+      [&](Assignment& assignment) {
+        needs_reconcile |=
+            !replicas.IsSaturated() && !inbox.assignment.IsRefresh(packet, assignment);
+        inbox.assignment.Store(packet, std::move(assignment));
       },
-      [&](CopyOrders& orders) { inbox.copy_orders.Store(packet, std::move(orders)); },
-      [&](HostingOrders& orders) { replicas.OnHostingOrders(packet, std::move(orders)); },
+      [&](CopyAssignment& assignment) {
+        inbox.copy_assignment.Store(packet, std::move(assignment));
+      },
+      [&](HostingAssignment& assignment) {
+        replicas.OnHostingAssignment(packet, std::move(assignment));
+      },
       [&](Inventory& inventory) { store_for_leader(inbox.inventories, inventory); },
       [&](Progress& progress) { store_for_leader(inbox.progress, progress); },
       [&](StageShares& shares) { store_for_leader(inbox.shares, shares); },
@@ -194,8 +200,8 @@ void Node::Implementation::DispatchPacket(Packet packet, const SharedBytes& payl
       },
   };
   std::visit(handlers, packet.message);
-  needs_reconcile |= HoldsAnyOf<PinUpdate, CommitUpdate, CommitRequest, Shutdown, CopyOrders,
-                                HostingOrders, StatusRequest>(packet.message);
+  needs_reconcile |= HoldsAnyOf<PinUpdate, CommitUpdate, CommitRequest, Shutdown, CopyAssignment,
+                                HostingAssignment, StatusRequest>(packet.message);
 }
 
 void Node::Implementation::DispatchFrames() {
@@ -234,25 +240,25 @@ void Node::Implementation::Reconcile() {
   next_reconcile_time =
       context.now + std::max(kTickInterval, ComputeBatchingDelay(context, membership));
   const std::set<Stage> previous_stages = context.hosted_stages;
-  if (disk.IsReady() && replicas.Advance()) {
+  if (disk.IsReady() && replicas.UpdateReplicas()) {
     // The worker that answers `stop` names the last commit, and may exit before this one. After a
     // failure, the peers that have exited no longer contradict a faulty worker.
     if (termination.IsShuttingDown()) ledger.WithdrawProposal();
-    ledger.Advance();
-    archive.Advance();
+    ledger.UpdateLog();
+    checkpoint_manager.StartNextChange();
     reporter.PublishReports();
   }
   refusal_monitor.CheckRefusals(ledger.GetAgreedStep());
-  metadata.Advance();
-  pins.Advance();
+  metadata.SaveChanges();
+  pins.ReplicatePins();
   needs_reconcile |= context.hosted_stages != previous_stages;
   overlay.PublishGossip(ledger.GetAgreedStep(), invalidations.List(), invalidations.suspicions());
-  status.Advance();
+  status.ExchangeStatus();
 }
 
 void Node::Implementation::AdvanceLeaders() {
   const auto is_leader = [&](Stage stage) {
-    const Presence* elected = membership.FindLeader(stage);
+    const WorkerInfo* elected = membership.FindLeader(stage);
     return elected != nullptr && elected->name == context.GetName();
   };
   std::erase_if(leaders, [&](const auto& entry) { return !is_leader(entry.first); });
@@ -261,19 +267,19 @@ void Node::Implementation::AdvanceLeaders() {
     // A leader that starts a new epoch ends the others.
     if (!is_leader(stage) || epoch != context.epoch) continue;
     leaders.try_emplace(stage, context, stage, overlay, ledger, invalidations, inboxes)
-        .first->second.Advance(requesters);
+        .first->second.RunLeaderRound(requesters);
     next_leader_time = context.now + ComputeRoundInterval(context, membership);
   }
 }
 
 Time Node::Implementation::AdvanceCoordinator() {
-  const Presence* elected = membership.FindCoordinator();
+  const WorkerInfo* elected = membership.FindCoordinator();
   if (elected == nullptr || elected->name != context.GetName()) {
     coordinator.reset();
     return Time::max();
   }
   if (!coordinator) coordinator.emplace(context, overlay, inboxes);
-  return coordinator->Advance(ledger.GetAgreedStep());
+  return coordinator->RunCoordinatorRound(ledger.GetAgreedStep());
 }
 
 Time Node::Implementation::RunRound() {
@@ -283,7 +289,7 @@ Time Node::Implementation::RunRound() {
     overlay.SetExcluded(invalidations.ListExcluded());
   }
   overlay.SetOwnCondition(disk.IsReady(), disk.GetError());
-  const Time overlay_time = overlay.Advance();
+  const Time overlay_time = overlay.UpdateSessions();
   if (std::exchange(membership_version, membership.GetVersion()) != membership.GetVersion()) {
     MarkAllChanged();
   }
@@ -299,12 +305,12 @@ Time Node::Implementation::RunRound() {
   return overlay_time;
 }
 
-Time Node::Implementation::Advance(Time now) {
+Time Node::Implementation::ProcessInputs(Time now) {
   context.now = now;
   if (!context.start_time) context.start_time = now;
   OpenStore();
   if (termination.outcome()) return Time::max();
-  disk.Advance();
+  disk.UpdateTimes();
   DispatchFrames();
   const bool has_completion = std::exchange(context.has_completion, false);
   if (has_completion || now >= next_tick_time) {
@@ -321,9 +327,9 @@ Time Node::Implementation::Advance(Time now) {
   const Time coordinator_time = AdvanceCoordinator();
   Time overlay_time = RunRound();
   for (int round = 1; round < kMaxRoundCount && needs_reconcile; ++round) overlay_time = RunRound();
-  if (stop_saver.Advance()) termination.RequestStop();
-  termination.Advance(ledger.IsAppending() || pins.IsBusy() || archive.IsBusy() ||
-                      metadata.IsSaving());
+  if (stop_saver.SaveBeforeStop()) termination.RequestStop();
+  termination.UpdateTermination(ledger.IsAppending() || pins.IsBusy() ||
+                                checkpoint_manager.IsBusy() || metadata.IsSaving());
   overlay_time = std::min(overlay_time, overlay.FlushBundles());
   if (needs_reconcile || context.has_completion) return now + milliseconds(1);
   return std::min({leaders.empty() ? Time::max() : next_tick_time, coordinator_time,
@@ -367,7 +373,7 @@ void Node::OnFrame(const WorkerName& peer, const Frame& frame) {
   implementation_->frames.emplace_back(peer, frame);
 }
 
-Time Node::Advance(Time now) { return implementation_->Advance(now); }
+Time Node::ProcessInputs(Time now) { return implementation_->ProcessInputs(now); }
 
 void Node::RequestStop() { implementation_->stop_saver.RequestStop(); }
 

@@ -63,7 +63,7 @@ struct NodeOutcome {
 };
 
 // One worker's whole protocol: a state machine with no I/O, threads or clock. The host delivers
-// inputs and completions, then calls Advance. Not thread-safe.
+// inputs and completions, then calls ProcessInputs. Not thread-safe.
 class Node {
  public:
   // The node opens its store with its first disk job.
@@ -78,7 +78,7 @@ class Node {
   void OnFrame(const WorkerName& peer, const Frame& frame);
 
   // Acts on all inputs so far. Returns the time of the next call if no input comes first.
-  Time Advance(Time now);
+  Time ProcessInputs(Time now);
 
   // Ends the run on every reachable worker, once the steps computed so far are committed or cannot
   // be. A second call does not wait for that.

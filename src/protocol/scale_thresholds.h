@@ -13,12 +13,12 @@ struct ScaleThresholds {
   size_t max_small_cluster_workers = 32;
   // With more sessions, a worker closes the unused ones.
   size_t max_idle_sessions = 24;
-  // With more replicas in a stage, reports and orders are batched and travel along a tree.
+  // With more replicas in a stage, reports and assignments are batched and travel along a tree.
   size_t max_small_stage_replicas = 8;
   // A longer level-triggered message is sent as its difference from the previous one.
   size_t max_plain_message_bytes = 128;
   // With more microbatches, the first step waits for workers that are still joining, and reports
-  // and orders are batched.
+  // and assignments are batched.
   int max_small_step_microbatches = 128;
   // A replica works on about this many of its first unfinished microbatches of a step.
   int min_window_microbatches = 64;

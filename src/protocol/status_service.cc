@@ -34,7 +34,7 @@ void AddReplicas(RunStatus& status) {
 
 void AddConditionsAndLinks(const Membership& membership, RunStatus& status) {
   std::set<std::string> sites;
-  for (const Presence* worker : membership.ListReachable()) {
+  for (const WorkerInfo* worker : membership.ListReachable()) {
     sites.insert(worker->site);
     status.conditions[worker->name] = {!worker->disk_error.empty(), worker->relative_speed};
     status.boundary_creep.insert(worker->boundary_creep.begin(), worker->boundary_creep.end());
@@ -66,17 +66,17 @@ RelayedPeers ListRelayedPeers(const Overlay& overlay) {
 void StatusService::TrackUnreachableWorkers() {
   next_tracking_time_ = context_.now + kTrackingInterval;
   std::map<WorkerName, Time> previous = std::exchange(unreachable_since_, {});
-  for (const Presence* worker : overlay_.membership().ListUnreachable()) {
+  for (const WorkerInfo* worker : overlay_.membership().ListUnreachable()) {
     unreachable_since_.insert(*previous.try_emplace(worker->name, context_.now).first);
   }
 }
 
-void StatusService::Advance() {
+void StatusService::ExchangeStatus() {
   if (context_.now >= next_tracking_time_) TrackUnreachableWorkers();
   overlay_.SetHostCondition(static_cast<float>(context_.host.GetRelativeSpeed()),
                             context_.host.DescribeBoundaryCreep());
   const Membership& membership = overlay_.membership();
-  const Presence* own_leader = membership.FindLeader(context_.options.stage);
+  const WorkerInfo* own_leader = membership.FindLeader(context_.options.stage);
   if (own_leader != nullptr && context_.now >= next_statistics_time_) {
     next_statistics_time_ = context_.now + kRefreshInterval;
     if (context_.now >= next_sample_time_) {
@@ -91,7 +91,7 @@ void StatusService::Advance() {
   if (context_.now >= poll_until_ || context_.now < next_poll_time_) return;
   next_poll_time_ = context_.now + kPollInterval;
   for (Stage stage; stage < Stage(context_.GetStageCount()); ++stage) {
-    if (const Presence* leader = membership.FindLeader(stage)) {
+    if (const WorkerInfo* leader = membership.FindLeader(stage)) {
       overlay_.Send(leader->name, StatusRequest{stage});
     }
   }
@@ -102,20 +102,20 @@ void StatusService::AddSilentWorkers(RunStatus& status) const {
   const Membership& membership = overlay_.membership();
   // Every stage that a worker hosts describes it.
   std::erase_if(status.workers, [&](const WorkerStatus& worker) {
-    const Presence* presence = membership.FindReachable(worker.name);
-    return presence == nullptr || presence->stage != worker.stage;
+    const WorkerInfo* worker_info = membership.FindReachable(worker.name);
+    return worker_info == nullptr || worker_info->stage != worker.stage;
   });
   std::set<WorkerName> described;
   std::set<std::string> used_addresses;
   for (const WorkerStatus& worker : status.workers) described.insert(worker.name);
-  for (const Presence* worker : membership.ListReachable()) {
+  for (const WorkerInfo* worker : membership.ListReachable()) {
     used_addresses.insert(worker->address);
     if (described.contains(worker->name)) continue;
     status.workers.push_back({worker->name, worker->stage, worker->site, worker->address,
                               "catching_up", worker->disk_error});
   }
   const std::set<WorkerName> excluded = invalidations_.ListExcluded();
-  for (const Presence* worker : membership.ListUnreachable()) {
+  for (const WorkerInfo* worker : membership.ListUnreachable()) {
     const Time* since = FindOrNull(unreachable_since_, worker->name);
     const Duration absence = since != nullptr ? context_.now - *since : Duration(0);
     const bool is_replaced =
@@ -143,7 +143,7 @@ const StatusReply* StatusService::AddStageReplies(RunStatus& status,
   // last stage that is waiting does.
   const StatusReply* cause = nullptr;
   for (Stage stage; stage < Stage(context_.GetStageCount()); ++stage) {
-    const Presence* leader = overlay_.membership().FindLeader(stage);
+    const WorkerInfo* leader = overlay_.membership().FindLeader(stage);
     const StatusReply* reply =
         leader != nullptr ? inboxes_[stage.value()].status_replies.Find(leader->name) : nullptr;
     if (leader == nullptr) {

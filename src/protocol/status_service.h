@@ -26,7 +26,7 @@ class StatusService {
   std::set<WorkerName> TakeRequesters(Stage stage) { return std::exchange(requesters_[stage], {}); }
 
   // Polls the leaders while GetStatus is being called, and reports this worker's traffic.
-  void Advance();
+  void ExchangeStatus();
   RunStatus GetStatus(bool polls_leaders);
 
  private:

@@ -25,7 +25,7 @@ bool StopSaver::HasAllStages() const {
   return true;
 }
 
-bool StopSaver::Advance() {
+bool StopSaver::SaveBeforeStop() {
   if (std::exchange(agreed_step_, ledger_.GetAgreedStep()) != ledger_.GetAgreedStep()) {
     step_duration_ = context_.now - agreement_time_.value_or(context_.now);
     agreement_time_ = context_.now;

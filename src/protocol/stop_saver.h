@@ -17,7 +17,7 @@ class StopSaver {
   void RequestStop();
   void OnRequest(const StopRequest& request);
   // Returns whether the run should stop now.
-  bool Advance();
+  bool SaveBeforeStop();
 
  private:
   bool HasAllStages() const;

@@ -99,7 +99,7 @@ void Termination::WarnOfPossibleEnd() {
       context_.retention.final_step));
 }
 
-void Termination::Advance(bool is_writing) {
+void Termination::UpdateTermination(bool is_writing) {
   if (!start_time_) start_time_ = context_.now;
   if (!pending_outcome_) {
     linger_start_time_ = context_.now;

@@ -34,7 +34,7 @@ class Termination {
   void FailLocally(const std::string& error) { outcome_ = {NodeOutcome::Kind::kFailed, error}; }
 
   // `is_writing`: a disk job is in progress.
-  void Advance(bool is_writing);
+  void UpdateTermination(bool is_writing);
   const std::optional<NodeOutcome>& outcome() const { return outcome_; }
 
  private:

@@ -12,7 +12,8 @@ namespace farpipe {
 enum class EventKind : uint8_t {
   kStart,     // The worker `detail` opened its store; `step` is the end of its commit log.
   kSave,      // The checkpoint (`stage`, `step`, `digest`) is durable.
-  kLoad,      // The state (`stage`, `step`, `digest`) was read; `detail` is "disk" or the donor.
+  kLoad,      // The state (`stage`, `step`, `digest`) was read; `detail` is "disk" or the source
+              // worker.
   kDelete,    // The checkpoint (`stage`, `step`, `digest`) is about to be deleted.
   kCommit,    // The commit record (`step`, `digest`) is durable in this worker's log.
   kEncode,    // The message `digest` was encoded with `codec_digest`.

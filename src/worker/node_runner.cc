@@ -11,7 +11,7 @@
 namespace farpipe {
 namespace {
 
-constexpr Duration kMaxAdvanceInterval = std::chrono::minutes(1);
+constexpr Duration kMaxProcessingInterval = std::chrono::minutes(1);
 // Covers the slowest answer to a ForkInventoryQuery, and the ForkQuery that follows it.
 constexpr Duration kDiskHoldDuration = std::chrono::seconds(8);
 
@@ -47,11 +47,11 @@ NodeRunner::NodeRunner(Dependencies dependencies, NodeOptions node_options)
     PinThreads(scheduler_);
     scheduler_.ServeUntil([] { return false; });
   });
-  ScheduleAdvance();
+  ScheduleProcessing();
 }
 
 Node& NodeRunner::GetNodeForInput() {
-  ScheduleAdvance();
+  ScheduleProcessing();
   return *node_;
 }
 
@@ -140,7 +140,7 @@ void NodeRunner::RunJob(const JobLabel& label, FunctionRef<Completion()> job,
   });
 }
 
-void NodeRunner::ScheduleAdvance() {
+void NodeRunner::ScheduleProcessing() {
   if (std::exchange(is_advance_scheduled_, true)) return;
   asio::post(dependencies_.io_context, [this] {
     is_advance_scheduled_ = false;
@@ -152,14 +152,14 @@ void NodeRunner::AdvanceNode() {
   if (has_ended_) return;
   const Time now = std::chrono::duration_cast<Time>(Clock::now() - start_time_);
   const Clock::time_point next_time =
-      start_time_ + std::clamp(node_->Advance(now), now, now + kMaxAdvanceInterval);
+      start_time_ + std::clamp(node_->ProcessInputs(now), now, now + kMaxProcessingInterval);
   reporter_.ReportNewCommits(*node_);
   if (const std::optional<NodeOutcome> outcome = node_->GetOutcome()) {
     has_ended_ = true;
     dependencies_.on_outcome(*outcome);
     return;
   }
-  // An early Advance is harmless, so the timer is set again only for an earlier time.
+  // An early ProcessInputs is harmless, so the timer is set again only for an earlier time.
   const Clock::time_point pending_time = advance_timer_.expiry();
   if (pending_time > start_time_ + now && pending_time <= next_time) return;
   advance_timer_.expires_at(next_time);

@@ -35,7 +35,7 @@ class NodeRunner final : private Host {
 
   NodeRunner(Dependencies dependencies, NodeOptions node_options);
 
-  // For delivering an input. Node::Advance follows, once for all inputs that are ready.
+  // For delivering an input. Node::ProcessInputs follows, once for all inputs that are ready.
   Node& GetNodeForInput();
   const Node& node() const { return *node_; }
   const CommitReporter& reporter() const { return reporter_; }
@@ -63,7 +63,7 @@ class NodeRunner final : private Host {
   // Runs `job` on the calling thread, and its completion on the event loop. `pool` is null for a
   // disk job.
   void RunJob(const JobLabel& label, FunctionRef<Completion()> job, const ThreadPool* pool);
-  void ScheduleAdvance();
+  void ScheduleProcessing();
   void AdvanceNode();
 
   const Dependencies dependencies_;

@@ -16,7 +16,7 @@ WorkerName FindCoordinatorName(Stage stage_of_a, bool has_b_home_stage) {
   return membership.FindCoordinator()->name;
 }
 
-// Otherwise two coordinators undo each other's orders without end.
+// Otherwise two coordinators undo each other's assignments without end.
 TEST(CoordinatorChoiceTest, DoesNotDependOnTheStagesThatTheCoordinatorAssigns) {
   for (const bool has_b_home_stage : {false, true}) {
     for (Stage stage; stage < Stage(3); ++stage) {

@@ -41,7 +41,7 @@ TEST(ReductionTest, DropPartialSumsKeepsOneTotalThatYieldsTheSameState) {
   const StatePtr parent = engine->CreateInitialState(pool);
   const Step step(1);
 
-  ReductionOrders orders{.plan_version = 7, .shards = {{}}};
+  ReductionAssignment assignment{.plan_version = 7, .shards = {{}}};
   std::vector<ReceivedObject> partial_sums;
   for (Microbatch microbatch; microbatch < Microbatch(3); ++microbatch) {
     const auto activations = engine->RunForward(parent, step, microbatch, {}, pool).activations;
@@ -50,14 +50,14 @@ TEST(ReductionTest, DropPartialSumsKeepsOneTotalThatYieldsTheSameState) {
     engine->RunWeightGradient(*activations, sum.get(), 1, pool);
     MicrobatchSet microbatches;
     microbatches.Insert(microbatch);
-    orders.shards[0].peers.push_back({"peer", microbatches});
+    assignment.shards[0].peers.push_back({"peer", microbatches});
     ReceivedObject& object = partial_sums.emplace_back();
     object.key = {step, ObjectKind::kSum, Stage(0), {}, microbatches};
     object.bytes =
         AppendProvenance(engine->EncodeSum(*sum, false, pool), {{microbatch}, {0, 1}, {1, 0}});
   }
   Reduction reduction(context, step);
-  reduction.SetOrders(orders);
+  reduction.SetAssignment(assignment);
   for (const ReceivedObject& sum : partial_sums) reduction.OnObject(sum);
   const auto compute_state_digest = [&] {
     return GetStateInfo(*engine->ApplyUpdate(parent, ListSumBytes(reduction.GetTotal()), {}, pool))
@@ -73,7 +73,7 @@ TEST(ReductionTest, DropPartialSumsKeepsOneTotalThatYieldsTheSameState) {
   EXPECT_THAT(reduction.GetTotal(), testing::SizeIs(1));
   EXPECT_EQ(MergeProvenances(reduction.GetTotal()),
             (SumProvenance{{Microbatch(0), Microbatch(1), Microbatch(2)}, {0, 3}, {3, 0}}));
-  EXPECT_NE(reduction.GetPlanVersion(), orders.plan_version);
+  EXPECT_NE(reduction.GetPlanVersion(), assignment.plan_version);
   EXPECT_EQ(compute_state_digest(), expected_digest);
   EXPECT_FALSE(reduction.CreateJob(std::nullopt, {}).has_value());
 }

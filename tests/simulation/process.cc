@@ -17,7 +17,7 @@ void Process::Start(NodeOptions options) {
   network_.AttachProcess(machine_.worker.name, *this);
   options.max_concurrent_jobs = machine_.worker.threads;
   node_.emplace(std::move(options), *this);
-  ScheduleAdvance(0us);
+  ScheduleProcessing(0us);
 }
 
 void Process::SetPaused(bool is_paused) {
@@ -44,12 +44,12 @@ void Process::RunOrDefer(std::function<void()> action) {
 void Process::DeliverInput(std::function<void(Node&)> input) {
   RunOrDefer([this, input = std::move(input)] {
     input(*node_);
-    // The delay lets several inputs precede one Advance, as on a busy event loop.
-    ScheduleAdvance(world_.AddJitter(50us));
+    // The delay lets several inputs precede one ProcessInputs, as on a busy event loop.
+    ScheduleProcessing(world_.AddJitter(50us));
   });
 }
 
-void Process::ScheduleAdvance(Duration delay) {
+void Process::ScheduleProcessing(Duration delay) {
   const Time time = world_.queue.GetTime() + delay;
   if (advance_time_ && *advance_time_ <= time) return;
   advance_time_ = time;
@@ -57,7 +57,7 @@ void Process::ScheduleAdvance(Duration delay) {
     if (advance_time_ != time) return;
     advance_time_.reset();
     const Time now = world_.queue.GetTime() + machine_.clock_offset;
-    const Time next_time = node_->Advance(now);
+    const Time next_time = node_->ProcessInputs(now);
     UpdateStateTimes();
     if (const auto run_index = node_->FindRequiredRun())
       observer_.OnRunRequired(machine_, *run_index);
@@ -65,7 +65,7 @@ void Process::ScheduleAdvance(Duration delay) {
       has_ended_ = true;
       observer_.OnOutcome(machine_, *outcome);
     } else {
-      ScheduleAdvance(std::clamp<Time>(next_time, now + 50us, now + 3600s) - now);
+      ScheduleProcessing(std::clamp<Time>(next_time, now + 50us, now + 3600s) - now);
     }
   });
 }

@@ -60,7 +60,7 @@ class Process : public Host, public Endpoint, public std::enable_shared_from_thi
   // Runs `action` after `delay`, unless the process has ended; a pause defers it.
   void ScheduleAction(Duration delay, std::function<void()> action);
   void RunOrDefer(std::function<void()> action);
-  void ScheduleAdvance(Duration delay);
+  void ScheduleProcessing(Duration delay);
   void StartComputeJob();
   void StartDiskJob();
   // Fails operations as the machine's disk fault demands, and throws SimulatedCrash at operation

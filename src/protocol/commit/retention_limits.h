@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "protocol/messages/orders.h"
+#include "protocol/messages/assignment.h"
 #include "protocol/messages/summaries.h"
 #include "store/retention_policy.h"
 

@@ -11,7 +11,7 @@ void StageCommitter::CollectStates() {
     if (is_new) entry->second.info = info;
     return entry->second;
   };
-  inboxes_.inventories.ForEach([&](const Presence& worker, const Inventory& inventory) {
+  inboxes_.inventories.ForEach([&](const WorkerInfo& worker, const Inventory& inventory) {
     if (inventory.stage != stage_ || inventory.epoch != context_.epoch) return;
     for (const auto& [info, epoch] : inventory.checkpoints) {
       if (info.stage == stage_ && info.step > ledger_.GetAgreedStep() && epoch == context_.epoch) {
@@ -28,7 +28,7 @@ void StageCommitter::CollectStates() {
 
 void StageCommitter::CollectReplicas() {
   evidence_.replicas.clear();
-  for (const Presence* worker : membership_.ListReplicas(stage_)) {
+  for (const WorkerInfo* worker : membership_.ListReplicas(stage_)) {
     ReplicaEvidence& replica = evidence_.replicas.emplace_back(ReplicaEvidence{worker->name});
     const Inventory* inventory = inboxes_.inventories.Find(worker->name);
     if (inventory != nullptr && inventory->stage == stage_ && inventory->epoch == context_.epoch) {
@@ -59,7 +59,7 @@ void StageCommitter::CollectEvidence(Step base_step) {
   }
   if (std::exchange(membership_version_, membership_.GetVersion()) != membership_.GetVersion()) {
     evidence_.working_disks.clear();
-    for (const Presence* worker : membership_.ListReachable()) {
+    for (const WorkerInfo* worker : membership_.ListReachable()) {
       if (worker->disk_error.empty()) evidence_.working_disks[worker->name] = worker->site;
       if (worker->machine_id != kUnsharedMachine) {
         evidence_.machines[worker->name] = worker->machine_id;

@@ -19,24 +19,25 @@ bool CatchUpPlanner::HasTotalsAfter(const StageView& view, Step step) {
 std::optional<StateSource> CatchUpPlanner::SelectRestart(const StageView& view,
                                                          const ReplicaView& replica) const {
   const StateView* base_state = FindOrNull(view.states, view.base_step);
-  const Orders* previous = FindOrNull(previous_orders_, replica.GetName());
+  const Assignment* previous = FindOrNull(previous_assignment_, replica.GetName());
   if (previous != nullptr && previous->load && HasTotalsAfter(view, previous->load->info.step)) {
     StateSource source = *previous->load;
     if (const StateView* state = FindOrNull(view.states, source.info.step)) {
-      return state->CreateSource(*replica.presence);
+      return state->CreateSource(*replica.worker_info);
     }
-    // Only the donor that is sending the state still has it. It may belong to another stage.
-    std::erase_if(source.donors, [&](const WorkerName& donor) {
-      return membership_.FindReachable(donor) == nullptr;
+    // Only the source worker that is sending the state still has it. It may belong to another
+    // stage.
+    std::erase_if(source.source_workers, [&](const WorkerName& source_worker) {
+      return membership_.FindReachable(source_worker) == nullptr;
     });
-    if (!source.donors.empty() &&
+    if (!source.source_workers.empty() &&
         ContainsValue(replica.inventory->incoming_states, source.info.digest)) {
       return source;
     }
   }
   if (view.base_step == Step(0)) return StateSource();
   if (base_state == nullptr) return std::nullopt;
-  return base_state->CreateSource(*replica.presence);
+  return base_state->CreateSource(*replica.worker_info);
 }
 
 bool CatchUpPlanner::AwaitsSiteCopy(const StageView& view, const ReplicaView& replica,
@@ -45,9 +46,9 @@ bool CatchUpPlanner::AwaitsSiteCopy(const StageView& view, const ReplicaView& re
       info.step == Step(0)) {
     return false;
   }
-  const std::string& site = replica.presence->site;
+  const std::string& site = replica.worker_info->site;
   if (const StateView* state = FindOrNull(view.states, info.step)) {
-    const auto is_local = [&](const Presence* holder) { return holder->site == site; };
+    const auto is_local = [&](const WorkerInfo* holder) { return holder->site == site; };
     if (std::any_of(state->memory_holders.begin(), state->memory_holders.end(), is_local) ||
         std::any_of(state->disk_holders.begin(), state->disk_holders.end(), is_local)) {
       return false;
@@ -59,7 +60,7 @@ bool CatchUpPlanner::AwaitsSiteCopy(const StageView& view, const ReplicaView& re
 // The search ends at the first site with a holder, so there is no cycle.
 const ReplicaView& CatchUpPlanner::FindRingSource(const StageView& view, const ReplicaView& replica,
                                                   Step step) const {
-  const std::string& own_site = replica.presence->site;
+  const std::string& own_site = replica.worker_info->site;
   const std::optional<Step> own_step = replica.GetUsableStep(view.base_step);
   const size_t own_index = std::find(sites_.begin(), sites_.end(), own_site) - sites_.begin();
   for (size_t distance = 1;; ++distance) {
@@ -68,7 +69,7 @@ const ReplicaView& CatchUpPlanner::FindRingSource(const StageView& view, const R
         sites_[GetRingPredecessor(view.stage, sites_.size(), own_index, distance)];
     const ReplicaView* requester = nullptr;
     for (const ReplicaView& other : view.replicas) {
-      if (other.presence->site != site) continue;
+      if (other.worker_info->site != site) continue;
       if (other.inventory->totals.contains(step)) return other;
       // A replica that lags behind `replica` would delay it.
       const std::optional<Step> other_step = other.GetUsableStep(view.base_step);
@@ -84,9 +85,10 @@ const ReplicaView& CatchUpPlanner::FindRingSource(const StageView& view, const R
 // requester, so there is no cycle.
 const ReplicaView& CatchUpPlanner::SelectTotalSource(const StageView& view,
                                                      const ReplicaView& replica, Step step) {
-  std::vector<const ReplicaView*>& requesters = total_requesters_[{replica.presence->site, step}];
-  const ReplicaView* source = view.FindTotalHolder(step, *replica.presence);
-  if (source->presence->site != replica.presence->site) {
+  std::vector<const ReplicaView*>& requesters =
+      total_requesters_[{replica.worker_info->site, step}];
+  const ReplicaView* source = view.FindTotalHolder(step, *replica.worker_info);
+  if (source->worker_info->site != replica.worker_info->site) {
     if (!requesters.empty()) {
       source = requesters[(requesters.size() - 1) / kTreeFanIn];
     } else if (view.replica_count > context_.options.thresholds.max_small_stage_replicas) {
@@ -96,7 +98,7 @@ const ReplicaView& CatchUpPlanner::SelectTotalSource(const StageView& view,
     source = requesters[requesters.size() / kTreeFanIn - 1];
   }
   // A source that appears later does not displace the one that is sending.
-  const Orders* previous = FindOrNull(previous_orders_, replica.GetName());
+  const Assignment* previous = FindOrNull(previous_assignment_, replica.GetName());
   if (const auto* earlier =
           previous != nullptr ? FindOrNull(previous->reductions, step) : nullptr) {
     const bool has_parent = earlier->shards.size() == 1 && !earlier->shards.front().parent.empty();
@@ -112,38 +114,40 @@ const ReplicaView& CatchUpPlanner::SelectTotalSource(const StageView& view,
 }
 
 void CatchUpPlanner::AddTotalSources(const StageView& view, const ReplicaView& replica,
-                                     Step state_step, Orders& orders) {
+                                     Step state_step, Assignment& assignment) {
   for (Step step = state_step + 1; step <= view.base_step + kMaxUncommittedSteps; ++step) {
     if (!view.totals.contains(step) || replica.inventory->totals.contains(step)) continue;
     const WorkerName& source = SelectTotalSource(view, replica, step).GetName();
-    const auto [entry, inserted] = orders.reductions.try_emplace(step);
+    const auto [entry, inserted] = assignment.reductions.try_emplace(step);
     // The next stage may have dropped the state that the feedback came from.
     entry->second.feedback_source = source;
     if (inserted) entry->second.shards = {{.parent = source}};
   }
 }
 
-Step CatchUpPlanner::AddOrders(const StageView& view, const ReplicaView& replica, Orders& orders) {
+Step CatchUpPlanner::AddAssignment(const StageView& view, const ReplicaView& replica,
+                                   Assignment& assignment) {
   std::optional<Step> state_step = replica.GetUsableStep(view.base_step);
   if (!state_step || (*state_step < view.base_step && !HasTotalsAfter(view, *state_step))) {
-    orders.load = SelectRestart(view, replica);
-    if (orders.load && AwaitsSiteCopy(view, replica, orders.load->info)) {
-      orders.load.reset();
-      previous_orders_.erase(replica.GetName());
+    assignment.load = SelectRestart(view, replica);
+    if (assignment.load && AwaitsSiteCopy(view, replica, assignment.load->info)) {
+      assignment.load.reset();
+      previous_assignment_.erase(replica.GetName());
       return view.base_step + 1;
     }
-    state_step = orders.load ? orders.load->info.step : view.base_step;
+    state_step = assignment.load ? assignment.load->info.step : view.base_step;
   } else if (const StateView* next = FindOrNull(view.states, *state_step + 1);
              next != nullptr &&
              *state_step < std::min(view.agreed_step, view.base_step + kMaxUncommittedSteps) &&
              !view.totals.contains(*state_step + 1)) {
     // Only committed states are loaded: the commit rule counts the replicas that compute a state.
     if (!AwaitsSiteCopy(view, replica, next->info)) {
-      orders.load = next->CreateSource(*replica.presence);
+      assignment.load = next->CreateSource(*replica.worker_info);
     }
   }
-  AddTotalSources(view, replica, *state_step, orders);
-  previous_orders_[replica.GetName()] = {.load = orders.load, .reductions = orders.reductions};
+  AddTotalSources(view, replica, *state_step, assignment);
+  previous_assignment_[replica.GetName()] = {.load = assignment.load,
+                                             .reductions = assignment.reductions};
   return *state_step + 1;
 }
 
@@ -152,10 +156,10 @@ void CatchUpPlanner::BeginRound(const StageView& view) {
   fetching_sites_.clear();
   sites_.clear();
   for (const ReplicaView& replica : view.replicas) {
-    const std::string& site = replica.presence->site;
+    const std::string& site = replica.worker_info->site;
     if (sites_.empty() || sites_.back() != site) sites_.push_back(site);
   }
-  std::erase_if(previous_orders_,
+  std::erase_if(previous_assignment_,
                 [&](const auto& entry) { return view.FindReplica(entry.first) == nullptr; });
 }
 

@@ -25,11 +25,11 @@ class CatchUpPlanner {
   CatchUpPlanner(const Context& context, const Membership& membership)
       : context_(context), membership_(membership) {}
 
-  // Starts a round, in which AddOrders is called for each replica in the order of the view.
+  // Starts a round, in which AddAssignment is called for each replica in the order of the view.
   void BeginRound(const StageView& view);
-  // Adds the state to load, and a source for each total that `orders.reductions` does not cover.
-  // Returns the oldest step whose total the replica still needs.
-  Step AddOrders(const StageView& view, const ReplicaView& replica, Orders& orders);
+  // Adds the state to load, and a source for each total that `assignment.reductions` does not
+  // cover. Returns the oldest step whose total the replica still needs.
+  Step AddAssignment(const StageView& view, const ReplicaView& replica, Assignment& assignment);
 
  private:
   // Whether the totals lead from the state after `step` to the base state.
@@ -46,12 +46,12 @@ class CatchUpPlanner {
   const ReplicaView& SelectTotalSource(const StageView& view, const ReplicaView& replica,
                                        Step step);
   void AddTotalSources(const StageView& view, const ReplicaView& replica, Step state_step,
-                       Orders& orders);
+                       Assignment& assignment);
 
   const Context& context_;
   const Membership& membership_;
-  std::map<WorkerName, Orders> previous_orders_;  // Only `load` and the sources of totals.
-  std::vector<std::string> sites_;                // Those of this round's replicas, sorted.
+  std::map<WorkerName, Assignment> previous_assignment_;  // Only `load` and the sources of totals.
+  std::vector<std::string> sites_;                        // Those of this round's replicas, sorted.
   // In this round, by site: the replicas that lack each total, and whether one fetches a state.
   std::map<std::pair<std::string, Step>, std::vector<const ReplicaView*>> total_requesters_;
   std::set<std::string> fetching_sites_;

@@ -16,9 +16,10 @@ constexpr Duration kOverloadAge = kConditionLifetime / 2;
 constexpr Duration kMinSaveWait = seconds(1);
 constexpr Duration kMeetingTimeout = seconds(3);
 
-bool SpansSites(const std::vector<const Presence*>& holders) {
-  return std::any_of(holders.begin(), holders.end(),
-                     [&](const Presence* holder) { return holder->site != holders.front()->site; });
+bool SpansSites(const std::vector<const WorkerInfo*>& holders) {
+  return std::any_of(holders.begin(), holders.end(), [&](const WorkerInfo* holder) {
+    return holder->site != holders.front()->site;
+  });
 }
 
 }  // namespace
@@ -27,7 +28,7 @@ bool SpansSites(const std::vector<const Presence*>& holders) {
 // older state. A mirror goes to this stage, or else to a distant one, whose link is the least
 // likely to carry activations. The hash spreads the copies over equal targets, and is the same in
 // every run.
-CopyTargetRank RankCopyTarget(const Presence& worker, Stage stage, const std::string& site,
+CopyTargetRank RankCopyTarget(const WorkerInfo& worker, Stage stage, const std::string& site,
                               bool needs_site, Time penalty_time) {
   const int distance = std::abs(worker.stage - stage);
   return {needs_site == (worker.site == site),
@@ -44,9 +45,10 @@ CopyPlanner::Holders CopyPlanner::ListExpectedHolders(const StageView& view,
   const Step step = state.info.step;
   if (step < view.base_step || step > view.base_step + kMaxUncommittedSteps) return holders;
   for (const ReplicaView& replica : view.replicas) {
-    if (replica.presence->disk_error.empty() && replica.GetUsableStep(view.base_step) >= step - 1 &&
-        !ContainsValue(state.disk_holders, replica.presence)) {
-      holders.push_back(replica.presence);
+    if (replica.worker_info->disk_error.empty() &&
+        replica.GetUsableStep(view.base_step) >= step - 1 &&
+        !ContainsValue(state.disk_holders, replica.worker_info)) {
+      holders.push_back(replica.worker_info);
     }
   }
   return holders;
@@ -59,7 +61,7 @@ void CopyPlanner::UpdateTargetConditions(const StageView& view) {
              context_.now > entry.second + kConditionLifetime;
     });
   }
-  for (const Presence* worker : membership_.ListReachable()) {
+  for (const WorkerInfo* worker : membership_.ListReachable()) {
     if (!worker->disk_error.empty()) disk_error_times_[worker->name] = context_.now;
   }
   for (const WorkerName& worker : view.overloaded_workers) overload_times_[worker] = context_.now;
@@ -72,18 +74,18 @@ Time CopyPlanner::GetPenaltyTime(const WorkerName& worker) const {
                   overload_times_.contains(worker) ? context_.now - kOverloadAge : Time::min());
 }
 
-const Presence* CopyPlanner::FindTarget(const Holders& holders, bool mirrors,
-                                        const Holders& skipped) const {
+const WorkerInfo* CopyPlanner::FindTarget(const Holders& holders, bool mirrors,
+                                          const Holders& skipped) const {
   const bool needs_site = mirrors && !holders.empty() && !SpansSites(holders);
-  const auto is_new_machine = [&](const Presence* worker) {
+  const auto is_new_machine = [&](const WorkerInfo* worker) {
     return holders.empty() || !AreOnOneMachine(*worker, *holders.front());
   };
   const bool needs_machine = std::none_of(holders.begin(), holders.end(), is_new_machine);
   if (!needs_machine && !needs_site) return nullptr;
   const std::string& site = holders.empty() ? context_.options.site : holders.front()->site;
-  const Presence* best = nullptr;
+  const WorkerInfo* best = nullptr;
   std::pair<bool, CopyTargetRank> best_rank;
-  for (const Presence* worker : membership_.ListReachable()) {
+  for (const WorkerInfo* worker : membership_.ListReachable()) {
     const bool adds_machine = needs_machine && is_new_machine(worker);
     const bool is_useful =
         adds_machine || (needs_site && worker->site != site) || holders.size() < kCopyCount;
@@ -102,15 +104,15 @@ const Presence* CopyPlanner::FindTarget(const Holders& holders, bool mirrors,
 }
 
 // The slow target keeps its order: if every disk is slow, replacing targets would complete no copy.
-const Presence* CopyPlanner::FindHedgeTarget(const StageView& view, const StateView& state,
-                                             Holders holders, Holders skipped) const {
-  const auto is_slow = [&](const Presence* holder) {
+const WorkerInfo* CopyPlanner::FindHedgeTarget(const StageView& view, const StateView& state,
+                                               Holders holders, Holders skipped) const {
+  const auto is_slow = [&](const WorkerInfo* holder) {
     return ContainsValue(view.slow_copy_targets, holder) &&
            !ContainsValue(state.disk_holders, holder);
   };
   if (std::erase_if(holders, is_slow) == 0) return nullptr;
   skipped.insert(skipped.end(), view.slow_copy_targets.begin(), view.slow_copy_targets.end());
-  const Presence* target = FindTarget(holders, false, skipped);
+  const WorkerInfo* target = FindTarget(holders, false, skipped);
   return target != nullptr && GetPenaltyTime(target->name) == Time::min() ? target : nullptr;
 }
 
@@ -123,8 +125,9 @@ bool CopyPlanner::IsMirrored(const StateView& state) const {
 // counts from the worker's start, because a stage's leader may change more often than it expires.
 bool CopyPlanner::IsMeetingPeers() const {
   const auto is_reached = [&](const std::string& address) {
-    return std::ranges::any_of(membership_.ListReachable(),
-                               [&](const Presence* worker) { return worker->address == address; });
+    return std::ranges::any_of(membership_.ListReachable(), [&](const WorkerInfo* worker) {
+      return worker->address == address;
+    });
   };
   return context_.now < context_.start_time.value_or(Time()) + kMeetingTimeout &&
          !std::ranges::all_of(context_.options.join_addresses, is_reached);
@@ -142,11 +145,11 @@ bool CopyPlanner::IsOverdue(const StateView& state) {
 void CopyPlanner::UpdateSlowDisks(const StageView& view, const StateView& state) {
   std::erase_if(slow_disks_, [&](const WorkerName& name) {
     const ReplicaView* replica = view.FindReplica(name);
-    return replica == nullptr || ContainsValue(state.disk_holders, replica->presence);
+    return replica == nullptr || ContainsValue(state.disk_holders, replica->worker_info);
   });
   SaveTimes* times = FindOrNull(save_times_, state.info.step);
   if (times == nullptr || !times->timeout) return;
-  for (const Presence* holder : state.memory_holders) {
+  for (const WorkerInfo* holder : state.memory_holders) {
     const Time resident_time =
         times->resident_times.try_emplace(holder->name, context_.now).first->second;
     if (context_.now >= resident_time + *times->timeout &&
@@ -223,19 +226,19 @@ std::map<WorkerName, std::vector<StateSource>> CopyPlanner::PlanCopies(
     if (step >= view.agreed_step) UpdateSlowDisks(view, state);
     if (step > view.agreed_step) {
       slow_holders = holders;
-      std::erase_if(holders, [&, &state = state](const Presence* holder) {
+      std::erase_if(holders, [&, &state = state](const WorkerInfo* holder) {
         return slow_disks_.contains(holder->name) && !ContainsValue(state.disk_holders, holder);
       });
       // A state crosses a link only for a slow disk: a replica that is late waits for that link.
       needs_site = needs_site || (SpansSites(slow_holders) && !SpansSites(holders));
       if (IsOverdue(state)) holders = state.disk_holders;
     }
-    while (const Presence* target = FindTarget(holders, needs_site, slow_holders)) {
+    while (const WorkerInfo* target = FindTarget(holders, needs_site, slow_holders)) {
       copies[target->name].push_back(state.CreateSource(*target));
       holders.push_back(target);
     }
     if (step <= view.agreed_step) continue;
-    if (const Presence* target = FindHedgeTarget(view, state, holders, slow_holders)) {
+    if (const WorkerInfo* target = FindHedgeTarget(view, state, holders, slow_holders)) {
       copies[target->name].push_back(state.CreateSource(*target));
     }
   }

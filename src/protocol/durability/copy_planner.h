@@ -13,7 +13,7 @@ using CopyTargetRank = std::tuple<bool, Time, bool, bool, int, uint64_t>;
 
 // The worker of the lowest rank gets the next copy of a state that `stage` holds in `site`.
 // `needs_site` asks for a copy in another site.
-CopyTargetRank RankCopyTarget(const Presence& worker, Stage stage, const std::string& site,
+CopyTargetRank RankCopyTarget(const WorkerInfo& worker, Stage stage, const std::string& site,
                               bool needs_site, Time penalty_time = Time::min());
 
 // Decides where the further copies of a stage's states go.
@@ -36,7 +36,7 @@ class CopyPlanner {
                                                             const RetentionLimits& limits);
 
  private:
-  using Holders = std::vector<const Presence*>;
+  using Holders = std::vector<const WorkerInfo*>;
   struct SaveTimes {
     Time start_time{};
     std::optional<Duration> timeout;            // Set by the first receipt.
@@ -51,12 +51,12 @@ class CopyPlanner {
   // The later the result, the worse `worker` is as a target.
   Time GetPenaltyTime(const WorkerName& worker) const;
   // Returns the best worker for the next copy, or null if `holders` suffice or nobody can help.
-  const Presence* FindTarget(const Holders& holders, bool mirrors,
-                             const Holders& skipped = {}) const;
+  const WorkerInfo* FindTarget(const Holders& holders, bool mirrors,
+                               const Holders& skipped = {}) const;
   // Returns one more target if the disk of one of the planned `holders` holds up its copy, and a
   // worker without a penalty can help.
-  const Presence* FindHedgeTarget(const StageView& view, const StateView& state, Holders holders,
-                                  Holders skipped) const;
+  const WorkerInfo* FindHedgeTarget(const StageView& view, const StateView& state, Holders holders,
+                                    Holders skipped) const;
   // Whether the further saves of a state take much longer than the first one did.
   bool IsOverdue(const StateView& state);
   // A replica's disk is slow from the time at which it has held a state in memory beyond that

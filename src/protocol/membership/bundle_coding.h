@@ -7,7 +7,7 @@
 namespace farpipe {
 
 // One end of one direction of a session. It compresses packets against those that preceded them,
-// which removes their headers and what the orders to different replicas have in common.
+// which removes their headers and what the assignments to different replicas have in common.
 class BundleCodec {
  public:
   // Returns several bundles if one would be too large for a frame.

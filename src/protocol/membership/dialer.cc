@@ -47,8 +47,8 @@ void Dialer::DialAfterDelay(const std::string& address, Duration delay) {
 
 std::vector<std::string> Dialer::ListUnreachableAddresses() const {
   std::set<std::string> addresses(seed_addresses_.begin(), seed_addresses_.end());
-  for (const Presence* record : membership_.ListUnreachable()) addresses.insert(record->address);
-  for (const Presence* record : membership_.ListReachable()) addresses.erase(record->address);
+  for (const WorkerInfo* record : membership_.ListUnreachable()) addresses.insert(record->address);
+  for (const WorkerInfo* record : membership_.ListReachable()) addresses.erase(record->address);
   return {addresses.begin(), addresses.end()};
 }
 

@@ -36,9 +36,9 @@ std::vector<WorkerName> SelectCandidates(std::vector<Candidate> workers,
 
 }  // namespace
 
-Gateways::Gateways(const Presence& own_record, const std::vector<const Presence*>& reachable) {
+Gateways::Gateways(const WorkerInfo& own_record, const std::vector<const WorkerInfo*>& reachable) {
   std::map<std::string, std::vector<Candidate>> sites;
-  for (const Presence* worker : reachable) {
+  for (const WorkerInfo* worker : reachable) {
     sites[worker->site].push_back(
         {&worker->name, ComputeDigest(AsBytes(worker->name)).low,
          !worker->IsSlow() && worker->relative_speed >= kMinRelativeSpeed});

@@ -16,7 +16,7 @@ namespace farpipe {
 class Gateways {
  public:
   Gateways() = default;
-  Gateways(const Presence& own_record, const std::vector<const Presence*>& reachable);
+  Gateways(const WorkerInfo& own_record, const std::vector<const WorkerInfo*>& reachable);
 
   // Returns the local and the remote gateway of the link to `site`; none if there is no such link.
   std::vector<WorkerName> ListPath(const std::string& site) const;

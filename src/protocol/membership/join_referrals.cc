@@ -13,7 +13,7 @@ constexpr Duration kJoinTimeout = seconds(3);
 
 // Any other session of a new worker is one of the ring, or carries data.
 bool JoinReferrals::IsJoiningThrough(const WorkerName& peer) const {
-  const Presence* record = membership_.FindReachable(peer);
+  const WorkerInfo* record = membership_.FindReachable(peer);
   return context_.now < *join_deadline_ && !referrers_.contains(peer) &&
          (record == nullptr || ContainsValue(context_.options.join_addresses, record->address));
 }
@@ -46,7 +46,7 @@ void JoinReferrals::OnSessionClosed(const WorkerName& peer) {
 std::optional<Referral> JoinReferrals::CreateReferral(const WorkerName& joiner) {
   std::vector<std::pair<const WorkerName*, const std::string*>> members;
   for (const auto& [name, address] : joiner_addresses_) members.emplace_back(&name, &address);
-  for (const Presence* member : membership_.ListReachable()) {
+  for (const WorkerInfo* member : membership_.ListReachable()) {
     if (member->name != joiner && member->name != context_.GetName()) {
       members.emplace_back(&member->name, &member->address);
     }

@@ -49,7 +49,7 @@ void LinkState::RemoveNeighbor(const WorkerName& peer) {
   if (removed && removed.mapped().is_advertised) own_record_changed_ = true;
 }
 
-void LinkState::OnUpdate(const WorkerName& peer, const PresenceUpdate& update) {
+void LinkState::OnUpdate(const WorkerName& peer, const WorkerInfoUpdate& update) {
   const Neighbor* neighbor = FindOrNull(neighbors_, peer);
   if (update.is_snapshot && neighbor != nullptr && !neighbor->has_snapshot) {
     SendReachableRecords(peer);
@@ -57,7 +57,7 @@ void LinkState::OnUpdate(const WorkerName& peer, const PresenceUpdate& update) {
   MergeRecords(peer, update.records);
 }
 
-void LinkState::OnRequest(const WorkerName& peer, const PresenceRequest& request) {
+void LinkState::OnRequest(const WorkerName& peer, const WorkerInfoRequest& request) {
   SendRecords(peer, membership_.ListMissingRecords(request.known_checksums), false);
 }
 
@@ -65,7 +65,7 @@ void LinkState::MergeRecords(const WorkerName& peer, const std::vector<LinkState
   const Neighbor* neighbor = FindOrNull(neighbors_, peer);
   const uint64_t session_id = neighbor != nullptr ? neighbor->session_id : 0;
   for (const LinkStateRecord& link_state : records) {
-    const Presence& record = link_state.presence;
+    const WorkerInfo& record = link_state.worker_info;
     if (record.name == context_.GetName()) {
       // A record of an earlier incarnation is superseded by outnumbering it; no clock is involved.
       if (record.incarnation != own_record_.incarnation &&
@@ -76,7 +76,7 @@ void LinkState::MergeRecords(const WorkerName& peer, const std::vector<LinkState
     } else if (membership_.Merge(link_state)) {
       unflooded_records_[record.name] = {session_id};
       routes_outdated_ = true;
-    } else if (const Presence* stored = membership_.FindRecord(record.name);
+    } else if (const WorkerInfo* stored = membership_.FindRecord(record.name);
                stored->incarnation != record.incarnation) {
       // If the stored record is the obsolete one, it must travel to its worker to be superseded.
       SendRecords(peer, {stored}, false);
@@ -97,15 +97,15 @@ void LinkState::OnDigest(const WorkerName& peer, Digest digest) {
     if (++neighbor->mismatch_count >= kMaxMismatchCount && context_.now >= next_request_time_) {
       neighbor->mismatch_count = 0;
       next_request_time_ = context_.now + kRequestInterval;
-      router_.Send(peer, PresenceRequest{membership_.ListChecksums()});
+      router_.Send(peer, WorkerInfoRequest{membership_.ListChecksums()});
     }
   }
 }
 
-void LinkState::SendRecords(const WorkerName& peer, const std::vector<const Presence*>& records,
+void LinkState::SendRecords(const WorkerName& peer, const std::vector<const WorkerInfo*>& records,
                             bool is_snapshot) {
   for (size_t begin = 0; begin < records.size(); begin += kMaxRecordsPerUpdate) {
-    PresenceUpdate update{.is_snapshot = is_snapshot};
+    WorkerInfoUpdate update{.is_snapshot = is_snapshot};
     const size_t end = std::min(begin + kMaxRecordsPerUpdate, records.size());
     for (size_t index = begin; index < end; ++index) {
       update.records.push_back(membership_.ExportRecord(records[index]->name));
@@ -156,7 +156,7 @@ void LinkState::SetExcluded(std::set<WorkerName> excluded) {
 void LinkState::AdvertiseSessions() {
   size_t advertised_count = CountAdvertisedSessions();
   for (auto& [peer, neighbor] : neighbors_) {
-    const Presence* record = membership_.FindReachable(peer);
+    const WorkerInfo* record = membership_.FindReachable(peer);
     const bool is_needed = record == nullptr || ContainsValue(ring_.neighbors, peer) ||
                            (!ring_.is_sufficient &&
                             (neighbor.is_advertised || advertised_count < kMinAdvertisedSessions ||
@@ -180,12 +180,12 @@ void LinkState::PublishOwnRecord() {
 }
 
 void LinkState::FloodRecords() {
-  std::vector<const Presence*> records;
+  std::vector<const WorkerInfo*> records;
   for (const auto& entry : unflooded_records_)
     records.push_back(membership_.FindRecord(entry.first));
   for (const WorkerName& peer : ListFloodPeers()) {
     const uint64_t session_id = neighbors_.at(peer).session_id;
-    std::vector<const Presence*> unknown_records;
+    std::vector<const WorkerInfo*> unknown_records;
     auto record = records.begin();
     for (const auto& [name, origins] : unflooded_records_) {
       if (!ContainsValue(origins, session_id)) unknown_records.push_back(*record);
@@ -214,7 +214,7 @@ std::vector<WorkerName> LinkState::ListFloodPeers() const {
   std::vector<const WorkerName*> hubs;
   for (const auto& [peer, neighbor] : neighbors_) {
     if (!neighbor.is_advertised) continue;
-    const Presence* record = membership_.FindRecord(peer);
+    const WorkerInfo* record = membership_.FindRecord(peer);
     if (ContainsValue(ring_.neighbors, peer)) {
       ranking.emplace_back(neighbor.session_id, &peer);
     } else if (record != nullptr && membership_.CountNeighbors(peer) >=
@@ -233,7 +233,7 @@ std::vector<WorkerName> LinkState::ListFloodPeers() const {
   return peers;
 }
 
-Time LinkState::Advance() {
+Time LinkState::FloodChanges() {
   if ((own_record_changed_ || routes_outdated_) && context_.now >= next_recompute_time_) {
     if (own_record_changed_) PublishOwnRecord();
     FloodRecords();

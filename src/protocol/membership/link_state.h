@@ -19,8 +19,8 @@ class LinkState {
   // The session takes part in floods from now on.
   void AddNeighbor(const WorkerName& peer);
   void RemoveNeighbor(const WorkerName& peer);
-  void OnUpdate(const WorkerName& peer, const PresenceUpdate& update);
-  void OnRequest(const WorkerName& peer, const PresenceRequest& request);
+  void OnUpdate(const WorkerName& peer, const WorkerInfoUpdate& update);
+  void OnRequest(const WorkerName& peer, const WorkerInfoRequest& request);
   void OnDigest(const WorkerName& peer, Digest digest);
 
   void SetOwnCondition(bool ready, const std::string& disk_error);
@@ -28,7 +28,7 @@ class LinkState {
   void SetHostCondition(float speed, const std::map<Stage, std::string>& creep);
   void SetExcluded(std::set<WorkerName> excluded);
   // Floods changes and recomputes the membership. Returns the time at which it has more to do.
-  Time Advance();
+  Time FloodChanges();
 
   // The bounded subset of neighbours that floods go to.
   std::vector<WorkerName> ListFloodPeers() const;
@@ -46,7 +46,7 @@ class LinkState {
     bool has_snapshot = false;   // SendReachableRecords was called for it.
   };
 
-  void SendRecords(const WorkerName& peer, const std::vector<const Presence*>& records,
+  void SendRecords(const WorkerName& peer, const std::vector<const WorkerInfo*>& records,
                    bool is_snapshot);
   void MergeRecords(const WorkerName& peer, const std::vector<LinkStateRecord>& records);
   void SendReachableRecords(const WorkerName& peer);
@@ -58,7 +58,7 @@ class LinkState {
   Context& context_;
   Membership& membership_;
   Router& router_;
-  Presence own_record_;
+  WorkerInfo own_record_;
   bool own_record_changed_ = true;
   bool routes_outdated_ = true;
   Time next_recompute_time_ = Time::min();

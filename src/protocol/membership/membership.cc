@@ -15,11 +15,13 @@ constexpr int kCrossSiteHopCost = 16;
 constexpr size_t kMinRememberedCount = 128;
 constexpr Duration kMinRememberedTime = std::chrono::minutes(10);
 
-int GetHopCost(const Presence& from, const Presence& to) {
+int GetHopCost(const WorkerInfo& from, const WorkerInfo& to) {
   return from.site == to.site ? 1 : kCrossSiteHopCost;
 }
 
-auto GetSortKey(const Presence& record) { return std::tie(record.site, record.stage, record.name); }
+auto GetSortKey(const WorkerInfo& record) {
+  return std::tie(record.site, record.stage, record.name);
+}
 
 }  // namespace
 
@@ -39,7 +41,7 @@ Membership::Member& Membership::InternMember(const WorkerName& name) {
 }
 
 bool Membership::Merge(const LinkStateRecord& link_state) {
-  const Presence& record = link_state.presence;
+  const WorkerInfo& record = link_state.worker_info;
   Member& member = InternMember(record.name);
   if (member.has_record && std::tie(record.sequence, record.incarnation) <=
                                std::tie(member.record.sequence, member.record.incarnation)) {
@@ -155,7 +157,7 @@ void Membership::DropUnusedNames() {
 }
 
 bool Membership::CheckRing() const {
-  const Presence* previous = reachable_.back();
+  const WorkerInfo* previous = reachable_.back();
   for (const Member* member : sorted_members_) {
     if (member->next_hop == nullptr) continue;
     const auto leads_back = [&](const Edge& edge) {
@@ -180,7 +182,7 @@ void Membership::Recompute(const std::set<WorkerName>& excluded, Time now) {
   digest_ = {};
   link_throughputs_.clear();
   for (const Member* member : sorted_members_) {
-    const Presence& record = member->record;
+    const WorkerInfo& record = member->record;
     if (member->next_hop == nullptr) {
       unreachable_.push_back(&record);
       continue;
@@ -190,8 +192,8 @@ void Membership::Recompute(const std::set<WorkerName>& excluded, Time now) {
       if (!record.ready) break;
       replicas_[stage.value()].push_back(&record);
       max_replica_count_ = std::max(max_replica_count_, replicas_[stage.value()].size());
-      const Presence*& leader = leaders_[stage.value()];
-      const auto get_rank = [&](const Presence& replica) {
+      const WorkerInfo*& leader = leaders_[stage.value()];
+      const auto get_rank = [&](const WorkerInfo& replica) {
         return std::pair(replica.IsSlow(), replica.stage != stage);
       };
       if (leader == nullptr || get_rank(record) < get_rank(*leader)) leader = &record;
@@ -202,7 +204,7 @@ void Membership::Recompute(const std::set<WorkerName>& excluded, Time now) {
     }
   }
   is_ring_closed_ = CheckRing();
-  if (const Presence* own_record = FindRecord(own_name_)) gateways_ = {*own_record, reachable_};
+  if (const WorkerInfo* own_record = FindRecord(own_name_)) gateways_ = {*own_record, reachable_};
 }
 
 std::optional<double> Membership::FindLinkThroughput(const std::string& source_site,
@@ -218,10 +220,10 @@ std::vector<uint64_t> Membership::ListChecksums() const {
   return checksums;
 }
 
-std::vector<const Presence*> Membership::ListMissingRecords(
+std::vector<const WorkerInfo*> Membership::ListMissingRecords(
     std::vector<uint64_t> known_checksums) const {
   std::sort(known_checksums.begin(), known_checksums.end());
-  std::vector<const Presence*> records;
+  std::vector<const WorkerInfo*> records;
   for (const Member* member : sorted_members_) {
     if (member->next_hop != nullptr &&
         !std::binary_search(known_checksums.begin(), known_checksums.end(),
@@ -232,7 +234,7 @@ std::vector<const Presence*> Membership::ListMissingRecords(
   return records;
 }
 
-const Presence* Membership::FindRecord(const WorkerName& name) const {
+const WorkerInfo* Membership::FindRecord(const WorkerName& name) const {
   const Member* member = FindMember(name);
   return member != nullptr && member->has_record ? &member->record : nullptr;
 }
@@ -252,7 +254,7 @@ bool Membership::HasNeighbor(const WorkerName& name, const WorkerName& neighbor)
                      [&](const Edge& edge) { return edge.target == target; });
 }
 
-const Presence* Membership::FindReachable(const WorkerName& name) const {
+const WorkerInfo* Membership::FindReachable(const WorkerName& name) const {
   const Member* member = FindMember(name);
   return member != nullptr && member->next_hop != nullptr ? &member->record : nullptr;
 }
@@ -262,16 +264,16 @@ const WorkerName* Membership::FindNextHop(const WorkerName& name) const {
   return member != nullptr ? member->next_hop : nullptr;
 }
 
-const std::vector<const Presence*>& Membership::ListReplicas(Stage stage) const {
+const std::vector<const WorkerInfo*>& Membership::ListReplicas(Stage stage) const {
   return replicas_.at(stage.value());
 }
 
-// The coordinator's orders change Presence::stage of a worker without a home stage, so that must
-// not affect the choice: two such workers could displace each other without end.
-bool Membership::IsDispensable(const Presence& worker) const {
+// The coordinator's assignments change WorkerInfo::stage of a worker without a home stage, so that
+// must not affect the choice: two such workers could displace each other without end.
+bool Membership::IsDispensable(const WorkerInfo& worker) const {
   if (!worker.IsSlow()) return false;
   int fast_majority = 0;
-  for (const Presence* other : reachable_) {
+  for (const WorkerInfo* other : reachable_) {
     if (other->ready && other->site == worker.site) fast_majority += other->IsSlow() ? -1 : 1;
   }
   return fast_majority > 0 &&
@@ -280,10 +282,10 @@ bool Membership::IsDispensable(const Presence& worker) const {
          });
 }
 
-const Presence* Membership::FindCoordinator() const {
-  const Presence* coordinator = nullptr;
+const WorkerInfo* Membership::FindCoordinator() const {
+  const WorkerInfo* coordinator = nullptr;
   for (auto entry = reachable_.rbegin(); entry != reachable_.rend(); ++entry) {
-    const Presence* worker = *entry;
+    const WorkerInfo* worker = *entry;
     if (coordinator != nullptr && worker->site != coordinator->site) break;
     if (!worker->ready || IsDispensable(*worker)) continue;
     if (worker->has_home_stage) return worker;

@@ -34,33 +34,33 @@ class Membership {
 
   std::vector<uint64_t> ListChecksums() const;
   // Returns the reachable records whose checksums are not among `known_checksums`.
-  std::vector<const Presence*> ListMissingRecords(std::vector<uint64_t> known_checksums) const;
+  std::vector<const WorkerInfo*> ListMissingRecords(std::vector<uint64_t> known_checksums) const;
 
-  const Presence* FindRecord(const WorkerName& name) const;
+  const WorkerInfo* FindRecord(const WorkerName& name) const;
   // These three require a stored record of `name`.
   LinkStateRecord ExportRecord(const WorkerName& name) const;
   size_t CountNeighbors(const WorkerName& name) const { return members_.at(name)->edges.size(); }
   bool HasNeighbor(const WorkerName& name, const WorkerName& neighbor) const;
-  const Presence* FindReachable(const WorkerName& name) const;
+  const WorkerInfo* FindReachable(const WorkerName& name) const;
   // Returns the first hop of the best path to `name`, or null.
   const WorkerName* FindNextHop(const WorkerName& name) const;
 
   // Sorted by site, stage and name. Includes this worker and no excluded worker.
-  const std::vector<const Presence*>& ListReachable() const { return reachable_; }
-  const std::vector<const Presence*>& ListUnreachable() const { return unreachable_; }
+  const std::vector<const WorkerInfo*>& ListReachable() const { return reachable_; }
+  const std::vector<const WorkerInfo*>& ListUnreachable() const { return unreachable_; }
   // The reachable and ready workers that host `stage`, in the order of ListReachable.
-  const std::vector<const Presence*>& ListReplicas(Stage stage) const;
+  const std::vector<const WorkerInfo*>& ListReplicas(Stage stage) const;
   size_t GetMaxReplicaCount() const { return max_replica_count_; }
   // Returns the first replica, preferring those that are not slow and then those whose
-  // Presence::stage it is, or null.
-  const Presence* FindLeader(Stage stage) const { return leaders_.at(stage.value()); }
+  // WorkerInfo::stage it is, or null.
+  const WorkerInfo* FindLeader(Stage stage) const { return leaders_.at(stage.value()); }
   // Returns the last ready worker, preferring those that are not slow, or null. In a large cluster
   // it is no leader.
-  const Presence* FindCoordinator() const;
+  const WorkerInfo* FindCoordinator() const;
 
   // Whether `worker` is slow, most of its site is not, and others host all of its stages. It then
   // gets no microbatches.
-  bool IsDispensable(const Presence& worker) const;
+  bool IsDispensable(const WorkerInfo& worker) const;
 
   const Gateways& gateways() const { return gateways_; }
   // Payload bytes per second from one site to another. Empty unless the link has recently had more
@@ -76,7 +76,7 @@ class Membership {
   };
   // Every worker stores one per worker, so a name is stored once and edges point to it.
   struct Member {
-    Presence record;  // Only its name is set unless `has_record`.
+    WorkerInfo record;  // Only its name is set unless `has_record`.
     Digest record_digest;
     std::vector<Edge> edges;  // The sessions that it advertises, sorted by the target's name.
     int path_cost = 0;
@@ -97,12 +97,12 @@ class Membership {
   // Each key refers to its member's name.
   std::unordered_map<std::string_view, std::unique_ptr<Member>> members_;
   std::vector<Member*> sorted_members_;  // Those with records, by site, stage and name.
-  std::vector<const Presence*> reachable_;
-  std::vector<const Presence*> unreachable_;
-  std::vector<std::vector<const Presence*>> replicas_;
+  std::vector<const WorkerInfo*> reachable_;
+  std::vector<const WorkerInfo*> unreachable_;
+  std::vector<std::vector<const WorkerInfo*>> replicas_;
   Gateways gateways_;
   std::map<std::pair<std::string, std::string>, double> link_throughputs_;
-  std::vector<const Presence*> leaders_;
+  std::vector<const WorkerInfo*> leaders_;
   size_t max_replica_count_ = 0;
   uint64_t version_ = 0;
   Digest digest_;

@@ -64,7 +64,7 @@ class Validator {
             "the neighbours of a record are not in ascending order");
   }
 
-  void Check(const Presence& record) const {
+  void Check(const WorkerInfo& record) const {
     const std::vector<Stage>& stages = record.hosted_stages;
     Require(
         std::adjacent_find(stages.begin(), stages.end(), std::greater_equal<>()) == stages.end(),
@@ -117,11 +117,11 @@ class Validator {
     }
     Require(total_count == context_.GetTraining().microbatches, "shares do not add up to the step");
   }
-  void Check(const ReductionOrders& orders) const {
-    Require(orders.shards.size() <= kMaxSumShardCount,
+  void Check(const ReductionAssignment& assignment) const {
+    Require(assignment.shards.size() <= kMaxSumShardCount,
             "the shard count of a reduction is out of range");
-    for (const ShardOrders& shard : orders.shards) {
-      MicrobatchSet covered = orders.own;
+    for (const ShardAssignment& shard : assignment.shards) {
+      MicrobatchSet covered = assignment.own;
       for (const auto* sources : {&shard.children, &shard.peers}) {
         for (const SumSource& source : *sources) {
           Require(!covered.Intersects(source.microbatches), "the sums of a reduction overlap");

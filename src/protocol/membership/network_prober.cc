@@ -73,7 +73,7 @@ void NetworkProber::RecordResult(Result result) {
 const WorkerName* NetworkProber::SelectPeer() const {
   std::vector<const WorkerName*> peers;
   for (const auto& [name, session] : router_.sessions()) {
-    const Presence* record = membership_.FindReachable(name);
+    const WorkerInfo* record = membership_.FindReachable(name);
     if (record != nullptr && record->site == context_.options.site) peers.push_back(&name);
   }
   return peers.size() >= 2 ? peers[probe_count_ % peers.size()] : nullptr;

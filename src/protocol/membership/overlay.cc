@@ -46,7 +46,7 @@ std::vector<Packet> Overlay::OnFrame(const WorkerName& peer, const Frame& frame)
 void Overlay::CreditBypassedGateway(const Packet& packet) {
   const auto* chunk = std::get_if<Chunk>(&packet.message);
   const auto is_remote = [&](const WorkerName& waypoint) {
-    const Presence* record = membership_.FindRecord(waypoint);
+    const WorkerInfo* record = membership_.FindRecord(waypoint);
     return record != nullptr && record->site != context_.options.site;
   };
   if (chunk != nullptr &&
@@ -58,9 +58,9 @@ void Overlay::CreditBypassedGateway(const Packet& packet) {
 
 bool Overlay::ConsumePacket(const WorkerName& peer, const Packet& packet,
                             const SharedBytes& payload) {
-  if (const auto* update = std::get_if<PresenceUpdate>(&packet.message)) {
+  if (const auto* update = std::get_if<WorkerInfoUpdate>(&packet.message)) {
     link_state_.OnUpdate(peer, *update);
-  } else if (const auto* request = std::get_if<PresenceRequest>(&packet.message)) {
+  } else if (const auto* request = std::get_if<WorkerInfoRequest>(&packet.message)) {
     link_state_.OnRequest(peer, *request);
   } else if (const auto* refusal = std::get_if<DeltaRefusal>(&packet.message)) {
     publisher_.OnRefusal(packet.source, *refusal);
@@ -85,7 +85,8 @@ void Overlay::MaintainSessions() {
     if (!sessions.contains(name)) dialer_.Dial(membership_.FindRecord(name)->address);
   }
   for (const auto& [peer, session] : sessions) {
-    if (const Presence* record = membership_.FindRecord(peer)) dialer_.OnConnected(record->address);
+    if (const WorkerInfo* record = membership_.FindRecord(peer))
+      dialer_.OnConnected(record->address);
     const Duration timeout = session.is_used || !link_state_.ring().is_sufficient
                                  ? kIdleSessionTimeout
                                  : kUnusedSessionTimeout;
@@ -97,8 +98,8 @@ void Overlay::MaintainSessions() {
   }
 }
 
-Time Overlay::Advance() {
-  const Time next_time = link_state_.Advance();
+Time Overlay::UpdateSessions() {
+  const Time next_time = link_state_.FloodChanges();
   if (context_.now >= next_maintenance_time_) {
     next_maintenance_time_ = context_.now + kMaintenanceInterval;
     MaintainSessions();

@@ -36,7 +36,7 @@ class Overlay {
   }
   void SetExcluded(std::set<WorkerName> excluded) { link_state_.SetExcluded(std::move(excluded)); }
   // Floods changes and opens and closes sessions. Returns the time at which it has more to do.
-  Time Advance();
+  Time UpdateSessions();
 
   // Best effort. A message to this worker is queued for TakeLoopbackPackets.
   void Send(const WorkerName& destination, Message message) {

@@ -46,7 +46,7 @@ void Router::OnSessionClosed(const WorkerName& peer) {
 
 // Sent messages count too: a subscriber may receive nothing from its source for most of a step.
 void Router::RecordUse(Session& session, const Message& message) const {
-  if (HoldsAnyOf<PresenceUpdate, PresenceRequest, Gossip, CommitUpdate, JoinRequest, Referral,
+  if (HoldsAnyOf<WorkerInfoUpdate, WorkerInfoRequest, Gossip, CommitUpdate, JoinRequest, Referral,
                  NetworkProbe>(message)) {
     return;
   }
@@ -108,7 +108,7 @@ void Router::SendProbe(const WorkerName& peer, const NetworkProbe& probe, Shared
 }
 
 std::vector<WorkerName> Router::ListGateways(const WorkerName& destination) const {
-  const Presence* record = membership_.FindRecord(destination);
+  const WorkerInfo* record = membership_.FindRecord(destination);
   if (record == nullptr || !slow_links_.Contains(record->site)) return {};
   std::vector<WorkerName> gateways = membership_.gateways().ListPath(record->site);
   std::erase(gateways, destination);
@@ -122,7 +122,7 @@ bool Router::IsWritable(const WorkerName& destination) const {
 }
 
 bool Router::IsBundled(const Message& message) const {
-  return (IsReport(message) || EncodesAnyOf<Orders, PresenceUpdate>(message)) &&
+  return (IsReport(message) || EncodesAnyOf<Assignment, WorkerInfoUpdate>(message)) &&
          HasLargeStage(context_, membership_);
 }
 
@@ -146,7 +146,7 @@ std::pair<const WorkerName, Router::Session>* Router::SelectSession(const Packet
 }
 
 void Router::Forward(Packet packet, SharedBytes payload, const char* traffic_kind) {
-  const Presence* destination = membership_.FindRecord(packet.destination);
+  const WorkerInfo* destination = membership_.FindRecord(packet.destination);
   if (!HoldsAnyOf<Chunk>(packet.message) || destination == nullptr ||
       destination->site == context_.options.site ||
       !ContainsValue(packet.waypoints, context_.GetName())) {
@@ -207,13 +207,13 @@ LinkThroughputs Router::ListLinkThroughputs() const {
 void Router::Transmit(const WorkerName& peer, const Packet& packet, SharedBytes payload,
                       const char* traffic_kind, const WorkerName& counted_name) {
   Frame frame{SharedBytes(Serialize(packet)), std::move(payload)};
-  if (const Presence* record = membership_.FindRecord(counted_name)) {
+  if (const WorkerInfo* record = membership_.FindRecord(counted_name)) {
     sent_bytes_[record->site][traffic_kind] += frame.header.size() + frame.payload.size();
   }
   context_.host.Send(peer, GetPriority(packet.message), std::move(frame));
 }
 
-// A leader issues all orders at once, so they need no delay to share a bundle.
+// A leader issues all assignments at once, so they need no delay to share a bundle.
 void Router::QueuePacket(const WorkerName& peer, Session& session, Packet packet) {
   const Time time = IsReport(packet.message) ? session.next_report_time : context_.now;
   Time& flush_time = flush_times_.try_emplace(peer, time).first->second;

@@ -13,8 +13,8 @@
 namespace farpipe {
 
 // Sends packets over this worker's sessions: directly where a session can be opened, otherwise
-// through other workers. In a large stage, the reports, orders and records that share a hop share
-// a frame. As the gateway of a slow link, it queues the chunks of its site for that link.
+// through other workers. In a large stage, the reports, assignments and records that share a hop
+// share a frame. As the gateway of a slow link, it queues the chunks of its site for that link.
 class Router {
  public:
   struct Session {

@@ -10,25 +10,26 @@ constexpr size_t kRingDegree = 2;
 // Each rotation of the random incarnations orders one ring of shortcuts.
 constexpr std::array kShortcutRotations = {0, 32};
 
-using Records = std::span<const Presence* const>;
+using Records = std::span<const WorkerInfo* const>;
 
 // `records` is sorted by site.
 Records FindSite(Records records, const std::string& site) {
-  const auto begin = std::partition_point(
-      records.begin(), records.end(), [&](const Presence* record) { return record->site < site; });
-  return {begin, std::partition_point(begin, records.end(), [&](const Presence* record) {
+  const auto begin =
+      std::partition_point(records.begin(), records.end(),
+                           [&](const WorkerInfo* record) { return record->site < site; });
+  return {begin, std::partition_point(begin, records.end(), [&](const WorkerInfo* record) {
             return record->site == site;
           })};
 }
 
-void AddShortcuts(Records site, const Presence& own, int rotation, RingPosition& position) {
+void AddShortcuts(Records site, const WorkerInfo& own, int rotation, RingPosition& position) {
   // Subtraction wraps around, so this worker is at 0 and its predecessor is the farthest.
-  const auto get_distance = [&](const Presence* record) {
+  const auto get_distance = [&](const WorkerInfo* record) {
     return std::rotl(record->incarnation, rotation) - std::rotl(own.incarnation, rotation);
   };
-  const Presence* successor = nullptr;
-  const Presence* predecessor = nullptr;
-  for (const Presence* record : site) {
+  const WorkerInfo* successor = nullptr;
+  const WorkerInfo* predecessor = nullptr;
+  for (const WorkerInfo* record : site) {
     if (record == &own) continue;
     if (successor == nullptr || get_distance(record) < get_distance(successor)) successor = record;
     if (predecessor == nullptr || get_distance(record) > get_distance(predecessor)) {
@@ -44,7 +45,7 @@ void AddShortcuts(Records site, const Presence& own, int rotation, RingPosition&
 
 RingPosition FindRingPosition(const Context& context, const Membership& membership) {
   const Records ring = membership.ListReachable();
-  const Presence* own = membership.FindRecord(context.GetName());
+  const WorkerInfo* own = membership.FindRecord(context.GetName());
   const size_t own_index = std::find(ring.begin(), ring.end(), own) - ring.begin();
   RingPosition position;
   for (size_t distance = 1; distance <= std::min(kRingDegree, ring.size() - 1); ++distance) {
@@ -64,19 +65,19 @@ std::vector<WorkerName> ListWaypoints(const Context& context, const Membership& 
                                       Stage stage, const WorkerName& destination) {
   const Records replicas = membership.ListReplicas(stage);
   if (replicas.size() <= context.options.thresholds.max_small_stage_replicas) return {};
-  const Presence* leader = membership.FindLeader(stage);
+  const WorkerInfo* leader = membership.FindLeader(stage);
   const bool is_leader = leader->name == context.GetName();
   if (!is_leader && leader->name != destination) return {};
-  const Presence* replica = membership.FindRecord(is_leader ? destination : context.GetName());
+  const WorkerInfo* replica = membership.FindRecord(is_leader ? destination : context.GetName());
   if (replica == nullptr) return {};
   // Workers that are not ready count too. During a start, each replica knows that it is ready
   // before it knows that of the others, and would take itself for its site's root.
-  std::vector<const Presence*> site;
-  for (const Presence* worker : FindSite(membership.ListReachable(), replica->site)) {
+  std::vector<const WorkerInfo*> site;
+  for (const WorkerInfo* worker : FindSite(membership.ListReachable(), replica->site)) {
     if (ContainsValue(worker->hosted_stages, stage)) site.push_back(worker);
   }
   std::stable_partition(site.begin(), site.end(),
-                        [&](const Presence* worker) { return worker->stage == stage; });
+                        [&](const WorkerInfo* worker) { return worker->stage == stage; });
   size_t index = std::find(site.begin(), site.end(), replica) - site.begin();
   if (index == site.size()) return {};
   std::vector<WorkerName> waypoints;

@@ -1,7 +1,7 @@
 #pragma once
 
-// Which sessions a worker keeps for the overlay, and which path its reports and orders take. Both
-// follow from the membership alone, and give each worker a bounded number of peers.
+// Which sessions a worker keeps for the overlay, and which path its reports and assignments take.
+// Both follow from the membership alone, and give each worker a bounded number of peers.
 
 #include <vector>
 

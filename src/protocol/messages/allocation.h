@@ -54,10 +54,10 @@ struct StageShares {
 };
 
 // To a worker whose record differs from them.
-struct HostingOrders {
+struct HostingAssignment {
   std::set<Stage> stages;
   bool has_slow_cpu = false;  // See Context::has_slow_cpu.
-  FARPIPE_MESSAGE(HostingOrders, stages, has_slow_cpu)
+  FARPIPE_MESSAGE(HostingAssignment, stages, has_slow_cpu)
 };
 
 }  // namespace farpipe

@@ -19,7 +19,7 @@ using MachineId = uint64_t;
 inline constexpr MachineId kUnsharedMachine = 0;
 
 // What every worker knows about each worker.
-struct Presence {
+struct WorkerInfo {
   WorkerName name;
   uint64_t sequence = 0;
   uint64_t incarnation = 0;
@@ -39,7 +39,7 @@ struct Presence {
   MachineId machine_id = kUnsharedMachine;
   bool has_slow_network = false;  // See NetworkProber.
   bool has_slow_cpu = false;      // See Context::has_slow_cpu.
-  FARPIPE_MESSAGE(Presence, name, sequence, incarnation, stage, site, address, has_home_stage,
+  FARPIPE_MESSAGE(WorkerInfo, name, sequence, incarnation, stage, site, address, has_home_stage,
                   hosted_stages, max_stage_count, ready, disk_error, has_data, link_throughputs,
                   relative_speed, boundary_creep, train_token_count, machine_id, has_slow_network,
                   has_slow_cpu)
@@ -48,29 +48,29 @@ struct Presence {
   bool IsSlow() const { return has_slow_network || has_slow_cpu; }
 };
 
-inline bool AreOnOneMachine(const Presence& left, const Presence& right) {
+inline bool AreOnOneMachine(const WorkerInfo& left, const WorkerInfo& right) {
   return left.name == right.name ||
          (left.machine_id != kUnsharedMachine && left.machine_id == right.machine_id);
 }
 
 // Flooded to everyone when it changes.
 struct LinkStateRecord {
-  Presence presence;
+  WorkerInfo worker_info;
   std::vector<WorkerName> neighbors;  // The peers of its advertised sessions, sorted.
-  FARPIPE_MESSAGE(LinkStateRecord, presence, neighbors)
+  FARPIPE_MESSAGE(LinkStateRecord, worker_info, neighbors)
 };
 
-struct PresenceUpdate {
+struct WorkerInfoUpdate {
   std::vector<LinkStateRecord> records;
   // `records` is part of all that the sender can reach, and it expects the same in return.
   bool is_snapshot = false;
-  FARPIPE_MESSAGE(PresenceUpdate, records, is_snapshot)
+  FARPIPE_MESSAGE(WorkerInfoUpdate, records, is_snapshot)
 };
 
 // Asks for the reachable records that the sender lacks.
-struct PresenceRequest {
+struct WorkerInfoRequest {
   std::vector<uint64_t> known_checksums;  // Of the records that the sender has.
-  FARPIPE_MESSAGE(PresenceRequest, known_checksums)
+  FARPIPE_MESSAGE(WorkerInfoRequest, known_checksums)
 };
 
 // Describes a payload that the receiver returns at once. See NetworkProber.

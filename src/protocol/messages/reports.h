@@ -122,15 +122,15 @@ struct Progress {
   std::map<Step, StepProgress> steps;
   Stage stage;
   ExchangeTimes exchange;
-  bool is_leaving = false;        // It drops the stage once Orders::replaced_step allows that.
-  int32_t unavailability_ms = 0;  // Of its last orders, for the next leader.
+  bool is_leaving = false;        // It drops the stage once Assignment::replaced_step allows that.
+  int32_t unavailability_ms = 0;  // Of its last assignments, for the next leader.
   FARPIPE_MESSAGE(Progress, epoch, costs, steps, stage, exchange, is_leaving, unavailability_ms)
 };
 
 struct Statistics {
   TrafficCounters sent_bytes;
   std::map<Stage, StageCounters> stage_counters;
-  Stage stage;  // Presence::stage, whose leader receives it.
+  Stage stage;  // WorkerInfo::stage, whose leader receives it.
   RelayedPeers relayed_peers;
   FARPIPE_MESSAGE(Statistics, sent_bytes, stage_counters, stage, relayed_peers)
 };

@@ -104,7 +104,7 @@ struct ChunkAck {
 };
 
 // The sender has background chunks in flight. As a control message it passes them, and so tells a
-// congested link from a donor that sends nothing.
+// congested link from a source worker that sends nothing.
 struct ChunkBacklog {
   uint64_t generation = 0;
   FARPIPE_MESSAGE(ChunkBacklog, generation)

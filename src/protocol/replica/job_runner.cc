@@ -23,7 +23,7 @@ bool JobRunner::CanStartTask() const {
 
 void JobRunner::Start(ComputeJob job) {
   FARPIPE_CHECK(job.task ? CanStartTask() : !IsBusy());
-  Advance();
+  RecordCompletions();
   if (job.on_start) job.on_start();
   JobLabel label = job.label;
   StartedJob* started = &jobs_.emplace_back(StartedJob{job.task.has_value()});
@@ -70,7 +70,7 @@ void JobRunner::OnFailure(const JobLabel& label, const std::string& message, boo
   }
 }
 
-void JobRunner::Advance() {
+void JobRunner::RecordCompletions() {
   const Duration elapsed = context_.now - std::exchange(advance_time_, context_.now);
   for (StartedJob& job : jobs_) {
     job.duration_us += static_cast<double>(elapsed.count()) / static_cast<double>(jobs_.size());

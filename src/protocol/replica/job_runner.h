@@ -65,7 +65,7 @@ class JobRunner {
   // Requires CanStartTask() for a task, and !IsBusy() for any other job.
   void Start(ComputeJob job);
   // Call before anything else after a completion, to time it.
-  void Advance();
+  void RecordCompletions();
 
   // The time for which a job occupies the whole worker: concurrent tasks share the elapsed time
   // equally. Includes the delay of a running task that is overdue. Zero until `stage` has run one.

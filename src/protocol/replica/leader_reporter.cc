@@ -24,7 +24,7 @@ void LeaderReporter::PublishProgress() {
   if (context_.now < next_progress_time_ || !std::exchange(has_progress_changed_, false)) return;
   next_progress_time_ = context_.now + ComputeRoundInterval(context_, overlay_.membership());
   for (const Stage stage : context_.hosted_stages) {
-    if (const Presence* leader = overlay_.membership().FindLeader(stage)) {
+    if (const WorkerInfo* leader = overlay_.membership().FindLeader(stage)) {
       overlay_.Publish(leader->name, replicas_.GetProgress(stage));
     }
   }
@@ -33,19 +33,19 @@ void LeaderReporter::PublishProgress() {
 void LeaderReporter::PublishReports() {
   PublishProgress();
   std::set<Stage> stages = replicas_.ListCopyStages();
-  stages.merge(archive_.ListCurrentStages());
+  stages.merge(checkpoint_manager_.ListCurrentStages());
   const std::vector<Stage> excess_stages = ListExcessStages(stages, context_);
-  stages.insert(archive_.ListStages().begin(), archive_.ListStages().end());
+  stages.insert(checkpoint_manager_.ListStages().begin(), checkpoint_manager_.ListStages().end());
   stages.insert(context_.hosted_stages.begin(), context_.hosted_stages.end());
   for (const Stage stage : stages) {
-    const Presence* leader = overlay_.membership().FindLeader(stage);
+    const WorkerInfo* leader = overlay_.membership().FindLeader(stage);
     if (leader == nullptr) continue;
     Inventory inventory{stage, context_.epoch};
     inventory.has_slow_copy = replicas_.fetcher().HasSlowCopy(stage);
     inventory.is_overloaded =
         ContainsValue(excess_stages, stage) || replicas_.fetcher().IsFetching();
     // What a hung disk holds cannot be read, and must not keep the others from replaying it.
-    if (!disk_.IsHung()) inventory.checkpoints = archive_.ListValid(stage);
+    if (!disk_.IsHung()) inventory.checkpoints = checkpoint_manager_.ListValid(stage);
     if (const Replica* replica = FindOrNull(replicas_.replicas(), stage)) {
       inventory.agreed_step = ledger_.GetAgreedStep();
       replica->AddToInventory(inventory);

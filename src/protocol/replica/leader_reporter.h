@@ -9,12 +9,12 @@ namespace farpipe {
 class LeaderReporter {
  public:
   LeaderReporter(const Context& context, Overlay& overlay, const Disk& disk, const Ledger& ledger,
-                 const Archive& archive, const ReplicaSet& replicas)
+                 const CheckpointManager& checkpoint_manager, const ReplicaSet& replicas)
       : context_(context),
         overlay_(overlay),
         disk_(disk),
         ledger_(ledger),
-        archive_(archive),
+        checkpoint_manager_(checkpoint_manager),
         replicas_(replicas) {}
 
   // Progress is published only after this call, because arriving messages alone do not justify it.
@@ -28,7 +28,7 @@ class LeaderReporter {
   Overlay& overlay_;
   const Disk& disk_;
   const Ledger& ledger_;
-  const Archive& archive_;
+  const CheckpointManager& checkpoint_manager_;
   const ReplicaSet& replicas_;
   bool has_progress_changed_ = true;
   Time next_progress_time_ = Time::min();

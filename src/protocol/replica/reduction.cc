@@ -11,29 +11,29 @@ Reduction::Reduction(ReplicaContext& context, Step step)
       step_(step),
       whole_key_{{}, MicrobatchSet::CreateFull(context.node.GetTraining().microbatches)} {}
 
-void Reduction::SetOrders(const ReductionOrders& orders) {
-  const bool has_one_source =
-      orders.shards.size() == 1 && orders.own.empty() && !orders.shards.front().parent.empty();
-  if (!has_one_source || orders_.shards.size() <= 1) return ApplyOrders(orders);
-  ReductionOrders sharded = orders;
-  sharded.shards.assign(orders_.shards.size(), orders.shards.front());
-  ApplyOrders(sharded);
+void Reduction::SetAssignment(const ReductionAssignment& assignment) {
+  const bool has_one_source = assignment.shards.size() == 1 && assignment.own.empty() &&
+                              !assignment.shards.front().parent.empty();
+  if (!has_one_source || assignment_.shards.size() <= 1) return ApplyAssignment(assignment);
+  ReductionAssignment sharded = assignment;
+  sharded.shards.assign(assignment_.shards.size(), assignment.shards.front());
+  ApplyAssignment(sharded);
 }
 
-void Reduction::ApplyOrders(const ReductionOrders& orders) {
-  if (orders == orders_) return;
-  orders_ = orders;
+void Reduction::ApplyAssignment(const ReductionAssignment& assignment) {
+  if (assignment == assignment_) return;
+  assignment_ = assignment;
   subtrees_.clear();
   std::set<SumKey> expected{whole_key_};
-  for (const ShardOrders& node : orders.shards) {
+  for (const ShardAssignment& node : assignment.shards) {
     const SumShard shard = GetShard(subtrees_.size());
-    SumKey& subtree = subtrees_.emplace_back(SumKey{shard, orders.own});
+    SumKey& subtree = subtrees_.emplace_back(SumKey{shard, assignment.own});
     for (const SumSource& child : node.children) {
       subtree.microbatches.InsertAll(child.microbatches);
       expected.insert({shard, child.microbatches});
     }
     for (const SumSource& peer : node.peers) expected.insert({shard, peer.microbatches});
-    expected.insert({{shard, orders.own}, subtree, {shard, whole_key_.microbatches}});
+    expected.insert({{shard, assignment.own}, subtree, {shard, whole_key_.microbatches}});
   }
   std::erase_if(sums_, [&](const auto& entry) { return !expected.contains(entry.first); });
   UpdateTotal();
@@ -50,11 +50,11 @@ bool Reduction::LacksSubtree(size_t index) const {
 void Reduction::AddRequests(bool can_start, ObjectSources& requests) const {
   if (IsComplete()) return;
   if (!context_.IsLastStage() && feedback_.empty()) {
-    AddRequest(requests, GetFeedbackKey(), orders_.feedback_source);
+    AddRequest(requests, GetFeedbackKey(), assignment_.feedback_source);
   }
-  if (orders_.shards.size() > 1 && !can_start) return;
-  for (size_t index = 0; index < orders_.shards.size(); ++index) {
-    const ShardOrders& node = orders_.shards[index];
+  if (assignment_.shards.size() > 1 && !can_start) return;
+  for (size_t index = 0; index < assignment_.shards.size(); ++index) {
+    const ShardAssignment& node = assignment_.shards[index];
     const auto request_missing = [&](const WorkerName& worker, const MicrobatchSet& microbatches) {
       const SumKey key{GetShard(index), microbatches};
       if (!sums_.contains(key)) AddRequest(requests, GetObjectKey(key), worker);
@@ -128,7 +128,7 @@ std::optional<EncodedSums> Reduction::Collect(SumShard shard, const MicrobatchSe
 std::optional<EncodedSums> Reduction::CollectShardTotal(size_t index) const {
   const auto& [shard, subtree] = subtrees_[index];
   if (std::optional<EncodedSums> total = Collect(shard, whole_key_.microbatches, {})) return total;
-  std::optional<EncodedSums> sums = Collect(shard, subtree, orders_.shards[index].peers);
+  std::optional<EncodedSums> sums = Collect(shard, subtree, assignment_.shards[index].peers);
   if (!sums) return std::nullopt;
   MicrobatchSet covered;
   for (const auto& [key, bytes] : *sums) {
@@ -144,14 +144,14 @@ void Reduction::UpdateTotal() {
   if (const SharedBytes* whole = FindOrNull(sums_, whole_key_)) {
     total = {{whole_key_, *whole}};
   } else {
-    for (size_t index = 0; index < orders_.shards.size(); ++index) {
+    for (size_t index = 0; index < assignment_.shards.size(); ++index) {
       std::optional<EncodedSums> sums = CollectShardTotal(index);
       if (!sums) return;
       total.merge(*sums);
     }
   }
   total_ = std::move(total);
-  total_version_ = orders_.plan_version;
+  total_version_ = assignment_.plan_version;
 }
 
 std::optional<ComputeJob> Reduction::CreateJob(const std::optional<OwnSum>& own_sum,
@@ -160,10 +160,11 @@ std::optional<ComputeJob> Reduction::CreateJob(const std::optional<OwnSum>& own_
   if (!IsComplete()) {
     if (std::optional<ComputeJob> job = own_sum ? CreateEncodeJob(*own_sum) : std::nullopt)
       return job;
-    for (size_t index = 0; index < orders_.shards.size(); ++index) {
+    for (size_t index = 0; index < assignment_.shards.size(); ++index) {
       if (!LacksSubtree(index)) continue;
-      const ShardOrders& node = orders_.shards[index];
-      if (std::optional<EncodedSums> terms = Collect(GetShard(index), orders_.own, node.children)) {
+      const ShardAssignment& node = assignment_.shards[index];
+      if (std::optional<EncodedSums> terms =
+              Collect(GetShard(index), assignment_.own, node.children)) {
         merges.push_back({subtrees_[index], *std::move(terms), node.compact});
       }
     }
@@ -177,10 +178,10 @@ std::optional<ComputeJob> Reduction::CreateJob(const std::optional<OwnSum>& own_
 }
 
 std::optional<ComputeJob> Reduction::CreateEncodeJob(const OwnSum& own_sum) {
-  std::vector<std::pair<SumKey, bool>> outputs;  // With ShardOrders::compact.
-  for (size_t index = 0; index < orders_.shards.size() && !orders_.own.empty(); ++index) {
-    const ShardOrders& node = orders_.shards[index];
-    SumKey key{GetShard(index), orders_.own};
+  std::vector<std::pair<SumKey, bool>> outputs;  // With ShardAssignment::compact.
+  for (size_t index = 0; index < assignment_.shards.size() && !assignment_.own.empty(); ++index) {
+    const ShardAssignment& node = assignment_.shards[index];
+    SumKey key{GetShard(index), assignment_.own};
     if (LacksSubtree(index) && !sums_.contains(key)) {
       outputs.emplace_back(std::move(key), node.compact && node.children.empty());
     }
@@ -208,7 +209,7 @@ void Reduction::AddDemandedMerges(const std::set<ObjectKey>& demand,
     const SumKey result{key->shard, key->microbatches};
     if (sums_.contains(result)) continue;
     std::optional<EncodedSums> terms;
-    if (key->shard.count == orders_.shards.size()) terms = CollectShardTotal(key->shard.index);
+    if (key->shard.count == assignment_.shards.size()) terms = CollectShardTotal(key->shard.index);
     if (!terms && !total_.empty()) terms = total_;
     if (terms) merges.push_back({result, *std::move(terms)});
   }
@@ -231,10 +232,10 @@ ComputeJob Reduction::CreateMergeJob(std::vector<Merge> merges) {
 Completion Reduction::CreateCompletion(EncodedSums results) {
   return [this, results = std::move(results)] {
     sums_.insert(results.begin(), results.end());
-    // The children keep their sums, in case the orders change.
+    // The children keep their sums, in case the assignments change.
     for (size_t index = 0; index < subtrees_.size(); ++index) {
       const auto& [shard, subtree] = subtrees_[index];
-      for (const SumSource& child : orders_.shards[index].children) {
+      for (const SumSource& child : assignment_.shards[index].children) {
         if (!LacksSubtree(index) && child.microbatches != subtree)
           sums_.erase({shard, child.microbatches});
       }

@@ -19,8 +19,9 @@ class Reduction {
  public:
   Reduction(ReplicaContext& context, Step step);
 
-  // If `orders` replace the trees by one source of the total, only the missing shards are fetched.
-  void SetOrders(const ReductionOrders& orders);
+  // If `assignment` replaces the trees by one source of the total, only the missing shards are
+  // fetched.
+  void SetAssignment(const ReductionAssignment& assignment);
   // Shards are many, so they are requested only once the replica `can_start` the step.
   void AddRequests(bool can_start, ObjectSources& requests) const;
   void OnObject(const ReceivedObject& object);
@@ -33,7 +34,7 @@ class Reduction {
   // `own_sum` is empty until it holds exactly the ordered microbatches.
   std::optional<ComputeJob> CreateJob(const std::optional<OwnSum>& own_sum,
                                       const std::set<ObjectKey>& demand);
-  const MicrobatchSet& GetOwnMicrobatches() const { return orders_.own; }
+  const MicrobatchSet& GetOwnMicrobatches() const { return assignment_.own; }
 
   bool IsComplete() const;
   // Once complete: the plan's version, sums that partition the step in each shard, and the next
@@ -50,7 +51,7 @@ class Reduction {
   };
 
   SumShard GetShard(size_t index) const {
-    return {static_cast<uint8_t>(index), static_cast<uint8_t>(orders_.shards.size())};
+    return {static_cast<uint8_t>(index), static_cast<uint8_t>(assignment_.shards.size())};
   }
   ObjectKey GetObjectKey(const SumKey& key) const {
     return {step_, ObjectKind::kSum, context_.stage, {}, key.microbatches, {}, key.shard};
@@ -58,7 +59,7 @@ class Reduction {
   ObjectKey GetFeedbackKey() const {
     return {step_, ObjectKind::kFeedback, context_.GetOutputBoundary()};
   }
-  void ApplyOrders(const ReductionOrders& orders);
+  void ApplyAssignment(const ReductionAssignment& assignment);
   // Whether the node of shard `index` has yet to compute the sum that it serves.
   bool LacksSubtree(size_t index) const;
   // Returns `shard` of the sums of `first` and of `sources`, if they are all here.
@@ -76,7 +77,7 @@ class Reduction {
   ReplicaContext& context_;
   Step step_;
   SumKey whole_key_;  // Of all microbatches, unsharded.
-  ReductionOrders orders_;
+  ReductionAssignment assignment_;
   std::vector<SumKey> subtrees_;  // By shard: its own microbatches and its children's.
   EncodedSums sums_;
   EncodedSums total_;

@@ -20,7 +20,7 @@ Replica::Replica(Context& context, Stage stage, ObjectReceiver& receiver, StateF
       codecs_(context_) {}
 
 void Replica::EnterEpoch() {
-  orders_ = {.base_step = orders_.base_step};
+  assignment_ = {.base_step = assignment_.base_step};
   first_agreed_step_ = solo_agreed_step_ = std::nullopt;
   steps_.clear();
   reductions_.clear();
@@ -89,13 +89,13 @@ void Replica::Discard(const ObjectKey& key) {
 
 // Runs only between jobs, because a job's completion refers to the objects that created it.
 void Replica::DropUnneeded() {
-  const Step base_step = orders_.base_step;
+  const Step base_step = assignment_.base_step;
   const Step last_step = base_step + 2 * (kMaxUncommittedSteps + 1);
   std::erase_if(steps_, [&](const auto& entry) {
     return entry.first <= base_step || entry.first > last_step;
   });
   std::erase_if(reductions_, [&](const auto& entry) {
-    return entry.first < orders_.oldest_needed_total || entry.first > last_step;
+    return entry.first < assignment_.oldest_needed_total || entry.first > last_step;
   });
   // These steps have no plan, and remain only for replicas that are catching up.
   for (auto& [step, reduction] : reductions_) {
@@ -105,45 +105,46 @@ void Replica::DropUnneeded() {
   states_.DropUnneeded(base_step);
 }
 
-void Replica::ApplyOrders(const std::set<ObjectKey>& demand) {
-  for (const auto& [step, orders] : orders_.reductions) {
-    reductions_.try_emplace(step, context_, step).first->second.SetOrders(orders);
+void Replica::ApplyAssignment(const std::set<ObjectKey>& demand) {
+  for (const auto& [step, assignment] : assignment_.reductions) {
+    reductions_.try_emplace(step, context_, step).first->second.SetAssignment(assignment);
   }
-  for (const auto& entry : orders_.tasks) {
+  for (const auto& entry : assignment_.tasks) {
     const Step step = entry.first;
     if (!steps_.contains(step)) {
       steps_.emplace(step, StepWork{{context_, codecs_, step}, {context_, codecs_, step}});
     }
   }
-  const TaskOrders no_orders;
+  const TaskAssignment no_assignment;
   for (auto& [step, work] : steps_) {
-    const TaskOrders* found = FindOrNull(orders_.tasks, step);
-    const TaskOrders& orders = found != nullptr ? *found : no_orders;
+    const TaskAssignment* found = FindOrNull(assignment_.tasks, step);
+    const TaskAssignment& assignment = found != nullptr ? *found : no_assignment;
     const Reduction* reduction = FindOrNull(reductions_, step);
-    work.training.SetOrders(orders, reduction != nullptr && reduction->IsComplete(), demand);
-    work.validation.SetOrders(orders.validation_routes, demand);
+    work.training.SetAssignment(assignment, reduction != nullptr && reduction->IsComplete(),
+                                demand);
+    work.validation.SetAssignment(assignment.validation_routes, demand);
   }
 }
 
 void Replica::AddRequests(ObjectSources& requests) const {
-  for (const auto& [step, orders] : orders_.tasks) {
-    codecs_.AddRequests(step, orders.codec_source, requests);
+  for (const auto& [step, assignment] : assignment_.tasks) {
+    codecs_.AddRequests(step, assignment.codec_source, requests);
   }
   for (const auto& [step, work] : steps_) {
     work.training.AddRequests(requests);
     work.validation.AddRequests(requests);
   }
-  for (const auto& [step, orders] : orders_.reductions) {
+  for (const auto& [step, assignment] : assignment_.reductions) {
     reductions_.at(step).AddRequests(states_.FindForTasks(step) != nullptr, requests);
   }
 }
 
 std::optional<ComputeJob> Replica::CreateLoadJob() {
-  if (!orders_.load) return std::nullopt;
-  const Step step = orders_.load->info.step;
-  if (!states_.NeedsLoad(step, orders_.base_step)) return std::nullopt;
+  if (!assignment_.load) return std::nullopt;
+  const Step step = assignment_.load->info.step;
+  if (!states_.NeedsLoad(step, assignment_.base_step)) return std::nullopt;
   if (step == Step(0)) return states_.CreateLoadJob({}, step);
-  const SharedBytes bytes = fetcher_.Fetch(*orders_.load, context_.engine->GetStateSizeBytes());
+  const SharedBytes bytes = fetcher_.Fetch(*assignment_.load, context_.engine->GetStateSizeBytes());
   if (bytes.empty()) return std::nullopt;
   return states_.CreateLoadJob(bytes, step);
 }
@@ -159,7 +160,8 @@ std::optional<ComputeJob> Replica::CreateReductionJob(const std::set<ObjectKey>&
     }
   }
   const std::optional<Step> newest_step = states_.GetNewestStep();
-  if (!newest_step || *newest_step >= orders_.base_step + kMaxUncommittedSteps) return std::nullopt;
+  if (!newest_step || *newest_step >= assignment_.base_step + kMaxUncommittedSteps)
+    return std::nullopt;
   const Step step = *newest_step + 1;
   Reduction* next = FindOrNull(reductions_, step);
   if (next == nullptr || !next->IsComplete()) return std::nullopt;
@@ -200,10 +202,11 @@ void Replica::ObserveReplicaCount(size_t replica_count) {
   if (replica_count == 1 && agreed_step > *first_agreed_step_) solo_agreed_step_ = agreed_step;
 }
 
-void Replica::Advance(const std::set<ObjectKey>& demand, Archive& archive) {
-  states_.SaveAll(archive);
+void Replica::UpdateReplica(const std::set<ObjectKey>& demand,
+                            CheckpointManager& checkpoint_manager) {
+  states_.SaveAll(checkpoint_manager);
   if (!runner_.IsBusy()) DropUnneeded();
-  ApplyOrders(demand);
+  ApplyAssignment(demand);
   load_job_ = CreateLoadJob();
 }
 
@@ -251,8 +254,8 @@ const StateInfo* Replica::FindNewestStateInfo() const {
 
 Progress Replica::GetProgress() const {
   Progress progress{context_.node.epoch, runner_.EstimateCosts(context_.stage), {}, context_.stage};
-  if (orders_.agreed_step == ledger_.GetAgreedStep()) {
-    progress.unavailability_ms = orders_.unavailability_ms;
+  if (assignment_.agreed_step == ledger_.GetAgreedStep()) {
+    progress.unavailability_ms = assignment_.unavailability_ms;
   }
   for (const auto& [step, work] : steps_) {
     StepProgress& step_progress = progress.steps[step] = work.training.GetProgress();

@@ -13,18 +13,18 @@
 
 namespace farpipe {
 
-// One stage on one worker: it follows the latest orders of the stage's leader, and proposes the
-// next job. Orders only say where work is done; no order can change a result.
+// One stage on one worker: it follows the latest assignments of the stage's leader, and proposes
+// the next job. Assignments only say where work is done; none can change a result.
 class Replica {
  public:
   Replica(Context& context, Stage stage, ObjectReceiver& receiver, StateFetcher& fetcher,
           const Ledger& ledger, const JobRunner& runner);
 
-  void SetOrders(const Orders& orders) { orders_ = orders; }
-  // A leader that returns may have given such orders before it left, or before it has caught up.
-  // They would discard agreed states, which between checkpoints exist only in memory.
-  bool AreOutdated(const Orders& orders) const {
-    return orders.agreed_step < std::min(orders_.agreed_step, ledger_.GetAgreedStep());
+  void SetAssignment(const Assignment& assignment) { assignment_ = assignment; }
+  // A leader that returns may have given such assignments before it left, or before it has caught
+  // up. They would discard agreed states, which between checkpoints exist only in memory.
+  bool AreOutdated(const Assignment& assignment) const {
+    return assignment.agreed_step < std::min(assignment_.agreed_step, ledger_.GetAgreedStep());
   }
   // Drops the work of the previous epoch. Requires that no job is running.
   void EnterEpoch();
@@ -35,11 +35,11 @@ class Replica {
 
   // Maintains Inventory::solo_agreed_step.
   void ObserveReplicaCount(size_t replica_count);
-  // Applies the orders. `demand` holds the objects that subscribers are waiting for.
-  void Advance(const std::set<ObjectKey>& demand, Archive& archive);
+  // Applies the assignments. `demand` holds the objects that subscribers are waiting for.
+  void UpdateReplica(const std::set<ObjectKey>& demand, CheckpointManager& checkpoint_manager);
   // Adds the objects that it lacks.
   void AddRequests(ObjectSources& requests) const;
-  // Returns its most urgent job. After a job has completed, Advance must be called first.
+  // Returns its most urgent job. After a job has completed, UpdateReplica must be called first.
   std::optional<ComputeJob> CreateJob(const std::set<ObjectKey>& demand,
                                       size_t activation_budget_bytes);
 
@@ -59,7 +59,7 @@ class Replica {
   };
 
   void DropUnneeded();
-  void ApplyOrders(const std::set<ObjectKey>& demand);
+  void ApplyAssignment(const std::set<ObjectKey>& demand);
   std::optional<ComputeJob> CreateLoadJob();
   std::optional<ComputeJob> CreateReductionJob(const std::set<ObjectKey>& demand);
   std::optional<ComputeJob> CreateTaskJob(size_t budget_bytes);
@@ -72,7 +72,7 @@ class Replica {
   // The last commit when it first had the committed state in this epoch.
   std::optional<Step> first_agreed_step_;
   std::optional<Step> solo_agreed_step_;
-  Orders orders_;
+  Assignment assignment_;
   std::optional<ComputeJob> load_job_;
   StateChain states_;
   CodecCache codecs_;

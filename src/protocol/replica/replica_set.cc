@@ -12,19 +12,19 @@ bool IsMessage(const ObjectKey& key) {
 }  // namespace
 
 ReplicaSet::ReplicaSet(Context& context, Overlay& overlay, const Disk& disk, Ledger& ledger,
-                       Archive& archive, const StageInboxes& inboxes)
+                       CheckpointManager& checkpoint_manager, const StageInboxes& inboxes)
     : context_(context),
       membership_(overlay.membership()),
       disk_(disk),
       ledger_(ledger),
-      archive_(archive),
+      checkpoint_manager_(checkpoint_manager),
       inboxes_(inboxes),
       sender_(context, overlay),
-      loader_(context, ledger, archive),
-      fetcher_(context, archive, loader_, disk),
+      loader_(context, ledger, checkpoint_manager),
+      fetcher_(context, checkpoint_manager, loader_, disk),
       receiver_(context, overlay, fetcher_),
       runner_(context),
-      hosting_orders_(context, membership_) {
+      hosting_assignment_(context, membership_) {
   if (context.options.has_home_stage) AddReplica(context.options.stage);
 }
 
@@ -53,7 +53,7 @@ bool ReplicaSet::OnChunk(const WorkerName& source, const Chunk& chunk, const Sha
   if (const ObjectKey& key = object->key;
       key.kind == ObjectKind::kSum &&
       key.microbatches.size() < context_.GetTraining().microbatches) {
-    const Presence* sender = membership_.FindReachable(source);
+    const WorkerInfo* sender = membership_.FindReachable(source);
     if (sender != nullptr && sender->site != context_.options.site) {
       exchange_timer_.OnPartialSum(key.stage, key.step, sender->site, context_.now);
     }
@@ -61,36 +61,37 @@ bool ReplicaSet::OnChunk(const WorkerName& source, const Chunk& chunk, const Sha
   return runner_.CanStartTask() || !IsMessage(object->key);
 }
 
-const Orders* ReplicaSet::FindOrders(Stage stage) const {
-  const Presence* leader = membership_.FindLeader(stage);
-  const Orders* orders =
-      leader != nullptr ? inboxes_[stage.value()].orders.Find(leader->name) : nullptr;
-  if (orders == nullptr || orders->epoch != context_.epoch) return nullptr;
-  return replicas_.at(stage).AreOutdated(*orders) ? nullptr : orders;
+const Assignment* ReplicaSet::FindAssignment(Stage stage) const {
+  const WorkerInfo* leader = membership_.FindLeader(stage);
+  const Assignment* assignment =
+      leader != nullptr ? inboxes_[stage.value()].assignment.Find(leader->name) : nullptr;
+  if (assignment == nullptr || assignment->epoch != context_.epoch) return nullptr;
+  return replicas_.at(stage).AreOutdated(*assignment) ? nullptr : assignment;
 }
 
 bool ReplicaSet::CanDropReplica(Stage stage, bool abandons_work) const {
   const StateInfo* newest = replicas_.at(stage).FindNewestStateInfo();
   if (newest == nullptr || newest->step == Step(0)) return true;
-  const Orders* orders = FindOrders(stage);
-  return orders != nullptr && orders->replaced_step >= newest->step &&
+  const Assignment* assignment = FindAssignment(stage);
+  return assignment != nullptr && assignment->replaced_step >= newest->step &&
          (abandons_work ||
-          std::all_of(orders->tasks.begin(), orders->tasks.end(),
+          std::all_of(assignment->tasks.begin(), assignment->tasks.end(),
                       [](const auto& entry) { return entry.second.routes.empty(); }));
 }
 
 // The checkpoints of a dropped stage stay, and count as copies until retention deletes them.
-void ReplicaSet::ApplyHostingOrders() {
-  const Presence* coordinator = membership_.FindCoordinator();
-  // Orders can change who coordinates, so those of a coordinator that returns must not apply again.
+void ReplicaSet::ApplyHostingAssignment() {
+  const WorkerInfo* coordinator = membership_.FindCoordinator();
+  // Assignments can change who coordinates, so those of a coordinator that returns must not apply
+  // again.
   if (coordinator != nullptr && coordinator->name != coordinator_name_) {
-    hosting_orders_.Erase(std::exchange(coordinator_name_, coordinator->name));
+    hosting_assignment_.Erase(std::exchange(coordinator_name_, coordinator->name));
   }
-  const HostingOrders* orders =
-      coordinator != nullptr ? hosting_orders_.Find(coordinator->name) : nullptr;
+  const HostingAssignment* assignment =
+      coordinator != nullptr ? hosting_assignment_.Find(coordinator->name) : nullptr;
   leaving_stages_.clear();
-  if (orders != nullptr) context_.has_slow_cpu = orders->has_slow_cpu;
-  if (orders == nullptr || orders->stages == context_.hosted_stages) return;
+  if (assignment != nullptr) context_.has_slow_cpu = assignment->has_slow_cpu;
+  if (assignment == nullptr || assignment->stages == context_.hosted_stages) return;
   NodeOptions& options = context_.options;
   const auto lacks_replica = [&](Stage stage) { return membership_.ListReplicas(stage).empty(); };
   // No microbatch finishes until the workers have made room for a stage that lacks a replica.
@@ -99,7 +100,7 @@ void ReplicaSet::ApplyHostingOrders() {
     is_run_stalled |= lacks_replica(stage);
   }
   for (const Stage stage : std::set(context_.hosted_stages)) {
-    if (orders->stages.contains(stage) || (options.has_home_stage && stage == options.stage)) {
+    if (assignment->stages.contains(stage) || (options.has_home_stage && stage == options.stage)) {
       continue;
     }
     // A job's completion refers to the replica that created it.
@@ -111,7 +112,7 @@ void ReplicaSet::ApplyHostingOrders() {
     context_.hosted_stages.erase(stage);
   }
   // If the memory does not suffice for all, a stage without any replica comes first.
-  std::vector<Stage> stages(orders->stages.begin(), orders->stages.end());
+  std::vector<Stage> stages(assignment->stages.begin(), assignment->stages.end());
   std::stable_partition(stages.begin(), stages.end(), lacks_replica);
   for (const Stage stage : stages) {
     if (std::ssize(replicas_) >= options.max_stage_count) break;
@@ -122,18 +123,18 @@ void ReplicaSet::ApplyHostingOrders() {
   }
 }
 
-void ReplicaSet::ApplyOrders(Stage stage, Replica& replica) {
+void ReplicaSet::ApplyAssignment(Stage stage, Replica& replica) {
   replica.ObserveReplicaCount(membership_.ListReplicas(stage).size());
-  const Orders* orders = FindOrders(stage);
-  if (orders == nullptr) return;
-  replica.SetOrders(*orders);
-  if (orders->tasks.empty() || orders->tasks.rbegin()->second.is_secondary) {
+  const Assignment* assignment = FindAssignment(stage);
+  if (assignment == nullptr) return;
+  replica.SetAssignment(*assignment);
+  if (assignment->tasks.empty() || assignment->tasks.rbegin()->second.is_secondary) {
     context_.secondary_stages.insert(stage);
   } else {
     context_.secondary_stages.erase(stage);
   }
-  archive_.SetRetentionLimits(orders->retention);
-  if (orders->proposal) ledger_.Propose(*orders->proposal);
+  checkpoint_manager_.SetRetentionLimits(assignment->retention);
+  if (assignment->proposal) ledger_.Propose(*assignment->proposal);
 }
 
 // An auditor must get the very message that this worker has consumed. A codec version and feedback
@@ -154,7 +155,7 @@ OpenedObject ReplicaSet::OpenObject(const ObjectKey& key) {
     const auto [bytes, stage] = FindObject(key);
     return {CreateMemoryReader(bytes), stage != key.GetProducer()};
   }
-  return {CreateStateReader(context_, disk_, archive_, *key.digest,
+  return {CreateStateReader(context_, disk_, checkpoint_manager_, *key.digest,
                             [this, key] { return FindObject(key).first; })};
 }
 
@@ -207,7 +208,7 @@ void ReplicaSet::StartJobs(const std::set<ObjectKey>& demand) {
 
 void ReplicaSet::SaveOrderedCopies() {
   for (const LeaderInboxes& inboxes : inboxes_) {
-    inboxes.copy_orders.ForEach([&](const Presence&, const CopyOrders& copies) {
+    inboxes.copy_assignment.ForEach([&](const WorkerInfo&, const CopyAssignment& copies) {
       for (const StateSource& source : copies.states) {
         // A replica saves its resident states itself.
         if (copies.epoch == context_.epoch && FindObject(GetStateKey(source.info)).first.empty()) {
@@ -221,7 +222,7 @@ void ReplicaSet::SaveOrderedCopies() {
 std::set<Stage> ReplicaSet::ListCopyStages() const {
   std::set<Stage> stages;
   for (const LeaderInboxes& inboxes : inboxes_) {
-    inboxes.copy_orders.ForEach([&](const Presence&, const CopyOrders& copies) {
+    inboxes.copy_assignment.ForEach([&](const WorkerInfo&, const CopyAssignment& copies) {
       if (!copies.states.empty()) stages.insert(copies.stage);
     });
   }
@@ -242,14 +243,14 @@ Progress ReplicaSet::GetProgress(Stage stage) const {
   return progress;
 }
 
-bool ReplicaSet::Advance() {
-  runner_.Advance();
+bool ReplicaSet::UpdateReplicas() {
+  runner_.RecordCompletions();
   if (epoch_ != context_.epoch) {
     if (runner_.IsBusy()) return false;
     epoch_ = context_.epoch;
     for (auto& [stage, replica] : replicas_) replica.EnterEpoch();
   }
-  ApplyHostingOrders();
+  ApplyHostingAssignment();
   for (const ObjectKey& key : sender_.TakeRefusedKeys()) {
     for (const Stage stage : {key.GetProducer(), key.GetConsumer()}) {
       if (Replica* replica = FindOrNull(replicas_, stage)) replica->Discard(key);
@@ -259,15 +260,15 @@ bool ReplicaSet::Advance() {
   demand.merge(local_demand_);
   ObjectSources requests;
   for (auto& [stage, replica] : replicas_) {
-    ApplyOrders(stage, replica);
-    replica.Advance(demand, archive_);
+    ApplyAssignment(stage, replica);
+    replica.UpdateReplica(demand, checkpoint_manager_);
     replica.AddRequests(requests);
   }
   // New local demand reaches its producer in the next round.
   context_.has_completion |= ServeLocalRequests(requests, demand);
   StartJobs(demand);
   SaveOrderedCopies();
-  loader_.Advance();
+  loader_.StartLoads();
   fetcher_.AddRequests(receiver_, requests);
   receiver_.SetRequests(requests);
   return true;

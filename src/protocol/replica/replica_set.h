@@ -15,23 +15,23 @@ namespace farpipe {
 // and its disk. It also stores the copies of other stages' states that their leaders order.
 class ReplicaSet {
  public:
-  ReplicaSet(Context& context, Overlay& overlay, const Disk& disk, Ledger& ledger, Archive& archive,
-             const StageInboxes& inboxes);
+  ReplicaSet(Context& context, Overlay& overlay, const Disk& disk, Ledger& ledger,
+             CheckpointManager& checkpoint_manager, const StageInboxes& inboxes);
 
-  void OnHostingOrders(const Packet& packet, HostingOrders orders) {
-    hosting_orders_.Store(packet, std::move(orders));
+  void OnHostingAssignment(const Packet& packet, HostingAssignment assignment) {
+    hosting_assignment_.Store(packet, std::move(assignment));
   }
-  // Returns whether `chunk` completed an object that cannot wait for the next Advance. Throws Error
-  // if it is malformed.
+  // Returns whether `chunk` completed an object that cannot wait for the next UpdateReplicas.
+  // Throws Error if it is malformed.
   bool OnChunk(const WorkerName& source, const Chunk& chunk, const SharedBytes& payload);
   // Sends the requested objects that exist. Returns whether the rest cannot wait for the next
-  // Advance.
+  // UpdateReplicas.
   bool OnSubscription(const Packet& packet, const Subscription& subscription);
   // Whether no job could start before a running one completes.
   bool IsSaturated() const { return !runner_.CanStartTask(); }
   // Returns false, with no object served or requested, while a job of an old epoch is running.
   // It may change Context::hosted_stages.
-  bool Advance();
+  bool UpdateReplicas();
 
   ObjectSender& sender() { return sender_; }
   ObjectReceiver& receiver() { return receiver_; }
@@ -44,11 +44,11 @@ class ReplicaSet {
 
  private:
   void AddReplica(Stage stage);
-  // Returns the orders of the leader of `stage` in this epoch, or null.
-  const Orders* FindOrders(Stage stage) const;
+  // Returns the assignments of the leader of `stage` in this epoch, or null.
+  const Assignment* FindAssignment(Stage stage) const;
   bool CanDropReplica(Stage stage, bool abandons_work) const;
-  void ApplyHostingOrders();
-  void ApplyOrders(Stage stage, Replica& replica);
+  void ApplyHostingAssignment();
+  void ApplyAssignment(Stage stage, Replica& replica);
   // Returns the replica that receives the objects of `key`, or null.
   Replica* FindConsumer(const ObjectKey& key);
   // Returns the object, and the stage whose replica holds it.
@@ -64,7 +64,7 @@ class ReplicaSet {
   const Membership& membership_;
   const Disk& disk_;
   Ledger& ledger_;
-  Archive& archive_;
+  CheckpointManager& checkpoint_manager_;
   const StageInboxes& inboxes_;
   ObjectSender sender_;
   CheckpointLoader loader_;
@@ -72,7 +72,7 @@ class ReplicaSet {
   ObjectReceiver receiver_;
   JobRunner runner_;
   std::map<Stage, Replica> replicas_;
-  Inbox<HostingOrders> hosting_orders_;
+  Inbox<HostingAssignment> hosting_assignment_;
   WorkerName coordinator_name_;
   std::set<Stage> leaving_stages_;
   ExchangeTimer exchange_timer_;

@@ -81,9 +81,9 @@ ComputeJob StateChain::CreateUpdateJob(Reduction& reduction) {
   return {{"update", states_.rbegin()->first + 1}, std::nullopt, run, on_failure};
 }
 
-void StateChain::SaveAll(Archive& archive) const {
+void StateChain::SaveAll(CheckpointManager& checkpoint_manager) const {
   for (const auto& [step, entry] : states_) {
-    archive.Save(GetStateInfo(*entry.state), GetStateBytes(entry.state));
+    checkpoint_manager.Save(GetStateInfo(*entry.state), GetStateBytes(entry.state));
   }
 }
 

@@ -7,7 +7,7 @@
 #include "protocol/replica/job_runner.h"
 #include "protocol/replica/reduction.h"
 #include "protocol/replica/replica_context.h"
-#include "protocol/storage/archive.h"
+#include "protocol/storage/checkpoint_manager.h"
 
 namespace farpipe {
 
@@ -33,7 +33,7 @@ class StateChain {
   // `reduction` is complete, and belongs to the step after the newest state.
   ComputeJob CreateUpdateJob(Reduction& reduction);
 
-  void SaveAll(Archive& archive) const;
+  void SaveAll(CheckpointManager& checkpoint_manager) const;
   std::vector<HeldState> ListHeld() const;
 
  private:

@@ -28,7 +28,8 @@ std::vector<Microbatch> StepTasks::ListWindow() const {
 }
 
 // Another stage may ask for a message that was lost with its receiver, or refused.
-void StepTasks::AddDemandedItems(const TaskOrders& orders, const std::set<ObjectKey>& demand) {
+void StepTasks::AddDemandedItems(const TaskAssignment& assignment,
+                                 const std::set<ObjectKey>& demand) {
   for (auto key = demand.lower_bound({step_}); key != demand.end() && key->step == step_; ++key) {
     const Microbatch microbatch = key->microbatch;
     const bool is_gradient =
@@ -40,28 +41,29 @@ void StepTasks::AddDemandedItems(const TaskOrders& orders, const std::set<Object
       continue;
     }
     // Gradients sort first, and their goal includes the activation.
-    items_.try_emplace(microbatch, WorkItem{*FindRoute(orders.routes, microbatch),
+    items_.try_emplace(microbatch, WorkItem{*FindRoute(assignment.routes, microbatch),
                                             is_gradient ? Goal::kBackward : Goal::kForward});
   }
 }
 
-void StepTasks::SetOrders(const TaskOrders& orders, bool has_total,
-                          const std::set<ObjectKey>& demand) {
-  contributes_ = orders.contribute && !has_total;
+void StepTasks::SetAssignment(const TaskAssignment& assignment, bool has_total,
+                              const std::set<ObjectKey>& demand) {
+  contributes_ = assignment.contribute && !has_total;
   if (has_total && !HasRunningTask()) sum_.reset();
   is_restart_pending_ = false;
   assigned_ = {};
-  for (const auto& entry : orders.routes) assigned_.InsertAll(entry.second);
+  for (const auto& entry : assignment.routes) assigned_.InsertAll(entry.second);
   assigned_count_ = assigned_.size();
   const std::map<Microbatch, WorkItem> previous_items = std::exchange(items_, {});
   if (contributes_) {
-    AddSubtractions(orders);
+    AddSubtractions(assignment);
     for (const Microbatch microbatch : ListWindow()) {
-      items_.try_emplace(microbatch, WorkItem{*FindRoute(orders.routes, microbatch), Goal::kAdd});
+      items_.try_emplace(microbatch,
+                         WorkItem{*FindRoute(assignment.routes, microbatch), Goal::kAdd});
     }
   }
-  AddDemandedItems(orders, demand);
-  for (const auto& [microbatch, route] : orders.audits) {
+  AddDemandedItems(assignment, demand);
+  for (const auto& [microbatch, route] : assignment.audits) {
     if (!results_.contains(microbatch))
       items_.try_emplace(microbatch, WorkItem{route, Goal::kAudit});
   }
@@ -81,9 +83,9 @@ void StepTasks::SetOrders(const TaskOrders& orders, bool has_total,
 
 // Subtracting a microbatch recomputes it from the kept inputs. Starting again is cheaper if most of
 // the sum must go.
-void StepTasks::AddSubtractions(const TaskOrders& orders) {
+void StepTasks::AddSubtractions(const TaskAssignment& assignment) {
   bool has_inputs = true;
-  for (const Microbatch microbatch : orders.subtract.ListMembers()) {
+  for (const Microbatch microbatch : assignment.subtract.ListMembers()) {
     if (!summed_.Contains(microbatch)) continue;
     has_inputs = has_inputs && HasInput(work_.at(microbatch)) && HasGradient(work_.at(microbatch));
     items_[microbatch].goal = Goal::kSubtract;

@@ -19,14 +19,15 @@ struct RemainingWork {
 };
 
 // One replica's microbatches of one step. It keeps every message that it has received or produced
-// until the step commits, and computes whatever its orders or its subscribers lack.
+// until the step commits, and computes whatever its assignments or its subscribers lack.
 class StepTasks {
  public:
   StepTasks(ReplicaContext& context, CodecCache& codecs, Step step)
       : context_(context), codecs_(codecs), step_(step) {}
 
   // `demand` holds the objects that subscribers are waiting for.
-  void SetOrders(const TaskOrders& orders, bool has_total, const std::set<ObjectKey>& demand);
+  void SetAssignment(const TaskAssignment& assignment, bool has_total,
+                     const std::set<ObjectKey>& demand);
   void AddRequests(ObjectSources& requests) const;
   void OnObject(const ReceivedObject& object);
   SharedBytes FindObject(const ObjectKey& key);
@@ -80,8 +81,8 @@ class StepTasks {
   SharedBytes& GetMessage(const ObjectKey& key);
   std::vector<Microbatch> ListWindow() const;
   int CountUnfinished() const;
-  void AddDemandedItems(const TaskOrders& orders, const std::set<ObjectKey>& demand);
-  void AddSubtractions(const TaskOrders& orders);
+  void AddDemandedItems(const TaskAssignment& assignment, const std::set<ObjectKey>& demand);
+  void AddSubtractions(const TaskAssignment& assignment);
   bool HasRunningTask() const;
   bool HasInput(const Work& work) const;
   bool HasGradient(const Work& work) const;

@@ -27,8 +27,8 @@ std::pair<SharedBytes, Digest> SplitStatesDigest(const SharedBytes& bytes) {
 
 }  // namespace
 
-void ValidationTasks::SetOrders(const std::map<Microbatch, Route>& routes,
-                                const std::set<ObjectKey>& demand) {
+void ValidationTasks::SetAssignment(const std::map<Microbatch, Route>& routes,
+                                    const std::set<ObjectKey>& demand) {
   pending_.clear();
   for (const auto& [microbatch, route] : routes) {
     const ObjectKey output_key = GetKey(context_.GetOutputBoundary(), microbatch);

@@ -19,7 +19,7 @@ class ValidationTasks {
   ValidationTasks(ReplicaContext& context, CodecCache& codecs, Step step)
       : context_(context), codecs_(codecs), step_(step) {}
 
-  void SetOrders(const std::map<Microbatch, Route>& routes, const std::set<ObjectKey>& demand);
+  void SetAssignment(const std::map<Microbatch, Route>& routes, const std::set<ObjectKey>& demand);
   void AddRequests(ObjectSources& requests) const;
   void OnObject(const ReceivedObject& object) { messages_[object.key] = object.bytes; }
   SharedBytes FindObject(const ObjectKey& key) const;

@@ -48,7 +48,7 @@ const ReplicaView* FindAuditor(const StageEvidence& evidence, const StageView& v
     if (!adds_machine && !has_one_machine) continue;
     const StepProgress* progress = replica.FindProgress(step);
     const std::tuple rank(progress == nullptr || !progress->forward_started.Contains(sample),
-                          replica.presence->site != target.presence->site,
+                          replica.worker_info->site != target.worker_info->site,
                           2 * replica.costs.GetTotal() > 3 * target.costs.GetTotal());
     if (best == nullptr || rank < best_rank) {
       best = &replica;
@@ -60,8 +60,8 @@ const ReplicaView* FindAuditor(const StageEvidence& evidence, const StageView& v
 
 }  // namespace
 
-bool AddAuditOrders(const StageEvidence& evidence, const StageView& view, const StepPlan& plan,
-                    std::map<WorkerName, Orders>& orders) {
+bool AddAuditAssignment(const StageEvidence& evidence, const StageView& view, const StepPlan& plan,
+                        std::map<WorkerName, Assignment>& assignment) {
   const Step step = plan.step();
   const StepEvidence* step_evidence = FindOrNull(evidence.steps, step);
   if (step_evidence == nullptr || plan.members().empty()) return false;
@@ -80,13 +80,13 @@ bool AddAuditOrders(const StageEvidence& evidence, const StageView& view, const 
     const WorkerName& target_name = target.GetName();
     const Route route = offering_replica != nullptr
                             ? Route{target_name, target_name}
-                            : *FindRoute(orders[target_name].tasks[step].routes, sample);
+                            : *FindRoute(assignment[target_name].tasks[step].routes, sample);
     const ReplicaView* auditor = results.contains(target_name)
                                      ? FindAuditor(evidence, view, step, target, sample, results)
                                      : &target;
     if (auditor == nullptr) continue;
-    orders[auditor->GetName()]
-        .tasks.try_emplace(step, TaskOrders{.codec_source = target_name, .is_secondary = true})
+    assignment[auditor->GetName()]
+        .tasks.try_emplace(step, TaskAssignment{.codec_source = target_name, .is_secondary = true})
         .first->second.audits.emplace(sample, route);
     breaks_tie |= !AreUnanimous(results);
   }

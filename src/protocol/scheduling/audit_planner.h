@@ -7,10 +7,10 @@
 
 namespace farpipe {
 
-// Orders one more result for each sample of the plan's step that the commit rule cannot accept yet.
-// Any current replica can be the auditor. `orders` must hold the tasks of the plan's members.
-// Returns whether one of the results may settle a disagreement.
-bool AddAuditOrders(const StageEvidence& evidence, const StageView& view, const StepPlan& plan,
-                    std::map<WorkerName, Orders>& orders);
+// Assigns one more result for each sample of the plan's step that the commit rule cannot accept
+// yet. Any current replica can be the auditor. `assignment` must hold the tasks of the plan's
+// members. Returns whether one of the results may settle a disagreement.
+bool AddAuditAssignment(const StageEvidence& evidence, const StageView& view, const StepPlan& plan,
+                        std::map<WorkerName, Assignment>& assignment);
 
 }  // namespace farpipe

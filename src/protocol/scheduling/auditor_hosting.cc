@@ -7,20 +7,20 @@
 
 namespace farpipe {
 
-void AddAuditorHosts(const std::vector<const Presence*>& replicas,
-                     const std::vector<const Presence*>& workers, const Hosting& hosted, int stage,
-                     size_t machine_count, Hosting& ordered) {
-  std::vector<const Presence*> hosts;  // One per machine.
-  const auto is_new_machine = [&](const Presence& worker) {
+void AddAuditorHosts(const std::vector<const WorkerInfo*>& replicas,
+                     const std::vector<const WorkerInfo*>& workers, const Hosting& hosted,
+                     int stage, size_t machine_count, Hosting& ordered) {
+  std::vector<const WorkerInfo*> hosts;  // One per machine.
+  const auto is_new_machine = [&](const WorkerInfo& worker) {
     return std::ranges::none_of(
-        hosts, [&](const Presence* host) { return AreOnOneMachine(*host, worker); });
+        hosts, [&](const WorkerInfo* host) { return AreOnOneMachine(*host, worker); });
   };
   for (size_t index = 0; index < workers.size() && hosts.size() < machine_count; ++index) {
     if (ordered[index].contains(stage) && is_new_machine(*workers[index])) {
       hosts.push_back(workers[index]);
     }
   }
-  for (const Presence* replica : replicas) {
+  for (const WorkerInfo* replica : replicas) {
     if (hosts.size() < machine_count && is_new_machine(*replica) &&
         std::ranges::find(workers, replica) == workers.end()) {
       hosts.push_back(replica);
@@ -30,7 +30,7 @@ void AddAuditorHosts(const std::vector<const Presence*>& replicas,
     // One that has begun continues. Otherwise it is the nearest with the fewest stages.
     std::optional<std::tuple<bool, bool, size_t, size_t>> best_rank;
     for (size_t index = 0; index < workers.size(); ++index) {
-      const Presence& worker = *workers[index];
+      const WorkerInfo& worker = *workers[index];
       if (!is_new_machine(worker) || (stage == 0 && !worker.has_data) ||
           std::cmp_greater_equal(ordered[index].size(), worker.max_stage_count)) {
         continue;

@@ -79,7 +79,7 @@ Coordinator::Snapshot Coordinator::TakeSnapshot() const {
   for (Stage stage; stage < Stage(context_.GetStageCount()); ++stage) {
     has_every_stage &= !membership.ListReplicas(stage).empty();
   }
-  for (const Presence* worker : membership.ListReachable()) {
+  for (const WorkerInfo* worker : membership.ListReachable()) {
     const bool is_omitted =
         has_every_stage && worker->has_slow_network && membership.IsDispensable(*worker);
     if (!worker->ready || is_omitted) continue;
@@ -96,7 +96,7 @@ Coordinator::Snapshot Coordinator::TakeSnapshot() const {
   snapshot.current.resize(indices.size());
   std::vector<std::map<int, ReplicaMeasurement>> measurements(indices.size());
   for (int stage = 0; stage < context_.GetStageCount(); ++stage) {
-    const Presence* leader = membership.FindLeader(Stage(stage));
+    const WorkerInfo* leader = membership.FindLeader(Stage(stage));
     const StageTimes* times =
         leader != nullptr ? inboxes_[stage].times.Find(leader->name) : nullptr;
     bool is_current = false;
@@ -123,13 +123,13 @@ Coordinator::Snapshot Coordinator::TakeSnapshot() const {
   FitClusterModel(measurements, snapshot.cluster);
   // A worker that has fallen behind reports no times, often because it is slow.
   for (size_t worker = 0; worker < measurements.size(); ++worker) {
-    const Presence& presence = *snapshot.workers[worker];
-    const WorkerHosting* known = FindOrNull(hostings_, presence.name);
+    const WorkerInfo& worker_info = *snapshot.workers[worker];
+    const WorkerHosting* known = FindOrNull(hostings_, worker_info.name);
     double& speed = snapshot.cluster.workers[worker].speed;
     double& measured_speed = snapshot.measured_speeds.emplace_back();
     if (!measurements[worker].empty()) {
       measured_speed = speed;
-    } else if (known != nullptr && known->incarnation == presence.incarnation &&
+    } else if (known != nullptr && known->incarnation == worker_info.incarnation &&
                known->measured_speed > 0) {
       measured_speed = speed = known->measured_speed;
     }
@@ -144,21 +144,22 @@ Hosting Coordinator::UpdateHosting(Snapshot& snapshot, Step agreed_step) {
   Hosting previous = snapshot.hosted;
   auto previous_hostings = std::exchange(hostings_, {});
   for (size_t worker = 0; worker < previous.size(); ++worker) {
-    const Presence& presence = *snapshot.workers[worker];
-    WorkerHosting* known = FindOrNull(previous_hostings, presence.name);
-    const bool is_known = known != nullptr && known->incarnation == presence.incarnation;
+    const WorkerInfo& worker_info = *snapshot.workers[worker];
+    WorkerHosting* known = FindOrNull(previous_hostings, worker_info.name);
+    const bool is_known = known != nullptr && known->incarnation == worker_info.incarnation;
     if (is_known) previous[worker] = known->stages;
-    hostings_[presence.name] = is_known ? std::move(*known) : WorkerHosting{presence.incarnation};
-    hostings_[presence.name].measured_speed = snapshot.measured_speeds[worker];
+    hostings_[worker_info.name] =
+        is_known ? std::move(*known) : WorkerHosting{worker_info.incarnation};
+    hostings_[worker_info.name].measured_speed = snapshot.measured_speeds[worker];
     // One worker's speed makes little difference to a large stage.
     if (snapshot.measured_speeds[worker] == 0 ||
-        overlay_.membership().ListReplicas(presence.stage).size() >
+        overlay_.membership().ListReplicas(worker_info.stage).size() >
             context_.options.thresholds.max_small_stage_replicas) {
       continue;
     }
     snapshot.cluster.has_large_change |=
         UpdatePlannedValue(snapshot.measured_speeds[worker], kLargeSpeedChangeFactor,
-                           hostings_[presence.name].planned_speed);
+                           hostings_[worker_info.name].planned_speed);
   }
   planned_work_.resize(snapshot.cluster.stages.size());
   for (size_t stage = 0; stage < planned_work_.size(); ++stage) {
@@ -170,7 +171,7 @@ Hosting Coordinator::UpdateHosting(Snapshot& snapshot, Step agreed_step) {
       ChooseHosting(snapshot.cluster, previous,
                     snapshot.is_measured && agreed_step > Step(0) && delay > Duration());
   for (int stage = 0; stage < context_.GetStageCount(); ++stage) {
-    const Presence* leader = overlay_.membership().FindLeader(Stage(stage));
+    const WorkerInfo* leader = overlay_.membership().FindLeader(Stage(stage));
     const StageTimes* times =
         leader != nullptr ? inboxes_[stage].times.Find(leader->name) : nullptr;
     // Commits need a second machine. A third only spares a stop, so the settings may forbid it.
@@ -203,26 +204,26 @@ Hosting Coordinator::UpdateHosting(Snapshot& snapshot, Step agreed_step) {
   return ordered;
 }
 
-// Orders are withdrawn by their expiry, so the last ones must be the final ones.
+// Assignments are withdrawn by their expiry, so the last ones must be the final ones.
 void Coordinator::PublishHosting(const Snapshot& snapshot, const Hosting& ordered) {
   std::vector<double> speeds = snapshot.measured_speeds;
   std::erase(speeds, 0);
   const double median_speed = -ComputeLowerMedian(speeds, std::negate());
   for (size_t worker = 0; worker < ordered.size(); ++worker) {
-    const Presence& presence = *snapshot.workers[worker];
-    HostingOrders orders{.has_slow_cpu = presence.has_slow_cpu};
+    const WorkerInfo& worker_info = *snapshot.workers[worker];
+    HostingAssignment assignment{.has_slow_cpu = worker_info.has_slow_cpu};
     if (const double speed = snapshot.measured_speeds[worker]; speed > 0 && snapshot.is_measured) {
-      orders.has_slow_cpu =
-          speed < (presence.has_slow_cpu ? kRecoveredCpuSpeed : kSlowCpuSpeed) * median_speed;
+      assignment.has_slow_cpu =
+          speed < (worker_info.has_slow_cpu ? kRecoveredCpuSpeed : kSlowCpuSpeed) * median_speed;
     }
-    Time& end_time = hostings_.at(presence.name).publication_end_time;
+    Time& end_time = hostings_.at(worker_info.name).publication_end_time;
     if (ordered[worker] != snapshot.hosted[worker] ||
-        orders.has_slow_cpu != presence.has_slow_cpu) {
+        assignment.has_slow_cpu != worker_info.has_slow_cpu) {
       end_time = context_.now + kMessageLifetime;
     }
     if (context_.now > end_time) continue;
-    for (const int stage : ordered[worker]) orders.stages.emplace(stage);
-    overlay_.Publish(presence.name, std::move(orders));
+    for (const int stage : ordered[worker]) assignment.stages.emplace(stage);
+    overlay_.Publish(worker_info.name, std::move(assignment));
   }
 }
 
@@ -284,16 +285,16 @@ void Coordinator::UpdateShares(Snapshot& snapshot, const Hosting& ordered) {
   for (int stage = 0; stage < std::ssize(shares_); ++stage) {
     StageShares next{Stage(stage), is_urgent ? Step(0) : snapshot.unstarted_step};
     for (size_t worker = 0; worker < usable.size(); ++worker) {
-      const Presence& presence = *snapshot.workers[worker];
+      const WorkerInfo& worker_info = *snapshot.workers[worker];
       if (const int count = counts[stage][worker]; count > 0) {
-        next.shares.push_back({presence.name, presence.site, count});
+        next.shares.push_back({worker_info.name, worker_info.site, count});
       }
     }
     shares_[stage] = std::move(next);
   }
 }
 
-Time Coordinator::Advance(Step agreed_step) {
+Time Coordinator::RunCoordinatorRound(Step agreed_step) {
   standby_selector_.OnAgreedStep(agreed_step, context_.now);
   // The share of a lost worker is reassigned at once.
   const size_t worker_count = overlay_.membership().ListReachable().size();
@@ -306,7 +307,7 @@ Time Coordinator::Advance(Step agreed_step) {
   if (snapshot.is_complete && HasStoppedGrowing(snapshot)) UpdateShares(snapshot, ordered);
   empty_cluster_.stages = snapshot.cluster.stages;
   for (const StageShares& stage : shares_) {
-    if (const Presence* leader = overlay_.membership().FindLeader(stage.stage)) {
+    if (const WorkerInfo* leader = overlay_.membership().FindLeader(stage.stage)) {
       overlay_.Publish(leader->name, stage);
     }
   }

@@ -17,12 +17,12 @@ class Coordinator {
   Coordinator(const Context& context, Overlay& overlay, const StageInboxes& inboxes);
 
   // Returns the time before which further calls do nothing.
-  Time Advance(Step agreed_step);
+  Time RunCoordinatorRound(Step agreed_step);
 
  private:
   // The ready workers, with one element each in every member.
   struct Snapshot {
-    std::vector<const Presence*> workers;
+    std::vector<const WorkerInfo*> workers;
     ClusterModel cluster;
     std::vector<double> measured_speeds;  // The latest; 0 if there is none.
     Hosting hosted;

@@ -2,7 +2,7 @@
 
 #include "protocol/batching.h"
 #include "protocol/scheduling/cluster_model.h"
-#include "protocol/scheduling/plan_orders.h"
+#include "protocol/scheduling/member_assignments.h"
 #include "protocol/scheduling/stage_status.h"
 
 namespace farpipe {
@@ -44,8 +44,9 @@ Leader::Leader(Context& context, Stage stage, Overlay& overlay, const Ledger& le
                                           ? kMaxSharesWait
                                           : Duration())) {}
 
-// Orders from an old commit, or from a part of the stage, would make replicas discard good work.
-bool Leader::IsInformed(const StageView& view) {
+// Assignments from an old commit, or from a part of the stage, would make replicas discard good
+// work.
+bool Leader::HasCurrentReports(const StageView& view) {
   const bool is_alone =
       overlay_.membership().ListReachable().size() == 1 && !context_.options.join_addresses.empty();
   const bool has_reports =
@@ -76,11 +77,11 @@ void Leader::PublishTimes(const StageView& view) {
   for (Stage stage; stage < Stage(context_.GetStageCount()); ++stage) {
     if (overlay_.membership().FindLeader(stage) == nullptr) return;
   }
-  Step unstarted_step = view.front_step + 1;
+  Step unstarted_step = view.newest_state_step + 1;
   for (const auto& [step, plan] : plans_) {
     if (plan.has_started()) unstarted_step = std::max(unstarted_step, step + 1);
   }
-  if (const Presence* coordinator = overlay_.membership().FindCoordinator()) {
+  if (const WorkerInfo* coordinator = overlay_.membership().FindCoordinator()) {
     StageTimes times = times_reporter_.Update(view, unstarted_step);
     times.has_suspect = committer_.HasSuspect();
     overlay_.Publish(coordinator->name, std::move(times));
@@ -88,7 +89,7 @@ void Leader::PublishTimes(const StageView& view) {
 }
 
 const StageShares* Leader::FindShares() const {
-  const Presence* coordinator = overlay_.membership().FindCoordinator();
+  const WorkerInfo* coordinator = overlay_.membership().FindCoordinator();
   return coordinator != nullptr ? inboxes_.shares.Find(coordinator->name) : nullptr;
 }
 
@@ -104,8 +105,8 @@ bool Leader::MayPlan(const StageView& view) const {
 // Plans exist one step ahead of the work, so that subscriptions are in place when it starts. The
 // plan of the base step remains for replicas that are still receiving its sums.
 void Leader::UpdatePlans(const StageView& view) {
-  const Step last_step =
-      std::min(context_.GetFinalStep(), view.front_step + 2 + context_.GetTraining().update_delay);
+  const Step last_step = std::min(context_.GetFinalStep(),
+                                  view.newest_state_step + 2 + context_.GetTraining().update_delay);
   std::erase_if(plans_, [&](const auto& entry) {
     return entry.first < view.base_step || entry.first > last_step;
   });
@@ -119,56 +120,57 @@ void Leader::UpdatePlans(const StageView& view) {
   }
 }
 
-bool Leader::AddPlanOrders(const StageView& view, const StepPlan& plan,
-                           OrdersByWorker& orders) const {
+bool Leader::AddPlanAssignment(const StageView& view, const StepPlan& plan,
+                               AssignmentsByWorker& assignment) const {
   const Step step = plan.step();
-  std::vector<MemberOrders> member_orders = CreateMemberOrders(
+  std::vector<MemberAssignment> member_assignment = CreateMemberAssignment(
       context_, overlay_.membership(), view, plan,
       {FindPlacement(run_.FindSummary(stage_ - 1), &StageSummary::forward_placements, step),
        FindPlacement(run_.FindSummary(stage_ + 1), &StageSummary::backward_placements, step)});
   // Once a total exists that this tree did not produce, the replicas get that one instead.
   const bool uses_tree = plan.UsesTree(view);
-  for (size_t member = 0; member < member_orders.size(); ++member) {
-    auto& [tasks, reduction] = member_orders[member];
-    Orders& worker_orders = orders[plan.members()[member]->GetName()];
-    if (step > view.base_step) worker_orders.tasks[step] = std::move(tasks);
-    if (uses_tree) worker_orders.reductions[step] = std::move(reduction);
+  for (size_t member = 0; member < member_assignment.size(); ++member) {
+    auto& [tasks, reduction] = member_assignment[member];
+    Assignment& worker_assignment = assignment[plan.members()[member]->GetName()];
+    if (step > view.base_step) worker_assignment.tasks[step] = std::move(tasks);
+    if (uses_tree) worker_assignment.reductions[step] = std::move(reduction);
   }
   return step > view.base_step && committer_.NeedsAudit(step) &&
-         AddAuditOrders(committer_.evidence(), view, plan, orders);
+         AddAuditAssignment(committer_.evidence(), view, plan, assignment);
 }
 
-void Leader::PublishOrders(const StageView& view, OrdersByWorker& orders,
-                           const std::optional<CommitProposal>& proposal) {
+void Leader::PublishAssignments(const StageView& view, AssignmentsByWorker& assignment,
+                                const std::optional<CommitProposal>& proposal) {
   catch_up_planner_.BeginRound(view);
   Step oldest_needed_total = view.base_step + 1;
   for (const ReplicaView& replica : view.replicas) {
-    oldest_needed_total = std::min(
-        oldest_needed_total, catch_up_planner_.AddOrders(view, replica, orders[replica.GetName()]));
-    orders[replica.GetName()].replaced_step = view.FindReplacedStep(replica);
+    oldest_needed_total =
+        std::min(oldest_needed_total,
+                 catch_up_planner_.AddAssignment(view, replica, assignment[replica.GetName()]));
+    assignment[replica.GetName()].replaced_step = view.FindReplacedStep(replica);
   }
-  for (auto& [worker, worker_orders] : orders) {
-    worker_orders.stage = stage_;
-    worker_orders.epoch = context_.epoch;
-    worker_orders.base_step = view.base_step;
-    worker_orders.agreed_step = view.agreed_step;
-    worker_orders.oldest_needed_total = oldest_needed_total;
-    std::erase_if(worker_orders.reductions,
+  for (auto& [worker, worker_assignment] : assignment) {
+    worker_assignment.stage = stage_;
+    worker_assignment.epoch = context_.epoch;
+    worker_assignment.base_step = view.base_step;
+    worker_assignment.agreed_step = view.agreed_step;
+    worker_assignment.oldest_needed_total = oldest_needed_total;
+    std::erase_if(worker_assignment.reductions,
                   [&](const auto& entry) { return entry.first < oldest_needed_total; });
-    worker_orders.unavailability_ms = static_cast<int32_t>(
+    worker_assignment.unavailability_ms = static_cast<int32_t>(
         std::min<int64_t>(run_.GetUnavailability() / milliseconds(1), INT32_MAX));
-    worker_orders.proposal = proposal;
-    worker_orders.retention = run_.GetRetentionLimits();
-    overlay_.Publish(worker, std::move(worker_orders));
+    worker_assignment.proposal = proposal;
+    worker_assignment.retention = run_.GetRetentionLimits();
+    overlay_.Publish(worker, std::move(worker_assignment));
   }
 }
 
-void Leader::PublishCopyOrders(const StageView& view) {
+void Leader::PublishCopyAssignments(const StageView& view) {
   auto copies = copy_planner_.PlanCopies(view, run_.GetRetentionLimits());
   for (const WorkerName& target : std::exchange(copy_targets_, {})) copies.try_emplace(target);
   for (auto& [target, states] : copies) {
     if (!states.empty()) copy_targets_.insert(target);
-    overlay_.Publish(target, CopyOrders{stage_, context_.epoch, std::move(states)});
+    overlay_.Publish(target, CopyAssignment{stage_, context_.epoch, std::move(states)});
   }
 }
 
@@ -176,14 +178,14 @@ void Leader::PublishSummary(const StageView& view, StageSummary summary) {
   summary.replaying = run_.IsReplaying();
   summary.mirroring_step = run_.GetRetentionLimits().mirroring_step;
   const Membership& membership = overlay_.membership();
-  const auto is_leader = [&](const Presence* worker, Stage stage) {
+  const auto is_leader = [&](const WorkerInfo* worker, Stage stage) {
     return stage >= Stage(0) && stage < Stage(context_.GetStageCount()) &&
            membership.FindLeader(stage) == worker;
   };
   const RunSummary run_summary = stage_ == Stage(0) ? run_.SummarizeRun(summary) : RunSummary();
-  std::vector<const Presence*> receivers;
+  std::vector<const WorkerInfo*> receivers;
   for (Stage stage; stage < Stage(context_.GetStageCount()); ++stage) {
-    const Presence* leader = membership.FindLeader(stage);
+    const WorkerInfo* leader = membership.FindLeader(stage);
     if (leader == nullptr || stage == stage_ || ContainsValue(receivers, leader)) continue;
     receivers.push_back(leader);
     if (stage_ == Stage(0)) overlay_.Publish(leader->name, run_summary);
@@ -202,9 +204,9 @@ void Leader::PublishSummary(const StageView& view, StageSummary summary) {
   }
 }
 
-void Leader::Advance(const std::set<WorkerName>& status_requesters) {
+void Leader::RunLeaderRound(const std::set<WorkerName>& status_requesters) {
   StageView view(context_, stage_, overlay_.membership(), ledger_, inboxes_);
-  if (!IsInformed(view)) return;
+  if (!HasCurrentReports(view)) return;
   StageSummary summary = SummarizeStates(view);
   run_.Update(summary, FindReportedUnavailability(view));
   view.SetBaseStep(run_.GetBaseStep());
@@ -213,9 +215,10 @@ void Leader::Advance(const std::set<WorkerName>& status_requesters) {
   PublishTimes(view);
 
   committer_.CollectEvidence(view.base_step);
-  OrdersByWorker orders;
+  AssignmentsByWorker assignment;
   bool is_tie_break_ordered = false;
-  for (const auto& [step, plan] : plans_) is_tie_break_ordered |= AddPlanOrders(view, plan, orders);
+  for (const auto& [step, plan] : plans_)
+    is_tie_break_ordered |= AddPlanAssignment(view, plan, assignment);
   // Withholding receipts only delays a commit.
   std::string waiting_for;
   if (!may_plan) {
@@ -227,8 +230,8 @@ void Leader::Advance(const std::set<WorkerName>& status_requesters) {
       committer_.ProposeCommit(run_.ListNextReceipts(summary));
   if (!committer_.ResolveDisputes(is_tie_break_ordered)) return;
 
-  PublishOrders(view, orders, proposal);
-  PublishCopyOrders(view);
+  PublishAssignments(view, assignment, proposal);
+  PublishCopyAssignments(view);
   PublishSummary(view, std::move(summary));
   if (status_requesters.empty()) return;
   if (waiting_for.empty()) waiting_for = committer_.DescribeWait();

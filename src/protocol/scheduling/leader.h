@@ -9,7 +9,7 @@
 #include "protocol/durability/catch_up_planner.h"
 #include "protocol/durability/copy_planner.h"
 #include "protocol/scheduling/audit_planner.h"
-#include "protocol/scheduling/plan_orders.h"
+#include "protocol/scheduling/member_assignments.h"
 #include "protocol/scheduling/report_gate.h"
 #include "protocol/scheduling/run_tracker.h"
 #include "protocol/scheduling/step_plan.h"
@@ -18,22 +18,22 @@
 namespace farpipe {
 
 // The scheduling role of one worker per stage, for one epoch. It turns the stage's reports, the
-// coordinator's shares and the other stages' summaries into orders. Two leaders of one stage may
-// waste work, but cannot change a result.
+// coordinator's shares and the other stages' summaries into assignments. Two leaders of one stage
+// may waste work, but cannot change a result.
 class Leader {
  public:
   Leader(Context& context, Stage stage, Overlay& overlay, const Ledger& ledger,
          InvalidationLog& invalidations, const StageInboxes& inboxes);
 
   // Also answers the status requests of `status_requesters`.
-  void Advance(const std::set<WorkerName>& status_requesters);
+  void RunLeaderRound(const std::set<WorkerName>& status_requesters);
   // See Node::FindRequiredRun.
   std::optional<int> FindRequiredRun() const { return run_.FindRequiredRun(); }
 
  private:
-  using OrdersByWorker = std::map<WorkerName, Orders>;
+  using AssignmentsByWorker = std::map<WorkerName, Assignment>;
 
-  bool IsInformed(const StageView& view);
+  bool HasCurrentReports(const StageView& view);
   StageSummary SummarizeStates(const StageView& view) const;
   // Returns the coordinator's latest shares, or null.
   const StageShares* FindShares() const;
@@ -41,10 +41,11 @@ class Leader {
   void UpdatePlans(const StageView& view);
   void PublishTimes(const StageView& view);
   // Returns whether it ordered an audit that may settle a dispute.
-  bool AddPlanOrders(const StageView& view, const StepPlan& plan, OrdersByWorker& orders) const;
-  void PublishOrders(const StageView& view, OrdersByWorker& orders,
-                     const std::optional<CommitProposal>& proposal);
-  void PublishCopyOrders(const StageView& view);
+  bool AddPlanAssignment(const StageView& view, const StepPlan& plan,
+                         AssignmentsByWorker& assignment) const;
+  void PublishAssignments(const StageView& view, AssignmentsByWorker& assignment,
+                          const std::optional<CommitProposal>& proposal);
+  void PublishCopyAssignments(const StageView& view);
   void PublishSummary(const StageView& view, StageSummary summary);
 
   Context& context_;

@@ -5,7 +5,7 @@
 namespace farpipe {
 
 // Keeps a new leader from planning until its replicas have reported, or a timeout has passed.
-// Orders from a part of the stage would make the replicas discard good work.
+// Assignments from a part of the stage would make the replicas discard good work.
 class ReportGate {
  public:
   explicit ReportGate(Time now) : start_time_(now) {}

@@ -11,14 +11,14 @@ constexpr Duration kUnavailabilityResolution = milliseconds(250);
 
 const StageSummary* RunTracker::FindSummary(Stage stage) const {
   if (stage < Stage(0) || stage >= Stage(context_.GetStageCount())) return nullptr;
-  const Presence* leader = membership_.FindLeader(stage);
+  const WorkerInfo* leader = membership_.FindLeader(stage);
   const StageSummary* summary =
       leader != nullptr ? inboxes_[stage.value()].summaries.Find(leader->name) : nullptr;
   return summary != nullptr && summary->epoch == context_.epoch ? summary : nullptr;
 }
 
 const RunSummary* RunTracker::FindRunSummary() const {
-  const Presence* leader = membership_.FindLeader(Stage(0));
+  const WorkerInfo* leader = membership_.FindLeader(Stage(0));
   const RunSummary* run =
       leader != nullptr ? inboxes_.front().run_summaries.Find(leader->name) : nullptr;
   return run != nullptr && run->common && run->common->epoch == context_.epoch ? run : nullptr;

@@ -10,16 +10,16 @@ namespace {
 
 WorkerStatus DescribeReplica(const StageView& view, const ReplicaView& replica,
                              const StepPlan* plan) {
-  const Presence& presence = *replica.presence;
-  WorkerStatus status{presence.name, view.stage, presence.site, presence.address};
-  status.error = presence.disk_error;
+  const WorkerInfo& worker_info = *replica.worker_info;
+  WorkerStatus status{worker_info.name, view.stage, worker_info.site, worker_info.address};
+  status.error = worker_info.disk_error;
   if (!replica.inventory->states.empty()) {
     status.state_step = replica.inventory->states.back().info.step;
   }
   if (replica.progress != nullptr) {
     status.microbatch_seconds = static_cast<double>(replica.progress->costs.GetTotal()) * 1e-6;
   }
-  const Step step = plan != nullptr ? plan->step() : view.front_step;
+  const Step step = plan != nullptr ? plan->step() : view.newest_state_step;
   if (const StepProgress* progress = replica.FindProgress(step)) {
     status.assigned_microbatches = progress->assigned.size();
     status.finished_microbatches = progress->summed.size();
@@ -27,7 +27,7 @@ WorkerStatus DescribeReplica(const StageView& view, const ReplicaView& replica,
   if (view.IsCurrent(replica, step)) {
     const StepProgress* progress = replica.FindProgress(step);
     const bool has_other_work =
-        progress != nullptr && progress->other_work_us > 0 && presence.hosted_stages.size() > 1;
+        progress != nullptr && progress->other_work_us > 0 && worker_info.hosted_stages.size() > 1;
     status.state = status.assigned_microbatches > 0 || has_other_work ? "computing" : "standby";
     return status;
   }
@@ -84,12 +84,12 @@ StatusReply DescribeStage(const Context& context, const StageView& view,
                     view.base_step,
                     view.base_step < view.agreed_step};
   for (const auto& [step, state] : view.states) {
-    if (step <= view.front_step) reply.stage.metrics = state.info.metrics;
-    for (const Presence* holder : state.disk_holders) {
+    if (step <= view.newest_state_step) reply.stage.metrics = state.info.metrics;
+    for (const WorkerInfo* holder : state.disk_holders) {
       reply.stage.checkpoint_holders[step].push_back(holder->name);
     }
   }
-  const StepPlan* plan = FindOrNull(plans, view.front_step + 1);
+  const StepPlan* plan = FindOrNull(plans, view.newest_state_step + 1);
   for (const ReplicaView& replica : view.replicas) {
     reply.workers.push_back(DescribeReplica(view, replica, plan));
     if (const Statistics* found = statistics.Find(replica.GetName())) {

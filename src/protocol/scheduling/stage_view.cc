@@ -19,7 +19,7 @@ std::optional<TaskCosts> FindMeasuredCosts(const ReplicaView& replica) {
 }
 
 // A pseudo-random order of the sources for `target`, so that targets spread over the sources.
-uint64_t GetAffinity(const Presence& source, const Presence& target) {
+uint64_t GetAffinity(const WorkerInfo& source, const WorkerInfo& target) {
   return RandomStream{source.incarnation, target.incarnation}.GetBits(0);
 }
 
@@ -33,22 +33,22 @@ const StepProgress* ReplicaView::FindProgress(Step step) const {
   return progress != nullptr ? FindOrNull(progress->steps, step) : nullptr;
 }
 
-StateSource StateView::CreateSource(const Presence& target) const {
-  constexpr size_t kMaxDonorCount = 4;
-  std::vector<const Presence*> holders = memory_holders;
-  for (const Presence* holder : disk_holders) {
+StateSource StateView::CreateSource(const WorkerInfo& target) const {
+  constexpr size_t kMaxSourceWorkerCount = 4;
+  std::vector<const WorkerInfo*> holders = memory_holders;
+  for (const WorkerInfo* holder : disk_holders) {
     if (!ContainsValue(memory_holders, holder)) holders.push_back(holder);
   }
   std::erase(holders, &target);
-  const auto get_rank = [&](const Presence* holder) {
+  const auto get_rank = [&](const WorkerInfo* holder) {
     return std::tuple(!holder->disk_error.empty() && !ContainsValue(memory_holders, holder),
                       holder->site != target.site, GetAffinity(*holder, target), holder->name);
   };
   std::sort(holders.begin(), holders.end(),
             [&](const auto* left, const auto* right) { return get_rank(left) < get_rank(right); });
-  holders.resize(std::min(holders.size(), kMaxDonorCount));
+  holders.resize(std::min(holders.size(), kMaxSourceWorkerCount));
   StateSource source{info};
-  for (const Presence* holder : holders) source.donors.push_back(holder->name);
+  for (const WorkerInfo* holder : holders) source.source_workers.push_back(holder->name);
   return source;
 }
 
@@ -68,7 +68,7 @@ void StageView::CollectStates(const Context& context, const Ledger& ledger,
     if (inserted) entry->second.info = info;
     return entry->second;
   };
-  reports.ForEach([&](const Presence& holder, const Inventory& inventory) {
+  reports.ForEach([&](const WorkerInfo& holder, const Inventory& inventory) {
     reported_agreed_step = std::max(reported_agreed_step, inventory.agreed_step);
     if (inventory.stage != stage || inventory.epoch != context.epoch) return;
     if (inventory.has_slow_copy) slow_copy_targets.push_back(&holder);
@@ -95,15 +95,15 @@ void StageView::CollectStates(const Context& context, const Ledger& ledger,
 void StageView::CollectReplicas(const Context& context, const Membership& membership,
                                 const LeaderInboxes& inboxes) {
   replica_count = membership.ListReplicas(stage).size();
-  for (const Presence* presence : membership.ListReplicas(stage)) {
-    const Inventory* inventory = inboxes.inventories.Find(presence->name);
+  for (const WorkerInfo* worker_info : membership.ListReplicas(stage)) {
+    const Inventory* inventory = inboxes.inventories.Find(worker_info->name);
     if (inventory == nullptr || inventory->stage != stage || inventory->epoch != context.epoch) {
       has_all_reports = false;
       continue;
     }
-    const Progress* progress = inboxes.progress.Find(presence->name);
+    const Progress* progress = inboxes.progress.Find(worker_info->name);
     replicas.push_back(
-        {presence, inventory,
+        {worker_info, inventory,
          progress != nullptr && progress->epoch == context.epoch && progress->stage == stage
              ? progress
              : nullptr});
@@ -128,11 +128,11 @@ void StageView::EstimateCosts() {
 
 void StageView::SetBaseStep(Step step) {
   base_step = step;
-  front_step = step;
+  newest_state_step = step;
   for (const ReplicaView& replica : replicas) {
-    front_step = std::max(front_step, replica.GetUsableStep(step).value_or(step));
+    newest_state_step = std::max(newest_state_step, replica.GetUsableStep(step).value_or(step));
   }
-  front_step = std::min(front_step, step + kMaxUncommittedSteps);
+  newest_state_step = std::min(newest_state_step, step + kMaxUncommittedSteps);
 }
 
 const ReplicaView* StageView::FindReplica(const WorkerName& name) const {
@@ -142,7 +142,7 @@ const ReplicaView* StageView::FindReplica(const WorkerName& name) const {
 
 bool StageView::IsCurrent(const ReplicaView& replica, Step step) const {
   const std::optional<Step> usable_step = replica.GetUsableStep(base_step);
-  return usable_step && *usable_step >= std::min(front_step, step) - 1;
+  return usable_step && *usable_step >= std::min(newest_state_step, step) - 1;
 }
 
 // Another leaver may be about to drop its states, so it counts only if no staying replica has one.
@@ -163,11 +163,11 @@ std::optional<Step> StageView::FindReplacedStep(const ReplicaView& replica) cons
   return staying_step ? staying_step : later_step;
 }
 
-const ReplicaView* StageView::FindTotalHolder(Step step, const Presence& target) const {
+const ReplicaView* StageView::FindTotalHolder(Step step, const WorkerInfo& target) const {
   const auto* holders = FindOrNull(totals, step);
   if (holders == nullptr) return nullptr;
   const auto local = std::find_if(holders->begin(), holders->end(), [&](const ReplicaView* holder) {
-    return holder->presence->site == target.site;
+    return holder->worker_info->site == target.site;
   });
   return local != holders->end() ? *local : holders->front();
 }

@@ -10,12 +10,12 @@
 namespace farpipe {
 
 struct ReplicaView {
-  const Presence* presence = nullptr;
+  const WorkerInfo* worker_info = nullptr;
   const Inventory* inventory = nullptr;
   const Progress* progress = nullptr;  // May be null.
   TaskCosts costs;                     // The stage's median until it has been measured.
 
-  const WorkerName& GetName() const { return presence->name; }
+  const WorkerName& GetName() const { return worker_info->name; }
   // Returns its newest state, if its states begin at or before `base_step`.
   std::optional<Step> GetUsableStep(Step base_step) const;
   const StepProgress* FindProgress(Step step) const;
@@ -25,11 +25,11 @@ struct ReplicaView {
 // One state of the stage, and who holds it.
 struct StateView {
   StateInfo info;
-  std::vector<const Presence*> disk_holders;
-  std::vector<const Presence*> memory_holders;
+  std::vector<const WorkerInfo*> disk_holders;
+  std::vector<const WorkerInfo*> memory_holders;
 
   // Orders the holders for `target`: nearest first, and differently for each target.
-  StateSource CreateSource(const Presence& target) const;
+  StateSource CreateSource(const WorkerInfo& target) const;
 };
 
 // A leader's snapshot of its stage, from the latest reports. Valid until the next input.
@@ -44,8 +44,8 @@ struct StageView {
   // Whether the replica has the parent state of `step`, or is about to compute it.
   bool IsCurrent(const ReplicaView& replica, Step step) const;
   // Returns the replica nearest to `target` that holds the inputs of the update of `step`, or null.
-  const ReplicaView* FindTotalHolder(Step step, const Presence& target) const;
-  // See Orders::replaced_step.
+  const ReplicaView* FindTotalHolder(Step step, const WorkerInfo& target) const;
+  // See Assignment::replaced_step.
   std::optional<Step> FindReplacedStep(const ReplicaView& replica) const;
   // Whether the stage needs no more gradients for `step`. An uncommitted state does not suffice:
   // without its total, no second replica could confirm it.
@@ -57,7 +57,7 @@ struct StageView {
   Step agreed_step;
   Step committed_step;  // See Ledger::GetCommittedStep.
   Step base_step;
-  Step front_step;  // The newest usable state of any replica.
+  Step newest_state_step;  // The newest usable state of any replica.
   // The newest commit that any report mentions; beyond `agreed_step` while the ledger lags.
   Step reported_agreed_step;
   bool has_all_reports = true;
@@ -65,7 +65,7 @@ struct StageView {
   std::vector<ReplicaView> replicas;  // Those that have reported, sorted by site and name.
   std::map<Step, std::vector<const ReplicaView*>> totals;
   // See Inventory::has_slow_copy and Inventory::is_overloaded.
-  std::vector<const Presence*> slow_copy_targets;
+  std::vector<const WorkerInfo*> slow_copy_targets;
   std::vector<WorkerName> overloaded_workers;
   // The committed or undisputed states.
   std::map<Step, StateView> states;

@@ -41,10 +41,10 @@ bool StepPlan::UpdateMembers(const StageView& view) {
   for (const Share& share : shares_) sites.insert(share.site);
   const bool has_computing_replica =
       std::any_of(view.replicas.begin(), view.replicas.end(), [&](const ReplicaView& replica) {
-        return sites.contains(replica.presence->site) && view.IsCurrent(replica, step_);
+        return sites.contains(replica.worker_info->site) && view.IsCurrent(replica, step_);
       });
   const auto is_remote_standby = [&](const ReplicaView& replica, const int* previous_index) {
-    if (!has_computing_replica || sites.contains(replica.presence->site)) return false;
+    if (!has_computing_replica || sites.contains(replica.worker_info->site)) return false;
     const StepProgress* progress = replica.FindProgress(step_);
     return (progress == nullptr || progress->summed.empty()) &&
            (previous_index == nullptr || !has_started_ || !ContainsValue(owners_, *previous_index));
@@ -52,7 +52,7 @@ bool StepPlan::UpdateMembers(const StageView& view) {
   const auto collect = [&](bool admits) {
     members_.clear();
     for (const ReplicaView& replica : view.replicas) {
-      Identity identity(replica.GetName(), replica.presence->incarnation);
+      Identity identity(replica.GetName(), replica.worker_info->incarnation);
       const int* previous_index = FindOrNull(previous_indices, identity);
       if (!view.IsCurrent(replica, step_) || (previous_index == nullptr && !admits)) continue;
       if (is_remote_standby(replica, previous_index)) continue;
@@ -99,7 +99,7 @@ std::vector<ReplicaLoad> StepPlan::EstimateLoads(const StageView& view) const {
       load.delay_us += std::clamp<int64_t>(load.progress->other_work_us, 0, kMaxOtherWorkUs);
     }
     load.accepts_work = !member->IsLeaving();
-    load.hosted_stages = member->presence->hosted_stages;
+    load.hosted_stages = member->worker_info->hosted_stages;
     loads.push_back(load);
   }
   return loads;
@@ -134,7 +134,7 @@ void StepPlan::AdoptReportedWork(const std::vector<ReplicaLoad>& loads) {
 StepPlan::MembersBySite StepPlan::GroupMembersBySite() const {
   MembersBySite sites;
   for (int member = 0; member < std::ssize(members_); ++member) {
-    sites[members_[member]->presence->site].push_back(member);
+    sites[members_[member]->worker_info->site].push_back(member);
   }
   return sites;
 }
@@ -164,7 +164,7 @@ void StepPlan::FollowShares(const std::vector<ReplicaLoad>& loads) {
                                   progress->backward_started.Contains(Microbatch(*next)) ||
                                   progress->summed.Contains(Microbatch(*next)));
       if (member != nullptr && !is_returning &&
-          (owner == kNoOwner || members_[owner]->presence->site != share.site)) {
+          (owner == kNoOwner || members_[owner]->worker_info->site != share.site)) {
         owner = *member;
       }
     }
@@ -213,8 +213,8 @@ bool StepPlan::MarkOverloaded(std::vector<ReplicaLoad>& loads) const {
 void StepPlan::MoveMicrobatches(std::vector<ReplicaLoad> loads, const Membership& membership,
                                 const Placement* upstream) {
   for (size_t member = 0; member < loads.size(); ++member) {
-    loads[member].accepts_work &= !members_[member]->presence->has_slow_network ||
-                                  !membership.IsDispensable(*members_[member]->presence);
+    loads[member].accepts_work &= !members_[member]->worker_info->has_slow_network ||
+                                  !membership.IsDispensable(*members_[member]->worker_info);
   }
   std::vector<std::vector<int>> sites;
   std::map<std::string_view, int> site_indices;
@@ -231,8 +231,9 @@ void StepPlan::MoveMicrobatches(std::vector<ReplicaLoad> loads, const Membership
   if (upstream != nullptr && upstream->owners.size() == owners_.size()) {
     std::vector<int> member_sites;
     for (const WorkerName& name : upstream->members) {
-      const Presence* presence = membership.FindReachable(name);
-      const int* site = presence != nullptr ? FindOrNull(site_indices, presence->site) : nullptr;
+      const WorkerInfo* worker_info = membership.FindReachable(name);
+      const int* site =
+          worker_info != nullptr ? FindOrNull(site_indices, worker_info->site) : nullptr;
       member_sites.push_back(site != nullptr ? *site : kNoSite);
     }
     for (size_t index = 0; index < owners_.size(); ++index) {
@@ -263,7 +264,7 @@ void StepPlan::Update(const StageView& view, const StageShares* shares,
   const bool shares_changed = !is_finished && UpdateShares(shares);
   const bool members_changed = UpdateMembers(view);
   if (!open_time_ && !members_.empty() &&
-      view.front_step >= step_ - 1 - context_.GetTraining().update_delay) {
+      view.newest_state_step >= step_ - 1 - context_.GetTraining().update_delay) {
     open_time_ = context_.now;
   }
   const std::vector<ReplicaLoad> loads = EstimateLoads(view);

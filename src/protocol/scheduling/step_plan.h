@@ -29,8 +29,8 @@ class StepPlan {
   const std::vector<int>& share_counts() const { return share_counts_; }
   // Changes with the members and owners, and differs between leaders.
   uint64_t version() const { return version_; }
-  // Changes only with the members. It stands for the version in the orders of a replica below
-  // the only root, so that a move does not change every replica's orders.
+  // Changes only with the members. It stands for the version in the assignments of a replica below
+  // the only root, so that a move does not change every replica's assignments.
   uint64_t member_version() const { return member_version_; }
   // The microbatches that a member has summed although their owner has too.
   const MicrobatchSet& GetDuplicates(size_t member) const { return duplicates_.at(member); }

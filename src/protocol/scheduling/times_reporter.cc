@@ -34,7 +34,7 @@ std::vector<SiteExchange> MeasureExchanges(const StageView& view) {
     const ExchangeTimes& times = replica->progress->exchange;
     wait_us = std::min(wait_us, static_cast<double>(times.total_delay_us));
     for (const auto& [site, delay_us] : times.site_delays_us) {
-      delays_us[{site, replica->presence->site}].push_back(static_cast<double>(delay_us));
+      delays_us[{site, replica->worker_info->site}].push_back(static_cast<double>(delay_us));
     }
   }
   std::map<std::pair<std::string, std::string>, double> means_us;
@@ -65,7 +65,7 @@ const StageTimes& TimesReporter::Update(const StageView& view, Step unstarted_st
   }
   StageTimes times{view.stage, unstarted_step, {}, exchanges_};
   for (const ReplicaView& replica : view.replicas) {
-    if (!view.IsCurrent(replica, view.front_step + 1)) continue;
+    if (!view.IsCurrent(replica, view.newest_state_step + 1)) continue;
     const TaskCosts costs = replica.progress != nullptr ? replica.progress->costs : TaskCosts();
     times.replicas.push_back(
         {replica.GetName(), costs.is_complete ? replica.costs.GetTotal() : 0, costs.update_us});

@@ -16,7 +16,7 @@ bool CheckpointLoader::IsResumeState(const StateInfo& info) const {
 }
 
 CheckpointLoader::Pass* CheckpointLoader::BeginPass(Digest digest, bool keeps_state) {
-  const std::shared_ptr<StateRead> read = archive_.BeginRead(digest);
+  const std::shared_ptr<StateRead> read = checkpoint_manager_.BeginRead(digest);
   if (!read) return nullptr;
   // Verification takes small blocks, so that it shares the disk evenly with transfers.
   const uint64_t buffer_bytes = std::min(
@@ -30,7 +30,7 @@ CheckpointLoader::Pass* CheckpointLoader::SelectPass() {
     if (!pass.IsComplete() && (selected == nullptr || pass.is_requested)) selected = &pass;
   }
   if (selected != nullptr) return selected;
-  const std::vector<CheckpointEntry> unverified = archive_.ListUnverified();
+  const std::vector<CheckpointEntry> unverified = checkpoint_manager_.ListUnverified();
   if (unverified.empty()) return nullptr;
   // The replica's state, then the others from the newest.
   const auto get_rank = [&](const CheckpointEntry& entry) {
@@ -48,13 +48,13 @@ CheckpointLoader::Pass* CheckpointLoader::SelectPass() {
 void CheckpointLoader::ReadNextBlock(Pass& pass) {
   const uint64_t size_bytes = std::min({pass.read->GetStateSize() - pass.offset,
                                         pass.buffer->size(), context_.options.disk_block_bytes});
-  archive_.ReadBlock(pass.read, pass.offset, pass.buffer,
-                     pass.buffer->span().subspan(pass.keeps_state ? pass.offset : 0, size_bytes),
-                     [] {});
+  checkpoint_manager_.ReadBlock(
+      pass.read, pass.offset, pass.buffer,
+      pass.buffer->span().subspan(pass.keeps_state ? pass.offset : 0, size_bytes), [] {});
   pass.offset += size_bytes;
 }
 
-void CheckpointLoader::Advance() {
+void CheckpointLoader::StartLoads() {
   std::erase_if(passes_, [&](const auto& entry) {
     const Pass& pass = entry.second;
     if (pass.read->has_failed) return true;

@@ -3,7 +3,7 @@
 #include <map>
 #include <memory>
 
-#include "protocol/storage/archive.h"
+#include "protocol/storage/checkpoint_manager.h"
 
 namespace farpipe {
 
@@ -12,13 +12,14 @@ namespace farpipe {
 // the replica is about to ask for, so that a restart reads each checkpoint once.
 class CheckpointLoader {
  public:
-  CheckpointLoader(const Context& context, const Ledger& ledger, Archive& archive)
-      : context_(context), ledger_(ledger), archive_(archive) {}
+  CheckpointLoader(const Context& context, const Ledger& ledger,
+                   CheckpointManager& checkpoint_manager)
+      : context_(context), ledger_(ledger), checkpoint_manager_(checkpoint_manager) {}
 
   // Returns the verified state once it is loaded. A load continues while it is asked for before
-  // each Advance.
+  // each StartLoads.
   SharedBytes Load(Digest digest);
-  void Advance();
+  void StartLoads();
 
  private:
   struct Pass {
@@ -40,7 +41,7 @@ class CheckpointLoader {
 
   const Context& context_;
   const Ledger& ledger_;
-  Archive& archive_;
+  CheckpointManager& checkpoint_manager_;
   std::map<Digest, Pass> passes_;
 };
 

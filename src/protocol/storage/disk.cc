@@ -29,7 +29,7 @@ void Disk::Submit(std::function<Completion(Store&)> job,
       });
 }
 
-void Disk::Advance() {
+void Disk::UpdateTimes() {
   if (std::exchange(made_progress_, false)) last_progress_time_ = context_.now;
   if (pending_job_count_ == 0 && context_.now >= retry_time_ + kErrorLifetime) write_error_.clear();
 }

@@ -17,7 +17,7 @@ class Disk {
   void Submit(std::function<Completion(Store&)> job,
               std::function<void(const std::string&)> on_error);
   // Call before the other state machines advance: completions do not know the time.
-  void Advance();
+  void UpdateTimes();
 
   void ReportOpenedStore() { is_open_ = true; }
   bool IsOpen() const { return is_open_; }

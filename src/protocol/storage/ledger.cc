@@ -168,7 +168,7 @@ void Ledger::AppendRecords() {
       });
 }
 
-void Ledger::Advance() {
+void Ledger::UpdateLog() {
   if (deferred_peer_) RequestRecords(*std::exchange(deferred_peer_, std::nullopt));
   if (proposal_ && !proposal_->is_durable) Learn(std::exchange(proposal_, std::nullopt)->record);
   if (announced_step_ < GetAgreedStep()) {

@@ -30,7 +30,7 @@ class Ledger {
   // Announces the record of the next step; a durable one only after appending it to the log.
   void Propose(const CommitProposal& proposal);
   void WithdrawProposal() { proposal_.reset(); }
-  void Advance();
+  void UpdateLog();
 
   Step GetAgreedStep() const { return records_.empty() ? Step(0) : records_.back().step; }
   Step GetCommittedStep() const { return committed_step_; }

@@ -24,7 +24,7 @@ void NodeMetadata::OnStoreOpened(ByteSpan bytes) {
   overlay_.dialer().AddSeedAddresses(saved_.addresses);
 }
 
-void NodeMetadata::Advance() {
+void NodeMetadata::SaveChanges() {
   if (!disk_.IsOpen() || is_saving_ || !disk_.IsRetryDue()) return;
   Contents contents{.suspicions = invalidations_.suspicions()};
   for (const Invalidation& invalidation : invalidations_.List()) {
@@ -35,7 +35,7 @@ void NodeMetadata::Advance() {
   if (context_.now < next_address_time_ && are_findings_saved) return;
   next_address_time_ = context_.now + kAddressInterval;
   for (const WorkerName& peer : overlay_.ListFloodPeers()) {
-    if (const Presence* record = overlay_.membership().FindRecord(peer)) {
+    if (const WorkerInfo* record = overlay_.membership().FindRecord(peer)) {
       contents.addresses.push_back(record->address);
     }
   }

@@ -19,7 +19,7 @@ class NodeMetadata {
 
   // Throws Error if `bytes` is malformed.
   void OnStoreOpened(ByteSpan bytes);
-  void Advance();
+  void SaveChanges();
   bool IsSaving() const { return is_saving_; }
 
  private:

@@ -57,7 +57,7 @@ void PinReplicator::SynchronizeDisk() {
       });
 }
 
-void PinReplicator::Advance() {
+void PinReplicator::ReplicatePins() {
   PublishPins();
   SynchronizeDisk();
 }

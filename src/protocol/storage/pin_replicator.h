@@ -16,7 +16,7 @@ class PinReplicator {
   void OnUpdate(const PinUpdate& update);
   // `farpipe pin` writes to the disk at any time.
   void Reload() { needs_reload_ = true; }
-  void Advance();
+  void ReplicatePins();
   // Whether the disk is being read, or is receiving pins.
   bool IsBusy() const { return is_busy_; }
 

@@ -3,8 +3,8 @@
 namespace farpipe {
 namespace {
 
-constexpr Duration kMinDonorTimeout = seconds(2);
-constexpr Duration kMaxDonorTimeout = seconds(60);
+constexpr Duration kMinSourceWorkerTimeout = seconds(2);
+constexpr Duration kMaxSourceWorkerTimeout = seconds(60);
 // A partial copy outlasts its order, which lapses with every change of leader.
 constexpr Duration kPartialCopyLifetime = seconds(30);
 
@@ -32,7 +32,7 @@ StateFetcher::Transfer& StateFetcher::RequestTransfer(const StateSource& source,
 }
 
 SharedBytes StateFetcher::Fetch(const StateSource& source, uint64_t max_size_bytes) {
-  if (archive_.HasFile(source.info.digest) && !disk_.IsHung()) {
+  if (checkpoint_manager_.HasFile(source.info.digest) && !disk_.IsHung()) {
     return loader_.Load(source.info.digest);
   }
   Transfer& transfer = RequestTransfer(source, false);
@@ -43,7 +43,8 @@ SharedBytes StateFetcher::Fetch(const StateSource& source, uint64_t max_size_byt
 
 void StateFetcher::Copy(const StateSource& source) {
   const Transfer* existing = FindOrNull(transfers_, GetStateKey(source.info));
-  if ((existing != nullptr && existing->is_requested) || !archive_.IsNeeded(source.info)) return;
+  if ((existing != nullptr && existing->is_requested) || !checkpoint_manager_.IsNeeded(source.info))
+    return;
   RequestTransfer(source, true).max_size_bytes = UINT64_MAX;
 }
 
@@ -70,7 +71,7 @@ void StateFetcher::AppendChunk(const ObjectKey& key, uint64_t object_size,
   if (transfer->GetReceivedSize() == 0) {
     transfer->state_size_bytes = object_size;
     if (transfer->is_copy) {
-      transfer->write = archive_.BeginCopy(info, object_size);
+      transfer->write = checkpoint_manager_.BeginCopy(info, object_size);
     } else {
       transfer->assembly = std::make_shared<StateAssembly>(context_, info.step, object_size);
     }
@@ -99,36 +100,40 @@ void StateFetcher::CheckResult(Transfer& transfer) {
   if (status == Status::kOpen || transfer.is_verified) return;
   if (status == Status::kSaved) {
     transfer.is_verified = true;
-    context_.RecordStateEvent(EventKind::kLoad, info, transfer.donor);
+    context_.RecordStateEvent(EventKind::kLoad, info, transfer.source_worker);
     return;
   }
   transfer.DiscardChunks();
   if (status != Status::kRefused) return;
-  context_.RecordStateEvent(EventKind::kRefuse, info,
-                            fmt::format("the state from {} has another digest", transfer.donor));
-  transfer.last_progress_time = context_.now - 2 * kMaxDonorTimeout;
+  context_.RecordStateEvent(
+      EventKind::kRefuse, info,
+      fmt::format("the state from {} has another digest", transfer.source_worker));
+  transfer.last_progress_time = context_.now - 2 * kMaxSourceWorkerTimeout;
 }
 
 bool StateFetcher::IsAbandoned(const Transfer& transfer) const {
   if (!transfer.write) return !transfer.is_requested;
-  return transfer.is_verified || !archive_.IsNeeded(transfer.source.info) ||
+  return transfer.is_verified || !checkpoint_manager_.IsNeeded(transfer.source.info) ||
          context_.now > transfer.request_time + kPartialCopyLifetime;
 }
 
-void StateFetcher::SelectDonor(Transfer& transfer, bool has_backlog) const {
-  const std::vector<WorkerName>& donors = transfer.source.donors;
-  // Leaving a donor behind a congested link would send the same bytes over that link again.
+void StateFetcher::SelectSourceWorker(Transfer& transfer, bool has_backlog) const {
+  const std::vector<WorkerName>& source_workers = transfer.source.source_workers;
+  // Leaving a source worker behind a congested link would send the same bytes over that link again.
   if (has_backlog) transfer.last_progress_time = transfer.last_arrival_time = context_.now;
-  // A donor that has begun keeps the state, even if it no longer reports it.
-  const auto current = std::find(donors.begin(), donors.end(), transfer.donor);
-  const bool is_usable = current != donors.end() || transfer.GetReceivedSize() > 0 || has_backlog;
+  // A source worker that has begun keeps the state, even if it no longer reports it.
+  const auto current =
+      std::find(source_workers.begin(), source_workers.end(), transfer.source_worker);
+  const bool is_usable =
+      current != source_workers.end() || transfer.GetReceivedSize() > 0 || has_backlog;
   if (is_usable && context_.now <= transfer.last_progress_time + transfer.timeout) return;
-  if (donors.empty()) return;
-  const bool has_next = current != donors.end() && current + 1 != donors.end();
-  transfer.donor = has_next ? *(current + 1) : donors.front();
+  if (source_workers.empty()) return;
+  const bool has_next = current != source_workers.end() && current + 1 != source_workers.end();
+  transfer.source_worker = has_next ? *(current + 1) : source_workers.front();
   transfer.last_progress_time = context_.now;
-  // The timeout grows, because every donor may be slow to begin.
-  transfer.timeout = std::clamp(2 * transfer.timeout, kMinDonorTimeout, kMaxDonorTimeout);
+  // The timeout grows, because every source worker may be slow to begin.
+  transfer.timeout =
+      std::clamp(2 * transfer.timeout, kMinSourceWorkerTimeout, kMaxSourceWorkerTimeout);
 }
 
 bool StateFetcher::IsFetching() const {
@@ -166,8 +171,8 @@ void StateFetcher::AddRequests(const ObjectReceiver& receiver, ObjectSources& re
     if (IsBacklogged(key)) transfer.backlog_duration += elapsed;
     const bool can_begin = !transfer.is_copy || transfer.write || disk_.IsRetryDue();
     if (std::exchange(transfer.is_requested, false) && !transfer.IsReceived() && can_begin) {
-      SelectDonor(transfer, receiver.HasBacklog(transfer.donor));
-      if (!transfer.donor.empty()) requests[key] = transfer.donor;
+      SelectSourceWorker(transfer, receiver.HasBacklog(transfer.source_worker));
+      if (!transfer.source_worker.empty()) requests[key] = transfer.source_worker;
     }
     ++entry;
   }

@@ -8,20 +8,23 @@
 
 namespace farpipe {
 
-// Gets verified states from donors: the replica's into memory, and copies onto the disk, block by
-// block. A donor that makes no progress is replaced by the next one, which resumes the transfer.
+// Gets verified states from source workers: the replica's into memory, and copies onto the disk,
+// block by block. A source worker that makes no progress is replaced by the next one, which resumes
+// the transfer.
 class StateFetcher final : public StateSink {
  public:
-  StateFetcher(Context& context, Archive& archive, CheckpointLoader& loader, const Disk& disk)
-      : context_(context), archive_(archive), loader_(loader), disk_(disk) {}
+  StateFetcher(Context& context, CheckpointManager& checkpoint_manager, CheckpointLoader& loader,
+               const Disk& disk)
+      : context_(context), checkpoint_manager_(checkpoint_manager), loader_(loader), disk_(disk) {}
 
   // A transfer continues while one of these asks for it before each AddRequests.
   // Returns the bytes once they are here, from the local disk if it has them.
   SharedBytes Fetch(const StateSource& source, uint64_t max_size_bytes);
-  // Stores the state if the archive needs it. Call it after Fetch, which takes precedence.
+  // Stores the state if the checkpoint manager needs it. Call it after Fetch, which takes
+  // precedence.
   void Copy(const StateSource& source);
   void AddRequests(const ObjectReceiver& receiver, ObjectSources& requests);
-  // Whether the replica's own state is arriving from a donor.
+  // Whether the replica's own state is arriving from a source worker.
   bool IsFetching() const;
   // Whether the disk has held up a copy of `stage` for runtime.disk_timeout_ms in all.
   bool HasSlowCopy(Stage stage) const;
@@ -48,9 +51,10 @@ class StateFetcher final : public StateSink {
     bool is_verified = false;
     Duration backlog_duration{};
 
-    WorkerName donor;
+    WorkerName source_worker;
     Time last_progress_time{};
-    Time last_arrival_time = Time::min();  // Unlike the above, not reset by a change of donor.
+    Time last_arrival_time =
+        Time::min();  // Unlike the above, not reset by a change of source worker.
     Duration timeout{};
 
     uint64_t GetReceivedSize() const;
@@ -62,10 +66,10 @@ class StateFetcher final : public StateSink {
   // Acts on the result of the hash or of the write, if there is one.
   void CheckResult(Transfer& transfer);
   bool IsAbandoned(const Transfer& transfer) const;
-  void SelectDonor(Transfer& transfer, bool has_backlog) const;
+  void SelectSourceWorker(Transfer& transfer, bool has_backlog) const;
 
   Context& context_;
-  Archive& archive_;
+  CheckpointManager& checkpoint_manager_;
   CheckpointLoader& loader_;
   const Disk& disk_;
   std::map<ObjectKey, Transfer> transfers_;

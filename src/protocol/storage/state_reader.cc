@@ -5,18 +5,18 @@ namespace {
 
 class StateReader : public std::enable_shared_from_this<StateReader> {
  public:
-  StateReader(const Context& context, const Disk& disk, Archive& archive, Digest digest,
-              std::function<SharedBytes()> find_resident)
+  StateReader(const Context& context, const Disk& disk, CheckpointManager& checkpoint_manager,
+              Digest digest, std::function<SharedBytes()> find_resident)
       : block_bytes_(context.options.GetTransferBlockBytes()),
         disk_(disk),
-        archive_(archive),
+        checkpoint_manager_(checkpoint_manager),
         digest_(digest),
         find_resident_(std::move(find_resident)) {}
 
   // Returns whether there is a source.
   bool SelectSource() {
     if (!read_ || read_->has_failed) {
-      read_ = archive_.BeginRead(digest_);
+      read_ = checkpoint_manager_.BeginRead(digest_);
       blocks_.clear();
     }
     SharedBytes resident = find_resident_();
@@ -46,17 +46,17 @@ class StateReader : public std::enable_shared_from_this<StateReader> {
     if (read_->is_busy || offset >= read_->GetStateSize() || blocks_.contains(offset)) return;
     const auto buffer =
         std::make_shared<Buffer<uint8_t>>(std::min(block_bytes_, read_->GetStateSize() - offset));
-    archive_.ReadBlock(read_, offset, buffer, buffer->span(),
-                       [self = weak_from_this(), offset, buffer] {
-                         if (const auto reader = self.lock()) {
-                           reader->blocks_[offset] = {buffer, buffer->span()};
-                         }
-                       });
+    checkpoint_manager_.ReadBlock(read_, offset, buffer, buffer->span(),
+                                  [self = weak_from_this(), offset, buffer] {
+                                    if (const auto reader = self.lock()) {
+                                      reader->blocks_[offset] = {buffer, buffer->span()};
+                                    }
+                                  });
   }
 
   const uint64_t block_bytes_;
   const Disk& disk_;
-  Archive& archive_;
+  CheckpointManager& checkpoint_manager_;
   const Digest digest_;
   const std::function<SharedBytes()> find_resident_;
   SharedBytes resident_;
@@ -66,10 +66,11 @@ class StateReader : public std::enable_shared_from_this<StateReader> {
 
 }  // namespace
 
-ObjectReader CreateStateReader(const Context& context, const Disk& disk, Archive& archive,
-                               Digest digest, std::function<SharedBytes()> find_resident) {
-  const auto reader =
-      std::make_shared<StateReader>(context, disk, archive, digest, std::move(find_resident));
+ObjectReader CreateStateReader(const Context& context, const Disk& disk,
+                               CheckpointManager& checkpoint_manager, Digest digest,
+                               std::function<SharedBytes()> find_resident) {
+  const auto reader = std::make_shared<StateReader>(context, disk, checkpoint_manager, digest,
+                                                    std::move(find_resident));
   if (!reader->SelectSource()) return nullptr;
   return [reader](uint64_t offset) { return reader->ReadPart(offset); };
 }

@@ -8,7 +8,8 @@
 
 namespace farpipe {
 
-// A state on its way to the disk: the queue between whoever has its bytes and the Archive.
+// A state on its way to the disk: the queue between whoever has its bytes and the
+// CheckpointManager.
 class StateWrite {
  public:
   enum class Status : uint8_t {

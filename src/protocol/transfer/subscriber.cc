@@ -65,9 +65,9 @@ void Subscriber::OnAck(const ChunkAck& ack) {
 
 void Subscriber::OpenObjects(const ObjectOpener& open_object, std::set<ObjectKey>& missing) {
   site_.reset();
-  const Presence* presence = overlay_.membership().FindReachable(name_);
-  if (epoch_ != context_.epoch || presence == nullptr) return;
-  site_ = presence->site;
+  const WorkerInfo* worker_info = overlay_.membership().FindReachable(name_);
+  if (epoch_ != context_.epoch || worker_info == nullptr) return;
+  site_ = worker_info->site;
   if (std::vector<WorkerName> gateways = overlay_.ListGateways(name_); gateways != gateways_) {
     gateways_ = std::move(gateways);
     // An immediate probe drains the old path, or finds what was lost on it.

@@ -7,14 +7,14 @@
 namespace farpipe {
 namespace {
 
-Message CreateOrders(const WorkerName& last_upstream) {
-  Orders orders;
-  std::map<Microbatch, Route>& routes = orders.tasks[Step(1)].validation_routes;
+Message CreateAssignment(const WorkerName& last_upstream) {
+  Assignment assignment;
+  std::map<Microbatch, Route>& routes = assignment.tasks[Step(1)].validation_routes;
   for (int index = 0; index < 200; ++index) {
     routes[Microbatch(index * 7)] = {std::to_string(index * 31), std::to_string(index * 17)};
   }
   routes.rbegin()->second.upstream = last_upstream;
-  return orders;
+  return assignment;
 }
 
 class DeltaCodingTest : public testing::Test {
@@ -23,9 +23,9 @@ class DeltaCodingTest : public testing::Test {
     return EncodeDelta(message.index(), Serialize(message), Serialize(base));
   }
 
-  const Message first_ = CreateOrders("a");
-  const Message second_ = CreateOrders("b");
-  const Message third_ = CreateOrders("c");
+  const Message first_ = CreateAssignment("a");
+  const Message second_ = CreateAssignment("b");
+  const Message third_ = CreateAssignment("c");
   const Delta whole_ = EncodeDelta(first_.index(), Serialize(first_), {});
   DeltaDecoder decoder_;
 };

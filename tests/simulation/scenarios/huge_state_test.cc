@@ -165,7 +165,7 @@ TEST(HugeStateTest, ASnapshotOverFourGibibytesIsMirroredInBoundedMemory) {
       for (const Frame& frame : std::exchange(hosts[1 - index].outbox, {})) {
         nodes[index].OnFrame(names[1 - index], frame);
       }
-      nodes[index].Advance(now);
+      nodes[index].ProcessInputs(now);
     }
   }
   EXPECT_LT(GetPeakResidentMib() - initial_mib, 256);

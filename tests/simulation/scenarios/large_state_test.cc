@@ -118,12 +118,12 @@ TEST_F(LargeStateTest, ACopyToASlowDiskIsAlsoSentElsewhere) {
   }
 }
 
-TEST_F(LargeStateTest, ACopyResumesAfterItsDonorAndLeaderRestarts) {
+TEST_F(LargeStateTest, ACopyResumesAfterItsSourceWorkerAndLeaderRestarts) {
   Cluster& cluster = CreateCluster({{"a", 0, "east"}, {"b", 1, "west"}});
   cluster.StartAllWorkers();
   WaitUntil([&] { return CountSentStates("a", "west") > 0.9; });
-  Machine& donor = cluster.GetMachine("a");
-  cluster.CutPower(donor);
+  Machine& source_worker = cluster.GetMachine("a");
+  cluster.CutPower(source_worker);
   cluster.RunFor(10s);
   EXPECT_FALSE(HasCheckpoint("b", Stage(0), Step(1)));
   uint64_t first_offset = UINT64_MAX;
@@ -133,7 +133,7 @@ TEST_F(LargeStateTest, ACopyResumesAfterItsDonorAndLeaderRestarts) {
     const auto* chunk = std::get_if<Chunk>(&message);
     if (chunk != nullptr && chunk->background) first_offset = chunk->offset;
   });
-  cluster.StartWorker(donor);
+  cluster.StartWorker(source_worker);
   cluster.RunUntilCommit(Step(1));
   EXPECT_GT(static_cast<double>(first_offset), GetStateBytes() / 2);
   EXPECT_LT(static_cast<double>(first_offset), GetStateBytes());
@@ -172,19 +172,19 @@ TEST_F(LargeStateTest, StatesThatAreDamagedInTransitAreFetchedAgain) {
 }
 
 // Worker "b" holds the only copies of stage 0, and has verified them before they are damaged.
-TEST_F(LargeStateTest, ADonorDropsACheckpointThatItFindsDamaged) {
+TEST_F(LargeStateTest, ASourceWorkerDropsACheckpointThatItFindsDamaged) {
   Cluster& cluster = CreateCluster({{"a", 0, "east"}, {"b", 1, "east"}});
   cluster.StartAllWorkers();
   cluster.RunUntilCommit(Step(2));
   cluster.ReplaceDisk(cluster.GetMachine("a"), {});
   cluster.RunFor(5s);
-  Machine& donor = cluster.GetMachine("b");
-  for (auto& [path, content] : donor.disk.GetImage()) {
+  Machine& source_worker = cluster.GetMachine("b");
+  for (auto& [path, content] : source_worker.disk.GetImage()) {
     if (path.find("stage0") == std::string::npos) continue;
     content[content.size() / 2] ^= 1;
-    donor.disk.SetFileContent(path, content);
+    source_worker.disk.SetFileContent(path, content);
   }
-  cluster.checker().OnDiskReplaced(donor);
+  cluster.checker().OnDiskReplaced(source_worker);
   cluster.StartAllWorkers();
   FinishRun();
 }
@@ -284,8 +284,8 @@ TEST_F(JoinerTest, CommitsGoOnDuringTheTransferOfItsState) {
 }
 
 // Worker "n" stores the copies of stage 0, and deletes the expired checkpoint after its last chunk,
-// while the joiner is still hashing it. The seed determines the donor.
-TEST_F(JoinerTest, KeepsAStateThatADonorOfAnotherStageHasDeleted) {
+// while the joiner is still hashing it. The seed determines the source worker.
+TEST_F(JoinerTest, KeepsAStateThatASourceWorkerOfAnotherStageHasDeleted) {
   int matching_run_count = 0;
   for (seed_ = 1; seed_ <= 8; ++seed_) {
     Machine& joiner = StartJoiner("west", 100, 0.05);

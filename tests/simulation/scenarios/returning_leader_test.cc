@@ -9,7 +9,7 @@ namespace {
 class ReturningLeaderTest : public testing::TestWithParam<int> {};
 
 // Between checkpoints the agreed states exist only in memory, and a replay would outlast the test.
-TEST_P(ReturningLeaderTest, ItsOldOrdersDiscardNoState) {
+TEST_P(ReturningLeaderTest, ItsOldAssignmentsDiscardNoState) {
   const Oracle oracle = ComputeFenmarkOracle(48, 2, 2);
   Scenario scenario = CreateFenmarkScenario(oracle);
   scenario.config.runtime.commit_every = 24;

@@ -20,16 +20,16 @@ class SlowNetworkTest : public testing::TestWithParam<WorkerName> {
   SlowNetworkTest() {
     cluster_.network().SetFrameFilter([this](const WorkerName& source, const Frame& frame) {
       const auto packet = Deserialize<Packet>(frame.header.span(), "frame header");
-      if (const auto* update = std::get_if<PresenceUpdate>(&packet.message)) {
-        for (const auto& [presence, neighbors] : update->records) {
-          if (presence.name != source) continue;
+      if (const auto* update = std::get_if<WorkerInfoUpdate>(&packet.message)) {
+        for (const auto& [worker_info, neighbors] : update->records) {
+          if (worker_info.name != source) continue;
           slow_workers_.erase(source);
-          if (presence.has_slow_network) slow_workers_.insert(source);
+          if (worker_info.has_slow_network) slow_workers_.insert(source);
         }
       }
       const auto* delta = std::get_if<Delta>(&packet.message);
       const size_t type = delta != nullptr ? delta->type : packet.message.index();
-      if (type == Message(Orders()).index() || type == Message(StageShares()).index()) {
+      if (type == Message(Assignment()).index() || type == Message(StageShares()).index()) {
         directing_workers_.insert(packet.source);
       }
     });

@@ -1,6 +1,6 @@
-#include "protocol/scheduling/plan_orders.h"
+#include "protocol/scheduling/member_assignments.h"
 
-#include "protocol/scheduling/reduction_orders.h"
+#include "protocol/scheduling/reduction_assignments.h"
 
 namespace farpipe {
 namespace {
@@ -22,7 +22,7 @@ Owners FindLocalCopies(const StepPlan& plan, MicrobatchSet StepProgress::*messag
     if (progress == nullptr) continue;
     for (const Microbatch microbatch : (progress->*messages).ListMembers()) {
       const int owner = plan.owners().at(microbatch.value());
-      if (owner != member && plan.members()[owner]->presence->site == holder.presence->site) {
+      if (owner != member && plan.members()[owner]->worker_info->site == holder.worker_info->site) {
         holders[microbatch.value()] = member;
       }
     }
@@ -31,7 +31,7 @@ Owners FindLocalCopies(const StepPlan& plan, MicrobatchSet StepProgress::*messag
 }
 
 void AddRoutes(const Context& context, const StageView& view, const StepPlan& plan,
-               const NeighborPlacements& neighbors, std::vector<MemberOrders>& orders) {
+               const NeighborPlacements& neighbors, std::vector<MemberAssignment>& assignment) {
   const int microbatch_count = context.GetTraining().microbatches;
   const Owners input_holders = FindLocalCopies(plan, &StepProgress::inputs);
   const Owners gradient_holders = FindLocalCopies(plan, &StepProgress::gradients);
@@ -40,7 +40,7 @@ void AddRoutes(const Context& context, const StageView& view, const StepPlan& pl
                                       : FindOwner(placement, index);
   };
   for (int index = 0; index < microbatch_count; ++index) {
-    MemberOrders& owner = orders[plan.owners()[index]];
+    MemberAssignment& owner = assignment[plan.owners()[index]];
     const Route route{find_source(input_holders, neighbors.upstream, index),
                       find_source(gradient_holders, neighbors.downstream, index)};
     owner.tasks.routes[route].Insert(Microbatch(index));
@@ -49,25 +49,26 @@ void AddRoutes(const Context& context, const StageView& view, const StepPlan& pl
   if (!context.NeedsValidation(plan.step()) || plan.step() <= view.agreed_step) return;
   for (int index = 0; index < context.GetTraining().validation_microbatches; ++index) {
     const int position = index % microbatch_count;
-    orders[plan.forward_senders()[position]].tasks.validation_routes[Microbatch(index)] = {
+    assignment[plan.forward_senders()[position]].tasks.validation_routes[Microbatch(index)] = {
         FindOwner(neighbors.upstream, position), FindOwner(neighbors.downstream, position)};
   }
 }
 
 }  // namespace
 
-std::vector<MemberOrders> CreateMemberOrders(const Context& context, const Membership& membership,
-                                             const StageView& view, const StepPlan& plan,
-                                             const NeighborPlacements& neighbors) {
-  std::vector<MemberOrders> orders(plan.members().size());
-  if (orders.empty()) return orders;
-  AddRoutes(context, view, plan, neighbors, orders);
-  for (size_t member = 0; member < orders.size(); ++member) {
-    orders[member].tasks.contribute = !view.IsFinished(plan.step());
-    orders[member].tasks.subtract = plan.GetDuplicates(member);
+std::vector<MemberAssignment> CreateMemberAssignment(const Context& context,
+                                                     const Membership& membership,
+                                                     const StageView& view, const StepPlan& plan,
+                                                     const NeighborPlacements& neighbors) {
+  std::vector<MemberAssignment> assignment(plan.members().size());
+  if (assignment.empty()) return assignment;
+  AddRoutes(context, view, plan, neighbors, assignment);
+  for (size_t member = 0; member < assignment.size(); ++member) {
+    assignment[member].tasks.contribute = !view.IsFinished(plan.step());
+    assignment[member].tasks.subtract = plan.GetDuplicates(member);
   }
-  AddReductionOrders(membership, view, plan, neighbors, orders);
-  return orders;
+  AddReductionAssignment(membership, view, plan, neighbors, assignment);
+  return assignment;
 }
 
 }  // namespace farpipe

@@ -26,15 +26,15 @@ struct StateRead {
 
 // The checkpoints on this worker's disk, of any stage: writes, reads and retention. States move in
 // blocks, one per disk job.
-class Archive {
+class CheckpointManager {
  public:
-  Archive(Context& context, Disk& disk, const Ledger& ledger)
+  CheckpointManager(Context& context, Disk& disk, const Ledger& ledger)
       : context_(context), disk_(disk), ledger_(ledger) {}
 
   void OnStoreOpened(const std::vector<CheckpointHeader>& checkpoints);
 
   // Saves a resident state that IsNeeded. Call it for as long as the state is resident: a request
-  // holds until the next Advance, and a save that has begun completes.
+  // holds until the next StartNextChange, and a save that has begun completes.
   void Save(const StateInfo& info, const SharedBytes& bytes);
   // Saves a state whose bytes the caller appends as they arrive, if they have `info.digest`.
   std::shared_ptr<StateWrite> BeginCopy(const StateInfo& info, uint64_t state_size_bytes);
@@ -49,7 +49,7 @@ class Archive {
 
   void SetRetentionLimits(const RetentionLimits& limits);
   // Starts the most urgent change to the disk, unless one is running.
-  void Advance();
+  void StartNextChange();
 
   bool HasFile(Digest digest) const { return entries_.contains(digest); }
   // Whether a state of this epoch is valid and retained, and has no valid file.

@@ -23,7 +23,8 @@ struct Route {
   auto operator<=>(const Route&) const = default;
 };
 
-// Few routes serve all of a replica's microbatches, so orders stay small however many there are.
+// Few routes serve all of a replica's microbatches, so assignments stay small however many there
+// are.
 using Routes = std::map<Route, MicrobatchSet>;
 
 // Returns null if `routes` does not cover `microbatch`.
@@ -42,23 +43,23 @@ struct SumSource {
 
 // One node of the tree that reduces one shard. It merges its own sum with its children's and serves
 // the result. It gets the total from its parent, or else by adding its peers' sums.
-struct ShardOrders {
+struct ShardAssignment {
   std::vector<SumSource> children;
   std::vector<SumSource> peers;
   WorkerName parent;
   bool compact = false;  // Its sum crosses a link between sites.
-  FARPIPE_MESSAGE(ShardOrders, children, peers, parent, compact)
+  FARPIPE_MESSAGE(ShardAssignment, children, peers, parent, compact)
 };
 
-struct ReductionOrders {
+struct ReductionAssignment {
   uint64_t plan_version = 0;
   MicrobatchSet own;
-  std::vector<ShardOrders> shards;  // By SumShard::index. Empty until the step can start.
+  std::vector<ShardAssignment> shards;  // By SumShard::index. Empty until the step can start.
   WorkerName feedback_source;
-  FARPIPE_MESSAGE(ReductionOrders, plan_version, own, shards, feedback_source)
+  FARPIPE_MESSAGE(ReductionAssignment, plan_version, own, shards, feedback_source)
 };
 
-struct TaskOrders {
+struct TaskAssignment {
   // Whether the routes' gradients are still to be summed. Otherwise the stage has its total, and
   // they only say which messages to recompute if a neighbouring stage asks.
   bool contribute = false;
@@ -68,14 +69,14 @@ struct TaskOrders {
   std::map<Microbatch, Route> validation_routes;
   WorkerName codec_source;
   bool is_secondary = false;  // See Context::secondary_stages.
-  FARPIPE_MESSAGE(TaskOrders, contribute, routes, subtract, audits, validation_routes, codec_source,
-                  is_secondary)
+  FARPIPE_MESSAGE(TaskAssignment, contribute, routes, subtract, audits, validation_routes,
+                  codec_source, is_secondary)
 };
 
 struct StateSource {
   StateInfo info;
-  std::vector<WorkerName> donors;  // Nearest first.
-  FARPIPE_MESSAGE(StateSource, info, donors)
+  std::vector<WorkerName> source_workers;  // Nearest first.
+  FARPIPE_MESSAGE(StateSource, info, source_workers)
 };
 
 // How far every stage has come; a worker deletes no checkpoint that is still needed by this.
@@ -88,12 +89,12 @@ struct RetentionLimits {
   FARPIPE_MESSAGE(RetentionLimits, common_step, mirrored_step, mirroring_step, checkpoint_steps)
 };
 
-struct Orders {
+struct Assignment {
   Digest epoch;
   Step base_step;  // Work continues from this state: the last commit, or an older one in replay.
   std::optional<StateSource> load;  // A state to load or fetch. State 0 is computed.
-  std::map<Step, TaskOrders> tasks;
-  std::map<Step, ReductionOrders> reductions;
+  std::map<Step, TaskAssignment> tasks;
+  std::map<Step, ReductionAssignment> reductions;
   Step oldest_needed_total;
   std::optional<CommitProposal> proposal;
   RetentionLimits retention;
@@ -102,16 +103,16 @@ struct Orders {
   std::optional<Step> replaced_step;
   Step agreed_step;               // As the leader knows it.
   int32_t unavailability_ms = 0;  // See RunTracker::GetUnavailability.
-  FARPIPE_MESSAGE(Orders, epoch, base_step, load, tasks, reductions, oldest_needed_total, proposal,
-                  retention, stage, replaced_step, agreed_step, unavailability_ms)
+  FARPIPE_MESSAGE(Assignment, epoch, base_step, load, tasks, reductions, oldest_needed_total,
+                  proposal, retention, stage, replaced_step, agreed_step, unavailability_ms)
 };
 
 // Asks a worker of any stage to store states of the sender's stage.
-struct CopyOrders {
+struct CopyAssignment {
   Stage stage;
   Digest epoch;
   std::vector<StateSource> states;
-  FARPIPE_MESSAGE(CopyOrders, stage, epoch, states)
+  FARPIPE_MESSAGE(CopyAssignment, stage, epoch, states)
 };
 
 }  // namespace farpipe

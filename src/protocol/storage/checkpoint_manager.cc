@@ -1,4 +1,4 @@
-#include "protocol/storage/archive.h"
+#include "protocol/storage/checkpoint_manager.h"
 
 #include "protocol/commit/retention_limits.h"
 #include "store/store.h"
@@ -10,11 +10,11 @@ using Status = StateWrite::Status;
 // Writes and commits wait behind at most this many reads.
 constexpr int kMaxReadJobCount = 4;
 
-void Archive::OnStoreOpened(const std::vector<CheckpointHeader>& checkpoints) {
+void CheckpointManager::OnStoreOpened(const std::vector<CheckpointHeader>& checkpoints) {
   for (const CheckpointHeader& header : checkpoints) AddEntry(header, false);
 }
 
-void Archive::AddEntry(const CheckpointHeader& header, bool is_verified) {
+void CheckpointManager::AddEntry(const CheckpointHeader& header, bool is_verified) {
   const StateInfo& info = header.entry.info;
   Entry& entry = entries_[info.digest];
   entry = {header, ++file_count_, is_verified, std::move(entry.reads)};
@@ -22,12 +22,12 @@ void Archive::AddEntry(const CheckpointHeader& header, bool is_verified) {
   stages_.insert(info.stage);
 }
 
-bool Archive::IsValid(const CheckpointEntry& entry) const {
+bool CheckpointManager::IsValid(const CheckpointEntry& entry) const {
   return ledger_.IsValid(entry.info, entry.epoch);
 }
 
 // A mirror's holder may be away for a while, so the newest mirrored step never goes back.
-void Archive::SetRetentionLimits(const RetentionLimits& limits) {
+void CheckpointManager::SetRetentionLimits(const RetentionLimits& limits) {
   limits_ = {limits.common_step, std::max(limits.mirrored_step, limits_.mirrored_step),
              limits.mirroring_step};
   ordered_steps_.insert(limits.checkpoint_steps.begin(), limits.checkpoint_steps.end());
@@ -35,7 +35,7 @@ void Archive::SetRetentionLimits(const RetentionLimits& limits) {
   context_.is_final_step_mirrored |= limits.mirrored_step == context_.retention.final_step;
 }
 
-bool Archive::IsExpired(const CheckpointEntry& entry) const {
+bool CheckpointManager::IsExpired(const CheckpointEntry& entry) const {
   const Step step = entry.info.step;
   const Step log_end = ledger_.GetDurableStep();
   if (!IsValid(entry)) return step < log_end;
@@ -43,7 +43,7 @@ bool Archive::IsExpired(const CheckpointEntry& entry) const {
          !context_.pins.Contains(step);
 }
 
-bool Archive::IsNeeded(const StateInfo& info) const {
+bool CheckpointManager::IsNeeded(const StateInfo& info) const {
   const Entry* existing = FindOrNull(entries_, info.digest);
   if (existing != nullptr && IsValid(existing->header.entry)) return false;
   const CheckpointEntry entry{info, context_.epoch};
@@ -51,7 +51,7 @@ bool Archive::IsNeeded(const StateInfo& info) const {
 }
 
 // A committed state had its receipts before the restart, and every read of it is verified.
-std::vector<CheckpointEntry> Archive::ListValid(Stage stage) const {
+std::vector<CheckpointEntry> CheckpointManager::ListValid(Stage stage) const {
   std::vector<CheckpointEntry> valid;
   for (const auto& [digest, stored] : entries_) {
     const CheckpointEntry& entry = stored.header.entry;
@@ -63,7 +63,7 @@ std::vector<CheckpointEntry> Archive::ListValid(Stage stage) const {
   return valid;
 }
 
-std::vector<CheckpointEntry> Archive::ListUnverified() const {
+std::vector<CheckpointEntry> CheckpointManager::ListUnverified() const {
   std::vector<CheckpointEntry> unverified;
   for (const auto& [digest, stored] : entries_) {
     if (!stored.is_verified && !IsExpired(stored.header.entry)) {
@@ -73,18 +73,18 @@ std::vector<CheckpointEntry> Archive::ListUnverified() const {
   return unverified;
 }
 
-std::set<Stage> Archive::ListCurrentStages() const {
+std::set<Stage> CheckpointManager::ListCurrentStages() const {
   std::set<Stage> stages;
   for (const auto& [digest, stored] : entries_) stages.insert(stored.header.entry.info.stage);
   return stages;
 }
 
 // The next commit waits for the oldest uncommitted state; committed ones are on other disks.
-std::pair<bool, Step> Archive::GetWriteRank(const StateInfo& info) const {
+std::pair<bool, Step> CheckpointManager::GetWriteRank(const StateInfo& info) const {
   return {info.step <= ledger_.GetAgreedStep(), info.step};
 }
 
-void Archive::Save(const StateInfo& info, const SharedBytes& bytes) {
+void CheckpointManager::Save(const StateInfo& info, const SharedBytes& bytes) {
   const bool is_checkpoint_step =
       context_.retention.IsCheckpointStep(info.step) || ordered_steps_.contains(info.step);
   const bool is_probe = disk_.IsProbeDue() && HasFile(info.digest);
@@ -94,12 +94,13 @@ void Archive::Save(const StateInfo& info, const SharedBytes& bytes) {
   }
 }
 
-std::shared_ptr<StateWrite> Archive::BeginCopy(const StateInfo& info, uint64_t state_size_bytes) {
+std::shared_ptr<StateWrite> CheckpointManager::BeginCopy(const StateInfo& info,
+                                                         uint64_t state_size_bytes) {
   return copies_.emplace_back(std::make_shared<StateWrite>(
       CheckpointHeader{{info, context_.epoch}, state_size_bytes}, StateOrigin::kReceived));
 }
 
-std::shared_ptr<StateRead> Archive::BeginRead(Digest digest) {
+std::shared_ptr<StateRead> CheckpointManager::BeginRead(Digest digest) {
   Entry* entry = FindOrNull(entries_, digest);
   if (entry == nullptr) return nullptr;
   auto read = std::make_shared<StateRead>(
@@ -108,14 +109,14 @@ std::shared_ptr<StateRead> Archive::BeginRead(Digest digest) {
   return read;
 }
 
-Archive::Entry* Archive::FindEntry(const StateRead& read) {
+CheckpointManager::Entry* CheckpointManager::FindEntry(const StateRead& read) {
   Entry* entry = FindOrNull(entries_, read.GetInfo().digest);
   return entry != nullptr && entry->file_version == read.file_version ? entry : nullptr;
 }
 
-void Archive::ReadBlock(const std::shared_ptr<StateRead>& read, uint64_t offset,
-                        std::shared_ptr<Buffer<uint8_t>> buffer, std::span<uint8_t> output,
-                        std::function<void()> on_read) {
+void CheckpointManager::ReadBlock(const std::shared_ptr<StateRead>& read, uint64_t offset,
+                                  std::shared_ptr<Buffer<uint8_t>> buffer,
+                                  std::span<uint8_t> output, std::function<void()> on_read) {
   FARPIPE_CHECK(!read->is_busy);
   read->is_busy = true;
   waiting_reads_.push_back({read, offset, std::move(buffer), output, std::move(on_read)});
@@ -123,7 +124,7 @@ void Archive::ReadBlock(const std::shared_ptr<StateRead>& read, uint64_t offset,
 }
 
 // A subscriber that comes and goes must not fill the disk's queue with blocks that nobody expects.
-void Archive::StartReads() {
+void CheckpointManager::StartReads() {
   std::erase_if(waiting_reads_, [](const BlockRead& block) { return block.read.expired(); });
   for (; !waiting_reads_.empty() && read_job_count_ < kMaxReadJobCount;
        waiting_reads_.pop_front()) {
@@ -131,7 +132,7 @@ void Archive::StartReads() {
   }
 }
 
-void Archive::SubmitRead(const BlockRead& block) {
+void CheckpointManager::SubmitRead(const BlockRead& block) {
   ++read_job_count_;
   const std::shared_ptr<StateRead> read = block.read.lock();
   disk_.Submit(
@@ -152,7 +153,7 @@ void Archive::SubmitRead(const BlockRead& block) {
 }
 
 // An I/O error may be transient, so only a damaged file is deleted.
-void Archive::OnReadFailed(StateRead& read, const std::string& error, bool is_damaged) {
+void CheckpointManager::OnReadFailed(StateRead& read, const std::string& error, bool is_damaged) {
   read.is_busy = false;
   read.has_failed = true;
   --read_job_count_;
@@ -163,7 +164,7 @@ void Archive::OnReadFailed(StateRead& read, const std::string& error, bool is_da
   context_.RecordWarning(error);
 }
 
-void Archive::SubmitRemoval(std::function<void(Store&)> remove_file) {
+void CheckpointManager::SubmitRemoval(std::function<void(Store&)> remove_file) {
   disk_.Submit(
       [this, remove_file = std::move(remove_file)](Store& store) -> Completion {
         remove_file(store);
@@ -172,12 +173,12 @@ void Archive::SubmitRemoval(std::function<void(Store&)> remove_file) {
       [this](const std::string& error) { OnRemovalFailed(error); });
 }
 
-void Archive::OnRemovalFailed(const std::string& error) {
+void CheckpointManager::OnRemovalFailed(const std::string& error) {
   is_writing_ = false;
   disk_.ReportWriteError(error);
 }
 
-bool Archive::StartDiscard() {
+bool CheckpointManager::StartDiscard() {
   const auto cancelled = std::find_if(copies_.begin(), copies_.end(), [](const auto& copy) {
     return copy->status() == Status::kCancelled;
   });
@@ -188,7 +189,7 @@ bool Archive::StartDiscard() {
   return true;
 }
 
-bool Archive::StartDelete() {
+bool CheckpointManager::StartDelete() {
   if (!damaged_.empty()) {
     SubmitRemoval([info = damaged_.extract(damaged_.begin()).mapped()](Store& store) {
       store.QuarantineCheckpoint(info);
@@ -219,7 +220,7 @@ bool Archive::StartDelete() {
   return true;
 }
 
-bool Archive::StartWrite() {
+bool CheckpointManager::StartWrite() {
   if (!disk_.IsRetryDue()) return false;
   if (!resident_write_ && save_request_) {
     const auto& [info, bytes] = *save_request_;
@@ -254,7 +255,7 @@ bool Archive::StartWrite() {
   return true;
 }
 
-void Archive::OnWriteEnded(StateWrite& write, Status status) {
+void CheckpointManager::OnWriteEnded(StateWrite& write, Status status) {
   is_writing_ = false;
   write.Close(status);
   if (&write == resident_write_.get()) resident_write_.reset();
@@ -265,7 +266,7 @@ void Archive::OnWriteEnded(StateWrite& write, Status status) {
   context_.RecordStateEvent(EventKind::kSave, write.header().entry.info);
 }
 
-void Archive::Advance() {
+void CheckpointManager::StartNextChange() {
   StartReads();
   for (auto& [digest, entry] : entries_) {
     std::erase_if(entry.reads, [](const auto& read) { return read.expired(); });

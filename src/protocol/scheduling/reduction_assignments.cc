@@ -1,4 +1,4 @@
-#include "protocol/scheduling/reduction_orders.h"
+#include "protocol/scheduling/reduction_assignments.h"
 
 #include "protocol/scheduling/reduction_tree.h"
 
@@ -15,10 +15,10 @@ WorkerName FindNearestOwner(const Placement* placement, const std::string& site,
   }
   WorkerName nearest;
   for (size_t index = 0; index < is_owner.size(); ++index) {
-    const Presence* presence = membership.FindReachable(placement->members[index]);
-    if (!is_owner[index] || presence == nullptr) continue;
-    if (presence->site == site) return presence->name;
-    if (nearest.empty()) nearest = presence->name;
+    const WorkerInfo* worker_info = membership.FindReachable(placement->members[index]);
+    if (!is_owner[index] || worker_info == nullptr) continue;
+    if (worker_info->site == site) return worker_info->name;
+    if (nearest.empty()) nearest = worker_info->name;
   }
   return nearest;
 }
@@ -27,77 +27,78 @@ WorkerName FindNearestOwner(const Placement* placement, const std::string& site,
 constexpr double kMinWeight = 1e-3;
 
 std::vector<TreeMember> ListTreeMembers(const StepPlan& plan,
-                                        std::span<const MemberOrders> orders) {
+                                        std::span<const MemberAssignment> assignment) {
   std::vector<TreeMember> members;
-  members.reserve(orders.size());
-  for (size_t member = 0; member < orders.size(); ++member) {
-    const Presence& presence = *plan.members()[member]->presence;
+  members.reserve(assignment.size());
+  for (size_t member = 0; member < assignment.size(); ++member) {
+    const WorkerInfo& worker_info = *plan.members()[member]->worker_info;
     const double weight = plan.share_counts()[member] + kMinWeight;
-    members.push_back({presence.site, presence.IsSlow() ? kMinWeight * weight : weight,
-                       orders[member].reduction.own});
+    members.push_back({worker_info.site, worker_info.IsSlow() ? kMinWeight * weight : weight,
+                       assignment[member].reduction.own});
   }
   return members;
 }
 
-// Appends one shard to the orders of each member. Returns the number of roots that have a sum.
-size_t AddShardOrders(const StepPlan& plan, const ReductionTree& tree, bool spans_sites,
-                      std::vector<MemberOrders>& orders) {
-  const auto get_presence = [&](size_t member) -> const Presence& {
-    return *plan.members()[member]->presence;
+// Appends one shard to the assignments of each member. Returns the number of roots that have a sum.
+size_t AddShardAssignment(const StepPlan& plan, const ReductionTree& tree, bool spans_sites,
+                          std::vector<MemberAssignment>& assignment) {
+  const auto get_worker_info = [&](size_t member) -> const WorkerInfo& {
+    return *plan.members()[member]->worker_info;
   };
   std::vector<SumSource> roots;
   for (size_t member = 0; member < tree.size(); ++member) {
-    orders[member].reduction.shards.emplace_back();
+    assignment[member].reduction.shards.emplace_back();
     const auto& [parent, subtree] = tree[member];
-    if (!parent && !subtree.empty()) roots.push_back({get_presence(member).name, subtree});
+    if (!parent && !subtree.empty()) roots.push_back({get_worker_info(member).name, subtree});
   }
   for (size_t member = 0; member < tree.size(); ++member) {
     const auto& [parent, subtree] = tree[member];
-    const Presence& presence = get_presence(member);
-    ShardOrders& node = orders[member].reduction.shards.back();
+    const WorkerInfo& worker_info = get_worker_info(member);
+    ShardAssignment& node = assignment[member].reduction.shards.back();
     if (!parent) {
       node.peers = roots;
       std::erase_if(node.peers,
-                    [&](const SumSource& root) { return root.worker == presence.name; });
+                    [&](const SumSource& root) { return root.worker == worker_info.name; });
       // Replicas of other sites that are catching up fetch the root's sum too.
       node.compact = spans_sites;
       continue;
     }
-    node.parent = get_presence(*parent).name;
-    node.compact = get_presence(*parent).site != presence.site;
+    node.parent = get_worker_info(*parent).name;
+    node.compact = get_worker_info(*parent).site != worker_info.site;
     if (subtree.empty()) continue;
-    orders[*parent].reduction.shards.back().children.push_back({presence.name, subtree});
+    assignment[*parent].reduction.shards.back().children.push_back({worker_info.name, subtree});
   }
   return roots.size();
 }
 
 }  // namespace
 
-void AddReductionOrders(const Membership& membership, const StageView& view, const StepPlan& plan,
-                        const NeighborPlacements& neighbors, std::vector<MemberOrders>& orders) {
-  const std::vector<TreeMember> members = ListTreeMembers(plan, orders);
+void AddReductionAssignment(const Membership& membership, const StageView& view,
+                            const StepPlan& plan, const NeighborPlacements& neighbors,
+                            std::vector<MemberAssignment>& assignment) {
+  const std::vector<TreeMember> members = ListTreeMembers(plan, assignment);
   const std::vector<std::optional<size_t>> broadcast_parents = BuildBroadcastTree(members);
   const bool spans_sites =
-      view.replicas.front().presence->site != view.replicas.back().presence->site;
+      view.replicas.front().worker_info->site != view.replicas.back().worker_info->site;
   // With several roots, a total below one of them does not show that the others can complete
   // theirs.
   bool has_one_root = true;
   // A later step's trees would only be revised before they are used.
-  if (plan.has_started() || plan.step() <= view.front_step + 1) {
+  if (plan.has_started() || plan.step() <= view.newest_state_step + 1) {
     for (const ReductionTree& tree : BuildReductionTrees(members, broadcast_parents, view.stage)) {
-      has_one_root &= AddShardOrders(plan, tree, spans_sites, orders) == 1;
+      has_one_root &= AddShardAssignment(plan, tree, spans_sites, assignment) == 1;
     }
   }
   bool has_primary = false;
   for (size_t member = 0; member < members.size(); ++member) {
-    auto& [tasks, reduction] = orders[member];
+    auto& [tasks, reduction] = assignment[member];
     reduction.plan_version = has_one_root ? plan.member_version() : plan.version();
     const std::optional<size_t> parent = broadcast_parents[member];
     tasks.is_secondary = parent || std::exchange(has_primary, true);
     if (parent) {
       tasks.codec_source = reduction.feedback_source = plan.members()[*parent]->GetName();
     } else {
-      const std::string& site = plan.members()[member]->presence->site;
+      const std::string& site = plan.members()[member]->worker_info->site;
       tasks.codec_source = FindNearestOwner(neighbors.upstream, site, membership);
       reduction.feedback_source = FindNearestOwner(neighbors.downstream, site, membership);
     }
