@@ -43,10 +43,15 @@ double GetStandardGapPercent(const RunDefinition& definition) {
 }
 
 // Each bit per value divides the noise by 4. A small step has fewer, because the versions take more
-// of its bytes.
-double ComputeNoiseFactor(const BoundaryLayout& boundary, int hidden_size) {
-  constexpr double kMeasuredBits = 1.85;
-  return std::pow(4, kMeasuredBits - boundary.forward.bits * boundary.rank / hidden_size);
+// of its bytes. Below the measured range the loss grows much faster.
+std::optional<BoundaryGap> FindStandardGap(const RunDefinition& definition,
+                                           const BoundaryLayout& boundary) {
+  constexpr double kFenmarkBits = 1.85;
+  constexpr double kMinMeasuredBits = 0.65;
+  const double bits = boundary.forward.bits * boundary.rank / definition.model.hidden_size;
+  if (bits < kMinMeasuredBits) return std::nullopt;
+  return BoundaryGap{GetStandardGapPercent(definition) / kMeasuredBoundaryCount *
+                     std::pow(4, kFenmarkBits - bits)};
 }
 
 std::optional<BoundaryGap> FindBoundaryGap(const RunDefinition& definition,
@@ -56,11 +61,8 @@ std::optional<BoundaryGap> FindBoundaryGap(const RunDefinition& definition,
     return std::nullopt;
   }
   const double ratio = std::min(boundary.forward.ratio, boundary.backward.ratio) / kRatioTolerance;
-  if (boundary.is_standard) {
-    if (ratio > 8) return std::nullopt;
-    return BoundaryGap{GetStandardGapPercent(definition) / kMeasuredBoundaryCount *
-                       ComputeNoiseFactor(boundary, definition.model.hidden_size)};
-  }
+  if (boundary.is_standard)
+    return ratio <= 8 ? FindStandardGap(definition, boundary) : std::nullopt;
   if (!SuitsSubspaceMethod(definition)) return std::nullopt;
   for (const SubspaceGap& gap : kSubspaceGaps) {
     if (ratio <= gap.ratio) return BoundaryGap{kSubspaceNoisePercent, gap.rank_percent};
@@ -87,7 +89,8 @@ std::string DescribeLossRisk(const RunDefinition& definition) {
   if (!percent) {
     return fmt::format(
         "Notice: the runs in docs/compression.md do not cover these compression settings. The "
-        "validation loss may end more than {:g}% above that of uncompressed training.",
+        "validation loss may end more than {:g}% above that of uncompressed training. A lower "
+        "compression.ratio or more tokens per step reduce that gap.",
         kLimitPercent);
   }
   if (*percent <= kLimitPercent) return "";

@@ -30,6 +30,14 @@ TEST(LossEstimateTest, DoesNotExtrapolate) {
   EXPECT_FALSE(EstimateGap({"model.vocab_size=128256", "compression.standard_model=false"}));
 }
 
+TEST(LossEstimateTest, DoesNotCoverAStepWhoseCodecVersionTakesMostOfTheBytes) {
+  const auto estimate_gap = [](const std::string& microbatches) {
+    return EstimateGap({"compression.standard_model=true", microbatches});
+  };
+  EXPECT_TRUE(estimate_gap("training.microbatches=8"));
+  EXPECT_FALSE(estimate_gap("training.microbatches=1"));
+}
+
 std::string DescribeRisk(const std::vector<std::string>& overrides) {
   return DescribeLossRisk(
       ParseConfig("model.layers_per_stage = [1, 1, 1, 1, 1, 1, 1, 1]", ".", overrides).definition);
