@@ -3,9 +3,9 @@
 #include <gmock/gmock.h>
 
 #include "kernels/thread_pool.h"
+#include "simulation/fake_file_system.h"
 #include "store/event_json.h"
 #include "store/store.h"
-#include "support/fake_file_system.h"
 #include "support/sample_history.h"
 
 namespace farpipe {

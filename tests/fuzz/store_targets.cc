@@ -1,8 +1,8 @@
 #include "base/serialize.h"
 #include "fuzz/fuzz_target.h"
+#include "simulation/fake_file_system.h"
 #include "store/event_json.h"
 #include "store/store.h"
-#include "support/fake_file_system.h"
 #include "support/sample_history.h"
 
 namespace farpipe {

@@ -4,8 +4,8 @@
 
 #include <numeric>
 
+#include "base/seeded_random.h"
 #include "protocol/scheduling/cluster_model.h"
-#include "support/seeded_random.h"
 
 namespace farpipe {
 namespace {

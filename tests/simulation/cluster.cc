@@ -21,26 +21,11 @@ std::string FormatEvent(const Event& event) {
 }  // namespace
 
 Cluster::Cluster(Scenario scenario, const Oracle& oracle, uint64_t seed, TraceLevel trace_level)
-    : world_{std::move(scenario), SeededRandom({seed}), trace_level},
-      oracle_(oracle),
-      network_(world_) {
+    : BasicCluster(std::move(scenario), oracle, seed, trace_level) {
   AddRun({.oracle = {&oracle, [](const Oracle* /*borrowed*/) {}}});
   network_.SetHandshakeFilter([this](const WorkerName& source, const WorkerName& target) {
     return runs_.size() == 1 || OnHandshake(GetMachine(source), GetMachine(target));
   });
-  for (const WorkerConfig& worker : world_.scenario.config.cluster.workers) AddMachine(worker);
-}
-
-Cluster::~Cluster() {
-  for (Machine& machine : machines_) machine.process.reset();
-}
-
-bool Cluster::RunUntil(const std::function<bool()>& is_done, Duration timeout) {
-  const Time deadline = world_.queue.GetTime() + timeout;
-  while (!is_done()) {
-    if (!world_.queue.RunNext(deadline)) return false;
-  }
-  return true;
 }
 
 bool Cluster::RunUntilStalled(const std::function<bool()>& is_done, Duration timeout) {
@@ -65,10 +50,6 @@ bool Cluster::RunUntilStalled(const std::function<bool()>& is_done, Duration tim
   return true;
 }
 
-void Cluster::RunFor(Duration duration) {
-  RunUntil([] { return false; }, duration);
-}
-
 void Cluster::RunUntilCommit(Step step, Duration timeout) {
   if (RunUntilStalled([&] { return checker().GetCommitStep() >= step; }, timeout)) return;
   throw Violation("step {} was not committed within {} s; the last commit is step {}", step,
@@ -87,15 +68,6 @@ void Cluster::RecordMachineFault(Machine& machine, std::string_view description)
   world_.Trace(machine.worker.name, "FAULT {}", description);
 }
 
-Machine& Cluster::AddMachine(WorkerConfig worker) {
-  world_.Trace(worker.name, "machine of stage {} in site {}, speed {}", worker.stage, worker.site,
-               worker.speed);
-  network_.AddMachine(worker.name, worker.site);
-  return machines_.emplace_back(Machine{.worker = std::move(worker),
-                                        .definition = oracle_.definition,
-                                        .disk = FakeFileSystem(world_.random.DrawBits())});
-}
-
 void Cluster::StartWorker(Machine& machine) {
   if (machine.process || machine.is_retired) return;
   RecordMachineFault(machine, "start");
@@ -103,48 +75,12 @@ void Cluster::StartWorker(Machine& machine) {
 }
 
 void Cluster::StartProcess(Machine& machine, int run_index, const ReplayState& replay) {
-  const WorkerConfig& worker = machine.worker;
-  const RunHistory& history = runs_[run_index].history;
   const int computed_index = replay.run_index.value_or(run_index);
   machine.run_index = run_index;
   machine.replay = replay;
-  machine.join_addresses.clear();
-  for (const Machine* other : ListMachines()) {
-    if (machine.join_addresses.size() == world_.scenario.join_address_count) break;
-    machine.join_addresses.push_back(other->worker.name);
-  }
-  machine.outcome.reset();
-  machine.has_open_store = false;
-  machine.clock_offset = world_.DrawDuration(0s, 1'000'000s);
-  const bool has_data =
-      worker.stage <= 0 || world_.random.DrawBool(0.7) || world_.scenario.has_data_everywhere;
-  machine.has_data = has_data;
-  const int activation_mib = world_.scenario.config.runtime.activation_memory_mib;
-  ProcessObserver& observer = *this;
-  machine.process =
-      std::make_shared<Process>(world_, network_, machine, observer, oracle_.run_id, history);
-  machine.process->Start(
-      {.name = worker.name,
-       .stage = Stage(std::max(worker.stage, 0)),
-       .has_home_stage = worker.stage != kNoHomeStage,
-       .site = worker.site,
-       .machine = machine.physical_machine,
-       .links = world_.scenario.ListWorkerLinks(),
-       .address = worker.name,
-       .join_addresses = machine.join_addresses,
-       .incarnation = world_.random.DrawBits(),
-       .definition =
-           computed_index == 0 ? machine.definition : runs_[computed_index].oracle->definition,
-       .history = history,
-       .replayed_run_index = replay.run_index,
-       .dataset = has_data ? oracle_.dataset : nullptr,
-       .run_id = oracle_.run_id,
-       .settings = world_.scenario.config.runtime,
-       .max_stage_count = world_.scenario.GetMaxStageCount(worker.name),
-       .min_activation_bytes =
-           activation_mib < 0 ? size_t{1} << 40 : static_cast<size_t>(activation_mib) << 20,
-       .thresholds = world_.scenario.GetWorkerThresholds(),
-       .disk_block_bytes = world_.scenario.disk_block_bytes});
+  CreateProcess(
+      machine, runs_[run_index].history,
+      computed_index == 0 ? machine.definition : runs_[computed_index].oracle->definition);
 }
 
 void Cluster::StartAllWorkers() {
@@ -258,22 +194,6 @@ void Cluster::ResetSession(Machine& machine) {
   const WorkerName peer = world_.random.DrawElement(peers);
   RecordFault(machine.worker.name, "resets its session with " + peer);
   network_.Disconnect(machine.worker.name, peer);
-}
-
-Machine& Cluster::GetMachine(const WorkerName& name) {
-  const auto machine = std::find_if(machines_.begin(), machines_.end(), [&](const Machine& other) {
-    return other.worker.name == name;
-  });
-  FARPIPE_CHECK(machine != machines_.end());
-  return *machine;
-}
-
-MachineList Cluster::ListMachines(const std::function<bool(const Machine&)>& is_selected) {
-  MachineList machines;
-  for (Machine& machine : machines_) {
-    if (!machine.is_retired && (!is_selected || is_selected(machine))) machines.push_back(&machine);
-  }
-  return machines;
 }
 
 bool Cluster::CanDial(const Machine& source, const Machine& target) const {

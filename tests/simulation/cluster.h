@@ -2,8 +2,7 @@
 
 #include <deque>
 
-#include "simulation/network.h"
-#include "simulation/process.h"
+#include "simulation/basic_cluster.h"
 #include "simulation/simulated_run.h"
 
 namespace farpipe::simulation {
@@ -12,28 +11,22 @@ namespace farpipe::simulation {
 // the dialer's backoff and the time for which a disk error is remembered.
 inline constexpr Duration kSettlingTime = 10s;
 
-using MachineList = std::vector<Machine*>;
-
 // A simulated run: machines, their network, the faults that can strike them, and the safety checks.
-// A scenario alternates between injecting faults and letting time pass.
-class Cluster : private ProcessObserver {
+// A scenario alternates between injecting faults and letting time pass. Every method that
+// lets time pass throws Violation if a safety check fails.
+class Cluster : public BasicCluster {
  public:
   // Creates the machines of `scenario.config.cluster`, without starting their workers.
   Cluster(Scenario scenario, const Oracle& oracle, uint64_t seed,
           TraceLevel trace_level = TraceLevel::kNone);
-  ~Cluster() override;
 
-  // Throw Violation if a safety check fails. RunUntil returns false after `timeout`.
-  bool RunUntil(const std::function<bool()>& is_done, Duration timeout);
   // Like RunUntil, except for a replay whose computation does not fit in `timeout`: it has kept a
   // worker busy for 80% of that time, or the run has forks or unassigned workers. Then `timeout`
   // starts again whenever a stage recomputes a committed step for the first time since the call.
   bool RunUntilStalled(const std::function<bool()>& is_done, Duration timeout);
-  void RunFor(Duration duration);
   // Throws Violation unless `step` is committed within `timeout`.
   void RunUntilCommit(Step step, Duration timeout = 600s);
 
-  Machine& AddMachine(WorkerConfig worker);
   // Each does nothing to a machine to which it does not apply.
   void StartWorker(Machine& machine);
   void StartAllWorkers();
@@ -66,16 +59,11 @@ class Cluster : private ProcessObserver {
   int GetRunCount() const { return static_cast<int>(runs_.size()); }
   const SimulatedRun& GetRun(int run_index) const { return runs_.at(run_index); }
 
-  Machine& GetMachine(const WorkerName& name);
-  // The machines that are not retired.
-  MachineList ListMachines(const std::function<bool(const Machine&)>& is_selected = nullptr);
   // The connected components of the machines whose worker runs, and is not about to exit
   // because it cannot open its store.
   std::vector<MachineList> ListComponents();
   void TraceStatus();
 
-  World& world() { return world_; }
-  Network& network() { return network_; }
   // Both are those of the newest fork.
   SafetyChecker& checker() { return *runs_.back().checker; }
   const Oracle& oracle() const { return *runs_.back().oracle; }
@@ -105,11 +93,7 @@ class Cluster : private ProcessObserver {
   void CheckDisk(Machine& machine);
   void CheckReplacedDisk(Machine& machine);
 
-  World world_;
-  const Oracle& oracle_;
-  Network network_;
   std::deque<SimulatedRun> runs_;
-  std::deque<Machine> machines_;
   Time settled_time_{0};
   std::set<std::pair<Stage, Step>> recomputed_steps_;
 };

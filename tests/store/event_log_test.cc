@@ -4,8 +4,8 @@
 
 #include <future>
 
+#include "simulation/fake_file_system.h"
 #include "store/stored_record.h"
-#include "support/fake_file_system.h"
 
 namespace farpipe {
 namespace {

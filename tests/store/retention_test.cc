@@ -1,9 +1,9 @@
 #include <gmock/gmock.h>
 
 #include "config/runtime_settings.h"
+#include "simulation/fake_file_system.h"
 #include "stage/load_config.h"
 #include "store/retention_files.h"
-#include "support/fake_file_system.h"
 
 namespace farpipe {
 namespace {

@@ -3,8 +3,8 @@
 
 #include <gmock/gmock.h>
 
+#include "simulation/fake_file_system.h"
 #include "store/store.h"
-#include "support/fake_file_system.h"
 #include "support/sample_history.h"
 
 namespace farpipe {

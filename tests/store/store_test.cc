@@ -3,9 +3,9 @@
 #include <gmock/gmock.h>
 
 #include "base/serialize.h"
+#include "simulation/fake_file_system.h"
 #include "store/free_space.h"
 #include "store/stored_record.h"
-#include "support/fake_file_system.h"
 #include "support/sample_history.h"
 
 namespace farpipe {

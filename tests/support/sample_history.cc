@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
+#include "base/seeded_random.h"
 #include "stage/state_format.h"
-#include "support/seeded_random.h"
 
 namespace farpipe {
 

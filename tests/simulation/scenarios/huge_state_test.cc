@@ -8,8 +8,8 @@
 
 #include "kernels/thread_pool.h"
 #include "protocol/node.h"
+#include "simulation/fake_file_system.h"
 #include "store/store.h"
-#include "support/fake_file_system.h"
 #include "support/minimal_run.h"
 
 namespace farpipe {

@@ -6,8 +6,8 @@
 #include <optional>
 
 #include "protocol/node.h"
+#include "simulation/fake_file_system.h"
 #include "simulation/world.h"
-#include "support/fake_file_system.h"
 
 namespace farpipe::simulation {
 

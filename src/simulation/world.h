@@ -6,10 +6,10 @@
 #include <stdexcept>
 #include <string>
 
+#include "base/seeded_random.h"
 #include "config/config.h"
 #include "protocol/node.h"
 #include "simulation/event_queue.h"
-#include "support/seeded_random.h"
 
 namespace farpipe::simulation {
 

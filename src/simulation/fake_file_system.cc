@@ -1,4 +1,4 @@
-#include "support/fake_file_system.h"
+#include "simulation/fake_file_system.h"
 
 #include <algorithm>
 

@@ -4,8 +4,8 @@
 #include <map>
 #include <set>
 
+#include "base/seeded_random.h"
 #include "store/file_system.h"
-#include "support/seeded_random.h"
 
 namespace farpipe {
 
