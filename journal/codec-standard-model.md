@@ -98,10 +98,10 @@ absolute rank matters at hidden size 2,048 is not known. Hashed tables were not 
 ## Calibration
 
 One round of orthogonal iteration per step replaces the projector's gradient in the first 20 steps. Its term has the gradient's shape, so it needs no
-new message and no pass over the data before step 1. `docs/compression.md` has the gains. The anchors still start from the embedding and not from the activations' means,
+new message and no pass over the data before step 1. `measurements-0.3.0.md` has the gains. The anchors still start from the embedding and not from the activations' means,
 which only the next stage could apply. Even the best variant is far behind a standard model, which is therefore the default.
 
 ## Time
 
-A standard model's step is 13 to 25% longer than the subspace method's, against a target of 10% (`docs/compression.md`). It has 2.7 times the values to multiply and code, and adds a dense
+A standard model's step is 13 to 25% longer than the subspace method's, against a target of 10% (`measurements-0.3.0.md`). It has 2.7 times the values to multiply and code, and adds a dense
 term of 2,048 rows per microbatch; the shares were not profiled. Those runs used a build with `-O1` outside the numeric code.

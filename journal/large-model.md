@@ -123,7 +123,7 @@ kept the file. After the last chunk the donor deleted it. The leader kept the or
 *replica*, so it ordered a newer state while the joiner was hashing the last block. Any reachable donor now counts.
 
 No test had seen it: the donor is drawn at random, and a simulated hash took 10 ms, less than the order's way across the link. With a slow
-joiner, 2 of 8 seeds reproduce it. The second run, which docs/benchmarks.md reports, had the same donor, and its joiner loaded the first state
+joiner, 2 of 8 seeds reproduce it. The second run, which measurements-0.1.0.md reports, had the same donor, and its joiner loaded the first state
 that it fetched. It received 3.29 GB in 146 s, 180 Mbit/s, of which 0.87 GB were totals.
 
 Most commits of both runs waited for the copies from stage 6 to 5 or from 4 to 3, at 17 to 68 s each in the second. Plain TCP on those pairs gave 20 and

@@ -27,7 +27,7 @@ code. Two details decide the accuracy:
 - The proxy's receive buffers hold 5 ms of the slowest link, with `TCP_MAXSEG` lowered to match.
   Default buffers would add seconds of queue at 12.5 Mbit/s.
 
-Measured rates are within 0.4% from 3 to 200 Mbit/s with 1 to 64 flows (`docs/launch.md`). One flow at
+Measured rates are within 0.4% from 3 to 200 Mbit/s with 1 to 64 flows (`measurements-0.3.0.md`). One flow at
 2 Gbit/s reached 1,900 to 1,977 Mbit/s.
 
 **Tried and dropped: deadlines on a 1 ms grid,** so that all timers share a wake-up. Run side by side

@@ -36,7 +36,7 @@ All runs at ratio 8 had the digests of `farpipe train`. [All runs](independent-c
 On `fenmark`, goodput is 1.07, 1.15 and 1.19 times the [baseline](baseline.md)'s in the three pairs. What each part contributes:
 
 - **Compression:** 1.3 to 1.5x on `fenmark`, and 1.4x on `fenmark-spread` at commit 2b85062. On `fenmark-linkbound`, about 7x at ratio 8, 11x at 16
-  and 12x at 32, against the baseline's uncompressed run. [Ratio 32 costs about 3% in loss](../docs/compression.md#loss).
+  and 12x at 32, against the baseline's uncompressed run. [Ratio 32 costs about 3% in loss](measurements-0.3.0.md#loss-of-compression).
 - **Scheduling:** the baseline reaches 76 to 80% of `fenmark`'s step limit, 6 to 15 points less in each pair. At commit 2b85062, dynamic routing gave
   1.15x the goodput of `runtime.routing = "planned"`, or 1.09x relative to each run's step limit.
 - **Kernels:** see [below](#kernels). On these machines their gain is within the drift: the compute limit is 7.6 to 9.1 s, and 8.3 to 8.5 s for the
@@ -52,7 +52,7 @@ Rows marked * are from `farpipe launch` on a 32-core Zen 5 virtual machine of a 
 | A replica at 30% speed: 95% within 2 steps | 93% in the next step, 94% after it* | Missed, against the new step limit, for the same two costs |
 | 99th percentile / median of 1.2 | 1.26* | Missed: the longest of 75 consecutive steps, over which the host's speed drifted. The whole run of 101 steps gave 1.90, with a compiler running during 7 of the others |
 | 3.4x with 4 threads | 3.5x | See [Threads](#threads) |
-| Codec, hashing, saving and TLS under 10% of CPU time | [13.7%](../docs/compression.md#error-and-cpu-time) | Missed. The codec's matrix products alone take 7.5%, at the peak rate |
+| Codec, hashing, saving and TLS under 10% of CPU time | [13.7%](measurements-0.3.0.md#error-and-cpu-time-of-the-quantizers) | Missed. The codec's matrix products alone take 7.5%, at the peak rate |
 | A worker under 1 GiB, and flat | 531 to 999 MiB after 101 steps* | In 220 steps of three stages, full workers grew by 1 MiB after step 83. It exceeds 1 GiB at ratio 1 and with the delay (1,070 MiB*); `runtime.activation_memory_mib` lowers it |
 | Links full at 90 ms and 0.1% loss | 134 to 168 of 200 Mbit/s | Missed, with and without loss; see [Transport](#transport) |
 
@@ -84,7 +84,7 @@ Both targets are missed. On `fenmark` neither system is link-bound, so the quoti
 CPU time. The peer's workers are reassigned to stages by speed, while farpipe keeps the configured placement, and its schedule overlaps transfers with
 computation, which is 1.27 times as fast as the stock 1F1B. On `fenmark-linkbound` the peer's best placement found is a single pipeline inside one
 site, which crosses no link. The quotient can therefore not exceed about 9, farpipe's compute-bound goodput over that one. Ratio 32 is just outside the
-[loss limit](../docs/compression.md#loss).
+[loss limit](measurements-0.3.0.md#loss-of-compression).
 
 ## Transport
 

@@ -58,7 +58,7 @@ tile (about 0.35%).
 
 ## The codec's share
 
-The target was 10% of a worker's CPU time for codec, hashing, saving and TLS. It is missed: [the profile](../docs/compression.md#error-and-cpu-time) gives 13.7%.
+The target was 10% of a worker's CPU time for codec, hashing, saving and TLS. It is missed: [the profile](measurements-0.3.0.md#error-and-cpu-time-of-the-quantizers) gives 13.7%.
 The codec's products are 7.5% and run at the peak, and hashing, TLS and saving take 0.7%. That would leave 1.8% for everything else in the codec, which takes 5.5%. Of that, rANS
 is 1.4%, row prediction about 1%, and no other function over 0.3%. Products in bf16 would save about 2.8 points, but change the bits.
 

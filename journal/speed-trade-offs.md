@@ -68,7 +68,7 @@ The delay raised goodput by 5% on `fenmark`, 20% on `fenmark-spread`, and 11% an
 76 to 91% of the limit. Two steps in flight exceed the activation budget: stage 0 ran 83 to 108 forward passes per step, against 70.
 
 [The first trial](update-delay.md), on a tiny model, put its cost at 0.4 to 1.2% of the loss, which would have been close to break-even. At half of
-`fenmark`'s width ([compression.md](../docs/compression.md#loss)) the delayed 8x run ends at 2.381 after 400 steps. The synchronous run is at
+`fenmark`'s width ([compression.md](measurements-0.3.0.md#loss-of-compression)) the delayed 8x run ends at 2.381 after 400 steps. The synchronous run is at
 2.384 after 300, before its learning rate has finished decaying. So the delay needs at least 1.33 times the steps for at most 1.2 times the
 speed, and it ends 7% above the uncompressed loss. It loses on all three benchmarks. That is one seed, with no retuning of the learning rate.
 

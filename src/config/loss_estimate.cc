@@ -1,4 +1,4 @@
-// The constants are fitted to the table in docs/compression.md (journal/codec-loss-estimate.md).
+// The constants are fitted to the table in docs/benchmarks.md (journal/codec-loss-estimate.md).
 
 #include "config/loss_estimate.h"
 
@@ -88,7 +88,7 @@ std::string DescribeLossRisk(const RunDefinition& definition) {
   const std::optional<double> percent = EstimateLossGapPercent(definition);
   if (!percent) {
     return fmt::format(
-        "Notice: the runs in docs/compression.md do not cover these compression settings. The "
+        "Notice: the runs in docs/benchmarks.md do not cover these compression settings. The "
         "validation loss may end more than {:g}% above that of uncompressed training. A lower "
         "compression.ratio or more tokens per step reduce that gap.",
         kLimitPercent);

@@ -8,7 +8,7 @@
 namespace farpipe {
 
 // Estimates by how many percent compression raises the validation loss, from the runs of
-// docs/compression.md. Returns nothing if a boundary has a ratio or settings that those runs do not
+// docs/benchmarks.md. Returns nothing if a boundary has a ratio or settings that those runs do not
 // cover.
 std::optional<double> EstimateLossGapPercent(const RunDefinition& definition);
 

@@ -1,4 +1,4 @@
-// The half of Transport that turns sockets into sessions. docs/formats.md lists the messages.
+// The half of Transport that turns sockets into sessions. handshake.h declares the messages.
 
 #include <algorithm>
 #include <random>

@@ -14,7 +14,7 @@ namespace farpipe {
 // The resident memory of a worker that computes its stage.
 struct WorkerMemory {
   size_t min_bytes = 0;      // No step finishes with less.
-  size_t max_bytes = 0;      // The bound of docs/benchmarks.md, for a stall with a lagging replica.
+  size_t max_bytes = 0;      // The worst case of docs/sizing.md: a stall with a lagging replica.
   size_t replica_bytes = 0;  // The part of it for states and sums, which each hosted stage needs.
   size_t min_activation_bytes = 0;  // The part for activations, which the hosted stages share.
 };
