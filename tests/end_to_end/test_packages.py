@@ -9,6 +9,7 @@ import subprocess
 import pytest
 
 from launched_run import BINARY, REPOSITORY
+from markdown_links import list_dead_links
 
 BASE_SYSTEM_LIBRARIES = {"ld-linux-x86-64", "libc", "libgcc_s", "libm", "libstdc++"}
 PREPARE_ARGUMENTS = ["prepare", REPOSITORY / "LICENSE", "--vocab-size=300", "--output=corpus",
@@ -68,6 +69,15 @@ def test_debian_package_allows_bbr_and_large_socket_buffers(package_directory, t
     assert int(settings["net.core.wmem_max"]) >= 4 << 20
     script = (tmp_path / "deb/DEBIAN/postinst").read_text()
     assert set(re.findall(r"--prefix (\S+)", script)) == set(settings)
+
+
+def test_packaged_manual_has_no_dead_links(package_directory, tmp_path):
+    read_output("dpkg-deb", "--extract", next(package_directory.glob("*.deb")), tmp_path)
+    directory = tmp_path / "usr/share/doc/farpipe"
+    paths = set(directory.rglob("*"))
+    assert directory / "README.md" in paths
+    assert [(page.name, link) for page in paths if page.suffix == ".md"
+            for link in list_dead_links(page, paths)] == []
 
 
 def test_executable_alone_names_the_missing_tokenizer_module(tmp_path):
