@@ -1,9 +1,10 @@
-// Usage: microbatch_benchmark CONFIG [table.key=value]...
-// Prints the single-thread CPU time of the tasks of stage 1, codec included: the median over the
-// microbatches of the run's last step, and that step's update. The run needs at least 3 stages.
+// Usage: microbatch_benchmark CONFIG STAGE [table.key=value]...
+// Repeats one stage's tasks of the run's last step on one thread, codec included. Each line of the
+// standard input runs the next task, and prints its name, its CPU time in ms and its result's
+// digest. benchmarks/compare_tasks.py drives several builds in turns.
 
-#include <algorithm>
 #include <ctime>
+#include <iostream>
 
 #include "stage/load_config.h"
 #include "support/tiny_run.h"
@@ -12,28 +13,15 @@
 namespace farpipe {
 namespace {
 
-// As in a pipeline, this many forward passes precede a microbatch's backward pass.
-constexpr int kInFlightCount = 4;
-
-double MeasureMilliseconds(FunctionRef<void()> operation) {
-  const std::clock_t start = std::clock();
-  operation();
-  return 1e3 * static_cast<double>(std::clock() - start) / CLOCKS_PER_SEC;
-}
-
-double FindMedian(std::vector<double> values) {
-  std::ranges::sort(values);
-  return values[values.size() / 2];
-}
-
-// What stage 1 receives for one microbatch.
+// What one stage receives for one microbatch.
 struct Messages {
   StageInput input;
   SharedBytes gradient;
 };
 
-Messages RecordMessages(const LocalPipeline& pipeline, Step step, Microbatch microbatch) {
+Messages RecordMessages(const LocalPipeline& pipeline, size_t receiver, Microbatch microbatch) {
   const std::vector<StageEngine>& engines = pipeline.engines();
+  const Step step = pipeline.GetStep() + 1;
   ThreadPool pool;
   Messages messages;
   std::vector<std::shared_ptr<Activations>> activations;
@@ -43,68 +31,87 @@ Messages RecordMessages(const LocalPipeline& pipeline, Step step, Microbatch mic
       input.codec =
           engines[stage].DecodeCodec(step, GetCodecBytes(pipeline.states()[stage - 1], step));
     }
-    if (stage == 1) messages.input = input;
+    if (stage == receiver) messages.input = input;
     const ForwardResult result =
         engines[stage].RunForward(pipeline.states()[stage], step, microbatch, input, pool);
     activations.push_back(result.activations);
     input.message = result.message;
   }
-  for (size_t stage = engines.size() - 1; stage > 1; --stage) {
+  for (size_t stage = engines.size() - 1; stage > receiver; --stage) {
     messages.gradient = engines[stage].RunBackward(*activations[stage], messages.gradient, pool);
   }
   return messages;
 }
 
-void RunBenchmark(const Config& config) {
-  constexpr int kRoundCount = 8;
-  const TrainingSettings& training = config.definition.training;
-  if (config.definition.GetStageCount() < 3 || training.microbatches % kInFlightCount != 0) {
-    throw Error("expected at least 3 stages and a multiple of {} microbatches", kInFlightCount);
+Digest GetResultDigest(Digest digest) { return digest; }
+Digest GetResultDigest(const SharedBytes& bytes) { return ComputeDigest(bytes.span()); }
+Digest GetResultDigest(const ForwardResult& result) { return GetResultDigest(result.message); }
+Digest GetResultDigest(const StatePtr& state) { return GetStateInfo(*state).digest; }
+
+// Waits for a line of the standard input. Does nothing but return the result once that has ended.
+template <typename Task>
+auto MeasureTask(const char* name, const Task& task) {
+  std::string line;
+  std::getline(std::cin, line);
+  const std::clock_t start = std::clock();
+  auto result = task();
+  const double milliseconds = 1e3 * static_cast<double>(std::clock() - start) / CLOCKS_PER_SEC;
+  if (std::cin) {
+    std::cout << name << ' ' << milliseconds << ' ' << GetResultDigest(result).ToHex() << '\n';
   }
+  return result;
+}
+
+// As in a pipeline, all forward passes precede the backward passes, and two replicas add their
+// sums.
+void MeasureStep(const LocalPipeline& pipeline, size_t stage, std::span<const Messages> messages) {
+  const StageEngine& engine = pipeline.engines()[stage];
+  const std::vector<StatePtr>& states = pipeline.states();
+  const Step step = pipeline.GetStep() + 1;
+  ThreadPool pool;
+  std::vector<std::shared_ptr<Activations>> activations;
+  for (size_t i = 0; i < messages.size(); ++i) {
+    // The first forward pass of a step packs the weights.
+    activations.push_back(MeasureTask(i == 0 ? "first_forward" : "forward", [&] {
+                            return engine.RunForward(states[stage], step, Microbatch(i),
+                                                     messages[i].input, pool);
+                          }).activations);
+  }
+  const std::array sums = {engine.CreateSum(step), engine.CreateSum(step)};
+  for (size_t i = 0; i < messages.size(); ++i) {
+    MeasureTask("input_gradient",
+                [&] { return engine.RunBackward(*activations[i], messages[i].gradient, pool); });
+    MeasureTask("weight_gradient", [&] {
+      return engine.RunWeightGradient(*activations[i], sums[i % sums.size()].get(), 1, pool);
+    });
+    activations[i].reset();
+  }
+  std::vector<SharedBytes> encoded;
+  encoded.reserve(sums.size());
+  for (const auto& sum : sums) {
+    encoded.push_back(
+        MeasureTask("encode_sum", [&] { return engine.EncodeSum(*sum, /*compact=*/false, pool); }));
+  }
+  const SharedBytes total = MeasureTask(
+      "merge_sums", [&] { return engine.MergeSums(step, encoded, /*compact=*/false, pool); });
+  const SharedBytes feedback =
+      stage + 1 < states.size() ? GetFeedbackBytes(states[stage + 1]) : SharedBytes();
+  MeasureTask("update", [&] {
+    return engine.ApplyUpdate(states[stage], {&total, 1}, feedback, pool);
+  });
+}
+
+void RunBenchmark(const Config& config, size_t stage) {
+  const TrainingSettings& training = config.definition.training;
+  const auto stage_count = static_cast<size_t>(config.definition.GetStageCount());
+  if (stage >= stage_count) throw Error("STAGE ({}) must be below {}", stage, stage_count);
   LocalPipeline pipeline(OpenRunInputs(config), 1);
   while (pipeline.GetStep() + 1 < Step(training.steps)) pipeline.RunStep();
-  const Step step(training.steps);
   std::vector<Messages> messages(training.microbatches);
   for (int index = 0; index < training.microbatches; ++index) {
-    messages[index] = RecordMessages(pipeline, step, Microbatch(index));
+    messages[index] = RecordMessages(pipeline, stage, Microbatch(index));
   }
-
-  const StageEngine& engine = pipeline.engines()[1];
-  const StatePtr& state = pipeline.states()[1];
-  ThreadPool pool;
-  std::vector<double> forward;
-  std::vector<double> backward;
-  std::vector<double> weight;
-  std::vector<double> update;
-  for (int round = 0; round < kRoundCount; ++round) {
-    const auto sum = engine.CreateSum(step);
-    for (int first = 0; first < training.microbatches; first += kInFlightCount) {
-      std::array<std::shared_ptr<Activations>, kInFlightCount> activations;
-      for (int i = 0; i < kInFlightCount; ++i) {
-        forward.push_back(MeasureMilliseconds([&] {
-          activations[i] =
-              engine.RunForward(state, step, Microbatch(first + i), messages[first + i].input, pool)
-                  .activations;
-        }));
-      }
-      for (int i = 0; i < kInFlightCount; ++i) {
-        backward.push_back(MeasureMilliseconds(
-            [&] { engine.RunBackward(*activations[i], messages[first + i].gradient, pool); }));
-        weight.push_back(MeasureMilliseconds(
-            [&] { engine.RunWeightGradient(*activations[i], sum.get(), 1, pool); }));
-        activations[i].reset();
-      }
-    }
-    const SharedBytes encoded = engine.EncodeSum(*sum, /*compact=*/false, pool);
-    update.push_back(MeasureMilliseconds([&] {
-      engine.ApplyUpdate(state, {&encoded, 1}, GetFeedbackBytes(pipeline.states()[2]), pool);
-    }));
-  }
-  fmt::print(
-      "forward {:.1f}, input gradient {:.1f}, weight gradient {:.1f}, update {:.1f}, microbatch "
-      "{:.1f} ms\n",
-      FindMedian(forward), FindMedian(backward), FindMedian(weight), FindMedian(update),
-      FindMedian(forward) + FindMedian(backward) + FindMedian(weight));
+  while (std::cin) MeasureStep(pipeline, stage, messages);
 }
 
 }  // namespace
@@ -112,8 +119,11 @@ void RunBenchmark(const Config& config) {
 
 int main(int argc, char** argv) {
   try {
-    if (argc < 2) throw farpipe::Error("usage: microbatch_benchmark CONFIG [table.key=value]...");
-    farpipe::RunBenchmark(farpipe::LoadConfig(argv[1], {argv + 2, argv + argc}));
+    if (argc < 3) {
+      throw farpipe::Error("usage: microbatch_benchmark CONFIG STAGE [table.key=value]...");
+    }
+    farpipe::RunBenchmark(farpipe::LoadConfig(argv[1], {argv + 3, argv + argc}),
+                          std::stoul(argv[2]));
     return 0;
   } catch (const std::exception& error) {
     fmt::print(stderr, "{}\n", error.what());
