@@ -67,24 +67,10 @@ bool Membership::Merge(const LinkStateRecord& link_state) {
 }
 
 void Membership::ReplaceEdges(Member& member, const std::vector<WorkerName>& names) {
-  const auto find_reverse = [&](const Edge& edge) -> Edge* {
-    for (Edge& reverse : edge.target->edges) {
-      if (reverse.target == &member) return &reverse;
-    }
-    return nullptr;
-  };
-  for (const Edge& edge : member.edges) {
-    if (Edge* reverse = find_reverse(edge)) reverse->cost = 0;
-  }
   // A new vector, because the sessions of a start would leave the old one with twice the capacity.
-  std::vector<Edge> edges;
+  std::vector<Member*> edges;
   edges.reserve(names.size());
-  for (const WorkerName& name : names) {
-    Edge& edge = edges.emplace_back(Edge{&InternMember(name)});
-    if (Edge* reverse = find_reverse(edge)) {
-      edge.cost = reverse->cost = GetHopCost(member.record, edge.target->record);
-    }
-  }
+  for (const WorkerName& name : names) edges.push_back(&InternMember(name));
   member.edges = std::move(edges);
 }
 
@@ -110,32 +96,32 @@ void Membership::ComputeRoutes(const std::set<WorkerName>& excluded) {
   Member& self = *members_.at(own_name_);
   self.path_cost = 0;
   self.next_hop = &own_name_;
-  for (const Edge& edge : self.edges) {
-    Member& neighbor = *edge.target;
-    if (neighbor.has_record) {
-      relax(neighbor, GetHopCost(self.record, neighbor.record), &neighbor.record.name);
+  for (Member* neighbor : self.edges) {
+    if (neighbor->has_record) {
+      relax(*neighbor, GetHopCost(self.record, neighbor->record), &neighbor->record.name);
     }
   }
   while (!frontier.empty()) {
     const auto [cost, order, member] = frontier.top();
     frontier.pop();
     if (cost > member->path_cost) continue;
-    for (const Edge& edge : member->edges) {
-      if (edge.cost > 0) relax(*edge.target, cost + edge.cost, member->next_hop);
+    for (Member* neighbor : member->edges) {
+      if (cost + 1 < neighbor->path_cost && ContainsValue(neighbor->edges, member)) {
+        relax(*neighbor, cost + GetHopCost(member->record, neighbor->record), member->next_hop);
+      }
     }
   }
 }
 
 // Unreachable workers are remembered in order to dial them, but a run of weeks must not grow.
 void Membership::EvictUnreachable(Time now) {
+  std::erase_if(loss_times_, [&](const auto& entry) { return FindReachable(entry.first); });
   std::vector<std::pair<Time, WorkerName>> candidates;
-  for (Member* member : sorted_members_) {
+  for (const Member* member : sorted_members_) {
+    if (member->next_hop != nullptr) continue;
     // A record that has just arrived may be ahead of the records that connect it.
-    if (member->next_hop != nullptr || member->last_reachable == Time{})
-      member->last_reachable = now;
-    if (now - member->last_reachable > kMinRememberedTime) {
-      candidates.emplace_back(member->last_reachable, member->record.name);
-    }
+    const auto& [name, loss_time] = *loss_times_.try_emplace(member->record.name, now).first;
+    if (now - loss_time > kMinRememberedTime) candidates.emplace_back(loss_time, name);
   }
   std::sort(candidates.rbegin(), candidates.rend());
   for (size_t index = kMinRememberedCount; index < candidates.size(); ++index) {
@@ -143,7 +129,7 @@ void Membership::EvictUnreachable(Time now) {
     ReplaceEdges(member, {});
     std::erase(sorted_members_, &member);
     member.has_record = false;
-    member.last_reachable = {};
+    loss_times_.erase(member.record.name);
   }
 }
 
@@ -151,20 +137,19 @@ void Membership::DropUnusedNames() {
   if (members_.size() <= 2 * sorted_members_.size()) return;
   std::set<const Member*> used(sorted_members_.begin(), sorted_members_.end());
   for (const Member* member : sorted_members_) {
-    for (const Edge& edge : member->edges) used.insert(edge.target);
+    used.insert(member->edges.begin(), member->edges.end());
   }
   std::erase_if(members_, [&](const auto& entry) { return !used.contains(entry.second.get()); });
 }
 
 bool Membership::CheckRing() const {
-  const WorkerInfo* previous = reachable_.back();
+  const Member* previous = FindMember(reachable_.back()->name);
   for (const Member* member : sorted_members_) {
     if (member->next_hop == nullptr) continue;
-    const auto leads_back = [&](const Edge& edge) {
-      return edge.cost > 0 && &edge.target->record == previous;
-    };
-    if (std::none_of(member->edges.begin(), member->edges.end(), leads_back)) return false;
-    previous = &member->record;
+    if (!ContainsValue(member->edges, previous) || !ContainsValue(previous->edges, member)) {
+      return false;
+    }
+    previous = member;
   }
   return true;
 }
@@ -243,15 +228,12 @@ LinkStateRecord Membership::ExportRecord(const WorkerName& name) const {
   const Member& member = *members_.at(name);
   LinkStateRecord record{member.record};
   record.neighbors.reserve(member.edges.size());
-  for (const Edge& edge : member.edges) record.neighbors.push_back(edge.target->record.name);
+  for (const Member* neighbor : member.edges) record.neighbors.push_back(neighbor->record.name);
   return record;
 }
 
 bool Membership::HasNeighbor(const WorkerName& name, const WorkerName& neighbor) const {
-  const std::vector<Edge>& edges = members_.at(name)->edges;
-  const Member* target = FindMember(neighbor);
-  return std::any_of(edges.begin(), edges.end(),
-                     [&](const Edge& edge) { return edge.target == target; });
+  return ContainsValue(members_.at(name)->edges, FindMember(neighbor));
 }
 
 const WorkerInfo* Membership::FindReachable(const WorkerName& name) const {

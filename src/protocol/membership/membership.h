@@ -69,20 +69,16 @@ class Membership {
                                            const std::string& destination_site) const;
 
  private:
-  struct Member;
-  struct Edge {
-    Member* target = nullptr;
-    int cost = 0;  // 0 unless both ends advertise the session.
-  };
   // Every worker stores one per worker, so a name is stored once and edges point to it.
   struct Member {
     WorkerInfo record;  // Only its name is set unless `has_record`.
     Digest record_digest;
-    std::vector<Edge> edges;  // The sessions that it advertises, sorted by the target's name.
+    // The peers of the sessions that it advertises, sorted by name. A path takes a session only if
+    // both ends advertise it.
+    std::vector<Member*> edges;
     int path_cost = 0;
     bool has_record = false;  // Otherwise other records only name it as a neighbour.
     const WorkerName* next_hop = nullptr;
-    Time last_reachable{};
   };
 
   Member* FindMember(std::string_view name) const;
@@ -96,7 +92,8 @@ class Membership {
   WorkerName own_name_;
   // Each key refers to its member's name.
   std::unordered_map<std::string_view, std::unique_ptr<Member>> members_;
-  std::vector<Member*> sorted_members_;  // Those with records, by site, stage and name.
+  std::vector<Member*> sorted_members_;    // Those with records, by site, stage and name.
+  std::map<WorkerName, Time> loss_times_;  // Since when each of `unreachable_` is.
   std::vector<const WorkerInfo*> reachable_;
   std::vector<const WorkerInfo*> unreachable_;
   std::vector<std::vector<const WorkerInfo*>> replicas_;
