@@ -70,12 +70,15 @@ def read_json_lines(path: pathlib.Path) -> list[Record]:
 
 
 def sample_cpu_seconds(pid: int) -> list[float]:
-    """Returns the time, and the CPU seconds of the process and of its event loop."""
+    """Returns the time, the CPU seconds of the process and of its event loop, and the TCP segments
+    that the machine has sent."""
     def read_seconds(path: str) -> float:
         fields = pathlib.Path(path).read_text().rsplit(")", 1)[1].split()
         return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+    lines = pathlib.Path("/proc/net/snmp").read_text().splitlines()
+    names, values = (line.split() for line in lines if line.startswith("Tcp:"))
     return [time.time(), read_seconds(f"/proc/{pid}/stat"),
-            read_seconds(f"/proc/{pid}/task/{pid}/stat")]
+            read_seconds(f"/proc/{pid}/task/{pid}/stat"), int(values[names.index("OutSegs")])]
 
 
 def supervise_worker(pid: int, faults: list[list[float]], start_time: float,

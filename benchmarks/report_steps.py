@@ -86,14 +86,14 @@ class Run:
         return [job for (step, _, job_name), jobs in self.jobs.items()
                 if job_name == name and step in self.steps for job in jobs]
 
-    def compute_event_loop_share(self) -> float:
+    def compute_usage(self) -> list[float]:
+        """Returns the mean increase of each counter of the samples, per worker and step."""
         begin, end = self.get_interval()
-        process_seconds = loop_seconds = 0.0
+        increases = []
         for worker in self.workers:
             if samples := [row for row in worker["cpu_samples"] if begin <= row[0] <= end]:
-                process_seconds += samples[-1][1] - samples[0][1]
-                loop_seconds += samples[-1][2] - samples[0][2]
-        return loop_seconds / process_seconds
+                increases.append([last - first for first, last in zip(samples[0], samples[-1])])
+        return [statistics.mean(values) / len(self.steps) for values in zip(*increases)][1:]
 
 
 def print_run(run: Run) -> None:
@@ -109,9 +109,12 @@ def print_run(run: Run) -> None:
         f"{phase} {statistics.mean(values):.2f}" for phase, values in zip(PHASES, zip(*splits))))
     forwards = [(job["step"], job["stage"], job["microbatch"]) for job in run.list_jobs("forward")]
     busy_seconds = run.compute_busy_seconds_by_site(*run.get_interval())
+    process_seconds, loop_seconds, *segment_counts = run.compute_usage()
+    print(f"  per worker and step: {process_seconds:.2f} CPU s, {loop_seconds:.3f} of them in the",
+          f"event loop ({loop_seconds / process_seconds:.1%})",
+          *(f"; {count:.0f} TCP segments" for count in segment_counts))
     print("  busy s per step:", *(f"{site} {seconds / len(run.steps):.2f}"
                                   for site, seconds in busy_seconds.items()),
-          f"; event loop {run.compute_event_loop_share():.1%}",
           f"; repeated forward passes {len(forwards) / len(set(forwards)) - 1:.1%}",
           f"; updates per step {len(run.list_jobs('update')) / len(run.steps):.0f}",
           f"; digest of step 2 {'/'.join(run.digests[2])}")

@@ -33,6 +33,7 @@ void SafetyChecker::InheritCommits(const SafetyChecker& parent, Step step) {
 
 void SafetyChecker::OnEvent(Machine& machine, const Event& event) {
   ++event_counts_[event.kind];
+  if (event.kind == EventKind::kAdd) ++add_counts_[{event.stage, event.step}];
   auditor_.AddEvent(machine.worker.name, event);
   const bool is_result = event.kind == EventKind::kAdd || event.kind == EventKind::kEncode ||
                          event.kind == EventKind::kUpdate;

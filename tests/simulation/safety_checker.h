@@ -43,6 +43,8 @@ class SafetyChecker {
   // The end of the durable commit log on `machine`.
   Step GetLogEnd(const Machine& machine) { return disks_[machine.worker.name].log_end; }
   const std::map<EventKind, size_t>& GetEventCounts() const { return event_counts_; }
+  // The microbatches that replicas have added to their sums, repetitions included.
+  int GetAddCount(Stage stage, Step step) { return add_counts_[{stage, step}]; }
 
  private:
   // What survives a power loss on one machine.
@@ -77,6 +79,7 @@ class SafetyChecker {
   std::set<Step> faulty_steps_;  // Whose uncommitted results the faulty worker may have changed.
   std::set<Step> excused_steps_;
   std::map<EventKind, size_t> event_counts_;
+  std::map<std::pair<Stage, Step>, int> add_counts_;
 };
 
 }  // namespace farpipe::simulation

@@ -188,7 +188,15 @@ SiteLoss ScaleRun::MeasureSiteLoss() {
   return result;
 }
 
+// A heap depends on the progress of the step, so every cluster is measured at the same point: when
+// the first stage has summed half of the final step's microbatches.
 Distribution ScaleRun::MeasureHeaps() {
+  const auto has_summed_half = [&] {
+    return 2 * cluster_.checker().GetAddCount(Stage(0), oracle_.GetFinalStep()) >=
+           shape_.microbatch_count;
+  };
+  FARPIPE_CHECK(!has_summed_half());
+  FARPIPE_CHECK(cluster_.RunUntil(has_summed_half, 600s));
   std::vector<double> sizes;
   auto heap_bytes = static_cast<double>(MeasureHeapBytes());
   for (Machine* machine : cluster_.ListMachines()) {
@@ -225,7 +233,8 @@ Scenario CreateScaleScenario(const Oracle& oracle, const ScaleShape& shape) {
 }
 
 SteadyState MeasureSteadyState(const ScaleShape& shape) {
-  ScaleRun run(shape, kSteadyStep + 1);
+  // The commit of the slow site's step can come late in the next step, but not in the one after.
+  ScaleRun run(shape, kSteadyStep + 2);
   SteadyState steady = run.MeasureSteadyState();
   steady.slow_site_seconds = run.MeasureSlowSite();
   steady.heap_bytes = run.MeasureHeaps();
