@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 #include <tuple>
 
 namespace farpipe {
@@ -17,6 +18,7 @@ struct UnassignedWorkers {
   int max_stage_count = 0;  // Of the stages without a home worker.
   bool has_data = false;
   int stage_count = 0;
+  std::set<int> stages;  // Those that these workers are to host.
 };
 
 std::vector<UnassignedWorkers> ListUnassignedWorkers(const ClusterModel& cluster,
@@ -44,9 +46,8 @@ std::vector<UnassignedWorkers> ListUnassignedWorkers(const ClusterModel& cluster
 // The sites take consecutive ranges of two laps through `free_stages`, in proportion to their
 // workers. A site with a worker for every stage takes them all.
 void DistributeFreeStages(const ClusterModel& cluster, std::vector<int> free_stages,
-                          std::vector<SiteStages>& sites) {
+                          std::vector<UnassignedWorkers>& pools) {
   const auto free_count = static_cast<int>(free_stages.size());
-  std::vector<UnassignedWorkers> pools = ListUnassignedWorkers(cluster, free_stages, sites);
   const auto get_rank = [](const UnassignedWorkers& pool) {
     return std::pair(pool.stage_count == pool.max_stage_count,
                      static_cast<double>(pool.stage_count) / pool.worker_count);
@@ -58,7 +59,7 @@ void DistributeFreeStages(const ClusterModel& cluster, std::vector<int> free_sta
     pool.stage_count = std::min(pool.stage_count + 1, pool.max_stage_count);
   }
   std::vector<int> site_counts(cluster.stages.size());
-  for (const UnassignedWorkers& pool : pools) {
+  for (UnassignedWorkers& pool : pools) {
     const auto get_stage_rank = [&](int stage) {
       return std::tuple(stage == 0 && !pool.has_data, site_counts[stage], stage);
     };
@@ -66,10 +67,83 @@ void DistributeFreeStages(const ClusterModel& cluster, std::vector<int> free_sta
               [&](int left, int right) { return get_stage_rank(left) < get_stage_rank(right); });
     const int count = pool.worker_count >= free_count ? pool.max_stage_count : pool.stage_count;
     for (int index = 0; index < count; ++index) {
-      pool.site->min_host_counts[free_stages[index]] = 1;
+      pool.stages.insert(free_stages[index]);
       ++site_counts[free_stages[index]];
     }
   }
+}
+
+// Moves stages between the pools until each is in as many sites as it should be. It is a bipartite
+// matching by augmenting paths, so it fails only if no division within the pools' limits exists.
+class SiteCoverage {
+ public:
+  // So far, `sites` have only the stages that their workers with a home stage host.
+  SiteCoverage(const std::vector<SiteStages>& sites, std::vector<UnassignedWorkers>& pools)
+      : sites_(sites), pools_(pools) {}
+
+  // Adds one site to `stage` if it has fewer than `min_site_count`. No stage falls below that.
+  void CoverStage(int stage, int min_site_count) {
+    std::set<const UnassignedWorkers*> visited_pools;
+    if (CountSites(stage) < min_site_count) AddSite(stage, min_site_count, visited_pools);
+  }
+
+ private:
+  int CountSites(int stage) const {
+    const auto has_guest = [&](const auto& site) { return site.min_host_counts.contains(stage); };
+    const auto adds_site = [&](const UnassignedWorkers& pool) {
+      return pool.stages.contains(stage) && !has_guest(*pool.site);
+    };
+    return static_cast<int>(std::ranges::count_if(sites_, has_guest) +
+                            std::ranges::count_if(pools_, adds_site));
+  }
+
+  bool AddSite(int stage, int min_site_count, std::set<const UnassignedWorkers*>& visited_pools) {
+    for (UnassignedWorkers& pool : pools_) {
+      const std::map<int, int>& guests = pool.site->min_host_counts;
+      if (guests.contains(stage) || pool.stages.contains(stage) || (stage == 0 && !pool.has_data) ||
+          !visited_pools.insert(&pool).second) {
+        continue;
+      }
+      if (std::ssize(pool.stages) >= pool.max_stage_count) {
+        const auto released = std::ranges::find_if(pool.stages, [&](int other) {
+          return guests.contains(other) || CountSites(other) > min_site_count ||
+                 AddSite(other, min_site_count, visited_pools);
+        });
+        if (released == pool.stages.end()) continue;
+        pool.stages.erase(released);
+      }
+      pool.stages.insert(stage);
+      return true;
+    }
+    return false;
+  }
+
+  const std::vector<SiteStages>& sites_;
+  std::vector<UnassignedWorkers>& pools_;
+};
+
+// Gives the stages that are no worker's home stage to the unassigned workers, and returns those
+// that they take. A guest on a worker with a home stage does not relieve them of a stage unless
+// their memory is short, because the solver adds and removes guests for speed alone.
+std::set<int> AssignFreeStages(const ClusterModel& cluster, std::vector<SiteStages>& sites) {
+  std::vector<int> free_stages(cluster.stages.size());
+  std::iota(free_stages.begin(), free_stages.end(), 0);
+  for (const WorkerModel& worker : cluster.workers) {
+    if (worker.home_stage) std::erase(free_stages, *worker.home_stage);
+  }
+  if (free_stages.empty()) return {};
+  std::vector<UnassignedWorkers> pools = ListUnassignedWorkers(cluster, free_stages, sites);
+  DistributeFreeStages(cluster, free_stages, pools);
+  SiteCoverage coverage(sites, pools);
+  for (int site_count = 1; site_count <= kRedundantHostCount; ++site_count) {
+    for (const int stage : free_stages) coverage.CoverStage(stage, site_count);
+  }
+  std::set<int> assigned_stages;
+  for (const UnassignedWorkers& pool : pools) {
+    for (const int stage : pool.stages) pool.site->min_host_counts[stage] = 1;
+    assigned_stages.insert(pool.stages.begin(), pool.stages.end());
+  }
+  return assigned_stages;
 }
 
 // A site that has no stage keeps one that it hosts, or else helps the one with the most work for
@@ -133,22 +207,15 @@ void ComputeQuotas(const ClusterModel& cluster, std::vector<SiteStages>& sites) 
 std::vector<SiteStages> DivideStagesAmongSites(const ClusterModel& cluster, const Hosting& current,
                                                bool allows_secondary_stages) {
   std::vector<SiteStages> sites;
-  std::set<int> free_stages;
-  for (int stage = 0; stage < std::ssize(cluster.stages); ++stage) free_stages.insert(stage);
   for (const SiteRange& range : ListSites(cluster)) {
     SiteStages& site = sites.emplace_back(SiteStages{range});
     for (size_t worker = range.begin; worker < range.end; ++worker) {
       if (!cluster.workers[worker].home_stage) continue;
-      for (const int stage : current[worker]) {
-        site.min_host_counts[stage] = 1;
-        free_stages.erase(stage);
-      }
+      for (const int stage : current[worker]) site.min_host_counts[stage] = 1;
     }
   }
   if (sites.empty()) return sites;
-  if (!free_stages.empty()) {
-    DistributeFreeStages(cluster, {free_stages.begin(), free_stages.end()}, sites);
-  }
+  const std::set<int> free_stages = AssignFreeStages(cluster, sites);
   std::vector<int> site_counts(cluster.stages.size());
   for (SiteStages& site : sites) {
     if (site.min_host_counts.empty()) AssignIdleSite(cluster, current, site);

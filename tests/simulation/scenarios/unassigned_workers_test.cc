@@ -18,7 +18,8 @@ class UnassignedWorkersTest : public testing::Test {
 
   // The workers are named w0, w1 and so on. A replay would take longer than any test runs.
   void StartCluster(const std::vector<std::string>& sites,
-                    std::map<WorkerName, int> max_stage_counts = {}) {
+                    std::map<WorkerName, int> max_stage_counts = {},
+                    const std::map<size_t, int>& home_stages = {}) {
     Scenario scenario = CreateFenmarkScenario(GetOracle());
     scenario.config.runtime = {
         .commit_every = 25, .replay_delay_ms = 3'600'000, .rebalance_delay_ms = 1000};
@@ -26,6 +27,9 @@ class UnassignedWorkersTest : public testing::Test {
     for (const std::string& site : sites) {
       scenario.config.cluster.workers.push_back(
           {fmt::format("w{}", scenario.config.cluster.workers.size()), kNoHomeStage, site});
+    }
+    for (const auto& [index, stage] : home_stages) {
+      scenario.config.cluster.workers[index].stage = stage;
     }
     scenario.max_stage_counts = std::move(max_stage_counts);
     cluster_.emplace(std::move(scenario), GetOracle(), 1);
@@ -93,6 +97,29 @@ TEST_F(UnassignedWorkersTest, TheLossOfASiteNeedsNoReplay) {
       if (machine->worker.site == site) cluster_->RetireMachine(*machine, false);
     }
   }
+  FinishRun();
+}
+
+// When the other workers of its site become slow, w0 takes stage 3 as a guest. That must not
+// relieve the other sites of the stage.
+TEST_F(UnassignedWorkersTest, AStageStaysInTwoSitesBesideWorkersWithAHomeStage) {
+  StartCluster({"a", "a", "a", "b", "b", "b", "c", "c", "c"}, {}, {{0, 0}, {4, 1}, {8, 2}});
+  const auto count_sites = [&] {
+    std::set<std::string> sites;
+    for (const auto& [name, stages] : GetHostedStages()) {
+      if (stages.contains(Stage(3))) sites.insert(cluster_->GetMachine(name).worker.site);
+    }
+    return sites.size();
+  };
+  RunUntilUpdate(Step(2));
+  for (const char* name : {"w1", "w2"}) cluster_->GetMachine(name).worker.speed = 0.1;
+  bool has_had_guest = false;
+  for (Step step(3); step < GetOracle().GetFinalStep(); ++step) {
+    RunUntilUpdate(step);
+    has_had_guest |= GetHostedStages().at("w0").contains(Stage(3));
+    EXPECT_GE(count_sites(), 2) << step.value();
+  }
+  EXPECT_TRUE(has_had_guest);
   FinishRun();
 }
 
