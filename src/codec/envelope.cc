@@ -49,7 +49,17 @@ void SealEnvelope(Bytes& bytes) {
   std::memcpy(bytes.data(), &checksum, sizeof(checksum));
 }
 
+void VerifyEnvelopeChecksum(ByteSpan bytes) {
+  if (bytes.size() < sizeof(Header) ||
+      ByteReader(bytes).ReadValue<Digest>() != ComputeChecksum(bytes)) {
+    throw ChecksumError(
+        "refused {} bytes of codec data, which are truncated or have a wrong checksum",
+        bytes.size());
+  }
+}
+
 ByteReader OpenEnvelope(ByteSpan bytes, const EnvelopeAddress& expected) {
+  VerifyEnvelopeChecksum(bytes);
   const auto require_equal = [&](std::string_view field, auto actual, auto expected_value) {
     if (actual == expected_value) return;
     throw RefusalError(
@@ -60,7 +70,6 @@ ByteReader OpenEnvelope(ByteSpan bytes, const EnvelopeAddress& expected) {
   };
   ByteReader reader(bytes);
   const auto header = reader.ReadValue<Header>();
-  require_equal("checksum", ComputeChecksum(bytes), header.checksum);
   require_equal("format version", header.format_version, kFormatVersion);
   require_equal("run ID", header.run_id, expected.run_id);
   require_equal("boundary", header.boundary, expected.boundary.value());

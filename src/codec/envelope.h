@@ -29,6 +29,8 @@ inline constexpr size_t kEnvelopeSizeBytes = 64;
 Bytes BeginEnvelope(const EnvelopeAddress& address, size_t capacity_bytes);
 // Fills in the checksum.
 void SealEnvelope(Bytes& bytes);
+// Throws ChecksumError if `bytes` is truncated or damaged.
+void VerifyEnvelopeChecksum(ByteSpan bytes);
 // Returns a reader of the payload. Throws RefusalError, naming the field, unless the checksum is
 // valid and the address equals `expected`.
 ByteReader OpenEnvelope(ByteSpan bytes, const EnvelopeAddress& expected);

@@ -11,6 +11,18 @@ class RefusalError : public Error {
   using Error::Error;
 };
 
+// The bytes were damaged after they had been encoded, which says nothing about their sender.
+class ChecksumError : public RefusalError {
+ public:
+  using RefusalError::RefusalError;
+};
+
+// This machine has contradicted itself in exact arithmetic on verified inputs, so it is faulty.
+class ArithmeticError : public Error {
+ public:
+  using Error::Error;
+};
+
 // A task produced NaN or infinity, or a value too large to sum. The message names the stage, the
 // step and the microbatch. No GradientSum was modified.
 class NonFiniteError : public Error {

@@ -44,8 +44,10 @@ struct Context {
   bool has_completion = false;  // A job has completed since the last reconciliation.
   // Set by any state machine that finds that the run cannot continue correctly.
   std::optional<std::string> run_failure;
-  // The steps and errors of the jobs that have refused an input since the last reconciliation.
+  // The steps and errors of the jobs that have refused an intact input since the last
+  // reconciliation.
   std::vector<std::pair<Step, std::string>> refusals;
+  bool has_arithmetic_error = false;  // A job has thrown ArithmeticError.
   // By the coordinator's measurements, this worker is too slow to lead or to coordinate.
   bool has_slow_cpu = false;
   bool is_final_step_mirrored = false;

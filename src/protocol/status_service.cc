@@ -122,10 +122,10 @@ void StatusService::AddSilentWorkers(RunStatus& status) const {
         used_addresses.contains(worker->address) || absence > kMaxListedAbsence;
     if (is_replaced && membership.FindLeader(worker->stage) != nullptr) continue;
     const bool is_excluded = excluded.contains(worker->name);
-    status.workers.push_back({worker->name, worker->stage, worker->site, worker->address,
-                              is_excluded ? "excluded" : "unreachable",
-                              is_excluded ? "its results differed from those of two other replicas"
-                                          : overlay_.dialer().GetFailure(worker->address)});
+    status.workers.push_back(
+        {worker->name, worker->stage, worker->site, worker->address,
+         is_excluded ? "excluded" : "unreachable",
+         is_excluded ? "its results were wrong" : overlay_.dialer().GetFailure(worker->address)});
     status.workers.back().unreachable_seconds = std::chrono::duration<double>(absence).count();
   }
   for (WorkerStatus& worker : status.workers) {

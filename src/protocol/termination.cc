@@ -36,8 +36,8 @@ std::optional<NodeOutcome> Termination::DecideOutcome() {
   using Kind = NodeOutcome::Kind;
   if (invalidations_.ListExcluded().contains(context_.GetName())) {
     return NodeOutcome{Kind::kFailed,
-                       fmt::format("worker {} is excluded from the run: its results differed from "
-                                   "those of two other replicas, which means faulty hardware",
+                       fmt::format("worker {} is excluded from the run: its results were wrong, "
+                                   "which means faulty hardware",
                                    context_.GetName())};
   }
   if (context_.run_failure && !shutdown_) shutdown_ = {*context_.run_failure};

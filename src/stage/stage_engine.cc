@@ -47,6 +47,11 @@ SharedBytes StageEngine::MergeSums(Step step, std::span<const SharedBytes> sums,
       .Encode(compact, pool);
 }
 
+void StageEngine::VerifySum(Step step, const SharedBytes& sum, ThreadPool& pool) const {
+  VerifySumValues(*context_->sum_layout, {context_->run_id, context_->stage, step}, sum.span(),
+                  pool);
+}
+
 size_t StageEngine::GetStateSizeBytes() const {
   const std::vector<double>& parent_sizes = context_->definition->origin.fork.state_sizes_bytes;
   const double parent_size = parent_sizes.empty() ? 0 : parent_sizes.at(context_->stage.value());

@@ -103,6 +103,8 @@ class StageEngine {
   // their sets overlap, or they lack a block.
   SharedBytes MergeSums(Step step, std::span<const SharedBytes> sums, bool compact,
                         ThreadPool& pool, SumShard shard = {}) const;
+  // See VerifySumValues.
+  void VerifySum(Step step, const SharedBytes& sum, ThreadPool& pool) const;
   // Returns the state after the next step. `sums` must partition that step's microbatches, and
   // `feedback` is GetFeedbackBytes of the next stage's state at the step of `parent` (empty on the
   // last stage); otherwise throws RefusalError.

@@ -44,6 +44,14 @@ uint64_t GetLossTerm(SumShard shard, const ScalarSums& scalars) {
   return shard.index == 0 ? static_cast<uint64_t>(scalars.loss) : 0;
 }
 
+Buffer<int64_t> DecodeBlock(const SumLayout& layout, size_t block,
+                            std::span<const ByteSpan> terms) {
+  Buffer<int64_t> values(layout.GetBlockSize(block));
+  std::fill_n(values.data(), values.size(), 0);
+  for (const ByteSpan term : terms) AddSumBlock(layout, block, term, values.span());
+  return values;
+}
+
 // `encode_block` may add to `value_checksum`.
 SharedBytes AssembleSum(const SumLayout& layout, SumHeader header,
                         const std::atomic<uint64_t>& value_checksum,
@@ -115,10 +123,37 @@ void CheckHeader(const SumHeader& header, const SumIdentity& identity, const Sum
 
 void VerifySumChecksum(ByteSpan bytes) {
   SumPrefix prefix;
-  if (bytes.size() < sizeof(prefix)) throw RefusalError("a gradient sum is truncated");
+  if (bytes.size() < sizeof(prefix)) throw ChecksumError("a gradient sum is truncated");
   std::memcpy(&prefix, bytes.data(), sizeof(prefix));
   if (prefix.checksum != ComputeDigest(bytes.subspan(sizeof(Digest)))) {
-    throw RefusalError("a gradient sum has a wrong checksum");
+    throw ChecksumError("a gradient sum has a wrong checksum");
+  }
+}
+
+void VerifySumValues(const SumLayout& layout, const SumIdentity& identity, ByteSpan bytes,
+                     ThreadPool& pool) {
+  std::vector<ByteSpan> blocks;
+  const SumHeader header = ParseSum(bytes, blocks);
+  CheckHeader(header, identity, layout);
+  std::atomic<uint64_t> value_checksum = GetLossTerm(header.shard, header.scalars);
+  pool.ParallelFor(blocks.size(), [&](size_t position) {
+    const size_t block = header.shard.GetBlock(position);
+    const Buffer<int64_t> values = DecodeBlock(layout, block, {&blocks[position], 1});
+    value_checksum += AddValues(values.span());
+    const Bytes encoded = EncodeSumBlock(layout, block, values.span(), true);
+    const ByteSpan term = encoded;
+    if (!std::ranges::equal(values.span(), DecodeBlock(layout, block, {&term, 1}).span())) {
+      throw ArithmeticError(
+          "block {} of a gradient sum of stage {}, step {} changes when it is "
+          "encoded and decoded",
+          block, identity.stage, identity.step);
+    }
+  });
+  if (value_checksum != header.value_checksum) {
+    throw RefusalError(
+        "a gradient sum of stage {}, step {} is not the sum of its terms; a replica has added them "
+        "wrongly",
+        identity.stage, identity.step);
   }
 }
 
@@ -146,6 +181,7 @@ EncodedTotal::EncodedTotal(const SumLayout& layout, const SumIdentity& identity,
   for (size_t index = 0; index < sums.size(); ++index) {
     const SumHeader& header = headers[index];
     CheckHeader(header, identity, layout);
+    sums_.push_back(sums[index].span());
     for (size_t position = 0; position < blocks[index].size(); ++position) {
       const size_t block = header.shard.GetBlock(position);
       if (block_sets[block].Intersects(header.microbatches)) {
@@ -170,45 +206,57 @@ EncodedTotal::EncodedTotal(const SumLayout& layout, const SumIdentity& identity,
   }
 }
 
-Buffer<int64_t> EncodedTotal::DecodeBlock(size_t block) const {
-  Buffer<int64_t> values(layout_.GetBlockSize(block));
-  std::fill_n(values.data(), values.size(), 0);
-  for (const ByteSpan term : terms_[block]) AddSumBlock(layout_, block, term, values.span());
-  return values;
+void EncodedTotal::VerifyTotal(uint64_t value_sum, ThreadPool& pool) const {
+  if (value_sum + static_cast<uint64_t>(scalars_.loss) == value_checksum_) return;
+  for (const ByteSpan sum : sums_) VerifySumValues(layout_, identity_, sum, pool);
+  throw ArithmeticError("{} correct gradient sums of stage {}, step {} have a wrong total",
+                        sums_.size(), identity_.stage, identity_.step);
 }
 
+// A mere concatenation keeps its terms' linear checksum, by which its receiver checks them.
 SharedBytes EncodedTotal::Encode(bool compact, ThreadPool& pool) const {
+  const bool is_concatenation =
+      !has_other_blocks_ &&
+      std::ranges::all_of(terms_, [](const auto& terms) { return terms.size() <= 1; });
+  std::atomic<uint64_t> value_sum = 0;
   std::atomic<uint64_t> value_checksum =
-      has_other_blocks_ ? GetLossTerm(shard_, scalars_) : value_checksum_;
+      is_concatenation ? value_checksum_ : GetLossTerm(shard_, scalars_);
   const auto encode_block = [&](size_t block) {
     const std::vector<ByteSpan>& terms = terms_[block];
-    if (terms.size() == 1 && !has_other_blocks_)
+    if (is_concatenation && !terms.empty())
       return Bytes(terms.front().begin(), terms.front().end());
-    const Buffer<int64_t> values = DecodeBlock(block);
-    if (has_other_blocks_) value_checksum += AddValues(values.span());
+    const Buffer<int64_t> values = DecodeBlock(layout_, block, terms);
+    const uint64_t block_sum = AddValues(values.span());
+    value_sum += block_sum;
+    value_checksum += block_sum;
     return EncodeSumBlock(layout_, block, values.span(), compact);
   };
-  return AssembleSum(layout_, {identity_, shard_, microbatches_, scalars_}, value_checksum,
-                     encode_block, pool);
+  SharedBytes sum = AssembleSum(layout_, {identity_, shard_, microbatches_, scalars_},
+                                value_checksum, encode_block, pool);
+  if (is_concatenation) return sum;
+  // A new checksum for a part of the terms must not hide that they are wrong.
+  if (has_other_blocks_) {
+    pool.ParallelFor(terms_.size(), [&](size_t block) {
+      if (shard_.ContainsBlock(block)) return;
+      value_sum += AddValues(DecodeBlock(layout_, block, terms_[block]).span());
+    });
+  }
+  VerifyTotal(value_sum, pool);
+  return sum;
 }
 
 Buffer<float> EncodedTotal::ConvertToFloats(ThreadPool& pool, Digest* digest) const {
   FARPIPE_CHECK(shard_ == SumShard());
   Buffer<float> values(layout_.GetValueCount());
   std::vector<Digest> block_digests(layout_.GetBlockCount());
-  std::atomic<uint64_t> value_checksum = GetLossTerm(shard_, scalars_);
+  std::atomic<uint64_t> value_sum = 0;
   pool.ParallelFor(layout_.GetBlockCount(), [&](size_t block) {
-    Buffer<int64_t> sums = DecodeBlock(block);
+    Buffer<int64_t> sums = DecodeBlock(layout_, block, terms_[block]);
     if (digest != nullptr) block_digests[block] = ComputeDigest(AsBytes(sums.span()));
-    value_checksum += AddValues(sums.span());
+    value_sum += AddValues(sums.span());
     ConvertSums(sums.span(), &values[layout_.GetBlockOffset(block)]);
   });
-  if (value_checksum != value_checksum_) {
-    throw RefusalError(
-        "the total of stage {}, step {} is not the sum of its terms; a replica has added them "
-        "wrongly",
-        identity_.stage, identity_.step);
-  }
+  VerifyTotal(value_sum, pool);
   if (digest != nullptr) {
     *digest = ComputeDigest(AsBytes(std::span(block_digests))) + ComputeDigest(Serialize(scalars_));
   }

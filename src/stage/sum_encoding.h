@@ -22,12 +22,18 @@ SharedBytes EncodeGradientSum(const SumLayout& layout, const SumIdentity& identi
                               const GradientSum& sum, bool compact, ThreadPool& pool,
                               SumShard shard = {});
 
-// Throws RefusalError if the encoded sum in `bytes` is truncated or damaged.
+// Throws ChecksumError if the encoded sum in `bytes` is truncated or damaged.
 void VerifySumChecksum(ByteSpan bytes);
+
+// Throws RefusalError unless the values of one encoded sum add up to its linear checksum, and
+// ArithmeticError if this machine cannot encode and decode them without loss.
+void VerifySumValues(const SumLayout& layout, const SumIdentity& identity, ByteSpan bytes,
+                     ThreadPool& pool);
 
 // One shard of the total of encoded sums, which may themselves be shards of any count. It is
 // decoded block by block, so it never exists as 64-bit integers all at once. All methods throw
-// RefusalError for malformed input.
+// RefusalError for malformed input. Those that add terms check the result against the terms' linear
+// checksums, and throw ArithmeticError if it is wrong although each term is right.
 class EncodedTotal {
  public:
   // Verifies each sum's checksum and identity, and that they contain each block of `shard` for the
@@ -46,11 +52,13 @@ class EncodedTotal {
   Buffer<float> ConvertToFloats(ThreadPool& pool, Digest* digest = nullptr) const;
 
  private:
-  Buffer<int64_t> DecodeBlock(size_t block) const;
+  // `value_sum` is that of all decoded blocks.
+  void VerifyTotal(uint64_t value_sum, ThreadPool& pool) const;
 
   const SumLayout& layout_;
   SumIdentity identity_;
   SumShard shard_;
+  std::vector<ByteSpan> sums_;
   MicrobatchSet microbatches_;
   ScalarSums scalars_;
   uint64_t value_checksum_ = 0;               // The sum of those of the terms.

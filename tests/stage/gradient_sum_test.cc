@@ -135,8 +135,16 @@ TEST_F(GradientSumTest, ATotalThatWasAddedWronglyIsRefusedAlthoughItsChecksumIsR
   const Digest checksum = ComputeDigest(ByteSpan(total).subspan(sizeof(Digest)));
   std::memcpy(total.data(), &checksum, sizeof(checksum));
   const std::vector<SharedBytes> sums = {SharedBytes(total), EncodeMicrobatches({2})};
-  const std::vector<SharedBytes> merged = {DecodeSums(sums).Encode(true, pool_)};
-  EXPECT_ERROR(RefusalError, DecodeSums(merged).ConvertToFloats(pool_), "has added them wrongly");
+  EXPECT_ERROR(RefusalError, DecodeSums(sums).Encode(true, pool_), "has added them wrongly");
+  EXPECT_ERROR(RefusalError, DecodeSums(sums).ConvertToFloats(pool_), "has added them wrongly");
+  // A copy keeps the wrong sum's linear checksum, and a shard of it must not get a new one.
+  const std::vector<SharedBytes> copy = {DecodeSums({sums.front()}).Encode(true, pool_)};
+  EXPECT_ERROR(RefusalError, DecodeSums(copy).ConvertToFloats(pool_), "has added them wrongly");
+  for (const uint8_t index : {0, 1}) {
+    EXPECT_ERROR(RefusalError,
+                 EncodedTotal(*layout_, kIdentity, copy, pool_, {index, 2}).Encode(true, pool_),
+                 "has added them wrongly");
+  }
 }
 
 TEST_F(GradientSumTest, BlockCodingIsLosslessForEveryBitRange) {

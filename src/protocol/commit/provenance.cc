@@ -50,7 +50,7 @@ SharedBytes AppendProvenance(const SharedBytes& sum, const SumProvenance& proven
 SumWithProvenance SplitProvenance(const SharedBytes& bytes) {
   ProvenanceChecksum checksum = 0;
   if (bytes.size() < sizeof(checksum)) {
-    throw RefusalError("a sum of {} bytes cannot hold a provenance", bytes.size());
+    throw ChecksumError("a sum of {} bytes cannot hold a provenance", bytes.size());
   }
   std::memcpy(&checksum, bytes.span().data(), sizeof(checksum));
   const ByteSpan content = bytes.span().subspan(sizeof(checksum));
@@ -59,12 +59,12 @@ SumWithProvenance SplitProvenance(const SharedBytes& bytes) {
     Decoder decoder(content, "a sum's provenance");
     serialization::ReadValue(decoder, provenance);
   } catch (const Error& error) {
-    throw RefusalError("{}", error.what());
+    throw ChecksumError("{}", error.what());
   }
   // The encoding is canonical, so an intact provenance has this size.
   const size_t size = Serialize(provenance).size();
   if (size > content.size() || checksum != ComputeChecksum(content.first(size), bytes.size())) {
-    throw RefusalError("a sum's provenance has a wrong checksum");
+    throw ChecksumError("a sum's provenance has a wrong checksum");
   }
   return {bytes.GetSlice(sizeof(checksum) + size, content.size() - size), std::move(provenance)};
 }

@@ -19,8 +19,7 @@ bool HaveEqualSampleInputs(Digest left, Digest right);
 void AddProvenance(const SumProvenance& term, SumProvenance& total);
 
 SharedBytes AppendProvenance(const SharedBytes& sum, const SumProvenance& provenance);
-// The inverse, without a copy. Throws RefusalError if `bytes` is malformed, or if the
-// provenance is damaged.
+// The inverse, without a copy. Throws ChecksumError if the provenance is truncated or damaged.
 SumWithProvenance SplitProvenance(const SharedBytes& bytes);
 
 }  // namespace farpipe

@@ -8,13 +8,12 @@ constexpr int kMinRecurrenceCount = 4;
 }  // namespace
 
 void RefusalMonitor::CheckRefusals(Step agreed_step) {
+  if (context_.has_arithmetic_error) invalidations_.Merge({{context_.GetName()}});
   const std::pair scope(context_.epoch, agreed_step);
   if (std::exchange(scope_, scope) != scope) recurrences_.clear();
   for (const auto& [step, error] : std::exchange(context_.refusals, {})) {
     // The parents of later steps are still being audited, which may show who is wrong.
     if (step > agreed_step + 1) continue;
-    // Damage in transit says nothing about the sender's state, however often it recurs.
-    if (error.find("checksum") != std::string::npos) continue;
     Recurrence& recurrence =
         recurrences_.try_emplace({step, error}, Recurrence{context_.now}).first->second;
     if (++recurrence.count >= kMinRecurrenceCount &&

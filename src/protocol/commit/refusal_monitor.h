@@ -16,6 +16,7 @@ class RefusalMonitor {
       : context_(context), invalidations_(invalidations) {}
 
   // Consumes Context::refusals, and has the work repeated if one outlasts the dispute's timeout.
+  // Excludes this worker if the check of an input has shown that its own arithmetic is wrong.
   void CheckRefusals(Step agreed_step);
 
  private:

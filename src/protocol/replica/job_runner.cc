@@ -31,42 +31,58 @@ void JobRunner::Start(ComputeJob job) {
     started->kind = {label.stage, job.task ? static_cast<int>(*job.task) : kUpdateIndex};
   }
   label.is_urgent = job.task != TaskKind::kWeightGradient && context_.GetStageCount() > 1;
-  context_.host.SubmitCompute(
-      label,
-      [this, started, job = std::move(job),
-       epoch = context_.epoch](ThreadPool& pool) -> Completion {
-        Completion completion;
-        try {
-          completion = job.run(pool);
-        } catch (const Error& error) {
-          const bool was_refused = dynamic_cast<const RefusalError*>(&error) != nullptr;
-          completion = [this, started, label = job.label, on_failure = job.on_failure, was_refused,
-                        message = std::string(error.what())] {
-            started->kind.reset();
-            OnFailure(label, message, was_refused);
-            if (on_failure) on_failure(was_refused);
-          };
-        }
-        return [this, started, epoch, completion = std::move(completion)] {
-          started->is_complete = true;
-          context_.has_completion = true;
-          if (epoch == context_.epoch) completion();
-        };
-      });
+  context_.host.SubmitCompute(label,
+                              [this, started, job = std::move(job),
+                               epoch = context_.epoch](ThreadPool& pool) -> Completion {
+                                Completion completion;
+                                try {
+                                  completion = job.run(pool);
+                                } catch (const Error&) {
+                                  completion = [this, started, label = job.label,
+                                                on_failure = job.on_failure,
+                                                exception = std::current_exception()] {
+                                    started->kind.reset();
+                                    const bool was_refused = RecordFailure(label, exception);
+                                    if (on_failure) on_failure(was_refused);
+                                  };
+                                }
+                                return [this, started, epoch, completion = std::move(completion)] {
+                                  started->is_complete = true;
+                                  context_.has_completion = true;
+                                  if (epoch == context_.epoch) completion();
+                                };
+                              });
 }
 
-void JobRunner::OnFailure(const JobLabel& label, const std::string& message, bool was_refused) {
-  context_.RecordEvent({.kind = was_refused ? EventKind::kRefuse : EventKind::kWarning,
-                        .stage = label.stage,
-                        .step = label.step,
-                        .microbatch = label.microbatch,
-                        .detail = message});
-  // A load refuses only what was damaged on its way, and the next transfer repairs that.
-  if (was_refused && label.name != std::string_view("load")) {
-    context_.refusals.emplace_back(label.step, message);
-  }
-  if (!was_refused && !failures_.emplace(label.stage, label.step, label.microbatch).second) {
-    context_.run_failure = fmt::format("{} (twice, on worker {})", message, context_.GetName());
+bool JobRunner::RecordFailure(const JobLabel& label, const std::exception_ptr& exception) {
+  const auto record_event = [&](EventKind kind, const Error& error) {
+    context_.RecordEvent({.kind = kind,
+                          .stage = label.stage,
+                          .step = label.step,
+                          .microbatch = label.microbatch,
+                          .detail = error.what()});
+    return kind == EventKind::kRefuse;
+  };
+  try {
+    std::rethrow_exception(exception);
+  } catch (const ChecksumError& error) {
+    // Damage in transit is no dispute, however often it recurs.
+    return record_event(EventKind::kRefuse, error);
+  } catch (const RefusalError& error) {
+    // A load refuses only what was damaged on its way, and the next transfer repairs that.
+    if (label.name != std::string_view("load")) {
+      context_.refusals.emplace_back(label.step, error.what());
+    }
+    return record_event(EventKind::kRefuse, error);
+  } catch (const ArithmeticError& error) {
+    context_.has_arithmetic_error = true;
+    return record_event(EventKind::kWarning, error);
+  } catch (const Error& error) {
+    if (!failures_.emplace(label.stage, label.step, label.microbatch).second) {
+      context_.run_failure =
+          fmt::format("{} (twice, on worker {})", error.what(), context_.GetName());
+    }
+    return record_event(EventKind::kWarning, error);
   }
 }
 

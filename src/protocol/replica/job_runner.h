@@ -1,5 +1,6 @@
 #pragma once
 
+#include <exception>
 #include <functional>
 #include <list>
 #include <optional>
@@ -80,7 +81,8 @@ class JobRunner {
     bool is_complete = false;
   };
 
-  void OnFailure(const JobLabel& label, const std::string& message, bool was_refused);
+  // `exception` holds an Error. Returns whether the job has refused an input.
+  bool RecordFailure(const JobLabel& label, const std::exception_ptr& exception);
 
   Context& context_;
   std::list<StartedJob> jobs_;  // Completions point to the elements.

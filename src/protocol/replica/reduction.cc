@@ -1,5 +1,6 @@
 #include "protocol/replica/reduction.h"
 
+#include "codec/envelope.h"
 #include "codec/errors.h"
 #include "protocol/commit/provenance.h"
 #include "stage/sum_encoding.h"
@@ -70,33 +71,45 @@ void Reduction::AddRequests(bool can_start, ObjectSources& requests) const {
 }
 
 void Reduction::OnObject(const ReceivedObject& object) {
-  if (object.key.kind == ObjectKind::kFeedback) {
-    feedback_ = object.bytes;
-    return;
-  }
-  // A replica serves sums that it may never decode, so a damaged one must not be stored. It stays
-  // missing, and is requested again.
+  const bool is_feedback = object.key.kind == ObjectKind::kFeedback;
+  // A replica serves objects that it may never decode, so a damaged one must not be stored. It
+  // stays missing, and is requested again.
   try {
-    VerifySumChecksum(SplitProvenance(object.bytes).sum.span());
-  } catch (const RefusalError& error) {
+    is_feedback ? VerifyEnvelopeChecksum(object.bytes.span())
+                : VerifySumChecksum(SplitProvenance(object.bytes).sum.span());
+  } catch (const ChecksumError& error) {
     return context_.node.RecordEvent({.kind = EventKind::kRefuse,
                                       .stage = context_.stage,
                                       .step = step_,
                                       .detail = error.what()});
   }
-  sums_[{object.key.shard, object.key.microbatches}] = object.bytes;
+  if (is_feedback) {
+    feedback_ = object.bytes;
+    return;
+  }
+  const SumKey key{object.key.shard, object.key.microbatches};
+  sums_[key] = object.bytes;
+  computed_keys_.erase(key);
   UpdateTotal();
 }
 
 SharedBytes Reduction::FindObject(const ObjectKey& key) const {
   if (key.kind == ObjectKind::kFeedback) return feedback_;
-  const SharedBytes* bytes = FindOrNull(sums_, {key.shard, key.microbatches});
-  return bytes != nullptr ? *bytes : SharedBytes();
+  const SumKey sum_key{key.shard, key.microbatches};
+  const SharedBytes* bytes = FindOrNull(sums_, sum_key);
+  return bytes != nullptr && !refused_keys_.contains(sum_key) ? *bytes : SharedBytes();
+}
+
+void Reduction::OnRefusal(const ObjectKey& key) {
+  if (!FindObject(key).empty()) refused_keys_.insert({key.shard, key.microbatches});
 }
 
 void Reduction::DiscardInputs() {
+  sums_.merge(total_);
+  for (const auto& [key, bytes] : sums_) context_.receiver.MarkRefused(GetObjectKey(key));
   sums_.clear();
   total_.clear();
+  refused_keys_.clear();
   feedback_ = {};
   context_.receiver.MarkRefused(GetFeedbackKey());
 }
@@ -156,6 +169,9 @@ void Reduction::UpdateTotal() {
 
 std::optional<ComputeJob> Reduction::CreateJob(const std::optional<OwnSum>& own_sum,
                                                const std::set<ObjectKey>& demand) {
+  for (const SumKey& key : refused_keys_) {
+    if (sums_.contains(key)) return CreateVerificationJob(key);
+  }
   std::vector<Merge> merges;
   if (!IsComplete()) {
     if (std::optional<ComputeJob> job = own_sum ? CreateEncodeJob(*own_sum) : std::nullopt)
@@ -177,6 +193,23 @@ std::optional<ComputeJob> Reduction::CreateJob(const std::optional<OwnSum>& own_
   return CreateMergeJob(std::move(merges));
 }
 
+ComputeJob Reduction::CreateVerificationJob(const SumKey& key) {
+  const auto run = [this, engine = context_.engine, step = step_, key, bytes = sums_.at(key),
+                    is_computed = computed_keys_.contains(key)](ThreadPool& pool) -> Completion {
+    try {
+      engine->VerifySum(step, SplitProvenance(bytes).sum, pool);
+    } catch (const ChecksumError&) {
+      throw;
+    } catch (const RefusalError& error) {
+      if (is_computed)
+        throw ArithmeticError("this worker has computed a wrong sum: {}", error.what());
+      throw;
+    }
+    return [this, key] { refused_keys_.erase(key); };
+  };
+  return {.label = {"sum", step_}, .run = run, .on_failure = [this](bool) { DiscardInputs(); }};
+}
+
 std::optional<ComputeJob> Reduction::CreateEncodeJob(const OwnSum& own_sum) {
   std::vector<std::pair<SumKey, bool>> outputs;  // With ShardAssignment::compact.
   for (size_t index = 0; index < assignment_.shards.size() && !assignment_.own.empty(); ++index) {
@@ -189,11 +222,13 @@ std::optional<ComputeJob> Reduction::CreateEncodeJob(const OwnSum& own_sum) {
   if (outputs.empty()) return std::nullopt;
   const auto run = [this, engine = context_.engine, own_sum, outputs](ThreadPool& pool) {
     EncodedSums results;
+    std::set<SumKey> computed_keys;
     for (const auto& [key, compact] : outputs) {
+      computed_keys.insert(key);
       results[key] = AppendShardProvenance(
           engine->EncodeSum(*own_sum.sum, compact, pool, key.shard), key.shard, own_sum.provenance);
     }
-    return CreateCompletion(std::move(results));
+    return CreateCompletion(std::move(results), std::move(computed_keys));
   };
   return ComputeJob{.label = {"sum", step_}, .run = run};
 }
@@ -219,19 +254,28 @@ ComputeJob Reduction::CreateMergeJob(std::vector<Merge> merges) {
   const auto run = [this, engine = context_.engine, step = step_,
                     merges = std::move(merges)](ThreadPool& pool) {
     EncodedSums results;
+    std::set<SumKey> computed_keys;
     for (const auto& [result, terms, compact] : merges) {
+      const auto is_partial = [&result = result](const auto& term) {
+        return term.first.microbatches != result.microbatches;
+      };
+      if (std::ranges::any_of(terms, is_partial)) computed_keys.insert(result);
       const SharedBytes sum =
           engine->MergeSums(step, ListSumBytes(terms), compact, pool, result.shard);
       results[result] = AppendShardProvenance(sum, result.shard, MergeProvenances(terms));
     }
-    return CreateCompletion(std::move(results));
+    return CreateCompletion(std::move(results), std::move(computed_keys));
   };
   return {.label = {"sum", step_}, .run = run, .on_failure = [this](bool) { DiscardInputs(); }};
 }
 
-Completion Reduction::CreateCompletion(EncodedSums results) {
-  return [this, results = std::move(results)] {
-    sums_.insert(results.begin(), results.end());
+Completion Reduction::CreateCompletion(EncodedSums results, std::set<SumKey> computed_keys) {
+  return [this, results = std::move(results), computed_keys = std::move(computed_keys)] {
+    for (const auto& [key, bytes] : results) {
+      if (!sums_.try_emplace(key, bytes).second) continue;
+      computed_keys_.erase(key);
+      if (computed_keys.contains(key)) computed_keys_.insert(key);
+    }
     // The children keep their sums, in case the assignments change.
     for (size_t index = 0; index < subtrees_.size(); ++index) {
       const auto& [shard, subtree] = subtrees_[index];

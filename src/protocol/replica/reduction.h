@@ -26,7 +26,11 @@ class Reduction {
   void AddRequests(bool can_start, ObjectSources& requests) const;
   void OnObject(const ReceivedObject& object);
   SharedBytes FindObject(const ObjectKey& key) const;
-  // Forgets every input after a refusal, so that each is fetched or encoded again.
+  // A subscriber has refused the sum `key`, so it is verified before it is served again. A wrong
+  // sum thus leads back to the replica that computed it, whose job throws ArithmeticError.
+  void OnRefusal(const ObjectKey& key);
+  // Forgets every input after a refusal, so that each is verified by its source and fetched again,
+  // or encoded again.
   void DiscardInputs();
   // Keeps only the merged total. If there is none yet, the next job merges it for a later call.
   void DropPartialSums();
@@ -68,11 +72,13 @@ class Reduction {
   // Returns sums that partition the step in shard `index`, if they are here.
   std::optional<EncodedSums> CollectShardTotal(size_t index) const;
   void UpdateTotal();
+  ComputeJob CreateVerificationJob(const SumKey& key);
   std::optional<ComputeJob> CreateEncodeJob(const OwnSum& own_sum);
   // Adds the merges that yield the totals, or shards of them, that subscribers are waiting for.
   void AddDemandedMerges(const std::set<ObjectKey>& demand, std::vector<Merge>& merges) const;
   ComputeJob CreateMergeJob(std::vector<Merge> merges);
-  Completion CreateCompletion(EncodedSums results);
+  // `computed_keys` are those of `results` that are no mere concatenation of shards.
+  Completion CreateCompletion(EncodedSums results, std::set<SumKey> computed_keys);
 
   ReplicaContext& context_;
   Step step_;
@@ -80,6 +86,8 @@ class Reduction {
   ReductionAssignment assignment_;
   std::vector<SumKey> subtrees_;  // By shard: its own microbatches and its children's.
   EncodedSums sums_;
+  std::set<SumKey> computed_keys_;  // Of the sums that this replica has added from verified terms.
+  std::set<SumKey> refused_keys_;
   EncodedSums total_;
   uint64_t total_version_ = 0;
   bool needs_merged_total_ = false;

@@ -79,6 +79,8 @@ SharedBytes Replica::FindObject(const ObjectKey& key) {
 void Replica::Discard(const ObjectKey& key) {
   if (key.kind == ObjectKind::kCodec && key.stage == context_.GetInputBoundary()) {
     codecs_.Discard(key.step);
+  } else if (key.kind == ObjectKind::kSum && key.stage == context_.stage) {
+    if (Reduction* reduction = FindOrNull(reductions_, key.step)) reduction->OnRefusal(key);
   } else if (StepWork* work = FindOrNull(steps_, key.step)) {
     if (key.kind == ObjectKind::kValidation) work->validation.Discard(key);
     if (key.kind == ObjectKind::kActivation || key.kind == ObjectKind::kGradient) {

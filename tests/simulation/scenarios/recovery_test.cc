@@ -23,8 +23,7 @@ class RecoveryTest : public testing::Test {
     scenario.config.runtime.snapshot_every = 5;
     scenario.config.runtime.keep_snapshots = 2;
     scenario.faulty_worker = faulty_worker;
-    // A guest would be one more replica of the faulty worker's stage.
-    if (!faulty_worker.empty()) scenario.config.runtime.rebalance_delay_ms = 0;
+    if (!allows_guests_) scenario.config.runtime.rebalance_delay_ms = 0;
     cluster_.emplace(std::move(scenario), oracle_, 1);
     for (Machine* machine : cluster_->ListMachines()) {
       if (machine->worker.name != faulty_worker) cluster_->StartWorker(*machine);
@@ -72,6 +71,7 @@ class RecoveryTest : public testing::Test {
     cluster_->checker().FinishAudit();
   }
 
+  bool allows_guests_ = true;
   Oracle oracle_ = ComputeFenmarkOracle(24, 8);
   std::optional<Cluster> cluster_;
 };
@@ -163,10 +163,7 @@ TEST_F(RecoveryTest, OneSiteWithEveryStageGoesOnAlone) {
 
 TEST_F(RecoveryTest, AnUnreachableStageStallsTheRunIsNamedAndResumes) {
   Cluster& cluster = StartCluster("fenmark", Step(3));
-  const MachineList hosts = cluster.ListMachines([](const Machine& machine) {
-    return machine.process->GetNode().GetHostedStages().contains(Stage(5));
-  });
-  for (Machine* host : hosts) cluster.CutPower(*host);
+  for (const char* name : {"s5a", "s5b"}) cluster.CutPower(cluster.GetMachine(name));
   cluster.RunFor(5s);
   const Step stalled_step = cluster.checker().GetCommitStep();
   cluster.RunFor(60s);
@@ -174,7 +171,7 @@ TEST_F(RecoveryTest, AnUnreachableStageStallsTheRunIsNamedAndResumes) {
   const RunStatus status = GetStatus("s0b");
   EXPECT_EQ(status.phase, "stalled");
   EXPECT_THAT(status.waiting_for, HasSubstr("stage 5"));
-  cluster.StartAllWorkers();
+  cluster.StartWorker(cluster.GetMachine("s5b"));
   FinishRun();
 }
 
@@ -222,7 +219,15 @@ TEST_F(RecoveryTest, AWorkerThatComputesWrongBitsIsExcluded) {
   EXPECT_THAT(faulty.outcome.value().message, HasSubstr("s7b is excluded"));
 }
 
+TEST_F(RecoveryTest, ADisagreementOfTwoReplicasIsDecidedByAGuest) {
+  Machine& faulty = StartCluster("fenmark", Step(2), "s2b").GetMachine("s2b");
+  StartWithWrongGradients(faulty);
+  FinishRun();
+  EXPECT_THAT(faulty.outcome.value().message, HasSubstr("s2b is excluded"));
+}
+
 TEST_F(RecoveryTest, ADisagreementOfTwoReplicasFailsTheRun) {
+  allows_guests_ = false;
   Cluster& cluster = StartCluster("fenmark", Step(2), "s2b");
   StartWithWrongGradients(cluster.GetMachine("s2b"));
   const Machine& bystander = cluster.GetMachine("s0a");

@@ -100,7 +100,7 @@ TEST_F(UnassignedWorkersTest, TheLossOfASiteNeedsNoReplay) {
   FinishRun();
 }
 
-// When the other workers of its site become slow, w0 takes stage 3 as a guest. That must not
+// When it becomes much faster than the others, w0 takes stage 3 as a guest. That must not
 // relieve the other sites of the stage.
 TEST_F(UnassignedWorkersTest, AStageStaysInTwoSitesBesideWorkersWithAHomeStage) {
   StartCluster({"a", "a", "a", "b", "b", "b", "c", "c", "c"}, {}, {{0, 0}, {4, 1}, {8, 2}});
@@ -112,7 +112,7 @@ TEST_F(UnassignedWorkersTest, AStageStaysInTwoSitesBesideWorkersWithAHomeStage) 
     return sites.size();
   };
   RunUntilUpdate(Step(2));
-  for (const char* name : {"w1", "w2"}) cluster_->GetMachine(name).worker.speed = 0.1;
+  cluster_->GetMachine("w0").worker.speed = 8;
   bool has_had_guest = false;
   for (Step step(3); step < GetOracle().GetFinalStep(); ++step) {
     RunUntilUpdate(step);
