@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <span>
 
-#include "support/seeded_random.h"
+#include "base/seeded_random.h"
 
 namespace farpipe {
 namespace {
