@@ -18,9 +18,9 @@ struct SiteStages {
   std::vector<int> quotas;  // By stage: its microbatches, if all sites were equally busy.
 };
 
-// A site hosts the stages that its workers with a home stage host. Whatever `current` is, each stage
-// that is no worker's home stage is in two sites, as far as the unassigned workers' memory and data
-// allow.
+// A site hosts the stages that its workers with a home stage host. Whatever `current` is, each
+// stage that is no worker's home stage is in two sites, as far as the unassigned workers' memory
+// and data allow.
 std::vector<SiteStages> DivideStagesAmongSites(const ClusterModel& cluster, const Hosting& current,
                                                bool allows_secondary_stages);
 
