@@ -13,6 +13,8 @@ namespace farpipe::simulation {
 class EventQueue {
  public:
   Time GetTime() const { return now_; }
+  // Since the start of the simulation; its CPU time is about proportional to this.
+  uint64_t GetScheduledCount() const { return next_sequence_; }
 
   void Schedule(Duration delay, std::function<void()> action) {
     heap_.push_back({now_ + delay, next_sequence_++, std::move(action)});

@@ -9,7 +9,6 @@
 namespace farpipe::simulation {
 namespace {
 
-constexpr double kSiteMbitPerSecond = 10'000;
 constexpr Duration kSiteLatency = 100us;
 constexpr Duration kMinCountedSessionAge = 1s;
 constexpr size_t kPriorityCount = 3;
@@ -17,6 +16,7 @@ constexpr size_t kSocketBufferFrames = 3;
 
 struct QueuedFrame {
   Frame frame;
+  double payload_bytes;
   double remaining_bytes;
 };
 
@@ -67,7 +67,7 @@ struct Network::Interface {
 // One direction between two sites, or from one machine into its site. The sessions with queued
 // frames take turns. Control frames have their own connection, and pass the queue.
 struct Network::Link {
-  double bytes_per_microsecond = kSiteMbitPerSecond / 8;
+  double bytes_per_microsecond = 0;
   Duration latency = kSiteLatency;
   std::list<EndPtr> senders;
   bool is_busy = false;
@@ -91,7 +91,7 @@ struct Network::SessionEnd {
   Time count_time{};  // From then on it counts towards SessionCounts::lasting_peak.
 };
 
-Network::Network(World& world) : world_(world) {}
+Network::Network(World& world) : world_(world), payload_sizer_(world.scenario.costs) {}
 Network::~Network() = default;
 
 void Network::AddMachine(const WorkerName& name, const std::string& site) {
@@ -183,7 +183,7 @@ Network::Link& Network::GetLink(const Interface& source, const Interface& target
   std::unique_ptr<Link>& link =
       links_[{source.site == target.site ? source.name : source.site, target.site}];
   if (link) return *link;
-  link = std::make_unique<Link>();
+  link = std::make_unique<Link>(Link{world_.scenario.costs.site_mbit_per_second / 8});
   for (const LinkConfig& config : world_.scenario.config.cluster.links) {
     if (std::minmax(config.sites[0], config.sites[1]) == std::minmax(source.site, target.site)) {
       link->bytes_per_microsecond = config.mbit_per_second / 8;
@@ -294,17 +294,16 @@ void Network::Send(const WorkerName& source, const WorkerName& peer, Priority pr
   }
   if (frame_filter_) frame_filter_(source, frame);
   const auto header_bytes = static_cast<double>(frame.header.size());
-  const double payload_bytes =
-      static_cast<double>(frame.payload.size()) * world_.scenario.costs.payload_scale;
+  const double payload_bytes = payload_sizer_.ComputePayloadBytes(frame);
   end->local.control_bytes += header_bytes;
   end->remote.control_bytes += header_bytes;
   end->outbound_link.traffic.control_bytes += header_bytes;
   end->outbound_link.traffic.payload_bytes += payload_bytes;
   if (priority == Priority::kControl) {
-    return ScheduleFrame(end->other.lock(), priority, std::move(frame));
+    return ScheduleFrame(end->other.lock(), priority, std::move(frame), payload_bytes);
   }
   end->send_queues[static_cast<size_t>(priority)].push_back(
-      {std::move(frame), header_bytes + payload_bytes});
+      {std::move(frame), payload_bytes, header_bytes + payload_bytes});
   if (!std::exchange(end->is_waiting_for_link, true)) end->outbound_link.senders.push_back(end);
   if (!end->outbound_link.is_busy) TransmitNextSlice(end->outbound_link);
 }
@@ -335,36 +334,54 @@ void Network::TransmitNextSlice(Link& link) {
         std::min<double>(frames.front().remaining_bytes, kMaxFramePayloadBytes);
     frames.front().remaining_bytes -= slice_bytes;
     link.is_busy = true;
+    Time cpu_end_time = end->local.endpoint->ProcessPayload(slice_bytes);
+    if (Endpoint* receiver = end->remote.endpoint) {
+      cpu_end_time = std::max(cpu_end_time, receiver->ProcessPayload(slice_bytes));
+    }
+    const auto release_link = [this, &link, end, priority, cpu_end_time] {
+      const Duration cpu_delay = cpu_end_time - world_.queue.GetTime();
+      if (cpu_delay <= 0us) {
+        FinishSlice(end, priority);
+        link.senders.splice(link.senders.end(), link.senders, link.senders.begin());
+      } else {
+        // The other sessions use the link while this one waits for a CPU.
+        link.senders.pop_front();
+        world_.queue.Schedule(cpu_delay, [this, &link, end, priority] {
+          FinishSlice(end, priority);
+          link.senders.push_back(end);
+          if (!link.is_busy) TransmitNextSlice(link);
+        });
+      }
+      TransmitNextSlice(link);
+    };
     world_.queue.Schedule(ScaleDuration(1us, slice_bytes / link.bytes_per_microsecond),
-                          [this, &link, &frames, end, priority] {
-                            if (frames.front().remaining_bytes <= 0) {
-                              ScheduleFrame(end->other.lock(), priority, frames.front().frame);
-                              frames.pop_front();
-                              if (std::exchange(end->notifies_writable, false) && !end->is_closed) {
-                                end->local.endpoint->DeliverInput([](Node& /*node*/) {});
-                              }
-                            }
-                            link.senders.splice(link.senders.end(), link.senders,
-                                                link.senders.begin());
-                            TransmitNextSlice(link);
-                          });
+                          release_link);
     return;
   }
 }
 
-void Network::ScheduleFrame(const EndPtr& receiver, Priority priority, Frame frame) {
+void Network::FinishSlice(const EndPtr& end, Priority priority) {
+  std::list<QueuedFrame>& frames = end->send_queues[static_cast<size_t>(priority)];
+  QueuedFrame& first = frames.front();
+  if (first.remaining_bytes > 0) return;
+  ScheduleFrame(end->other.lock(), priority, std::move(first.frame), first.payload_bytes);
+  frames.pop_front();
+  if (std::exchange(end->notifies_writable, false) && !end->is_closed) {
+    end->local.endpoint->DeliverInput([](Node& /*node*/) {});
+  }
+}
+
+void Network::ScheduleFrame(const EndPtr& receiver, Priority priority, Frame frame,
+                            double payload_bytes) {
   if (!receiver) return;
-  const double size_bytes =
-      static_cast<double>(frame.payload.size()) * world_.scenario.costs.payload_scale;
   const auto deliver = [this, receiver, priority, frame = std::move(frame)] {
     ScheduleArrival(receiver, priority, [end = receiver.get(), frame] {
-      end->local.endpoint->DeliverInput(
-          [&peer = end->remote.name, frame](Node& node) { node.OnFrame(peer, frame); });
+      end->local.endpoint->DeliverFrame(end->remote.name, frame);
     });
   };
   if (priority == Priority::kControl) return deliver();
-  receiver->remote.send_queue.Transmit(world_.queue, size_bytes, [=, this] {
-    receiver->local.receive_queue.Transmit(world_.queue, size_bytes, deliver);
+  receiver->remote.send_queue.Transmit(world_.queue, payload_bytes, [=, this] {
+    receiver->local.receive_queue.Transmit(world_.queue, payload_bytes, deliver);
   });
 }
 

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "protocol/node.h"
+#include "simulation/payload_sizer.h"
 #include "simulation/world.h"
 
 namespace farpipe::simulation {
@@ -17,6 +18,10 @@ class Endpoint {
   virtual ~Endpoint() = default;
   // Runs `input` now, or when the process resumes.
   virtual void DeliverInput(std::function<void(Node&)> input) = 0;
+  // The same for Node::OnFrame. `peer` outlives the process.
+  virtual void DeliverFrame(const WorkerName& peer, const Frame& frame) = 0;
+  // Returns the time at which the machine's CPU has sent or received `size_bytes` of payload.
+  virtual Time ProcessPayload(double size_bytes) = 0;
 };
 
 // Control bytes are the headers of all frames; payload bytes are scaled by the cost model.
@@ -98,15 +103,17 @@ class Network {
   void CreateSession(Interface& source, Interface& target);
   void RecordSessionCount(const Interface& interface);
   void TransmitNextSlice(Link& link);
+  void FinishSlice(const EndPtr& end, Priority priority);
   // Runs `arrival` at `receiver` after the latency, in order within `priority`, unless it closes.
   void ScheduleArrival(const EndPtr& receiver, Priority priority, std::function<void()> arrival);
-  void ScheduleFrame(const EndPtr& receiver, Priority priority, Frame frame);
+  void ScheduleFrame(const EndPtr& receiver, Priority priority, Frame frame, double payload_bytes);
   void CloseEnd(const EndPtr& end, bool sends_reset);
   // Delivers what a cut has held back, and starts or stops the silence timer.
   void RefreshEnd(const EndPtr& end);
   void RefreshSessions(const Interface& interface);
 
   World& world_;
+  PayloadSizer payload_sizer_;
   std::map<WorkerName, std::unique_ptr<Interface>> interfaces_;
   std::map<std::pair<std::string, std::string>, std::unique_ptr<Link>> links_;
   std::set<std::pair<const Interface*, const Interface*>> cuts_;  // Never iterated.

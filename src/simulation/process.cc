@@ -49,7 +49,13 @@ void Process::DeliverInput(std::function<void(Node&)> input) {
   });
 }
 
+void Process::DeliverFrame(const WorkerName& peer, const Frame& frame) {
+  processor_.AddFrame();
+  DeliverInput([&peer, frame](Node& node) { node.OnFrame(peer, frame); });
+}
+
 void Process::ScheduleProcessing(Duration delay) {
+  delay = std::max(delay, round_end_time_ - world_.queue.GetTime());
   const Time time = world_.queue.GetTime() + delay;
   if (advance_time_ && *advance_time_ <= time) return;
   advance_time_ = time;
@@ -58,6 +64,7 @@ void Process::ScheduleProcessing(Duration delay) {
     advance_time_.reset();
     const Time now = world_.queue.GetTime() + machine_.clock_offset;
     const Time next_time = node_->ProcessInputs(now);
+    round_end_time_ = processor_.AddRound();
     UpdateStateTimes();
     if (const auto run_index = node_->FindRequiredRun())
       observer_.OnRunRequired(machine_, *run_index);
@@ -101,6 +108,7 @@ void Process::Disconnect(const WorkerName& peer) {
 }
 
 void Process::Send(const WorkerName& peer, Priority priority, Frame frame) {
+  processor_.AddFrame();
   network_.Send(machine_.worker.name, peer, priority, std::move(frame));
 }
 
@@ -142,11 +150,19 @@ void Process::StartComputeJob() {
     return result;
   };
   Completion completion = is_concurrent && world_.random.DrawBool(0.5) ? execute_job() : nullptr;
-  ScheduleAction(duration, [this, execute_job, completion = std::move(completion)]() mutable {
+  processor_.StartJob();
+  ScheduleJobEnd(duration, [this, execute_job, completion = std::move(completion)]() mutable {
     if (!completion) completion = execute_job();
     compute_jobs_.pop_front();
     if (!compute_jobs_.empty()) StartComputeJob();
     DeliverInput([completion = std::move(completion)](Node&) { completion(); });
+  });
+}
+
+void Process::ScheduleJobEnd(Duration duration, std::function<void()> action) {
+  ScheduleAction(duration, [this, action = std::move(action)]() mutable {
+    const Duration preempted_duration = processor_.TryToEndJob();
+    preempted_duration > 0us ? ScheduleJobEnd(preempted_duration, std::move(action)) : action();
   });
 }
 

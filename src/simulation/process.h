@@ -4,6 +4,7 @@
 
 #include "simulation/machine.h"
 #include "simulation/network.h"
+#include "simulation/processor.h"
 #include "store/store.h"
 
 namespace farpipe::simulation {
@@ -41,6 +42,8 @@ class Process : public Host, public Endpoint, public std::enable_shared_from_thi
   Node& GetNode() { return *node_; }
 
   void DeliverInput(std::function<void(Node&)> input) override;
+  void DeliverFrame(const WorkerName& peer, const Frame& frame) override;
+  Time ProcessPayload(double size_bytes) override { return processor_.AddPayload(size_bytes); }
 
   void Connect(const std::string& address) override;
   void Disconnect(const WorkerName& peer) override;
@@ -62,6 +65,8 @@ class Process : public Host, public Endpoint, public std::enable_shared_from_thi
   void RunOrDefer(std::function<void()> action);
   void ScheduleProcessing(Duration delay);
   void StartComputeJob();
+  // Runs `action` once the compute job has had the CPU for `duration`.
+  void ScheduleJobEnd(Duration duration, std::function<void()> action);
   void StartDiskJob();
   // Fails operations as the machine's disk fault demands, and throws SimulatedCrash at operation
   // `crash_index`.
@@ -72,11 +77,13 @@ class Process : public Host, public Endpoint, public std::enable_shared_from_thi
   Machine& machine_;
   ProcessObserver& observer_;
   Store store_;
+  Processor processor_{world_, machine_.worker};
 
   bool is_paused_ = false;
   bool has_ended_ = false;
   std::vector<std::function<void()>> deferred_actions_;
   std::optional<Time> advance_time_;
+  Time round_end_time_{0};
   std::deque<ComputeJob> compute_jobs_;
   // The first is the current job; it is null between its execution and its completion.
   std::deque<std::function<Completion(Store&)>> disk_jobs_;

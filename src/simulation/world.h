@@ -8,6 +8,7 @@
 
 #include "base/seeded_random.h"
 #include "config/config.h"
+#include "protocol/messages/transfer.h"
 #include "protocol/node.h"
 #include "simulation/event_queue.h"
 
@@ -23,6 +24,15 @@ class Violation : public std::logic_error {
   template <typename... Args>
   explicit Violation(fmt::format_string<Args...> format, Args&&... args)
       : std::logic_error(fmt::format(format, std::forward<Args>(args)...)) {}
+};
+
+// The CPU time that a worker spends outside its compute jobs, on a core of speed 1.
+struct ProtocolCosts {
+  Duration round_duration{};     // Of each Node::ProcessInputs.
+  Duration frame_duration{};     // Of each frame sent or received.
+  Duration megabyte_duration{};  // Of payloads sent or received: TLS, TCP and the kernel's copies.
+  // False if the jobs run on an accelerator; the worker's speed then has no effect on these costs.
+  bool preempts_jobs = true;
 };
 
 // How long things take. The tiny model does the arithmetic; these values set the clock.
@@ -43,6 +53,11 @@ struct CostModel {
   double frame_loss_probability = 0;
   // A payload byte occupies a link as this many bytes, to stand for a larger model.
   double payload_scale = 1;
+  // If set, an object occupies a link with this size instead. `payload_scale` still converts the
+  // rates that workers compare with byte counts, so it should be that of the largest traffic.
+  std::function<double(const ObjectKey&)> get_object_bytes;
+  double site_mbit_per_second = 10'000;  // From a machine to the others of its site.
+  ProtocolCosts protocol;
 };
 
 struct Scenario {

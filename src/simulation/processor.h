@@ -1,0 +1,58 @@
+#pragma once
+
+#include <algorithm>
+#include <optional>
+#include <utility>
+
+#include "simulation/world.h"
+
+namespace farpipe::simulation {
+
+// The CPU time that one worker spends outside its compute jobs. The event loop and the network
+// stack each work through their own queue, and share a core equally with the running job.
+class Processor {
+ public:
+  Processor(const World& world, const WorkerConfig& worker) : world_(world), worker_(worker) {}
+
+  // For each frame that the node sends or receives; its time is spent with the next round.
+  void AddFrame() { ++frame_count_; }
+  // Returns the time from which the event loop can run another round.
+  Time AddRound() {
+    const ProtocolCosts& costs = world_.scenario.costs.protocol;
+    return AddWork(costs.round_duration + std::exchange(frame_count_, 0) * costs.frame_duration,
+                   loop_end_time_);
+  }
+  // Returns the time at which the machine has sent or received them.
+  Time AddPayload(double size_bytes) {
+    const Duration megabyte_duration = world_.scenario.costs.protocol.megabyte_duration;
+    return AddWork(ScaleDuration(megabyte_duration, size_bytes / 1e6), payload_end_time_);
+  }
+
+  void StartJob() { preempted_duration_ = Duration(); }
+  // Ends the running job, unless it has lost time since the previous call. Returns that time.
+  Duration TryToEndJob() {
+    const Duration duration = preempted_duration_.value();
+    duration > 0us ? StartJob() : preempted_duration_.reset();
+    return duration;
+  }
+
+ private:
+  Time AddWork(Duration duration, Time& end_time) {
+    // WorkerConfig::speed is that of all threads together.
+    if (world_.scenario.costs.protocol.preempts_jobs) {
+      if (preempted_duration_) *preempted_duration_ += ScaleDuration(duration, 1 / worker_.speed);
+      const int thread_count = worker_.threads + (preempted_duration_ ? 1 : 0);
+      duration = ScaleDuration(duration, thread_count / worker_.speed);
+    }
+    return end_time = std::max(end_time, world_.queue.GetTime()) + duration;
+  }
+
+  const World& world_;
+  const WorkerConfig& worker_;
+  int64_t frame_count_ = 0;
+  Time loop_end_time_{0};
+  Time payload_end_time_{0};
+  std::optional<Duration> preempted_duration_;  // Empty while no job runs.
+};
+
+}  // namespace farpipe::simulation
