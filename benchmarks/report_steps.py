@@ -96,6 +96,17 @@ class Run:
         return [statistics.mean(values) / len(self.steps) for values in zip(*increases)][1:]
 
 
+def read_runs(directories: list[pathlib.Path], first_step: int = 3, since: float = 0) -> list[Run]:
+    """Returns the runs that started at the Unix time `since` or later, in order."""
+    results: dict[tuple[float, str], dict[str, Record]] = collections.defaultdict(dict)
+    for directory in directories:
+        for path in directory.rglob("*.json.gz"):
+            worker = json.loads(gzip.decompress(path.read_bytes()))
+            if worker["start_time"] >= since:
+                results[worker["start_time"], worker["label"]][worker["name"]] = worker
+    return [Run(list(results[key].values()), first_step) for key in sorted(results)]
+
+
 def print_run(run: Run) -> None:
     times = [run.workers[0]["start_time"], *sorted(run.commit_times.values())]
     print(f"{run.label} ({len(run.workers)} workers): commit gaps",
@@ -145,17 +156,9 @@ def main() -> None:
     parser.add_argument("--since", type=float, default=0, help="skips runs before this Unix time")
     parser.add_argument("--timeline", type=int, metavar="STEP")
     arguments = parser.parse_args()
-    results: dict[tuple[float, str], dict[str, Record]] = collections.defaultdict(dict)
-    for directory in arguments.directories:
-        for path in directory.rglob("*.json.gz"):
-            worker = json.loads(gzip.decompress(path.read_bytes()))
-            if worker["start_time"] >= arguments.since:
-                results[worker["start_time"], worker["label"]][worker["name"]] = worker
-
     step_seconds = collections.defaultdict(list)
     digests: dict[tuple[str, int], set[str]] = collections.defaultdict(set)
-    for key in sorted(results):
-        run = Run(list(results[key].values()), arguments.first_step)
+    for run in read_runs(arguments.directories, arguments.first_step, arguments.since):
         print_run(run)
         if arguments.timeline in run.commit_times:
             print_timeline(run, arguments.timeline)
