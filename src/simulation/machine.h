@@ -29,6 +29,8 @@ struct Machine {
   // What this machine computes with; it differs from the run's on a machine with faulty hardware.
   std::shared_ptr<const RunDefinition> definition;
   int rounding_mode = FE_TONEAREST;  // Of its compute jobs.
+  // If set, it runs each compute job, and may inject a fault of the hardware meanwhile.
+  std::function<Completion(const std::function<Completion()>& job)> run_job;
   FakeFileSystem disk;
   std::string physical_machine;  // See NodeOptions::machine.
   DiskFault disk_fault = DiskFault::kNone;

@@ -4,6 +4,14 @@ add_library(simulation STATIC ${sources})
 target_compile_definitions(simulation PRIVATE FARPIPE_CONFIG_DIRECTORY="${PROJECT_SOURCE_DIR}/configs")
 target_link_libraries(simulation PUBLIC farpipe_simulation farpipe_audit farpipe_trainer test_support)
 
+# sum_defects.cc takes the place of AddSumBlock and EncodeSumBlock, so the product needs no hook.
+set(add_symbol _ZN7farpipe11AddSumBlockERKNS_9SumLayoutEmSt4spanIKhLm18446744073709551615EES3_IlLm18446744073709551615EE)
+set(encode_symbol _ZN7farpipe14EncodeSumBlockERKNS_9SumLayoutEmSt4spanIKlLm18446744073709551615EEb)
+set_property(SOURCE sum_defects.cc PROPERTY COMPILE_DEFINITIONS FARPIPE_ADD_SYMBOL="${add_symbol}"
+                                                                FARPIPE_ENCODE_SYMBOL="${encode_symbol}")
+target_link_options(simulation INTERFACE
+                    LINKER:--wrap=${add_symbol},--wrap=${encode_symbol},--undefined=__wrap_${add_symbol})
+
 add_executable(simulate simulate_main.cc)
 target_link_libraries(simulate PRIVATE simulation)
 if(NOT FARPIPE_SANITIZERS)

@@ -78,9 +78,7 @@ void Cluster::StartProcess(Machine& machine, int run_index, const ReplayState& r
   const int computed_index = replay.run_index.value_or(run_index);
   machine.run_index = run_index;
   machine.replay = replay;
-  CreateProcess(
-      machine, runs_[run_index].history,
-      computed_index == 0 ? machine.definition : runs_[computed_index].oracle->definition);
+  CreateProcess(machine, runs_[run_index].history, GetDefinition(machine, computed_index));
 }
 
 void Cluster::StartAllWorkers() {
@@ -245,6 +243,7 @@ MachineList Cluster::ListSettledPeers(const Machine& machine) {
 void Cluster::OnEvent(Machine& machine, const Event& event) {
   if (world_.trace_level != TraceLevel::kNone)
     world_.Trace(machine.worker.name, "{}", FormatEvent(event));
+  if (event_listener_) event_listener_(machine, event);
   if (event.kind == EventKind::kStart) machine.has_open_store = true;
   if (event.kind == EventKind::kUpdate &&
       std::ssize(machine.process->GetNode().GetHostedStages()) >

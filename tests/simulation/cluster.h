@@ -56,6 +56,14 @@ class Cluster : public BasicCluster {
   void AnnounceFork(Machine& machine);
   // As `farpipe pin` on the directory of a running worker, for a step that its run has committed.
   void PinStep(Machine& machine, Step step);
+  // See SimulatedRun::faulty_definition. It applies to the newest fork.
+  void SetFaultyDefinition(std::shared_ptr<const RunDefinition> definition) {
+    runs_.back().faulty_definition = std::move(definition);
+  }
+  // `listener` gets each event of every worker.
+  void SetEventListener(std::function<void(const Machine&, const Event&)> listener) {
+    event_listener_ = std::move(listener);
+  }
   int GetRunCount() const { return static_cast<int>(runs_.size()); }
   const SimulatedRun& GetRun(int run_index) const { return runs_.at(run_index); }
 
@@ -77,6 +85,7 @@ class Cluster : public BasicCluster {
   // Unlike a fault of the network, it excuses nothing among the other machines.
   void RecordMachineFault(Machine& machine, std::string_view description);
   void StartProcess(Machine& machine, int run_index, const ReplayState& replay);
+  std::shared_ptr<const RunDefinition> GetDefinition(const Machine& machine, int run_index) const;
   void EndProcess(Machine& machine, bool has_power);
   bool CanDial(const Machine& source, const Machine& target) const;
   MachineList ListSettledPeers(const Machine& machine);
@@ -94,6 +103,7 @@ class Cluster : public BasicCluster {
   void CheckReplacedDisk(Machine& machine);
 
   std::deque<SimulatedRun> runs_;
+  std::function<void(const Machine&, const Event&)> event_listener_;
   Time settled_time_{0};
   std::set<std::pair<Stage, Step>> recomputed_steps_;
 };

@@ -21,6 +21,14 @@ void Cluster::CreateFork(int run_index, Step step, const std::vector<std::string
   }
 }
 
+std::shared_ptr<const RunDefinition> Cluster::GetDefinition(const Machine& machine,
+                                                            int run_index) const {
+  if (run_index == 0) return machine.definition;
+  const SimulatedRun& run = runs_[run_index];
+  const bool is_faulty = machine.worker.name == world_.scenario.faulty_worker;
+  return is_faulty && run.faulty_definition ? run.faulty_definition : run.oracle->definition;
+}
+
 void Cluster::AnnounceFork(Machine& machine) { SwitchRun(machine, GetRunCount() - 1, {}); }
 
 void Cluster::SwitchRun(Machine& machine, int run_index, const ReplayState& replay) {
@@ -29,6 +37,9 @@ void Cluster::SwitchRun(Machine& machine, int run_index, const ReplayState& repl
   if (!is_new && !(run_index == machine.run_index && machine.replay.Follows(replay))) return;
   RecordMachineFault(machine, fmt::format("switches to run {}, computing run {}", run_index,
                                           replay.run_index.value_or(run_index)));
+  if (machine.worker.name == world_.scenario.faulty_worker) {
+    runs_[machine.run_index].checker->ExcuseUncommittedResults();
+  }
   EndProcess(machine, true);
   if (is_new && machine.disk_fault == DiskFault::kNone) {
     CreateDurableDirectory(machine.disk, kStateDirectory);

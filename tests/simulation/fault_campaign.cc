@@ -104,25 +104,8 @@ class FaultCampaign {
     }
   }
 
-  // Usually at the last commit. The step need not be retained: a fault could destroy it anyway.
   void ForkRun() {
-    const int run_count = cluster_.GetRunCount();
-    const int run_index =
-        random_.DrawBool(0.7) ? run_count - 1 : random_.DrawInteger(0, run_count - 1);
-    int64_t step = cluster_.GetRun(run_index).checker->GetCommitStep().value();
-    if (step == 0 || run_count > kMaxForkCount) return;
-    if (random_.DrawBool(0.4)) step = random_.DrawInteger<int64_t>(1, step);
-    const int microbatch_count = cluster_.oracle().definition->training.microbatches;
-    const std::vector<std::string> overrides = {
-        fmt::format("training.steps={}", step + random_.DrawInteger(2, 8)),
-        // Two forks with one definition would be one run.
-        fmt::format("optimizer.learning_rate={}", 0.001 * run_count),
-        random_.DrawElement<std::string>(
-            {fmt::format("training.microbatches={}", random_.DrawInteger(1, microbatch_count + 1)),
-             fmt::format("training.update_delay={}", random_.DrawInteger(0, 1)),
-             fmt::format("training.validate_every={}", random_.DrawInteger(0, 2)),
-             "optimizer.name=adamw"})};
-    cluster_.CreateFork(run_index, Step(step), overrides);
+    if (!CreateRandomFork(cluster_)) return;
     final_step_ = cluster_.oracle().GetFinalStep();
     for (Machine* machine : random_.DrawBool(0.5) ? cluster_.ListMachines() : DrawVictims()) {
       cluster_.AnnounceFork(*machine);
@@ -345,6 +328,27 @@ class FaultCampaign {
 };
 
 }  // namespace
+
+bool CreateRandomFork(Cluster& cluster) {
+  SeededRandom& random = cluster.world().random;
+  const int run_count = cluster.GetRunCount();
+  const int run_index = random.DrawBool(0.7) ? run_count - 1 : random.DrawInteger(0, run_count - 1);
+  int64_t step = cluster.GetRun(run_index).checker->GetCommitStep().value();
+  if (step == 0 || run_count > kMaxForkCount) return false;
+  if (random.DrawBool(0.4)) step = random.DrawInteger<int64_t>(1, step);
+  const int microbatch_count = cluster.oracle().definition->training.microbatches;
+  const std::vector<std::string> overrides = {
+      fmt::format("training.steps={}", step + random.DrawInteger(2, 8)),
+      // Two forks with one definition would be one run.
+      fmt::format("optimizer.learning_rate={}", 0.001 * run_count),
+      random.DrawElement<std::string>(
+          {fmt::format("training.microbatches={}", random.DrawInteger(1, microbatch_count + 1)),
+           fmt::format("training.update_delay={}", random.DrawInteger(0, 1)),
+           fmt::format("training.validate_every={}", random.DrawInteger(0, 2)),
+           "optimizer.name=adamw"})};
+  cluster.CreateFork(run_index, Step(step), overrides);
+  return true;
+}
 
 void RunFaultCampaign(Cluster& cluster) { FaultCampaign(cluster, false).Run(); }
 

@@ -10,4 +10,9 @@ void RunFaultCampaign(Cluster& cluster);
 // The same, while a user also forks the run, rolls it back, undoes that, and pins steps.
 void RunForkCampaign(Cluster& cluster);
 
+// Forks a run with random settings, usually at its last commit, and tells no worker. The step need
+// not be retained: a fault could destroy it anyway. Returns false if that run has no commit, or
+// there are enough forks.
+bool CreateRandomFork(Cluster& cluster);
+
 }  // namespace farpipe::simulation

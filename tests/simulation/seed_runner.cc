@@ -48,7 +48,7 @@ std::string RunForkSeed(const Scenario& scenario, const Oracle& oracle, uint64_t
   Cluster cluster(scenario, oracle, ~seed, trace_level);
   try {
     cluster.world().Trace("", "CAMPAIGN WITH FORKS");
-    RunForkCampaign(cluster);
+    scenario.faulty_worker.empty() ? RunForkCampaign(cluster) : RunWrongBitsForkCampaign(cluster);
     return "";
   } catch (const std::exception& error) {
     cluster.world().Trace("", "FAILURE {}", error.what());
@@ -79,7 +79,7 @@ void RunSeed(uint64_t seed, const Oracle& oracle, TraceLevel trace_level, bool a
   const std::string failure = RunCampaign(cluster);
   if (trace_level != TraceLevel::kNone) cluster.TraceStatus();
   const Scenario& used_scenario = cluster.world().scenario;
-  const bool has_forks = seed % kForkSeedInterval == 0 && used_scenario.faulty_worker.empty();
+  const bool has_forks = seed % kForkSeedInterval == 0;
   const std::string fork_failure =
       has_forks ? RunForkSeed(used_scenario, oracle, seed, trace_level) : "";
 

@@ -2,26 +2,23 @@
 
 #include "base/serialize.h"
 #include "protocol/messages.h"
+#include "simulation/dispute_record.h"
+#include "simulation/fault_campaign.h"
+#include "simulation/sum_defects.h"
 
 namespace farpipe::simulation {
 namespace {
 
+enum class Defect : uint8_t { kGradients, kUpdates, kEverything, kRounding, kSums };
+
 // The worker computes with this definition under the run's ID, which needs no hook in the product.
 // A state embeds the text of its definition, so the text must keep its length.
-std::shared_ptr<const RunDefinition> DrawWrongDefinition(RunDefinition definition, World& world) {
-  switch (world.random.DrawInteger(0, 2)) {
-    case 0:
-      world.Trace("", "wrong gradients");
-      --definition.optimizer.gradient_bits;
-      break;
-    case 1:
-      world.Trace("", "wrong updates");
-      definition.optimizer.learning_rate = 0.03;
-      break;
-    default:
-      world.Trace("", "wrong initial state, messages and gradients");
-      definition.training.seed ^= 1;
-  }
+std::shared_ptr<const RunDefinition> CreateWrongDefinition(RunDefinition definition,
+                                                           Defect defect) {
+  double& learning_rate = definition.optimizer.learning_rate;
+  if (defect == Defect::kGradients) --definition.optimizer.gradient_bits;
+  if (defect == Defect::kUpdates) learning_rate = learning_rate < 0.01 ? 0.009 : 0.03;
+  if (defect == Defect::kEverything) definition.training.seed ^= 1;
   return std::make_shared<const RunDefinition>(std::move(definition));
 }
 
@@ -29,30 +26,58 @@ std::shared_ptr<const RunDefinition> DrawWrongDefinition(RunDefinition definitio
 // fault leave the faulty worker alone in its stage.
 class WrongBitsCampaign {
  public:
-  explicit WrongBitsCampaign(Cluster& cluster) : cluster_(cluster) {}
+  WrongBitsCampaign(Cluster& cluster, bool has_forks) : cluster_(cluster), has_forks_(has_forks) {}
 
   void Run() {
-    if (world_.random.DrawBool(0.25)) {
-      world_.Trace("", "wrong rounding");
-      faulty_.rounding_mode = FE_TOWARDZERO;
-    } else {
-      faulty_.definition = DrawWrongDefinition(*faulty_.definition, world_);
-    }
+    InjectDefect();
     StartHealthyWorkers();
     const double fault_probability = world_.random.DrawElement<double>({0, 0.3, 1});
-    while (checker_.GetCommitStep() < cluster_.oracle().GetFinalStep()) {
-      const Step step = checker_.GetCommitStep() + 1;
-      if (!checker_.GetEventCounts().contains(EventKind::kExclude) || world_.random.DrawBool(0.5)) {
+    while (GetChecker().GetCommitStep() < cluster_.oracle().GetFinalStep()) {
+      const Step step = GetChecker().GetCommitStep() + 1;
+      if (!GetChecker().GetEventCounts().contains(EventKind::kExclude) ||
+          world_.random.DrawBool(0.5)) {
         cluster_.StartWorker(faulty_);
       }
       if (world_.random.DrawBool(0.3)) DelayAudits();
       if (world_.random.DrawBool(fault_probability)) InjectFault(step);
+      if (has_forks_ && world_.random.DrawBool(0.3)) {
+        RunUntilWrongState(*world_.random.DrawElement(cluster_.ListMachines()), step);
+        if (!HasRunFailed() && ForkRun()) {
+          WaitForCommit(GetChecker().GetCommitStep() + 1);
+          continue;
+        }
+      }
       WaitForCommit(step);
     }
-    checker_.FinishAudit();
+    for (int index = 0; index < cluster_.GetRunCount(); ++index) {
+      cluster_.GetRun(index).checker->FinishAudit();
+    }
   }
 
  private:
+  SafetyChecker& GetChecker() { return cluster_.checker(); }
+
+  void InjectDefect() {
+    constexpr std::array kNames = {"gradients", "updates", "initial state, messages and gradients",
+                                   "rounding", "sums"};
+    world_.Trace("", "wrong {}", kNames.at(static_cast<size_t>(defect_)));
+    faulty_.definition = CreateWrongDefinition(*faulty_.definition, defect_);
+    if (defect_ == Defect::kRounding) faulty_.rounding_mode = FE_TOWARDZERO;
+    if (defect_ == Defect::kSums) {
+      InjectSumDefect(faulty_, static_cast<SumDefect>(world_.random.DrawInteger(0, 2)));
+    }
+  }
+
+  // Every worker restarts in the fork, at once or when it meets one that has.
+  bool ForkRun() {
+    if (!CreateRandomFork(cluster_)) return false;
+    cluster_.SetFaultyDefinition(CreateWrongDefinition(*cluster_.oracle().definition, defect_));
+    MachineList machines = cluster_.ListMachines();
+    if (world_.random.DrawBool(0.5)) machines = {world_.random.DrawElement(ListHealthy())};
+    for (Machine* machine : machines) cluster_.AnnounceFork(*machine);
+    return true;
+  }
+
   MachineList ListHealthy() {
     return cluster_.ListMachines([&](const Machine& machine) { return &machine != &faulty_; });
   }
@@ -65,10 +90,12 @@ class WrongBitsCampaign {
 
   // Returns once they have all met, which a further commit in every log shows.
   void StartHealthyWorkers() {
-    const Step step = std::min(checker_.GetCommitStep() + 1, cluster_.oracle().GetFinalStep());
+    const Step step = std::min(GetChecker().GetCommitStep() + 1, cluster_.oracle().GetFinalStep());
     const MachineList healthy = ListHealthy();
     for (Machine* machine : healthy) cluster_.StartWorker(*machine);
-    const auto has_commit = [&](Machine* machine) { return checker_.GetLogEnd(*machine) >= step; };
+    const auto has_commit = [&](Machine* machine) {
+      return GetChecker().GetLogEnd(*machine) >= step;
+    };
     RunUntil([&] { return std::all_of(healthy.begin(), healthy.end(), has_commit); });
     cluster_.RunUntilCommit(step, 0s);
   }
@@ -80,17 +107,32 @@ class WrongBitsCampaign {
   }
 
   // Runs for up to kTimeout. If the only possible host of a stage has disagreed with the faulty
-  // worker, nothing shows which of them is the survivor. Only that run gets a further machine.
+  // worker, nothing shows which of them is the survivor. Such a run must stall and say why, and it
+  // is the only one that gets a further machine.
   void RunUntil(const std::function<bool()>& is_done) {
     constexpr Duration kPollInterval = 5s;
     for (Duration elapsed = 0s; elapsed < kTimeout; elapsed += kPollInterval) {
       if (cluster_.RunUntil(is_done, kPollInterval)) return;
       Machine& replica = *ListHealthy().front();
-      if (HasOnlyOnePossibleHost() && WaitsForFurtherReplica(replica)) {
+      if (HasOnlyOnePossibleHost() && WaitsForFurtherReplica(replica) &&
+          dispute_record_.IsAmbiguous(replica)) {
+        RequireStall(replica);
         cluster_.StartWorker(
             cluster_.AddMachine({"added", replica.worker.stage, replica.worker.site}));
       }
     }
+  }
+
+  // Neither time nor a restart may end the stall, because a faulty survivor has both too.
+  void RequireStall(Machine& survivor) {
+    const Step step = GetChecker().GetCommitStep();
+    cluster_.RunFor(kSettlingTime);
+    cluster_.KillWorker(survivor);
+    cluster_.StartWorker(survivor);
+    cluster_.RunFor(2 * kSettlingTime);
+    if (GetChecker().GetCommitStep() == step) return;
+    throw Violation("{} committed step {} alone, although it may be the faulty worker",
+                    survivor.worker.name, step + 1);
   }
 
   // For a while, the requests for audit inputs between the faulty worker and the other replicas are
@@ -119,21 +161,25 @@ class WrongBitsCampaign {
 
   bool HasWrongState(const Machine& machine) const {
     const StateInfo* info = machine.process ? machine.process->FindHomeStateInfo() : nullptr;
+    const Oracle& oracle = *cluster_.GetRun(machine.run_index).oracle;
     return info != nullptr && info->step > Step(0) &&
-           info->digest !=
-               cluster_.oracle().GetCommit(info->step).state_digests.at(info->stage.value());
+           info->digest != oracle.GetCommit(info->step).state_digests.at(info->stage.value());
   }
 
-  // A fault strikes when wrong bits have just entered some state, or else a few steps after `step`.
+  // Returns when wrong bits have just entered its state, or else a few steps after `step`.
+  void RunUntilWrongState(const Machine& observer, Step step) {
+    const Step last_step = std::min(step + 2, cluster_.oracle().GetFinalStep());
+    cluster_.RunUntil(
+        [&] { return HasWrongState(observer) || GetChecker().GetCommitStep() >= last_step; }, 10s);
+    cluster_.RunFor(
+        world_.DrawDuration(0s, world_.random.DrawElement<Duration>({0s, 0s, 20ms, 200ms})));
+  }
+
   void InjectFault(Step step) {
     Machine& observer =
         world_.random.DrawBool(0.3) ? faulty_ : *world_.random.DrawElement(ListHealthyReplicas());
-    const Step last_step = std::min(step + 2, cluster_.oracle().GetFinalStep());
-    cluster_.RunUntil(
-        [&] { return HasWrongState(observer) || checker_.GetCommitStep() >= last_step; }, 10s);
-    cluster_.RunFor(
-        world_.DrawDuration(0s, world_.random.DrawElement<Duration>({0s, 0s, 20ms, 200ms})));
-    if (HasRunFailed() || checker_.GetCommitStep() == cluster_.oracle().GetFinalStep()) return;
+    RunUntilWrongState(observer, step);
+    if (HasRunFailed() || GetChecker().GetCommitStep() == cluster_.oracle().GetFinalStep()) return;
     if (&observer != &faulty_ && HasWrongState(observer) && ListHealthyReplicas().size() > 1 &&
         world_.random.DrawBool(0.5)) {
       return OutvoteHealthyWorker(observer);
@@ -158,7 +204,7 @@ class WrongBitsCampaign {
         [&](const Machine& machine) { return &machine != &victim && &machine != &faulty_; });
     for (Machine* machine : others) cluster_.CutPower(*machine);
     for (Machine* machine : others) cluster_.StartWorker(*machine);
-    cluster_.RunUntil([&] { return checker_.GetCommitStep() >= step; }, 20s);
+    cluster_.RunUntil([&] { return GetChecker().GetCommitStep() >= step; }, 20s);
     cluster_.SetPaused(victim, false);
     StartHealthyWorkers();
   }
@@ -173,7 +219,7 @@ class WrongBitsCampaign {
 
   // Its death can discard its results before any audit does.
   void KillFaultyWorker() {
-    checker_.ExcuseUncommittedResults();
+    GetChecker().ExcuseUncommittedResults();
     cluster_.KillWorker(faulty_);
   }
 
@@ -186,7 +232,7 @@ class WrongBitsCampaign {
 
   // Without a majority the run stops. It must then resume once the faulty machine is removed.
   void WaitForCommit(Step step) {
-    RunUntil([&] { return checker_.GetCommitStep() >= step || HasRunFailed(); });
+    RunUntil([&] { return GetChecker().GetCommitStep() >= step || HasRunFailed(); });
     if (!HasRunFailed()) return cluster_.RunUntilCommit(step, 0s);
     if (ListHealthyReplicas().size() > 1 || faulty_.is_retired) {
       throw Violation("the run stopped for a disagreement at step {}, although a majority exists",
@@ -208,7 +254,9 @@ class WrongBitsCampaign {
 
   Cluster& cluster_;
   World& world_ = cluster_.world();
-  SafetyChecker& checker_ = cluster_.checker();
+  const bool has_forks_;
+  const Defect defect_ = static_cast<Defect>(world_.random.DrawInteger(0, 4));
+  DisputeRecord dispute_record_{cluster_};
   Machine& faulty_ = cluster_.GetMachine(world_.scenario.faulty_worker);
 };
 
@@ -239,6 +287,8 @@ void AddFaultyWorker(Scenario& scenario, SeededRandom& random) {
   scenario.config.runtime.audit_every = 1;
 }
 
-void RunWrongBitsCampaign(Cluster& cluster) { WrongBitsCampaign(cluster).Run(); }
+void RunWrongBitsCampaign(Cluster& cluster) { WrongBitsCampaign(cluster, false).Run(); }
+
+void RunWrongBitsForkCampaign(Cluster& cluster) { WrongBitsCampaign(cluster, true).Run(); }
 
 }  // namespace farpipe::simulation

@@ -5,6 +5,7 @@
 #include "protocol/commit/invalidation_log.h"
 #include "protocol/storage/ledger.h"
 #include "simulation/fenmark_scenario.h"
+#include "simulation/sum_defects.h"
 #include "simulation/wrong_bits_campaign.h"
 #include "store/store_reader.h"
 #include "support/minimal_run.h"
@@ -19,11 +20,13 @@ enum class Defect : uint8_t { kGradients, kUpdates };
 // The safety checker compares every commit with the single-process trainer's.
 class DisputeTest : public testing::Test {
  protected:
-  void CreateCluster(int stage_count, std::vector<WorkerConfig> workers, int step_count = 30) {
+  void CreateCluster(int stage_count, std::vector<WorkerConfig> workers, int step_count = 30,
+                     int microbatch_count = 4) {
     cluster_.reset();
-    oracle_ = ComputeOracle(CreateMinimalRun(
-        stage_count, "scalar",
-        {fmt::format("training.steps={}", step_count), "training.microbatches=4"}));
+    oracle_ = ComputeOracle(
+        CreateMinimalRun(stage_count, "scalar",
+                         {fmt::format("training.steps={}", step_count),
+                          fmt::format("training.microbatches={}", microbatch_count)}));
     Scenario scenario = CreateFenmarkScenario(*oracle_);
     scenario.config.cluster = {std::move(workers), {}};
     scenario.config.runtime.rebalance_delay_ms = rebalance_delay_ms_;
@@ -128,6 +131,29 @@ TEST_F(DisputeTest, AWorkerThatRoundsWronglyIsExcluded) {
   cluster_->StartWorker(faulty);
   FinishRun();
   EXPECT_THAT(faulty.outcome.value_or(NodeOutcome()).message, HasSubstr("is excluded"));
+}
+
+// With two replicas nobody merges for another, and with seven the sums pass through several.
+TEST_F(DisputeTest, AWorkerThatAddsSumsWronglyIsExcludedWithoutARepetitionOfTheStep) {
+  for (const SumDefect defect :
+       {SumDefect::kAddition, SumDefect::kDecoding, SumDefect::kEncoding}) {
+    for (const int healthy_count : {1, 2, 6}) {
+      SCOPED_TRACE(testing::Message() << static_cast<int>(defect) << ", " << healthy_count);
+      std::vector<WorkerConfig> workers = {{"0wrong", 0, "east"}};
+      for (int index = 0; index < healthy_count; ++index) {
+        workers.push_back({fmt::format("w{}", index), 0, "east"});
+      }
+      CreateCluster(1, std::move(workers), 6, 14);
+      Machine& faulty = cluster_->GetMachine("0wrong");
+      InjectSumDefect(faulty, defect);
+      cluster_->SetEventListener([](const Machine&, const Event& event) {
+        EXPECT_FALSE(event.kind == EventKind::kExclude && event.detail.empty());
+      });
+      cluster_->StartAllWorkers();
+      FinishRun();
+      EXPECT_THAT(faulty.outcome.value_or(NodeOutcome()).message, HasSubstr("is excluded"));
+    }
+  }
 }
 
 TEST_F(DisputeTest, ASuspectWithoutAnotherMachineStallsAndSaysWhy) {
