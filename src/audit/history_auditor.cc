@@ -131,7 +131,8 @@ void HistoryAuditor::AddCommit(const std::string& worker, const Event& event) {
 
 void HistoryAuditor::AddStateEvent(const std::string& worker, const Event& event) {
   StateHistory& state = states_[{event.step, event.stage, *event.digest}];
-  state.origins.insert({worker, event.epoch});
+  // A fork's logs lack the audit that discarded a state of its parent, but have its deletion.
+  if (event.kind != EventKind::kDelete) state.origins.insert({worker, event.epoch});
   if (event.kind == EventKind::kUpdate) work_epochs_[event.step].insert(event.epoch);
   state.is_saved |= event.kind == EventKind::kSave;
   state.is_updated |= event.kind == EventKind::kUpdate;
@@ -208,7 +209,7 @@ void HistoryAuditor::CheckStates(const std::vector<CommitRecord>& commits,
       findings_.violations.Add(
           "promise 1: {} deleted the state of stage {} at step {} before a later commit",
           state.early_deleter, stage, step);
-    } else {
+    } else if (!state.origins.empty()) {
       const std::string description =
           fmt::format("{} had a state of stage {} at step {} that is not the committed one",
                       state.origins.begin()->worker, stage, step);

@@ -145,7 +145,8 @@ void Process::StartComputeJob() {
   const auto execute_job = [this] {
     ThreadPool pool;
     std::fesetround(machine_.rounding_mode);
-    Completion result = compute_jobs_.front().run(pool);
+    const auto job = [&] { return compute_jobs_.front().run(pool); };
+    Completion result = machine_.run_job ? machine_.run_job(job) : job();
     std::fesetround(FE_TONEAREST);
     return result;
   };

@@ -13,7 +13,7 @@ struct SimulatedRun {
   RunHistory history;                    // Up to this run; empty for the original.
   std::shared_ptr<const Oracle> oracle;  // With the commits of its whole line.
   std::unique_ptr<SafetyChecker> checker;
-  // Of a fork: what the faulty worker computes with, if its Machine::definition is wrong.
+  // Of a fork: the faulty worker's own copy of the definition, which a fault may change.
   std::shared_ptr<const RunDefinition> faulty_definition;
   // The machines whose disks a fault has changed since `checker` last read them.
   std::set<const Machine*> replaced_disks;

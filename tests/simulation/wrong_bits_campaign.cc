@@ -15,9 +15,8 @@ enum class Defect : uint8_t { kGradients, kUpdates, kEverything, kRounding, kSum
 // A state embeds the text of its definition, so the text must keep its length.
 std::shared_ptr<const RunDefinition> CreateWrongDefinition(RunDefinition definition,
                                                            Defect defect) {
-  double& learning_rate = definition.optimizer.learning_rate;
   if (defect == Defect::kGradients) --definition.optimizer.gradient_bits;
-  if (defect == Defect::kUpdates) learning_rate = learning_rate < 0.01 ? 0.009 : 0.03;
+  if (defect == Defect::kUpdates) definition.optimizer.learning_rate = 0.03;
   if (defect == Defect::kEverything) definition.training.seed ^= 1;
   return std::make_shared<const RunDefinition>(std::move(definition));
 }
@@ -68,10 +67,32 @@ class WrongBitsCampaign {
     }
   }
 
+  // A fork loads only states with the text of its own definition. So the faulty worker's is wrong
+  // only while a job runs, when the seed selects the rounding of gradients.
+  void InjectDefectIntoFork() {
+    const auto definition = std::make_shared<RunDefinition>(*cluster_.oracle().definition);
+    cluster_.SetFaultyDefinition(definition);
+    fork_definitions_.push_back(definition);
+    faulty_.run_job = [definitions = fork_definitions_,
+                       has_wrong_updates =
+                           defect_ == Defect::kUpdates](const std::function<Completion()>& job) {
+      const auto toggle_defect = [&] {
+        for (const auto& definition : definitions) {
+          if (has_wrong_updates) definition->optimizer.learning_rate *= -1;
+          if (!has_wrong_updates) definition->training.seed ^= 1;
+        }
+      };
+      toggle_defect();
+      Completion completion = job();
+      toggle_defect();
+      return completion;
+    };
+  }
+
   // Every worker restarts in the fork, at once or when it meets one that has.
   bool ForkRun() {
     if (!CreateRandomFork(cluster_)) return false;
-    cluster_.SetFaultyDefinition(CreateWrongDefinition(*cluster_.oracle().definition, defect_));
+    if (defect_ < Defect::kRounding) InjectDefectIntoFork();
     MachineList machines = cluster_.ListMachines();
     if (world_.random.DrawBool(0.5)) machines = {world_.random.DrawElement(ListHealthy())};
     for (Machine* machine : machines) cluster_.AnnounceFork(*machine);
@@ -256,6 +277,7 @@ class WrongBitsCampaign {
   World& world_ = cluster_.world();
   const bool has_forks_;
   const Defect defect_ = static_cast<Defect>(world_.random.DrawInteger(0, 4));
+  std::vector<std::shared_ptr<RunDefinition>> fork_definitions_;  // The faulty worker's.
   DisputeRecord dispute_record_{cluster_};
   Machine& faulty_ = cluster_.GetMachine(world_.scenario.faulty_worker);
 };
