@@ -1,10 +1,17 @@
 #!/usr/bin/python3
-"""Compares the predictions of `farpipe plan` with the steps of `farpipe launch` on this machine.
+"""Compares the predictions of `farpipe plan` with measured steps.
 
-A number in place of a benchmark's name is the seed of a random, uneven cluster of up to 24 workers.
-Needs a free core per worker.
+Without --results, each benchmark runs under `farpipe launch` on this machine, which needs a free
+core per worker. A number in place of its name is the seed of a random, uneven cluster.
 
-Example: benchmarks/validate_plan.py fenmark fenmark-spread 1 2 3
+With --results, the steps are those that compare_builds.py has recorded on separate machines, without
+faults. Each machine's speed is taken from the CPU time of its jobs.
+
+Other options go to `farpipe plan` and `farpipe launch`.
+
+Examples:
+  benchmarks/validate_plan.py fenmark fenmark-spread 1 2 3
+  benchmarks/validate_plan.py fenmark --results results/ --label new --profile profile.json
 """
 
 import argparse
@@ -16,6 +23,7 @@ import subprocess
 import tempfile
 from typing import Any
 
+from report_steps import Run, read_runs
 from run_benchmark import BINARY, REPOSITORY, read_mean_step_seconds, run_launch
 
 SITES = ["east", "central", "west"]
@@ -64,10 +72,12 @@ def run_plan(config_path: pathlib.Path, arguments: list[str]) -> dict[str, Any]:
     return plan
 
 
-def compare_prediction(name: str, step_count: int, extra_arguments: list[str]) -> list[str]:
-    config_path = REPOSITORY / "configs" / f"{'fenmark' if name.isdigit() else name}.toml"
-    # "step_seconds" is for the configured stages, so no worker may move during the measurement.
-    common_arguments = extra_arguments
+def get_config_path(name: str) -> pathlib.Path:
+    return REPOSITORY / "configs" / f"{'fenmark' if name.isdigit() else name}.toml"
+
+
+def compare_launch(name: str, step_count: int, common_arguments: list[str]) -> list[str]:
+    config_path = get_config_path(name)
     arguments = (generate_overrides(int(name)) if name.isdigit() else []) + common_arguments
     plan = nominal_plan = run_plan(config_path, arguments)
     if name.isdigit():
@@ -89,15 +99,66 @@ def compare_prediction(name: str, step_count: int, extra_arguments: list[str]) -
             f"{plan['bottleneck']} / {summary['bottleneck']}"]
 
 
+def measure_speed(run: Run, worker: dict[str, Any], stages: list[dict[str, Any]]) -> float:
+    """Returns the profiled time of the worker's jobs over their CPU time, times its throttle."""
+    begin, end = run.get_interval()
+    samples = [row for row in worker["cpu_samples"] if begin <= row[0] <= end]
+    duration, process_seconds, loop_seconds = (
+        last - first for first, last in zip(samples[0], samples[-1]))
+    profiled_seconds = sum(
+        stages[job["stage"]].get(f"{job['name']}_seconds", 0) for job in worker["jobs"]
+        if 0 <= (job["start"] + job["end"]) / 2 - samples[0][0] <= duration)
+    if profiled_seconds == 0:
+        return float(worker["speed"])
+    return float(worker["speed"] * profiled_seconds / (process_seconds - loop_seconds))
+
+
+def compare_recorded_run(run: Run, config_path: pathlib.Path, profile_path: pathlib.Path,
+                         arguments: list[str]) -> list[str]:
+    stages = json.loads(profile_path.read_text())["stages"]
+    speeds = [measure_speed(run, worker, stages) for worker in run.workers]
+    # No worker's speed may exceed 1, so the profile becomes that of the fastest.
+    workers = [f'{{ name = "{worker["name"]}", stage = {worker["stage"]}, '
+               f'site = "{worker["site"]}", speed = {speed / max(speeds):.3f} }}'
+               for worker, speed in zip(run.workers, speeds)]
+    stages = [{key: value / max(speeds) if key.endswith("_seconds") else value
+               for key, value in stage.items()} for stage in stages]
+    microbatch_count = 1 + max(job["microbatch"] for job in run.list_jobs("forward"))
+    with tempfile.NamedTemporaryFile("w") as profile:
+        json.dump({"stages": stages}, profile)
+        profile.flush()
+        plan = run_plan(config_path, [
+            f"--profile={profile.name}", f"--set=cluster.workers=[{', '.join(workers)}]",
+            f"--set=training.microbatches={microbatch_count}", *arguments])
+    step_seconds = run.compute_step_seconds()
+    return [f"{run.label}, {len(workers)} workers, {microbatch_count} microbatches",
+            f"{plan['step_seconds'] / step_seconds - 1:+.0%}",
+            f"{plan['step_seconds']:.2f} / {step_seconds:.2f}"]
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False,
                                      formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("benchmarks", nargs="+", help="a name in configs/, or a seed")
-    parser.add_argument("--steps", type=int, default=12)
+    parser.add_argument("--steps", type=int, default=12, help="of each launch")
+    parser.add_argument("--results", nargs="+", type=pathlib.Path, help="searched recursively")
+    parser.add_argument("--label", nargs="+", help="selects runs of --results; default: all")
+    parser.add_argument("--profile", type=pathlib.Path,
+                        help="the output of `farpipe plan --predict-only --json` for the benchmark")
     options, extra_arguments = parser.parse_known_args()
-    header = ["predicted / measured", "error at delivered speeds", "error", "step, s",
-              "tasks of a microbatch, s", "step limit, s", "busiest link, s", "bottleneck"]
-    rows = [compare_prediction(name, options.steps, extra_arguments) for name in options.benchmarks]
+    if options.results:
+        if len(options.benchmarks) != 1 or not options.profile:
+            parser.error("--results requires one benchmark and --profile")
+        header = ["predicted / measured", "error", "step, s"]
+        config_path = get_config_path(options.benchmarks[0])
+        rows = [compare_recorded_run(run, config_path, options.profile, extra_arguments)
+                for run in read_runs(options.results)
+                if run.steps and run.label in (options.label or [run.label])]
+    else:
+        header = ["predicted / measured", "error at delivered speeds", "error", "step, s",
+                  "tasks of a microbatch, s", "step limit, s", "busiest link, s", "bottleneck"]
+        rows = [compare_launch(name, options.steps, extra_arguments)
+                for name in options.benchmarks]
     for cells in [header, ["---"] * len(header), *rows]:
         print("| " + " | ".join(cells) + " |")
 

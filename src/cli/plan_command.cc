@@ -18,6 +18,7 @@ struct PlanOptions {
   ConfigOptions config;
   Hardware hardware;
   std::string output_path;
+  std::string profile_path;
   double max_ratio = 0;  // 0 keeps the configured codecs.
   std::optional<double> max_loss_gap_percent;
   bool predicts_only = false;
@@ -64,7 +65,10 @@ void RunPlan(const PlanOptions& options) {
   hardware.busy_core_count = CountBusyCores(config);
   CostModel cost_model(hardware);
   if (!options.predicts_only) config = ProposeConfig(config, options, cost_model);
-  const nlohmann::json plan = DescribePlan(config, PredictRun(config, cost_model));
+  const std::vector<StageProfile> profiles =
+      options.profile_path.empty() ? cost_model.GetStageProfiles(config.definition)
+                                   : ReadStageProfiles(options.profile_path, config.definition);
+  const nlohmann::json plan = DescribePlan(config, PredictRun(config, profiles, hardware));
   if (options.prints_json) {
     fmt::print("{}\n", plan.dump(2));
   } else {
@@ -100,12 +104,26 @@ void AddPlanCommand(CLI::App& app) {
                       "Proposes ratios whose measured cost in loss is at most this many percent")
           ->check(CLI::Range(0.0, 100.0))
           ->excludes(max_ratio);
-  command.add_flag("--predict-only", options->predicts_only, "Predicts CONFIG as it is")
-      ->excludes(output, max_ratio, max_loss_gap);
+  CLI::Option* predict_only =
+      command.add_flag("--predict-only", options->predicts_only, "Predicts CONFIG as it is")
+          ->excludes(output, max_ratio, max_loss_gap);
+  CLI::Option* teraflops =
+      command
+          .add_option(
+              "--teraflops", options->hardware.teraflops,
+              "Sustained TFLOP/s of a worker of speed 1; default: measure this machine's cores")
+          ->check(CLI::Range(1e-6, 1e6));
   command
-      .add_option("--teraflops", options->hardware.teraflops,
-                  "Sustained TFLOP/s of a worker of speed 1; default: measure this machine's cores")
-      ->check(CLI::Range(1e-6, 1e6));
+      .add_option("--profile", options->profile_path,
+                  "Takes the task times from an earlier output of --json")
+      ->check(CLI::ExistingFile)
+      ->needs(predict_only)
+      ->excludes(teraflops);
+  command
+      .add_option("--network-cpu-ms-per-megabyte", options->hardware.network_cpu_ms_per_megabyte,
+                  "The CPU time for sending or receiving, on a core of speed 1")
+      ->check(CLI::Range(0.0, 1e4))
+      ->capture_default_str();
   command
       .add_option("--lan-mbit-per-second", options->hardware.lan_mbit_per_second,
                   "The rate from a machine to the others of its site")

@@ -1,1 +1,1 @@
-farpipe_add_library(planner farpipe_launcher farpipe_protocol)
+farpipe_add_library(planner farpipe_launcher farpipe_simulation)

@@ -9,11 +9,6 @@ namespace farpipe {
 namespace {
 
 constexpr int kMeasuredMicrobatchCount = 4;
-// The CPU time of a worker's event loop per task: the protocol, TLS and TCP. It shares the core
-// with the tasks, and is too irregular to be profiled without a cluster. See journal/planner.md.
-constexpr double kEventLoopSeconds = 0.002;
-constexpr StageProfile kEventLoopProfile{
-    .tasks = {kEventLoopSeconds, kEventLoopSeconds, kEventLoopSeconds}};
 
 // Derived settings would depend on the number of microbatches, which the measured step changes.
 BoundarySettings GetExplicitSettings(const BoundaryLayout& boundary) {
@@ -34,6 +29,14 @@ int CountBusyCores(const Config& config) {
     core_count += std::min(worker.speed, 1.0) * worker.threads;
   }
   return std::max(static_cast<int>(std::lround(core_count)), 1);
+}
+
+std::vector<std::set<std::string>> ListSitesByStage(const Config& config) {
+  std::vector<std::set<std::string>> sites(config.definition.GetStageCount());
+  for (const WorkerConfig& worker : config.cluster.workers) {
+    if (worker.stage != kNoHomeStage) sites[worker.stage].insert(worker.site);
+  }
+  return sites;
 }
 
 const CostModel::Components& CostModel::GetComponents(const RunDefinition& definition,
@@ -72,13 +75,13 @@ std::vector<StageProfile> CostModel::GetStageProfiles(const RunDefinition& defin
     const StageProfile& side = GetComponents(definition, boundaries[index]).boundary_side;
     profiles[index].AddMultiple(side, 1);
     profiles[index + 1].AddMultiple(side, 1);
+    profiles[index].boundary = GetBoundarySizes(boundaries[index]);
   }
   const Components& shared = first_components_ ? *first_components_ : GetComponents(definition, {});
   profiles.front().AddMultiple(shared.embedding, 1);
   profiles.back().AddMultiple(shared.head, 1);
   for (size_t stage = 0; stage < profiles.size(); ++stage) {
     profiles[stage].AddMultiple(shared.layer, definition.model.layers_per_stage[stage]);
-    if (!hardware_.teraflops) profiles[stage].AddMultiple(kEventLoopProfile, 1);
   }
   return profiles;
 }

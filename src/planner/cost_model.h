@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "base/digest.h"
@@ -16,10 +17,19 @@ struct Hardware {
   int busy_core_count = 1;             // While this machine's cores are measured.
   double lan_mbit_per_second = 10000;  // From each machine to the others of its site.
   double disk_megabytes_per_second = 1000;
+  // CPU time outside the tasks, on a core of speed 1: for sending or receiving payloads, for a
+  // round of the protocol, and for each frame. journal/simulated-cpu-time.md has the measurements.
+  double network_cpu_ms_per_megabyte = 2.5;
+  double round_seconds = 350e-6;
+  double frame_seconds = 20e-6;
+  double task_jitter = 0.2;  // A task takes up to 1 + `task_jitter` times its shortest time.
 };
 
 // Returns the number of cores that `launch` would keep busy.
 int CountBusyCores(const Config& config);
+
+// Returns the sites of the workers that have each stage as their home.
+std::vector<std::set<std::string>> ListSitesByStage(const Config& config);
 
 // Profiles the stages of any split of one model, with any codecs. It runs a model of one layer once
 // per distinct codec, so its cost does not grow with the depth.

@@ -226,6 +226,11 @@ class PlacementSearch {
   int64_t spent_budget_ = 0;
 };
 
+double EstimateStepSeconds(const Config& config, CostModel& cost_model) {
+  return EstimateStep(config, cost_model.GetStageProfiles(config.definition), cost_model.hardware())
+      .seconds;
+}
+
 }  // namespace
 
 void SetUniformRatio(Config& config, double ratio) {
@@ -252,10 +257,10 @@ Config ProposePlacement(const Config& config, CostModel& cost_model) {
 
 Config ProposeRatios(Config config, double max_ratio, CostModel& cost_model) {
   SetUniformRatio(config, max_ratio);
-  const double max_seconds = PredictStepSeconds(config, cost_model) * (1 + kRatioTolerance);
+  const double max_seconds = EstimateStepSeconds(config, cost_model) * (1 + kRatioTolerance);
   Config uncompressed = config;
   SetUniformRatio(uncompressed, 1);
-  if (PredictStepSeconds(uncompressed, cost_model) <= max_seconds) return uncompressed;
+  if (EstimateStepSeconds(uncompressed, cost_model) <= max_seconds) return uncompressed;
 
   // Halving all boundaries in turn shares the slack among them.
   std::map<int, BoundarySettings>& boundaries = config.definition.compression.boundaries;
@@ -263,7 +268,7 @@ Config ProposeRatios(Config config, double max_ratio, CostModel& cost_model) {
     for (int boundary = 0; boundary + 1 < config.definition.GetStageCount(); ++boundary) {
       const std::map<int, BoundarySettings> accepted = boundaries;
       boundaries[boundary].ratio = ratio;
-      if (PredictStepSeconds(config, cost_model) > max_seconds) boundaries = accepted;
+      if (EstimateStepSeconds(config, cost_model) > max_seconds) boundaries = accepted;
     }
   }
   return config;

@@ -5,6 +5,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/text_file.h"
 #include "config/loss_estimate.h"
 
 namespace farpipe {
@@ -14,6 +15,18 @@ using Json = nlohmann::json;
 
 constexpr double kSecondsPerDay = 86400;
 
+// Returns the key and the address of each time in `profile`.
+template <typename Profile>
+auto ListTaskTimes(Profile& profile) {
+  return std::array{std::pair("forward_seconds", &profile.tasks.forward_seconds),
+                    std::pair("backward_seconds", &profile.tasks.backward_seconds),
+                    std::pair("weight_gradient_seconds", &profile.tasks.weight_gradient_seconds),
+                    std::pair("update_seconds", &profile.tasks.update_seconds),
+                    std::pair("sum_encoding_seconds", &profile.encode_seconds),
+                    std::pair("compact_sum_encoding_seconds", &profile.compact_seconds),
+                    std::pair("sum_merging_seconds", &profile.merge_seconds)};
+}
+
 Json DescribeStages(const Config& config, const Prediction& prediction) {
   const RunDefinition& definition = config.definition;
   const std::vector<BoundaryLayout> boundaries =
@@ -21,14 +34,10 @@ Json DescribeStages(const Config& config, const Prediction& prediction) {
   Json stages = Json::array();
   for (int stage = 0; stage < definition.GetStageCount(); ++stage) {
     const StageProfile& profile = prediction.profiles[stage];
-    Json& entry =
-        stages[stage] = {{"layers", definition.model.layers_per_stage[stage]},
-                         {"limit_seconds", prediction.limit.stage_seconds[stage]},
-                         {"forward_seconds", profile.tasks.forward_seconds},
-                         {"backward_seconds", profile.tasks.backward_seconds},
-                         {"weight_gradient_seconds", profile.tasks.weight_gradient_seconds},
-                         {"update_seconds", profile.tasks.update_seconds},
-                         {"state_bytes", profile.state_bytes}};
+    Json& entry = stages[stage] = {{"layers", definition.model.layers_per_stage[stage]},
+                                   {"limit_seconds", prediction.limit.stage_seconds[stage]},
+                                   {"state_bytes", profile.state_bytes}};
+    for (const auto& [key, seconds] : ListTaskTimes(profile)) entry[key] = *seconds;
     if (stage < std::ssize(boundaries)) {
       entry["output_ratio"] =
           std::min(boundaries[stage].forward.ratio, boundaries[stage].backward.ratio);
@@ -50,6 +59,16 @@ Json DescribeSiteLosses(const Prediction& prediction) {
     if (loss.recovery_seconds) entry["recovery_seconds"] = *loss.recovery_seconds;
   }
   return losses;
+}
+
+std::string FormatMethod(const Json& plan) {
+  if (plan["simulated_workers"] == 0) {
+    return "  the step is too long to simulate, so its time is a formula's and probably too "
+           "short\n";
+  }
+  return fmt::format("  simulated with {} workers and {} microbatches\n",
+                     plan["simulated_workers"].get<int>(),
+                     plan["simulated_microbatches"].get<int>());
 }
 
 std::string FormatScheduling(const Json& plan) {
@@ -109,6 +128,8 @@ Json DescribePlan(const Config& config, const Prediction& prediction) {
   }
   const std::optional<double> loss_gap = EstimateLossGapPercent(config.definition);
   return {{"step_seconds", prediction.step_seconds},
+          {"simulated_workers", prediction.simulated_worker_count},
+          {"simulated_microbatches", prediction.simulated_microbatch_count},
           {"loss_gap_percent", loss_gap ? Json(*loss_gap) : Json()},
           {"tokens_per_second",
            static_cast<double>(config.definition.GetTokensPerStep()) / prediction.step_seconds},
@@ -125,6 +146,27 @@ Json DescribePlan(const Config& config, const Prediction& prediction) {
           {"site_losses", DescribeSiteLosses(prediction)}};
 }
 
+std::vector<StageProfile> ReadStageProfiles(const std::filesystem::path& path,
+                                            const RunDefinition& definition) try {
+  const Json stages = Json::parse(ReadTextFile(path)).at("stages");
+  std::vector<int> layer_counts;
+  for (const Json& stage : stages) layer_counts.push_back(stage.at("layers"));
+  if (layer_counts != definition.model.layers_per_stage) {
+    throw Error("{} has stages of [{}] layers, but model.layers_per_stage is [{}]", path.string(),
+                fmt::join(layer_counts, ", "), fmt::join(definition.model.layers_per_stage, ", "));
+  }
+  std::vector<StageProfile> profiles = EstimateStageProfiles(definition, 1);
+  for (size_t stage = 0; stage < profiles.size(); ++stage) {
+    for (const auto& [key, seconds] : ListTaskTimes(profiles[stage])) {
+      *seconds = stages.at(stage).at(key);
+      if (*seconds < 0) throw Error("{}: {} of stage {} is negative", path.string(), key, stage);
+    }
+  }
+  return profiles;
+} catch (const Json::exception& error) {
+  throw Error("{} is not the output of `farpipe plan --json`: {}", path.string(), error.what());
+}
+
 std::string FormatPlan(const Json& plan) {
   const auto get_number = [&](const char* key) { return plan[key].get<double>(); };
   const double days = get_number("days");
@@ -135,7 +177,7 @@ std::string FormatPlan(const Json& plan) {
       days >= 1 ? fmt::format("{:.1f} days", days) : fmt::format("{:.2f} hours", days * 24),
       plan["steps"].get<int64_t>(), plan["bottleneck"].get<std::string>(),
       get_number("step_limit_seconds"));
-  text += FormatScheduling(plan) + FormatStages(plan["stages"]);
+  text += FormatMethod(plan) + FormatScheduling(plan) + FormatStages(plan["stages"]);
   text += plan["loss_gap_percent"].is_null()
               ? "  loss: not measured for these compression settings\n"
               : fmt::format("  loss: about {:.1f}% above uncompressed training\n",

@@ -12,4 +12,9 @@ nlohmann::json DescribePlan(const Config& config, const Prediction& prediction);
 // Formats the result of DescribePlan for a terminal.
 std::string FormatPlan(const nlohmann::json& plan);
 
+// Returns the profiles of `definition`, with the task times of the DescribePlan in the file.
+// Throws Error.
+std::vector<StageProfile> ReadStageProfiles(const std::filesystem::path& path,
+                                            const RunDefinition& definition);
+
 }  // namespace farpipe

@@ -5,18 +5,26 @@
 #include <set>
 
 #include "launcher/local_network.h"
+#include "planner/cluster_sample.h"
+#include "planner/step_simulation.h"
 #include "protocol/durability/copy_planner.h"
 #include "store/retention_policy.h"
 
 namespace farpipe {
 namespace {
 
-std::vector<std::set<std::string>> ListSitesByStage(const Config& config) {
-  std::vector<std::set<std::string>> sites(config.definition.GetStageCount());
-  for (const WorkerConfig& worker : config.cluster.workers) {
-    if (worker.stage != kNoHomeStage) sites[worker.stage].insert(worker.site);
-  }
-  return sites;
+// Larger jobs are simulated on a sample, which bounds the time of a prediction.
+constexpr int kMaxSimulatedWorkerCount = 96;
+constexpr int kMaxSimulatedPassCount = 1536;
+
+// Returns the simulated step divided by the formula's.
+double SimulateStepFactor(const Config& config, const Hardware& hardware, Prediction& prediction) {
+  const Config sample = SampleCluster(config, kMaxSimulatedWorkerCount, kMaxSimulatedPassCount);
+  const std::optional<double> seconds = SimulateStepSeconds(sample, prediction.profiles, hardware);
+  if (!seconds) return 1;
+  prediction.simulated_worker_count = static_cast<int>(sample.cluster.workers.size());
+  prediction.simulated_microbatch_count = sample.definition.training.microbatches;
+  return *seconds / EstimateStep(sample, prediction.profiles, hardware).seconds;
 }
 
 // A stage inside one site mirrors its snapshots to another site.
@@ -69,7 +77,7 @@ void AddMirrors(const Config& config, Prediction& prediction) {
 }
 
 SiteLoss PredictSiteLoss(Config config, const std::string& site, const Prediction& prediction,
-                         CostModel& cost_model) {
+                         const Hardware& hardware, double step_factor) {
   const std::map<SitePair, double> mirror_bytes = CountMirrorBytes(config, prediction.profiles);
   const std::map<SitePair, LinkProperties> links = GetLinkProperties(config.cluster.links);
   std::erase_if(config.cluster.workers, [&](const auto& worker) { return worker.site == site; });
@@ -84,7 +92,7 @@ SiteLoss PredictSiteLoss(Config config, const std::string& site, const Predictio
     if (sites[stage].empty() && !has_unassigned_worker) loss.lost_stages.push_back(stage);
   }
   if (loss.lost_stages.empty()) {
-    loss.step_seconds = PredictStepSeconds(config, cost_model);
+    loss.step_seconds = step_factor * EstimateStep(config, prediction.profiles, hardware).seconds;
     return loss;
   }
   double fetch_seconds = 0;
@@ -118,17 +126,14 @@ void RemoveUnusedLinks(ClusterConfig& cluster) {
   });
 }
 
-double PredictStepSeconds(const Config& config, CostModel& cost_model) {
-  return EstimateStep(config, cost_model.GetStageProfiles(config.definition), cost_model.hardware())
-      .seconds;
-}
-
-Prediction PredictRun(const Config& config, CostModel& cost_model) {
-  Prediction prediction{.profiles = cost_model.GetStageProfiles(config.definition)};
-  const StepEstimate step = EstimateStep(config, prediction.profiles, cost_model.hardware());
+Prediction PredictRun(const Config& config, std::vector<StageProfile> profiles,
+                      const Hardware& hardware) {
+  Prediction prediction{.profiles = std::move(profiles)};
+  const StepEstimate step = EstimateStep(config, prediction.profiles, hardware);
+  const double step_factor = SimulateStepFactor(config, hardware, prediction);
   prediction.link_bytes = step.link_bytes;
   prediction.disk_bytes = step.disk_bytes;
-  prediction.step_seconds = step.seconds;
+  prediction.step_seconds = step_factor * step.seconds;
   AddMirrors(config, prediction);
   const std::vector<StageCost> costs = ListTaskCosts(prediction.profiles);
   // Mirrors can be left out, so they are not part of the limit.
@@ -137,7 +142,7 @@ Prediction PredictRun(const Config& config, CostModel& cost_model) {
       static_cast<double>(CreateRetentionPolicy(config.runtime, config.definition).commit_every);
   for (size_t stage = 0; stage < costs.size(); ++stage) {
     prediction.limit.AddResource(prediction.profiles[stage].state_bytes / commit_interval * 1e-6 /
-                                     cost_model.hardware().disk_megabytes_per_second,
+                                     hardware.disk_megabytes_per_second,
                                  fmt::format("disk of stage {}", stage));
   }
   prediction.total_seconds =
@@ -148,7 +153,8 @@ Prediction PredictRun(const Config& config, CostModel& cost_model) {
   for (const WorkerConfig& worker : config.cluster.workers) sites.insert(worker.site);
   if (sites.size() == 1) return prediction;
   for (const std::string& site : sites) {
-    prediction.site_losses.push_back(PredictSiteLoss(config, site, prediction, cost_model));
+    prediction.site_losses.push_back(
+        PredictSiteLoss(config, site, prediction, hardware, step_factor));
   }
   return prediction;
 }

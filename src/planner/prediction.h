@@ -23,6 +23,9 @@ struct SiteLoss {
 
 struct Prediction {
   double step_seconds = 0;
+  // The size of the simulation behind `step_seconds`. Both are 0 if it is only the formula's.
+  int simulated_worker_count = 0;
+  int simulated_microbatch_count = 0;
   StepLimit limit;
   std::vector<StageProfile> profiles;
   std::map<SitePair, double> link_bytes;    // Per step, with a share of the snapshots' mirrors.
@@ -37,9 +40,10 @@ struct Prediction {
   std::map<std::string, std::set<int>> hosted_stages;  // By worker.
 };
 
-// Both require a valid cluster, and assume that no machine fails.
-double PredictStepSeconds(const Config& config, CostModel& cost_model);
-Prediction PredictRun(const Config& config, CostModel& cost_model);
+// Requires a valid cluster, and assumes that no machine fails. It simulates the run, which takes
+// seconds; EstimateStep is for comparing many configurations.
+Prediction PredictRun(const Config& config, std::vector<StageProfile> profiles,
+                      const Hardware& hardware);
 
 // Removes the links to sites that have no worker.
 void RemoveUnusedLinks(ClusterConfig& cluster);

@@ -30,18 +30,10 @@ double ComputeMedian(std::vector<double> values) {
 }
 
 StageProfile GetSizes(const StageEngine& engine) {
+  const auto& codec = engine.context().output_codec;
   return {.summed_value_count = static_cast<double>(engine.context().sum_layout->GetValueCount()),
           .state_bytes = static_cast<double>(engine.GetStateSizeBytes()),
-          .activation_bytes = static_cast<double>(engine.GetActivationSizeBytes())};
-}
-
-Dataset CreateRandomDataset(const RunDefinition& definition) {
-  std::vector<int32_t> tokens(definition.GetTokensPerStep() + 1);
-  const RandomStream stream{definition.training.seed};
-  for (size_t index = 0; index < tokens.size(); ++index) {
-    tokens[index] = static_cast<int32_t>(stream.GetBits(index) % definition.model.vocab_size);
-  }
-  return Dataset::CreateFromTokens(tokens, tokens, GetSamplingSettings(definition));
+          .boundary = codec ? GetBoundarySizes(codec->layout()) : BoundarySizes()};
 }
 
 // One stage of the measured step. Its microbatches alternate between two sums, like two replicas.
@@ -128,6 +120,7 @@ std::vector<StageProfile> AverageProfiles(const std::vector<std::vector<StagePro
   for (const std::vector<StageProfile>& sample : samples) {
     for (size_t stage = 0; stage < sample.size(); ++stage) {
       profiles[stage].AddMultiple(sample[stage], 1 / static_cast<double>(samples.size()));
+      profiles[stage].boundary = sample[stage].boundary;
     }
   }
   return profiles;
@@ -181,9 +174,9 @@ void StageProfile::AddMultiple(const StageProfile& other, double factor) {
                            &StageCost::weight_gradient_seconds, &StageCost::update_seconds}) {
     tasks.*field += factor * other.tasks.*field;
   }
-  for (const auto field : {&StageProfile::encode_seconds, &StageProfile::compact_seconds,
-                           &StageProfile::merge_seconds, &StageProfile::summed_value_count,
-                           &StageProfile::state_bytes, &StageProfile::activation_bytes}) {
+  for (const auto field :
+       {&StageProfile::encode_seconds, &StageProfile::compact_seconds, &StageProfile::merge_seconds,
+        &StageProfile::summed_value_count, &StageProfile::state_bytes}) {
     this->*field += factor * other.*field;
   }
 }
@@ -192,6 +185,22 @@ std::vector<StageCost> ListTaskCosts(const std::vector<StageProfile>& profiles) 
   std::vector<StageCost> costs(profiles.size());
   std::ranges::transform(profiles, costs.begin(), &StageProfile::tasks);
   return costs;
+}
+
+Dataset CreateRandomDataset(const RunDefinition& definition) {
+  std::vector<int32_t> tokens(definition.GetTokensPerStep() + 1);
+  const RandomStream stream{definition.training.seed};
+  for (size_t index = 0; index < tokens.size(); ++index) {
+    tokens[index] = static_cast<int32_t>(stream.GetBits(index) % definition.model.vocab_size);
+  }
+  return Dataset::CreateFromTokens(tokens, tokens, GetSamplingSettings(definition));
+}
+
+BoundarySizes GetBoundarySizes(const BoundaryLayout& layout) {
+  return {static_cast<double>(layout.forward.message_size_bytes),
+          static_cast<double>(layout.backward.message_size_bytes),
+          static_cast<double>(layout.forward.sync_size_bytes),
+          static_cast<double>(layout.backward.sync_size_bytes)};
 }
 
 double EstimateSumBitsPerValue(int gradient_bits, int microbatch_count, bool is_compact) {

@@ -3,11 +3,22 @@
 #include <vector>
 
 #include "config/run_definition.h"
+#include "data/dataset.h"
 #include "launcher/step_limit.h"
 
 namespace farpipe {
 
-// What a stage costs on a worker of speed 1. Every field is linear in the number of layers.
+// The objects that cross the boundary after a stage. All are 0 for the last stage.
+struct BoundarySizes {
+  double activation_bytes = 0;  // Per microbatch, as is the next.
+  double gradient_bytes = 0;
+  double codec_bytes = 0;  // Per step, as is the next.
+  double feedback_bytes = 0;
+};
+
+BoundarySizes GetBoundarySizes(const BoundaryLayout& layout);
+
+// What a stage costs on a worker of speed 1.
 struct StageProfile {
   StageCost tasks;                // The update is from one sum.
   double encode_seconds = 0;      // Of one gradient sum.
@@ -15,12 +26,15 @@ struct StageProfile {
   double merge_seconds = 0;       // Per input, of merging sums or updating from several.
   double summed_value_count = 0;  // In a gradient sum.
   double state_bytes = 0;
-  double activation_bytes = 0;  // Stored per microbatch.
+  BoundarySizes boundary;
 
+  // Of all fields but `boundary`, which are linear in the number of layers.
   void AddMultiple(const StageProfile& other, double factor);
 };
 
 std::vector<StageCost> ListTaskCosts(const std::vector<StageProfile>& profiles);
+
+Dataset CreateRandomDataset(const RunDefinition& definition);
 
 // The size of an encoded sum over `microbatch_count` microbatches. See journal/planner.md.
 double EstimateSumBitsPerValue(int gradient_bits, int microbatch_count, bool is_compact);

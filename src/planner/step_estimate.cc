@@ -4,8 +4,6 @@
 
 #include "planner/step_model.h"
 #include "protocol/scheduling/cluster_model.h"
-#include "stage/stage_context.h"
-#include "stage/stage_engine.h"
 #include "store/retention_policy.h"
 
 namespace farpipe {
@@ -15,13 +13,11 @@ std::vector<StageTraffic> ListTraffic(const RunDefinition& definition,
                                       const std::vector<StageProfile>& profiles) {
   const double sum_bits = EstimateSumBitsPerValue(
       definition.optimizer.gradient_bits, std::max(definition.training.microbatches / 2, 1), true);
-  const auto shared_definition = std::make_shared<RunDefinition>(definition);
   std::vector<StageTraffic> traffic;
-  for (int stage = 0; stage < definition.GetStageCount(); ++stage) {
-    const StageEngine engine(shared_definition, Digest(), Stage(stage), nullptr);
-    const auto& codec = engine.context().output_codec;
-    traffic.push_back({codec ? static_cast<double>(codec->layout().forward.message_size_bytes) : 0,
-                       profiles[stage].summed_value_count * sum_bits / 8});
+  traffic.reserve(profiles.size());
+  for (const StageProfile& profile : profiles) {
+    traffic.push_back(
+        {profile.boundary.activation_bytes, profile.summed_value_count * sum_bits / 8});
   }
   return traffic;
 }

@@ -18,7 +18,8 @@ struct StepEstimate {
   std::map<std::string, int> site_shares;  // Microbatches; empty unless all stages have the same.
 };
 
-// A formula, which takes a millisecond and so can rank many candidates.
+// A formula, which takes a millisecond and so can rank many candidates. It leaves out the
+// protocol's latency and CPU time, which PredictRun adds.
 // Requires a valid cluster.
 StepEstimate EstimateStep(const Config& config, const std::vector<StageProfile>& profiles,
                           const Hardware& hardware);

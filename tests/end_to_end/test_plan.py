@@ -23,6 +23,28 @@ def test_proposal_for_unassigned_machines_launches(run):
     run.check_finished(run.launch())
 
 
+def test_a_saved_profile_repeats_the_prediction(run):
+    run.configure([create_worker(f"m{stage}", stage, "east") for stage in range(3)], {})
+    command = ["plan", run.config_path, "--predict-only", "--json"]
+    profile_path = run.directory / "profile.json"
+    profile_path.write_text(check_success(run_farpipe(*command)).stdout)
+    plan = json.loads(profile_path.read_text())
+    assert plan["simulated_workers"] == 3
+    for stage in plan["stages"]:
+        stage["forward_seconds"] = 1
+    profile_path.write_text(json.dumps(plan))
+    outputs = [check_success(run_farpipe(*command, "--profile", profile_path)).stdout
+               for _ in range(2)]
+    assert outputs[0] == outputs[1]
+    assert json.loads(outputs[0])["step_seconds"] > plan["simulated_microbatches"]
+
+    refusal = run_farpipe(*command, "--profile", profile_path,
+                          "--set=model.layers_per_stage=[1,2,1]")
+    assert refusal.returncode == 1 and "model.layers_per_stage" in refusal.stderr
+    refusal = run_farpipe(*command, "--profile", run.config_path)
+    assert refusal.returncode == 1 and "is not the output of" in refusal.stderr
+
+
 def test_ratios_follow_the_loss_budget(run):
     workers = [create_worker(f"m{stage}", stage, site)
                for stage, site in enumerate(["east", "east", "west"])]

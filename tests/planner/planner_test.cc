@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "planner/cluster_sample.h"
 #include "planner/placement_search.h"
 #include "planner/prediction.h"
 
@@ -32,6 +33,10 @@ Config CreateConfig(double mbit_per_second, double ratio) {
   }
   config.cluster.links = {{{"east", "west"}, mbit_per_second, 20}};
   return config;
+}
+
+Prediction PredictWithModel(const Config& config, CostModel& cost_model) {
+  return PredictRun(config, cost_model.GetStageProfiles(config.definition), cost_model.hardware());
 }
 
 TEST(CostModelTest, ComposedProfilesMatchThoseOfTheRealStages) {
@@ -76,21 +81,23 @@ TEST(PredictionTest, OneWorkerTakesTheSumOfItsTasks) {
   config.definition.model.layers_per_stage = {2};
   config.cluster = {.workers = {{"only", 0, "east", 0.5}}};
   CostModel cost_model(kHardware);
-  const Prediction prediction = PredictRun(config, cost_model);
+  const Prediction prediction = PredictWithModel(config, cost_model);
   const StageCost& cost = prediction.profiles[0].tasks;
-  EXPECT_NEAR(prediction.step_seconds, 2 * (16 * 3 * cost.forward_seconds + cost.update_seconds),
-              1e-6);
+  const double seconds = 2 * (16 * 3 * cost.forward_seconds + cost.update_seconds);
+  EXPECT_NEAR(EstimateStep(config, prediction.profiles, kHardware).seconds, seconds, 1e-6);
+  EXPECT_NEAR(prediction.step_seconds, seconds, 0.01 * seconds);
   EXPECT_DOUBLE_EQ(prediction.disk_bytes, prediction.profiles[0].state_bytes);
 }
 
 TEST(PredictionTest, SlowLinkBoundsTheStepUntilCompressionRelievesIt) {
   CostModel cost_model(kHardware);
-  const Prediction uncompressed = PredictRun(CreateConfig(1, 1), cost_model);
+  const Prediction uncompressed = PredictWithModel(CreateConfig(1, 1), cost_model);
   const double link_seconds = 16 * 512 * 64 * 2 * 8e-6;
   EXPECT_THAT(uncompressed.limit.bottleneck, HasSubstr("link"));
   EXPECT_GT(uncompressed.step_seconds, link_seconds);
   EXPECT_LT(uncompressed.step_seconds, 1.4 * link_seconds);
-  EXPECT_LT(PredictStepSeconds(CreateConfig(1, 8), cost_model), uncompressed.step_seconds / 4);
+  EXPECT_LT(PredictWithModel(CreateConfig(1, 8), cost_model).step_seconds,
+            uncompressed.step_seconds / 4);
 }
 
 // The only replica of a stage that is alone in its site sends its state across the link.
@@ -99,7 +106,7 @@ TEST(PredictionTest, StateCopiesAndMessagesShareALink) {
   config.definition.model.layers_per_stage = {2, 2};
   config.cluster.workers = {{"first", 0, "east"}, {"second", 1, "west"}};
   CostModel cost_model(kHardware);
-  const Prediction prediction = PredictRun(config, cost_model);
+  const Prediction prediction = PredictWithModel(config, cost_model);
   const double message_bytes = 16 * 512 * 64 * 2;
   EXPECT_GE(prediction.step_seconds, (message_bytes + prediction.profiles[0].state_bytes) * 8e-6);
 }
@@ -110,7 +117,7 @@ TEST(PredictionTest, ARemoteReplicaBehindASlowLinkComputesNothing) {
   config.definition.model.layers_per_stage = {2};
   config.cluster.workers = {{"first", 0, "east"}, {"second", 0, "east"}, {"remote", 0, "west"}};
   CostModel cost_model(kHardware);
-  Prediction prediction = PredictRun(config, cost_model);
+  Prediction prediction = PredictWithModel(config, cost_model);
   EXPECT_GT((prediction.link_bytes[{"east", "west"}]), 0);
   EXPECT_EQ((prediction.link_bytes[{"west", "east"}]), 0);
 }
@@ -120,7 +127,7 @@ TEST(PredictionTest, NoLinkCarriesMoreThanItsRateAllows) {
     Config config = CreateConfig(mbit_per_second, 8);
     config.runtime.snapshot_every = 1;
     CostModel cost_model(kHardware);
-    const Prediction prediction = PredictRun(config, cost_model);
+    const Prediction prediction = PredictWithModel(config, cost_model);
     for (const auto& [sites, bytes] : prediction.link_bytes) {
       EXPECT_LE(bytes * 8e-6 / prediction.step_seconds, mbit_per_second * 1.0001);
     }
@@ -133,11 +140,11 @@ TEST(PredictionTest, NoLinkCarriesMoreThanItsRateAllows) {
 TEST(PredictionTest, UpdateDelayHidesFillAndDrain) {
   Config config = CreateConfig(100, 8);
   CostModel synchronous_model(kHardware);
-  const Prediction synchronous = PredictRun(config, synchronous_model);
+  const Prediction synchronous = PredictWithModel(config, synchronous_model);
   EXPECT_GE(synchronous.step_seconds, synchronous.limit.seconds_with_fill_and_drain);
   config.definition.training.update_delay = 1;
   CostModel delayed_model(kHardware);
-  const Prediction delayed = PredictRun(config, delayed_model);
+  const Prediction delayed = PredictWithModel(config, delayed_model);
   EXPECT_LT(delayed.step_seconds, synchronous.step_seconds);
   EXPECT_GE(delayed.step_seconds, delayed.limit.seconds);
 }
@@ -145,15 +152,31 @@ TEST(PredictionTest, UpdateDelayHidesFillAndDrain) {
 TEST(PredictionTest, SiteLossStallsUnlessTheOtherSitesHoldEveryStage) {
   Config config = CreateConfig(100, 8);
   CostModel cost_model(kHardware);
-  const SiteLoss stall = PredictRun(config, cost_model).site_losses.at(1);
+  const SiteLoss stall = PredictWithModel(config, cost_model).site_losses.at(1);
   EXPECT_EQ(stall.site, "west");
   EXPECT_THAT(stall.lost_stages, ElementsAre(2, 3));
   EXPECT_TRUE(stall.recovery_seconds && !stall.step_seconds);
 
   for (int index = 0; index < 8; ++index) config.cluster.workers[index].stage = index % 4;
-  const Prediction spread = PredictRun(config, cost_model);
+  const Prediction spread = PredictWithModel(config, cost_model);
   EXPECT_THAT(spread.site_losses.at(1).lost_stages, ElementsAre());
   EXPECT_GT(spread.site_losses.at(1).step_seconds.value_or(0), spread.step_seconds);
+}
+
+TEST(ClusterSampleTest, KeepsEverySiteAndStageAndTheDistributionOfSpeeds) {
+  Config config = CreateConfig(100, 8);
+  EXPECT_EQ(FormatConfig(SampleCluster(config, 8, 64)), FormatConfig(config));
+  config.cluster.workers = {{"alone", 3, "west"}};
+  for (int index = 0; index < 90; ++index) {
+    config.cluster.workers.push_back(
+        {fmt::format("w{}", index), index % 3, "east", index < 30 ? 0.5 : 1});
+  }
+  const Config sample = SampleCluster(config, 9, 20);
+  ValidateCluster(sample);
+  EXPECT_EQ(sample.definition.training.microbatches, 5);
+  std::vector<double> speeds(4);
+  for (const WorkerConfig& worker : sample.cluster.workers) speeds[worker.stage] += worker.speed;
+  EXPECT_THAT(speeds, ElementsAre(2.5, 2.5, 2.5, 1));
 }
 
 TEST(PlacementSearchTest, KeepsStagesInsideSitesAndGivesFastMachinesMoreLayers) {
@@ -184,10 +207,10 @@ TEST(PredictionTest, TheWorkersOfALightStageHelpTheBottleneck) {
   Config config = CreateConfig(100, 8);
   config.definition.model.layers_per_stage = {1, 4, 1, 1};
   CostModel cost_model(kHardware);
-  const Prediction pooled = PredictRun(config, cost_model);
+  const Prediction pooled = PredictWithModel(config, cost_model);
   EXPECT_THAT(pooled.hosted_stages.at("w1"), ElementsAre(0, 1));
   config.runtime.rebalance_delay_ms = 0;
-  const Prediction fixed = PredictRun(config, cost_model);
+  const Prediction fixed = PredictWithModel(config, cost_model);
   EXPECT_THAT(fixed.hosted_stages.at("w1"), ElementsAre(0));
   EXPECT_LT(pooled.step_seconds, 0.8 * fixed.step_seconds);
 }
@@ -202,8 +225,9 @@ TEST(PlacementSearchTest, BalancesTheStagesOfEachLane) {
         {fmt::format("w{}", index), 0, index % 2 == 0 ? "east" : "west"});
   }
   CostModel cost_model(kHardware);
-  const Prediction prediction = PredictRun(ProposePlacement(config, cost_model), cost_model);
-  EXPECT_THAT(prediction.site_shares,
+  const Config proposal = ProposePlacement(config, cost_model);
+  EXPECT_THAT(EstimateStep(proposal, cost_model.GetStageProfiles(proposal.definition), kHardware)
+                  .site_shares,
               ElementsAre(::testing::Pair("east", 512), ::testing::Pair("west", 512)));
 }
 
@@ -211,8 +235,9 @@ TEST(PlacementSearchTest, OneWorkerHostsEveryStage) {
   Config config = CreateConfig(5, 8);
   config.cluster = {.workers = {{"only"}}};
   CostModel cost_model(kHardware);
-  EXPECT_THAT(PredictRun(ProposePlacement(config, cost_model), cost_model).hosted_stages.at("only"),
-              ElementsAre(0, 1, 2, 3));
+  EXPECT_THAT(
+      PredictWithModel(ProposePlacement(config, cost_model), cost_model).hosted_stages.at("only"),
+      ElementsAre(0, 1, 2, 3));
 }
 
 TEST(PlacementSearchTest, CompressesOnlyAsMuchAsTheLinksRequire) {

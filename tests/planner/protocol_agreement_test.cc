@@ -1,5 +1,6 @@
-// Compares the planner's model with the real protocol under tests/simulation, at equal task times.
-// A failure means that the scheduler and the model have diverged.
+// Compares the step that `plan` predicts with a reference simulation that is set up independently:
+// its model has the job's proportions, so every payload has its own real size times one factor,
+// and it runs under the safety checks. `plan` gets only the task times and the sizes.
 
 #include <fmt/ranges.h>
 #include <gtest/gtest.h>
@@ -8,7 +9,7 @@
 #include <sstream>
 
 #include "kernels/thread_pool.h"
-#include "planner/step_estimate.h"
+#include "planner/prediction.h"
 #include "simulation/fenmark_scenario.h"
 #include "simulation/scale_scenario.h"
 #include "support/minimal_run.h"
@@ -23,9 +24,8 @@ using simulation::Scenario;
 
 // The 20M model has this many times the parameters of the one below.
 constexpr int kPayloadScale = 256;
-constexpr double kTolerance = 0.3;
+constexpr double kTolerance = 0.15;
 constexpr Step kFirstTimedStep(6);
-constexpr Step kLastTimedStep(14);
 
 struct JobShape {
   std::vector<int> layers_per_stage;
@@ -33,6 +33,7 @@ struct JobShape {
   int sequence_length = 0;  // At 32, a message takes 0.5 MB of a link.
   int update_delay = 0;
   double layer_seconds = 0;  // Per microbatch.
+  Step last_timed_step{22};  // Later than the end of the planner's own simulation.
 };
 
 Oracle ComputeJobOracle(const JobShape& shape) {
@@ -40,7 +41,7 @@ Oracle ComputeJobOracle(const JobShape& shape) {
       1, "",
       {"model.vocab_size=256", "model.hidden_size=32", "model.intermediate_size=40",
        fmt::format("model.layers_per_stage=[{}]", fmt::join(shape.layers_per_stage, ",")),
-       fmt::format("training.steps={}", kLastTimedStep + 3),
+       fmt::format("training.steps={}", shape.last_timed_step + 3),
        fmt::format("training.microbatches={}", shape.microbatch_count),
        fmt::format("training.sequence_length={}", shape.sequence_length),
        fmt::format("training.update_delay={}", shape.update_delay),
@@ -68,8 +69,16 @@ std::vector<StageProfile> CreateSizeProfiles(const Oracle& oracle) {
   }
   std::vector<StageProfile> profiles = EstimateStageProfiles(definition, 1);
   for (size_t stage = 0; stage < engines.size(); ++stage) {
-    profiles[stage].summed_value_count =
-        8 * static_cast<double>(engines[stage].EncodeSum(*sums[stage], true, pool).size()) /
+    StageProfile& profile = profiles[stage];
+    BoundarySizes& boundary = profile.boundary;
+    for (double* size_bytes :
+         {&profile.state_bytes, &boundary.activation_bytes, &boundary.gradient_bytes,
+          &boundary.codec_bytes, &boundary.feedback_bytes}) {
+      *size_bytes *= kPayloadScale;
+    }
+    profile.summed_value_count =
+        8 * kPayloadScale *
+        static_cast<double>(engines[stage].EncodeSum(*sums[stage], true, pool).size()) /
         EstimateSumBitsPerValue(definition.optimizer.gradient_bits, microbatch_count, true);
   }
   return profiles;
@@ -88,6 +97,7 @@ double ComputeStepRatio(const JobShape& shape, const ClusterConfig& cluster_conf
     const StageCost& cost = profiles[stage].tasks = {0.32 * seconds, 0.43 * seconds, 0.25 * seconds,
                                                      0.1 * shape.layers_per_stage[stage]};
     profiles[stage].encode_seconds = profiles[stage].compact_seconds = 0.01;
+    profiles[stage].merge_seconds = 0.01;
     scenario.costs.job_durations_by_stage[Stage(stage)] = {
         {"forward", ScaleDuration(1s, cost.forward_seconds)},
         {"backward", ScaleDuration(1s, cost.backward_seconds)},
@@ -98,12 +108,13 @@ double ComputeStepRatio(const JobShape& shape, const ClusterConfig& cluster_conf
   }
   simulation::Cluster cluster(scenario, oracle, 1);
   cluster.StartAllWorkers();
-  const double step_seconds = GetMeanStepSeconds(cluster, kFirstTimedStep, kLastTimedStep);
+  const double step_seconds = GetMeanStepSeconds(cluster, kFirstTimedStep, shape.last_timed_step);
 
-  for (LinkConfig& link : scenario.config.cluster.links) link.mbit_per_second /= kPayloadScale;
-  Hardware hardware;
-  hardware.lan_mbit_per_second /= kPayloadScale;
-  const double predicted_seconds = EstimateStep(scenario.config, profiles, hardware).seconds;
+  const Hardware hardware{.network_cpu_ms_per_megabyte = 0,
+                          .round_seconds = 0,
+                          .frame_seconds = 0,
+                          .task_jitter = scenario.costs.jitter};
+  const double predicted_seconds = PredictRun(scenario.config, profiles, hardware).step_seconds;
   fmt::print("predicted {:.2f} s, protocol {:.2f} s\n", predicted_seconds, step_seconds);
   return predicted_seconds / step_seconds;
 }
@@ -165,14 +176,15 @@ TEST_P(SpreadClusterTest, PredictsTheProtocolsStep) {
   for (int index = 0; index < worker_count; ++index) {
     cluster.workers.push_back(simulation::CreateScaleWorker(index, kStageCount));
   }
-  const JobShape shape{std::vector(kStageCount, 1), microbatch_count, 16, 0, layer_seconds};
+  const JobShape shape{
+      std::vector(kStageCount, 1), microbatch_count, 16, 0, layer_seconds, Step(14)};
   EXPECT_NEAR(ComputeStepRatio(shape, cluster), 1, kTolerance);
 }
 
 // From a few microbatches per replica to less than one.
 INSTANTIATE_TEST_SUITE_P(Modes, SpreadClusterTest,
                          ::testing::Values(std::tuple(36, 64, 0.11), std::tuple(72, 128, 0.11),
-                                           std::tuple(72, 32, 1.0)));
+                                           std::tuple(72, 32, 0.03), std::tuple(72, 32, 1.0)));
 
 }  // namespace
 }  // namespace farpipe

@@ -1,0 +1,93 @@
+// Each test makes one simulated cost the bottleneck, so that the step is known in advance.
+
+#include "planner/step_simulation.h"
+
+#include <gtest/gtest.h>
+
+namespace farpipe {
+namespace {
+
+constexpr int kMicrobatchCount = 16;
+
+// Two workers of one site, whose tasks and objects cost nothing until a test sets them.
+class StepSimulationTest : public ::testing::Test {
+ protected:
+  StepSimulationTest() {
+    config_.definition.model.layers_per_stage = {1, 1};
+    config_.definition.training.microbatches = kMicrobatchCount;
+    config_.cluster.workers = {{"first", 0}, {"second", 1}};
+    config_.runtime.rebalance_delay_ms = 0;
+    for (StageProfile& profile : profiles_) profile.state_bytes = 1e4;
+    profiles_[0].boundary.activation_bytes = 1e3;
+  }
+
+  void SeparateSites() {
+    config_.cluster.workers[1].site = "remote";
+    config_.cluster.links = {{{"local", "remote"}, 800, 0}};  // 100 MB/s.
+  }
+  double SimulateStep() { return SimulateStepSeconds(config_, profiles_, hardware_).value(); }
+
+  Config config_;
+  std::vector<StageProfile> profiles_{2};
+  Hardware hardware_{
+      .network_cpu_ms_per_megabyte = 0, .round_seconds = 0, .frame_seconds = 0, .task_jitter = 0};
+};
+
+TEST_F(StepSimulationTest, StopsAfterItsEventsIfAStepIsTooLong) {
+  profiles_[0].tasks.forward_seconds = 1e6;
+  EXPECT_EQ(SimulateStepSeconds(config_, profiles_, hardware_, 10'000), std::nullopt);
+}
+
+TEST_F(StepSimulationTest, GradientsHaveTheirOwnSize) {
+  SeparateSites();
+  profiles_[0].boundary.gradient_bytes = 25e6;
+  EXPECT_NEAR(SimulateStep(), kMicrobatchCount * 0.25, 0.1);
+}
+
+TEST_F(StepSimulationTest, SumsHaveTheirOwnSize) {
+  config_.definition.model.layers_per_stage = {1};
+  config_.cluster.workers[1].stage = 0;
+  profiles_ = {{.tasks = {.forward_seconds = 1}, .state_bytes = 1e4}};
+  SeparateSites();
+  const double bits = EstimateSumBitsPerValue(config_.definition.optimizer.gradient_bits,
+                                              kMicrobatchCount / 2, true);
+  profiles_[0].summed_value_count = 200e6 * 8 / bits;
+  EXPECT_NEAR(SimulateStep(), kMicrobatchCount / 2.0 + 2, 0.2);
+}
+
+TEST_F(StepSimulationTest, StatesHaveTheirOwnSizeAndAreSavedOncePerCommitInterval) {
+  SeparateSites();
+  config_.runtime.commit_every = 5;
+  profiles_[1].state_bytes = 2e9;
+  EXPECT_NEAR(SimulateStep(), 4, 0.2);
+}
+
+TEST_F(StepSimulationTest, ASlowCpuLimitsTheRateOfItsSender) {
+  profiles_[0].boundary.activation_bytes = 5e6;
+  hardware_.network_cpu_ms_per_megabyte = 20;
+  config_.cluster.workers[0].speed = 0.5;
+  EXPECT_NEAR(SimulateStep(), kMicrobatchCount * 0.2, 0.1);
+}
+
+TEST_F(StepSimulationTest, SendingTakesTheCoreFromTheTasksUnlessAnAcceleratorRunsThem) {
+  profiles_[0].tasks.forward_seconds = 0.5;
+  profiles_[0].boundary.activation_bytes = 5e6;
+  hardware_.network_cpu_ms_per_megabyte = 20;
+  EXPECT_NEAR(SimulateStep(), kMicrobatchCount * 0.6, 0.1);
+  hardware_.teraflops = 1;
+  EXPECT_NEAR(SimulateStep(), kMicrobatchCount * 0.5 + 0.1, 0.1);
+}
+
+// Each task ends with a round, and each activation takes a frame.
+TEST_F(StepSimulationTest, RoundsAndFramesTakeTheCoreFromTheTasks) {
+  profiles_[0].tasks.forward_seconds = 0.1;
+  const double task_seconds = SimulateStep();
+  hardware_.round_seconds = 0.005;
+  EXPECT_GT(SimulateStep(), task_seconds + kMicrobatchCount * 0.005);
+  hardware_.round_seconds = 0;
+  hardware_.frame_seconds = 0.005;
+  EXPECT_GT(SimulateStep(), task_seconds + kMicrobatchCount * 0.005);
+}
+
+}  // namespace
+}  // namespace farpipe
