@@ -25,12 +25,12 @@ struct PlanOptions {
   bool prints_json = false;
 };
 
-Config ProposeWithRatios(Config config, double max_ratio, CostModel& cost_model) {
+Config ProposeWithRatios(Config config, double max_ratio, StageCostModel& cost_model) {
   SetUniformRatio(config, max_ratio);
   return ProposeRatios(ProposePlacement(config, cost_model), max_ratio, cost_model);
 }
 
-Config ProposeWithinLossGap(const Config& config, double max_percent, CostModel& cost_model) {
+Config ProposeWithinLossGap(const Config& config, double max_percent, StageCostModel& cost_model) {
   for (const double ratio : {64, 32, 8}) {
     Config uniform = config;
     SetUniformRatio(uniform, ratio);
@@ -46,7 +46,7 @@ Config ProposeWithinLossGap(const Config& config, double max_percent, CostModel&
   return ProposeWithRatios(config, 1, cost_model);
 }
 
-Config ProposeConfig(const Config& config, const PlanOptions& options, CostModel& cost_model) {
+Config ProposeConfig(const Config& config, const PlanOptions& options, StageCostModel& cost_model) {
   if (options.max_loss_gap_percent) {
     return ProposeWithinLossGap(config, *options.max_loss_gap_percent, cost_model);
   }
@@ -63,7 +63,7 @@ void RunPlan(const PlanOptions& options) {
   SelectVerifiedIsa();
   Hardware hardware = options.hardware;
   hardware.busy_core_count = CountBusyCores(config);
-  CostModel cost_model(hardware);
+  StageCostModel cost_model(hardware);
   if (!options.predicts_only) config = ProposeConfig(config, options, cost_model);
   const std::vector<StageProfile> profiles =
       options.profile_path.empty() ? cost_model.GetStageProfiles(config.definition)

@@ -39,8 +39,8 @@ std::vector<std::set<std::string>> ListSitesByStage(const Config& config) {
   return sites;
 }
 
-const CostModel::Components& CostModel::GetComponents(const RunDefinition& definition,
-                                                      const BoundaryLayout& boundary) {
+const StageCostModel::Components& StageCostModel::GetComponents(const RunDefinition& definition,
+                                                                const BoundaryLayout& boundary) {
   const BoundarySettings settings = GetExplicitSettings(boundary);
   const auto [entry, is_new] = components_by_codec_.try_emplace(ComputeDigest(Serialize(settings)));
   Components& components = entry->second;
@@ -67,7 +67,7 @@ const CostModel::Components& CostModel::GetComponents(const RunDefinition& defin
   return components;
 }
 
-std::vector<StageProfile> CostModel::GetStageProfiles(const RunDefinition& definition) {
+std::vector<StageProfile> StageCostModel::GetStageProfiles(const RunDefinition& definition) {
   const std::vector<BoundaryLayout> boundaries =
       ResolveCompression(definition.compression, definition.GetPipelineShape()).boundaries;
   std::vector<StageProfile> profiles(definition.GetStageCount());

@@ -33,9 +33,9 @@ std::vector<std::set<std::string>> ListSitesByStage(const Config& config);
 
 // Profiles the stages of any split of one model, with any codecs. It runs a model of one layer once
 // per distinct codec, so its cost does not grow with the depth.
-class CostModel {
+class StageCostModel {
  public:
-  explicit CostModel(Hardware hardware) : hardware_(hardware) {}
+  explicit StageCostModel(Hardware hardware) : hardware_(hardware) {}
 
   const Hardware& hardware() const { return hardware_; }
   // All calls must agree in everything but model.layers_per_stage and [compression].

@@ -46,7 +46,7 @@ bool HasValidStages(const Config& config) {
 
 class PlacementSearch {
  public:
-  PlacementSearch(const Config& config, CostModel& cost_model)
+  PlacementSearch(const Config& config, StageCostModel& cost_model)
       : input_(config), cost_model_(cost_model), stage_count_(config.definition.GetStageCount()) {
     for (const WorkerConfig& worker : config.cluster.workers) {
       site_speeds_[worker.site] += GetSpeed(worker);
@@ -218,7 +218,7 @@ class PlacementSearch {
   }
 
   const Config& input_;
-  CostModel& cost_model_;
+  StageCostModel& cost_model_;
   const int stage_count_;
   std::map<std::string, double> site_speeds_;
   Config best_;
@@ -226,7 +226,7 @@ class PlacementSearch {
   int64_t spent_budget_ = 0;
 };
 
-double EstimateStepSeconds(const Config& config, CostModel& cost_model) {
+double EstimateStepSeconds(const Config& config, StageCostModel& cost_model) {
   return EstimateStep(config, cost_model.GetStageProfiles(config.definition), cost_model.hardware())
       .seconds;
 }
@@ -238,7 +238,7 @@ void SetUniformRatio(Config& config, double ratio) {
   config.definition.compression.boundaries.clear();
 }
 
-Config ProposePlacement(const Config& config, CostModel& cost_model) {
+Config ProposePlacement(const Config& config, StageCostModel& cost_model) {
   const int stage_count = config.definition.GetStageCount();
   if (config.cluster.workers.empty()) throw Error("cluster.workers is empty");
   // The solver then divides the stages among the workers.
@@ -255,7 +255,7 @@ Config ProposePlacement(const Config& config, CostModel& cost_model) {
   return proposal;
 }
 
-Config ProposeRatios(Config config, double max_ratio, CostModel& cost_model) {
+Config ProposeRatios(Config config, double max_ratio, StageCostModel& cost_model) {
   SetUniformRatio(config, max_ratio);
   const double max_seconds = EstimateStepSeconds(config, cost_model) * (1 + kRatioTolerance);
   Config uncompressed = config;

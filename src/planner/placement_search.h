@@ -9,11 +9,11 @@ namespace farpipe {
 // step found. The number of stages stays, and the workers' own stages are only one candidate. A
 // stage gets two replicas where its site has enough machines; a site that would only slow the run
 // is left out. With fewer workers than stages, none gets a home stage.
-Config ProposePlacement(const Config& config, CostModel& cost_model);
+Config ProposePlacement(const Config& config, StageCostModel& cost_model);
 
 // Returns `config` with each boundary's ratio as low as costs at most 2% of the speed that
 // `max_ratio` everywhere would give, because a lower ratio costs less loss.
-Config ProposeRatios(Config config, double max_ratio, CostModel& cost_model);
+Config ProposeRatios(Config config, double max_ratio, StageCostModel& cost_model);
 
 // Derives every boundary's codec from `ratio` alone.
 void SetUniformRatio(Config& config, double ratio);

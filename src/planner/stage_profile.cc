@@ -6,6 +6,7 @@
 
 #include "base/cpu_count.h"
 #include "base/cpu_time.h"
+#include "base/median.h"
 #include "base/memory_size.h"
 #include "base/random.h"
 #include "kernels/thread_pool.h"
@@ -22,11 +23,6 @@ double MeasureCpuSeconds(FunctionRef<void()> function) {
   const double start_seconds = GetThreadCpuSeconds();
   function();
   return GetThreadCpuSeconds() - start_seconds;
-}
-
-double ComputeMedian(std::vector<double> values) {
-  std::sort(values.begin(), values.end());
-  return (values[(values.size() - 1) / 2] + values[values.size() / 2]) / 2;
 }
 
 StageProfile GetSizes(const StageEngine& engine) {
@@ -82,8 +78,9 @@ StageProfile MeasureUpdate(MeasuredStage& stage, Step step, const SharedBytes& f
   const double merge_seconds =
       MeasureCpuSeconds([&] { total = engine.MergeSums(step, sums, false, pool); });
   profile.merge_seconds = std::max(merge_seconds - profile.encode_seconds, 0.0) / sums.size();
-  profile.tasks = {ComputeMedian(stage.forward_seconds), ComputeMedian(stage.backward_seconds),
-                   ComputeMedian(stage.weight_gradient_seconds), MeasureCpuSeconds([&] {
+  profile.tasks = {ComputeLowerMedian(stage.forward_seconds),
+                   ComputeLowerMedian(stage.backward_seconds),
+                   ComputeLowerMedian(stage.weight_gradient_seconds), MeasureCpuSeconds([&] {
                      stage.state = engine.ApplyUpdate(stage.state, {&total, 1}, feedback, pool);
                    })};
   return profile;

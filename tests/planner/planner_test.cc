@@ -35,14 +35,14 @@ Config CreateConfig(double mbit_per_second, double ratio) {
   return config;
 }
 
-Prediction PredictWithModel(const Config& config, CostModel& cost_model) {
+Prediction PredictWithModel(const Config& config, StageCostModel& cost_model) {
   return PredictRun(config, cost_model.GetStageProfiles(config.definition), cost_model.hardware());
 }
 
 TEST(CostModelTest, ComposedProfilesMatchThoseOfTheRealStages) {
   RunDefinition definition = CreateConfig(100, 8).definition;
   definition.model.layers_per_stage = {0, 3, 1, 2};
-  const std::vector<StageProfile> profiles = CostModel(kHardware).GetStageProfiles(definition);
+  const std::vector<StageProfile> profiles = StageCostModel(kHardware).GetStageProfiles(definition);
   const std::vector<StageProfile> expected = EstimateStageProfiles(definition, 1e10);
   for (size_t stage = 0; stage < profiles.size(); ++stage) {
     // The sample's stored codec versions can have another precision, which shows in a tiny model.
@@ -69,7 +69,7 @@ TEST(PlacementTest, EveryMiddleStageKeepsALayer) {
   config.cluster.workers.resize(4);
   for (int index = 1; index < 4; ++index) config.cluster.workers[index].speed = 0.01;
   config.cluster.links.clear();
-  CostModel cost_model(kHardware);
+  StageCostModel cost_model(kHardware);
   const std::vector<int> layers =
       ProposePlacement(config, cost_model).definition.model.layers_per_stage;
   EXPECT_GE(layers[1], 1);
@@ -80,7 +80,7 @@ TEST(PredictionTest, OneWorkerTakesTheSumOfItsTasks) {
   Config config = CreateConfig(100, 1);
   config.definition.model.layers_per_stage = {2};
   config.cluster = {.workers = {{"only", 0, "east", 0.5}}};
-  CostModel cost_model(kHardware);
+  StageCostModel cost_model(kHardware);
   const Prediction prediction = PredictWithModel(config, cost_model);
   const StageCost& cost = prediction.profiles[0].tasks;
   const double seconds = 2 * (16 * 3 * cost.forward_seconds + cost.update_seconds);
@@ -90,7 +90,7 @@ TEST(PredictionTest, OneWorkerTakesTheSumOfItsTasks) {
 }
 
 TEST(PredictionTest, SlowLinkBoundsTheStepUntilCompressionRelievesIt) {
-  CostModel cost_model(kHardware);
+  StageCostModel cost_model(kHardware);
   const Prediction uncompressed = PredictWithModel(CreateConfig(1, 1), cost_model);
   const double link_seconds = 16 * 512 * 64 * 2 * 8e-6;
   EXPECT_THAT(uncompressed.limit.bottleneck, HasSubstr("link"));
@@ -105,7 +105,7 @@ TEST(PredictionTest, StateCopiesAndMessagesShareALink) {
   Config config = CreateConfig(1, 1);
   config.definition.model.layers_per_stage = {2, 2};
   config.cluster.workers = {{"first", 0, "east"}, {"second", 1, "west"}};
-  CostModel cost_model(kHardware);
+  StageCostModel cost_model(kHardware);
   const Prediction prediction = PredictWithModel(config, cost_model);
   const double message_bytes = 16 * 512 * 64 * 2;
   EXPECT_GE(prediction.step_seconds, (message_bytes + prediction.profiles[0].state_bytes) * 8e-6);
@@ -116,7 +116,7 @@ TEST(PredictionTest, ARemoteReplicaBehindASlowLinkComputesNothing) {
   Config config = CreateConfig(0.1, 1);
   config.definition.model.layers_per_stage = {2};
   config.cluster.workers = {{"first", 0, "east"}, {"second", 0, "east"}, {"remote", 0, "west"}};
-  CostModel cost_model(kHardware);
+  StageCostModel cost_model(kHardware);
   Prediction prediction = PredictWithModel(config, cost_model);
   EXPECT_GT((prediction.link_bytes[{"east", "west"}]), 0);
   EXPECT_EQ((prediction.link_bytes[{"west", "east"}]), 0);
@@ -126,7 +126,7 @@ TEST(PredictionTest, NoLinkCarriesMoreThanItsRateAllows) {
   for (const double mbit_per_second : {1.0, 10.0, 1000.0}) {
     Config config = CreateConfig(mbit_per_second, 8);
     config.runtime.snapshot_every = 1;
-    CostModel cost_model(kHardware);
+    StageCostModel cost_model(kHardware);
     const Prediction prediction = PredictWithModel(config, cost_model);
     for (const auto& [sites, bytes] : prediction.link_bytes) {
       EXPECT_LE(bytes * 8e-6 / prediction.step_seconds, mbit_per_second * 1.0001);
@@ -139,11 +139,11 @@ TEST(PredictionTest, NoLinkCarriesMoreThanItsRateAllows) {
 
 TEST(PredictionTest, UpdateDelayHidesFillAndDrain) {
   Config config = CreateConfig(100, 8);
-  CostModel synchronous_model(kHardware);
+  StageCostModel synchronous_model(kHardware);
   const Prediction synchronous = PredictWithModel(config, synchronous_model);
   EXPECT_GE(synchronous.step_seconds, synchronous.limit.seconds_with_fill_and_drain);
   config.definition.training.update_delay = 1;
-  CostModel delayed_model(kHardware);
+  StageCostModel delayed_model(kHardware);
   const Prediction delayed = PredictWithModel(config, delayed_model);
   EXPECT_LT(delayed.step_seconds, synchronous.step_seconds);
   EXPECT_GE(delayed.step_seconds, delayed.limit.seconds);
@@ -151,7 +151,7 @@ TEST(PredictionTest, UpdateDelayHidesFillAndDrain) {
 
 TEST(PredictionTest, SiteLossStallsUnlessTheOtherSitesHoldEveryStage) {
   Config config = CreateConfig(100, 8);
-  CostModel cost_model(kHardware);
+  StageCostModel cost_model(kHardware);
   const SiteLoss stall = PredictWithModel(config, cost_model).site_losses.at(1);
   EXPECT_EQ(stall.site, "west");
   EXPECT_THAT(stall.lost_stages, ElementsAre(2, 3));
@@ -185,7 +185,7 @@ TEST(PlacementSearchTest, KeepsStagesInsideSitesAndGivesFastMachinesMoreLayers) 
     worker.stage = 0;
     if (worker.site == "west") worker.speed = 0.6;
   }
-  CostModel cost_model(kHardware);
+  StageCostModel cost_model(kHardware);
   const Config proposal = ProposePlacement(config, cost_model);
   ValidateCluster(proposal);
   std::map<std::string, std::set<int>> stages_by_site;
@@ -206,7 +206,7 @@ TEST(PlacementSearchTest, KeepsStagesInsideSitesAndGivesFastMachinesMoreLayers) 
 TEST(PredictionTest, TheWorkersOfALightStageHelpTheBottleneck) {
   Config config = CreateConfig(100, 8);
   config.definition.model.layers_per_stage = {1, 4, 1, 1};
-  CostModel cost_model(kHardware);
+  StageCostModel cost_model(kHardware);
   const Prediction pooled = PredictWithModel(config, cost_model);
   EXPECT_THAT(pooled.hosted_stages.at("w1"), ElementsAre(0, 1));
   config.runtime.rebalance_delay_ms = 0;
@@ -224,7 +224,7 @@ TEST(PlacementSearchTest, BalancesTheStagesOfEachLane) {
     config.cluster.workers.push_back(
         {fmt::format("w{}", index), 0, index % 2 == 0 ? "east" : "west"});
   }
-  CostModel cost_model(kHardware);
+  StageCostModel cost_model(kHardware);
   const Config proposal = ProposePlacement(config, cost_model);
   EXPECT_THAT(EstimateStep(proposal, cost_model.GetStageProfiles(proposal.definition), kHardware)
                   .site_shares,
@@ -234,14 +234,14 @@ TEST(PlacementSearchTest, BalancesTheStagesOfEachLane) {
 TEST(PlacementSearchTest, OneWorkerHostsEveryStage) {
   Config config = CreateConfig(5, 8);
   config.cluster = {.workers = {{"only"}}};
-  CostModel cost_model(kHardware);
+  StageCostModel cost_model(kHardware);
   EXPECT_THAT(
       PredictWithModel(ProposePlacement(config, cost_model), cost_model).hosted_stages.at("only"),
       ElementsAre(0, 1, 2, 3));
 }
 
 TEST(PlacementSearchTest, CompressesOnlyAsMuchAsTheLinksRequire) {
-  CostModel cost_model(kHardware);
+  StageCostModel cost_model(kHardware);
   EXPECT_EQ(
       ProposeRatios(CreateConfig(1e4, 8), 8, cost_model).definition.compression.defaults.ratio, 1);
   const CompressionSettings slow =
