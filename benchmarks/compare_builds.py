@@ -13,12 +13,15 @@ Example:
 
 A run is LABEL BINARY [options]:
   --fault NAME:SPEED:BEGIN:END  slows a full-speed worker between two seconds of the run; 0 kills it
+  --replace SECONDS             starts an empty worker, with a new name, on each killed one's host
   --without NAME                leaves out a worker, or a site
-Its other options, such as --set, go to `farpipe worker`.
+The NAME of a fault may be a pattern, such as w*9. Its other options, such
+as --set, go to `farpipe worker`.
 """
 
 import argparse
 import contextlib
+import fnmatch
 import gzip
 import json
 import os
@@ -47,6 +50,18 @@ def create_spread_workers(worker_count: int, stage_count: int, sites: list[str])
         workers.append({"name": f"w{index}", "stage": stage,
                         "site": sites[(stage + replica) % len(sites)],
                         "speed": 0.5 if (replica + replica // 3) % 3 == 2 else 1.0})
+    return workers
+
+
+def create_uneven_workers(worker_count: int, stages_by_site: dict[str, list[int]]) -> list[Record]:
+    """Gives all sites equally many workers, which take their site's stages in turn."""
+    sites = list(stages_by_site)
+    workers = []
+    for index in range(worker_count):
+        site = sites[index % len(sites)]
+        replica, position = divmod(index // len(sites), len(stages_by_site[site]))
+        workers.append({"name": f"w{index}", "stage": stages_by_site[site][position], "site": site,
+                        "speed": 0.5 if (replica + position) % 3 == 2 else 1.0})
     return workers
 
 
@@ -135,7 +150,7 @@ def run_worker(command: list[str], worker: Record, faults: list[list[float]], st
         is_throttled = worker.get("speed", 1) < 1
         if is_throttled:
             command = [command[0], "throttle", "--speed", str(worker["speed"]), "--", *command]
-        time.sleep(max(start_time - time.time(), 0))
+        time.sleep(max(start_time + worker.get("delay_seconds", 0) - time.time(), 0))
         with open(directory / "log", "w") as log:
             process = subprocess.Popen(command, stdout=log, stderr=log, start_new_session=True)
         try:
@@ -166,6 +181,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--spread", type=int, metavar="N", help="replaces the cluster by N workers "
                         "with every stage in every site, and two microbatches per worker")
+    parser.add_argument("--stages", action="append", default=[], metavar="SITE=STAGE,...",
+                        help="with --spread: the site hosts only these stages")
     parser.add_argument("--port", type=int, default=7400)
     parser.add_argument("--output", type=pathlib.Path, required=True)
     return parser.parse_args()
@@ -175,14 +192,19 @@ def main() -> None:
     arguments = parse_arguments()
     run_parser = argparse.ArgumentParser(allow_abbrev=False)
     run_parser.add_argument("--fault", action="append", default=[], type=lambda t: t.split(":"))
+    run_parser.add_argument("--replace", type=float)
     run_parser.add_argument("--without", action="append", default=[])
     config = tomllib.loads(arguments.config.read_text())
     hosts_by_site = {name: hosts.split(",")
                      for name, hosts in (site.split("=") for site in arguments.site)}
     settings = []
     if arguments.spread:
-        workers = create_spread_workers(arguments.spread, len(config["model"]["layers_per_stage"]),
-                                        list(hosts_by_site))
+        stage_count = len(config["model"]["layers_per_stage"])
+        stages_by_site = {site: list(range(stage_count)) for site in hosts_by_site}
+        for site, stages in (text.split("=") for text in arguments.stages):
+            stages_by_site[site] = [int(stage) for stage in stages.split(",")]
+        workers = (create_uneven_workers(arguments.spread, stages_by_site) if arguments.stages else
+                   create_spread_workers(arguments.spread, stage_count, list(hosts_by_site)))
         settings = ["--set", f"training.microbatches={2 * arguments.spread}"]
     else:
         workers = config["cluster"]["workers"]
@@ -198,15 +220,20 @@ def main() -> None:
             continue
         seeds = {member["site"]: f"{member['host']}:{arguments.port}" for member in members}
         start_time = arguments.start_time + index * arguments.slot_seconds
-        result = run_worker(
-            [binary, "worker", str(arguments.config), *settings, *worker_options,
-             "--listen", f"0.0.0.0:{arguments.port}", "--join", ",".join(seeds.values()),
-             "--advertise", f"{arguments.host}:{arguments.port}"],
-            worker, [list(map(float, values)) for name, *values in run.fault
-                     if name == worker["name"]],
-            start_time, start_time + arguments.slot_seconds - PAUSE_SECONDS)
-        path = arguments.output / f"{start_time:.0f}-{worker['name']}.json.gz"
-        path.write_bytes(gzip.compress(json.dumps({"label": label, **result}).encode()))
+        command = [binary, "worker", str(arguments.config), *settings, *worker_options,
+                   "--listen", f"0.0.0.0:{arguments.port}", "--join", ",".join(seeds.values()),
+                   "--advertise", f"{arguments.host}:{arguments.port}"]
+        faults = [list(map(float, values)) for pattern, *values in run.fault
+                  if fnmatch.fnmatchcase(worker["name"], pattern)]
+        processes = [(worker, faults)]
+        if run.replace is not None and any(speed == 0 for speed, _, _ in faults):
+            processes.append(
+                ({**worker, "name": f"{worker['name']}r", "delay_seconds": run.replace}, []))
+        for member, member_faults in processes:
+            result = run_worker(command, member, member_faults, start_time,
+                                start_time + arguments.slot_seconds - PAUSE_SECONDS)
+            path = arguments.output / f"{start_time:.0f}-{member['name']}.json.gz"
+            path.write_bytes(gzip.compress(json.dumps({"label": label, **result}).encode()))
 
 
 if __name__ == "__main__":

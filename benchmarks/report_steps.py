@@ -10,7 +10,8 @@ A step lasts from one start of the first stage to the next, and is divided into:
   update   until the first stage starts again
 
 Example: benchmarks/report_steps.py results/ --timeline 4
-Exits with 1 if two workers or two runs of one label disagree about a digest.
+Exits with 1 if two workers, two runs of one label, or a run and the reference disagree about a
+digest.
 """
 
 import argparse
@@ -120,6 +121,11 @@ def print_run(run: Run) -> None:
         f"{phase} {statistics.mean(values):.2f}" for phase, values in zip(PHASES, zip(*splits))))
     forwards = [(job["step"], job["stage"], job["microbatch"]) for job in run.list_jobs("forward")]
     busy_seconds = run.compute_busy_seconds_by_site(*run.get_interval())
+    microbatch_count = len({microbatch for _, _, microbatch in forwards})
+    total_speed = sum(worker.get("speed", 1) for worker in run.workers
+                      if "delay_seconds" not in worker)
+    print(f"  {microbatch_count / run.compute_step_seconds() / total_speed:.3f} microbatches per",
+          "second and unit of nominal speed")
     process_seconds, loop_seconds, *segment_counts = run.compute_usage()
     print(f"  per worker and step: {process_seconds:.2f} CPU s, {loop_seconds:.3f} of them in the",
           f"event loop ({loop_seconds / process_seconds:.1%})",
@@ -155,11 +161,25 @@ def main() -> None:
     parser.add_argument("--first-step", type=int, default=3, help="the first step that is timed")
     parser.add_argument("--since", type=float, default=0, help="skips runs before this Unix time")
     parser.add_argument("--timeline", type=int, metavar="STEP")
+    parser.add_argument("--label", help="skips the runs with other labels")
+    parser.add_argument("--reference", type=pathlib.Path, metavar="COMMITS_JSONL",
+                        help="of `farpipe train` with the same settings")
     arguments = parser.parse_args()
+    lines = arguments.reference.read_text().splitlines() if arguments.reference else []
+    reference = {commit["step"]: commit["digest"][:8] for commit in map(json.loads, lines)}
     step_seconds = collections.defaultdict(list)
     digests: dict[tuple[str, int], set[str]] = collections.defaultdict(set)
     for run in read_runs(arguments.directories, arguments.first_step, arguments.since):
+        if arguments.label not in (None, run.label):
+            continue
         print_run(run)
+        if reference:
+            steps = run.digests.keys() & reference.keys()
+            equal_count = sum(run.digests[step] == {reference[step]} for step in steps)
+            print(f"  {equal_count} of {len(run.digests)} commits equal the reference's,",
+                  f"which has {len(steps)} of these steps")
+            for step in steps:
+                digests[run.label, step].add(reference[step])
         if arguments.timeline in run.commit_times:
             print_timeline(run, arguments.timeline)
         if run.steps:
