@@ -27,8 +27,13 @@ PythonClient::PythonClient() {
   posix_spawn_file_actions_t actions;
   posix_spawn_file_actions_init(&actions);
   posix_spawn_file_actions_adddup2(&actions, sockets[1], STDIN_FILENO);
-  posix_spawn_file_actions_adddup2(&actions, sockets[1], STDOUT_FILENO);
-  std::array<const char*, 4> arguments = {interpreter, "-c", kPythonClientSource, nullptr};
+  // What a library prints must not be taken for a reply.
+  posix_spawn_file_actions_adddup2(&actions, STDERR_FILENO, STDOUT_FILENO);
+  // With -c, the module search path starts with "", the working directory.
+  const std::string source =
+      std::string("import sys; sys.path = [path for path in sys.path if path]\n") +
+      kPythonClientSource;
+  std::array<const char*, 4> arguments = {interpreter, "-c", source.c_str(), nullptr};
   const int error = posix_spawnp(&process_id_, interpreter, &actions, nullptr,
                                  const_cast<char**>(arguments.data()), environ);
   posix_spawn_file_actions_destroy(&actions);

@@ -1,9 +1,9 @@
 """Gives farpipe the Python libraries that define tokenizer.json and Parquet.
 
-farpipe carries this text and runs it as a child process. Each message on standard input or output
-is a list of byte strings: their count and their sizes as 32-bit integers, then their content. A
-request is a function's name and its arguments; a reply is an error message, empty on success, and
-the results.
+farpipe carries this text and runs it as a child process, whose standard input is a socket. Each
+message on it is a list of byte strings: their count and their sizes as 32-bit integers, then their
+content. A request is a function's name and its arguments; a reply is an error message, empty on
+success, and the results.
 """
 
 import os
@@ -74,6 +74,7 @@ def main() -> None:
     signal.signal(signal.SIGINT, signal.SIG_DFL)
     os.environ["TOKENIZERS_PARALLELISM"] = "false"  # farpipe starts a process per thread.
     client = Client()
+    replies = open(sys.stdin.fileno(), "wb", closefd=False)
     while request := read_message(sys.stdin.buffer):
         try:
             reply = [b"", *getattr(client, request[0].decode())(*request[1:])]
@@ -83,8 +84,8 @@ def main() -> None:
         except Exception as error:  # The tokenizers library raises no narrower type.
             reply = [(str(error) or repr(error)).encode(errors="replace")]
         sizes = array("I", [len(reply), *map(len, reply)])
-        sys.stdout.buffer.write(b"".join([sizes.tobytes(), *reply]))
-        sys.stdout.buffer.flush()
+        replies.write(b"".join([sizes.tobytes(), *reply]))
+        replies.flush()
 
 
 if __name__ == "__main__":

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "config/settings_table.h"
 #include "stage/run_inputs.h"
 
 namespace farpipe {
@@ -14,7 +15,8 @@ class ChangeSelector {
   ChangeSelector(const ForkCommand& command, const RunHistory& history)
       : command_(command), history_(history), changes_{command.config} {}
 
-  ForkChanges Run() {
+  ForkChanges SelectChanges() {
+    CheckRevertedSettings();
     changes_.superseded_settings = ListRevertLines(config_);
     for (const std::string& line : ListGivenSettings(config_)) SelectSetting(line);
     SelectData();
@@ -23,6 +25,15 @@ class ChangeSelector {
 
  private:
   using RunFilter = std::function<bool(const RunRecord&)>;
+
+  void CheckRevertedSettings() const {
+    RunDefinition definition = ParseDefinition(history_.back().definition);
+    for (const std::string& name : config_.reverted_settings) {
+      CreateBoundarySettings(definition, name);
+      if (name == kDataName || FindSetting(ListSettings(definition), name) != nullptr) continue;
+      throw Error("--revert expects `data` or a setting of the run's definition, got \"{}\"", name);
+    }
+  }
 
   // Whether only runs before the current one have the value, from the run at `first_index` on.
   bool IsReplaced(const RunFilter& has_value, int first_index = 0) const {
@@ -150,7 +161,7 @@ std::vector<std::string> ListRevertLines(const Config& config) {
 }
 
 ForkChanges SelectForkChanges(const ForkCommand& command, const RunHistory& history) {
-  return ChangeSelector(command, history).Run();
+  return ChangeSelector(command, history).SelectChanges();
 }
 
 }  // namespace farpipe

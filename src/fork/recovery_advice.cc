@@ -43,7 +43,7 @@ std::vector<std::string> ListRestoringDataOverrides(const Config& config, int ru
 // Any fork after the selected commit may have caused the divergence, so the advice undoes all their
 // changes except that of the run's length.
 std::string AddRecoveryAdvice(const std::string& failure, const Config& config,
-                              const std::filesystem::path& directory, bool has_all_stages) {
+                              const std::filesystem::path& directory, bool has_all_stages) try {
   if (failure.find("non-finite") == std::string::npos) return failure;
   const RetainedCommits commits(ReadInventories(directory), has_all_stages);
   const RunCommit* commit = commits.FindRecoveryCommit();
@@ -77,6 +77,9 @@ std::string AddRecoveryAdvice(const std::string& failure, const Config& config,
       "run this{}:\n  {}",
       failure, step, has_all_stages ? "" : ", and the other workers with the options that it adds",
       FormatShellCommand(arguments));
+} catch (const Error& error) {
+  return fmt::format("{}\nThe run diverged. Cannot select a commit to continue from: {}", failure,
+                     error.what());
 }
 
 }  // namespace farpipe

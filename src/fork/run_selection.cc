@@ -110,6 +110,32 @@ std::string DescribeMismatch(Config config, const fs::path& directory, const Run
                      kRunMismatchAdvice);
 }
 
+// OpenRunInputs replaces a command's data with RunRecord::data_overrides, because the command may
+// date from before that fork. Throws Error if the command's data is that of no such command.
+void CheckCommandData(RunRequest request, const RunHistory& history) {
+  const RunRecord& current = history.back();
+  if (current.data_overrides.empty()) return;
+  if (!request.fork_step) request.ReadData(history);
+  if (const std::optional<Digest>& digest = request.data_digest) {
+    if (std::ranges::any_of(history, [&](const RunRecord& run) {
+          return HasData(run, *digest) ||
+                 std::ranges::count(run.superseded_settings, FormatDataLine(*digest)) > 0;
+        })) {
+      return;
+    }
+    throw Error("{} belongs to another run: {}. {}", request.directory.string(),
+                DescribeRunMismatch({}, {}), kRunMismatchAdvice);
+  }
+  if (!request.fork_step || current.is_live) return;
+  // The command repeats the one that made the fork, unless --set names other data.
+  for (const std::string& line : ListDataSettings(request.config)) {
+    if (request.config.overridden_settings.contains(line.substr(0, line.find(' '))) &&
+        std::ranges::count(current.data_overrides, line) == 0) {
+      IdentifyData(request.config, history, request.directory);  // Throws the error of ReadData.
+    }
+  }
+}
+
 // `launch` starts only the workers of [cluster], and each reads only its own directory.
 void CheckClusterHoldsCommit(const ClusterConfig& cluster, const fs::path& output_directory,
                              const CommitRecord& record) {
@@ -124,8 +150,7 @@ void CheckClusterHoldsCommit(const ClusterConfig& cluster, const fs::path& outpu
     if (cluster.workers.empty() || digests.contains(record.state_digests[stage])) continue;
     throw Error(
         "no worker of cluster.workers holds stage {} of step {}; keep the workers' names, or "
-        "rename "
-        "their directories in {} too",
+        "rename their directories in {} too",
         stage, record.step, workers_directory.string());
   }
 }
@@ -171,8 +196,10 @@ Config SelectRun(const Config& config, const fs::path& output_directory,
   // The command of the last start stays valid through the forks that `farpipe fork` made since.
   auto last_started = history.end() - 1;
   while (last_started != history.begin() && last_started->is_live) --last_started;
-  if (request.MatchesAny({last_started, history.end()}))
+  if (request.MatchesAny({last_started, history.end()})) {
+    CheckCommandData(request, history);
     return ResumeRun(config, history, output_directory);
+  }
   if (!fork_step) throw Error("{}", DescribeMismatch(config, output_directory, history.back()));
   const RetainedCommits commits(ReadInventories(output_directory), /*requires_all_stages=*/true);
   const RunCommit& commit = commits.SelectCommit(fork_step);

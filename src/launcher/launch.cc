@@ -12,6 +12,7 @@
 #include "monitor/monitor.h"
 #include "stage/run_inputs.h"
 #include "trainer/model_size.h"
+#include "trainer/output_check.h"
 #include "trainer/run_progress.h"
 #include "worker/memory_check.h"
 
@@ -68,6 +69,7 @@ int LaunchRun(LaunchOptions options) {
   }
   const RunInputs inputs = OpenRunInputs(options.config, options.output_directory);
   options.config.data = inputs.data;
+  CheckOutputDirectory(options.output_directory, OutputOwner::kLaunch, options.config, inputs);
   if (options.is_dry_run) {
     fmt::print("{}\n{}\n", DescribeRun(options.config), kDryRunMessage);
     return 0;

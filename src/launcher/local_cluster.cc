@@ -134,8 +134,7 @@ std::vector<std::string> LocalCluster::ListJoinAddresses(int worker_index) const
 
 void LocalCluster::OnReport(const LocalWorker& worker, const WorkerReport& previous,
                             const WorkerReport& report) {
-  if (report.run_index > output_.config().GetRunIndex()) {
-    output_.FollowFork(worker.directory());
+  if (report.run_index > output_.config().GetRunIndex() && output_.FollowFork(worker.directory())) {
     fmt::print("{}\n", DescribeFork(output_.config().history));
     initial_step_ = output_.report().GetLastStep();
     statistics_ = ClusterStatistics(output_.config());

@@ -10,6 +10,7 @@
 #include <csignal>
 #include <fstream>
 
+#include "base/permissions.h"
 #include "launcher/core_reservation.h"
 #include "launcher/speed_limiter.h"
 #include "worker/injected_faults.h"
@@ -71,10 +72,7 @@ LocalWorker::~LocalWorker() = default;
 
 void LocalWorker::Start() {
   if (process_) return;
-  if (std::filesystem::create_directories(directory())) {
-    std::filesystem::permissions(directory(), std::filesystem::perms::others_all,
-                                 std::filesystem::perm_options::remove);
-  }
+  if (std::filesystem::create_directories(directory())) DenyOtherUsers(directory());
   const std::filesystem::path output_path = directory() / kWorkerOutputName;
   const FileDescriptor output(
       CheckSystemCall(open(output_path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644),

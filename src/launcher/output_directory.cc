@@ -101,16 +101,15 @@ bool OutputDirectory::IsRunFinished() const {
 }
 
 RunReport OutputDirectory::OpenReport() const {
-  if (!config_.history.empty() && fs::exists(path_ / kTrainerStateDirectoryName)) {
-    throw Error("{} holds a run of `farpipe train`", path_.string());
-  }
   SwitchToFork(path_, DirectoryKind::kOutput, config_.history);
   return {path_, config_, run_id_, train_token_count_};
 }
 
-void OutputDirectory::FollowFork(const fs::path& worker_directory) {
+bool OutputDirectory::FollowFork(const fs::path& worker_directory) {
+  const RunHistory history = ReadRunHistory(worker_directory);
+  if (GetCurrentRunIndex(history) <= config_.GetRunIndex()) return false;
   RecoverCommits();
-  config_ = FollowHistory(config_, ReadRunHistory(worker_directory));
+  config_ = FollowHistory(config_, history);
   const std::vector<std::string>& data_overrides = config_.history.back().data_overrides;
   if (!data_overrides.empty()) {
     ApplyOverrides(config_, data_overrides);
@@ -119,6 +118,7 @@ void OutputDirectory::FollowFork(const fs::path& worker_directory) {
   report_ = OpenReport();
   report_.Start();
   RecoverCommits();
+  return true;
 }
 
 void OutputDirectory::PrepareWorkerDirectory(const fs::path& directory) const {

@@ -19,8 +19,9 @@ class OutputDirectory {
   // Otherwise creates the secret, and completes commits.jsonl from the workers' commit logs.
   OutputDirectory(const std::filesystem::path& path, const Config& config, const RunInputs& inputs);
 
-  // Switches to the fork that the worker in `worker_directory` has recorded.
-  void FollowFork(const std::filesystem::path& worker_directory);
+  // Switches to the fork that the worker in `worker_directory` has recorded. Returns false if it
+  // has recorded no later one, because a worker whose disk has failed follows a fork in memory.
+  bool FollowFork(const std::filesystem::path& worker_directory);
   // Makes a worker that is not running start in the current run, even if it missed a fork.
   void PrepareWorkerDirectory(const std::filesystem::path& directory) const;
 

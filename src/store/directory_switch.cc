@@ -75,7 +75,7 @@ class DirectorySwitch {
         has_store_(kind == DirectoryKind::kState),
         history_(history) {}
 
-  void Run() {
+  void SwitchRun() {
     const RunHistory stored = ReadRunHistory(directory_, file_system_);
     if (!HasSameRuns(history_, stored) && !ExtendsHistory(history_, stored)) {
       throw Error("{} belongs to run {}, which is not an earlier run of fork {}",
@@ -212,7 +212,7 @@ class DirectorySwitch {
 
 void SwitchToFork(const fs::path& directory, DirectoryKind kind, const RunHistory& history,
                   FileSystem& file_system) {
-  if (history.size() > 1) DirectorySwitch(file_system, directory, kind, history).Run();
+  if (history.size() > 1) DirectorySwitch(file_system, directory, kind, history).SwitchRun();
 }
 
 void UpdatePinnedDirectories(FileSystem& file_system, const fs::path& directory,

@@ -8,6 +8,7 @@
 #include <cerrno>
 #include <system_error>
 
+#include "base/permissions.h"
 #include "store/file_system.h"
 #include "store/files.h"
 
@@ -131,11 +132,7 @@ class PosixFileSystem final : public FileSystem {
     if (result < 0 && errno != EEXIST) CheckResult(result, "create directory", path);
   }
 
-  void RestrictDirectory(const Path& path) override {
-    std::error_code ignored;  // The file system may have no permissions, or another owner.
-    permissions(path, std::filesystem::perms::others_all, std::filesystem::perm_options::remove,
-                ignored);
-  }
+  void RestrictDirectory(const Path& path) override { DenyOtherUsers(path); }
 
   std::vector<std::string> ListDirectory(const Path& path) override {
     std::vector<std::string> names;

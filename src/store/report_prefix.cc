@@ -2,6 +2,7 @@
 
 #include <cstring>
 #include <map>
+#include <protozero/pbf_reader.hpp>
 
 #include "store/files.h"
 #include "store/run_files.h"
@@ -21,19 +22,13 @@ std::string SelectCommitLines(std::string_view text, Step last_step) {
   return std::string(text.substr(0, size));
 }
 
-// An event of TensorBoardWriter begins with its time and, except for a file's first, its step.
-Step ParseEventStep(std::string_view event) {
-  constexpr size_t kStepKeyOffset = 1 + sizeof(double);
-  constexpr char kStepKey = 2 << 3;
-  if (event.size() <= kStepKeyOffset || event[kStepKeyOffset] != kStepKey) return Step(0);
-  int64_t step = 0;
-  int shift = 0;
-  for (const char byte : event.substr(kStepKeyOffset + 1, 8)) {
-    step |= int64_t{byte & 0x7f} << shift;
-    shift += 7;
-    if ((byte & 0x80) == 0) break;
-  }
-  return Step(step);
+// Returns 0 for a tensorflow.Event that has no step, as a file's first, or is damaged.
+Step ParseEventStep(std::string_view bytes) try {
+  constexpr uint32_t kStepField = 2;
+  protozero::pbf_reader event(bytes.data(), bytes.size());
+  return Step(event.next(kStepField, protozero::pbf_wire_type::varint) ? event.get_int64() : 0);
+} catch (const protozero::exception&) {
+  return Step(0);
 }
 
 // A TFRecord is the event's size (8 bytes), a checksum (4), the event, and a checksum.

@@ -25,6 +25,27 @@ double ComputeMedian(std::vector<double> values) {
   return (values[(values.size() - 1) / 2] + values[values.size() / 2]) / 2;
 }
 
+struct CommitLine {
+  Step step;
+  Digest digest;
+  double loss = 0;
+  std::optional<double> validation_loss;
+};
+
+// Returns nothing if `line` is damaged.
+std::optional<CommitLine> ParseCommitLine(const std::string& line) try {
+  const Json json = Json::parse(line);
+  CommitLine commit{Step(json.at("step").get<int64_t>()),
+                    Digest::ParseHex(json.at("digest").get<std::string>()), json.at("loss")};
+  if (json.contains("validation_loss"))
+    commit.validation_loss = json["validation_loss"].get<double>();
+  return commit;
+} catch (const Json::exception&) {
+  return std::nullopt;
+} catch (const Error&) {
+  return std::nullopt;
+}
+
 }  // namespace
 
 RunReport::RunReport(std::filesystem::path output_directory, Config config, Digest run_id,
@@ -63,19 +84,18 @@ void RunReport::CheckRunId() const {
   }
 }
 
-// A crash can leave an incomplete line, or zeros, at the end. The commit log restores what follows
-// the last intact line.
+// A crash can leave an incomplete line, or zeros, at the end, and a disk can damage any line. The
+// commit log restores what follows the last intact line.
 void RunReport::ReadCommits() {
   std::ifstream file(directory_ / kCommitsName, std::ios::binary);
   for (std::string line; std::getline(file, line) && !file.eof();) {
-    const Json commit = Json::parse(line, nullptr, /*allow_exceptions=*/false);
-    if (!commit.contains("digest") || commit.value("step", Json()) != last_step_.value() + 1)
-      return;
-    ++last_step_;
-    last_digest_ = Digest::ParseHex(commit.at("digest").get<std::string>());
-    loss_ = commit.at("loss");
-    creep_detector_.AddLoss(last_step_, *loss_);
-    if (commit.contains("validation_loss")) validation_loss_ = commit.at("validation_loss");
+    const std::optional<CommitLine> commit = ParseCommitLine(line);
+    if (!commit || commit->step != last_step_ + 1) return;
+    last_step_ = commit->step;
+    last_digest_ = commit->digest;
+    loss_ = commit->loss;
+    creep_detector_.AddLoss(commit->step, commit->loss);
+    if (commit->validation_loss) validation_loss_ = commit->validation_loss;
     intact_size_bytes_ += line.size() + 1;
   }
 }
@@ -86,6 +106,8 @@ void RunReport::Start() {
                     {"run_id", run_id_.ToHex()},
                     {"definition", ListDefinition(config_.definition)}};
   WriteTextFile(directory_ / kRunName, run.dump(2) + "\n");
+  // The constructor refuses a commits.jsonl that has outlasted run.json in a power loss.
+  GetPosixFileSystem().SyncDirectory(directory_);
   WriteTextFile(directory_ / kResolvedConfigName, FormatConfig(config_));
   AppendTextFile(directory_ / kCommitsName, "");
   std::filesystem::resize_file(directory_ / kCommitsName, intact_size_bytes_);

@@ -1,5 +1,5 @@
 // An event file is a sequence of TFRecords, each of which holds a tensorflow.Event in the Protocol
-// Buffers encoding. The few fields used here do not justify linking that library.
+// Buffers encoding.
 
 #include "trainer/tensorboard_writer.h"
 
@@ -7,7 +7,8 @@
 #include <unistd.h>
 
 #include <bit>
-#include <chrono>
+#include <functional>
+#include <protozero/pbf_writer.hpp>
 
 #include "base/error.h"
 #include "base/text_file.h"
@@ -16,28 +17,18 @@
 namespace farpipe {
 namespace {
 
-// A key is the field number << 3 | the wire type.
-constexpr char kEventWallTimeKey = 1 << 3 | 1;
-constexpr char kEventStepKey = 2 << 3 | 0;
-constexpr char kEventFileVersionKey = 3 << 3 | 2;
-constexpr char kEventSummaryKey = 5 << 3 | 2;
-constexpr char kSummaryValueKey = 1 << 3 | 2;
-constexpr char kValueTagKey = 1 << 3 | 2;
-constexpr char kValueSimpleValueKey = 2 << 3 | 5;
+// The field numbers of Event, Summary and Summary.Value.
+constexpr uint32_t kEventWallTimeField = 1;
+constexpr uint32_t kEventStepField = 2;
+constexpr uint32_t kEventFileVersionField = 3;
+constexpr uint32_t kEventSummaryField = 5;
+constexpr uint32_t kSummaryValueField = 1;
+constexpr uint32_t kValueTagField = 1;
+constexpr uint32_t kValueSimpleValueField = 2;
 
 template <typename T>
 std::string EncodeFixed(T value) {
   return {reinterpret_cast<const char*>(&value), sizeof(value)};
-}
-
-std::string EncodeVarint(uint64_t value) {
-  std::string bytes;
-  for (; value >= 0x80; value >>= 7) bytes.push_back(static_cast<char>(value | 0x80));
-  return bytes + static_cast<char>(value);
-}
-
-std::string EncodeDelimitedField(char key, const std::string& bytes) {
-  return key + EncodeVarint(bytes.size()) + bytes;
 }
 
 [[gnu::target("sse4.2")]] uint32_t ComputeMaskedCrc32c(const std::string& bytes) {
@@ -46,8 +37,11 @@ std::string EncodeDelimitedField(char key, const std::string& bytes) {
   return std::rotr(~crc, 15) + 0xa282ead8;
 }
 
-std::string EncodeEventRecord(const std::string& fields) {
-  const std::string event = kEventWallTimeKey + EncodeFixed(GetUnixSeconds()) + fields;
+std::string EncodeEventRecord(const std::function<void(protozero::pbf_writer&)>& write_fields) {
+  std::string event;
+  protozero::pbf_writer writer(event);
+  writer.add_double(kEventWallTimeField, GetUnixSeconds());
+  write_fields(writer);
   const std::string size = EncodeFixed<uint64_t>(event.size());
   return size + EncodeFixed(ComputeMaskedCrc32c(size)) + event +
          EncodeFixed(ComputeMaskedCrc32c(event));
@@ -62,18 +56,20 @@ TensorBoardWriter::TensorBoardWriter(const std::filesystem::path& directory)
 void TensorBoardWriter::AddScalars(Step step, const std::map<std::string, double>& scalars) {
   if (!has_file_) {
     std::filesystem::create_directories(path_.parent_path());
-    AppendTextFile(path_,
-                   EncodeEventRecord(EncodeDelimitedField(kEventFileVersionKey, "brain.Event:2")));
+    AppendTextFile(path_, EncodeEventRecord([](protozero::pbf_writer& event) {
+                     event.add_string(kEventFileVersionField, "brain.Event:2");
+                   }));
     has_file_ = true;
   }
-  std::string summary;
-  for (const auto& [tag, value] : scalars) {
-    summary += EncodeDelimitedField(kSummaryValueKey, EncodeDelimitedField(kValueTagKey, tag) +
-                                                          kValueSimpleValueKey +
-                                                          EncodeFixed(static_cast<float>(value)));
-  }
-  AppendTextFile(path_, EncodeEventRecord(kEventStepKey + EncodeVarint(step.value()) +
-                                          EncodeDelimitedField(kEventSummaryKey, summary)));
+  AppendTextFile(path_, EncodeEventRecord([&](protozero::pbf_writer& event) {
+                   event.add_int64(kEventStepField, step.value());
+                   protozero::pbf_writer summary(event, kEventSummaryField);
+                   for (const auto& [tag, scalar] : scalars) {
+                     protozero::pbf_writer value(summary, kSummaryValueField);
+                     value.add_string(kValueTagField, tag);
+                     value.add_float(kValueSimpleValueField, static_cast<float>(scalar));
+                   }
+                 }));
 }
 
 }  // namespace farpipe

@@ -14,6 +14,7 @@
 #include "store/store.h"
 #include "trainer/local_pipeline.h"
 #include "trainer/model_size.h"
+#include "trainer/output_check.h"
 #include "trainer/run_progress.h"
 #include "trainer/run_report.h"
 
@@ -61,7 +62,7 @@ class Trainer {
         store_(GetPosixFileSystem(), state_directory_, inputs.run_id),
         pipeline_(thread_count, inputs) {}
 
-  void Run() {
+  void RunToFinalStep() {
     // A new run writes nothing if its initial weights turn out to be invalid.
     const bool is_new = !std::filesystem::exists(state_directory_);
     if (is_new) pipeline_.CreateInitialStates();
@@ -229,13 +230,11 @@ void RunTraining(const Config& config, const std::filesystem::path& output_direc
   std::iota(stages.begin(), stages.end(), Stage(0));
   CheckWeightsFitMemory(config.definition, stages);
   const RunInputs inputs = OpenRunInputs(config, output_directory);
+  CheckOutputDirectory(output_directory, OutputOwner::kTrain, config, inputs);
   CheckResources(config, inputs, output_directory, thread_count);
   if (is_dry_run) return fmt::print("{}\n{}\n", DescribeRun(config), kDryRunMessage);
   if (!config.history.empty()) {
     const std::filesystem::path state_directory = output_directory / kTrainerStateDirectoryName;
-    if (std::filesystem::exists(output_directory / kWorkersDirectoryName)) {
-      throw Error("{} holds a run of `farpipe launch`", output_directory.string());
-    }
     const auto lock = GetPosixFileSystem().LockDirectory(output_directory);
     const auto state_lock = GetPosixFileSystem().LockDirectory(state_directory);
     SwitchToFork(output_directory, DirectoryKind::kOutput, config.history);
@@ -244,7 +243,7 @@ void RunTraining(const Config& config, const std::filesystem::path& output_direc
   try {
     Config resolved = config;
     resolved.data = inputs.data;
-    Trainer(resolved, inputs, output_directory, thread_count).Run();
+    Trainer(resolved, inputs, output_directory, thread_count).RunToFinalStep();
   } catch (const NonFiniteError& error) {
     throw Error("{}",
                 AddRecoveryAdvice(error.what(), config, output_directory, /*has_all_stages=*/true));

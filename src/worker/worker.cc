@@ -148,7 +148,14 @@ void Worker::RunUntilExit() {
   } catch (const std::exception& error) {
     outcome_ = {NodeOutcome::Kind::kFailed, error.what()};
   }
-  ExitProcess();
+  try {
+    ExitProcess();
+  } catch (const std::exception& error) {
+    // Unwinding would wait for the node's threads, which never end.
+    console_.PrintLine(fmt::format("farpipe: error: {}", error.what()));
+    console_.Flush(Clock::now() + kExitTimeout);
+    std::_Exit(EXIT_FAILURE);
+  }
 }
 
 void Worker::OnSessionOpened(const WorkerName& peer) {

@@ -6,6 +6,7 @@ import os
 import pathlib
 import resource
 import subprocess
+import sys
 
 import pytest
 
@@ -162,6 +163,18 @@ def test_missing_python_or_library_is_named(tmp_path):
     check_refusal(result, tmp_path / "corpus", "cannot start /absent/python")
     result = run_prepare(tmp_path / "corpus", tmp_path / "input.parquet", python="/bin/true")
     check_refusal(result, tmp_path / "corpus", "the Python process has exited")
+
+
+def test_python_ignores_the_working_directory_and_printed_text(tmp_path):
+    (tmp_path / "input.parquet").write_bytes(b"PAR1\x15")
+    (tmp_path / "pyarrow.py").write_text("open('imported', 'w')")
+    wrapper = tmp_path / "wrapper"
+    wrapper.write_text(f'#!/bin/sh\necho environment activated\nexec {sys.executable} "$@"\n')
+    wrapper.chmod(0o700)
+    result = run_prepare(tmp_path / "corpus", "input.parquet", python=wrapper, cwd=tmp_path)
+    check_refusal(result, tmp_path / "corpus", "environment activated")
+    assert "cannot read input.parquet" in result.stderr and "has exited" not in result.stderr
+    assert not (tmp_path / "imported").exists()
 
 
 @requires_transformers

@@ -1,0 +1,27 @@
+#include "trainer/output_check.h"
+
+#include "store/state_directories.h"
+#include "trainer/run_report.h"
+
+namespace farpipe {
+
+void CheckOutputDirectory(const std::filesystem::path& output_directory, OutputOwner owner,
+                          const Config& config, const RunInputs& inputs) {
+  const bool is_fork = !config.history.empty();
+  // The reports of a fork are its parent's until SwitchToFork, and SelectRun has checked those.
+  if (!is_fork) RunReport(output_directory, config, inputs.run_id, /*train_token_count=*/0);
+
+  const bool has_train = exists(output_directory / kTrainerStateDirectoryName);
+  const bool has_launch = exists(output_directory / kWorkersDirectoryName);
+  const bool is_train = owner == OutputOwner::kTrain;
+  // Each command can resume its own checkpoints in a directory that has both, but not fork them.
+  const bool is_refused =
+      is_fork || (has_train != has_launch && exists(output_directory / kRunName));
+  if ((is_train ? has_launch : has_train) && is_refused) {
+    GetPosixFileSystem().LockDirectory(output_directory);  // Throws if that command is running.
+    throw Error("{} holds a run of `farpipe {}`; use that command, or another output directory",
+                output_directory.string(), is_train ? "launch" : "train");
+  }
+}
+
+}  // namespace farpipe

@@ -1,0 +1,70 @@
+"""A command that does not describe its directory's run is refused, also by --dry-run."""
+
+import pytest
+from fork_helpers import read_commits, train, train_commits
+from launched_run import (check_success, create_worker, generate_tokens, read_tree, run_farpipe,
+                          write_shard)
+
+
+@pytest.fixture(autouse=True)
+def configure_run(run):
+    run.configure([create_worker("only", -1)], {"training.steps": 6})
+
+
+def check_refusal(result, expected_text):
+    assert result.returncode == 1 and expected_text in result.stderr, result.stdout + result.stderr
+
+
+def create_data_setting(run, name, seed):
+    write_shard(run.directory / name, generate_tokens(10000, seed))
+    return {"data.train": [str(run.directory / name)]}
+
+
+@pytest.mark.parametrize("command, other_command", [("train", "launch"), ("launch", "train")])
+def test_a_dry_run_refuses_what_the_command_refuses(run, command, other_command):
+    arguments = [run.config_path, "--output", run.output_directory, "--threads", 1]
+    check_success(run_farpipe(command, *arguments))
+    files = read_tree(run.output_directory)
+    for options in [["--dry-run"], []]:
+        check_refusal(run_farpipe(command, *arguments, *options, "--set=training.seed=2"),
+                      "belongs to another run")
+        check_refusal(run_farpipe(command, *arguments, *options, "--fork-at=5", "--revert=seed"),
+                      "--revert expects")
+        for fork_options in [[], ["--fork-at=5"]]:
+            check_refusal(run_farpipe(other_command, *arguments, *options, *fork_options),
+                          f"holds a run of `farpipe {command}`")
+    assert read_tree(run.output_directory) == files
+
+
+def test_the_data_of_a_fork_does_not_replace_new_data(run):
+    steps = {"training.steps": 8}
+    fork_data = create_data_setting(run, "fork.bin", seed=3)
+    train_commits(run)
+    commits = train_commits(run, "train", 6, {**steps, **fork_data})
+    new_data = create_data_setting(run, "new.bin", seed=4)
+    check_refusal(train(run, "train", None, {**steps, **new_data}), "content of data.train")
+    check_refusal(train(run, "train", 6, {**steps, "data.train": ["missing.bin"]}), "missing.bin")
+    for fork_step, data in [(6, fork_data), (None, fork_data), (None, {})]:
+        assert train_commits(run, "train", fork_step, {**steps, **data}) == commits
+    (run.directory / "train.bin").unlink()
+    assert train_commits(run, "train", None, steps) == commits
+
+
+@pytest.mark.parametrize("text, damaged_text",
+                         [('"loss"', '"lost"'), ('"digest":"', '"digest":"z')])
+def test_a_damaged_commit_line_is_restored(run, text, damaged_text):
+    commits = train_commits(run)
+    path = run.directory / "train" / "commits.jsonl"
+    path.write_text(path.read_text().replace(text, damaged_text, 1))
+    check_success(train(run))
+    assert read_commits(path.parent) == commits
+
+
+def test_a_divergence_is_reported_without_advice_if_a_file_is_damaged(run):
+    train_commits(run)
+    (run.directory / "train" / "resolved_config.toml").write_text("damaged")
+    result = train(run, "train", 6, {"training.steps": 12, "optimizer.learning_rate": 1e20,
+                                     "optimizer.clip_norm": 0,
+                                     **create_data_setting(run, "fork.bin", seed=3)})
+    check_refusal(result, "non-finite")
+    assert "resolved_config.toml" in result.stderr
