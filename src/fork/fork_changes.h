@@ -42,7 +42,7 @@ struct ForkCommand {
 std::vector<std::string> ListRevertLines(const Config& config);
 
 // Leaves out each value of the configuration file that an earlier fork has replaced. The same value
-// in a --set option may be a leftover or a decision, so it throws Error, unless it is the parent's
+// in a --set option may be stale or intended, so it throws Error, unless it is the parent's
 // value or Config::reverted_settings has it.
 ForkChanges SelectForkChanges(const ForkCommand& command, const RunHistory& history);
 

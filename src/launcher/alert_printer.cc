@@ -15,7 +15,7 @@ constexpr std::chrono::seconds kPollInterval{2};
 class AlertPrinter {
  public:
   // An alert is printed once two consecutive polls have it, so starts and exits cause none.
-  void Update(const StatusDocument& status) {
+  void PrintChanges(const StatusDocument& status) {
     std::map<std::string, int> previous_counts = std::exchange(poll_counts_, {});
     for (const StatusDocument& alert : status.at("alerts")) {
       if (alert.value("kind", "").ends_with("_creep")) continue;  // RunReport prints these.
@@ -49,7 +49,8 @@ std::jthread StartAlertPrinter(const std::filesystem::path& output_directory) {
     while (!stopped.wait_for(lock, stop, kPollInterval, [&] { return stop.stop_requested(); })) {
       try {
         const StatusDocument status = locator.GetStatus(kAlertsRequest);
-        if (!status.at("workers").empty() || status.at("health") != "ok") printer.Update(status);
+        if (!status.at("workers").empty() || status.at("health") != "ok")
+          printer.PrintChanges(status);
       } catch (const std::exception&) {
         continue;  // A fault has changed the directories; the next poll reads them again.
       }

@@ -23,7 +23,7 @@ class DutyCycle {
 
  private:
   double running_fraction_;
-  Seconds credit_{0};  // The running time that the process is owed.
+  Seconds credit_{0};  // The process's target running time, less its actual one.
   Seconds running_duration_{0};
 };
 

@@ -62,8 +62,7 @@ CommitLog::Segment CommitLog::ReadSegment(Step step) const {
   Segment segment;
   const std::string path = GetSegmentPath(step);
   if (!file_system_.Exists(path)) return segment;
-  const Bytes bytes =
-      ReadFilePrefix(*file_system_.OpenFile(path, OpenMode::kRead), kMaxSegmentBytes);
+  const Bytes bytes = ReadFilePrefix(file_system_, path, kMaxSegmentBytes);
   Step next_step = GetSegmentStart(step);
   for (ByteSpan input = bytes; !input.empty();) {
     const ByteSpan record_input = input;
@@ -154,7 +153,7 @@ void CommitLog::CopyPrefix(Step last_step, const std::filesystem::path& director
     const Segment segment = ReadSegment(first_step);
     const auto end = segment.entries.upper_bound(last_step);
     const Bytes bytes =
-        ReadFilePrefix(*file_system_.OpenFile(GetSegmentPath(first_step), OpenMode::kRead),
+        ReadFilePrefix(file_system_, GetSegmentPath(first_step),
                        end == segment.entries.begin() ? 0 : std::prev(end)->second.end_offset);
     ReplaceFile(file_system_, directory / GetSegmentPath(first_step).filename(),
                 [&](File& file) { file.Write(0, bytes); });
@@ -162,8 +161,7 @@ void CommitLog::CopyPrefix(Step last_step, const std::filesystem::path& director
 }
 
 void CommitLog::CopyToLostDirectory(const std::filesystem::path& path) {
-  const Bytes bytes =
-      ReadFilePrefix(*file_system_.OpenFile(path, OpenMode::kRead), kMaxSegmentBytes);
+  const Bytes bytes = ReadFilePrefix(file_system_, path, kMaxSegmentBytes);
   const std::string name =
       fmt::format("{}.{}", path.filename().string(), ComputeDigest(bytes).ToHex());
   ReplaceFile(file_system_, CreateLostDirectory(file_system_, directory_.parent_path()) / name,

@@ -10,6 +10,11 @@ Bytes ReadFilePrefix(File& file, size_t max_size_bytes) {
   return bytes;
 }
 
+Bytes ReadFilePrefix(FileSystem& file_system, const std::filesystem::path& path,
+                     size_t max_size_bytes) {
+  return ReadFilePrefix(*file_system.OpenFile(path, OpenMode::kRead), max_size_bytes);
+}
+
 void ReplaceFile(FileSystem& file_system, const std::filesystem::path& path,
                  const std::function<void(File&)>& write_content) {
   const std::filesystem::path temporary_path = path.string() + std::string(kTemporaryExtension);

@@ -15,6 +15,8 @@ inline constexpr std::string_view kReceivedExtension = ".received.tmp";
 
 // Returns the first `max_size_bytes` of the file, or all of a shorter one.
 Bytes ReadFilePrefix(File& file, size_t max_size_bytes);
+Bytes ReadFilePrefix(FileSystem& file_system, const std::filesystem::path& path,
+                     size_t max_size_bytes);
 
 // Atomically and durably gives `path` the content that `write_content` writes to an empty file.
 // After a failure, `path` has its old content or the new one.

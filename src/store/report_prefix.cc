@@ -56,8 +56,7 @@ void RestoreReports(FileSystem& file_system, const fs::path& directory, const Ru
     const fs::path parent = GetParentDirectory(directory, run_index);
     const auto add_file = [&](const fs::path& path, auto select_part) {
       if (!file_system.Exists(parent / path) || file_system.Exists(directory / path)) return;
-      const Bytes bytes =
-          ReadFilePrefix(*file_system.OpenFile(parent / path, OpenMode::kRead), SIZE_MAX);
+      const Bytes bytes = ReadFilePrefix(file_system, parent / path, SIZE_MAX);
       std::string part = select_part(AsText(bytes), GetLastSharedStep(history, run_index));
       if (part.size() > contents[path].size()) contents[path] = std::move(part);
     };

@@ -169,8 +169,7 @@ void RetentionFiles::MarkFinished(Digest run_id) { WriteText(kFinishedName, run_
 
 std::string RetentionFiles::ReadText(const char* name) const {
   if (!file_system_.Exists(directory_ / name)) return "";
-  return std::string(AsText(
-      ReadFilePrefix(*file_system_.OpenFile(directory_ / name, OpenMode::kRead), kMaxTextBytes)));
+  return std::string(AsText(ReadFilePrefix(file_system_, directory_ / name, kMaxTextBytes)));
 }
 
 void RetentionFiles::WriteText(const char* name, const std::string& text) {

@@ -28,8 +28,7 @@ void WriteWithChecksum(FileSystem& file_system, const fs::path& path, const Json
 }
 
 std::string ReadText(FileSystem& file_system, const fs::path& path) {
-  return std::string(
-      AsText(ReadFilePrefix(*file_system.OpenFile(path, OpenMode::kRead), SIZE_MAX)));
+  return std::string(AsText(ReadFilePrefix(file_system, path, SIZE_MAX)));
 }
 
 // Returns nothing if the text is damaged.

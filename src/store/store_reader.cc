@@ -19,8 +19,7 @@ StoreReader::StoreReader(FileSystem& file_system, const std::filesystem::path& d
 std::optional<StoreMetadata> StoreReader::ReadMetadata() const {
   const std::string path = GetMetadataPath();
   if (!file_system_.Exists(path)) return std::nullopt;
-  const Bytes bytes =
-      ReadFilePrefix(*file_system_.OpenFile(path, OpenMode::kRead), kMaxMetadataBytes);
+  const Bytes bytes = ReadFilePrefix(file_system_, path, kMaxMetadataBytes);
   ByteSpan input = bytes;
   return ConsumeStoredValue<StoreMetadata>(StoredRecordKind::kMetadata, input, path);
 }
