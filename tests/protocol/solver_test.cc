@@ -85,6 +85,45 @@ TEST(SolverTest, ABalancedSiteHasNoGuests) {
   EXPECT_THAT(ChooseFirstHosting(cluster), Each(SizeIs(1)));
 }
 
+// 96 workers with every stage in three sites, whose speeds differ by a factor of two.
+TEST(SolverTest, UnevenSpeedsInALargeClusterAddFewGuests) {
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    SeededRandom random({seed});
+    std::vector<WorkerModel> workers;
+    for (int index = 0; index < 96; ++index) {
+      workers.push_back({std::to_string(index / 32),
+                         (index % 3 == 2 ? 0.5 : 1) * random.DrawInteger(65, 135) / 100,
+                         index % 8});
+    }
+    ClusterModel cluster = CreateCluster(8, workers);
+    cluster.microbatch_count = 192;
+    cluster.stages.back().microbatch_work = 1.2;
+    const Hosting home_hosting = ChooseHosting(cluster, Hosting(96), false);
+    EXPECT_LE(CountReplicas(ChooseHosting(cluster, home_hosting, true)), 96 + 12) << seed;
+  }
+}
+
+// A microbatch is a large part of a step here, so greedy additions depend on the present hosting.
+TEST(SolverTest, HostingWithFewMicrobatchesDoesNotOscillate) {
+  for (uint64_t seed = 0; seed < 2000; ++seed) {
+    SeededRandom random({seed});
+    ClusterModel cluster = CreateCluster(random.DrawInteger(2, 5), {});
+    cluster.microbatch_count = random.DrawInteger(1, 6);
+    for (StageWork& stage : cluster.stages) {
+      stage = {random.DrawInteger(5, 20) / 10.0, random.DrawInteger(0, 20) / 10.0};
+    }
+    for (int count = random.DrawInteger(2, 6); count > 0; --count) {
+      cluster.workers.push_back({"a", random.DrawInteger(2, 10) / 10.0});
+      if (random.DrawBool(0.5)) {
+        cluster.workers.back().home_stage = random.DrawInteger<int>(0, cluster.stages.size() - 1);
+      }
+    }
+    Hosting hosting(cluster.workers.size());
+    for (int round = 0; round < 8; ++round) hosting = ChooseHosting(cluster, hosting, true);
+    EXPECT_EQ(ChooseHosting(cluster, hosting, true), hosting) << seed;
+  }
+}
+
 TEST(SolverTest, FurtherReplicasAbsorbAnyStraggler) {
   const Hosting hosting = ChooseFirstHosting(CreateUnevenSite());
   const double step_seconds = ComputeBusiestSeconds(CreateUnevenSite(), hosting);

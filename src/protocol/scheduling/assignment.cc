@@ -11,8 +11,9 @@ namespace {
 
 constexpr int64_t kMinGainUs = 20'000;
 constexpr int64_t kMinGainDivisor = 12;
-// A microbatch that changes its site in one stage crosses a link four times.
-constexpr int64_t kSiteChangeUs = 300'000;
+// A microbatch that changes its site in one stage crosses a link four times, on connections that
+// were idle and at a time when sums fill the link.
+constexpr int64_t kSiteChangeUs = 900'000;
 // Ranks a replica behind all that accept work.
 constexpr int64_t kRefusalUs = int64_t{1} << 56;
 // 2^32 divided by the golden ratio.

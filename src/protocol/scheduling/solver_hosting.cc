@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <cmath>
 #include <numeric>
 #include <tuple>
 
@@ -10,6 +11,9 @@ namespace {
 
 // A replica is neither added nor kept to get closer than this factor to the best time.
 constexpr double kDeadlineTolerance = 1.03;
+// Besides its update and audit, a further replica delays its worker's sums, and adds messages and
+// moves. One more on every worker would lengthen the step by this part (journal/guest-price.md).
+constexpr double kReplicaCostPart = 0.4;
 
 // The second half of hosting: changes which of one site's workers host its stages.
 class SiteHosting {
@@ -27,6 +31,8 @@ class SiteHosting {
   double FindDeadline() const { return FindLeastDeadline(cluster_, ListHosts(), stages_.quotas); }
   // The least deadline that further replicas could meet.
   double FindBestDeadline(double present_seconds) const;
+  // The number of further replicas that meet `deadline_seconds`; infinite if none do.
+  double CountMissingReplicas(double deadline_seconds) const;
   void AddReplicas(double deadline_seconds);
   // Removes the replicas without which the site still meets `deadline_seconds`.
   void RemoveReplicas(double deadline_seconds);
@@ -203,11 +209,18 @@ bool SiteHosting::TryAddReplicas(double deadline_seconds) {
   return true;
 }
 
+double SiteHosting::CountMissingReplicas(double deadline_seconds) const {
+  Hosting hosting = hosting_;
+  SiteHosting site(cluster_, stages_, hosting);
+  if (!site.TryAddReplicas(deadline_seconds)) return std::numeric_limits<double>::infinity();
+  return std::reduce(site.host_counts_.begin(), site.host_counts_.end()) -
+         std::reduce(host_counts_.begin(), host_counts_.end());
+}
+
 double SiteHosting::FindBestDeadline(double present_seconds) const {
   if (present_seconds == 0) return 0;
   return FindLeastDeadline(present_seconds, [&](double seconds) {
-    Hosting hosting = hosting_;
-    return SiteHosting(cluster_, stages_, hosting).TryAddReplicas(seconds);
+    return std::isfinite(CountMissingReplicas(seconds));
   });
 }
 
@@ -236,6 +249,29 @@ void SiteHosting::RemoveReplicas(double deadline_seconds) {
   }
 }
 
+// Returns the deadline, from `best_seconds` on, that is least once the replicas that it needs are
+// charged. It is empty if none beats `present_seconds`.
+std::optional<double> FindProfitableDeadline(const ClusterModel& cluster,
+                                             const std::vector<SiteHosting>& sites,
+                                             double best_seconds, double present_seconds) {
+  const double replica_seconds = kReplicaCostPart *
+                                 std::max(present_seconds, cluster.step_seconds) /
+                                 static_cast<double>(cluster.workers.size());
+  std::optional<double> deadline_seconds;
+  double least_cost_seconds = present_seconds;
+  for (double seconds = best_seconds; seconds + replica_seconds < least_cost_seconds;
+       seconds *= kDeadlineTolerance) {
+    double cost_seconds = seconds;
+    for (const SiteHosting& site : sites) {
+      cost_seconds += replica_seconds * site.CountMissingReplicas(seconds);
+    }
+    if (cost_seconds >= least_cost_seconds) continue;
+    least_cost_seconds = cost_seconds;
+    deadline_seconds = seconds;
+  }
+  return deadline_seconds;
+}
+
 }  // namespace
 
 Hosting ChooseHosting(const ClusterModel& cluster, const Hosting& current,
@@ -260,21 +296,24 @@ Hosting ChooseHosting(const ClusterModel& cluster, const Hosting& current,
       best_seconds = std::max(best_seconds, site.FindBestDeadline(site_seconds));
     }
   }
-  // Unequal shares of the sites may even out the work without further replicas.
-  if (IsWorthwhileGain(cluster, seconds, best_seconds)) {
+  const double least_seconds = kDeadlineTolerance * best_seconds;
+  std::optional<double> deadline_seconds;
+  // After a fault, spare capacity matters more than the replicas' cost.
+  if (cluster.has_large_change || hosting != uncovered ||
+      std::ranges::any_of(sites, &SiteHosting::LacksRedundantHosts)) {
+    deadline_seconds = least_seconds;
+  } else if (IsWorthwhileGain(cluster, seconds, best_seconds)) {
+    // Unequal shares of the sites may even out the work without further replicas.
     seconds = std::min(seconds, std::ranges::max(ComputeStageSeconds(
                                     cluster, hosting, ComputeShares(cluster, hosting))));
+    if (IsWorthwhileGain(cluster, seconds, best_seconds)) {
+      deadline_seconds = FindProfitableDeadline(cluster, sites, best_seconds, seconds);
+    }
   }
-  // After a worker has joined or left, hosting changes anyway.
-  const bool adds_replicas =
-      cluster.has_large_change || IsWorthwhileGain(cluster, seconds, best_seconds) ||
-      hosting != uncovered ||
-      std::any_of(sites.begin(), sites.end(), std::mem_fn(&SiteHosting::LacksRedundantHosts));
-  const double deadline_seconds = kDeadlineTolerance * best_seconds;
   for (SiteHosting& site : sites) {
-    if (adds_replicas) site.AddReplicas(deadline_seconds);
+    if (deadline_seconds) site.AddReplicas(*deadline_seconds);
     site.AddRedundantHosts();
-    site.RemoveReplicas(std::max(deadline_seconds, site.FindDeadline()));
+    site.RemoveReplicas(std::max(least_seconds, site.FindDeadline()));
   }
   return hosting;
 }

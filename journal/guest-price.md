@@ -1,0 +1,1 @@
+# A price for each further replica
