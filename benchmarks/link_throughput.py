@@ -2,7 +2,8 @@
 """Compares a link-bound run with one plain TCP connection on the same link.
 
 Run it on two machines at once, with --stage 0 on one and --stage 1 on the other. Both the TCP
-connection and the run send in both directions. Each side prints one JSON line with payload rates.
+connection and the run send in both directions. Each side prints JSON lines with payload rates.
+Several builds run alternately.
 """
 
 import argparse
@@ -77,16 +78,17 @@ def write_inputs(directory: Path, microbatch_count: int) -> None:
         """)
 
 
-def measure_run(arguments: argparse.Namespace, directory: Path) -> dict[str, object]:
+def measure_run(arguments: argparse.Namespace, farpipe: str, directory: Path) -> dict[str, object]:
     microbatch_count = round(arguments.mbit * arguments.seconds / 8e-6 / MESSAGE_BYTES)
     write_inputs(directory, microbatch_count)
-    start_time = time.time()
+    with open_connection(arguments):  # Both sides start together.
+        start_time = time.time()
     workers = []
     for replica in range(arguments.replicas):
         name = f"s{arguments.stage}-{replica}"
         port = arguments.port + 1 + replica
         workers.append(subprocess.Popen(
-            [arguments.farpipe, "worker", directory / "run.toml", "--name", name, "--threads", "1",
+            [farpipe, "worker", directory / "run.toml", "--name", name, "--threads", "1",
              "--stage", str(arguments.stage), "--site", f"site{arguments.stage}",
              "--state-dir", directory / name, "--secret-file", directory / "secret",
              "--listen", f"0.0.0.0:{port}",
@@ -112,12 +114,19 @@ def main() -> None:
     parser.add_argument("--seconds", type=float, default=20, help="of a step at that rate")
     parser.add_argument("--replicas", type=int, default=2, help="workers on each machine")
     parser.add_argument("--port", type=int, default=7400, help="the first of 1 + replicas ports")
-    parser.add_argument("--farpipe", default=Path(__file__).parent.parent / "build/farpipe")
+    parser.add_argument("--farpipe", nargs="+",
+                        default=[str(Path(__file__).parent.parent / "build/farpipe")])
+    parser.add_argument("--repeats", type=int, default=1, help="runs of each build")
+    parser.add_argument("--output", type=Path, help="keeps the state directories")
     arguments = parser.parse_args()
     tcp_rate = round(measure_tcp_mbit_per_second(arguments), 2)
-    with tempfile.TemporaryDirectory() as directory:
-        result = measure_run(arguments, Path(directory))
-    print(json.dumps({"tcp_mbit_per_second": tcp_rate, **result}))
+    print(json.dumps({"tcp_mbit_per_second": tcp_rate}), flush=True)
+    with tempfile.TemporaryDirectory() as temporary_directory:
+        for index, farpipe in enumerate(arguments.farpipe * arguments.repeats):
+            directory = Path(arguments.output or temporary_directory) / str(index)
+            directory.mkdir(parents=True)
+            result = measure_run(arguments, farpipe, directory)
+            print(json.dumps({"farpipe": farpipe, **result}), flush=True)
 
 
 if __name__ == "__main__":

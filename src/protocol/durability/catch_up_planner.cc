@@ -84,7 +84,8 @@ const ReplicaView& CatchUpPlanner::FindRingSource(const StageView& view, const R
 // A site's requesters form a tree below the nearest holder. Each source is a holder or an earlier
 // requester, so there is no cycle.
 const ReplicaView& CatchUpPlanner::SelectTotalSource(const StageView& view,
-                                                     const ReplicaView& replica, Step step) {
+                                                     const ReplicaView& replica, Step step,
+                                                     const ReplicaView* earlier_source) {
   std::vector<const ReplicaView*>& requesters =
       total_requesters_[{replica.worker_info->site, step}];
   const ReplicaView* source = view.FindTotalHolder(step, *replica.worker_info);
@@ -93,6 +94,13 @@ const ReplicaView& CatchUpPlanner::SelectTotalSource(const StageView& view,
       source = requesters[(requesters.size() - 1) / kTreeFanIn];
     } else if (view.replica_count > context_.options.thresholds.max_small_stage_replicas) {
       source = &FindRingSource(view, replica, step);
+    }
+    // One sender keeps the totals in order. Two would share the link, and delay the earlier total.
+    if (earlier_source != nullptr && source->inventory->totals.contains(step) &&
+        earlier_source->worker_info->site == source->worker_info->site &&
+        (earlier_source->inventory->totals.contains(step) ||
+         earlier_source->GetUsableStep(view.base_step) == step - 1)) {
+      source = earlier_source;
     }
   } else if (requesters.size() >= kTreeFanIn) {
     source = requesters[requesters.size() / kTreeFanIn - 1];
@@ -115,9 +123,12 @@ const ReplicaView& CatchUpPlanner::SelectTotalSource(const StageView& view,
 
 void CatchUpPlanner::AddTotalSources(const StageView& view, const ReplicaView& replica,
                                      Step state_step, Assignment& assignment) {
-  for (Step step = state_step + 1; step <= view.base_step + kMaxUncommittedSteps; ++step) {
+  const ReplicaView* earlier_source = nullptr;
+  // The newest total precedes its update, which may be waiting for this replica's site.
+  for (Step step = state_step + 1; step <= view.base_step + kMaxUncommittedSteps + 1; ++step) {
     if (!view.totals.contains(step) || replica.inventory->totals.contains(step)) continue;
-    const WorkerName& source = SelectTotalSource(view, replica, step).GetName();
+    earlier_source = &SelectTotalSource(view, replica, step, earlier_source);
+    const WorkerName& source = earlier_source->GetName();
     const auto [entry, inserted] = assignment.reductions.try_emplace(step);
     // The next stage may have dropped the state that the feedback came from.
     entry->second.feedback_source = source;

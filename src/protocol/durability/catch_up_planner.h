@@ -42,9 +42,9 @@ class CatchUpPlanner {
   // it. Requires a holder in another site than that of `replica`.
   const ReplicaView& FindRingSource(const StageView& view, const ReplicaView& replica,
                                     Step step) const;
-  // Requires a holder of the total.
-  const ReplicaView& SelectTotalSource(const StageView& view, const ReplicaView& replica,
-                                       Step step);
+  // Requires a holder of the total. `earlier_source` sends the previous total, or is null.
+  const ReplicaView& SelectTotalSource(const StageView& view, const ReplicaView& replica, Step step,
+                                       const ReplicaView* earlier_source);
   void AddTotalSources(const StageView& view, const ReplicaView& replica, Step state_step,
                        Assignment& assignment);
 

@@ -11,6 +11,8 @@ constexpr uint64_t kDataWindowBytes = uint64_t{8} << 20;
 // Also bounds the memory of a subscriber whose disk is slower than the link.
 constexpr uint64_t kBackgroundWindowBytes = uint64_t{4} << 20;
 constexpr Duration kProbeInterval = milliseconds(500);
+// Longer than a handshake across a link.
+constexpr Duration kMaxSessionWait = seconds(1);
 
 }  // namespace
 
@@ -96,6 +98,19 @@ bool Subscriber::UpdateGateways(Stream& stream) {
   return true;
 }
 
+// A relayed chunk would be overtaken by the first frame of the new session, and so be sent twice.
+bool Subscriber::AwaitsSession(const Stream& stream) {
+  if (!stream.gateways.empty() || overlay_.HasSession(name_)) {
+    dial_time_.reset();
+    return false;
+  }
+  const std::string& address = overlay_.membership().FindRecord(name_)->address;
+  overlay_.dialer().Dial(address);
+  if (!dial_time_) dial_time_ = context_.now;
+  return context_.now < *dial_time_ + kMaxSessionWait &&
+         overlay_.dialer().GetFailure(address).empty();
+}
+
 std::optional<uint64_t> Subscriber::FindSessionVersion(const Stream& stream) const {
   if (!stream.gateways.empty() || !gateways_.empty() || !overlay_.HasSession(name_))
     return std::nullopt;
@@ -119,7 +134,8 @@ std::optional<Subscriber::NextChunk> Subscriber::FindNextChunk(bool background) 
   if (!UpdateGateways(stream) || stream.position - stream.acknowledged_position >= window_bytes) {
     return std::nullopt;
   }
-  return FindReadyChunk(background);
+  std::optional<NextChunk> next = FindReadyChunk(background);
+  return next && !AwaitsSession(stream) ? next : std::nullopt;
 }
 
 size_t Subscriber::SendChunk(bool background, const ObjectPart& part, const ObjectKey& key,
@@ -167,6 +183,7 @@ void Subscriber::SendProbeIfDue(bool background, LinkWindow* window) {
                              stream.session_version == FindSessionVersion(stream));
   if (is_delivered && !FindReadyChunk(background)) return;
   UpdateGateways(stream);
+  if (stream.position == 0 && AwaitsSession(stream)) return;
   stream.last_send_time = context_.now;
   overlay_.SendChunk(name_, stream.gateways,
                      {.generation = generation_,
