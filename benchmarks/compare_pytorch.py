@@ -13,6 +13,9 @@ A system is one of:
     launch[:RATIO]              `farpipe launch`, whose own link emulation includes the latency
     pytorch:PLACEMENT:SCHEDULE  PLACEMENT is configured, by-speed, fastest-only or one-site;
                                 SCHEDULE is gpipe, 1f1b or overlapped-DEPTH
+
+RATIO is a number, or 32@2,5 for 32x at boundaries 2 and 5 and no compression at the others.
+FARPIPE_BINARY selects another build.
 """
 
 import argparse
@@ -85,12 +88,15 @@ def list_pytorch_commands(job: Job, directory: Path, step_count: int, placement:
 
 
 def list_overrides(ratio: str) -> Command:
-    return [f"--set=compression.ratio={ratio}"] if ratio else []
+    value, _, boundaries = ratio.partition("@")
+    if not boundaries:
+        return [f"--set=compression.ratio={value}"] if value else []
+    return ["--set=compression.ratio=1", *(f"--set=compression.boundary.{boundary}.ratio={value}"
+                                           for boundary in boundaries.split(","))]
 
 
 def list_worker_commands(job: Job, directory: Path, ratio: str = "") -> list[Command]:
     secret_path = directory / "secret"
-    secret_path.touch(0o600)
     secret_path.touch(0o600)
     secret_path.write_text(secrets.token_hex())
     addresses = [f"{job.sites[worker.site].address}:{FIRST_PORT + index}"

@@ -70,6 +70,7 @@ void Subscriber::OpenObjects(const ObjectOpener& open_object, std::set<ObjectKey
   const WorkerInfo* worker_info = overlay_.membership().FindReachable(name_);
   if (epoch_ != context_.epoch || worker_info == nullptr) return;
   site_ = worker_info->site;
+  if (dial_time_ && overlay_.HasSession(name_)) dial_time_.reset();
   if (std::vector<WorkerName> gateways = overlay_.ListGateways(name_); gateways != gateways_) {
     gateways_ = std::move(gateways);
     // An immediate probe drains the old path, or finds what was lost on it.
@@ -100,10 +101,7 @@ bool Subscriber::UpdateGateways(Stream& stream) {
 
 // A relayed chunk would be overtaken by the first frame of the new session, and so be sent twice.
 bool Subscriber::AwaitsSession(const Stream& stream) {
-  if (!stream.gateways.empty() || overlay_.HasSession(name_)) {
-    dial_time_.reset();
-    return false;
-  }
+  if (!stream.gateways.empty() || overlay_.HasSession(name_)) return false;
   const std::string& address = overlay_.membership().FindRecord(name_)->address;
   overlay_.dialer().Dial(address);
   if (!dial_time_) dial_time_ = context_.now;
@@ -135,7 +133,10 @@ std::optional<Subscriber::NextChunk> Subscriber::FindNextChunk(bool background) 
     return std::nullopt;
   }
   std::optional<NextChunk> next = FindReadyChunk(background);
-  return next && !AwaitsSession(stream) ? next : std::nullopt;
+  // A microbatch's message is cheaper to repeat than to delay.
+  const bool is_large =
+      next && (next->key.kind == ObjectKind::kSum || next->key.kind == ObjectKind::kState);
+  return is_large && AwaitsSession(stream) ? std::nullopt : next;
 }
 
 size_t Subscriber::SendChunk(bool background, const ObjectPart& part, const ObjectKey& key,
