@@ -91,6 +91,7 @@ def measure_run(arguments: argparse.Namespace, farpipe: str, directory: Path) ->
             [farpipe, "worker", directory / "run.toml", "--name", name, "--threads", "1",
              "--stage", str(arguments.stage), "--site", f"site{arguments.stage}",
              "--state-dir", directory / name, "--secret-file", directory / "secret",
+             *(["--trace", directory / f"{name}.json"] if arguments.output else []),
              "--listen", f"0.0.0.0:{port}",
              "--advertise", f"{arguments.hosts[arguments.stage]}:{port}",
              "--join", ",".join(f"{host}:{arguments.port + 1}" for host in arguments.hosts)],
@@ -117,7 +118,7 @@ def main() -> None:
     parser.add_argument("--farpipe", nargs="+",
                         default=[str(Path(__file__).parent.parent / "build/farpipe")])
     parser.add_argument("--repeats", type=int, default=1, help="runs of each build")
-    parser.add_argument("--output", type=Path, help="keeps the state directories")
+    parser.add_argument("--output", type=Path, help="keeps the state directories and traces")
     arguments = parser.parse_args()
     tcp_rate = round(measure_tcp_mbit_per_second(arguments), 2)
     print(json.dumps({"tcp_mbit_per_second": tcp_rate}), flush=True)
