@@ -51,6 +51,7 @@ class Overlay {
     return router_.ListGateways(destination);
   }
   bool IsWritable(const WorkerName& destination) const { return router_.IsWritable(destination); }
+  bool AwaitsSession(const WorkerName& peer) { return router_.AwaitsSession(peer); }
   // See Router::SendChunk.
   size_t SendChunk(const WorkerName& destination, std::vector<WorkerName> gateways,
                    const Chunk& chunk, SharedBytes payload, const char* traffic_kind) {

@@ -13,6 +13,8 @@ constexpr int kBundlesPerBatchingDelay = 16;
 // A hop of the control tree is relayed for this long before it gets a session. Workers that join
 // together do not know each other at first, so they all compute the same parent.
 constexpr Duration kTreeDialDelay = seconds(1);
+// Longer than a handshake across a link, and than the flood that follows a worker's loss.
+constexpr Duration kMaxSessionWait = seconds(1);
 
 Priority GetPriority(const Message& message) {
   if (HoldsAnyOf<NetworkProbe>(message)) return Priority::kData;
@@ -37,6 +39,7 @@ bool IsReport(const Message& message) {
 
 void Router::OnSessionOpened(const WorkerName& peer) {
   sessions_[peer] = {.id = ++session_count_, .last_use = context_.now};
+  dial_times_.erase(peer);
 }
 
 void Router::OnSessionClosed(const WorkerName& peer) {
@@ -121,23 +124,36 @@ bool Router::IsWritable(const WorkerName& destination) const {
   return next_hop == nullptr || context_.host.IsWritable(*next_hop);
 }
 
+bool Router::AwaitsSession(const WorkerName& peer) {
+  if (sessions_.contains(peer)) return false;
+  const WorkerInfo* record = membership_.FindReachable(peer);
+  if (record == nullptr) return false;
+  dialer_.Dial(record->address);
+  const Time dial_time = dial_times_.try_emplace(peer, context_.now).first->second;
+  return context_.now < dial_time + kMaxSessionWait && dialer_.GetFailure(record->address).empty();
+}
+
 bool Router::IsBundled(const Message& message) const {
   return (IsReport(message) || EncodesAnyOf<Assignment, WorkerInfoUpdate>(message)) &&
          HasLargeStage(context_, membership_);
 }
 
-std::pair<const WorkerName, Router::Session>* Router::SelectSession(const Packet& packet) {
+const WorkerName& Router::GetNextTarget(const Packet& packet) const {
   const std::vector<WorkerName>& waypoints = packet.waypoints;
   const auto waypoint = std::find_if(waypoints.begin(), waypoints.end(), [&](const auto& name) {
     return name != context_.GetName() && membership_.FindReachable(name) != nullptr;
   });
-  const WorkerName& target = waypoint == waypoints.end() ? packet.destination : *waypoint;
+  return waypoint == waypoints.end() ? packet.destination : *waypoint;
+}
+
+std::pair<const WorkerName, Router::Session>* Router::SelectSession(const Packet& packet) {
+  const WorkerName& target = GetNextTarget(packet);
   auto session = sessions_.find(target);
   if (session != sessions_.end()) return &*session;
   const WorkerName* next_hop = membership_.FindNextHop(target);
   if (next_hop == nullptr) return nullptr;
   // A relay that is no waypoint must not open a session for other workers' messages.
-  if (packet.hop_count == 0 || ContainsValue(waypoints, context_.GetName())) {
+  if (packet.hop_count == 0 || ContainsValue(packet.waypoints, context_.GetName())) {
     dialer_.DialAfterDelay(membership_.FindRecord(target)->address,
                            IsBundled(packet.message) ? kTreeDialDelay : Duration());
   }
@@ -176,6 +192,7 @@ void Router::SendToNextHop(Packet packet, SharedBytes payload, const char* traff
 
 void Router::ServeLink(const std::string& site, LinkQueue& queue) {
   while (const LinkQueue::Entry* next = queue.FindNext()) {
+    if (AwaitsSession(GetNextTarget(next->packet))) break;
     const auto* next_hop = SelectSession(next->packet);
     if (next_hop != nullptr && !context_.host.IsWritable(next_hop->first)) {
       return queue.RecordBlocked(context_.now);

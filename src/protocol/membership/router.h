@@ -47,6 +47,10 @@ class Router {
   void SendProbe(const WorkerName& peer, const NetworkProbe& probe, SharedBytes payload);
   // Whether the first hop to `destination` can take a chunk now. See Host::IsWritable.
   bool IsWritable(const WorkerName& destination) const;
+  // Dials `peer` if there is no session, and returns true while that dial is likely to succeed.
+  // Bulk data should wait for it: a relay has no flow control, and the session's first frame would
+  // overtake the relayed chunks, which are then sent again.
+  bool AwaitsSession(const WorkerName& peer);
   // Passes queued chunks to the sessions that can take them.
   void ServeLinks();
   LinkThroughputs ListLinkThroughputs() const;
@@ -64,6 +68,8 @@ class Router {
   void RecordUse(Session& session, const Message& message) const;
   Packet CreatePacket(const WorkerName& destination, Message message,
                       std::vector<WorkerName> waypoints) const;
+  // Returns the first reachable waypoint, or the destination.
+  const WorkerName& GetNextTarget(const Packet& packet) const;
   // Returns the session towards the packet's next waypoint, or null, and dials that waypoint.
   std::pair<const WorkerName, Session>* SelectSession(const Packet& packet);
   void Forward(Packet packet, SharedBytes payload, const char* traffic_kind);
@@ -81,7 +87,8 @@ class Router {
   SlowLinks slow_links_{context_};
   std::map<WorkerName, Session> sessions_;
   uint64_t session_count_ = 0;
-  std::map<WorkerName, Time> flush_times_;        // Of the sessions with queued packets.
+  std::map<WorkerName, Time> flush_times_;  // Of the sessions with queued packets.
+  std::map<WorkerName, Time> dial_times_;   // Of the first AwaitsSession since the last session.
   std::map<std::string, LinkQueue> link_queues_;  // By destination site.
   std::vector<Packet> loopback_;
   TrafficCounters sent_bytes_;

@@ -11,8 +11,6 @@ constexpr uint64_t kDataWindowBytes = uint64_t{8} << 20;
 // Also bounds the memory of a subscriber whose disk is slower than the link.
 constexpr uint64_t kBackgroundWindowBytes = uint64_t{4} << 20;
 constexpr Duration kProbeInterval = milliseconds(500);
-// Longer than a handshake across a link.
-constexpr Duration kMaxSessionWait = seconds(1);
 
 }  // namespace
 
@@ -70,7 +68,6 @@ void Subscriber::OpenObjects(const ObjectOpener& open_object, std::set<ObjectKey
   const WorkerInfo* worker_info = overlay_.membership().FindReachable(name_);
   if (epoch_ != context_.epoch || worker_info == nullptr) return;
   site_ = worker_info->site;
-  if (dial_time_ && overlay_.HasSession(name_)) dial_time_.reset();
   if (std::vector<WorkerName> gateways = overlay_.ListGateways(name_); gateways != gateways_) {
     gateways_ = std::move(gateways);
     // An immediate probe drains the old path, or finds what was lost on it.
@@ -99,14 +96,8 @@ bool Subscriber::UpdateGateways(Stream& stream) {
   return true;
 }
 
-// A relayed chunk would be overtaken by the first frame of the new session, and so be sent twice.
 bool Subscriber::AwaitsSession(const Stream& stream) {
-  if (!stream.gateways.empty() || overlay_.HasSession(name_)) return false;
-  const std::string& address = overlay_.membership().FindRecord(name_)->address;
-  overlay_.dialer().Dial(address);
-  if (!dial_time_) dial_time_ = context_.now;
-  return context_.now < *dial_time_ + kMaxSessionWait &&
-         overlay_.dialer().GetFailure(address).empty();
+  return stream.gateways.empty() && overlay_.AwaitsSession(name_);
 }
 
 std::optional<uint64_t> Subscriber::FindSessionVersion(const Stream& stream) const {

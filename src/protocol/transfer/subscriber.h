@@ -73,8 +73,7 @@ class Subscriber {
   Stream& GetStream(bool background) { return streams_[background ? 1 : 0]; }
   // Returns false while the stream has chunks in flight through other gateways.
   bool UpdateGateways(Stream& stream);
-  // Dials the subscriber if the stream's next chunk would be relayed. Returns true while that dial
-  // is likely to succeed.
+  // See Router::AwaitsSession.
   bool AwaitsSession(const Stream& stream);
   // Returns the route version if the stream's next chunk would take a direct session.
   std::optional<uint64_t> FindSessionVersion(const Stream& stream) const;
@@ -94,7 +93,6 @@ class Subscriber {
   std::array<Stream, 2> streams_;
   std::optional<std::string> site_;
   std::vector<WorkerName> gateways_;
-  std::optional<Time> dial_time_;  // Since when chunks have lacked a session.
 };
 
 }  // namespace farpipe
