@@ -13,6 +13,9 @@ constexpr int kMinMeasuredStepCount = 2;
 constexpr double kMinMeasuredSeconds = 1;
 // Another choice must shorten the step to this part.
 constexpr double kSwitchThreshold = 0.92;
+// A site's share returns unless the step without it has gained half of that. Otherwise the long
+// exchanges of a run's first steps, whose shares are uneven, would keep it a standby.
+constexpr double kKeepThreshold = 0.96;
 // A link may recover, so rejected choices are tried again, at intervals that double.
 constexpr int64_t kMinRetryIntervalSteps = 64;
 constexpr int64_t kMaxRetryIntervalSteps = 1024;
@@ -157,10 +160,10 @@ StandbySites StandbySelector::FindBestChoice(const Hosting& hosting, ClusterMode
     other_seconds = std::max(other_seconds, seconds - SumExchangeSeconds(choice));
   }
   StandbySites best = choice_;
-  const double max_seconds = kSwitchThreshold * (compute_seconds + overhead);
+  const double step_seconds = compute_seconds + overhead;
   // An untried choice that promises a gain comes before a measured one: its estimate includes all
   // unexplained overhead, so after a return it might never be tried.
-  std::pair best_rank(/*is_measured=*/true, max_seconds);
+  std::pair best_rank(/*is_measured=*/true, step_seconds / kKeepThreshold);
   for (const StandbySites& choice : choices) {
     const auto measured = overhead_seconds_.find(choice);
     const bool adds_sites = std::equal(
@@ -174,6 +177,9 @@ StandbySites StandbySelector::FindBestChoice(const Hosting& hosting, ClusterMode
     SetStandbySites(choice, cluster);
     const double seconds = ComputeBusiestSeconds(cluster, hosting) + expected_overhead;
     const std::pair rank(measured != overhead_seconds_.end(), seconds);
+    const double max_seconds = adds_sites && measured != overhead_seconds_.end()
+                                   ? step_seconds / kKeepThreshold
+                                   : step_seconds * kSwitchThreshold;
     if (seconds < max_seconds && rank < best_rank) {
       best = choice;
       best_rank = rank;
