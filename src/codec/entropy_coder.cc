@@ -35,8 +35,13 @@ HWY_INLINE IntVector LoadInts(const T* source) {
 
 template <typename T>
 HWY_INLINE void StoreInts(IntVector values, T* destination) {
+  static_assert(sizeof(T) == sizeof(uint16_t));
+#if HWY_TARGET == HWY_AVX2
   const hn::Rebind<T, hn::ScalableTag<int32_t>> tag;
   hn::StoreU(hn::DemoteTo(tag, values), tag, destination);
+#else
+  _mm256_storeu_epi16(destination, _mm512_maskz_cvtepi32_epi16(0xffff, values.raw));
+#endif
 }
 
 // Moves the first lanes of `values` to the lanes of `mask`, in order. Highway 1.0 has no Expand.
@@ -49,7 +54,7 @@ HWY_INLINE IntVector ExpandLanes(IntVector values, IntMask mask) {
   const IntVector indices = SetInt(sums) >> hn::ShiftLeft<2>(hn::Iota(kInt32Tag, 0));
   return IntVector{_mm256_permutevar8x32_epi32(values.raw, indices.raw)};
 #else
-  return IntVector{_mm512_maskz_expand_epi32(mask.raw, values.raw)};
+  return IntVector{_mm512_mask_expand_epi32(values.raw, mask.raw, values.raw)};
 #endif
 }
 
@@ -60,7 +65,8 @@ HWY_INLINE IntVector CompressLanes(IntVector values, IntMask mask) {
   const IntVector indices = SetInt(lanes) >> hn::ShiftLeft<2>(hn::Iota(kInt32Tag, 0));
   return IntVector{_mm256_permutevar8x32_epi32(values.raw, indices.raw)};
 #else
-  return hn::Compress(values, mask);
+  // Merging into `values` avoids a false dependency on the destination on Zen 4 and Zen 5.
+  return IntVector{_mm512_mask_compress_epi32(values.raw, mask.raw, values.raw)};
 #endif
 }
 
@@ -96,6 +102,8 @@ std::span<T> PadToGroups(std::span<T> values, std::vector<std::remove_const_t<T>
 
 class StreamEncoder {
  public:
+  static constexpr size_t kChunkSize = 32 * kStateCount;
+
   StreamEncoder(std::span<const int16_t> values, std::span<const uint8_t> contexts)
       : values_(PadToGroups(values, padded_values_)),
         contexts_(PadToGroups(contexts, padded_contexts_)),
@@ -103,18 +111,37 @@ class StreamEncoder {
     states_.fill(kMinState);
   }
 
-  // Does nothing past the end of the values.
-  HWY_INLINE void EncodeGroup(const EntropyTables& tables, size_t group_start) {
+  // Looks up the table entries of the kChunkSize values from `chunk_start`, as far as they exist.
+  // They do not depend on the states, and scalar loads in bulk are faster than gathers.
+  void LoadEntries(const EntropyTables& tables, size_t chunk_start) {
+    if (chunk_start >= values_.size()) return;
+    const size_t size = std::min(kChunkSize, values_.size() - chunk_start);
+    const int16_t* const values = &values_[chunk_start];
+    const uint8_t* const contexts = &contexts_[chunk_start];
+    alignas(64) std::array<uint16_t, kChunkSize> indices;
+    for (size_t i = 0; i < size; ++i) {
+      indices[i] = static_cast<uint16_t>(
+          contexts[i] * 256 + 128 + std::min<int16_t>(std::max<int16_t>(values[i], -128), 127));
+    }
+    for (size_t first = 0; first < size; first += kStateCount) {
+#pragma GCC unroll 16
+      for (size_t i = first; i < first + kStateCount; ++i) {
+        // `volatile` keeps GCC from assembling vectors lane by lane.
+        *static_cast<volatile int32_t*>(&entries_[i]) = tables.encoder[indices[i]];
+      }
+    }
+  }
+
+  // The group must be in the chunk of the last LoadEntries. Does nothing past the end of the
+  // values.
+  HWY_INLINE void EncodeGroup(size_t group_start) {
     if (group_start >= values_.size()) return;
     uint16_t* cursor = cursor_;
     for (size_t i = 0; i < kVectorCount; ++i) {
       const size_t first = group_start + i * kLaneCount;
-      const IntVector clamped = hn::Clamp(LoadInts(&values_[first]), SetInt(-128), SetInt(127));
-      const IntVector entry = hn::GatherIndex(
-          kInt32Tag, &tables.encoder[128], hn::ShiftLeft<8>(LoadInts(&contexts_[first])) + clamped);
+      const int32_t* const entries = &entries_[first % kChunkSize];
+      const IntVector entry = hn::Load(kInt32Tag, entries);
       if (!hn::AllFalse(kInt32Tag, hn::ShiftRight<24>(entry) == SetInt(kEscape))) [[unlikely]] {
-        std::array<int32_t, kLaneCount> entries;
-        hn::StoreU(entry, kInt32Tag, entries.data());
         for (size_t lane = 0; lane < kLaneCount; ++lane) {
           if (entries[lane] >> 24 == kEscape) escaped_.push_back(values_[first + lane]);
         }
@@ -134,6 +161,7 @@ class StreamEncoder {
 
  private:
   alignas(64) std::array<int32_t, kStateCount> states_;
+  alignas(64) std::array<int32_t, kChunkSize> entries_;
   std::vector<int16_t> padded_values_;
   std::vector<uint8_t> padded_contexts_;
   std::span<const int16_t> values_;
@@ -226,8 +254,12 @@ void EncodeStreams(std::span<const int16_t> values, std::span<const uint8_t> con
                           SliceStream(contexts, i, stream_size));
   }
   const EntropyTables& tables = GetEntropyTables();
-  for (size_t end = RoundUp(stream_size, kStateCount); end > 0; end -= kStateCount) {
-    for (StreamEncoder& encoder : encoders) encoder.EncodeGroup(tables, end - kStateCount);
+  for (size_t end = RoundUp(stream_size, kStateCount); end > 0;) {
+    const size_t chunk_start = (end - 1) / StreamEncoder::kChunkSize * StreamEncoder::kChunkSize;
+    for (StreamEncoder& encoder : encoders) encoder.LoadEntries(tables, chunk_start);
+    for (; end > chunk_start; end -= kStateCount) {
+      for (StreamEncoder& encoder : encoders) encoder.EncodeGroup(end - kStateCount);
+    }
   }
   for (StreamEncoder& encoder : encoders) encoder.AppendStream(output);
 }

@@ -1,23 +1,30 @@
 #include "codec/rate_model.h"
 
+#include <algorithm>
 #include <cmath>
-#include <map>
+#include <span>
 
 namespace farpipe {
 
 RateModel::RateModel(const ScaleModel& model, const RowSelection& rows, bool is_dithered)
     : is_dithered_(is_dithered) {
-  std::map<int, double> row_counts;
+  const auto [min_row, max_row] = std::ranges::minmax(model.row_levels);
+  std::vector<int> row_counts(max_row - min_row + 1);
   for (size_t i = 0; i < rows.count; ++i) {
-    ++row_counts[model.row_levels[rows.first + i * rows.interval]];
+    ++row_counts[model.row_levels[rows.first + i * rows.interval] - min_row];
   }
+  const auto is_positive = [](int count) { return count > 0; };
+  const auto first = std::ranges::find_if(row_counts, is_positive);
+  const std::span counts(first,
+                         std::find_if(row_counts.rbegin(), row_counts.rend(), is_positive).base());
   const auto [min_column, max_column] =
       std::minmax_element(model.column_levels.begin(), model.column_levels.end());
-  min_level_ = row_counts.begin()->first + *min_column;
-  value_counts_.resize(row_counts.rbegin()->first + *max_column - min_level_ + 1);
-  for (const auto& [row_level, row_count] : row_counts) {
+  min_level_ = min_row + static_cast<int>(first - row_counts.begin()) + *min_column;
+  value_counts_.resize(counts.size() + *max_column - *min_column);
+  for (size_t row = 0; row < counts.size(); ++row) {
+    if (counts[row] == 0) continue;
     for (const int16_t column_level : model.column_levels) {
-      value_counts_[row_level + column_level - min_level_] += row_count;
+      value_counts_[row + column_level - *min_column] += counts[row];
     }
   }
 }

@@ -89,31 +89,33 @@ void ReconstructValues(RowGrid grid, const int16_t* codes, const float* predicti
   }
 }
 
+// Rounds element `index` of a row's residuals, and returns the residual that `code` stands for.
+template <bool kIsDithered>
+HWY_INLINE float QuantizeResidual(const RowGrid& grid, size_t index, float residual,
+                                  int16_t& code) {
+  const int level = grid.column_levels[index] + grid.row_level;
+  const float dither = kIsDithered ? ComputeDither(grid.dither_key, index) : 0;
+  const int rounded = RoundValue<kIsDithered>(residual * (1 / grid.step), level, dither);
+  code = static_cast<int16_t>(rounded);
+  return ReconstructValue(rounded, level, dither) * grid.step;
+}
+
 template <bool kIsDithered>
 void QuantizeValues(RowGrid grid, const float* values, const float* prediction,
                     float* HWY_RESTRICT residuals, int16_t* HWY_RESTRICT codes,
                     float* HWY_RESTRICT reconstruction) {
-  const float inverse_step = 1 / grid.step;
   for (size_t i = 0; i < grid.column_levels.size(); ++i) {
-    const int level = grid.column_levels[i] + grid.row_level;
-    const float dither = kIsDithered ? ComputeDither(grid.dither_key, i) : 0;
     residuals[i] = values[i] - prediction[i];
-    const int code = RoundValue<kIsDithered>(residuals[i] * inverse_step, level, dither);
-    codes[i] = static_cast<int16_t>(code);
-    reconstruction[i] = prediction[i] + ReconstructValue(code, level, dither) * grid.step;
+    reconstruction[i] =
+        prediction[i] + QuantizeResidual<kIsDithered>(grid, i, residuals[i], codes[i]);
   }
 }
 
 void RoundResiduals(RowGrid grid, const float* residuals, const float* prediction,
                     int16_t* HWY_RESTRICT codes, float* HWY_RESTRICT reconstruction,
                     float* HWY_RESTRICT errors) {
-  const float inverse_step = 1 / grid.step;
   for (size_t i = 0; i < grid.column_levels.size(); ++i) {
-    const int level = grid.column_levels[i] + grid.row_level;
-    const float dither = ComputeDither(grid.dither_key, i);
-    const int code = RoundValue<true>(residuals[i] * inverse_step, level, dither);
-    codes[i] = static_cast<int16_t>(code);
-    reconstruction[i] = prediction[i] + ReconstructValue(code, level, dither) * grid.step;
+    reconstruction[i] = prediction[i] + QuantizeResidual<true>(grid, i, residuals[i], codes[i]);
     errors[i] = reconstruction[i] - residuals[i] - prediction[i];
   }
 }

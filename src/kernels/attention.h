@@ -8,6 +8,7 @@
 #include <span>
 
 #include "kernels/bf16.h"
+#include "kernels/function_ref.h"
 #include "kernels/matrix.h"
 #include "kernels/number_format.h"
 
@@ -41,6 +42,15 @@ struct AttentionResult {
   std::span<const float> log_sums;
 };
 
+enum class AttentionOperand { kQuery, kKey, kValue };
+// Receives each row of AttentionGradients once, while it is in cache. It may overwrite the inputs.
+using AttentionGradientSink =
+    FunctionRef<void(AttentionOperand operand, size_t first_token, MatrixView<const float> rows)>;
+
+void RunAttentionBackward(NumberFormat format, const AttentionInputs& inputs,
+                          const AttentionResult& result, MatrixView<const Bf16> output_gradient,
+                          AttentionGradientSink sink);
+// The same, into matrices.
 AttentionGradients RunAttentionBackward(NumberFormat format, const AttentionInputs& inputs,
                                         const AttentionResult& result,
                                         MatrixView<const Bf16> output_gradient);

@@ -13,12 +13,34 @@ void Convert(MatrixView<const Source> source, MatrixView<Destination> destinatio
   FARPIPE_CHECK(source.row_count == destination.row_count &&
                 source.column_count == destination.column_count);
   for (size_t row = 0; row < source.row_count; ++row) {
-    for (size_t i = 0; i < source.column_count; i += kLaneCount) {
-      const size_t count = source.column_count - i;
-      StoreFloats(LoadFloats(&source(row, i), count), &destination(row, i), count);
+    const Source* const values = source.GetRow(row);
+    Destination* const converted = destination.GetRow(row);
+    size_t first = 0;
+    if constexpr (std::is_same_v<Destination, Bf16>) {
+      for (; first + 2 * kLaneCount <= source.column_count; first += 2 * kLaneCount) {
+        StoreTwoVectors(LoadFloats(values + first), LoadFloats(values + first + kLaneCount),
+                        converted + first);
+      }
+    }
+    for (size_t i = first; i < source.column_count; i += kLaneCount) {
+      StoreFloats(LoadFloats(values + i, source.column_count - i), converted + i,
+                  source.column_count - i);
     }
   }
 }
+
+void CopyShortRows(MatrixView<const Bf16> source, MatrixView<Bf16> destination) {
+  const hn::ScalableTag<uint16_t> tag;
+  constexpr size_t kStep = 2 * kLaneCount;
+  if (source.column_count % kStep != 0) return CopyMatrix(source, destination);
+  for (size_t row = 0; row < source.row_count; ++row) {
+    for (size_t i = 0; i < source.column_count; i += kStep) {
+      hn::StoreU(hn::LoadU(tag, reinterpret_cast<const uint16_t*>(&source(row, i))), tag,
+                 reinterpret_cast<uint16_t*>(&destination(row, i)));
+    }
+  }
+}
+
 constexpr auto kRoundToBf16 = Convert<float, Bf16>;
 constexpr auto kConvertToFloat = Convert<Bf16, float>;
 
@@ -40,6 +62,10 @@ void ConvertToFloat(std::span<const Bf16> source, std::span<float> destination) 
 
 void RoundToBf16(MatrixView<const float> source, MatrixView<Bf16> destination) {
   FARPIPE_DISPATCH(kRoundToBf16)(source, destination);
+}
+
+void CopyShortRows(MatrixView<const Bf16> source, MatrixView<Bf16> destination) {
+  FARPIPE_DISPATCH(CopyShortRows)(source, destination);
 }
 
 Matrix<Bf16> RoundToBf16(MatrixView<const float> source) {

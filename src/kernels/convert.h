@@ -15,4 +15,7 @@ void ConvertToFloat(std::span<const Bf16> source, std::span<float> destination);
 void RoundToBf16(MatrixView<const float> source, MatrixView<Bf16> destination);
 Matrix<Bf16> RoundToBf16(MatrixView<const float> source);
 
+// CopyMatrix without a library call for each row.
+void CopyShortRows(MatrixView<const Bf16> source, MatrixView<Bf16> destination);
+
 }  // namespace farpipe

@@ -33,6 +33,8 @@ using Group = std::array<FloatVector, kGroupVectorCount>;
 inline constexpr float kByteBias = 0x1p23F;
 // The same for the byte of a left factor and a value in [-127, 127].
 inline constexpr float kLeftByteBias = kByteBias + 128;
+// The same for a signed byte.
+inline constexpr float kSignedByteBias = kByteBias + 256;
 // Converts between the bytes of a left factor and signed bytes.
 inline constexpr uint32_t kByteSignBits = 0x80808080;
 
@@ -175,23 +177,55 @@ HWY_INLINE Quantization ChooseQuantization(Int32Vector magnitude_bits, float max
   return {magnitude * Broadcast(1 / max_integer), Broadcast(max_integer) / magnitude};
 }
 
-// Returns words of the lowest bytes of four values that have had kByteBias added.
-HWY_INLINE Uint32Vector PackBiasedBytes(const std::array<FloatVector, kWordBytes>& biased) {
-  const auto get_bits = [&](size_t i) HWY_ATTR { return hn::BitCast(kUint32Tag, biased[i]); };
-  const Uint32Vector upper = hn::ShiftLeft<8>(get_bits(1)) | hn::ShiftLeft<16>(get_bits(2)) |
-                             hn::ShiftLeft<24>(get_bits(3));
-  return hn::OrAnd(upper, get_bits(0), hn::Set(kUint32Tag, 0xff));
+// For VPSHUFB: element [i][byte] moves byte kSourceByte of each word to its byte i, and clears the
+// others. The last element moves it to all four.
+template <size_t kSourceByte>
+alignas(64) inline constexpr auto kByteSelectors = [] {
+  std::array<std::array<uint8_t, HWY_MAX_BYTES>, kWordBytes + 1> selectors{};
+  for (size_t i = 0; i < selectors.size(); ++i) {
+    for (size_t byte = 0; byte < HWY_MAX_BYTES; ++byte) {
+      const bool is_set = i == kWordBytes || byte % kWordBytes == i;
+      selectors[i][byte] = is_set ? (byte & 12) + kSourceByte : 0x80;
+    }
+  }
+  return selectors;
+}();
+
+// Sets byte `index` of each word to byte kSourceByte of that lane of `source`. The calls for one
+// vector of words go from index 0 to 3.
+template <size_t kSourceByte>
+HWY_INLINE void InsertBytes(FloatVector source, size_t index, Uint32Vector& words) {
+  const Uint32Vector bits = hn::BitCast(kUint32Tag, source);
+  const auto load_selectors = [](size_t i) HWY_ATTR {
+    return hn::Load(hn::ScalableTag<uint8_t>(), kByteSelectors<kSourceByte>[i].data());
+  };
+#if HWY_TARGET == HWY_AVX2
+  const Uint32Vector bytes{_mm256_shuffle_epi8(bits.raw, load_selectors(index).raw)};
+  words = index == 0 ? bytes : words | bytes;
+#else
+  if (index == 0 && kSourceByte == 0) {
+    words = bits;
+  } else if (index == 0) {
+    words.raw = _mm512_shuffle_epi8(bits.raw, load_selectors(kWordBytes).raw);
+  } else if (index == kSourceByte) {
+    words.raw = _mm512_mask_mov_epi8(words.raw, 0x1111111111111111U << index, bits.raw);
+  } else {
+    words.raw = _mm512_mask_shuffle_epi8(words.raw, 0x1111111111111111U << index, bits.raw,
+                                         load_selectors(kWordBytes).raw);
+  }
+#endif
 }
 
 // Returns words of the bytes round(multiplier * source[i * stride] + bias), for i from 0 to 3.
 HWY_INLINE Uint32Vector QuantizeWords(const float* source, size_t stride, FloatVector multiplier,
                                       float bias) {
-  std::array<FloatVector, kWordBytes> biased;
+  Uint32Vector words = hn::Zero(kUint32Tag);
   FARPIPE_UNROLL
   for (size_t i = 0; i < kWordBytes; ++i) {
-    biased[i] = hn::MulAdd(LoadFloats(source + i * stride), multiplier, Broadcast(bias));
+    InsertBytes<0>(hn::MulAdd(LoadFloats(source + i * stride), multiplier, Broadcast(bias)), i,
+                   words);
   }
-  return PackBiasedBytes(biased);
+  return words;
 }
 
 // Writes the kGroupDepth words of the consecutive values at `source`.

@@ -14,6 +14,7 @@
 #include "kernels/int8_attention.h"
 #include "kernels/int8_attention_tile-inl.h"
 #include "kernels/prefetch.h"
+#include "kernels/transpose-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace farpipe::HWY_NAMESPACE {
@@ -23,39 +24,51 @@ inline const RowBlock* GetRowBlocks(const QuantizedHead& head, size_t square) {
   return reinterpret_cast<const RowBlock*>(head.GetBlock(square, 0));
 }
 
-// `panel` is kGroupDepth x kPanelWidth words of bytes plus 128. `left_zero_byte` is what the left
-// factors add to their values. Adds to the offsets of `total`.
-inline void StorePanel(const uint32_t* panel, int left_zero_byte, StripBlock& block,
-                       RightBlock& total) {
-  const hn::ScalableTag<int16_t> pair_tag;
-  const auto ones = hn::Set(kUint32Tag, 0x01010101).raw;
-  const auto factors = hn::Set(pair_tag, static_cast<int16_t>(-left_zero_byte)).raw;
-  for (size_t column = 0; column < kPanelWidth; column += kLaneCount) {
-    auto sums = hn::Zero(pair_tag);
-    FARPIPE_UNROLL
-    for (size_t depth = 0; depth < kGroupDepth; ++depth) {
-      const Uint32Vector words = hn::Load(kUint32Tag, panel + depth * kPanelWidth + column) ^
-                                 hn::Set(kUint32Tag, kByteSignBits);
-      hn::Store(words, kUint32Tag, &block.words[StripBlock::GetOffset(column, depth)]);
-      sums += decltype(sums){FARPIPE_INTRINSIC(maddubs_epi16)(ones, words.raw)};
-    }
-    int32_t* const offsets = &total.offsets[column];
-    hn::Store(hn::Load(kInt32Tag, offsets) +
-                  Int32Vector{FARPIPE_INTRINSIC(madd_epi16)(sums.raw, factors)},
-              kInt32Tag, offsets);
+// Stores the words of kLaneCount columns of a right factor, and sums each column's bytes.
+class ColumnWriter {
+ public:
+  HWY_INLINE ColumnWriter() : pair_sums_(hn::Zero(kPairTag)) {}
+
+  // `words` holds bytes plus 128.
+  HWY_INLINE void StoreWords(Uint32Vector words, size_t column, size_t depth, StripBlock& block) {
+    words ^= hn::Set(kUint32Tag, kByteSignBits);
+    hn::Store(words, kUint32Tag, &block.words[StripBlock::GetOffset(column, depth)]);
+    pair_sums_ += decltype(pair_sums_){
+        FARPIPE_INTRINSIC(maddubs_epi16)(hn::Set(kUint32Tag, 0x01010101).raw, words.raw)};
   }
-}
+
+  // `left_zero_byte` is what the left factors add to their values.
+  HWY_INLINE void StoreOffsets(int left_zero_byte, int32_t* offsets) const {
+    const auto factors = hn::Set(kPairTag, static_cast<int16_t>(-left_zero_byte));
+    hn::Store(Int32Vector{FARPIPE_INTRINSIC(madd_epi16)(pair_sums_.raw, factors.raw)}, kInt32Tag,
+              offsets);
+  }
+
+ private:
+  static constexpr hn::ScalableTag<int16_t> kPairTag{};
+  static_assert(kMaxInt8BlockSize / 2 * 128 <= 32768, "the sums must fit 16 bits");
+
+  hn::Vec<hn::ScalableTag<int16_t>> pair_sums_;
+};
 
 // Packs one square of the head as a right factor of a product over features, one block per group.
 // The first block has the offsets of all.
 inline void PackTransposedSquare(const QuantizedHead& head, size_t square, RightBlock* blocks) {
-  blocks->offsets = {};
-  for (size_t group = 0; group < head.GetGroupCount(); ++group) {
-    alignas(64) std::array<uint32_t, kGroupDepth * kPanelWidth> panel;
-    const MatrixView<const float> words{
-        reinterpret_cast<const float*>(head.GetBlock(square, group)), kSquareSize, kGroupDepth};
-    farpipe::PackPanels(Precision::kFp32, Transpose(words), panel.data(), 0);
-    StorePanel(panel.data(), 128, blocks[group].block, *blocks);
+  for (size_t token = 0; token < kSquareSize; token += kLaneCount) {
+    ColumnWriter writer;
+    for (size_t group = 0; group < head.GetGroupCount(); ++group) {
+      const LeftWords rows = LeftWords::ViewRows(
+          MatrixView<const uint32_t>{head.GetBlock(square, group), kSquareSize, kGroupDepth});
+      FARPIPE_UNROLL
+      for (size_t depth = 0; depth < kGroupDepth; depth += kBlockLaneCount) {
+        const auto vectors = LoadTransposedWords(rows.Advance(token, depth));
+        FARPIPE_UNROLL
+        for (size_t i = 0; i < kBlockLaneCount; ++i) {
+          writer.StoreWords(vectors[i], token, depth + i, blocks[group].block);
+        }
+      }
+    }
+    writer.StoreOffsets(128, &blocks->offsets[token]);
   }
 }
 
@@ -63,44 +76,50 @@ inline void PackTransposedSquare(const QuantizedHead& head, size_t square, Right
 // both cases, a word's bytes then come from one lane of four vectors of scores.
 enum class TokenKind { kKeys, kQueries };
 
-// Writes kGroupDepth x kPanelWidth words whose inner dimension is the tokens.
-inline void TransposeBytes(MatrixView<const uint32_t> rows, TokenKind kind, uint32_t* panel) {
-  const size_t word_stride = kind == TokenKind::kKeys ? kWordBytes : 1;
-  const size_t byte_stride = kind == TokenKind::kKeys ? 1 : kGroupDepth;
-  const Uint32Vector even_bytes = hn::Set(kUint32Tag, 0x00ff00ff);
-  const Uint32Vector lower_half = hn::Set(kUint32Tag, 0x0000ffff);
-  const auto select = [](Uint32Vector mask, Uint32Vector set, Uint32Vector clear)
-                          HWY_ATTR { return (mask & set) | hn::AndNot(mask, clear); };
-  for (size_t depth = 0; depth < kGroupDepth; ++depth) {
-    for (size_t lane = 0; lane < kGroupDepth; lane += kLaneCount) {
-      std::array<Uint32Vector, kWordBytes> pairs;
-      FARPIPE_UNROLL
-      for (size_t i = 0; i < kWordBytes; i += 2) {
-        const size_t token = depth * word_stride + i * byte_stride;
-        const Uint32Vector first = hn::LoadU(kUint32Tag, &rows(token, lane));
-        const Uint32Vector second = hn::LoadU(kUint32Tag, &rows(token + byte_stride, lane));
-        pairs[i] = select(even_bytes, first, hn::ShiftLeft<8>(second));
-        pairs[i + 1] = select(even_bytes, hn::ShiftRight<8>(first), second);
-      }
-      const auto store = [&](size_t byte, Uint32Vector words) HWY_ATTR {
-        hn::StoreU(words, kUint32Tag, panel + depth * kPanelWidth + byte * kGroupDepth + lane);
-      };
-      FARPIPE_UNROLL
-      for (size_t i = 0; i < 2; ++i) {
-        store(i, select(lower_half, pairs[i], hn::ShiftLeft<16>(pairs[i + 2])));
-        store(i + 2, select(lower_half, hn::ShiftRight<16>(pairs[i]), pairs[i + 2]));
-      }
-    }
+// Transposes the 4 x 4 bytes of each lane.
+HWY_INLINE void TransposeBytes(std::array<Uint32Vector, kWordBytes>& words) {
+  const auto select = [](uint32_t mask, Uint32Vector set, Uint32Vector clear) HWY_ATTR {
+    return (hn::Set(kUint32Tag, mask) & set) | hn::AndNot(hn::Set(kUint32Tag, mask), clear);
+  };
+  std::array<Uint32Vector, kWordBytes> pairs;
+  FARPIPE_UNROLL
+  for (size_t i = 0; i < kWordBytes; i += 2) {
+    pairs[i] = select(0x00ff00ff, words[i], hn::ShiftLeft<8>(words[i + 1]));
+    pairs[i + 1] = select(0x00ff00ff, hn::ShiftRight<8>(words[i]), words[i + 1]);
+  }
+  FARPIPE_UNROLL
+  for (size_t i = 0; i < 2; ++i) {
+    words[i] = select(0x0000ffff, pairs[i], hn::ShiftLeft<16>(pairs[i + 2]));
+    words[i + 2] = select(0x0000ffff, hn::ShiftRight<16>(pairs[i]), pairs[i + 2]);
   }
 }
 
 // Packs one block of the head as a right factor of a product over tokens.
 inline void PackTokenBlock(const QuantizedHead& head, size_t square, size_t group, TokenKind kind,
                            int left_zero_byte, RightBlock& right) {
-  alignas(64) std::array<uint32_t, kGroupDepth * kPanelWidth> panel;
-  TransposeBytes({head.GetBlock(square, group), kSquareSize, kGroupDepth}, kind, panel.data());
-  right.offsets = {};
-  StorePanel(panel.data(), left_zero_byte, right.block, right);
+  const size_t word_stride = kind == TokenKind::kKeys ? kWordBytes : 1;
+  const size_t byte_stride = kind == TokenKind::kKeys ? 1 : kGroupDepth;
+  const MatrixView<const uint32_t> rows{head.GetBlock(square, group), kSquareSize, kGroupDepth};
+  for (size_t lane = 0; lane < kGroupDepth; lane += kLaneCount) {
+    // std::array would construct them without the target's attributes.
+    ColumnWriter writers[kWordBytes];
+    for (size_t depth = 0; depth < kGroupDepth; ++depth) {
+      std::array<Uint32Vector, kWordBytes> words;
+      FARPIPE_UNROLL
+      for (size_t i = 0; i < kWordBytes; ++i) {
+        words[i] = hn::Load(kUint32Tag, &rows(depth * word_stride + i * byte_stride, lane));
+      }
+      TransposeBytes(words);
+      FARPIPE_UNROLL
+      for (size_t i = 0; i < kWordBytes; ++i) {
+        writers[i].StoreWords(words[i], i * kGroupDepth + lane, depth, right.block);
+      }
+    }
+    FARPIPE_UNROLL
+    for (size_t i = 0; i < kWordBytes; ++i) {
+      writers[i].StoreOffsets(left_zero_byte, &right.offsets[i * kGroupDepth + lane]);
+    }
+  }
 }
 
 // Returns all blocks of keys or values: [group][square].

@@ -55,8 +55,7 @@ void RunInt8AttentionForward(const Int8AttentionInputs& inputs, MatrixView<Bf16>
                              std::span<float> log_sums, size_t first_query);
 
 // `result` must come from RunInt8AttentionForward.
-AttentionGradients RunInt8AttentionBackward(const Int8AttentionInputs& inputs,
-                                            const AttentionResult& result,
-                                            MatrixView<const Bf16> output_gradient);
+void RunInt8AttentionBackward(const Int8AttentionInputs& inputs, const AttentionResult& result,
+                              MatrixView<const Bf16> output_gradient, AttentionGradientSink sink);
 
 }  // namespace farpipe

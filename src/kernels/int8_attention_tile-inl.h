@@ -23,10 +23,6 @@
 #define FARPIPE_DISPATCH_VNNI(function) \
   (GetIsa() < Isa::kAvx512Vnni ? N_AVX2::function : FARPIPE_DISPATCH(function))
 
-// For a lambda that works on a tile, which must stay in registers.
-#undef FARPIPE_KERNEL_LAMBDA
-#define FARPIPE_KERNEL_LAMBDA HWY_ATTR __attribute__((always_inline))
-
 HWY_BEFORE_NAMESPACE();
 namespace farpipe::HWY_NAMESPACE {
 
@@ -35,6 +31,12 @@ static_assert(kSquareSize == kPanelWidth);
 // The squares that one pass over an output adds, whose operands then stay in L1.
 inline constexpr size_t kSquaresPerProduct = 4;
 inline constexpr size_t kTileRowCount = 4;
+
+inline constexpr size_t kSumsPerTile = kTileRowCount * kTileVectorCount;
+// VPDPBUSD leaves the adders and shuffle units idle, so parts of the softmax run between the
+// products. On AVX2, the products occupy those units too.
+inline constexpr bool kInterleavesSoftmax = HWY_TARGET != HWY_AVX2;
+inline constexpr auto kDoNothing = [](size_t /*index*/) {};
 
 using SumRow = std::array<Int32Vector, kTileVectorCount>;
 using SumTile = std::array<SumRow, kTileRowCount>;
@@ -51,28 +53,9 @@ struct alignas(64) WordBlock {
                : (index / kTileWidth * kGroupDepth + depth) * kTileWidth + index % kTileWidth;
   }
 
-  // Stores consecutive words whose bytes are the third bytes of `sums`: see kDitherUnit.
-  HWY_INLINE void StoreDithered(const std::array<FloatVector, kWordBytes>& sums, size_t index,
-                                size_t depth) {
-    const auto get_bits = [&](size_t i) HWY_ATTR { return hn::BitCast(kUint32Tag, sums[i]); };
-#if HWY_TARGET == HWY_AVX2
-    const auto join_halves = [&](size_t i) HWY_ATTR {
-      return _mm256_blend_epi16(hn::ShiftRight<16>(get_bits(i)).raw, get_bits(i + 2).raw, 0xaa);
-    };
-    const Uint32Vector bytes =
-        hn::OrAnd(Uint32Vector{_mm256_slli_epi16(join_halves(1), 8)}, Uint32Vector{join_halves(0)},
-                  hn::Set(kUint32Tag, 0x00ff00ff));
-#else
-    const __m512i third_bytes = _mm512_set4_epi32(0x0e0e0e0e, 0x0a0a0a0a, 0x06060606, 0x02020202);
-    Uint32Vector bytes = get_bits(2);
-    FARPIPE_UNROLL
-    for (size_t i = 0; i < kWordBytes; ++i) {
-      if (i == 2) continue;
-      bytes.raw = _mm512_mask_shuffle_epi8(bytes.raw, 0x1111111111111111U << i, get_bits(i).raw,
-                                           third_bytes);
-    }
-#endif
-    hn::Store(bytes, kUint32Tag, &words[GetOffset(index, depth)]);
+  // Stores consecutive words.
+  HWY_INLINE void Store(Uint32Vector vector, size_t index, size_t depth) {
+    hn::Store(vector, kUint32Tag, &words[GetOffset(index, depth)]);
   }
 
   std::array<uint32_t, kSquareSize * kGroupDepth> words;
@@ -142,17 +125,25 @@ HWY_INLINE void AccumulateWords(const uint32_t* left, const uint32_t* right, Sum
 }
 
 // Calls finish_row(i, sums[i] + left[row + i][:] * right[:][column:]) for each row of the tile. The
-// last products of the later rows keep the multipliers busy meanwhile.
-template <typename Block, typename FinishRow>
+// last products of the later rows keep the multipliers busy meanwhile. Before that, it calls
+// interleave(index) between the products, for each index below kSumsPerTile.
+template <typename Block, typename FinishRow, typename Interleave = decltype(kDoNothing)>
 HWY_INLINE void MultiplyTile(const Block& left, size_t row, const RightBlock& right, size_t column,
-                             SumTile sums, const FinishRow& finish_row) {
+                             SumTile sums, const FinishRow& finish_row,
+                             const Interleave& interleave = {}) {
   constexpr size_t kLastDepth = kTileVectorCount / 2;  // As many words as the registers hold.
+  constexpr size_t kFirstDepth = kGroupDepth - kLastDepth;
   const uint32_t* left_words = &left.words[Block::GetOffset(row)];
   const uint32_t* right_words = &right.block.words[StripBlock::GetOffset(column)];
   // Keeps GCC from copying a loop-invariant factor to the stack.
   asm volatile("" : "+r"(left_words), "+r"(right_words));
   FARPIPE_UNROLL
-  for (size_t depth = 0; depth < kGroupDepth - kLastDepth; ++depth) {
+  for (size_t depth = 0; depth < kFirstDepth; ++depth) {
+    FARPIPE_UNROLL
+    for (size_t index = DivideRoundingUp(depth * kSumsPerTile, kFirstDepth);
+         index * kFirstDepth < (depth + 1) * kSumsPerTile; ++index) {
+      interleave(index);
+    }
     AccumulateWords<Block, 1>(left_words, right_words, sums,
                               [](size_t /*row*/, const SumRow& /*sums*/) {});
     left_words += Block::GetOffset(0, 1);
@@ -169,16 +160,16 @@ struct FeatureProduct {
 };
 
 // MultiplyTile over all groups.
-template <typename FinishRow>
+template <typename FinishRow, typename Interleave = decltype(kDoNothing)>
 HWY_INLINE void MultiplyFeatures(FeatureProduct product, size_t row, size_t column,
-                                 const FinishRow& finish_row) {
+                                 const FinishRow& finish_row, const Interleave& interleave = {}) {
   SumTile sums = LoadTile(&product.right->offsets[column], 0);
   for (size_t group = 1; group < product.group_count; ++group) {
     MultiplyTile(product.left[group], row, product.right[group], column, sums,
                  [&](size_t i, const SumRow& row_sums)
                      FARPIPE_KERNEL_LAMBDA { sums[i] = row_sums; });
   }
-  MultiplyTile(*product.left, row, *product.right, column, sums, finish_row);
+  MultiplyTile(*product.left, row, *product.right, column, sums, finish_row, interleave);
 }
 
 // A product over tokens. For each block of `left` and `right` in ascending order:
@@ -247,6 +238,7 @@ HWY_INLINE FloatVector ComputeWeight(FloatVector x) {
 // A value in multiples of kDitherUnit is added to 1/2 + (kZeroByte + u) * kDitherUnit, with u in
 // (0, 1). The sum is in [1/2, 1), so its third byte is floor(value + u) + kZeroByte, of 7 bits.
 inline constexpr float kDitherUnit = 0x1p-8F;
+inline constexpr size_t kDitheredByte = 2;
 // The byte that stands for 0 among signed values.
 inline constexpr int kSignedZeroByte = 64;
 inline constexpr size_t kDitherBitCount = 12;

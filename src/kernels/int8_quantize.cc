@@ -145,6 +145,11 @@ HWY_INLINE void RotateStripGroup(const T* source, size_t stride, const float* fa
   std::array<FloatVector, kRadix> vectors;
   for (size_t first = 0; first < kGroupSize; first += kRadix) {
     FARPIPE_UNROLL
+    for (size_t i = 0; i < kRadix; ++i) {
+      // The hardware does not prefetch across these strides. The next strip reads this line.
+      __builtin_prefetch(source + (first + i) * stride + kStripWidth, 0, 2);
+    }
+    FARPIPE_UNROLL
     for (size_t column = 0; column < kStripWidth; column += kLaneCount) {
       FARPIPE_UNROLL
       for (size_t i = 0; i < kRadix; ++i) {
@@ -180,7 +185,7 @@ HWY_INLINE void RotateStripGroup(const T* source, size_t stride, const float* fa
 }
 
 template <bool kLimitsPairs, typename T>
-void QuantizeStrip(MatrixView<const T> source, const BlockFactors& factors, uint32_t sign_bits,
+void QuantizeStrip(MatrixView<const T> source, const BlockFactors& factors, float bias,
                    uint32_t* panel, float* scales) {
   alignas(64) std::array<float, kMaxInt8BlockSize * kStripWidth> rotated;
   std::array<Int32Vector, kStripVectorCount> maxima;
@@ -193,6 +198,8 @@ void QuantizeStrip(MatrixView<const T> source, const BlockFactors& factors, uint
       CopyMatrix(group, {padded.data(), group.row_count, group.column_count, kStripWidth});
       group = {padded.data(), kGroupSize, kStripWidth};
     }
+    PrefetchRows(MatrixView<uint32_t>{panel + row / kWordBytes * kPanelWidth, kGroupDepth,
+                                      kStripWidth, kPanelWidth});
     RotateStripGroup<kLimitsPairs>(group.data, group.stride, &factors[row],
                                    &rotated[row * kStripWidth], maxima);
   }
@@ -205,9 +212,8 @@ void QuantizeStrip(MatrixView<const T> source, const BlockFactors& factors, uint
       const size_t row = depth / kGroupDepth * kGroupSize + depth % kGroupDepth;
       const Uint32Vector words =
           QuantizeWords(&rotated[row * kStripWidth + column], kGroupDepth * kStripWidth,
-                        quantization.multiplier, kLeftByteBias);
-      hn::StoreU(words ^ hn::Set(kUint32Tag, sign_bits), kUint32Tag,
-                 panel + depth * kPanelWidth + column);
+                        quantization.multiplier, bias);
+      hn::StoreU(words, kUint32Tag, panel + depth * kPanelWidth + column);
     }
   }
 }
@@ -222,7 +228,8 @@ void QuantizeColumnsOf(MatrixView<const T> source, const float* balance, FactorS
          : QuantizeStrip<false, T>)(source.SliceColumns(std::min(column, source.column_count),
                                                         kStripWidth),
                                     factors,
-                                    side == FactorSide::kTransposedLeft ? 0 : kByteSignBits,
+                                    side == FactorSide::kTransposedLeft ? kLeftByteBias
+                                                                        : kSignedByteBias,
                                     panel + column, scales + column);
   }
 }

@@ -1,9 +1,9 @@
 #include <algorithm>
-#include <cstring>
 
 #include "base/error.h"
 #include "kernels/convert.h"
 #include "kernels/panel.h"
+#include "kernels/transpose.h"
 
 #define HWY_TARGET_INCLUDE "kernels/panel_pack.cc"
 #include "kernels/simd.h"
@@ -38,41 +38,11 @@ void PackPanel(MatrixView<const T> source, uint32_t* panel) {
   }
 }
 
-HWY_INLINE void TransposeFourByFour(const LeftWords& source, uint32_t* panel) {
-  const hn::FixedTag<uint32_t, 4> tag;
-  const auto load_row = [&](size_t row) HWY_ATTR {
-    const auto* bytes = reinterpret_cast<const uint8_t*>(source.Advance(row, 0).data);
-    return hn::BitCast(tag, hn::LoadU(hn::FixedTag<uint8_t, 16>(), bytes));
-  };
-  const auto lower_even = hn::InterleaveLower(tag, load_row(0), load_row(2));
-  const auto upper_even = hn::InterleaveUpper(tag, load_row(0), load_row(2));
-  const auto lower_odd = hn::InterleaveLower(tag, load_row(1), load_row(3));
-  const auto upper_odd = hn::InterleaveUpper(tag, load_row(1), load_row(3));
-  hn::StoreU(hn::InterleaveLower(tag, lower_even, lower_odd), tag, panel);
-  hn::StoreU(hn::InterleaveUpper(tag, lower_even, lower_odd), tag, panel + kPanelWidth);
-  hn::StoreU(hn::InterleaveLower(tag, upper_even, upper_odd), tag, panel + 2 * kPanelWidth);
-  hn::StoreU(hn::InterleaveUpper(tag, upper_even, upper_odd), tag, panel + 3 * kPanelWidth);
-}
-
 // Each of the `column_count` rows of `source` becomes a column of the panel.
 void PackTransposedPanel(LeftWords source, size_t column_count, size_t depth_count,
                          uint32_t* panel) {
   if (column_count < kPanelWidth) std::fill_n(panel, depth_count * kPanelWidth, 0);
-  constexpr size_t kLineWordCount = 16;
-  for (size_t first = 0; first < depth_count; first += kLineWordCount) {
-    const size_t end = std::min(first + kLineWordCount, depth_count);
-    for (size_t column = 0; column < column_count; column += 4) {
-      size_t depth = first;
-      for (; column + 4 <= column_count && depth + 4 <= end; depth += 4) {
-        TransposeFourByFour(source.Advance(column, depth), panel + depth * kPanelWidth + column);
-      }
-      for (; depth < end; ++depth) {
-        for (size_t i = column; i < std::min(column + 4, column_count); ++i) {
-          std::memcpy(panel + depth * kPanelWidth + i, source.Advance(i, depth).data, kWordBytes);
-        }
-      }
-    }
-  }
+  farpipe::TransposeWords(source, {panel, depth_count, column_count, kPanelWidth});
 }
 
 }  // namespace

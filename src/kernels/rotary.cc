@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "kernels/math.h"
+#include "kernels/prefetch.h"
 
 #define HWY_TARGET_INCLUDE "kernels/rotary.cc"
 #include "kernels/simd.h"
@@ -20,6 +21,10 @@ void RotateRows(MatrixView<const float> table, MatrixView<const float> input, Ro
   const FloatVector sine_scale = Broadcast(options.inverse ? -options.scale : options.scale);
   size_t position = options.first_token % options.sequence_length;
   for (size_t row = 0; row < input.row_count; ++row) {
+    // The next call usually continues with as many rows.
+    if (const size_t next = position + input.row_count; next < table.row_count) {
+      PrefetchRows(table.SliceRows(next, 1));
+    }
     for (size_t i = 0; i < half; i += kLaneCount) {
       const size_t count = half - i;
       const FloatVector cosine = LoadFloats(&table(position, i), count) * cosine_scale;

@@ -79,6 +79,20 @@ HWY_INLINE void StoreFloats(FloatVector values, T* destination, size_t count) {
   std::memcpy(destination, lanes.data(), count * sizeof(T));
 }
 
+// For a lambda that must be inlined, so that its vectors stay in registers.
+#undef FARPIPE_KERNEL_LAMBDA
+#define FARPIPE_KERNEL_LAMBDA HWY_ATTR __attribute__((always_inline))
+
+// Calls visit(index, count) for each vector of `size` elements, where `count` is its lane count.
+// Whole vectors get a loop of their own, without the tests for a partial one.
+template <typename Visitor>
+HWY_INLINE void ForEachVector(size_t size, const Visitor& visit) {
+  size_t index = 0;
+#pragma GCC unroll 2
+  for (; index + kLaneCount <= size; index += kLaneCount) visit(index, kLaneCount);
+  if (HWY_UNLIKELY(index < size)) visit(index, size % kLaneCount);
+}
+
 // Stores 2 * kLaneCount values: `first`, then `second`.
 HWY_INLINE void StoreTwoVectors(FloatVector first, FloatVector second, Bf16* destination) {
 #if HWY_TARGET == HWY_AVX3_DL

@@ -5,6 +5,7 @@
 #include <cmath>
 #include <functional>
 #include <numbers>
+#include <utility>
 
 #include "base/error.h"
 #include "kernels/attention.h"
@@ -172,8 +173,13 @@ void AttentionLayer::RunTokens(size_t first_token, MatrixView<float> hidden,
                           head.SliceStatistics(activations.log_sums.view()), first_token);
     }
   });
-  output_.AddOutput(activations.output.view().SliceRows(first_token, hidden.row_count), hidden,
-                    pool);
+  const MatrixView<Bf16> output =
+      activations.output.view().SliceRows(first_token, hidden.row_count);
+  ForEachTokenBlock(hidden.row_count, pool, [&](TokenBlock block) {
+    block.GetNext().Prefetch(output);
+    block.GetNext().Prefetch(hidden);
+    output_.AddOutput(block.Slice(output), block.Slice(hidden), pool);
+  });
 }
 
 void AttentionLayer::RunBackward(Activations activations, MatrixView<float> gradient,
@@ -211,27 +217,38 @@ void AttentionLayer::BackpropagateHeads(const HeadMatrix& output_gradient, Activ
   std::vector<AttentionGradients> gradients(task_count);
   std::vector<std::atomic<size_t>> finished_counts(task_count / group_size_);
   ForEachHead(activations, group_size_, pool, [&](const Head& head) {
-    const auto rotate_back = [&](Matrix<float> source, float scale, MatrixView<Bf16> destination) {
-      rotary_->Rotate(
-          source.view(),
-          {activations.sequence_length, head.segment.first_token, scale, /*inverse=*/true},
-          destination);
+    const auto store_gradient = [&](AttentionOperand operand, size_t first_token,
+                                    MatrixView<const float> rows) {
+      const auto slice_rows = [&](MatrixView<Bf16> all) {
+        return all.SliceRows(first_token, rows.row_count);
+      };
+      if (operand == AttentionOperand::kValue)
+        return RoundToBf16(rows, slice_rows(head.SliceKeys(activations.value.heads)));
+      // The kernel's missing ln(2) cancels the log2(e) in the query's scale.
+      const bool is_query = operand == AttentionOperand::kQuery;
+      rotary_->Rotate(rows,
+                      {activations.sequence_length, head.segment.first_token + first_token,
+                       is_query ? score_scale_ : std::numbers::ln2_v<float>, /*inverse=*/true},
+                      slice_rows(is_query ? head.SliceQueries(activations.query.heads)
+                                          : head.SliceKeys(activations.key.heads)));
     };
+    const AttentionInputs inputs = head.SliceInputs(activations);
+    const AttentionResult result{head.SliceOutput(activations.output.view(), head_size_),
+                                 head.SliceStatistics(activations.log_sums.view())};
+    if (group_size_ == 1) {
+      return RunAttentionBackward(format_, inputs, result, head.SliceQueries(output_gradient),
+                                  store_gradient);
+    }
     AttentionGradients& own = gradients[head.task_index];
-    own = RunAttentionBackward(format_, head.SliceInputs(activations),
-                               {head.SliceOutput(activations.output.view(), head_size_),
-                                head.SliceStatistics(activations.log_sums.view())},
-                               head.SliceQueries(output_gradient));
-    // The kernel's missing ln(2) cancels the log2(e) in the query's scale.
-    rotate_back(std::move(own.query), score_scale_, head.SliceQueries(activations.query.heads));
+    own = RunAttentionBackward(format_, inputs, result, head.SliceQueries(output_gradient));
+    store_gradient(AttentionOperand::kQuery, 0, std::exchange(own.query, {}).view());
     // The head that finishes last in its group is the last to read the shared keys and values.
     const size_t group = head.task_index / group_size_;
     if (++finished_counts[group] < group_size_) return;
-    AttentionGradients sum =
+    const AttentionGradients sum =
         SumKeyValueGradients(std::span(gradients).subspan(group * group_size_, group_size_));
-    rotate_back(std::move(sum.key), std::numbers::ln2_v<float>,
-                head.SliceKeys(activations.key.heads));
-    RoundToBf16(sum.value.view(), head.SliceKeys(activations.value.heads));
+    store_gradient(AttentionOperand::kKey, 0, sum.key.view());
+    store_gradient(AttentionOperand::kValue, 0, sum.value.view());
   });
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "kernels/bf16.h"
+#include "kernels/convert.h"
 #include "kernels/matrix.h"
 #include "model/token_block.h"
 
@@ -43,7 +44,7 @@ class HeadMatrix {
     const size_t size = rows_.column_count();
     Matrix<Bf16> rows(block.Slice(ViewHead(0)).row_count, head_count_ * size);
     for (size_t head = 0; head < head_count_; ++head) {
-      CopyMatrix(block.Slice(ViewHead(head)), rows.view().SliceColumns(head * size, size));
+      CopyShortRows(block.Slice(ViewHead(head)), rows.view().SliceColumns(head * size, size));
     }
     return rows;
   }

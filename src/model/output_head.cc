@@ -26,11 +26,13 @@ double OutputHead::RunForward(MatrixView<const float> hidden, std::span<const ui
   ForEachTokenBlock(token_count, pool, [&](TokenBlock block) {
     GainedRows input = norm_.RunForward(block, hidden, kept.norm);
     Matrix<float> logits = projection_.ComputeOutput(input, pool);
-    Matrix<Bf16> gradient(logits.row_count(), logits.column_count());
+    // With a stride of a power of two, the rows of a panel would compete for a few cache sets.
+    Matrix<Bf16> padded(logits.row_count(), logits.column_count() + kCacheLineBytes / sizeof(Bf16));
+    const MatrixView<Bf16> gradient = padded.view().SliceColumns(0, logits.column_count());
     for (size_t row = 0; row < logits.row_count(); ++row) {
       const size_t token = block.GetFirstToken() + row;
       losses[token] = ComputeCrossEntropy(logits.view().GetRowSpan(row), targets[token],
-                                          gradient.view().GetRowSpan(row), z_loss_);
+                                          gradient.GetRowSpan(row), z_loss_);
     }
     if (activations == nullptr) return;
     kept.logit_gradient.PackRows(block.GetFirstToken(), gradient);

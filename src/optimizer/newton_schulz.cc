@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "kernels/gemm.h"
+#include "kernels/transpose.h"
 #include "optimizer/element_updates.h"
 
 namespace farpipe {
@@ -15,19 +16,6 @@ constexpr int kIterationCount = 5;
 constexpr float kLinearCoefficient = 3.4445F;
 constexpr float kCubicCoefficient = -4.7750F;
 constexpr float kQuinticCoefficient = 2.0315F;
-
-void TransposeMatrix(ConstMatrixView<float> source, MatrixView<float> destination) {
-  // This many rows stay in the L1 cache even if the stride is a power of two.
-  constexpr size_t kRowsPerPass = 8;
-  for (size_t first = 0; first < source.row_count; first += kRowsPerPass) {
-    const ConstMatrixView<float> rows = source.SliceRows(first, kRowsPerPass);
-    for (size_t column = 0; column < rows.column_count; ++column) {
-      for (size_t row = 0; row < rows.row_count; ++row) {
-        destination(column, first + row) = rows(row, column);
-      }
-    }
-  }
-}
 
 // Computes a product that is known to be symmetric: the tiles on and above the diagonal, and then
 // their mirror images. The bits equal those of the full product.

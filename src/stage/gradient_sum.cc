@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "codec/errors.h"
+#include "kernels/prefetch.h"
 #include "stage/sum_kernels.h"
 
 namespace farpipe {
@@ -46,6 +47,12 @@ void RoundedGradient::SetRows(size_t tensor_index, size_t first_row, MatrixView<
     row_shifts_[row] = static_cast<uint8_t>(shift);
     row_digests_[row] = ComputeDigest(AsBytes(rounded));
   }
+  if (rows.row_count == 1) return;
+  // The next call usually sets as many of the following values.
+  const auto following =
+      values_.span().subspan(layout_.GetRowOffset(tensor.first_row + first_row + rows.row_count));
+  GetPrefetchQueue().Push(std::as_bytes(
+      following.first(std::min(following.size(), rows.row_count * rows.column_count))));
 }
 
 Digest RoundedGradient::ComputeRowsDigest() const {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <atomic>
 #include <cstring>
+#include <utility>
 
 #include "base/serialize.h"
 #include "codec/errors.h"
@@ -62,18 +63,21 @@ SharedBytes AssembleSum(const SumLayout& layout, SumHeader header,
     blocks[position] = encode_block(header.shard.GetBlock(position));
   });
   header.value_checksum = value_checksum;
-  size_t blocks_size_bytes = 0;
+  std::vector<size_t> block_offsets = {0};
   for (const Bytes& block : blocks) {
     header.block_sizes_bytes.push_back(static_cast<uint32_t>(block.size()));
-    blocks_size_bytes += block.size();
+    block_offsets.push_back(block_offsets.back() + block.size());
   }
   const Bytes header_bytes = Serialize(header);
 
-  Buffer<uint8_t> output(sizeof(SumPrefix) + header_bytes.size() + blocks_size_bytes);
+  Buffer<uint8_t> output(sizeof(SumPrefix) + header_bytes.size() + block_offsets.back());
   SumPrefix prefix{.header_size_bytes = static_cast<uint32_t>(header_bytes.size())};
   std::memcpy(output.data(), &prefix, sizeof(prefix));
-  uint8_t* end = std::copy(header_bytes.begin(), header_bytes.end(), &output[sizeof(prefix)]);
-  for (const Bytes& block : blocks) end = std::copy(block.begin(), block.end(), end);
+  uint8_t* const first_block =
+      std::copy(header_bytes.begin(), header_bytes.end(), &output[sizeof(prefix)]);
+  pool.ParallelFor(blocks.size(), [&](size_t position) {
+    std::ranges::copy(std::exchange(blocks[position], {}), first_block + block_offsets[position]);
+  });
   prefix.checksum = ComputeDigest(output.span().subspan(sizeof(Digest)));
   std::memcpy(output.data(), &prefix, sizeof(prefix));
   return ShareBuffer(std::move(output));

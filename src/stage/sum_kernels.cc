@@ -1,6 +1,7 @@
 #include "stage/sum_kernels.h"
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <cstring>
 
@@ -17,36 +18,50 @@ int FindMagnitudeExponent(std::span<const float> values) {
   // Magnitudes are ordered like their bit patterns, with NaN above infinity.
   const auto magnitude_mask = hn::Set(kInt32Tag, 0x7fffffff);
   auto maximum = hn::Zero(kInt32Tag);
-  for (size_t i = 0; i < values.size(); i += kLaneCount) {
-    const FloatVector vector = LoadFloats(values.data() + i, values.size() - i);
-    maximum = hn::Max(maximum, hn::BitCast(kInt32Tag, vector) & magnitude_mask);
-  }
+  ForEachVector(values.size(), [&](size_t i, size_t count) FARPIPE_KERNEL_LAMBDA {
+    maximum =
+        hn::Max(maximum, hn::BitCast(kInt32Tag, LoadFloats(&values[i], count)) & magnitude_mask);
+  });
   return (hn::GetLane(hn::MaxOfLanes(kInt32Tag, maximum)) >> 23) - 126;
+}
+
+// `values` must be within the range of int32_t.
+HWY_INLINE auto RoundDown(FloatVector values) {
+#if HWY_TARGET == HWY_AVX2
+  return hn::Vec<decltype(kInt32Tag)>{_mm256_cvttps_epi32(hn::Floor(values).raw)};
+#else
+  return hn::Vec<decltype(kInt32Tag)>{_mm512_maskz_cvt_roundps_epi32(
+      0xffff, values.raw, _MM_FROUND_TO_NEG_INF | _MM_FROUND_NO_EXC)};
+#endif
 }
 
 void RoundStochastically(std::span<const float> values, float scale, uint32_t key,
                          int16_t* rounded) {
+  constexpr uint32_t kCounterFactor = 0x9e3779b1;
   const hn::Rebind<int16_t, hn::ScalableTag<float>> int16_tag;
-  Uint32Vector counter = hn::Iota(kUint32Tag, 0) + hn::Set(kUint32Tag, key);
-  for (size_t i = 0; i < values.size(); i += kLaneCount) {
-    // Two rounds of multiply and xorshift; the upper 16 bits are the random fraction.
-    Uint32Vector hash = counter * hn::Set(kUint32Tag, 0x9e3779b1);
-    hash = (hash ^ hn::ShiftRight<15>(hash)) * hn::Set(kUint32Tag, 0x85ebca6b);
-    hash = (hash ^ hn::ShiftRight<13>(hash)) * hn::Set(kUint32Tag, 0xc2b2ae35);
-    counter = counter + hn::Set(kUint32Tag, kLaneCount);
-    const FloatVector fraction =
-        hn::MulAdd(hn::ConvertTo(kFloatTag, hn::BitCast(kInt32Tag, hn::ShiftRight<16>(hash))),
-                   Broadcast(0x1p-16F), Broadcast(0x1p-17F));
-
-    const size_t remaining = values.size() - i;
-    const FloatVector scaled =
-        hn::MulAdd(LoadFloats(values.data() + i, remaining), Broadcast(scale), fraction);
-    const auto integers = hn::DemoteTo(int16_tag, hn::NearestInt(hn::Floor(scaled)));
-    if (HWY_LIKELY(remaining >= kLaneCount)) {
-      hn::StoreU(integers, int16_tag, rounded + i);
-    } else {
-      std::memcpy(rounded + i, &integers, remaining * sizeof(int16_t));
+  Uint32Vector product =
+      (hn::Iota(kUint32Tag, 0) + hn::Set(kUint32Tag, key)) * hn::Set(kUint32Tag, kCounterFactor);
+  // The hashes of a chunk come first, because the CPU's scheduler cannot hold many chains of both.
+  constexpr size_t kChunkSize = 256;
+  alignas(64) std::array<float, kChunkSize> fractions;
+  for (size_t first = 0; first < values.size(); first += kChunkSize) {
+    const size_t size = std::min(kChunkSize, values.size() - first);
+    for (size_t i = 0; i < size; i += kLaneCount) {
+      // Two rounds of multiply and xorshift; the upper 16 bits are the random fraction.
+      Uint32Vector hash = (product ^ hn::ShiftRight<15>(product)) * hn::Set(kUint32Tag, 0x85ebca6b);
+      hash = (hash ^ hn::ShiftRight<13>(hash)) * hn::Set(kUint32Tag, 0xc2b2ae35);
+      product += hn::Set(kUint32Tag, static_cast<uint32_t>(kLaneCount) * kCounterFactor);
+      StoreFloats(
+          hn::MulAdd(hn::ConvertTo(kFloatTag, hn::BitCast(kInt32Tag, hn::ShiftRight<16>(hash))),
+                     Broadcast(0x1p-16F), Broadcast(0x1p-17F)),
+          &fractions[i]);
     }
+    ForEachVector(size, [&](size_t i, size_t count) FARPIPE_KERNEL_LAMBDA {
+      const auto integers = hn::DemoteTo(
+          int16_tag, RoundDown(hn::MulAdd(LoadFloats(&values[first + i], count), Broadcast(scale),
+                                          LoadFloats(&fractions[i]))));
+      std::memcpy(rounded + first + i, &integers, count * sizeof(int16_t));
+    });
   }
 }
 
