@@ -31,7 +31,10 @@ using StagesByStep = std::map<Step, std::set<Stage>>;
 struct StoredSteps {
   RunHistory history;
   PinSet pins;
-  StagesByStep stages;                        // The checkpoints of the current line.
+  Step commit_step;
+  // Set for workers of a cluster that has further ones. A worker may lack a step that others keep.
+  std::optional<RetentionPolicy> cluster_policy;
+  StagesByStep stages;                        // The committed checkpoints of the current line.
   std::map<int, StagesByStep> pinned_stages;  // Those of GetPinnedDirectory, by the run's index.
 };
 
@@ -57,6 +60,12 @@ StoredSteps ReadStoredSteps(const std::vector<Path>& directories) {
     if (history.size() > stored.history.size()) stored.history = std::move(history);
   }
   for (const Path& directory : directories) {
+    if (ReadCurrentRunIndex(directory) != GetCurrentRunIndex(stored.history)) continue;
+    if (const auto commit = StoreReader(file_system, directory).ReadLastCommit()) {
+      stored.commit_step = std::max(stored.commit_step, commit->step);
+    }
+  }
+  for (const Path& directory : directories) {
     const auto add_checkpoints = [&](const Path& path, int run_index, StagesByStep* other_stages) {
       for (const auto& [info, epoch] : StoreReader(file_system, path).ListCheckpoints()) {
         StagesByStep* stages =
@@ -71,7 +80,30 @@ StoredSteps ReadStoredSteps(const std::vector<Path>& directories) {
     }
     stored.pins.merge(RetentionFiles(file_system, directory).ReadPins());
   }
+  if (stored.commit_step > Step(0)) {
+    stored.stages.erase(stored.stages.upper_bound(stored.commit_step), stored.stages.end());
+  }
   return stored;
+}
+
+// Returns nothing for the output directories of `train` and `launch`, which hold all that their run
+// has.
+std::optional<RetentionPolicy> ReadClusterPolicy(const PinOptions& options,
+                                                 const RunHistory& history) {
+  for (const Path& directory : options.directories) {
+    auto policy = RetentionFiles(GetPosixFileSystem(), directory).ReadPolicy();
+    if (!policy || ReadCurrentRunIndex(directory) != GetCurrentRunIndex(history)) continue;
+    policy->origin_steps = ListOriginSteps(history);
+    return policy;
+  }
+  return std::nullopt;
+}
+
+bool IsKeptByRun(const StoredSteps& stored, Step step) {
+  const std::optional<RetentionPolicy>& policy = stored.cluster_policy;
+  return stored.stages.contains(step) ||
+         (policy && step > Step(0) && step <= stored.commit_step &&
+          policy->IsCheckpointStep(step) && policy->IsRetained(step, stored.commit_step));
 }
 
 // Returns the entries to add. Throws Error for a step that cannot be changed.
@@ -91,12 +123,13 @@ PinSet CreateChanges(const PinOptions& options, const StoredSteps& stored) {
       PinSet removals = CreateRemovals(stored.pins, stored.history, step);
       if (removals.empty()) throw Error("step {} is not pinned", step);
       changes.merge(removals);
-    } else if (!stored.stages.contains(step)) {
-      throw Error(
-          "no given directory has a checkpoint of step {}; without --step, `farpipe pin` "
-          "lists the steps that have one",
-          step);
     } else if (!pinned_steps.contains(step)) {
+      if (!IsKeptByRun(stored, step)) {
+        throw Error(
+            "no given directory has a checkpoint of step {}, and the run does not retain one at "
+            "its commit of step {}; without --step, `farpipe pin` lists the steps that have one",
+            step, stored.commit_step);
+      }
       changes.insert({value, GetCurrentRunIndex(stored.history),
                       std::uniform_int_distribution<uint64_t>()(device)});
     }
@@ -108,9 +141,10 @@ void PrintSteps(StoredSteps stored) {
   const std::set<Step> pinned_steps = ListPinnedSteps(stored.pins, stored.history);
   for (const Step step : pinned_steps) stored.stages.try_emplace(step);
   for (const auto& [step, stages] : stored.stages) {
-    fmt::print("step {}: {}{}\n", step,
-               stages.empty() ? "no checkpoint" : fmt::format("stages {}", fmt::join(stages, " ")),
-               pinned_steps.contains(step) ? ", pinned" : "");
+    fmt::print(
+        "step {}: {}{}\n", step,
+        stages.empty() ? "no checkpoint here" : fmt::format("stages {}", fmt::join(stages, " ")),
+        pinned_steps.contains(step) ? ", pinned" : "");
   }
   for (const auto& [run_index, steps] : stored.pinned_stages) {
     for (const auto& [step, stages] : steps) {
@@ -157,6 +191,7 @@ void RunPin(const PinOptions& options) {
   const std::vector<Path> directories = FindStateDirectories(options);
   for (const Path& directory : directories) CompleteSwitch(directory);
   StoredSteps stored = ReadStoredSteps(directories);
+  stored.cluster_policy = ReadClusterPolicy(options, stored.history);
   stored.pins.merge(CreateChanges(options, stored));
   if (options.removes || !options.steps.empty()) {
     for (const Path& directory : directories) {

@@ -40,6 +40,11 @@ void RunPrepare(const PrepareArguments& arguments) {
   if (result.start_of_document_id >= 0) {
     fmt::print("start-of-document token: {}\n", result.start_of_document_id);
   }
+  if (!result.unparsed_token.empty()) {
+    fmt::print(
+        "the input spells out {}, which stays text; rendered chats need --parse-special-tokens\n",
+        result.unparsed_token);
+  }
   if (!result.is_world_readable_input) {
     fmt::print("other users cannot read an input, so they cannot read the output either\n");
   }
@@ -82,6 +87,9 @@ void AddPrepareCommand(CLI::App& app) {
       "--end-token",
       [options](const std::string& token) { options->document_tokens.end_token = token; },
       "The token that ends a document; default: that of the tokenizer's model");
+  command->add_flag("--parse-special-tokens", options->parses_special_tokens,
+                    "Encode a special token that a document spells out as that token, as for "
+                    "rendered chats; by default it stays text");
   static const std::map<std::string, TextFormat> kFormats = {{"auto", TextFormat::kAutomatic},
                                                              {"text", TextFormat::kPlainText},
                                                              {"jsonl", TextFormat::kJsonLines}};

@@ -20,4 +20,6 @@ target_link_libraries(farpipe_tokenizer PRIVATE fmt::fmt-header-only sentencepie
                                                 sentencepiece_train)
 set_target_properties(farpipe_tokenizer PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}
                                                    CXX_VISIBILITY_PRESET hidden)
+set_property(SOURCE tokenizer.cc sentencepiece/sentencepiece_tokenizer.cc PROPERTY COMPILE_DEFINITIONS
+             FARPIPE_TOKENIZER_SYMBOL="farpipe_tokenizer_${PROJECT_VERSION}")
 add_dependencies(farpipe_data farpipe_tokenizer)

@@ -81,7 +81,7 @@ DocumentTokens SelectDocumentTokens(const TokenizerFile& file,
                                     const GivenDocumentTokens& given) try {
   const Vocabulary vocabulary(file);
   const std::optional<DocumentTokens>& stored = file.document_tokens;
-  DocumentTokens tokens;
+  DocumentTokens tokens{.parses_special_tokens = stored && stored->parses_special_tokens};
   if (given.end_token) {
     tokens.end_id = FindRequiredId(file, vocabulary, *given.end_token);
   } else {

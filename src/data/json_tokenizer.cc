@@ -57,7 +57,11 @@ class JsonTokenizer : public Tokenizer {
 
  private:
   std::vector<std::string> LoadInClient(PythonClient& client) const {
-    return client.CallFunction("load_tokenizer", {file_.content}, "load " + file_.name);
+    const bool parses_special_tokens =
+        file_.document_tokens && file_.document_tokens->parses_special_tokens;
+    return client.CallFunction("load_tokenizer",
+                               {file_.content, parses_special_tokens ? "token" : "text"},
+                               "load " + file_.name);
   }
 
   std::vector<std::string> CallIdleClient(std::string_view name,

@@ -9,6 +9,7 @@
 #include "data/corpus_directory.h"
 #include "data/corpus_writer.h"
 #include "data/tokenizer.h"
+#include "data/vocabulary.h"
 #include "kernels/thread_pool.h"
 
 namespace farpipe {
@@ -62,16 +63,24 @@ class CorpusEncoder {
   CorpusEncoder(const PrepareOptions& options, const Tokenizer& tokenizer,
                 const DocumentTokens& document_tokens, const fs::path& directory)
       : tokenizer_(tokenizer),
+        parses_special_tokens_(document_tokens.parses_special_tokens),
         result_{.tokenizer = {tokenizer.GetFile().ComputeContentDigest(), tokenizer.GetVocabSize(),
                               document_tokens.end_id},
                 .start_of_document_id = document_tokens.start_id},
         pool_(options.thread_count),
         writer_(directory, result_.tokenizer, options.max_shard_tokens,
-                options.validation_fraction) {}
+                options.validation_fraction) {
+    if (tokenizer.GetFile().IsJson() && !parses_special_tokens_) {
+      unparsed_end_token_ = Vocabulary(tokenizer.GetFile()).GetText(document_tokens.end_id);
+    }
+  }
 
   void AddPassage(Passage passage) {
     result_.text_bytes += std::ssize(passage.text);
     if (passage.starts_document) ++result_.document_count;
+    if (passage.text.find(unparsed_end_token_) != std::string::npos) {
+      result_.unparsed_token = unparsed_end_token_;
+    }
     batch_bytes_ += passage.text.size() + sizeof(passage);
     batch_.push_back(std::move(passage));
     if (batch_bytes_ >= kBatchBytesPerThread * pool_.thread_count()) StartBatch();
@@ -118,12 +127,19 @@ class CorpusEncoder {
     const int32_t start_id = result_.start_of_document_id;
     const int32_t end_id = result_.tokenizer.end_of_document_id;
     if (passage.starts_document) writer_.StartDocument(passage.document_hash);
-    if (passage.starts_document && start_id >= 0) writer_.AppendTokens({&start_id, 1});
-    if (passage.ends_document && end_id >= 0) tokens.push_back(end_id);
+    // A rendered chat template may have both already.
+    const bool may_have_tokens = parses_special_tokens_ && !tokens.empty();
+    const bool has_start = may_have_tokens && tokens.front() == start_id;
+    const bool has_end = may_have_tokens && tokens.back() == end_id;
+    if (passage.starts_document && start_id >= 0 && !has_start)
+      writer_.AppendTokens({&start_id, 1});
+    if (passage.ends_document && end_id >= 0 && !has_end) tokens.push_back(end_id);
     writer_.AppendTokens(tokens);
   }
 
   const Tokenizer& tokenizer_;
+  const bool parses_special_tokens_;
+  std::string unparsed_end_token_;  // empty unless --parse-special-tokens could apply to it
   PrepareResult result_;
   ThreadPool pool_;
   CorpusWriter writer_;
@@ -149,8 +165,21 @@ void CheckNothingIsReplaced(const PrepareOptions& options, const Tokenizer* toke
 
 // Returns null if a tokenizer is to be trained.
 std::unique_ptr<Tokenizer> LoadGivenTokenizer(const PrepareOptions& options) {
+  TokenizerFile file;
+  if (!options.tokenizer_path.empty()) file = ReadTokenizerFile(options.tokenizer_path);
+  if (options.parses_special_tokens && !file.IsJson()) {
+    throw Error(
+        "--parse-special-tokens needs --tokenizer with a tokenizer.json, because SentencePiece "
+        "never recognizes a special token in a text");
+  }
   if (options.tokenizer_path.empty()) return nullptr;
-  auto tokenizer = LoadTokenizer(options.tokenizer_path);
+  // An earlier corpus's choice says nothing about whether this input can be trusted.
+  if (options.parses_special_tokens) {
+    file.document_tokens = SelectDocumentTokens(file, options.document_tokens);
+  }
+  if (file.document_tokens)
+    file.document_tokens->parses_special_tokens = options.parses_special_tokens;
+  auto tokenizer = LoadTokenizer(file);
   if (options.vocab_size != 0 && tokenizer->GetVocabSize() > options.vocab_size) {
     throw Error("{} has {} tokens, more than --vocab-size ({})", options.tokenizer_path.string(),
                 tokenizer->GetVocabSize(), options.vocab_size);

@@ -20,6 +20,7 @@ struct PrepareOptions {
   // With tokenizer_path, an upper bound on the model's size, or 0 for none.
   int vocab_size = 0;
   GivenDocumentTokens document_tokens;
+  bool parses_special_tokens = false;  // see DocumentTokens
   ReadOptions reading;
   double validation_fraction = 0.01;
   int32_t max_shard_tokens = 100'000'000;
@@ -35,6 +36,8 @@ struct PrepareResult {
   int64_t text_bytes = 0;
   int64_t train_token_count = 0;
   int64_t validation_token_count = 0;
+  // The end token, if a document spells it out and it was encoded as ordinary text.
+  std::string unparsed_token;
   bool has_cut_document = false;  // see CorpusWriter
 };
 

@@ -22,13 +22,13 @@ class Client:
         self.tokenizer: Any = None
         self.batches: Iterator[Any] = iter(())
 
-    def load_tokenizer(self, content: bytes) -> list[bytes]:
-        """Returns the vocabulary size."""
+    def load_tokenizer(self, content: bytes, special_token_mode: bytes) -> list[bytes]:
+        """Returns the vocabulary size. A special token's spelling is a "token", or is "text"."""
         import tokenizers
         self.tokenizer = tokenizers.Tokenizer.from_str(content.decode("utf-8-sig"))
         self.tokenizer.no_truncation()
         self.tokenizer.no_padding()
-        self.tokenizer.encode_special_tokens = True  # Their spelling in a document is text.
+        self.tokenizer.encode_special_tokens = special_token_mode == b"text"
         if getattr(self.tokenizer.model, "dropout", None):
             self.tokenizer.model.dropout = None
         return [b"%d" % (max(self.tokenizer.get_vocab().values()) + 1)]

@@ -11,10 +11,16 @@ namespace {
 
 const TokenizerModule& LoadModule() {
   void* handle = dlopen("libfarpipe_tokenizer.so", RTLD_NOW);
-  const void* module = handle == nullptr ? nullptr : dlsym(handle, "kFarpipeTokenizerModule");
-  if (module == nullptr) {
+  if (handle == nullptr) {
     throw Error(
         "cannot load the tokenizer ({}); this command needs a complete farpipe installation",
+        dlerror());
+  }
+  const void* module = dlsym(handle, FARPIPE_TOKENIZER_SYMBOL);
+  if (module == nullptr) {
+    throw Error(
+        "the tokenizer library is from another release of farpipe than this executable ({}); "
+        "install both from one release",
         dlerror());
   }
   return *static_cast<const TokenizerModule*>(module);

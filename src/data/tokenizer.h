@@ -29,7 +29,8 @@ class Tokenizer {
   virtual int GetVocabSize() const = 0;
   virtual const TokenizerFile& GetFile() const = 0;
 
-  // No special token is added, and none is recognized in the text.
+  // No special token is added. None is recognized in the text either, unless the file has
+  // DocumentTokens::parses_special_tokens.
   virtual std::vector<std::vector<int32_t>> EncodeBatch(
       std::span<const TokenizerInput> inputs) const = 0;
   // Each ID is below GetVocabSize().

@@ -229,7 +229,7 @@ Json CreateFiles(const TokenizerFile& file, const TokenizerExportOptions& option
   Json config = {{"tokenizer_class", "PreTrainedTokenizerFast"},
                  {"model_input_names", Json::array({"input_ids", "attention_mask"})},
                  {"clean_up_tokenization_spaces", false},
-                 {"split_special_tokens", true}};
+                 {"split_special_tokens", !tokens.parses_special_tokens}};
   const Vocabulary vocabulary(file);
   const int32_t first_id = tokens.start_id >= 0 ? tokens.start_id : tokens.end_id;
   if (first_id >= 0) config["bos_token"] = vocabulary.GetText(first_id);

@@ -44,7 +44,8 @@ void AddSourceFiles(const fs::path& directory, const fs::path& subdirectory, Fil
 
 DocumentTokens ReadDocumentTokens(const fs::path& path) try {
   const auto tokens = nlohmann::json::parse(ReadTextFile(path, kMaxTokenizerBytes));
-  return {tokens.at("start_token_id"), tokens.at("end_token_id")};
+  return {tokens.at("start_token_id"), tokens.at("end_token_id"),
+          tokens.value("parses_special_tokens", false)};
 } catch (const nlohmann::json::exception& error) {
   throw Error("{} is malformed: {:.200}", path.string(), error.what());
 }
@@ -138,8 +139,8 @@ void WriteTokenizerFile(const TokenizerFile& file, const fs::path& directory) {
   WriteFileContents(file.source_files, directory / kTokenizerSourceDirectoryName);
   if (!file.config.empty()) WriteTextFile(directory / kTokenizerConfigFileName, file.config);
   if (const auto& tokens = file.document_tokens) {
-    const nlohmann::json ids = {{"start_token_id", tokens->start_id},
-                                {"end_token_id", tokens->end_id}};
+    nlohmann::json ids = {{"start_token_id", tokens->start_id}, {"end_token_id", tokens->end_id}};
+    if (tokens->parses_special_tokens) ids["parses_special_tokens"] = true;
     WriteTextFile(directory / kDocumentTokensFileName, ids.dump() + "\n");
   }
   WriteTextFile(directory / (file.IsJson() ? kTokenizerJsonFileName : kSentencePieceFileName),

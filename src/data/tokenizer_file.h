@@ -21,11 +21,12 @@ inline constexpr const char* kGenerationConfigFileName = "generation_config.json
 inline constexpr const char* kDocumentTokensFileName = "document_tokens.json";
 inline constexpr const char* kTokenizerSourceDirectoryName = "tokenizer_source";
 
-// The tokens around each document. -1 stands for none.
+// The tokens around each document, where -1 stands for none, and whether it can hold others.
 struct DocumentTokens {
   int32_t start_id = -1;
   int32_t end_id = -1;
-  FARPIPE_FIELDS(start_id, end_id)
+  bool parses_special_tokens = false;  // Their spelling in a text is the token. Needs IsJson().
+  FARPIPE_FIELDS(start_id, end_id, parses_special_tokens)
 };
 
 // The content of files, by relative path.

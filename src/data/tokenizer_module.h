@@ -11,7 +11,9 @@ struct TokenizerModule {
   decltype(&TrainTokenizer) train_tokenizer;
 };
 
-// The module's only exported symbol.
-extern "C" __attribute__((visibility("default"))) const TokenizerModule kFarpipeTokenizerModule;
+// The module's only exported symbol. Its name has the release, because the layouts of the types
+// that the two sides share differ between releases.
+extern "C" __attribute__((visibility("default")))
+const TokenizerModule kFarpipeTokenizerModule asm(FARPIPE_TOKENIZER_SYMBOL);
 
 }  // namespace farpipe

@@ -33,7 +33,13 @@ DataTokenizer ReadRecordedTokenizer(const fs::path& run_directory) {
   if (std::error_code ignored; fs::exists(directory / kIdentityFileName, ignored)) {
     return {.identity = ReadIdentity(directory / kIdentityFileName)};
   }
-  return {};
+  std::error_code ignored;
+  const fs::path group = fs::canonical(run_directory, ignored).parent_path();
+  if (group.filename() != "parents" && group.filename() != "pinned") return {};
+  // The record of `train` is beside its state directory.
+  const fs::path owner = group.parent_path();
+  return ReadRecordedTokenizer(fs::exists(owner / kDirectoryName, ignored) ? owner
+                                                                           : owner.parent_path());
 }
 
 void RecordTokenizer(const DataTokenizer& tokenizer, const fs::path& run_directory) {

@@ -8,7 +8,8 @@
 
 namespace farpipe {
 
-// The result is empty if nothing is recorded. Throws Error.
+// The result is empty if nothing is recorded. The parents/N and pinned/N of a run have its record.
+// Throws Error.
 DataTokenizer ReadRecordedTokenizer(const std::filesystem::path& run_directory);
 
 // Durably adds what the record lacks. Never replaces a recorded tokenizer.

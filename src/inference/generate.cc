@@ -148,11 +148,12 @@ void GenerateText(LanguageModel& model, const Tokenizer& tokenizer, std::string_
     throw Error("the tokenizer has {} tokens, but model.vocab_size is {}", tokenizer.GetVocabSize(),
                 model.GetVocabSize());
   }
-  const auto [start_id, end_id] = SelectDocumentTokens(tokenizer.GetFile());
+  const auto [start_id, end_id, parses_special_tokens] = SelectDocumentTokens(tokenizer.GetFile());
   // Without a start token, each document follows the token that ends the one before.
   const int32_t first_id = start_id >= 0 ? start_id : end_id;
   std::vector<int32_t> tokens = tokenizer.Encode(prompt);
-  if (first_id >= 0) tokens.insert(tokens.begin(), first_id);
+  const bool has_first_id = parses_special_tokens && !tokens.empty() && tokens.front() == first_id;
+  if (first_id >= 0 && !has_first_id) tokens.insert(tokens.begin(), first_id);
   if (tokens.empty())
     throw Error("the prompt is empty, and the tokenizer has no end-of-text token");
 

@@ -114,6 +114,13 @@ void AddLinkAlerts(const Json& status, Json& alerts) {
   }
 }
 
+// Whether it may still report checkpoints: it has been away only briefly, or has just started.
+bool MayHoldUnreportedStates(const Json& worker) {
+  if (worker.at("state") == "catching_up") return worker.at("state_step").is_null();
+  return worker.at("state") == "unreachable" &&
+         worker.at("unreachable_seconds") <= kMaxTemporaryAbsenceMinutes * 60;
+}
+
 void AddHistoryAlerts(const Json& status, Json& alerts) {
   const auto list_steps = [&](const char* key) {
     std::set<int64_t> steps;
@@ -126,7 +133,8 @@ void AddHistoryAlerts(const Json& status, Json& alerts) {
              fmt::format("step {}, pinned or a fork's origin, is not mirrored yet", steps),
              "Retire no machine until it is.");
   }
-  if (const std::string steps = list_steps("lost_pins"); !steps.empty()) {
+  if (const std::string steps = list_steps("lost_pins");
+      !steps.empty() && std::ranges::none_of(status.at("workers"), MayHoldUnreportedStates)) {
     AddAlert(alerts, "pin_lost", "",
              fmt::format("no reachable worker holds some stage of pinned step {}", steps),
              "Bring back a worker that holds it, or remove the pin.");

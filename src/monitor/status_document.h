@@ -10,6 +10,9 @@ namespace farpipe {
 // field must accept its absence.
 using StatusDocument = nlohmann::ordered_json;
 
+// A worker that has been unreachable for longer is not expected back.
+inline constexpr int kMaxTemporaryAbsenceMinutes = 10;
+
 // Derives `sites`, `alerts` and `health` from the other fields.
 void AddDiagnosis(StatusDocument& status);
 

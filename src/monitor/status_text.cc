@@ -12,8 +12,6 @@ namespace {
 
 using Json = StatusDocument;
 
-constexpr int kMaxNamedAbsenceMinutes = 10;
-
 using TableRow = std::vector<std::string>;
 
 std::string FormatTable(const std::vector<TableRow>& rows) {
@@ -107,7 +105,7 @@ std::string FormatStopResult(const StatusDocument& status) {
   int absent_count = 0;
   for (const Json& worker : status.at("workers")) {
     if (worker.at("state") != "unreachable") continue;
-    if (worker.at("unreachable_seconds") > kMaxNamedAbsenceMinutes * 60) {
+    if (worker.at("unreachable_seconds") > kMaxTemporaryAbsenceMinutes * 60) {
       ++absent_count;
       continue;
     }
@@ -118,7 +116,7 @@ std::string FormatStopResult(const StatusDocument& status) {
   }
   if (absent_count == 0) return text;
   return text + fmt::format("Not listed: {} worker(s) unreachable for more than {} minutes.\n",
-                            absent_count, kMaxNamedAbsenceMinutes);
+                            absent_count, kMaxTemporaryAbsenceMinutes);
 }
 
 std::string FormatStatus(const StatusDocument& status) {

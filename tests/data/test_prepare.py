@@ -5,6 +5,7 @@ import json
 import os
 import pathlib
 import resource
+import shutil
 import subprocess
 import sys
 
@@ -155,6 +156,17 @@ def test_json_that_is_not_json_lines_is_text_only_on_request(tmp_path):
     check_refusal(run_prepare(tmp_path / "corpus", path), tmp_path / "corpus", "--format")
     result = check_success(run_prepare(tmp_path / "corpus", path, "--format", "text"))
     assert "documents: 1;" in result.stdout
+
+
+def test_tokenizer_library_of_another_release_is_named(tmp_path):
+    library_name = "libfarpipe_tokenizer.so"
+    library = (pathlib.Path(BINARY).parent / library_name).read_bytes()
+    (tmp_path / library_name).write_bytes(
+        library.replace(b"farpipe_tokenizer_0", b"farpipe_tokenizer_x"))
+    result = subprocess.run([shutil.copy(BINARY, tmp_path), "prepare", TEXT_PATH, "--vocab-size",
+                             "300", "--output", tmp_path / "corpus"], capture_output=True,
+                            text=True, env={**os.environ, "LD_LIBRARY_PATH": str(tmp_path)})
+    check_refusal(result, tmp_path / "corpus", "from another release of farpipe")
 
 
 def test_missing_python_or_library_is_named(tmp_path):

@@ -82,6 +82,50 @@ def test_exported_tokenizers_give_the_ids_of_training(tmp_path, monkeypatch):
     assert "end-of-document token: 1\n" in result.stdout
 
 
+@requires_transformers
+def test_special_tokens_are_parsed_only_on_request(tmp_path, monkeypatch):
+    monkeypatch.setenv("FARPIPE_PYTHON", PEER_PYTHON)
+    call_libraries([["train_tokenizer_json", tmp_path, TEXT_PATH, TOKENIZERS["byte_level_json"]]])
+    chats = [f"<s>user {text}<unk>assistant {text}<|end|>" for text in TEXT.split("\n\n")]
+    input_path = tmp_path / "input.jsonl"
+    input_path.write_text("".join(json.dumps({"text": text}) + "\n" for text in chats))
+    [expected] = call_libraries([["encode_with_library", tmp_path / "tokenizer.json", chats]])
+    assert all(tokens[0] == 1 and 0 in tokens and tokens[-1] == 2 for tokens in expected)
+
+    def prepare_chats(tokenizer_directory, name, *arguments):
+        result = run_farpipe("prepare", input_path, "--start-token", "<s>", "--output",
+                             tmp_path / name, "--tokenizer", tokenizer_directory / "tokenizer.json",
+                             *arguments)
+        documents = [[*tokens[1:], 2] for tokens in read_documents(tmp_path / name, 2)]
+        return check_success(result).stdout, documents
+
+    output, documents = prepare_chats(tmp_path, "corpus", "--parse-special-tokens")
+    assert sorted(documents) == sorted(expected) and "stays text" not in output
+    train_model(tmp_path, "run", SETTINGS)
+    export_model(tmp_path / "run", tmp_path / "export")
+    [result] = call_libraries([["encode_documents", tmp_path / "export", [chats[0][len("<s>"):]]]])
+    assert result["tokens"] == expected[:1]
+
+    # The tokenizer of that corpus does not pass the choice on.
+    output, documents = prepare_chats(tmp_path / "corpus", "plain")
+    assert "spells out <|end|>" in output and len(documents) == len(chats)
+    assert not any({0, 1, 2} & set(tokens[1:-1]) for tokens in documents)
+    result = run_farpipe("prepare", input_path, "--vocab-size", 300, "--parse-special-tokens",
+                         "--output", tmp_path / "refused")
+    assert result.returncode == 1 and "needs --tokenizer with a tokenizer.json" in result.stderr
+
+
+def test_export_from_the_parent_of_a_fork_finds_the_tokenizer(tmp_path):
+    prepare_corpus(tmp_path)
+    train_model(tmp_path, "run", {**SETTINGS, "training.steps": 2})
+    check_success(run_farpipe("train", tmp_path / "run.toml", "--output", tmp_path / "run",
+                              "--fork-at=1", "--set=optimizer.learning_rate=0.001"))
+    expected = (tmp_path / "corpus/tokenizer.model").read_bytes()
+    shutil.rmtree(tmp_path / "corpus")
+    export_model(tmp_path / "run/state/parents/0", tmp_path / "export")
+    assert (tmp_path / "export/tokenizer.model").read_bytes() == expected
+
+
 def test_run_never_takes_another_tokenizer(tmp_path):
     prepare_corpus(tmp_path)
     train_model(tmp_path, "run", SETTINGS)

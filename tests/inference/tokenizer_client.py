@@ -39,6 +39,13 @@ def encode_documents(directory, documents):
     return {"end_id": tokenizer.eos_token_id, "tokens": tokenizer(documents)["input_ids"]}
 
 
+def encode_with_library(path, documents):
+    tokenizer = tokenizers.Tokenizer.from_file(path)
+    tokenizer.no_truncation()
+    tokenizer.no_padding()
+    return [tokenizer.encode(text, add_special_tokens=False).ids for text in documents]
+
+
 def main():
     json.dump([globals()[name](*arguments) for name, *arguments in json.load(sys.stdin)],
               sys.stdout)

@@ -54,6 +54,21 @@ TEST_F(StatusDocumentTest, AWorkerThatReachesNoOtherSiteSuspectsItsOwn) {
   EXPECT_THAT(ListAlertKinds(), IsEmpty());
 }
 
+TEST_F(StatusDocumentTest, APinIsLostOnlyWhenNoWorkerMayStillReportIt) {
+  report_.run.stages[1].lost_pins = {Step(100)};
+  EXPECT_THAT(ListAlertKinds(), ElementsAre("pin_lost"));
+  WorkerStatus& holder = report_.run.workers[2];
+  holder.state = "catching_up";
+  EXPECT_THAT(ListAlertKinds(), IsEmpty());
+  holder.state_step = Step(120);
+  EXPECT_THAT(ListAlertKinds(), ElementsAre("pin_lost"));
+  holder.state = "unreachable";
+  holder.unreachable_seconds = 300;
+  EXPECT_THAT(ListAlertKinds(), ElementsAre("worker_unreachable"));
+  holder.unreachable_seconds = 3600;
+  EXPECT_THAT(ListAlertKinds(), ElementsAre("pin_lost", "worker_unreachable"));
+}
+
 TEST_F(StatusDocumentTest, StragglersComeAfterFaults) {
   report_.run.conditions["a"].relative_speed = 0.3;
   report_.run.workers[1].error = "the disk is full";
