@@ -44,6 +44,8 @@ struct Context {
   bool has_completion = false;  // A job has completed since the last reconciliation.
   // Set by any state machine that finds that the run cannot continue correctly.
   std::optional<std::string> run_failure;
+  // Set if only this worker cannot continue. The other replicas of its stages do.
+  std::optional<std::string> worker_failure;
   // The steps and errors of the jobs that have refused an intact input since the last
   // reconciliation.
   std::vector<std::pair<Step, std::string>> refusals;

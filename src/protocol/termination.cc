@@ -40,6 +40,7 @@ std::optional<NodeOutcome> Termination::DecideOutcome() {
                                    "which means faulty hardware",
                                    context_.GetName())};
   }
+  if (context_.worker_failure) return NodeOutcome{Kind::kFailed, *context_.worker_failure};
   if (context_.run_failure && !shutdown_) shutdown_ = {*context_.run_failure};
   if (shutdown_) {
     for (const WorkerName& peer : overlay_.ListNeighbors()) overlay_.Send(peer, *shutdown_);

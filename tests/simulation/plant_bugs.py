@@ -2,6 +2,8 @@
 """Plants one bug at a time in a copy of the sources, and requires the simulator to find it."""
 
 import argparse
+import os
+import re
 import shutil
 import subprocess
 import sys
@@ -9,6 +11,9 @@ from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
 COPY = ROOT / "build-planted"
+SIMULATOR = COPY / "build/tests/simulation/simulate"
+CORRECT_SIMULATOR = COPY / "simulate-correct"
+SEEDS_PER_BATCH = 64
 
 # Each bug is a list of (file, correct text, wrong text).
 BUGS = {
@@ -63,6 +68,10 @@ AUDIT_BUGS = {
         ("src/protocol/commit/audit.cc",
          "inputs.total_digest == other.authors.begin()->second.total_digest", "true"),
     ],
+    "a total that is not checked against its terms": [
+        ("src/stage/sum_encoding.cc",
+         "value_sum + static_cast<uint64_t>(scalars_.loss) == value_checksum_", "true")
+    ],
     "a suspect that commits alone": [
         ("src/protocol/commit/audit_quorum.cc",
          " && FindSuspectOnMachine(evidence, *replica) == nullptr", "")
@@ -70,48 +79,62 @@ AUDIT_BUGS = {
 }
 
 
-def run_simulator(arguments):
-    """Builds the copy, and returns the simulator's exit status and output lines."""
-    subprocess.run(["cmake", "--build", "build", "--target", "simulate"], cwd=COPY, check=True,
-                   stdout=subprocess.DEVNULL)
-    result = subprocess.run([COPY / "build/tests/simulation/simulate", *arguments],
-                            stdout=subprocess.PIPE, text=True)
-    return result.returncode, result.stdout.splitlines()
+def build_simulator(thread_count):
+    subprocess.run(["cmake", "--build", "build", "--target", "simulate", f"-j{thread_count}"],
+                   cwd=COPY, check=True, stdout=subprocess.DEVNULL)
 
 
-def run_with_bug(edits, arguments):
+def build_with_bug(edits, thread_count):
     originals = {path: (COPY / path).read_text() for path, _, _ in edits}
     for path, correct_text, wrong_text in edits:
         source = (COPY / path).read_text()
         if source.count(correct_text) != 1:
             sys.exit(f"expected exactly one {correct_text!r} in {path}")
         (COPY / path).write_text(source.replace(correct_text, wrong_text))
-    result = run_simulator(arguments)
+    build_simulator(thread_count)
     for path, source in originals.items():
         (COPY / path).write_text(source)
-    return result
+
+
+def list_failures(simulator, arguments):
+    """Returns each failing seed with its message."""
+    result = subprocess.run([simulator, *arguments], stdout=subprocess.PIPE, text=True)
+    return re.findall(r"^seed (\d+): (.*)", result.stdout, re.MULTILINE)
+
+
+def find_bug(seed_count, arguments):
+    """Describes the first seed that fails with the planted bug and passes without it."""
+    for first_seed in range(0, seed_count, SEEDS_PER_BATCH):
+        batch = [f"--seed={first_seed}",
+                 f"--count={min(SEEDS_PER_BATCH, seed_count - first_seed)}"]
+        for seed, message in list_failures(SIMULATOR, batch + arguments):
+            if not list_failures(CORRECT_SIMULATOR, [f"--seed={seed}", "--count=1", *arguments]):
+                return f"seed {seed}: {message}"
+    return None
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--count", type=int, default=400, help="seeds per bug; audit bugs get 5x")
-    seed_count = parser.parse_args().count
+    parser.add_argument("--threads", type=int, default=len(os.sched_getaffinity(0)))
+    parser.add_argument("--filter", default="", help="only the bugs whose name has this text")
+    options = parser.parse_args()
     shutil.rmtree(COPY, ignore_errors=True)
     shutil.copytree(ROOT, COPY, ignore=lambda directory, names: [
         name for name in names
         if Path(directory) == ROOT and name.startswith((".git", "build", "data", "runs", "dist"))])
     subprocess.run(["cmake", "--preset", "release"], cwd=COPY, check=True,
                    stdout=subprocess.DEVNULL)
+    build_simulator(options.threads)
+    shutil.copy(SIMULATOR, CORRECT_SIMULATOR)
     missed_bugs = []
-    for bugs, arguments in [(BUGS, [f"--count={seed_count}"]),
-                            (AUDIT_BUGS, [f"--count={5 * seed_count}", "--faulty-worker"])]:
-        if run_simulator(arguments)[0] != 0:
-            sys.exit("the simulator fails without a planted bug")
-        for name, edits in bugs.items():
-            exit_status, lines = run_with_bug(edits, arguments)
-            if exit_status == 1 and len(lines) > 1:
-                print(f"{name}: {lines[-1].split(';')[0]}\n    {lines[0]}", flush=True)
-            else:
+    for bugs, seed_count, arguments in [(BUGS, options.count, []),
+                                        (AUDIT_BUGS, 5 * options.count, ["--faulty-worker"])]:
+        for name in filter(lambda name: options.filter in name, bugs):
+            build_with_bug(bugs[name], options.threads)
+            failure = find_bug(seed_count, [f"--threads={options.threads}", *arguments])
+            print(f"{name}: {failure or 'not found'}", flush=True)
+            if failure is None:
                 missed_bugs.append(name)
     if missed_bugs:
         sys.exit(f"not found: {', '.join(missed_bugs)}")

@@ -63,6 +63,7 @@ bool JobRunner::RecordFailure(const JobLabel& label, const std::exception_ptr& e
                           .detail = error.what()});
     return kind == EventKind::kRefuse;
   };
+  const bool is_load = label.name == std::string_view("load");
   try {
     std::rethrow_exception(exception);
   } catch (const ChecksumError& error) {
@@ -70,7 +71,7 @@ bool JobRunner::RecordFailure(const JobLabel& label, const std::exception_ptr& e
     return record_event(EventKind::kRefuse, error);
   } catch (const RefusalError& error) {
     // A load refuses only what was damaged on its way, and the next transfer repairs that.
-    if (label.name != std::string_view("load")) {
+    if (!is_load) {
       context_.refusals.emplace_back(label.step, error.what());
     }
     return record_event(EventKind::kRefuse, error);
@@ -79,7 +80,8 @@ bool JobRunner::RecordFailure(const JobLabel& label, const std::exception_ptr& e
     return record_event(EventKind::kWarning, error);
   } catch (const Error& error) {
     if (!failures_.emplace(label.stage, label.step, label.microbatch).second) {
-      context_.run_failure =
+      // A load's input has its committed digest, so the fault may be this machine's alone.
+      (is_load ? context_.worker_failure : context_.run_failure) =
           fmt::format("{} (twice, on worker {})", error.what(), context_.GetName());
     }
     return record_event(EventKind::kWarning, error);

@@ -156,6 +156,19 @@ TEST_F(DisputeTest, AWorkerThatAddsSumsWronglyIsExcludedWithoutARepetitionOfTheS
   }
 }
 
+TEST_F(DisputeTest, AWorkerThatCannotLoadAVerifiedStateExitsAlone) {
+  CreateCluster(1, {{"a", 0, "east"}});
+  cluster_->StartAllWorkers();
+  cluster_->RunUntilCommit(Step(2));
+  Machine& faulty = cluster_->AddMachine({"0wrong", 0, "east"});
+  RunDefinition definition = *oracle_->definition;
+  definition.model.intermediate_size *= 2;
+  faulty.definition = std::make_shared<const RunDefinition>(definition);
+  cluster_->StartWorker(faulty);
+  FinishRun();
+  EXPECT_THAT(faulty.outcome.value_or(NodeOutcome()).message, HasSubstr("twice, on worker 0wrong"));
+}
+
 TEST_F(DisputeTest, ASuspectWithoutAnotherMachineStallsAndSaysWhy) {
   Machine& faulty = StartWithFaultyWorker(1);
   WaitForAllToExit();
