@@ -85,6 +85,66 @@ state, outlived the worker that died with it. Each validation message now carrie
 
 A failed guess: delays that double six times add up to 630 s, so a run without a majority seemed to hang. They now stop at 8 times the first.
 
+## Why a lone suspect must stall
+
+0.2.0's campaign required a healthy replica H to go on alone after it had disagreed with a faulty replica F, which then died. Take two
+runs, in which H and F are the only machines that can host the stage and agree on everything up to step n - 1:
+
+| | step n on H | step n on F | then |
+| --- | --- | --- | --- |
+| Run 1 | The right state x | The wrong state y | F dies |
+| Run 2 | The wrong state y | The right state x | F dies |
+
+No other machine has computed step n, and a digest does not show whether it is right. So what remains of both runs is the same up to the
+names x and y: one machine with one result, the record of another result, and an equal history. Repeating the step on H gives its own result again
+in both. Replaying a committed step proves nothing either, because a fault may depend on the data or begin at step n. A rule that commits H's result in run 1
+therefore commits y in run 2. That is the wrong commit of 0.2.0, and the planted bug "a suspect that commits alone". The old test
+demanded run 1's commit and had no run 2.
+
+The campaign now excuses a stall only if it can show these premises without asking the protocol (`DisputeRecord`):
+
+1. The faulty worker is down, and only one other machine has the data for stage 0.
+2. The events show that both computed results for one step of one stage.
+3. The survivor never learned of an exclusion of the faulty worker.
+4. Since then, no step was committed whose update and a microbatch the survivor and a third machine both computed.
+
+The status must also say why the run waits. The run must then commit nothing for 30 s, through a restart of the survivor. Only then does it get a machine.
+Every other stall fails after 600 s, as in 0.2.0. Run 2 is in the same campaign: after a stop without a majority, the faulty replica returns first.
+
+## Wrong additions of sums
+
+A total that missed its linear checksum was refused and fetched again, from the same faulty replica. After six repetitions of the step the run ended, although
+any number of healthy replicas were there. An audit does not see this fault: the worker's gradients are right.
+
+| option | result |
+| --- | --- |
+| Votes on each sum, as on microbatches | A partial sum reaches only its parent, so a third vote needs new assignments and messages. Not built |
+| Repeat the step with every replica adding all leaves | Quadratic traffic, and a fault in merges alone is never found. Not built |
+| Decode every sum after encoding it | Adds a decoding to the critical path of every healthy step. Not built |
+| **Follow a refusal back to its origin** | Chosen. It needs no message: a repeated request already says that the last copy was refused |
+
+A merge now checks its additions, which costs one more sum over a block that is in cache. A source verifies a refused sum before it serves it again. If the sum is wrong,
+a replica that only relayed it refuses it in turn. One that computed it from verified terms has contradicted itself in exact arithmetic, as has one whose correct terms give a
+wrong total, or whose encoding does not survive a round trip. That needs no majority, so it excludes itself. A fault in encoding that a
+fault in decoding cancels is still an ordinary dispute. The addition of a microbatch to a worker's own sum remains unchecked.
+
+Reading this code showed a way to a wrong commit. A replica that cut a shard from a whole total gave it a new checksum without checking the old one. It now decodes
+the other blocks too. Feedback is verified on arrival, like sums, and damage in transit is a `ChecksumError` instead of a message with the word "checksum".
+
+The simulator replaces `AddSumBlock` and `EncodeSumBlock` at link time. With 2, 3 and 7 replicas and each of three defects, the worker is excluded and no
+dispute times out.
+
+## Forks with a faulty worker
+
+Every third faulty seed now also forks and rolls back, often just after wrong bits have entered a state. Of the first 600 seeds, 12 failed, and then 3 of 960.
+
+| cause | fix |
+| --- | --- |
+| The simulator gave the faulty worker another definition, and a fork refuses states with another definition's text | In a fork, its definition is wrong only while a job runs |
+| `verify` reported a divergence where a fork deleted a state that its parent's audit had discarded | A deletion alone is no evidence |
+| A worker that rounds wrongly parses the origin's definition differently, so it cannot load that state. Its second failure ended the whole run | A worker that cannot load a verified state exits alone |
+| Four workers that started together trained as two pairs for a second | The referrals of [joining](joining.md) |
+
 ## Machines
 
 Copies and votes are counted by the kernel's boot ID, which containers share and clones of a disk image do not; `/etc/machine-id` is the
@@ -108,8 +168,6 @@ Nine failed, on a build from shortly before the last protocol changes, which shi
 | 212241095 | The only worker that could host stage 0 had a slow network, so the coordinator left it out | It is left out only while every stage has a replica. The seed was not rerun; `slow_host_test` covers it |
 | 212153708 | **Open.** A site lost all its sessions to the others for 0.2 s at the start, without a fault, and committed alone. `JoinReferrals::FollowReferral` is the suspect | |
 | 212110725 | **Open.** Two steps of both stages take one worker longer than the 300 s | |
-
-Relayed feedback is still stored unchecked, and no simulated fault damages it.
 
 On the final code, one of 15,000 seeds from 320000000 fails. **Open:** in 320008410, with forks and stale disks, two workers survive. Stages 0 and 3, both led by one of them,
 wait for "the audit of its update by a second replica" for 300 s.

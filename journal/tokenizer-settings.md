@@ -32,3 +32,10 @@ without their tokenizer still have its digest recorded.
 
 A fixed mode of 0600 for outputs would break the packaged unit, whose unprivileged user reads the corpus. So an output loses only the group's
 and others' bits that some input denies, through the umask, before the first byte is written. An input's ancestors count unless they contain the output too.
+
+## Special tokens in documents
+
+The `tokenizers` library recognizes a special token in any text, which rendered chats need. A web page can then end a turn or a document, so `prepare` keeps them as text
+unless it gets `--parse-special-tokens`. It says so if the input spells out the end token. Detecting chats instead would let one document change how all are read.
+The choice is recorded in `document_tokens.json`, so that prompts and exports follow training, but a later `prepare` with that corpus's tokenizer does not inherit it.
+SentencePiece never recognizes its control tokens in a text, so there the option is refused rather than imitated.
