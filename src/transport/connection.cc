@@ -8,6 +8,7 @@
 #include <cstring>
 
 #include "transport/output_bio.h"
+#include "transport/round_trip_time.h"
 #include "transport/socket.h"
 
 namespace farpipe {
@@ -197,6 +198,10 @@ uint64_t Connection::GetReceivedBytes() const {
 }
 
 Duration Connection::GetRoundTripTime() { return Duration(GetTcpInfo(socket_).tcpi_rtt); }
+
+Duration Connection::GetMinRoundTripTime() {
+  return farpipe::GetMinRoundTripTime(socket_.native_handle());
+}
 
 bool Connection::IsRetransmitting() { return GetTcpInfo(socket_).tcpi_ca_state >= TCP_CA_Recovery; }
 

@@ -64,6 +64,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   uint64_t GetReceivedBytes() const;
   // The kernel's smoothed estimate, which includes the time in the link's queue.
   Duration GetRoundTripTime();
+  Duration GetMinRoundTripTime();
   // Whether the kernel is repairing a loss, behind which later bytes wait.
   bool IsRetransmitting();
   bool IsOpen() const { return close_reason_.empty(); }

@@ -5,7 +5,11 @@
 namespace farpipe {
 namespace {
 
-constexpr int kHeartbeatsPerTimeout = 6;
+// Heartbeats are most of a worker's frames, so a connection that repairs losses quickly sends
+// fewer. Each leaves time for two retransmissions (journal/event-loop.md).
+constexpr int kMinHeartbeatsPerTimeout = 3;
+constexpr int kMaxHeartbeatsPerTimeout = 6;
+constexpr int kRetransmissionRoundTrips = 4;
 // Input on either connection proves that the peer is alive. One connection alone may be starved on
 // a congested link, and counts as broken only after this many peer timeouts.
 constexpr int kSingleConnectionTimeoutFactor = 20;
@@ -31,6 +35,11 @@ void Session::Start(Callbacks callbacks) {
   callbacks_ = std::move(callbacks);
   for (Channel* channel : {&control_, &bulk_}) {
     channel->connection->ClearTimeout();
+    const Duration retransmission_time =
+        kRetransmissionRoundTrips * channel->connection->GetMinRoundTripTime();
+    channel->heartbeat_interval =
+        std::max(channel->timeout / kMaxHeartbeatsPerTimeout,
+                 channel->timeout / kMinHeartbeatsPerTimeout - retransmission_time);
     SpawnTask(executor_, WriteFrames(shared_from_this(), *channel));
     SpawnTask(executor_, ReadFrames(shared_from_this(), *channel));
   }
@@ -53,13 +62,12 @@ void Session::CheckLiveness(Duration elapsed) {
     const bool has_input = std::exchange(channel->received_bytes, received_bytes) != received_bytes;
     channel->time_since_input = has_input ? Duration() : channel->time_since_input + elapsed;
     channel->time_since_output += elapsed;
-    if (channel->time_since_output >= channel->timeout / kHeartbeatsPerTimeout &&
-        channel->queues[0].empty()) {
+    if (channel->time_since_output >= channel->heartbeat_interval && channel->queues[0].empty()) {
       EnqueueFrame(*channel, 0, Frame());
     }
   }
   // A few lost retransmissions in a row silence a connection for longer than the timeout.
-  if (bulk_.time_since_output >= control_.timeout / kHeartbeatsPerTimeout &&
+  if (bulk_.time_since_output >= control_.timeout / kMaxHeartbeatsPerTimeout &&
       bulk_.queues[0].empty() && control_.connection->IsRetransmitting()) {
     EnqueueFrame(bulk_, 0, Frame());
   }

@@ -56,6 +56,7 @@ class Session : public std::enable_shared_from_this<Session> {
     uint64_t received_bytes = 0;  // At the last CheckLiveness.
     Duration time_since_input{};
     Duration time_since_output{};
+    Duration heartbeat_interval{};
   };
 
   // `self` keeps the session alive.

@@ -42,7 +42,6 @@ TlsContext::TlsContext(std::string_view secret)
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
   // Frames carry their length, so truncation is detected without close_notify.
   SSL_CTX_set_options(context, SSL_OP_IGNORE_UNEXPECTED_EOF);
-  SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS);
   SSL_CTX_set_read_ahead(context, 1);
   SSL_CTX_set_psk_client_callback(
       context, [](SSL* ssl, const char* /*hint*/, char* identity, unsigned max_identity_bytes,
