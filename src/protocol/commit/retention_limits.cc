@@ -7,29 +7,20 @@
 namespace farpipe {
 namespace {
 
-// Returns the steps up to `limit` that every summary lists, and 0: the initial state is computable.
-std::set<Step> ListCommonSteps(const std::vector<const StageSummary*>& summaries,
-                               std::set<Step> StageSummary::*steps, Step limit) {
-  std::set<Step> common_steps{Step(0)};
-  for (const Step step : summaries.front()->*steps) {
-    const auto has_step = [&](const StageSummary* other) { return (other->*steps).contains(step); };
-    if (step <= limit && std::all_of(summaries.begin(), summaries.end(), has_step)) {
-      common_steps.insert(step);
-    }
-  }
-  return common_steps;
+// Returns those of `steps` up to `limit`, and 0: the initial state is computable.
+std::set<Step> ListStepsThrough(const std::set<Step>& steps, Step limit) {
+  std::set<Step> listed_steps(steps.begin(), steps.upper_bound(limit));
+  listed_steps.emplace(0);
+  return listed_steps;
 }
 
 }  // namespace
 
-RetentionLimits ComputeRetentionLimits(const RetentionPolicy& policy,
-                                       const std::vector<const StageSummary*>& summaries,
+RetentionLimits ComputeRetentionLimits(const RetentionPolicy& policy, const StageSummary& common,
                                        Step agreed_step, const RetentionLimits& previous) {
-  std::set<Step> available =
-      ListCommonSteps(summaries, &StageSummary::available_steps, agreed_step);
-  RetentionLimits limits{
-      *available.rbegin(),
-      *ListCommonSteps(summaries, &StageSummary::mirrored_steps, agreed_step).rbegin()};
+  std::set<Step> available = ListStepsThrough(common.available_steps, agreed_step);
+  RetentionLimits limits{*available.rbegin(),
+                         *ListStepsThrough(common.mirrored_steps, agreed_step).rbegin()};
   for (Step step = agreed_step + 1; step <= agreed_step + kMaxUncommittedSteps; ++step) {
     if (policy.IsCheckpointStep(step)) limits.checkpoint_steps.push_back(step);
   }
@@ -37,10 +28,7 @@ RetentionLimits ComputeRetentionLimits(const RetentionPolicy& policy,
     return step <= limits.mirrored_step || !policy.IsSnapshotStep(step);
   });
   if (available.empty()) return limits;
-  Step chosen_step = previous.mirroring_step;
-  for (const StageSummary* summary : summaries) {
-    chosen_step = std::max(chosen_step, summary->mirroring_step);
-  }
+  const Step chosen_step = std::max(previous.mirroring_step, common.mirroring_step);
   const bool continues = available.contains(chosen_step) && !available.contains(policy.final_step);
   limits.mirroring_step = continues ? chosen_step : *available.rbegin();
   return limits;

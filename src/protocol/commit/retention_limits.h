@@ -1,17 +1,14 @@
 #pragma once
 
-#include <vector>
-
 #include "protocol/messages/assignment.h"
 #include "protocol/messages/summaries.h"
 #include "store/retention_policy.h"
 
 namespace farpipe {
 
-// Derives the limits from one summary per stage. All leaders keep to one `mirroring_step` until it
+// Derives the limits from RunSummary::common. All leaders keep to one `mirroring_step` until it
 // is mirrored, so that a slow link completes some snapshot in every stage.
-RetentionLimits ComputeRetentionLimits(const RetentionPolicy& policy,
-                                       const std::vector<const StageSummary*>& summaries,
+RetentionLimits ComputeRetentionLimits(const RetentionPolicy& policy, const StageSummary& common,
                                        Step agreed_step, const RetentionLimits& previous);
 
 // Whether a worker whose own commit log ends at `log_end` keeps the checkpoints of `step`.

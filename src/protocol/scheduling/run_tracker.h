@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "protocol/inbox.h"
+#include "protocol/scheduling/unavailability_timer.h"
 #include "protocol/storage/ledger.h"
 
 namespace farpipe {
@@ -26,7 +27,7 @@ class RunTracker {
   void Update(const StageSummary& own_summary, Duration reported_unavailability);
   // For how long leaders have seen some stage lack the base step, in steps that cause little
   // traffic.
-  Duration GetUnavailability() const;
+  Duration GetUnavailability() const { return unavailability_.GetRoundedTotal(); }
   Step GetBaseStep() const { return replay_step_.value_or(ledger_.GetAgreedStep()); }
   bool IsReplaying() const { return replay_step_.has_value(); }
   // See Node::FindRequiredRun.
@@ -40,11 +41,12 @@ class RunTracker {
   RunSummary SummarizeRun(const StageSummary& own_summary) const;
 
  private:
-  void ResetUnavailability();
   // Returns null unless the first stage's current leader has heard from every stage in this epoch.
   const RunSummary* FindRunSummary() const;
-  // Returns summaries that cover every stage, or none. The first stage's leader has one per stage.
+  // For the first stage's leader: returns one summary per stage, or none.
   std::vector<const StageSummary*> ListSummaries(const StageSummary& own_summary) const;
+  // Returns the latest summary of all stages, without receipts.
+  RunSummary MergeSummaries(const StageSummary& own_summary) const;
 
   const Context& context_;
   const Membership& membership_;
@@ -54,12 +56,7 @@ class RunTracker {
   std::optional<int> required_run_index_;
   RetentionLimits limits_;
   Step last_agreed_step_;
-  // The base step is missing in some stage. The total survives missing summaries and a change of
-  // leader, or restarts in quick succession would put off a replay for ever.
-  std::optional<Time> unavailable_since_;  // Without an interruption.
-  Time update_time_{};
-  Duration unavailability_{};
-  bool inherits_unavailability_ = true;  // Until this leader sees the base step everywhere.
+  UnavailabilityTimer unavailability_;
 };
 
 }  // namespace farpipe
