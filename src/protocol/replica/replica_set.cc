@@ -37,10 +37,19 @@ Replica* ReplicaSet::FindConsumer(const ObjectKey& key) {
   return FindOrNull(replicas_, key.GetConsumer());
 }
 
+// A void or refused object must be discarded before any is sent.
+bool ReplicaSet::CanServe() const {
+  return epoch_ == context_.epoch && !sender_.HasRefusedKeys() && disk_.IsReady();
+}
+
+bool ReplicaSet::IsTotal(const ObjectKey& key) const {
+  return key.kind == ObjectKind::kSum &&
+         key.microbatches.size() >= context_.GetTraining().microbatches;
+}
+
 bool ReplicaSet::OnSubscription(const Packet& packet, const Subscription& subscription) {
   sender_.OnSubscription(packet, subscription);
-  // A void or refused object must be discarded before any is sent.
-  if (epoch_ != context_.epoch || sender_.HasRefusedKeys() || !disk_.IsReady()) return true;
+  if (!CanServe()) return true;
   const std::set<ObjectKey> missing =
       sender_.ServeSubscriber(packet.source, [&](const ObjectKey& key) { return OpenObject(key); });
   return !IsSaturated() && !missing.empty();
@@ -48,11 +57,15 @@ bool ReplicaSet::OnSubscription(const Packet& packet, const Subscription& subscr
 
 bool ReplicaSet::OnChunk(const WorkerName& source, const Chunk& chunk, const SharedBytes& payload) {
   const std::optional<ReceivedObject> object = receiver_.OnChunk(source, chunk, payload);
-  if (!object) return false;
+  if (!object) {
+    const ObjectKey* incomplete_key = receiver_.FindKey(source, chunk);
+    if (incomplete_key != nullptr && IsTotal(*incomplete_key) && CanServe()) {
+      sender_.ServeObject(*incomplete_key, [&](const ObjectKey& key) { return OpenObject(key); });
+    }
+    return false;
+  }
   if (Replica* consumer = FindConsumer(object->key)) consumer->OnObject(*object);
-  if (const ObjectKey& key = object->key;
-      key.kind == ObjectKind::kSum &&
-      key.microbatches.size() < context_.GetTraining().microbatches) {
+  if (const ObjectKey& key = object->key; key.kind == ObjectKind::kSum && !IsTotal(key)) {
     const WorkerInfo* sender = membership_.FindReachable(source);
     if (sender != nullptr && sender->site != context_.options.site) {
       exchange_timer_.OnPartialSum(key.stage, key.step, sender->site, context_.now);
@@ -153,6 +166,8 @@ std::pair<SharedBytes, Stage> ReplicaSet::FindObject(const ObjectKey& key) {
 OpenedObject ReplicaSet::OpenObject(const ObjectKey& key) {
   if (!key.digest) {
     const auto [bytes, stage] = FindObject(key);
+    // A total descends its tree as it arrives. Each receiver verifies it when it is complete.
+    if (bytes.empty() && IsTotal(key)) return {receiver_.CreateReader(key)};
     return {CreateMemoryReader(bytes), stage != key.GetProducer()};
   }
   return {CreateStateReader(context_, disk_, checkpoint_manager_, *key.digest,

@@ -44,6 +44,9 @@ class ReplicaSet {
 
  private:
   void AddReplica(Stage stage);
+  bool CanServe() const;
+  // Whether `key` names a sum of all microbatches, or a shard of one.
+  bool IsTotal(const ObjectKey& key) const;
   // Returns the assignments of the leader of `stage` in this epoch, or null.
   const Assignment* FindAssignment(Stage stage) const;
   bool CanDropReplica(Stage stage, bool abandons_work) const;

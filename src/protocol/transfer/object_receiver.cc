@@ -5,20 +5,6 @@ namespace {
 
 constexpr uint64_t kAcknowledgeEveryBytes = uint64_t{512} << 10;
 constexpr uint64_t kMaxObjectBytes = uint64_t{64} << 30;
-// An object's announced size is reserved only after this many of its bytes have arrived. Growing a
-// buffer of gigabytes instead would block the protocol for longer than runtime.peer_timeout_ms.
-constexpr uint64_t kInitialReservedBytes = uint64_t{64} << 20;
-
-// Returns the object if `payload`, which is not empty, completes it. Otherwise it is kept in
-// `received`, and the result is empty.
-SharedBytes AssembleObject(Bytes& received, uint64_t object_size, const SharedBytes& payload) {
-  if (payload.size() == object_size) return payload;
-  const bool exceeds_initial_size = received.size() + payload.size() > kInitialReservedBytes;
-  received.reserve(exceeds_initial_size ? object_size
-                                        : std::min(object_size, kInitialReservedBytes));
-  received.insert(received.end(), payload.span().begin(), payload.span().end());
-  return received.size() < object_size ? SharedBytes() : SharedBytes(std::move(received));
-}
 
 }  // namespace
 
@@ -105,7 +91,7 @@ void ObjectReceiver::Restart(const WorkerName& name, Source& source) {
 
 uint64_t ObjectReceiver::GetReceivedSize(const ObjectKey& key) const {
   return key.kind == ObjectKind::kState ? states_.GetReceivedSize(key)
-                                        : requests_.at(key).received.size();
+                                        : requests_.at(key).assembly.GetReceivedSize();
 }
 
 void ObjectReceiver::Acknowledge(const WorkerName& name, Source& source, bool background) {
@@ -117,6 +103,17 @@ void ObjectReceiver::Acknowledge(const WorkerName& name, Source& source, bool ba
   if (stream.is_acknowledgement_withheld) return;
   stream.acknowledged_position = stream.position;
   overlay_.SendThroughGateways(name, ChunkAck{source.generation, background, stream.position});
+}
+
+const ObjectKey* ObjectReceiver::FindKey(const WorkerName& name, const Chunk& chunk) const {
+  const Source* source = FindOrNull(sources_, name);
+  return source != nullptr ? FindOrNull(source->keys, chunk.request_id) : nullptr;
+}
+
+ObjectReader ObjectReceiver::CreateReader(const ObjectKey& key) const {
+  const Request* request = FindOrNull(requests_, key);
+  return request != nullptr && epoch_ == context_.epoch ? request->assembly.CreateReader()
+                                                        : nullptr;
 }
 
 bool ObjectReceiver::HasBacklog(const WorkerName& name) const {
@@ -147,7 +144,7 @@ std::optional<ReceivedObject> ObjectReceiver::OnChunk(const WorkerName& source_n
   if (chunk.position != stream.position || (stream.position > 0 && chunk.stream_id != stream.id) ||
       (request != nullptr && (chunk.offset != GetReceivedSize(key->second) || payload.empty()))) {
     if (request != nullptr && payload.empty()) {
-      request->received.clear();
+      request->assembly = {};
       states_.DiscardChunks(key->second);
     }
     Restart(source_name, *source);
@@ -169,7 +166,7 @@ std::optional<ReceivedObject> ObjectReceiver::OnChunk(const WorkerName& source_n
     return std::nullopt;
   }
 
-  SharedBytes bytes = AssembleObject(request->received, chunk.object_size, payload);
+  SharedBytes bytes = request->assembly.AppendChunk(chunk.object_size, payload);
   if (bytes.empty()) return std::nullopt;
   if (key->second.kind == ObjectKind::kActivation) context_.host.InterceptActivation(bytes);
   ReceivedObject object{std::move(key->second), source_name, std::move(bytes)};

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "protocol/membership/overlay.h"
+#include "protocol/transfer/object_assembly.h"
 
 namespace farpipe {
 
@@ -53,13 +54,17 @@ class ObjectReceiver {
   // malformed.
   std::optional<ReceivedObject> OnChunk(const WorkerName& source, const Chunk& chunk,
                                         const SharedBytes& payload);
+  // Returns the key of the incomplete object that `chunk` belongs to, or null.
+  const ObjectKey* FindKey(const WorkerName& source, const Chunk& chunk) const;
+  // Returns a reader of an object that has begun to arrive, or null. See ObjectAssembly.
+  ObjectReader CreateReader(const ObjectKey& key) const;
 
  private:
   struct Request {
     uint64_t id = 0;
     WorkerName source;
     bool recompute = false;
-    Bytes received;  // Stays empty for a state.
+    ObjectAssembly assembly;  // Stays empty for a state.
   };
   struct Stream {
     uint64_t position = 0;

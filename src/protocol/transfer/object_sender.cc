@@ -62,6 +62,12 @@ std::set<ObjectKey> ObjectSender::ServeSubscriber(const WorkerName& name,
   return missing;
 }
 
+void ObjectSender::ServeObject(const ObjectKey& key, const ObjectOpener& open_object) {
+  for (const auto& [name, subscriber] : subscribers_) {
+    if (subscriber.IsWaitingFor(key)) ServeSubscriber(name, open_object);
+  }
+}
+
 LinkWindow* ObjectSender::FindWindow(const std::string& site, bool background) {
   if (!overlay_.slow_links().Contains(site)) return nullptr;
   const std::vector<WorkerName> gateways = overlay_.membership().gateways().ListPath(site);

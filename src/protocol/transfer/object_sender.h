@@ -29,6 +29,8 @@ class ObjectSender {
   std::set<ObjectKey> Serve(const ObjectOpener& open_object);
   // The same for the worker whose subscription has just arrived.
   std::set<ObjectKey> ServeSubscriber(const WorkerName& name, const ObjectOpener& open_object);
+  // The same for the workers that wait for `key`, of which a further part has arrived.
+  void ServeObject(const ObjectKey& key, const ObjectOpener& open_object);
 
  private:
   using LinkClass = std::pair<std::string, bool>;  // A site, and Chunk::background.

@@ -46,6 +46,7 @@ class Subscriber {
   // A probe reveals lost chunks, and recovers lost acknowledgements and credits.
   void SendProbeIfDue(bool background, LinkWindow* window);
 
+  bool IsWaitingFor(const ObjectKey& key) const { return transfers_.contains(key); }
   uint64_t incarnation() const { return incarnation_; }
   bool HasExpired() const { return context_.now > refresh_time_ + kMessageLifetime; }
   // Set if the last OpenObjects found it reachable and in this epoch.
