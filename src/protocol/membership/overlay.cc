@@ -10,6 +10,9 @@ constexpr Duration kIdleSessionTimeout = 3 * kRefreshInterval;
 // Most sessions through which workers joined are never used. They close before the first step opens
 // its own.
 constexpr Duration kUnusedSessionTimeout = 5 * kRefreshInterval / 4;
+// Until the joiners of a site know each other, many of them take the first workers of the next site
+// for their successors on the ring.
+constexpr Duration kRemoteSuccessorDelay = seconds(1);
 constexpr Duration kMaintenanceInterval = milliseconds(200);
 
 }  // namespace
@@ -74,8 +77,13 @@ bool Overlay::ConsumePacket(const WorkerName& peer, const Packet& packet,
 
 void Overlay::MaintainSessions() {
   const auto& sessions = router_.sessions();
+  const bool is_large_cluster =
+      membership_.ListReachable().size() > context_.options.thresholds.max_small_cluster_workers;
   for (const WorkerName& name : link_state_.ring().successors) {
-    if (!sessions.contains(name)) dialer_.Dial(membership_.FindRecord(name)->address);
+    if (sessions.contains(name)) continue;
+    const WorkerInfo& successor = *membership_.FindRecord(name);
+    const bool waits = is_large_cluster && successor.site != context_.options.site;
+    dialer_.DialAfterDelay(successor.address, waits ? kRemoteSuccessorDelay : Duration());
   }
   std::set<WorkerName> gateway_peers = membership_.gateways().peers();
   std::erase_if(gateway_peers, [&](const WorkerName& name) {

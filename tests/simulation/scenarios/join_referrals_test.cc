@@ -25,12 +25,14 @@ size_t MeasurePeakSessionsOfStart(int worker_count) {
   Cluster cluster(CreateStartScenario(oracle, worker_count), oracle, 1);
   cluster.StartAllWorkers();
   cluster.RunFor(3s);
-  return cluster.network().session_counts().lasting_peak;
+  const size_t session_count = cluster.network().session_counts().lasting_peak;
+  fmt::print("{} workers: {} sessions\n", worker_count, session_count);
+  return session_count;
 }
 
-TEST(JoinReferralsTest, NoWorkerKeepsMoreThanNinetySessionsAtAStart) {
+TEST(JoinReferralsTest, NoWorkerKeepsMoreThanEightySessionsAtAStart) {
   EXPECT_LE(MeasurePeakSessionsOfStart(120), 80);
-  EXPECT_LE(MeasurePeakSessionsOfStart(240), 90);
+  EXPECT_LE(MeasurePeakSessionsOfStart(240), 80);
 }
 
 // The seeds are not first on the ring: until the joiners of a site know each other, each takes
