@@ -148,5 +148,31 @@ TEST_F(ReductionTreeTest, AMemberOfALargeStageHasFewPeersAndChildren) {
   EXPECT_THAT(child_counts, Each(testing::Le(18)));
 }
 
+TEST_F(ReductionTreeTest, ASiteKeepsItsRootsWhileSpeedsFluctuateButNotASlowOne) {
+  const auto find_root_shards = [&] {
+    std::vector<ShardSet> root_shards(members_.size());
+    const std::vector<ReductionTree> trees = BuildTrees();
+    for (size_t member = 0; member < members_.size(); ++member) {
+      for (size_t shard = 0; shard < trees.size(); ++shard) {
+        root_shards[member][shard] = trees[shard][member].is_site_root;
+      }
+    }
+    return root_shards;
+  };
+  for (const char* site : {"a", "b", "c"}) AddContributors(site, std::vector<double>(16, 10));
+  const std::vector<ShardSet> first_shards = find_root_shards();
+  for (size_t member = 0; member < members_.size(); ++member) {
+    members_[member].weight = static_cast<double>(7 + member * 5 % 7);
+  }
+  EXPECT_NE(find_root_shards(), first_shards);
+  for (size_t member = 0; member < members_.size(); ++member) {
+    members_[member].previous_root_shards = first_shards[member];
+  }
+  EXPECT_EQ(find_root_shards(), first_shards);
+  ASSERT_TRUE(first_shards.front().any());
+  members_.front().weight = 1;
+  EXPECT_TRUE(find_root_shards().front().none());
+}
+
 }  // namespace
 }  // namespace farpipe

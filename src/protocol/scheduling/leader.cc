@@ -110,6 +110,7 @@ void Leader::UpdatePlans(const StageView& view) {
   std::erase_if(plans_, [&](const auto& entry) {
     return entry.first < view.base_step || entry.first > last_step;
   });
+  std::erase_if(site_roots_, [&](const auto& entry) { return !plans_.contains(entry.first); });
   for (Step step = view.base_step + 1; step <= last_step; ++step) {
     plans_.try_emplace(step, context_, step);
   }
@@ -121,12 +122,18 @@ void Leader::UpdatePlans(const StageView& view) {
 }
 
 bool Leader::AddPlanAssignment(const StageView& view, const StepPlan& plan,
-                               AssignmentsByWorker& assignment) const {
+                               AssignmentsByWorker& assignment) {
   const Step step = plan.step();
+  SiteRoots& site_roots = site_roots_[step];
+  const SiteRoots* previous_roots = FindOrNull(site_roots_, step - 1);
+  if (previous_roots != nullptr && (site_roots.empty() || !plan.has_started())) {
+    site_roots = *previous_roots;
+  }
   std::vector<MemberAssignment> member_assignment = CreateMemberAssignment(
       context_, overlay_.membership(), view, plan,
       {FindPlacement(run_.FindSummary(stage_ - 1), &StageSummary::forward_placements, step),
-       FindPlacement(run_.FindSummary(stage_ + 1), &StageSummary::backward_placements, step)});
+       FindPlacement(run_.FindSummary(stage_ + 1), &StageSummary::backward_placements, step)},
+      site_roots);
   // Once a total exists that this tree did not produce, the replicas get that one instead.
   const bool uses_tree = plan.UsesTree(view);
   for (size_t member = 0; member < member_assignment.size(); ++member) {

@@ -42,7 +42,7 @@ class Leader {
   void PublishTimes(const StageView& view);
   // Returns whether it ordered an audit that may settle a dispute.
   bool AddPlanAssignment(const StageView& view, const StepPlan& plan,
-                         AssignmentsByWorker& assignment) const;
+                         AssignmentsByWorker& assignment);
   void PublishAssignments(const StageView& view, AssignmentsByWorker& assignment,
                           const std::optional<CommitProposal>& proposal);
   void PublishCopyAssignments(const StageView& view);
@@ -60,6 +60,7 @@ class Leader {
   ReportGate report_gate_;
   const Time shares_deadline_;  // Until then, the first step waits for the coordinator.
   std::map<Step, StepPlan> plans_;
+  std::map<Step, SiteRoots> site_roots_;  // Of `plans_`.
   TimesReporter times_reporter_;
   std::set<WorkerName> copy_targets_;
 };

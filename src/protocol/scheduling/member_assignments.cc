@@ -59,7 +59,8 @@ void AddRoutes(const Context& context, const StageView& view, const StepPlan& pl
 std::vector<MemberAssignment> CreateMemberAssignment(const Context& context,
                                                      const Membership& membership,
                                                      const StageView& view, const StepPlan& plan,
-                                                     const NeighborPlacements& neighbors) {
+                                                     const NeighborPlacements& neighbors,
+                                                     SiteRoots& site_roots) {
   std::vector<MemberAssignment> assignment(plan.members().size());
   if (assignment.empty()) return assignment;
   AddRoutes(context, view, plan, neighbors, assignment);
@@ -67,7 +68,7 @@ std::vector<MemberAssignment> CreateMemberAssignment(const Context& context,
     assignment[member].tasks.contribute = !view.IsFinished(plan.step());
     assignment[member].tasks.subtract = plan.GetDuplicates(member);
   }
-  AddReductionAssignment(membership, view, plan, neighbors, assignment);
+  AddReductionAssignment(membership, view, plan, neighbors, site_roots, assignment);
   return assignment;
 }
 

@@ -26,7 +26,7 @@ WorkerName FindNearestOwner(const Placement* placement, const std::string& site,
 // A replica that has no share, or is slow, merges nothing unless its whole group is like it.
 constexpr double kMinWeight = 1e-3;
 
-std::vector<TreeMember> ListTreeMembers(const StepPlan& plan,
+std::vector<TreeMember> ListTreeMembers(const StepPlan& plan, const SiteRoots& site_roots,
                                         std::span<const MemberAssignment> assignment) {
   std::vector<TreeMember> members;
   members.reserve(assignment.size());
@@ -35,8 +35,22 @@ std::vector<TreeMember> ListTreeMembers(const StepPlan& plan,
     const double weight = plan.share_counts()[member] + kMinWeight;
     members.push_back({worker_info.site, worker_info.IsSlow() ? kMinWeight * weight : weight,
                        assignment[member].reduction.own});
+    if (const ShardSet* shards = FindOrNull(site_roots, worker_info.name)) {
+      members.back().previous_root_shards = *shards;
+    }
   }
   return members;
+}
+
+SiteRoots ListSiteRoots(const StepPlan& plan, std::span<const ReductionTree> trees) {
+  SiteRoots site_roots;
+  for (size_t shard = 0; shard < trees.size(); ++shard) {
+    for (size_t member = 0; member < trees[shard].size(); ++member) {
+      if (trees[shard][member].is_site_root)
+        site_roots[plan.members()[member]->GetName()].set(shard);
+    }
+  }
+  return site_roots;
 }
 
 // Appends one shard to the assignments of each member. Returns the number of roots that have a sum.
@@ -48,11 +62,11 @@ size_t AddShardAssignment(const StepPlan& plan, const ReductionTree& tree, bool 
   std::vector<SumSource> roots;
   for (size_t member = 0; member < tree.size(); ++member) {
     assignment[member].reduction.shards.emplace_back();
-    const auto& [parent, subtree] = tree[member];
+    const auto& [parent, subtree, is_site_root] = tree[member];
     if (!parent && !subtree.empty()) roots.push_back({get_worker_info(member).name, subtree});
   }
   for (size_t member = 0; member < tree.size(); ++member) {
-    const auto& [parent, subtree] = tree[member];
+    const auto& [parent, subtree, is_site_root] = tree[member];
     const WorkerInfo& worker_info = get_worker_info(member);
     ShardAssignment& node = assignment[member].reduction.shards.back();
     if (!parent) {
@@ -75,8 +89,8 @@ size_t AddShardAssignment(const StepPlan& plan, const ReductionTree& tree, bool 
 
 void AddReductionAssignment(const Membership& membership, const StageView& view,
                             const StepPlan& plan, const NeighborPlacements& neighbors,
-                            std::vector<MemberAssignment>& assignment) {
-  const std::vector<TreeMember> members = ListTreeMembers(plan, assignment);
+                            SiteRoots& site_roots, std::vector<MemberAssignment>& assignment) {
+  const std::vector<TreeMember> members = ListTreeMembers(plan, site_roots, assignment);
   const std::vector<std::optional<size_t>> broadcast_parents = BuildBroadcastTree(members);
   const bool spans_sites =
       view.replicas.front().worker_info->site != view.replicas.back().worker_info->site;
@@ -85,7 +99,10 @@ void AddReductionAssignment(const Membership& membership, const StageView& view,
   bool has_one_root = true;
   // A later step's trees would only be revised before they are used.
   if (plan.has_started() || plan.step() <= view.newest_state_step + 1) {
-    for (const ReductionTree& tree : BuildReductionTrees(members, broadcast_parents, view.stage)) {
+    const std::vector<ReductionTree> trees =
+        BuildReductionTrees(members, broadcast_parents, view.stage);
+    site_roots = ListSiteRoots(plan, trees);
+    for (const ReductionTree& tree : trees) {
       has_one_root &= AddShardAssignment(plan, tree, spans_sites, assignment) == 1;
     }
   }

@@ -10,6 +10,6 @@ namespace farpipe {
 // Requires ReductionAssignment::own.
 void AddReductionAssignment(const Membership& membership, const StageView& view,
                             const StepPlan& plan, const NeighborPlacements& neighbors,
-                            std::vector<MemberAssignment>& assignment);
+                            SiteRoots& site_roots, std::vector<MemberAssignment>& assignment);
 
 }  // namespace farpipe

@@ -14,6 +14,10 @@ namespace {
 constexpr size_t kMaxGroupSize = kTreeFanIn + 1;
 // A site with less of the heaviest site's weight adds no other site's shards.
 constexpr double kMinHubWeightRatio = 1.0 / 3;
+// A site's root keeps its shard up to this many times another member's load. On a new connection
+// across a link, TCP's slow start makes a shard take up to four times as long
+// (journal/sharded-sums.md).
+constexpr double kPreviousRootWeightFactor = 4;
 
 struct Site {
   std::vector<size_t> contributors;
@@ -41,11 +45,12 @@ void AttachNodes(std::span<const size_t> nodes, size_t parent, ReductionTree& tr
 
 // Returns the root. Every shard has the same groups, so a member exchanges sums with few others.
 // `merge_counts` holds the merges that each member has been given so far.
-size_t BuildSiteTree(std::span<const TreeMember> members, std::vector<size_t> roots,
+size_t BuildSiteTree(std::span<const TreeMember> members, size_t shard, std::vector<size_t> roots,
                      std::vector<int>& merge_counts, ReductionTree& tree) {
-  const auto is_less_loaded = [&](size_t left, size_t right) {
-    return (merge_counts[left] + 1) / members[left].weight <
-           (merge_counts[right] + 1) / members[right].weight;
+  const auto get_load = [&](size_t member) {
+    const bool was_root = members[member].previous_root_shards[shard];
+    return (merge_counts[member] + 1) / members[member].weight /
+           (was_root ? kPreviousRootWeightFactor : 1);
   };
   while (roots.size() > 1) {
     const size_t group_count = (roots.size() + kMaxGroupSize - 1) / kMaxGroupSize;
@@ -54,7 +59,7 @@ size_t BuildSiteTree(std::span<const TreeMember> members, std::vector<size_t> ro
       const size_t begin = roots.size() * index / group_count;
       const size_t end = roots.size() * (index + 1) / group_count;
       const std::span group = std::span(roots).subspan(begin, end - begin);
-      parents.push_back(*std::min_element(group.begin(), group.end(), is_less_loaded));
+      parents.push_back(std::ranges::min(group, {}, get_load));
       ++merge_counts[parents.back()];
       AttachNodes(group, parents.back(), tree);
     }
@@ -118,7 +123,8 @@ std::vector<ReductionTree> BuildReductionTrees(
     roots.reserve(sites.size());
     for (const auto& [name, site] : sites) {
       roots.push_back(site_roots[name] =
-                          BuildSiteTree(members, site.contributors, merge_counts, tree));
+                          BuildSiteTree(members, shard, site.contributors, merge_counts, tree));
+      tree[roots.back()].is_site_root = sites.size() > 1;
     }
     const size_t hub = site_roots.at(hubs[(shard + stage.value()) % hubs.size()]);
     if (roots.size() != 2) AttachNodes(roots, hub, tree);

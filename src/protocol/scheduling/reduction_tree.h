@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bitset>
 #include <optional>
 #include <span>
 #include <string_view>
@@ -7,14 +8,18 @@
 
 #include "base/ids.h"
 #include "base/microbatch_set.h"
+#include "stage/sum_shard.h"
 
 namespace farpipe {
+
+using ShardSet = std::bitset<kMaxSumShardCount>;
 
 // A replica in the reduction of one step. A contributor has microbatches; a standby has none.
 struct TreeMember {
   std::string_view site;
   double weight = 1;  // Positive. It merges shards in proportion to this.
   MicrobatchSet own;
+  ShardSet previous_root_shards;  // Whose sums it has last exchanged with other sites.
 };
 
 // A node sends the sum of its subtree to its parent, and gets the total from it. The nodes without
@@ -22,6 +27,7 @@ struct TreeMember {
 struct TreeNode {
   std::optional<size_t> parent;
   MicrobatchSet subtree;
+  bool is_site_root = false;  // It exchanges its site's sum with other sites.
 };
 
 // By member.
