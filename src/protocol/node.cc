@@ -366,7 +366,7 @@ void Node::OnSessionClosed(const WorkerName& peer) {
 }
 
 void Node::OnConnectFailed(const std::string& address, const std::string& reason) {
-  implementation_->overlay.dialer().OnConnectFailed(address, reason);
+  implementation_->overlay.OnConnectFailed(address, reason);
 }
 
 void Node::OnFrame(const WorkerName& peer, const Frame& frame) {

@@ -42,6 +42,11 @@ void JoinReferrals::OnSessionClosed(const WorkerName& peer) {
   link_state_.RemoveNeighbor(peer);
 }
 
+void JoinReferrals::OnConnectFailed(const std::string& address) {
+  const auto has_failed = [&](const auto& target) { return target.second == address; };
+  if (std::erase_if(referral_targets_, has_failed) > 0) dialer_.SuspendSearchUntil(context_.now);
+}
+
 // Many requests can arrive before the first joiner's record does.
 std::optional<Referral> JoinReferrals::CreateReferral(const WorkerName& joiner) {
   std::vector<std::pair<const WorkerName*, const std::string*>> members;
@@ -65,7 +70,7 @@ void JoinReferrals::FollowReferral(const WorkerName& peer, const Referral& refer
   if (membership_.FindReachable(peer) != nullptr) return;
   if (!referrers_.contains(referral.member) &&
       membership_.FindReachable(referral.member) == nullptr) {
-    referral_targets_.insert(referral.member);
+    referral_targets_[referral.member] = referral.address;
     dialer_.Dial(referral.address);
   }
   // The search dials `peer` again, which is the only way to join it once no target is left.

@@ -25,6 +25,7 @@ class JoinReferrals {
 
   void OnSessionOpened(const WorkerName& peer);
   void OnSessionClosed(const WorkerName& peer);
+  void OnConnectFailed(const std::string& address);
   // Sees every message before anything else does. Returns whether the message is to be processed.
   bool FilterMessage(const WorkerName& peer, const Message& message);
 
@@ -44,9 +45,10 @@ class JoinReferrals {
   std::set<WorkerName> referred_peers_;  // Until they close the session.
   std::map<WorkerName, std::string> joiner_addresses_;  // Of the admitted, connected joiners.
   uint64_t referral_count_ = 0;
-  std::set<WorkerName> referrers_;         // The workers that have referred this one.
-  std::set<WorkerName> referral_targets_;  // The members that they named, unless in `referrers_`.
-  std::optional<Time> join_deadline_;      // Until then, this worker accepts referrals.
+  std::set<WorkerName> referrers_;  // The workers that have referred this one.
+  // The addresses of the members that they named, unless in `referrers_` or found to be down.
+  std::map<WorkerName, std::string> referral_targets_;
+  std::optional<Time> join_deadline_;  // Until then, this worker accepts referrals.
 };
 
 }  // namespace farpipe

@@ -29,6 +29,11 @@ void Overlay::OnSessionClosed(const WorkerName& peer) {
   next_gossip_times_.erase(peer);
 }
 
+void Overlay::OnConnectFailed(const std::string& address, const std::string& reason) {
+  dialer_.OnConnectFailed(address, reason);
+  referrals_.OnConnectFailed(address);
+}
+
 std::vector<Packet> Overlay::OnFrame(const WorkerName& peer, const Frame& frame) {
   prober_.CountReceivedBytes(frame.payload.size());
   std::vector<Packet> packets;

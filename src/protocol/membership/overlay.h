@@ -22,6 +22,7 @@ class Overlay {
 
   void OnSessionOpened(const WorkerName& peer);
   void OnSessionClosed(const WorkerName& peer);
+  void OnConnectFailed(const std::string& address, const std::string& reason);
   // Returns the packets for the state machines above. Throws Error if the frame is malformed.
   std::vector<Packet> OnFrame(const WorkerName& peer, const Frame& frame);
   void OnMembershipDigest(const WorkerName& peer, Digest digest) {

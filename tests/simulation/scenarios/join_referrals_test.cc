@@ -83,6 +83,27 @@ TEST(JoinReferralsTest, AFullSeedAdmitsAJoinerThatCanReachNoOtherWorker) {
   cluster.RunUntilCommit(Step(2));
 }
 
+TEST(JoinReferralsTest, AJoinerThatIsReferredToADeadWorkerReturnsAtOnce) {
+  const Oracle oracle = ComputeFenmarkOracle(4, 8, 2);
+  Scenario scenario = CreateFenmarkScenario(oracle);
+  scenario.thresholds.max_small_cluster_workers = 2;
+  scenario.join_address_count = 1;
+  scenario.config.cluster.workers = {{"seed", 0}, {"a", 0}, {"b", 0}, {"c", 0}};
+  Cluster cluster(std::move(scenario), oracle, 1);
+  cluster.StartAllWorkers();
+  cluster.RunFor(5s);
+  bool is_referred = false;
+  cluster.network().SetFrameFilter([&](const WorkerName&, const Frame& frame) {
+    const auto packet = Deserialize<Packet>(frame.header.span(), "frame header");
+    is_referred |= HoldsAnyOf<Referral>(packet.message);
+  });
+  cluster.StartWorker(cluster.AddMachine({"joiner", 1}));
+  ASSERT_TRUE(cluster.RunUntil([&] { return is_referred; }, 1s));
+  for (const char* name : {"a", "b", "c"}) cluster.RetireMachine(cluster.GetMachine(name), true);
+  cluster.RunFor(1s);
+  EXPECT_EQ(cluster.network().ListPeers("joiner"), std::vector<WorkerName>{"seed"});
+}
+
 // Each site forms a partition of full workers before the first session between the sites opens.
 TEST(JoinReferralsTest, PartitionsThatReferEachOtherMergeBeforeTheJoinTimeout) {
   const Oracle oracle = ComputeFenmarkOracle(4, 8, 2);
