@@ -79,3 +79,12 @@ Seeds 0 to 2,999 pass. Seed 3491 exceeds the limit of 300 s between commits with
 
 [docs/architecture.md](../docs/architecture.md#large-clusters) lists it. Referrals end 3 s after a joiner's first session, so slow connections partly defeat them: with
 `--dial-delay-ms 4000` the peak was 135 sessions at 400 workers and 290 at 1,000. There, the gap after the join is still 2.43 steps with `ReportGate`; its cause was not traced.
+
+## The heap's test, and the start
+
+From 54 to 162 workers, only the membership grew in a median worker: 690 bytes per member, 75 kB against the test's limit of 97. The 57 to 222 kB that the test measured came from its sampling
+at a commit, which waits for the last audit of all replicas and so comes later in the next step in a larger cluster; a replica has its sum only from its first weight gradient.
+A member now takes about 560 bytes, and both clusters are sampled at the same point of a step. They differ by 40 to 68 kB.
+
+At a start of 240 workers of one stage, 38 joiners took the ring's first worker for their successor before they knew their own site. A successor in another site is now dialed after 1 s,
+which took the peak from 79 sessions to 61. A joiner that was referred to a dead worker did not search for 3 s, and could commit alone meanwhile (seed 510); it now searches when that dial fails.

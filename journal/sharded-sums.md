@@ -85,3 +85,27 @@ The digest of step 2 equals that of `farpipe train` at both sizes. On 96 machine
 
 `fenmark-linkbound` on 24 of the same machines took 17.4 s from step 2, in one run. An hour earlier, builds with the same links took 16.5, 17.3 and 16.5 s,
 alternating with 18.2 and 18.4 s for 0.2.0 and 19.0 s for 0.1.0.
+
+## Stages of 50 replicas
+
+Two stages of 48 replicas on 96 machines have the trees of a cluster of 400. The sums were the only phase that grew: 2.2 to 2.3 s, against 1.1 to 1.4 s with 12 replicas.
+The traces showed two causes. The roots of the sites followed the shares, so they changed in every step, and most shards crossed their link on a new connection.
+And each level of a site's tree stored a total's shard before it sent it to four children, which took 0.25 s.
+
+| a shard of 1.8 MB, median s | 40 ms round trip | 65 ms | 90 ms |
+| --- | --- | --- | --- |
+| On a new connection | 0.52 | 0.71 | 0.97 |
+| On one that the previous step used | 0.20 | 0.17 | 0.27 |
+
+| each on top of the last that was kept, one run each | sums, s | step, s | shards on a new connection |
+| --- | --- | --- | --- |
+| Before | 2.33, 2.22 | 9.22, 8.55 | 78% |
+| **A total is passed on while it arrives** | 2.22, 2.24 | 8.03, 8.20 | 85% |
+| Weights rounded to three levels; dropped | 2.51 | 8.92 | 90% |
+| **The leader remembers the roots, and a root's weight counts four times** | 1.33 | 6.91 | 19% |
+
+Rounding failed because one member that changes its level changes the greedy choice for all later shards. The column "sums" ends at the median replica's update, and shows no gain from passing a total on early;
+the step also waits for the leaves, but its difference is within the noise. With 12 replicas per stage and no guests, remembering the roots took the sums from 1.43 to 0.98 s, and the step from 9.58 to 8.72 s.
+
+A total that is passed on early is not verified yet, so a damaged one reaches the subtree, whose replicas each refuse it and ask again.
+If the relay's own transfer starts again, its subscribers do too, because another copy may have another encoding.

@@ -6,7 +6,7 @@ namespace farpipe {
 namespace {
 
 // Heartbeats are most of a worker's frames, so a connection that repairs losses quickly sends
-// fewer. Each leaves time for two retransmissions (journal/event-loop.md).
+// fewer. Each leaves time for two retransmissions (journal/protocol-costs.md).
 constexpr int kMinHeartbeatsPerTimeout = 3;
 constexpr int kMaxHeartbeatsPerTimeout = 6;
 constexpr int kRetransmissionRoundTrips = 4;

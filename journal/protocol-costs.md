@@ -1,0 +1,36 @@
+# What the protocol costs without a fault
+
+This continues [event-loop.md](event-loop.md). The loop took 13% of the workers' CPU time on 96 machines without guests, against a target of 5%.
+
+## Where the loop's time goes on 96 machines
+
+Timers and counters in a temporary build, every stage in every site, no guests. Per worker and 10 s, which is about a step:
+
+| | a replica | a leader of 12 | a leader of 48 (two stages) |
+| --- | --- | --- | --- |
+| The event loop, ms | 371 | 855 | 1,239 |
+| Sockets, TLS and wake-ups, for 20 MB in each direction | 248 | 286 | 380 |
+| Reconciliations | 181 of 0.39 ms | 178 of 0.31 ms | 166 of 0.30 ms |
+| Leader rounds | | 470 of 0.9 ms | 190 of 3.2 ms |
+| Frames received, besides about 840 heartbeats on 21 sessions (by arithmetic) | 496 | 1,180 | 3,018 |
+| Subscriptions and assignments received | 97 and 30 | 86 and 25 | 123 and 39 |
+
+The tasks of a step take 2.7 s of CPU time, so 5% would be 140 ms, and the transport alone takes more. The test network's tunnels take another 1.4 s of each core per 10 s.
+The 400 subscriptions and 130 assignments of the earlier count were a result of guests: with 36 of them a replica still gets 231 and 77. Verifying a sum on arrival is 0.2% of the loop, so its second hash stays.
+A leader's rounds take 4 to 6% of its core at either size, because their interval grows with the stage; making them incremental was not worth its risk.
+
+| option | result | decision |
+| --- | --- | --- |
+| A heartbeat every 2 s, by `runtime.peer_timeout_ms = 12000`, as a bound | The loop took 340 ms per step against 390 to 448 in five runs, and the step 9.05 s against 9.5 to 10.6 | |
+| Frequent heartbeats only on the ring's sessions | Not built. A worker with a data session would take a silent peer for reachable 1.5 s longer, and a cut between two workers would last 6 s | |
+| Every 500 ms less four smoothed round trips, and at least every 250 ms; TLS keeps its buffers | No gain: 434 and 391 ms against 448 and 390. Probably the smoothed round trip of a quiet session is mostly the peer's delayed acknowledgement | Replaced |
+| **The same with the least round trip** | 429 heartbeats per 10 s. The loop took 368 ms, in one run that also had the next row; with 48 replicas per stage, 356 against 365 ms | Kept |
+| Subscribing to a step's messages only once the previous step's have arrived | Changes of subscriptions fell from 54 to 46 per 10 s, and the loop's time stayed (360 against 356 ms). Two scenarios failed in a build with it | Dropped |
+| Higher `mmap` and trim thresholds and a larger thread cache for `malloc` | 381 against 411 ms, within the noise | Dropped |
+
+## Many stages, again
+
+Every worker searched the layout of every boundary, several times, which was a third of the CPU time at a start with 40 stages. Equal boundaries are now searched once:
+8 steps of a tiny model under `launch` went from 94 to 60 s of CPU time with 40 stages, and from 2.9 to 2.3 s with 4, on a loaded machine. That is still not linear.
+Each worker is a leader there and has a round and a reconciliation every 100 ms, so the time follows the workers times the duration, and a longer pipeline's step takes longer.
+Ticks that stop while a worker is idle would need every timeout of the protocol to report its deadline; that was not built.
