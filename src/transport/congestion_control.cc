@@ -5,6 +5,7 @@
 #include <netinet/tcp.h>
 #include <sys/socket.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <string_view>
 #include <system_error>
@@ -16,6 +17,8 @@ namespace {
 constexpr std::chrono::microseconds kMinRoundTripTime = std::chrono::milliseconds(10);
 // A shorter pause leaves the previous burst's samples in BBR's estimate.
 constexpr int kMinPauseRoundTrips = 8;
+// An estimate has collapsed if its peak was this many times as high.
+constexpr uint64_t kCollapseFactor = 3;
 // Times 256, as the kernel reports it. Only the startup phase has a higher gain.
 constexpr uint32_t kMaxProbingGain = 2 * 256;
 
@@ -29,17 +32,24 @@ std::string SelectBbr(int descriptor) {
   return SelectCongestionControl(descriptor, "bbr") ? "" : std::generic_category().message(errno);
 }
 
-void BbrRestarter::OnBlocked(int descriptor, Clock::time_point now) const {
-  const Clock::duration pause = now - unblock_time_;
-  if (pause < kMinPauseRoundTrips * kMinRoundTripTime) return;
+bool BbrRestarter::DecideRestart(const BbrState& state, Clock::time_point now) {
+  if (state.min_round_trip_time < kMinRoundTripTime || state.is_in_startup) return false;
+  const bool restarts = now - unblock_time_ >= kMinPauseRoundTrips * state.min_round_trip_time ||
+                        kCollapseFactor * state.bytes_per_second < peak_bytes_per_second_;
+  peak_bytes_per_second_ = restarts ? 0 : std::max(peak_bytes_per_second_, state.bytes_per_second);
+  return restarts;
+}
+
+void BbrRestarter::OnBlocked(int descriptor, Clock::time_point now) {
+  if (now < next_check_time_) return;
+  next_check_time_ = now + kMinPauseRoundTrips * kMinRoundTripTime;
   tcp_bbr_info bbr{};
   socklen_t size = sizeof(bbr);
   getsockopt(descriptor, IPPROTO_TCP, TCP_CC_INFO, &bbr, &size);
-  const std::chrono::microseconds round_trip_time(bbr.bbr_min_rtt);
-  if (size != sizeof(bbr) || round_trip_time < kMinRoundTripTime ||
-      pause < kMinPauseRoundTrips * round_trip_time || bbr.bbr_pacing_gain > kMaxProbingGain) {
-    return;
-  }
+  const BbrState state{uint64_t{bbr.bbr_bw_hi} << 32 | bbr.bbr_bw_lo,
+                       std::chrono::microseconds(bbr.bbr_min_rtt),
+                       bbr.bbr_pacing_gain > kMaxProbingGain};
+  if (size != sizeof(bbr) || !DecideRestart(state, now)) return;
   // The kernel initializes an algorithm only when it changes. Every process may select Reno.
   if (SelectCongestionControl(descriptor, "reno")) SelectBbr(descriptor);
 }

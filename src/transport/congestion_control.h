@@ -1,6 +1,7 @@
 #pragma once
 
 #include <chrono>
+#include <cstdint>
 #include <string>
 
 namespace farpipe {
@@ -9,19 +10,31 @@ namespace farpipe {
 // otherwise an empty string.
 std::string SelectBbr(int descriptor);
 
+// What the kernel reports of a connection's BBR.
+struct BbrState {
+  uint64_t bytes_per_second = 0;
+  std::chrono::microseconds min_round_trip_time{};
+  bool is_in_startup = false;
+};
+
 // BBR's bandwidth estimate is the maximum over 10 round trips. After a period of sparse messages,
-// one low sample replaces it, and it then grows by only 25% per 8 round trips. This returns BBR to
-// its startup phase, which doubles it in each, when a burst begins (journal/link-scheduling.md).
+// or a long repair of losses, one low sample replaces it, and it then grows by only 25% per 8 round
+// trips. This returns BBR to its startup phase, which doubles it in each, when a burst begins or
+// the estimate has collapsed (journal/link-scheduling.md).
 class BbrRestarter {
  public:
   using Clock = std::chrono::steady_clock;
 
   // Call when the socket `descriptor` refuses bytes, and again when it takes more.
-  void OnBlocked(int descriptor, Clock::time_point now) const;
+  void OnBlocked(int descriptor, Clock::time_point now);
   void OnUnblocked(Clock::time_point now) { unblock_time_ = now; }
+  // The decision of OnBlocked, which does no I/O.
+  bool DecideRestart(const BbrState& state, Clock::time_point now);
 
  private:
   Clock::time_point unblock_time_;
+  Clock::time_point next_check_time_;
+  uint64_t peak_bytes_per_second_ = 0;  // Since the last restart.
 };
 
 }  // namespace farpipe
