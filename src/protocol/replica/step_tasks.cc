@@ -16,8 +16,8 @@ constexpr double kRoundTripMargin = 1.25;
 // It always holds the first unfinished microbatch, so the lowest of all stages can always proceed.
 std::vector<Microbatch> StepTasks::ListWindow() const {
   const Context& node = context_.node;
-  const int size =
-      std::max(node.options.thresholds.min_window_microbatches, 4 * node.GetStageCount());
+  const int size = window_size_.GetSize(
+      std::max(node.options.thresholds.min_window_microbatches, 4 * node.GetStageCount()));
   std::vector<Microbatch> window = assigned_.ListMembersExcept(summed_, size);
   if (std::ssize(window) < size) return window;
   const int64_t stride =
@@ -27,7 +27,8 @@ std::vector<Microbatch> StepTasks::ListWindow() const {
   return window;
 }
 
-// Another stage may ask for a message that was lost with its receiver, or refused.
+// Another stage may ask for a message that was lost with its receiver, or refused. The previous
+// stage's requests also extend the window to its own, which the last stage cannot measure.
 void StepTasks::AddDemandedItems(const TaskAssignment& assignment,
                                  const std::set<ObjectKey>& demand) {
   for (auto key = demand.lower_bound({step_}); key != demand.end() && key->step == step_; ++key) {
@@ -36,13 +37,14 @@ void StepTasks::AddDemandedItems(const TaskAssignment& assignment,
         key->kind == ObjectKind::kGradient && key->stage == context_.GetInputBoundary();
     const bool is_activation =
         key->kind == ObjectKind::kActivation && key->stage == context_.GetOutputBoundary();
-    if ((!is_gradient && !is_activation) || !assigned_.Contains(microbatch) ||
-        (contributes_ && !summed_.Contains(microbatch)) || !FindObject(*key).empty()) {
+    const bool is_unfinished = contributes_ && !summed_.Contains(microbatch);
+    if (!(is_gradient || (is_activation && !is_unfinished)) || !assigned_.Contains(microbatch) ||
+        !FindObject(*key).empty()) {
       continue;
     }
     // Gradients sort first, and their goal includes the activation.
-    items_.try_emplace(microbatch, WorkItem{*FindRoute(assignment.routes, microbatch),
-                                            is_gradient ? Goal::kBackward : Goal::kForward});
+    const Goal goal = is_unfinished ? Goal::kAdd : is_gradient ? Goal::kBackward : Goal::kForward;
+    items_.try_emplace(microbatch, WorkItem{*FindRoute(assignment.routes, microbatch), goal});
   }
 }
 
@@ -145,9 +147,9 @@ void StepTasks::OnObject(const ReceivedObject& object) {
   const Work* work = FindOrNull(work_, object.key.microbatch);
   if (work == nullptr) return;
   GetMessage(object.key) = object.bytes;
-  if (object.key.kind == ObjectKind::kGradient && work->start_time && !round_trip_) {
-    round_trip_ = context_.node.now - *work->start_time;
-  }
+  if (object.key.kind != ObjectKind::kGradient || !work->start_time) return;
+  if (!round_trip_) round_trip_ = context_.node.now - *work->start_time;
+  window_size_.OnGradient(*work->start_time, context_.node.now);
 }
 
 SharedBytes StepTasks::FindObject(const ObjectKey& key) {

@@ -9,6 +9,7 @@
 #include "protocol/replica/codec_cache.h"
 #include "protocol/replica/job_runner.h"
 #include "protocol/replica/replica_context.h"
+#include "protocol/replica/window_size.h"
 
 namespace farpipe {
 
@@ -110,6 +111,7 @@ class StepTasks {
   Digest gradients_digest_;             // See SumProvenance.
   bool is_restart_pending_ = false;     // The sum is discarded once no task is running.
   std::optional<Duration> round_trip_;  // From a start_time to the arrival of the first gradient.
+  WindowSize window_size_;
   std::optional<Microbatch> sample_;
   std::map<Microbatch, TaskResult> results_;
 };
