@@ -49,6 +49,17 @@ TEST(LinkQueueTest, ASourceThatIgnoresItsWindowIsLimited) {
   EXPECT_EQ(PopSources(queue).size(), 65);
 }
 
+TEST(LinkQueueTest, FillingTheSocketBuffersDoesNotOpenTheWindow) {
+  LinkQueue queue(kChunkBytes);
+  const uint32_t initial_window_bytes = queue.GetWindowBytes();
+  for (int index = 0; index < 5; ++index) {
+    PushChunk(queue, "a", 0);
+    queue.RecordBlocked(Duration(100 * index));
+    queue.Pop();
+  }
+  EXPECT_EQ(queue.GetWindowBytes(), initial_window_bytes);
+}
+
 TEST(LinkQueueTest, ThroughputIsMeasuredOnlyWhileTheLinkIsTheBottleneck) {
   LinkQueue queue(kChunkBytes);
   Time now{};
@@ -59,13 +70,16 @@ TEST(LinkQueueTest, ThroughputIsMeasuredOnlyWhileTheLinkIsTheBottleneck) {
       now += interval;
       queue.Pop();
     }
-    queue.RecordIdle();
+    queue.RecordIdle(now);
   };
   send_chunks(1, milliseconds(5000));
   EXPECT_EQ(queue.GetThroughput(now), std::nullopt);
-  send_chunks(100, milliseconds(10));
-  now += milliseconds(20'000);
-  send_chunks(100, milliseconds(10));
+  for (int burst = 0; burst < 10; ++burst) {
+    now += milliseconds(1000);
+    send_chunks(100, milliseconds(10));
+  }
+  EXPECT_EQ(queue.GetThroughput(now), std::nullopt);
+  for (int burst = 0; burst < 4; ++burst) send_chunks(100, milliseconds(10));
   EXPECT_THAT(queue.GetThroughput(now), testing::Optional(testing::FloatNear(100e3, 1)));
   EXPECT_NEAR(queue.GetWindowBytes(), 5000, 1);
   send_chunks(200, milliseconds(100));

@@ -68,6 +68,11 @@ TEST_F(StandbySelectorTest, AChoiceWhoseStepsAreSlowerIsReverted) {
   EXPECT_EQ(RunSteps(50, 0.3, 100), 50);
 }
 
+TEST_F(StandbySelectorTest, AChoiceWhoseStepsAreHardlyFasterIsReverted) {
+  EXPECT_LT(RunSteps(10, 0.3, 33), 10);
+  EXPECT_EQ(RunSteps(50, 0.3, 33), 50);
+}
+
 // The first choice is slower than the start, and only the second one removes the overhead.
 TEST_F(StandbySelectorTest, AnUntriedChoiceComesBeforeAReturn) {
   cluster_.workers = {{"a", 1, 0}, {"a", 1, 1}, {"b", 0.01, 0}, {"c", 0.01, 1}};

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace farpipe {
 namespace {
@@ -12,7 +13,10 @@ constexpr double kWindowSeconds = 0.05;
 // Bounds the entries of probes, which take no window.
 constexpr size_t kMaxFlowEntries = 1 << 16;
 constexpr double kAveragingSeconds = 4;
-constexpr double kMinMeasuredSeconds = 0.5;
+// A new connection's buffers fill at the speed of memory, which a shorter measurement would show.
+constexpr double kMinMeasuredSeconds = 0.25;
+// The queue of a full link runs empty too, until the credits have returned.
+constexpr Duration kMaxIdleDuration = kMinBacklogDuration / 4;
 constexpr double kThroughputTolerance = 0.25;
 // A link that is no longer the bottleneck may have recovered.
 constexpr Duration kThroughputLifetime = std::chrono::seconds(60);
@@ -57,6 +61,7 @@ LinkQueue::Entry LinkQueue::Pop() {
     background_deficit_bytes_ += key.second ? -size_bytes : size_bytes;
   }
   bytes_since_block_ += size_bytes;
+  if (backlog_) backlog_->sent_bytes += size_bytes;
   Flow& flow = flows_.at(key);
   Entry entry = std::move(flow.entries.front());
   flow.entries.pop_front();
@@ -74,15 +79,28 @@ void LinkQueue::RecordBlocked(Time now) {
     const double decay = kAveragingSeconds / (kAveragingSeconds + seconds);
     measured_bytes_ = measured_bytes_ * decay + static_cast<double>(bytes_since_block_);
     measured_seconds_ = measured_seconds_ * decay + seconds;
-    measurement_time_ = now;
   }
   block_time_ = now;
   bytes_since_block_ = 0;
-  if (measured_seconds_ < kMinMeasuredSeconds) return;
-  const double throughput = measured_bytes_ / measured_seconds_;
+  UpdateThroughput(now);
+}
+
+void LinkQueue::RecordIdle(Time now) {
+  if (std::exchange(block_time_, std::nullopt)) idle_time_ = now;
+}
+
+void LinkQueue::UpdateThroughput(Time now) {
+  const Time idle_time = std::exchange(idle_time_, std::nullopt).value_or(now);
+  if (backlog_) backlog_->idle_duration += now - idle_time;
+  if (!backlog_ || backlog_->idle_duration > kMaxIdleDuration) backlog_ = {now};
+  const std::chrono::duration<double> duration = now - backlog_->start_time;
+  if (duration < kMinBacklogDuration) return;
+  const double throughput = static_cast<double>(backlog_->sent_bytes) / duration.count();
   if (!throughput_ || std::abs(throughput - *throughput_) > kThroughputTolerance * *throughput_) {
     throughput_ = static_cast<float>(throughput);
   }
+  measurement_time_ = now;
+  backlog_ = {now};
 }
 
 std::optional<float> LinkQueue::GetThroughput(Time now) const {
@@ -90,7 +108,7 @@ std::optional<float> LinkQueue::GetThroughput(Time now) const {
 }
 
 uint32_t LinkQueue::GetWindowBytes() const {
-  const double window_bytes = measured_seconds_ > 0
+  const double window_bytes = measured_seconds_ >= kMinMeasuredSeconds
                                   ? kWindowSeconds * measured_bytes_ / measured_seconds_
                                   : 4.0 * min_window_bytes_;
   return static_cast<uint32_t>(

@@ -8,6 +8,10 @@
 
 namespace farpipe {
 
+// A shorter backlog does not show a link's rate: the exchange of a step's sums on a fast link takes
+// less, and much of it is TCP's slow start.
+inline constexpr Duration kMinBacklogDuration = std::chrono::seconds(3);
+
 // The chunks that wait at a gateway for one link. It only chooses which goes next: the kernel's
 // congestion control decides when. Each source's chunks of one class stay in order.
 class LinkQueue {
@@ -34,9 +38,9 @@ class LinkQueue {
 
   // Call when the session refuses the next chunk, and when the queue has run empty.
   void RecordBlocked(Time now);
-  void RecordIdle() { block_time_.reset(); }
-  // Payload bytes per second while the link was the bottleneck, if it recently was. The result
-  // changes only in large steps, because it is flooded.
+  void RecordIdle(Time now);
+  // Payload bytes per second, if the link has recently been the bottleneck for kMinBacklogDuration.
+  // The result changes only in large steps, because it is flooded.
   std::optional<float> GetThroughput(Time now) const;
   // What each source may have waiting in each class.
   uint32_t GetWindowBytes() const;
@@ -49,7 +53,14 @@ class LinkQueue {
     uint64_t turn = 0;  // Flows with equal deadlines take turns.
   };
 
+  struct Backlog {
+    Time start_time{};
+    Duration idle_duration{};
+    uint64_t sent_bytes = 0;
+  };
+
   const Flow* FindFlow(bool background) const;
+  void UpdateThroughput(Time now);
 
   uint32_t min_window_bytes_;
   std::map<FlowKey, Flow> flows_;  // None is empty.
@@ -61,6 +72,9 @@ class LinkQueue {
   // Decaying totals over the intervals between two refusals.
   double measured_bytes_ = 0;
   double measured_seconds_ = 0;
+
+  std::optional<Backlog> backlog_;
+  std::optional<Time> idle_time_;  // Since when no chunk has been refused.
   Time measurement_time_ = Time::min();
   std::optional<float> throughput_;
 };

@@ -115,6 +115,7 @@ Time Overlay::UpdateSessions() {
   const Time next_time = link_state_.FloodChanges();
   if (context_.now >= next_maintenance_time_) {
     next_maintenance_time_ = context_.now + kMaintenanceInterval;
+    slow_links().Update(gossip_.agreed_step);
     MaintainSessions();
     prober_.SendProbeIfDue();
     link_state_.SetNetworkCondition(router_.ListLinkThroughputs(), prober_.has_slow_network());

@@ -203,7 +203,7 @@ void Router::ServeLink(const std::string& site, LinkQueue& queue) {
          LinkCredit{site, chunk.background, chunk.link_position, queue.GetWindowBytes()});
     SendToNextHop(std::move(entry.packet), std::move(entry.payload), entry.traffic_kind);
   }
-  queue.RecordIdle();
+  queue.RecordIdle(context_.now);
 }
 
 void Router::ServeLinks() {

@@ -84,7 +84,7 @@ class Router {
   Context& context_;
   const Membership& membership_;
   Dialer& dialer_;
-  SlowLinks slow_links_{context_};
+  SlowLinks slow_links_{context_, membership_};
   std::map<WorkerName, Session> sessions_;
   uint64_t session_count_ = 0;
   std::map<WorkerName, Time> flush_times_;  // Of the sessions with queued packets.

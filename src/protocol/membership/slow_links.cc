@@ -1,21 +1,42 @@
 #include "protocol/membership/slow_links.h"
 
+#include "protocol/membership/link_queue.h"
+
 namespace farpipe {
 namespace {
 
-// Longer than the exchange of a step's sums on a fast link.
-constexpr Duration kMinBacklogDuration = seconds(3);
-constexpr Duration kSlowLinkLifetime = seconds(60);
+// Long enough for a gateway to measure the link, a new one too.
+constexpr Duration kSlowLinkLifetime = seconds(30);
 
 }  // namespace
 
+bool SlowLinks::IsSlowRate(double bytes_per_second) const {
+  return 8e-6 * bytes_per_second < context_.options.thresholds.min_direct_mbit_per_second;
+}
+
+void SlowLinks::Update(Step agreed_step) {
+  // A worker that restarts or joins learns of earlier steps at once.
+  if (std::exchange(agreed_step_, agreed_step) != agreed_step &&
+      context_.now >= context_.start_time.value_or(context_.now) + kMinBacklogDuration) {
+    is_first_step_ = false;
+  }
+  const std::string& own_site = context_.options.site;
+  for (const WorkerInfo* worker : membership_.ListReachable()) {
+    for (const auto& [site, throughput] : worker->link_throughputs) {
+      if (!IsSlowRate(throughput) || (worker->site != own_site && site != own_site)) continue;
+      expiry_times_[site == own_site ? worker->site : site] = context_.now + kSlowLinkLifetime;
+    }
+  }
+}
+
 bool SlowLinks::Contains(const std::string& site) const {
   const NodeOptions& options = context_.options;
+  if (site == options.site) return false;
   if (const LinkConfig* link = options.FindLink(options.site, site)) {
     return link->mbit_per_second < options.thresholds.min_direct_mbit_per_second;
   }
   const Time* expiry_time = FindOrNull(expiry_times_, site);
-  return expiry_time != nullptr && context_.now < *expiry_time;
+  return is_first_step_ || (expiry_time != nullptr && context_.now < *expiry_time);
 }
 
 void SlowLinks::RecordSend(const std::string& site, bool background, uint64_t sent_bytes,
@@ -27,11 +48,12 @@ void SlowLinks::RecordSend(const std::string& site, bool background, uint64_t se
   const auto [entry, is_new] = backlogs_.try_emplace({site, background}, Backlog{context_.now});
   Backlog& backlog = entry->second;
   if (!is_new) backlog.sent_bytes += sent_bytes;
-  const Duration duration = context_.now - backlog.start_time;
+  const std::chrono::duration<double> duration = context_.now - backlog.start_time;
   if (duration < kMinBacklogDuration) return;
-  const double mbit_per_second =
-      8 * static_cast<double>(backlog.sent_bytes) / static_cast<double>(duration.count());
-  if (mbit_per_second < context_.options.thresholds.min_direct_mbit_per_second) {
+  // The site's other workers may be filling the rest of a fast link.
+  const auto worker_count =
+      std::ranges::count(membership_.ListReachable(), context_.options.site, &WorkerInfo::site);
+  if (IsSlowRate(static_cast<double>(backlog.sent_bytes * worker_count) / duration.count())) {
     expiry_times_[site] = context_.now + kSlowLinkLifetime;
   }
   backlog = {context_.now};

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "protocol/context.h"
+#include "protocol/membership/membership.h"
 
 namespace farpipe {
 
@@ -12,12 +13,17 @@ namespace farpipe {
 // overload a slow link and share it in no useful order, whereas on a fast link a gateway is the
 // bottleneck (journal/link-scheduling.md).
 //
-// A link's configured rate decides. Without one, a link is slow for a while after this worker has
-// had a long backlog for it at a low rate. Workers need not agree.
+// A link's configured rate decides. Without one, a link is slow during the first step, because
+// direct connections would take long to drain, and then while a gateway at either end measures a
+// low throughput. A long backlog of direct chunks also returns this worker to the gateways. Workers
+// need not agree.
 class SlowLinks {
  public:
-  explicit SlowLinks(const Context& context) : context_(context) {}
+  SlowLinks(const Context& context, const Membership& membership)
+      : context_(context), membership_(membership) {}
 
+  // Call it several times a second.
+  void Update(Step agreed_step);
   bool Contains(const std::string& site) const;
   // Call after each attempt to send one class of chunks to `site`. `is_blocked` means that the
   // network refused a chunk after `sent_bytes`.
@@ -29,7 +35,12 @@ class SlowLinks {
     uint64_t sent_bytes = 0;
   };
 
+  bool IsSlowRate(double bytes_per_second) const;
+
   const Context& context_;
+  const Membership& membership_;
+  Step agreed_step_;
+  bool is_first_step_ = true;                                 // Of this process.
   std::map<std::pair<std::string, bool>, Backlog> backlogs_;  // By site and Chunk::background.
   std::map<std::string, Time> expiry_times_;
 };

@@ -4,6 +4,8 @@
 
 #include <gtest/gtest.h>
 
+#include "base/serialize.h"
+#include "protocol/messages.h"
 #include "simulation/fenmark_scenario.h"
 #include "simulation/scale_scenario.h"
 
@@ -47,6 +49,31 @@ TEST(FixedBatchTest, ALargerClusterIsNoSlowerIfLinksLimitTheStep) {
 TEST(FixedBatchTest, ALargerClusterIsNoSlowerIfTasksLimitTheStep) {
   const SiteLoss largest = ExpectNoSlowerStep(4, 0.5);
   EXPECT_LE(largest.gap_seconds, 3 * largest.earlier_step_seconds);
+}
+
+// The direct session would overtake a relayed sum, which would then cross the link again.
+TEST(FixedBatchTest, NoSumIsRelayedWhileItsSessionOpens) {
+  const ScaleShape shape = CreateShape(54, 1, 4);
+  const Oracle oracle = ComputeFenmarkOracle(8, shape.microbatch_count, shape.stage_count);
+  Cluster cluster(CreateScaleScenario(oracle, shape), oracle, 1);
+  std::set<std::pair<WorkerName, uint64_t>> sum_requests;
+  std::array<int, 2> chunk_counts{};  // Direct and relayed.
+  cluster.network().SetFrameFilter([&](const WorkerName& /*source*/, const Frame& frame) {
+    const auto packet = Deserialize<Packet>(frame.header.span(), "frame header");
+    if (const auto* subscription = std::get_if<Subscription>(&packet.message)) {
+      for (const ObjectRequest& request : subscription->requests) {
+        if (request.key.kind == ObjectKind::kSum) sum_requests.emplace(packet.source, request.id);
+      }
+    }
+    const auto* chunk = std::get_if<Chunk>(&packet.message);
+    if (chunk != nullptr && sum_requests.contains({packet.destination, chunk->request_id})) {
+      ++chunk_counts.at(packet.hop_count > 0 ? 1 : 0);
+    }
+  });
+  cluster.StartAllWorkers();
+  cluster.RunUntilCommit(Step(7));
+  EXPECT_GT(chunk_counts[0], 0);
+  EXPECT_EQ(chunk_counts[1], 0);
 }
 
 // A state takes as long to cross a link as 13 or more steps of the computing site alone.

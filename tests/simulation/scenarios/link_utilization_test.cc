@@ -12,11 +12,14 @@ namespace {
 // The link's Mbit/s and round trip in ms, and whether the workers are told its rate.
 class LinkUtilizationTest : public testing::TestWithParam<std::tuple<double, int, bool>> {
  protected:
-  static constexpr int kMicrobatchCount = 1024;
+  // The link's bandwidth-delay product must be a small part of the step.
+  static int GetMicrobatchCount() { return std::get<0>(GetParam()) > 200 ? 8192 : 1024; }
 
   static const Oracle& GetOracle() {
-    static const Oracle oracle = ComputeFenmarkOracle(1, kMicrobatchCount, 2);
-    return oracle;
+    static std::map<int, Oracle> oracles;
+    const int count = GetMicrobatchCount();
+    if (!oracles.contains(count)) oracles.emplace(count, ComputeFenmarkOracle(2, count, 2));
+    return oracles.at(count);
   }
 
   void StartCluster(double jitter, double loss_probability) {
@@ -46,9 +49,9 @@ class LinkUtilizationTest : public testing::TestWithParam<std::tuple<double, int
   }
 
   // Lets the senders adapt, and returns the part of the link's rate that they then use.
-  double MeasureUtilization(double mbit_per_second, int message_count = kMicrobatchCount / 6) {
+  double MeasureUtilization(double mbit_per_second, int message_count = GetMicrobatchCount() / 6) {
     cluster_->network().SetLinkRate("a", "b", mbit_per_second);
-    RunForMessages(kMicrobatchCount / 8);
+    RunForMessages(GetMicrobatchCount() / 8);
     cluster_->network().TakeTraffic();
     const Time start_time = cluster_->world().queue.GetTime();
     RunForMessages(message_count);
@@ -66,26 +69,42 @@ class LinkUtilizationTest : public testing::TestWithParam<std::tuple<double, int
 TEST_P(LinkUtilizationTest, TheLinkStaysFullWhenItsRateChanges) {
   StartCluster(0.05, 0);
   EXPECT_GT(MeasureUtilization(mbit_per_second_), 0.97);
-  EXPECT_EQ(passes_gateway_, mbit_per_second_ < 100);
+  EXPECT_EQ(passes_gateway_, mbit_per_second_ < 100 || !std::get<2>(GetParam()));
   EXPECT_GT(MeasureUtilization(mbit_per_second_ / 4), 0.97);
   EXPECT_GT(MeasureUtilization(mbit_per_second_), 0.97);
 }
 
-// With jitter on top of 200 ms, the 64 microbatches that a replica works on cannot fill 200 Mbit/s.
+using GatewayChoiceTest = LinkUtilizationTest;
+
+TEST_P(GatewayChoiceTest, AfterTheFirstStepOnlyASlowLinkHasGateways) {
+  StartCluster(0.05, 0);
+  cluster_->RunUntilCommit(Step(1));
+  RunForMessages(GetMicrobatchCount() / 2);
+  EXPECT_EQ(passes_gateway_, mbit_per_second_ < 100);
+}
+
+INSTANTIATE_TEST_SUITE_P(Links, GatewayChoiceTest,
+                         testing::Combine(testing::Values(12.5, 200), testing::Values(90),
+                                          testing::Values(false)));
+
 using JitterTest = LinkUtilizationTest;
 
 TEST_P(JitterTest, JitterAndLossDoNotEmptyTheLink) {
   StartCluster(2, 0.01);
-  EXPECT_GT(MeasureUtilization(mbit_per_second_, 3 * kMicrobatchCount / 4), 0.88);
+  EXPECT_GT(MeasureUtilization(mbit_per_second_, 3 * GetMicrobatchCount() / 4), 0.88);
 }
 
 INSTANTIATE_TEST_SUITE_P(Links, LinkUtilizationTest,
                          testing::Combine(testing::Values(3, 12.5, 200),
                                           testing::Values(2, 90, 200), testing::Bool()));
 
+INSTANTIATE_TEST_SUITE_P(FastLinks, LinkUtilizationTest,
+                         testing::Combine(testing::Values(2000), testing::Values(2, 200),
+                                          testing::Values(true)));
+
 INSTANTIATE_TEST_SUITE_P(Links, JitterTest,
-                         testing::Combine(testing::Values(3, 12.5, 200), testing::Values(2, 90),
-                                          testing::Bool()));
+                         testing::Combine(testing::Values(3, 12.5, 200),
+                                          testing::Values(2, 90, 200), testing::Bool()));
 
 }  // namespace
 }  // namespace farpipe::simulation
