@@ -196,3 +196,47 @@ It woke 125 to 165 times a second, and the leader's wake-ups took 800 µs on ave
 - A stream on a direct session is no longer probed after each pause, because that session loses chunks only by closing.
 
 Not built: heartbeats that wake nobody, estimated at 0.1% of a core.
+
+## Links without a configured rate start on gateways
+
+The third design was slower than 0.2.0 on such links. Traces of every chunk on real machines showed four causes.
+
+| cause | change |
+| --- | --- |
+| In its 3 s of direct connections, a 3 Mbit/s link was given 7 s of data. Those connections then starved the gateways', whose BBR estimate collapsed: 2 of 50 Mbit/s for 8 s | A link is slow until a worker's first step is agreed |
+| Senders disagreed, and returned to direct connections one by one. The direction of the gradients never has a backlog, so it never used gateways | A gateway that is backlogged for 3 s floods its throughput, and both sites follow it |
+| A gateway measured the filling of its socket's buffer as the link's rate, and opened its window to 4 MiB. The whole step entered its queue, so each moved microbatch crossed the link twice | The window ignores measurements under 0.25 s |
+| BBR's estimate also collapsed without a pause, on a lossy 200 Mbit/s link: from 100 to 3 Mbit/s, and back within 18 s | BBR also restarts when its estimate is under a third of its peak |
+
+A sender's own backlog still returns it to the gateways, but only if its rate times its site's workers is under 100 Mbit/s: two senders at 60 Mbit/s each are no slow link.
+A probe of the rate at the start was not built. It must be long enough to leave slow start on a fast link, and so takes seconds of a slow one.
+
+The price is that the first step of a fast link without a configured rate passes gateways, as in 0.2.0. If a gateway's own machine limits that step to under 100 Mbit/s
+for 3 s, the link stays slow for as long as that repeats; an entry in `cluster.links` avoids both.
+
+RESULTS
+
+## The window of microbatches
+
+A replica worked on its first 32 to 64 unfinished microbatches, which filled 77% of 200 Mbit/s at 200 ms with jitter. The window is now six times the gradients that arrive in the
+shortest round trip through the later stages, up to 16 times its least size. The last stage has no round trip to measure, so a stage also takes every microbatch whose gradient is requested.
+The link test has that case again, and 2,000 Mbit/s at 2 and 200 ms. It is simulated: a real pair of workers also has at most 8 MiB in flight, which is 335 Mbit/s at 200 ms.
+
+| option | outcome |
+| --- | --- |
+| Growing whenever the replica idles | Not built. It idles too when a link or a later stage is the limit, and a task's protocol time is linear in the window |
+| The kernel's round trip of each session | Not built. It misses the later stages and links |
+
+## Why a shard takes half a second
+
+On 96 machines the two crossings of a shard took 0.15 to 0.3 s on some connections and 0.5 to 1.2 s on others. Bursts of 1.2 MB every 8 s on one connection, at 200 Mbit/s, 65 ms and 0.1% loss,
+until the acknowledgement:
+
+| connection | first burst, s | later bursts, s |
+| --- | --- | --- |
+| BBR, three connections | 0.52 to 0.57 | 0.12 to 0.27 |
+| BBR, restarted before a burst; two connections | 0.52 | 0.12 to 0.19 |
+| Cubic | 1.79 | 1.2 to 3.2 |
+
+So the cost is slow start, on connections that are new because a shard's roots change with the shares. Rounding the shares to three levels did not keep the roots: with 48 replicas per stage,
+92% of the crossings were still on new connections. Coding and hashing are not the cause: a shard's merge took 3 to 30 ms in most jobs. The second hash of a received sum was left.
