@@ -81,20 +81,24 @@ def write_inputs(directory: Path, microbatch_count: int) -> None:
 def measure_run(arguments: argparse.Namespace, farpipe: str, directory: Path) -> dict[str, object]:
     microbatch_count = round(arguments.mbit * arguments.seconds / 8e-6 / MESSAGE_BYTES)
     write_inputs(directory, microbatch_count)
+    # From 0.3.0 on, a stage whose workers share a machine also copies its state across the link.
+    has_machine_option = b"--machine" in subprocess.check_output([farpipe, "worker", "--help"])
     with open_connection(arguments):  # Both sides start together.
         start_time = time.time()
     workers = []
     for replica in range(arguments.replicas):
         name = f"s{arguments.stage}-{replica}"
         port = arguments.port + 1 + replica
+        options = [f"--trace={directory / name}.json"] if arguments.output else []
+        options += [f"--machine={name}"] if has_machine_option else []
         workers.append(subprocess.Popen(
             [farpipe, "worker", directory / "run.toml", "--name", name, "--threads", "1",
              "--stage", str(arguments.stage), "--site", f"site{arguments.stage}",
              "--state-dir", directory / name, "--secret-file", directory / "secret",
-             *(["--trace", directory / f"{name}.json"] if arguments.output else []),
              "--listen", f"0.0.0.0:{port}",
              "--advertise", f"{arguments.hosts[arguments.stage]}:{port}",
-             "--join", ",".join(f"{host}:{arguments.port + 1}" for host in arguments.hosts)],
+             "--join", ",".join(f"{host}:{arguments.port + 1}" for host in arguments.hosts),
+             *options],
             stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True))
     output = "".join(worker.communicate()[0] for worker in workers)
     if any(worker.returncode != 0 for worker in workers):

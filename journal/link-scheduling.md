@@ -214,8 +214,6 @@ A probe of the rate at the start was not built. It must be long enough to leave 
 The price is that the first step of a fast link without a configured rate passes gateways, as in 0.2.0. If a gateway's own machine limits that step to under 100 Mbit/s
 for 3 s, the link stays slow for as long as that repeats; an entry in `cluster.links` avoids both.
 
-RESULTS
-
 ## The window of microbatches
 
 A replica worked on its first 32 to 64 unfinished microbatches, which filled 77% of 200 Mbit/s at 200 ms with jitter. The window is now six times the gradients that arrive in the
