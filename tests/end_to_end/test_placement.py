@@ -82,8 +82,7 @@ def test_summary_reports_the_ratio_and_the_link_limit_from_bytes_sent(run, repli
     sent_bytes = link["bytes_by_kind"]
     forward_ratio = summary["boundaries"][0]["forward_ratio"]
     assert forward_ratio == pytest.approx(2 * hidden_size * token_count * step_count /
-                                          (sent_bytes["activation"] + sent_bytes["codec"]),
-                                          rel=0.002)  # A hop shortens a frame's header.
+                                          (sent_bytes["activation"] + sent_bytes["codec"]))
     # Under load two replicas hedge, and each may then send any message.
     assert 8 / replica_count <= summary["min_compression_ratio"] <= forward_ratio
     assert link["wire_bytes"] > sent_bytes["activation"] + sent_bytes["codec"]

@@ -99,8 +99,9 @@ void Router::Send(const WorkerName& destination, Message message,
 
 size_t Router::SendChunk(const WorkerName& destination, std::vector<WorkerName> gateways,
                          const Chunk& chunk, SharedBytes payload, const char* traffic_kind) {
-  Packet packet = CreatePacket(destination, chunk, std::move(gateways));
+  Packet packet = CreatePacket(destination, chunk, {});
   const size_t size_bytes = Serialize(packet).size() + payload.size();
+  packet.waypoints = std::move(gateways);
   Forward(std::move(packet), std::move(payload), traffic_kind);
   return size_bytes;
 }
@@ -225,7 +226,15 @@ void Router::Transmit(const WorkerName& peer, const Packet& packet, SharedBytes 
                       const char* traffic_kind, const WorkerName& counted_name) {
   Frame frame{SharedBytes(Serialize(packet)), std::move(payload)};
   if (const WorkerInfo* record = membership_.FindRecord(counted_name)) {
-    sent_bytes_[record->site][traffic_kind] += frame.header.size() + frame.payload.size();
+    // Each hop shortens the waypoints, which must not change the bytes of the object's own kind.
+    size_t route_bytes = 0;
+    if (!frame.payload.empty() && !packet.waypoints.empty()) {
+      route_bytes =
+          Serialize(packet.waypoints).size() - Serialize(std::vector<WorkerName>()).size();
+      sent_bytes_[record->site]["relay"] += route_bytes;
+    }
+    sent_bytes_[record->site][traffic_kind] +=
+        frame.header.size() + frame.payload.size() - route_bytes;
   }
   context_.host.Send(peer, GetPriority(packet.message), std::move(frame));
 }

@@ -40,7 +40,7 @@ class Router {
   // Returns the gateways that lead to `destination`, or none unless a slow link does.
   std::vector<WorkerName> ListGateways(const WorkerName& destination) const;
   // The chunk passes `gateways`, and is counted as sent to the site of `destination` by this
-  // worker. Returns the size of its frame.
+  // worker. Returns the size of its frame without `gateways`, whose names count as "relay".
   size_t SendChunk(const WorkerName& destination, std::vector<WorkerName> gateways,
                    const Chunk& chunk, SharedBytes payload, const char* traffic_kind);
   // Does nothing without a session to `peer`.
