@@ -52,7 +52,8 @@ void Session::Send(Priority priority, Frame frame) {
 }
 
 bool Session::PollWritable() {
-  notifies_writable_ = bulk_.queued_bytes >= kMaxWritableBytes;
+  // Data frames overtake a background frame, however small, so they must not keep coming.
+  notifies_writable_ = bulk_.queued_bytes >= kMaxWritableBytes || !bulk_.queues[1].empty();
   return !notifies_writable_;
 }
 

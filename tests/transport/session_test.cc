@@ -63,6 +63,18 @@ TEST_F(TransportTest, HigherPrioritiesOvertakeQueuedFrames) {
   EXPECT_LT(last_index[1], 20);
 }
 
+TEST_F(TransportTest, ASmallBackgroundFrameStopsFurtherDataUntilItHasLeft) {
+  TestPeer& sender = AddPeer("a");
+  TestPeer& receiver = AddPeer("b");
+  ConnectPeers(sender, receiver);
+  sender.transport.Send("b", Priority::kData, CreateFrame(0, 100));
+  EXPECT_TRUE(sender.transport.IsWritable("b"));
+  sender.transport.Send("b", Priority::kBackground, CreateFrame(1, 100));
+  EXPECT_FALSE(sender.transport.IsWritable("b"));
+  ASSERT_TRUE(RunUntil([&] { return receiver.frames.size() == 2; }));
+  EXPECT_TRUE(sender.transport.IsWritable("b"));
+}
+
 TEST_F(TransportTest, IdleSessionStaysOpenAndSilentOneCloses) {
   TestPeer& first = AddPeer("a");
   TestPeer& second = AddPeer("b");
