@@ -17,7 +17,8 @@ namespace {
 constexpr int kMaxSimulatedWorkerCount = 96;
 constexpr int kMaxSimulatedPassCount = 1536;
 
-// Returns the simulated step divided by the formula's.
+// Returns the simulated step divided by the formula's, or 1 if the step is too long to simulate.
+// Records the size of the simulation in `prediction`.
 double SimulateStepFactor(const Config& config, const Hardware& hardware, Prediction& prediction) {
   const Config sample = SampleCluster(config, kMaxSimulatedWorkerCount, kMaxSimulatedPassCount);
   const std::optional<double> seconds = SimulateStepSeconds(sample, prediction.profiles, hardware);
@@ -138,6 +139,7 @@ Prediction PredictRun(const Config& config, std::vector<StageProfile> profiles,
   const std::vector<StageCost> costs = ListTaskCosts(prediction.profiles);
   // Mirrors can be left out, so they are not part of the limit.
   prediction.limit = ComputeStepLimit(config, costs, step.link_bytes);
+  prediction.limit.AddResource(step.site_exchange_seconds, "the exchange of sums inside a site");
   const auto commit_interval =
       static_cast<double>(CreateRetentionPolicy(config.runtime, config.definition).commit_every);
   for (size_t stage = 0; stage < costs.size(); ++stage) {

@@ -89,6 +89,23 @@ void AddSaves(const StepModel& step_model, const Hosting& hosting,
   }
 }
 
+// The replicas of a stage in one site each send and receive nearly two sums, on one core.
+double ComputeSiteExchangeSeconds(const StepModel& model, const ModeledStep& step,
+                                  const Hardware& hardware) {
+  const double seconds_per_byte =
+      std::max(8e-6 / hardware.lan_mbit_per_second, 2e-9 * hardware.network_cpu_ms_per_megabyte);
+  double max_bytes = 0;
+  for (size_t stage = 0; stage < step.counts.size(); ++stage) {
+    std::map<std::string, double> replica_counts;
+    for (size_t worker = 0; worker < step.hosting.size(); ++worker) {
+      if (step.counts[stage][worker] == 0) continue;
+      const double count = ++replica_counts[model.cluster.workers[worker].site];
+      max_bytes = std::max(max_bytes, 2 * (count - 1) / count * model.traffic[stage].sum_bytes);
+    }
+  }
+  return max_bytes * seconds_per_byte;
+}
+
 }  // namespace
 
 StepEstimate EstimateStep(const Config& config, const std::vector<StageProfile>& profiles,
@@ -103,6 +120,9 @@ StepEstimate EstimateStep(const Config& config, const std::vector<StageProfile>&
   const ModeledStep step = ModelStep(model, config.runtime.rebalance_delay_ms > 0);
   const Hosting& hosting = step.hosting;
   StepEstimate estimate{step.seconds, step.link_bytes};
+  estimate.site_exchange_seconds = ComputeSiteExchangeSeconds(model, step, hardware);
+  estimate.seconds = model.is_synchronous ? step.seconds + estimate.site_exchange_seconds
+                                          : std::max(step.seconds, estimate.site_exchange_seconds);
   AddSaves(
       model, hosting, profiles,
       static_cast<double>(CreateRetentionPolicy(config.runtime, config.definition).commit_every),

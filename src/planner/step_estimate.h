@@ -13,6 +13,7 @@ namespace farpipe {
 struct StepEstimate {
   double seconds = 0;
   std::map<SitePair, double> link_bytes;
+  double site_exchange_seconds = 0;                    // For the gradient sums inside a site.
   double disk_bytes = 0;                               // Written by all workers together.
   std::map<std::string, std::set<int>> hosted_stages;  // By worker.
   std::map<std::string, int> site_shares;  // Microbatches; empty unless all stages have the same.

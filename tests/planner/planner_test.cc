@@ -163,6 +163,18 @@ TEST(PredictionTest, SiteLossStallsUnlessTheOtherSitesHoldEveryStage) {
   EXPECT_GT(spread.site_losses.at(1).step_seconds.value_or(0), spread.step_seconds);
 }
 
+TEST(PredictionTest, TheFormulaAndTheSimulationAgreeOnSumsThatTakeTheCpu) {
+  Config config = CreateConfig(100, 8);
+  config.definition.model.layers_per_stage = {2};
+  config.cluster = {.workers = {{"first", 0}, {"second", 0}}};
+  const Hardware hardware{.teraflops = 0.01, .network_cpu_ms_per_megabyte = 2000};
+  StageCostModel cost_model(hardware);
+  const Prediction prediction = PredictWithModel(config, cost_model);
+  const StepEstimate estimate = EstimateStep(config, prediction.profiles, hardware);
+  EXPECT_GT(estimate.site_exchange_seconds, 0.4 * estimate.seconds);
+  EXPECT_NEAR(prediction.step_seconds / estimate.seconds, 1, 0.15);
+}
+
 TEST(ClusterSampleTest, KeepsEverySiteAndStageAndTheDistributionOfSpeeds) {
   Config config = CreateConfig(100, 8);
   EXPECT_EQ(FormatConfig(SampleCluster(config, 8, 64)), FormatConfig(config));
