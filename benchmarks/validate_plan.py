@@ -4,8 +4,8 @@
 Without --results, each benchmark runs under `farpipe launch` on this machine, which needs a free
 core per worker. A number in place of its name is the seed of a random, uneven cluster.
 
-With --results, the steps are those that compare_builds.py has recorded on separate machines, without
-faults. Each machine's speed is taken from the CPU time of its jobs.
+With --results, the steps are those that compare_builds.py has recorded on separate machines,
+without faults. Each machine's speed is taken from the durations of its jobs.
 
 Other options go to `farpipe plan` and `farpipe launch`.
 
@@ -21,6 +21,7 @@ import pathlib
 import random
 import subprocess
 import tempfile
+import tomllib
 from typing import Any
 
 from report_steps import Run, read_runs
@@ -99,24 +100,34 @@ def compare_launch(name: str, step_count: int, common_arguments: list[str]) -> l
             f"{plan['bottleneck']} / {summary['bottleneck']}"]
 
 
-def measure_speed(run: Run, worker: dict[str, Any], stages: list[dict[str, Any]]) -> float:
-    """Returns the profiled time of the worker's jobs over their CPU time, times its throttle."""
+def measure_speed(run: Run, worker: dict[str, Any], stages: list[dict[str, Any]],
+                  network_cpu_ms_per_megabyte: float) -> float:
+    """Returns the profiled time of the worker's jobs over their duration, less the part of it that
+    the simulator adds itself: that of the event loop and the network."""
     begin, end = run.get_interval()
-    samples = [row for row in worker["cpu_samples"] if begin <= row[0] <= end]
-    duration, process_seconds, loop_seconds = (
-        last - first for first, last in zip(samples[0], samples[-1]))
-    profiled_seconds = sum(
-        stages[job["stage"]].get(f"{job['name']}_seconds", 0) for job in worker["jobs"]
-        if 0 <= (job["start"] + job["end"]) / 2 - samples[0][0] <= duration)
-    if profiled_seconds == 0:
+    jobs = [job for job in worker["jobs"]
+            if begin <= job["start"] <= end and f"{job['name']}_seconds" in stages[0]]
+    if not jobs:
         return float(worker["speed"])
-    return float(worker["speed"] * profiled_seconds / (process_seconds - loop_seconds))
+    samples = [row for row in worker["cpu_samples"] if begin <= row[0] <= end]
+    loop_share = (samples[-1][2] - samples[0][2]) / (samples[-1][0] - samples[0][0])
+    size_bytes = sum(worker["received_bytes"].values()) + sum(
+        other["received_bytes"].get(worker["name"], 0) for other in run.workers)
+    network_share = (1e-9 * network_cpu_ms_per_megabyte * size_bytes /
+                     (worker["cpu_samples"][-1][0] - worker["start_time"]))
+    job_share = max(1 - loop_share / worker["speed"] - network_share, 0.5)
+    return float(sum(stages[job["stage"]][f"{job['name']}_seconds"] for job in jobs) /
+                 (job_share * sum(job["end"] - job["start"] for job in jobs)))
 
 
-def compare_recorded_run(run: Run, config_path: pathlib.Path, profile_path: pathlib.Path,
+def compare_recorded_run(run: Run, config_path: pathlib.Path, options: argparse.Namespace,
                          arguments: list[str]) -> list[str]:
-    stages = json.loads(profile_path.read_text())["stages"]
-    speeds = [measure_speed(run, worker, stages) for worker in run.workers]
+    stages = json.loads(options.profile.read_text())["stages"]
+    network_cpu_ms = options.network_cpu_ms_per_megabyte
+    speeds = [measure_speed(run, worker, stages, network_cpu_ms) for worker in run.workers]
+    links = [f'{{ sites = {json.dumps(link["sites"])}, round_trip_ms = {link["round_trip_ms"]}, '
+             f'mbit_per_second = {options.link_factor * link["mbit_per_second"]} }}'
+             for link in tomllib.loads(config_path.read_text())["cluster"]["links"]]
     # No worker's speed may exceed 1, so the profile becomes that of the fastest.
     workers = [f'{{ name = "{worker["name"]}", stage = {worker["stage"]}, '
                f'site = "{worker["site"]}", speed = {speed / max(speeds):.3f} }}'
@@ -129,7 +140,9 @@ def compare_recorded_run(run: Run, config_path: pathlib.Path, profile_path: path
         profile.flush()
         plan = run_plan(config_path, [
             f"--profile={profile.name}", f"--set=cluster.workers=[{', '.join(workers)}]",
-            f"--set=training.microbatches={microbatch_count}", *arguments])
+            f"--set=cluster.links=[{', '.join(links)}]",
+            f"--set=training.microbatches={microbatch_count}",
+            f"--network-cpu-ms-per-megabyte={network_cpu_ms}", *arguments])
     step_seconds = run.compute_step_seconds()
     return [f"{run.label}, {len(workers)} workers, {microbatch_count} microbatches",
             f"{plan['step_seconds'] / step_seconds - 1:+.0%}",
@@ -145,13 +158,17 @@ def main() -> None:
     parser.add_argument("--label", nargs="+", help="selects runs of --results; default: all")
     parser.add_argument("--profile", type=pathlib.Path,
                         help="the output of `farpipe plan --predict-only --json` for the benchmark")
+    parser.add_argument("--network-cpu-ms-per-megabyte", type=float, default=2.5,
+                        help="of the machines of --results, as for `farpipe plan`")
+    parser.add_argument("--link-factor", type=float, default=1,
+                        help="the part of their links' rates that TCP delivers as payload")
     options, extra_arguments = parser.parse_known_args()
     if options.results:
         if len(options.benchmarks) != 1 or not options.profile:
             parser.error("--results requires one benchmark and --profile")
         header = ["predicted / measured", "error", "step, s"]
         config_path = get_config_path(options.benchmarks[0])
-        rows = [compare_recorded_run(run, config_path, options.profile, extra_arguments)
+        rows = [compare_recorded_run(run, config_path, options, extra_arguments)
                 for run in read_runs(options.results)
                 if run.steps and run.label in (options.label or [run.label])]
     else:

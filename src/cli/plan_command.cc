@@ -121,7 +121,7 @@ void AddPlanCommand(CLI::App& app) {
       ->excludes(teraflops);
   command
       .add_option("--network-cpu-ms-per-megabyte", options->hardware.network_cpu_ms_per_megabyte,
-                  "The CPU time for sending or receiving, on a core of speed 1")
+                  "A machine's CPU time for sending or receiving")
       ->check(CLI::Range(0.0, 1e4))
       ->capture_default_str();
   command

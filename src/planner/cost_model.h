@@ -17,8 +17,8 @@ struct Hardware {
   int busy_core_count = 1;             // While this machine's cores are measured.
   double lan_mbit_per_second = 10000;  // From each machine to the others of its site.
   double disk_megabytes_per_second = 1000;
-  // CPU time outside the tasks, on a core of speed 1: for sending or receiving payloads, for a
-  // round of the protocol, and for each frame. journal/simulated-cpu-time.md has the measurements.
+  // CPU time outside the tasks; see simulation::ProtocolCosts. journal/simulated-cpu-time.md has
+  // the measurements.
   double network_cpu_ms_per_megabyte = 2.5;
   double round_seconds = 350e-6;
   double frame_seconds = 20e-6;

@@ -17,15 +17,20 @@ namespace {
 constexpr int kMaxSimulatedWorkerCount = 96;
 constexpr int kMaxSimulatedPassCount = 1536;
 
-// Returns the simulated step divided by the formula's, or 1 if the step is too long to simulate.
-// Records the size of the simulation in `prediction`.
-double SimulateStepFactor(const Config& config, const Hardware& hardware, Prediction& prediction) {
+// Corrects the step and the links' bytes in `prediction`, which are the formula's, unless the step
+// is too long to simulate. A sample gives only a factor for the step.
+void ApplySimulation(const Config& config, const Hardware& hardware, Prediction& prediction) {
   const Config sample = SampleCluster(config, kMaxSimulatedWorkerCount, kMaxSimulatedPassCount);
-  const std::optional<double> seconds = SimulateStepSeconds(sample, prediction.profiles, hardware);
-  if (!seconds) return 1;
+  const std::optional<SimulatedStep> step = SimulateStep(sample, prediction.profiles, hardware);
+  if (!step) return;
   prediction.simulated_worker_count = static_cast<int>(sample.cluster.workers.size());
   prediction.simulated_microbatch_count = sample.definition.training.microbatches;
-  return *seconds / EstimateStep(sample, prediction.profiles, hardware).seconds;
+  prediction.step_seconds *=
+      step->seconds / EstimateStep(sample, prediction.profiles, hardware).seconds;
+  if (sample.cluster.workers.size() == config.cluster.workers.size() &&
+      sample.definition.training.microbatches == config.definition.training.microbatches) {
+    prediction.link_bytes = step->link_bytes;
+  }
 }
 
 // A stage inside one site mirrors its snapshots to another site.
@@ -131,14 +136,15 @@ Prediction PredictRun(const Config& config, std::vector<StageProfile> profiles,
                       const Hardware& hardware) {
   Prediction prediction{.profiles = std::move(profiles)};
   const StepEstimate step = EstimateStep(config, prediction.profiles, hardware);
-  const double step_factor = SimulateStepFactor(config, hardware, prediction);
   prediction.link_bytes = step.link_bytes;
   prediction.disk_bytes = step.disk_bytes;
-  prediction.step_seconds = step_factor * step.seconds;
-  AddMirrors(config, prediction);
+  prediction.step_seconds = step.seconds;
+  ApplySimulation(config, hardware, prediction);
+  const double step_factor = prediction.step_seconds / step.seconds;
   const std::vector<StageCost> costs = ListTaskCosts(prediction.profiles);
   // Mirrors can be left out, so they are not part of the limit.
-  prediction.limit = ComputeStepLimit(config, costs, step.link_bytes);
+  prediction.limit = ComputeStepLimit(config, costs, prediction.link_bytes);
+  AddMirrors(config, prediction);
   prediction.limit.AddResource(step.site_exchange_seconds, "the exchange of sums inside a site");
   const auto commit_interval =
       static_cast<double>(CreateRetentionPolicy(config.runtime, config.definition).commit_every);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <span>
 
 #include "protocol/scheduling/cluster_model.h"
 #include "simulation/basic_cluster.h"
@@ -73,25 +74,35 @@ class StepSimulation : private simulation::BasicCluster {
     }
   }
 
-  std::optional<double> MeasureStepSeconds(uint64_t max_event_count) {
+  std::optional<SimulatedStep> MeasureStep(uint64_t max_event_count) {
     const auto is_done = [&] {
-      const int64_t step_count = std::ssize(commit_times_);
+      const int64_t step_count = std::ssize(steps_);
       const uint64_t event_count = world_.queue.GetScheduledCount();
       return step_count >= kMaxStepCount || event_count >= max_event_count ||
              (step_count >= kSufficientStepCount && event_count >= kSufficientEventCount);
     };
     RunUntil(is_done, Duration::max());
-    if (std::ssize(commit_times_) < kMinStepCount) return std::nullopt;
-    const size_t timed_count = commit_times_.size() / 2;
-    return simulation::ConvertToSeconds(commit_times_.back() -
-                                        commit_times_.rbegin()[timed_count]) /
-           static_cast<double>(timed_count);
+    if (std::ssize(steps_) < kMinStepCount) return std::nullopt;
+    const size_t timed_count = steps_.size() / 2;
+    const double weight = 1 / static_cast<double>(timed_count);
+    SimulatedStep mean;
+    for (const SimulatedStep& step : std::span(steps_).last(timed_count)) {
+      mean.seconds += weight * step.seconds;
+      for (const auto& [sites, bytes] : step.link_bytes) mean.link_bytes[sites] += weight * bytes;
+    }
+    return mean;
   }
 
  private:
   void OnEvent(Machine& /*machine*/, const Event& event) override {
-    if (event.kind != EventKind::kCommit || event.step.value() <= std::ssize(commit_times_)) return;
-    commit_times_.resize(event.step.value(), world_.queue.GetTime());
+    while (event.kind == EventKind::kCommit && std::ssize(steps_) < event.step.value()) {
+      const Time now = world_.queue.GetTime();
+      SimulatedStep& step = steps_.emplace_back();
+      step.seconds = simulation::ConvertToSeconds(now - std::exchange(commit_time_, now));
+      for (const auto& [sites, traffic] : network_.TakeTraffic().links) {
+        if (traffic.payload_bytes > 0) step.link_bytes[sites] = traffic.payload_bytes;
+      }
+    }
   }
   void OnDiskJobEnded(Machine& /*machine*/) override {}
   void OnRunRequired(Machine& /*machine*/, int /*run_index*/) override {}
@@ -99,7 +110,8 @@ class StepSimulation : private simulation::BasicCluster {
     throw Error("the simulated worker {} exited: {}", machine.worker.name, outcome.message);
   }
 
-  std::vector<Time> commit_times_;  // From step 1.
+  std::vector<SimulatedStep> steps_;  // From step 1.
+  Time commit_time_{0};
 };
 
 // Every simulated step is a checkpoint step, of states that are `commit_interval` times smaller.
@@ -146,7 +158,7 @@ simulation::CostModel CreateCosts(const Config& config, const std::vector<StageP
 
 }  // namespace
 
-std::optional<double> SimulateStepSeconds(const Config& config,
+std::optional<SimulatedStep> SimulateStep(const Config& config,
                                           const std::vector<StageProfile>& profiles,
                                           const Hardware& hardware, uint64_t max_event_count) {
   const auto commit_interval =
@@ -171,7 +183,7 @@ std::optional<double> SimulateStepSeconds(const Config& config,
   window_bytes = static_cast<uint32_t>(std::max(window_bytes / scenario.costs.payload_scale, 64.0));
   return StepSimulation(std::move(scenario), minimal,
                         hardware.disk_megabytes_per_second * 1e6 / state_scale)
-      .MeasureStepSeconds(max_event_count);
+      .MeasureStep(max_event_count);
 }
 
 }  // namespace farpipe

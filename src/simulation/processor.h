@@ -19,8 +19,11 @@ class Processor {
   // Returns the time from which the event loop can run another round.
   Time AddRound() {
     const ProtocolCosts& costs = world_.scenario.costs.protocol;
-    return AddWork(costs.round_duration + std::exchange(frame_count_, 0) * costs.frame_duration,
-                   loop_end_time_);
+    const Duration duration =
+        costs.round_duration + std::exchange(frame_count_, 0) * costs.frame_duration;
+    // WorkerConfig::speed is that of all threads together.
+    const double core_speed = costs.preempts_jobs ? worker_.speed / worker_.threads : 1;
+    return AddWork(ScaleDuration(duration, 1 / core_speed), loop_end_time_);
   }
   // Returns the time at which the machine has sent or received them.
   Time AddPayload(double size_bytes) {
@@ -38,11 +41,10 @@ class Processor {
 
  private:
   Time AddWork(Duration duration, Time& end_time) {
-    // WorkerConfig::speed is that of all threads together.
-    if (world_.scenario.costs.protocol.preempts_jobs) {
-      if (preempted_duration_) *preempted_duration_ += ScaleDuration(duration, 1 / worker_.speed);
-      const int thread_count = worker_.threads + (preempted_duration_ ? 1 : 0);
-      duration = ScaleDuration(duration, thread_count / worker_.speed);
+    if (world_.scenario.costs.protocol.preempts_jobs && preempted_duration_) {
+      const Duration lost_duration = duration / worker_.threads;
+      *preempted_duration_ += lost_duration;
+      duration += lost_duration;
     }
     return end_time = std::max(end_time, world_.queue.GetTime()) + duration;
   }

@@ -26,11 +26,13 @@ class Violation : public std::logic_error {
       : std::logic_error(fmt::format(format, std::forward<Args>(args)...)) {}
 };
 
-// The CPU time that a worker spends outside its compute jobs, on a core of speed 1.
+// The CPU time that a worker spends outside its compute jobs.
 struct ProtocolCosts {
-  Duration round_duration{};     // Of each Node::ProcessInputs.
-  Duration frame_duration{};     // Of each frame sent or received.
-  Duration megabyte_duration{};  // Of payloads sent or received: TLS, TCP and the kernel's copies.
+  Duration round_duration{};  // Of each Node::ProcessInputs, at speed 1.
+  Duration frame_duration{};  // Of each frame sent or received, at speed 1.
+  // Of payloads sent or received. It does not depend on the worker's speed: where it is large, it
+  // is spent in the kernel or a tunnel, which a throttle does not slow.
+  Duration megabyte_duration{};
   // False if the jobs run on an accelerator; the worker's speed then has no effect on these costs.
   bool preempts_jobs = true;
 };

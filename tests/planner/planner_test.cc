@@ -163,16 +163,19 @@ TEST(PredictionTest, SiteLossStallsUnlessTheOtherSitesHoldEveryStage) {
   EXPECT_GT(spread.site_losses.at(1).step_seconds.value_or(0), spread.step_seconds);
 }
 
-TEST(PredictionTest, TheFormulaAndTheSimulationAgreeOnSumsThatTakeTheCpu) {
+TEST(PredictionTest, SumsInsideASiteCanBeTheBottleneck) {
   Config config = CreateConfig(100, 8);
   config.definition.model.layers_per_stage = {2};
   config.cluster = {.workers = {{"first", 0}, {"second", 0}}};
   const Hardware hardware{.teraflops = 0.01, .network_cpu_ms_per_megabyte = 2000};
   StageCostModel cost_model(hardware);
   const Prediction prediction = PredictWithModel(config, cost_model);
-  const StepEstimate estimate = EstimateStep(config, prediction.profiles, hardware);
-  EXPECT_GT(estimate.site_exchange_seconds, 0.4 * estimate.seconds);
-  EXPECT_NEAR(prediction.step_seconds / estimate.seconds, 1, 0.15);
+  // Each of the two sends one sum and receives one.
+  const double bits = EstimateSumBitsPerValue(config.definition.optimizer.gradient_bits, 8, true);
+  const double exchange_seconds = 2 * 2e-6 * prediction.profiles[0].summed_value_count * bits / 8;
+  EXPECT_THAT(prediction.limit.bottleneck, HasSubstr("sums inside a site"));
+  EXPECT_NEAR(prediction.limit.seconds, exchange_seconds, 1e-9);
+  EXPECT_GT(prediction.step_seconds, exchange_seconds);
 }
 
 TEST(ClusterSampleTest, KeepsEverySiteAndStageAndTheDistributionOfSpeeds) {

@@ -25,7 +25,9 @@ class StepSimulationTest : public ::testing::Test {
     config_.cluster.workers[1].site = "remote";
     config_.cluster.links = {{{"local", "remote"}, 800, 0}};  // 100 MB/s.
   }
-  double SimulateStep() { return SimulateStepSeconds(config_, profiles_, hardware_).value(); }
+  double SimulateStepSeconds() {
+    return SimulateStep(config_, profiles_, hardware_).value().seconds;
+  }
 
   Config config_;
   std::vector<StageProfile> profiles_{2};
@@ -35,13 +37,15 @@ class StepSimulationTest : public ::testing::Test {
 
 TEST_F(StepSimulationTest, StopsAfterItsEventsIfAStepIsTooLong) {
   profiles_[0].tasks.forward_seconds = 1e6;
-  EXPECT_EQ(SimulateStepSeconds(config_, profiles_, hardware_, 10'000), std::nullopt);
+  EXPECT_FALSE(SimulateStep(config_, profiles_, hardware_, 10'000));
 }
 
 TEST_F(StepSimulationTest, GradientsHaveTheirOwnSize) {
   SeparateSites();
   profiles_[0].boundary.gradient_bytes = 25e6;
-  EXPECT_NEAR(SimulateStep(), kMicrobatchCount * 0.25, 0.1);
+  const SimulatedStep step = SimulateStep(config_, profiles_, hardware_).value();
+  EXPECT_NEAR(step.seconds, kMicrobatchCount * 0.25, 0.1);
+  EXPECT_NEAR(step.link_bytes.at({"remote", "local"}), kMicrobatchCount * 25e6, 1e6);
 }
 
 TEST_F(StepSimulationTest, SumsHaveTheirOwnSize) {
@@ -52,41 +56,40 @@ TEST_F(StepSimulationTest, SumsHaveTheirOwnSize) {
   const double bits = EstimateSumBitsPerValue(config_.definition.optimizer.gradient_bits,
                                               kMicrobatchCount / 2, true);
   profiles_[0].summed_value_count = 200e6 * 8 / bits;
-  EXPECT_NEAR(SimulateStep(), kMicrobatchCount / 2.0 + 2, 0.2);
+  EXPECT_NEAR(SimulateStepSeconds(), kMicrobatchCount / 2.0 + 2, 0.2);
 }
 
 TEST_F(StepSimulationTest, StatesHaveTheirOwnSizeAndAreSavedOncePerCommitInterval) {
   SeparateSites();
   config_.runtime.commit_every = 5;
   profiles_[1].state_bytes = 2e9;
-  EXPECT_NEAR(SimulateStep(), 4, 0.2);
+  EXPECT_NEAR(SimulateStepSeconds(), 4, 0.2);
 }
 
-TEST_F(StepSimulationTest, ASlowCpuLimitsTheRateOfItsSender) {
+TEST_F(StepSimulationTest, TheCpuLimitsTheRateOfASender) {
   profiles_[0].boundary.activation_bytes = 5e6;
-  hardware_.network_cpu_ms_per_megabyte = 20;
-  config_.cluster.workers[0].speed = 0.5;
-  EXPECT_NEAR(SimulateStep(), kMicrobatchCount * 0.2, 0.1);
+  hardware_.network_cpu_ms_per_megabyte = 40;
+  EXPECT_NEAR(SimulateStepSeconds(), kMicrobatchCount * 0.2, 0.1);
 }
 
 TEST_F(StepSimulationTest, SendingTakesTheCoreFromTheTasksUnlessAnAcceleratorRunsThem) {
   profiles_[0].tasks.forward_seconds = 0.5;
   profiles_[0].boundary.activation_bytes = 5e6;
   hardware_.network_cpu_ms_per_megabyte = 20;
-  EXPECT_NEAR(SimulateStep(), kMicrobatchCount * 0.6, 0.1);
+  EXPECT_NEAR(SimulateStepSeconds(), kMicrobatchCount * 0.6, 0.1);
   hardware_.teraflops = 1;
-  EXPECT_NEAR(SimulateStep(), kMicrobatchCount * 0.5 + 0.1, 0.1);
+  EXPECT_NEAR(SimulateStepSeconds(), kMicrobatchCount * 0.5 + 0.1, 0.1);
 }
 
 // Each task ends with a round, and each activation takes a frame.
 TEST_F(StepSimulationTest, RoundsAndFramesTakeTheCoreFromTheTasks) {
   profiles_[0].tasks.forward_seconds = 0.1;
-  const double task_seconds = SimulateStep();
+  const double task_seconds = SimulateStepSeconds();
   hardware_.round_seconds = 0.005;
-  EXPECT_GT(SimulateStep(), task_seconds + kMicrobatchCount * 0.005);
+  EXPECT_GT(SimulateStepSeconds(), task_seconds + kMicrobatchCount * 0.005);
   hardware_.round_seconds = 0;
   hardware_.frame_seconds = 0.005;
-  EXPECT_GT(SimulateStep(), task_seconds + kMicrobatchCount * 0.005);
+  EXPECT_GT(SimulateStepSeconds(), task_seconds + kMicrobatchCount * 0.005);
 }
 
 }  // namespace
