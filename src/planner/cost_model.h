@@ -23,6 +23,8 @@ struct Hardware {
   double round_seconds = 350e-6;
   double frame_seconds = 20e-6;
   double task_jitter = 0.2;  // A task takes up to 1 + `task_jitter` times its shortest time.
+  double speed_variation =
+      0.35;  // Every few seconds a speed changes, by up to this part of its mean.
 };
 
 // Returns the number of cores that `launch` would keep busy.

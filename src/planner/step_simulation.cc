@@ -4,6 +4,7 @@
 #include <limits>
 #include <span>
 
+#include "planner/step_estimate.h"
 #include "protocol/scheduling/cluster_model.h"
 #include "simulation/basic_cluster.h"
 #include "store/retention_policy.h"
@@ -22,6 +23,14 @@ constexpr int64_t kMaxStepCount = 16;
 constexpr int64_t kSufficientStepCount = 12;
 constexpr uint64_t kSufficientEventCount = 300'000;
 constexpr int64_t kMinStepCount = 4;
+// A machine keeps a speed for up to a step, within these limits.
+constexpr Duration kMinSpeedDuration = 100ms;
+constexpr Duration kMaxSpeedDuration = 6s;
+
+struct SpeedVariation {
+  double max_deviation;  // As a part of the mean.
+  Duration max_duration;
+};
 
 // Returns a definition whose tasks take microseconds. The coordinator estimates a stage's work from
 // the definition until it has measured it, so the stages keep their proportions.
@@ -64,12 +73,14 @@ simulation::CostModel::JobDurations ListJobDurations(const StageProfile& profile
 class StepSimulation : private simulation::BasicCluster {
  public:
   StepSimulation(simulation::Scenario scenario, const RunDefinition& definition,
-                 double disk_bytes_per_second)
+                 double disk_bytes_per_second, SpeedVariation variation)
       : BasicCluster(std::move(scenario),
                      CreateRunInputs(definition, CreateRandomDataset(definition)), 1,
-                     simulation::TraceLevel::kNone) {
+                     simulation::TraceLevel::kNone),
+        variation_(variation) {
     for (Machine& machine : machines_) {
       machine.disk_bytes_per_second = disk_bytes_per_second;
+      VarySpeed(machine, machine.worker.speed);
       CreateProcess(machine, {}, inputs_.definition);
     }
   }
@@ -94,6 +105,16 @@ class StepSimulation : private simulation::BasicCluster {
   }
 
  private:
+  // Each deviation is followed by its opposite, so that a few steps have nearly the mean speed.
+  void VarySpeed(Machine& machine, double mean_speed) {
+    const double deviation = variation_.max_deviation * world_.random.DrawInteger(-100, 100) / 100;
+    const Duration duration = world_.DrawDuration(0s, variation_.max_duration);
+    machine.worker.speed = mean_speed * (1 + deviation);
+    world_.queue.Schedule(duration,
+                          [=, &machine] { machine.worker.speed = mean_speed * (1 - deviation); });
+    world_.queue.Schedule(2 * duration, [=, this, &machine] { VarySpeed(machine, mean_speed); });
+  }
+
   void OnEvent(Machine& /*machine*/, const Event& event) override {
     while (event.kind == EventKind::kCommit && std::ssize(steps_) < event.step.value()) {
       const Time now = world_.queue.GetTime();
@@ -110,6 +131,7 @@ class StepSimulation : private simulation::BasicCluster {
     throw Error("the simulated worker {} exited: {}", machine.worker.name, outcome.message);
   }
 
+  const SpeedVariation variation_;
   std::vector<SimulatedStep> steps_;  // From step 1.
   Time commit_time_{0};
 };
@@ -181,8 +203,12 @@ std::optional<SimulatedStep> SimulateStep(const Config& config,
           : profiles.front().boundary.activation_bytes / minimal_profile.boundary.activation_bytes;
   uint32_t& window_bytes = scenario.thresholds.min_link_window_bytes;
   window_bytes = static_cast<uint32_t>(std::max(window_bytes / scenario.costs.payload_scale, 64.0));
+  const SpeedVariation variation{
+      hardware.speed_variation,
+      std::clamp(ScaleDuration(1s, EstimateStep(config, profiles, hardware).seconds),
+                 kMinSpeedDuration, kMaxSpeedDuration)};
   return StepSimulation(std::move(scenario), minimal,
-                        hardware.disk_megabytes_per_second * 1e6 / state_scale)
+                        hardware.disk_megabytes_per_second * 1e6 / state_scale, variation)
       .MeasureStep(max_event_count);
 }
 

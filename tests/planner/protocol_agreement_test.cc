@@ -113,7 +113,8 @@ double ComputeStepRatio(const JobShape& shape, const ClusterConfig& cluster_conf
   const Hardware hardware{.network_cpu_ms_per_megabyte = 0,
                           .round_seconds = 0,
                           .frame_seconds = 0,
-                          .task_jitter = scenario.costs.jitter};
+                          .task_jitter = scenario.costs.jitter,
+                          .speed_variation = 0};
   const double predicted_seconds = PredictRun(scenario.config, profiles, hardware).step_seconds;
   fmt::print("predicted {:.2f} s, protocol {:.2f} s\n", predicted_seconds, step_seconds);
   return predicted_seconds / step_seconds;

@@ -31,13 +31,24 @@ class StepSimulationTest : public ::testing::Test {
 
   Config config_;
   std::vector<StageProfile> profiles_{2};
-  Hardware hardware_{
-      .network_cpu_ms_per_megabyte = 0, .round_seconds = 0, .frame_seconds = 0, .task_jitter = 0};
+  Hardware hardware_{.network_cpu_ms_per_megabyte = 0,
+                     .round_seconds = 0,
+                     .frame_seconds = 0,
+                     .task_jitter = 0,
+                     .speed_variation = 0};
 };
 
 TEST_F(StepSimulationTest, StopsAfterItsEventsIfAStepIsTooLong) {
   profiles_[0].tasks.forward_seconds = 1e6;
   EXPECT_FALSE(SimulateStep(config_, profiles_, hardware_, 10'000));
+}
+
+// Each stage at times waits for the other, and cannot make up for it.
+TEST_F(StepSimulationTest, VaryingSpeedsLengthenTheStepOfBalancedStages) {
+  for (StageProfile& profile : profiles_) profile.tasks.forward_seconds = 0.5;
+  const double steady_seconds = SimulateStepSeconds();
+  hardware_.speed_variation = 0.6;
+  EXPECT_GT(SimulateStepSeconds(), 1.05 * steady_seconds);
 }
 
 TEST_F(StepSimulationTest, GradientsHaveTheirOwnSize) {
