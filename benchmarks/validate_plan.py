@@ -156,6 +156,7 @@ def main() -> None:
     parser.add_argument("--steps", type=int, default=12, help="of each launch")
     parser.add_argument("--results", nargs="+", type=pathlib.Path, help="searched recursively")
     parser.add_argument("--label", nargs="+", help="selects runs of --results; default: all")
+    parser.add_argument("--first-step", type=int, default=3, help="of --results that is timed")
     parser.add_argument("--profile", type=pathlib.Path,
                         help="the output of `farpipe plan --predict-only --json` for the benchmark")
     parser.add_argument("--network-cpu-ms-per-megabyte", type=float, default=2.5,
@@ -169,7 +170,7 @@ def main() -> None:
         header = ["predicted / measured", "error", "step, s"]
         config_path = get_config_path(options.benchmarks[0])
         rows = [compare_recorded_run(run, config_path, options, extra_arguments)
-                for run in read_runs(options.results)
+                for run in read_runs(options.results, options.first_step)
                 if run.steps and run.label in (options.label or [run.label])]
     else:
         header = ["predicted / measured", "error at delivered speeds", "error", "step, s",
