@@ -85,7 +85,11 @@ TEST(PredictionTest, OneWorkerTakesTheSumOfItsTasks) {
   const StageCost& cost = prediction.profiles[0].tasks;
   const double seconds = 2 * (16 * 3 * cost.forward_seconds + cost.update_seconds);
   EXPECT_NEAR(EstimateStep(config, prediction.profiles, kHardware).seconds, seconds, 1e-6);
-  EXPECT_NEAR(prediction.step_seconds, seconds, 0.03 * seconds);
+  EXPECT_NEAR(prediction.step_seconds, seconds, 0.03 * seconds);  // Its speed varies.
+  Hardware steady_hardware = kHardware;
+  steady_hardware.speed_variation = 0;
+  EXPECT_NEAR(PredictRun(config, prediction.profiles, steady_hardware).step_seconds, seconds,
+              0.01 * seconds);
   EXPECT_DOUBLE_EQ(prediction.disk_bytes, prediction.profiles[0].state_bytes);
 }
 
