@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "kernels/panel.h"
+#include "kernels/prefetch.h"
 
 namespace farpipe {
 namespace {
@@ -107,6 +108,7 @@ void MultiplyPacked(Precision precision, const Operand& left, const PackedMatrix
   FARPIPE_CHECK(output.column_count == right.column_count());
   const Panels panels = ViewPanels(right);
   ForEachOutputBlock(output, pool, [&](size_t row, size_t column, MatrixView<float> block) {
+    PrefetchNextBlock(left, output, row);
     MultiplyRows(precision, left.SliceRows(row, block.row_count),
                  {panels.GetPanel(column), panels.depth}, block, mode);
   });
@@ -125,6 +127,18 @@ void ForEachOutputBlock(MatrixView<float> output, ThreadPool& pool,
     const size_t column = index / block_count * width;
     task(row, column, output.SliceRows(row, kBlockRowCount).SliceColumns(column, width));
   });
+}
+
+void PrefetchNextBlock(const Operand& left, MatrixView<float> output, size_t first_row) {
+  const size_t next_row = first_row + kBlockRowCount;
+  if (next_row >= output.row_count) return;
+  const auto push_rows = [&](auto rows) {
+    if (rows.stride == rows.column_count)
+      GetPrefetchQueue().Push(rows.SliceRows(next_row, kBlockRowCount));
+  };
+  if (!left.is_transposed())
+    left.is_bf16() ? push_rows(left.GetStorage<Bf16>()) : push_rows(left.GetStorage<float>());
+  push_rows(output);
 }
 
 PackedMatrix::PackedMatrix(const Operand& source, ThreadPool& pool, Precision precision)

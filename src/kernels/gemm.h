@@ -47,6 +47,8 @@ enum class OutputMode {
 // product. Blocks are split between panels too if that leaves threads idle.
 void ForEachOutputBlock(MatrixView<float> output, ThreadPool& pool,
                         FunctionRef<void(size_t, size_t, MatrixView<float>)> task);
+// Has the products prefetch the block after the one from `first_row`: see kernels/prefetch.h.
+void PrefetchNextBlock(const Operand& left, MatrixView<float> output, size_t first_row);
 
 // output[m, n] = left[m, k] * right[k, n], for any sizes. fp32 operands are first rounded to bf16.
 // Each element is accumulated in fp32 over pairs of k in ascending order, with one fused

@@ -29,15 +29,18 @@ struct LeftRows {
 };
 
 // `left` has one entry for each `row_stride` rows of `output`, whose first column is
-// `first_column` of the product.
+// `first_column` of the product. Calls prefetch_chunk(first, count) before each chunk, with the
+// rows of `right` in the next one, or in the first one after the last.
 void MultiplyBlock(std::span<const LeftRows> left, size_t row_stride, const Int8Panels& right,
-                   size_t first_column, MatrixView<float> output, OutputMode mode) {
+                   size_t first_column, MatrixView<float> output, OutputMode mode,
+                   FunctionRef<void(size_t, size_t)> prefetch_chunk) {
   const size_t depth = ComputeInt8Depth(right.row_count());
   const size_t block_depth = right.block_size() / kWordBytes;
   const size_t chunk_count = DivideRoundingUp(depth, kChunkBlockCount * block_depth);
   const size_t chunk_depth = RoundUp(DivideRoundingUp(depth, chunk_count), block_depth);
   for (size_t first = 0; first < depth; first += chunk_depth) {
     const size_t next_first = first + chunk_depth < depth ? first + chunk_depth : 0;
+    prefetch_chunk(next_first * kWordBytes, chunk_depth * kWordBytes);
     for (size_t offset = 0; offset < output.column_count; offset += kPanelWidth) {
       const size_t column = first_column + offset;
       const bool is_last = offset + kPanelWidth >= output.column_count &&
@@ -199,7 +202,8 @@ void Int8Rows::Multiply(const Int8Panels& right, size_t first_column, MatrixView
   FARPIPE_CHECK(output.row_count == words_.row_count());
   FARPIPE_CHECK(first_column + output.column_count <= right.column_count());
   const LeftRows rows{LeftWords::ViewRows(words_.view()), scales_.span().data(), output.row_count};
-  MultiplyBlock({&rows, 1}, output.row_count, right, first_column, output, mode);
+  MultiplyBlock({&rows, 1}, output.row_count, right, first_column, output, mode,
+                [](size_t /*first*/, size_t /*count*/) {});
 }
 
 void MultiplyInt8(const Operand& left, const Int8Panels& right, MatrixView<float> output,
@@ -207,6 +211,7 @@ void MultiplyInt8(const Operand& left, const Int8Panels& right, MatrixView<float
   FARPIPE_CHECK(output.row_count == left.GetRowCount());
   FARPIPE_CHECK(output.column_count == right.column_count());
   ForEachOutputBlock(output, pool, [&](size_t row, size_t column, MatrixView<float> block) {
+    PrefetchNextBlock(left, output, row);
     Int8Rows(left.SliceRows(row, block.row_count), {}, right).Multiply(right, column, block, mode);
   });
 }
@@ -218,13 +223,18 @@ void MultiplyTransposedRows(const Int8Panels& left, const Int8Panels& right, siz
   FARPIPE_CHECK(first_row % kPanelWidth == 0 &&
                 first_row + output.row_count <= left.column_count());
   FARPIPE_CHECK(output.column_count == right.column_count() && right.row_count() > 0);
-  left.Prefetch(0, left.row_count(), first_row + output.row_count, output.row_count);
   std::vector<LeftRows> panels;
   for (size_t row = first_row; row < first_row + output.row_count; row += kPanelWidth) {
     panels.push_back(
         {LeftWords::ViewTransposedPanel(left.GetWords(row)), left.GetScales(row), kPanelWidth});
   }
-  MultiplyBlock(panels, kPanelWidth, right, 0, output, OutputMode::kOverwrite);
+  // Anything prefetched more than a chunk ahead would leave L2 before its use. The next call
+  // usually computes the following rows.
+  MultiplyBlock(panels, kPanelWidth, right, 0, output, OutputMode::kOverwrite,
+                [&](size_t first, size_t count) {
+                  left.Prefetch(first, count, first_row + (first == 0 ? output.row_count : 0),
+                                output.row_count);
+                });
 }
 
 }  // namespace farpipe

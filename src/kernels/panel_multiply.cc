@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "kernels/panel.h"
+#include "kernels/prefetch.h"
 
 #define HWY_TARGET_INCLUDE "kernels/panel_multiply.cc"
 #include "kernels/simd.h"
@@ -13,6 +14,8 @@ HWY_BEFORE_NAMESPACE();
 namespace farpipe::HWY_NAMESPACE {
 namespace {
 
+constexpr size_t kWordsPerPrefetch = 2;
+
 // Vertically adjacent tiles of a PanelProduct, all of one shape.
 struct TileColumn {
   LeftWords left;
@@ -20,7 +23,7 @@ struct TileColumn {
   size_t depth;
   MatrixView<float> output;
   bool accumulate;
-  // Advances by `prefetch_stride_bytes` per word of each tile.
+  // Advances by `prefetch_stride_bytes` per kWordsPerPrefetch words of each tile.
   const char* prefetch;
   size_t prefetch_stride_bytes;
 };
@@ -43,19 +46,29 @@ void MultiplyTiles(TileColumn& column) {
   const TileColumn local = column;  // Vector stores may alias `column`, but not this copy.
   const uint32_t* const end = local.right + local.depth * kPanelWidth;
   const char* prefetch = local.prefetch;
+  PrefetchQueue& queue = GetPrefetchQueue();
+  PrefetchCursor queued = queue.cursor();
   for (size_t first_row = 0; first_row < local.output.row_count; first_row += kRowCount) {
     Tile<kRowCount, kVectorCount> tile;
     local.accumulate
         ? LoadTileAndPrefetchNext(local.output.GetRow(first_row), local.output.stride, tile)
         : ClearTile(tile);
     LeftWords left = local.left.Advance(first_row, 0);
-#pragma GCC unroll 4
-    for (const uint32_t* right = local.right; right != end; right += kPanelWidth) {
+    const uint32_t* right = local.right;
+    const auto add_word = [&]() FARPIPE_KERNEL_LAMBDA {
       AccumulateWord<kPrecision>(left, right, tile);
       left.data += left.depth_stride_bytes;
+      right += kPanelWidth;
+    };
+    for (size_t count = local.depth / kWordsPerPrefetch; count > 0; --count) {
+      FARPIPE_UNROLL
+      for (size_t i = 0; i < kWordsPerPrefetch; ++i) add_word();
       __builtin_prefetch(prefetch, 0, 2);
       prefetch += local.prefetch_stride_bytes;
+      __builtin_prefetch(queued.address, 0, 2);
+      queued.address += queued.stride_bytes;
     }
+    while (right != end) add_word();
     FARPIPE_UNROLL
     for (size_t row = 0; row < kRowCount; ++row) {
       FARPIPE_UNROLL
@@ -63,7 +76,9 @@ void MultiplyTiles(TileColumn& column) {
         StoreFloats(tile[row][v], &local.output(first_row + row, v * kLaneCount));
       }
     }
+    if (HWY_UNLIKELY(queued.address >= queued.end)) queued = queue.PopRange();
   }
+  queue.cursor() = queued;
   column.prefetch = prefetch;
 }
 
@@ -107,11 +122,11 @@ void MultiplyWords(const PanelProduct& product) {
   const MatrixView<float>& output = product.output;
   const size_t total_tile_count = DivideRoundingUp(output.row_count, kMaxTileRowCount) *
                                   DivideRoundingUp(output.column_count, kTileWidth);
-  TileColumn tiles{
-      .depth = product.depth,
-      .accumulate = product.accumulate,
-      .prefetch = reinterpret_cast<const char*>(product.next_panel),
-      .prefetch_stride_bytes = DivideRoundingUp(kPanelWidth * kWordBytes, total_tile_count)};
+  TileColumn tiles{.depth = product.depth,
+                   .accumulate = product.accumulate,
+                   .prefetch = reinterpret_cast<const char*>(product.next_panel),
+                   .prefetch_stride_bytes = DivideRoundingUp(
+                       kWordsPerPrefetch * kPanelWidth * kWordBytes, total_tile_count)};
   for (size_t column = 0; column < output.column_count; column += kTileWidth) {
     tiles.right = product.panel + column;
     for (size_t row = 0; row < output.row_count;) {

@@ -1,7 +1,7 @@
 #pragma once
 
 // A row kernel that reads or writes a block in memory waits for it, while a matrix product leaves
-// the memory idle. So a task names what it will touch next, and its thread's int8 products load
+// the memory idle. So a task names what it will touch next, and its thread's products load
 // that into L2 meanwhile. This never changes a result.
 
 #include <array>

@@ -173,13 +173,8 @@ void AttentionLayer::RunTokens(size_t first_token, MatrixView<float> hidden,
                           head.SliceStatistics(activations.log_sums.view()), first_token);
     }
   });
-  const MatrixView<Bf16> output =
-      activations.output.view().SliceRows(first_token, hidden.row_count);
-  ForEachTokenBlock(hidden.row_count, pool, [&](TokenBlock block) {
-    block.GetNext().Prefetch(output);
-    block.GetNext().Prefetch(hidden);
-    output_.AddOutput(block.Slice(output), block.Slice(hidden), pool);
-  });
+  output_.AddOutput(activations.output.view().SliceRows(first_token, hidden.row_count), hidden,
+                    pool);
 }
 
 void AttentionLayer::RunBackward(Activations activations, MatrixView<float> gradient,
