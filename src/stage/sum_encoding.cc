@@ -35,12 +35,6 @@ struct SumHeader {
   FARPIPE_FIELDS(identity, shard, microbatches, scalars, block_sizes_bytes, value_checksum)
 };
 
-uint64_t AddValues(std::span<const int64_t> values) {
-  uint64_t sum = 0;
-  for (const int64_t value : values) sum += static_cast<uint64_t>(value);
-  return sum;
-}
-
 uint64_t GetLossTerm(SumShard shard, const ScalarSums& scalars) {
   return shard.index == 0 ? static_cast<uint64_t>(scalars.loss) : 0;
 }

@@ -88,6 +88,12 @@ void AddBytes(const uint8_t* bytes, bool is_signed, int shift, std::span<int64_t
   }
 }
 
+uint64_t AddValues(std::span<const int64_t> values) {
+  uint64_t sum = 0;
+  for (const int64_t value : values) sum += static_cast<uint64_t>(value);
+  return sum;
+}
+
 BitRange FindBitRange(std::span<const int64_t> sums) {
   uint64_t set_bits = 0;
   uint64_t changes = 0;  // Bit k is set if some value's bits k and k - 1 differ.
@@ -135,6 +141,8 @@ void RoundStochastically(std::span<const float> values, float scale, uint32_t ke
 void AddRounded(const int16_t* rounded, int shift, int sign, std::span<int64_t> sums) {
   FARPIPE_DISPATCH(AddRounded)(rounded, shift, sign, sums);
 }
+
+uint64_t AddValues(std::span<const int64_t> values) { return FARPIPE_DISPATCH(AddValues)(values); }
 
 BitRange FindBitRange(std::span<const int64_t> sums) {
   return FARPIPE_DISPATCH(FindBitRange)(sums);

@@ -17,6 +17,9 @@ void RoundStochastically(std::span<const float> values, float scale, uint32_t ke
 // sums[i] += sign * (rounded[i] << shift).
 void AddRounded(const int16_t* rounded, int shift, int sign, std::span<int64_t> sums);
 
+// Returns the sum of `values` modulo 2^64.
+uint64_t AddValues(std::span<const int64_t> values);
+
 // The bits [shift, shift + width) hold all values of a row in two's complement. Zeros have width 0.
 struct BitRange {
   int shift = 0;

@@ -42,5 +42,19 @@ TEST(PrefetchQueueTest, ProductsDrainAFullQueueOfFreedMemory) {
   }
 }
 
+TEST(PrefetchQueueTest, FloatProductsDrainTheQueue) {
+  const Matrix<float> left = CreateRandomMatrix(300, 512, 1);
+  const Matrix<float> right = CreateRandomMatrix(512, 256, 2);
+  ThreadPool pool;
+  for (const Isa isa : ListAvailableIsas()) {
+    const ScopedIsa scoped_isa(isa);
+    GetPrefetchQueue() = {};
+    GetPrefetchQueue().Push(Matrix<float>(1, 64).view());
+    Matrix<float> product(300, 256);
+    MultiplyBf16(left, right, product.view(), pool);
+    EXPECT_EQ(GetPrefetchQueue().cursor().stride_bytes, 0) << GetIsaName(isa);
+  }
+}
+
 }  // namespace
 }  // namespace farpipe
