@@ -9,8 +9,6 @@ namespace {
 // Each limits the time without progress.
 constexpr Duration kStatusTimeout = std::chrono::seconds(3);
 constexpr Duration kSwitchTimeout = std::chrono::seconds(20);
-// For a worker that has just answered, and is saving a step or reading a corpus.
-constexpr Duration kLongTaskTimeout = std::chrono::hours(2);
 constexpr Duration kDiskTimeout = std::chrono::seconds(60);
 
 }  // namespace
@@ -23,9 +21,9 @@ StatusReport WorkerClient::FetchStatus(const std::string& address) const {
 
 StatusDocument WorkerClient::FetchStatusDocument(const std::string& address,
                                                  std::string_view request) const {
-  const Bytes reply =
-      SendQuery(address, *tls_context_, Bytes(request.begin(), request.end()),
-                request == kStopRequest ? kLongTaskTimeout : kStatusTimeout, /*is_stable=*/true);
+  const Bytes reply = SendQuery(address, *tls_context_, Bytes(request.begin(), request.end()),
+                                request == kStopRequest ? kQueryHandlerTimeout : kStatusTimeout,
+                                /*is_stable=*/true);
   return StatusDocument::parse(reply);
 }
 
@@ -51,7 +49,7 @@ ForkInventory WorkerClient::FetchForkInventory(const std::string& address,
 ForkCheck WorkerClient::CheckFork(const std::string& address, const RunHistory& history) const {
   return Deserialize<ForkCheck>(
       SendQuery(address, *tls_context_, Serialize(Query(ForkCheckQuery{history})),
-                kLongTaskTimeout),
+                kQueryHandlerTimeout),
       "reply of the worker at " + address);
 }
 

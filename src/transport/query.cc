@@ -8,7 +8,7 @@
 namespace farpipe {
 namespace {
 
-// How long a client may leave one frame of the reply unread, or the handler may take.
+// How long a client may leave one frame of the reply unread.
 constexpr Duration kServerTimeout = std::chrono::minutes(2);
 
 constexpr uint32_t kFirstStableQueryVersion = 5;
@@ -27,7 +27,7 @@ Task<QueryReply> RunHandler(const QueryHandler& handler, SharedBytes request) {
   };
   const asio::any_io_executor executor = co_await asio::this_coro::executor;
   const auto pending = std::make_shared<PendingReply>(
-      PendingReply{asio::steady_timer(executor, kServerTimeout), std::nullopt});
+      PendingReply{asio::steady_timer(executor, kQueryHandlerTimeout), std::nullopt});
   handler(request, [pending](QueryReply reply) {
     pending->reply = std::move(reply);
     pending->timer.cancel();

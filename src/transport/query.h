@@ -18,6 +18,9 @@ struct QueryReply {
 using QueryResponder = std::function<void(QueryReply)>;
 using QueryHandler = std::function<void(const SharedBytes& request, QueryResponder respond)>;
 
+// The longest that a handler may take, such as one that saves a step or reads a corpus.
+inline constexpr Duration kQueryHandlerTimeout = std::chrono::hours(2);
+
 // Answers the request that follows the greeting on `connection`.
 Task<> ServeQuery(ConnectionPtr connection, QueryHandler handler);
 

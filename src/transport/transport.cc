@@ -117,6 +117,8 @@ void Transport::ReportClosedSession(const WorkerName& name) {
   if (found == peers_.end() || found->second.session->IsOpen()) return;
   const std::string reason = found->second.session->close_reason();
   peers_.erase(found);
+  // The worker may return at another address, and another worker may take its address.
+  std::erase_if(names_by_address_, [&](const auto& entry) { return entry.second == name; });
   state_changed_.NotifyAll();
   listener_.OnSessionClosed(name, reason);
 }

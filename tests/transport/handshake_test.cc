@@ -45,6 +45,19 @@ TEST_F(TransportTest, RestartedPeerReplacesItsSilentPredecessor) {
   }
 }
 
+TEST_F(TransportTest, DialsAnAddressThatAConnectedPeerHadEarlier) {
+  TestPeer& client = AddPeer("m");
+  TestPeer& predecessor = AddPeer("a");
+  ConnectPeers(client, predecessor);
+  TransportOptions options = CreateOptions("b");
+  options.listen_address = predecessor.GetAddress();
+  KillPeer(predecessor);
+  ASSERT_TRUE(RunUntil([&] { return client.open_peers.empty(); }));
+  TestPeer& new_owner = AddPeer(options);
+  ConnectPeers(AddPeer("a"), client);
+  ConnectPeers(client, new_owner);
+}
+
 TEST_F(TransportTest, NewerOfTwoLiveWorkersWithOneNameIsRefused) {
   for (const char* name : {"a", "z"}) {
     TestPeer& witness = AddPeer("m");
