@@ -227,7 +227,11 @@ void UpdatePinnedDirectories(FileSystem& file_system, const fs::path& directory,
     const auto is_pinned = [&](Step step) { return steps.contains(step); };
     RemoveFiles(file_system, pinned.GetCheckpointDirectory(),
                 ListCheckpoints(pinned, std::not_fn(is_pinned)));
-    if (ListCheckpoints(parent, is_pinned).empty()) continue;
+    if (std::ranges::all_of(ListCheckpoints(parent, is_pinned), [&](const fs::path& path) {
+          return file_system.Exists(pinned.GetCheckpointDirectory() / path.filename());
+        })) {
+      continue;
+    }
     CopyCommits(parent, pinned, *steps.rbegin());
     LinkCheckpoints(parent, pinned, is_pinned);
   }

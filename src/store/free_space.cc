@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <numeric>
+#include <set>
 
+#include "store/run_files.h"
 #include "store/store_reader.h"
 
 namespace farpipe {
@@ -27,16 +29,29 @@ void CheckFreeSpace(FileSystem& file_system, const std::filesystem::path& direct
   while (!file_system.Exists(ancestor)) ancestor = ancestor.parent_path();
   uint64_t available_bytes = file_system.GetAvailableBytes(ancestor);
   const std::filesystem::path checkpoint_directory = reader.GetCheckpointDirectory();
+  // Deleting a checkpoint frees nothing while an earlier run's directory links it.
+  const std::filesystem::path parents_directory =
+      GetParentDirectory(reader.GetDirectory(), 0).parent_path();
+  std::set<std::string> linked_names;
+  for (const std::string& name : file_system.ListDirectory(parents_directory)) {
+    const auto path = StoreReader(file_system, parents_directory / name).GetCheckpointDirectory();
+    if (!file_system.Exists(path)) continue;
+    std::ranges::copy(file_system.ListDirectory(path),
+                      std::inserter(linked_names, linked_names.end()));
+  }
+  uint64_t linked_bytes = 0;
   for (const std::string& name : file_system.ListDirectory(checkpoint_directory)) {
     const std::filesystem::path path = checkpoint_directory / name;
     if (!ParseCheckpointFileSuffix(name) || !file_system.Exists(path)) continue;
-    available_bytes += file_system.OpenFile(path, OpenMode::kRead)->GetSize();
+    (linked_names.contains(name) ? linked_bytes : available_bytes) +=
+        file_system.OpenFile(path, OpenMode::kRead)->GetSize();
   }
   if (available_bytes >= required_bytes) return;
   throw Error(
-      "{} needs {} MiB of disk space, but {} MiB are available; free some, or lower "
+      "{} needs {} MiB of disk space, but {} MiB are available; {}, or lower "
       "checkpoint.history_mib, checkpoint.keep_last or checkpoint.keep_snapshots",
-      directory.string(), (required_bytes >> 20) + 1, available_bytes >> 20);
+      directory.string(), (required_bytes >> 20) + 1, available_bytes >> 20,
+      linked_bytes > 0 ? "remove " + parents_directory.string() : "free some");
 }
 
 }  // namespace farpipe

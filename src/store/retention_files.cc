@@ -7,8 +7,10 @@
 #include <regex>
 #include <sstream>
 
+#include "store/directory_switch.h"
 #include "store/files.h"
 #include "store/run_files.h"
+#include "store/stored_record.h"
 
 namespace farpipe {
 namespace {
@@ -79,6 +81,19 @@ std::set<Step> ListExpiringSteps(const RetentionPolicy& policy,
   return expiring;
 }
 
+// A switch that is incomplete may still need the pinned checkpoints, and updates them itself.
+void ApplyPinsToEarlierRuns(FileSystem& file_system, const std::filesystem::path& directory) {
+  RunHistory history;
+  try {
+    history = ReadRunHistory(directory, file_system);
+  } catch (const DamageError&) {
+    return;  // The switch at the next start repairs the record.
+  }
+  if (history.size() > 1 && IsHistoryRecorded(file_system, directory, history)) {
+    UpdatePinnedDirectories(file_system, directory, history);
+  }
+}
+
 }  // namespace
 
 std::set<Step> RetentionFiles::ListPins() const {
@@ -101,14 +116,17 @@ PinSet RetentionFiles::ReadPins(std::optional<int> run_index) const {
   return pins;
 }
 
+// A call without `pins` completes one that was interrupted.
 void RetentionFiles::AddPins(const PinSet& pins) {
-  if (pins.empty()) return;
-  CreateDurableDirectory(file_system_, GetPinDirectory());
-  for (const Pin& pin : pins) {
-    const std::filesystem::path path = GetPinDirectory() / FormatPinName(pin);
-    if (!file_system_.Exists(path)) file_system_.OpenFile(path, OpenMode::kWrite)->Sync();
+  if (!pins.empty()) {
+    CreateDurableDirectory(file_system_, GetPinDirectory());
+    for (const Pin& pin : pins) {
+      const std::filesystem::path path = GetPinDirectory() / FormatPinName(pin);
+      if (!file_system_.Exists(path)) file_system_.OpenFile(path, OpenMode::kWrite)->Sync();
+    }
+    file_system_.SyncDirectory(GetPinDirectory());
   }
-  file_system_.SyncDirectory(GetPinDirectory());
+  if (file_system_.Exists(GetPinDirectory())) ApplyPinsToEarlierRuns(file_system_, directory_);
 }
 
 size_t RetentionFiles::ReadSharedPinCount() const {

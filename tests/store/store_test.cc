@@ -4,6 +4,7 @@
 
 #include "base/serialize.h"
 #include "simulation/fake_file_system.h"
+#include "store/files.h"
 #include "store/free_space.h"
 #include "store/stored_record.h"
 #include "support/sample_history.h"
@@ -309,6 +310,19 @@ TEST_F(StoreTest, FreeSpaceCountsExistingCheckpoints) {
   CheckFreeSpace(file_system_, "/runs/worker", 2000);
   EXPECT_THAT([&] { CheckFreeSpace(file_system_, "/runs/new/worker", 1300); },
               ThrowsMessage<Error>(HasSubstr("/runs/new/worker needs")));
+}
+
+TEST_F(StoreTest, FreeSpaceExcludesCheckpointsThatAParentLinks) {
+  const std::filesystem::path directory = "/runs/worker/parents/0/checkpoints";
+  const std::filesystem::path path = reader_.GetCheckpointPath(checkpoint_.entry.info);
+  CreateDurableDirectory(file_system_, directory);
+  file_system_.LinkFile(path, directory / path.filename());
+  file_system_.SetCapacity(file_system_.GetUsedBytes() + 1000);
+  CheckFreeSpace(file_system_, "/runs/worker", 1000);
+  EXPECT_THAT([&] { CheckFreeSpace(file_system_, "/runs/worker", 2000); },
+              ThrowsMessage<Error>(HasSubstr("remove /runs/worker/parents,")));
+  file_system_.RemoveFile(directory / path.filename());
+  CheckFreeSpace(file_system_, "/runs/worker", 2000);
 }
 
 TEST_F(StoreTest, ReaderWorksBesideTheWriter) {

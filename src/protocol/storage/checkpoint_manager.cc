@@ -9,6 +9,28 @@ using Status = StateWrite::Status;
 
 // Writes and commits wait behind at most this many reads.
 constexpr int kMaxReadJobCount = 4;
+// The delay before a file is used again doubles with each I/O error.
+constexpr Duration kFileRetryDelay = seconds(5);
+constexpr int kMaxFileRetryDoublingCount = 8;
+
+namespace {
+
+// A file that becomes unavailable may be a state's only copy, which would start a replay.
+void ReadBlockWithRetries(Store& store, CheckpointReader& reader, uint64_t offset,
+                          std::span<uint8_t> output) {
+  constexpr int kMaxAttemptCount = 3;
+  for (int attempt_count = 1;; ++attempt_count) {
+    try {
+      return store.ReadCheckpointBlock(reader, offset, output);
+    } catch (const DamageError&) {
+      throw;
+    } catch (const Error&) {
+      if (attempt_count == kMaxAttemptCount) throw;
+    }
+  }
+}
+
+}  // namespace
 
 void CheckpointManager::OnStoreOpened(const std::vector<CheckpointHeader>& checkpoints) {
   for (const CheckpointHeader& header : checkpoints) AddEntry(header, false);
@@ -20,6 +42,20 @@ void CheckpointManager::AddEntry(const CheckpointHeader& header, bool is_verifie
   entry = {header, ++file_count_, is_verified, std::move(entry.reads)};
   damaged_.erase(info.digest);
   stages_.insert(info.stage);
+}
+
+void CheckpointManager::SuspendEntry(Entry entry) {
+  entry.file_version = ++file_count_;
+  entry.is_verified = false;
+  entry.retry_time = context_.now + kFileRetryDelay * (1 << std::min(entry.failure_count++,
+                                                                     kMaxFileRetryDoublingCount));
+  const Digest digest = entry.header.entry.info.digest;
+  entries_[digest] = std::move(entry);
+}
+
+bool CheckpointManager::HasFile(Digest digest) const {
+  const Entry* entry = FindOrNull(entries_, digest);
+  return entry != nullptr && entry->IsAvailable();
 }
 
 bool CheckpointManager::IsValid(const CheckpointEntry& entry) const {
@@ -45,7 +81,8 @@ bool CheckpointManager::IsExpired(const CheckpointEntry& entry) const {
 
 bool CheckpointManager::IsNeeded(const StateInfo& info) const {
   const Entry* existing = FindOrNull(entries_, info.digest);
-  if (existing != nullptr && IsValid(existing->header.entry)) return false;
+  if (existing != nullptr && existing->IsAvailable() && IsValid(existing->header.entry))
+    return false;
   const CheckpointEntry entry{info, context_.epoch};
   return info.step > Step(0) && IsValid(entry) && !IsExpired(entry);
 }
@@ -55,7 +92,7 @@ std::vector<CheckpointEntry> CheckpointManager::ListValid(Stage stage) const {
   std::vector<CheckpointEntry> valid;
   for (const auto& [digest, stored] : entries_) {
     const CheckpointEntry& entry = stored.header.entry;
-    if (entry.info.stage == stage && IsValid(entry) &&
+    if (entry.info.stage == stage && stored.IsAvailable() && IsValid(entry) &&
         (stored.is_verified || entry.info.step <= ledger_.GetAgreedStep())) {
       valid.push_back(entry);
     }
@@ -66,7 +103,8 @@ std::vector<CheckpointEntry> CheckpointManager::ListValid(Stage stage) const {
 std::vector<CheckpointEntry> CheckpointManager::ListUnverified() const {
   std::vector<CheckpointEntry> unverified;
   for (const auto& [digest, stored] : entries_) {
-    if (!stored.is_verified && !IsExpired(stored.header.entry)) {
+    if (!stored.is_verified && context_.now >= stored.retry_time &&
+        !IsExpired(stored.header.entry)) {
       unverified.push_back(stored.header.entry);
     }
   }
@@ -75,7 +113,9 @@ std::vector<CheckpointEntry> CheckpointManager::ListUnverified() const {
 
 std::set<Stage> CheckpointManager::ListCurrentStages() const {
   std::set<Stage> stages;
-  for (const auto& [digest, stored] : entries_) stages.insert(stored.header.entry.info.stage);
+  for (const auto& [digest, stored] : entries_) {
+    if (stored.IsAvailable()) stages.insert(stored.header.entry.info.stage);
+  }
   return stages;
 }
 
@@ -102,7 +142,7 @@ std::shared_ptr<StateWrite> CheckpointManager::BeginCopy(const StateInfo& info,
 
 std::shared_ptr<StateRead> CheckpointManager::BeginRead(Digest digest) {
   Entry* entry = FindOrNull(entries_, digest);
-  if (entry == nullptr) return nullptr;
+  if (entry == nullptr || context_.now < entry->retry_time) return nullptr;
   auto read = std::make_shared<StateRead>(
       StateRead{std::make_shared<CheckpointReader>(entry->header), entry->file_version});
   entry->reads.push_back(read);
@@ -138,14 +178,17 @@ void CheckpointManager::SubmitRead(const BlockRead& block) {
   disk_.Submit(
       [this, read, block](Store& store) -> Completion {
         try {
-          store.ReadCheckpointBlock(*read->reader, block.offset, block.output);
+          ReadBlockWithRetries(store, *read->reader, block.offset, block.output);
         } catch (const DamageError& error) {
           return [this, read, error] { OnReadFailed(*read, error.what(), true); };
         }
         return [this, read, on_read = block.on_read] {
           read->is_busy = false;
           --read_job_count_;
-          if (Entry* entry = FindEntry(*read)) entry->is_verified |= read->reader->IsVerified();
+          if (Entry* entry = FindEntry(*read); entry != nullptr && read->reader->IsVerified()) {
+            entry->is_verified = true;
+            entry->failure_count = 0;
+          }
           on_read();
         };
       },
@@ -158,22 +201,30 @@ void CheckpointManager::OnReadFailed(StateRead& read, const std::string& error, 
   read.has_failed = true;
   --read_job_count_;
   if (FindEntry(read) == nullptr) return;
-  const StateInfo& info = read.GetInfo();
-  entries_.erase(info.digest);
-  if (is_damaged) damaged_[info.digest] = info;
+  auto failed = entries_.extract(read.GetInfo().digest);
+  if (is_damaged) {
+    damaged_.insert(std::move(failed));
+  } else {
+    SuspendEntry(std::move(failed.mapped()));
+  }
   context_.RecordWarning(error);
 }
 
-void CheckpointManager::SubmitRemoval(std::function<void(Store&)> remove_file) {
+void CheckpointManager::SubmitRemoval(std::function<void(Store&)> remove_file,
+                                      std::optional<Entry> entry) {
   disk_.Submit(
       [this, remove_file = std::move(remove_file)](Store& store) -> Completion {
         remove_file(store);
         return [this] { is_writing_ = false; };
       },
-      [this](const std::string& error) { OnRemovalFailed(error); });
+      [this, entry = std::move(entry)](const std::string& error) {
+        OnRemovalFailed(entry, error);
+      });
 }
 
-void CheckpointManager::OnRemovalFailed(const std::string& error) {
+void CheckpointManager::OnRemovalFailed(const std::optional<Entry>& entry,
+                                        const std::string& error) {
+  if (entry) SuspendEntry(*entry);
   is_writing_ = false;
   disk_.ReportWriteError(error);
 }
@@ -184,20 +235,23 @@ bool CheckpointManager::StartDiscard() {
   });
   if (cancelled == copies_.end()) return false;
   SubmitRemoval(
-      [writer = (*cancelled)->writer()](Store& store) { store.DiscardPartialCheckpoint(*writer); });
+      [writer = (*cancelled)->writer()](Store& store) { store.DiscardPartialCheckpoint(*writer); },
+      std::nullopt);
   copies_.erase(cancelled);
   return true;
 }
 
 bool CheckpointManager::StartDelete() {
   if (!damaged_.empty()) {
-    SubmitRemoval([info = damaged_.extract(damaged_.begin()).mapped()](Store& store) {
-      store.QuarantineCheckpoint(info);
-    });
+    const Entry entry = damaged_.extract(damaged_.begin()).mapped();
+    SubmitRemoval(
+        [info = entry.header.entry.info](Store& store) { store.QuarantineCheckpoint(info); },
+        entry);
     return true;
   }
   const auto expired = std::find_if(entries_.begin(), entries_.end(), [&](const auto& entry) {
-    return entry.second.reads.empty() && IsExpired(entry.second.header.entry);
+    return entry.second.reads.empty() && context_.now >= entry.second.retry_time &&
+           IsExpired(entry.second.header.entry);
   });
   if (expired == entries_.end()) return false;
   const Entry entry = entries_.extract(expired).mapped();
@@ -212,11 +266,12 @@ bool CheckpointManager::StartDelete() {
         return [this, entry, pins, is_pinned] {
           is_writing_ = false;
           context_.pins.Merge(pins);
+          if (is_pinned && !entry.IsAvailable()) return SuspendEntry(entry);
           if (is_pinned) return AddEntry(entry.header, entry.is_verified);
           context_.RecordStateEvent(EventKind::kDelete, entry.header.entry.info);
         };
       },
-      [this](const std::string& error) { OnRemovalFailed(error); });
+      [this, entry](const std::string& error) { OnRemovalFailed(entry, error); });
   return true;
 }
 

@@ -39,10 +39,10 @@ class CheckpointManager {
   // Saves a state whose bytes the caller appends as they arrive, if they have `info.digest`.
   std::shared_ptr<StateWrite> BeginCopy(const StateInfo& info, uint64_t state_size_bytes);
 
-  // Returns null if there is no such file.
+  // Returns null if there is no such file, or if its retry after an I/O error is not due.
   std::shared_ptr<StateRead> BeginRead(Digest digest);
   // Reads `output`, a part of `buffer`, from `offset` of the state, and then calls `on_read`. After
-  // a failure the checkpoint is dropped instead. Requires that `read` is not busy.
+  // a failure the checkpoint is unavailable instead. Requires that `read` is not busy.
   void ReadBlock(const std::shared_ptr<StateRead>& read, uint64_t offset,
                  std::shared_ptr<Buffer<uint8_t>> buffer, std::span<uint8_t> output,
                  std::function<void()> on_read);
@@ -51,13 +51,14 @@ class CheckpointManager {
   // Starts the most urgent change to the disk, unless one is running.
   void StartNextChange();
 
-  bool HasFile(Digest digest) const { return entries_.contains(digest); }
+  bool HasFile(Digest digest) const;
   // Whether a state of this epoch is valid and retained, and has no valid file.
   bool IsNeeded(const StateInfo& info) const;
   bool IsBusy() const { return is_writing_ || read_job_count_ > 0; }
   // Returns the receipts: the valid checkpoints of `stage`. A commit relies only on verified ones.
   std::vector<CheckpointEntry> ListValid(Stage stage) const;
-  // The retained files of an earlier process whose state has not been read yet.
+  // The retained files whose state has not been read since the process started, or since an I/O
+  // error.
   std::vector<CheckpointEntry> ListUnverified() const;
   // Every stage of which this process has held a checkpoint.
   const std::set<Stage>& ListStages() const { return stages_; }
@@ -70,6 +71,11 @@ class CheckpointManager {
     uint64_t file_version = 0;  // Changes when the file is written again.
     bool is_verified = false;
     std::vector<std::weak_ptr<StateRead>> reads;
+    // I/O errors since the file was last written or verified. After one, it may be missing.
+    int failure_count = 0;
+    Time retry_time = Time::min();
+
+    bool IsAvailable() const { return failure_count == 0; }
   };
 
   // The arguments of ReadBlock.
@@ -86,14 +92,16 @@ class CheckpointManager {
   // Lower ranks are written first.
   std::pair<bool, Step> GetWriteRank(const StateInfo& info) const;
   void AddEntry(const CheckpointHeader& header, bool is_verified);
+  // Makes the file unavailable. After a delay it is verified, or deleted if it has expired.
+  void SuspendEntry(Entry entry);
   // Returns null if the file has been deleted or written again since `read` began.
   Entry* FindEntry(const StateRead& read);
   void StartReads();
   void SubmitRead(const BlockRead& block);
   void OnReadFailed(StateRead& read, const std::string& error, bool is_damaged);
 
-  void SubmitRemoval(std::function<void(Store&)> remove_file);
-  void OnRemovalFailed(const std::string& error);
+  void SubmitRemoval(std::function<void(Store&)> remove_file, std::optional<Entry> entry);
+  void OnRemovalFailed(const std::optional<Entry>& entry, const std::string& error);
   bool StartDiscard();
   bool StartDelete();
   bool StartWrite();
@@ -103,7 +111,7 @@ class CheckpointManager {
   Disk& disk_;
   const Ledger& ledger_;
   std::map<Digest, Entry> entries_;
-  std::map<Digest, StateInfo> damaged_;  // Files to delete.
+  std::map<Digest, Entry> damaged_;  // Files to delete.
   std::set<Stage> stages_;
   RetentionLimits limits_;
   std::set<Step> ordered_steps_;  // RetentionLimits::checkpoint_steps of all hosted stages.
