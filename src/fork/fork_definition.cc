@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "config/optimizer_defaults.h"
 #include "stage/stage_state.h"
 
 namespace farpipe {
@@ -67,6 +68,28 @@ void CheckSteps(const Config& config, const RunDefinition& parent, Step fork_ste
   }
 }
 
+// The optimizers' rates differ about tenfold. No default can be derived for trained weights, whose
+// RMS is not stored. A configuration file's rate counts only if it was edited.
+void CheckRateFollowsOptimizer(const Config& config, const OptimizerSettings& current) {
+  const OptimizerSettings& optimizer = config.definition.optimizer;
+  if (optimizer.name == current.name || optimizer.learning_rate != current.learning_rate ||
+      config.overridden_settings.contains("optimizer.learning_rate")) {
+    return;
+  }
+  std::string advice;
+  if (config.definition.origin.initial_weights_digest.empty()) {
+    RunDefinition new_run{.model = config.definition.model};
+    new_run.optimizer.name = optimizer.name;
+    SetDefaultLearningRate(new_run);
+    advice =
+        fmt::format(". Its default for {} is {}", optimizer.name, new_run.optimizer.learning_rate);
+  }
+  throw Error(
+      "a fork that changes optimizer.name to \"{}\" needs --set optimizer.learning_rate too, "
+      "because {} is the rate of \"{}\"{}",
+      optimizer.name, current.learning_rate, current.name, advice);
+}
+
 void SetMixtureStart(const RunDefinition& parent, const RunRecord& parent_record,
                      const DataIdentity& data, ForkPoint& fork) {
   MixtureStart start = parent.GetMixtureStart();
@@ -122,6 +145,7 @@ RunRecord CreateFork(const RunHistory& history, const RunCommit& commit, ForkCha
 
   CheckModelIsUnchanged(*parent, config.definition);
   CheckSteps(config, *parent, step);
+  CheckRateFollowsOptimizer(config, inherited.optimizer);
   const auto definition = std::make_shared<const RunDefinition>(config.definition);
   for (const StageContext& stage : parent_stages) {
     CheckAnchorsAreUnchanged(stage, StageContext(definition, Digest(), stage.stage));

@@ -63,8 +63,11 @@ std::string AddRecoveryAdvice(const std::string& failure, const Config& config,
   arguments.insert(arguments.end(), {"--fork-at", std::to_string(step.value())});
   std::vector<std::string> overrides = ListRestoringDataOverrides(config, run_index, directory);
   std::ranges::copy(ListRestoringOverrides(config, target), std::back_inserter(overrides));
-  const double rate =
-      std::min(target.optimizer.learning_rate, config.definition.optimizer.learning_rate) / 2;
+  double rate = target.optimizer.learning_rate / 2;
+  if (const OptimizerSettings& current = config.definition.optimizer;
+      current.name == target.optimizer.name) {
+    rate = std::min(rate, current.learning_rate / 2);
+  }
   if (std::ranges::any_of(config.history, [&](const RunRecord& run) {
         return ParseDefinition(run.definition).optimizer.learning_rate == rate;
       })) {

@@ -136,6 +136,19 @@ void CheckCommandData(RunRequest request, const RunHistory& history) {
   }
 }
 
+// The same for a worker, which returns the error's text. Only a command whose paths have changed
+// since its last start asks for other data: a fork frees the earlier paths for any other use.
+std::optional<std::string> DescribeWorkerDataMismatch(const RunRequest& request,
+                                                      const RunHistory& history) try {
+  const std::optional<DataConfig> recorded = ReadRecordedData(request.directory);
+  if (recorded && ListDataSettings({.data = *recorded}) != ListDataSettings(request.config)) {
+    CheckCommandData(request, history);
+  }
+  return std::nullopt;
+} catch (const Error& error) {
+  return error.what();
+}
+
 // `launch` starts only the workers of [cluster], and each reads only its own directory.
 void CheckClusterHoldsCommit(const ClusterConfig& cluster, const fs::path& output_directory,
                              const CommitRecord& record) {
@@ -208,7 +221,7 @@ Config SelectRun(const Config& config, const fs::path& output_directory,
 }
 
 WorkerRun SelectWorkerRun(Config config, const RunHistory& history, const fs::path& state_directory,
-                          int home_stage, std::optional<Step> fork_step) {
+                          int home_stage, std::optional<Step> fork_step, bool is_switching) {
   RunRequest request{config, state_directory, fork_step};
   if (history.empty()) {
     std::optional<RunWait> wait;
@@ -222,10 +235,13 @@ WorkerRun SelectWorkerRun(Config config, const RunHistory& history, const fs::pa
   }
   const bool has_data = fork_step && home_stage <= 0 && request.ReadData(history);
   if (request.MatchesAny(history)) {
-    WorkerRun run{CompleteForStoredRun(std::move(config), history)};
-    if (!run.config.definition.HasRetiredInt8()) return run;
-    if (const auto reason = DescribeWorkerInt8Upgrade(history, state_directory))
-      run.wait = {*reason};
+    WorkerRun run{CompleteForStoredRun(config, history)};
+    std::optional<std::string> reason;
+    if (home_stage <= 0 && !is_switching) reason = DescribeWorkerDataMismatch(request, history);
+    if (!reason && run.config.definition.HasRetiredInt8()) {
+      reason = DescribeWorkerInt8Upgrade(history, state_directory);
+    }
+    if (reason) run.wait = {*reason};
     return run;
   }
 

@@ -37,9 +37,10 @@ struct WorkerRun {
 
 // The same for a worker of `home_stage`, whose directory has `history`. It follows every fork that
 // is newer than its command. Only a worker that can host stage 0 creates a fork, because the fork's
-// ID covers the data.
+// ID covers the data. `is_switching`: the worker has restarted itself, to follow a fork or a
+// replay.
 WorkerRun SelectWorkerRun(Config config, const RunHistory& history,
                           const std::filesystem::path& state_directory, int home_stage,
-                          std::optional<Step> fork_step);
+                          std::optional<Step> fork_step, bool is_switching);
 
 }  // namespace farpipe

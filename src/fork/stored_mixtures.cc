@@ -24,13 +24,28 @@ void AddRecordedMixtures(const std::filesystem::path& directory, RunHistory& his
   }
 }
 
+std::optional<DataConfig> ReadRecordedData(const std::filesystem::path& directory) try {
+  return ReadConfig(directory / kResolvedConfigName, {}).data;
+} catch (const Error&) {
+  return std::nullopt;
+}
+
+std::vector<DataConfig> ListDataCandidates(const std::filesystem::path& directory,
+                                           const DataConfig& data, int run_index) {
+  std::vector<DataConfig> candidates;
+  for (const std::filesystem::path& path : {GetParentDirectory(directory, run_index), directory}) {
+    if (const auto recorded = ReadRecordedData(path)) candidates.push_back(*recorded);
+  }
+  candidates.push_back(data);
+  return candidates;
+}
+
 void AddMixtureFromData(const std::filesystem::path& directory, const DataConfig& data,
                         int run_index, RunHistory& history) {
-  for (const std::filesystem::path& path :
-       {GetParentDirectory(directory, run_index), directory, std::filesystem::path()}) {
+  for (const DataConfig& candidate : ListDataCandidates(directory, data, run_index)) {
     if (!history.at(run_index).mixture.empty()) return;
     try {
-      Config config{.data = path.empty() ? data : ReadConfig(path / kResolvedConfigName, {}).data};
+      Config config{.data = candidate};
       ApplyOverrides(config, history[run_index].data_overrides);
       AddMixture(IdentifyData(config, {history[run_index]}, directory), history);
     } catch (const Error&) {

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
+#include <vector>
 
 #include "config/config.h"
 
@@ -14,5 +16,12 @@ void AddRecordedMixtures(const std::filesystem::path& directory, RunHistory& his
 // empty, by reading the data that its resolved configuration in `directory` or `data` names.
 void AddMixtureFromData(const std::filesystem::path& directory, const DataConfig& data,
                         int run_index, RunHistory& history);
+
+// The [data] table with which `directory` was last used. Empty if its record cannot be read.
+std::optional<DataConfig> ReadRecordedData(const std::filesystem::path& directory);
+
+// The [data] tables that may name the data of the run at `run_index`: the recorded ones and `data`.
+std::vector<DataConfig> ListDataCandidates(const std::filesystem::path& directory,
+                                           const DataConfig& data, int run_index);
 
 }  // namespace farpipe

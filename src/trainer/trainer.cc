@@ -8,6 +8,8 @@
 #include <numeric>
 
 #include "fork/recovery_advice.h"
+#include "fork/run_selection.h"
+#include "fork/stored_mixtures.h"
 #include "store/directory_switch.h"
 #include "store/free_space.h"
 #include "store/state_directories.h"
@@ -46,19 +48,58 @@ void CheckResources(const Config& config, const RunInputs& inputs,
                      state_size_bytes, /*transient_step_count=*/1));
 }
 
+Config ReplaceData(Config config, const DataConfig& data) {
+  config.data = data;
+  return config;
+}
+
+// Opens the inputs of the earlier run at `run_index` of the forked `config`.
+RunInputs OpenReplayInputs(const Config& config, int run_index,
+                           const std::filesystem::path& output_directory) {
+  Config replay_config = CreateReplayConfig(config, run_index);
+  std::string first_error;
+  std::vector<DataConfig> candidates = ListDataCandidates(output_directory, config.data, run_index);
+  candidates.push_back(config.file_data);
+  for (DataConfig& data : candidates) {
+    replay_config.data = std::move(data);
+    try {
+      return OpenRunInputs(replay_config, output_directory);
+    } catch (const Error& error) {
+      if (first_error.empty()) first_error = error.what();
+    }
+  }
+  throw Error(
+      "step {}, which the fork starts from, has no intact checkpoints, and replaying it needs the "
+      "data of run {}: {}",
+      config.definition.origin.fork.step, config.history.at(run_index).run_id.ToHex(), first_error);
+}
+
+// A committed step and the encoded state of each stage. Step 0 has no states.
+struct StartingStates {
+  CommitRecord record;
+  std::vector<SharedBytes> state_bytes;
+};
+
+void StartPipeline(LocalPipeline& pipeline, StartingStates start) {
+  if (start.state_bytes.empty()) return pipeline.CreateInitialStates();
+  pipeline.Restore(start.record, std::move(start.state_bytes));
+}
+
 // Makes a LocalPipeline's steps durable and reports them.
 class Trainer {
  public:
   Trainer(const Config& config, const RunInputs& inputs,
           const std::filesystem::path& output_directory, int thread_count)
       : config_(config),
+        thread_count_(thread_count),
         dataset_(inputs.dataset),
         retention_(CreateRetentionPolicy(config.runtime, config.definition, config.history)),
         state_directory_(output_directory / kTrainerStateDirectoryName),
         output_lock_(std::filesystem::exists(output_directory)
                          ? GetPosixFileSystem().LockDirectory(output_directory)
                          : nullptr),
-        report_(output_directory, config, inputs.run_id, inputs.dataset->train_token_count()),
+        report_(output_directory, ReplaceData(config, inputs.data), inputs.run_id,
+                inputs.dataset->train_token_count()),
         store_(GetPosixFileSystem(), state_directory_, inputs.run_id),
         pipeline_(thread_count, inputs) {}
 
@@ -103,32 +144,58 @@ class Trainer {
     if (!pin_report.empty()) fmt::print(stderr, "farpipe: warning: {}\n", pin_report);
   }
 
-  // Loads the newest committed step whose checkpoints are all intact. Later steps are replayed.
-  void RestorePipeline() {
+  // Loads the newest committed step whose checkpoints are all intact.
+  StartingStates LoadNewestStates() {
     for (auto step = checkpoints_.rbegin(); step != checkpoints_.rend(); ++step) {
       const std::vector<CommitRecord> records = store_.ReadCommits(step->first, 1);
-      if (records.empty() || !config_.definition.CanStartFrom(step->first)) continue;
-      const CommitRecord& record = records.front();
-      const auto& digests = record.state_digests;
+      if (records.empty()) continue;
+      StartingStates start{records.front()};
+      const auto& digests = start.record.state_digests;
       if (!std::all_of(digests.begin(), digests.end(),
                        [&](Digest digest) { return step->second.contains(digest); })) {
         continue;
       }
-      std::vector<SharedBytes> state_bytes;
-      state_bytes.reserve(digests.size());
       for (const Digest digest : digests) {
-        state_bytes.push_back(store_.LoadCheckpoint(step->second.at(digest)));
+        start.state_bytes.push_back(store_.LoadCheckpoint(step->second.at(digest)));
       }
-      pipeline_.Restore(record, std::move(state_bytes));
-      break;
+      return start;
     }
-    if (pipeline_.GetStep() == Step(0)) pipeline_.CreateInitialStates();
-    if (committed_step_ == Step(0)) return;
-    fmt::print("resuming after step {} of {}\n", committed_step_, GetFinalStep());
-    if (pipeline_.GetStep() < committed_step_) {
-      fmt::print("its checkpoints are incomplete: replaying from step {}\n",
-                 pipeline_.GetStep() + 1);
+    return {};
+  }
+
+  // The steps after the newest intact one are replayed: here those before a fork's origin, and the
+  // others by RunSteps.
+  void RestorePipeline() {
+    StartingStates start = LoadNewestStates();
+    if (committed_step_ > Step(0)) {
+      fmt::print("resuming after step {} of {}\n", committed_step_, GetFinalStep());
     }
+    if (start.record.step < committed_step_) {
+      fmt::print("its checkpoints are incomplete: replaying from step {}\n", start.record.step + 1);
+    }
+    const Step origin_step(config_.definition.origin.fork.step);
+    if (committed_step_ < origin_step) {
+      throw Error("the commit log in {} ends at step {}, but the fork starts from step {}",
+                  state_directory_.string(), committed_step_, origin_step);
+    }
+    while (start.record.step < origin_step) start = ReplayEarlierRun(std::move(start));
+    StartPipeline(pipeline_, std::move(start));
+  }
+
+  // Replays the run that computed the step after `start`, up to the next fork of the line.
+  StartingStates ReplayEarlierRun(StartingStates start) {
+    const RunHistory& history = config_.history;
+    const int run_index = FindComputingRun(history, config_.GetRunIndex(), start.record.step + 1);
+    LocalPipeline pipeline(thread_count_,
+                           OpenReplayInputs(config_, run_index, state_directory_.parent_path()));
+    StartPipeline(pipeline, std::move(start));
+    StartingStates end;
+    while (pipeline.GetStep() < GetLastSharedStep(history, run_index)) {
+      end.record = pipeline.RunStep();
+      CommitStep(end.record, pipeline.states(), std::nullopt);
+    }
+    for (const StatePtr& state : pipeline.states()) end.state_bytes.push_back(GetStateBytes(state));
+    return end;
   }
 
   // Each step's commit overlaps the computation of the next.
@@ -210,6 +277,7 @@ class Trainer {
   }
 
   const Config& config_;
+  int thread_count_;
   std::shared_ptr<const Dataset> dataset_;
   RetentionPolicy retention_;
   std::filesystem::path state_directory_;
@@ -241,9 +309,7 @@ void RunTraining(const Config& config, const std::filesystem::path& output_direc
     SwitchToFork(state_directory, DirectoryKind::kState, config.history);
   }
   try {
-    Config resolved = config;
-    resolved.data = inputs.data;
-    Trainer(resolved, inputs, output_directory, thread_count).RunToFinalStep();
+    Trainer(config, inputs, output_directory, thread_count).RunToFinalStep();
   } catch (const NonFiniteError& error) {
     throw Error("{}",
                 AddRecoveryAdvice(error.what(), config, output_directory, /*has_all_stages=*/true));

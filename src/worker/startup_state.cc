@@ -59,7 +59,7 @@ StartupState SelectStartupRun(WorkerOptions& options, bool& is_new_fork) {
   RunHistory history = ReadRunHistory(options.state_directory);
   if (adopted.history.size() > history.size()) history = adopted.history;
   WorkerRun run = SelectWorkerRun(options.config, history, options.state_directory, options.stage,
-                                  options.fork_step);
+                                  options.fork_step, /*is_switching=*/!adopted.history.empty());
   if (run.wait && run.wait->has_deadline && options.join_addresses.empty()) {
     throw Error("{}", run.wait->reason);
   }

@@ -5,9 +5,9 @@ import tarfile
 
 import pytest
 from fork_helpers import (ALL_SNAPSHOTS, WorkerGroup, evaluate, list_pins, read_commits,
-                          read_loss_curve, read_runs, train_commits)
+                          read_loss_curve, read_runs, train, train_commits)
 from launched_run import (ENDLESS_RUN, FIXED_STAGES, check_success, create_fault, create_workers,
-                          run_farpipe, wait_until)
+                          generate_tokens, run_farpipe, wait_until, write_shard)
 from released_forks import FORK_DIRECTORY, SECOND_FORK
 
 FEW_SNAPSHOTS = {"checkpoint.keep_snapshots": 2, "checkpoint.history_mib": 0}
@@ -58,6 +58,49 @@ def test_a_rollback_keeps_the_pins_after_it_and_can_be_undone(run):
     assert "step 20: stages 0 1 2, pinned" in list_pins(output)
     assert "rollback" not in list_pins(output)
     check_loss_curve(output)
+
+
+@pytest.mark.parametrize("intact_step", [0, 5, 15])
+def test_train_replays_across_forks_whose_origins_are_lost(run, intact_step):
+    run.configure([], {**ALL_SNAPSHOTS, "training.steps": 12})
+    output = run.directory / "train"
+    train_commits(run)
+    write_shard(run.directory / "fork.bin", generate_tokens(10000, seed=3))
+    train_commits(run, "train", 10, {"training.steps": 20, "training.microbatches": 4,
+                                     "data.train": [str(run.directory / "fork.bin")]})
+    settings = {"training.steps": 24, "optimizer.name": "adamw", "optimizer.learning_rate": 0.001}
+    commits = train_commits(run, "train", 19, settings)
+    remove_parents(output)
+    for path in output.glob("state/checkpoints/*-stage1-*"):
+        if not path.name.startswith(f"step{intact_step:09}"):
+            path.unlink()
+    if intact_step < 10:
+        (run.directory / "train.bin").rename(run.directory / "moved.bin")
+        assert "replaying it needs the data of run" in train(run, settings=settings).stderr
+        (run.directory / "moved.bin").rename(run.directory / "train.bin")
+    assert f"replaying from step {intact_step + 1}\n" in check_success(
+        train(run, settings=settings)).stdout
+    assert read_commits(output) == commits
+    for step in [19, 24]:
+        assert evaluate(output, "--step", step)["digest"] == commits[step - 1]["digest"]
+    check_success(run_farpipe("verify", output))
+
+
+def test_the_removal_of_an_abandoned_pin_reaches_every_machine(run):
+    group = WorkerGroup(run, {**ENDLESS_RUN, **FIXED_STAGES, **ALL_SNAPSHOTS})
+    group.start("a", 0)
+    group.start("b", 1)
+    group.wait_for_step("a", 12)
+    check_success(run_farpipe("pin", group.get_directory("a"), "--step", 10))
+    group.fork("a", {"optimizer.learning_rate": 0.01}, "--fork-at=5")
+    group.wait_for_step("b", 6, run_count=2)
+
+    def has_pinned_checkpoint():
+        return any(group.get_directory("b").glob("pinned/0/checkpoints/*"))
+
+    wait_until(has_pinned_checkpoint, "b keeps the abandoned step")
+    check_success(run_farpipe("pin", group.get_directory("a"), "--remove", "--step", 10))
+    wait_until(lambda: not has_pinned_checkpoint(), "b removes the abandoned step")
 
 
 def test_a_damaged_record_of_the_forks_is_restored(run):

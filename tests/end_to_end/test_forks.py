@@ -82,7 +82,8 @@ def test_keeps_the_data_position_and_skips_batches(run):
 
 @pytest.mark.parametrize("settings", [
     {"compression.bits": 6}, {"compression.rank": 24}, {"compression.rank": 14}, RVQ_SETTINGS,
-    {"compression.quantizer": "transform"}, {"optimizer.name": "adamw"},
+    {"compression.quantizer": "transform"},
+    {"optimizer.name": "adamw", "optimizer.learning_rate": 0.02},
     {"training.update_delay": 1}, {"training.sequence_length": 24, "training.microbatch_size": 2},
     {"training.validate_every": 3, "training.validation_microbatches": 10},
     {"training.precision": "int8"}, {"data.train": ["other.bin"]}], ids=str)

@@ -1,9 +1,9 @@
 """A command that does not describe its directory's run is refused, also by --dry-run."""
 
 import pytest
-from fork_helpers import read_commits, train, train_commits
-from launched_run import (check_success, create_worker, generate_tokens, read_tree, run_farpipe,
-                          write_shard)
+from fork_helpers import WorkerGroup, format_overrides, read_commits, train, train_commits
+from launched_run import (ENDLESS_RUN, FIXED_STAGES, check_success, create_worker, generate_tokens,
+                          read_tree, run_farpipe, write_shard)
 
 
 @pytest.fixture(autouse=True)
@@ -48,6 +48,58 @@ def test_the_data_of_a_fork_does_not_replace_new_data(run):
         assert train_commits(run, "train", fork_step, {**steps, **data}) == commits
     (run.directory / "train.bin").unlink()
     assert train_commits(run, "train", None, steps) == commits
+
+
+def test_the_data_of_a_fork_does_not_replace_the_new_data_of_a_worker(run):
+    group = WorkerGroup(run, {**ENDLESS_RUN, **FIXED_STAGES})
+    group.start("a", 0)
+    group.start("b", 1)
+    group.wait_for_step("a", 3)
+    # The command's own path now holds the data of no run.
+    (run.directory / "train.bin").unlink()
+    create_data_setting(run, "train.bin", seed=5)
+    fork_data = create_data_setting(run, "fork.bin", seed=3)
+    group.wait_for_step("a", group.fork("b", fork_data) + 1, run_count=2)
+    group.kill("a")
+    new_data = format_overrides(create_data_setting(run, "new.bin", seed=4))
+    address = (group.get_directory("b") / "address").read_text().strip()
+    for join_options in [[], ["--join", address]]:
+        check_refusal(run_farpipe("worker", run.config_path, "--name=a", "--stage=0", "--site=east",
+                                  "--listen=127.0.0.1:0", "--monitor=off", "--state-dir",
+                                  group.get_directory("a"), *group.secret_option, *join_options,
+                                  *new_data), "content of data.train")
+    for options in [[], format_overrides(fork_data)]:
+        step = len(group.read_commits("b"))
+        group.start("a", 0, *options)
+        group.wait_for_step("b", step + 10, run_count=2)
+        group.kill("a")
+
+
+@pytest.mark.parametrize("name, other_name, default_rate",
+                         [("muon", "adamw", 0.008), ("adamw", "muon", 0.02)])
+def test_a_fork_to_another_optimizer_needs_a_rate(run, name, other_name, default_rate):
+    settings = {"training.steps": 6, "optimizer.name": name, "optimizer.learning_rate": 0.01}
+    run.configure([], settings)
+    train_commits(run)
+    files = read_tree(run.directory / "train")
+    fork_settings = {"training.steps": 8, "optimizer.name": other_name}
+    result = train(run, "train", 6, fork_settings)
+    check_refusal(result, "needs --set optimizer.learning_rate")
+    assert f"default for {other_name} is {default_rate}" in result.stderr
+    assert read_tree(run.directory / "train") == files
+    run.configure([], {**fork_settings, "optimizer.learning_rate": default_rate})
+    assert len(train_commits(run, "train", 6)) == 8
+    # A later fork keeps the optimizer with its rate, also at a step of the first optimizer.
+    assert len(train_commits(run, "train", 5, {"training.steps": 7})) == 7
+
+
+def test_a_live_fork_to_another_optimizer_needs_a_rate(run):
+    group = WorkerGroup(run, ENDLESS_RUN)
+    group.start("a", None)
+    group.wait_for_step("a", 3)
+    check_refusal(group.query("fork", "a", "--set=optimizer.name=adamw"), "optimizer.learning_rate")
+    step = group.fork("a", {"optimizer.name": "adamw", "optimizer.learning_rate": 0.008})
+    group.wait_for_step("a", step + 1, run_count=2)
 
 
 @pytest.mark.parametrize("text, damaged_text",
