@@ -2,10 +2,11 @@
 
 This is a model's review. The model had written none of the code. Earlier reviews are in [design-review.md](design-review.md).
 
-It read all of `base`, `config`, `data`, `store`, `fork`, `trainer`, `launcher`, `inference`, `worker`, `cli`, the top level of `protocol`,
-and `protocol/{commit,storage,durability}`. Of `protocol/scheduling` and `planner` it read the headers, and of `monitor` the HTTP server and
-the live fork. It did not read `kernels`, `model`, `optimizer`, `codec`, `audit`, `transport`, `simulation`, the rest of `protocol`, or most of
-`stage`. Scripts covered all of `src/`: includes against the layers, declarations without a caller, repeated runs of six lines, and words.
+A first pass read all of `base`, `config`, `data`, `store`, `fork`, `trainer`, `launcher`, `inference`, `worker`, `cli`, the top level of
+`protocol`, and `protocol/{commit,storage,durability}`. A second read `protocol/{membership,replica,transfer,scheduling}`, `transport`, `audit`,
+`stage`, and the C++ of `monitor`, only for wrong results, lost data and stalls. Neither read `kernels`, `model`, `optimizer`, `codec`, `simulation`,
+the status page's scripts, or more than the headers of `planner`. Scripts covered all of `src/`: includes against the layers, declarations without
+a caller, repeated runs of six lines, and words.
 
 It found no defect that changes a digest or deletes a committed state. Most defects are in how a command selects its run.
 
@@ -30,16 +31,27 @@ It found no defect that changes a digest or deletes a committed state. Most defe
 The first version of `CheckOutputDirectory` told a `train` in the directory of a running `launch` to use `launch`. An existing test expects
 "in use by another process", and failed. The check now tries the lock first; the test is unchanged.
 
+The next fixes have tests that were not run against the earlier binary.
+
+| defect | effect | fix | confirmed by |
+| --- | --- | --- | --- |
+| A fork that changed `optimizer.name` kept the learning rate | AdamW ran at about ten times its default | Refused, unless `--set` gives the rate or the file's rate was edited. A default cannot be derived for trained weights, whose RMS is not stored | A test |
+| A worker's data was replaced by the fork's without the first fix's check | A worker that was restarted with new data resumed the fork | Refused if its paths differ from those of its last start, and hold the data of no run. Comparing only the content would keep a worker from restarting once the earlier files had changed | A test |
+| `train` did not replay across a fork | With every checkpoint from the origin on lost, it stopped although an earlier snapshot existed | One pipeline for each run of the line, checked against the commit log | A test |
+| `CheckFreeSpace` counted checkpoints that `parents/N/` links as free | The estimate was short by up to one set of checkpoints | They count as used, and the error names `parents/` | A test |
+| `CheckpointManager` forgot a file after one I/O error | It was neither served nor deleted until a restart | A read is tried three times. The file is then verified or deleted after a delay that doubles, and is not advertised meanwhile, because it may be missing | A test |
+| Pins that `PinReplicator` received did not update `pinned/N/` | Other machines kept an abandoned step after its pin's removal, and did not keep one whose pin arrived after the rollback | `AddPins` updates it, for every caller | A test of the removal |
+| `farpipe pin` updated `pinned/N/` during a running worker's switch | It could remove a checkpoint that the switch had yet to link back | The update waits for a complete switch | Reading; no test |
+| A query's handler had two minutes, and its client two hours | `stop` failed if saving took longer. `fork` skipped the check of a worker that was reading a large corpus | One constant for both | Reading; no test |
+| `Transport` remembered for good which worker had an address | While that worker was connected from a new address, the next owner of the old one was never dialled | Forgotten when the session closes | A test |
+
 ## Defects that are open
 
 | defect | effect | why it is open |
 | --- | --- | --- |
-| `train` does not replay across a fork, as workers do | If every checkpoint from the origin on is lost, it stops and names the origin, although an earlier snapshot exists. Reproduced | It needs a pipeline per run of the history |
-| `CheckFreeSpace` counts existing checkpoints as free space, but after a fork `parents/N/` links them | The estimate is short by up to one set of retained checkpoints until `parents/` is removed | `FileSystem` has no link count. A full disk loses no commit |
-| `CheckpointManager` forgets a file after one I/O error in a read or a deletion | The file is neither served nor deleted until the worker restarts | Costs disk space, and a new copy |
-| A removal that `PinReplicator` receives does not update `pinned/N/` | Other machines keep an abandoned step after its pin is removed | Costs disk space only |
-| A fork that changes `optimizer.name` keeps the learning rate and the precision | AdamW runs at Muon's rate, which is about ten times its own default at hidden size 512 | A fork changes only what it names. The manual now says to set the rate too |
-| A worker's data is still replaced by the fork's without the first fix's check | A worker that is restarted with new data and no `--fork-at` resumes the fork | Workers must follow a fork whatever their own paths hold |
+| The check before a fork counts the checkpoints that the fork will link as free | The disk can fill until `parents/` is removed. A worker warns after the switch, and `train` at its next start | `parents/` can be removed only after the fork, so a refusal would leave no way to fork. A full disk loses no commit |
+| A fork to AdamW keeps int8, which is not AdamW's default | Over 0.5% of loss ([int8-products.md](int8-products.md)) | A fork changes only what it names |
+| `JobRunner` counts failures by stage, step and microbatch, over all epochs | Two unrelated transient errors of one microbatch stop the run. Found by reading | The same command resumes it |
 
 ## Structure
 

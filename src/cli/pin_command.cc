@@ -196,7 +196,6 @@ void RunPin(const PinOptions& options) {
   if (options.removes || !options.steps.empty()) {
     for (const Path& directory : directories) {
       RetentionFiles(GetPosixFileSystem(), directory).AddPins(stored.pins);
-      UpdatePinnedDirectories(GetPosixFileSystem(), directory, ReadRunHistory(directory));
     }
     if (directories.size() == 1) WaitUntilShared(directories.front(), stored.pins.size());
   }
