@@ -23,7 +23,7 @@ activations every step, because a step ends by releasing all of them. Now used a
 together may reach the peak use plus an eighth and 32 MiB, so memory stays flat and bounded. The cache prefers
 a block that the same thread released, which should still be in that core's L2; this was not
 measured on its own. Blocks under 32 KiB come from malloc, so a block of hidden size 8 and 3 tokens
-takes 11 microseconds for all three passes.
+takes 11 microseconds for all three passes. Released blocks were later [merged and split](microbatch-same-bits.md#page-faults) too.
 
 ## What a layer stores
 
