@@ -1,5 +1,7 @@
 # Predicting a step
 
+This describes release 0.1.0. [simulated-cpu-time.md](simulated-cpu-time.md) has the present method.
+
 `plan` must predict a step within 15% on clusters that it was not tuned on, and be fast enough to search
 placements. The first version met that on 6 of 12 clusters, with -49% on `fenmark`. [docs/planning.md](../docs/planning.md)
 has the current figures.

@@ -92,6 +92,6 @@ passes to the next leader through the replicas' reports. After an interruption t
 - The median worker's heap at a commit depends on how far the next step has got. From 54 to 162 workers it grows by 62 kB with no step in flight, and by 63 to 222 kB in the middle of one, where `scale_test` allows 97.
   A commit lags the first update by 0.31 and 0.83 s. Leader rounds 2, 4 and 16 times as often during that lag gave 100, 134 and 57 kB, the last with too much control traffic.
 - At a start of 240 workers the leader has 85 sessions; 0.1.0's limit was 80.
-- `plan` still uses a formula, and agrees with the simulator within 30%, not 15%. The cluster (72, 32, 0.03) is 33% off and stays out of the test. The simulator has no time for the protocol itself, so it shows guests as cheaper than they are.
+- `plan` still uses a formula, and agrees with the simulator within 30%, not 15%. The cluster (72, 32, 0.03) is 33% off and stays out of the test. The simulator has no time for the protocol itself, so it shows guests as cheaper than they are. Both [changed later](simulated-cpu-time.md).
 - The test of the wire ratio keeps its tolerance of 0.2%.
 - A choice of standby sites is tried again after 64 steps at the earliest, so a link that recovers is used late.

@@ -14,8 +14,7 @@ namespace {
 
 using simulation::Machine;
 using simulation::ScaleDuration;
-using std::chrono_literals::operator""ms;
-using std::chrono_literals::operator""s;
+using namespace std::chrono_literals;
 
 // The coordinator needs about 6 steps to choose the hosts and the standby sites. A simulation goes
 // beyond twice that only while it has had few events.
