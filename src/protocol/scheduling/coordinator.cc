@@ -143,11 +143,13 @@ Hosting Coordinator::UpdateHosting(Snapshot& snapshot, Step agreed_step) {
   const Duration delay = milliseconds(context_.options.settings.rebalance_delay_ms);
   Hosting previous = snapshot.hosted;
   auto previous_hostings = std::exchange(hostings_, {});
+  HostingCycleGuard::Period period{agreed_step};
   for (size_t worker = 0; worker < previous.size(); ++worker) {
     const WorkerInfo& worker_info = *snapshot.workers[worker];
     WorkerHosting* known = FindOrNull(previous_hostings, worker_info.name);
     const bool is_known = known != nullptr && known->incarnation == worker_info.incarnation;
     if (is_known) previous[worker] = known->stages;
+    period.incarnations.push_back(worker_info.incarnation);
     hostings_[worker_info.name] =
         is_known ? std::move(*known) : WorkerHosting{worker_info.incarnation};
     hostings_[worker_info.name].measured_speed = snapshot.measured_speeds[worker];
@@ -174,10 +176,11 @@ Hosting Coordinator::UpdateHosting(Snapshot& snapshot, Step agreed_step) {
     const WorkerInfo* leader = overlay_.membership().FindLeader(Stage(stage));
     const StageTimes* times =
         leader != nullptr ? inboxes_[stage].times.Find(leader->name) : nullptr;
+    if (times == nullptr || !times->has_suspect) continue;
+    period.suspect_stages.insert(stage);
     // Commits need a second machine. A third only spares a stop, so the settings may forbid it.
-    if (times != nullptr && times->has_suspect)
-      AddAuditorHosts(overlay_.membership().ListReplicas(Stage(stage)), snapshot.workers,
-                      snapshot.hosted, stage, delay > Duration() ? 3 : 2, ordered);
+    AddAuditorHosts(overlay_.membership().ListReplicas(Stage(stage)), snapshot.workers,
+                    snapshot.hosted, stage, delay > Duration() ? 3 : 2, ordered);
   }
   std::set<int> unsettled_stages;
   for (size_t worker = 0; worker < ordered.size(); ++worker) {
@@ -199,7 +202,10 @@ Hosting Coordinator::UpdateHosting(Snapshot& snapshot, Step agreed_step) {
       hosting.surplus_times[stage] = surplus_time;
       ordered[worker].insert(stage);
     }
-    hosting.stages = ordered[worker];
+  }
+  if (!cycle_guard_.AdmitChange(period, previous, ordered)) ordered = previous;
+  for (size_t worker = 0; worker < ordered.size(); ++worker) {
+    hostings_.at(snapshot.workers[worker]->name).stages = ordered[worker];
   }
   return ordered;
 }

@@ -5,6 +5,7 @@
 
 #include "protocol/inbox.h"
 #include "protocol/membership/overlay.h"
+#include "protocol/scheduling/hosting_cycle_guard.h"
 #include "protocol/scheduling/solver.h"
 #include "protocol/scheduling/standby_selector.h"
 
@@ -59,6 +60,7 @@ class Coordinator {
   Time next_time_ = Time::min();
   size_t worker_count_ = 0;
   std::map<WorkerName, WorkerHosting> hostings_;
+  HostingCycleGuard cycle_guard_;
   std::vector<double> planned_work_;  // By stage; see ClusterModel::has_large_change.
   size_t max_replica_count_ = 0;
   Time growth_time_{};
