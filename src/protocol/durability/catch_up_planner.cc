@@ -68,13 +68,13 @@ const ReplicaView& CatchUpPlanner::FindRingSource(const StageView& view, const R
     const std::string& site =
         sites_[GetRingPredecessor(view.stage, sites_.size(), own_index, distance)];
     const ReplicaView* requester = nullptr;
-    for (const ReplicaView& other : view.replicas) {
-      if (other.worker_info->site != site) continue;
-      if (other.inventory->totals.contains(step)) return other;
+    for (const ReplicaView* other : replicas_) {
+      if (other->worker_info->site != site) continue;
+      if (other->inventory->totals.contains(step)) return *other;
       // A replica that lags behind `replica` would delay it.
-      const std::optional<Step> other_step = other.GetUsableStep(view.base_step);
+      const std::optional<Step> other_step = other->GetUsableStep(view.base_step);
       if (requester == nullptr && own_step && other_step >= own_step && other_step < step) {
-        requester = &other;
+        requester = other;
       }
     }
     if (requester != nullptr) return *requester;
@@ -166,12 +166,27 @@ void CatchUpPlanner::BeginRound(const StageView& view) {
   total_requesters_.clear();
   fetching_sites_.clear();
   sites_.clear();
+  replicas_.clear();
   for (const ReplicaView& replica : view.replicas) {
+    replicas_.push_back(&replica);
     const std::string& site = replica.worker_info->site;
     if (sites_.empty() || sites_.back() != site) sites_.push_back(site);
   }
+  std::ranges::stable_partition(
+      replicas_, [](const ReplicaView* replica) { return !replica->worker_info->IsSlow(); });
   std::erase_if(previous_assignment_,
                 [&](const auto& entry) { return view.FindReplica(entry.first) == nullptr; });
+}
+
+Step CatchUpPlanner::AddAssignments(const StageView& view,
+                                    std::map<WorkerName, Assignment>& assignments) {
+  BeginRound(view);
+  Step oldest_needed_total = view.base_step + 1;
+  for (const ReplicaView* replica : replicas_) {
+    oldest_needed_total = std::min(oldest_needed_total,
+                                   AddAssignment(view, *replica, assignments[replica->GetName()]));
+  }
+  return oldest_needed_total;
 }
 
 }  // namespace farpipe

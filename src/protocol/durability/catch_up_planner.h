@@ -25,13 +25,13 @@ class CatchUpPlanner {
   CatchUpPlanner(const Context& context, const Membership& membership)
       : context_(context), membership_(membership) {}
 
-  // Starts a round, in which AddAssignment is called for each replica in the order of the view.
-  void BeginRound(const StageView& view);
-  // Adds the state to load, and a source for each total that `assignment.reductions` does not
-  // cover. Returns the oldest step whose total the replica still needs.
-  Step AddAssignment(const StageView& view, const ReplicaView& replica, Assignment& assignment);
+  // Adds each replica's state to load, and a source for each total that its `reductions` do not
+  // cover. Returns the oldest step whose total a replica still needs.
+  Step AddAssignments(const StageView& view, std::map<WorkerName, Assignment>& assignments);
 
  private:
+  void BeginRound(const StageView& view);
+  Step AddAssignment(const StageView& view, const ReplicaView& replica, Assignment& assignment);
   // Whether the totals lead from the state after `step` to the base state.
   static bool HasTotalsAfter(const StageView& view, Step step);
   std::optional<StateSource> SelectRestart(const StageView& view, const ReplicaView& replica) const;
@@ -52,6 +52,8 @@ class CatchUpPlanner {
   const Membership& membership_;
   std::map<WorkerName, Assignment> previous_assignment_;  // Only `load` and the sources of totals.
   std::vector<std::string> sites_;                        // Those of this round's replicas, sorted.
+  // This round's, the slow ones last. Only an earlier replica relays to a later one.
+  std::vector<const ReplicaView*> replicas_;
   // In this round, by site: the replicas that lack each total, and whether one fetches a state.
   std::map<std::pair<std::string, Step>, std::vector<const ReplicaView*>> total_requesters_;
   std::set<std::string> fetching_sites_;

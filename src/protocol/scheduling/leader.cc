@@ -148,12 +148,8 @@ bool Leader::AddPlanAssignment(const StageView& view, const StepPlan& plan,
 
 void Leader::PublishAssignments(const StageView& view, AssignmentsByWorker& assignment,
                                 const std::optional<CommitProposal>& proposal) {
-  catch_up_planner_.BeginRound(view);
-  Step oldest_needed_total = view.base_step + 1;
+  const Step oldest_needed_total = catch_up_planner_.AddAssignments(view, assignment);
   for (const ReplicaView& replica : view.replicas) {
-    oldest_needed_total =
-        std::min(oldest_needed_total,
-                 catch_up_planner_.AddAssignment(view, replica, assignment[replica.GetName()]));
     assignment[replica.GetName()].replaced_step = view.FindReplacedStep(replica);
   }
   for (auto& [worker, worker_assignment] : assignment) {

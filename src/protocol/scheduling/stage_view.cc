@@ -166,10 +166,9 @@ std::optional<Step> StageView::FindReplacedStep(const ReplicaView& replica) cons
 const ReplicaView* StageView::FindTotalHolder(Step step, const WorkerInfo& target) const {
   const auto* holders = FindOrNull(totals, step);
   if (holders == nullptr) return nullptr;
-  const auto local = std::find_if(holders->begin(), holders->end(), [&](const ReplicaView* holder) {
-    return holder->worker_info->site == target.site;
+  return std::ranges::min(*holders, {}, [&](const ReplicaView* holder) {
+    return std::pair(holder->worker_info->IsSlow(), holder->worker_info->site != target.site);
   });
-  return local != holders->end() ? *local : holders->front();
 }
 
 }  // namespace farpipe
