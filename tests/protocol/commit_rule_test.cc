@@ -366,6 +366,22 @@ TEST(CommitRuleTest, ASiteWithTheLastCommitHoldsTheNextAtAnyCommitInterval) {
   });
 }
 
+TEST(CommitRuleTest, OnlyAReportShowsThatASecondSiteLags) {
+  const auto add_remote_replica = [](Facts& facts) -> ReplicaEvidence& {
+    facts.requirements.last_committed_step = kStep - 1;
+    return facts.evidence.replicas.emplace_back(ReplicaEvidence{"x"});
+  };
+  CheckCases({
+      {"no state", [&](Facts& facts) { add_remote_replica(facts); }},
+      {"no report", [&](Facts& facts) { add_remote_replica(facts).has_report = false; },
+       kSecondSite},
+      {"a replay has dropped the last commit",
+       [&](Facts& facts) { add_remote_replica(facts).highest_held_step = kStep - 1; }, kSecondSite},
+      {"a replay has dropped an older state",
+       [&](Facts& facts) { add_remote_replica(facts).highest_held_step = kStep - 2; }},
+  });
+}
+
 TEST(CommitRuleTest, RequiresEveryValidationMicrobatch) {
   Facts facts;
   facts.requirements.validation_microbatch_count = 2;

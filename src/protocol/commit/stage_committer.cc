@@ -31,7 +31,10 @@ void StageCommitter::CollectReplicas() {
   for (const WorkerInfo* worker : membership_.ListReplicas(stage_)) {
     ReplicaEvidence& replica = evidence_.replicas.emplace_back(ReplicaEvidence{worker->name});
     const Inventory* inventory = inboxes_.inventories.Find(worker->name);
-    if (inventory != nullptr && inventory->stage == stage_ && inventory->epoch == context_.epoch) {
+    replica.has_report =
+        inventory != nullptr && inventory->stage == stage_ && inventory->epoch == context_.epoch;
+    if (replica.has_report) {
+      replica.highest_held_step = inventory->highest_held_step;
       replica.state_step = inventory->GetUsableStep(base_step_);
       replica.solo_agreed_step = inventory->solo_agreed_step;
     }

@@ -25,8 +25,12 @@ bool HasSecondSite(const StageEvidence& evidence, const WorkerSites& holders,
   std::set<std::string_view> sites;
   for (const auto& [worker, site] : holders) sites.insert(site);
   if (sites.size() >= 2) return true;
-  for (const auto& [site, step] : ListSiteSteps(evidence)) {
-    if (step >= last_committed_step) sites.insert(site);
+  for (const ReplicaEvidence& replica : evidence.replicas) {
+    const std::string* site = FindOrNull(evidence.working_disks, replica.name);
+    const bool is_known_to_lag =
+        replica.has_report &&
+        std::max(replica.state_step, replica.highest_held_step) < last_committed_step;
+    if (site != nullptr && !is_known_to_lag) sites.insert(*site);
   }
   return sites.size() < 2;
 }

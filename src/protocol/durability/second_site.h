@@ -1,7 +1,8 @@
 #pragma once
 
 // The rule for a second site. Of a stage's replicas, those with a working disk count:
-// - If a second site has the state of the last commit, it must hold the next commit too.
+// - If a second site has had the state of the last commit, it must hold the next commit too. A
+//   replica whose report is missing may have it.
 // - If no second site has it, commits go on for kMaxLagSteps while one catches up, and then wait.
 
 #include <optional>

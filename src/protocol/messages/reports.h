@@ -53,8 +53,11 @@ struct Inventory {
   bool has_slow_copy = false;  // Its disk has held up a copy for runtime.disk_timeout_ms in all.
   // The last commit after which it was its stage's only reachable replica, in this epoch.
   std::optional<Step> solo_agreed_step;
+  // The newest state that its replica has ever had in memory. A replay drops it for a while.
+  std::optional<Step> highest_held_step;
   FARPIPE_MESSAGE(Inventory, stage, epoch, agreed_step, checkpoints, states, totals,
-                  incoming_states, is_overloaded, has_slow_copy, solo_agreed_step)
+                  incoming_states, is_overloaded, has_slow_copy, solo_agreed_step,
+                  highest_held_step)
 
   // Returns its newest state in memory, if its states begin at or before `base_step`.
   std::optional<Step> GetUsableStep(Step base_step) const {

@@ -48,6 +48,7 @@ void LeaderReporter::PublishReports() {
     if (!disk_.IsHung()) inventory.checkpoints = checkpoint_manager_.ListValid(stage);
     if (const Replica* replica = FindOrNull(replicas_.replicas(), stage)) {
       inventory.agreed_step = ledger_.GetAgreedStep();
+      inventory.highest_held_step = replica->highest_held_step();
       replica->AddToInventory(inventory);
       inventory.incoming_states = replicas_.fetcher().ListIncomingStates();
     }

@@ -51,6 +51,7 @@ class Replica {
   void AddToInventory(Inventory& inventory) const;
   Progress GetProgress() const;
   const StateInfo* FindNewestStateInfo() const;
+  std::optional<Step> highest_held_step() const { return states_.highest_step(); }
 
  private:
   struct StepWork {

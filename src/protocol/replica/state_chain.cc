@@ -40,6 +40,7 @@ void StateChain::Add(const StatePtr& state, std::optional<UpdateInputs> inputs) 
   const StateInfo& info = GetStateInfo(*state);
   if (GetNewestStep() != info.step - 1) states_.clear();
   states_[info.step] = {state, std::move(inputs)};
+  highest_step_ = std::max(highest_step_, std::optional(info.step));
 }
 
 ComputeJob StateChain::CreateLoadJob(const SharedBytes& bytes, Step step) {

@@ -23,6 +23,8 @@ class StateChain {
   void DropUncommitted(const Ledger& ledger);
 
   std::optional<Step> GetNewestStep() const;
+  // The maximum of GetNewestStep so far.
+  std::optional<Step> highest_step() const { return highest_step_; }
   // These return null if there is no such state.
   StatePtr Find(Step step) const;
   StatePtr FindForTasks(Step step) const;
@@ -46,6 +48,7 @@ class StateChain {
 
   ReplicaContext& context_;
   std::map<Step, Entry> states_;
+  std::optional<Step> highest_step_;
 };
 
 }  // namespace farpipe

@@ -29,5 +29,28 @@ TEST(SecondSiteTest, ALaggingSiteHoldsEveryCommitOfAnInterval) {
   }
 }
 
+// The jump expires the leader's reports. Those of the east arrive again with its saves.
+TEST(SecondSiteTest, ALeaderWhoseClockJumpsWaitsForTheRemoteReport) {
+  const Oracle oracle = ComputeFenmarkOracle(12, 2, 1);
+  Scenario scenario = CreateFenmarkScenario(oracle);
+  scenario.config.cluster = {{{"a", 0, "east"}, {"b", 0, "east"}, {"c", 0, "west"}},
+                             {{{"east", "west"}, 200, 40}}};
+  scenario.costs.payload_scale = 1;
+  Cluster cluster(std::move(scenario), oracle, 1);
+  Machine& remote = cluster.GetMachine("c");
+  remote.disk_delay = 500ms;
+  cluster.StartAllWorkers();
+  cluster.RunUntilCommit(Step(2));
+  for (Step step(3); step <= oracle.GetFinalStep(); ++step) {
+    cluster.RunFor(50ms * step.value());
+    cluster.JumpClock(cluster.GetMachine("a"), 20s);
+    cluster.RunUntilCommit(step);
+    const auto has_step = [&](const auto& entry) { return entry.info.step == step; };
+    EXPECT_TRUE(
+        std::ranges::any_of(StoreReader(remote.disk, kStateDirectory).ListCheckpoints(), has_step))
+        << step.value();
+  }
+}
+
 }  // namespace
 }  // namespace farpipe::simulation
