@@ -14,7 +14,8 @@ constexpr Duration kConditionLifetime = seconds(120);
 // any other, but a commit does not wait long for disks that keep failing.
 constexpr Duration kOverloadAge = kConditionLifetime / 2;
 constexpr Duration kMinSaveWait = seconds(1);
-constexpr Duration kMeetingTimeout = seconds(3);
+// Outlasts the 3 s in which a joiner follows referrals, and one further dial.
+constexpr Duration kMeetingTimeout = seconds(5);
 
 bool SpansSites(const std::vector<const WorkerInfo*>& holders) {
   return std::any_of(holders.begin(), holders.end(), [&](const WorkerInfo* holder) {

@@ -25,6 +25,9 @@ class CopyPlanner {
   // Whether the state is on two machines in two sites, as far as the reachable workers allow.
   bool IsMirrored(const StateView& state) const;
 
+  // Whether this worker has just started, and an address in `--join` is not reachable yet.
+  bool IsMeetingPeers() const;
+
   // The pinned steps and origins that some reachable disk holds, but that are not mirrored.
   std::vector<Step> ListUnmirroredSteps(const StageView& view) const;
   // The pinned steps that no reachable worker holds.
@@ -45,8 +48,6 @@ class CopyPlanner {
 
   // Returns the holders and the replicas that are about to save the state.
   static Holders ListExpectedHolders(const StageView& view, const StateView& state);
-  // Whether this leader has just begun, and an address in `--join` is not reachable yet.
-  bool IsMeetingPeers() const;
   void UpdateTargetConditions(const StageView& view);
   // The later the result, the worse `worker` is as a target.
   Time GetPenaltyTime(const WorkerName& worker) const;

@@ -224,7 +224,8 @@ void Leader::RunLeaderRound(const std::set<WorkerName>& status_requesters) {
     is_tie_break_ordered |= AddPlanAssignment(view, plan, assignment);
   // Withholding receipts only delays a commit.
   std::string waiting_for;
-  if (!may_plan) {
+  // Workers that start together must not commit in separate groups before they have met.
+  if (!may_plan || (view.agreed_step == Step(0) && copy_planner_.IsMeetingPeers())) {
     waiting_for = "the workers that are still joining";
   } else {
     summary.receipts = committer_.IssueReceipts();

@@ -52,5 +52,19 @@ TEST(SecondSiteTest, ALeaderWhoseClockJumpsWaitsForTheRemoteReport) {
   }
 }
 
+// The east has saved step 1 twice before the first session across the link opens.
+TEST(SecondSiteTest, SitesThatStartTogetherMeetBeforeTheFirstCommit) {
+  const Oracle oracle = ComputeFenmarkOracle(12, 1, 1);
+  Scenario scenario = CreateFenmarkScenario(oracle);
+  scenario.config.runtime.peer_timeout_ms = 5000;
+  scenario.config.cluster = {{{"a", 0, "east"}, {"b", 0, "east"}, {"c", 0, "west"}},
+                             {{{"east", "west"}, 200, 600}}};
+  scenario.costs.payload_scale = 1;
+  Cluster cluster(std::move(scenario), oracle, 1);
+  cluster.StartAllWorkers();
+  cluster.RunUntilCommit(Step(1));
+  EXPECT_THAT(cluster.network().ListPeers("a"), testing::Contains("c"));
+}
+
 }  // namespace
 }  // namespace farpipe::simulation
