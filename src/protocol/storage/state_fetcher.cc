@@ -158,6 +158,15 @@ std::vector<Digest> StateFetcher::ListIncomingStates() const {
   return digests;
 }
 
+// A source worker divides its disk and link among all transfers, so they would all end last.
+bool StateFetcher::WouldDelayFetch(const Transfer& transfer) const {
+  return transfer.is_copy && std::ranges::any_of(transfers_, [&](const auto& entry) {
+           const Transfer& other = entry.second;
+           return !other.is_copy && !other.IsReceived() &&
+                  other.source_worker == transfer.source_worker;
+         });
+}
+
 void StateFetcher::AddRequests(const ObjectReceiver& receiver, ObjectSources& requests) {
   const Duration elapsed = context_.now - std::exchange(previous_round_time_, context_.now);
   for (auto entry = transfers_.begin(); entry != transfers_.end();) {
@@ -172,7 +181,9 @@ void StateFetcher::AddRequests(const ObjectReceiver& receiver, ObjectSources& re
     const bool can_begin = !transfer.is_copy || transfer.write || disk_.IsRetryDue();
     if (std::exchange(transfer.is_requested, false) && !transfer.IsReceived() && can_begin) {
       SelectSourceWorker(transfer, receiver.HasBacklog(transfer.source_worker));
-      if (!transfer.source_worker.empty()) requests[key] = transfer.source_worker;
+      if (!transfer.source_worker.empty() && !WouldDelayFetch(transfer)) {
+        requests[key] = transfer.source_worker;
+      }
     }
     ++entry;
   }

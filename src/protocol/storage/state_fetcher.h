@@ -66,6 +66,8 @@ class StateFetcher final : public StateSink {
   // Acts on the result of the hash or of the write, if there is one.
   void CheckResult(Transfer& transfer);
   bool IsAbandoned(const Transfer& transfer) const;
+  // Whether `transfer` is a copy whose source worker is sending a replica's own state.
+  bool WouldDelayFetch(const Transfer& transfer) const;
   void SelectSourceWorker(Transfer& transfer, bool has_backlog) const;
 
   Context& context_;

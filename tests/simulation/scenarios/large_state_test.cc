@@ -361,5 +361,17 @@ TEST(HungDiskTest, ARestartedWorkerIsStartingUntilItKnowsTheLastCommitAndThenSto
   EXPECT_EQ(machine.outcome.value().kind, NodeOutcome::Kind::kStopped);
 }
 
+// The joiner is also the only target for the copies of stage 0.
+TEST_F(LargeStateTest, AJoinerGetsItsOwnStateBeforeACopyFromTheSameWorker) {
+  Cluster& cluster = CreateCluster({{"a", 0, "east"}, {"b", 1, "east"}});
+  cluster.StartAllWorkers();
+  cluster.RunUntilCommit(Step(2));
+  cluster.RetireMachine(cluster.GetMachine("b"), true);
+  Machine& joiner = cluster.AddMachine({"c", 1, "west"});
+  cluster.StartWorker(joiner);
+  WaitUntil([&] { return joiner.process->FindHomeStateInfo() != nullptr; });
+  EXPECT_LT(CountSentStates("a", "west"), 1.5);
+}
+
 }  // namespace
 }  // namespace farpipe::simulation
