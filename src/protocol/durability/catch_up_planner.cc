@@ -42,12 +42,18 @@ std::optional<StateSource> CatchUpPlanner::SelectRestart(const StageView& view,
 
 bool CatchUpPlanner::AwaitsSiteCopy(const StageView& view, const ReplicaView& replica,
                                     const StateInfo& info) {
+  const std::string& site = replica.worker_info->site;
+  const StateView* state = FindOrNull(view.states, info.step);
+  // A disk is read once for each transfer, so concurrent transfers would all end last.
+  if (state != nullptr && info.step == view.base_step && state->memory_holders.empty()) {
+    return !fetching_sites_.insert(site).second &&
+           !ContainsValue(state->disk_holders, replica.worker_info);
+  }
   if (view.replica_count <= context_.options.thresholds.max_small_stage_replicas ||
       info.step == Step(0)) {
     return false;
   }
-  const std::string& site = replica.worker_info->site;
-  if (const StateView* state = FindOrNull(view.states, info.step)) {
+  if (state != nullptr) {
     const auto is_local = [&](const WorkerInfo* holder) { return holder->site == site; };
     if (std::any_of(state->memory_holders.begin(), state->memory_holders.end(), is_local) ||
         std::any_of(state->disk_holders.begin(), state->disk_holders.end(), is_local)) {

@@ -35,8 +35,8 @@ class CatchUpPlanner {
   // Whether the totals lead from the state after `step` to the base state.
   static bool HasTotalsAfter(const StageView& view, Step step);
   std::optional<StateSource> SelectRestart(const StageView& view, const ReplicaView& replica) const;
-  // Whether another replica of the site already fetches a state across a link. If not, and
-  // `replica` must, it becomes that replica.
+  // Whether another replica of the site already fetches a state across a link, or from a disk. If
+  // not, and `replica` must, it becomes that replica.
   bool AwaitsSiteCopy(const StageView& view, const ReplicaView& replica, const StateInfo& info);
   // Returns a replica of the nearest site in the ring that holds the total of `step` or requests
   // it. Requires a holder in another site than that of `replica`.

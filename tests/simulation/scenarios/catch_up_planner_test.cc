@@ -22,8 +22,7 @@ class CatchUpPlannerTest : public testing::Test {
     if (has_total) inventory.totals[kStep] = 1;
   }
 
-  // Returns the source of the total for each replica that lacks it.
-  std::map<WorkerName, WorkerName> PlanSources() {
+  std::map<WorkerName, Assignment> PlanAssignments() {
     StageView view(context_, Stage(0), overlay_.membership(), ledger_,
                    LeaderInboxes(context_, overlay_.membership()));
     for (size_t index = 0; index < workers_.size(); ++index) {
@@ -32,12 +31,25 @@ class CatchUpPlannerTest : public testing::Test {
     for (const ReplicaView& replica : view.replicas) {
       if (!replica.inventory->totals.empty()) view.totals[kStep].push_back(&replica);
     }
+    view.states[kStep] = state_;
     view.SetBaseStep(kStep);
     std::map<WorkerName, Assignment> assignments;
-    EXPECT_EQ(CatchUpPlanner(context_, overlay_.membership()).AddAssignments(view, assignments),
-              kStep);
+    CatchUpPlanner(context_, overlay_.membership()).AddAssignments(view, assignments);
+    return assignments;
+  }
+
+  std::set<WorkerName> PlanLoads() {
+    std::set<WorkerName> names;
+    for (const auto& [name, assignment] : PlanAssignments()) {
+      if (assignment.load) names.insert(name);
+    }
+    return names;
+  }
+
+  // Returns the source of the total for each replica that lacks it.
+  std::map<WorkerName, WorkerName> PlanSources() {
     std::map<WorkerName, WorkerName> sources;
-    for (const auto& [name, assignment] : assignments) {
+    for (const auto& [name, assignment] : PlanAssignments()) {
       if (const auto* reduction = FindOrNull(assignment.reductions, kStep)) {
         sources[name] = reduction->shards.at(0).parent;
       }
@@ -53,6 +65,7 @@ class CatchUpPlannerTest : public testing::Test {
   Ledger ledger_{context_, overlay_, disk_};
   std::deque<WorkerInfo> workers_;
   std::deque<Inventory> inventories_;
+  StateView state_{StateInfo{.step = kStep}};
 };
 
 using Sources = std::map<WorkerName, WorkerName>;
@@ -78,6 +91,16 @@ TEST_F(CatchUpPlannerTest, ATotalCrossesTheLinkOnceToASiteOfSlowReplicas) {
   AddReplica("b", "west", true, false);
   AddReplica("c", "west", true, false);
   EXPECT_EQ(PlanSources(), (Sources{{"b", "a"}, {"c", "b"}}));
+}
+
+TEST_F(CatchUpPlannerTest, OneReplicaPerSiteReadsAnotherWorkersDisk) {
+  for (const char* name : {"a", "b", "c"}) AddReplica(name, "east", false, false);
+  for (const char* name : {"d", "e"}) AddReplica(name, "west", false, false);
+  state_.disk_holders = {&workers_[2]};
+  EXPECT_EQ(PlanLoads(), (std::set<WorkerName>{"a", "c", "d"}));
+  state_.memory_holders = {&workers_[2]};
+  inventories_[2].states = {{state_.info}};
+  EXPECT_EQ(PlanLoads(), (std::set<WorkerName>{"a", "b", "d", "e"}));
 }
 
 }  // namespace
