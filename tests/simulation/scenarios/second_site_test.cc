@@ -66,5 +66,24 @@ TEST(SecondSiteTest, SitesThatStartTogetherMeetBeforeTheFirstCommit) {
   EXPECT_THAT(cluster.network().ListPeers("a"), testing::Contains("c"));
 }
 
+// The second start finds every step committed, but in one site.
+TEST(SecondSiteTest, ARunDoesNotFinishBeforeItsSitesHaveMet) {
+  const Oracle oracle = ComputeFenmarkOracle(2, 1, 1);
+  Scenario scenario = CreateFenmarkScenario(oracle);
+  scenario.config.runtime.peer_timeout_ms = 5000;
+  scenario.config.cluster = {{{"a", 0, "east"}, {"b", 0, "east"}}, {{{"east", "west"}, 200, 600}}};
+  scenario.costs.payload_scale = 1;
+  Cluster cluster(std::move(scenario), oracle, 1);
+  cluster.StartAllWorkers();
+  cluster.RunUntilCommit(oracle.GetFinalStep());
+  for (Machine* machine : cluster.ListMachines()) cluster.CutPower(*machine);
+  Machine& remote = cluster.AddMachine({"c", 0, "west"});
+  cluster.StartAllWorkers();
+  ASSERT_TRUE(cluster.RunUntil([&] { return cluster.GetMachine("a").outcome.has_value(); }, 60s));
+  const auto is_final = [&](const auto& entry) { return entry.info.step == oracle.GetFinalStep(); };
+  EXPECT_TRUE(
+      std::ranges::any_of(StoreReader(remote.disk, kStateDirectory).ListCheckpoints(), is_final));
+}
+
 }  // namespace
 }  // namespace farpipe::simulation

@@ -1,0 +1,95 @@
+// What a new process, or a new leader, must not take over from its predecessor.
+
+#include <gmock/gmock.h>
+
+#include "protocol/commit/stage_committer.h"
+#include "protocol/durability/copy_planner.h"
+#include "protocol/transfer/object_receiver.h"
+#include "simulation/null_host.h"
+#include "support/minimal_run.h"
+
+namespace farpipe {
+namespace {
+
+class NullStateSink final : public StateSink {
+ public:
+  uint64_t GetReceivedSize(const ObjectKey& /*key*/) const override { return 0; }
+  bool IsBacklogged(const ObjectKey& /*key*/) const override { return false; }
+  void AppendChunk(const ObjectKey& /*key*/, uint64_t /*object_size*/,
+                   const SharedBytes& /*bytes*/) override {}
+  void DiscardChunks(const ObjectKey& /*key*/) override {}
+};
+
+// One process of worker "a", without peers. Its messages to itself need no session.
+struct LoneWorker {
+  explicit LoneWorker(uint64_t incarnation)
+      : context{.options = {.name = "a",
+                            .join_addresses = {"b"},
+                            .incarnation = incarnation,
+                            .definition = CreateMinimalRun(1, "", {}).definition},
+                .host = host} {
+    overlay.SetOwnCondition(true, "");
+    overlay.UpdateSessions();
+  }
+
+  // Requests one codec version, and returns the chunk that answers it.
+  Chunk RequestCodec() {
+    receiver.SetRequests({{{Step(1), ObjectKind::kCodec}, "a"}});
+    const auto subscription = std::get<Subscription>(overlay.TakeLoopbackPackets().at(0).message);
+    return {.generation = subscription.generation,
+            .request_id = subscription.requests.at(0).id,
+            .object_size = 1};
+  }
+
+  NullHost host;
+  Context context;
+  Overlay overlay{context};
+  NullStateSink states;
+  ObjectReceiver receiver{context, overlay, states};
+};
+
+TEST(RestartTest, AChunkForAnEarlierProcessCompletesNoRequest) {
+  const Chunk earlier_chunk = LoneWorker(0x1234'5678'9abc'def0).RequestCodec();
+  LoneWorker worker(0x0fed'cba9'8765'4321);
+  const Chunk chunk = worker.RequestCodec();
+  const SharedBytes payload(Bytes{7});
+  EXPECT_FALSE(worker.receiver.OnChunk("a", earlier_chunk, payload));
+  EXPECT_TRUE(worker.receiver.OnChunk("a", chunk, payload));
+}
+
+// A stage's leader may change more often than the wait expires.
+TEST(RestartTest, ANewLeaderDoesNotRestartTheWaitForOtherSites) {
+  LoneWorker worker(1);
+  const auto is_meeting_peers = [&] {
+    return CopyPlanner(worker.context, Stage(0), worker.overlay.membership()).IsMeetingPeers();
+  };
+  worker.context.start_time = worker.context.now = seconds(100);
+  EXPECT_TRUE(is_meeting_peers());
+  worker.context.now += seconds(6);
+  EXPECT_FALSE(is_meeting_peers());
+}
+
+// The replica would never compute the update that it has to confirm.
+TEST(RestartTest, AStateThatWasLoadedAfterALostCommitIsComputedAgain) {
+  LoneWorker worker(1);
+  Context& context = worker.context;
+  const Membership& membership = worker.overlay.membership();
+  Disk disk(context);
+  const Ledger ledger(context, worker.overlay, disk);
+  InvalidationLog invalidations(context);
+  LeaderInboxes inboxes(context, membership);
+  StageCommitter committer(context, Stage(0), membership, ledger, invalidations, inboxes);
+  const auto continues_epoch = [&] {
+    inboxes.inventories.Store({.source = "a", .incarnation = 1},
+                              {.states = {{StateInfo()}, {StateInfo{.step = Step(1)}}}});
+    committer.CollectEvidence(Step(0));
+    return committer.ResolveDisputes(false);
+  };
+  EXPECT_TRUE(continues_epoch());
+  EXPECT_THAT(committer.DescribeWait(), testing::HasSubstr("whose commit is lost"));
+  context.now += invalidations.GetDisputeTimeout(Step(1));
+  EXPECT_FALSE(continues_epoch());
+}
+
+}  // namespace
+}  // namespace farpipe
