@@ -36,8 +36,7 @@ struct Machine {
   DiskFault disk_fault = DiskFault::kNone;
   Duration disk_delay{0};  // Added to every disk job.
   double disk_bytes_per_second = INFINITY;
-  uint64_t read_bytes = 0;       // By the worker's disk jobs.
-  Duration compute_duration{0};  // Of the jobs started since Cluster::RunUntilStalled began.
+  uint64_t read_bytes = 0;  // By the worker's disk jobs.
   Duration clock_offset{0};
   Time settled_time{0};  // From when its last fault no longer excuses a missing copy.
 

@@ -65,7 +65,9 @@ void Process::ScheduleProcessing(Duration delay) {
     const Time now = world_.queue.GetTime() + machine_.clock_offset;
     const Time next_time = node_->ProcessInputs(now);
     round_end_time_ = processor_.AddRound();
-    UpdateStateTimes();
+    const std::set<Stage>& stages = node_->GetHostedStages();
+    std::erase_if(hosting_times_, [&](const auto& entry) { return !stages.contains(entry.first); });
+    for (const Stage stage : stages) hosting_times_.emplace(stage, world_.queue.GetTime());
     if (const auto run_index = node_->FindRequiredRun())
       observer_.OnRunRequired(machine_, *run_index);
     if (const std::optional<NodeOutcome> outcome = node_->GetOutcome()) {
@@ -75,28 +77,6 @@ void Process::ScheduleProcessing(Duration delay) {
       ScheduleProcessing(std::clamp<Time>(next_time, now + 50us, now + 3600s) - now);
     }
   });
-}
-
-void Process::UpdateStateTimes() {
-  const std::set<Stage>& stages = node_->GetHostedStages();
-  std::erase_if(state_times_, [&](const auto& entry) { return !stages.contains(entry.first); });
-  for (const Stage stage : stages) {
-    std::map<Step, Time>& times = state_times_[stage];
-    const StateInfo* newest = node_->FindNewestStateInfo(stage);
-    if (newest == nullptr) {
-      times.clear();
-      continue;
-    }
-    times.emplace(newest->step, GetStateTime(stage, newest->step));
-    times.erase(times.upper_bound(newest->step), times.end());
-  }
-}
-
-Time Process::GetStateTime(Stage stage, Step step) const {
-  if (const auto* times = FindOrNull(state_times_, stage)) {
-    if (const auto entry = times->lower_bound(step); entry != times->end()) return entry->second;
-  }
-  return world_.queue.GetTime();
 }
 
 void Process::Connect(const std::string& address) {
@@ -139,7 +119,7 @@ void Process::StartComputeJob() {
   const auto* stage_durations = FindOrNull(costs.job_durations_by_stage, label.stage);
   const auto& durations = stage_durations != nullptr ? *stage_durations : costs.job_durations;
   const Duration duration = world_.AddJitter(ScaleDuration(durations.at(label.name), factor));
-  machine_.compute_duration += duration;
+  observer_.OnJobStarted(machine_, label, duration);
   world_.Trace(machine_.worker.name, "job {} stage {} step {} microbatch {}, for {} us", label.name,
                label.stage, label.step, label.microbatch, duration.count());
   const auto execute_job = [this] {

@@ -13,6 +13,8 @@ class ProcessObserver {
  public:
   virtual ~ProcessObserver() = default;
   virtual void OnEvent(Machine& machine, const Event& event) = 0;
+  virtual void OnJobStarted(Machine& /*machine*/, const JobLabel& /*label*/,
+                            Duration /*duration*/) {}
   virtual void OnDiskJobEnded(Machine& machine) = 0;
   // See Node::FindRequiredRun.
   virtual void OnRunRequired(Machine& machine, int run_index) = 0;
@@ -37,8 +39,8 @@ class Process : public Host, public Endpoint, public std::enable_shared_from_thi
   const StateInfo* FindHomeStateInfo() const {
     return node_->FindNewestStateInfo(Stage(machine_.worker.stage));
   }
-  // Since when the node has had a state of `stage` at `step` or later in memory, without a gap.
-  Time GetStateTime(Stage stage, Step step) const;
+  // When the node last began to host `stage`, which it does.
+  Time GetHostingTime(Stage stage) const { return hosting_times_.at(stage); }
   Node& GetNode() { return *node_; }
 
   void DeliverInput(std::function<void(Node&)> input) override;
@@ -54,7 +56,6 @@ class Process : public Host, public Endpoint, public std::enable_shared_from_thi
   void RecordEvent(const Event& event) override;
 
  private:
-  void UpdateStateTimes();
   struct ComputeJob {
     JobLabel label;
     std::function<Completion(ThreadPool&)> run;
@@ -87,8 +88,8 @@ class Process : public Host, public Endpoint, public std::enable_shared_from_thi
   std::deque<ComputeJob> compute_jobs_;
   // The first is the current job; it is null between its execution and its completion.
   std::deque<std::function<Completion(Store&)>> disk_jobs_;
-  uint64_t disk_job_bytes_ = 0;                        // Read and written by the last executed job.
-  std::map<Stage, std::map<Step, Time>> state_times_;  // When each became the newest.
+  uint64_t disk_job_bytes_ = 0;  // Read and written by the last executed job.
+  std::map<Stage, Time> hosting_times_;
   std::optional<Node> node_;
 };
 

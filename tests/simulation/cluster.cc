@@ -29,25 +29,22 @@ Cluster::Cluster(Scenario scenario, const Oracle& oracle, uint64_t seed, TraceLe
 }
 
 bool Cluster::RunUntilStalled(const std::function<bool()>& is_done, Duration timeout) {
-  recomputed_steps_.clear();
-  const auto is_unassigned = [](const Machine& machine) {
-    return machine.worker.stage == kNoHomeStage;
-  };
-  if (runs_.size() == 1 && ListMachines(is_unassigned).empty()) {
-    for (Machine& machine : machines_) machine.compute_duration = {};
-    if (RunUntil(is_done, timeout)) return true;
-    const auto is_saturated = [&](const Machine& machine) {
-      return machine.compute_duration > ScaleDuration(timeout, 0.8);
-    };
-    if (recomputed_steps_.empty() || ListMachines(is_saturated).empty()) return false;
+  const Time start_time = world_.queue.GetTime();
+  work_meter_.emplace();
+  bool has_ended = RunUntil(is_done, timeout);
+  while (!has_ended) {
+    const Time now = world_.queue.GetTime();
+    const Duration work_duration = work_meter_->GetDuration(now);
+    const Time deadline = start_time + work_duration + std::min(work_duration / 4, timeout);
+    if (now >= deadline) break;
+    has_ended = RunUntil(is_done, deadline - now);
   }
-  while (!is_done()) {
-    const size_t count = recomputed_steps_.size();
-    if (!RunUntil([&] { return is_done() || recomputed_steps_.size() > count; }, timeout)) {
-      return false;
-    }
-  }
-  return true;
+  work_meter_.reset();
+  return has_ended;
+}
+
+void Cluster::OnJobStarted(Machine& machine, const JobLabel& label, Duration duration) {
+  if (work_meter_) work_meter_->OnJobStarted(machine, label, world_.queue.GetTime(), duration);
 }
 
 void Cluster::RunUntilCommit(Step step, Duration timeout) {
@@ -254,9 +251,6 @@ void Cluster::OnEvent(Machine& machine, const Event& event) {
   if (event.kind == EventKind::kDelete && machine.pinned_states.contains(event.digest.value())) {
     throw Violation("{} deleted pinned step {} of stage {}", machine.worker.name, event.step,
                     event.stage);
-  }
-  if (event.kind == EventKind::kUpdate && event.step <= checker.GetCommitStep()) {
-    recomputed_steps_.emplace(event.stage, event.step);
   }
   // As in NodeRunner::RecordEvent.
   if (!machine.replay.run_index || event.kind != EventKind::kUpdate)

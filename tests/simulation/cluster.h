@@ -4,6 +4,7 @@
 
 #include "simulation/basic_cluster.h"
 #include "simulation/simulated_run.h"
+#include "simulation/work_meter.h"
 
 namespace farpipe::simulation {
 
@@ -20,9 +21,8 @@ class Cluster : public BasicCluster {
   Cluster(Scenario scenario, const Oracle& oracle, uint64_t seed,
           TraceLevel trace_level = TraceLevel::kNone);
 
-  // Like RunUntil, except for a replay whose computation does not fit in `timeout`: it has kept a
-  // worker busy for 80% of that time, or the run has forks or unassigned workers. Then `timeout`
-  // starts again whenever a stage recomputes a committed step for the first time since the call.
+  // Like RunUntil, unless the computation itself does not fit in `timeout`. The wait goes on only
+  // while new jobs (see WorkMeter) have filled 80% of it, and all but `timeout` of it.
   bool RunUntilStalled(const std::function<bool()>& is_done, Duration timeout);
   // Throws Violation unless `step` is committed within `timeout`.
   void RunUntilCommit(Step step, Duration timeout = 600s);
@@ -78,6 +78,7 @@ class Cluster : public BasicCluster {
 
  private:
   void OnEvent(Machine& machine, const Event& event) override;
+  void OnJobStarted(Machine& machine, const JobLabel& label, Duration duration) override;
   void OnDiskJobEnded(Machine& machine) override { CheckDisk(machine); }
   void OnRunRequired(Machine& machine, int run_index) override;
   void OnOutcome(Machine& machine, const NodeOutcome& outcome) override;
@@ -105,7 +106,7 @@ class Cluster : public BasicCluster {
   std::deque<SimulatedRun> runs_;
   std::function<void(const Machine&, const Event&)> event_listener_;
   Time settled_time_{0};
-  std::set<std::pair<Stage, Step>> recomputed_steps_;
+  std::optional<WorkMeter> work_meter_;  // During RunUntilStalled.
 };
 
 }  // namespace farpipe::simulation

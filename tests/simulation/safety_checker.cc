@@ -187,7 +187,7 @@ void SafetyChecker::CheckCopies(const Machine& committer, Step step) {
       const auto update = update_times_[parent].find(peer);
       if (update != update_times_[parent].end() && update->second < report_deadline &&
           HasStateInMemory(*peer, Stage(stage), step - 1) &&
-          peer->process->GetStateTime(Stage(stage), step - 1) < report_deadline &&
+          update->second >= peer->process->GetHostingTime(Stage(stage)) &&
           !holder_sites.contains(peer->worker.site)) {
         throw Violation("{} committed step {} with stage {} in one site, although {} is current",
                         committer.worker.name, step, stage, peer->worker.name);
