@@ -305,6 +305,18 @@ void StepPlan::Update(const StageView& view, const StageShares* shares,
     const Duration step_duration = context_.now - open_time_.value_or(context_.now);
     tree_deadline_ = context_.now + std::clamp(2 * step_duration, kMinTreeWait, kMaxTreeWait);
   }
+  if (tree_deadline_ && HasAbandonedMicrobatch()) tree_deadline_ = context_.now;
+}
+
+bool StepPlan::HasAbandonedMicrobatch() const {
+  for (int index = 0; index < std::ssize(owners_) && !members_.empty(); ++index) {
+    const StepProgress* progress = members_[owners_[index]]->FindProgress(step_);
+    if (progress != nullptr && progress->has_stopped &&
+        !progress->summed.Contains(Microbatch(index))) {
+      return true;
+    }
+  }
+  return false;
 }
 
 bool StepPlan::UsesTree(const StageView& view) const {

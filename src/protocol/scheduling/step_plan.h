@@ -66,6 +66,8 @@ class StepPlan {
   bool MarkOverloaded(std::vector<ReplicaLoad>& loads) const;
   void MoveMicrobatches(std::vector<ReplicaLoad> loads, const Membership& membership,
                         const Placement* upstream);
+  // Whether an owner has stopped without summing a microbatch, so the tree cannot finish.
+  bool HasAbandonedMicrobatch() const;
   // Whether a total exists that was summed under this very plan, so its tree can still finish.
   bool HasOwnTotal(const StageView& view) const;
 

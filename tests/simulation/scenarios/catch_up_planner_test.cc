@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "protocol/scheduling/step_plan.h"
 #include "simulation/null_host.h"
 #include "support/minimal_run.h"
 
@@ -22,19 +23,24 @@ class CatchUpPlannerTest : public testing::Test {
     if (has_total) inventory.totals[kStep] = 1;
   }
 
-  std::map<WorkerName, Assignment> PlanAssignments() {
+  StageView CreateView() {
     StageView view(context_, Stage(0), overlay_.membership(), ledger_,
                    LeaderInboxes(context_, overlay_.membership()));
     for (size_t index = 0; index < workers_.size(); ++index) {
-      view.replicas.push_back({&workers_[index], &inventories_[index]});
+      view.replicas.push_back(
+          {&workers_[index], &inventories_[index], nullptr, {1000, 1000, 1000}});
     }
     for (const ReplicaView& replica : view.replicas) {
       if (!replica.inventory->totals.empty()) view.totals[kStep].push_back(&replica);
     }
     view.states[kStep] = state_;
     view.SetBaseStep(kStep);
+    return view;
+  }
+
+  std::map<WorkerName, Assignment> PlanAssignments() {
     std::map<WorkerName, Assignment> assignments;
-    CatchUpPlanner(context_, overlay_.membership()).AddAssignments(view, assignments);
+    CatchUpPlanner(context_, overlay_.membership()).AddAssignments(CreateView(), assignments);
     return assignments;
   }
 
@@ -101,6 +107,30 @@ TEST_F(CatchUpPlannerTest, OneReplicaPerSiteReadsAnotherWorkersDisk) {
   state_.memory_holders = {&workers_[2]};
   inventories_[2].states = {{state_.info}};
   EXPECT_EQ(PlanLoads(), (std::set<WorkerName>{"a", "b", "d", "e"}));
+}
+
+// A short replay has made b drop its sum, after a had received it.
+TEST_F(CatchUpPlannerTest, TheTreeEndsWhenAnOwnerStopsWithoutItsSum) {
+  for (const char* name : {"a", "b"}) AddReplica(name, "east", false, false);
+  StageView view = CreateView();
+  view.states.clear();
+  view.SetBaseStep(kStep - 1);
+  StepPlan plan(context_, kStep);
+  Progress progress;
+  const auto uses_tree = [&] {
+    plan.Update(view, nullptr, overlay_.membership(), nullptr);
+    return plan.UsesTree(view);
+  };
+  ASSERT_TRUE(uses_tree());
+  inventories_[0].totals[kStep] = plan.version();
+  view.totals[kStep] = {view.replicas.data()};
+  view.replicas[1].progress = &progress;
+  StepProgress& step_progress = progress.steps[kStep];
+  step_progress.has_stopped = true;
+  step_progress.summed = MicrobatchSet::CreateFull(context_.GetTraining().microbatches);
+  EXPECT_TRUE(uses_tree());
+  step_progress.summed = {};
+  EXPECT_FALSE(uses_tree());
 }
 
 }  // namespace
