@@ -92,6 +92,13 @@ bool ReplicaSet::CanDropReplica(Stage stage, bool abandons_work) const {
                       [](const auto& entry) { return entry.second.routes.empty(); }));
 }
 
+// The flag moves the roles, and with them the measurements from which it is set. If it could change
+// without end within one step, leaders could undo each other's assignments and block that step.
+void ReplicaSet::UpdateSlowCpu(bool is_slow) {
+  if (!context_.has_slow_cpu) slow_cpu_step_ = ledger_.GetAgreedStep();
+  if (is_slow || ledger_.GetAgreedStep() > slow_cpu_step_) context_.has_slow_cpu = is_slow;
+}
+
 // The checkpoints of a dropped stage stay, and count as copies until retention deletes them.
 void ReplicaSet::ApplyHostingAssignment() {
   const WorkerInfo* coordinator = membership_.FindCoordinator();
@@ -103,7 +110,7 @@ void ReplicaSet::ApplyHostingAssignment() {
   const HostingAssignment* assignment =
       coordinator != nullptr ? hosting_assignment_.Find(coordinator->name) : nullptr;
   leaving_stages_.clear();
-  if (assignment != nullptr) context_.has_slow_cpu = assignment->has_slow_cpu;
+  if (assignment != nullptr) UpdateSlowCpu(assignment->has_slow_cpu);
   if (assignment == nullptr || assignment->stages == context_.hosted_stages) return;
   NodeOptions& options = context_.options;
   const auto lacks_replica = [&](Stage stage) { return membership_.ListReplicas(stage).empty(); };
@@ -267,6 +274,9 @@ bool ReplicaSet::UpdateReplicas() {
   }
   ApplyHostingAssignment();
   for (const ObjectKey& key : sender_.TakeRefusedKeys()) {
+    // A codec version that its producer has served says nothing about this worker's cached copy.
+    // Discarding that is a refusal too, which two workers would pass back and forth without end.
+    if (key.kind == ObjectKind::kCodec && FindObject(key).second == key.GetProducer()) continue;
     for (const Stage stage : {key.GetProducer(), key.GetConsumer()}) {
       if (Replica* replica = FindOrNull(replicas_, stage)) replica->Discard(key);
     }

@@ -50,6 +50,7 @@ class ReplicaSet {
   // Returns the assignments of the leader of `stage` in this epoch, or null.
   const Assignment* FindAssignment(Stage stage) const;
   bool CanDropReplica(Stage stage, bool abandons_work) const;
+  void UpdateSlowCpu(bool is_slow);
   void ApplyHostingAssignment();
   void ApplyAssignment(Stage stage, Replica& replica);
   // Returns the replica that receives the objects of `key`, or null.
@@ -76,6 +77,7 @@ class ReplicaSet {
   JobRunner runner_;
   std::map<Stage, Replica> replicas_;
   Inbox<HostingAssignment> hosting_assignment_;
+  Step slow_cpu_step_;  // The agreed step when Context::has_slow_cpu was set.
   WorkerName coordinator_name_;
   std::set<Stage> leaving_stages_;
   ExchangeTimer exchange_timer_;

@@ -1,10 +1,10 @@
-// What a new process, or a new leader, must not take over from its predecessor.
+// Changes of processes and roles, each seen from one worker.
 
 #include <gmock/gmock.h>
 
 #include "protocol/commit/stage_committer.h"
 #include "protocol/durability/copy_planner.h"
-#include "protocol/transfer/object_receiver.h"
+#include "protocol/replica/replica_set.h"
 #include "simulation/null_host.h"
 #include "support/minimal_run.h"
 
@@ -89,6 +89,30 @@ TEST(RestartTest, AStateThatWasLoadedAfterALostCommitIsComputedAgain) {
   EXPECT_THAT(committer.DescribeWait(), testing::HasSubstr("whose commit is lost"));
   context.now += invalidations.GetDisputeTimeout(Step(1));
   EXPECT_FALSE(continues_epoch());
+}
+
+TEST(RestartTest, AWorkerRegainsItsRolesOnlyAfterAnAgreedStep) {
+  LoneWorker worker(1);
+  Context& context = worker.context;
+  Disk disk(context);
+  Ledger ledger(context, worker.overlay, disk);
+  CheckpointManager checkpoint_manager(context, disk, ledger);
+  const StageInboxes inboxes(1, {context, worker.overlay.membership()});
+  ReplicaSet replicas(context, worker.overlay, disk, ledger, checkpoint_manager, inboxes);
+  const auto assign_slow_cpu = [&](bool has_slow_cpu) {
+    replicas.UpdateReplicas();
+    replicas.OnHostingAssignment({.source = "a", .incarnation = 1}, {{Stage(0)}, has_slow_cpu});
+    replicas.UpdateReplicas();
+    return context.has_slow_cpu;
+  };
+  EXPECT_TRUE(assign_slow_cpu(true));
+  EXPECT_TRUE(assign_slow_cpu(false));
+  CommitRecord record;
+  record.step = Step(1);
+  record.parent_digest = context.options.run_id;
+  record.state_digests.resize(1);
+  ledger.OnUpdate("a", {{record}});
+  EXPECT_FALSE(assign_slow_cpu(false));
 }
 
 }  // namespace
