@@ -1,0 +1,75 @@
+# Stalls and lost copies that one seed in 10,000 finds
+
+About one seed in 10,000 failed, and 100,000 are to pass. None of these failures committed a wrong step.
+
+## Finding them
+
+A seed fails only if a stall lasts 300 s while progress is required, and most stalls end earlier, by a timeout or by the next fault.
+So the search used an uncommitted variant of the campaign:
+
+- It reported every wait with 25 s without a new result, or 45 s without a new job. Four of the causes below came from seeds that passed.
+- It drew 4 to 12 rounds of faults instead of 0 to 8, required progress after 85% of them instead of 50%, and had forks in two seeds of three
+  and unassigned workers in every second. Wide runs, which cost the most, fell from 8% to 1%.
+
+A dump of every changed message during 2.2 s, one refresh interval, showed each cause at once. The event trace had shown none of them.
+
+## Cycles
+
+Three stalls were feedback loops: a decision changed the measurement that it came from. Each loop could have been broken at its own cause,
+but the next change of the solver would make another. The rule is instead that **a reversible decision is not reversed twice without an agreed step**.
+
+| seed | loop | fix |
+| --- | --- | --- |
+| 320008410, 212170665 | `ChooseHosting` was no fixed point: {0,1,2,3}, {1,2,3}, {0,1,3}, every 200 ms. The commit waited for the audit of guests that never loaded their state | `HostingCycleGuard`. With it alone, 320008410 has the same history up to the stall, and commits 15 s after its last fault |
+| 513970149 (variant) | A worker was declared slow, so its stage's leader changed. The other leader's older reports moved the median, so it was declared fast. The two leaders gave one microbatch to different replicas, every 100 ms | A worker regains its roles only after an agreed step. The worker applies the rule, so it also holds across coordinators |
+| 410000926 (variant), 30 s | Two workers each served a codec version to the other. A refusal made the server discard its own cached copy, which is a refusal too: 3,000 transfers a second | A version that the producer has served discards nothing |
+
+Rejected: a surplus replica leaves only after an agreed step. That misses workers whose memory is full, which exchange stages at once.
+
+## Commits in one site
+
+| seed | cause | fix |
+| --- | --- | --- |
+| 4215 | A clock jump expired the leader's reports, and a replica without a report counted as lagging. The seed had shifted; `ALeaderWhoseClockJumps…` shows the same violation without the fix | Only a report shows that a site lags |
+| 8811865 | A remote replica dropped its state in a replay, and had it again 100 ms before the commit. The checker had been changed to excuse that | A replica reports the highest step that it has held. The checker is that of 0.2.0 again |
+| 212153708, 400007810 | The sites had not lost their sessions, as was first thought: they had never met. Every worker named all others, was full within its site, and referred each worker of the other site once | The first commit waits up to 5 s for the addresses in `--join` |
+
+Seconds until two sites have met, with 90 ms, a jitter of 2 and 20% retransmissions; median and maximum of 200 seeds:
+
+| referrals per worker | 6 workers, full at 2 | 10, full at 2 | 16, full at 5 | sessions at a start of 240 (limit 90) |
+| --- | --- | --- | --- | --- |
+| Any number (kept) | 1.8, 3.0 | 1.9, 2.9 | 2.0, 3.0 | Passes |
+| 3 | 1.8, 3.0 | 1.4, 2.4 | 1.2, 1.7 | Passes |
+| 1 | 1.4, 2.4 | 0.9, 1.3 | 0.8, 1.1 | 175 |
+| 3 while alone, then 1 | | | | 110 |
+
+No limit makes the meeting certain, so the commit has to wait for it, and then needs no limit. A limit of 3 also changed the start of
+`ScaleTest`'s clusters, whose heap growth then was 100 kB against the allowed 97. That figure is noisy: 64, 69 and 124 kB for three seeds without the limit,
+and 100, 32 and 84 with it.
+
+## Slow recoveries
+
+These passed, but a few in a row would exceed 300 s. Their gains were not measured by themselves, beyond their tests.
+
+| seed (variant) | wait | cause | fix |
+| --- | --- | --- | --- |
+| 410000553 | 128 s | One disk served 14 states in turns, so the two that the replicas needed ended last | Copies wait while their source sends a replica's own state |
+| 410003862 | 50 s per fork | Five replicas each read one state from the same disk | One replica per site reads it; the others get it from memory |
+| 513660331 | 80 s | A short replay made a replica drop its sum after its peer had received it. The tree was awaited until its deadline | The tree ends when an owner has stopped without its sum |
+
+Catch-up now orders slow replicas last, so they are the leaves of a site's relay tree. Skipping them, as first proposed in
+[scheduling-by-outcome.md](scheduling-by-outcome.md), would send a total across the link once for each replica of a site in which all are slow.
+
+## The 300 s
+
+0.1.0 allowed 300 s per commit. That is impossible in some scenarios: in seed 400005123 the only worker, at a tenth of its speed, loses its
+disk, and must compute 10 steps of 34 s. Two of 11,700 seeds failed in that way.
+
+| replacement | result |
+| --- | --- |
+| 300 s per replayed step (0.2.0; later only with forks, unassigned workers or a busy worker) | Accepts 14 waits of 299 s each, and counts a livelock as busy |
+| Beyond 300 s only while all but 60 s were new jobs | Also wrong: a small activation budget repeats forward passes, in proportion to the replay. Seed 513870511 (variant) had 57 s besides 314 s |
+| Beyond 300 s only while new jobs fill 80% of the wait, and all but 300 s; a forward pass counts twice (chosen) | Every stall and livelock still fails |
+| Shorter tasks in wide runs | Changes the workload |
+
+The fix for 202110225, which forgets a previous coordinator's orders, still has no test of its own. The rule for slow workers ends that loop too.
