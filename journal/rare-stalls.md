@@ -21,6 +21,7 @@ but the next change of the solver would make another. The rule is instead that *
 | seed | loop | fix |
 | --- | --- | --- |
 | 320008410, 212170665 | `ChooseHosting` was no fixed point: {0,1,2,3}, {1,2,3}, {0,1,3}, every 200 ms. The commit waited for the audit of guests that never loaded their state | `HostingCycleGuard`. With it alone, 320008410 has the same history up to the stall, and commits 15 s after its last fault |
+| 615760104 (variant) | An unassigned worker changed its stage every 60 ms. That changed the order of the workers, which the first guard took for other workers | The guard identifies workers by their incarnation |
 | 513970149 (variant) | A worker was declared slow, so its stage's leader changed. The other leader's older reports moved the median, so it was declared fast. The two leaders gave one microbatch to different replicas, every 100 ms | A worker regains its roles only after an agreed step. The worker applies the rule, so it also holds across coordinators |
 | 410000926 (variant), 30 s | Two workers each served a codec version to the other. A refusal made the server discard its own cached copy, which is a refusal too: 3,000 transfers a second | A version that the producer has served discards nothing |
 

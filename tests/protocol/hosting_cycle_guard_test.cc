@@ -42,5 +42,11 @@ TEST_F(HostingCycleGuardTest, ASuspectEndsThePeriod) {
   EXPECT_TRUE(AdmitSecondRemoval());
 }
 
+// Workers without a home stage are sorted by the first stage that they host.
+TEST_F(HostingCycleGuardTest, AnotherOrderOfTheWorkersContinuesThePeriod) {
+  period_.incarnations = {12, 11};
+  EXPECT_FALSE(guard_.AdmitChange(period_, {{0, 1}, {0, 2}}, {{1, 2}, {0, 2}}));
+}
+
 }  // namespace
 }  // namespace farpipe

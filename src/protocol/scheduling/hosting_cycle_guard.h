@@ -20,7 +20,7 @@ class HostingCycleGuard {
   // While these are constant, an earlier hosting is still feasible and covers the stages.
   struct Period {
     Step agreed_step;
-    std::vector<uint64_t> incarnations;  // Of the workers, in the order of Hosting.
+    std::vector<uint64_t> incarnations;  // In the order of Hosting, which changes with it.
     std::set<int> suspect_stages;
     bool operator==(const Period&) const = default;
   };
@@ -30,7 +30,7 @@ class HostingCycleGuard {
 
  private:
   Period period_;
-  std::set<std::pair<size_t, int>> removals_;  // Worker index and stage.
+  std::set<std::pair<uint64_t, int>> removals_;  // Incarnation and stage.
 };
 
 }  // namespace farpipe
