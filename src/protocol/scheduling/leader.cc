@@ -224,8 +224,10 @@ void Leader::RunLeaderRound(const std::set<WorkerName>& status_requesters) {
     is_tie_break_ordered |= AddPlanAssignment(view, plan, assignment);
   // Withholding receipts only delays a commit.
   std::string waiting_for;
-  // Workers that start together must not commit in separate groups before they have met.
-  if (!may_plan || (view.agreed_step == Step(0) && copy_planner_.IsMeetingPeers())) {
+  // Workers that start a run or a fork together must not commit in groups that have not met yet.
+  const bool is_first_step =
+      view.agreed_step == Step(0) || context_.retention.origin_steps.contains(view.agreed_step);
+  if (!may_plan || (is_first_step && copy_planner_.IsMeetingPeers())) {
     waiting_for = "the workers that are still joining";
   } else {
     summary.receipts = committer_.IssueReceipts();

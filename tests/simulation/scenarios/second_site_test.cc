@@ -52,7 +52,8 @@ TEST(SecondSiteTest, ALeaderWhoseClockJumpsWaitsForTheRemoteReport) {
   }
 }
 
-// The east has saved step 1 twice before the first session across the link opens.
+// The east has saved a step twice before the first session across the link opens. A fork restarts
+// every worker.
 TEST(SecondSiteTest, SitesThatStartTogetherMeetBeforeTheFirstCommit) {
   const Oracle oracle = ComputeFenmarkOracle(12, 1, 1);
   Scenario scenario = CreateFenmarkScenario(oracle);
@@ -63,6 +64,12 @@ TEST(SecondSiteTest, SitesThatStartTogetherMeetBeforeTheFirstCommit) {
   Cluster cluster(std::move(scenario), oracle, 1);
   cluster.StartAllWorkers();
   cluster.RunUntilCommit(Step(1));
+  EXPECT_THAT(cluster.network().ListPeers("a"), testing::Contains("c"));
+
+  cluster.RunUntilCommit(Step(3));
+  cluster.CreateFork(0, Step(2), {"optimizer.learning_rate=0.001"});
+  for (Machine* machine : cluster.ListMachines()) cluster.AnnounceFork(*machine);
+  cluster.RunUntilCommit(Step(3));
   EXPECT_THAT(cluster.network().ListPeers("a"), testing::Contains("c"));
 }
 
