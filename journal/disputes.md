@@ -106,7 +106,7 @@ The campaign now excuses a stall only if it can show these premises without aski
 1. The faulty worker is down, and only one other machine has the data for stage 0.
 2. The events show that both computed results for one step of one stage.
 3. The survivor never learned of an exclusion of the faulty worker.
-4. Since then, no step was committed whose update and a microbatch the survivor and a third machine both computed.
+4. Since then, no step was committed whose update and a microbatch of that stage the survivor and a third machine both computed.
 
 The status must also say why the run waits. The run must then commit nothing for 30 s, through a restart of the survivor. Only then does it get a machine.
 Every other stall fails after 600 s, as in 0.2.0. Run 2 is in the same campaign: after a stop without a majority, the faulty replica returns first.
@@ -136,13 +136,14 @@ dispute times out.
 
 ## Forks with a faulty worker
 
-Every third faulty seed now also forks and rolls back, often just after wrong bits have entered a state. Of the first 600 seeds, 12 failed, and then 3 of 960.
+Every third faulty seed now also forks and rolls back, often just after wrong bits have entered a state. Of the first 600 seeds, 12 failed, then 3 of 960, and 2 of 1,440 new ones.
 
 | cause | fix |
 | --- | --- |
 | The simulator gave the faulty worker another definition, and a fork refuses states with another definition's text | In a fork, its definition is wrong only while a job runs |
 | `verify` reported a divergence where a fork deleted a state that its parent's audit had discarded | A deletion alone is no evidence |
 | A worker that rounds wrongly parses the origin's definition differently, so it cannot load that state. Its second failure ended the whole run | A worker that cannot load a verified state exits alone |
+| **A wrong commit** (seed 700000938). The fault changed only stage 0's update. Its worker passed an audit as a guest of stage 1, which cleared it, and then committed stage 0 alone | A suspicion names the stages of its disputes. An audit elsewhere ends it only for the other stages |
 | Four workers that started together trained as two pairs for a second | The referrals of [joining](joining.md) |
 
 ## Machines

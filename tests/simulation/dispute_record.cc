@@ -48,18 +48,22 @@ bool DisputeRecord::IsAuditedAfter(const Machine& survivor, const ResultsByMachi
 }
 
 bool DisputeRecord::IsAmbiguous(const Machine& survivor) const {
-  std::optional<Time> dispute_time;
+  if (informed_machines_.contains(&survivor)) return false;
+  std::map<Stage, Time> dispute_times;
   for (const auto& [key, results] : results_) {
-    if (results.contains(&survivor) && results.contains(&faulty_)) {
-      dispute_time = std::max(dispute_time.value_or(Time()), results.at(&faulty_).GetLastTime());
+    if (!results.contains(&survivor) || !results.contains(&faulty_)) continue;
+    Time& time = dispute_times[std::get<Stage>(key)];
+    time = std::max(time, results.at(&faulty_).GetLastTime());
+  }
+  for (const auto& [key, results] : results_) {
+    const auto& [run_index, stage, step] = key;
+    const Time* time = FindOrNull(dispute_times, stage);
+    if (time != nullptr && step <= cluster_.GetRun(run_index).checker->GetCommitStep() &&
+        IsAuditedAfter(survivor, results, *time)) {
+      dispute_times.erase(stage);
     }
   }
-  if (!dispute_time || informed_machines_.contains(&survivor)) return false;
-  return std::ranges::none_of(results_, [&](const auto& entry) {
-    const auto& [run_index, stage, step] = entry.first;
-    return step <= cluster_.GetRun(run_index).checker->GetCommitStep() &&
-           IsAuditedAfter(survivor, entry.second, *dispute_time);
-  });
+  return !dispute_times.empty();
 }
 
 }  // namespace farpipe::simulation

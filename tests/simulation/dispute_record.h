@@ -20,7 +20,8 @@ class DisputeRecord {
   // Whether all of these hold:
   // - `survivor` and the faulty worker have both computed results for one step of one stage;
   // - `survivor` has never learned of an exclusion of the faulty worker;
-  // - since the faulty worker's last such result, no step was committed of which `survivor` has
+  // - since the faulty worker's last such result, no step of that stage was committed of which
+  // `survivor` has
   //   computed a microbatch and the state, and a third machine both as well.
   bool IsAmbiguous(const Machine& survivor) const;
 

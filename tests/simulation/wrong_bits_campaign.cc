@@ -96,6 +96,14 @@ class WrongBitsCampaign {
     MachineList machines = cluster_.ListMachines();
     if (world_.random.DrawBool(0.5)) machines = {world_.random.DrawElement(ListHealthy())};
     for (Machine* machine : machines) cluster_.AnnounceFork(*machine);
+    // A worker that is exiting does not answer, so the user repeats the command.
+    const auto has_fork = [&](const Machine* machine) {
+      return machine->run_index == cluster_.GetRunCount() - 1;
+    };
+    while (std::ranges::none_of(ListHealthy(), has_fork)) {
+      cluster_.RunFor(100ms);
+      cluster_.AnnounceFork(*world_.random.DrawElement(ListHealthy()));
+    }
     return true;
   }
 
@@ -226,7 +234,12 @@ class WrongBitsCampaign {
     for (Machine* machine : others) cluster_.CutPower(*machine);
     for (Machine* machine : others) cluster_.StartWorker(*machine);
     cluster_.RunUntil([&] { return GetChecker().GetCommitStep() >= step; }, 20s);
+    // The others keep their state of `step`, and so their votes, until the victim has reported.
+    constexpr double kSlowdown = 64;
+    for (Machine* machine : others) machine->worker.speed /= kSlowdown;
     cluster_.SetPaused(victim, false);
+    cluster_.RunFor(3s);
+    for (Machine* machine : others) machine->worker.speed *= kSlowdown;
     StartHealthyWorkers();
   }
 

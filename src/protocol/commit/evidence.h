@@ -46,7 +46,7 @@ struct StageEvidence {
   WorkerSites working_disks;  // The reachable workers, of any stage, that report no disk error.
   std::map<Step, StepEvidence> steps;
   std::map<WorkerName, MachineId> machines;  // A worker without an entry has its own machine.
-  std::set<WorkerName> suspects;             // The workers with an open Suspicion.
+  std::set<WorkerName> suspects;             // Those whose Suspicion applies to the stage.
   bool is_second_site_overdue = false;       // See SecondSiteLag.
 
   bool AreOnOneMachine(const WorkerName& left, const WorkerName& right) const {

@@ -28,21 +28,27 @@ void InvalidationLog::MergeSuspicions(const Suspicions& suspicions) {
     if (suspicion.version == known.version) {
       merged.step = std::max(suspicion.step, known.step);
       merged.opponents.insert(known.opponents.begin(), known.opponents.end());
+      merged.stages.insert(known.stages.begin(), known.stages.end());
     }
     context_.has_completion |= std::exchange(known, merged) != merged;
   }
 }
 
-void InvalidationLog::AddSuspects(const std::set<WorkerName>& workers, Step step) {
+void InvalidationLog::AddSuspects(const std::set<WorkerName>& workers, Stage stage, Step step) {
   for (const WorkerName& worker : workers) {
     const Suspicion* known = FindOrNull(suspicions_, worker);
     Suspicion suspicion{(known != nullptr ? known->version : 0) | 1, step, workers};
     suspicion.opponents.erase(worker);
+    if (known != nullptr && !known->stages.empty()) {
+      suspicion.opponents.insert(known->opponents.begin(), known->opponents.end());
+      suspicion.stages = known->stages;
+    }
+    suspicion.stages.insert(stage);
     MergeSuspicions({{worker, suspicion}});
   }
 }
 
-std::map<WorkerName, Step> InvalidationLog::ListSuspects() const {
+std::map<WorkerName, Step> InvalidationLog::ListSuspects(Stage stage) const {
   const auto is_excluded = [&](const WorkerName& worker) {
     return invalidations_.contains({worker});
   };
@@ -50,16 +56,20 @@ std::map<WorkerName, Step> InvalidationLog::ListSuspects() const {
   for (const auto& [worker, suspicion] : suspicions_) {
     const bool is_explained =
         !suspicion.opponents.empty() && std::ranges::all_of(suspicion.opponents, is_excluded);
-    if (suspicion.IsOpen() && !is_explained && !is_excluded(worker)) {
+    if (suspicion.AppliesTo(stage) && !is_explained && !is_excluded(worker)) {
       suspects[worker] = suspicion.step;
     }
   }
   return suspects;
 }
 
-void InvalidationLog::ClearSuspect(const WorkerName& worker) {
+void InvalidationLog::ClearSuspect(const WorkerName& worker, Stage stage) {
   const Suspicion* known = FindOrNull(suspicions_, worker);
-  if (known != nullptr && known->IsOpen()) MergeSuspicions({{worker, {known->version + 1}}});
+  if (known == nullptr || !known->AppliesTo(stage)) return;
+  Suspicion cleared = *known;
+  cleared.version = (known->version | 1) + 1;
+  cleared.stages.erase(stage);
+  MergeSuspicions({{worker, cleared}});
 }
 
 Invalidation InvalidationLog::CreateNextRepetition(Step step) const {

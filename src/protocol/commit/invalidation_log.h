@@ -27,14 +27,16 @@ class InvalidationLog {
   // `step`.
   void RepeatWork(Step step, const std::string& reason);
   // `workers` disagree with each other, or with a worker that is not known.
-  void AddSuspects(const std::set<WorkerName>& workers, Step step);
-  void ClearSuspect(const WorkerName& worker);
+  void AddSuspects(const std::set<WorkerName>& workers, Stage stage, Step step);
+  // `worker` has passed an audit in `stage`. A fault may affect only some computations, so it
+  // remains a suspect in the other stages of its disputes.
+  void ClearSuspect(const WorkerName& worker, Stage stage);
 
   const std::set<Invalidation>& List() const { return invalidations_; }
   const Suspicions& suspicions() const { return suspicions_; }
   std::set<WorkerName> ListExcluded() const;
   // With Suspicion::step. A worker whose opponents have all been excluded is no suspect.
-  std::map<WorkerName, Step> ListSuspects() const;
+  std::map<WorkerName, Step> ListSuspects(Stage stage) const;
 
  private:
   Invalidation CreateNextRepetition(Step step) const;

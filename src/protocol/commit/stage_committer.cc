@@ -97,17 +97,18 @@ std::optional<Dispute> StageCommitter::FindUnauditableUpdate() const {
 }
 
 void StageCommitter::UpdateSuspects() {
-  if (dispute_) invalidations_.AddSuspects(verdict_.suspects, dispute_->step);
-  for (const WorkerName& worker : verdict_.cleared_workers) invalidations_.ClearSuspect(worker);
+  if (dispute_) invalidations_.AddSuspects(verdict_.suspects, stage_, dispute_->step);
+  for (const WorkerName& worker : verdict_.cleared_workers)
+    invalidations_.ClearSuspect(worker, stage_);
   evidence_.suspects.clear();
-  for (const auto& entry : invalidations_.ListSuspects()) {
+  for (const auto& entry : invalidations_.ListSuspects(stage_)) {
     const WorkerName& worker = entry.first;
     const auto clears_worker = [&](const auto& step) {
       return HasPassedAudit(evidence_, step.second, worker);
     };
     if (!dispute_ && std::any_of(evidence_.steps.lower_bound(entry.second), evidence_.steps.end(),
                                  clears_worker)) {
-      invalidations_.ClearSuspect(worker);
+      invalidations_.ClearSuspect(worker, stage_);
     } else {
       evidence_.suspects.insert(worker);
     }

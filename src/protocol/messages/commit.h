@@ -24,11 +24,12 @@ struct Invalidation {
 
 // A worker's part in a disagreement that no majority has settled.
 struct Suspicion {
-  uint32_t version = 0;  // Odd while the worker is a suspect, and even once it has been cleared.
+  uint32_t version = 0;  // Odd while the worker is a suspect in every stage, until any audit.
   Step step;             // Only an audit of this step or a later one clears the worker.
   std::set<WorkerName> opponents;  // Those with whom it disagreed, as far as they are known.
-  FARPIPE_MESSAGE(Suspicion, version, step, opponents)
-  bool IsOpen() const { return version % 2 == 1; }
+  std::set<Stage> stages;          // Of its disputes; it is a suspect in each until an audit there.
+  FARPIPE_MESSAGE(Suspicion, version, step, opponents, stages)
+  bool AppliesTo(Stage stage) const { return version % 2 == 1 || stages.contains(stage); }
 };
 using Suspicions = std::map<WorkerName, Suspicion>;
 

@@ -5,6 +5,7 @@
 #include "protocol/commit/invalidation_log.h"
 #include "protocol/storage/ledger.h"
 #include "simulation/fenmark_scenario.h"
+#include "simulation/null_host.h"
 #include "simulation/sum_defects.h"
 #include "simulation/wrong_bits_campaign.h"
 #include "store/store_reader.h"
@@ -167,6 +168,25 @@ TEST_F(DisputeTest, AWorkerThatCannotLoadAVerifiedStateExitsAlone) {
   cluster_->StartWorker(faulty);
   FinishRun();
   EXPECT_THAT(faulty.outcome.value_or(NodeOutcome()).message, HasSubstr("twice, on worker 0wrong"));
+}
+
+// A fault may affect the computations of one stage only.
+TEST(SuspicionTest, AnAuditInAnotherStageDoesNotClearTheDisputedOne) {
+  NullHost host;
+  Context context{.options = {.definition = CreateMinimalRun(3, "scalar", {}).definition},
+                  .host = host};
+  InvalidationLog log(context);
+  log.AddSuspects({"a", "b"}, Stage(0), Step(5));
+  EXPECT_TRUE(log.ListSuspects(Stage(2)).contains("a"));
+  log.ClearSuspect("a", Stage(1));
+  InvalidationLog peer_log(context);
+  peer_log.MergeSuspicions(log.suspicions());
+  EXPECT_FALSE(peer_log.ListSuspects(Stage(2)).contains("a"));
+  EXPECT_EQ(peer_log.ListSuspects(Stage(0)).at("a"), Step(5));
+  peer_log.ClearSuspect("a", Stage(0));
+  log.MergeSuspicions(peer_log.suspicions());
+  EXPECT_FALSE(log.ListSuspects(Stage(0)).contains("a"));
+  EXPECT_TRUE(log.ListSuspects(Stage(0)).contains("b"));
 }
 
 TEST_F(DisputeTest, ASuspectWithoutAnotherMachineStallsAndSaysWhy) {
