@@ -71,7 +71,7 @@ The next fixes have tests that were not run against the earlier binary.
 | `context.h` holds constants, shared flags and two container helpers | Open. Nearly all of `protocol` includes it |
 | No library includes a later one. Inside `protocol`, `commit` and `storage`, `commit` and `durability`, and `durability` and `scheduling` include each other | Open. `StageView` and `InvalidationLog` cause two of the cycles |
 | `store` knows the formats of `commits.jsonl` and of event files, which `trainer` writes | Open |
-| `AddRecoveryAdvice` recognizes a divergence by the words "non-finite" in a message | Open. A failure crosses the network as text |
+| `AddRecoveryAdvice` recognized a divergence by the words "non-finite" in a message | Fixed. `FailureKind` travels in `Shutdown`, and a launched worker reports it by its exit status |
 | `runtime.rebalance_delay_ms = 0` still also means that no worker hosts a further stage | Open; released configurations use it |
 | Dead code: `Inbox::Clear` is the only function without a caller in `src/` or `tests/` | Open; the header is widely included |
 | `duplicates` finds 23 pairs in the change, all alike in shape only | Nothing to merge |

@@ -44,7 +44,6 @@ std::vector<std::string> ListRestoringDataOverrides(const Config& config, int ru
 // changes except that of the run's length.
 std::string AddRecoveryAdvice(const std::string& failure, const Config& config,
                               const std::filesystem::path& directory, bool has_all_stages) try {
-  if (failure.find("non-finite") == std::string::npos) return failure;
   const RetainedCommits commits(ReadInventories(directory), has_all_stages);
   const RunCommit* commit = commits.FindRecoveryCommit();
   if (commit == nullptr) {

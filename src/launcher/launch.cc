@@ -115,10 +115,11 @@ int LaunchRun(LaunchOptions options) {
   const char* const end_phase = cluster.failure().empty() ? "stopped" : "failed";
   monitor.AnnounceEnd(output.IsRunFinished() ? "finished" : end_phase, cluster.failure());
   if (output.IsRunFinished()) return 0;
-  if (!cluster.failure().empty()) {
+  if (cluster.failure_kind() == FailureKind::kDivergence) {
     throw Error("{}", AddRecoveryAdvice(cluster.failure(), output.config(), output.path(),
                                         /*has_all_stages=*/true));
   }
+  if (!cluster.failure().empty()) throw Error("{}", cluster.failure());
   fmt::print("Stopped after step {}. Run the same command again to resume.\n",
              report.GetLastStep());
   return cluster.interrupt_signal();

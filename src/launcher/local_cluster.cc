@@ -178,6 +178,7 @@ void LocalCluster::OnExit(const LocalWorker& worker) {
                worker.state() == State::kRestarting ? "restarting it" : "not restarting it");
   } else {
     failure_ = message;
+    failure_kind_ = worker.failure_kind();
   }
 }
 

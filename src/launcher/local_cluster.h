@@ -36,6 +36,7 @@ class LocalCluster : private LocalWorker::Delegate {
   int interrupt_signal() const { return interrupt_signal_; }
   // Why the run cannot continue; empty if it is finished or was stopped or interrupted.
   const std::string& failure() const { return failure_; }
+  FailureKind failure_kind() const { return failure_kind_; }
 
  private:
   std::vector<std::string> BuildCommandLine(const LocalWorker& worker) override;
@@ -64,6 +65,7 @@ class LocalCluster : private LocalWorker::Delegate {
   std::optional<std::chrono::steady_clock::time_point> exit_deadline_;
   int interrupt_signal_ = 0;
   std::string failure_;
+  FailureKind failure_kind_ = FailureKind::kOther;
 };
 
 }  // namespace farpipe

@@ -153,6 +153,9 @@ void LocalWorker::PollExit() {
 }
 
 void LocalWorker::HandleExit(ExitStatus status, bool has_progressed) {
+  const bool has_diverged =
+      status.signal_number == 0 && status.exit_code == kWorkerDivergedExitStatus;
+  failure_kind_ = has_diverged ? FailureKind::kDivergence : FailureKind::kOther;
   if (status.signal_number == 0) {
     const bool has_ended = status.exit_code == 0 || status.exit_code == kWorkerStoppedExitStatus;
     state_ = has_ended ? State::kEnded : State::kFailed;

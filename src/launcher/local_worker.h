@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "base/failure.h"
 #include "config/config.h"
 #include "launcher/child_process.h"
 #include "launcher/file_descriptor.h"
@@ -78,6 +79,7 @@ class LocalWorker {
   int start_count() const { return start_count_; }
   // Says how the last process exited.
   const std::string& exit_description() const { return exit_description_; }
+  FailureKind failure_kind() const { return failure_kind_; }
 
  private:
   struct Process;
@@ -100,6 +102,7 @@ class LocalWorker {
   int start_count_ = 0;
   int crash_count_ = 0;  // Since the last process that made progress.
   std::string exit_description_;
+  FailureKind failure_kind_ = FailureKind::kOther;
 };
 
 }  // namespace farpipe

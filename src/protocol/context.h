@@ -8,6 +8,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/failure.h"
 #include "config/run_definition.h"
 #include "protocol/host.h"
 #include "protocol/message_counter.h"
@@ -43,7 +44,7 @@ struct Context {
   Digest epoch;
   bool has_completion = false;  // A job has completed since the last reconciliation.
   // Set by any state machine that finds that the run cannot continue correctly.
-  std::optional<std::string> run_failure;
+  std::optional<RunFailure> run_failure;
   // Set if only this worker cannot continue. The other replicas of its stages do.
   std::optional<std::string> worker_failure;
   // The steps and errors of the jobs that have refused an intact input since the last

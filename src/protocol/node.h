@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "base/failure.h"
 #include "config/config.h"
 #include "config/run_history.h"
 #include "protocol/host.h"
@@ -60,6 +61,7 @@ struct NodeOutcome {
   enum class Kind : uint8_t { kFinished, kStopped, kFailed };
   Kind kind = Kind::kFinished;
   std::string message;
+  FailureKind failure_kind = FailureKind::kOther;
 };
 
 // One worker's whole protocol: a state machine with no I/O, threads or clock. The host delivers

@@ -41,11 +41,11 @@ std::optional<NodeOutcome> Termination::DecideOutcome() {
                                    context_.GetName())};
   }
   if (context_.worker_failure) return NodeOutcome{Kind::kFailed, *context_.worker_failure};
-  if (context_.run_failure && !shutdown_) shutdown_ = {*context_.run_failure};
+  if (context_.run_failure && !shutdown_) shutdown_ = {context_.run_failure};
   if (shutdown_) {
     for (const WorkerName& peer : overlay_.ListNeighbors()) overlay_.Send(peer, *shutdown_);
-    return NodeOutcome{shutdown_->failure.empty() ? Kind::kStopped : Kind::kFailed,
-                       shutdown_->failure};
+    if (!shutdown_->failure) return NodeOutcome{Kind::kStopped};
+    return NodeOutcome{Kind::kFailed, shutdown_->failure->message, shutdown_->failure->kind};
   }
   const Step final_step = context_.retention.final_step;
   if (!context_.is_final_step_mirrored || ledger_.GetCommittedStep() < final_step) {

@@ -14,6 +14,8 @@ namespace farpipe {
 // The exit status of `farpipe worker` for NodeOutcome::Kind::kStopped. kFinished exits with 0; an
 // Error or kFailed exits with 1, which a restart would only repeat.
 inline constexpr int kWorkerStoppedExitStatus = 3;
+// Replaces 1 for FailureKind::kDivergence, only with --report-fd.
+inline constexpr int kWorkerDivergedExitStatus = 4;
 
 struct JobTotals {
   uint64_t count = 0;

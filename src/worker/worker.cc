@@ -500,7 +500,9 @@ void Worker::ExitProcess() {
   if (runner_) runner_->FlushOutput(Clock::now() + kExitTimeout);
   if (trace_) trace_->Flush(Clock::now() + kExitTimeout);
   const bool has_failed = outcome_->kind == NodeOutcome::Kind::kFailed;
-  if (has_failed && options_.report_descriptor < 0) {
+  const bool has_diverged = outcome_->failure_kind == FailureKind::kDivergence;
+  const bool is_launched = options_.report_descriptor >= 0;
+  if (has_diverged && !is_launched) {
     outcome_->message = AddRecoveryAdvice(outcome_->message, options_.config,
                                           options_.state_directory, /*has_all_stages=*/false);
   }
@@ -518,6 +520,7 @@ void Worker::ExitProcess() {
     std::raise(signal_number_);
   }
   if (outcome_->kind == NodeOutcome::Kind::kStopped) std::_Exit(kWorkerStoppedExitStatus);
+  if (has_diverged && is_launched) std::_Exit(kWorkerDivergedExitStatus);
   std::_Exit(has_failed ? EXIT_FAILURE : EXIT_SUCCESS);
 }
 

@@ -120,3 +120,24 @@ def test_a_divergence_is_reported_without_advice_if_a_file_is_damaged(run):
                                      **create_data_setting(run, "fork.bin", seed=3)})
     check_refusal(result, "non-finite")
     assert "resolved_config.toml" in result.stderr
+
+
+def test_every_worker_advises_after_a_divergence(run):
+    group = WorkerGroup(run, {**ENDLESS_RUN, **FIXED_STAGES})
+    group.start("a", 0)
+    group.start("b", 1)
+    group.wait_for_step("a", 6)
+    group.fork("a", {"optimizer.learning_rate": 1e20})
+    assert group.wait_for_exit() == [1, 1]
+    for name in ["a", "b"]:
+        assert "The run diverged" in (run.directory / f"{name}.log").read_text()
+
+
+def test_the_text_of_an_error_does_not_make_it_a_divergence(run):
+    group = WorkerGroup(run, {})
+    result = run_farpipe("worker", run.config_path, "--name=a", "--stage=0", "--site=east",
+                         "--listen=127.0.0.1:0", "--monitor=off", *group.secret_option,
+                         "--state-dir", group.get_directory("a"),
+                         '--set=data.train=["non-finite.bin"]')
+    check_refusal(result, "non-finite.bin")
+    assert "diverged" not in result.stderr

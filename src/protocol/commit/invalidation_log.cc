@@ -87,10 +87,10 @@ Duration InvalidationLog::GetDisputeTimeout(Step step) const {
 void InvalidationLog::RepeatWork(Step step, const std::string& reason) {
   const Invalidation invalidation = CreateNextRepetition(step);
   if ((invalidation.index + 1) % kMaxDisputeCount == 0) {
-    context_.run_failure = fmt::format(
+    context_.run_failure = RunFailure{fmt::format(
         "{}, again after repeating the work, and no majority shows who is wrong; replace the "
         "faulty machine or add a replica to its stage",
-        reason);
+        reason)};
   } else {
     context_.RecordWarning(fmt::format("{}; repeating the uncommitted steps", reason));
   }

@@ -3,10 +3,12 @@
 // Messages that spread commits, audit findings and the end of the run between neighbours.
 
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
 
+#include "base/failure.h"
 #include "protocol/host.h"
 #include "protocol/messages/message_fields.h"
 #include "store/checkpoint_file.h"
@@ -65,7 +67,7 @@ struct CommitRequest {
 };
 
 struct Shutdown {
-  std::string failure;  // Empty if a user stopped the run.
+  std::optional<RunFailure> failure;  // Empty if a user stopped the run.
   FARPIPE_MESSAGE(Shutdown, failure)
 };
 

@@ -80,9 +80,16 @@ bool JobRunner::RecordFailure(const JobLabel& label, const std::exception_ptr& e
     return record_event(EventKind::kWarning, error);
   } catch (const Error& error) {
     if (!failures_.emplace(label.stage, label.step, label.microbatch).second) {
-      // A load's input has its committed digest, so the fault may be this machine's alone.
-      (is_load ? context_.worker_failure : context_.run_failure) =
+      const std::string message =
           fmt::format("{} (twice, on worker {})", error.what(), context_.GetName());
+      const bool has_diverged = dynamic_cast<const NonFiniteError*>(&error) != nullptr;
+      // A load's input has its committed digest, so the fault may be this machine's alone.
+      if (is_load) {
+        context_.worker_failure = message;
+      } else {
+        context_.run_failure = {message,
+                                has_diverged ? FailureKind::kDivergence : FailureKind::kOther};
+      }
     }
     return record_event(EventKind::kWarning, error);
   }

@@ -63,10 +63,10 @@ bool Ledger::Learn(const CommitRecord& record) {
   }
   if (conflicts) {
     has_conflict_ = true;
-    context_.run_failure = fmt::format(
+    context_.run_failure = RunFailure{fmt::format(
         "two workers hold different commit histories at step {}, which means faulty hardware or a "
         "bug; both are kept",
-        record.step);
+        record.step)};
   }
   return !conflicts;
 }
