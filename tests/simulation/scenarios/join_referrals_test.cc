@@ -61,13 +61,17 @@ TEST(JoinReferralsTest, TheSessionsOfASeedDoNotGrowWithTheJoiners) {
   EXPECT_LE(MeasurePeakSessionsOfSeeds(240), 80);
 }
 
-TEST(JoinReferralsTest, AFullSeedAdmitsAJoinerThatCanReachNoOtherWorker) {
-  const Oracle oracle = ComputeFenmarkOracle(4, 8, 2);
+Scenario CreateFullSeedScenario(const Oracle& oracle) {
   Scenario scenario = CreateFenmarkScenario(oracle);
   scenario.thresholds.max_small_cluster_workers = 2;
   scenario.join_address_count = 1;
   scenario.config.cluster.workers = {{"seed", 0}, {"a", 0}, {"b", 0}, {"c", 0}};
-  Cluster cluster(std::move(scenario), oracle, 1);
+  return scenario;
+}
+
+TEST(JoinReferralsTest, AFullSeedAdmitsAJoinerThatCanReachNoOtherWorker) {
+  const Oracle oracle = ComputeFenmarkOracle(4, 8, 2);
+  Cluster cluster(CreateFullSeedScenario(oracle), oracle, 1);
   cluster.StartAllWorkers();
   cluster.RunFor(5s);
   Machine& joiner = cluster.AddMachine({"joiner", 1});
@@ -85,11 +89,7 @@ TEST(JoinReferralsTest, AFullSeedAdmitsAJoinerThatCanReachNoOtherWorker) {
 
 TEST(JoinReferralsTest, AJoinerThatIsReferredToADeadWorkerReturnsAtOnce) {
   const Oracle oracle = ComputeFenmarkOracle(4, 8, 2);
-  Scenario scenario = CreateFenmarkScenario(oracle);
-  scenario.thresholds.max_small_cluster_workers = 2;
-  scenario.join_address_count = 1;
-  scenario.config.cluster.workers = {{"seed", 0}, {"a", 0}, {"b", 0}, {"c", 0}};
-  Cluster cluster(std::move(scenario), oracle, 1);
+  Cluster cluster(CreateFullSeedScenario(oracle), oracle, 1);
   cluster.StartAllWorkers();
   cluster.RunFor(5s);
   bool is_referred = false;
