@@ -84,6 +84,15 @@ def read_json_lines(path: pathlib.Path) -> list[Record]:
     return records
 
 
+def find_child_pid(pid: int) -> int:
+    """Returns `pid` itself if the process has no child."""
+    for path in pathlib.Path(f"/proc/{pid}/task").glob("*/children"):
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # The thread has exited.
+            if children := path.read_text().split():
+                return int(children[0])
+    return pid
+
+
 def sample_cpu_seconds(pid: int) -> list[float]:
     """Returns the time, the CPU seconds of the process and of its event loop, and the TCP segments
     that the machine has sent."""
@@ -155,9 +164,7 @@ def run_worker(command: list[str], worker: Record, faults: list[list[float]], st
             process = subprocess.Popen(command, stdout=log, stderr=log, start_new_session=True)
         try:
             time.sleep(1)
-            children = pathlib.Path(f"/proc/{process.pid}/task").glob("*/children")
-            child_pids = [int(pid) for path in children for pid in path.read_text().split()]
-            pid = child_pids[0] if is_throttled and child_pids else process.pid
+            pid = find_child_pid(process.pid) if is_throttled else process.pid
             samples = supervise_worker(pid, faults, start_time, end_time)
         finally:
             os.killpg(process.pid, signal.SIGKILL)

@@ -31,6 +31,19 @@ A leader's rounds take 4 to 6% of its core at either size, because their interva
 ## Many stages, again
 
 Every worker searched the layout of every boundary, several times, which was a third of the CPU time at a start with 40 stages. Equal boundaries are now searched once:
-8 steps of a tiny model under `launch` went from 94 to 60 s of CPU time with 40 stages, and from 2.9 to 2.3 s with 4, on a loaded machine. That is still not linear.
-Each worker is a leader there and has a round and a reconciliation every 100 ms, so the time follows the workers times the duration, and a longer pipeline's step takes longer.
+8 steps of a tiny model under `launch` on 8 cores took 94, 75 and 68 s of CPU time with 40 stages before, and 64, 48 and 52 s after, alternating; 4 stages take 2.0 to 2.6 s.
+That is 22 times instead of 35, and still not linear. Without guests, in two runs, the 8 steps take 14 times as long as with 4 stages, and each further step 15 times.
+The rest has no single cause. A worker of 40 has up to 39 sessions instead of 3, each with gossip at every commit, and a round and a reconciliation every 100 ms of a step that takes longer.
 Ticks that stop while a worker is idle would need every timeout of the protocol to report its deadline; that was not built.
+
+## Guests on 96 machines
+
+Every stage in every site, alternating, seconds per step. Guests shorten the wait for the last stage by 0.3 s, and lengthen the drain and the sums by more.
+
+| | step | drain | repeated forward passes | the event loop |
+| --- | --- | --- | --- | --- |
+| With 19 to 21 guests | 9.79, 8.96 | 2.3, 1.8 | 14 to 15% | 14 to 15% |
+| `runtime.rebalance_delay_ms = 0` | 9.02, 8.62 | 1.4, 1.3 | 8 to 9% | 12% |
+
+The wrong guess was that the first step's times cause them: ignoring large changes until step 3 left 25 guests, and adding none before step 2 left 20.
+In most steps the last microbatch had moved across sites, and each crossing of its gradient took 0.3 to 0.75 s.
