@@ -55,6 +55,9 @@ the others commit. The rates are still low, so `plant_bugs.py` gives these bugs 
 | A suspect that commits alone | 7 of 400 |
 | A commit with one copy | 63 of 400 ordinary seeds |
 
+A later run of the whole script found 13 of its 14 bugs. "An exclusion for other inputs" passed all 2,000 seeds, probably because the other replicas had dropped the disputed
+state before the paused one reported again. The campaign now slows them for 3 s, and seed 34 finds that bug. The rarest of the others is the commit without the audit of its total, at seed 320.
+
 ## The eight failing seeds of 0.2.0
 
 | seeds | cause | fix | directed test |
@@ -144,7 +147,7 @@ Every third faulty seed now also forks and rolls back, often just after wrong bi
 | `verify` reported a divergence where a fork deleted a state that its parent's audit had discarded | A deletion alone is no evidence |
 | A worker that rounds wrongly parses the origin's definition differently, so it cannot load that state. Its second failure ended the whole run | A worker that cannot load a verified state exits alone |
 | **A wrong commit** (seed 700000938). The fault changed only stage 0's update. Its worker passed an audit as a guest of stage 1, which cleared it, and then committed stage 0 alone | A suspicion names the stages of its disputes. An audit elsewhere ends it only for the other stages |
-| Four workers that started together trained as two pairs for a second | The referrals of [joining](joining.md) |
+| Workers that started together, also into a fork, trained as two groups for up to a second | A matter of [joining](joining.md); the checker does not excuse it |
 
 ## Machines
 
