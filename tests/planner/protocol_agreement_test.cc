@@ -26,6 +26,7 @@ using simulation::Scenario;
 constexpr int kPayloadScale = 256;
 constexpr double kTolerance = 0.15;
 constexpr Step kFirstTimedStep(6);
+constexpr Step kLastEarlyStep(14);
 
 struct JobShape {
   std::vector<int> layers_per_stage;
@@ -117,6 +118,8 @@ double ComputeStepRatio(const JobShape& shape, const ClusterConfig& cluster_conf
                           .speed_variation = 0};
   const double predicted_seconds = PredictRun(scenario.config, profiles, hardware).step_seconds;
   fmt::print("predicted {:.2f} s, protocol {:.2f} s\n", predicted_seconds, step_seconds);
+  EXPECT_NEAR(predicted_seconds / GetMeanStepSeconds(cluster, kFirstTimedStep, kLastEarlyStep), 1,
+              kTolerance);
   return predicted_seconds / step_seconds;
 }
 
@@ -178,7 +181,7 @@ TEST_P(SpreadClusterTest, PredictsTheProtocolsStep) {
     cluster.workers.push_back(simulation::CreateScaleWorker(index, kStageCount));
   }
   const JobShape shape{
-      std::vector(kStageCount, 1), microbatch_count, 16, 0, layer_seconds, Step(14)};
+      std::vector(kStageCount, 1), microbatch_count, 16, 0, layer_seconds, kLastEarlyStep};
   EXPECT_NEAR(ComputeStepRatio(shape, cluster), 1, kTolerance);
 }
 

@@ -48,7 +48,7 @@ void Cluster::OnJobStarted(Machine& machine, const JobLabel& label, Duration dur
 }
 
 void Cluster::RunUntilCommit(Step step, Duration timeout) {
-  if (RunUntilStalled([&] { return checker().GetCommitStep() >= step; }, timeout)) return;
+  if (RunUntil([&] { return checker().GetCommitStep() >= step; }, timeout)) return;
   throw Violation("step {} was not committed within {} s; the last commit is step {}", step,
                   ConvertToSeconds(timeout), checker().GetCommitStep());
 }

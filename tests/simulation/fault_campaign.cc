@@ -307,7 +307,9 @@ class FaultCampaign {
   void FinishRun() {
     const Time repair_time = world_.queue.GetTime();
     while (!IsCommitted(final_step_)) {
-      cluster_.RunUntilCommit(cluster_.checker().GetCommitStep() + 1, kProgressTimeout);
+      const Step step = cluster_.checker().GetCommitStep() + 1;
+      if (cluster_.RunUntilStalled([&] { return IsCommitted(step); }, kProgressTimeout)) continue;
+      throw Violation("every fault is repaired, but step {} is not committed", step);
     }
     const auto is_running = [](const Machine& machine) { return !machine.outcome; };
     const auto have_exited = [&] { return cluster_.ListMachines(is_running).empty(); };

@@ -81,10 +81,11 @@ TEST_P(GatewayChoiceTest, AfterTheFirstStepOnlyASlowLinkHasGateways) {
   cluster_->RunUntilCommit(Step(1));
   RunForMessages(GetMicrobatchCount() / 2);
   EXPECT_EQ(passes_gateway_, mbit_per_second_ < 100);
+  EXPECT_GT(MeasureUtilization(mbit_per_second_), 0.97);
 }
 
 INSTANTIATE_TEST_SUITE_P(Links, GatewayChoiceTest,
-                         testing::Combine(testing::Values(12.5, 200), testing::Values(90),
+                         testing::Combine(testing::Values(12.5, 200), testing::Values(2, 90, 200),
                                           testing::Values(false)));
 
 using JitterTest = LinkUtilizationTest;
