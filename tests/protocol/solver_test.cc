@@ -86,7 +86,7 @@ TEST(SolverTest, ABalancedSiteHasNoGuests) {
 }
 
 // 96 workers with every stage in three sites, whose speeds differ by a factor of two.
-TEST(SolverTest, UnevenSpeedsInALargeClusterAddFewGuests) {
+TEST(SolverTest, UnevenSpeedsInALargeClusterAddFewSecondaryReplicas) {
   for (uint64_t seed = 0; seed < 20; ++seed) {
     SeededRandom random({seed});
     std::vector<WorkerModel> workers;

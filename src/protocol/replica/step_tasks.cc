@@ -4,14 +4,6 @@
 
 namespace farpipe {
 
-namespace {
-
-// When its forward tasks have run out, a replica takes one gradient per backward task. It never
-// waits for one if the microbatches in flight cover a round trip through the later stages.
-constexpr double kRoundTripMargin = 1.25;
-
-}  // namespace
-
 // The window advances by half of its size at a time, because each change renews the subscriptions.
 // It always holds the first unfinished microbatch, so the lowest of all stages can always proceed.
 std::vector<Microbatch> StepTasks::ListWindow() const {
@@ -165,6 +157,9 @@ void StepTasks::Discard(const ObjectKey& key) {
   work_.at(key.microbatch).activations.reset();
 }
 
+// When its forward tasks have run out, a replica takes one gradient per backward task. It does not
+// wait for one if the microbatches in flight cover a round trip through the later stages. Further
+// ones would have to be recomputed when they move.
 bool StepTasks::NeedsMoreInFlight(const TaskCosts& costs) const {
   if (!round_trip_) return false;
   int in_flight_count = 0;
@@ -176,8 +171,7 @@ bool StepTasks::NeedsMoreInFlight(const TaskCosts& costs) const {
     in_flight_count += is_started && !work.backward_done ? 1 : 0;
     has_waiting_input = has_waiting_input || (!is_started && HasInput(work));
   }
-  return has_waiting_input && static_cast<double>(in_flight_count * costs.backward_us) <
-                                  kRoundTripMargin * static_cast<double>(round_trip_->count());
+  return has_waiting_input && in_flight_count * costs.backward_us < round_trip_->count();
 }
 
 // Beyond the budget, a forward task is repeated later. That pays only while the later stages do not

@@ -14,6 +14,7 @@ constexpr int64_t kMinGainDivisor = 12;
 // A microbatch that changes its site in one stage crosses a link four times, on connections that
 // were idle and at a time when sums fill the link.
 constexpr int64_t kSiteChangeUs = 900'000;
+constexpr int64_t kLargeDelayMicrobatchCount = 4;
 // Ranks a replica behind all that accept work.
 constexpr int64_t kRefusalUs = int64_t{1} << 56;
 // 2^32 divided by the golden ratio.
@@ -89,10 +90,14 @@ bool IsMuchSlower(const ReplicaLoad& replica, const ReplicaLoad& other) {
   return 2 * replica.costs.GetTotal() > 3 * other.costs.GetTotal();
 }
 
-// Whether `owner` is much slower than `other`, or has gradients queued. If not, its started
-// microbatches wait for a link or a later stage, and moving them would only send them twice.
+// Whether `owner` is much slower than `other`, has far more work in other stages, or has gradients
+// queued. If not, its started microbatches wait for a link or a later stage, and moving them would
+// only send them twice.
 bool DelaysStartedWork(const ReplicaLoad& owner, const ReplicaLoad& other) {
-  if (IsMuchSlower(owner, other)) return true;
+  if (IsMuchSlower(owner, other) ||
+      owner.delay_us - other.delay_us > kLargeDelayMicrobatchCount * other.costs.GetTotal()) {
+    return true;
+  }
   const StepProgress& progress = *owner.progress;
   const std::vector<Microbatch> arrived =
       progress.gradients.ListMembersExcept(progress.summed, SIZE_MAX);

@@ -12,7 +12,8 @@ namespace {
 // A replica is neither added nor kept to get closer than this factor to the best time.
 constexpr double kDeadlineTolerance = 1.03;
 // Besides its update and audit, a further replica delays its worker's sums, and adds messages and
-// moves. One more on every worker would lengthen the step by this part (journal/guest-price.md).
+// moves. One more on every worker would lengthen the step by this part
+// (journal/step-critical-path.md).
 constexpr double kReplicaCostPart = 0.4;
 
 // The second half of hosting: changes which of one site's workers host its stages.

@@ -62,6 +62,9 @@ class PoolTest : public testing::Test {
                step_seconds, fault_seconds / step_seconds, 100 * step_seconds / later_seconds);
     EXPECT_LE(fault_seconds, 1.35 * step_seconds);
     EXPECT_GE(step_seconds / later_seconds, min_goodput);
+    for (const Step step : {kFaultStep + 1, kFaultStep + 2}) {
+      EXPECT_LE(GetMeanStepSeconds(cluster_, step, step + 1), 1.2 * step_seconds) << step.value();
+    }
   }
 
   Cluster cluster_{CreateFenmarkScenario(GetOracle()), GetOracle(), 1};
@@ -150,14 +153,13 @@ INSTANTIATE_TEST_SUITE_P(Victims, PoolFaultTest, testing::Values("s0a", "s3a", "
 // The minimal model's sums take three times as long on a link as the 20M model's.
 TEST(SpreadPoolTest, EverySiteComputes) {
   const Oracle oracle = ComputeFenmarkOracle(10);
-  Scenario scenario = CreateFenmarkScenario(oracle, "fenmark-spread");
-  scenario.thresholds.min_link_window_bytes = 1024;
+  const Scenario scenario = CreateFenmarkScenario(oracle, "fenmark-spread");
   Cluster cluster(scenario, oracle, 1);
   cluster.StartAllWorkers();
   const double part =
       ComputeLimitSeconds(scenario, 8, 20.5) / GetMeanStepSeconds(cluster, Step(4), Step(8));
   fmt::print("limit / step: {:.3f}\n", part);
-  EXPECT_GE(part, 0.4);
+  EXPECT_GE(part, 0.45);
   const std::map<std::string, int64_t> earlier_counts = CountBackwardTasksBySite(cluster);
   cluster.RunUntilCommit(Step(9));
   // A site has a third of the speed.
