@@ -49,6 +49,19 @@ TEST_F(StandbySelectorTest, ASiteBehindASlowLinkComputesNothing) {
   EXPECT_LE(RunSteps(1000, 0.3), 15);
 }
 
+TEST_F(StandbySelectorTest, ASiteBehindALinkWithALowConfiguredRateNeverComputes) {
+  selector_ = StandbySelector(std::vector<ExchangeSeconds>(2, {{{"a", "b"}, 10 / 0.3}}));
+  selector_.Update(hosting_, std::vector<ExchangeSeconds>(2), Step(1), cluster_);
+  const std::vector<int> counts = ComputeShares(cluster_, hosting_).front();
+  EXPECT_EQ(counts[0] * counts[2], 0);
+  EXPECT_EQ(RunSteps(3000, 0.3), 0);
+}
+
+TEST_F(StandbySelectorTest, MeasuredStepsOverruleAConfiguredRateThatIsTooHigh) {
+  selector_ = StandbySelector(std::vector<ExchangeSeconds>(2, {{{"a", "b"}, 0.1}}));
+  EXPECT_LE(RunSteps(55, 0.3), 4);
+}
+
 TEST_F(StandbySelectorTest, ASiteRegainsItsShareWhenItsLinkRecovers) {
   RunSteps(10, 0.3);
   RunSteps(60, 100);

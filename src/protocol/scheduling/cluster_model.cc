@@ -73,6 +73,22 @@ ClusterModel CreateClusterModel(const RunDefinition& definition, const RuntimeSe
   return cluster;
 }
 
+std::vector<ExchangeSeconds> EstimateSumTransfers(const NodeOptions& options) {
+  const RunDefinition& definition = *options.definition;
+  std::vector<ExchangeSeconds> transfers(options.links.empty() ? 0 : definition.GetStageCount());
+  for (int stage = 0; stage < std::ssize(transfers); ++stage) {
+    size_t bit_count = 0;
+    for (const TensorSpec& tensor : ListTensors(definition.GetStageShape(Stage(stage)))) {
+      bit_count += tensor.row_count * tensor.column_count * definition.optimizer.gradient_bits;
+    }
+    for (const LinkConfig& link : options.links) {
+      transfers[stage][std::minmax(link.sites[0], link.sites[1])] =
+          1e-6 * static_cast<double>(bit_count) / link.mbit_per_second;
+    }
+  }
+  return transfers;
+}
+
 Duration ComputeStartDelay(const NodeOptions& options) {
   const RunDefinition& definition = *options.definition;
   const int microbatch_count = definition.training.microbatches;

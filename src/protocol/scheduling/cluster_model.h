@@ -8,6 +8,7 @@
 #include "config/runtime_settings.h"
 #include "protocol/node.h"
 #include "protocol/scheduling/solver.h"
+#include "protocol/scheduling/standby_selector.h"
 
 namespace farpipe {
 
@@ -19,6 +20,10 @@ double CountStageFlops(const RunDefinition& definition, int stage);
 
 // Returns a model without workers, whose unit of work is one operation.
 ClusterModel CreateClusterModel(const RunDefinition& definition, const RuntimeSettings& settings);
+
+// Returns, by stage, the least time for which a sum occupies each configured link. It is empty if
+// no link is configured.
+std::vector<ExchangeSeconds> EstimateSumTransfers(const NodeOptions& options);
 
 // The first step is divided once no replica has joined for this long. It is 0 if the step is so
 // short that a poor division costs less.

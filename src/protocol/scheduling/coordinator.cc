@@ -67,7 +67,8 @@ Coordinator::Coordinator(const Context& context, Overlay& overlay, const StageIn
       overlay_(overlay),
       inboxes_(inboxes),
       empty_cluster_(CreateClusterModel(*context.options.definition, context.options.settings)),
-      start_delay_(ComputeStartDelay(context.options)) {}
+      start_delay_(ComputeStartDelay(context.options)),
+      standby_selector_(EstimateSumTransfers(context.options)) {}
 
 Coordinator::Snapshot Coordinator::TakeSnapshot() const {
   const Membership& membership = overlay_.membership();

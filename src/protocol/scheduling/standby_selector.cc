@@ -4,6 +4,8 @@
 #include <numeric>
 #include <utility>
 
+#include "protocol/context.h"
+
 namespace farpipe {
 namespace {
 
@@ -118,6 +120,19 @@ double StandbySelector::GetStepSeconds() const {
 void StandbySelector::ForgetOtherChoices() {
   overhead_seconds_.clear();
   exchanges_.assign(choice_.size(), {});
+  // The sums of a group's stages share the links. A link without a rate is presumed to be fast.
+  for (const StageGroup& group : transfer_seconds_.empty() ? std::vector<StageGroup>() : groups_) {
+    ExchangeSeconds& exchanges = exchanges_[group.stages.front()];
+    for (auto first = group.sites.begin(); first != group.sites.end(); ++first) {
+      for (auto second = std::next(first); second != group.sites.end(); ++second) {
+        double& total_seconds = exchanges[{*first, *second}];
+        for (const int stage : group.stages) {
+          const double* seconds = FindOrNull(transfer_seconds_[stage], {*first, *second});
+          if (seconds != nullptr) total_seconds += *seconds;
+        }
+      }
+    }
+  }
   retry_step_ = agreed_step_ + retry_interval_steps_;
 }
 
@@ -148,13 +163,15 @@ double StandbySelector::SumExchangeSeconds(const StandbySites& choice) const {
   return total_seconds;
 }
 
-StandbySites StandbySelector::FindBestChoice(const Hosting& hosting, ClusterModel cluster) {
+StandbySites StandbySelector::FindBestChoice(const Hosting& hosting, ClusterModel cluster,
+                                             bool is_measured) {
   const std::vector<StandbySites> choices = ListStandbyChoices(cluster, hosting, exchanges_);
   if (choices.empty()) return choice_;
   const double compute_seconds = ComputeBusiestSeconds(cluster, hosting);
-  const double overhead = std::max(GetStepSeconds() - compute_seconds, 0.0);
-  overhead_seconds_[choice_] = overhead;
   const double exchange_seconds = SumExchangeSeconds(choice_);
+  const double overhead =
+      is_measured ? std::max(GetStepSeconds() - compute_seconds, 0.0) : exchange_seconds;
+  if (is_measured) overhead_seconds_[choice_] = overhead;
   double other_seconds = 0;
   for (const auto& [choice, seconds] : overhead_seconds_) {
     other_seconds = std::max(other_seconds, seconds - SumExchangeSeconds(choice));
@@ -203,16 +220,19 @@ void StandbySelector::Update(const Hosting& hosting, const std::vector<ExchangeS
     ForgetOtherChoices();
   }
   SetStandbySites(choice_, cluster);
-  if (!std::exchange(has_new_step_, false) || measured_step_count_ < kMinMeasuredStepCount ||
-      measured_seconds_ < kMinMeasuredSeconds) {
+  const bool is_measured = std::exchange(has_new_step_, false) &&
+                           measured_step_count_ >= kMinMeasuredStepCount &&
+                           measured_seconds_ >= kMinMeasuredSeconds;
+  if (is_measured) {
+    if (agreed_step_ >= retry_step_) {
+      retry_interval_steps_ = std::min(2 * retry_interval_steps_, kMaxRetryIntervalSteps);
+      ForgetOtherChoices();
+    }
+    RecordExchanges(exchanges);
+  } else if (transfer_seconds_.empty() || !overhead_seconds_.empty()) {
     return;
   }
-  if (agreed_step_ >= retry_step_) {
-    retry_interval_steps_ = std::min(2 * retry_interval_steps_, kMaxRetryIntervalSteps);
-    ForgetOtherChoices();
-  }
-  RecordExchanges(exchanges);
-  if (StandbySites best = FindBestChoice(hosting, cluster); best != choice_) {
+  if (StandbySites best = FindBestChoice(hosting, cluster, is_measured); best != choice_) {
     choose(std::move(best), unstarted_step);
     SetStandbySites(choice_, cluster);
   }

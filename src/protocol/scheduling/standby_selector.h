@@ -21,9 +21,14 @@ std::vector<StandbySites> ListStandbyChoices(const ClusterModel& cluster, const 
 void SetStandbySites(const StandbySites& sites, ClusterModel& cluster);
 
 // Takes the share from a site whose sums delay the step by more than its work saves. The arrival
-// times of sums suggest a choice, and the time of the steps under that choice decides.
+// times of sums suggest a choice, and the time of the steps under that choice decides. Until sums
+// have crossed a link, its configured rate stands for their arrival times.
 class StandbySelector {
  public:
+  // `transfer_seconds` has, by stage, the time for which a sum occupies each configured link.
+  explicit StandbySelector(std::vector<ExchangeSeconds> transfer_seconds = {})
+      : transfer_seconds_(std::move(transfer_seconds)) {}
+
   void OnAgreedStep(Step step, Time now);
   // The mean of the recent steps without the extremes, or 0.
   double GetStepSeconds() const;
@@ -36,8 +41,10 @@ class StandbySelector {
   void ForgetOtherChoices();
   void RecordExchanges(const std::vector<ExchangeSeconds>& exchanges);
   double SumExchangeSeconds(const StandbySites& choice) const;
-  StandbySites FindBestChoice(const Hosting& hosting, ClusterModel cluster);
+  // Without `is_measured`, the present choice has not run yet.
+  StandbySites FindBestChoice(const Hosting& hosting, ClusterModel cluster, bool is_measured);
 
+  std::vector<ExchangeSeconds> transfer_seconds_;
   std::vector<StageGroup> groups_;
   StandbySites choice_;
   Step first_step_;  // Of `choice_`. It includes the transition, so it is not measured.
