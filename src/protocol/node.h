@@ -28,7 +28,9 @@ struct NodeOptions {
   std::string site;
   std::string machine;            // Equal for the workers of one machine; empty if it has no other.
   std::vector<LinkConfig> links;  // Those whose rates are configured.
-  std::string address;            // Where other workers can connect to this one.
+  // By stage: the size of a sum that loads `links`, if it does not follow from `definition`.
+  std::vector<double> sum_sizes_bytes;
+  std::string address;  // Where other workers can connect to this one.
   std::vector<std::string> join_addresses;
   uint64_t incarnation = 0;  // Random; distinguishes this process from earlier ones of its name.
   std::shared_ptr<const RunDefinition> definition;

@@ -1,6 +1,21 @@
 #include "simulation/basic_cluster.h"
 
 namespace farpipe::simulation {
+namespace {
+
+// See NodeOptions::sum_sizes_bytes. The sizes are scaled as the workers' link rates are.
+std::vector<double> ListSumSizes(const Scenario& scenario) {
+  std::vector<double> sizes_bytes;
+  if (!scenario.costs.get_object_bytes) return sizes_bytes;
+  ObjectKey key{.kind = ObjectKind::kSum};
+  key.microbatches.Insert(Microbatch(0));
+  for (; key.stage < Stage(scenario.config.definition.GetStageCount()); ++key.stage) {
+    sizes_bytes.push_back(scenario.costs.get_object_bytes(key) / scenario.costs.payload_scale);
+  }
+  return sizes_bytes;
+}
+
+}  // namespace
 
 BasicCluster::BasicCluster(Scenario scenario, RunInputs inputs, uint64_t seed,
                            TraceLevel trace_level)
@@ -58,6 +73,7 @@ void BasicCluster::CreateProcess(Machine& machine, const RunHistory& history,
                           .site = worker.site,
                           .machine = machine.physical_machine,
                           .links = world_.scenario.ListWorkerLinks(),
+                          .sum_sizes_bytes = ListSumSizes(world_.scenario),
                           .address = worker.name,
                           .join_addresses = machine.join_addresses,
                           .incarnation = world_.random.DrawBits(),

@@ -32,6 +32,12 @@ TEST_F(SpeedEstimatorTest, ALastingChangeIsSeenAfterFourJobs) {
   EXPECT_NEAR(AddJobs(4, 1), 1, 0.1);
 }
 
+TEST_F(SpeedEstimatorTest, AnIncreaseOfTheSpeedCountsOnlyOnceItLasts) {
+  AddJobs(60, 1);
+  EXPECT_GT(AddJobs(12, 0.3), 0.8);
+  EXPECT_NEAR(AddJobs(48, 0.3), 0.3, 0.05);
+}
+
 TEST_F(SpeedEstimatorTest, TheStopsOfACpuQuotaCountForShortJobs) {
   for (int period = 0; period < 60; ++period) {
     AddJobs(49, 0.01);

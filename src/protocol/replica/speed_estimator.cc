@@ -45,9 +45,14 @@ void SpeedEstimator::UpdateSlowdown() {
       std::find_if(slowdowns_.rbegin(), slowdowns_.rend(), [&](double value) {
         return (is_slower ? value / median : median / value) < kOutlierFactor;
       }).base();
-  const std::vector<double> changed(changed_begin, slowdowns_.end());
-  if (changed.size() >= kLastingChangeSampleCount)
+  // Jobs are faster while nothing else uses the machine, as at the end of a step. So only the end
+  // of a slowdown counts as a sudden increase of the speed.
+  const std::vector<double> changed(is_slower || has_slowed_ ? changed_begin : slowdowns_.end(),
+                                    slowdowns_.end());
+  if (changed.size() >= kLastingChangeSampleCount) {
     slowdowns_.erase(slowdowns_.begin(), changed_begin);
+    has_slowed_ = is_slower;
+  }
   if (changed.size() >= kChangeSampleCount) {
     slowdown_ = ComputeLowerMedian(changed);
     return;

@@ -42,6 +42,7 @@ class SpeedEstimator {
   double measured_us_ = 0;
   std::deque<double> slowdowns_;  // One per sample.
   double slowdown_ = 1;
+  bool has_slowed_ = false;  // The last lasting change was a slowdown.
 };
 
 }  // namespace farpipe

@@ -124,7 +124,10 @@ class Mover {
         has_unreported_move_(loads.size()) {
     for (int index = 0; index < std::ssize(owners); ++index) {
       const int64_t remaining_us = EstimateRemainingUs(loads[owners[index]], Microbatch(index));
-      if (remaining_us > 0) queues_[owners[index]].emplace_back(remaining_us, index);
+      const MicrobatchSet* pinned = loads[owners[index]].pinned;
+      if (remaining_us > 0 && (pinned == nullptr || !pinned->Contains(Microbatch(index)))) {
+        queues_[owners[index]].emplace_back(remaining_us, index);
+      }
       const StepProgress* progress = loads[owners[index]].progress;
       if (progress != nullptr && !progress->assigned.Contains(Microbatch(index))) {
         has_unreported_move_[owners[index]] = true;

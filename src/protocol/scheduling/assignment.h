@@ -21,7 +21,8 @@ struct ReplicaLoad {
   const StepProgress* progress = nullptr;  // Null if it has not started.
   bool accepts_work = true;  // Otherwise it gets microbatches only if no other replica can.
   std::span<const Stage> hosted_stages;
-  bool is_overloaded = false;  // It has far more to do than its share was meant to be.
+  bool is_overloaded = false;             // It has far more to do than its share was meant to be.
+  const MicrobatchSet* pinned = nullptr;  // If not null, these stay with it.
 };
 
 // Returns all microbatches in a fixed low-discrepancy order: any range of it is spread evenly over

@@ -81,9 +81,11 @@ std::vector<ExchangeSeconds> EstimateSumTransfers(const NodeOptions& options) {
     for (const TensorSpec& tensor : ListTensors(definition.GetStageShape(Stage(stage)))) {
       bit_count += tensor.row_count * tensor.column_count * definition.optimizer.gradient_bits;
     }
+    const double size_bits = options.sum_sizes_bytes.empty() ? static_cast<double>(bit_count)
+                                                             : 8 * options.sum_sizes_bytes[stage];
     for (const LinkConfig& link : options.links) {
       transfers[stage][std::minmax(link.sites[0], link.sites[1])] =
-          1e-6 * static_cast<double>(bit_count) / link.mbit_per_second;
+          1e-6 * size_bits / link.mbit_per_second;
     }
   }
   return transfers;

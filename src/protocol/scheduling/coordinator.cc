@@ -154,8 +154,9 @@ Hosting Coordinator::UpdateHosting(Snapshot& snapshot, Step agreed_step) {
     hostings_[worker_info.name] =
         is_known ? std::move(*known) : WorkerHosting{worker_info.incarnation};
     hostings_[worker_info.name].measured_speed = snapshot.measured_speeds[worker];
-    // One worker's speed makes little difference to a large stage.
-    if (snapshot.measured_speeds[worker] == 0 ||
+    // The first step shares the CPU with the start of the cluster, and one worker's speed makes
+    // little difference to a large stage.
+    if (snapshot.measured_speeds[worker] == 0 || agreed_step == Step(0) ||
         overlay_.membership().ListReplicas(worker_info.stage).size() >
             context_.options.thresholds.max_small_stage_replicas) {
       continue;

@@ -4,8 +4,6 @@
 #include <numeric>
 #include <utility>
 
-#include "protocol/context.h"
-
 namespace farpipe {
 namespace {
 
@@ -120,19 +118,6 @@ double StandbySelector::GetStepSeconds() const {
 void StandbySelector::ForgetOtherChoices() {
   overhead_seconds_.clear();
   exchanges_.assign(choice_.size(), {});
-  // The sums of a group's stages share the links. A link without a rate is presumed to be fast.
-  for (const StageGroup& group : transfer_seconds_.empty() ? std::vector<StageGroup>() : groups_) {
-    ExchangeSeconds& exchanges = exchanges_[group.stages.front()];
-    for (auto first = group.sites.begin(); first != group.sites.end(); ++first) {
-      for (auto second = std::next(first); second != group.sites.end(); ++second) {
-        double& total_seconds = exchanges[{*first, *second}];
-        for (const int stage : group.stages) {
-          const double* seconds = FindOrNull(transfer_seconds_[stage], {*first, *second});
-          if (seconds != nullptr) total_seconds += *seconds;
-        }
-      }
-    }
-  }
   retry_step_ = agreed_step_ + retry_interval_steps_;
 }
 
@@ -163,15 +148,49 @@ double StandbySelector::SumExchangeSeconds(const StandbySites& choice) const {
   return total_seconds;
 }
 
-StandbySites StandbySelector::FindBestChoice(const Hosting& hosting, ClusterModel cluster,
-                                             bool is_measured) {
+double StandbySelector::ComputeLinkSeconds(const StandbySites& choice) const {
+  if (transfer_seconds_.empty()) return 0;
+  ExchangeSeconds link_seconds;
+  double max_seconds = 0;
+  for (const StageGroup& group : groups_) {
+    for (const int stage : group.stages) {
+      const auto computes = [&](const std::string& site) {
+        return group.sites.contains(site) && !choice[stage].contains(site);
+      };
+      for (const auto& [sites, seconds] : transfer_seconds_[stage]) {
+        if (!computes(sites.first) || !computes(sites.second)) continue;
+        max_seconds =
+            std::max(max_seconds, link_seconds[sites] += seconds * GetSumPart(group, choice));
+      }
+    }
+  }
+  return max_seconds;
+}
+
+StandbySites StandbySelector::FindFirstChoice(const Hosting& hosting, ClusterModel cluster) const {
+  const std::vector<StandbySites> choices = ListStandbyChoices(cluster, hosting, transfer_seconds_);
+  if (choices.empty()) return choice_;
+  const double compute_seconds = ComputeBusiestSeconds(cluster, hosting);
+  StandbySites best = choice_;
+  double best_seconds = std::max(kSwitchThreshold * compute_seconds, ComputeLinkSeconds(choice_));
+  for (const StandbySites& choice : choices) {
+    SetStandbySites(choice, cluster);
+    const double seconds =
+        std::max(ComputeBusiestSeconds(cluster, hosting), ComputeLinkSeconds(choice));
+    if (seconds >= best_seconds) continue;
+    best = choice;
+    best_seconds = seconds;
+  }
+  return best;
+}
+
+StandbySites StandbySelector::FindBestChoice(const Hosting& hosting, ClusterModel cluster) {
   const std::vector<StandbySites> choices = ListStandbyChoices(cluster, hosting, exchanges_);
   if (choices.empty()) return choice_;
   const double compute_seconds = ComputeBusiestSeconds(cluster, hosting);
+  const double overhead = std::max(GetStepSeconds() - compute_seconds, 0.0);
+  overhead_seconds_[choice_] = overhead;
   const double exchange_seconds = SumExchangeSeconds(choice_);
-  const double overhead =
-      is_measured ? std::max(GetStepSeconds() - compute_seconds, 0.0) : exchange_seconds;
-  if (is_measured) overhead_seconds_[choice_] = overhead;
   double other_seconds = 0;
   for (const auto& [choice, seconds] : overhead_seconds_) {
     other_seconds = std::max(other_seconds, seconds - SumExchangeSeconds(choice));
@@ -188,6 +207,7 @@ StandbySites StandbySelector::FindBestChoice(const Hosting& hosting, ClusterMode
           return std::includes(present.begin(), present.end(), next.begin(), next.end());
         });
     if (!adds_sites && SumExchangeSeconds(choice) >= exchange_seconds) continue;
+    if (ComputeLinkSeconds(choice) >= std::max(step_seconds, ComputeLinkSeconds(choice_))) continue;
     const double expected_overhead = measured != overhead_seconds_.end()
                                          ? measured->second
                                          : other_seconds + SumExchangeSeconds(choice);
@@ -220,19 +240,22 @@ void StandbySelector::Update(const Hosting& hosting, const std::vector<ExchangeS
     ForgetOtherChoices();
   }
   SetStandbySites(choice_, cluster);
-  const bool is_measured = std::exchange(has_new_step_, false) &&
-                           measured_step_count_ >= kMinMeasuredStepCount &&
-                           measured_seconds_ >= kMinMeasuredSeconds;
-  if (is_measured) {
-    if (agreed_step_ >= retry_step_) {
-      retry_interval_steps_ = std::min(2 * retry_interval_steps_, kMaxRetryIntervalSteps);
-      ForgetOtherChoices();
+  if (!transfer_seconds_.empty() && overhead_seconds_.empty()) {
+    if (StandbySites first = FindFirstChoice(hosting, cluster); first != choice_) {
+      choose(std::move(first), unstarted_step);
+      SetStandbySites(choice_, cluster);
     }
-    RecordExchanges(exchanges);
-  } else if (transfer_seconds_.empty() || !overhead_seconds_.empty()) {
+  }
+  if (!std::exchange(has_new_step_, false) || measured_step_count_ < kMinMeasuredStepCount ||
+      measured_seconds_ < kMinMeasuredSeconds) {
     return;
   }
-  if (StandbySites best = FindBestChoice(hosting, cluster, is_measured); best != choice_) {
+  if (agreed_step_ >= retry_step_) {
+    retry_interval_steps_ = std::min(2 * retry_interval_steps_, kMaxRetryIntervalSteps);
+    ForgetOtherChoices();
+  }
+  RecordExchanges(exchanges);
+  if (StandbySites best = FindBestChoice(hosting, cluster); best != choice_) {
     choose(std::move(best), unstarted_step);
     SetStandbySites(choice_, cluster);
   }

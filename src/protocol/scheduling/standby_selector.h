@@ -21,11 +21,11 @@ std::vector<StandbySites> ListStandbyChoices(const ClusterModel& cluster, const 
 void SetStandbySites(const StandbySites& sites, ClusterModel& cluster);
 
 // Takes the share from a site whose sums delay the step by more than its work saves. The arrival
-// times of sums suggest a choice, and the time of the steps under that choice decides. Until sums
-// have crossed a link, its configured rate stands for their arrival times.
+// times of sums suggest a choice, and the time of the steps under that choice decides. A choice
+// that the configured rates rule out is not tried.
 class StandbySelector {
  public:
-  // `transfer_seconds` has, by stage, the time for which a sum occupies each configured link.
+  // `transfer_seconds` has, by stage, the least time for which a sum occupies each configured link.
   explicit StandbySelector(std::vector<ExchangeSeconds> transfer_seconds = {})
       : transfer_seconds_(std::move(transfer_seconds)) {}
 
@@ -41,8 +41,11 @@ class StandbySelector {
   void ForgetOtherChoices();
   void RecordExchanges(const std::vector<ExchangeSeconds>& exchanges);
   double SumExchangeSeconds(const StandbySites& choice) const;
-  // Without `is_measured`, the present choice has not run yet.
-  StandbySites FindBestChoice(const Hosting& hosting, ClusterModel cluster, bool is_measured);
+  // The time for which a step's sums occupy the busiest configured link.
+  double ComputeLinkSeconds(const StandbySites& choice) const;
+  // Compares the choices by their busiest worker or link, for lack of measured steps.
+  StandbySites FindFirstChoice(const Hosting& hosting, ClusterModel cluster) const;
+  StandbySites FindBestChoice(const Hosting& hosting, ClusterModel cluster);
 
   std::vector<ExchangeSeconds> transfer_seconds_;
   std::vector<StageGroup> groups_;

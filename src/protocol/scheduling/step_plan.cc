@@ -216,6 +216,10 @@ void StepPlan::MoveMicrobatches(std::vector<ReplicaLoad> loads, const Membership
     loads[member].accepts_work &= !members_[member]->worker_info->has_slow_network ||
                                   !membership.IsDispensable(*members_[member]->worker_info);
   }
+  // Reports lag, so a microbatch that has just moved looks like the least advanced one. If it moved
+  // on, it could be restarted again and again at the end of the step.
+  MarkOverloaded(loads);
+  for (ReplicaLoad& load : loads) load.pinned = load.is_overloaded ? nullptr : &moved_;
   std::vector<std::vector<int>> sites;
   std::map<std::string_view, int> site_indices;
   for (auto& [site, members] : GroupMembersBySite()) {
@@ -290,7 +294,11 @@ void StepPlan::Update(const StageView& view, const StageShares* shares,
     if (shares_changed) FollowShares(loads);
     AssignRemaining(loads);
     if (has_started_ && !is_finished && step_ > view.base_step) {
+      const Owners unmoved_owners = owners_;
       MoveMicrobatches(loads, membership, upstream);
+      for (int index = 0; index < std::ssize(owners_); ++index) {
+        if (owners_[index] != unmoved_owners[index]) moved_.Insert(Microbatch(index));
+      }
     }
   }
   UpdateSenders(&StepProgress::outputs, forward_senders_);

@@ -83,6 +83,7 @@ class StepPlan {
   Owners forward_senders_;
   Owners backward_senders_;
   std::vector<MicrobatchSet> duplicates_;
+  MicrobatchSet moved_;  // By MoveMicrobatches.
   uint64_t version_;
   uint64_t member_version_ = ~version_;
   bool has_started_ = false;
