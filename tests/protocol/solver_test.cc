@@ -99,6 +99,9 @@ TEST(SolverTest, UnevenSpeedsInALargeClusterAddFewSecondaryReplicas) {
     cluster.microbatch_count = 192;
     cluster.stages.back().microbatch_work = 1.2;
     const Hosting home_hosting = ChooseHosting(cluster, Hosting(96), false);
+    EXPECT_EQ(ChooseHosting(cluster, home_hosting, true), home_hosting) << seed;
+    // On such machines, a step takes twice as long as the busiest worker computes.
+    cluster.step_seconds = 2 * ComputeBusiestSeconds(cluster, home_hosting);
     EXPECT_LE(CountReplicas(ChooseHosting(cluster, home_hosting, true)), 96 + 12) << seed;
   }
 }

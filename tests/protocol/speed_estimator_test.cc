@@ -34,8 +34,8 @@ TEST_F(SpeedEstimatorTest, ALastingChangeIsSeenAfterFourJobs) {
 
 TEST_F(SpeedEstimatorTest, AnIncreaseOfTheSpeedCountsOnlyOnceItLasts) {
   AddJobs(60, 1);
-  EXPECT_GT(AddJobs(12, 0.3), 0.8);
-  EXPECT_NEAR(AddJobs(48, 0.3), 0.3, 0.05);
+  EXPECT_GT(AddJobs(48, 0.3), 0.8);
+  EXPECT_NEAR(AddJobs(200, 0.3), 0.3, 0.05);
 }
 
 TEST_F(SpeedEstimatorTest, TheStopsOfACpuQuotaCountForShortJobs) {

@@ -252,9 +252,12 @@ void SiteHosting::RemoveReplicas(double deadline_seconds) {
 
 // Returns the deadline, from `best_seconds` on, that is least once the replicas that it needs are
 // charged. It is empty if none beats `present_seconds`.
+// Where `are_stages_shared` among sites, a further replica also takes part in the sums across the
+// links. There the gain must be worthwhile after the charge, and in relation to a measured step.
 std::optional<double> FindProfitableDeadline(const ClusterModel& cluster,
                                              const std::vector<SiteHosting>& sites,
-                                             double best_seconds, double present_seconds) {
+                                             double best_seconds, double present_seconds,
+                                             bool are_stages_shared) {
   const double replica_seconds = kReplicaCostPart *
                                  std::max(present_seconds, cluster.step_seconds) /
                                  static_cast<double>(cluster.workers.size());
@@ -269,6 +272,10 @@ std::optional<double> FindProfitableDeadline(const ClusterModel& cluster,
     if (cost_seconds >= least_cost_seconds) continue;
     least_cost_seconds = cost_seconds;
     deadline_seconds = seconds;
+  }
+  if (are_stages_shared && (cluster.step_seconds == 0 ||
+                            !IsWorthwhileGain(cluster, present_seconds, least_cost_seconds))) {
+    return std::nullopt;
   }
   return deadline_seconds;
 }
@@ -308,7 +315,11 @@ Hosting ChooseHosting(const ClusterModel& cluster, const Hosting& current,
     seconds = std::min(seconds, std::ranges::max(ComputeStageSeconds(
                                     cluster, hosting, ComputeShares(cluster, hosting))));
     if (IsWorthwhileGain(cluster, seconds, best_seconds)) {
-      deadline_seconds = FindProfitableDeadline(cluster, sites, best_seconds, seconds);
+      const bool are_stages_shared =
+          std::ranges::all_of(ListStageGroups(cluster, hosting),
+                              [](const StageGroup& group) { return group.sites.size() > 1; });
+      deadline_seconds =
+          FindProfitableDeadline(cluster, sites, best_seconds, seconds, are_stages_shared);
     }
   }
   for (SiteHosting& site : sites) {
