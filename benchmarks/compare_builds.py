@@ -15,6 +15,7 @@ A run is LABEL BINARY [options]:
   --fault NAME:SPEED:BEGIN:END  slows a full-speed worker between two seconds of the run; 0 kills it
   --replace SECONDS             starts an empty worker, with a new name, on each killed one's host
   --without NAME                leaves out a worker, or a site
+  --layout NAME                 replaces the cluster by one of uneven_layouts.toml
 The NAME of a fault may be a pattern, such as w*9. Its other options, such
 as --set, go to `farpipe worker`.
 """
@@ -63,6 +64,20 @@ def create_uneven_workers(worker_count: int, stages_by_site: dict[str, list[int]
         workers.append({"name": f"w{index}", "stage": stages_by_site[site][position], "site": site,
                         "speed": 0.5 if (replica + position) % 3 == 2 else 1.0})
     return workers
+
+
+def read_layout(name: str) -> tuple[list[Record], int]:
+    """Returns the workers and the microbatch count of an entry of uneven_layouts.toml."""
+    path = pathlib.Path(__file__).with_name("uneven_layouts.toml")
+    layout = tomllib.loads(path.read_text())[name]
+    microbatch_count = layout.pop("microbatches")
+    workers = []
+    for site, entries in layout.items():
+        for index, entry in enumerate(entries.split()):
+            stage, _, speed = entry.partition(":")
+            workers.append({"name": f"{site[0]}{index}", "stage": int(stage), "site": site,
+                            "speed": float(speed or 1)})
+    return workers, microbatch_count
 
 
 def assign_hosts(workers: list[Record], hosts_by_site: dict[str, list[str]]) -> None:
@@ -201,6 +216,7 @@ def main() -> None:
     run_parser.add_argument("--fault", action="append", default=[], type=lambda t: t.split(":"))
     run_parser.add_argument("--replace", type=float)
     run_parser.add_argument("--without", action="append", default=[])
+    run_parser.add_argument("--layout")
     config = tomllib.loads(arguments.config.read_text())
     hosts_by_site = {name: hosts.split(",")
                      for name, hosts in (site.split("=") for site in arguments.site)}
@@ -220,7 +236,12 @@ def main() -> None:
 
     for index, (label, binary, *options) in enumerate(arguments.run * arguments.repeats):
         run, worker_options = run_parser.parse_known_args(options)
-        members = [worker for worker in workers
+        members = workers
+        if run.layout:
+            members, microbatch_count = read_layout(run.layout)
+            assign_hosts(members, hosts_by_site)
+            worker_options += ["--set", f"training.microbatches={microbatch_count}"]
+        members = [worker for worker in members
                    if not {worker["name"], worker["site"]} & set(run.without)]
         worker = next((worker for worker in members if worker["host"] == arguments.host), None)
         if worker is None:
