@@ -95,6 +95,28 @@ def test_workers_of_a_site_take_over_a_stage_that_has_lost_its_own(run):
     run.check_commits()
 
 
+def test_a_worker_takes_on_a_stage_that_has_lost_its_spare(run):
+    names = ["a", "b", "c", "d"]
+    workers = [*(create_worker(name, 0) for name in names), create_worker("e", 1),
+               create_worker("f", 1), create_worker("g", 2, "west"), create_worker("h", 2, "west")]
+    run.configure(workers, {**ENDLESS_RUN, "runtime.rebalance_delay_ms": 200},
+                  [create_fault("remove", "f", after_step=2)])
+    launch = run.start_launch("--no-restart")
+    wait_until(run.read_faults, "f is removed")
+    fault_step = len(run.read_commits())
+    wait_until(lambda: any(event["stage"] == 1 and event["step"] > fault_step for name in names
+                           for event in run.read_events(name, "update")),
+               "a worker of stage 0 serves stage 1")
+    os.kill(run.read_pid("e"), signal.SIGKILL)
+    run.wait_for_step(len(run.read_commits()) + 10, launch)
+    launch.terminate()
+    launch.wait(TIMEOUT_SECONDS)
+    summary = run.read_summary()
+    assert any(1 in summary["workers"][name]["hosted_stages"] for name in names)
+    assert summary["step_limit_seconds"] > 0
+    run.check_commits()
+
+
 def test_two_workers_without_a_stage_host_three_stages(run):
     run.launch_and_check([{"name": name, "site": "east"} for name in ("a", "b")],
                          {"training.steps": 5})

@@ -167,17 +167,22 @@ double StandbySelector::ComputeLinkSeconds(const StandbySites& choice) const {
   return max_seconds;
 }
 
+// A site loses its share only if the links alone take longer than computing without it. It returns,
+// as the speeds become known, only if that pays even when no transfer overlaps a task.
 StandbySites StandbySelector::FindFirstChoice(const Hosting& hosting, ClusterModel cluster) const {
   const std::vector<StandbySites> choices = ListStandbyChoices(cluster, hosting, transfer_seconds_);
   if (choices.empty()) return choice_;
-  const double compute_seconds = ComputeBusiestSeconds(cluster, hosting);
+  const double present_link_seconds = ComputeLinkSeconds(choice_);
   StandbySites best = choice_;
-  double best_seconds = std::max(kSwitchThreshold * compute_seconds, ComputeLinkSeconds(choice_));
+  double best_seconds = std::max(ComputeBusiestSeconds(cluster, hosting), present_link_seconds);
   for (const StandbySites& choice : choices) {
     SetStandbySites(choice, cluster);
-    const double seconds =
-        std::max(ComputeBusiestSeconds(cluster, hosting), ComputeLinkSeconds(choice));
-    if (seconds >= best_seconds) continue;
+    const double compute_seconds = ComputeBusiestSeconds(cluster, hosting);
+    const double link_seconds = ComputeLinkSeconds(choice);
+    const double seconds = link_seconds < present_link_seconds
+                               ? std::max(compute_seconds, link_seconds)
+                               : compute_seconds + link_seconds;
+    if (seconds >= best_seconds || link_seconds == present_link_seconds) continue;
     best = choice;
     best_seconds = seconds;
   }
