@@ -212,10 +212,11 @@ StandbySites StandbySelector::FindBestChoice(const Hosting& hosting, ClusterMode
           return std::includes(present.begin(), present.end(), next.begin(), next.end());
         });
     if (!adds_sites && SumExchangeSeconds(choice) >= exchange_seconds) continue;
-    if (ComputeLinkSeconds(choice) >= std::max(step_seconds, ComputeLinkSeconds(choice_))) continue;
-    const double expected_overhead = measured != overhead_seconds_.end()
-                                         ? measured->second
-                                         : other_seconds + SumExchangeSeconds(choice);
+    const double expected_overhead =
+        measured != overhead_seconds_.end()
+            ? measured->second
+            : other_seconds +
+                  std::max(SumExchangeSeconds(choice), adds_sites ? ComputeLinkSeconds(choice) : 0);
     SetStandbySites(choice, cluster);
     const double seconds = ComputeBusiestSeconds(cluster, hosting) + expected_overhead;
     const std::pair rank(measured != overhead_seconds_.end(), seconds);
