@@ -39,6 +39,7 @@ stages, and were not built. Moving one home stage to a neighbouring site balance
 | --- | --- |
 | One worthwhile gain added replicas up to 3% of the best deadline, however many that took | Each is charged 0.4 of a step per worker. Measured were 0.75 on 96 machines and 0.4 on `fenmark`; at 0.5, `fenmark`'s east gets none |
 | That alone left 36 on 96 machines: step 1's times are twice as long and noisy, and each correction counted as a large change | Where sites share all stages, replicas need a measured step and 8% after the charge. Step 1's speeds are no reference for a large change |
+| That left 19 to 21, and steps of 9.8 and 9.0 s against 9.0 and 8.6 without any. They saved 0.3 s of waiting, and cost 0.6 to 1.4 s of drain and sums | There the first replica needs 16% after the charge |
 | At the end of a step, four fast samples replaced a worker's speed by 2.5 times its mean, in four of four runs | Only the end of a slowdown is a sudden increase. In a replay of 1,425 worker steps, estimates too low by a factor of 1.8 fell from 43 to 4 |
 
 Charging replicas after a fault too, and removing those that gain less than half their charge, failed: a death left 86% of the goodput instead of 90%, and a slow last stage took 3.24 s instead of 2.95.

@@ -86,7 +86,7 @@ TEST(SolverTest, ABalancedSiteHasNoGuests) {
 }
 
 // 96 workers with every stage in three sites, whose speeds differ by a factor of two.
-TEST(SolverTest, UnevenSpeedsInALargeClusterAddFewSecondaryReplicas) {
+TEST(SolverTest, UnevenSpeedsInALargeClusterAddNoSecondaryReplicas) {
   for (uint64_t seed = 0; seed < 20; ++seed) {
     SeededRandom random({seed});
     std::vector<WorkerModel> workers;
@@ -102,7 +102,7 @@ TEST(SolverTest, UnevenSpeedsInALargeClusterAddFewSecondaryReplicas) {
     EXPECT_EQ(ChooseHosting(cluster, home_hosting, true), home_hosting) << seed;
     // On such machines, a step takes twice as long as the busiest worker computes.
     cluster.step_seconds = 2 * ComputeBusiestSeconds(cluster, home_hosting);
-    EXPECT_LE(CountReplicas(ChooseHosting(cluster, home_hosting, true)), 96 + 12) << seed;
+    EXPECT_EQ(ChooseHosting(cluster, home_hosting, true), home_hosting) << seed;
   }
 }
 

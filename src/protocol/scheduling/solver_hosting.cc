@@ -253,7 +253,8 @@ void SiteHosting::RemoveReplicas(double deadline_seconds) {
 // Returns the deadline, from `best_seconds` on, that is least once the replicas that it needs are
 // charged. It is empty if none beats `present_seconds`.
 // Where `are_stages_shared` among sites, a further replica also takes part in the sums across the
-// links. There the gain must be worthwhile after the charge, and in relation to a measured step.
+// links, and lengthens the drain. There half of the gain after the charge must be worthwhile, in
+// relation to a measured step.
 std::optional<double> FindProfitableDeadline(const ClusterModel& cluster,
                                              const std::vector<SiteHosting>& sites,
                                              double best_seconds, double present_seconds,
@@ -273,8 +274,10 @@ std::optional<double> FindProfitableDeadline(const ClusterModel& cluster,
     least_cost_seconds = cost_seconds;
     deadline_seconds = seconds;
   }
-  if (are_stages_shared && (cluster.step_seconds == 0 ||
-                            !IsWorthwhileGain(cluster, present_seconds, least_cost_seconds))) {
+  if (are_stages_shared &&
+      (cluster.step_seconds == 0 ||
+       !IsWorthwhileGain(cluster, present_seconds,
+                         std::midpoint(present_seconds, least_cost_seconds)))) {
     return std::nullopt;
   }
   return deadline_seconds;
