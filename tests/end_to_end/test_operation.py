@@ -104,15 +104,17 @@ def test_a_worker_takes_on_a_stage_that_has_lost_its_spare(run):
     launch = run.start_launch("--no-restart")
     wait_until(run.read_faults, "f is removed")
     fault_step = len(run.read_commits())
-    wait_until(lambda: any(event["stage"] == 1 and event["step"] > fault_step for name in names
-                           for event in run.read_events(name, "update")),
-               "a worker of stage 0 serves stage 1")
+    added_names = wait_until(
+        lambda: [name for name in names
+                 if any(event["stage"] == 1 and event["step"] > fault_step
+                        for event in run.read_events(name, "update"))],
+        "a worker of stage 0 serves stage 1")
     os.kill(run.read_pid("e"), signal.SIGKILL)
     run.wait_for_step(len(run.read_commits()) + 10, launch)
     launch.terminate()
     launch.wait(TIMEOUT_SECONDS)
     summary = run.read_summary()
-    assert any(1 in summary["workers"][name]["hosted_stages"] for name in names)
+    assert 1 in summary["workers"][added_names[0]]["hosted_stages"]
     assert summary["step_limit_seconds"] > 0
     run.check_commits()
 
