@@ -58,6 +58,8 @@ The step in which a worker dies, in fault-free steps, over 12 seeds and four vic
 Moving started work for any large lag instead made a step of `fenmark-linkbound` with a fault 15.6 s instead of 12.1, because its messages crossed the link twice.
 
 Reports lag, so a microbatch that had just moved looked like the least advanced one. One went through four replicas at the end of a step, and cost 0.4 s. It now stays unless its owner is overloaded.
+In a large stage, nothing moves unless a replica is overloaded. A slow last stage on 108 workers then takes 2.97 s instead of 3.01 (8 seeds of up to 25 steps), against its test's limit of 3.08.
+Pinning only started microbatches, more weight on late stages, and counting a running input gradient as done gained nothing there: a third of that step is sums on the links.
 A change of site is charged 0.9 s instead of 0.3: on 96 machines each of its crossings took 0.3 to 0.75 s. The step in which a whole site slows down takes 3.7 s instead of 3.1 for that.
 
 ## Configured rates
@@ -68,4 +70,6 @@ because transfers overlap tasks. A symmetric rule flipped with the first speeds,
 ## Open
 
 - The simulator reaches 78 to 79% of the site limit on `fenmark`, and 49% on `fenmark-spread`, where its sums are three times too large. The targets were 80 and about 65%.
+- On 96 machines, 18 to 20 secondary replicas remain, against 26 to 38. The last stage justifies the first, and each correction of a stage's work then adds more without a charge.
+- The test of a slow last stage has a margin of under 4%, and single steps vary by as much.
 - Steps of 37 ms in one site are 5% slower than in 0.1.0.

@@ -216,9 +216,11 @@ void StepPlan::MoveMicrobatches(std::vector<ReplicaLoad> loads, const Membership
     loads[member].accepts_work &= !members_[member]->worker_info->has_slow_network ||
                                   !membership.IsDispensable(*members_[member]->worker_info);
   }
+  // The reports of a large stage are batched, and too old to correct anything but an overload.
+  const bool is_large = members_.size() > context_.options.thresholds.max_small_stage_replicas;
+  if (!MarkOverloaded(loads) && is_large) return;
   // Reports lag, so a microbatch that has just moved looks like the least advanced one. If it moved
   // on, it could be restarted again and again at the end of the step.
-  MarkOverloaded(loads);
   for (ReplicaLoad& load : loads) load.pinned = load.is_overloaded ? nullptr : &moved_;
   std::vector<std::vector<int>> sites;
   std::map<std::string_view, int> site_indices;
