@@ -199,13 +199,14 @@ Not built: heartbeats that wake nobody, estimated at 0.1% of a core.
 
 ## Links without a configured rate start on gateways
 
-The third design was slower than 0.2.0 on such links. Traces of every chunk on real machines showed four causes.
+The third design was slower than 0.2.0 on such links. Traces of every chunk on real machines showed five causes.
 
 | cause | change |
 | --- | --- |
 | In its 3 s of direct connections, a 3 Mbit/s link was given 7 s of data. Those connections then starved the gateways', whose BBR estimate collapsed: 2 of 50 Mbit/s for 8 s | A link is slow until a worker's first step is agreed |
 | Senders disagreed, and returned to direct connections one by one. The direction of the gradients never has a backlog, so it never used gateways | A gateway that is backlogged for 3 s floods its throughput, and both sites follow it |
 | A gateway measured the filling of its socket's buffer as the link's rate, and opened its window to 4 MiB. The whole step entered its queue, so each moved microbatch crossed the link twice | The window ignores measurements under 0.25 s |
+| A background frame under 16 KiB left its session writable, so data overtook it for a whole step. The first commit at 200 Mbit/s came 20 s after its update | A waiting background frame makes the session unwritable. The commit then took 0.6 s, in one run |
 | BBR's estimate also collapsed without a pause, on a lossy 200 Mbit/s link: from 100 to 3 Mbit/s, and back within 18 s | BBR also restarts when its estimate is under a third of its peak |
 
 A sender's own backlog still returns it to the gateways, but only if its rate times its site's workers is under 100 Mbit/s: two senders at 60 Mbit/s each are no slow link.
@@ -213,6 +214,24 @@ A probe of the rate at the start was not built. It must be long enough to leave 
 
 The price is that the first step of a fast link without a configured rate passes gateways, as in 0.2.0. If a gateway's own machine limits that step to under 100 Mbit/s
 for 3 s, the link stays slow for as long as that repeats; an entry in `cluster.links` avoids both.
+
+`benchmarks/link_throughput.py --seconds 12 --repeats 3 --farpipe NEW OLD` on two AMD EPYC virtual machines at an MTU of 1,500, with 24 ms of jitter, 0.3% loss and 1% reordering,
+and no configured rate. Payload Mbit/s, three alternating runs:
+
+| link | plain BBR | first step | 0.2.0 | later steps | 0.2.0 |
+| --- | --- | --- | --- | --- | --- |
+| 200 Mbit/s, 90 ms | 90 | 100, 84, 98 | 96, 96, 94 | 111 to 120 | 62 to 132 |
+| 50 Mbit/s, 120 ms | 38 | 31.7, 29.7, 29.2 | 29.5, 28.8, 25.7 | 33 to 40 | 31 to 40 |
+| 3 Mbit/s, 150 ms | 2.5 | 1.95, 2.07, 2.07 | 2.15, 2.15, 2.13 | 2.22 to 2.29, and one at 1.81 | 2.29 to 2.34 |
+
+No session timed out. The 3 Mbit/s link remains 3 to 4% behind by medians. Before these changes its first step got 1.15 and 1.17, and that of 50 Mbit/s 22 and 16, in two runs each.
+The changes were not timed one by one.
+
+Part of that gain is a change of the benchmark, which now gives each worker its own `--machine`. Otherwise this release also copies each state across the link, which 0.2.0 never did.
+With one machine per stage, and before the change for background frames, first steps got 1.30 to 1.57 against 1.84 to 2.14, and 23 to 25 against 27 to 30. That was not repeated afterwards.
+
+In step 1 the gateways still change a few times, probably because one job of a few milliseconds marks a worker's CPU as slow. The table's build marked none before step 2. That was not kept: a build without it,
+and without the change for background frames, had first steps of 1.81 to 1.96 against 1.79 to 1.95, and 26 to 31 against 30 to 31.
 
 ## The window of microbatches
 

@@ -93,3 +93,15 @@ So scheduling cannot close the gap, and the tasks are within 25% of the multipli
 projector products are half; bf16 products would halve those, but change every digest and void the loss measurements.
 
 A ratio of 24 would probably be within 3% of the loss, and worth at most the 6% between the last rows. Its loss run was stopped at step 114 of 400 for lack of cores.
+
+## Release 0.3.0
+
+`benchmarks/compare_pytorch.py` on a 32-core Zen 3 virtual machine (AMD EPYC family 25, model 1; AVX2, so PyTorch computes in fp32). The systems alternated, farpipe for four timed steps and PyTorch for one.
+
+| job | farpipe, tokens/s | PyTorch, tokens/s | quotient of the medians | target |
+| --- | --- | --- | --- | --- |
+| `fenmark`: `launch` against `pytorch:by-speed:overlapped-2` | 10,770, 9,683, 10,013 | 2,416, 2,859, 2,853 | 3.5 | 4.3 |
+| `fenmark-linkbound`: `farpipe:32@2,5` against `pytorch:one-site:overlapped-1` | 10,963, 11,396, 10,694 | 1,045, one run | 10.5 | 14 |
+
+Both targets are missed. At 32x the cores are the limit: a step takes 12 s, and its messages under 3 s of a link. `launch` has the links' latency, and the other systems have none.
+No other PyTorch placement was timed again, and `fenmark-linkbound` at 8x was not compared with the earlier releases.
