@@ -144,7 +144,7 @@ Every third faulty seed now also forks and rolls back, often just after wrong bi
 | cause | fix |
 | --- | --- |
 | The simulator gave the faulty worker another definition, and a fork refuses states with another definition's text | In a fork, its definition is wrong only while a job runs |
-| `verify` reported a divergence where a fork deleted a state that its parent's audit had discarded | A deletion alone is no evidence |
+| `verify` reported a divergence where a fork deleted a state that its parent's audit had discarded | In a fork, the deletion of a state up to its origin is no evidence |
 | A worker that rounds wrongly parses the origin's definition differently, so it cannot load that state. Its second failure ended the whole run | A worker that cannot load a verified state exits alone |
 | **A wrong commit** (seed 700000938). The fault changed only stage 0's update. Its worker passed an audit as a guest of stage 1, which cleared it, and then committed stage 0 alone | A suspicion names the stages of its disputes. An audit elsewhere ends it only for the other stages |
 | Workers that started together, also into a fork, trained as two groups for up to a second | A matter of [joining](joining.md); the checker does not excuse it |

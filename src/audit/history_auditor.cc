@@ -132,7 +132,9 @@ void HistoryAuditor::AddCommit(const std::string& worker, const Event& event) {
 void HistoryAuditor::AddStateEvent(const std::string& worker, const Event& event) {
   StateHistory& state = states_[{event.step, event.stage, *event.digest}];
   // A fork's logs lack the audit that discarded a state of its parent, but have its deletion.
-  if (event.kind != EventKind::kDelete) state.origins.insert({worker, event.epoch});
+  if (event.kind != EventKind::kDelete || event.step > fork_step_) {
+    state.origins.insert({worker, event.epoch});
+  }
   if (event.kind == EventKind::kUpdate) work_epochs_[event.step].insert(event.epoch);
   state.is_saved |= event.kind == EventKind::kSave;
   state.is_updated |= event.kind == EventKind::kUpdate;

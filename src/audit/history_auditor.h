@@ -31,6 +31,8 @@ class HistoryAuditor {
   HistoryAuditor(VerificationFindings& findings, std::optional<int> microbatch_count)
       : findings_(findings), microbatch_count_(microbatch_count) {}
 
+  // The run is a fork at `step`. Call it before adding events.
+  void SetForkStep(Step step) { fork_step_ = step; }
   // Sets the name by which invalidations refer to `worker`. A start event replaces it.
   void SetName(const std::string& worker, std::string name) { names_[worker] = std::move(name); }
   // Each worker's events come in order.
@@ -90,6 +92,7 @@ class HistoryAuditor {
 
   VerificationFindings& findings_;
   std::optional<int> microbatch_count_;
+  Step fork_step_;
   std::map<std::string, Step> log_ends_;  // Of the workers for which it is known.
   std::map<Step, Observation> commits_;
   std::map<StateKey, StateHistory> states_;

@@ -37,6 +37,9 @@ class Verifier {
     for (const Path& worker : workers)
       workers_by_run[ReadCurrentRunIndex(worker)].push_back(worker);
     workers = workers_by_run.extract(std::prev(workers_by_run.end())).mapped();
+    if (const RunHistory history = ReadRunHistory(workers.front()); !history.empty()) {
+      auditor_.SetForkStep(history.back().fork_step);
+    }
     for (const auto& entry : workers_by_run) {
       for (const Path& worker : entry.second) {
         notes_.Add("{} has not switched to the newest fork, and is skipped", worker.string());

@@ -248,6 +248,11 @@ TEST_F(VerifierTest, AnInvalidationExplainsOnlyTheResultsThatWereComputedAgain) 
   ExpectViolation("in step 3 of stage 0, yet the step was committed");
 }
 
+TEST_F(VerifierTest, FindsADivergentStateThatWasOnlyDeleted) {
+  FindLine(0, EventKind::kDelete, 1)->event.digest = Digest{9, 9};
+  ExpectViolation("divergence");
+}
+
 TEST_F(VerifierTest, FindsARemovedLine) {
   logs_[0].erase(FindLine(0, EventKind::kSave, 2));
   ExpectViolation("was altered");

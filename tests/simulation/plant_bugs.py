@@ -130,6 +130,8 @@ def main():
     missed_bugs = []
     for bugs, seed_count, arguments in [(BUGS, options.count, []),
                                         (AUDIT_BUGS, 5 * options.count, ["--faulty-worker"])]:
+        subprocess.run([CORRECT_SIMULATOR, f"--count={seed_count}", f"--threads={options.threads}",
+                        *arguments], check=True)
         for name in filter(lambda name: options.filter in name, bugs):
             build_with_bug(bugs[name], options.threads)
             failure = find_bug(seed_count, [f"--threads={options.threads}", *arguments])

@@ -29,6 +29,7 @@ SafetyChecker::SafetyChecker(const World& world, const Oracle& oracle,
 
 void SafetyChecker::InheritCommits(const SafetyChecker& parent, Step step) {
   commit_times_.assign(parent.commit_times_.begin(), parent.commit_times_.begin() + step.value());
+  auditor_.SetForkStep(step);
 }
 
 void SafetyChecker::OnEvent(Machine& machine, const Event& event) {

@@ -234,12 +234,14 @@ class WrongBitsCampaign {
     for (Machine* machine : others) cluster_.CutPower(*machine);
     for (Machine* machine : others) cluster_.StartWorker(*machine);
     cluster_.RunUntil([&] { return GetChecker().GetCommitStep() >= step; }, 20s);
-    // The others keep their state of `step`, and so their votes, until the victim has reported.
-    constexpr double kSlowdown = 64;
-    for (Machine* machine : others) machine->worker.speed /= kSlowdown;
     cluster_.SetPaused(victim, false);
-    cluster_.RunFor(3s);
-    for (Machine* machine : others) machine->worker.speed *= kSlowdown;
+    if (world_.random.DrawBool(0.5)) {
+      // The others keep their state of `step`, and so their votes, until the victim has reported.
+      constexpr double kSlowdown = 64;
+      for (Machine* machine : others) machine->worker.speed /= kSlowdown;
+      cluster_.RunFor(3s);
+      for (Machine* machine : others) machine->worker.speed *= kSlowdown;
+    }
     StartHealthyWorkers();
   }
 
