@@ -56,7 +56,7 @@ the others commit. The rates are still low, so `plant_bugs.py` gives these bugs 
 | A commit with one copy | 63 of 400 ordinary seeds |
 
 A later run of the whole script found 13 of its 14 bugs. "An exclusion for other inputs" passed all 2,000 seeds, probably because the other replicas had dropped the disputed
-state before the paused one reported again. The campaign now slows them for 3 s, and seed 34 finds that bug. The rarest of the others is the commit without the audit of its total, at seed 320.
+state before the paused one reported again. The campaign now slows them for 3 s in half of the cases, and seed 124 finds that bug. The rarest of the others is the commit without the audit of its total, at seed 320.
 
 ## The eight failing seeds of 0.2.0
 
