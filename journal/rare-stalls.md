@@ -49,6 +49,12 @@ No limit makes the meeting certain, so the commit has to wait for it, and then n
 `ScaleTest`'s clusters, whose heap growth then was 100 kB against the allowed 97. That figure is noisy: 64, 69 and 124 kB for three seeds without the limit,
 and 100, 32 and 84 with it.
 
+## A non-finite update on one machine
+
+In seed 615660162 (variant), a machine that rounds wrongly got a non-finite update twice, and stopped the run although two healthy replicas had computed it.
+The replica now reports the failure. Its leader excludes it once the state has two authors, and fails the run if a second replica fails or the stage has under three.
+Rejected: a grace period, which would help only if steps are short. A non-finite task still stops the run, because only one replica computes it.
+
 ## Slow recoveries
 
 These passed, but a few in a row would exceed 300 s. Their gains were not measured by themselves, beyond their tests.

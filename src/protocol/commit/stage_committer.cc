@@ -170,12 +170,34 @@ bool StageCommitter::ExpectsState(const Dispute& dispute) const {
                      [&](const auto& replica) { return replica.state_step < dispute.step; });
 }
 
+void StageCommitter::JudgeFailedUpdates() {
+  std::map<WorkerName, FailedUpdate> failures;
+  for (const ReplicaEvidence& replica : evidence_.replicas) {
+    const Progress* progress = inboxes_.progress.Find(replica.name);
+    if (progress != nullptr && progress->epoch == context_.epoch && progress->failed_update) {
+      failures[replica.name] = *progress->failed_update;
+    }
+  }
+  for (const auto& [worker, failure] : failures) {
+    const StepEvidence* step = FindOrNull(evidence_.steps, failure.step);
+    const auto has_two_authors = [](const auto& state) { return state.second.authors.size() >= 2; };
+    if (failure.step <= ledger_.GetAgreedStep() ||
+        (step != nullptr && std::ranges::any_of(step->states, has_two_authors))) {
+      invalidations_.Merge({{worker}});
+    } else if (failures.size() > 1 || evidence_.replicas.size() < 3) {
+      context_.run_failure = {failure.error, FailureKind::kDivergence};
+    }
+  }
+}
+
 bool StageCommitter::ResolveDisputes(bool is_tie_break_ordered) {
+  const Digest epoch = context_.epoch;
+  JudgeFailedUpdates();
+  if (epoch != context_.epoch) return false;
   if (!dispute_) {
     dispute_start_time_.reset();
     return true;
   }
-  const Digest epoch = context_.epoch;
   for (const WorkerName& worker : verdict_.faulty_workers) invalidations_.Merge({{worker}});
   if (!dispute_start_time_ || is_tie_break_ordered || ExpectsState(*dispute_)) {
     dispute_start_time_ = context_.now;

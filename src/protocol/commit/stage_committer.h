@@ -19,8 +19,8 @@ namespace farpipe {
 // Call the methods of a round in the order of their declaration.
 class StageCommitter {
  public:
-  StageCommitter(const Context& context, Stage stage, const Membership& membership,
-                 const Ledger& ledger, InvalidationLog& invalidations, const LeaderInboxes& inboxes)
+  StageCommitter(Context& context, Stage stage, const Membership& membership, const Ledger& ledger,
+                 InvalidationLog& invalidations, const LeaderInboxes& inboxes)
       : context_(context),
         stage_(stage),
         membership_(membership),
@@ -48,6 +48,9 @@ class StageCommitter {
  private:
   void CollectStates();
   void CollectReplicas();
+  // Excludes a replica whose update has failed once two others have computed it. Fails the run if
+  // that cannot happen.
+  void JudgeFailedUpdates();
   // Publishes the suspects of the dispute at once, and clears those that have passed an audit.
   void UpdateSuspects();
   // Returns a suspect on the machine that has all of the stage's replicas, or null.
@@ -57,7 +60,7 @@ class StageCommitter {
   // Whether a replica is still to compute a state that may settle `dispute`.
   bool ExpectsState(const Dispute& dispute) const;
 
-  const Context& context_;
+  Context& context_;
   const Stage stage_;
   const Membership& membership_;
   const Ledger& ledger_;

@@ -119,6 +119,13 @@ struct ExchangeTimes {
   FARPIPE_MESSAGE(ExchangeTimes, step, total_delay_us, site_delays_us)
 };
 
+// An update whose result was non-finite twice. The replica does not repeat it in this epoch.
+struct FailedUpdate {
+  Step step;
+  std::string error;
+  FARPIPE_MESSAGE(FailedUpdate, step, error)
+};
+
 struct Progress {
   Digest epoch;
   TaskCosts costs;  // Zero until measured.
@@ -127,7 +134,9 @@ struct Progress {
   ExchangeTimes exchange;
   bool is_leaving = false;        // It drops the stage once Assignment::replaced_step allows that.
   int32_t unavailability_ms = 0;  // Of its last assignments, for the next leader.
-  FARPIPE_MESSAGE(Progress, epoch, costs, steps, stage, exchange, is_leaving, unavailability_ms)
+  std::optional<FailedUpdate> failed_update;
+  FARPIPE_MESSAGE(Progress, epoch, costs, steps, stage, exchange, is_leaving, unavailability_ms,
+                  failed_update)
 };
 
 struct Statistics {

@@ -86,6 +86,9 @@ bool JobRunner::RecordFailure(const JobLabel& label, const std::exception_ptr& e
       // A load's input has its committed digest, so the fault may be this machine's alone.
       if (is_load) {
         context_.worker_failure = message;
+      } else if (has_diverged && label.name == std::string_view("update")) {
+        // Every replica computes it, so the leader can tell a faulty machine from a divergence.
+        failed_updates_[{label.stage, context_.epoch}] = {label.step, message};
       } else {
         context_.run_failure = {message,
                                 has_diverged ? FailureKind::kDivergence : FailureKind::kOther};
@@ -93,6 +96,11 @@ bool JobRunner::RecordFailure(const JobLabel& label, const std::exception_ptr& e
     }
     return record_event(EventKind::kWarning, error);
   }
+}
+
+std::optional<FailedUpdate> JobRunner::FindFailedUpdate(Stage stage) const {
+  const FailedUpdate* failure = FindOrNull(failed_updates_, {stage, context_.epoch});
+  return failure != nullptr ? std::optional(*failure) : std::nullopt;
 }
 
 void JobRunner::RecordCompletions() {

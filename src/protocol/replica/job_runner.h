@@ -71,6 +71,8 @@ class JobRunner {
   // The time for which a job occupies the whole worker: concurrent tasks share the elapsed time
   // equally. Includes the delay of a running task that is overdue. Zero until `stage` has run one.
   TaskCosts EstimateCosts(Stage stage) const;
+  // Returns the one of this epoch.
+  std::optional<FailedUpdate> FindFailedUpdate(Stage stage) const;
 
  private:
   static constexpr int kUpdateIndex = 3;  // After the TaskKinds.
@@ -89,6 +91,7 @@ class JobRunner {
   Time advance_time_{};
   SpeedEstimator speed_{context_.options.max_concurrent_jobs};
   std::set<std::tuple<Stage, Step, Microbatch>> failures_;
+  std::map<std::pair<Stage, Digest>, FailedUpdate> failed_updates_;  // By stage and epoch.
 };
 
 }  // namespace farpipe

@@ -167,6 +167,7 @@ std::optional<ComputeJob> Replica::CreateReductionJob(const std::set<ObjectKey>&
   const Step step = *newest_step + 1;
   Reduction* next = FindOrNull(reductions_, step);
   if (next == nullptr || !next->IsComplete()) return std::nullopt;
+  if (runner_.FindFailedUpdate(context_.stage)) return std::nullopt;
   ComputeJob job = states_.CreateUpdateJob(*next);
   job.priority = {step, JobRank::kUpdate, context_.stage.value()};
   // No stage waits for a standby's update, so it lets the next step's first microbatches pass.
@@ -263,6 +264,7 @@ Progress Replica::GetProgress() const {
     StepProgress& step_progress = progress.steps[step] = work.training.GetProgress();
     step_progress.validation_losses = work.validation.GetLosses();
   }
+  progress.failed_update = runner_.FindFailedUpdate(context_.stage);
   return progress;
 }
 
