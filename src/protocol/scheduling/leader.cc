@@ -227,7 +227,9 @@ void Leader::RunLeaderRound(const std::set<WorkerName>& status_requesters) {
   // Workers that start a run or a fork together must not commit in groups that have not met yet.
   const bool is_first_step =
       view.agreed_step == Step(0) || context_.retention.origin_steps.contains(view.agreed_step);
-  if (!may_plan || (is_first_step && copy_planner_.IsMeetingPeers())) {
+  // Nor must a worker that has met nobody yet, whose results would go unaudited.
+  const bool is_alone = overlay_.membership().ListReachable().size() == 1;
+  if (!may_plan || ((is_first_step || is_alone) && copy_planner_.IsMeetingPeers())) {
     waiting_for = "the workers that are still joining";
   } else {
     summary.receipts = committer_.IssueReceipts();

@@ -92,5 +92,21 @@ TEST(SecondSiteTest, ARunDoesNotFinishBeforeItsSitesHaveMet) {
       std::ranges::any_of(StoreReader(remote.disk, kStateDirectory).ListCheckpoints(), is_final));
 }
 
+// The first session takes longer than the leader's wait for reports and a step.
+TEST(SecondSiteTest, ARestartedWorkerMeetsItsPeersBeforeItCommits) {
+  const Oracle oracle = ComputeFenmarkOracle(12, 1, 1);
+  Scenario scenario = CreateFenmarkScenario(oracle);
+  scenario.config.runtime.peer_timeout_ms = 5000;
+  scenario.config.cluster = {{{"a", 0, "east"}, {"b", 0, "west"}}, {{{"east", "west"}, 200, 1000}}};
+  scenario.costs.payload_scale = 1;
+  Cluster cluster(std::move(scenario), oracle, 1);
+  cluster.StartAllWorkers();
+  cluster.RunUntilCommit(Step(2));
+  for (Machine* machine : cluster.ListMachines()) cluster.CutPower(*machine);
+  cluster.StartAllWorkers();
+  cluster.RunUntilCommit(cluster.checker().GetCommitStep() + 1);
+  EXPECT_THAT(cluster.network().ListPeers("a"), testing::Contains("b"));
+}
+
 }  // namespace
 }  // namespace farpipe::simulation
