@@ -35,7 +35,7 @@ Rejected: a surplus replica leaves only after an agreed step. That misses worker
 | 8811865 | A remote replica dropped its state in a replay, and had it again 100 ms before the commit. The checker had been changed to excuse that | A replica reports the highest step that it has held. The checker is that of 0.2.0 again |
 | 212153708, 400007810 | The sites had not lost their sessions, as was first thought: they had never met. Every worker named all others, was full within its site, and referred each worker of the other site once | The first commit waits up to 5 s for the addresses in `--join` |
 | 616270122 (variant) | A fork restarts all workers at once. One site committed four steps in 0.4 s, while the other computed them with a faulty worker | A fork's first commit waits too |
-| 450001594 (variant, with a faulty worker) | **A wrong commit.** A faulty worker restarted, met nobody for 1.3 s, and committed a one-stage model alone | So does that of a worker that has met nobody |
+| 450001594 (variant, with a faulty worker) | **A wrong commit.** An excluded worker restarted. It lingered for neighbours that referred it, and meanwhile committed a one-stage model alone | An excluded worker starts no commit, and any worker that has met nobody waits too |
 
 Seconds until two sites have met, with 90 ms, a jitter of 2 and 20% retransmissions; median and maximum of 200 seeds:
 

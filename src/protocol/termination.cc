@@ -32,6 +32,11 @@ void Termination::RequestStop() {
   if (!shutdown_) shutdown_.emplace();
 }
 
+bool Termination::IsShuttingDown() const {
+  return shutdown_ || context_.run_failure ||
+         invalidations_.ListExcluded().contains(context_.GetName());
+}
+
 std::optional<NodeOutcome> Termination::DecideOutcome() {
   using Kind = NodeOutcome::Kind;
   if (invalidations_.ListExcluded().contains(context_.GetName())) {

@@ -29,7 +29,8 @@ class Termination {
   // The first shutdown decides the outcome, and is flooded. An excluded worker's is ignored.
   void OnShutdown(const WorkerName& source, const Shutdown& shutdown);
   void RequestStop();
-  bool IsShuttingDown() const { return shutdown_ || context_.run_failure; }
+  // Such a worker may linger, but must start no commit.
+  bool IsShuttingDown() const;
   // Ends only this node, without lingering.
   void FailLocally(const std::string& error) { outcome_ = {NodeOutcome::Kind::kFailed, error}; }
 

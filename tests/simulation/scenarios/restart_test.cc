@@ -5,6 +5,7 @@
 #include "protocol/commit/stage_committer.h"
 #include "protocol/durability/copy_planner.h"
 #include "protocol/replica/replica_set.h"
+#include "protocol/termination.h"
 #include "simulation/null_host.h"
 #include "support/minimal_run.h"
 
@@ -113,6 +114,19 @@ TEST(RestartTest, AWorkerRegainsItsRolesOnlyAfterAnAgreedStep) {
   record.state_digests.resize(1);
   ledger.OnUpdate("a", {{record}});
   EXPECT_FALSE(assign_slow_cpu(false));
+}
+
+// It lingers for its neighbours, and has no route to any replica that could audit it.
+TEST(RestartTest, AWorkerThatKnowsOfItsExclusionStartsNoCommit) {
+  LoneWorker worker(1);
+  Disk disk(worker.context);
+  const Ledger ledger(worker.context, worker.overlay, disk);
+  InvalidationLog invalidations(worker.context);
+  const Termination termination(worker.context, worker.overlay, disk, ledger, invalidations);
+  invalidations.Merge({{"b"}});
+  EXPECT_FALSE(termination.IsShuttingDown());
+  invalidations.Merge({{"a"}});
+  EXPECT_TRUE(termination.IsShuttingDown());
 }
 
 }  // namespace
