@@ -31,7 +31,11 @@ void CheckpointWriter::WriteBlock(FileSystem& file_system,
                                   const std::filesystem::path& temporary_path, ByteSpan block) {
   FARPIPE_CHECK(written_bytes_ + block.size() <= header_.state_size_bytes);
   const bool is_first_block = state_offset_ == 0;
-  if (is_first_block) file_system.RemoveFile(temporary_path);
+  if (is_first_block) {
+    file_system.RemoveFile(temporary_path);
+    // Otherwise each retry would fill the remaining space before it fails.
+    file_system.CheckFileFits(temporary_path, header_.state_size_bytes);
+  }
   const std::unique_ptr<File> file = file_system.OpenFile(temporary_path, OpenMode::kWrite);
   if (is_first_block) {
     const Bytes header = EncodeCheckpointHeader(header_, block.data());

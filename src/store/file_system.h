@@ -76,6 +76,9 @@ class FileSystem {
   // Throws DirectoryInUseError at once if another process holds the lock. Writes nothing.
   virtual std::unique_ptr<DirectoryLock> LockDirectory(const Path& path) = 0;
   virtual uint64_t GetAvailableBytes(const Path& path) = 0;
+  // Throws the error of a write to a full disk if a new file of `size_bytes` cannot fit at `path`.
+  // It reserves nothing, so the writes can still fail.
+  virtual void CheckFileFits(const Path& /*path*/, uint64_t /*size_bytes*/) {}
 };
 
 // The operating system's file system. Thread-safe.

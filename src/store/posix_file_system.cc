@@ -168,6 +168,11 @@ class PosixFileSystem final : public FileSystem {
     CheckResult(statvfs(path.c_str(), &status), "get the free space of", path);
     return status.f_bavail * status.f_frsize;
   }
+
+  void CheckFileFits(const Path& path, uint64_t size_bytes) override {
+    if (size_bytes <= GetAvailableBytes(path.parent_path())) return;
+    throw Error("cannot write {}: {}", path.string(), std::generic_category().message(ENOSPC));
+  }
 };
 
 }  // namespace

@@ -29,6 +29,24 @@ TEST(PosixStoreTest, LargeStatesRoundTripAtAnyAlignment) {
   EXPECT_THAT(store.Open(0).checkpoints, testing::IsEmpty());
 }
 
+TEST(PosixStoreTest, ACheckpointLargerThanTheFreeSpaceFailsAtItsFirstBlock) {
+  constexpr uint64_t kStateSizeBytes = uint64_t{1} << 60;
+  const TemporaryDirectory directory;
+  Store store(GetPosixFileSystem(), directory.path(), kSampleRunId);
+  store.Open(0);
+  const Checkpoint sample = CreateSampleCheckpoint(Stage(0), Step(1), kPageBytes);
+  for (const StateOrigin origin : {StateOrigin::kResident, StateOrigin::kReceived}) {
+    CheckpointWriter writer({sample.entry, kStateSizeBytes}, origin);
+    const auto append_block = [&] {
+      store.AppendCheckpointBlock(writer, {&sample.state_bytes, 1});
+    };
+    EXPECT_THAT(append_block, ThrowsMessage<Error>(HasSubstr(".tmp: No space left on device")));
+    EXPECT_TRUE(std::filesystem::is_empty(directory.path() / "checkpoints"));
+  }
+  store.SaveCheckpoint(sample.entry, sample.state_bytes);
+  EXPECT_THAT(store.Open(0).checkpoints, testing::SizeIs(1));
+}
+
 TEST(PosixStoreTest, OnlyOneStoreOpensADirectory) {
   const TemporaryDirectory directory;
   Store second(GetPosixFileSystem(), directory.path(), kSampleRunId);
