@@ -50,11 +50,13 @@ No limit makes the meeting certain, so the commit has to wait for it, and then n
 `ScaleTest`'s clusters, whose heap growth then was 100 kB against the allowed 97. That figure is noisy: 64, 69 and 124 kB for three seeds without the limit,
 and 100, 32 and 84 with it.
 
-## A non-finite update on one machine
+## Faulty machines
 
 In seed 615660162 (variant), a machine that rounds wrongly got a non-finite update twice, and stopped the run although two healthy replicas had computed it.
 The replica now reports the failure. Its leader excludes it once the state has two authors, and fails the run if a second replica fails or the stage has under three.
 Rejected: a grace period, which would help only if steps are short. A non-finite task still stops the run, because only one replica computes it.
+
+In seed 450001749 (variant), `verify` named a healthy worker for a wrong state of which it only stored a copy. It now names the worker that computed the state.
 
 ## Slow recoveries
 

@@ -191,6 +191,15 @@ TEST_F(VerifierTest, FindsAResumptionFromAnotherState) {
   ExpectViolation("a state of stage 0 at step 3 that is not the committed one");
 }
 
+TEST_F(VerifierTest, NamesTheWorkerThatComputedAWrongStateRatherThanAHolderOfItsCopy) {
+  Event update = FindLine(1, EventKind::kUpdate, 3)->event;
+  update.digest = Digest{9, 9};
+  AddEvent(1, update);
+  update.kind = EventKind::kSave;
+  AddEvent(0, update);
+  ExpectViolation("s1 had a state of stage 1 at step 3");
+}
+
 TEST_F(VerifierTest, FindsARepeatedCommit) {
   AddEvent(0, FindLine(0, EventKind::kCommit, 3)->event);
   ExpectViolation("committed step 3 after step 3");
