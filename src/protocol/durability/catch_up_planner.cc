@@ -178,8 +178,8 @@ void CatchUpPlanner::BeginRound(const StageView& view) {
     const std::string& site = replica.worker_info->site;
     if (sites_.empty() || sites_.back() != site) sites_.push_back(site);
   }
-  std::ranges::stable_partition(
-      replicas_, [](const ReplicaView* replica) { return !replica->worker_info->IsSlow(); });
+  std::stable_partition(replicas_.begin(), replicas_.end(),
+                        [](const ReplicaView* replica) { return !replica->worker_info->IsSlow(); });
   std::erase_if(previous_assignment_,
                 [&](const auto& entry) { return view.FindReplica(entry.first) == nullptr; });
 }

@@ -105,9 +105,9 @@ void ObjectReceiver::Acknowledge(const WorkerName& name, Source& source, bool ba
   overlay_.SendThroughGateways(name, ChunkAck{source.generation, background, stream.position});
 }
 
-const ObjectKey* ObjectReceiver::FindKey(const WorkerName& name, const Chunk& chunk) const {
-  const Source* source = FindOrNull(sources_, name);
-  return source != nullptr ? FindOrNull(source->keys, chunk.request_id) : nullptr;
+const ObjectKey* ObjectReceiver::FindKey(const WorkerName& source, const Chunk& chunk) const {
+  const Source* entry = FindOrNull(sources_, source);
+  return entry != nullptr ? FindOrNull(entry->keys, chunk.request_id) : nullptr;
 }
 
 ObjectReader ObjectReceiver::CreateReader(const ObjectKey& key) const {
