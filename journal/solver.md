@@ -1,6 +1,6 @@
 # One solver for a site's pool of workers
 
-This describes release 0.2.0. [scheduling-by-outcome.md](scheduling-by-outcome.md) replaces its decisions, and says which of its test limits are restored.
+This describes release 0.2.0. [scheduling-by-outcome.md](scheduling-by-outcome.md) replaces its decisions.
 
 ## Problem
 
@@ -77,7 +77,9 @@ The likely cause is the first link samples, which pass any threshold. Next to tr
 
 ## Regressions: test limits that were relaxed
 
-| test | before | now |
+These are the limits of 0.2.0 against earlier ones. [test-changes.md](test-changes.md#the-loosenings-of-020) says how 0.3.0 restores or replaces each.
+
+| test | before | in 0.2.0 |
 | --- | --- | --- |
 | `plan` against the simulator | within 15% | within 30%, and one spread cluster (72, 32, 0.03) is no longer tested |
 | Peak sessions at start | 80 | 90 |

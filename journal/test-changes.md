@@ -1,75 +1,84 @@
 # Changes to existing fault tests in release 0.3.0
 
 A fault test's limits, timing, workload and seed may not change to make it pass. A wrong test is replaced with one as strict, which someone else checks.
-Every row below was checked by an independent model review, which wrote none of the code. It read the differences from 0.2.0 (d0a9914) and from
-0.1.0 (b6c7bb7), and did not run the tests or the planted bugs. Measured figures are the authors'.
+This file is a model's review. Two reviewing models, which wrote none of the code, read the differences from 0.2.0 (d0a9914) and from
+0.1.0 (b6c7bb7): one up to 2976a41, the other from there to d3771ef. Neither ran the planted bugs or the whole suite. Measured figures are the authors', unless a row says otherwise.
 
-**Verdict.** No check of digests, exactly-once sums or codec versions is looser than in 0.2.0. Three changes accept more, each for a stated reason.
-Of the loosenings of 0.2.0, 14 are restored, and those in [the last table](#not-restored) are not.
+**Verdict.** No check of committed digests, exactly-once sums, codec versions or copies is looser than in 0.2.0. Every limit that 0.2.0 relaxed is restored or
+replaced with one as strict, except the progress timeout of the random seeds and a part of `link_rate_test.cc`. The first table has these two, and three changes since 0.2.0 that accept more or test less.
 
-## Looser than in 0.2.0
-
-| test | before | now | review |
-| --- | --- | --- | --- |
-| `wrong_bits_campaign.cc`, waiting for a commit | A healthy replica had to go on alone after it had disagreed with the faulty one | The same 600 s. A machine is added only if the faulty worker is down, no other can host the stage, and the status asks for a replica | The old test was wrong: that survivor has the same evidence as a faulty one, which committed wrong gradients. This is an exception to promise 4, listed in the manual. Four new faults make the safety checks stricter |
-| `safety_checker.cc`, `CheckCopies` | A remote replica was current from its first update of the parent state, unless that preceded its hosting of the stage | It must have held that state without a gap since before the report deadline | Changed after seed 8811865 failed. It excuses a replica that dropped the state and reloaded it 100 ms before the commit, of which no leader can know. The 300 ms and the two-disk check are unchanged. Accepted |
-| `solver_test`, a site behind a slow link | Never computes, given the link's rate | `standby_selector_test`: computes in at most 4 of the first 5 steps and 15 of 1,000 later ones | The rate is now learned from steps, which takes probes. The rate is 0.1.0's 0.3 bytes/s for any stage size. Accepted as a change of design |
-
-## Restored
-
-| test | in 0.2.0 | now |
-| --- | --- | --- |
-| `plant_bugs.py` | Two audit bugs were deleted | Both are back, with a third. They get 2,000 seeds with a faulty worker in each, where 0.1.0 had 400 mixed ones |
-| `safety_checker.cc` | Excused any divergence in three steps around each result of a faulty worker | Only in steps that were uncommitted when it was killed, or that no exclusion had followed when the run ended. 0.1.0 never killed it, and skipped the check in the second case |
-| `stale_codec_filter.cc` | Changed only a version's last chunk | Changes any chunk, with the same probability per transfer |
-| `fault_campaign.cc` | Required no progress of workers without a home stage | Requires it whenever they have the memory for the missing stages |
-| `scale_scenario.cc` | A tuned link window | The default |
-| `scale_test`, a leader's control bytes per replica | 1,000 | 900 |
-| `scale_test`, a slow site passes work on | From step 6 | From the step of the fault |
-| `scale_test`, a slow last stage | 8 steps, two checks fewer | 32 steps and both checks. The baseline for "no step over 1.2 times" is step 2, where 0.1.0 took steps 3 and 4 |
-| `fixed_batch_test`, gap after a site's loss | 7 earlier steps | 3 later steps |
-| `pool_test`, `EverySiteComputes` | Did not check its name | Each site runs a fifth of the tasks or more |
-| `pool_test` | Passed without the pool | A new case needs 75% of the limit where home stages reach 55% |
-| `reduction_tree_test.cc`, slow replicas | Two cases were deleted | `ShardsFollowTheWeights`, `ASiteWithLittleWeightIsNoHub` and `slow_network_test.cc` |
-| `QuantizerTest`, error budgets | Only the codec of 0.1.0 | The same rows and budgets, and nine for the default codecs |
-| `ShardTest.TokensDoNotStayResident` | Deleted | Back with its limit, which now also holds for the heap |
-
-## As strict, or stricter
+## Still looser
 
 | test | before | now | review |
 | --- | --- | --- | --- |
+| The progress timeout of the random seeds (`Cluster::RunUntilStalled`, `WorkMeter`) | 0.1.0: 300 s for a commit. 0.2.0: each replayed step could restart them | 300 s, extended only while jobs that are new to their worker have filled 80% of the wait, and all but 300 s of it | Accepted. In seed 400005123 of 2976a41, the only worker must compute 10 steps of 34 s. Every stall fails at most 300 s after the last new job (`progress_timeout_test.cc`). But any one worker's job counts, also in another partition, and a job counts once on each worker, so a slow, busy run passes |
+| `wrong_bits_campaign.cc`, waiting for a commit | A healthy replica had to go on alone after it had disagreed with the faulty one | The same 600 s. A machine is added only if the faulty worker is down, no other can host the stage, the status asks for a replica, and the events show the survivor to be ambiguous (`DisputeRecord`). It must first commit nothing for 30 s, through a restart | Accepted: the old test was [wrong](disputes.md#why-a-lone-suspect-must-stall), since a faulty survivor has the same evidence. Only an audit in the disputed stage ends the ambiguity; seed 700000938 committed wrong bits after one in another. `DisputeTest` adds the machine without a restart |
+| `link_rate_test.cc` of 0.1.0, deleted with its rate control | Utilization over 0.97 up to 2,000 Mbit/s, over 0.8 with jitter; a queue under 100 ms | `link_utilization_test.cc`, on whole workers: 0.97 up to 2,000 Mbit/s, and 0.88 with jitter, up to 200 ms | Partly restored. The queue is the kernel's, and is not tested. 2,000 Mbit/s is tested only with a configured rate |
+| `wrong_bits_campaign.cc`, `seed_runner.cc` | Three defects; no forks | Also wrong rounding and wrong sums, each of the five in a fifth of the faulty seeds. Every third one has a second campaign with forks | Accepted. The same number of seeds runs each old defect less often: 27% of them, second campaigns included, against 33% |
+| `HistoryAuditor`, in `verify` and the simulator's checker | The deletion of a state that was not the committed one was a divergence | Not in a fork's logs, for steps up to its origin | Accepted. Those logs lack the parent's audit that discarded the state. Computing, saving or loading it is still a divergence, and the parent's logs are checked as before |
+
+## The loosenings of 0.2.0
+
+The first eleven rows cover the [regressions of the solver](solver.md#regressions-test-limits-that-were-relaxed).
+
+| test | in 0.2.0 | now | verdict |
+| --- | --- | --- | --- |
+| `protocol_agreement_test` | Within 30%, on three spread clusters | `plan`'s step within 15%, on 0.1.0's four and on the random clusters. Over steps 6 to 14 as then, and on the random clusters also 6 to 22. `plan` now runs the same simulator, so this tests its scaling of sizes, not a second model | Restored |
+| `join_referrals_test`, sessions at a start | 90 | 80 | Restored |
+| `scale_test`, a leader's control bytes per replica | 1,000 | 900 | Restored |
+| `fixed_batch_test`, gap after a site's loss | 7 earlier steps | 3 later steps | Restored |
+| `scale_test`, a slow site passes work on | From step 6 | From the step of the fault | Restored |
+| A site behind a slow link computes nothing | 0.03 bytes/s for small stages | `standby_selector_test`: never at a configured 0.3 bytes/s, for any stage. A rate that must be learned allows 4 of the first 5 steps, and 15 of 1,000 later ones | Restored |
+| `test_placement.py`, wire ratios | Within 0.2% | Equal | Restored |
+| `rebalancing_test` | Deleted for `pool_test` | 0.1.0's cluster, faults, seed and steps, with both delays. No step over 1.2 times, and later 0.8 times (0.1.0: 0.85), the step after the same fault with home stages only. That run stands for the step before the move, since a replica is now added at once. A lasting bottleneck gets exactly two workers instead of one, which keep their home stage | Replaced, as strict |
+| `test_worker_moves_to_a_stage_that_has_lost_its_spare` | Deleted | `test_a_worker_takes_on_a_stage_that_has_lost_its_spare`, with the same cluster and faults. The same worker must keep the stage | Restored |
+| `pool_test` | Passed without the pool | A case needs 75% of the limit where home stages reach 55%. Each of the two steps after a fault is within 1.2 steps. The step of the fault keeps 1.35, and `fenmark` 75%; 0.1.0 had neither limit | Stricter |
+| `pool_test`, `EverySiteComputes` | Did not check its name; a tuned link window; 40% of the limit | Each site runs a fifth of the tasks or more; the default window; 45% | Stricter |
+| `plant_bugs.py` | Two audit bugs were deleted | Both are back, with two more. They get 2,000 seeds with a faulty worker in each, where 0.1.0 had 400 mixed ones | Restored, with more seeds to find them |
+| `scale_test`, a slow last stage | 8 steps, two checks fewer | 32 steps and both checks. The baseline for "no step over 1.2 times" is step 2, where 0.1.0 took steps 3 and 4 | Replaced, as strict |
+| `scale_scenario.cc` | A tuned link window | The default | Restored |
+| `fault_campaign.cc` | Required no progress of workers without a home stage | Requires it whenever they have the memory for the missing stages | Restored |
+| `QuantizerTest`, error budgets | Only the codec of 0.1.0 | The same rows and budgets, and nine for the default codecs | Restored |
+| `ShardTest.TokensDoNotStayResident` | Deleted | Back with its limit, which now also holds for the heap | Restored |
+| `safety_checker.cc` | Excused any divergence in three steps around each result of a faulty worker | Only in steps that were uncommitted when it was killed or switched to a fork, or that no exclusion had followed when the run ended. 0.1.0 never killed it, and skipped the check in the last case | Replaced, as strict |
+| `stale_codec_filter.cc` | Changed only a version's last chunk | Changes any chunk, with the same probability per transfer | Restored |
+| `Cluster::RunUntilCommit`, the timeout of every scenario | A replay could extend it | Never extended. The review found that `WorkMeter` had made it unbounded in a busy cluster, and had that undone | Restored |
+| `recovery_test`, an unreachable stage | All of its hosts restarted | It resumes with one of its two replicas | Restored |
+| `recovery_test`, a faulty worker | No guests | Default hosting. Where 0.1.0's run had to fail for lack of a majority, a guest must now decide it; without guests it must still fail | Restored |
+| `reduction_tree_test.cc`, slow replicas | Two cases were deleted | `ShardsFollowTheWeights`, `ASiteWithLittleWeightIsNoHub` and `slow_network_test.cc` | Replaced, as strict |
+
+## Other changes: as strict, or stricter
+
+| test | before | now | review |
+| --- | --- | --- | --- |
+| `ScaleTest`, growth of the median heap | Sampled at the commit of step 8, 0.2 to 0.8 s into the final step | Sampled when the first stage has summed half of the final step, which is now step 10 | Changed after it failed. The old sample compared different [phases of a step](control-growth.md#the-heaps-test-and-the-start). The limit is the same, 97 kB, and the heaps are larger at the new point: the reviewer measured 445 and 511 kB, where the old point had 371 and 456. A sample at the end of a step was refused, since the heaps are smallest there |
+| `safety_checker.cc`, `CheckCopies` | | 0.2.0's condition | It was loosened after seed 8811865 failed. That was undone, and the protocol fixed |
+| `wrong_bits_campaign.cc`, `OutvoteHealthyWorker` | The paused worker resumed while the others ran at full speed | In half of the cases they are 64 times slower for 3 s | One more interleaving. The review had the old one put back |
+| `plant_bugs.py`, when a bug counts as found | Any seed fails with it, and none without | The same, but it stops at the first such seed | As strict, after the review had the run without a bug put back |
+| `link_utilization_test.cc`, 200 Mbit/s without a configured rate | 0.1.0 had to find that the link is fast; 0.2.0 always used gateways | Through gateways in step 1, and directly in step 2 (`GatewayChoiceTest`) | A change of design. Both routes are asserted, and both must reach 0.97 at three round trips |
 | `cluster.cc`, `process.cc`, `fault_campaign.cc`, `seed_runner.cc` | One run and one checker | One checker per run of the history. Every third seed has a second campaign with forks | The same calls without a fork |
-| `random_scenario.cc`, `seed_runner.cc`, `wrong_bits_campaign.cc` | Drew `runtime.routing` | That setting is gone. New draws add memory limits, a slow machine, wrong rounding and delayed audits | The same ranges and more faults, but every seed now gives another scenario. A seed that failed on 0.2.0 proves nothing by passing |
+| `random_scenario.cc`, `seed_runner.cc`, `wrong_bits_campaign.cc` | Drew `runtime.routing` | That setting is gone. New draws add memory limits, a slow machine and delayed audits | The same ranges and more faults, but every seed now gives another scenario. A seed that failed on 0.2.0 proves nothing by passing |
+| The simulator's network, process and machine | In `tests`; no CPU time outside jobs | In `src/simulation`, with optional `ProtocolCosts`, `get_object_bytes` and `site_mbit_per_second` | The defaults are the old behaviour |
 | `SeedTest.AWrongStateOfACommittedStep…` | Seed 2321683 showed the case | The seed has shifted. `DisputeTest.AReplicaWithAWrongStateOfACommittedStepReloadsIt` forces the case | Replacement |
 | `SeedTest.RandomScenariosAreSafeAndLive` | Two threads | One per CPU | The same seeds and checks; results do not depend on the threads |
 | `CommitRuleTest`, a total that was merged differently | Another `gradient_norm` | Another `total_digest`; another norm alone now excludes the worker | Stricter |
+| `gradient_sum_test.cc`, a total that was added wrongly | The update refused it | So do the merge, the update from a copy, and each shard | Stricter |
+| `gradient_sum_test.cc`, lossless blocks | Block 0 had 251 rows | A second tensor keeps that size | The same rows |
+| `link_queue_test.cc`, throughput | Reported after two bursts of 1 s | Only after 3 s in a row; ten bursts must report nothing | A change of design, with the same values |
 | `test_a_divergence_gives_the_command_that_recovers` | The losses of the run before the bad fork | The commits and digests of `train`, forked with half the rate | Stricter |
 | `test_forks_a_running_cluster_and_a_paused_worker_follows` | No worker receives any state of the fork's step | None receives its own stage's | The origin is now mirrored, which takes such a copy |
-| `test_forks.py`'s functions, `NullHost`, `retention_test.cc`'s `kPolicy`, `reduction_test.cc`'s orders, `loss_estimate_test.cc` | | Moved, or adapted to a type | Renames |
+| `test_continues_from_the_whole_state_with_other_settings` | The fork to AdamW inherited the rate 0.02 | It sets that rate | The same fork and assertions |
 | `reduction_tree_test.cc`, three cases | One tree | The broadcast tree has the same members, weights and inner nodes. Every shard's tree must partition the step | As strict, after the review had a slow standby put back |
-| `gradient_sum_test.cc`, lossless blocks | Block 0 had 251 rows | A second tensor keeps that size | The same rows |
 | `solver_test`, guests | Exactly 12 replicas; worker 1 is the guest | At most 10, with the same limit of 1.2; worker 3, one of three equal ones | As strict |
-| `solver_test`, stragglers | 85% with standing spares | 85% with the replicas that the slowdown adds | Weaker alone. `pool_test`'s unchanged limits cover the step of the fault |
+| `solver_test`, stragglers | 85% with standing spares | 85% with the replicas that the slowdown adds | Weaker alone. `pool_test`'s limits cover the step of the fault |
 | `pool_test`, a guest is dropped | Worker w2 hosts 2 stages, then 1 | At least 9 replicas, then exactly 8 | Stricter at the end |
+| `planner_test` | The formula's prediction | The same limits on the simulated step. One worker's sum of tasks is exact for the formula, and within 1% for the simulation | As strict |
 | `test_placement.py`, `planned_routes` | Ran without moves | The same file must still run | The mode is gone |
 | `test_page_renders_given_states` | The first of five alerts, and "3 more" | Every line | Stricter |
 | Refused NumPy files and JSON lines | Big-endian, Fortran order, an unpaired surrogate | These are read and compared; other files are refused | Their reference readers accept them |
+| Helpers and fixtures of many tests | | Moved, renamed, or given a parameter whose default is the old value | No change of meaning |
 
-A proposal to sample `ScaleTest`'s heaps at the end of a step, after that check had failed, was refused: the heaps are smallest there. The test is unchanged.
 The new `slow_host_test.cc` uses unscaled payloads, after a draft with the usual scale had missed its 300 s. So it shows that the slow worker takes the stage, but not how soon with states of real size.
-
-## Not restored
-
-| test | 0.1.0 | now |
-| --- | --- | --- |
-| `Cluster::RunUntilStalled` | 300 s for a commit | The same, but each replayed step restarts the timeout if the run has forks or unassigned workers, or a worker computed for 80% of it |
-| `protocol_agreement_test` | `plan` within 15% of the simulator, on four spread clusters | Within 30%, on three |
-| `join_referrals_test` | 80 sessions | 80 in three checks; 90 at a start of 240 workers, which reaches 85 |
-| `recovery_test`, an unreachable stage | Resumed with one of its replicas | All of them restart |
-| `recovery_test`, a faulty worker | Default hosting | No guests |
-| `rebalancing_test`, `test_worker_moves_to_a_stage_that_has_lost_its_spare` | A stage that loses its spare gets another; no step over 1.2 times | Deleted with their mechanism. `pool_test` allows 1.35 times in the step of a fault, and 75% of the limit, or 40% on `fenmark-spread`, whose link window is still tuned |
-| `test_placement.py`, wire ratios | Equal | Within 0.2% |
-| `link_rate_test.cc` | Utilization over 0.97, a queue under 100 ms, up to 2,000 Mbit/s and 200 ms of jitter | `link_utilization_test.cc` has the utilization limits on whole workers, up to 200 Mbit/s and 90 ms of jitter. The queue is the kernel's, and is not tested. 200 Mbit/s at 200 ms with jitter reaches 0.77, and was left out |
 
 ## Wider int8 tolerances
 
