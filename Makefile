@@ -54,7 +54,7 @@ simulate:
 	@scripts/install_packages.sh build test
 	cmake --preset release -DFARPIPE_BUILD_TESTS=ON
 	cmake --build build --parallel $(JOBS) --target simulate
-	build/tests/simulation/simulate --count 2000
+	build/tests/simulation/simulate --count 2500
 
 fuzz:
 	@scripts/install_packages.sh build test fuzz

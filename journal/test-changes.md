@@ -14,7 +14,7 @@ replaced with one as strict, except the progress timeout of the random seeds and
 | The progress timeout of the random seeds (`Cluster::RunUntilStalled`, `WorkMeter`) | 0.1.0: 300 s for a commit. 0.2.0: each replayed step could restart them | 300 s, extended only while jobs that are new to their worker have filled 80% of the wait, and all but 300 s of it | Accepted. In seed 400005123 of 2976a41, the only worker must compute 10 steps of 34 s. Every stall fails at most 300 s after the last new job (`progress_timeout_test.cc`). But any one worker's job counts, also in another partition, and a job counts once on each worker, so a slow, busy run passes |
 | `wrong_bits_campaign.cc`, waiting for a commit | A healthy replica had to go on alone after it had disagreed with the faulty one | The same 600 s. A machine is added only if the faulty worker is down, no other can host the stage, the status asks for a replica, and the events show the survivor to be ambiguous (`DisputeRecord`). It must first commit nothing for 30 s, through a restart | Accepted: the old test was [wrong](disputes.md#why-a-lone-suspect-must-stall), since a faulty survivor has the same evidence. Only an audit in the disputed stage ends the ambiguity; seed 700000938 committed wrong bits after one in another. `DisputeTest` adds the machine without a restart |
 | `link_rate_test.cc` of 0.1.0, deleted with its rate control | Utilization over 0.97 up to 2,000 Mbit/s, over 0.8 with jitter; a queue under 100 ms | `link_utilization_test.cc`, on whole workers: 0.97 up to 2,000 Mbit/s, and 0.88 with jitter, up to 200 ms | Partly restored. The queue is the kernel's, and is not tested. 2,000 Mbit/s is tested only with a configured rate |
-| `wrong_bits_campaign.cc`, `seed_runner.cc` | Three defects; no forks | Also wrong rounding and wrong sums, each of the five in a fifth of the faulty seeds. Every third one has a second campaign with forks | Accepted. The same number of seeds runs each old defect less often: 27% of them, second campaigns included, against 33% |
+| `wrong_bits_campaign.cc`, `seed_runner.cc` | Three defects; no forks | Also wrong rounding and wrong sums, each of the five in a fifth of the faulty seeds. Every third one has a second campaign with forks | Accepted. Each old defect runs in 27% of the faulty seeds, second campaigns included, against 33%, so `make simulate` now runs 2,500 seeds instead of 2,000 |
 | `HistoryAuditor`, in `verify` and the simulator's checker | The deletion of a state that was not the committed one was a divergence | Not in a fork's logs, for steps up to its origin | Accepted. Those logs lack the parent's audit that discarded the state. Computing, saving or loading it is still a divergence, and the parent's logs are checked as before |
 
 ## The loosenings of 0.2.0
