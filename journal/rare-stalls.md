@@ -56,7 +56,7 @@ In seed 615660162 (variant), a machine that rounds wrongly got a non-finite upda
 The replica now reports the failure. Its leader excludes it once the state has two authors, and fails the run if a second replica fails or the stage has under three.
 Rejected: a grace period, which would help only if steps are short. A non-finite task still stops the run, because only one replica computes it.
 
-In seed 450001749 (variant), `verify` named a healthy worker for a wrong state of which it only stored a copy. It now names the worker that computed the state.
+In seed 450001749 (variant), `verify` named a healthy worker for a wrong state of which it only stored a copy. It now names the workers that computed the state.
 
 ## Slow recoveries
 

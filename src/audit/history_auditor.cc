@@ -1,5 +1,7 @@
 #include "audit/history_auditor.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 
 #include "store/event_json.h"
@@ -137,7 +139,7 @@ void HistoryAuditor::AddStateEvent(const std::string& worker, const Event& event
   }
   if (event.kind == EventKind::kUpdate) work_epochs_[event.step].insert(event.epoch);
   state.is_saved |= event.kind == EventKind::kSave;
-  if (event.kind == EventKind::kUpdate && state.author.empty()) state.author = worker;
+  if (event.kind == EventKind::kUpdate) state.authors.insert(worker);
   const auto log_end = log_ends_.find(worker);
   if (event.kind == EventKind::kDelete && log_end != log_ends_.end() &&
       log_end->second <= event.step) {
@@ -206,15 +208,17 @@ void HistoryAuditor::CheckStates(const std::vector<CommitRecord>& commits,
     if (static_cast<size_t>(stage.value()) < committed_digests.size() &&
         committed_digests[stage.value()] == digest) {
       coverage.saved_state_count += state.is_saved ? 1 : 0;
-      coverage.updated_state_count += state.author.empty() ? 0 : 1;
+      coverage.updated_state_count += state.authors.empty() ? 0 : 1;
       if (state.early_deleter.empty()) continue;
       findings_.violations.Add(
           "promise 1: {} deleted the state of stage {} at step {} before a later commit",
           state.early_deleter, stage, step);
     } else if (!state.origins.empty()) {
-      const std::string description = fmt::format(
-          "{} had a state of stage {} at step {} that is not the committed one",
-          state.author.empty() ? state.origins.begin()->worker : state.author, stage, step);
+      const std::string description =
+          fmt::format("{} had a state of stage {} at step {} that is not the committed one",
+                      state.authors.empty() ? state.origins.begin()->worker
+                                            : fmt::format("{}", fmt::join(state.authors, " and ")),
+                      stage, step);
       const auto is_void = [this, step = step](const Origin& origin) {
         return IsExcluded(origin.worker) || IsRepeated(step, origin.epoch);
       };

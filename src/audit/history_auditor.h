@@ -61,8 +61,8 @@ class HistoryAuditor {
   struct StateHistory {
     std::set<Origin> origins;
     bool is_saved = false;
-    std::string author;         // A worker that computed it. Other origins may hold a mere copy.
-    std::string early_deleter;  // A worker that deleted it before logging a later commit.
+    std::set<std::string> authors;  // They computed it. Other origins may hold a mere copy.
+    std::string early_deleter;      // A worker that deleted it before logging a later commit.
   };
   struct MessageHistory {
     std::string worker;
