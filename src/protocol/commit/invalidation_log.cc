@@ -54,8 +54,13 @@ std::map<WorkerName, Step> InvalidationLog::ListSuspects(Stage stage) const {
   };
   std::map<WorkerName, Step> suspects;
   for (const auto& [worker, suspicion] : suspicions_) {
+    // The opponents of all its disputes are in one set. Those of a dispute that an audit has
+    // settled may be healthy, so one exclusion then suffices.
+    const auto excluded_count = std::ranges::count_if(suspicion.opponents, is_excluded);
+    const bool has_passed_audit = suspicion.version % 2 == 0;
     const bool is_explained =
-        !suspicion.opponents.empty() && std::ranges::all_of(suspicion.opponents, is_excluded);
+        excluded_count > 0 &&
+        (has_passed_audit || excluded_count == std::ssize(suspicion.opponents));
     if (suspicion.AppliesTo(stage) && !is_explained && !is_excluded(worker)) {
       suspects[worker] = suspicion.step;
     }

@@ -129,5 +129,18 @@ TEST(RestartTest, AWorkerThatKnowsOfItsExclusionStartsNoCommit) {
   EXPECT_TRUE(termination.IsShuttingDown());
 }
 
+// As a guest of stage 1, "a" was a suspect together with the healthy "b" and the faulty "c".
+TEST(RestartTest, AnExclusionClearsASuspectWhoseOtherDisputeAnAuditHasSettled) {
+  LoneWorker worker(1);
+  InvalidationLog invalidations(worker.context);
+  invalidations.AddSuspects({"a", "c"}, Stage(0), Step(4));
+  invalidations.AddSuspects({"a", "b", "c"}, Stage(1), Step(4));
+  invalidations.ClearSuspect("a", Stage(1));
+  EXPECT_TRUE(invalidations.ListSuspects(Stage(0)).contains("a"));
+  invalidations.Merge({{"c"}});
+  EXPECT_FALSE(invalidations.ListSuspects(Stage(0)).contains("a"));
+  EXPECT_TRUE(invalidations.ListSuspects(Stage(0)).contains("b"));
+}
+
 }  // namespace
 }  // namespace farpipe
