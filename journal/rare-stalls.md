@@ -53,8 +53,11 @@ and 100, 32 and 84 with it.
 ## Faulty machines
 
 In seed 615660162 (variant), a machine that rounds wrongly got a non-finite update twice, and stopped the run although two healthy replicas had computed it.
-The replica now reports the failure. Its leader excludes it once the state has two authors, and fails the run if a second replica fails or the stage has under three.
+The replica now reports the failure. Its leader excludes it once the state has two authors, and fails the run if a second replica fails or the stage has under three, once the workers have met (460002381).
 Rejected: a grace period, which would help only if steps are short. A non-finite task still stops the run, because only one replica computes it.
+
+In seed 45 with a faulty worker, the only host of stage 0 stayed a suspect after its opponent's exclusion. A healthy worker of a settled dispute in
+another stage counted as an opponent too. After a passed audit, one excluded opponent now clears it.
 
 In seed 450001749 (variant), `verify` named a healthy worker for a wrong state of which it only stored a copy. It now names the workers that computed the state.
 

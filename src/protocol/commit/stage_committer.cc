@@ -170,7 +170,7 @@ bool StageCommitter::ExpectsState(const Dispute& dispute) const {
                      [&](const auto& replica) { return replica.state_step < dispute.step; });
 }
 
-void StageCommitter::JudgeFailedUpdates() {
+bool StageCommitter::JudgeFailedUpdates(bool is_meeting_peers) {
   std::map<WorkerName, FailedUpdate> failures;
   for (const ReplicaEvidence& replica : evidence_.replicas) {
     const Progress* progress = inboxes_.progress.Find(replica.name);
@@ -178,26 +178,31 @@ void StageCommitter::JudgeFailedUpdates() {
       failures[replica.name] = *progress->failed_update;
     }
   }
+  if (failures.empty()) return true;
+  // Including the workers that are still opening their stores.
+  const auto host_count = std::ranges::count_if(
+      membership_.ListReachable(),
+      [&](const WorkerInfo* worker) { return ContainsValue(worker->hosted_stages, stage_); });
+  const Digest epoch = context_.epoch;
   for (const auto& [worker, failure] : failures) {
     const StepEvidence* step = FindOrNull(evidence_.steps, failure.step);
     const auto has_two_authors = [](const auto& state) { return state.second.authors.size() >= 2; };
     if (failure.step <= ledger_.GetAgreedStep() ||
         (step != nullptr && std::ranges::any_of(step->states, has_two_authors))) {
       invalidations_.Merge({{worker}});
-    } else if (failures.size() > 1 || evidence_.replicas.size() < 3) {
+    } else if (failures.size() > 1 || (host_count < 3 && !is_meeting_peers)) {
       context_.run_failure = {failure.error, FailureKind::kDivergence};
     }
   }
+  return epoch == context_.epoch;
 }
 
 bool StageCommitter::ResolveDisputes(bool is_tie_break_ordered) {
-  const Digest epoch = context_.epoch;
-  JudgeFailedUpdates();
-  if (epoch != context_.epoch) return false;
   if (!dispute_) {
     dispute_start_time_.reset();
     return true;
   }
+  const Digest epoch = context_.epoch;
   for (const WorkerName& worker : verdict_.faulty_workers) invalidations_.Merge({{worker}});
   if (!dispute_start_time_ || is_tie_break_ordered || ExpectsState(*dispute_)) {
     dispute_start_time_ = context_.now;

@@ -38,6 +38,9 @@ class StageCommitter {
   std::map<Step, StageReceipt> IssueReceipts() const;
   // `receipts` holds each stage's receipt for the next step, or null.
   std::optional<CommitProposal> ProposeCommit(const std::vector<const StageReceipt*>& receipts);
+  // Excludes a replica whose update has failed once two others have computed it. Fails the run if
+  // that cannot happen, and no peer is still to be met. Returns whether the epoch continues.
+  bool JudgeFailedUpdates(bool is_meeting_peers);
   // Excludes outvoted workers, and has the work repeated if a dispute outlasts its timeout with
   // no further result to come. Returns whether the epoch continues.
   bool ResolveDisputes(bool is_tie_break_ordered);
@@ -48,9 +51,6 @@ class StageCommitter {
  private:
   void CollectStates();
   void CollectReplicas();
-  // Excludes a replica whose update has failed once two others have computed it. Fails the run if
-  // that cannot happen.
-  void JudgeFailedUpdates();
   // Publishes the suspects of the dispute at once, and clears those that have passed an audit.
   void UpdateSuspects();
   // Returns a suspect on the machine that has all of the stage's replicas, or null.

@@ -52,5 +52,24 @@ TEST_F(NonFiniteUpdateTest, ADivergenceOfAllReplicasFailsTheRun) {
   ExpectFailure(RunStage({"a", "b", "c", "d"}, {"a", "b", "c", "d"}));
 }
 
+TEST_F(NonFiniteUpdateTest, TheRunWaitsForAReplicaThatIsStarting) {
+  Scenario scenario = CreateFenmarkScenario(oracle_);
+  scenario.config.cluster = {{{"a", 0, "east"}, {"b", 0, "east"}, {"faulty", 0, "east"}}, {}};
+  scenario.faulty_worker = "faulty";
+  Cluster cluster(std::move(scenario), oracle_, 1);
+  const auto definition = std::make_shared<RunDefinition>(*oracle_.definition);
+  cluster.GetMachine("faulty").definition = definition;
+  for (const char* name : {"a", "faulty"}) cluster.StartWorker(cluster.GetMachine(name));
+  const auto has_event = [&](EventKind kind) {
+    return cluster.checker().GetEventCounts().contains(kind);
+  };
+  ASSERT_TRUE(cluster.RunUntil([&] { return has_event(EventKind::kAdd); }, 2s));
+  definition->optimizer.epsilon = NAN;
+  ASSERT_TRUE(cluster.RunUntil([&] { return has_event(EventKind::kWarning); }, 2s));
+  cluster.RunFor(1s);
+  cluster.StartAllWorkers();
+  EXPECT_NO_THROW(cluster.RunUntilCommit(oracle_.GetFinalStep()));
+}
+
 }  // namespace
 }  // namespace farpipe::simulation
