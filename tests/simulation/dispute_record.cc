@@ -3,6 +3,12 @@
 #include "protocol/context.h"
 
 namespace farpipe::simulation {
+namespace {
+
+// A few disk jobs of up to 300 ms each may precede the one that saves an exclusion.
+constexpr Duration kMaxSaveDelay = 2s;
+
+}  // namespace
 
 DisputeRecord::DisputeRecord(Cluster& cluster)
     : cluster_(cluster), faulty_(cluster.GetMachine(cluster.world().scenario.faulty_worker)) {
@@ -21,7 +27,11 @@ void DisputeRecord::OnEvent(const Machine& machine, const Event& event) {
   const Time now = cluster_.world().queue.GetTime();
   const int run_index = machine.replay.run_index.value_or(machine.run_index);
   if (event.kind == EventKind::kExclude && event.detail == faulty_.worker.name) {
-    informed_machines_.insert(&machine);
+    informed_processes_[&machine] = machine.process;
+    cluster_.world().queue.Schedule(kMaxSaveDelay, [machines = informed_machines_, &machine,
+                                                    process = std::weak_ptr(machine.process)] {
+      if (!process.expired()) machines->insert(&machine);
+    });
   } else if (event.kind == EventKind::kUpdate) {
     results_[{run_index, event.stage, event.step}][&machine].update_time = now;
   } else if (event.kind == EventKind::kAdd || event.kind == EventKind::kDecode) {
@@ -48,7 +58,9 @@ bool DisputeRecord::IsAuditedAfter(const Machine& survivor, const ResultsByMachi
 }
 
 bool DisputeRecord::IsAmbiguous(const Machine& survivor) const {
-  if (informed_machines_.contains(&survivor)) return false;
+  const auto* process = FindOrNull(informed_processes_, &survivor);
+  if (informed_machines_->contains(&survivor) || (process != nullptr && !process->expired()))
+    return false;
   std::map<Stage, Time> dispute_times;
   for (const auto& [key, results] : results_) {
     if (!results.contains(&survivor) || !results.contains(&faulty_)) continue;

@@ -19,7 +19,8 @@ class DisputeRecord {
 
   // Whether all of these hold:
   // - `survivor` and the faulty worker have both computed results for one step of one stage;
-  // - `survivor` has never learned of an exclusion of the faulty worker;
+  // - `survivor` has never learned of an exclusion of the faulty worker, except in a process that
+  //   ended before it could save that;
   // - since the faulty worker's last such result, no step of that stage was committed of which
   // `survivor` has
   //   computed a microbatch and the state, and a third machine both as well.
@@ -41,7 +42,10 @@ class DisputeRecord {
   Cluster& cluster_;
   const Machine& faulty_;
   std::map<StepKey, ResultsByMachine> results_;
-  std::set<const Machine*> informed_machines_;  // Of the exclusion.
+  // The last process that has learned of the exclusion, and the machines that must have saved it.
+  std::map<const Machine*, std::weak_ptr<Process>> informed_processes_;
+  std::shared_ptr<std::set<const Machine*>> informed_machines_ =
+      std::make_shared<std::set<const Machine*>>();
 };
 
 }  // namespace farpipe::simulation
