@@ -170,8 +170,4 @@ Nine failed, on a build from shortly before the last protocol changes, which shi
 | 212242989, 212141692, 212171429 | Replicas relayed sums unchecked, so one damaged copy was served to every retry. The provenance had no checksum | A sum is verified on arrival, and only a damaged one is fetched again |
 | 212170665 | Guests came and went every 224 ms, and each new leader restarted the 3 s wait for other sites | The wait counts from the worker's start. The oscillation is not diagnosed, and the fix has no directed test |
 | 212241095 | The only worker that could host stage 0 had a slow network, so the coordinator left it out | It is left out only while every stage has a replica. The seed was not rerun; `slow_host_test` covers it |
-| 212153708 | **Open.** A site lost all its sessions to the others for 0.2 s at the start, without a fault, and committed alone. `JoinReferrals::FollowReferral` is the suspect | |
-| 212110725 | **Open.** Two steps of both stages take one worker longer than the 300 s | |
-
-On the final code, one of 15,000 seeds from 320000000 fails. **Open:** in 320008410, with forks and stale disks, two workers survive. Stages 0 and 3, both led by one of them,
-wait for "the audit of its update by a second replica" for 300 s.
+| 212153708, 212110725 | See [rare-stalls.md](rare-stalls.md), also for 320008410 and the oscillation above | |

@@ -87,3 +87,14 @@ disk, and must compute 10 steps of 34 s. Two of 11,700 seeds failed in that way.
 | Shorter tasks in wide runs | Changes the workload |
 
 The fix for 202110225, which forgets a previous coordinator's orders, still has no test of its own. The rule for slow workers ends that loop too.
+
+## The search
+
+| build | seeds | failures |
+| --- | --- | --- |
+| Before these fixes, with 300 s for every commit | 11,700 from 400000000 | 3: two of the 300 s, and one commit in one site |
+| With the first fixes; most in the variant | 42,000 | 2: the slow worker's cycle, and a flaky disk that lost its files after one read error each |
+| With those; most in the variant | 48,000 | 3: the order of the workers, and two with a faulty worker and a fork |
+| With those; the variant, each with a faulty worker | 10,700 | 6: the wrong commit, `verify`'s names twice, the non-finite update, and twice a mistake of the campaign |
+
+The campaign had required a worker to remember an exclusion although it was killed 0 to 9 ms after learning of it.

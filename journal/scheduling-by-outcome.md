@@ -88,7 +88,7 @@ passes to the next leader through the replicas' reports. After an interruption t
 
 - One intermediate build gave nearly all of each stage to one replica, in four of four runs on the machines (18 s per step). No log named a cause, and no other build did it. Two builds had run at once in its directory.
 - A worker at 10% speed sometimes still halves the goodput (2 of 6 runs of the last layout). Once its site lags, catch-up passes the totals through the site's first replica, even a slow one,
-  and commits wait for the second site. Skipping slow replicas in `SelectTotalSource` and `FindTotalHolder` removed that (2 of 3 further runs before, 0 of 4 after), but came too late for 0.3.0. The simulator does not reproduce it.
+  and commits wait for the second site. Skipping slow replicas in `SelectTotalSource` and `FindTotalHolder` removed that (2 of 3 further runs before, 0 of 4 after), and [a variant of it](rare-stalls.md#slow-recoveries) is merged, but was not measured on machines. The simulator does not reproduce it.
 - The median worker's heap at a commit depends on how far the next step has got. From 54 to 162 workers it grows by 62 kB with no step in flight, and by 63 to 222 kB in the middle of one, where `scale_test` allows 97.
   A commit lags the first update by 0.31 and 0.83 s. Leader rounds 2, 4 and 16 times as often during that lag gave 100, 134 and 57 kB, the last with too much control traffic.
 - At a start of 240 workers the leader has 85 sessions; 0.1.0's limit was 80.
