@@ -90,6 +90,7 @@ TEST(SolverTest, UnevenSpeedsInALargeClusterAddNoSecondaryReplicas) {
   for (uint64_t seed = 0; seed < 20; ++seed) {
     SeededRandom random({seed});
     std::vector<WorkerModel> workers;
+    workers.reserve(96);
     for (int index = 0; index < 96; ++index) {
       workers.push_back({std::to_string(index / 32),
                          (index % 3 == 2 ? 0.5 : 1) * random.DrawInteger(65, 135) / 100,
