@@ -224,7 +224,76 @@ The runs showed three more defects of that commit:
   network, the fork's first step ended after 96 s, and that worker's peak rose from 20.5 to 29.3 GiB.
 - **A worker printed no line for its first commit,** which it takes for one recovered from its disk. At an interval of 25 that hides 25 steps.
 
+## Two stages per worker
+
+Two runs of `configs/1300m.toml` in int8, with `training.steps = 99`, `training.microbatches = 32` (65,536 tokens per step),
+`runtime.activation_memory_mib = 8192`, and in `[checkpoint]` `commit_every = 3`, `snapshot_every = 9`, `keep_snapshots = 1` and
+`history_mib = 0`. Each was forked at commit 9 with `training.steps = 12` and `optimizer.learning_rate = 0.01`. The workers had no
+`--stage`. The machines were virtual, with 8 Zen 5 cores and 32 GiB, in one site whose network was made of tunnels with an MTU of 1,500.
+The build was 0.3.0+5556aa7be7ce; the second run changed to commit ead3f77 after step 9. Each figure is from one run.
+
+| | 4 workers | 5 workers |
+| --- | --- | --- |
+| Faults | None | Two power losses, full disks, a stop and a restart on the newer build |
+| Stages with a second replica | 0 | 2 |
+| Seconds per step: mean (range) | 62.5 (56.0 to 72.8), steps 2 to 9 | 62.4 (55.4 to 70.9), the 12 steps that were not the first after a start |
+| Tokens/s over those steps | 1,050 | 1,050 |
+| `plan --predict-only` on one of these machines, s per step | 59.1 | 47.8 |
+| Its limit from the cores alone, s | 41.4 | 31.2 |
+| Busy cores per worker | 5.9 to 6.0 | |
+| The last update of a saved step to its commit, s | 65 to 96 | 16 to 64 |
+| Peak memory per worker, GiB | 23.3 to 26.1 | 19.2 to 24.4 |
+| Disk writes per commit and worker, GB | 5.9 to 7.2 | 3.5 to 6.6 (the first commit) |
+| The same for all workers | 26.3; `plan` says 26.2 | 26.2 |
+| `farpipe fork`, s | 2.4 | 2.3 |
+| The fork to the end of its first step, s | 135 | 133 |
+
+Nearly all writes are checkpoints, so 8.8 GB per step here would be 1.05 GB at the default interval of 25. That was derived, and
+agrees with the 1.04 and 1.08 measured above. The slowest copies crossed the tunnels at about 20 MB/s, and the two slowest steps of the first run are those
+that overlapped the copies. Its peak was 17 to 18 GiB through step 2, and 23 to 25 GiB by the first commit.
+
+`plan` ignores memory, so it gave every stage two replicas. For eight workers with four threads and one stage each, it predicts 54.3 and 55.6 s, with limits of 39.2
+and 36.6. The fifth worker gained nothing, probably because some workers still computed two whole stages. With `--network-cpu-ms-per-megabyte 30`, which
+the manual suggests for tunnels, `plan` predicts 145 to 168 s, over twice the measured step. The likely cause is that it charges the copies'
+CPU time to one thread; that was not investigated.
+
+**Power losses.** Each killed all five workers and dropped their unsynced writes. The first came 6 s after commit 3, and left every `commits.jsonl`
+empty. The restart restored it, and step 4 ended 115 s later. The second came while step 6 was being saved and copied, with partial files on all five
+disks. Step 4 ended 120 s after that restart, and commit 6 came after 253 s.
+
+Only a file system of 7.8 GiB could lose writes, and it holds one checkpoint of a worker but not two. So after the second power loss the state directories were moved
+to one of 23.8 GiB. As before, they had been created on a larger one, because the check at start asks for 37 GiB.
+
+**Digests.** All nine workers list the same 12 digests and losses: step 9 has `2da0b09a`, and step 12 `49db181a`. `farpipe verify` found no violation
+in any state directory, nor in the logs of each run's workers together, where it read only the events since the fork. `farpipe train` does not fit these machines, so the reference is the run without faults.
+
+**A nearly full disk was rewritten without end.** A save wrote until the disk was full, deleted its file, and started again after 1 s. Four of the five
+workers wrote 23 to 32 GB each in about 40 s. A save now compares its size with the free space first. Reserving the space with `fallocate` would also stop concurrent
+saves from starving each other, but a stalled copy would hold its whole size, and not every file system supports the call. The simulator's file system
+skips the comparison, so it still exercises writes that fail midway. The fix has a unit test, and was not measured again at this size.
+
+**The memory bound keeps a worker with 32 GiB to one stage.** The workers had `--memory-mib 86016` to host two. The bound that a worker prints for stage 7 is 33.4 GiB,
+more than any worker used for two stages. Its terms, calculated from the formula in `memory_check.cc`:
+
+| term | GiB |
+| --- | --- |
+| 32 encoded sums: 6 for each of 4 steps, and 8 totals for a lagging replica | 10.6 |
+| 3 states | 6.2 |
+| A rounded gradient for each of 8 threads | 3.5 |
+| 3 sets of packed weights, counted in bf16 | 2.6 |
+| The 64-bit sum | 1.8 |
+| One microbatch's activations | 0.4 |
+| **One replica** | **25.1** |
+| Stored activations, for the worker | 7.8 |
+| Transfers and the block cache | 0.5 |
+
+A worker counts every stage as the largest, and leaves a quarter of its memory unused, so two stages need about 72 GiB. A stage with one or two replicas holds few of the encoded
+sums. A bound that followed the stage and its number of replicas would be far tighter; it was not built.
+
+**Restarts and forks still ignore what the disks hold.** The coordinator does not know which checkpoints a worker without `--stage` has. The three restarts of the second run
+fetched 2, 4 and 4 states across the network and its fork 5, although every stage was on two disks. The first step after each restart or fork took about twice as long as a steady one.
+
 ## Not measured
 
-On real disks at this size: a slow disk at restart (the simulator covers it), and mirrors. At this size: int8 against `farpipe train`, a power loss with
-several stages per worker, more than two replicas of a stage, 64 microbatches, `update_delay = 1` and vector quantization.
+On real disks at this size: a slow disk at restart (the simulator covers it), and mirrors. At this size: int8 against `farpipe train`,
+more than two replicas of a stage, 64 microbatches, `update_delay = 1` and vector quantization.
