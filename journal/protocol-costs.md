@@ -47,3 +47,28 @@ Every stage in every site, alternating, seconds per step. Guests shorten the wai
 
 The wrong guess was that the first step's times cause them: ignoring large changes until step 3 left 25 guests, and adding none before step 2 left 20.
 In most steps the last microbatch had moved across sites, and each crossing of its gradient took 0.3 to 0.75 s.
+
+## 24, 96 and 400 machines
+
+`benchmarks/compare_builds.py configs/fenmark.toml --spread N` on one-core virtual machines of shared hosts, whose speeds differ up to threefold, with `fenmark`'s links, 4 ms of jitter,
+0.1% loss and an MTU of 1,500. Cells are seconds per step from step 3, one per run.
+
+| machines | ead3f77 | 2e933a2, 20 minutes older | 0.2.0 | gain, by medians | the event loop |
+| --- | --- | --- | --- | --- | --- |
+| 24 | 8.32, 8.18 | 8.70, 8.21, 7.81 | 16.6, 15.2 | 1.9x | 8.5% |
+| 96 | 9.95 | 9.24, 9.43, 9.39 | 15.1, 18.4, 17.8 | 1.9x for the older build | 14% |
+| 400 | 9.72, 10.79, 10.3 | | | | 13 to 16% |
+
+At 96, the older build alternated with 0.2.0. At 24 it did too, but those runs ended before 0.2.0's third step; of 0.2.0's two longer runs, one lies between those of ead3f77.
+The runs of ead3f77 at 24 and 96 took place while the other 306 machines were starting. At 400, the second run had `runtime.rebalance_delay_ms = 0`, the third is steps 3 to 5 of the run with faults,
+and the first added no guests. They have 85, 77 and 80% of the 24 machines' goodput per unit of nominal speed.
+
+| on 400 machines | result |
+| --- | --- |
+| First commit | 58.0, 56.8 and 55.1 s after the start. In the first run the slowest worker was ready after 26 s, and step 1 began at 32 s |
+| 40 workers killed | A gap of 15.1 s, 1.5 steps |
+| 40 empty ones added 35 s later | 24.6 s, 2.4 steps; the cause was not traced |
+| The leaders' site cut off 38 s after that, by total loss on its links | 27.7 s, 2.7 steps, and then 15.5 s per step |
+| Stages 0 to 3 absent from one site and 4 to 7 from another, 128 microbatches | 5.8 s per step, against 6.55 s on 96 machines with an earlier build; the first commit after 27 s |
+
+Every commit of ead3f77 in these runs has the digest of `farpipe train`.
