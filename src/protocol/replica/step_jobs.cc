@@ -29,19 +29,24 @@ ComputeJob StepTasks::CreateForwardJob(const StatePtr& state, const CodecPtr& co
                                        Microbatch microbatch, bool stores) {
   const ObjectKey input_key =
       GetKey(ObjectKind::kActivation, context_.GetInputBoundary(), microbatch);
+  // With update_delay, a task's weights are those of `state` or of its parent.
+  const StateInfo& info = GetStateInfo(*state);
+  const bool uses_parent = info.step != step_ - 1 - context_.node.GetTraining().update_delay;
+  const Digest state_digest = uses_parent ? info.parent_digest : info.digest;
   const auto run =
-      [this, engine = context_.engine, state, input_key, microbatch, stores,
+      [this, engine = context_.engine, state, state_digest, input_key, microbatch, stores,
        input = StageInput{codec, work_.at(microbatch).input}](ThreadPool& pool) -> Completion {
     ForwardResult result = engine->RunForward(state, input_key.step, microbatch, input, pool);
     if (!stores) result.activations.reset();
-    return [this, input_key, microbatch, result, decoded = TraceInput(input),
+    return [this, input_key, microbatch, result, state_digest, decoded = TraceInput(input),
             encoded = TraceMessage(result.message)] {
       Work& work = work_.at(microbatch);
       work.output = result.message;
       work.activations = result.activations;
       work.backward_done = false;
       work.output_codec_digest = encoded ? encoded->codec_digest : Digest();
-      work.inputs_digest = decoded ? decoded->digest : Digest();
+      // A correct worker may hold a wrong state, which it has computed from a faulty one's sum.
+      work.inputs_digest = state_digest + (decoded ? decoded->digest : Digest());
       RecordMessageEvent(context_.node, EventKind::kDecode, input_key, decoded);
       RecordMessageEvent(context_.node, EventKind::kEncode,
                          GetKey(ObjectKind::kActivation, context_.GetOutputBoundary(), microbatch),
