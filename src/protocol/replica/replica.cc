@@ -5,6 +5,11 @@
 #include <limits>
 
 namespace farpipe {
+namespace {
+
+constexpr Duration kMaxUpdateDeferral = seconds(30);
+
+}  // namespace
 
 Replica::Replica(Context& context, Stage stage, ObjectReceiver& receiver, StateFetcher& fetcher,
                  const Ledger& ledger, const JobRunner& runner)
@@ -171,8 +176,13 @@ std::optional<ComputeJob> Replica::CreateReductionJob(const std::set<ObjectKey>&
   ComputeJob job = states_.CreateUpdateJob(*next);
   job.priority = {step, JobRank::kUpdate, context_.stage.value()};
   // No stage waits for a standby's update, so it lets the next step's first microbatches pass.
+  // A dispute does wait for it, while refusals can repeat those microbatches without end.
+  if (deferred_step_ != step) {
+    deferred_step_ = step;
+    deferral_deadline_ = context_.node.now + kMaxUpdateDeferral;
+  }
   if (const StepWork* work = FindOrNull(steps_, step + 1);
-      work != nullptr && !work->training.IsNeeded()) {
+      work != nullptr && !work->training.IsNeeded() && context_.node.now < deferral_deadline_) {
     job.priority = {step + 1, JobRank::kForward, context_.node.GetTraining().microbatches / 8};
   }
   return job;

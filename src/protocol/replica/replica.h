@@ -75,6 +75,8 @@ class Replica {
   std::optional<Step> solo_agreed_step_;
   Assignment assignment_;
   std::optional<ComputeJob> load_job_;
+  Step deferred_step_;  // Of the last update that was ready to run.
+  Time deferral_deadline_{};
   StateChain states_;
   CodecCache codecs_;
   std::map<Step, StepWork> steps_;
