@@ -24,7 +24,7 @@ struct ReplicaEvidence {
   std::optional<Step> state_step;         // Its newest usable state; empty if it has reported none.
   std::optional<Step> solo_agreed_step;   // See Inventory::solo_agreed_step.
   std::optional<Step> highest_held_step;  // See Inventory::highest_held_step.
-  bool has_report = true;                 // The leader has its inventory of this epoch.
+  bool has_report = true;                 // The leader has a recent inventory of it.
 };
 
 // One candidate for the stage's state after a step.

@@ -31,9 +31,10 @@ void StageCommitter::CollectReplicas() {
   for (const WorkerInfo* worker : membership_.ListReplicas(stage_)) {
     ReplicaEvidence& replica = evidence_.replicas.emplace_back(ReplicaEvidence{worker->name});
     const Inventory* inventory = inboxes_.inventories.Find(worker->name);
-    replica.has_report =
-        inventory != nullptr && inventory->stage == stage_ && inventory->epoch == context_.epoch;
-    if (replica.has_report) {
+    replica.has_report = false;
+    if (inventory != nullptr && inventory->stage == stage_ && inventory->epoch == context_.epoch) {
+      // A worker that leads again still has the reports from its earlier term.
+      replica.has_report = inventory->agreed_step >= ledger_.GetCommittedStep() - 1;
       replica.highest_held_step = inventory->highest_held_step;
       replica.state_step = inventory->GetUsableStep(base_step_);
       replica.solo_agreed_step = inventory->solo_agreed_step;

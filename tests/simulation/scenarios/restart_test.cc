@@ -142,5 +142,27 @@ TEST(RestartTest, AnExclusionClearsASuspectWhoseOtherDisputeAnAuditHasSettled) {
   EXPECT_TRUE(invalidations.ListSuspects(Stage(0)).contains("b"));
 }
 
+TEST(RestartTest, AReportFromBeforeTheLastTwoCommitsCountsAsMissing) {
+  LoneWorker worker(1);
+  Context& context = worker.context;
+  const Membership& membership = worker.overlay.membership();
+  Disk disk(context);
+  Ledger ledger(context, worker.overlay, disk);
+  InvalidationLog invalidations(context);
+  LeaderInboxes inboxes(context, membership);
+  inboxes.inventories.Store({.source = "a", .incarnation = 1}, {});
+  StageCommitter committer(context, Stage(0), membership, ledger, invalidations, inboxes);
+  CommitRecord record;
+  record.parent_digest = context.options.run_id;
+  record.state_digests.resize(1);
+  for (const bool expects_report : {true, false}) {
+    ++record.step;
+    ledger.OnUpdate("a", {{record}, record.step});
+    record.parent_digest = ComputeCommitDigest(record);
+    committer.CollectEvidence(record.step);
+    EXPECT_EQ(committer.evidence().replicas.at(0).has_report, expects_report);
+  }
+}
+
 }  // namespace
 }  // namespace farpipe
