@@ -98,3 +98,17 @@ The fix for 202110225, which forgets a previous coordinator's orders, still has 
 | With those; the variant, each with a faulty worker | 10,700 | 6: the wrong commit, `verify`'s names twice, the non-finite update, and twice a mistake of the campaign |
 
 The campaign had required a worker to remember an exclusion although it was killed 0 to 9 ms after learning of it.
+
+## The 100,000 seeds
+
+Of 100,000 from 900000000, two failed. Three more failures came from other ranges meanwhile.
+
+| seed | cause | fix |
+| --- | --- | --- |
+| 900086395 | With `update_delay`, a correct worker computed a task from a state that a faulty worker's sum had spoiled. It was outvoted on equal inputs, and excluded | The digest of the weights' state is among a task's inputs. The seed has the same history up to that audit, and then repeats the work. There is no directed test |
+| 900020550 | The campaign required a stall while an audit in another stage was about to clear the suspect | The campaign checks again after the commit |
+| 770011050 | A worker that led again used its 2.7 s old reports, and committed in one site | A report from before the last two commits counts as missing |
+| 470004055 (variant) | A dispute waited for a standby's update, which was deferred behind tasks that refusals repeated without end | The deferral ends after 30 s. There is no directed test |
+| 470010718 (variant) | **Open, a wrong commit.** The healthy replicas left for a fork one by one. The faulty one had not disagreed yet, became its stage's only replica, and its step was committed in the parent run, after the fork's origin | None. A stage's only replica is not audited, as the manual says. The seed has shifted |
+
+A failed attempt: the digest of the task's `state` itself. With `update_delay`, a task may run on either of two states, and 4 of 1,000 faulty seeds then stopped the run.
