@@ -155,11 +155,14 @@ class WrongBitsCampaign {
   // Neither time nor a restart may end the stall, because a faulty survivor has both too.
   void RequireStall(Machine& survivor) {
     const Step step = GetChecker().GetCommitStep();
-    cluster_.RunFor(kSettlingTime);
-    cluster_.KillWorker(survivor);
-    cluster_.StartWorker(survivor);
-    cluster_.RunFor(2 * kSettlingTime);
-    if (GetChecker().GetCommitStep() == step) return;
+    const auto has_committed = [&] { return GetChecker().GetCommitStep() > step; };
+    if (!cluster_.RunUntil(has_committed, kSettlingTime)) {
+      cluster_.KillWorker(survivor);
+      cluster_.StartWorker(survivor);
+      if (!cluster_.RunUntil(has_committed, 2 * kSettlingTime)) return;
+    }
+    // A dispute in another stage ends with an audit there, which may have been in progress.
+    if (!dispute_record_.IsAmbiguous(survivor)) return;
     throw Violation("{} committed step {} alone, although it may be the faulty worker",
                     survivor.worker.name, step + 1);
   }
