@@ -112,3 +112,6 @@ Of 100,000 from 900000000, two failed. Three more failures came from other range
 | 470010718 (variant) | **Open, a wrong commit.** The healthy replicas left for a fork one by one. The faulty one had not disagreed yet, became its stage's only replica, and its step was committed in the parent run, after the fork's origin | None. A stage's only replica is not audited, as the manual says. The seed has shifted |
 
 A failed attempt: the digest of the task's `state` itself. With `update_delay`, a task may run on either of two states, and 4 of 1,000 faulty seeds then stopped the run.
+
+After these fixes, all 100,000 seeds from 910000000 pass: 1.9 million simulated seconds and 999,000 commits, in about 8 minutes on 200 cores.
+Their 7,693 seeds with a faulty worker were run again after the last change to that campaign, and pass too.

@@ -51,6 +51,7 @@ The first eleven rows cover the [regressions of the solver](solver.md#regression
 
 | test | before | now | review |
 | --- | --- | --- | --- |
+| `wrong_bits_campaign.cc`, `RequireStall` | Any commit within the 30 s failed the seed | The first commit fails it unless a third machine has audited the survivor by then | Accepted in this form, by reading. In seed 900020550, an audit in another stage was in progress, and rightly cleared the survivor. A first version asked only after the 30 s, and was rejected |
 | `ScaleTest`, growth of the median heap | Sampled at the commit of step 8, 0.2 to 0.8 s into the final step | Sampled when the first stage has summed half of the final step, which is now step 10 | Changed after it failed. The old sample compared different [phases of a step](control-growth.md#the-heaps-test-and-the-start). The limit is the same, 97 kB, and the heaps are larger at the new point: the reviewer measured 445 and 511 kB, where the old point had 371 and 456. A sample at the end of a step was refused, since the heaps are smallest there |
 | `safety_checker.cc`, `CheckCopies` | | 0.2.0's condition | It was loosened after seed 8811865 failed. That was undone, and the protocol fixed |
 | `wrong_bits_campaign.cc`, `OutvoteHealthyWorker` | The paused worker resumed while the others ran at full speed | In half of the cases they are 64 times slower for 3 s | One more interleaving. The review had the old one put back |
