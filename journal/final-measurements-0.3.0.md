@@ -44,3 +44,62 @@ Nothing was tuned to these. Step 2's digests of 0.3.0 equal those of `farpipe tr
 | A site behind 40 Mbit/s, 22 s; without that site | 65, 68; 88, 73 | 71, 58 |
 
 The first is 9% behind in all, and 5% after the first commit. The second has 83% of the cluster without the site over the whole 22 s, and 89 to 97% in its second 10 s; another job may have run beside its second pair.
+
+## `launch` on one 32-core machine
+
+One 32-core Zen 3 virtual machine (AMD EPYC, family 25, model 1; AVX2), release builds, three alternating runs, no warm-up.
+The tokens come from every sixth header of /usr/include: `farpipe prepare headers.jsonl --vocab-size 4096 --validation-fraction 0.05`.
+Step times are the gaps in `commits.jsonl`. The host was contended in pair 3: the virtual CPUs waited 912 s (0.2.0) and 983 s (ead3f77)
+in total, against 0 to 67 s in the other runs. Later commits change src/protocol and src/audit, and were not timed.
+
+### fenmark
+
+    farpipe launch configs/fenmark.toml --output DIR --set training.steps=6
+
+The limit is `step_limit_seconds` of `summary.json` (site central in every run), over the mean step. Step 6 includes the final validation.
+
+| | pair 1 | pair 2 | pair 3 | by medians |
+| --- | --- | --- | --- | --- |
+| Steps 3 to 6, tokens/s, ead3f77 | 7,944 | 9,988 | 4,711 | 7,944 |
+| Steps 3 to 6, tokens/s, 0.2.0 | 5,254 | 5,850 | 3,938 | 5,254 |
+| Speed-up (target 1.3x) | 1.51x | 1.71x | 1.20x | 1.51x |
+| Limit / step, ead3f77 (target 80%: missed) | 70% | 70% | 57% | 70% |
+| Limit / step, 0.2.0 | 65% | 67% | 62% | 65% |
+| Steps 3 to 5, tokens/s, ead3f77 | 8,308 | 11,092 | 5,127 | 8,308 |
+| Steps 3 to 5, tokens/s, 0.2.0 | 5,875 | 6,023 | 4,220 | 5,875 |
+| Speed-up, steps 3 to 5 | 1.41x | 1.84x | 1.21x | 1.41x |
+| Limit / step, steps 3 to 5, ead3f77 | 73% | 77% | 62% | 73% |
+| Limit / step, steps 3 to 5, 0.2.0 | 73% | 69% | 66% | 69% |
+
+| run | seconds of steps 1 (with the start) to 6 | limit, s |
+| --- | --- | --- |
+| 0.2.0, 1 | 24.74, 20.95, 21.52, 24.09, 21.32, 32.85 | 16.24 |
+| ead3f77, 1 | 19.34, 16.18, 16.76, 15.48, 15.09, 18.66 | 11.52 |
+| 0.2.0, 2 | 19.39, 19.15, 21.81, 21.90, 21.58, 24.34 | 14.92 |
+| ead3f77, 2 | 15.40, 12.24, 11.67, 11.88, 11.90, 17.04 | 9.16 |
+| 0.2.0, 3 | 24.92, 28.53, 32.31, 30.96, 29.91, 39.97 | 20.51 |
+| ead3f77, 3 | 27.12, 23.35, 25.56, 24.77, 26.36, 34.60 | 15.82 |
+
+### fenmark-linkbound at 8x
+
+    farpipe launch configs/fenmark-linkbound.toml --output DIR --set training.steps=6   # SIGTERM after the commit of step 3
+
+| mean seconds of steps 2 and 3 | pair 1 | pair 2 | pair 3 |
+| --- | --- | --- | --- |
+| ead3f77 | 19.1 | 17.0 | 23.3 |
+| 0.2.0 | 24.0 | 20.7 | 32.5 |
+| Speed-up (target: no slower) | 1.26x | 1.22x | 1.40x |
+
+On this machine, 0.2.0 takes about as long on `fenmark` as here, so it is largely compute-bound. The gain does not show that the links are used better.
+
+### Digests
+
+Step 2 is f3382ec7 in all six runs of ead3f77, and in `farpipe train configs/fenmark.toml --set training.steps=6` (stopped after step 2).
+It is b7ba32d4 in all six runs of 0.2.0, which was not compared with its own `train`. Each build's runs agree at every step.
+The two builds differ from step 1 on, each with its own defaults.
+
+### Not measured
+
+- `benchmarks/thread_scaling.py large --threads 24 --steps 2 --repeats 1`: one attempt on a second Zen 3 machine reached its 280 s timeout
+  while the one-thread runs were in step 2, and gave no figure.
+- Zen 5, and `fenmark-linkbound` against 0.1.0.
