@@ -52,16 +52,23 @@ TEST(SecondSiteTest, ALeaderWhoseClockJumpsWaitsForTheRemoteReport) {
   }
 }
 
+// The sites east and west, whose first session takes several round trips.
+Scenario CreateDistantSitesScenario(const Oracle& oracle, std::vector<WorkerConfig> workers,
+                                    double round_trip_ms) {
+  Scenario scenario = CreateFenmarkScenario(oracle);
+  scenario.config.runtime.peer_timeout_ms = 5000;
+  scenario.config.cluster = {std::move(workers), {{{"east", "west"}, 200, round_trip_ms}}};
+  scenario.costs.payload_scale = 1;
+  return scenario;
+}
+
 // The east has saved a step twice before the first session across the link opens. A fork restarts
 // every worker.
 TEST(SecondSiteTest, SitesThatStartTogetherMeetBeforeTheFirstCommit) {
   const Oracle oracle = ComputeFenmarkOracle(12, 1, 1);
-  Scenario scenario = CreateFenmarkScenario(oracle);
-  scenario.config.runtime.peer_timeout_ms = 5000;
-  scenario.config.cluster = {{{"a", 0, "east"}, {"b", 0, "east"}, {"c", 0, "west"}},
-                             {{{"east", "west"}, 200, 600}}};
-  scenario.costs.payload_scale = 1;
-  Cluster cluster(std::move(scenario), oracle, 1);
+  Cluster cluster(CreateDistantSitesScenario(
+                      oracle, {{"a", 0, "east"}, {"b", 0, "east"}, {"c", 0, "west"}}, 600),
+                  oracle, 1);
   cluster.StartAllWorkers();
   cluster.RunUntilCommit(Step(1));
   EXPECT_THAT(cluster.network().ListPeers("a"), testing::Contains("c"));
@@ -76,11 +83,8 @@ TEST(SecondSiteTest, SitesThatStartTogetherMeetBeforeTheFirstCommit) {
 // The second start finds every step committed, but in one site.
 TEST(SecondSiteTest, ARunDoesNotFinishBeforeItsSitesHaveMet) {
   const Oracle oracle = ComputeFenmarkOracle(2, 1, 1);
-  Scenario scenario = CreateFenmarkScenario(oracle);
-  scenario.config.runtime.peer_timeout_ms = 5000;
-  scenario.config.cluster = {{{"a", 0, "east"}, {"b", 0, "east"}}, {{{"east", "west"}, 200, 600}}};
-  scenario.costs.payload_scale = 1;
-  Cluster cluster(std::move(scenario), oracle, 1);
+  Cluster cluster(CreateDistantSitesScenario(oracle, {{"a", 0, "east"}, {"b", 0, "east"}}, 600),
+                  oracle, 1);
   cluster.StartAllWorkers();
   cluster.RunUntilCommit(oracle.GetFinalStep());
   for (Machine* machine : cluster.ListMachines()) cluster.CutPower(*machine);
@@ -95,11 +99,8 @@ TEST(SecondSiteTest, ARunDoesNotFinishBeforeItsSitesHaveMet) {
 // The first session takes longer than the leader's wait for reports and a step.
 TEST(SecondSiteTest, ARestartedWorkerMeetsItsPeersBeforeItCommits) {
   const Oracle oracle = ComputeFenmarkOracle(12, 1, 1);
-  Scenario scenario = CreateFenmarkScenario(oracle);
-  scenario.config.runtime.peer_timeout_ms = 5000;
-  scenario.config.cluster = {{{"a", 0, "east"}, {"b", 0, "west"}}, {{{"east", "west"}, 200, 1000}}};
-  scenario.costs.payload_scale = 1;
-  Cluster cluster(std::move(scenario), oracle, 1);
+  Cluster cluster(CreateDistantSitesScenario(oracle, {{"a", 0, "east"}, {"b", 0, "west"}}, 1000),
+                  oracle, 1);
   cluster.StartAllWorkers();
   cluster.RunUntilCommit(Step(2));
   for (Machine* machine : cluster.ListMachines()) cluster.CutPower(*machine);
