@@ -73,11 +73,11 @@ The first eleven rows cover the [regressions of the solver](solver.md#regression
 | `solver_test`, guests | Exactly 12 replicas; worker 1 is the guest | At most 10, with the same limit of 1.2; worker 3, one of three equal ones | As strict |
 | `solver_test`, stragglers | 85% with standing spares | 85% with the replicas that the slowdown adds | Weaker alone. `pool_test`'s limits cover the step of the fault |
 | `pool_test`, a guest is dropped | Worker w2 hosts 2 stages, then 1 | At least 9 replicas, then exactly 8 | Stricter at the end |
-| `planner_test` | The formula's prediction | The same limits on the simulated step. One worker's sum of tasks is exact for the formula, and within 1% for the simulation | As strict |
+| `planner_test` | The formula's prediction | The same limits on the simulated step. One worker's sum of tasks is exact for the formula, and within 1% for the simulation at a steady speed. With `plan`'s varying speed, a further check allows 3% | As strict |
 | `test_placement.py`, `planned_routes` | Ran without moves | The same file must still run | The mode is gone |
 | `test_page_renders_given_states` | The first of five alerts, and "3 more" | Every line | Stricter |
 | Refused NumPy files and JSON lines | Big-endian, Fortran order, an unpaired surrogate | These are read and compared; other files are refused | Their reference readers accept them |
-| Helpers and fixtures of many tests | | Moved, renamed, or given a parameter whose default is the old value | No change of meaning |
+| Helpers and fixtures of many tests, among them `large_state_test.cc`, `loss_estimate_test.cc`, `retention_test.cc` and `simulate_main.cc` | | Moved, renamed, or given a parameter whose default is the old value | No change of meaning |
 
 The new `slow_host_test.cc` uses unscaled payloads, after a draft with the usual scale had missed its 300 s. So it shows that the slow worker takes the stage, but not how soon with states of real size.
 
