@@ -11,7 +11,7 @@
 namespace farpipe {
 
 // Covers the handshake, the frames of protocol/ and the queries.
-inline constexpr uint32_t kProtocolVersion = 7;
+inline constexpr uint32_t kProtocolVersion = 8;
 
 // The first message of every connection, from the client.
 struct Greeting {
