@@ -1,0 +1,21 @@
+"""Injects disk faults into a process through the preloaded library disk_faults.c."""
+
+import pathlib
+import subprocess
+
+
+class DiskFaults:
+    """Processes that start with `environment` follow the rules of the last set_rules."""
+
+    def __init__(self, directory):
+        library_path = directory / "disk_faults.so"
+        subprocess.run(["cc", "-shared", "-fPIC", "-o", library_path,
+                        pathlib.Path(__file__).with_suffix(".c")], check=True)
+        self.rule_path = directory / "disk_fault_rules"
+        self.environment = {"LD_PRELOAD": str(library_path), "DISK_FAULT_FILE": str(self.rule_path)}
+
+    def set_rules(self, *rules):
+        """disk_faults.c defines the syntax, for example "read commits/ errno 5"."""
+        temporary_path = self.rule_path.with_suffix(".tmp")
+        temporary_path.write_text("".join(f"{rule}\n" for rule in rules))
+        temporary_path.replace(self.rule_path)
