@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "config/config.h"
+#include "config/config_source.h"
 
 namespace CLI {
 class App;
@@ -22,8 +22,9 @@ struct ConfigOptions {
   std::vector<std::string> reverted_settings;
   bool is_dry_run = false;
 
-  Config Read() const {
-    Config config = ReadConfig(path, overrides);
+  Config Read() const { return Parse(ReadConfigSource(path, overrides)); }
+  Config Parse(const ConfigSource& source) const {
+    Config config = ParseConfigSource(source);
     config.reverted_settings = {reverted_settings.begin(), reverted_settings.end()};
     return config;
   }

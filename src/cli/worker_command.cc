@@ -4,6 +4,8 @@
 #include "cli/commands.h"
 #include "cli/config_options.h"
 #include "cli/version.h"
+#include "store/process_locks.h"
+#include "worker/run_switch.h"
 #include "worker/worker.h"
 
 namespace farpipe {
@@ -77,7 +79,18 @@ void AddWorkerCommand(CLI::App& app) {
                   "Reads injected faults from this descriptor; used by `launch`")
       ->type_name("N");
   command.callback([config_options, options] {
-    options->config = config_options->Read();
+    const std::optional<RestartState> restart = TakeRestartState();
+    EnableProcessLocks(restart ? restart->lock_descriptors : std::vector<int>());
+    options->config_source =
+        restart ? restart->config_source
+                : ReadConfigSource(config_options->path, config_options->overrides);
+    options->config = config_options->Parse(options->config_source);
+    if (restart) {
+      options->adopted_run = restart->run;
+      options->secret = restart->secret;
+      options->listen_address = restart->listen_address;
+      options->appends_trace = true;
+    }
     options->fork_step = config_options->fork_step;
     options->version = GetVersion();
     options->thread_count = config_options->thread_count;

@@ -10,6 +10,7 @@
 
 #include "base/error.h"
 #include "base/text_file.h"
+#include "config/config_source.h"
 #include "config/settings_table.h"
 
 namespace farpipe {
@@ -74,16 +75,32 @@ std::string EscapeGlob(const std::string& text) {
   return escaped;
 }
 
+// Only a relative path needs `base_directory`, which may have been deleted.
 void ResolvePaths(Config& config, const std::filesystem::path& base_directory) {
-  const std::filesystem::path base = std::filesystem::weakly_canonical(base_directory);
-  if (!config.data.initial_weights.empty()) {
-    config.data.initial_weights = base / config.data.initial_weights;
+  const auto get_base = [&] {
+    std::error_code error;
+    std::filesystem::path base = std::filesystem::weakly_canonical(base_directory, error);
+    if (!error) return base;
+    throw Error("cannot resolve a relative path against the directory {}: {}",
+                base_directory.string(), error.message());
+  };
+  std::string& weights_path = config.data.initial_weights;
+  if (!weights_path.empty() && !weights_path.starts_with('/')) {
+    weights_path = get_base() / weights_path;
   }
   for (auto* patterns : {&config.data.train, &config.data.validation}) {
     for (std::string& pattern : *patterns) {
-      pattern = std::filesystem::path(EscapeGlob(base)) / pattern;
+      if (pattern.starts_with('/')) continue;
+      pattern = std::filesystem::path(EscapeGlob(get_base())) / pattern;
     }
   }
+}
+
+// If that fails, returns `directory`, so that ResolvePaths reports the error where it matters.
+std::string CanonicalizeDirectory(const std::filesystem::path& directory) {
+  std::error_code error;
+  const std::filesystem::path canonical = std::filesystem::weakly_canonical(directory, error);
+  return error ? directory : canonical;
 }
 
 void ValidateClusterEntries(const ClusterConfig& cluster) {
@@ -124,13 +141,15 @@ std::string FormatEntries(std::string_view key, std::vector<Entry>& entries) {
 }
 
 Config ParseSettings(std::string_view text, const std::filesystem::path& base_directory,
-                     const std::vector<std::string>& overrides) {
+                     const std::vector<std::string>& overrides,
+                     const std::filesystem::path& working_directory = ".") {
   Config config;
   AssignValue(config, "", ParseToml(text));
   ResolvePaths(config, base_directory);
   config.file_data = config.data;
   std::set<std::string> file_settings = std::exchange(config.given_settings, {});
-  ApplyOverrides(config, overrides);
+  for (const std::string& assignment : overrides) ApplyOverride(config, assignment);
+  ResolvePaths(config, working_directory);
   config.overridden_settings = config.given_settings;
   config.given_settings.merge(file_settings);
   ValidateClusterEntries(config.cluster);
@@ -173,13 +192,22 @@ void ValidateName(const std::string& setting, const std::string& name) {
   }
 }
 
+ConfigSource ReadConfigSource(const std::filesystem::path& path,
+                              const std::vector<std::string>& overrides) {
+  return {path, ReadTextFile(path, kMaxConfigBytes), overrides,
+          CanonicalizeDirectory(path.has_parent_path() ? path.parent_path() : "."),
+          CanonicalizeDirectory(".")};
+}
+
+Config ParseConfigSource(const ConfigSource& source) try {
+  return ParseSettings(source.text, source.file_directory, source.overrides,
+                       source.working_directory);
+} catch (const Error& error) {
+  throw Error("{}: {}", source.path, error.what());
+}
+
 Config ReadConfig(const std::filesystem::path& path, const std::vector<std::string>& overrides) {
-  const std::string text = ReadTextFile(path, kMaxConfigBytes);
-  try {
-    return ParseSettings(text, path.has_parent_path() ? path.parent_path() : ".", overrides);
-  } catch (const Error& error) {
-    throw Error("{}: {}", path.string(), error.what());
-  }
+  return ParseConfigSource(ReadConfigSource(path, overrides));
 }
 
 Config ReadOverrides(const std::vector<std::string>& overrides) {

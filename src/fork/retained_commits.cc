@@ -19,18 +19,25 @@ std::vector<CheckpointInventory> ReadInventories(const std::filesystem::path& di
   return inventories;
 }
 
-RetainedCommits::RetainedCommits(const std::vector<CheckpointInventory>& inventories,
+RetainedCommits::RetainedCommits(std::vector<CheckpointInventory> inventories,
                                  bool requires_all_stages) {
-  int current_index = 0;
+  const int current_index = GetCurrentRunIndex(AlignInventories(inventories));
   std::set<Digest> state_digests;
   std::vector<RunCommit> commits;
   for (const CheckpointInventory& inventory : inventories) {
-    current_index = std::max(current_index, inventory.run_index);
     for (const StateInfo& state : inventory.states) state_digests.insert(state.digest);
     for (const CommitRecord& record : inventory.commits) {
       commits.push_back({inventory.run_index, record});
     }
     commits.insert(commits.end(), inventory.parent_commits.begin(), inventory.parent_commits.end());
+  }
+  const auto is_retained = [&](const CommitRecord& record) {
+    const auto held_count = std::ranges::count_if(
+        record.state_digests, [&](Digest digest) { return state_digests.contains(digest); });
+    return held_count >= (requires_all_stages ? std::ssize(record.state_digests) : 1);
+  };
+  for (const auto& [step, commit] : ListAbandonedPins(inventories)) {
+    if (is_retained(commit.record)) abandoned_pins_.emplace(step, commit);
   }
   std::ranges::sort(commits, std::greater(), &RunCommit::run_index);
   for (const RunCommit& commit : commits) {
@@ -40,11 +47,7 @@ RetainedCommits::RetainedCommits(const std::vector<CheckpointInventory>& invento
     } else if (record.step <= last_step_) {
       continue;
     }
-    const auto held_count = std::ranges::count_if(
-        record.state_digests, [&](Digest digest) { return state_digests.contains(digest); });
-    if (held_count >= (requires_all_stages ? std::ssize(record.state_digests) : 1)) {
-      commits_.try_emplace(record.step, commit);
-    }
+    if (is_retained(record)) commits_.try_emplace(record.step, commit);
   }
 }
 
@@ -53,9 +56,10 @@ const RunCommit& RetainedCommits::SelectCommit(std::optional<Step> step) const {
   if (found != commits_.begin() && (!step || std::prev(found)->first == *step)) {
     return (--found)->second;
   }
-  std::vector<Step> steps;
-  steps.reserve(commits_.size());
-  for (const auto& entry : commits_) steps.push_back(entry.first);
+  if (step && abandoned_pins_.contains(*step)) return abandoned_pins_.at(*step);
+  std::set<Step> steps;
+  for (const auto& entry : commits_) steps.insert(entry.first);
+  for (const auto& entry : abandoned_pins_) steps.insert(entry.first);
   throw Error("cannot fork at step {}: {}; the steps available to --fork-at are [{}]",
               step.value_or(last_step_),
               step > last_step_ ? fmt::format("the last commit is step {}", last_step_)

@@ -17,8 +17,9 @@ class RetainedCommits {
  public:
   // A commit counts if `inventories` hold the states of all its stages or, with
   // `requires_all_stages` false, of any. Steps beyond the current run's last commit are those of
-  // the newest earlier run that retains them.
-  RetainedCommits(const std::vector<CheckpointInventory>& inventories, bool requires_all_stages);
+  // the newest earlier run that retains them, and so are the steps of ListAbandonedPins. Throws
+  // Error if the inventories belong to rival forks.
+  RetainedCommits(std::vector<CheckpointInventory> inventories, bool requires_all_stages);
 
   // Returns the commit of `step`, or the newest of the current run. Throws Error, listing the
   // retained steps.
@@ -32,6 +33,7 @@ class RetainedCommits {
 
  private:
   std::map<Step, RunCommit> commits_;
+  std::map<Step, RunCommit> abandoned_pins_;
   Step last_step_;
 };
 

@@ -29,7 +29,9 @@ void PrintWarning(const CheckpointSource& source, const Error& error) {
 // What the sources hold together.
 class Catalog {
  public:
-  Catalog(const std::vector<CheckpointSource>& sources, ThreadPool& pool) {
+  // `step` is the one that the user has named, which a rollback may have abandoned.
+  Catalog(const std::vector<CheckpointSource>& sources, std::optional<Step> step,
+          ThreadPool& pool) {
     std::vector<CheckpointInventory> inventories(sources.size());
     pool.ParallelFor(sources.size(), [&](size_t index) {
       try {
@@ -39,19 +41,22 @@ class Catalog {
         PrintWarning(sources[index], error);
       }
     });
-    int run_index = 0;
-    for (const auto& inventory : inventories) run_index = std::max(run_index, inventory.run_index);
+    const RunHistory history = AlignInventories(inventories);
+    if (!history.empty()) origin_step_ = history.back().fork_step;
     for (size_t index = 0; index < sources.size(); ++index) {
-      // The log of a worker that missed a fork may continue the parent.
-      if (inventories[index].run_index < run_index) inventories[index].commits.clear();
       AddInventory(sources[index], inventories[index]);
     }
+    if (!step) return;
+    const std::map<Step, RunCommit> pins = ListAbandonedPins(inventories);
+    if (!pins.contains(*step)) return;
+    commits_[*step] = pins.at(*step).record;
+    fmt::print(stderr, "farpipe: note: step {} is the pinned one from before a rollback\n", *step);
   }
 
   // Throws Error if the sources have no commit record.
   Step GetNewestStep() const {
     if (commits_.empty()) throw Error("found no checkpoint of a committed step");
-    return commits_.rbegin()->first;
+    return std::max(commits_.rbegin()->first, origin_step_);
   }
 
   // Returns the newest commit from `first_step` to `last_step` whose every stage has a holder, or
@@ -121,6 +126,7 @@ class Catalog {
     return stages;
   }
 
+  Step origin_step_;  // Of the current run.
   std::map<Step, CommitRecord> commits_;
   std::map<Digest, Copies> copies_;
 };
@@ -186,7 +192,7 @@ CommittedStep LoadCommittedStep(const std::vector<CheckpointSource>& sources,
   std::optional<Step> required_step = step;
   std::optional<Step> previous_newest_step;
   for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
-    Catalog catalog(sources, pool);
+    Catalog catalog(sources, step, pool);
     for (const Digest digest : failed_states) catalog.RemoveState(digest);
     const Step newest_step = catalog.GetNewestStep();
     if (!required_step) required_step = newest_step;

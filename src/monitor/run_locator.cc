@@ -6,6 +6,7 @@
 #include <sstream>
 
 #include "config/config.h"
+#include "store/directory_switch.h"
 #include "store/run_files.h"
 #include "store/state_directories.h"
 #include "store/store_reader.h"
@@ -75,6 +76,28 @@ bool ReachesAddress(const StatusDocument& status, const std::string& address) {
          std::any_of(workers.begin(), workers.end(), [&](const StatusDocument& worker) {
            return worker.at("address") == address && worker.at("state") != "unreachable";
          });
+}
+
+// Ignores the commits that the current run of `history` has abandoned.
+StatusReport AddCommitsOfLine(StatusReport report, const RunHistory& history,
+                              const StoreReader& reader, const SwitchProgress& progress) {
+  const int current_index = GetCurrentRunIndex(history);
+  if (progress.store_index > current_index) return report;
+  std::vector<std::pair<int, StoreReader>> stores;
+  if (progress.store_index < current_index) stores = ListEarlierStores(reader, current_index);
+  if (!progress.has_left_run) stores.emplace_back(progress.store_index, reader);
+  for (const auto& [index, store] : stores) {
+    std::vector<CommitRecord> records = store.ReadCommits(report.GetCommittedStep() + 1);
+    if (const std::optional<CommitRecord> last = store.ReadLastCommit()) records.push_back(*last);
+    for (const CommitRecord& record : records) {
+      if (record.step <= report.GetCommittedStep() || !IsInLine(history, index, record.step)) {
+        continue;
+      }
+      report.run.last_commit = record;
+      if (record.validation_loss) report.last_validation = record;
+    }
+  }
+  return report;
 }
 
 }  // namespace
@@ -196,17 +219,23 @@ StatusReport ReadStatusFromDisk(const fs::path& run_directory) {
   RunStatus& run = report.run;
   Config config = ReadConfig(run_directory / kResolvedConfigName, {});
   config.history = ReadRunHistory(run_directory);
+  // `farpipe fork` reaches the workers of `launch` first.
+  for (const fs::path& directory : ListWorkerDirectories(run_directory)) {
+    try {
+      const RunHistory history = ReadRunHistory(directory);
+      if (history.size() > 1 && ExtendsHistory(history, config.history)) config.history = history;
+    } catch (const Error&) {
+      // Other workers hold the same history.
+    }
+  }
   if (!config.history.empty())
     config.definition = ParseDefinition(config.history.back().definition);
   for (const fs::path& directory : ListWorkerDirectories(run_directory)) {
     try {
       const StoreReader reader(GetPosixFileSystem(), directory);
       if (const auto metadata = reader.ReadMetadata()) run.run_id = metadata->run_id;
-      for (const CommitRecord& record : reader.ReadCommits(report.GetCommittedStep() + 1)) {
-        if (record.validation_loss) report.last_validation = record;
-      }
-      const std::optional<CommitRecord> last = reader.ReadLastCommit();
-      if (last && last->step > report.GetCommittedStep()) run.last_commit = last;
+      report = ReadConsistently(GetPosixFileSystem(), directory,
+                                std::bind_front(AddCommitsOfLine, report, config.history, reader));
     } catch (const Error&) {
       // Other workers hold the same commits.
     }

@@ -20,6 +20,8 @@ class RunLocator {
   // `target` is the output directory of `launch`, a worker's state directory, or comma-separated
   // addresses. An empty `secret_file` means the one in the output directory. Throws Error.
   RunLocator(const std::string& target, const std::filesystem::path& secret_file);
+  RunLocator(std::string address, WorkerClient client)
+      : target_(std::move(address)), client_(std::move(client)) {}
 
   struct Answer {
     std::string address;
@@ -51,7 +53,7 @@ class RunLocator {
   Answer AskWorkers(std::string_view request, std::vector<std::string> addresses);
 
   std::string target_;
-  bool is_directory_;
+  bool is_directory_ = false;
   WorkerClient client_;
   std::string last_address_;
 };

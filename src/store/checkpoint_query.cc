@@ -1,8 +1,10 @@
 #include "store/checkpoint_query.h"
 
+#include <algorithm>
 #include <set>
 
 #include "base/serialize.h"
+#include "store/directory_switch.h"
 #include "store/run_files.h"
 
 namespace farpipe {
@@ -11,7 +13,7 @@ namespace {
 SharedBytes LoadState(const StoreReader& reader, const StateInfo& info) {
   FileSystem& file_system = reader.file_system();
   if (!file_system.Exists(reader.GetCheckpointPath(info))) {
-    const int run_count = ReadCurrentRunIndex(reader.GetDirectory(), file_system);
+    const int run_count = GetCurrentRunIndex(ReadRunHistory(reader.GetDirectory(), file_system));
     for (const auto& [index, earlier] : ListEarlierStores(reader, run_count)) {
       if (file_system.Exists(earlier.GetCheckpointPath(info))) return earlier.LoadCheckpoint(info);
     }
@@ -38,23 +40,100 @@ std::vector<CommitRecord> ReadCommitsOfSteps(const StoreReader& reader,
   return commits;
 }
 
+void AlignInventory(const RunHistory& history, CheckpointInventory& inventory) {
+  inventory.history = history;
+  if (inventory.run_index == GetCurrentRunIndex(history)) return;
+  for (const CommitRecord& record : std::exchange(inventory.commits, {})) {
+    inventory.parent_commits.push_back({inventory.run_index, record});
+  }
+  inventory.run_index = GetCurrentRunIndex(history);
+  for (const RunCommit& commit : inventory.parent_commits) {
+    if (IsInLine(history, commit.run_index, commit.record.step)) {
+      inventory.commits.push_back(commit.record);
+    }
+  }
+}
+
+CheckpointInventory ReadStores(const StoreReader& reader, const SwitchProgress& progress) {
+  const int current_index = GetCurrentRunIndex(progress.history);
+  // Before the switch, no log ends where the line does.
+  const auto add_end_of_line = [&](const StoreReader& store, int index, std::set<Step>& steps) {
+    if (progress.store_index == current_index) return;
+    if (const std::optional<CommitRecord> last = store.ReadLastCommit()) {
+      steps.insert(std::min(last->step, GetLastSharedStep(progress.history, index)));
+    }
+  };
+  CheckpointInventory inventory{.run_index = progress.store_index};
+  std::set<Step> steps;
+  if (!progress.has_left_run) steps = AddStates(reader, inventory);
+  for (const auto& [index, parent] : ListEarlierStores(reader, current_index)) {
+    std::set<Step> parent_steps = AddStates(parent, inventory);
+    steps.insert(parent_steps.begin(), parent_steps.end());
+    add_end_of_line(parent, index, parent_steps);
+    const bool is_pinned =
+        parent.GetDirectory() == GetPinnedDirectory(reader.GetDirectory(), index);
+    for (const CommitRecord& record : ReadCommitsOfSteps(parent, parent_steps)) {
+      inventory.parent_commits.push_back({index, record, is_pinned});
+    }
+  }
+  if (!progress.has_left_run) {
+    add_end_of_line(reader, progress.store_index, steps);
+    inventory.commits = ReadCommitsOfSteps(reader, steps);
+    const std::optional<CommitRecord> last = reader.ReadLastCommit();
+    if (last && !steps.contains(last->step)) inventory.commits.push_back(*last);
+  }
+  if (current_index > 0) AlignInventory(progress.history, inventory);
+  return inventory;
+}
+
 }  // namespace
 
 CheckpointInventory ReadInventory(const StoreReader& reader) {
-  CheckpointInventory inventory{
-      .run_index = ReadCurrentRunIndex(reader.GetDirectory(), reader.file_system())};
-  std::set<Step> steps = AddStates(reader, inventory);
-  for (const auto& [index, parent] : ListEarlierStores(reader, inventory.run_index)) {
-    std::set<Step> parent_steps = AddStates(parent, inventory);
-    for (const CommitRecord& record : ReadCommitsOfSteps(parent, parent_steps)) {
-      inventory.parent_commits.push_back({index, record});
-    }
-    steps.merge(parent_steps);
+  return ReadConsistently(reader.file_system(), reader.GetDirectory(),
+                          std::bind_front(ReadStores, reader));
+}
+
+void MergeRunHistory(RunHistory& newest, const RunHistory& other) {
+  const auto [left, right] =
+      std::ranges::mismatch(newest, other, {}, &RunRecord::run_id, &RunRecord::run_id);
+  if (left != newest.end() && right != other.end()) {
+    throw Error(
+        "the workers belong to different runs, {} and {}, and neither is a fork of the other; name "
+        "only the workers of one",
+        newest.back().run_id.ToHex(), other.back().run_id.ToHex());
   }
-  inventory.commits = ReadCommitsOfSteps(reader, steps);
-  const std::optional<CommitRecord> last_commit = reader.ReadLastCommit();
-  if (last_commit && !steps.contains(last_commit->step)) inventory.commits.push_back(*last_commit);
-  return inventory;
+  newest.insert(newest.end(), right, other.end());
+}
+
+RunHistory AlignInventories(std::vector<CheckpointInventory>& inventories) {
+  RunHistory history;
+  for (const CheckpointInventory& inventory : inventories) {
+    MergeRunHistory(history, inventory.history);
+  }
+  for (CheckpointInventory& inventory : inventories) AlignInventory(history, inventory);
+  return history;
+}
+
+std::map<Step, RunCommit> ListAbandonedPins(const std::vector<CheckpointInventory>& inventories) {
+  std::set<Digest> digests;
+  std::map<Step, RunCommit> pins;
+  for (const CheckpointInventory& inventory : inventories) {
+    for (const StateInfo& state : inventory.states) digests.insert(state.digest);
+    for (const RunCommit& commit : inventory.parent_commits) {
+      if (!commit.is_pinned || IsInLine(inventory.history, commit.run_index, commit.record.step)) {
+        continue;
+      }
+      RunCommit& newest = pins.try_emplace(commit.record.step, commit).first->second;
+      if (commit.run_index > newest.run_index) newest = commit;
+    }
+  }
+  const auto is_held = [&](Digest digest) { return digests.contains(digest); };
+  for (const CheckpointInventory& inventory : inventories) {
+    for (const CommitRecord& record : inventory.commits) {
+      if (std::ranges::any_of(record.state_digests, is_held)) pins.erase(record.step);
+    }
+  }
+  return pins;
 }
 
 SharedBytes AnswerCheckpointQuery(const StoreReader& reader, const CheckpointQuery& query) {

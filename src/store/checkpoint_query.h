@@ -3,9 +3,11 @@
 // How a client reads committed checkpoints from a state directory, on its own machine or through
 // the worker that owns the directory.
 
+#include <map>
 #include <optional>
 #include <vector>
 
+#include "config/run_history.h"
 #include "store/store_reader.h"
 
 namespace farpipe {
@@ -19,7 +21,8 @@ struct CheckpointQuery {
 struct RunCommit {
   int run_index = 0;
   CommitRecord record;
-  FARPIPE_FIELDS(run_index, record)
+  bool is_pinned = false;  // It was read from GetPinnedDirectory.
+  FARPIPE_FIELDS(run_index, record, is_pinned)
 };
 
 struct CheckpointInventory {
@@ -28,11 +31,23 @@ struct CheckpointInventory {
   std::vector<CommitRecord> commits;
   int run_index = 0;
   std::vector<RunCommit> parent_commits;  // The same from the logs of the runs before a fork.
-  FARPIPE_FIELDS(states, commits, run_index, parent_commits)
+  RunHistory history;                     // Empty unless the run is a fork.
+  FARPIPE_FIELDS(states, commits, run_index, parent_commits, history)
 };
 
-// Blocks on the disk.
+// Describes the directory as it will be after a pending switch. Blocks on the disk.
 CheckpointInventory ReadInventory(const StoreReader& reader);
+
+// Makes `newest` the longer of itself and `other`. Throws Error if neither extends the other.
+void MergeRunHistory(RunHistory& newest, const RunHistory& other);
+
+// Makes each inventory describe the newest fork that any of them has, and returns its history. The
+// commits that this fork has abandoned become parent commits. Throws Error for rival forks.
+RunHistory AlignInventories(std::vector<CheckpointInventory>& inventories);
+
+// Returns, by step, the pinned commits that a rollback has abandoned, except for the steps of which
+// the current line has a checkpoint. `inventories` are aligned.
+std::map<Step, RunCommit> ListAbandonedPins(const std::vector<CheckpointInventory>& inventories);
 
 // Returns the state's bytes or a serialized CheckpointInventory. Blocks on the disk. Throws Error
 // if the state is damaged or was deleted.

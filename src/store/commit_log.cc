@@ -62,7 +62,14 @@ CommitLog::Segment CommitLog::ReadSegment(Step step) const {
   Segment segment;
   const std::string path = GetSegmentPath(step);
   if (!file_system_.Exists(path)) return segment;
-  const Bytes bytes = ReadFilePrefix(file_system_, path, kMaxSegmentBytes);
+  Bytes bytes;
+  try {
+    bytes = ReadFilePrefix(file_system_, path, kMaxSegmentBytes);
+  } catch (const Error&) {
+    // A worker that switches to a fork removes the segment, and may create it again.
+    if (!file_system_.Exists(path)) return segment;
+    throw;
+  }
   Step next_step = GetSegmentStart(step);
   for (ByteSpan input = bytes; !input.empty();) {
     const ByteSpan record_input = input;

@@ -1,5 +1,5 @@
-// No checkpoint or commit leaves the directory's store before the parent's directory durably has
-// it, and every step may be repeated.
+// No checkpoint or commit leaves the directory's store before GetSwitchDirectory durably has it,
+// and every step may be repeated. The user may remove the parents' directories at any point.
 
 #include "store/directory_switch.h"
 
@@ -65,6 +65,45 @@ void CopyCommits(const StoreReader& source, const StoreReader& target, Step last
       .CopyPrefix(last_step, target.GetCommitDirectory());
 }
 
+void LinkWholeStore(const StoreReader& source, const StoreReader& target) {
+  LinkCheckpoints(source, target, [](Step) { return true; });
+  CopyCommits(source, target, Step(INT64_MAX));
+}
+
+void RemoveSwitchDirectories(FileSystem& file_system, const fs::path& directory) {
+  const fs::path root = GetSwitchDirectory(directory, 0).parent_path();
+  if (!file_system.Exists(root)) return;
+  for (const std::string& name : file_system.ListDirectory(root)) {
+    const StoreReader store(file_system, root / name);
+    for (const fs::path& path : {store.GetCheckpointDirectory(), store.GetCommitDirectory()}) {
+      RemoveAllFiles(file_system, path);
+      file_system.RemoveFile(path);
+    }
+    file_system.RemoveFile(store.GetDirectory());
+  }
+  RemoveFiles(file_system, directory, {root.filename()});
+}
+
+Step ReadLastStep(const StoreReader& store) {
+  return store.ReadLastCommit().value_or(CommitRecord()).step;
+}
+
+// The store has what the line shares with the run at `store_index`. A fork that undoes a rollback
+// needs more from the runs before it.
+void LinkEarlierRunsOfLine(const StoreReader& store, int store_index, const RunHistory& history) {
+  FileSystem& file_system = store.file_system();
+  for (int index = 0; index < store_index; ++index) {
+    const Step shared_step = GetLastSharedStep(history, index);
+    const StoreReader parent(file_system, GetParentDirectory(store.GetDirectory(), index));
+    const StoreReader target(file_system, GetSwitchDirectory(store.GetDirectory(), index));
+    LinkCheckpoints(parent, target, [&](Step step) { return step <= shared_step; });
+    if (std::min(ReadLastStep(parent), shared_step) >
+        std::max(ReadLastStep(target), GetLastSharedStep(history, store_index))) {
+      CopyCommits(parent, target, shared_step);
+    }
+  }
+}
+
 class DirectorySwitch {
  public:
   DirectorySwitch(FileSystem& file_system, const fs::path& directory, DirectoryKind kind,
@@ -82,7 +121,12 @@ class DirectorySwitch {
                   directory_.string(), stored.back().run_id.ToHex(),
                   history_.back().run_id.ToHex());
     }
-    if (IsHistoryRecorded(file_system_, directory_, history_)) return;
+    if (!IsHistoryRecorded(file_system_, directory_, history_)) EnterRun();
+    if (has_store_) RemoveSwitchDirectories(file_system_, directory_);
+  }
+
+ private:
+  void EnterRun() {
     if (const int run_index = RecoverRunIndex(); run_index != GetCurrentRunIndex(history_)) {
       LeaveRun(run_index);
     }
@@ -91,7 +135,6 @@ class DirectorySwitch {
     RecordHistory(file_system_, directory_, history_);
   }
 
- private:
   // If only the pending history is intact, nothing says which run the store holds. Its files then
   // go to lost/, and it starts with what the parents' directories have.
   int RecoverRunIndex() {
@@ -121,9 +164,20 @@ class DirectorySwitch {
       throw Error("cannot move the files of the fork's parent to {}, which exists; move it away",
                   parent_directory.string());
     }
+    if (has_store_) LinkEarlierRunsOfLine(store_, run_index, history_);
     WritePendingHistory(directory_, history_, file_system_);
-    if (!is_archived) ArchiveRun(parent_directory);
-    file_system_.SyncDirectory(parent_directory.parent_path());
+    const fs::path switch_directory = GetSwitchDirectory(directory_, run_index);
+    if (!has_store_ || !file_system_.Exists(switch_directory)) {
+      if (!is_archived) ArchiveRun(parent_directory);
+      file_system_.SyncDirectory(parent_directory.parent_path());
+      // An earlier release may have changed the store of an archived run already.
+      if (has_store_) {
+        const StoreReader staging(file_system_, switch_directory.string() + ".moving");
+        LinkWholeStore(is_archived ? StoreReader(file_system_, parent_directory) : store_, staging);
+        file_system_.RenameFile(staging.GetDirectory(), switch_directory);
+      }
+    }
+    if (has_store_) file_system_.SyncDirectory(switch_directory.parent_path());
     // An interrupted switch to an earlier fork may have restored these.
     RemoveAllFiles(file_system_, directory_ / kTensorBoardDirectoryName);
     RemoveFiles(file_system_, directory_, {kCommitsName});
@@ -160,8 +214,7 @@ class DirectorySwitch {
     if (has_store_) {
       link_file(store_.GetMetadataPath().filename());
       link_file(RetentionFiles::kPolicyName);
-      LinkCheckpoints(store_, staging, [](Step) { return true; });
-      CopyCommits(store_, staging, Step(INT64_MAX));
+      LinkWholeStore(store_, staging);
     }
     for (const std::string& name : ListReportNames()) {
       if (file_system_.Exists(directory_ / name)) {
@@ -178,8 +231,8 @@ class DirectorySwitch {
     Step end_step;
     for (const auto& [run_index, earlier] :
          ListEarlierStores(store_, GetCurrentRunIndex(history_))) {
-      const Step last_step = std::min(earlier.ReadLastCommit().value_or(CommitRecord()).step,
-                                      GetLastSharedStep(history_, run_index));
+      const Step last_step =
+          std::min(ReadLastStep(earlier), GetLastSharedStep(history_, run_index));
       if (last_step <= end_step) continue;
       end_step = last_step;
       longest.emplace(earlier);
@@ -210,6 +263,31 @@ class DirectorySwitch {
 
 }  // namespace
 
+SwitchProgress ReadSwitchProgress(FileSystem& file_system, const fs::path& directory) {
+  // In this order, a concurrent switch cannot make the index exceed the history.
+  SwitchProgress progress{.store_index = ReadCurrentRunIndex(directory, file_system)};
+  progress.history = ReadRunHistory(directory, file_system);
+  progress.has_left_run =
+      progress.store_index < GetCurrentRunIndex(progress.history) &&
+      (file_system.Exists(GetSwitchDirectory(directory, progress.store_index)) ||
+       file_system.Exists(GetParentDirectory(directory, progress.store_index)));
+  return progress;
+}
+
+void RecordPendingFork(FileSystem& file_system, const fs::path& directory,
+                       const RunHistory& history) {
+  int store_index = 0;
+  try {
+    store_index = ReadCurrentRunIndex(directory, file_system);
+  } catch (const DamageError&) {
+    // The pending history lets SwitchToFork repair the directory.
+  }
+  if (store_index < GetCurrentRunIndex(history)) {
+    LinkEarlierRunsOfLine(StoreReader(file_system, directory), store_index, history);
+  }
+  WritePendingHistory(directory, history, file_system);
+}
+
 void SwitchToFork(const fs::path& directory, DirectoryKind kind, const RunHistory& history,
                   FileSystem& file_system) {
   if (history.size() > 1) DirectorySwitch(file_system, directory, kind, history).SwitchRun();
@@ -222,18 +300,20 @@ void UpdatePinnedDirectories(FileSystem& file_system, const fs::path& directory,
     std::set<Step> steps =
         ListPinnedSteps(pins, {history.begin(), history.begin() + run_index + 1});
     std::erase_if(steps, [&](Step step) { return IsInLine(history, run_index, step); });
-    const StoreReader parent(file_system, GetParentDirectory(directory, run_index));
     const StoreReader pinned(file_system, GetPinnedDirectory(directory, run_index));
     const auto is_pinned = [&](Step step) { return steps.contains(step); };
     RemoveFiles(file_system, pinned.GetCheckpointDirectory(),
                 ListCheckpoints(pinned, std::not_fn(is_pinned)));
-    if (std::ranges::all_of(ListCheckpoints(parent, is_pinned), [&](const fs::path& path) {
-          return file_system.Exists(pinned.GetCheckpointDirectory() / path.filename());
-        })) {
-      continue;
+    for (const auto get_path : {GetSwitchDirectory, GetParentDirectory}) {
+      const StoreReader source(file_system, get_path(directory, run_index));
+      if (std::ranges::all_of(ListCheckpoints(source, is_pinned), [&](const fs::path& path) {
+            return file_system.Exists(pinned.GetCheckpointDirectory() / path.filename());
+          })) {
+        continue;
+      }
+      CopyCommits(source, pinned, *steps.rbegin());
+      LinkCheckpoints(source, pinned, is_pinned);
     }
-    CopyCommits(parent, pinned, *steps.rbegin());
-    LinkCheckpoints(parent, pinned, is_pinned);
   }
 }
 

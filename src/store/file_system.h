@@ -63,7 +63,7 @@ class FileSystem {
   virtual void RenameFile(const Path& source, const Path& target) = 0;
   // Gives a file that is never modified in place the further name `target`, which must not exist.
   virtual void LinkFile(const Path& source, const Path& target) = 0;
-  // A missing file is not an error.
+  // Also removes an empty directory. A missing file is not an error.
   virtual void RemoveFile(const Path& path) = 0;
 
   // An existing directory is not an error. The parent must exist.

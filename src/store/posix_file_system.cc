@@ -11,6 +11,7 @@
 #include "base/permissions.h"
 #include "store/file_system.h"
 #include "store/files.h"
+#include "store/process_locks.h"
 
 namespace farpipe {
 namespace {
@@ -123,7 +124,7 @@ class PosixFileSystem final : public FileSystem {
   }
 
   void RemoveFile(const Path& path) override {
-    const int result = unlink(path.c_str());
+    const int result = std::remove(path.c_str());
     if (result < 0 && errno != ENOENT) CheckResult(result, "remove", path);
   }
 
@@ -158,6 +159,10 @@ class PosixFileSystem final : public FileSystem {
   }
 
   std::unique_ptr<DirectoryLock> LockDirectory(const Path& path) override {
+    if (HasEnabledProcessLocks()) {
+      AcquireProcessLock(path);
+      return std::make_unique<DirectoryLock>();
+    }
     auto directory = std::make_unique<PosixFile>(path, O_RDONLY | O_DIRECTORY);
     directory->Lock();
     return directory;

@@ -182,11 +182,15 @@ fs::path GetPinnedDirectory(const fs::path& directory, int run_index) {
   return directory / "pinned" / std::to_string(run_index);
 }
 
+fs::path GetSwitchDirectory(const fs::path& directory, int run_index) {
+  return directory / "switch" / std::to_string(run_index);
+}
+
 std::vector<std::pair<int, StoreReader>> ListEarlierStores(const StoreReader& store,
                                                            int run_count) {
   std::vector<std::pair<int, StoreReader>> stores;
   for (int index = 0; index < run_count; ++index) {
-    for (const auto get_path : {GetParentDirectory, GetPinnedDirectory}) {
+    for (const auto get_path : {GetSwitchDirectory, GetParentDirectory, GetPinnedDirectory}) {
       stores.emplace_back(index,
                           StoreReader(store.file_system(), get_path(store.GetDirectory(), index)));
     }

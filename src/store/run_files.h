@@ -45,7 +45,10 @@ int ReadCurrentRunIndex(const std::filesystem::path& directory,
 std::filesystem::path GetParentDirectory(const std::filesystem::path& directory, int run_index);
 // Where it keeps that run's pinned checkpoints that are not in the current run's line.
 std::filesystem::path GetPinnedDirectory(const std::filesystem::path& directory, int run_index);
-// Returns both for each of the first `run_count` runs, with its index. They may not exist.
+// Where it links that run's checkpoints and commits until a switch is complete, so that the switch
+// does not depend on the parent's directory.
+std::filesystem::path GetSwitchDirectory(const std::filesystem::path& directory, int run_index);
+// Returns all three for each of the first `run_count` runs, with its index. They may not exist.
 std::vector<std::pair<int, StoreReader>> ListEarlierStores(const StoreReader& store, int run_count);
 
 }  // namespace farpipe

@@ -25,6 +25,10 @@ ForkCheck CheckFork(WorkerOptions options, const RunHistory& history) {
   check.error = CatchError([&] {
     ValidateHistory(history);
     options.config = FollowHistory(options.config, history);
+    if (options.config.definition.HasRetiredInt8()) {
+      throw Error("training.int8_version must be {}, got {}", kInt8Version,
+                  options.config.definition.training.int8_version);
+    }
     NodeOptions node = CreateNodeOptions(options);
     check.warnings = SetResourceLimits(options, node);
     if (had_space) CheckWorkerDisk(options);

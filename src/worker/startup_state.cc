@@ -14,7 +14,6 @@
 #include "trainer/model_size.h"
 #include "transport/socket.h"
 #include "worker/memory_check.h"
-#include "worker/run_switch.h"
 #include "worker/state_directory.h"
 
 namespace farpipe {
@@ -55,7 +54,7 @@ void SwitchStateDirectory(const std::filesystem::path& directory, const RunHisto
 
 // Sets `options.config`, and the members of the result that say which run the worker is in.
 StartupState SelectStartupRun(WorkerOptions& options, bool& is_new_fork) {
-  const AdoptedRun adopted = TakeAdoptedRun();
+  const AdoptedRun& adopted = options.adopted_run;
   RunHistory history = ReadRunHistory(options.state_directory);
   if (adopted.history.size() > history.size()) history = adopted.history;
   WorkerRun run = SelectWorkerRun(options.config, history, options.state_directory, options.stage,
@@ -168,11 +167,12 @@ StartupState LoadStartupState(WorkerOptions& options, bool is_dry_run) {
   state.node = CreateNodeOptions(options);
   state.node.definition = std::make_shared<RunDefinition>(state.computed_config.definition);
   state.node.replayed_run_index = replay.run_index;
+  if (options.secret.empty()) options.secret = ReadSecretFile(options.secret_file);
   state.transport = {
       .name = options.name,
       .incarnation = state.node.incarnation,
       .listen_address = options.listen_address,
-      .secret = ReadSecretFile(options.secret_file),
+      .secret = options.secret,
       .run = CreateRunIdentity(options, state.wait.has_value()),
       .peer_timeout = std::chrono::milliseconds(config.runtime.peer_timeout_ms),
       .socket_buffer_bytes = config.runtime.socket_buffer_bytes,

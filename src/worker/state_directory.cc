@@ -6,6 +6,7 @@
 
 #include "base/text_file.h"
 #include "monitor/run_locator.h"
+#include "store/directory_switch.h"
 #include "store/free_space.h"
 #include "store/run_files.h"
 #include "store/state_directories.h"
@@ -36,7 +37,7 @@ void CheckIsNotOutputDirectory(const fs::path& directory) {
 
 bool InspectStateDirectory(const fs::path& directory, RunIdentity& run) {
   FileSystem& file_system = GetPosixFileSystem();
-  // Released at once; the store takes the lock for good.
+  // The worker keeps the lock; see process_locks.h.
   if (fs::exists(directory)) file_system.LockDirectory(directory);
   if (!run.history.empty()) return true;
   if (const std::optional<RunRecord> stored = ReadIdentity(directory)) {
@@ -54,6 +55,7 @@ void CheckStateDirectoryCapacity(const fs::path& directory, uint64_t required_by
 }
 
 void WriteContactFiles(const fs::path& directory, const std::string& local_address) {
+  GetPosixFileSystem().LockDirectory(directory);
   WriteTextFile(directory / "pid", fmt::format("{}\n", getpid()));
   WriteTextFile(directory / kAddressFileName, local_address + "\n");
 }
@@ -69,7 +71,7 @@ void PrepareStateDirectory(const fs::path& directory, const RunIdentity& run,
 
 void RecordAdoptedRun(const fs::path& directory, const RunIdentity& run) {
   CreatePrivateStateDirectory(directory);
-  if (!run.history.empty()) return WritePendingHistory(directory, run.history);
+  if (!run.history.empty()) return RecordPendingFork(GetPosixFileSystem(), directory, run.history);
   WriteIdentity(directory, {{}, run.definition, run.data_digest});
 }
 

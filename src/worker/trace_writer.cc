@@ -23,9 +23,13 @@ uint32_t ComputeProcessId(const WorkerName& name, Stage stage) {
 
 }  // namespace
 
-TraceWriter::TraceWriter(const std::filesystem::path& path, const WorkerName& name, Stage stage)
-    : name_(name), process_id_(ComputeProcessId(name, stage)), pending_events_("[\n"), file_(path) {
+TraceWriter::TraceWriter(const std::filesystem::path& path, const WorkerName& name, Stage stage,
+                         bool appends)
+    : name_(name),
+      process_id_(ComputeProcessId(name, stage)),
+      file_(path, appends ? std::ios::app | std::ios::ate : std::ios::out) {
   if (!file_) throw Error("cannot create {}: {}", path.string(), std::strerror(errno));
+  if (file_.tellp() <= 0) pending_events_ = "[\n";
   AddName(GetTrackId(Track::kCompute), "process_name", fmt::format("stage {}: {}", stage, name));
   AddName(GetTrackId(Track::kDisk), "thread_name", "disk");
   AddName(GetTrackId(Track::kSend), "thread_name", "send");

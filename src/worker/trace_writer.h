@@ -19,8 +19,9 @@ class TraceWriter {
   using Clock = std::chrono::steady_clock;
   enum class Track : uint8_t { kCompute = 1, kDisk, kSend, kReceive };
 
-  // Throws Error if `path` cannot be created.
-  TraceWriter(const std::filesystem::path& path, const WorkerName& name, Stage stage);
+  // With `appends`, continues the trace that `path` has. Throws Error if it cannot be created.
+  TraceWriter(const std::filesystem::path& path, const WorkerName& name, Stage stage,
+              bool appends = false);
 
   // Compute jobs that overlap in time get separate tracks.
   void AddJob(Track track, const JobLabel& label, Clock::time_point start, Clock::time_point end);

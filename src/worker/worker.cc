@@ -33,6 +33,7 @@ constexpr std::chrono::milliseconds kWatchInterval{250};
 constexpr std::chrono::seconds kReplayRetryInterval{10};
 // How long a worker whose command contradicts its directory looks for a peer that explains it.
 constexpr std::chrono::seconds kRunWaitTimeout{5};
+constexpr const char* kInterruptedMessage = "Interrupted. The same command rejoins the run.";
 
 Time GetMonotonicTime() {
   return std::chrono::duration_cast<Time>(Clock::now().time_since_epoch());
@@ -138,9 +139,10 @@ Worker::Worker(const WorkerOptions& options, StartupState state)
 
 void Worker::RunUntilExit() {
   signals_.async_wait([this](asio::error_code /*error*/, int signal_number) {
-    if (outcome_) return;
+    if (outcome_ && !next_run_) return;
     signal_number_ = signal_number;
-    BeginExit({NodeOutcome::Kind::kStopped, "Interrupted. The same command rejoins the run."});
+    if (std::exchange(next_run_, std::nullopt)) outcome_->message = kInterruptedMessage;
+    BeginExit({NodeOutcome::Kind::kStopped, kInterruptedMessage});
   });
   SpawnTask(io_context_.get_executor(), Start());
   try {
@@ -234,7 +236,8 @@ Task<> Worker::Start() {
                      "the state directory " + options_.state_directory.string());
   }
   if (!options_.trace_path.empty()) {
-    trace_ = std::make_unique<TraceWriter>(options_.trace_path, options_.name, node_options_.stage);
+    trace_ = std::make_unique<TraceWriter>(options_.trace_path, options_.name, node_options_.stage,
+                                           options_.appends_trace);
   }
   waiting_for_.clear();
   transport_.AcceptSessions(std::move(run));
@@ -302,9 +305,9 @@ Task<> Worker::OpenListeners() {
       fmt::format("Worker {}{} is reachable at {}", options_.name,
                   node_options_.has_home_stage ? fmt::format(" of stage {}", options_.stage) : "",
                   node_options_.address));
-  monitor_->Start(
-      RunLocator(GetLocalAddress(options_, transport_.GetListenPort()), options_.secret_file),
-      options_.state_directory, options_.config);
+  monitor_->Start(RunLocator(GetLocalAddress(options_, transport_.GetListenPort()),
+                             WorkerClient(options_.secret)),
+                  options_.state_directory, options_.config);
   if (!monitor_->url().empty()) console_.PrintLine("Status page: " + monitor_->url());
   co_return;
 }
@@ -482,6 +485,11 @@ Task<> Worker::CloseSessions() {
   do {
     co_await SleepFor(std::chrono::milliseconds(5));
   } while (transport_.GetSessionCount() > 0 && Clock::now() < deadline);
+  if (next_run_) {
+    // A signal that the event loop has not read by now would be lost in the restart.
+    for (const int signal_number : {SIGINT, SIGTERM}) std::signal(signal_number, SIG_DFL);
+    co_await SleepFor(kJoinPollInterval);
+  }
   io_context_.stop();
 }
 
@@ -491,11 +499,9 @@ void Worker::ExitProcess() {
     console_.PrintLine(outcome_->message);
     console_.Flush(Clock::now() + kExitTimeout);
     // Peers know the port, even if the system chose it.
-    std::vector<std::string> arguments;
-    const std::string host = ParseAddress(options_.listen_address).host;
-    if (is_listening_)
-      arguments.push_back("--listen=" + FormatAddress({host, transport_.GetListenPort()}));
-    RestartWorker(options_, arguments, *next_run_);
+    Address address = ParseAddress(options_.listen_address);
+    if (is_listening_) address.port = transport_.GetListenPort();
+    RestartWorker(options_, FormatAddress(address), *next_run_);
   }
   if (runner_) runner_->FlushOutput(Clock::now() + kExitTimeout);
   if (trace_) trace_->Flush(Clock::now() + kExitTimeout);

@@ -5,13 +5,21 @@
 #include <string>
 #include <vector>
 
-#include "config/config.h"
+#include "config/config_source.h"
 
 namespace farpipe {
+
+struct AdoptedRun {
+  RunHistory history;
+  ReplayState replay;
+  FARPIPE_FIELDS(history, replay)
+};
 
 // The arguments of `farpipe worker`.
 struct WorkerOptions {
   Config config;  // RunWorker completes it.
+  ConfigSource config_source;
+  AdoptedRun adopted_run;  // That of RestartWorker.
   std::optional<Step> fork_step;
   std::string version;  // Of this program, for the status.
   std::string name;
@@ -22,6 +30,7 @@ struct WorkerOptions {
   int thread_count = 1;
   std::filesystem::path state_directory;
   std::filesystem::path secret_file;
+  std::string secret;  // If it is empty, RunWorker reads `secret_file`.
 
   std::string listen_address;
   std::string advertised_address;  // Empty derives it from `listen_address`.
@@ -33,6 +42,7 @@ struct WorkerOptions {
   int report_descriptor = -1;        // See WorkerReport.
   int fault_descriptor = -1;         // See InjectedFaults.
   std::filesystem::path trace_path;  // Empty for no trace.
+  bool appends_trace = false;
 };
 
 // Throws Error, naming the option.
