@@ -16,7 +16,7 @@ ReadOnlyFile::ReadOnlyFile(const std::filesystem::path& path, int flags)
   if (descriptor_ < 0 || fstat(descriptor_, &status_) != 0) {
     const int error = errno;
     if (descriptor_ >= 0) close(descriptor_);
-    throw Error("cannot open {}: {}", name_, std::strerror(error));
+    throw FileReadError("cannot open {}: {}", name_, std::strerror(error));
   }
 }
 
@@ -26,7 +26,7 @@ void ReadOnlyFile::ReadBytes(int64_t offset, std::span<std::byte> output) const 
   while (!output.empty()) {
     const ssize_t size = pread(descriptor_, output.data(), output.size(), offset);
     if (size < 0 && errno == EINTR) continue;
-    if (size < 0) throw Error("cannot read {}: {}", name_, std::strerror(errno));
+    if (size < 0) throw FileReadError("cannot read {}: {}", name_, std::strerror(errno));
     if (size == 0) {
       throw Error("{} is truncated: expected at least {} bytes", name_,
                   offset + std::ssize(output));

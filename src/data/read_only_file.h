@@ -7,7 +7,15 @@
 #include <span>
 #include <string>
 
+#include "base/error.h"
+
 namespace farpipe {
+
+// The system could not open or read a file, so a later attempt may succeed.
+class FileReadError : public Error {
+ public:
+  using Error::Error;
+};
 
 // An open file or directory, which stays readable if its path is removed or replaced. Thread-safe.
 // Methods throw Error, naming the path.

@@ -12,6 +12,7 @@
 #include "config/run_definition.h"
 #include "protocol/host.h"
 #include "protocol/message_counter.h"
+#include "protocol/messages/membership.h"
 #include "protocol/node.h"
 #include "store/pins.h"
 #include "store/retention_policy.h"
@@ -47,6 +48,11 @@ struct Context {
   std::optional<RunFailure> run_failure;
   // Set if only this worker cannot continue. The other replicas of its stages do.
   std::optional<std::string> worker_failure;
+  std::optional<JobFailure> job_failure;
+  std::string data_error;  // Why NodeOptions::dataset is null.
+  bool lacks_initial_weights = false;  // A replica is assigned to compute state 0, and cannot.
+  // The guest stages of the previous process, until another worker is seen to host them.
+  std::set<Stage> resumed_stages;
   // The steps and errors of the jobs that have refused an intact input since the last
   // reconciliation.
   std::vector<std::pair<Step, std::string>> refusals;
@@ -77,6 +83,13 @@ struct Context {
     return options.replayed_run_index ? GetLastSharedStep(options.history, run_index)
                                       : retention.final_step;
   }
+  // Describes the files that this worker cannot use; empty if there are none.
+  std::string GetInputError() const {
+    return lacks_initial_weights ? "computing step 1 needs the weights that the run started from; "
+                                   "restore data.initial_weights, and restart the worker"
+                                 : data_error;
+  }
+
   bool NeedsValidation(Step step) const {
     return GetTraining().validation_microbatches > 0 && options.definition->IsValidationStep(step);
   }

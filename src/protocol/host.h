@@ -65,6 +65,9 @@ class Host {
   // Fault injection may replace an activation that has just been received.
   virtual void InterceptActivation(SharedBytes& /*message*/) {}
 
+  // Runs on the thread of a compute job, before it. Fault injection may fail the job with Error.
+  virtual void InterceptJob(const JobLabel& /*label*/) {}
+
   // Compute jobs may run concurrently and complete in any order; disk jobs run one at a time, in
   // order. A job touches only what it captured and handles Error itself. A disk job may never
   // return.

@@ -382,6 +382,11 @@ void Node::ReloadPins() {
   implementation_->needs_reconcile = true;
 }
 
+void Node::SetDataset(std::shared_ptr<const Dataset> dataset, std::string error) {
+  implementation_->context.options.dataset = std::move(dataset);
+  implementation_->context.data_error = std::move(error);
+}
+
 std::optional<int> Node::FindRequiredRun() const {
   const Leader* leader = FindOrNull(implementation_->leaders, Stage(0));
   return leader != nullptr ? leader->FindRequiredRun() : std::nullopt;

@@ -89,6 +89,8 @@ class Node {
   void RequestStop();
   // Reads the pins in the state directory again, and spreads the new ones.
   void ReloadPins();
+  // For a node that started without NodeOptions::dataset. `error` says why `dataset` is null.
+  void SetDataset(std::shared_ptr<const Dataset> dataset, std::string error);
   // The index of the run that the workers must restart in, if it is not the one that they compute:
   // an earlier run if a fork's origin is lost, or a later one once that origin has been replayed.
   // Only the leader of stage 0 returns one.

@@ -142,6 +142,7 @@ void Process::StartComputeJob() {
 
 void Process::ScheduleJobEnd(Duration duration, std::function<void()> action) {
   ScheduleAction(duration, [this, action = std::move(action)]() mutable {
+    if (machine_.has_hung_compute) return ScheduleJobEnd(100ms, std::move(action));
     const Duration preempted_duration = processor_.TryToEndJob();
     preempted_duration > 0us ? ScheduleJobEnd(preempted_duration, std::move(action)) : action();
   });

@@ -121,8 +121,11 @@ void LinkState::SendReachableRecords(const WorkerName& peer) {
 
 void LinkState::SetOwnCondition(bool ready, const std::string& disk_error) {
   const std::set<Stage>& stages = context_.hosted_stages;
+  const auto& dataset = context_.options.dataset;
   if (own_record_.ready == ready && own_record_.disk_error == disk_error &&
       own_record_.has_slow_cpu == context_.has_slow_cpu &&
+      own_record_.job_failure == context_.job_failure && own_record_.has_data == (dataset != nullptr) &&
+      own_record_.input_error == context_.GetInputError() &&
       std::equal(stages.begin(), stages.end(), own_record_.hosted_stages.begin(),
                  own_record_.hosted_stages.end())) {
     return;
@@ -132,6 +135,10 @@ void LinkState::SetOwnCondition(bool ready, const std::string& disk_error) {
   own_record_.ready = ready;
   own_record_.has_slow_cpu = context_.has_slow_cpu;
   own_record_.disk_error = disk_error;
+  own_record_.job_failure = context_.job_failure;
+  own_record_.input_error = context_.GetInputError();
+  own_record_.has_data = dataset != nullptr;
+  own_record_.train_token_count = dataset ? dataset->train_token_count() : 0;
   own_record_changed_ = true;
 }
 

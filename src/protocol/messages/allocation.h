@@ -57,7 +57,11 @@ struct StageShares {
 struct HostingAssignment {
   std::set<Stage> stages;
   bool has_slow_cpu = false;  // See Context::has_slow_cpu.
-  FARPIPE_MESSAGE(HostingAssignment, stages, has_slow_cpu)
+  // For a worker with a JobFailure: the affected stages that others have taken over, and whether
+  // no other worker can take over that of the job.
+  std::set<Stage> replaced_stages;
+  bool is_irreplaceable = false;
+  FARPIPE_MESSAGE(HostingAssignment, stages, has_slow_cpu, replaced_stages, is_irreplaceable)
 };
 
 }  // namespace farpipe

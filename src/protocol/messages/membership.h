@@ -3,6 +3,7 @@
 // Messages that establish which workers exist and how they are connected.
 
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -17,6 +18,20 @@ using LinkThroughputs = std::map<std::string, float>;
 // Equal for the workers of one machine, which count as one copy of a state and as one auditor.
 using MachineId = uint64_t;
 inline constexpr MachineId kUnsharedMachine = 0;
+
+// A compute job that has failed twice on one worker, or does not return. See FailureHandler.
+struct JobFailure {
+  enum class Kind : uint8_t { kHung, kReadError, kNonFinite, kOther };
+
+  Kind kind = Kind::kOther;
+  Stage stage;
+  Step step;
+  std::string message;
+  FARPIPE_MESSAGE(JobFailure, kind, stage, step, message)
+
+  // A hung job blocks the updates of all of its worker's stages.
+  bool AffectsStage(Stage other) const { return kind == Kind::kHung || other == stage; }
+};
 
 // What every worker knows about each worker.
 struct WorkerInfo {
@@ -39,13 +54,16 @@ struct WorkerInfo {
   MachineId machine_id = kUnsharedMachine;
   bool has_slow_network = false;  // See NetworkProber.
   bool has_slow_cpu = false;      // See Context::has_slow_cpu.
+  std::optional<JobFailure> job_failure;
+  std::string input_error;  // See Context::GetInputError.
   FARPIPE_MESSAGE(WorkerInfo, name, sequence, incarnation, stage, site, address, has_home_stage,
                   hosted_stages, max_stage_count, ready, disk_error, has_data, link_throughputs,
                   relative_speed, boundary_creep, train_token_count, machine_id, has_slow_network,
-                  has_slow_cpu)
+                  has_slow_cpu, job_failure, input_error)
 
   // Such a worker gets a role only if no other can take them.
   bool IsSlow() const { return has_slow_network || has_slow_cpu; }
+  bool CanCompute(Stage hosted) const { return !job_failure || !job_failure->AffectsStage(hosted); }
 };
 
 inline bool AreOnOneMachine(const WorkerInfo& left, const WorkerInfo& right) {

@@ -3,12 +3,25 @@
 #include <bit>
 
 #include "codec/errors.h"
+#include "data/read_only_file.h"
 
 namespace farpipe {
 
 namespace {
 
 constexpr int kCostBits = 7;
+// A job is hung after runtime.disk_timeout_ms plus this multiple of its usual peak duration.
+constexpr int kHungJobFactor = 20;
+
+auto GetFailureKey(Digest epoch, const JobLabel& label) {
+  return std::tuple(epoch, std::string_view(label.name), label.stage, label.step, label.microbatch);
+}
+
+JobFailure::Kind ClassifyError(const Error& error) {
+  if (dynamic_cast<const NonFiniteError*>(&error) != nullptr) return JobFailure::Kind::kNonFinite;
+  if (dynamic_cast<const FileReadError*>(&error) != nullptr) return JobFailure::Kind::kReadError;
+  return JobFailure::Kind::kOther;
+}
 
 }  // namespace
 
@@ -27,6 +40,10 @@ void JobRunner::Start(ComputeJob job) {
   if (job.on_start) job.on_start();
   JobLabel label = job.label;
   StartedJob* started = &jobs_.emplace_back(StartedJob{job.task.has_value()});
+  started->label = label;
+  const Duration* peak = FindOrNull(peak_durations_, {label.stage, label.name});
+  started->timeout = milliseconds(context_.options.settings.disk_timeout_ms) +
+                     (peak != nullptr ? kHungJobFactor * *peak : job.max_duration);
   if (job.task || label.name == std::string_view("update")) {
     started->kind = {label.stage, job.task ? static_cast<int>(*job.task) : kUpdateIndex};
   }
@@ -36,12 +53,14 @@ void JobRunner::Start(ComputeJob job) {
                                epoch = context_.epoch](ThreadPool& pool) -> Completion {
                                 Completion completion;
                                 try {
-                                  completion = job.run(pool);
+                                  context_.host.InterceptJob(job.label);
+completion = job.run(pool);
                                 } catch (const Error&) {
                                   completion = [this, started, label = job.label,
                                                 on_failure = job.on_failure,
                                                 exception = std::current_exception()] {
                                     started->kind.reset();
+started->has_failed = true;
                                     const bool was_refused = RecordFailure(label, exception);
                                     if (on_failure) on_failure(was_refused);
                                   };
@@ -79,19 +98,18 @@ bool JobRunner::RecordFailure(const JobLabel& label, const std::exception_ptr& e
     context_.has_arithmetic_error = true;
     return record_event(EventKind::kWarning, error);
   } catch (const Error& error) {
-    if (!failures_.emplace(label.stage, label.step, label.microbatch).second) {
+    if (!failures_.insert(GetFailureKey(context_.epoch, label)).second) {
       const std::string message =
           fmt::format("{} (twice, on worker {})", error.what(), context_.GetName());
-      const bool has_diverged = dynamic_cast<const NonFiniteError*>(&error) != nullptr;
+      const JobFailure::Kind kind = ClassifyError(error);
       // A load's input has its committed digest, so the fault may be this machine's alone.
       if (is_load) {
         context_.worker_failure = message;
-      } else if (has_diverged && label.name == std::string_view("update")) {
+      } else if (kind == JobFailure::Kind::kNonFinite && label.name == std::string_view("update")) {
         // Every replica computes it, so the leader can tell a faulty machine from a divergence.
         failed_updates_[{label.stage, context_.epoch}] = {label.step, message};
-      } else {
-        context_.run_failure = {message,
-                                has_diverged ? FailureKind::kDivergence : FailureKind::kOther};
+      } else if (!context_.job_failure || !context_.hosted_stages.contains(context_.job_failure->stage)) {
+        context_.job_failure = {kind, label.stage, label.step, message};
       }
     }
     return record_event(EventKind::kWarning, error);
@@ -108,8 +126,27 @@ void JobRunner::RecordCompletions() {
   for (StartedJob& job : jobs_) {
     job.duration_us += static_cast<double>(elapsed.count()) / static_cast<double>(jobs_.size());
     if (job.is_complete && job.kind) speed_.AddJob(*job.kind, job.duration_us);
+    job.elapsed += std::min(elapsed, kRefreshInterval);
+    if (!job.is_complete || job.has_failed) continue;
+    failures_.erase(GetFailureKey(context_.epoch, job.label));
+    Duration& peak = peak_durations_[{job.label.stage, job.label.name}];
+    peak = std::max(job.elapsed, peak - peak / 8);
   }
   jobs_.remove_if([](const StartedJob& job) { return job.is_complete; });
+  DetectHungJob();
+}
+
+void JobRunner::DetectHungJob() {
+  std::optional<JobFailure>& failure = context_.job_failure;
+  const bool was_hung = failure && failure->kind == JobFailure::Kind::kHung;
+  const auto job = std::ranges::find_if(jobs_, [](const StartedJob& started) { return started.elapsed > started.timeout; });
+  if (was_hung == (job != jobs_.end())) return;
+  if (was_hung) return failure.reset();
+  const JobLabel& label = job->label;
+  failure = {JobFailure::Kind::kHung, label.stage, label.step,
+             fmt::format("the {} job of stage {}, step {} has not returned within {} s", label.name,
+                         label.stage, label.step, job->timeout / seconds(1))};
+  context_.RecordWarning(failure->message);
 }
 
 TaskCosts JobRunner::EstimateCosts(Stage stage) const {

@@ -49,6 +49,7 @@ struct ComputeJob {
   std::function<void(bool was_refused)> on_failure;
   std::function<void()> on_start;
   JobPriority priority;
+  Duration max_duration{};  // On the slowest machine. It applies until such a job has been timed.
 };
 
 // Replaces `best` if `candidate` is more urgent.
@@ -56,7 +57,8 @@ void KeepMoreUrgentJob(std::optional<ComputeJob> candidate, std::optional<Comput
 
 // Runs compute jobs and measures this worker's speed. Up to NodeOptions::max_concurrent_jobs tasks
 // of distinct microbatches run at once; a job that is not a task runs alone. Nothing is queued, so
-// that each job is chosen with the latest information. A job that fails twice fails the run.
+// that each job is chosen with the latest information. A job that fails twice, or exceeds its
+// timeout, sets Context::job_failure.
 class JobRunner {
  public:
   explicit JobRunner(Context& context) : context_(context) {}
@@ -81,8 +83,13 @@ class JobRunner {
     std::optional<SpeedEstimator::JobKind> kind;  // Empty if the job is not measured.
     double duration_us = 0;                       // Its share of the time until `advance_time_`.
     bool is_complete = false;
+    bool has_failed = false;
+    JobLabel label;
+    Duration elapsed{};  // Without the pauses of the whole process.
+    Duration timeout{};
   };
 
+  void DetectHungJob();
   // `exception` holds an Error. Returns whether the job has refused an input.
   bool RecordFailure(const JobLabel& label, const std::exception_ptr& exception);
 
@@ -90,7 +97,10 @@ class JobRunner {
   std::list<StartedJob> jobs_;  // Completions point to the elements.
   Time advance_time_{};
   SpeedEstimator speed_{context_.options.max_concurrent_jobs};
-  std::set<std::tuple<Stage, Step, Microbatch>> failures_;
+  // The epochs and labels of the jobs whose last attempt failed.
+  std::set<std::tuple<Digest, std::string_view, Stage, Step, Microbatch>> failures_;
+  // A decaying maximum of StartedJob::elapsed, by stage and JobLabel::name.
+  std::map<std::pair<Stage, std::string_view>, Duration> peak_durations_;
   std::map<std::pair<Stage, Digest>, FailedUpdate> failed_updates_;  // By stage and epoch.
 };
 

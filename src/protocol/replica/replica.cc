@@ -8,6 +8,9 @@ namespace farpipe {
 namespace {
 
 constexpr Duration kMaxUpdateDeferral = seconds(30);
+// A job's operations grow with the state's bytes times the rows of its matrix products. The slowest
+// machine processes this many of those per microsecond.
+constexpr int64_t kMinByteRowsPerUs = 4000;
 
 }  // namespace
 
@@ -231,7 +234,14 @@ std::optional<ComputeJob> Replica::CreateJob(const std::set<ObjectKey>& demand,
     KeepMoreUrgentJob(codecs_.CreateJob(), job);
     KeepMoreUrgentJob(CreateTaskJob(activation_budget_bytes), job);
   }
-  if (job) job->label.stage = context_.stage;
+  const std::optional<JobFailure>& failure = context_.node.job_failure;
+  if (!job || (failure && failure->stage == context_.stage && job->label.step >= failure->step)) {
+    return std::nullopt;
+  }
+  job->label.stage = context_.stage;
+  const RunDefinition& definition = *context_.node.options.definition;
+  job->max_duration = Duration(context_.engine->GetStateSizeBytes() / kMinByteRowsPerUs *
+                               (definition.GetTokensPerMicrobatch() + definition.model.hidden_size));
   return job;
 }
 
@@ -239,6 +249,12 @@ size_t Replica::EstimateActivationBytes() const {
   int count = 1;
   for (const auto& [step, work] : steps_) count = std::max(count, work.training.GetAssignedCount());
   return count * activation_size_bytes_;
+}
+
+bool Replica::LacksInitialWeights() const {
+  const RunDefinition& definition = *context_.node.options.definition;
+  return assignment_.load && assignment_.load->info.step == Step(0) &&
+         definition.origin.fork.step == 0 && !definition.CanStartFrom(Step(0));
 }
 
 bool Replica::IsNeeded() const {

@@ -48,6 +48,8 @@ class Replica {
   RemainingWork EstimateRemainingWork(Step step) const;
   // Whether an uncommitted step has work of this replica.
   bool IsNeeded() const;
+  // See Context::lacks_initial_weights.
+  bool LacksInitialWeights() const;
   void AddToInventory(Inventory& inventory) const;
   Progress GetProgress() const;
   const StateInfo* FindNewestStateInfo() const;

@@ -5,6 +5,9 @@
 namespace farpipe {
 namespace {
 
+// A restarted worker looks this long for other replicas of its former guest stages.
+constexpr Duration kResumeDelay = seconds(3);
+
 bool IsMessage(const ObjectKey& key) {
   return key.kind == ObjectKind::kActivation || key.kind == ObjectKind::kGradient;
 }
@@ -99,28 +102,63 @@ void ReplicaSet::UpdateSlowCpu(bool is_slow) {
   if (is_slow || ledger_.GetAgreedStep() > slow_cpu_step_) context_.has_slow_cpu = is_slow;
 }
 
-// The checkpoints of a dropped stage stay, and count as copies until retention deletes them.
-void ReplicaSet::ApplyHostingAssignment() {
+const HostingAssignment* ReplicaSet::FindHostingAssignment() {
   const WorkerInfo* coordinator = membership_.FindCoordinator();
   // Assignments can change who coordinates, so those of a coordinator that returns must not apply
   // again.
   if (coordinator != nullptr && coordinator->name != coordinator_name_) {
     hosting_assignment_.Erase(std::exchange(coordinator_name_, coordinator->name));
   }
-  const HostingAssignment* assignment =
-      coordinator != nullptr ? hosting_assignment_.Find(coordinator->name) : nullptr;
+  return coordinator != nullptr ? hosting_assignment_.Find(coordinator->name) : nullptr;
+}
+
+void ReplicaSet::HandleJobFailure() {
+  if (!runner_.IsBusy()) dropped_replicas_.clear();
+  if (failure_handler_.ObserveFailure()) hosting_assignment_.Erase(coordinator_name_);
+  if (!context_.job_failure) {
+    if (context_.options.has_home_stage) AddReplica(context_.options.stage);
+    return;
+  }
+  const HostingAssignment* assignment = FindHostingAssignment();
+  for (const Stage stage : assignment != nullptr ? assignment->replaced_stages : std::set<Stage>()) {
+    if (context_.hosted_stages.erase(stage) > 0) dropped_replicas_.push_back(replicas_.extract(stage));
+  }
+  failure_handler_.ResolveFailure(assignment != nullptr && assignment->is_irreplaceable,
+                                  ledger_.GetAgreedStep());
+}
+
+// The coordinator gives no worker with a home stage a stage that has no replica, because each side
+// of a partition would then replay the other's stages.
+void ReplicaSet::ResumeGuestStages() {
+  const NodeOptions& options = context_.options;
+  std::erase_if(context_.resumed_stages, [&](Stage stage) {
+    return stage >= Stage(context_.GetStageCount()) ||
+           std::ranges::any_of(membership_.ListReplicas(stage), [&](const WorkerInfo* replica) { return replica->name != options.name; });
+  });
+  if (context_.now < context_.start_time.value_or(context_.now) + kResumeDelay) return;
+  for (const Stage stage : context_.resumed_stages) {
+    if (std::ssize(replicas_) >= options.max_stage_count) break;
+    if (stage > Stage(0) || options.dataset != nullptr) AddReplica(stage);
+  }
+}
+
+// The checkpoints of a dropped stage stay, and count as copies until retention deletes them.
+void ReplicaSet::ApplyHostingAssignment() {
+  const HostingAssignment* assignment = FindHostingAssignment();
   leaving_stages_.clear();
   if (assignment != nullptr) UpdateSlowCpu(assignment->has_slow_cpu);
   if (assignment == nullptr || assignment->stages == context_.hosted_stages) return;
   NodeOptions& options = context_.options;
-  const auto lacks_replica = [&](Stage stage) { return membership_.ListReplicas(stage).empty(); };
+  const auto lacks_replica = [&](Stage stage) {
+    return std::ranges::none_of(membership_.ListReplicas(stage), [&](const WorkerInfo* replica) { return replica->CanCompute(stage); });
+  };
   // No microbatch finishes until the workers have made room for a stage that lacks a replica.
   bool is_run_stalled = false;
   for (Stage stage; stage < Stage(context_.GetStageCount()); ++stage) {
     is_run_stalled |= lacks_replica(stage);
   }
   for (const Stage stage : std::set(context_.hosted_stages)) {
-    if (assignment->stages.contains(stage) || (options.has_home_stage && stage == options.stage)) {
+    if (assignment->stages.contains(stage) || context_.resumed_stages.contains(stage) || (options.has_home_stage && stage == options.stage)) {
       continue;
     }
     // A job's completion refers to the replica that created it.
@@ -136,6 +174,7 @@ void ReplicaSet::ApplyHostingAssignment() {
   std::stable_partition(stages.begin(), stages.end(), lacks_replica);
   for (const Stage stage : stages) {
     if (std::ssize(replicas_) >= options.max_stage_count) break;
+    if (context_.job_failure && context_.job_failure->AffectsStage(stage)) continue;
     if (stage > Stage(0) || options.dataset != nullptr) AddReplica(stage);
   }
   if (!options.has_home_stage && !replicas_.empty() && !replicas_.contains(options.stage)) {
@@ -267,11 +306,13 @@ Progress ReplicaSet::GetProgress(Stage stage) const {
 
 bool ReplicaSet::UpdateReplicas() {
   runner_.RecordCompletions();
+  HandleJobFailure();
   if (epoch_ != context_.epoch) {
-    if (runner_.IsBusy()) return false;
+    if (runner_.IsBusy() && !replicas_.empty()) return false;
     epoch_ = context_.epoch;
     for (auto& [stage, replica] : replicas_) replica.EnterEpoch();
   }
+  ResumeGuestStages();
   ApplyHostingAssignment();
   for (const ObjectKey& key : sender_.TakeRefusedKeys()) {
     // A codec version that its producer has served says nothing about this worker's cached copy.
@@ -289,6 +330,8 @@ bool ReplicaSet::UpdateReplicas() {
     replica.UpdateReplica(demand, checkpoint_manager_);
     replica.AddRequests(requests);
   }
+  context_.lacks_initial_weights = std::ranges::any_of(
+      replicas_, [](const auto& entry) { return entry.second.LacksInitialWeights(); });
   // New local demand reaches its producer in the next round.
   context_.has_completion |= ServeLocalRequests(requests, demand);
   StartJobs(demand);

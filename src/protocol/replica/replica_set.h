@@ -5,6 +5,7 @@
 
 #include "protocol/inbox.h"
 #include "protocol/replica/exchange_timer.h"
+#include "protocol/replica/failure_handler.h"
 #include "protocol/replica/replica.h"
 #include "protocol/storage/checkpoint_loader.h"
 #include "protocol/transfer/object_sender.h"
@@ -51,6 +52,9 @@ class ReplicaSet {
   const Assignment* FindAssignment(Stage stage) const;
   bool CanDropReplica(Stage stage, bool abandons_work) const;
   void UpdateSlowCpu(bool is_slow);
+  const HostingAssignment* FindHostingAssignment();
+  void HandleJobFailure();
+  void ResumeGuestStages();
   void ApplyHostingAssignment();
   void ApplyAssignment(Stage stage, Replica& replica);
   // Returns the replica that receives the objects of `key`, or null.
@@ -76,6 +80,9 @@ class ReplicaSet {
   ObjectReceiver receiver_;
   JobRunner runner_;
   std::map<Stage, Replica> replicas_;
+  // Dropped after a JobFailure, and kept while the completion of a job may refer to them.
+  std::vector<std::map<Stage, Replica>::node_type> dropped_replicas_;
+  FailureHandler failure_handler_{context_, membership_};
   Inbox<HostingAssignment> hosting_assignment_;
   Step slow_cpu_step_;  // The agreed step when Context::has_slow_cpu was set.
   WorkerName coordinator_name_;

@@ -21,21 +21,23 @@ void AddAuditorHosts(const std::vector<const WorkerInfo*>& replicas,
     }
   }
   for (const WorkerInfo* replica : replicas) {
-    if (hosts.size() < machine_count && is_new_machine(*replica) &&
+    if (hosts.size() < machine_count && is_new_machine(*replica) && replica->CanCompute(Stage(stage)) &&
         std::ranges::find(workers, replica) == workers.end()) {
       hosts.push_back(replica);
     }
   }
-  while (!hosts.empty() && hosts.size() < machine_count) {
+  if (hosts.empty() && replicas.empty()) return;
+  const std::string& site = (hosts.empty() ? replicas : hosts).front()->site;
+  while (hosts.size() < machine_count) {
     // One that has begun continues. Otherwise it is the nearest with the fewest stages.
     std::optional<std::tuple<bool, bool, size_t, size_t>> best_rank;
     for (size_t index = 0; index < workers.size(); ++index) {
       const WorkerInfo& worker = *workers[index];
-      if (!is_new_machine(worker) || (stage == 0 && !worker.has_data) ||
+      if (!is_new_machine(worker) || (stage == 0 && !worker.has_data) || !worker.CanCompute(Stage(stage)) ||
           std::cmp_greater_equal(ordered[index].size(), worker.max_stage_count)) {
         continue;
       }
-      const std::tuple rank(!hosted[index].contains(stage), worker.site != hosts.front()->site,
+      const std::tuple rank(!hosted[index].contains(stage), worker.site != site,
                             ordered[index].size(), index);
       if (!best_rank || rank < *best_rank) best_rank = rank;
     }

@@ -7,7 +7,7 @@
 
 namespace farpipe {
 
-// For a stage with a suspect: if `ordered` has `stage` on some machines, but on fewer than
+// For a stage with a suspect or a JobFailure: if `ordered` has `stage` on fewer machines than
 // `machine_count`, adds it to workers of others that have the data and the memory. `hosted` and
 // `ordered` are indexed like `workers`. Those of the stage's `replicas` that are not among
 // `workers` get no assignments, and so keep the stage.

@@ -29,6 +29,39 @@ double ConvertToSeconds(int64_t duration_us) {
   return 1e-6 * static_cast<double>(std::clamp<int64_t>(duration_us, 0, kMaxMeasuredUs));
 }
 
+// The solver can model only one JobFailure: that of a worker which need not host stage 0.
+bool IsOutOfService(const WorkerInfo& worker) {
+  return worker.job_failure && (!worker.CanCompute(Stage(1)) || worker.job_failure->stage > Stage(0) ||
+                                ContainsValue(worker.hosted_stages, Stage(0)) ||
+                                (worker.has_home_stage && worker.stage == Stage(0)));
+}
+
+// The stages that have lost a replica to a JobFailure, or are about to.
+std::set<Stage> ListFailedStages(const Membership& membership) {
+  std::set<Stage> stages;
+  for (const WorkerInfo* worker : membership.ListReachable()) {
+    if (worker->has_home_stage && !worker->CanCompute(worker->stage)) stages.insert(worker->stage);
+    for (const Stage stage : worker->hosted_stages) {
+      if (!worker->CanCompute(stage)) stages.insert(stage);
+    }
+  }
+  return stages;
+}
+
+// Adds to `ordered` the guest stages that workers have resumed, if it has no other host for them.
+void AddResumedStages(const ClusterModel& cluster, const Hosting& hosted, Hosting& ordered) {
+  std::set<int> covered_stages;
+  for (const std::set<int>& stages : ordered) covered_stages.insert(stages.begin(), stages.end());
+  for (size_t worker = 0; worker < ordered.size(); ++worker) {
+    const WorkerModel& model = cluster.workers[worker];
+    for (const int stage : hosted[worker]) {
+      if (model.home_stage && !covered_stages.contains(stage) && std::ssize(ordered[worker]) < model.max_stage_count) {
+        ordered[worker].insert(stage);
+      }
+    }
+  }
+}
+
 // Replaces `planned_value` if it is unset or differs by `factor`, and returns whether it differed.
 bool UpdatePlannedValue(double value, double factor, double& planned_value) {
   if (std::max(value, planned_value) < factor * std::min(value, planned_value)) return false;
@@ -76,20 +109,20 @@ Coordinator::Snapshot Coordinator::TakeSnapshot() const {
   snapshot.cluster.step_seconds = standby_selector_.GetStepSeconds();
   std::map<std::string_view, size_t> indices;
   // A worker with a slow network may be the only one that can host a stage without replicas.
-  bool has_every_stage = true;
+  bool has_every_stage = ListFailedStages(membership).empty();
   for (Stage stage; stage < Stage(context_.GetStageCount()); ++stage) {
     has_every_stage &= !membership.ListReplicas(stage).empty();
   }
   for (const WorkerInfo* worker : membership.ListReachable()) {
     const bool is_omitted =
         has_every_stage && worker->has_slow_network && membership.IsDispensable(*worker);
-    if (!worker->ready || is_omitted) continue;
+    if (!worker->ready || is_omitted || IsOutOfService(*worker)) continue;
     indices[worker->name] = snapshot.workers.size();
     snapshot.workers.push_back(worker);
     snapshot.cluster.workers.push_back(
         {.site = worker->site,
          .home_stage = worker->has_home_stage ? std::optional(worker->stage.value()) : std::nullopt,
-         .has_data = worker->has_data,
+         .has_data = worker->has_data && worker->CanCompute(Stage(0)),
          .max_stage_count = worker->max_stage_count});
     std::set<int>& hosted = snapshot.hosted.emplace_back();
     for (const Stage stage : worker->hosted_stages) hosted.insert(stage.value());
@@ -165,6 +198,7 @@ Hosting Coordinator::UpdateHosting(Snapshot& snapshot, Step agreed_step) {
         UpdatePlannedValue(snapshot.measured_speeds[worker], kLargeSpeedChangeFactor,
                            hostings_[worker_info.name].planned_speed);
   }
+  AddResumedStages(snapshot.cluster, snapshot.hosted, previous);
   planned_work_.resize(snapshot.cluster.stages.size());
   for (size_t stage = 0; stage < planned_work_.size(); ++stage) {
     snapshot.cluster.has_large_change |=
@@ -184,6 +218,12 @@ Hosting Coordinator::UpdateHosting(Snapshot& snapshot, Step agreed_step) {
     AddAuditorHosts(overlay_.membership().ListReplicas(Stage(stage)), snapshot.workers,
                     snapshot.hosted, stage, delay > Duration() ? 3 : 2, ordered);
   }
+  for (const Stage stage : ListFailedStages(overlay_.membership())) {
+    period.suspect_stages.insert(stage.value());
+    AddAuditorHosts(overlay_.membership().ListReplicas(stage), snapshot.workers, snapshot.hosted,
+                    stage.value(), /*machine_count=*/2, ordered);
+  }
+
   std::set<int> unsettled_stages;
   for (size_t worker = 0; worker < ordered.size(); ++worker) {
     for (const int stage : ordered[worker]) {
@@ -232,6 +272,35 @@ void Coordinator::PublishHosting(const Snapshot& snapshot, const Hosting& ordere
     if (context_.now > end_time) continue;
     for (const int stage : ordered[worker]) assignment.stages.emplace(stage);
     overlay_.Publish(worker_info.name, std::move(assignment));
+  }
+}
+
+// A failed replica stays until its successors host the stage, so that no other is alone and goes
+// unaudited meanwhile, and until one of them has its state.
+void Coordinator::PublishReplacements(const Snapshot& snapshot, const Hosting& ordered) {
+  const Membership& membership = overlay_.membership();
+  for (const WorkerInfo* failed : membership.ListReachable()) {
+    if (!failed->job_failure || !IsOutOfService(*failed)) continue;
+    const auto has_successor = [&](Stage stage) {
+      return std::ranges::any_of(ordered, [&](const auto& stages) { return stages.contains(stage.value()); });
+    };
+    HostingAssignment assignment{.stages = {failed->hosted_stages.begin(), failed->hosted_stages.end()},
+                                 .has_slow_cpu = failed->has_slow_cpu,
+                                 .is_irreplaceable = !has_successor(failed->job_failure->stage)};
+    for (const Stage stage : failed->hosted_stages) {
+      const WorkerInfo* leader = membership.FindLeader(stage);
+      if (failed->CanCompute(stage) || !has_successor(stage) || leader == nullptr) continue;
+      const StageTimes* times = inboxes_[stage.value()].times.Find(leader->name);
+      bool is_state_needed = times != nullptr && std::ranges::count(times->replicas, failed->name, &ReplicaTimes::worker) > 0;
+      bool are_successors_hosting = true;
+      for (size_t worker = 0; worker < ordered.size(); ++worker) {
+        if (!ordered[worker].contains(stage.value())) continue;
+        are_successors_hosting &= snapshot.hosted[worker].contains(stage.value());
+        is_state_needed &= !snapshot.current[worker].contains(stage.value());
+      }
+      if (are_successors_hosting && !is_state_needed) assignment.replaced_stages.insert(stage);
+    }
+    overlay_.Publish(failed->name, std::move(assignment));
   }
 }
 
@@ -312,6 +381,7 @@ Time Coordinator::RunCoordinatorRound(Step agreed_step) {
   next_time_ = context_.now + kMinInterval + kIntervalPerWorker * std::ssize(snapshot.workers);
   const Hosting ordered = UpdateHosting(snapshot, agreed_step);
   PublishHosting(snapshot, ordered);
+  PublishReplacements(snapshot, ordered);
   if (snapshot.is_complete && HasStoppedGrowing(snapshot)) UpdateShares(snapshot, ordered);
   empty_cluster_.stages = snapshot.cluster.stages;
   for (const StageShares& stage : shares_) {

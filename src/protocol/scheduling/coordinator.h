@@ -47,6 +47,8 @@ class Coordinator {
   // Returns the stages that each worker is to host.
   Hosting UpdateHosting(Snapshot& snapshot, Step agreed_step);
   void PublishHosting(const Snapshot& snapshot, const Hosting& ordered);
+  // To the workers with a JobFailure, which `snapshot` omits.
+  void PublishReplacements(const Snapshot& snapshot, const Hosting& ordered);
   // The first step waits until no further replica has joined for a while. Otherwise the first few
   // would take all of it.
   bool HasStoppedGrowing(const Snapshot& snapshot);
