@@ -57,13 +57,15 @@ struct RunRequest {
   std::filesystem::path directory;
   std::optional<Step> fork_step;
   std::optional<Digest> data_digest;
+  std::string data_error;  // Set if ReadData has failed.
 
   // Returns whether the command's data can be opened. An existing fork may have other paths, and
   // creating one reports the error.
   bool ReadData(const RunHistory& history) try {
     data_digest = IdentifyData(config, history, directory).digest;
     return true;
-  } catch (const Error&) {
+  } catch (const Error& error) {
+ data_error = error.what();
     return false;
   }
 
@@ -226,8 +228,8 @@ WorkerRun SelectWorkerRun(Config config, const RunHistory& history, const fs::pa
   if (history.empty()) {
     std::optional<RunWait> wait;
     const std::string& weights_path = config.data.initial_weights;
-    if (!weights_path.empty() && !fs::exists(weights_path)) {
-      wait = {fmt::format("data.initial_weights: {} does not exist", weights_path)};
+    if (std::error_code error; !weights_path.empty() && !fs::exists(weights_path, error)) {
+      wait = {fmt::format("data.initial_weights: {}{}", weights_path, error ? ": " + error.message() : " does not exist")};
       config.data.initial_weights.clear();
     }
     if (fork_step) wait = CreateForkWait(*fork_step);
@@ -252,6 +254,7 @@ WorkerRun SelectWorkerRun(Config config, const RunHistory& history, const fs::pa
     waiting.wait = {DescribeMismatch(config, state_directory, history.back())};
   } else if (home_stage != 0 && !has_data) {
     waiting.wait = CreateForkWait(*fork_step);
+    if (!request.data_error.empty()) waiting.wait->reason += ", and this one cannot: " + request.data_error;
   } else {
     const RetainedCommits commits(ReadInventories(state_directory), /*requires_all_stages=*/false);
     const RunCommit* commit = nullptr;

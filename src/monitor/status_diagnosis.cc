@@ -86,9 +86,10 @@ void AddRunAlerts(const Json& status, const Sites& sites, Json& alerts) {
              "Check whether they or their launcher are paused (kill -CONT), or out of memory.",
              "error");
   } else if (status.value("is_overdue", false)) {
+    const Json seconds = status.value("seconds_since_commit", Json());
     AddAlert(alerts, "overdue", "",
-             fmt::format("no step has committed for {:.0f} s",
-                         status.value("seconds_since_commit", 0.0)),
+             seconds.is_null() ? fmt::format("worker {} has seen no commit since it started", status.value("reporter", "")) :
+             fmt::format("no step has committed for {:.0f} s", seconds.get<double>()),
              "`farpipe status` says what the step is waiting for.");
   }
   for (const auto& [name, site] : sites) {

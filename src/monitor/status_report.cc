@@ -162,8 +162,8 @@ void StatusReport::FillFromConfig(const Config& config) {
 }
 
 std::optional<double> StatusReport::GetTokensPerSecond() const {
-  if (!step_seconds) return std::nullopt;
   if (is_overdue || run.phase == "stalled") return 0;
+  if (!step_seconds) return std::nullopt;
   return static_cast<double>(tokens_per_step) / *step_seconds;
 }
 

@@ -83,13 +83,6 @@ struct Context {
     return options.replayed_run_index ? GetLastSharedStep(options.history, run_index)
                                       : retention.final_step;
   }
-  // Describes the files that this worker cannot use; empty if there are none.
-  std::string GetInputError() const {
-    return lacks_initial_weights ? "computing step 1 needs the weights that the run started from; "
-                                   "restore data.initial_weights, and restart the worker"
-                                 : data_error;
-  }
-
   bool NeedsValidation(Step step) const {
     return GetTraining().validation_microbatches > 0 && options.definition->IsValidationStep(step);
   }

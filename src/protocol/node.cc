@@ -58,7 +58,6 @@ struct Node::Implementation {
   Disk disk{context};
   InvalidationLog invalidations{context};
   RefusalMonitor refusal_monitor{context, invalidations};
-  NodeMetadata metadata{context, overlay, disk, invalidations};
   Ledger ledger{context, overlay, disk};
   CheckpointManager checkpoint_manager{context, disk, ledger};
   PinReplicator pins{context, overlay, disk};
@@ -67,6 +66,7 @@ struct Node::Implementation {
   ReplicaSet replicas{context, overlay, disk, ledger, checkpoint_manager, inboxes};
   LeaderReporter reporter{context, overlay, disk, ledger, checkpoint_manager, replicas};
   StatusService status{context, overlay, disk, ledger, invalidations, inboxes};
+  NodeMetadata metadata{context, overlay, disk, invalidations, status.roster()};
   Termination termination{context, overlay, disk, ledger, invalidations};
   std::map<Stage, Leader> leaders;
   std::optional<Coordinator> coordinator;

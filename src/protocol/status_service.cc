@@ -15,8 +15,6 @@ constexpr Duration kPollDuration = seconds(10);
 constexpr Duration kTrackingInterval = seconds(10);
 // A leader receives at most about 10 changed statistics per second, whatever its stage's size.
 constexpr int kBatchingDelaysPerSample = 100;
-// Otherwise weeks of preemptions would fill the status with machines that no longer exist.
-constexpr Duration kMaxListedAbsence = std::chrono::hours(24);
 
 // `status.workers` still has an entry for each stage that a worker hosts.
 void AddReplicas(RunStatus& status) {
@@ -50,6 +48,14 @@ void AddConditionsAndLinks(const Membership& membership, RunStatus& status) {
   }
 }
 
+// Many workers have no data by design, so this is named only while the run may be waiting for it.
+std::string DescribeDataError(const std::vector<const WorkerInfo*>& workers) {
+  for (const WorkerInfo* worker : workers) {
+    if (!worker->data_error.empty()) return fmt::format("; worker {}: {}", worker->name, worker->data_error);
+  }
+  return "";
+}
+
 RelayedPeers ListRelayedPeers(const Overlay& overlay) {
   RelayedPeers peers;
   for (const auto* worker : overlay.membership().ListReachable()) {
@@ -63,16 +69,11 @@ RelayedPeers ListRelayedPeers(const Overlay& overlay) {
 
 }  // namespace
 
-void StatusService::TrackUnreachableWorkers() {
-  next_tracking_time_ = context_.now + kTrackingInterval;
-  std::map<WorkerName, Time> previous = std::exchange(unreachable_since_, {});
-  for (const WorkerInfo* worker : overlay_.membership().ListUnreachable()) {
-    unreachable_since_.insert(*previous.try_emplace(worker->name, context_.now).first);
-  }
-}
-
 void StatusService::ExchangeStatus() {
-  if (context_.now >= next_tracking_time_) TrackUnreachableWorkers();
+  if (context_.now >= next_tracking_time_) {
+ next_tracking_time_ = context_.now + kTrackingInterval;
+ roster_.UpdateAbsences();
+}
   overlay_.SetHostCondition(static_cast<float>(context_.host.GetRelativeSpeed()),
                             context_.host.DescribeBoundaryCreep());
   const Membership& membership = overlay_.membership();
@@ -106,30 +107,26 @@ void StatusService::AddSilentWorkers(RunStatus& status) const {
     return worker_info == nullptr || worker_info->stage != worker.stage;
   });
   std::set<WorkerName> described;
-  std::set<std::string> used_addresses;
   for (const WorkerStatus& worker : status.workers) described.insert(worker.name);
   for (const WorkerInfo* worker : membership.ListReachable()) {
-    used_addresses.insert(worker->address);
     if (described.contains(worker->name)) continue;
     status.workers.push_back({worker->name, worker->stage, worker->site, worker->address,
                               "catching_up", worker->disk_error});
   }
   const std::set<WorkerName> excluded = invalidations_.ListExcluded();
-  for (const WorkerInfo* worker : membership.ListUnreachable()) {
-    const Time* since = FindOrNull(unreachable_since_, worker->name);
-    const Duration absence = since != nullptr ? context_.now - *since : Duration(0);
-    const bool is_replaced =
-        used_addresses.contains(worker->address) || absence > kMaxListedAbsence;
-    if (is_replaced && membership.FindLeader(worker->stage) != nullptr) continue;
-    const bool is_excluded = excluded.contains(worker->name);
-    status.workers.push_back(
-        {worker->name, worker->stage, worker->site, worker->address,
-         is_excluded ? "excluded" : "unreachable",
-         is_excluded ? "its results were wrong" : overlay_.dialer().GetFailure(worker->address)});
-    status.workers.back().unreachable_seconds = std::chrono::duration<double>(absence).count();
-  }
   for (WorkerStatus& worker : status.workers) {
-    worker.hosted_stages = membership.FindRecord(worker.name)->hosted_stages;
+    const WorkerInfo& record = *membership.FindRecord(worker.name);
+    worker.hosted_stages = record.hosted_stages;
+    if (record.job_failure && record.disk_error.empty()) worker.error = record.job_failure->message;
+  }
+  for (const RosterEntry& worker : roster_.ListAbsentWorkers()) {
+    const bool is_excluded = excluded.contains(worker.name);
+    status.workers.push_back(
+        {worker.name, worker.stage, worker.site, worker.address,
+         is_excluded ? "excluded" : "unreachable",
+         is_excluded ? "its results were wrong" : overlay_.dialer().GetFailure(worker.address)});
+    status.workers.back().unreachable_seconds = 1e-3 * static_cast<double>(worker.absence_ms);
+    status.workers.back().hosted_stages = worker.hosted_stages;
   }
   std::sort(status.workers.begin(), status.workers.end(), [](const auto& left, const auto& right) {
     return std::tie(left.stage, left.name) < std::tie(right.stage, right.name);
@@ -208,6 +205,9 @@ RunStatus StatusService::GetStatus(bool polls_leaders) {
     status.phase = "stalled";
     status.waiting_for = fmt::format("step {} is waiting for a reachable replica of stage {}",
                                      agreed_step + 1, fmt::join(missing_stages, ", stage "));
+    if (missing_stages.front() == Stage(0)) {
+      status.waiting_for += DescribeDataError(overlay_.membership().ListReachable());
+    }
   } else if (cause == nullptr) {
     status.waiting_for = fmt::format("step {} is in progress", agreed_step + 1);
   } else {

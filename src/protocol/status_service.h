@@ -3,6 +3,7 @@
 #include <optional>
 #include <set>
 
+#include "protocol/membership/worker_roster.h"
 #include "protocol/commit/invalidation_log.h"
 #include "protocol/inbox.h"
 #include "protocol/storage/ledger.h"
@@ -28,9 +29,9 @@ class StatusService {
   // Polls the leaders while GetStatus is being called, and reports this worker's traffic.
   void ExchangeStatus();
   RunStatus GetStatus(bool polls_leaders);
+  WorkerRoster& roster() { return roster_; }
 
  private:
-  void TrackUnreachableWorkers();
   // Appends the stages without a leader to `missing_stages`. Returns the reply that explains what
   // the run is waiting for, or null.
   const StatusReply* AddStageReplies(RunStatus& status, std::vector<Stage>& missing_stages) const;
@@ -44,7 +45,7 @@ class StatusService {
   const InvalidationLog& invalidations_;
   const StageInboxes& inboxes_;
   std::map<Stage, std::set<WorkerName>> requesters_;
-  std::map<WorkerName, Time> unreachable_since_;
+  WorkerRoster roster_{context_, overlay_.membership()};
   Time next_tracking_time_ = Time::min();
   Time poll_until_ = Time::min();
   Time next_poll_time_ = Time::min();

@@ -48,7 +48,7 @@ Config CompleteConfig(Config config, const RunDefinition* stored) {
     definition.initial_weights =
         std::make_shared<const InitialWeights>(config.data.initial_weights, definition);
     definition.origin.initial_weights_digest = definition.initial_weights->digest().ToHex();
-  } catch (const Error& error) {
+  } catch (const std::runtime_error& error) {  // An Error, or a filesystem_error.
     if (definition.origin.initial_weights_digest.empty()) {
       throw Error("data.initial_weights: {}", error.what());
     }

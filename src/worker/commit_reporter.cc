@@ -16,9 +16,9 @@
 namespace farpipe {
 namespace {
 
-// A commit is overdue after this many of the usual intervals, plus the margin.
-constexpr double kOverdueFactor = 3;
-constexpr double kOverdueMarginSeconds = 5;
+// More commits than this arrive together only at a worker that is catching up.
+constexpr int64_t kMaxBurstCommitCount = 8;
+constexpr std::chrono::seconds kTimingWriteInterval{1};
 
 // Blocks until the previous report has been read, so that the run cannot outpace the launcher and
 // its fault schedule. The launcher reads at once unless it is starved of CPU time, and its workers
@@ -50,12 +50,41 @@ CreepDetector ReadStoredLosses(const std::filesystem::path& state_directory) {
 
 double ConvertToSeconds(std::chrono::duration<double> duration) { return duration.count(); }
 
+double GetUnixSeconds() { return ConvertToSeconds(std::chrono::system_clock::now().time_since_epoch()); }
+
 }  // namespace
 
 CommitReporter::CommitReporter(const WorkerOptions& options, const NodeOptions& node)
     : options_(options),
       run_id_(node.run_id),
-      train_token_count_(node.dataset ? node.dataset->train_token_count() : 0) {}
+      train_token_count_(node.dataset ? node.dataset->train_token_count() : 0),
+ commit_interval_(CreateRetentionPolicy(node.settings, *node.definition, node.history).commit_every),
+ timer_(commit_interval_ * node.definition->GetTokensPerStep()) {
+  const auto task = std::make_shared<std::packaged_task<std::optional<CommitTiming>()>>(
+      std::bind_front(ReadCommitTiming, options.state_directory));
+  stored_timing_ = task->get_future();
+  thread_.Submit([task] { (*task)(); });
+}
+
+void CommitReporter::UpdateTimer(const std::vector<CommitRecord>& commits) {
+  const Clock::time_point now = Clock::now();
+  const double time = ConvertToSeconds(now - start_time_);
+  if (stored_timing_.valid() && stored_timing_.wait_for(std::chrono::seconds(0)) == std::future_status::ready) {
+    if (const std::optional<CommitTiming> timing = stored_timing_.get()) {
+      timer_.RestoreTiming(*timing, time - (GetUnixSeconds() - timing->unix_seconds));
+    }
+  }
+  if (commits.empty()) return;
+  const Step step = commits.back().step;
+  // The first records may come from the disk or from catching up, and say nothing about speed.
+  timer_.AddCommit(step.value(), time,
+                   last_step_ == Step(0) ? step > Step(1) : step - last_step_ > kMaxBurstCommitCount * commit_interval_);
+  const std::optional<double> interval_seconds = timer_.EstimateIntervalSeconds();
+  if (!interval_seconds || last_step_ == Step(0) || now < next_timing_write_time_) return;
+  next_timing_write_time_ = now + kTimingWriteInterval;
+  thread_.SubmitUnlessBacklogged(std::bind_front(WriteCommitTiming, options_.state_directory,
+      CommitTiming{step.value(), GetUnixSeconds(), *interval_seconds, timer_.tokens_per_commit()}));
+}
 
 void CommitReporter::AddJob(const JobLabel& label, double cpu_seconds) {
   JobTotals& totals = totals_.jobs[label.stage][label.name];
@@ -73,6 +102,7 @@ void CommitReporter::ReportNewCommits(const Node& node) {
     }
   }
   std::vector<CommitRecord> commits = node.GetCommitsAfter(last_step_);
+  UpdateTimer(commits);
   if (commits.empty()) {
     std::vector<CommitRecord> uncommitted = node.GetUncommittedAfter(last_uncommitted_step_);
     if (uncommitted.empty()) return;
@@ -83,12 +113,7 @@ void CommitReporter::ReportNewCommits(const Node& node) {
     if (record.validation_loss) last_validation_ = record;
   }
   UpdateCreep(node, commits);
-  last_commit_time_ = Clock::now();
-  // The first records may come from the disk or from catching up, and say nothing about speed.
-  if (std::exchange(last_step_, commits.back().step) > Step(0) || last_step_ == Step(1)) {
-    step_rate_.AddCommit(last_step_.value(),
-                         ConvertToSeconds(last_commit_time_.time_since_epoch()));
-  }
+  last_step_ = commits.back().step;
   SubmitReport(node, std::move(commits));
 }
 
@@ -126,11 +151,13 @@ void CommitReporter::FillTimes(StatusReport& status) const {
   for (const Creep& creep : loss_creep_detector_.ListCreep())
     status.loss_creep = creep.FormatMessage();
   status.last_validation = last_validation_;
-  status.step_seconds = step_rate_.EstimateStepSeconds();
-  if (!status.step_seconds) return;
-  status.seconds_since_commit = ConvertToSeconds(Clock::now() - last_commit_time_);
-  status.is_overdue = *status.seconds_since_commit >
-                      kOverdueFactor * step_rate_.GetArrivalSeconds() + kOverdueMarginSeconds;
+  status.step_seconds = timer_.EstimateStepSeconds();
+  const double time = ConvertToSeconds(Clock::now() - start_time_);
+  status.seconds_since_commit = timer_.GetSecondsSinceCommit(time);
+  const bool has_error = std::ranges::any_of(status.run.workers, [&](const WorkerStatus& worker) {
+    return !worker.error.empty() && status.run.conditions.contains(worker.name);
+  });
+  status.is_overdue = last_step_ < status.run.final_step && timer_.IsOverdue(time, has_error);
 }
 
 void CommitReporter::SubmitReport(const Node& node, std::vector<CommitRecord> commits,

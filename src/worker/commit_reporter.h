@@ -8,7 +8,7 @@
 #include "protocol/node.h"
 #include "trainer/creep_detector.h"
 #include "trainer/run_report.h"
-#include "trainer/step_rate.h"
+#include "worker/commit_timer.h"
 #include "worker/job_thread.h"
 #include "worker/report.h"
 #include "worker/worker_options.h"
@@ -33,6 +33,7 @@ class CommitReporter {
   const std::map<Stage, std::string>& boundary_creep() const { return boundary_creep_; }
 
  private:
+  void UpdateTimer(const std::vector<CommitRecord>& commits);
   void UpdateCreep(const Node& node, const std::vector<CommitRecord>& commits);
   void SubmitReport(const Node& node, std::vector<CommitRecord> commits,
                     std::vector<CommitRecord> uncommitted = {});
@@ -46,8 +47,11 @@ class CommitReporter {
   WorkerReport totals_;
   Step last_step_;
   Step last_uncommitted_step_;
-  Clock::time_point last_commit_time_;
-  StepRate step_rate_;
+  const Clock::time_point start_time_ = Clock::now();
+  const int64_t commit_interval_;  // In steps.
+  CommitTimer timer_;
+  std::future<std::optional<CommitTiming>> stored_timing_;
+  Clock::time_point next_timing_write_time_;
   CreepDetector loss_creep_detector_;
   std::future<CreepDetector> stored_losses_;  // Of the commit log; replaces the above once read.
   CreepDetector boundary_creep_detector_;

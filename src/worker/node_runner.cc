@@ -55,6 +55,18 @@ Node& NodeRunner::GetNodeForInput() {
   return *node_;
 }
 
+void NodeRunner::SetDataset(const std::shared_ptr<const Dataset>& dataset) {
+  GetNodeForInput().SetDataset(dataset, "");
+  SubmitDisk([this, dataset](Store& /*store*/) -> Completion {
+    try {
+      dataset->SaveRecord(dependencies_.options.state_directory);
+      return [] {};
+    } catch (const std::runtime_error& error) {
+      return [this, error] { dependencies_.console.PrintWarning(error.what()); };
+    }
+  });
+}
+
 void NodeRunner::HoldDisk(std::function<void()> job) {
   disk_thread_.Submit([job = std::move(job)] {
     job();

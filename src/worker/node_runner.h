@@ -40,6 +40,8 @@ class NodeRunner final : private Host {
   const Node& node() const { return *node_; }
   const CommitReporter& reporter() const { return reporter_; }
 
+  // Gives the data to a node that started without it.
+  void SetDataset(const std::shared_ptr<const Dataset>& dataset);
   // Runs `job` after the node's pending disk jobs, and delays later ones for a few seconds.
   void HoldDisk(std::function<void()> job);
 

@@ -29,6 +29,10 @@ constexpr std::chrono::milliseconds kJoinPollInterval{10};
 // How long an exiting worker waits for its peers, and again for its files.
 constexpr std::chrono::seconds kExitTimeout{2};
 constexpr std::chrono::seconds kStartupRetryInterval{1};
+// How long a worker that can run without its data delays its start for it.
+constexpr std::chrono::seconds kOptionalDataTimeout{3};
+// After this time, a worker that has not joined its run reports the next commit as overdue.
+constexpr std::chrono::seconds kJoinOverdueTime{10};
 constexpr std::chrono::milliseconds kWatchInterval{250};
 constexpr std::chrono::seconds kReplayRetryInterval{10};
 // How long a worker whose command contradicts its directory looks for a peer that explains it.
@@ -69,12 +73,15 @@ class Worker final : private TransportListener {
   // Calls `attempt` until it succeeds; at a first start, only once. `resource` is for the status.
   Task<> WaitForResource(std::string resource, Task<> (Worker::*attempt)());
   void SetWaitingFor(std::string waiting_for);
-  // Runs `job` on the startup thread, and returns its result or throws its exception.
+  // Runs `job` on `thread`, by default the startup thread, and returns its result or throws its exception.
   template <typename Result>
-  Task<Result> RunInBackground(std::function<Result()> job);
+  Task<Result> RunInBackground(std::function<Result()> job, JobThread* thread = nullptr);
   Task<> CheckFork();
   Task<> OpenListeners();
   Task<> OpenData();
+  // Tries until the data is open and is that of the run, also while the node runs.
+  Task<> OpenOptionalData();
+  void SetDataError(const std::string& error);
   Task<> JoinRun();
   void StartNodeIfAdmitted();
   // Each runs for as long as the node does.
@@ -110,6 +117,9 @@ class Worker final : private TransportListener {
   std::unique_ptr<TraceWriter> trace_;
   std::optional<Monitor> monitor_;
   JobThread startup_thread_{"startup"};
+  JobThread data_thread_{"data"};  // A hung data mount must not block `startup_thread_`.
+  std::string data_error_;
+  const Clock::time_point start_time_ = Clock::now();
   std::optional<NodeRunner> runner_;
   std::optional<NodeOutcome> outcome_;
   int signal_number_ = 0;
@@ -281,10 +291,10 @@ void Worker::SetWaitingFor(std::string waiting_for) {
 }
 
 template <typename Result>
-Task<Result> Worker::RunInBackground(std::function<Result()> job) {
+Task<Result> Worker::RunInBackground(std::function<Result()> job, JobThread* thread) {
   const auto task = std::make_shared<std::packaged_task<Result()>>(std::move(job));
   std::future<Result> result = task->get_future();
-  startup_thread_.Submit([task] { (*task)(); });
+  (thread != nullptr ? *thread : startup_thread_).Submit([task] { (*task)(); });
   while (result.wait_for(std::chrono::seconds(0)) != std::future_status::ready) {
     co_await SleepFor(kJoinPollInterval);
   }
@@ -315,14 +325,55 @@ Task<> Worker::OpenListeners() {
 // Stage 0 needs the data. It lets any other worker host stage 0.
 Task<> Worker::OpenData() {
   if (options_.stage > 0 && options_.config.runtime.rebalance_delay_ms == 0) co_return;
+  // Without a home stage, the worker that starts a run needs it.
+  if (options_.stage == 0 || (options_.stage < 0 && options_.join_addresses.empty())) {
+    const std::function<RunInputs()> open_inputs =
+        std::bind_front(OpenRunInputs, std::cref(computed_config_), options_.state_directory);
+    node_options_.dataset = (co_await RunInBackground(open_inputs)).dataset;
+    co_return;
+  }
+  SpawnTask(io_context_.get_executor(), OpenOptionalData());
+  const Clock::time_point deadline = Clock::now() + kOptionalDataTimeout;
+  while (!node_options_.dataset && data_error_.empty()) {
+    if (Clock::now() > deadline) data_error_ = "it is still opening its data";
+    co_await SleepFor(kJoinPollInterval);
+  }
+}
+
+Task<> Worker::OpenOptionalData() {
   const std::function<RunInputs()> open_inputs =
       std::bind_front(OpenRunInputs, std::cref(computed_config_), options_.state_directory);
-  try {
-    node_options_.dataset = (co_await RunInBackground(open_inputs)).dataset;
-  } catch (const Error&) {
-    // Without a home stage, the worker that starts a run needs it.
-    if (options_.stage == 0 || (options_.stage < 0 && options_.join_addresses.empty())) throw;
+  while (!outcome_ && !node_options_.dataset) {
+    const Clock::time_point attempt_time = Clock::now();
+    try {
+      const auto dataset = (co_await RunInBackground(open_inputs, &data_thread_)).dataset;
+      // Before the node starts, StartNodeIfAdmitted compares them.
+      if (runner_ && options_.config.history.empty() && dataset->digest() != transport_.GetRunIdentity().data_digest) {
+        throw Error("its data differs from the run's");
+      }
+      node_options_.dataset = dataset;
+      break;
+    } catch (const Error& error) {
+      SetDataError(error.what());
+    }
+    // An attempt may read all token files.
+    co_await SleepFor(kStartupRetryInterval + std::min<Clock::duration>(10 * (Clock::now() - attempt_time), std::chrono::hours(1)));
   }
+  if (outcome_) co_return;
+  data_error_.clear();
+  RunIdentity run = transport_.GetRunIdentity();
+  if (runner_) {
+    runner_->SetDataset(node_options_.dataset);
+  } else if (waiting_for_.empty() && options_.stage < 0 && !run.data_digest) {
+    run.data_digest = node_options_.dataset->digest();
+    transport_.AcceptSessions(std::move(run));
+  }
+}
+
+void Worker::SetDataError(const std::string& error) {
+  if (std::exchange(data_error_, error) == error) return;
+  if (options_.stage < 0) console_.PrintWarning("cannot host stage 0: " + error + "; retrying");
+  if (Node* node = GetNodeForInput()) node->SetDataset(nullptr, error);
 }
 
 Task<> Worker::JoinRun() {
@@ -360,6 +411,7 @@ void Worker::StartNodeIfAdmitted() {
       NodeRunner::Dependencies{options_, io_context_, transport_, console_, trace_.get(),
                                [this](const NodeOutcome& outcome) { BeginExit(outcome); }},
       node_options_);
+  if (!node_options_.dataset) GetNodeForInput()->SetDataset(nullptr, data_error_);
   SpawnTask(io_context_.get_executor(), WatchPins());
   if (!history.empty()) SpawnTask(io_context_.get_executor(), WatchRequiredRun());
 }
@@ -426,10 +478,13 @@ StatusReport Worker::GetStatus(bool polls_leaders) {
     runner_->reporter().FillTimes(status);
   } else if (waiting_for_.empty()) {
     status.run.waiting_for = admission_.DescribeWait();
+    if (options_.stage < 0 && !data_error_.empty()) status.run.waiting_for += "; " + data_error_;
   } else {
     status.run.waiting_for =
         fmt::format("worker {} is waiting for {}", options_.name, waiting_for_);
   }
+  // A first start may take long to read its data.
+  if (!runner_ && (is_restart_ || waiting_for_.empty())) status.is_overdue = Clock::now() > start_time_ + kJoinOverdueTime;
   status.FillFromConfig(options_.config);
   return status;
 }

@@ -55,11 +55,12 @@ struct WorkerInfo {
   bool has_slow_network = false;  // See NetworkProber.
   bool has_slow_cpu = false;      // See Context::has_slow_cpu.
   std::optional<JobFailure> job_failure;
-  std::string input_error;  // See Context::GetInputError.
+  std::string data_error;  // See Context::data_error.
+  bool lacks_initial_weights = false;  // See Context::lacks_initial_weights.
   FARPIPE_MESSAGE(WorkerInfo, name, sequence, incarnation, stage, site, address, has_home_stage,
                   hosted_stages, max_stage_count, ready, disk_error, has_data, link_throughputs,
                   relative_speed, boundary_creep, train_token_count, machine_id, has_slow_network,
-                  has_slow_cpu, job_failure, input_error)
+                  has_slow_cpu, job_failure, data_error, lacks_initial_weights)
 
   // Such a worker gets a role only if no other can take them.
   bool IsSlow() const { return has_slow_network || has_slow_cpu; }

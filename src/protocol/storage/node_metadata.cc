@@ -8,6 +8,7 @@ namespace {
 
 constexpr size_t kMaxAddressCount = 32;
 constexpr Duration kAddressInterval = milliseconds(500);
+constexpr Duration kIntervalPerWorker = milliseconds(10);  // Bounds the CPU time for the roster.
 
 }  // namespace
 
@@ -21,6 +22,8 @@ void NodeMetadata::OnStoreOpened(ByteSpan bytes) {
     while (!stored.insert(invalidation).second) ++invalidation.index;
   }
   invalidations_.Merge(stored);
+  context_.resumed_stages = saved_.guest_stages;
+  roster_.RestoreEntries(std::exchange(saved_.roster, {}));
   overlay_.dialer().AddSeedAddresses(saved_.addresses);
 }
 
@@ -30,10 +33,17 @@ void NodeMetadata::SaveChanges() {
   for (const Invalidation& invalidation : invalidations_.List()) {
     contents.invalidations.push_back({invalidation.excluded, invalidation.step});
   }
-  const bool are_findings_saved =
+  if (context_.options.has_home_stage) {
+    contents.guest_stages = context_.resumed_stages;
+    contents.guest_stages.insert(context_.hosted_stages.begin(), context_.hosted_stages.end());
+    contents.guest_stages.erase(context_.options.stage);
+  }
+  const bool are_findings_saved = contents.guest_stages == saved_.guest_stages &&
       contents.invalidations == saved_.invalidations && contents.suspicions == saved_.suspicions;
   if (context_.now < next_address_time_ && are_findings_saved) return;
-  next_address_time_ = context_.now + kAddressInterval;
+  next_address_time_ = context_.now + std::max<Duration>(kAddressInterval, kIntervalPerWorker * overlay_.membership().ListReachable().size());
+  contents.roster = roster_.ListEntriesToStore();
+  const Digest roster_digest = ComputeDigest(Serialize(contents.roster));
   for (const WorkerName& peer : overlay_.ListFloodPeers()) {
     if (const WorkerInfo* record = overlay_.membership().FindRecord(peer)) {
       contents.addresses.push_back(record->address);
@@ -42,7 +52,7 @@ void NodeMetadata::SaveChanges() {
   const auto is_saved = [&](const auto& address) {
     return ContainsValue(saved_.addresses, address);
   };
-  if (are_findings_saved &&
+  if (are_findings_saved && roster_digest == saved_roster_digest_ &&
       std::all_of(contents.addresses.begin(), contents.addresses.end(), is_saved)) {
     return;
   }
@@ -54,11 +64,13 @@ void NodeMetadata::SaveChanges() {
   }
   is_saving_ = true;
   disk_.Submit(
-      [this, contents](Store& store) -> Completion {
+      [this, contents, roster_digest](Store& store) -> Completion {
         store.SaveMetadata(Serialize(contents));
-        return [this, contents] {
+        return [this, contents, roster_digest] {
           is_saving_ = false;
           saved_ = contents;
+saved_.roster = std::vector<RosterEntry>();
+saved_roster_digest_ = roster_digest;
         };
       },
       [this](const std::string& error) {

@@ -4,18 +4,20 @@
 #include <string>
 #include <vector>
 
+#include "base/serialize.h"
 #include "protocol/commit/invalidation_log.h"
 #include "protocol/membership/overlay.h"
+#include "protocol/membership/worker_roster.h"
 #include "protocol/storage/disk.h"
 
 namespace farpipe {
 
 // Keeps on disk what a worker must remember besides checkpoints and commits: the audit findings,
-// and some addresses through which to rejoin after the workers in its `--join` list have left.
+// its guest stages, the other workers, and some addresses through which to rejoin after the workers in its `--join` list have left.
 class NodeMetadata {
  public:
-  NodeMetadata(Context& context, Overlay& overlay, Disk& disk, InvalidationLog& invalidations)
-      : context_(context), overlay_(overlay), disk_(disk), invalidations_(invalidations) {}
+  NodeMetadata(Context& context, Overlay& overlay, Disk& disk, InvalidationLog& invalidations, WorkerRoster& roster)
+      : context_(context), overlay_(overlay), disk_(disk), invalidations_(invalidations), roster_(roster) {}
 
   // Throws Error if `bytes` is malformed.
   void OnStoreOpened(ByteSpan bytes);
@@ -33,14 +35,18 @@ class NodeMetadata {
     std::vector<StoredInvalidation> invalidations;  // Sorted.
     std::vector<std::string> addresses;             // The most recent neighbours first.
     Suspicions suspicions;
-    FARPIPE_MESSAGE(Contents, invalidations, addresses, suspicions)
+    std::set<Stage> guest_stages;
+    std::vector<RosterEntry> roster;
+    FARPIPE_MESSAGE(Contents, invalidations, addresses, suspicions, guest_stages, roster)
   };
 
   Context& context_;
   Overlay& overlay_;
   Disk& disk_;
   InvalidationLog& invalidations_;
-  Contents saved_;
+  WorkerRoster& roster_;
+  Contents saved_;  // Without its roster, which grows with the cluster.
+  Digest saved_roster_digest_ = ComputeDigest(Serialize(std::vector<RosterEntry>()));
   bool is_saving_ = false;
   Time next_address_time_ = Time::min();
 };

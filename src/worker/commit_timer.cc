@@ -1,0 +1,73 @@
+#include "worker/commit_timer.h"
+
+#include <algorithm>
+#include <fstream>
+
+#include "base/error.h"
+
+namespace farpipe {
+namespace {
+
+constexpr const char* kTimingName = "commit_timing";
+// A commit is overdue after this many of the usual intervals, plus the margin.
+constexpr double kOverdueFactor = 3;
+constexpr double kOverdueMarginSeconds = 5;
+constexpr double kAssumedIntervalSeconds = 5;
+// With this many arrivals, the median no longer depends on the first, which may have been late.
+constexpr int64_t kMinMedianSampleCount = 4;
+
+}  // namespace
+
+std::optional<CommitTiming> ReadCommitTiming(const std::filesystem::path& state_directory) {
+  CommitTiming timing;
+  std::ifstream file(state_directory / kTimingName);
+  file >> timing.step >> timing.unix_seconds >> timing.interval_seconds >> timing.tokens_per_commit;
+  return file && timing.tokens_per_commit > 0 ? std::optional(timing) : std::nullopt;
+}
+
+void WriteCommitTiming(const std::filesystem::path& state_directory, const CommitTiming& timing) {
+  const std::filesystem::path path = state_directory / kTimingName;
+  const std::string temporary_path = path.string() + ".tmp";
+  std::ofstream file(temporary_path);
+  file << fmt::format("{} {} {} {}\n", timing.step, timing.unix_seconds, timing.interval_seconds, timing.tokens_per_commit);
+  std::error_code error;
+  if (file.flush()) std::filesystem::rename(temporary_path, path, error);
+}
+
+void CommitTimer::RestoreTiming(const CommitTiming& timing, double commit_time) {
+  stored_timing_ = timing;
+  stored_commit_time_ = std::min(commit_time, 0.0);
+  // A fork or a new checkpoint.commit_every may have lengthened the interval.
+  stored_timing_->interval_seconds *= std::max(1.0, static_cast<double>(tokens_per_commit_) / static_cast<double>(timing.tokens_per_commit));
+}
+
+void CommitTimer::AddCommit(int64_t step, double time, bool is_backlog) {
+  if (is_backlog && sample_count_ < kMinMedianSampleCount) {
+    step_rate_ = {};
+    sample_count_ = 0;
+  } else {
+    step_rate_.AddCommit(step, time);
+    if (++sample_count_ > 2 || (sample_count_ == 2 && last_step_ == 1)) last_interval_seconds_ = time - last_time_;
+  }
+  last_step_ = step;
+  last_time_ = time;
+}
+
+std::optional<double> CommitTimer::EstimateIntervalSeconds() const {
+  if (sample_count_ >= kMinMedianSampleCount) return step_rate_.GetArrivalSeconds();
+  if (!stored_timing_) return last_interval_seconds_;
+  return std::max(stored_timing_->interval_seconds, last_interval_seconds_.value_or(0));
+}
+
+std::optional<double> CommitTimer::GetSecondsSinceCommit(double time) const {
+  if (stored_timing_ && (sample_count_ == 0 || last_step_ == stored_timing_->step)) return time - stored_commit_time_;
+  return last_step_ > 0 ? std::optional(time - last_time_) : std::nullopt;
+}
+
+bool CommitTimer::IsOverdue(double time, bool has_error) const {
+  const std::optional<double> interval_seconds = EstimateIntervalSeconds();
+  return (interval_seconds || has_error) &&
+         time - last_time_ > kOverdueFactor * interval_seconds.value_or(kAssumedIntervalSeconds) + kOverdueMarginSeconds;
+}
+
+}  // namespace farpipe

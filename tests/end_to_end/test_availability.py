@@ -1,0 +1,170 @@
+"""One worker's data errors and restarts neither stop a run nor hide its state."""
+
+import errno
+import json
+import socket
+
+import pytest
+from disk_faults import DiskFaults
+from launched_run import (ENDLESS_RUN, FIXED_STAGES, check_success, create_workers,
+                          read_json_lines, run_farpipe, wait_until)
+
+
+class Workers:
+    """Workers of a two-stage run, which all join each other. A name's digit is its home stage."""
+
+    def __init__(self, run, names, settings=None):
+        self.run = run
+        run.configure(create_workers([1, 1]), {**ENDLESS_RUN, "model.layers_per_stage": [1, 1],
+                                               **(settings or {})})
+        self.secret_path = run.directory / "secret"
+        self.secret_path.write_text("0123456789abcdef" * 4)
+        self.secret_path.chmod(0o600)
+        self.processes = {}
+        self.sockets = {name: socket.socket() for name in names}
+        for reserved_socket in self.sockets.values():
+            reserved_socket.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            reserved_socket.bind(("127.0.0.1", 0))
+
+    def get_address(self, name):
+        return f"127.0.0.1:{self.sockets[name].getsockname()[1]}"
+
+    def start_worker(self, name, *arguments, site="east", environment=None):
+        self.processes[name] = self.run.start_process(
+            ["worker", self.run.config_path, "--name", name, "--site", site, "--threads", 1,
+             *(["--stage", name[1]] if name[1].isdigit() else []), "--machine", name,
+             "--state-dir", self.run.get_worker_directory(name), "--listen", self.get_address(name),
+             "--join", ",".join(map(self.get_address, self.sockets)),
+             "--secret-file", self.secret_path, *arguments],
+            self.run.directory / f"{name}.log", environment)
+
+    def start_all(self, environment=None):
+        for name in self.sockets:
+            self.start_worker(name, environment=environment)
+
+    def kill_workers(self, *names):
+        for name in names:
+            self.processes[name].kill()
+            self.processes[name].wait()
+
+    def wait_for_commits(self, name, count=10):
+        path = self.run.get_worker_directory(name) / "commits.jsonl"
+        expected_count = len(read_json_lines(path)) + count
+        wait_until(lambda: self.processes[name].poll() is not None
+                   or len(read_json_lines(path)) >= expected_count, f"{count} steps commit")
+        assert self.processes[name].poll() is None
+
+    def wait_for_status(self, name, condition, description):
+        def read_matching_status():
+            result = run_farpipe("status", self.get_address(name), "--json",
+                                 "--secret-file", self.secret_path)
+            status = result.returncode == 0 and json.loads(result.stdout)
+            return status and condition(status) and status
+        return wait_until(read_matching_status, description)
+
+
+def has_alert(status, kind, subject=""):
+    return (kind, subject) in [(alert["kind"], alert["subject"]) for alert in status["alerts"]]
+
+
+@pytest.mark.parametrize("action, expected_text", [(f"errno {errno.EIO}", "Input/output error"),
+                                                   ("delay 1000000", "has not returned")])
+def test_run_continues_if_one_worker_cannot_read_tokens(run, action, expected_text):
+    workers = Workers(run, ["a0", "b0", "a1"], {"runtime.disk_timeout_ms": 3000})
+    faults = DiskFaults(run.directory)
+    for name in workers.sockets:
+        workers.start_worker(name, environment=faults.environment if name == "a0" else None)
+    workers.wait_for_commits("a1")
+    faults.set_rules(f"read train.bin {action}")
+    workers.wait_for_status("a1", lambda status: any(
+        worker["name"] == "a0" and expected_text in worker["error"]
+        for worker in status["workers"]), "the error is reported")
+    workers.wait_for_commits("a1")
+
+
+def test_workers_without_a_stage_name_and_retry_missing_data(run):
+    workers = Workers(run, ["wa", "wb"])
+    for _ in ["first start", "restart"]:
+        (run.directory / "train.bin").rename(run.directory / "unmounted.bin")
+        workers.start_all()
+        workers.wait_for_status("wa", lambda status: "train.bin" in status["waiting_for"],
+                                "the missing file is named")
+        (run.directory / "unmounted.bin").rename(run.directory / "train.bin")
+        workers.wait_for_commits("wa")
+        workers.kill_workers("wa", "wb")
+    assert "train.bin" in (run.directory / "wa.log").read_text()
+
+
+def test_later_stage_starts_although_its_data_hangs(run):
+    workers = Workers(run, ["a0", "a1"])
+    faults = DiskFaults(run.directory)
+    faults.set_rules("read train.bin delay 1000000")
+    workers.start_worker("a0")
+    workers.start_worker("a1", environment=faults.environment)
+    workers.wait_for_commits("a1")
+
+
+def test_restart_needs_the_initial_weights_only_for_a_replay(run):
+    workers = Workers(run, ["a0", "a1"], {"checkpoint.snapshot_every": 100000,
+                                          "runtime.replay_delay_ms": 500})
+    check_success(run_farpipe("train", run.config_path, "--output", run.directory / "base",
+                              "--set", "training.steps=3"))
+    weights_path = run.directory / "weights"
+    check_success(run_farpipe("export", run.directory / "base", "--output", weights_path))
+
+    def start_workers():
+        for name in workers.sockets:
+            workers.start_worker(name, "--set", f'data.initial_weights="{weights_path}"')
+
+    start_workers()
+    workers.wait_for_commits("a1")
+    workers.kill_workers("a0", "a1")
+    weights_path.rename(run.directory / "unmounted")
+    weights_path.symlink_to("weights")  # stat fails with ELOOP, for root too.
+    start_workers()
+    workers.wait_for_commits("a1")
+    workers.kill_workers("a0", "a1")
+    for path in run.output_directory.glob("workers/*/checkpoints/*"):
+        path.unlink()
+    start_workers()
+    workers.wait_for_status("a0", lambda status: "data.initial_weights" in status["waiting_for"],
+                            "the missing weights are named")
+
+
+def test_stall_is_reported_after_a_restart(run):
+    workers = Workers(run, ["a0", "a1"], FIXED_STAGES)
+    workers.start_all()
+    workers.wait_for_commits("a0", 30)
+    workers.kill_workers("a0", "a1")
+    faults = DiskFaults(run.directory)
+    faults.set_rules(f"write checkpoints/ errno {errno.ENOSPC}")
+    workers.start_all(faults.environment)
+    status = workers.wait_for_status("a0", lambda status: status["phase"] == "training"
+                                     and has_alert(status, "overdue"), "the commit is overdue")
+    assert status["tokens_per_second"] == 0 and status["seconds_since_commit"] > 5
+
+
+def test_worker_that_waits_for_its_data_is_not_healthy(run):
+    workers = Workers(run, ["a0", "a1"], FIXED_STAGES)
+    workers.start_all()
+    workers.wait_for_commits("a0")
+    workers.kill_workers("a0")
+    (run.directory / "train.bin").rename(run.directory / "unmounted.bin")
+    workers.start_worker("a0")
+    status = workers.wait_for_status("a0", lambda status: status["health"] != "ok", "it alerts")
+    assert (status["phase"], status["tokens_per_second"]) == ("starting", 0)
+
+
+def test_dead_worker_stays_listed_despite_a_shared_address_and_a_restart(run):
+    workers = Workers(run, ["a0", "a1", "b1", "closed"])
+    workers.start_worker("a0")
+    for name, site in [("a1", "west"), ("b1", "north")]:
+        workers.start_worker(name, "--advertise", workers.get_address("closed"), site=site)
+    workers.wait_for_commits("b1")
+    wait_until(lambda: b"north" in (run.get_worker_directory("a0") / "metadata").read_bytes(),
+               "a0 has stored its roster")
+    workers.kill_workers("b1", "a0")
+    workers.start_worker("a0")
+    workers.wait_for_commits("a0")
+    status = workers.wait_for_status("a0", lambda status: status["workers"], "it lists workers")
+    assert has_alert(status, "worker_unreachable", "b1")
