@@ -65,7 +65,7 @@ struct RunRequest {
     data_digest = IdentifyData(config, history, directory).digest;
     return true;
   } catch (const Error& error) {
- data_error = error.what();
+    data_error = error.what();
     return false;
   }
 
@@ -229,7 +229,8 @@ WorkerRun SelectWorkerRun(Config config, const RunHistory& history, const fs::pa
     std::optional<RunWait> wait;
     const std::string& weights_path = config.data.initial_weights;
     if (std::error_code error; !weights_path.empty() && !fs::exists(weights_path, error)) {
-      wait = {fmt::format("data.initial_weights: {}{}", weights_path, error ? ": " + error.message() : " does not exist")};
+      wait = {fmt::format("data.initial_weights: {}{}", weights_path,
+                          error ? ": " + error.message() : " does not exist")};
       config.data.initial_weights.clear();
     }
     if (fork_step) wait = CreateForkWait(*fork_step);
@@ -254,7 +255,8 @@ WorkerRun SelectWorkerRun(Config config, const RunHistory& history, const fs::pa
     waiting.wait = {DescribeMismatch(config, state_directory, history.back())};
   } else if (home_stage != 0 && !has_data) {
     waiting.wait = CreateForkWait(*fork_step);
-    if (!request.data_error.empty()) waiting.wait->reason += ", and this one cannot: " + request.data_error;
+    if (!request.data_error.empty())
+      waiting.wait->reason += ", and this one cannot: " + request.data_error;
   } else {
     const RetainedCommits commits(ReadInventories(state_directory), /*requires_all_stages=*/false);
     const RunCommit* commit = nullptr;

@@ -45,8 +45,8 @@ void AddRunSamples(const Json& status, Exposition& output) {
                    status.at("phase") == "stalled");
   output.AddSample("healthy", "1 while there is no alert.", status.at("health") == "ok");
   if (status.at("phase") != "starting") {
-  output.AddSample("committed_step", "The last committed step.", GetCommittedStep(status));
-}
+    output.AddSample("committed_step", "The last committed step.", GetCommittedStep(status));
+  }
   if (const Json& commit = status.at("last_commit"); !commit.is_null()) {
     output.AddSample("loss", "Training loss of the last commit.", commit.at("loss"));
   }

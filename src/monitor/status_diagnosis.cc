@@ -88,8 +88,10 @@ void AddRunAlerts(const Json& status, const Sites& sites, Json& alerts) {
   } else if (status.value("is_overdue", false)) {
     const Json seconds = status.value("seconds_since_commit", Json());
     AddAlert(alerts, "overdue", "",
-             seconds.is_null() ? fmt::format("worker {} has seen no commit since it started", status.value("reporter", "")) :
-             fmt::format("no step has committed for {:.0f} s", seconds.get<double>()),
+             seconds.is_null()
+                 ? fmt::format("worker {} has seen no commit since it started",
+                               status.value("reporter", ""))
+                 : fmt::format("no step has committed for {:.0f} s", seconds.get<double>()),
              "`farpipe status` says what the step is waiting for.");
   }
   for (const auto& [name, site] : sites) {

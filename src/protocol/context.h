@@ -49,7 +49,7 @@ struct Context {
   // Set if only this worker cannot continue. The other replicas of its stages do.
   std::optional<std::string> worker_failure;
   std::optional<JobFailure> job_failure;
-  std::string data_error;  // Why NodeOptions::dataset is null.
+  std::string data_error;              // Why NodeOptions::dataset is null.
   bool lacks_initial_weights = false;  // A replica is assigned to compute state 0, and cannot.
   // The guest stages of the previous process, until another worker is seen to host them.
   std::set<Stage> resumed_stages;

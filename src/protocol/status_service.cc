@@ -51,7 +51,8 @@ void AddConditionsAndLinks(const Membership& membership, RunStatus& status) {
 // Many workers have no data by design, so this is named only while the run may be waiting for it.
 std::string DescribeDataError(const std::vector<const WorkerInfo*>& workers) {
   for (const WorkerInfo* worker : workers) {
-    if (!worker->data_error.empty()) return fmt::format("; worker {}: {}", worker->name, worker->data_error);
+    if (!worker->data_error.empty())
+      return fmt::format("; worker {}: {}", worker->name, worker->data_error);
   }
   return "";
 }
@@ -71,9 +72,9 @@ RelayedPeers ListRelayedPeers(const Overlay& overlay) {
 
 void StatusService::ExchangeStatus() {
   if (context_.now >= next_tracking_time_) {
- next_tracking_time_ = context_.now + kTrackingInterval;
- roster_.UpdateAbsences();
-}
+    next_tracking_time_ = context_.now + kTrackingInterval;
+    roster_.UpdateAbsences();
+  }
   overlay_.SetHostCondition(static_cast<float>(context_.host.GetRelativeSpeed()),
                             context_.host.DescribeBoundaryCreep());
   const Membership& membership = overlay_.membership();

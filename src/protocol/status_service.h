@@ -3,9 +3,9 @@
 #include <optional>
 #include <set>
 
-#include "protocol/membership/worker_roster.h"
 #include "protocol/commit/invalidation_log.h"
 #include "protocol/inbox.h"
+#include "protocol/membership/worker_roster.h"
 #include "protocol/storage/ledger.h"
 
 namespace farpipe {

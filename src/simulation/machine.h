@@ -32,7 +32,7 @@ struct Machine {
   // If set, it runs each compute job, and may inject a fault of the hardware meanwhile.
   std::function<Completion(const std::function<Completion()>& job)> run_job;
   std::function<void(const JobLabel&)> before_task;  // See Host::InterceptJob.
-  bool has_hung_compute = false;  // No compute job ends while it is set.
+  bool has_hung_compute = false;                     // No compute job ends while it is set.
   FakeFileSystem disk;
   std::string physical_machine;  // See NodeOptions::machine.
   DiskFault disk_fault = DiskFault::kNone;

@@ -52,8 +52,8 @@ class Process : public Host, public Endpoint, public std::enable_shared_from_thi
   void Send(const WorkerName& peer, Priority priority, Frame frame) override;
   bool IsWritable(const WorkerName& peer) const override;
   void InterceptJob(const JobLabel& label) override {
- if (machine_.before_task) machine_.before_task(label);
- }
+    if (machine_.before_task) machine_.before_task(label);
+  }
   void SubmitCompute(JobLabel label, std::function<Completion(ThreadPool&)> job) override;
   void SubmitDisk(std::function<Completion(Store&)> job) override;
   void RecordEvent(const Event& event) override;

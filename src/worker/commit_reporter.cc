@@ -50,7 +50,9 @@ CreepDetector ReadStoredLosses(const std::filesystem::path& state_directory) {
 
 double ConvertToSeconds(std::chrono::duration<double> duration) { return duration.count(); }
 
-double GetUnixSeconds() { return ConvertToSeconds(std::chrono::system_clock::now().time_since_epoch()); }
+double GetUnixSeconds() {
+  return ConvertToSeconds(std::chrono::system_clock::now().time_since_epoch());
+}
 
 }  // namespace
 
@@ -58,8 +60,9 @@ CommitReporter::CommitReporter(const WorkerOptions& options, const NodeOptions& 
     : options_(options),
       run_id_(node.run_id),
       train_token_count_(node.dataset ? node.dataset->train_token_count() : 0),
- commit_interval_(CreateRetentionPolicy(node.settings, *node.definition, node.history).commit_every),
- timer_(commit_interval_ * node.definition->GetTokensPerStep()) {
+      commit_interval_(
+          CreateRetentionPolicy(node.settings, *node.definition, node.history).commit_every),
+      timer_(commit_interval_ * node.definition->GetTokensPerStep()) {
   const auto task = std::make_shared<std::packaged_task<std::optional<CommitTiming>()>>(
       std::bind_front(ReadCommitTiming, options.state_directory));
   stored_timing_ = task->get_future();
@@ -69,7 +72,8 @@ CommitReporter::CommitReporter(const WorkerOptions& options, const NodeOptions& 
 void CommitReporter::UpdateTimer(const std::vector<CommitRecord>& commits) {
   const Clock::time_point now = Clock::now();
   const double time = ConvertToSeconds(now - start_time_);
-  if (stored_timing_.valid() && stored_timing_.wait_for(std::chrono::seconds(0)) == std::future_status::ready) {
+  if (stored_timing_.valid() &&
+      stored_timing_.wait_for(std::chrono::seconds(0)) == std::future_status::ready) {
     if (const std::optional<CommitTiming> timing = stored_timing_.get()) {
       timer_.RestoreTiming(*timing, time - (GetUnixSeconds() - timing->unix_seconds));
     }
@@ -78,11 +82,14 @@ void CommitReporter::UpdateTimer(const std::vector<CommitRecord>& commits) {
   const Step step = commits.back().step;
   // The first records may come from the disk or from catching up, and say nothing about speed.
   timer_.AddCommit(step.value(), time,
-                   last_step_ == Step(0) ? step > Step(1) : step - last_step_ > kMaxBurstCommitCount * commit_interval_);
+                   last_step_ == Step(0)
+                       ? step > Step(1)
+                       : step - last_step_ > kMaxBurstCommitCount * commit_interval_);
   const std::optional<double> interval_seconds = timer_.EstimateIntervalSeconds();
   if (!interval_seconds || last_step_ == Step(0) || now < next_timing_write_time_) return;
   next_timing_write_time_ = now + kTimingWriteInterval;
-  thread_.SubmitUnlessBacklogged(std::bind_front(WriteCommitTiming, options_.state_directory,
+  thread_.SubmitUnlessBacklogged(std::bind_front(
+      WriteCommitTiming, options_.state_directory,
       CommitTiming{step.value(), GetUnixSeconds(), *interval_seconds, timer_.tokens_per_commit()}));
 }
 

@@ -29,7 +29,8 @@ void WriteCommitTiming(const std::filesystem::path& state_directory, const Commi
   const std::filesystem::path path = state_directory / kTimingName;
   const std::string temporary_path = path.string() + ".tmp";
   std::ofstream file(temporary_path);
-  file << fmt::format("{} {} {} {}\n", timing.step, timing.unix_seconds, timing.interval_seconds, timing.tokens_per_commit);
+  file << fmt::format("{} {} {} {}\n", timing.step, timing.unix_seconds, timing.interval_seconds,
+                      timing.tokens_per_commit);
   std::error_code error;
   if (file.flush()) std::filesystem::rename(temporary_path, path, error);
 }
@@ -38,7 +39,8 @@ void CommitTimer::RestoreTiming(const CommitTiming& timing, double commit_time) 
   stored_timing_ = timing;
   stored_commit_time_ = std::min(commit_time, 0.0);
   // A fork or a new checkpoint.commit_every may have lengthened the interval.
-  stored_timing_->interval_seconds *= std::max(1.0, static_cast<double>(tokens_per_commit_) / static_cast<double>(timing.tokens_per_commit));
+  stored_timing_->interval_seconds *= std::max(
+      1.0, static_cast<double>(tokens_per_commit_) / static_cast<double>(timing.tokens_per_commit));
 }
 
 void CommitTimer::AddCommit(int64_t step, double time, bool is_backlog) {
@@ -47,7 +49,8 @@ void CommitTimer::AddCommit(int64_t step, double time, bool is_backlog) {
     sample_count_ = 0;
   } else {
     step_rate_.AddCommit(step, time);
-    if (++sample_count_ > 2 || (sample_count_ == 2 && last_step_ == 1)) last_interval_seconds_ = time - last_time_;
+    if (++sample_count_ > 2 || (sample_count_ == 2 && last_step_ == 1))
+      last_interval_seconds_ = time - last_time_;
   }
   last_step_ = step;
   last_time_ = time;
@@ -60,14 +63,16 @@ std::optional<double> CommitTimer::EstimateIntervalSeconds() const {
 }
 
 std::optional<double> CommitTimer::GetSecondsSinceCommit(double time) const {
-  if (stored_timing_ && (sample_count_ == 0 || last_step_ == stored_timing_->step)) return time - stored_commit_time_;
+  if (stored_timing_ && (sample_count_ == 0 || last_step_ == stored_timing_->step))
+    return time - stored_commit_time_;
   return last_step_ > 0 ? std::optional(time - last_time_) : std::nullopt;
 }
 
 bool CommitTimer::IsOverdue(double time, bool has_error) const {
   const std::optional<double> interval_seconds = EstimateIntervalSeconds();
   return (interval_seconds || has_error) &&
-         time - last_time_ > kOverdueFactor * interval_seconds.value_or(kAssumedIntervalSeconds) + kOverdueMarginSeconds;
+         time - last_time_ > kOverdueFactor * interval_seconds.value_or(kAssumedIntervalSeconds) +
+                                 kOverdueMarginSeconds;
 }
 
 }  // namespace farpipe

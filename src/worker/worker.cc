@@ -73,7 +73,8 @@ class Worker final : private TransportListener {
   // Calls `attempt` until it succeeds; at a first start, only once. `resource` is for the status.
   Task<> WaitForResource(std::string resource, Task<> (Worker::*attempt)());
   void SetWaitingFor(std::string waiting_for);
-  // Runs `job` on `thread`, by default the startup thread, and returns its result or throws its exception.
+  // Runs `job` on `thread`, by default the startup thread, and returns its result or throws its
+  // exception.
   template <typename Result>
   Task<Result> RunInBackground(std::function<Result()> job, JobThread* thread = nullptr);
   Task<> CheckFork();
@@ -348,7 +349,8 @@ Task<> Worker::OpenOptionalData() {
     try {
       const auto dataset = (co_await RunInBackground(open_inputs, &data_thread_)).dataset;
       // Before the node starts, StartNodeIfAdmitted compares them.
-      if (runner_ && options_.config.history.empty() && dataset->digest() != transport_.GetRunIdentity().data_digest) {
+      if (runner_ && options_.config.history.empty() &&
+          dataset->digest() != transport_.GetRunIdentity().data_digest) {
         throw Error("its data differs from the run's");
       }
       node_options_.dataset = dataset;
@@ -357,7 +359,9 @@ Task<> Worker::OpenOptionalData() {
       SetDataError(error.what());
     }
     // An attempt may read all token files.
-    co_await SleepFor(kStartupRetryInterval + std::min<Clock::duration>(10 * (Clock::now() - attempt_time), std::chrono::hours(1)));
+    co_await SleepFor(
+        kStartupRetryInterval +
+        std::min<Clock::duration>(10 * (Clock::now() - attempt_time), std::chrono::hours(1)));
   }
   if (outcome_) co_return;
   data_error_.clear();
@@ -484,7 +488,8 @@ StatusReport Worker::GetStatus(bool polls_leaders) {
         fmt::format("worker {} is waiting for {}", options_.name, waiting_for_);
   }
   // A first start may take long to read its data.
-  if (!runner_ && (is_restart_ || waiting_for_.empty())) status.is_overdue = Clock::now() > start_time_ + kJoinOverdueTime;
+  if (!runner_ && (is_restart_ || waiting_for_.empty()))
+    status.is_overdue = Clock::now() > start_time_ + kJoinOverdueTime;
   status.FillFromConfig(options_.config);
   return status;
 }

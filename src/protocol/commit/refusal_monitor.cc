@@ -10,7 +10,8 @@ constexpr int kMinRecurrenceCount = 4;
 void RefusalMonitor::CheckRefusals(Step agreed_step) {
   if (context_.has_arithmetic_error) invalidations_.Merge({{context_.GetName()}});
   // The cause may be a wrong input from another machine, so all stages repeat the step once.
-  if (const auto& failure = context_.job_failure; failure && failure->kind == JobFailure::Kind::kNonFinite) {
+  if (const auto& failure = context_.job_failure;
+      failure && failure->kind == JobFailure::Kind::kNonFinite) {
     invalidations_.Merge({{.step = failure->step}});
   }
   const std::pair scope(context_.epoch, agreed_step);

@@ -124,8 +124,10 @@ void LinkState::SetOwnCondition(bool ready, const std::string& disk_error) {
   const auto& dataset = context_.options.dataset;
   if (own_record_.ready == ready && own_record_.disk_error == disk_error &&
       own_record_.has_slow_cpu == context_.has_slow_cpu &&
-      own_record_.job_failure == context_.job_failure && own_record_.has_data == (dataset != nullptr) &&
-      own_record_.data_error == context_.data_error && own_record_.lacks_initial_weights == context_.lacks_initial_weights &&
+      own_record_.job_failure == context_.job_failure &&
+      own_record_.has_data == (dataset != nullptr) &&
+      own_record_.data_error == context_.data_error &&
+      own_record_.lacks_initial_weights == context_.lacks_initial_weights &&
       std::equal(stages.begin(), stages.end(), own_record_.hosted_stages.begin(),
                  own_record_.hosted_stages.end())) {
     return;
@@ -137,7 +139,7 @@ void LinkState::SetOwnCondition(bool ready, const std::string& disk_error) {
   own_record_.disk_error = disk_error;
   own_record_.job_failure = context_.job_failure;
   own_record_.data_error = context_.data_error;
- own_record_.lacks_initial_weights = context_.lacks_initial_weights;
+  own_record_.lacks_initial_weights = context_.lacks_initial_weights;
   own_record_.has_data = dataset != nullptr;
   own_record_.train_token_count = dataset ? dataset->train_token_count() : 0;
   own_record_changed_ = true;

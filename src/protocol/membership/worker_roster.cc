@@ -27,7 +27,9 @@ void WorkerRoster::RestoreEntries(const std::vector<RosterEntry>& entries) {
 }
 
 void WorkerRoster::UpdateAbsences() {
-  std::erase_if(restored_entries_, [&](const RosterEntry& entry) { return membership_.FindRecord(entry.name) != nullptr; });
+  std::erase_if(restored_entries_, [&](const RosterEntry& entry) {
+    return membership_.FindRecord(entry.name) != nullptr;
+  });
   std::map<WorkerName, Time> previous = std::exchange(loss_times_, {});
   const auto keep_loss_time = [&](const WorkerName& name) {
     loss_times_.insert(*previous.try_emplace(name, context_.now).first);
@@ -41,7 +43,8 @@ std::vector<RosterEntry> WorkerRoster::ListAbsentWorkers() const {
   for (const RosterEntry& entry : restored_entries_) {
     if (membership_.FindRecord(entry.name) == nullptr) entries.push_back(entry);
   }
-  for (const WorkerInfo* worker : membership_.ListUnreachable()) entries.push_back(CreateEntry(*worker));
+  for (const WorkerInfo* worker : membership_.ListUnreachable())
+    entries.push_back(CreateEntry(*worker));
   for (RosterEntry& entry : entries) {
     if (const Time* loss_time = FindOrNull(loss_times_, entry.name)) {
       entry.absence_ms = (context_.now - *loss_time) / milliseconds(1);
@@ -49,9 +52,10 @@ std::vector<RosterEntry> WorkerRoster::ListAbsentWorkers() const {
   }
   std::erase_if(entries, [&](const RosterEntry& entry) {
     // Different sites may use the same private addresses.
-    const bool is_replaced = std::ranges::any_of(membership_.ListReachable(), [&](const WorkerInfo* worker) {
-      return worker->address == entry.address && worker->site == entry.site;
-    });
+    const bool is_replaced =
+        std::ranges::any_of(membership_.ListReachable(), [&](const WorkerInfo* worker) {
+          return worker->address == entry.address && worker->site == entry.site;
+        });
     return (is_replaced || milliseconds(entry.absence_ms) > kMaxListedAbsence) &&
            membership_.FindLeader(entry.stage) != nullptr;
   });

@@ -55,7 +55,7 @@ struct WorkerInfo {
   bool has_slow_network = false;  // See NetworkProber.
   bool has_slow_cpu = false;      // See Context::has_slow_cpu.
   std::optional<JobFailure> job_failure;
-  std::string data_error;  // See Context::data_error.
+  std::string data_error;              // See Context::data_error.
   bool lacks_initial_weights = false;  // See Context::lacks_initial_weights.
   FARPIPE_MESSAGE(WorkerInfo, name, sequence, incarnation, stage, site, address, has_home_stage,
                   hosted_stages, max_stage_count, ready, disk_error, has_data, link_throughputs,

@@ -31,8 +31,9 @@ bool FailureHandler::IsReproduced(const JobFailure& failure) const {
   const bool has_one_machine = std::ranges::all_of(membership_.ListReachable(), is_local);
   return std::ranges::any_of(membership_.ListReachable(), [&](const WorkerInfo* worker) {
     const std::optional<JobFailure>& other = worker->job_failure;
-    return worker != self && other && other->kind == failure.kind && other->stage == failure.stage &&
-           other->step == failure.step && (has_one_machine || !is_local(worker));
+    return worker != self && other && other->kind == failure.kind &&
+           other->stage == failure.stage && other->step == failure.step &&
+           (has_one_machine || !is_local(worker));
   });
 }
 
@@ -46,6 +47,9 @@ void FailureHandler::ResolveFailure(bool is_irreplaceable, Step agreed_step) {
   if (age < kDecisionDelay) return;
 
   const bool is_replaced = !context_.hosted_stages.contains(failure.stage);
+  if (is_replaced && membership_.ListReplicas(failure.stage).empty()) {
+    return context_.job_failure.reset();  // Its successors have left.
+  }
   if (failure.kind == Kind::kReadError) {
     if (!is_replaced || is_irreplaceable) return context_.job_failure.reset();
   } else if (is_non_finite) {
@@ -66,7 +70,8 @@ void FailureHandler::ResolveFailure(bool is_irreplaceable, Step agreed_step) {
     return;
   }
   if (is_non_finite && ++non_finite_count_ >= kMaxNonFiniteCount) {
-    context_.worker_failure = failure.message + "; other workers computed that step, which means faulty hardware";
+    context_.worker_failure =
+        failure.message + "; other workers computed that step, which means faulty hardware";
     return;
   }
   ++retry_count_;

@@ -54,13 +54,13 @@ void JobRunner::Start(ComputeJob job) {
                                 Completion completion;
                                 try {
                                   context_.host.InterceptJob(job.label);
-completion = job.run(pool);
+                                  completion = job.run(pool);
                                 } catch (const Error&) {
                                   completion = [this, started, label = job.label,
                                                 on_failure = job.on_failure,
                                                 exception = std::current_exception()] {
                                     started->kind.reset();
-started->has_failed = true;
+                                    started->has_failed = true;
                                     const bool was_refused = RecordFailure(label, exception);
                                     if (on_failure) on_failure(was_refused);
                                   };
@@ -108,7 +108,8 @@ bool JobRunner::RecordFailure(const JobLabel& label, const std::exception_ptr& e
       } else if (kind == JobFailure::Kind::kNonFinite && label.name == std::string_view("update")) {
         // Every replica computes it, so the leader can tell a faulty machine from a divergence.
         failed_updates_[{label.stage, context_.epoch}] = {label.step, message};
-      } else if (!context_.job_failure || !context_.hosted_stages.contains(context_.job_failure->stage)) {
+      } else if (!context_.job_failure ||
+                 !context_.hosted_stages.contains(context_.job_failure->stage)) {
         context_.job_failure = {kind, label.stage, label.step, message};
       }
     }
@@ -139,7 +140,8 @@ void JobRunner::RecordCompletions() {
 void JobRunner::DetectHungJob() {
   std::optional<JobFailure>& failure = context_.job_failure;
   const bool was_hung = failure && failure->kind == JobFailure::Kind::kHung;
-  const auto job = std::ranges::find_if(jobs_, [](const StartedJob& started) { return started.elapsed > started.timeout; });
+  const auto job = std::ranges::find_if(
+      jobs_, [](const StartedJob& started) { return started.elapsed > started.timeout; });
   if (was_hung == (job != jobs_.end())) return;
   if (was_hung) return failure.reset();
   const JobLabel& label = job->label;

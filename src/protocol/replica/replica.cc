@@ -240,8 +240,9 @@ std::optional<ComputeJob> Replica::CreateJob(const std::set<ObjectKey>& demand,
   }
   job->label.stage = context_.stage;
   const RunDefinition& definition = *context_.node.options.definition;
-  job->max_duration = Duration(context_.engine->GetStateSizeBytes() / kMinByteRowsPerUs *
-                               (definition.GetTokensPerMicrobatch() + definition.model.hidden_size));
+  job->max_duration =
+      Duration(context_.engine->GetStateSizeBytes() / kMinByteRowsPerUs *
+               (definition.GetTokensPerMicrobatch() + definition.model.hidden_size));
   return job;
 }
 

@@ -120,8 +120,10 @@ void ReplicaSet::HandleJobFailure() {
     return;
   }
   const HostingAssignment* assignment = FindHostingAssignment();
-  for (const Stage stage : assignment != nullptr ? assignment->replaced_stages : std::set<Stage>()) {
-    if (context_.hosted_stages.erase(stage) > 0) dropped_replicas_.push_back(replicas_.extract(stage));
+  for (const Stage stage :
+       assignment != nullptr ? assignment->replaced_stages : std::set<Stage>()) {
+    if (context_.hosted_stages.erase(stage) > 0)
+      dropped_replicas_.push_back(replicas_.extract(stage));
   }
   failure_handler_.ResolveFailure(assignment != nullptr && assignment->is_irreplaceable,
                                   ledger_.GetAgreedStep());
@@ -133,7 +135,9 @@ void ReplicaSet::ResumeGuestStages() {
   const NodeOptions& options = context_.options;
   std::erase_if(context_.resumed_stages, [&](Stage stage) {
     return stage >= Stage(context_.GetStageCount()) ||
-           std::ranges::any_of(membership_.ListReplicas(stage), [&](const WorkerInfo* replica) { return replica->name != options.name; });
+           std::ranges::any_of(membership_.ListReplicas(stage), [&](const WorkerInfo* replica) {
+             return replica->name != options.name;
+           });
   });
   if (context_.now < context_.start_time.value_or(context_.now) + kResumeDelay) return;
   for (const Stage stage : context_.resumed_stages) {
@@ -150,7 +154,9 @@ void ReplicaSet::ApplyHostingAssignment() {
   if (assignment == nullptr || assignment->stages == context_.hosted_stages) return;
   NodeOptions& options = context_.options;
   const auto lacks_replica = [&](Stage stage) {
-    return std::ranges::none_of(membership_.ListReplicas(stage), [&](const WorkerInfo* replica) { return replica->CanCompute(stage); });
+    return std::ranges::none_of(membership_.ListReplicas(stage), [&](const WorkerInfo* replica) {
+      return replica->CanCompute(stage);
+    });
   };
   // No microbatch finishes until the workers have made room for a stage that lacks a replica.
   bool is_run_stalled = false;
@@ -158,7 +164,8 @@ void ReplicaSet::ApplyHostingAssignment() {
     is_run_stalled |= lacks_replica(stage);
   }
   for (const Stage stage : std::set(context_.hosted_stages)) {
-    if (assignment->stages.contains(stage) || context_.resumed_stages.contains(stage) || (options.has_home_stage && stage == options.stage)) {
+    if (assignment->stages.contains(stage) || context_.resumed_stages.contains(stage) ||
+        (options.has_home_stage && stage == options.stage)) {
       continue;
     }
     // A job's completion refers to the replica that created it.

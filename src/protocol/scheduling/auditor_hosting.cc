@@ -21,8 +21,8 @@ void AddAuditorHosts(const std::vector<const WorkerInfo*>& replicas,
     }
   }
   for (const WorkerInfo* replica : replicas) {
-    if (hosts.size() < machine_count && is_new_machine(*replica) && replica->CanCompute(Stage(stage)) &&
-        std::ranges::find(workers, replica) == workers.end()) {
+    if (hosts.size() < machine_count && is_new_machine(*replica) &&
+        replica->CanCompute(Stage(stage)) && std::ranges::find(workers, replica) == workers.end()) {
       hosts.push_back(replica);
     }
   }
@@ -33,7 +33,8 @@ void AddAuditorHosts(const std::vector<const WorkerInfo*>& replicas,
     std::optional<std::tuple<bool, bool, size_t, size_t>> best_rank;
     for (size_t index = 0; index < workers.size(); ++index) {
       const WorkerInfo& worker = *workers[index];
-      if (!is_new_machine(worker) || (stage == 0 && !worker.has_data) || !worker.CanCompute(Stage(stage)) ||
+      if (!is_new_machine(worker) || (stage == 0 && !worker.has_data) ||
+          !worker.CanCompute(Stage(stage)) ||
           std::cmp_greater_equal(ordered[index].size(), worker.max_stage_count)) {
         continue;
       }

@@ -31,9 +31,10 @@ double ConvertToSeconds(int64_t duration_us) {
 
 // The solver can model only one JobFailure: that of a worker which need not host stage 0.
 bool IsOutOfService(const WorkerInfo& worker) {
-  return worker.job_failure && (!worker.CanCompute(Stage(1)) || worker.job_failure->stage > Stage(0) ||
-                                ContainsValue(worker.hosted_stages, Stage(0)) ||
-                                (worker.has_home_stage && worker.stage == Stage(0)));
+  return worker.job_failure &&
+         (!worker.CanCompute(Stage(1)) || worker.job_failure->stage > Stage(0) ||
+          ContainsValue(worker.hosted_stages, Stage(0)) ||
+          (worker.has_home_stage && worker.stage == Stage(0)));
 }
 
 // The stages that have lost a replica to a JobFailure, or are about to.
@@ -55,7 +56,8 @@ void AddResumedStages(const ClusterModel& cluster, const Hosting& hosted, Hostin
   for (size_t worker = 0; worker < ordered.size(); ++worker) {
     const WorkerModel& model = cluster.workers[worker];
     for (const int stage : hosted[worker]) {
-      if (model.home_stage && !covered_stages.contains(stage) && std::ssize(ordered[worker]) < model.max_stage_count) {
+      if (model.home_stage && !covered_stages.contains(stage) &&
+          std::ssize(ordered[worker]) < model.max_stage_count) {
         ordered[worker].insert(stage);
       }
     }
@@ -282,16 +284,19 @@ void Coordinator::PublishReplacements(const Snapshot& snapshot, const Hosting& o
   for (const WorkerInfo* failed : membership.ListReachable()) {
     if (!failed->job_failure || !IsOutOfService(*failed)) continue;
     const auto has_successor = [&](Stage stage) {
-      return std::ranges::any_of(ordered, [&](const auto& stages) { return stages.contains(stage.value()); });
+      return std::ranges::any_of(
+          ordered, [&](const auto& stages) { return stages.contains(stage.value()); });
     };
-    HostingAssignment assignment{.stages = {failed->hosted_stages.begin(), failed->hosted_stages.end()},
-                                 .has_slow_cpu = failed->has_slow_cpu,
-                                 .is_irreplaceable = !has_successor(failed->job_failure->stage)};
+    HostingAssignment assignment{
+        .stages = {failed->hosted_stages.begin(), failed->hosted_stages.end()},
+        .has_slow_cpu = failed->has_slow_cpu,
+        .is_irreplaceable = !has_successor(failed->job_failure->stage)};
     for (const Stage stage : failed->hosted_stages) {
       const WorkerInfo* leader = membership.FindLeader(stage);
       if (failed->CanCompute(stage) || !has_successor(stage) || leader == nullptr) continue;
       const StageTimes* times = inboxes_[stage.value()].times.Find(leader->name);
-      bool is_state_needed = times != nullptr && std::ranges::count(times->replicas, failed->name, &ReplicaTimes::worker) > 0;
+      bool is_state_needed = times != nullptr && std::ranges::count(times->replicas, failed->name,
+                                                                    &ReplicaTimes::worker) > 0;
       bool are_successors_hosting = true;
       for (size_t worker = 0; worker < ordered.size(); ++worker) {
         if (!ordered[worker].contains(stage.value())) continue;

@@ -55,8 +55,12 @@ void DescribeWait(const Context& context, const StageView& view, const StepPlan*
                             "a worker that holds the state after step {}; replay starts "
                             "after runtime.replay_delay_ms",
                             view.base_step);
-    if (std::ranges::any_of(view.replicas, [](const ReplicaView& replica) { return replica.worker_info->lacks_initial_weights; })) {
-      waiting_for = "the weights that the run started from; restore data.initial_weights, and restart one of its workers";
+    if (std::ranges::any_of(view.replicas, [](const ReplicaView& replica) {
+          return replica.worker_info->lacks_initial_weights;
+        })) {
+      waiting_for =
+          "the weights that the run started from; restore data.initial_weights, and restart one of "
+          "its workers";
     }
   } else if (view.states.contains(step)) {
     reply.is_blocked = !waiting_for.empty();

@@ -39,9 +39,13 @@ void NodeMetadata::SaveChanges() {
     contents.guest_stages.erase(context_.options.stage);
   }
   const bool are_findings_saved = contents.guest_stages == saved_.guest_stages &&
-      contents.invalidations == saved_.invalidations && contents.suspicions == saved_.suspicions;
+                                  contents.invalidations == saved_.invalidations &&
+                                  contents.suspicions == saved_.suspicions;
   if (context_.now < next_address_time_ && are_findings_saved) return;
-  next_address_time_ = context_.now + std::max<Duration>(kAddressInterval, kIntervalPerWorker * overlay_.membership().ListReachable().size());
+  next_address_time_ =
+      context_.now +
+      std::max<Duration>(kAddressInterval,
+                         kIntervalPerWorker * overlay_.membership().ListReachable().size());
   contents.roster = roster_.ListEntriesToStore();
   const Digest roster_digest = ComputeDigest(Serialize(contents.roster));
   for (const WorkerName& peer : overlay_.ListFloodPeers()) {
@@ -69,8 +73,8 @@ void NodeMetadata::SaveChanges() {
         return [this, contents, roster_digest] {
           is_saving_ = false;
           saved_ = contents;
-saved_.roster = std::vector<RosterEntry>();
-saved_roster_digest_ = roster_digest;
+          saved_.roster = std::vector<RosterEntry>();
+          saved_roster_digest_ = roster_digest;
         };
       },
       [this](const std::string& error) {

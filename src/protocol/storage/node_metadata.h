@@ -13,11 +13,17 @@
 namespace farpipe {
 
 // Keeps on disk what a worker must remember besides checkpoints and commits: the audit findings,
-// its guest stages, the other workers, and some addresses through which to rejoin after the workers in its `--join` list have left.
+// its guest stages, the other workers, and some addresses through which to rejoin after the workers
+// in its `--join` list have left.
 class NodeMetadata {
  public:
-  NodeMetadata(Context& context, Overlay& overlay, Disk& disk, InvalidationLog& invalidations, WorkerRoster& roster)
-      : context_(context), overlay_(overlay), disk_(disk), invalidations_(invalidations), roster_(roster) {}
+  NodeMetadata(Context& context, Overlay& overlay, Disk& disk, InvalidationLog& invalidations,
+               WorkerRoster& roster)
+      : context_(context),
+        overlay_(overlay),
+        disk_(disk),
+        invalidations_(invalidations),
+        roster_(roster) {}
 
   // Throws Error if `bytes` is malformed.
   void OnStoreOpened(ByteSpan bytes);

@@ -94,7 +94,8 @@ TEST_F(JobFailureTest, AHungWorkerIsReplacedAndNamedUntilItRecovers) {
     cluster_->GetMachine(hung).has_hung_compute = true;
     cluster_->RunUntilCommit(Step(20), 60s);
     EXPECT_THAT(GetNode("b0").GetStatus().workers,
-                testing::Contains(testing::AllOf(testing::Field(&WorkerStatus::name, hung),
+                testing::Contains(testing::AllOf(
+                    testing::Field(&WorkerStatus::name, hung),
                     testing::Field(&WorkerStatus::error, HasSubstr("has not returned")))));
     const Stage stage(hung[1] - '0');
     const auto is_host = [&](const Machine& machine) {
