@@ -12,6 +12,8 @@ namespace {
 constexpr int kCostBits = 7;
 // A job is hung after runtime.disk_timeout_ms plus this multiple of its usual peak duration.
 constexpr int kHungJobFactor = 20;
+// Nothing shows how slow a machine is until it has finished a job of the same kind.
+constexpr Duration kUnmeasuredJobDuration = std::chrono::minutes(10);
 
 auto GetFailureKey(Digest epoch, const JobLabel& label) {
   return std::tuple(epoch, std::string_view(label.name), label.stage, label.step, label.microbatch);
@@ -41,9 +43,8 @@ void JobRunner::Start(ComputeJob job) {
   JobLabel label = job.label;
   StartedJob* started = &jobs_.emplace_back(StartedJob{job.task.has_value()});
   started->label = label;
-  const Duration* peak = FindOrNull(peak_durations_, {label.stage, label.name});
-  started->timeout = milliseconds(context_.options.settings.disk_timeout_ms) +
-                     (peak != nullptr ? kHungJobFactor * *peak : job.max_duration);
+  started->timeout =
+      milliseconds(context_.options.settings.disk_timeout_ms) + EstimateMaxDuration(job);
   if (job.task || label.name == std::string_view("update")) {
     started->kind = {label.stage, job.task ? static_cast<int>(*job.task) : kUpdateIndex};
   }
@@ -135,6 +136,17 @@ void JobRunner::RecordCompletions() {
   }
   jobs_.remove_if([](const StartedJob& job) { return job.is_complete; });
   DetectHungJob();
+}
+
+Duration JobRunner::EstimateMaxDuration(const ComputeJob& job) const {
+  std::string_view name = job.label.name;
+  if (const Duration* peak = FindOrNull(peak_durations_, {job.label.stage, name}))
+    return kHungJobFactor * *peak;
+  if (name == "validation") name = "forward";
+  for (const auto& [key, peak] : peak_durations_) {
+    if (key.second == name) return job.max_duration + kHungJobFactor * peak;
+  }
+  return job.max_duration + kUnmeasuredJobDuration;
 }
 
 void JobRunner::DetectHungJob() {

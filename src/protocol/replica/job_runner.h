@@ -89,6 +89,7 @@ class JobRunner {
     Duration timeout{};
   };
 
+  Duration EstimateMaxDuration(const ComputeJob& job) const;
   void DetectHungJob();
   // `exception` holds an Error. Returns whether the job has refused an input.
   bool RecordFailure(const JobLabel& label, const std::exception_ptr& exception);
