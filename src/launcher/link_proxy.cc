@@ -9,6 +9,7 @@
 #include <limits>
 #include <sstream>
 
+#include "base/descriptor_limit.h"
 #include "launcher/file_descriptor.h"
 
 namespace farpipe {
@@ -18,6 +19,7 @@ using asio::ip::tcp;
 
 constexpr size_t kMaxRequestBytes = 1024;
 constexpr int kSendBufferBytes = 256 << 10;
+constexpr std::chrono::milliseconds kAcceptRetryInterval{100};
 
 // The receive buffer of a proxy socket is its flow's queue at the bottleneck. The link of a socket
 // is unknown when its window is negotiated, so all are sized for the slowest link.
@@ -101,21 +103,38 @@ LinkByteCounts LinkProxy::GetLinkByteCounts() const {
 void LinkProxy::AcceptConnection(int source) {
   acceptors_[source].async_accept([this, source](const asio::error_code& error,
                                                  tcp::socket client) {
-    if (error)
-      throw Error(
-          "the link proxy cannot accept a connection: {}; `ulimit -Hn` must allow two descriptors "
-          "per connection between sites",
-          error.message());
+    if (error) {
+      WarnOfSocketError(error);
+      const auto timer = std::make_shared<asio::steady_timer>(io_context_, kAcceptRetryInterval);
+      return timer->async_wait(
+          [this, source, timer](const asio::error_code& /*error*/) { AcceptConnection(source); });
+    }
     const auto tunnel =
         std::make_shared<Tunnel>(Tunnel{.source = source,
                                         .client = std::make_shared<tcp::socket>(std::move(client)),
                                         .timer = asio::steady_timer(io_context_)});
     asio::async_read_until(*tunnel->client, asio::dynamic_buffer(tunnel->request, kMaxRequestBytes),
                            "\r\n\r\n", [this, tunnel](const asio::error_code& read_error, size_t) {
-                             if (!read_error) HandleRequest(tunnel);
+                             std::erase(awaiting_request_, tunnel);
+                             if (!read_error && tunnel->client->is_open()) HandleRequest(tunnel);
                            });
+    // A worker sends its request at once, so the oldest of these is not a worker's.
+    awaiting_request_.push_back(tunnel);
+    if (awaiting_request_.size() > GetMaxAnonymousConnectionCount()) {
+      awaiting_request_.front()->client->close();
+      awaiting_request_.pop_front();
+    }
     AcceptConnection(source);
   });
+}
+
+void LinkProxy::WarnOfSocketError(const asio::error_code& error) {
+  if (std::exchange(has_warned_, true)) return;
+  std::fputs(fmt::format("farpipe: warning: the link proxy cannot open a connection: {}; `ulimit "
+                         "-Hn` must allow two descriptors per connection between sites\n",
+                         error.message())
+                 .c_str(),
+             stderr);
 }
 
 void LinkProxy::HandleRequest(const TunnelPtr& tunnel) {
@@ -143,7 +162,11 @@ void LinkProxy::HandleRequest(const TunnelPtr& tunnel) {
 
 void LinkProxy::ConnectToDestination(const TunnelPtr& tunnel) {
   const auto server = std::make_shared<tcp::socket>(io_context_);
-  OpenSocket(*server, receive_buffer_bytes_);
+  try {
+    OpenSocket(*server, receive_buffer_bytes_);
+  } catch (const asio::system_error& error) {
+    return WarnOfSocketError(error.code());  // The client's connection closes, and it dials again.
+  }
   server->async_connect(
       {asio::ip::address_v4::loopback(), topology_.endpoints[tunnel->destination].port},
       [this, tunnel, server](const asio::error_code& error) {

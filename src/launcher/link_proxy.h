@@ -36,6 +36,7 @@ class LinkProxy {
   };
 
   void AcceptConnection(int source);
+  void WarnOfSocketError(const asio::error_code& error);
   void HandleRequest(const TunnelPtr& tunnel);
   void ConnectToDestination(const TunnelPtr& tunnel);
   void StartFlow(int source, int destination, SocketPtr source_socket,
@@ -52,6 +53,8 @@ class LinkProxy {
   std::map<SitePair, EmulatedLink> links_;
   std::vector<Partition> partitions_;
   std::vector<FlowEntry> flows_;
+  std::deque<TunnelPtr> awaiting_request_;  // Of all ports, the oldest first.
+  bool has_warned_ = false;
 };
 
 }  // namespace farpipe

@@ -18,6 +18,7 @@ namespace {
 
 constexpr int kIdleTimeoutSeconds = 10;
 constexpr int kMaxHeaderBytes = 32 << 10;
+constexpr size_t kMaxUnparsedBytes = size_t{4} * kMaxHeaderBytes;
 constexpr int kHttpForbidden = 403;
 constexpr std::chrono::milliseconds kAcceptRetryInterval{100};
 constexpr timeval kStopPollInterval{0, 100'000};
@@ -44,6 +45,13 @@ bool HasLoopbackHost(evhttp_request* request) {
   asio::error_code error;
   return host == "localhost" || host == "[::1]" ||
          asio::ip::make_address(host, error).is_loopback();
+}
+
+// libevent keeps reading while a response is unsent, and its limits cover only what it has parsed.
+void CloseIfInputExceedsLimit(evbuffer* input, const evbuffer_cb_info* /*change*/, void* context) {
+  if (evbuffer_get_length(input) <= kMaxUnparsedBytes) return;
+  bufferevent_trigger_event(static_cast<bufferevent*>(context), BEV_EVENT_READING | BEV_EVENT_ERROR,
+                            BEV_TRIG_DEFER_CALLBACKS);
 }
 
 }  // namespace
@@ -113,6 +121,7 @@ bufferevent* HttpServer::AddConnection() {
     connections_.pop_front();
   }
   bufferevent* const connection = bufferevent_socket_new(event_base_.get(), -1, 0);
+  evbuffer_add_cb(bufferevent_get_input(connection), CloseIfInputExceedsLimit, connection);
   bufferevent_incref(connection);
   connections_.emplace_back(connection, bufferevent_decref);
   return connection;
