@@ -63,6 +63,16 @@ bool KeepsEverySnapshot(const RetentionPolicy& policy, const RetentionPolicy& pr
          policy.max_history_count >= std::min(previous.max_history_count, kMaxHistoryCount);
 }
 
+// A shorter interval counts steps that were never saved among the `keep_last`. A step that the next
+// commit would have deleted anyway needs no pin.
+bool ExpiresSooner(const RetentionPolicy& policy, const RetentionPolicy& previous, Step step,
+                   Step commit_step) {
+  const int64_t previous_count = previous.CountCommitsUntilExpiry(step, commit_step);
+  const int64_t later_count = previous.keep_last - previous_count;
+  const int64_t expected_count = std::min(previous_count, policy.keep_last - later_count);
+  return expected_count > 1 && policy.CountCommitsUntilExpiry(step, commit_step) < expected_count;
+}
+
 // Without a `previous` policy, all but the last commits must be assumed to be snapshots.
 std::set<Step> ListExpiringSteps(const RetentionPolicy& policy,
                                  const std::optional<RetentionPolicy>& previous,
@@ -76,7 +86,10 @@ std::set<Step> ListExpiringSteps(const RetentionPolicy& policy,
         was_snapshot ? !KeepsEverySnapshot(policy, *previous)
                      : !is_among_last && (!previous || (previous->IsRetained(step, commit_step) &&
                                                         previous->keep_last > policy.keep_last));
-    if (is_expiring) expiring.insert(step);
+    if (is_expiring ||
+        (previous && !was_snapshot && ExpiresSooner(policy, *previous, step, commit_step))) {
+      expiring.insert(step);
+    }
   }
   return expiring;
 }
@@ -163,7 +176,13 @@ std::string RetentionFiles::AdoptPolicy(const RetentionPolicy& policy,
   const uint64_t tag = ComputeDigest(AsBytes(previous_text + FormatPolicy(policy))).low;
   const int run_index = ReadCurrentRunIndex(directory_, file_system_);
   PinSet pins;
-  for (const Step step : expiring) pins.insert({step.value(), run_index, tag});
+  const PinSet existing_pins = ReadPins();
+  for (const Step step : expiring) {
+    // The removal of a pin from an earlier, equal change would also end one with the same tag.
+    Pin removal{step.value(), run_index, tag, /*is_removal=*/true};
+    while (existing_pins.contains(removal)) ++removal.tag;
+    pins.insert({step.value(), run_index, removal.tag});
+  }
   AddPins(pins);
   WriteText(kPolicyName, FormatPolicy(policy));
   if (expiring.empty()) return "";

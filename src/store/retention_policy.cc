@@ -76,11 +76,15 @@ bool RetentionPolicy::IsRetainedSnapshot(Step step, Step commit_step) const {
 
 bool RetentionPolicy::IsRetained(Step step, Step commit_step) const {
   if (step >= commit_step || IsRetainedSnapshot(step, commit_step)) return true;
-  return CountCheckpointsBetween(*this, step, commit_step) < keep_last;
+  return CountCommitsUntilExpiry(step, commit_step) > 0;
 }
 
 int64_t RetentionPolicy::CountCheckpointSteps() const {
   return CountCheckpointsBetween(*this, Step(0), final_step);
+}
+
+int64_t RetentionPolicy::CountCommitsUntilExpiry(Step step, Step commit_step) const {
+  return keep_last - CountCheckpointsBetween(*this, step, commit_step);
 }
 
 int64_t RetentionPolicy::GetMaxRetainedCount() const {

@@ -31,6 +31,8 @@ struct RetentionPolicy {
   // retained never is at a later `commit_step`.
   bool IsRetained(Step step, Step commit_step) const;
   bool IsRetainedSnapshot(Step step, Step commit_step) const;
+  // The number of further checkpoint steps after which `keep_last` no longer covers `step`.
+  int64_t CountCommitsUntilExpiry(Step step, Step commit_step) const;
   // Of the whole run.
   int64_t CountCheckpointSteps() const;
   // The most steps that are retained at any time of the run.

@@ -101,6 +101,28 @@ TEST(RetentionFilesTest, PinsWhatAChangeOfSettingsWouldDelete) {
   EXPECT_THAT(ListPinsAfterChange({1, 4, 200, 2, 0, Step(2000)}, policy), ElementsAre(947, 948));
 }
 
+TEST(RetentionFilesTest, PinsTheLastSavedStepsIfTheIntervalShrinks) {
+  const RetentionPolicy previous{10, 5, 1000, 2, 0, Step(2000)};
+  // The next commit would have deleted step 910 in any case.
+  EXPECT_THAT(ListPinsAfterChange(previous, {1, 5, 1000, 2, 0, Step(2000)}),
+              ElementsAre(920, 930, 940));
+  EXPECT_THAT(ListPinsAfterChange(previous, {50, 5, 1000, 2, 0, Step(2000)}), IsEmpty());
+}
+
+TEST(RetentionFilesTest, PinsAgainWhenAChangeIsRepeatedAfterItsPinsWereRemoved) {
+  FakeFileSystem file_system;
+  file_system.CreateDirectory("/state");
+  RetentionFiles files(file_system, "/state");
+  const std::vector<CheckpointHeader> checkpoints{{{{.step = Step(200)}}}};
+  for (int repetition = 0; repetition < 3; ++repetition) {
+    files.AdoptPolicy({1, 2, 200, 2, 0, Step(2000)}, {}, Step(250));
+    files.AdoptPolicy({1, 2, 1000, 2, 0, Step(2000)}, checkpoints, Step(250));
+    ASSERT_THAT(files.ListPins(), ElementsAre(Step(200)));
+    files.AddPins(CreateRemovals(files.ReadPins(), {}, Step(200)));
+    ASSERT_THAT(files.ListPins(), IsEmpty());
+  }
+}
+
 TEST(RetentionFilesTest, PinsTheSnapshotsOfADirectoryWithoutARecordedPolicy) {
   EXPECT_THAT(ListPinsAfterChange({1, 2, 300, 1000, 0, Step(2000)}, kPolicy, /*is_recorded=*/false),
               ElementsAre(300, 600, 900));
