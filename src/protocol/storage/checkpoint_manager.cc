@@ -276,7 +276,8 @@ bool CheckpointManager::StartDelete() {
 }
 
 bool CheckpointManager::StartWrite() {
-  if (!disk_.IsRetryDue()) return false;
+  // No checkpoint expires while the log cannot advance, so further ones would fill the disk.
+  if (!disk_.IsRetryDue() || disk_.HasLogError()) return false;
   if (!resident_write_ && save_request_) {
     const auto& [info, bytes] = *save_request_;
     resident_write_ = std::make_shared<StateWrite>(

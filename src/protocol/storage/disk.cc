@@ -31,7 +31,10 @@ void Disk::Submit(std::function<Completion(Store&)> job,
 
 void Disk::UpdateTimes() {
   if (std::exchange(made_progress_, false)) last_progress_time_ = context_.now;
-  if (pending_job_count_ == 0 && context_.now >= retry_time_ + kErrorLifetime) write_error_.clear();
+  if (pending_job_count_ == 0 && context_.now >= retry_time_ + kErrorLifetime) {
+    write_error_.clear();
+    log_error_.clear();
+  }
 }
 
 void Disk::ReportWriteError(const std::string& error) {
@@ -40,6 +43,11 @@ void Disk::ReportWriteError(const std::string& error) {
     context_.RecordWarning(error);
   }
   retry_time_ = context_.now + kRetryDelay;
+}
+
+void Disk::ReportLogError(const std::string& error) {
+  log_error_ = error;
+  ReportWriteError(error);
 }
 
 bool Disk::IsProbeDue() const {
@@ -53,7 +61,7 @@ bool Disk::IsHung() const {
 }
 
 std::string Disk::GetError() const {
-  if (!IsHung()) return write_error_;
+  if (!IsHung()) return write_error_.empty() ? log_error_ : write_error_;
   return fmt::format("the disk has made no progress for runtime.disk_timeout_ms ({})",
                      context_.options.settings.disk_timeout_ms);
 }

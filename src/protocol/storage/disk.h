@@ -28,6 +28,10 @@ class Disk {
   // retry has failed for a while.
   void ReportWriteError(const std::string& error);
   void ReportSavedCheckpoint() { write_error_.clear(); }
+  // The same for the commit log, whose error a saved checkpoint does not disprove.
+  void ReportLogError(const std::string& error);
+  void ReportAppendedCommits() { log_error_.clear(); }
+  bool HasLogError() const { return !log_error_.empty(); }
   bool IsRetryDue() const { return context_.now >= retry_time_; }
   // Whether the error is about to expire, and a checkpoint should be written again to confirm it.
   bool IsProbeDue() const;
@@ -43,6 +47,7 @@ class Disk {
   bool made_progress_ = false;
   Time last_progress_time_{};
   std::string write_error_;
+  std::string log_error_;
   Time retry_time_ = Time::min();
 };
 

@@ -152,6 +152,7 @@ void Ledger::AppendRecords() {
         store.AppendCommits(records);
         return [this, records] {
           is_appending_ = false;
+          disk_.ReportAppendedCommits();
           for (const CommitRecord& record : records) {
             Learn(record);
             durable_step_ = record.step;
@@ -164,7 +165,7 @@ void Ledger::AppendRecords() {
       },
       [this](const std::string& error) {
         is_appending_ = false;
-        disk_.ReportWriteError(error);
+        disk_.ReportLogError(error);
       });
 }
 
