@@ -112,7 +112,7 @@ class Verifier {
     std::set<Digest> digests;
     std::set<Stage> advanced_stages;
     for (const Path& worker : workers) {
-      // A crash can tear the append that commits the steps up to a checkpoint step.
+      // Up to release 0.3.0, a crash could tear the append of a commit interval.
       const auto policy = RetentionFiles(file_system_, worker).ReadPolicy();
       const bool is_torn = policy && !policy->IsCheckpointStep(last.step);
       for (const CheckpointEntry& entry : StoreReader(file_system_, worker).ListCheckpoints()) {

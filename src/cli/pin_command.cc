@@ -6,6 +6,7 @@
 #include <random>
 #include <thread>
 
+#include "base/file_owner_scope.h"
 #include "cli/commands.h"
 #include "monitor/run_locator.h"
 #include "store/directory_switch.h"
@@ -156,6 +157,7 @@ void PrintSteps(StoredSteps stored) {
 
 // A directory that release 0.2.0 has forked gets its earlier pins and checkpoints back.
 void CompleteSwitch(const Path& directory) try {
+  const FileOwnerScope owner(directory);
   const RunHistory history = ReadRunHistory(directory);
   if (history.size() < 2 || IsHistoryRecorded(GetPosixFileSystem(), directory, history)) return;
   const auto lock = GetPosixFileSystem().LockDirectory(directory);
@@ -195,6 +197,7 @@ void RunPin(const PinOptions& options) {
   stored.pins.merge(CreateChanges(options, stored));
   if (options.removes || !options.steps.empty()) {
     for (const Path& directory : directories) {
+      const FileOwnerScope owner(directory);
       RetentionFiles(GetPosixFileSystem(), directory).AddPins(stored.pins);
     }
     if (directories.size() == 1) WaitUntilShared(directories.front(), stored.pins.size());

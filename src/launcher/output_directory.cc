@@ -141,7 +141,10 @@ void OutputDirectory::RecoverCommits() {
     const StoreReader reader(GetPosixFileSystem(), directory);
     // A worker records a fork before its log changes, and completes the record afterwards.
     if (ReadCurrentRunIndex(directory) != config_.GetRunIndex()) continue;
-    const std::vector<CommitRecord> records = reader.ReadCommits(report_.GetLastStep() + 1);
+    // The first record checks the last line.
+    std::vector<CommitRecord> records =
+        reader.ReadCommits(std::max(report_.GetLastStep(), Step(1)));
+    if (records.empty()) records = reader.ReadCommits(report_.GetLastStep() + 1);
     if (std::ssize(ReadRunHistory(directory)) > config_.GetRunIndex() + 1) continue;
     for (const CommitRecord& record : records) report_.AddRecoveredCommit(record);
   }

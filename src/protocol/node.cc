@@ -96,7 +96,8 @@ void Node::Implementation::OpenStore() {
           return [this, message = std::string(error.what())] { termination.FailLocally(message); };
         };
         try {
-          StoreContents contents = store.Open(Ledger::kMaxRecordsInMemory);
+          StoreContents contents =
+              store.Open(Ledger::kMaxRecordsInMemory, /*first_required_step=*/Step(INT64_MAX));
           RetentionFiles files = store.GetRetentionFiles();
           const Step log_end =
               contents.recent_commits.empty() ? Step(0) : contents.recent_commits.back().step;
@@ -121,8 +122,11 @@ void Node::Implementation::OpenStore() {
 
 void Node::Implementation::OnStoreOpened(const StoreContents& contents) {
   disk.ReportOpenedStore();
-  ledger.OnStoreOpened(contents.recent_commits, contents.earlier_state_digests);
+  if (!contents.write_error.empty()) disk.ReportWriteError(contents.write_error);
+  ledger.OnStoreOpened(contents.recent_commits, contents.earlier_state_digests,
+                       contents.missing_steps);
   checkpoint_manager.OnStoreOpened(contents.checkpoints);
+  checkpoint_manager.SetUnreadablePaths(contents.unreadable_paths);
   metadata.OnStoreOpened(contents.metadata);
   context.RecordEvent({.kind = EventKind::kStart,
                        .stage = context.options.stage,

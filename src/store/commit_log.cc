@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <charconv>
 #include <map>
+#include <set>
 
 #include "base/serialize.h"
 #include "store/files.h"
@@ -14,6 +15,7 @@ namespace {
 // Far above a segment of a 1,000-stage run (5 MB); bounds the memory that a damaged file can claim.
 constexpr size_t kMaxSegmentBytes = size_t{64} << 20;
 constexpr std::string_view kSegmentExtension = ".log";
+constexpr std::string_view kPendingName = "pending";
 
 Step GetSegmentStart(Step step) { return step - (step.value() - 1) % CommitLog::kStepsPerSegment; }
 
@@ -28,6 +30,33 @@ CommitRecord ConsumeCommitRecord(ByteSpan& input, std::string_view path) {
   return record;
 }
 
+// A worker may remove the file while another process reads the log.
+Bytes ReadFileIfPresent(FileSystem& file_system, const std::filesystem::path& path) {
+  if (!file_system.Exists(path)) return {};
+  try {
+    return ReadFilePrefix(file_system, path, kMaxSegmentBytes);
+  } catch (const FileError& error) {
+    if (error.error_number() != ENOENT) throw;
+    return {};
+  }
+}
+
+Bytes EncodeRecords(std::span<const CommitRecord> records) {
+  Bytes bytes;
+  for (const CommitRecord& record : records) {
+    AppendStoredRecord(StoredRecordKind::kCommit, Serialize(record), bytes);
+  }
+  return bytes;
+}
+
+// Removes the records of the first one's segment from `records`, and returns them.
+std::span<const CommitRecord> ConsumeSegmentRecords(std::span<const CommitRecord>& records) {
+  const Step first_step = GetSegmentStart(records.front().step);
+  size_t count = 0;
+  while (count < records.size() && GetSegmentStart(records[count].step) == first_step) ++count;
+  return std::exchange(records, records.subspan(count)).first(count);
+}
+
 }  // namespace
 
 // The intact records of one segment file, on both sides of any damage.
@@ -39,6 +68,15 @@ struct CommitLog::Segment {
   std::map<Step, Entry> entries;
   std::string damage_report;
   bool is_torn = false;  // The only damage is an incomplete last record.
+  bool is_unreadable = false;
+
+  Bytes EncodeUpTo(Step last_step) const {
+    Bytes bytes;
+    for (auto entry = entries.begin(); entry != entries.upper_bound(last_step); ++entry) {
+      AppendStoredRecord(StoredRecordKind::kCommit, Serialize(entry->second.record), bytes);
+    }
+    return bytes;
+  }
 };
 
 CommitLog::CommitLog(FileSystem& file_system, std::filesystem::path directory)
@@ -48,27 +86,55 @@ std::filesystem::path CommitLog::GetSegmentPath(Step step) const {
   return directory_ / fmt::format("{:012}{}", GetSegmentStart(step), kSegmentExtension);
 }
 
+std::vector<CommitRecord> CommitLog::ReadPendingRecords() const {
+  std::vector<CommitRecord> records;
+  const std::string path = directory_ / kPendingName;
+  try {
+    const Bytes bytes = ReadFileIfPresent(file_system_, path);
+    for (ByteSpan input = bytes; !input.empty();) {
+      CommitRecord record = ConsumeCommitRecord(input, path);
+      if (record.step <= (records.empty() ? Step(0) : records.back().step)) return {};
+      records.push_back(std::move(record));
+    }
+  } catch (const DamageError&) {
+    return {};
+  }
+  return records;
+}
+
 std::vector<Step> CommitLog::ListSegments() const {
-  std::vector<Step> first_steps;
+  std::set<Step> first_steps;
+  for (const CommitRecord& record : ReadPendingRecords()) {
+    first_steps.insert(GetSegmentStart(record.step));
+  }
   for (const std::string& name : file_system_.ListDirectory(directory_)) {
     int64_t step = 0;
     std::from_chars(name.data(), name.data() + name.size(), step);
-    if (step >= 1 && GetSegmentPath(Step(step)).filename() == name) first_steps.emplace_back(step);
+    if (step >= 1 && GetSegmentPath(Step(step)).filename() == name) first_steps.emplace(step);
   }
-  return first_steps;
+  return {first_steps.begin(), first_steps.end()};
 }
 
 CommitLog::Segment CommitLog::ReadSegment(Step step) const {
+  // Read first, because the writer removes the file once the segment has its records.
+  const std::vector<CommitRecord> pending_records = ReadPendingRecords();
+  Segment segment = ReadSegmentFile(step);
+  for (const CommitRecord& record : pending_records) {
+    if (GetSegmentStart(record.step) != GetSegmentStart(step)) continue;
+    segment.entries.emplace(record.step, Segment::Entry{record});
+  }
+  return segment;
+}
+
+CommitLog::Segment CommitLog::ReadSegmentFile(Step step) const {
   Segment segment;
   const std::string path = GetSegmentPath(step);
-  if (!file_system_.Exists(path)) return segment;
   Bytes bytes;
   try {
-    bytes = ReadFilePrefix(file_system_, path, kMaxSegmentBytes);
-  } catch (const Error&) {
-    // A worker that switches to a fork removes the segment, and may create it again.
-    if (!file_system_.Exists(path)) return segment;
-    throw;
+    bytes = ReadFileIfPresent(file_system_, path);
+  } catch (const UnreadableError& error) {
+    segment.damage_report = error.what();
+    segment.is_unreadable = true;
   }
   Step next_step = GetSegmentStart(step);
   for (ByteSpan input = bytes; !input.empty();) {
@@ -109,6 +175,7 @@ CommitLogScan CommitLog::Scan(Digest run_id, const std::function<void(CommitReco
     if (!segment.damage_report.empty()) {
       report_damage(segment.damage_report, segment.is_torn);
       scan.damaged_paths.push_back(path);
+      scan.has_unreadable_segment |= segment.is_unreadable;
     }
     for (auto& [step, entry] : segment.entries) {
       scan.last_intact_step = step;
@@ -136,7 +203,8 @@ std::vector<CommitRecord> CommitLog::Read(Step first_step, size_t count) const {
   std::vector<CommitRecord> records;
   Segment segment;
   for (Step step = first_step; records.size() < count; ++step) {
-    if (step == first_step || step == GetSegmentStart(step)) segment = ReadSegment(step);
+    if (step == first_step || step == GetSegmentStart(step)) segment = ReadSegmentFile(step);
+    if (!segment.entries.contains(step)) segment = ReadSegment(step);
     const auto entry = segment.entries.find(step);
     if (entry == segment.entries.end()) break;
     records.push_back(std::move(entry->second.record));
@@ -156,23 +224,32 @@ void CommitLog::CopyPrefix(Step last_step, const std::filesystem::path& director
   file_system_.CreateDirectory(directory);
   for (const Step first_step : ListSegments()) {
     if (first_step > last_step) break;
-    // Damage is copied too, because Append relies on the offsets of the records after it.
     const Segment segment = ReadSegment(first_step);
-    const auto end = segment.entries.upper_bound(last_step);
-    const Bytes bytes =
-        ReadFilePrefix(file_system_, GetSegmentPath(first_step),
-                       end == segment.entries.begin() ? 0 : std::prev(end)->second.end_offset);
-    ReplaceFile(file_system_, directory / GetSegmentPath(first_step).filename(),
-                [&](File& file) { file.Write(0, bytes); });
+    const std::filesystem::path path = directory / GetSegmentPath(first_step).filename();
+    if (segment.is_unreadable && first_step + kStepsPerSegment <= last_step) {
+      // The error may be transient.
+      file_system_.RemoveFile(path);
+      file_system_.LinkFile(GetSegmentPath(first_step), path);
+      file_system_.SyncDirectory(directory);
+      continue;
+    }
+    ReplaceFile(file_system_, path,
+                [&](File& file) { file.Write(0, segment.EncodeUpTo(last_step)); });
   }
 }
 
 void CommitLog::CopyToLostDirectory(const std::filesystem::path& path) {
-  const Bytes bytes = ReadFilePrefix(file_system_, path, kMaxSegmentBytes);
-  const std::string name =
-      fmt::format("{}.{}", path.filename().string(), ComputeDigest(bytes).ToHex());
-  ReplaceFile(file_system_, CreateLostDirectory(file_system_, directory_.parent_path()) / name,
-              [&](File& file) { file.Write(0, bytes); });
+  const std::string lost_path =
+      CreateLostDirectory(file_system_, directory_.parent_path()) / path.filename();
+  try {
+    const Bytes bytes = ReadFilePrefix(file_system_, path, kMaxSegmentBytes);
+    ReplaceFile(file_system_, fmt::format("{}.{}", lost_path, ComputeDigest(bytes).ToHex()),
+                [&](File& file) { file.Write(0, bytes); });
+  } catch (const UnreadableError&) {
+    const std::filesystem::path link_path = lost_path + ".unreadable";
+    if (!file_system_.Exists(link_path)) file_system_.LinkFile(path, link_path);
+    file_system_.SyncDirectory(link_path.parent_path());
+  }
 }
 
 void CommitLog::Recover(const CommitLogScan& scan) {
@@ -181,6 +258,58 @@ void CommitLog::Recover(const CommitLogScan& scan) {
   if (!scan.is_torn) {
     for (const std::filesystem::path& path : scan.damaged_paths) CopyToLostDirectory(path);
   }
+  if (file_system_.Exists(directory_ / kPendingName)) {
+    file_system_.SyncDirectory(directory_);
+    MergeRecords(ReadPendingRecords());
+    file_system_.RemoveFile(directory_ / kPendingName);
+  }
+  SyncEnd();
+}
+
+uint64_t CommitLog::MergeRecords(std::span<const CommitRecord> records) {
+  uint64_t end_offset = 0;
+  while (!records.empty()) {
+    const std::span<const CommitRecord> part = ConsumeSegmentRecords(records);
+    const Step step = part.back().step;
+    Segment segment = ReadSegment(step);
+    for (const CommitRecord& record : part) segment.entries[record.step] = {record};
+    // Later records stem from an append that failed.
+    const Bytes bytes = segment.EncodeUpTo(std::max({step, end_.step, last_intact_step_}));
+    const bool is_end = end_.step > Step(0) && GetSegmentStart(step) == GetSegmentStart(end_.step);
+    // After a failure, the size of the file is unknown.
+    const bool had_damaged_end = std::exchange(has_damaged_end_, has_damaged_end_ || is_end);
+    ReplaceFile(file_system_, GetSegmentPath(step), [&](File& file) { file.Write(0, bytes); });
+    has_damaged_end_ = had_damaged_end && !is_end;
+    if (is_end) end_.segment_size_bytes = segment.EncodeUpTo(end_.step).size();
+    end_offset = segment.EncodeUpTo(step).size();
+  }
+  return end_offset;
+}
+
+void CommitLog::Restore(std::span<const CommitRecord> records) {
+  if (Read(end_.step, 1).empty()) {
+    throw Error("{} lacks step {}", GetSegmentPath(end_.step).string(), end_.step);
+  }
+  std::map<Step, CommitRecord> chain;
+  for (const CommitRecord& record : records) chain[record.step] = record;
+  for (const CommitRecord& record : records) {
+    FARPIPE_CHECK(record.step < end_.step);
+    for (const Step step : {record.step - 1, record.step + 1}) {
+      if (step < Step(1) || chain.contains(step)) continue;
+      for (const CommitRecord& neighbour : Read(step, 1)) chain[step] = neighbour;
+    }
+  }
+  for (const auto& [step, record] : chain) {
+    const auto parent = chain.find(step - 1);
+    if (parent != chain.end() && record.parent_digest != ComputeCommitDigest(parent->second)) {
+      throw Error("a peer's records break the hash chain of {} at step {}", directory_.string(),
+                  step);
+    }
+  }
+  MergeRecords(records);
+}
+
+void CommitLog::SyncEnd() {
   if (end_.step > Step(0)) {
     // The previous process may have seen fsync fail, after which Linux keeps the pages readable but
     // no longer dirty. Only writing them again makes them durable.
@@ -208,47 +337,56 @@ void CommitLog::DiscardSuffixIfContradicted(std::span<const CommitRecord> record
     return;
   }
   for (const Step first_step : ListSegments()) {
-    if (first_step >= GetSegmentStart(records.front().step)) {
+    if (first_step >= GetSegmentStart(records.front().step) &&
+        file_system_.Exists(GetSegmentPath(first_step))) {
       CopyToLostDirectory(GetSegmentPath(first_step));
     }
   }
-  Recover({.end = end_});
+  last_intact_step_ = Step(0);
+  SyncEnd();
 }
 
-void CommitLog::Append(std::span<const CommitRecord> records) {
+void CommitLog::Append(std::span<const CommitRecord> records, bool is_atomic) {
   while (!records.empty() && records.front().step <= end_.step) records = records.subspan(1);
-  while (!records.empty()) {
-    const auto capacity =
-        static_cast<size_t>(kStepsPerSegment - end_.step.value() % kStepsPerSegment);
-    const size_t count = std::min(records.size(), capacity);
-    AppendToSegment(records.first(count));
-    records = records.subspan(count);
+  const std::filesystem::path pending_path = directory_ / kPendingName;
+  // The file of a failed append may have other records.
+  if ((is_atomic && records.size() > 1) || has_pending_file_) {
+    has_pending_file_ = true;
+    ReplaceFile(file_system_, pending_path,
+                [&](File& file) { file.Write(0, EncodeRecords(records)); });
   }
+  while (!records.empty()) AppendToSegment(ConsumeSegmentRecords(records));
+  // If it returns after a power loss, it only repeats records of the log.
+  if (has_pending_file_) file_system_.RemoveFile(pending_path);
+  has_pending_file_ = false;
 }
 
 void CommitLog::AppendToSegment(std::span<const CommitRecord> records) {
-  const bool is_new_segment = end_.step.value() % kStepsPerSegment == 0;
+  const bool is_new_segment = GetSegmentStart(records.front().step) > end_.step;
   const uint64_t offset = is_new_segment ? 0 : end_.segment_size_bytes;
+  const Bytes bytes = EncodeRecords(records);
   CommitLogEnd end = end_;
-  Bytes bytes;
+  if (records.front().step > end.step + 1) {
+    end = {records.front().step - 1, records.front().parent_digest};
+  }
   for (const CommitRecord& record : records) {
     FARPIPE_CHECK(record.step == end.step + 1 && record.parent_digest == end.digest);
-    AppendStoredRecord(StoredRecordKind::kCommit, Serialize(record), bytes);
     end = {record.step, ComputeCommitDigest(record), offset + bytes.size()};
   }
-  const bool has_suffix = last_intact_step_ > end_.step;
-  if (has_suffix) DiscardSuffixIfContradicted(records);
+  if (last_intact_step_ > end_.step) DiscardSuffixIfContradicted(records);
+  if (last_intact_step_ > end_.step || has_damaged_end_) {
+    end.segment_size_bytes = MergeRecords(records);
+    end_ = end;
+    return;
+  }
   const std::filesystem::path path = GetSegmentPath(end.step);
   const auto file = file_system_.OpenFile(path, OpenMode::kWrite);
   if (const uint64_t size_bytes = file->GetSize(); size_bytes < offset) {
+    has_damaged_end_ = true;
     throw DamageError("{} shrank from {} to {} bytes while in use", path.string(), offset,
                       size_bytes);
   }
-  // A record has the same bytes and offset in every log, so this overwrites only damage.
   file->Write(offset, bytes);
-  if (has_suffix && (end.step >= last_intact_step_ || end.step.value() % kStepsPerSegment == 0)) {
-    file->Truncate(end.segment_size_bytes);
-  }
   file->Sync();
   if (is_new_segment) file_system_.SyncDirectory(directory_);
   end_ = end;

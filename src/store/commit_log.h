@@ -23,6 +23,7 @@ struct CommitLogScan {
   bool is_torn = false;       // The damage is an incomplete last record, as a crash may leave.
   Step last_intact_step;      // After `end.step` if intact records follow the damage.
   std::vector<std::filesystem::path> damaged_paths;
+  bool has_unreadable_segment = false;
 };
 
 // The hash chain of commit records from step 1, in segment files of a fixed number of steps, so
@@ -52,17 +53,29 @@ class CommitLog {
   // whole again once Append has filled the gap.
   void Recover(const CommitLogScan& scan);
   // Requires Recover. Skips records that the log has already.
-  void Append(std::span<const CommitRecord> records);
+  // If `is_atomic`, a crash leaves all of them in the log or none. They may follow a gap.
+  void Append(std::span<const CommitRecord> records, bool is_atomic = false);
+  // Requires Recover. Fills gaps before the log's end with the ascending `records`. Throws Error
+  // for a record that is not chained to its neighbours in the log.
+  void Restore(std::span<const CommitRecord> records);
   Step GetLastStep() const { return end_.step; }
 
  private:
   struct Segment;
 
   std::filesystem::path GetSegmentPath(Step step) const;
-  // The first step of each segment file, in ascending order.
+  // The records of an atomic append that is not complete. They count as part of their segments.
+  std::vector<CommitRecord> ReadPendingRecords() const;
+  // The first step of each segment, in ascending order.
   std::vector<Step> ListSegments() const;
   Segment ReadSegment(Step step) const;
+  // Without the pending records.
+  Segment ReadSegmentFile(Step step) const;
   void CopyToLostDirectory(const std::filesystem::path& path);
+  // Writes the segments of the ascending `records` again, with them and without any damage.
+  // Returns the offset after the last of them.
+  uint64_t MergeRecords(std::span<const CommitRecord> records);
+  void SyncEnd();
   void RemoveLaterSegments();
   // Moves everything after `end_` to lost/ if it has another record for a step of `records`.
   void DiscardSuffixIfContradicted(std::span<const CommitRecord> records);
@@ -73,6 +86,8 @@ class CommitLog {
   std::filesystem::path directory_;
   CommitLogEnd end_;
   Step last_intact_step_;  // See CommitLogScan.
+  bool has_pending_file_ = false;
+  bool has_damaged_end_ = false;  // The segment of `end_` was cut or removed while in use.
 };
 
 }  // namespace farpipe

@@ -4,6 +4,7 @@
 #include <memory>
 #include <span>
 #include <string>
+#include <system_error>
 #include <vector>
 
 #include "base/bytes.h"
@@ -14,6 +15,19 @@ inline constexpr size_t kPageBytes = 4096;
 // A write of at least this size, from an address that equals its file offset modulo kPageBytes,
 // bypasses the page cache. That takes a tenth of the CPU time (journal/store.md).
 inline constexpr size_t kMinDirectWriteBytes = size_t{1} << 20;
+
+// A failed system call.
+class FileError : public Error {
+ public:
+  FileError(std::string_view operation, const std::filesystem::path& path, int error_number)
+      : Error("cannot {} {}: {}", operation, path.string(),
+              std::generic_category().message(error_number)),
+        error_number_(error_number) {}
+  int error_number() const { return error_number_; }
+
+ private:
+  int error_number_;
+};
 
 // An open file. Every method throws Error, naming the path and the cause, on failure.
 class File {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "store/stored_record.h"
+
 namespace farpipe {
 
 Bytes ReadFilePrefix(File& file, size_t max_size_bytes) {
@@ -12,7 +14,16 @@ Bytes ReadFilePrefix(File& file, size_t max_size_bytes) {
 
 Bytes ReadFilePrefix(FileSystem& file_system, const std::filesystem::path& path,
                      size_t max_size_bytes) {
-  return ReadFilePrefix(*file_system.OpenFile(path, OpenMode::kRead), max_size_bytes);
+  constexpr int kMaxAttemptCount = 3;
+  for (int attempt_count = 1;; ++attempt_count) {
+    try {
+      return ReadFilePrefix(*file_system.OpenFile(path, OpenMode::kRead), max_size_bytes);
+    } catch (const FileError& error) {
+      const int number = error.error_number();
+      if (number != EIO && number != EBADMSG && number != EUCLEAN) throw;
+      if (attempt_count == kMaxAttemptCount) throw UnreadableError("{}", error.what());
+    }
+  }
 }
 
 void ReplaceFile(FileSystem& file_system, const std::filesystem::path& path,

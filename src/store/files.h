@@ -15,6 +15,7 @@ inline constexpr std::string_view kReceivedExtension = ".received.tmp";
 
 // Returns the first `max_size_bytes` of the file, or all of a shorter one.
 Bytes ReadFilePrefix(File& file, size_t max_size_bytes);
+// Throws UnreadableError if repeated reads end in an I/O error.
 Bytes ReadFilePrefix(FileSystem& file_system, const std::filesystem::path& path,
                      size_t max_size_bytes);
 

@@ -18,10 +18,13 @@ namespace {
 
 using Path = FileSystem::Path;
 
+// Direct I/O is aligned to sectors, and Linux allows none larger than this.
+constexpr size_t kMaxSectorBytes = 64 << 10;
+
 template <typename Result>
 Result CheckResult(Result result, std::string_view operation, const Path& path) {
   if (result >= 0) return result;
-  throw Error("cannot {} {}: {}", operation, path.string(), std::generic_category().message(errno));
+  throw FileError(operation, path, errno);
 }
 
 class PosixFile final : public File, public DirectoryLock {
@@ -58,8 +61,8 @@ class PosixFile final : public File, public DirectoryLock {
       WriteAll(offset, bytes);
       return;
     }
-    const size_t pages_begin = -offset % kPageBytes;
-    const size_t pages_end = bytes.size() - (offset + bytes.size()) % kPageBytes;
+    const size_t pages_begin = -offset % kMaxSectorBytes;
+    const size_t pages_end = bytes.size() - (offset + bytes.size()) % kMaxSectorBytes;
     WriteAll(offset, bytes.first(pages_begin));
     // A file system without direct I/O refuses the flag, and the write is buffered.
     fcntl(descriptor_, F_SETFL, O_DIRECT);

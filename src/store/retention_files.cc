@@ -204,9 +204,11 @@ bool RetentionFiles::IsFinished(Digest run_id) const {
 
 void RetentionFiles::MarkFinished(Digest run_id) { WriteText(kFinishedName, run_id.ToHex()); }
 
-std::string RetentionFiles::ReadText(const char* name) const {
+std::string RetentionFiles::ReadText(const char* name) const try {
   if (!file_system_.Exists(directory_ / name)) return "";
   return std::string(AsText(ReadFilePrefix(file_system_, directory_ / name, kMaxTextBytes)));
+} catch (const UnreadableError&) {
+  return "";
 }
 
 void RetentionFiles::WriteText(const char* name, const std::string& text) {

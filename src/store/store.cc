@@ -44,6 +44,7 @@ Store::Store(FileSystem& file_system, const std::filesystem::path& directory, Di
 
 StoreContents Store::Open(size_t max_recent_commits, Step first_required_step) {
   is_open_ = false;
+  pending_repair_ = nullptr;
   lock_.reset();
   CreateDurableDirectory(file_system_, reader_.GetDirectory());
   lock_ = file_system_.LockDirectory(reader_.GetDirectory());
@@ -53,33 +54,63 @@ StoreContents Store::Open(size_t max_recent_commits, Step first_required_step) {
   StoreContents contents;
   const bool has_metadata = VerifyMetadata(contents);
   std::deque<CommitRecord> recent_commits;
+  std::vector<Digest>& digests = contents.earlier_state_digests;
+  const auto evict_commits = [&](size_t max_count) {
+    for (; recent_commits.size() > max_count; recent_commits.pop_front()) {
+      digests.insert(digests.end(), recent_commits.front().state_digests.begin(),
+                     recent_commits.front().state_digests.end());
+    }
+  };
+  Step last_step;
   const auto visit_record = [&](CommitRecord record) {
-    if (!recent_commits.empty() && recent_commits.back().step + 1 != record.step) {
-      recent_commits.clear();
-      contents.earlier_state_digests.clear();
+    while (++last_step < record.step) {
+      evict_commits(0);
+      digests.resize(digests.size() + record.state_digests.size());
+      contents.missing_steps.push_back(last_step);
     }
     recent_commits.push_back(std::move(record));
-    if (recent_commits.size() <= max_recent_commits) return;
-    std::vector<Digest>& digests = contents.earlier_state_digests;
-    digests.insert(digests.end(), recent_commits.front().state_digests.begin(),
-                   recent_commits.front().state_digests.end());
-    recent_commits.pop_front();
+    evict_commits(max_recent_commits);
   };
   const CommitLogScan scan = commit_log_.Scan(run_id_, visit_record, first_required_step);
   contents.recent_commits.assign(recent_commits.begin(), recent_commits.end());
   if (!scan.damage_report.empty()) contents.damage_reports.push_back(scan.damage_report);
-  const std::vector<std::filesystem::path> damaged_paths = ReadCheckpointHeaders(contents);
+  const std::vector<std::filesystem::path> damaged_paths =
+      ReadCheckpointHeaders(reader_.ListCheckpointPaths(), contents);
+  // If nothing is readable, the disk has failed, perhaps only for a while.
+  if (scan.has_unreadable_segment && scan.last_intact_step == Step(0) && !has_metadata &&
+      contents.checkpoints.empty()) {
+    throw Error("{}", scan.damage_report);
+  }
 
-  for (const std::filesystem::path& path : damaged_paths) MoveToLostDirectory(path);
-  RemoveTemporaryFiles(reader_.GetCheckpointDirectory());
-  file_system_.CreateDirectory(reader_.GetCheckpointDirectory());
-  file_system_.CreateDirectory(reader_.GetCommitDirectory());
-  // A file's content is synced before it gets its final name, so only the names can be volatile.
-  file_system_.SyncDirectory(reader_.GetCheckpointDirectory());
-  file_system_.SyncDirectory(reader_.GetDirectory());
-  commit_log_.Recover(scan);
+  pending_repair_ = [this, damaged_paths, scan, has_metadata] {
+    for (const std::filesystem::path& path : damaged_paths) {
+      if (file_system_.Exists(path)) MoveToLostDirectory(path);
+    }
+    RemoveTemporaryFiles(reader_.GetCheckpointDirectory());
+    file_system_.CreateDirectory(reader_.GetCheckpointDirectory());
+    file_system_.CreateDirectory(reader_.GetCommitDirectory());
+    // A file's content is synced before it gets its final name, so only the names can be volatile.
+    file_system_.SyncDirectory(reader_.GetCheckpointDirectory());
+    file_system_.SyncDirectory(reader_.GetDirectory());
+    commit_log_.Recover(scan);
+    if (!has_metadata) WriteMetadata({});
+  };
+  try {
+    pending_repair_();
+    pending_repair_ = nullptr;
+  } catch (const FileError& error) {
+    if (error.error_number() != EROFS) throw;
+    contents.write_error = error.what();
+  }
   is_open_ = true;
-  if (!has_metadata) SaveMetadata({});
+  return contents;
+}
+
+StoreContents Store::RereadCheckpoints(const std::vector<std::filesystem::path>& paths) const {
+  StoreContents contents;
+  ReadCheckpointHeaders(paths, contents);
+  std::erase_if(contents.unreadable_paths,
+                [&](const std::filesystem::path& path) { return !file_system_.Exists(path); });
   return contents;
 }
 
@@ -96,17 +127,18 @@ bool Store::VerifyMetadata(StoreContents& contents) const {
   }
 }
 
-std::vector<std::filesystem::path> Store::ReadCheckpointHeaders(StoreContents& contents) const {
+std::vector<std::filesystem::path> Store::ReadCheckpointHeaders(
+    const std::vector<std::filesystem::path>& paths, StoreContents& contents) const {
   std::vector<std::filesystem::path> damaged_paths;
-  for (const std::filesystem::path& path : reader_.ListCheckpointPaths()) {
+  for (const std::filesystem::path& path : paths) {
     const auto read_header = [&] {
       CheckpointHeader header = ReadCheckpointHeader(file_system_, path);
       CheckRunId(header.entry.info.run_id, run_id_, path.native());
       contents.checkpoints.push_back(std::move(header));
     };
-    if (ClassifyRead(read_header, contents.damage_reports) == ReadResult::kDamaged) {
-      damaged_paths.push_back(path);
-    }
+    const ReadResult result = ClassifyRead(read_header, contents.damage_reports);
+    if (result == ReadResult::kDamaged) damaged_paths.push_back(path);
+    if (result == ReadResult::kUnreadable) contents.unreadable_paths.push_back(path);
   }
   return damaged_paths;
 }
@@ -138,7 +170,7 @@ void Store::MoveToLostDirectory(const std::filesystem::path& path) {
 }
 
 void Store::QuarantineCheckpoint(const StateInfo& info) {
-  CheckIsOpen();
+  PrepareWrite();
   const std::filesystem::path path = reader_.GetCheckpointPath(info);
   if (file_system_.Exists(path)) MoveToLostDirectory(path);
   file_system_.SyncDirectory(reader_.GetCheckpointDirectory());
@@ -150,14 +182,19 @@ void Store::SaveCheckpoint(const CheckpointEntry& entry, const SharedBytes& stat
 }
 
 bool Store::AppendCheckpointBlock(CheckpointWriter& writer, std::span<const SharedBytes> parts) {
-  CheckIsOpen();
+  PrepareWrite();
   const StateInfo& info = writer.header().entry.info;
   FARPIPE_CHECK(info.run_id == run_id_);
-  return writer.AppendBlock(file_system_, reader_.GetCheckpointPath(info), parts);
+  try {
+    return writer.AppendBlock(file_system_, reader_.GetCheckpointPath(info), parts);
+  } catch (const FileError&) {
+    RestoreDirectory(reader_.GetCheckpointDirectory());
+    throw;
+  }
 }
 
 void Store::DiscardPartialCheckpoint(const CheckpointWriter& writer) {
-  CheckIsOpen();
+  PrepareWrite();
   writer.Discard(file_system_, reader_.GetCheckpointPath(writer.header().entry.info));
 }
 
@@ -170,30 +207,57 @@ void Store::ReadCheckpointBlock(CheckpointReader& reader, uint64_t offset,
 SharedBytes Store::LoadCheckpoint(const StateInfo& info) { return reader_.LoadCheckpoint(info); }
 
 void Store::DeleteCheckpoint(const StateInfo& info) {
-  CheckIsOpen();
+  PrepareWrite();
   file_system_.RemoveFile(reader_.GetCheckpointPath(info));
   file_system_.SyncDirectory(reader_.GetCheckpointDirectory());
 }
 
-void Store::AppendCommits(const std::vector<CommitRecord>& records) {
-  CheckIsOpen();
-  commit_log_.Append(records);
+void Store::AppendCommits(const std::vector<CommitRecord>& records, bool is_atomic) {
+  PrepareWrite();
+  try {
+    commit_log_.Append(records, is_atomic);
+  } catch (const FileError&) {
+    RestoreDirectory(reader_.GetCommitDirectory());
+    throw;
+  }
+}
+
+void Store::RestoreCommits(const std::vector<CommitRecord>& records) {
+  PrepareWrite();
+  commit_log_.Restore(records);
 }
 
 std::vector<CommitRecord> Store::ReadCommits(Step first_step, size_t count) {
   CheckIsOpen();
+  if (pending_repair_) return commit_log_.Read(first_step, count);
   // A failed append may have left records that are readable but not durable.
   const int64_t durable_count = std::max<int64_t>(commit_log_.GetLastStep() - first_step + 1, 0);
   return commit_log_.Read(first_step, std::min<size_t>(count, durable_count));
 }
 
 void Store::SaveMetadata(ByteSpan metadata) {
-  CheckIsOpen();
+  PrepareWrite();
+  WriteMetadata(metadata);
+}
+
+void Store::WriteMetadata(ByteSpan metadata) {
   Bytes bytes;
   AppendStoredRecord(StoredRecordKind::kMetadata,
                      Serialize(StoreMetadata{run_id_, Bytes(metadata.begin(), metadata.end())}),
                      bytes);
   ReplaceFile(file_system_, reader_.GetMetadataPath(), [&](File& file) { file.Write(0, bytes); });
+}
+
+void Store::PrepareWrite() {
+  CheckIsOpen();
+  if (pending_repair_) pending_repair_();
+  pending_repair_ = nullptr;
+}
+
+// Without the metadata, the path may be an empty mount point that this process has not locked.
+void Store::RestoreDirectory(const std::filesystem::path& path) {
+  if (file_system_.Exists(path) || !file_system_.Exists(reader_.GetMetadataPath())) return;
+  CreateDurableDirectory(file_system_, path);
 }
 
 void Store::CheckIsOpen() const {

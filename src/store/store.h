@@ -20,8 +20,11 @@ struct StoreContents {
   std::vector<CheckpointHeader> checkpoints;  // Their states are not verified yet.
   std::vector<CommitRecord> recent_commits;   // The end of the commit log, in order.
   std::vector<Digest> earlier_state_digests;  // Of the commits before them, by step and stage.
-  Bytes metadata;                             // The last SaveMetadata, or empty.
-  std::vector<std::string> damage_reports;    // One per file that failed verification.
+  std::vector<Step> missing_steps;  // The gaps in the log. Their state digests above are zero.
+  std::vector<std::filesystem::path> unreadable_paths;  // Checkpoints with an I/O error.
+  std::string write_error;                              // Set if the disk is read-only.
+  Bytes metadata;                                       // The last SaveMetadata, or empty.
+  std::vector<std::string> damage_reports;              // One per file that failed verification.
 };
 
 // One state directory: immutable checkpoints, the commit log and a small metadata file. A method
@@ -40,7 +43,10 @@ class Store {
   // belongs to another run or a newer format, and DirectoryInUseError if another process has opened
   // it. May be called again, for example after a disk failure.
   // The log continues after a gap only if the gap precedes `first_required_step`; see CommitLog.
+  // On a read-only disk, the changes wait for the first write.
   StoreContents Open(size_t max_recent_commits, Step first_required_step = Step(1));
+  // Returns the `checkpoints` at `paths` that are readable now, and the `unreadable_paths`.
+  StoreContents RereadCheckpoints(const std::vector<std::filesystem::path>& paths) const;
   // Reads every state of `contents`, and drops the checkpoints that fail as Open does.
   void VerifyCheckpoints(StoreContents& contents);
 
@@ -57,8 +63,9 @@ class Store {
   // Moves a checkpoint that failed verification to lost/.
   void QuarantineCheckpoint(const StateInfo& info);
 
-  // `records` continue the log without a gap. After a failure the same records may be retried.
-  void AppendCommits(const std::vector<CommitRecord>& records);
+  // `records` are consecutive. After a failure the same records may be retried. See CommitLog.
+  void AppendCommits(const std::vector<CommitRecord>& records, bool is_atomic = false);
+  void RestoreCommits(const std::vector<CommitRecord>& records);
   // Returns up to `count` records from `first_step`, without reading the whole log.
   std::vector<CommitRecord> ReadCommits(Step first_step, size_t count);
 
@@ -67,12 +74,17 @@ class Store {
 
  private:
   // Fills `contents.checkpoints` and the damage reports. Returns the paths of damaged files.
-  std::vector<std::filesystem::path> ReadCheckpointHeaders(StoreContents& contents) const;
+  std::vector<std::filesystem::path> ReadCheckpointHeaders(
+      const std::vector<std::filesystem::path>& paths, StoreContents& contents) const;
   // Fills `contents.metadata` and the damage reports. Returns whether the file is intact.
   bool VerifyMetadata(StoreContents& contents) const;
   void RemoveTemporaryFiles(const std::filesystem::path& directory);
   void MoveToLostDirectory(const std::filesystem::path& path);
   void CheckIsOpen() const;
+  void PrepareWrite();
+  // Creates a subdirectory again that was removed while in use.
+  void RestoreDirectory(const std::filesystem::path& path);
+  void WriteMetadata(ByteSpan metadata);
 
   FileSystem& file_system_;
   Digest run_id_;
@@ -81,6 +93,7 @@ class Store {
   CommitLog commit_log_;
   std::unique_ptr<DirectoryLock> lock_;
   bool is_open_ = false;
+  std::function<void()> pending_repair_;  // The changes of Open.
 };
 
 }  // namespace farpipe

@@ -25,6 +25,12 @@ class TruncationError : public DamageError {
   using DamageError::DamageError;
 };
 
+// The device or the file system reports the damage, as for a bad sector or a failed checksum.
+class UnreadableError : public DamageError {
+ public:
+  using DamageError::DamageError;
+};
+
 // The disk works, but what it holds belongs to another run or a newer format version.
 class IncompatibilityError : public Error {
  public:

@@ -9,7 +9,9 @@
 #include "base/text_file.h"
 #include "base/wall_clock.h"
 #include "stage/attention_scores.h"
+#include "store/run_files.h"
 #include "store/state_directories.h"
+#include "store/stored_record.h"
 #include "trainer/optional_json.h"
 #include "trainer/run_progress.h"
 
@@ -67,6 +69,22 @@ RunReport::RunReport(std::filesystem::path output_directory, Config config, Dige
   ReadCommits();
 }
 
+// Unlike run.json, which Start writes again, these files have checksums.
+bool RunReport::IsRunStored() const {
+  FileSystem& file_system = GetPosixFileSystem();
+  if (!config_.history.empty()) return IsHistoryRecorded(file_system, directory_, config_.history);
+  for (const std::filesystem::path& path : ListStateDirectories(file_system, directory_)) {
+    try {
+      if (const auto metadata = StoreReader(file_system, path).ReadMetadata()) {
+        return metadata->run_id == run_id_ && ReadCurrentRunIndex(path) == 0;
+      }
+    } catch (const DamageError&) {
+      continue;
+    }
+  }
+  return false;
+}
+
 void RunReport::CheckRunId() const {
   const std::filesystem::path path = directory_ / kRunName;
   try {
@@ -75,12 +93,12 @@ void RunReport::CheckRunId() const {
       throw Error("{} has format version {}, but this program reads version {}", path.string(),
                   run.at("format_version").dump(), kFormatVersion);
     }
-    if (run.at("run_id") == run_id_.ToHex()) return;
+    if (run.at("run_id") == run_id_.ToHex() || IsRunStored()) return;
     throw Error("{} belongs to another run: {}. {}", directory_.string(),
                 DescribeRunMismatch(run.at("definition"), ListDefinition(config_.definition)),
                 kRunMismatchAdvice);
   } catch (const Json::exception& error) {
-    throw Error("{} is damaged: {}", path.string(), error.what());
+    if (!IsRunStored()) throw Error("{} is damaged: {}", path.string(), error.what());
   }
 }
 
@@ -96,6 +114,7 @@ void RunReport::ReadCommits() {
     loss_ = commit->loss;
     creep_detector_.AddLoss(commit->step, commit->loss);
     if (commit->validation_loss) validation_loss_ = commit->validation_loss;
+    last_line_offset_ = intact_size_bytes_;
     intact_size_bytes_ += line.size() + 1;
   }
 }
@@ -118,8 +137,13 @@ void RunReport::Start() {
 bool RunReport::AppendCommit(const CommitRecord& record) {
   const Digest digest = ComputeCommitDigest(record);
   if (record.step == last_step_ && digest != last_digest_) {
-    throw Error("step {} diverged: {} has digest {}, but {} was committed", record.step,
-                kCommitsName, last_digest_.ToHex(), digest.ToHex());
+    // The digests of different records share no 64-bit half, unlike a digest and a damaged copy.
+    if (digest.high != last_digest_.high && digest.low != last_digest_.low) {
+      throw Error("step {} diverged: {} has digest {}, but {} was committed", record.step,
+                  kCommitsName, last_digest_.ToHex(), digest.ToHex());
+    }
+    std::filesystem::resize_file(directory_ / kCommitsName, last_line_offset_);
+    last_step_ = last_step_ - 1;
   }
   if (record.step <= last_step_) return false;
   FARPIPE_CHECK(record.step == last_step_ + 1);

@@ -54,6 +54,7 @@ class RunReport {
   void WriteSummary(const nlohmann::json& extra_fields) const;
 
  private:
+  bool IsRunStored() const;
   void CheckRunId() const;
   void ReadCommits();
   bool AppendCommit(const CommitRecord& record);
@@ -76,6 +77,7 @@ class RunReport {
   std::set<Step> shown_steps_;  // The later steps that AddUncommittedStep has reported.
   Digest last_digest_;
   size_t intact_size_bytes_ = 0;  // Of commits.jsonl, when it was read.
+  uint64_t last_line_offset_ = 0;
   std::optional<double> loss_;
   std::optional<double> validation_loss_;
   Step validation_step_;

@@ -12,6 +12,7 @@
 #include "fork/stored_mixtures.h"
 #include "store/directory_switch.h"
 #include "store/free_space.h"
+#include "store/run_files.h"
 #include "store/state_directories.h"
 #include "store/store.h"
 #include "trainer/local_pipeline.h"
@@ -112,6 +113,10 @@ class Trainer {
     report_.Start();
     dataset_->SaveRecord(state_directory_.parent_path());
     fmt::print("{}\n", DescribeRun(config_));
+    for (const CommitRecord& record :
+         store_.ReadCommits(std::max(report_.GetLastStep(), Step(1)), 1)) {
+      report_.AddRecoveredCommit(record);  // Checks the last line.
+    }
     for (const CommitRecord& record : store_.ReadCommits(report_.GetLastStep() + 1, SIZE_MAX)) {
       report_.AddRecoveredCommit(record);
     }
@@ -139,9 +144,22 @@ class Trainer {
       checkpoints_[entry.info.step].emplace(entry.info.digest, entry.info);
     }
     if (!contents.recent_commits.empty()) committed_step_ = contents.recent_commits.back().step;
+    RestoreInheritedCommits();
     const std::string pin_report =
         store_.GetRetentionFiles().AdoptPolicy(retention_, contents.checkpoints, committed_step_);
     if (!pin_report.empty()) fmt::print(stderr, "farpipe: warning: {}\n", pin_report);
+  }
+
+  // Damage may have cut the log before a fork's origin. What no earlier run has kept is replayed.
+  void RestoreInheritedCommits() {
+    const StoreReader reader(GetPosixFileSystem(), state_directory_);
+    for (const auto& [run_index, earlier] : ListEarlierStores(reader, config_.GetRunIndex())) {
+      const int64_t count = GetLastSharedStep(config_.history, run_index) - committed_step_;
+      if (count <= 0) continue;
+      const std::vector<CommitRecord> records = earlier.ReadCommits(committed_step_ + 1, count);
+      store_.AppendCommits(records, /*is_atomic=*/true);
+      committed_step_ = committed_step_ + std::ssize(records);
+    }
   }
 
   // Loads the newest committed step whose checkpoints are all intact.
@@ -174,10 +192,6 @@ class Trainer {
       fmt::print("its checkpoints are incomplete: replaying from step {}\n", start.record.step + 1);
     }
     const Step origin_step(config_.definition.origin.fork.step);
-    if (committed_step_ < origin_step) {
-      throw Error("the commit log in {} ends at step {}, but the fork starts from step {}",
-                  state_directory_.string(), committed_step_, origin_step);
-    }
     while (start.record.step < origin_step) start = ReplayEarlierRun(std::move(start));
     StartPipeline(pipeline_, std::move(start));
   }
@@ -227,7 +241,7 @@ class Trainer {
     pending_records_.push_back(record);
     if (!saves) return report_.AddUncommittedStep(record);
     SaveStates(states);
-    store_.AppendCommits(pending_records_);
+    store_.AppendCommits(pending_records_, /*is_atomic=*/true);
     committed_step_ = record.step;
     if (compression_ratio) report_.SetCompressionRatio(*compression_ratio);
     for (const CommitRecord& committed : std::exchange(pending_records_, {}))

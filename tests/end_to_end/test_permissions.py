@@ -7,7 +7,8 @@ import subprocess
 import tempfile
 
 import pytest
-from launched_run import (BINARY, TIMEOUT_SECONDS, LaunchedRun, check_success, read_json_lines)
+from launched_run import (BINARY, TIMEOUT_SECONDS, LaunchedRun, check_success, read_json_lines,
+                          run_farpipe)
 
 UNPRIVILEGED_ID = 65534
 
@@ -40,3 +41,16 @@ def test_worker_commits_below_a_directory_that_it_cannot_list(public_directory):
          "--secret-file", directory / "secret"],
         capture_output=True, text=True, timeout=TIMEOUT_SECONDS, **identity))
     assert len(read_json_lines(directory / "state/commits.jsonl")) == 2
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+def test_a_pin_by_root_belongs_to_the_owner_of_the_directory(run):
+    run.configure([], {"training.steps": 2})
+    check_success(run_farpipe("train", run.config_path, "--output", run.output_directory))
+    state_directory = run.output_directory / "state"
+    for path in [state_directory, *state_directory.rglob("*")]:
+        os.chown(path, 65534, 65533)
+    check_success(run_farpipe("pin", run.output_directory, "--step", 2))
+    assert any(state_directory.glob("pins/2-*"))
+    owners = {(path.stat().st_uid, path.stat().st_gid) for path in state_directory.rglob("*")}
+    assert owners == {(65534, 65533)}

@@ -30,8 +30,8 @@ BUGS = {
          "header_.state_size_bytes) return true;")
     ],
     "a missing fsync of the commit log": [
-        ("src/store/commit_log.cc", "file->Truncate(end.segment_size_bytes);\n  }\n  file->Sync();",
-         "file->Truncate(end.segment_size_bytes);\n  }")
+        ("src/store/commit_log.cc", "file->Write(offset, bytes);\n  file->Sync();",
+         "file->Write(offset, bytes);")
     ],
     "a checkpoint deleted early": [
         ("src/protocol/commit/retention_limits.cc", "std::min(log_end, limits.common_step)",

@@ -30,6 +30,9 @@ SafetyChecker::SafetyChecker(const World& world, const Oracle& oracle,
 void SafetyChecker::InheritCommits(const SafetyChecker& parent, Step step) {
   commit_times_.assign(parent.commit_times_.begin(), parent.commit_times_.begin() + step.value());
   auditor_.SetForkStep(step);
+  for (const auto& [name, contents] : parent.disks_) {
+    disks_[name].initial_log_end = std::min(contents.initial_log_end, step);
+  }
 }
 
 void SafetyChecker::OnEvent(Machine& machine, const Event& event) {
@@ -70,25 +73,29 @@ void SafetyChecker::OnEvent(Machine& machine, const Event& event) {
   }
 }
 
-Step SafetyChecker::ReadDurableLog(const Machine& machine, Step previous_end) const {
+// The log has no gap, except in front of the records that a replaced disk came with.
+Step SafetyChecker::ReadDurableLog(const Machine& machine, const DurableContents& contents) const {
   constexpr int64_t kStepsPerSegment = CommitLog::kStepsPerSegment;
-  Step log_end((previous_end.value() - 1) / kStepsPerSegment * kStepsPerSegment);
-  try {
-    do {
-      const std::string path = fmt::format("{}/commits/{:012}.log", kStateDirectory, log_end + 1);
-      const Bytes* content = machine.disk.FindDurableContent(path);
-      if (content == nullptr || content->empty()) break;
-      for (ByteSpan input = *content; !input.empty(); ++log_end) {
+  Step log_end((contents.log_end.value() - 1) / kStepsPerSegment * kStepsPerSegment);
+  for (Step segment_end = log_end; log_end == segment_end || segment_end < contents.initial_log_end;
+       segment_end = segment_end + kStepsPerSegment) {
+    const std::string path = fmt::format("{}/commits/{:012}.log", kStateDirectory, segment_end + 1);
+    const Bytes* content = machine.disk.FindDurableContent(path);
+    if (content == nullptr) continue;
+    for (ByteSpan input = *content; !input.empty();) {
+      const ByteSpan record_input = input;
+      try {
         const ByteSpan record = ConsumeStoredRecord(StoredRecordKind::kCommit, input, path);
-        if (AsText(record) == AsText(Serialize(oracle_.GetCommit(log_end + 1)))) {
-          continue;
-        }
+        const Step step = Deserialize<CommitRecord>(record, path).step;
+        log_end = std::max(log_end + 1, std::min(step, contents.initial_log_end));
+        if (AsText(record) == AsText(Serialize(oracle_.GetCommit(log_end)))) continue;
         throw Violation("{} committed step {} with another record than the single-process trainer",
-                        machine.worker.name, log_end + 1);
+                        machine.worker.name, log_end);
+      } catch (const DamageError&) {
+        if (log_end >= contents.initial_log_end) return log_end;
+        input = FindStoredRecord(StoredRecordKind::kCommit, record_input.subspan(1));
       }
-    } while (log_end.value() % kStepsPerSegment == 0);
-  } catch (const DamageError&) {
-    return log_end;
+    }
   }
   return log_end;
 }
@@ -114,7 +121,7 @@ bool SafetyChecker::IsCommittedState(const StateInfo& info) const {
 
 void SafetyChecker::OnDiskChanged(Machine& machine) {
   DurableContents& contents = disks_[machine.worker.name];
-  const Step log_end = ReadDurableLog(machine, contents.log_end);
+  const Step log_end = ReadDurableLog(machine, contents);
   if (log_end < contents.log_end) {
     throw Violation("the commit log of {} went back from step {} to step {}", machine.worker.name,
                     contents.log_end, log_end);
@@ -136,6 +143,9 @@ void SafetyChecker::OnDiskChanged(Machine& machine) {
 
 void SafetyChecker::OnDiskReplaced(Machine& machine) {
   disks_.erase(machine.worker.name);
+  if (const auto last = StoreReader(machine.disk, kStateDirectory).ReadLastCommit()) {
+    disks_[machine.worker.name].initial_log_end = last->step;
+  }
   auditor_.AddGap(machine.worker.name);
   OnDiskChanged(machine);
 }

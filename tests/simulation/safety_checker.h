@@ -50,11 +50,12 @@ class SafetyChecker {
   // What survives a power loss on one machine.
   struct DurableContents {
     Step log_end;
+    Step initial_log_end;                          // When the disk was replaced.
     std::map<std::string, StateInfo> checkpoints;  // By file name.
   };
 
-  // Compares the records after `previous_end` with the oracle's.
-  Step ReadDurableLog(const Machine& machine, Step previous_end) const;
+  // Compares the records after `contents.log_end` with the oracle's.
+  Step ReadDurableLog(const Machine& machine, const DurableContents& contents) const;
   void AddDurableCheckpoints(Machine& machine, DurableContents& contents);
   bool IsCommittedState(const StateInfo& info) const;
   // Returns the first checkpoint step from `step` on.

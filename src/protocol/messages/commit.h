@@ -58,7 +58,9 @@ struct CommitProposal {
 struct CommitUpdate {
   std::vector<CommitRecord> records;
   Step committed_step;  // The records up to this step are in the commit log of some worker.
-  FARPIPE_MESSAGE(CommitUpdate, records, committed_step)
+  // If not 0, the sender's log lacks the requested records, from this step up to `records`.
+  Step first_missing_step;
+  FARPIPE_MESSAGE(CommitUpdate, records, committed_step, first_missing_step)
 };
 
 struct CommitRequest {

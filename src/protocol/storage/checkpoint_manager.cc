@@ -36,6 +36,28 @@ void CheckpointManager::OnStoreOpened(const std::vector<CheckpointHeader>& check
   for (const CheckpointHeader& header : checkpoints) AddEntry(header, false);
 }
 
+// The first attempts precede a replay. Later ones are rare, since a bad sector blocks the disk.
+void CheckpointManager::SetUnreadablePaths(std::vector<std::filesystem::path> paths) {
+  unreadable_paths_ = std::move(paths);
+  reread_time_ =
+      context_.now + seconds(1 << std::min(reread_count_++ / 10, kMaxFileRetryDoublingCount));
+}
+
+void CheckpointManager::RereadHeaders() {
+  if (unreadable_paths_.empty() || context_.now < reread_time_) return;
+  reread_time_ = Time::max();
+  disk_.Submit(
+      [this, paths = unreadable_paths_](Store& store) -> Completion {
+        return [this, contents = store.RereadCheckpoints(paths)] {
+          for (const CheckpointHeader& header : contents.checkpoints) {
+            if (!entries_.contains(header.entry.info.digest)) AddEntry(header, false);
+          }
+          SetUnreadablePaths(contents.unreadable_paths);
+        };
+      },
+      [this](const std::string& /*error*/) { SetUnreadablePaths(unreadable_paths_); });
+}
+
 void CheckpointManager::AddEntry(const CheckpointHeader& header, bool is_verified) {
   const StateInfo& info = header.entry.info;
   Entry& entry = entries_[info.digest];
@@ -323,6 +345,7 @@ void CheckpointManager::OnWriteEnded(StateWrite& write, Status status) {
 }
 
 void CheckpointManager::StartNextChange() {
+  RereadHeaders();
   StartReads();
   for (auto& [digest, entry] : entries_) {
     std::erase_if(entry.reads, [](const auto& read) { return read.expired(); });

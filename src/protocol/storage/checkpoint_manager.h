@@ -32,6 +32,8 @@ class CheckpointManager {
       : context_(context), disk_(disk), ledger_(ledger) {}
 
   void OnStoreOpened(const std::vector<CheckpointHeader>& checkpoints);
+  // The headers of these files are read again until that succeeds.
+  void SetUnreadablePaths(std::vector<std::filesystem::path> paths);
 
   // Saves a resident state that IsNeeded. Call it for as long as the state is resident: a request
   // holds until the next StartNextChange, and a save that has begun completes.
@@ -96,6 +98,7 @@ class CheckpointManager {
   void SuspendEntry(Entry entry);
   // Returns null if the file has been deleted or written again since `read` began.
   Entry* FindEntry(const StateRead& read);
+  void RereadHeaders();
   void StartReads();
   void SubmitRead(const BlockRead& block);
   void OnReadFailed(StateRead& read, const std::string& error, bool is_damaged);
@@ -112,6 +115,9 @@ class CheckpointManager {
   const Ledger& ledger_;
   std::map<Digest, Entry> entries_;
   std::map<Digest, Entry> damaged_;  // Files to delete.
+  std::vector<std::filesystem::path> unreadable_paths_;
+  int reread_count_ = 0;
+  Time reread_time_ = Time::min();
   std::set<Stage> stages_;
   RetentionLimits limits_;
   std::set<Step> ordered_steps_;  // RetentionLimits::checkpoint_steps of all hosted stages.

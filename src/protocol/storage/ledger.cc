@@ -21,7 +21,8 @@ std::optional<Digest> Ledger::FindStateDigest(Step step, Stage stage) const {
   if (const CommitRecord* record = FindRecord(step)) return record->state_digests.at(stage.value());
   const int64_t index = std::ssize(earlier_state_digests_) + stage.value() -
                         (records_.front().step - step) * context_.GetStageCount();
-  return index >= 0 ? std::optional(earlier_state_digests_.at(index)) : std::nullopt;
+  if (index < 0 || earlier_state_digests_.at(index) == Digest()) return std::nullopt;
+  return earlier_state_digests_.at(index);
 }
 
 std::vector<CommitRecord> Ledger::ListRecordsAfter(Step step, size_t max_count) const {
@@ -71,8 +72,28 @@ bool Ledger::Learn(const CommitRecord& record) {
   return !conflicts;
 }
 
+void Ledger::EvictOldestRecord() {
+  const std::vector<Digest>& digests = records_.front().state_digests;
+  earlier_state_digests_.insert(earlier_state_digests_.end(), digests.begin(), digests.end());
+  records_.pop_front();
+}
+
+void Ledger::SkipToRecord(const CommitRecord& record) {
+  const int64_t missing_count = record.step - GetAgreedStep() - 1;
+  if (missing_count <= 0 || record.step > context_.retention.final_step ||
+      std::ssize(record.state_digests) != context_.GetStageCount()) {
+    return;
+  }
+  while (!records_.empty()) EvictOldestRecord();
+  earlier_state_digests_.resize(earlier_state_digests_.size() +
+                                missing_count * context_.GetStageCount());
+  records_.push_back(record);
+}
+
 void Ledger::OnStoreOpened(const std::vector<CommitRecord>& recent_commits,
-                           const std::vector<Digest>& earlier_state_digests) {
+                           const std::vector<Digest>& earlier_state_digests,
+                           const std::vector<Step>& missing_steps) {
+  for (const Step step : missing_steps) repairer_.AddMissingStep(step);
   if (recent_commits.empty()) return;
   earlier_state_digests_.assign(earlier_state_digests.begin(), earlier_state_digests.end());
   // Records learned while the disk hung are kept only if they continue the log.
@@ -85,13 +106,19 @@ void Ledger::OnStoreOpened(const std::vector<CommitRecord>& recent_commits,
 
 void Ledger::OnUpdate(const WorkerName& peer, const CommitUpdate& update) {
   const Step previous_step = GetAgreedStep();
+  if (update.records.empty()) return;
+  if (update.first_missing_step == previous_step + 1) SkipToRecord(update.records.front());
   for (const CommitRecord& record : update.records) {
     if (!Learn(record)) return RequestRecords(peer);
   }
-  if (!update.records.empty()) {
-    committed_step_ =
-        std::max(committed_step_, std::min(update.committed_step, update.records.back().step));
+  repairer_.OnRecords(update.records);
+  // The log must not end within a commit interval, where a batch may end.
+  Step step = std::min(update.committed_step, update.records.back().step);
+  while (step > committed_step_ && step != update.committed_step &&
+         !context_.retention.IsCheckpointStep(step)) {
+    step = step - 1;
   }
+  committed_step_ = std::max(committed_step_, step);
   if (GetAgreedStep() == previous_step) return;
   is_fetching_ = update.records.size() == kMaxRecordsPerUpdate;
   if (is_fetching_) {
@@ -123,9 +150,10 @@ void Ledger::OnRequest(const WorkerName& peer, const CommitRequest& request) {
                                      committed_step_});
   } else if (disk_.IsOpen() && !disk_.IsHung()) {
     disk_.Submit(
-        [this, peer, first_step](Store& store) -> Completion {
-          return [this, peer, records = store.ReadCommits(first_step, kMaxRecordsPerUpdate)] {
-            overlay_.Send(peer, CommitUpdate{records, committed_step_});
+        [this, peer, first_step, step = repairer_.SkipGap(first_step)](Store& store) -> Completion {
+          return [this, peer, missing_step = step == first_step ? Step(0) : first_step,
+                  records = store.ReadCommits(step, kMaxRecordsPerUpdate)] {
+            overlay_.Send(peer, CommitUpdate{records, committed_step_, missing_step});
           };
         },
         [this](const std::string& error) { context_.RecordWarning(error); });
@@ -149,13 +177,13 @@ void Ledger::AppendRecords() {
   is_appending_ = true;
   disk_.Submit(
       [this, records = std::move(records)](Store& store) -> Completion {
-        store.AppendCommits(records);
+        store.AppendCommits(records, /*is_atomic=*/true);
         return [this, records] {
           is_appending_ = false;
           disk_.ReportAppendedCommits();
           for (const CommitRecord& record : records) {
             Learn(record);
-            durable_step_ = record.step;
+            while (++durable_step_ < record.step) repairer_.AddMissingStep(durable_step_);
             committed_step_ = std::max(committed_step_, record.step);
             context_.RecordEvent({.kind = EventKind::kCommit,
                                   .step = record.step,
@@ -185,10 +213,9 @@ void Ledger::UpdateLog() {
   // A proposal is repeated for as long as it holds; a kept one could outlive its epoch.
   proposal_.reset();
   while (records_.size() > kMaxRecordsInMemory && records_.front().step < durable_step_) {
-    const std::vector<Digest>& digests = records_.front().state_digests;
-    earlier_state_digests_.insert(earlier_state_digests_.end(), digests.begin(), digests.end());
-    records_.pop_front();
+    EvictOldestRecord();
   }
+  if (!has_conflict_ && disk_.GetError().empty()) repairer_.RequestRecords();
 }
 
 }  // namespace farpipe

@@ -6,6 +6,7 @@
 
 #include "protocol/membership/overlay.h"
 #include "protocol/storage/disk.h"
+#include "protocol/storage/log_repairer.h"
 
 namespace farpipe {
 
@@ -19,11 +20,12 @@ class Ledger {
   static constexpr size_t kMaxRecordsInMemory = 2048;
 
   Ledger(Context& context, Overlay& overlay, Disk& disk)
-      : context_(context), overlay_(overlay), disk_(disk) {}
+      : context_(context), overlay_(overlay), disk_(disk), repairer_(context, overlay, disk) {}
 
   // See StoreContents.
   void OnStoreOpened(const std::vector<CommitRecord>& recent_commits,
-                     const std::vector<Digest>& earlier_state_digests);
+                     const std::vector<Digest>& earlier_state_digests,
+                     const std::vector<Step>& missing_steps = {});
   void OnUpdate(const WorkerName& peer, const CommitUpdate& update);
   void OnRequest(const WorkerName& peer, const CommitRequest& request);
   void OnPeerAgreedStep(const WorkerName& peer, Step agreed_step);
@@ -41,7 +43,8 @@ class Ledger {
   bool IsFetching() const { return is_fetching_; }
   // Returns null if `step` is uncommitted or too old.
   const CommitRecord* FindRecord(Step step) const;
-  // Covers every agreed step, so that a replay of any length is checked against the log.
+  // Covers every agreed step whose record was not damaged, so that a replay of any length is
+  // checked against the log.
   std::optional<Digest> FindStateDigest(Step step, Stage stage) const;
   std::vector<CommitRecord> ListRecordsAfter(Step step, size_t max_count) const;
   std::vector<CommitRecord> ListCommittedAfter(Step step) const;
@@ -54,12 +57,16 @@ class Ledger {
   Digest ComputeLastDigest() const;
   // Returns false if `record` does not continue the known records.
   bool Learn(const CommitRecord& record);
+  void EvictOldestRecord();
+  // Continues with `record`, although those before it are unknown.
+  void SkipToRecord(const CommitRecord& record);
   void RequestRecords(const WorkerName& peer);
   void AppendRecords();
 
   Context& context_;
   Overlay& overlay_;
   Disk& disk_;
+  LogRepairer repairer_;
   std::deque<CommitRecord> records_;
   std::deque<Digest> earlier_state_digests_;  // Of the steps before `records_`, by step and stage.
   std::optional<CommitProposal> proposal_;

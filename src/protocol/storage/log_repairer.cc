@@ -1,0 +1,63 @@
+#include "protocol/storage/log_repairer.h"
+
+#include "store/store.h"
+
+namespace farpipe {
+namespace {
+
+constexpr Duration kRequestInterval = milliseconds(200);
+constexpr int kMaxDelayDoublingCount = 6;
+
+}  // namespace
+
+Step LogRepairer::SkipGap(Step step) const {
+  while (missing_steps_.contains(step)) ++step;
+  return step;
+}
+
+void LogRepairer::OnRecords(const std::vector<CommitRecord>& records) {
+  std::vector<CommitRecord> missing;
+  for (const CommitRecord& record : records) {
+    if (missing_steps_.contains(record.step) &&
+        (missing.empty() || missing.back().step < record.step)) {
+      missing.push_back(record);
+    }
+  }
+  if (missing.empty() || is_restoring_) return;
+  is_restoring_ = true;
+  disk_.Submit(
+      [this, missing = std::move(missing)](Store& store) -> Completion {
+        store.RestoreCommits(missing);
+        return [this, missing] {
+          is_restoring_ = false;
+          for (const CommitRecord& record : missing) missing_steps_.erase(record.step);
+          next_step_ = missing.back().step;
+          pass_count_ = 0;
+          next_request_time_ = Time::min();
+        };
+      },
+      [this](const std::string& error) {
+        is_restoring_ = false;
+        context_.RecordWarning(error);
+      });
+}
+
+void LogRepairer::RequestRecords() {
+  if (missing_steps_.empty() || is_restoring_ || context_.now < next_request_time_) return;
+  const auto& peers = overlay_.ListFloodPeers();
+  if (peers.empty()) return;
+  const auto step = missing_steps_.lower_bound(next_step_);
+  if (step != missing_steps_.end() && peer_index_ < peers.size()) {
+    overlay_.Send(*std::next(peers.begin(), static_cast<ptrdiff_t>(peer_index_)),
+                  CommitRequest{*step});
+    next_step_ = SkipGap(*step);
+    next_request_time_ = context_.now + kRequestInterval;
+    return;
+  }
+  next_step_ = Step(0);
+  if (++peer_index_ < peers.size()) return;
+  peer_index_ = 0;
+  next_request_time_ = context_.now + seconds(1 << std::min(pass_count_++, kMaxDelayDoublingCount));
+}
+
+}  // namespace farpipe

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <set>
+#include <vector>
+
+#include "protocol/membership/overlay.h"
+#include "protocol/storage/disk.h"
+
+namespace farpipe {
+
+// Fills the gaps that damage has left in the local commit log, from neighbours and in the
+// background. Nothing waits for it, because a record may be lost in every log.
+class LogRepairer {
+ public:
+  LogRepairer(Context& context, Overlay& overlay, Disk& disk)
+      : context_(context), overlay_(overlay), disk_(disk) {}
+
+  void AddMissingStep(Step step) { missing_steps_.insert(step); }
+  // Returns the first step from `step` on that is not in a gap.
+  Step SkipGap(Step step) const;
+  void OnRecords(const std::vector<CommitRecord>& records);
+  void RequestRecords();
+
+ private:
+  Context& context_;
+  Overlay& overlay_;
+  Disk& disk_;
+  std::set<Step> missing_steps_;
+  bool is_restoring_ = false;
+  // A pass asks each neighbour in turn for each gap.
+  size_t peer_index_ = 0;
+  Step next_step_;
+  int pass_count_ = 0;
+  Time next_request_time_ = Time::min();
+};
+
+}  // namespace farpipe

@@ -1,0 +1,209 @@
+"""A damaged or unreadable file never takes a commit back, and never prevents a resume."""
+
+import json
+import os
+import shutil
+import signal
+
+import pytest
+
+from disk_faults import DiskFaults
+from fork_helpers import ALL_SNAPSHOTS, WorkerGroup, read_commits, train, train_commits
+from known_bugs import expect_failure
+from launched_run import (ENDLESS_RUN, FIXED_STAGES, check_success, create_workers, run_farpipe,
+                          wait_until)
+
+FIRST_SEGMENT = "commits/000000000001.log"
+STAGES = {"a": 0, "b": 1}
+
+
+@pytest.fixture
+def faults(tmp_path, monkeypatch):
+    """Applies to every process of the test."""
+    disk_faults = DiskFaults(tmp_path)
+    for name, value in disk_faults.environment.items():
+        monkeypatch.setenv(name, value)
+    return disk_faults
+
+
+def damage_record(directory, step):
+    records = (directory / FIRST_SEGMENT).read_bytes().split(b"FPCM")
+    records[step] = records[step][:-1] + bytes([records[step][-1] ^ 1])
+    (directory / FIRST_SEGMENT).write_bytes(b"FPCM".join(records))
+
+
+def run_and_kill_workers(run):
+    """Returns the group and a step that each log has."""
+    group = WorkerGroup(run, {**ENDLESS_RUN, **FIXED_STAGES})
+    for name, stage in STAGES.items():
+        group.start(name, stage)
+    for name in STAGES:
+        group.wait_for_step(name, 12)
+        wait_until(lambda: len(run.read_events(name, "commit")) >= 12, "the log has 12 steps")
+    group.kill(*STAGES)
+    return group, min(run.read_events(name, "commit")[-1]["step"] for name in STAGES)
+
+
+def restart_worker(group, name):
+    """Returns the step at which the worker found its log to end."""
+    group.start(name, STAGES[name])
+    return wait_until(lambda: group.run.read_events(name, "start")[1:], "a store opens")[0]["step"]
+
+
+def test_workers_resume_at_the_last_commit_and_repair_old_records(run):
+    group, step = run_and_kill_workers(run)
+    intact_prefix = (group.get_directory("a") / FIRST_SEGMENT).read_bytes()[:700]
+    for name, damaged_step in [("a", 3), ("b", 5)]:
+        damage_record(group.get_directory(name), damaged_step)
+        assert restart_worker(group, name) >= step
+    for name in STAGES:
+        path = group.get_directory(name) / FIRST_SEGMENT
+        wait_until(lambda: path.read_bytes().startswith(intact_prefix), "the log is repaired")
+
+
+def test_a_new_worker_joins_although_a_record_is_lost_in_every_log(run):
+    group, step = run_and_kill_workers(run)
+    damage_record(group.get_directory("a"), 3)
+    log_end = restart_worker(group, "a")
+    assert log_end >= step
+    group.start("c", 1)
+    wait_until(lambda: any(event["step"] > log_end + 5 for event in run.read_events("c", "commit")),
+               "the new worker logs new commits")
+    group.wait_for_step("a", log_end + 5)
+    group.kill("a", "c")
+    commits = group.read_commits("a")
+    assert commits == run.compute_reference_commits(len(commits))
+
+
+def test_a_snapshot_is_usable_although_its_record_is_lost_in_every_log(run):
+    run.configure([], ALL_SNAPSHOTS)
+    train_commits(run)
+    damage_record(run.directory / "train/state", 10)
+    train_commits(run)
+    with expect_failure("M28"):
+        check_success(run_farpipe("evaluate", run.directory / "train", "--step", 10))
+
+
+def test_a_fork_resumes_with_both_records_of_its_history_damaged(run):
+    run.configure([], ALL_SNAPSHOTS)
+    train_commits(run)
+    run.configure([], {**ALL_SNAPSHOTS, "training.steps": 40})
+    train_commits(run, fork_step=20)
+    for name in ["forks.json", "forks.backup.json"]:
+        for directory in ["train", "train/state"]:
+            (run.directory / directory / name).write_text("{")
+    with expect_failure("M20"):
+        check_success(train(run))
+
+
+def test_a_kill_between_two_log_segments_leaves_the_log_at_a_saved_step(run, faults):
+    run.configure([], {"training.steps": 270, "checkpoint.commit_every": 10,
+                       "checkpoint.snapshot_every": 100})
+    faults.set_rules("create commits/000000000257.log kill 0")
+    assert train(run).returncode == -signal.SIGKILL
+    faults.set_rules()
+    output = check_success(train(run)).stdout
+    assert "resuming after step 260" in output and "replaying" not in output
+    assert read_commits(run.directory / "train") == train_commits(run, "reference")
+
+
+@pytest.mark.parametrize("name", [FIRST_SEGMENT, "commits/000000000257.log", "metadata",
+                                  "retention"])
+def test_train_resumes_with_an_unreadable_file(run, faults, name):
+    run.configure([], {"training.steps": 280, "checkpoint.commit_every": 10,
+                       "checkpoint.snapshot_every": 100})
+    faults.set_rules("rename step000000270 kill 0")
+    assert train(run).returncode == -signal.SIGKILL
+    faults.set_rules(f"read inode:{(run.directory / 'train/state' / name).stat().st_ino}: errno 5")
+    os.link(run.directory / "train/state" / name, run.directory / "reserved_inode")
+    assert train_commits(run) == train_commits(run, "reference")
+
+
+@pytest.mark.parametrize("has_parents", [True, False])
+def test_a_fork_resumes_with_a_log_that_is_cut_before_its_origin(run, has_parents):
+    run.configure([], ALL_SNAPSHOTS)
+    train_commits(run)
+    run.configure([], {**ALL_SNAPSHOTS, "training.steps": 40})
+    expected = train_commits(run, fork_step=20)
+    os.truncate(run.directory / "train/state" / FIRST_SEGMENT, 700)
+    if not has_parents:
+        shutil.rmtree(run.directory / "train/state/parents")
+    assert train_commits(run) == expected
+    assert "resuming after step 40" in check_success(train(run)).stdout
+
+
+@pytest.mark.parametrize("command", ["train", "launch"])
+@pytest.mark.parametrize("name, prefix", [
+    ("commits.jsonl", '"digest":"'), ("run.json", '"run_id": "'), ("run.json", '"run_id"'),
+    ("run.json", "training.steps = ")])
+def test_a_run_resumes_with_a_damaged_report(run, command, name, prefix):
+    run.configure(create_workers([1, 1, 1]), {"training.steps": 6})
+    arguments = [command, run.config_path, "--output", run.output_directory,
+                 "--no-pin" if command == "launch" else "--threads=1"]
+    check_success(run_farpipe(*arguments))
+    expected = read_commits(run.output_directory), (run.output_directory / "run.json").read_text()
+    text = (run.output_directory / name).read_text()
+    index = text.rindex(prefix) + len(prefix)
+    digit = "2" if text[index] == "1" else "1"
+    (run.output_directory / name).write_text(text[:index] + digit + text[index + 1:])
+    check_success(run_farpipe(*arguments))
+    assert (read_commits(run.output_directory),
+            (run.output_directory / "run.json").read_text()) == expected
+
+
+@pytest.mark.parametrize("rules, is_transient", [
+    (["read .checkpoint errno 5"], True),
+    (["create a/commits/ errno 30", "create a/checkpoints/ errno 30"], False),
+], ids=["read_errors", "read_only"])
+def test_checkpoints_are_used_after_disk_errors_at_the_start(run, faults, rules, is_transient):
+    group, step = run_and_kill_workers(run)
+    faults.set_rules(*rules)
+    log_end = restart_worker(group, "a")
+    if is_transient:
+        faults.set_rules()
+    group.start("c", 1)
+    wait_until(lambda: any(event["step"] > log_end + 3 for event in run.read_events("c", "commit")),
+               "the run continues")
+    assert run.read_events("c", "update")[0]["step"] >= step
+
+
+def test_failing_log_appends_are_reported_and_add_no_checkpoints(run, faults):
+    group = WorkerGroup(run, {**ENDLESS_RUN, **FIXED_STAGES})
+    for name, stage in {**STAGES, "c": 1}.items():
+        group.start(name, stage)
+    wait_until(lambda: run.read_events("c", "save"), "the third worker saves")
+    faults.set_rules("write c/commits/ errno 5")
+    wait_until(lambda: any("commits/" in event["detail"]
+                           for event in run.read_events("c", "warning")), "an append fails")
+    save_count = len(run.read_events("c", "save"))
+
+    def has_alert():
+        return "c/commits/" in json.dumps(json.loads(group.query("status", "a", "--json").stdout))
+
+    wait_until(has_alert, "the status names the error")
+    group.wait_for_step("a", len(group.read_commits("a")) + 200)
+    assert has_alert()
+    assert len(run.read_events("c", "save")) <= save_count + 1  # One may have been under way.
+    faults.set_rules()
+    wait_until(lambda: len(run.read_events("c", "save")) > save_count + 1, "it saves again")
+
+
+def test_states_are_saved_on_a_device_with_large_sectors(run, faults):
+    run.configure([], {"training.steps": 2, "model.hidden_size": 128,
+                       "model.intermediate_size": 1024})
+    faults.set_rules("direct checkpoints/ sector 65536")
+    assert len(train_commits(run)) == 2
+    paths = (run.directory / "train/state/checkpoints").iterdir()
+    assert min(path.stat().st_size for path in paths) > 1 << 20  # kMinDirectWriteBytes
+    check_success(run_farpipe("verify", run.directory / "train"))
+
+
+@pytest.mark.parametrize("name", ["checkpoints", "commits"])
+def test_a_subdirectory_that_is_removed_while_in_use_is_created_again(run, name):
+    group = WorkerGroup(run, {**ENDLESS_RUN, "model.layers_per_stage": [1]})
+    group.start("a", 0)
+    group.wait_for_step("a", 3)
+    (group.get_directory("a") / name).rename(run.directory / "removed")
+    wait_until((group.get_directory("a") / name).exists, "the directory exists again")
+    group.wait_for_step("a", len(group.read_commits("a")) + 50)
+    assert any((group.get_directory("a") / name).iterdir())
