@@ -95,3 +95,10 @@ add noise. `test_pytorch_reference.py` is the test of the requirement that gradi
 | Attention's output, value gradient, and query and key gradients, besides the scores' error | 0.8%, 0.8%, 2% | 1.2%, 1.6%, 3.6% |
 | A product | 1.3% | 1.5% |
 | An imported checkpoint's loss against transformers | 0.2% | 0.5% |
+
+## After 0.3.0
+
+| test | old check | new check | independent check |
+| --- | --- | --- | --- |
+| `SafetyChecker::ReadDurableLog` | A log ends at its first damaged record, which asserted M13 | A gap is allowed only before the last record that a replaced disk came with. Every record is still compared with the trainer's | Not yet done |
+| `plant_bugs.py`, the missing sync of the log | Removes `Sync` from the append | The same, for the new text of that function | Not yet done |

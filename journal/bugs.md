@@ -1,0 +1,170 @@
+# Known bugs
+
+The bugs of release 0.3.0 (1ddc3b9) and later finds, with their present state. Promise IDs are those of [promises.md](promises.md).
+No independent test has tried to break the fixes yet. Of the open bugs, only M20 and M28 have a test that is expected to fail.
+
+`unmerged/` has attempts that have not passed the full checks, for `git apply --3way`. They conflict with each other. In `mirrors.patch`,
+the test of M10 and clang-tidy fail. `forks-at-start.patch` broke three existing tests when it was last run. `tokens.patch` is unfinished.
+`availability.patch` fails `SpreadClusterTest.PredictsTheProtocolsStep/2`: the protocol's step takes 0.51 s, and the planner predicts 0.84 s.
+The cause is unknown. `stage-limit.patch` builds on it.
+The code for F8 to F11 and F28 is partly merged, and its journal files are in `live-forks.patch`.
+
+|ID|state|promise|bug|
+|---|---|---|---|
+|F1|open; `forks-at-start.patch`|B1, P44|A `--fork-at 30` that is left in a worker's command line forks again after `run.toml` is edited. A live fork at step 185 rolled the cluster back to 30|
+|F2|open; `forks-at-start.patch`|B1, P87|With such a command line, one flipped bit in one machine's token file, or a new shard, rolls the cluster back, and it trains on the damaged data|
+|F3|open; `live-forks.patch`|B1, P42|`fork` without `--fork-at` rolls back to a snapshot while a stage's holders are down, or directly after another fork, and exits 0. It does so without any fault if a stage's workers are reached only by relay|
+|F4|open; `forks-at-start.patch`|P41, P43|A stage-0 worker forks from its own stale history before it asks a peer. The cluster splits into two runs with health `ok`, or continues an abandoned line, or locks the worker out|
+|F5|open; `forks-at-start.patch`|B1, P41|Forking a copy of the state directories rolls back the original cluster, through the addresses in `metadata`|
+|F6|open; `live-forks.patch`|P52, P65|`fork`, `stop` and `status` with a directory act on whichever run has its `address` now: the original of a copy, or a later run|
+|F7|open; `forks-at-start.patch`|P21, P27|New workers with a fork's own configuration meet each other first, and train a second run from step 0|
+|F8|partly fixed; `live-forks.patch`|P42, P43|`fork` reports success and ends every worker if `run.toml` or the secret file changed since their start, or if it sets `int8_version = 1`. So does a deleted working directory, or `--` in the command line|
+|F9|partly fixed; `live-forks.patch`|P39, P43|`farpipe pin DIR`, even as a listing, takes the lock during a switch, and the worker exits 1|
+|F10|partly fixed; `live-forks.patch`|P48, P92|After a confirmed rollback, `export`, `evaluate` and `status` by directory answer from the abandoned line, for good if a worker missed the switch|
+|F11|partly fixed; `live-forks.patch`|P40, P50|Removing `parents/` after an interrupted rollback loses pins, or the commit log|
+|F12|open; `forks-at-start.patch`|P26, P127|In a forked run, a stage-0 worker that restarts before its data is mounted fails an invariant and exits 1|
+|F13|open; `live-forks.patch`|P52|`stop` exits 0 while the run continues: through a starting worker, after a fork, or if a fork arrives while it saves. `stop A,B` skips a site that was just cut off|
+|F14|open; `live-forks.patch`|P17, P52|A worker that was cut off during a `stop` later stops the resumed run|
+|F15|open; `forks-at-start.patch`|P45|An explicit `--set` of an earlier value is silently ignored|
+|F16|open|P41, P44, P48|A pinned step is "not retained" for `fork` and `export --step` once a rollback's new line has passed it. After stage 0's machine or site was replaced, `--fork-at` refuses a retained step, or waits without limit|
+|F17|open|P39|`pin` accepts a step that no worker stores|
+|F18|fixed|P39, P127|`pin` as root leaves an unprivileged worker with a lasting disk error|
+|F19|open|P15, P17|A backup from before a rollback, copied over one state directory, ends every worker|
+|F20|open|P116|`launch` with renamed workers silently recomputes the run from step 1|
+|F21|open|P74|`verify` reports a violation of promise 1 during a live fork|
+|F22|open|P42|Known: a fork's disk check counts the checkpoints that it will link as free, and the disk fills|
+|F23|open; `live-forks.patch`|P41, P46|`fork A,B` on two rival forks takes the history of one and the origin of the other, and `verify` passes. `export` of both sides' directories mixes them too|
+|F24|open|P46, P84|Workers without `--stage` accept a fork to data of another tokenizer, and train on it|
+|F25|open|P39|A pin in a cut-off site is confirmed without a warning, and the other sites delete a stage of that step|
+|F26|open; `live-forks.patch`|P52|`stop` discards the computed steps after 120 s if one replica has just restarted|
+|F27|open|P42|`fork` accepts a fork after which the workers no longer cover all stages, for lack of memory or data|
+|F28|partly fixed; `live-forks.patch`|P27, P71|During a switch, `SIGTERM` is lost, `launch` can exit 1, and the trace is truncated. Directly after `fork`, `stop` and `export` by address fail|
+|F29|open; `live-forks.patch`|P52|An address list over 255 bytes is refused, and `stop` exits 1 if its reply is large|
+|F30|open|B4|A lagging site's replay takes a healthy site back to the earlier run, where it can stall for good|
+|F31|open|P39|On a stopped cluster, `pin A --remove` and then `pin B --step 30` prints "pinned", and the restart deletes the step. `pin` adds no new tag for a step that is pinned locally|
+|F32|open|P21, P44|After a finished fork, the same `--fork-at` with other `data.train` makes a later stage that starts first resume the old fork and exit 0. Only stage 0 compares data|
+|F33|open|P39|`pin A B` on two different runs confirms a pin that the run with fewer forks ignores. It compares no run IDs|
+|F34|open|P74|`verify` passes a truncated checkpoint in `pinned/`, which it does not read|
+|M1|open; `mirrors.patch`|P13|Workers exit 0 with the final step in one site if the other's disks are full. Releasing the first site loses the model|
+|M2|open; `mirrors.patch`|P13, P111|Without any fault, a small site's worker stores 8 stages instead of 3 and fills its disk, and M1 follows|
+|M3|open; `mirrors.patch`|P13|A site that was away at the end exits 0 without the final step, after the manual's own recovery|
+|M4|open; `mirrors.patch`|P13|Workers exit 0 before a slow site has logged the final commit, and `export` there writes step 350 of 400|
+|M5|open; `mirrors.patch`|P13, P65|`status DIR` says `finished` for a final step that is not mirrored|
+|M6|open; `mirrors.patch`|P27|The manual's retirement check passes while the new worker lacks a stage, and the run replays from step 1|
+|M7|open; `mirrors.patch`|P27, P37|It also passes while snapshots are on one machine, and they are lost|
+|M8|open; `mirrors.patch`|P27, P39|A dead disk still counts as a pin's mirror|
+|M9|open; `mirrors.patch`|P27, P67|`history_unmirrored` is missing if there is no copy target, if a leader's reply is late, and just after a retirement|
+|M10|open; `mirrors.patch`|P39|Known: a pin that a rollback abandoned is not mirrored again, and is lost without an alert|
+|M11|fixed|P38|Snapshots that are announced as "now pinned" are deleted if the same change of settings was made before|
+|M12|fixed|P38|A shorter `commit_every` deletes the `keep_last` checkpoints without a pin|
+|M13|fixed|B1|Known: damage to an old commit record takes the last commit back (603 to 19), also if each log loses another record (`DISTINCT=1`)|
+|M14|fixed|B1|Known: a kill between two log segments ends the log at a step that no stage saved|
+|M15|open; `mirrors.patch`|P12|A finished run whose final state is damaged everywhere exits 0 without a replay|
+|M16|open; `mirrors.patch`|P7|Commits rest on one machine while a second is reachable with a full disk. See "Promises that conflict"|
+|M17|open; `mirrors.patch`|P37|With 50 ms per `fsync`, new checkpoints starve the mirroring of pins|
+|M18|open; `mirrors.patch`|P35, P111|A worker that hosts no stage never deletes its copies|
+|M19|fixed|P12, P14|Intact checkpoints are ignored after read errors at a start, or on a read-only disk, and the run replays from step 1|
+|M20|partly fixed|P15|One damaged file prevents resuming for good: an unreadable log segment, a log that is cut before a fork's origin, a digest in `commits.jsonl`, the tokenizer's copy, `run.json`, or (known) both copies of `forks.json`|
+|M21|fixed|P67, P112|Failing log appends raise no alert, and checkpoints pile up|
+|M22|open|P16|A worker writes to a directory before it has the lock, and forks one of a newer format before it refuses it|
+|M23|fixed|P2|Every save fails on a device with sectors above 4 KiB|
+|M24|open; `mirrors.patch`|P13|A 3 s link outage, a restart or a fork at the end finishes the run with a stage in one site, although both are reachable|
+|M25|open; `mirrors.patch`|P13, P94|The tokenizer is not mirrored, so releasing stage 0's site loses it|
+|M26|open; `mirrors.patch`|P25, P37|A site that returns after an outage deletes its newest checkpoints before it has later ones|
+|M27|open; `mirrors.patch`|P13, P39|Checkpoint files that are deleted under a running worker still count as a mirror|
+|M28|open|P15|A checkpoint whose commit record is damaged in every log cannot be used, and a new `commits.jsonl` ends before that record|
+|A1|open; `availability.patch`|B4|A read error on one worker's token file makes every worker exit 1. Known: so do two unrelated transient errors of one microbatch|
+|A2|open; `availability.patch`|B4|One worker's hung token read, or hung compute thread, stalls the run without limit|
+|A3|open; `availability.patch`|B4, P27|A stage whose only replica is a guest is lost at a restart or a fork, and the run stalls for good|
+|A4|fixed|D9|One HTTP connection without the secret grows a worker's memory without bound|
+|A5|open; `mirrors.patch`|B4, P23|A worker with a slow network, or in a crash loop, stays the target of a stage's second copy, and commits stop|
+|A6|open|B4, B8|Known: a third replica behind a slow link takes the run from 18 commits per second to 0.2|
+|A7|open|B4, P105|Validation takes quadratic time in its microbatches (over 240 s at the allowed 16,384, against 1.2 s in `train`), and its assignment can exceed the message limit. Known: 16,384 training microbatches committed nothing in 140 s|
+|A8|open; `forks-at-start.patch`|P21, P26|A restarted worker exits 1 if one `--join` address now belongs to another run or has an old secret, and its peers are not up yet|
+|A9|fixed|D9|Idle connections to a proxy port of `launch` end the run|
+|A10|open; `mirrors.patch`|P13|Known: a worker that was away at the end waits without limit. See "Promises that conflict"|
+|A11|open|P103|`launch` fails under a directory whose name is not UTF-8|
+|A12|open|P58|Known: a recorded handshake allows guessing the secret offline, and a secret under 16 bytes only gives a warning|
+|A13|open; `availability.patch`|P26, P18|A worker without `--stage` that restarts before its data is mounted never retries, and never prints a data error. Files that a worker does not need hang or end its start, and a replay waits silently for deleted initial weights|
+|A14|open|B4, B8|Known: a lost fork origin stalls until the earlier run's data returns; a suspended launcher blocks its workers; `ChooseHosting` cycles until a guard ends it; a worker at 10% speed halved the goodput in 2 of 6 runs|
+|A15|open|B4, P63|A path-MTU black hole on one replica stops the run without limit, and one silent connection stops it for 30 s instead of 1.5|
+|A16|open|P60|A `--join` host name with one address per machine isolates every worker|
+|A17|open|P108, P110|The memory estimate omits a step's messages, so a worker with the documented memory crashes. `--memory-mib` is exceeded twofold without a warning|
+|A18|open|B4, P116|Failed output ends the run: a closed terminal, a full log, or a moved `tensorboard/`. An unread pipe stops `commits.jsonl`, and commands whose output is lost exit 0|
+|A19|open|P22|An emptied worker leads before it has the log, which stops commits late in a run. A transfer that outlasts 8 steps restarts for ever, without an alert|
+|A20|open|B4, P23|Network probes saturate a link under 770 kbit/s. A worker with a slow network stays the relay of others|
+|A21|open|P58, P103|Messages outgrow 1 MiB with thousands of snapshots, which stalls the run, or with 240 stages, which crashes the sender|
+|A22|open|P106, P17|`fork`, `train` and `worker` deadlock or exit if a thread cannot be created|
+|A23|open; `stage-limit.patch`|P26|A restart on a nearly full disk caps a worker at three stages for good|
+|A24|open|P52, P115|Ctrl-C under `throttle` kills `train`, which loses its computed steps|
+|A25|fixed|P17, P18|A worker whose `checkpoints/` is removed commits nothing until a restart|
+|A26|open|P27|A healthy replacement with an empty directory exits 1 if it has the name of an excluded worker|
+|S1|open; `availability.patch`|P66|After a restart, a run that cannot commit never becomes overdue, so the manual's paging rule never fires. A worker that waits for its data reports health|
+|S2|open; `availability.patch`|P67, P68|A restart or a fork forgets the workers that are down: with a dead site, `farpipe_healthy` is 1. A dead worker also vanishes if a live one has the same private address|
+|S3|open|P65|Known: an emptied worker reports old commits in the phase `training`, and a standby shows as `catching_up`. `fork` lists running workers as absent|
+|S4|open; `availability.patch`|P66|A rejoining worker, and the phase `mirroring`, raise a false `overdue`|
+|S5|open|P117|`summary.json` has a false step limit after a fork|
+|S6|open|P119|`plan` silently drops a link whose site is misspelled, and predicts 0.03 s for 2 s|
+|T1|open; `tokens.patch`|P90, P91|A run from a subspace model's export discards the trained projectors if its batch or ratio differs: loss 1.81 became 2.17 to 5.10|
+|T2|open; `tokens.patch`|P82, P103|`mask_documents` cuts a rendered chat at every turn: SmolLM2-Instruct has loss 3.30 instead of 0.77|
+|T3|open; `tokens.patch`|P78|One Parquet file makes `prepare` drop every `_` path of the input tree: 400 of 500 documents|
+|T4|open; `tokens.patch`|P79|Empty or damaged archives and tables are skipped, and Git LFS pointers become documents|
+|T5|open; `tokens.patch`|P84, P94|An export loses added tokens and the data's chat template. Tokenizers with added tokens at swapped IDs count as equal|
+|T6|open; `tokens.patch`|P94|An export's `model_type` selects another tokenizer class, which drops spaces or gives other IDs|
+|T7|open; `tokens.patch`|P82|Chats that are mixed with text, or added by a fork, lose `--parse-special-tokens` in the export|
+|T8|open; `tokens.patch`|P81, P94|An export ignores `--end-token` and `--start-token`, so transformers never stops|
+|T9|open; `tokens.patch`|P80, P95|Under a default ACL, private corpora and exports are world-readable, while `prepare` says that they are not|
+|T10|open; `tokens.patch`|D5|A killed `prepare --overwrite`, run again, loses the corpus's own tokenizer files|
+|T11|open; `tokens.patch`|P77|32-bit tokens train as 16-bit ones: LitData chunks, and (known) a headerless file whose first 64 KiB are zero. Known: a copy of a training file passes as validation data|
+|T12|open|P81|Documents get the wrong start or end token from a lone `tokenizer.json`, or from a checkpoint's `tokenizer.model`|
+|T13|open|P82|A spelled-out special token becomes that token with a unigram tokenizer or user-defined symbols|
+|T14|open|P82|Every ChatML chat gets a second end token|
+|T15|open|P90, P94|A Mistral with a window of 64 and 512 positions exports without the window, so 396 of 512 predictions differ. A fork can raise `sequence_length` past the window|
+|T16|open|P90|`transformers_weights` in `config.json` is ignored, so other weights load|
+|T17|open; `live-forks.patch`|P92|`export` by address fails after 5 minutes if one replica is frozen, and cannot read a stage that is reached only by relay. It also fails if a state takes over 60 s to read|
+|T18|open|P47|A fork from Muon to AdamW zeroes the moments but keeps the bias correction of the run's step. Known: it also keeps int8|
+|T19|open|B4, P49|Muon's normalization underflows on a vanishing gradient, and stops a converged run as diverged|
+|T20|open|P92, P94, P95|An export fails beside a lone `tokenizer.json` or into an empty mount point, replaces `.`, or has a tokenizer that cannot be saved|
+|T21|open|P78, P81, P93|`generate` garbles a cut character; a last JSON line over 512 MiB is refused; a trained tokenizer can drop U+10FFFD|
+|T22|open; `tokens.patch`|P1|Initial weights that are overwritten after a worker's start commit under the original run ID. A truncated file raises SIGBUS|
+|T23|open|P93|`evaluate --step` of a commit before a fork uses the fork's validation data|
+|T24|open|P78, P81|`prepare` drops text at its 32 KiB cuts if a `tokenizer.json` merges across spaces: the context that it prepends merges with the text|
+|T25|open|P94|A subspace export has wrong gradients with gradient checkpointing and two forward passes, because it keeps only the last `input_ids`|
+|T26|open|P87, P93|`evaluate RUN` accepts replaced validation files, because it never compares the data digest|
+|T27|open|P81, P93|`generate` stops only at the first ID of an `eos_token_id` list|
+|T28|open|P93, P94|Without a start token, `generate` prepends the end token and the export does not|
+|H1|open|P6, P8|A stage whose replicas share a machine is never audited by another, and the solver makes such stages. Wrong steps commit|
+|H2|open|P8, P28|Two workers of one faulty machine outvote a healthy machine once either side is unreachable|
+|H3|open|P28|With a commit interval, an excluded worker's uncommitted steps are not repeated, and commit later|
+|H4|open|P33|Known: a worker's additions to its own sum are unchecked, and commit even if all are wrong|
+|H5|open|P28, P33|An unaudited commit counts as a second vote, so a faulty replica gets healthy joiners excluded|
+|H6|open|P1, P6|One flipped bit in a leader's commit record is logged unchecked, and ends every worker|
+|H7|open|P30|A suspect's machine commits alone under another worker name|
+|H8|open|P30|Known: an exclusion clears the excluded worker's opponent, which may be faulty too. See "Promises that conflict"|
+|H9|open|P1|Known: a wrong validation loss commits|
+|H10|open|P1|Known: a stage's only replica commits unaudited, also for 16 steps of a catch-up, and (simulator only) as the last to leave for a fork. See "Promises that conflict"|
+|H11|open; `availability.patch`|B4|One flipped bit in a message, or (known) a non-finite task on one machine, ends the run as a divergence|
+|H12|open|B4, P33|A replica whose messages cannot be decoded is never blamed: the run ends, or stalls without limit|
+|H13|open|P33|A slow, always-wrong joiner is never excluded, and halts the run again and again. Known: every exclusion halts it for 11 s|
+|H14|open|P74|Known: `verify` exits 1 on a correct run in which a faulty worker logged an unused result|
+|H15|open|P30|Each repetition of a dispute discards the third machine's state transfer, so one faulty worker ends a run with large states|
+|L1|open|B5|The defaults (Muon, subspace) lose 3.0 to 5.0% at widths 64 and 128 with a 4x feed-forward layer and a small vocabulary, without a notice|
+|L2|open|B5|Known: a standard model with few tokens per step. SmolLM2 loses 3.0% with 16,384 and 8% with 8,192|
+|L3|open|B5|Known: a standard model from scratch at width 128 loses 3.3 to 5.2%, in part without a notice|
+|L4|open|B5|Known: AdamW on `fenmark` loses 5.5% in 400 steps|
+|L5|open|P98|A standard model's validation messages are plain bf16 and are not counted: 8.23 reported, 5.35 on the link|
+|L6|open|P97|Unmeasured settings give no notice: `backward_bits = 0.25` loses 45%. Known: neither does the 1.3B job|
+|L7|open|P47, D4|With the scalar quantizer, a fork that doubles the ratio halves the rank, and the loss rises by 39%|
+|L8|open|P101|Below 1 bit, the gradient's noise grows at every boundary until the sum overflows, and the error blames the learning rate|
+
+## Promises that conflict
+
+These cannot all hold, so they are decided here: the brief comes before the manual, and a right result before progress. Give the argument in the
+bug's journal file, and make the manual agree. Their scripts may go on failing. Any other weakening of a promise is no fix.
+
+|row|conflict|decision|
+|---|---|---|
+|M16|P7 wants a second copy while a second machine is reachable, and B4 wants progress when that machine's disk is full|Keep committing, as when that machine is down, since those steps can be recomputed. `status` raises an error for as long as a commit has one copy, and the run does not finish like that|
+|H10|P1 wants an audit, and B4 wants a stage's only current replica to go on. Alone, a faulty machine cannot be told from a healthy one|Go on; the fix of H1 makes that rare. If that machine is excluded later, `status` names the steps that it committed alone, and the rollback. The README's "whatever fails" names this limit, and that audits are a sample|
+|H8|The survivor of an exclusion may be faulty too, and B4 wants it to go on|An exclusion clears a suspect only if no other machine can audit it. A lone suspect whose opponent was not excluded still stalls (journal/disputes.md)|
+|A10|A worker that was away cannot tell the end of the run from an outage, once all others have exited|It keeps waiting, and says why|
