@@ -100,5 +100,5 @@ add noise. `test_pytorch_reference.py` is the test of the requirement that gradi
 
 | test | old check | new check | independent check |
 | --- | --- | --- | --- |
-| `SafetyChecker::ReadDurableLog` | A log ends at its first damaged record, which asserted M13 | A gap is allowed only before the last record that a replaced disk came with. Every record is still compared with the trainer's | Not yet done |
+| `SafetyChecker::ReadDurableLog` | A log ends at its first damaged record, which asserted M13 | A log may lack only a record that the injector damaged: in that log, or in another before this one had the step (seed 1838, where a new worker copies the only log). Every record is still compared with the trainer's | Not yet done |
 | `plant_bugs.py`, the missing sync of the log | Removes `Sync` from the append | The same, for the new text of that function | Not yet done |

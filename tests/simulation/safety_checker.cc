@@ -31,8 +31,11 @@ void SafetyChecker::InheritCommits(const SafetyChecker& parent, Step step) {
   commit_times_.assign(parent.commit_times_.begin(), parent.commit_times_.begin() + step.value());
   auditor_.SetForkStep(step);
   for (const auto& [name, contents] : parent.disks_) {
-    disks_[name].initial_log_end = std::min(contents.initial_log_end, step);
+    disks_[name].missing_steps = {contents.missing_steps.begin(),
+                                  contents.missing_steps.lower_bound(step)};
   }
+  damaged_record_steps_ = {parent.damaged_record_steps_.begin(),
+                           parent.damaged_record_steps_.lower_bound(step)};
 }
 
 void SafetyChecker::OnEvent(Machine& machine, const Event& event) {
@@ -73,11 +76,16 @@ void SafetyChecker::OnEvent(Machine& machine, const Event& event) {
   }
 }
 
-// The log has no gap, except in front of the records that a replaced disk came with.
-Step SafetyChecker::ReadDurableLog(const Machine& machine, const DurableContents& contents) const {
+// A log may lack only records that a fault has damaged: in that log, or in a peer's before this
+// one had them.
+Step SafetyChecker::ReadDurableLog(const Machine& machine, DurableContents& contents) const {
   constexpr int64_t kStepsPerSegment = CommitLog::kStepsPerSegment;
+  const auto may_be_missing = [&](Step step) {
+    return contents.missing_steps.contains(step) ||
+           (step > contents.log_end && damaged_record_steps_.contains(step));
+  };
   Step log_end((contents.log_end.value() - 1) / kStepsPerSegment * kStepsPerSegment);
-  for (Step segment_end = log_end; log_end == segment_end || segment_end < contents.initial_log_end;
+  for (Step segment_end = log_end; log_end == segment_end || may_be_missing(segment_end);
        segment_end = segment_end + kStepsPerSegment) {
     const std::string path = fmt::format("{}/commits/{:012}.log", kStateDirectory, segment_end + 1);
     const Bytes* content = machine.disk.FindDurableContent(path);
@@ -87,12 +95,16 @@ Step SafetyChecker::ReadDurableLog(const Machine& machine, const DurableContents
       try {
         const ByteSpan record = ConsumeStoredRecord(StoredRecordKind::kCommit, input, path);
         const Step step = Deserialize<CommitRecord>(record, path).step;
-        log_end = std::max(log_end + 1, std::min(step, contents.initial_log_end));
+        while (++log_end < step && may_be_missing(log_end)) contents.missing_steps.insert(log_end);
+        if (log_end < step) {
+          throw Violation("the commit log of {} lacks step {}", machine.worker.name, log_end);
+        }
+        contents.missing_steps.erase(log_end);
         if (AsText(record) == AsText(Serialize(oracle_.GetCommit(log_end)))) continue;
         throw Violation("{} committed step {} with another record than the single-process trainer",
                         machine.worker.name, log_end);
       } catch (const DamageError&) {
-        if (log_end >= contents.initial_log_end) return log_end;
+        if (!contents.missing_steps.contains(log_end + 1)) return log_end;
         input = FindStoredRecord(StoredRecordKind::kCommit, record_input.subspan(1));
       }
     }
@@ -143,8 +155,13 @@ void SafetyChecker::OnDiskChanged(Machine& machine) {
 
 void SafetyChecker::OnDiskReplaced(Machine& machine) {
   disks_.erase(machine.worker.name);
-  if (const auto last = StoreReader(machine.disk, kStateDirectory).ReadLastCommit()) {
-    disks_[machine.worker.name].initial_log_end = last->step;
+  const StoreReader reader(machine.disk, kStateDirectory);
+  const Step last_step = reader.ReadLastCommit().value_or(CommitRecord()).step;
+  for (Step step(1); step < last_step; ++step) {
+    step = step + std::ssize(reader.ReadCommits(step));
+    if (step >= last_step) break;
+    disks_[machine.worker.name].missing_steps.insert(step);
+    damaged_record_steps_.insert(step);
   }
   auditor_.AddGap(machine.worker.name);
   OnDiskChanged(machine);

@@ -50,12 +50,12 @@ class SafetyChecker {
   // What survives a power loss on one machine.
   struct DurableContents {
     Step log_end;
-    Step initial_log_end;                          // When the disk was replaced.
+    std::set<Step> missing_steps;                  // The gaps of the log.
     std::map<std::string, StateInfo> checkpoints;  // By file name.
   };
 
   // Compares the records after `contents.log_end` with the oracle's.
-  Step ReadDurableLog(const Machine& machine, const DurableContents& contents) const;
+  Step ReadDurableLog(const Machine& machine, DurableContents& contents) const;
   void AddDurableCheckpoints(Machine& machine, DurableContents& contents);
   bool IsCommittedState(const StateInfo& info) const;
   // Returns the first checkpoint step from `step` on.
@@ -72,6 +72,7 @@ class SafetyChecker {
   VerificationFindings findings_;
   HistoryAuditor auditor_;
   std::map<WorkerName, DurableContents> disks_;
+  std::set<Step> damaged_record_steps_;  // In the middle of any log.
   // Includes machines whose copy a fault has destroyed since.
   std::map<Digest, std::set<const Machine*>> holders_;
   std::map<Digest, Time> first_save_times_;
