@@ -38,8 +38,8 @@ void AddLaunchCommand(CLI::App& app) {
   command.add_flag("--trace", options->writes_trace,
                    "Writes all tasks and transfers to DIR/trace.json, for Perfetto");
   command.callback([config_options, options] {
-    options->config =
-        SelectRun(config_options->Read(), options->output_directory, config_options->fork_step);
+    options->config = SelectRun(config_options->Read(), options->output_directory,
+                                config_options->fork_step, config_options->is_dry_run);
     options->is_dry_run = config_options->is_dry_run;
     options->thread_multiplier = config_options->thread_count;
     options->program_path = std::filesystem::read_symlink("/proc/self/exe");

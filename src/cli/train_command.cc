@@ -26,8 +26,8 @@ void AddTrainCommand(CLI::App& app) {
       "Example:\n  farpipe train configs/fenmark.toml --output runs/reference "
       "--set training.steps=20");
   command->callback([options] {
-    const Config config =
-        SelectRun(options->config.Read(), options->output_directory, options->config.fork_step);
+    const Config config = SelectRun(options->config.Read(), options->output_directory,
+                                    options->config.fork_step, options->config.is_dry_run);
     SelectVerifiedIsa();
     RunTraining(config, options->output_directory, options->config.thread_count,
                 options->config.is_dry_run);

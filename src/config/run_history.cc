@@ -118,7 +118,7 @@ std::string DescribeFork(const RunHistory& history) {
                                  changes.empty() ? "" : ", with ", fmt::join(changes, ", "));
   if (has_other_data) text += DescribeSources(fork);
   for (const std::string& line : fork.superseded_settings) {
-    if (line.starts_with("--revert")) continue;
+    if (line.starts_with("--")) continue;
     text += fmt::format("\nIt keeps an earlier fork's {}, and not that of the configuration file.",
                         line.substr(0, line.find(' ')));
   }

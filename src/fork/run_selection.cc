@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "fork/fork_arguments.h"
 #include "fork/fork_definition.h"
 #include "fork/int8_upgrade.h"
 #include "fork/retained_commits.h"
@@ -69,15 +70,64 @@ struct RunRequest {
     return false;
   }
 
+  // The configuration file and the data may have been changed for a fork after that of --fork-at.
   bool MatchesAny(std::span<const RunRecord> runs) const {
-    std::vector<std::string> settings = ListGivenSettings(config);
+    std::vector<std::string> settings =
+        fork_step ? ListFileSettings(config) : ListGivenSettings(config);
     if (data_digest) settings.push_back(FormatDataLine(*data_digest));
-    if (fork_step) std::ranges::copy(ListRevertLines(config), std::back_inserter(settings));
-    return std::ranges::any_of(runs, [&](const RunRecord& run) {
-      return (!fork_step || run.fork_step == *fork_step) && AcceptsSettings(run, settings);
+    const auto first = std::ranges::find_if(runs, [&](const RunRecord& run) {
+      return !fork_step || MatchesForkArguments(run, config, *fork_step);
+    });
+    return std::any_of(first, runs.end(), [&](const RunRecord& run) {
+      return AcceptsSettings(run, settings) &&
+             (fork_step || HasSettings(run.definition, ListOverriddenSettings(config)));
     });
   }
 };
+
+// The command of the last start stays valid through the forks that `farpipe fork` made since.
+std::span<const RunRecord> ListRunsSinceLastStart(const RunHistory& history) {
+  auto first = history.end() - 1;
+  while (first != history.begin() && first->is_live) --first;
+  return {first, history.end()};
+}
+
+// Whether the command's --fork-at has made or resumed a fork before. Without a record, it is
+// enough that it could have. `is_worker`: another machine's command may have made the fork.
+bool HasUsedForkArguments(const RunRequest& request, const RunHistory& history, bool is_worker) {
+  if (!request.fork_step) return false;
+  const std::string arguments = FormatForkArguments(request.config, *request.fork_step);
+  const std::vector<std::string> recorded = ReadForkArguments(request.directory);
+  return std::ranges::count(recorded, arguments) > 0 ||
+         std::ranges::any_of(history, [&](const RunRecord& run) {
+           return std::ranges::count(run.superseded_settings, arguments) > 0 ||
+                  (recorded.empty() && !run.is_live && (is_worker || !HasForkArguments(run)) &&
+                   MatchesForkArguments(run, request.config, *request.fork_step));
+         });
+}
+
+// Whether a worker's command has returned to earlier arguments, whose --set is no longer in effect.
+bool RepeatsReplacedArguments(const RunRequest& request, const RunHistory& history) {
+  const std::string arguments = FormatForkArguments(request.config, request.fork_step.value());
+  const std::vector<std::string> recorded = ReadForkArguments(request.directory);
+  return !recorded.empty() && recorded.back() != arguments &&
+         std::ranges::none_of(ListRunsSinceLastStart(history), [&](const RunRecord& run) {
+           return HasSettings(run.definition, ListOverriddenSettings(request.config));
+         });
+}
+
+std::string DescribeUsedArguments(const RunRequest& request, const RunRecord& current) {
+  Config config = request.config;
+  const RunDefinition stored = ParseDefinition(current.definition);
+  ResolveDefinition(config, &stored);
+  return fmt::format(
+      "{} belongs to another run: {}. It has used `{}` before, and the same options never fork "
+      "twice. To fork again, pass each change with --set, or add --revert TABLE.KEY to return to "
+      "an earlier value",
+      request.directory.string(),
+      DescribeRunMismatch(current.definition, ListDefinition(config.definition)),
+      FormatForkArguments(request.config, request.fork_step.value()));
+}
 
 Config ResumeRun(const Config& config, const RunHistory& history,
                  const fs::path& output_directory) {
@@ -100,6 +150,7 @@ Config AppendFork(const RunRequest& request, RunHistory history, const RunCommit
   if (!HasData(history[parent_index], changes.data.digest)) {
     AddMixtureFromData(request.directory, request.config.file_data, parent_index, history);
   }
+  changes.superseded_settings.push_back(FormatForkArguments(request.config, commit.record.step));
   history.push_back(CreateFork(history, commit, changes));
   return FollowHistory(request.config, history);
 }
@@ -198,7 +249,7 @@ Config CreateReplayConfig(Config config, int run_index) {
 }
 
 Config SelectRun(const Config& config, const fs::path& output_directory,
-                 std::optional<Step> fork_step) {
+                 std::optional<Step> fork_step, bool is_dry_run) {
   const RunHistory history =
       output_directory.empty() ? RunHistory() : ReadNewestHistory(output_directory);
   if (!fork_step && history.size() < 2) return ResumeRun(config, history, output_directory);
@@ -208,18 +259,26 @@ Config SelectRun(const Config& config, const fs::path& output_directory,
   }
   RunRequest request{config, output_directory, fork_step};
   if (fork_step) request.ReadData(history);
-  // The command of the last start stays valid through the forks that `farpipe fork` made since.
-  auto last_started = history.end() - 1;
-  while (last_started != history.begin() && last_started->is_live) --last_started;
-  if (request.MatchesAny({last_started, history.end()})) {
+  const std::span<const RunRecord> recent_runs = ListRunsSinceLastStart(history);
+  if (request.MatchesAny(recent_runs)) {
     CheckCommandData(request, history);
+    if (fork_step && !is_dry_run) {
+      const std::string arguments = FormatForkArguments(config, *fork_step);
+      if (std::ranges::count(recent_runs.front().superseded_settings, arguments) == 0) {
+        RecordForkArguments(output_directory, arguments);
+      }
+    }
     return ResumeRun(config, history, output_directory);
   }
   if (!fork_step) throw Error("{}", DescribeMismatch(config, output_directory, history.back()));
+  if (HasUsedForkArguments(request, history, /*is_worker=*/false)) {
+    throw Error("{}", DescribeUsedArguments(request, history.back()));
+  }
   const RetainedCommits commits(ReadInventories(output_directory), /*requires_all_stages=*/true);
   const RunCommit& commit = commits.SelectCommit(fork_step);
   CheckClusterHoldsCommit(config.cluster, output_directory, commit.record);
-  return AppendFork(request, history, commit, static_cast<int>(last_started - history.begin()));
+  return AppendFork(request, history, commit,
+                    static_cast<int>(history.size() - recent_runs.size()));
 }
 
 WorkerRun SelectWorkerRun(Config config, const RunHistory& history, const fs::path& state_directory,
@@ -236,8 +295,13 @@ WorkerRun SelectWorkerRun(Config config, const RunHistory& history, const fs::pa
     if (fork_step) wait = CreateForkWait(*fork_step);
     return {CompleteForNewRun(std::move(config)), wait};
   }
-  const bool has_data = fork_step && home_stage <= 0 && request.ReadData(history);
-  if (request.MatchesAny(history)) {
+  const bool is_used =
+      HasUsedForkArguments(request, history, /*is_worker=*/true) ||
+      (is_switching && fork_step && MatchesForkArguments(history.back(), config, *fork_step));
+  const bool has_data = fork_step && !is_used && home_stage <= 0 && request.ReadData(history);
+  const bool is_replaced = is_used && !is_switching && RepeatsReplacedArguments(request, history);
+  if (!is_replaced && request.MatchesAny(fork_step && !is_used ? ListRunsSinceLastStart(history)
+                                                               : std::span(history))) {
     WorkerRun run{CompleteForStoredRun(config, history)};
     std::optional<std::string> reason;
     if (home_stage <= 0 && !is_switching) reason = DescribeWorkerDataMismatch(request, history);
@@ -253,24 +317,31 @@ WorkerRun SelectWorkerRun(Config config, const RunHistory& history, const fs::pa
   if (history.size() > 1) waiting.config.history = history;
   if (!fork_step) {
     waiting.wait = {DescribeMismatch(config, state_directory, history.back())};
+  } else if (is_used) {
+    waiting.wait = {DescribeUsedArguments(request, history.back())};
   } else if (home_stage != 0 && !has_data) {
     waiting.wait = CreateForkWait(*fork_step);
     if (!request.data_error.empty())
       waiting.wait->reason += ", and this one cannot: " + request.data_error;
   } else {
-    const RetainedCommits commits(ReadInventories(state_directory), /*requires_all_stages=*/false);
-    const RunCommit* commit = nullptr;
-    try {
-      commit = &commits.SelectCommit(fork_step);
-    } catch (const Error& error) {
-      waiting.wait = {error.what()};
-    }
-    if (commit != nullptr) {
-      return {.config = AppendFork(request, history, *commit, /*first_run_index=*/0),
-              .is_new_fork = true};
-    }
+    waiting.wait = {fmt::format("a fork at step {} needs the commits of every stage", *fork_step),
+                    /*has_deadline=*/false};
+    waiting.creates_fork = true;
   }
   return waiting;
+}
+
+RunCommit SelectSurveyedCommit(const ForkSurvey& survey, const RunHistory& history,
+                               bool requires_all_stages) {
+  CheckpointInventory inventory = survey.inventory;
+  inventory.run_index = GetCurrentRunIndex(history);
+  if (history.size() > 1) inventory.history = history;
+  return RetainedCommits({inventory}, requires_all_stages).SelectCommit(survey.fork_step);
+}
+
+Config CreateWorkerFork(const Config& config, const RunHistory& history,
+                        const fs::path& state_directory, const RunCommit& commit) {
+  return AppendFork({config, state_directory}, history, commit, /*first_run_index=*/0);
 }
 
 }  // namespace farpipe

@@ -1,13 +1,14 @@
 #pragma once
 
 // Decides which run a command continues, given its configuration, --fork-at and its directory.
-// Nothing here writes. A `config` argument is a result of ReadConfig.
+// A `config` argument is a result of ReadConfig.
 
 #include <filesystem>
 #include <optional>
 #include <string>
 
 #include "config/config.h"
+#include "fork/fork_survey.h"
 
 namespace farpipe {
 
@@ -19,9 +20,10 @@ Config CreateReplayConfig(Config config, int run_index);
 
 // Returns the complete configuration of `train` or `launch`: that of a new run, of the directory's
 // current run, or of a new fork at `fork_step`. Config::history is the argument for SwitchToFork.
-// Throws Error if the directory holds another run, or cannot be forked.
+// Throws Error if the directory holds another run, or cannot be forked. Unless `is_dry_run`, it
+// records the arguments of a --fork-at that resumes the run.
 Config SelectRun(const Config& config, const std::filesystem::path& output_directory,
-                 std::optional<Step> fork_step);
+                 std::optional<Step> fork_step, bool is_dry_run);
 
 // A worker cannot start the run that its command describes, and must learn it from a peer.
 struct RunWait {
@@ -32,7 +34,7 @@ struct RunWait {
 struct WorkerRun {
   Config config;
   std::optional<RunWait> wait;
-  bool is_new_fork = false;  // No other worker has it yet.
+  bool creates_fork = false;  // It waits for the ForkSurvey that CreateWorkerFork needs.
 };
 
 // The same for a worker of `home_stage`, whose directory has `history`. It follows every fork that
@@ -42,5 +44,14 @@ struct WorkerRun {
 WorkerRun SelectWorkerRun(Config config, const RunHistory& history,
                           const std::filesystem::path& state_directory, int home_stage,
                           std::optional<Step> fork_step, bool is_switching);
+
+// Returns the commit that a fork of `history` at the survey's step starts from. Throws Error; see
+// RetainedCommits.
+RunCommit SelectSurveyedCommit(const ForkSurvey& survey, const RunHistory& history,
+                               bool requires_all_stages);
+
+// Returns the complete configuration of the fork that a worker's command makes at `commit`.
+Config CreateWorkerFork(const Config& config, const RunHistory& history,
+                        const std::filesystem::path& state_directory, const RunCommit& commit);
 
 }  // namespace farpipe

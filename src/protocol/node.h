@@ -32,6 +32,8 @@ struct NodeOptions {
   std::vector<double> sum_sizes_bytes;
   std::string address;  // Where other workers can connect to this one.
   std::vector<std::string> join_addresses;
+  // Differs between a state directory and its copies, which must not dial the stored addresses.
+  Digest directory_id;
   uint64_t incarnation = 0;  // Random; distinguishes this process from earlier ones of its name.
   std::shared_ptr<const RunDefinition> definition;
   RunHistory history;  // Empty unless the run is a fork.

@@ -15,6 +15,7 @@ namespace fs = std::filesystem;
 using Json = nlohmann::ordered_json;
 
 constexpr int kFormatVersion = 1;
+constexpr const char* kForkArgumentsName = "fork_arguments.json";
 
 std::string FormatWithChecksum(Json content) {
   const std::string checksum = ComputeDigest(AsBytes(content.dump())).ToHex();
@@ -172,6 +173,22 @@ bool IsHistoryRecorded(FileSystem& file_system, const fs::path& directory,
   };
   return has_history(kForksName) && has_history(kForksBackupName) &&
          !file_system.Exists(directory / kPendingForksName);
+}
+
+std::vector<std::string> ReadForkArguments(const fs::path& directory) {
+  const auto content = ReadWithChecksum(GetPosixFileSystem(), directory / kForkArgumentsName);
+  if (!content) return {};
+  return content->at("arguments");
+}
+
+void RecordForkArguments(const fs::path& directory, const std::string& arguments) {
+  std::vector<std::string> recorded = ReadForkArguments(directory);
+  if (!recorded.empty() && recorded.back() == arguments) return;
+  std::erase(recorded, arguments);
+  recorded.push_back(arguments);
+  const auto lock = GetPosixFileSystem().LockDirectory(directory);
+  WriteWithChecksum(GetPosixFileSystem(), directory / kForkArgumentsName,
+                    {{"arguments", recorded}});
 }
 
 int ReadCurrentRunIndex(const fs::path& directory, FileSystem& file_system) {

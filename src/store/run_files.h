@@ -38,6 +38,12 @@ void RecordHistory(FileSystem& file_system, const std::filesystem::path& directo
 bool IsHistoryRecorded(FileSystem& file_system, const std::filesystem::path& directory,
                        const RunHistory& history);
 
+// Returns FormatForkArguments of the commands that have resumed the directory's run, the latest
+// last; none if the file is missing or damaged.
+std::vector<std::string> ReadForkArguments(const std::filesystem::path& directory);
+// Durably makes `arguments` the latest of them.
+void RecordForkArguments(const std::filesystem::path& directory, const std::string& arguments);
+
 // Returns the index of the run that the directory's commits and checkpoints belong to.
 int ReadCurrentRunIndex(const std::filesystem::path& directory,
                         FileSystem& file_system = GetPosixFileSystem());

@@ -38,7 +38,7 @@ bool ShouldAdoptRun(const RunIdentity& local, const RunIdentity& other) {
 }
 
 void MergeRunIdentity(RunIdentity& local, const RunIdentity& other, std::string_view owner) {
-  if (local.definition != other.definition || local.history.size() != other.history.size() ||
+  if (local.definition != other.definition || !HasSameRuns(local.history, other.history) ||
       (local.data_digest && other.data_digest && local.data_digest != other.data_digest)) {
     throw MismatchError("{} belongs to another run: {}", owner,
                         DescribeRunMismatch(other.definition, local.definition));

@@ -46,7 +46,10 @@ struct Hello {
   int64_t uptime_us = 0;  // Decides which of two workers with one name is the duplicate.
   RunIdentity run;
   std::string waiting_for;  // If not empty, the worker accepts no session yet.
-  FARPIPE_FIELDS(name, incarnation, uptime_us, run, waiting_for)
+  // The worker has not asked all its join addresses yet, so it starts no run with a new worker.
+  bool is_seeking_run = false;
+  Bytes fork_survey;  // A serialized ForkSurvey, or empty.
+  FARPIPE_FIELDS(name, incarnation, uptime_us, run, waiting_for, is_seeking_run, fork_survey)
 };
 
 // The last message of each end. The worker with the smaller name sends its verdict second, so it

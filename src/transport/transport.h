@@ -50,6 +50,8 @@ class TransportListener {
                                const std::string& reason) = 0;
   // An incoming connection had another secret, run or protocol version.
   virtual void OnClientRefused(const std::string& host, const std::string& reason) = 0;
+  // Another worker has sent `hello`. A session need not follow.
+  virtual void OnHello(const Hello& /*hello*/) {}
   // ShouldAdoptRun is true for the run of `peer`.
   virtual void OnAdoptableRun(const WorkerName& /*peer*/, const RunIdentity& /*run*/) {}
   // A worker that started earlier has this worker's name and is alive.
@@ -69,6 +71,9 @@ class Transport {
   // Until AcceptSessions, only queries are served, and workers that dial learn `waiting_for`.
   void RefuseSessions(std::string waiting_for) { waiting_for_ = std::move(waiting_for); }
   void AcceptSessions(RunIdentity run);
+  // These set the members of Hello.
+  void SetSeekingRun(bool is_seeking_run) { is_seeking_run_ = is_seeking_run; }
+  void SetForkSurvey(Bytes fork_survey) { fork_survey_ = std::move(fork_survey); }
 
   // The contracts are those of Host.
   void Connect(const std::string& address);
@@ -126,6 +131,8 @@ class Transport {
   asio::ip::tcp::acceptor acceptor_;
   uint16_t listen_port_;
   std::string waiting_for_;
+  bool is_seeking_run_ = false;
+  Bytes fork_survey_;
   const Clock::time_point start_time_ = Clock::now();
 
   // Includes closed sessions until the listener has been told.

@@ -160,8 +160,8 @@ Task<> Transport::GreetServer(ConnectionPtr connection, Greeting::Purpose purpos
 
 void Transport::AppendHello(Connection& connection) const {
   const auto uptime = std::chrono::duration_cast<Duration>(Clock::now() - start_time_);
-  connection.AppendMessage(
-      Hello{options_.name, options_.incarnation, uptime.count(), options_.run, waiting_for_});
+  connection.AppendMessage(Hello{options_.name, options_.incarnation, uptime.count(), options_.run,
+                                 waiting_for_, is_seeking_run_, fork_survey_});
 }
 
 void Transport::AddBulkConnection(uint64_t session_id, ConnectionPtr connection) {
@@ -174,6 +174,7 @@ Task<WorkerName> Transport::NegotiateSession(ConnectionPtr control, uint64_t ses
   if (hello.name == options_.name && hello.incarnation == options_.incarnation) {
     co_return hello.name;
   }
+  listener_.OnHello(hello);
   if (!hello.waiting_for.empty() &&
       (hello.run.history.empty() || !ShouldAdoptRun(options_.run, hello.run))) {
     throw Error("it is waiting for {}", hello.waiting_for);
@@ -196,6 +197,10 @@ Task<WorkerName> Transport::NegotiateSession(ConnectionPtr control, uint64_t ses
   }
   if (!options_.run.data_digest) {
     throw Error("neither this worker nor {} has met a worker of stage 0 yet", hello.name);
+  }
+  if (options_.run.required_settings && hello.run.required_settings &&
+      (is_seeking_run_ || hello.is_seeking_run)) {
+    throw Error("this worker or {} is still asking its --join addresses for a run", hello.name);
   }
 
   const std::function<bool()> has_bulk = [this, session_id] {

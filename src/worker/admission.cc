@@ -20,8 +20,8 @@ constexpr Duration kMaxAnswerDelay = std::chrono::seconds(1);
 }  // namespace
 
 Admission::Admission(const std::vector<std::string>& join_addresses, bool can_work_alone,
-                     uint64_t random_seed)
-    : can_work_alone_(can_work_alone), random_(random_seed) {
+                     uint64_t random_seed, bool is_restart)
+    : can_work_alone_(can_work_alone), is_restart_(is_restart), random_(random_seed) {
   for (const std::string& address : join_addresses) {
     attempts_by_address_[address].start_time =
         -kAddressRetryInterval - Duration(static_cast<uint32_t>(random_()));
@@ -65,16 +65,33 @@ void Admission::OnConnectFailed(const std::string& address, ConnectFailure failu
   }
   attempts.last_failure = failure;
   attempts.reason = reason;
-  if (failure == ConnectFailure::kMismatch && now >= attempts.mismatch_deadline) {
+  if (failure == ConnectFailure::kMismatch && now >= attempts.mismatch_deadline &&
+      !ToleratesMismatches()) {
     throw Error("cannot join {}: {}", address, reason);
   }
 }
 
+bool Admission::ToleratesMismatches() const {
+  return is_restart_ && std::ranges::any_of(attempts_by_address_, [](const auto& entry) {
+           return entry.second.last_failure != ConnectFailure::kMismatch;
+         });
+}
+
+std::vector<std::string> Admission::ListUnaskedAddresses() const {
+  std::vector<std::string> addresses;
+  for (const auto& [address, attempts] : attempts_by_address_) {
+    if (!attempts.last_failure) addresses.push_back(address);
+  }
+  return addresses;
+}
+
 bool Admission::MayStartWithoutSession() const {
-  return std::all_of(
-      attempts_by_address_.begin(), attempts_by_address_.end(), [this](const auto& entry) {
-        return can_work_alone_ && entry.second.last_failure == ConnectFailure::kUnreachable;
-      });
+  return std::all_of(attempts_by_address_.begin(), attempts_by_address_.end(),
+                     [this](const auto& entry) {
+                       const std::optional<ConnectFailure>& failure = entry.second.last_failure;
+                       return can_work_alone_ && failure &&
+                              (failure == ConnectFailure::kUnreachable || ToleratesMismatches());
+                     });
 }
 
 std::string Admission::DescribeWait() const {

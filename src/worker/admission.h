@@ -17,16 +17,19 @@ class Admission {
   // `can_work_alone`: the worker holds state or the only stage, so it starts even if every join
   // address is unreachable. `random_seed` must differ between workers.
   Admission(const std::vector<std::string>& join_addresses, bool can_work_alone,
-            uint64_t random_seed = 0);
+            uint64_t random_seed = 0, bool is_restart = false);
 
   // Returns the address to dial now, if any. Hundreds of workers may name the same addresses, so
   // each takes them in its own order, and backs off exponentially while attempts get no answer.
   std::optional<std::string> SelectAddress(Time now);
 
-  // Throws Error once a mismatch has persisted.
+  // Throws Error once a mismatch has persisted, unless the worker is known to have the right
+  // secret and run, and has another address left.
   void OnConnectFailed(const std::string& address, ConnectFailure failure,
                        const std::string& reason, Time now);
 
+  // Those at which no attempt has ended yet.
+  std::vector<std::string> ListUnaskedAddresses() const;
   bool MayStartWithoutSession() const;
   // One sentence for the status.
   std::string DescribeWait() const;
@@ -40,8 +43,11 @@ class Admission {
     Time mismatch_deadline{};
   };
 
+  bool ToleratesMismatches() const;
+
   std::map<std::string, Attempts> attempts_by_address_;
   bool can_work_alone_;
+  bool is_restart_;
   std::mt19937_64 random_;
   int unanswered_count_ = 0;
   Time next_attempt_time_ = Time::min();

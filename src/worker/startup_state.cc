@@ -4,6 +4,8 @@
 #include <random>
 
 #include "base/memory_size.h"
+#include "base/serialize.h"
+#include "fork/fork_arguments.h"
 #include "model/fingerprint.h"
 #include "protocol/context.h"
 #include "stage/run_inputs.h"
@@ -14,6 +16,7 @@
 #include "trainer/model_size.h"
 #include "transport/socket.h"
 #include "worker/memory_check.h"
+#include "worker/startup_fork.h"
 #include "worker/state_directory.h"
 
 namespace farpipe {
@@ -41,8 +44,14 @@ RunIdentity CreateRunIdentity(const WorkerOptions& options, bool is_waiting) {
 }
 
 // The store repeats a switch that fails, as it does every write.
-void SwitchStateDirectory(const std::filesystem::path& directory, const RunHistory& history) try {
+void SwitchStateDirectory(const WorkerOptions& options, bool is_waiting) try {
+  const std::filesystem::path& directory = options.state_directory;
+  const RunHistory& history = options.config.history;
   if (history.empty()) return;
+  if (options.fork_step && !is_waiting) {
+    RecordForkArguments(directory,
+                        FormatForkArguments(ParseCommandConfig(options), *options.fork_step));
+  }
   const auto lock = GetPosixFileSystem().LockDirectory(directory);
   SwitchToFork(directory, DirectoryKind::kState, history);
 } catch (const DirectoryInUseError&) {
@@ -53,7 +62,7 @@ void SwitchStateDirectory(const std::filesystem::path& directory, const RunHisto
 }
 
 // Sets `options.config`, and the members of the result that say which run the worker is in.
-StartupState SelectStartupRun(WorkerOptions& options, bool& is_new_fork) {
+StartupState SelectStartupRun(WorkerOptions& options) {
   const AdoptedRun& adopted = options.adopted_run;
   RunHistory history = ReadRunHistory(options.state_directory);
   if (adopted.history.size() > history.size()) history = adopted.history;
@@ -63,8 +72,8 @@ StartupState SelectStartupRun(WorkerOptions& options, bool& is_new_fork) {
     throw Error("{}", run.wait->reason);
   }
   options.config = std::move(run.config);
-  is_new_fork = run.is_new_fork;
-  StartupState state{.wait = run.wait, .computed_config = options.config};
+  StartupState state{
+      .wait = run.wait, .creates_fork = run.creates_fork, .computed_config = options.config};
   ReplayState& replay = state.transport.run.replay;
   if (HasSameRuns(adopted.history, options.config.history)) replay = adopted.replay;
   if (replay.run_index)
@@ -113,6 +122,17 @@ std::string ReadBootId() {
   return boot_id;
 }
 
+// A copy of a state directory has another path or host, or a worker with another name. The port
+// that is listened on may change between starts.
+Digest ComputeDirectoryId(const WorkerOptions& options) {
+  std::error_code ignored;
+  const std::string path = std::filesystem::weakly_canonical(
+                               std::filesystem::absolute(options.state_directory) / "", ignored) /
+                           "";
+  return ComputeDigest(
+      Serialize(std::tuple(options.name, GetAdvertisedAddress(options, /*listen_port=*/0), path)));
+}
+
 }  // namespace
 
 NodeOptions CreateNodeOptions(const WorkerOptions& options) {
@@ -125,6 +145,7 @@ NodeOptions CreateNodeOptions(const WorkerOptions& options) {
           .machine = options.machine.empty() ? ReadBootId() : options.machine,
           .links = config.cluster.links,
           .join_addresses = options.join_addresses,
+          .directory_id = ComputeDirectoryId(options),
           .incarnation = std::uniform_int_distribution<uint64_t>()(device),
           .definition = std::make_shared<RunDefinition>(config.definition),
           .history = config.history,
@@ -159,8 +180,7 @@ void CheckWorkerDisk(const WorkerOptions& options) {
 
 StartupState LoadStartupState(WorkerOptions& options, bool is_dry_run) {
   CheckIsNotOutputDirectory(options.state_directory);
-  bool is_new_fork = false;
-  StartupState state = SelectStartupRun(options, is_new_fork);
+  StartupState state = SelectStartupRun(options);
   const ReplayState replay = state.transport.run.replay;
   ValidateWorkerOptions(options);
   const Config& config = options.config;
@@ -191,12 +211,10 @@ StartupState LoadStartupState(WorkerOptions& options, bool is_dry_run) {
     std::ranges::copy(SetResourceLimits(options, state.node), std::back_inserter(state.warnings));
   } catch (const Error& error) {
     // A worker that exited could not follow the fork that undoes this one.
-    if (config.history.empty() || is_new_fork) throw;
+    if (config.history.empty()) throw;
     state.fork_error = error.what();
   }
-  if (is_new_fork) CheckWorkerDisk(options);
-  if (is_new_fork && options.stage == 0) OpenRunInputs(config, options.state_directory);
-  if (!is_dry_run) SwitchStateDirectory(options.state_directory, config.history);
+  if (!is_dry_run) SwitchStateDirectory(options, state.wait.has_value());
   state.is_restart = InspectStateDirectory(options.state_directory, state.transport.run);
   try {
     CheckWorkerDisk(options);

@@ -19,6 +19,7 @@ struct StartupState {
   bool is_restart = false;
   std::vector<std::string> warnings;
   std::optional<RunWait> wait;
+  bool creates_fork = false;  // See WorkerRun.
   // That of the run whose steps the worker computes; see ReplayState.
   Config computed_config;
   // Why the worker cannot run the fork that it is in. It then waits for a later one.

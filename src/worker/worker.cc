@@ -5,6 +5,7 @@
 #include <random>
 
 #include "base/descriptor_limit.h"
+#include "base/serialize.h"
 #include "fork/recovery_advice.h"
 #include "model/fingerprint.h"
 #include "monitor/monitor.h"
@@ -17,6 +18,7 @@
 #include "worker/node_runner.h"
 #include "worker/query_server.h"
 #include "worker/run_switch.h"
+#include "worker/startup_fork.h"
 #include "worker/startup_state.h"
 #include "worker/state_directory.h"
 
@@ -37,6 +39,10 @@ constexpr std::chrono::milliseconds kWatchInterval{250};
 constexpr std::chrono::seconds kReplayRetryInterval{10};
 // How long a worker whose command contradicts its directory looks for a peer that explains it.
 constexpr std::chrono::seconds kRunWaitTimeout{5};
+// How long other workers have to answer before a --fork-at is carried out without them.
+constexpr std::chrono::seconds kForkSurveyTime{5};
+// After this time, the join addresses that Admission has not selected yet are dialled at once.
+constexpr std::chrono::seconds kMaxFirstDialDelay{2};
 constexpr const char* kInterruptedMessage = "Interrupted. The same command rejoins the run.";
 
 Time GetMonotonicTime() {
@@ -66,12 +72,14 @@ class Worker final : private TransportListener {
                        const std::string& reason) override;
   void OnClientRefused(const std::string& host, const std::string& reason) override;
   void OnAdoptableRun(const WorkerName& peer, const RunIdentity& run) override;
+  void OnHello(const Hello& hello) override;
   void OnNameTaken(const std::string& reason) override;
   void OnQuery(const SharedBytes& request, QueryResponder respond) override;
 
   Task<> Start();
   // Calls `attempt` until it succeeds; at a first start, only once. `resource` is for the status.
   Task<> WaitForResource(std::string resource, Task<> (Worker::*attempt)());
+  void PublishContact();
   void SetWaitingFor(std::string waiting_for);
   // Runs `job` on `thread`, by default the startup thread, and returns its result or throws its
   // exception.
@@ -84,6 +92,9 @@ class Worker final : private TransportListener {
   Task<> OpenOptionalData();
   void SetDataError(const std::string& error);
   Task<> JoinRun();
+  // Adds this worker's answer to `fork_survey_`.
+  Task<> AnswerForkSurvey(Step fork_step);
+  Task<> CreateRequestedFork();
   void StartNodeIfAdmitted();
   // Each runs for as long as the node does.
   Task<> WatchPins();
@@ -96,6 +107,8 @@ class Worker final : private TransportListener {
   void StartFork(const RunHistory& history);
   // The node's threads cannot be stopped, so the process restarts.
   void RestartInRun(AdoptedRun run, const std::string& message);
+  void OnNodeEnded(const NodeOutcome& outcome);
+  Task<> ExitAfterForkSurvey(NodeOutcome outcome);
   void BeginExit(const NodeOutcome& outcome);
   Task<> CloseSessions();
   [[noreturn]] void ExitProcess();
@@ -104,11 +117,17 @@ class Worker final : private TransportListener {
   NodeOptions node_options_;
   const bool is_restart_;
   const std::optional<RunWait> run_wait_;
+  const bool creates_fork_;
+  Clock::time_point run_wait_deadline_;
+  ForkSurvey fork_survey_;
+  Clock::time_point next_survey_answer_time_;
   const Config computed_config_;
   const std::string fork_error_;
   std::optional<AdoptedRun> next_run_;
   std::string waiting_for_;  // Empty once the listeners and the data are open.
   bool is_listening_ = false;
+  bool has_met_peer_ = false;
+  bool is_exit_deferred_ = false;
   asio::io_context io_context_{1};
   asio::signal_set signals_{io_context_, SIGINT, SIGTERM};
   Console console_;
@@ -131,12 +150,13 @@ Worker::Worker(const WorkerOptions& options, StartupState state)
       node_options_(std::move(state.node)),
       is_restart_(state.is_restart),
       run_wait_(state.wait),
+      creates_fork_(state.creates_fork),
       computed_config_(state.computed_config),
       fork_error_(state.fork_error),
       transport_(io_context_, CreateInitialTransportOptions(state.transport), *this),
       admission_(options.join_addresses,
                  state.is_restart || options.config.definition.GetStageCount() == 1,
-                 std::random_device()()),
+                 std::random_device()(), state.is_restart),
       query_server_(
           io_context_, options.state_directory,
           {std::bind_front(&Worker::GetStatus, this), [this] { RequestStop(); },
@@ -223,6 +243,48 @@ void Worker::OnAdoptableRun(const WorkerName& peer, const RunIdentity& run) {
   RestartInRun({run.history, run.replay}, fmt::format("Switching to the run of worker {}.", peer));
 }
 
+void Worker::OnHello(const Hello& hello) {
+  has_met_peer_ = true;
+  if (hello.fork_survey.empty() || outcome_) return;
+  const auto survey = Deserialize<ForkSurvey>(hello.fork_survey, "fork survey");
+  if (hello.run.is_waiting && Clock::now() >= next_survey_answer_time_) {
+    // The fork that explains this worker's command may follow the survey.
+    if (fork_survey_.fork_step == Step(0)) run_wait_deadline_ += 2 * kForkSurveyTime;
+    SpawnTask(io_context_.get_executor(), AnswerForkSurvey(survey.fork_step));
+  }
+  if (runner_ || fork_survey_.fork_step == Step(0)) return;
+  fork_survey_.MergeSurvey(survey);
+  transport_.SetForkSurvey(Serialize(fork_survey_));
+}
+
+Task<> Worker::AnswerForkSurvey(Step fork_step) {
+  next_survey_answer_time_ = Clock::time_point::max();
+  const std::function<ForkSurvey()> read_survey =
+      std::bind_front(ReadForkSurvey, std::cref(options_), fork_step);
+  fork_survey_ = co_await RunInBackground(read_survey);
+  transport_.SetForkSurvey(Serialize(fork_survey_));
+  // Only a node changes the checkpoints.
+  if (!run_wait_) next_survey_answer_time_ = Clock::now() + kStartupRetryInterval;
+}
+
+Task<> Worker::CreateRequestedFork() {
+  const Clock::time_point start_time = Clock::now();
+  const std::function<std::optional<Config>()> preview =
+      std::bind_front(PreviewStartupFork, std::cref(options_));
+  co_await RunInBackground(preview);  // Reports a bad setting without waiting for other workers.
+  for (; !outcome_; co_await SleepFor(kWatchInterval)) {
+    if (Clock::now() < start_time + kForkSurveyTime) continue;
+    const std::function<StartupFork()> create_fork =
+        std::bind_front(CreateStartupFork, std::cref(options_), fork_survey_);
+    const StartupFork fork = co_await RunInBackground(create_fork);
+    if (!fork.waiting_for.empty()) {
+      console_.PrintWarning("the fork is waiting for " + fork.waiting_for);
+    } else if (!outcome_) {
+      StartFork(fork.history);
+    }
+  }
+}
+
 void Worker::OnNameTaken(const std::string& reason) {
   BeginExit({NodeOutcome::Kind::kFailed, fmt::format("--name must be unique, but {}", reason)});
 }
@@ -233,6 +295,7 @@ void Worker::OnQuery(const SharedBytes& request, QueryResponder respond) {
 
 Task<> Worker::Start() {
   co_await WaitForResource("its address", &Worker::OpenListeners);
+  if (run_wait_ && !run_wait_->has_deadline && is_restart_) PublishContact();
   if (run_wait_)
     console_.PrintLine("Asking the other workers for the run, because " + run_wait_->reason);
   if (!run_wait_) co_await WaitForResource("a fork that it can run", &Worker::CheckFork);
@@ -250,8 +313,13 @@ Task<> Worker::Start() {
     trace_ = std::make_unique<TraceWriter>(options_.trace_path, options_.name, node_options_.stage,
                                            options_.appends_trace);
   }
+  // `launch` gives all its workers the same run.
+  transport_.SetSeekingRun(options_.report_descriptor < 0);
   waiting_for_.clear();
   transport_.AcceptSessions(std::move(run));
+  if (run_wait_ && !run_wait_->has_deadline && options_.fork_step)
+    co_await AnswerForkSurvey(*options_.fork_step);
+  if (creates_fork_) SpawnTask(io_context_.get_executor(), CreateRequestedFork());
   co_await JoinRun();
 }
 
@@ -266,17 +334,7 @@ Task<> Worker::WaitForResource(std::string resource, Task<> (Worker::*attempt)()
       SetWaitingFor(fmt::format("{}: {}", resource, error.what()));
       console_.PrintWarning("waiting for " + waiting_for_);
     }
-    const uint16_t port = transport_.GetListenPort();
-    startup_thread_.SubmitUnlessBacklogged(
-        [directory = options_.state_directory, address = is_listening_
-                                                             ? GetLocalAddress(options_, port)
-                                                             : fmt::format("127.0.0.1:{}", port)] {
-          try {
-            WriteContactFiles(directory, address);
-          } catch (const Error&) {
-            // `farpipe status DIR` does not find this worker until its disk works.
-          }
-        });
+    PublishContact();
     // Another worker may have a later fork.
     if (is_listening_ && !options_.config.history.empty()) {
       if (const auto address = admission_.SelectAddress(GetMonotonicTime()))
@@ -284,6 +342,20 @@ Task<> Worker::WaitForResource(std::string resource, Task<> (Worker::*attempt)()
     }
     co_await SleepFor(kStartupRetryInterval);
   }
+}
+
+void Worker::PublishContact() {
+  const uint16_t port = transport_.GetListenPort();
+  startup_thread_.SubmitUnlessBacklogged(
+      [directory = options_.state_directory, address = is_listening_
+                                                           ? GetLocalAddress(options_, port)
+                                                           : fmt::format("127.0.0.1:{}", port)] {
+        try {
+          WriteContactFiles(directory, address);
+        } catch (const Error&) {
+          // `farpipe status DIR` does not find this worker until its disk works.
+        }
+      });
 }
 
 void Worker::SetWaitingFor(std::string waiting_for) {
@@ -381,13 +453,20 @@ void Worker::SetDataError(const std::string& error) {
 }
 
 Task<> Worker::JoinRun() {
-  const Clock::time_point deadline = Clock::now() + kRunWaitTimeout;
+  run_wait_deadline_ = Clock::now() + kRunWaitTimeout;
+  Clock::time_point dial_deadline = Clock::now() + kMaxFirstDialDelay;
   while (true) {
-    if (run_wait_ && run_wait_->has_deadline && Clock::now() > deadline) {
+    if (run_wait_ && run_wait_->has_deadline && Clock::now() > run_wait_deadline_) {
       BeginExit({NodeOutcome::Kind::kFailed, run_wait_->reason});
     }
     StartNodeIfAdmitted();
     if (runner_ || outcome_) co_return;  // From here on the node dials.
+    const std::vector<std::string> unasked_addresses = admission_.ListUnaskedAddresses();
+    if (unasked_addresses.empty()) transport_.SetSeekingRun(false);
+    if ((creates_fork_ || has_met_peer_) && Clock::now() > dial_deadline) {
+      dial_deadline = Clock::time_point::max();
+      for (const std::string& address : unasked_addresses) transport_.Connect(address);
+    }
     if (const auto address = admission_.SelectAddress(GetMonotonicTime())) {
       transport_.Connect(*address);
     }
@@ -397,7 +476,7 @@ Task<> Worker::JoinRun() {
 
 void Worker::StartNodeIfAdmitted() {
   const std::optional<Digest>& data_digest = transport_.GetRunIdentity().data_digest;
-  if (runner_ || outcome_ || !data_digest || run_wait_) return;
+  if (runner_ || outcome_ || !data_digest || run_wait_ || !waiting_for_.empty()) return;
   if (transport_.GetSessionCount() == 0 && !admission_.MayStartWithoutSession()) return;
   // OpenRunInputs has checked the data of a fork.
   if (node_options_.dataset && options_.config.history.empty() &&
@@ -413,7 +492,7 @@ void Worker::StartNodeIfAdmitted() {
   console_.PrintLine(DescribeRun(options_.config));
   runner_.emplace(
       NodeRunner::Dependencies{options_, io_context_, transport_, console_, trace_.get(),
-                               [this](const NodeOutcome& outcome) { BeginExit(outcome); }},
+                               [this](const NodeOutcome& outcome) { OnNodeEnded(outcome); }},
       node_options_);
   if (!node_options_.dataset) GetNodeForInput()->SetDataset(nullptr, data_error_);
   SpawnTask(io_context_.get_executor(), WatchPins());
@@ -532,6 +611,24 @@ void Worker::RestartInRun(AdoptedRun run, const std::string& message) {
   BeginExit({NodeOutcome::Kind::kStopped, message});
 }
 
+void Worker::OnNodeEnded(const NodeOutcome& outcome) {
+  const bool was_surveyed = next_survey_answer_time_ > Clock::now() - kForkSurveyTime;
+  if (outcome.kind != NodeOutcome::Kind::kFinished || !(was_surveyed || is_exit_deferred_)) {
+    BeginExit(outcome);
+  } else if (!std::exchange(is_exit_deferred_, true)) {
+    SpawnTask(io_context_.get_executor(), ExitAfterForkSurvey(outcome));
+  }
+}
+
+// Another worker is about to fork the finished run, and this one must follow.
+Task<> Worker::ExitAfterForkSurvey(NodeOutcome outcome) {
+  const Clock::time_point deadline = Clock::now() + 2 * kForkSurveyTime;
+  for (; !outcome_ && Clock::now() < deadline; co_await SleepFor(kWatchInterval)) {
+    for (const std::string& address : options_.join_addresses) transport_.Connect(address);
+  }
+  BeginExit(outcome);
+}
+
 void Worker::BeginExit(const NodeOutcome& outcome) {
   if (outcome_) return;
   outcome_ = outcome;
@@ -597,6 +694,9 @@ void CheckWorker(WorkerOptions options) {
   if (!state.fork_error.empty()) throw Error("{}", state.fork_error);
   for (const std::string& warning : state.warnings)
     fmt::print(stderr, "farpipe: warning: {}\n", warning);
+  if (const auto fork = state.creates_fork ? PreviewStartupFork(options) : std::nullopt) {
+    return fmt::print("{}\n{}\n", DescribeRun(*fork), kDryRunMessage);
+  }
   if (state.wait) {
     return fmt::print("This worker would ask the others for the run, because {}.\n",
                       state.wait->reason);

@@ -73,7 +73,7 @@ class WorkerGroup:
     def get_directory(self, name):
         return self.run.get_worker_directory(name)
 
-    def start(self, name, stage, *arguments, site="east", limit=None):
+    def start(self, name, stage, *arguments, site="east", limit=None, is_refused=False):
         """`stage` may be None. `limit` is a function that runs in the new process."""
         address_path = self.get_directory(name) / "address"
         address_path.unlink(missing_ok=True)
@@ -85,7 +85,8 @@ class WorkerGroup:
              "--state-dir", self.get_directory(name), "--join", ",".join(addresses),
              "--monitor", "off", *self.secret_option, *arguments],
             self.run.directory / f"{name}.log", preexec_fn=limit)
-        wait_until(address_path.exists, f"{name} listens")
+        if not is_refused:
+            wait_until(address_path.exists, f"{name} listens")
 
     def kill(self, *names):
         for name in names:

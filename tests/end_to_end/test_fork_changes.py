@@ -94,9 +94,13 @@ def test_revert_returns_to_an_earlier_fork_of_the_same_step(run):
     for arguments, run_count, microbatch_count in [
             ([], 1, 6), (good, 2, 6), ([*good, "--set=training.microbatches=2"], 3, 2),
             (good, 3, 2), (undo, 4, 6), (undo, 4, 6)]:
+        is_refused = arguments is good and run_count == 3
         for stage, name in enumerate("ab"):
-            group.start(name, stage, *arguments)
-        assert group.wait_for_exit() == [0, 0]
+            group.start(name, stage, *arguments, is_refused=is_refused)
+            if is_refused:
+                assert group.wait_for_exit() == [1]
+                assert "add --revert" in (run.directory / f"{name}.log").read_text()
+        assert is_refused or group.wait_for_exit() == [0, 0]
         if arguments:
             runs = read_runs(group.get_directory("b"))
             assert len(runs) == run_count

@@ -82,9 +82,9 @@ def test_workers_refuse_and_print_the_fork_command(run):
     assert result.returncode == 1
     options = shlex.split(re.search(r"added options:\n(.*)", result.stderr)[1])[-4:]
     group.start("s0a", 0, *options)
+    group.start("s1a", 1, *options)
     group.start("s0b", 0)  # It follows a peer that has the fork.
     group.wait_for_step("s0b", 0, run_count=2)
-    group.start("s1a", 1, *options)
     assert group.wait_for_exit() == [0, 0, 0]
     check_continued(group.get_directory("s1a"), run.directory, last_step - 1)
 

@@ -12,9 +12,19 @@ constexpr Duration kIntervalPerWorker = milliseconds(10);  // Bounds the CPU tim
 
 }  // namespace
 
+NodeMetadata::Contents NodeMetadata::ParseContents(ByteSpan bytes, Digest directory_id) {
+  if (bytes.empty()) return {};
+  auto contents = Deserialize<Contents>(bytes, "worker metadata");
+  if (contents.directory_id != directory_id) {
+    contents.addresses.clear();
+    contents.roster.clear();
+  }
+  return contents;
+}
+
 void NodeMetadata::OnStoreOpened(ByteSpan bytes) {
   if (bytes.empty()) return;
-  saved_ = Deserialize<Contents>(bytes, "worker metadata");
+  saved_ = ParseContents(bytes, context_.options.directory_id);
   invalidations_.MergeSuspicions(saved_.suspicions);
   std::set<Invalidation> stored;
   for (const auto& [excluded, step] : saved_.invalidations) {
@@ -29,7 +39,8 @@ void NodeMetadata::OnStoreOpened(ByteSpan bytes) {
 
 void NodeMetadata::SaveChanges() {
   if (!disk_.IsOpen() || is_saving_ || !disk_.IsRetryDue()) return;
-  Contents contents{.suspicions = invalidations_.suspicions()};
+  Contents contents{.suspicions = invalidations_.suspicions(),
+                    .directory_id = context_.options.directory_id};
   for (const Invalidation& invalidation : invalidations_.List()) {
     contents.invalidations.push_back({invalidation.excluded, invalidation.step});
   }

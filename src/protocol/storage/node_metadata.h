@@ -43,8 +43,13 @@ class NodeMetadata {
     Suspicions suspicions;
     std::set<Stage> guest_stages;
     std::vector<RosterEntry> roster;
-    FARPIPE_MESSAGE(Contents, invalidations, addresses, suspicions, guest_stages, roster)
+    Digest directory_id;  // NodeOptions::directory_id of the worker that stored `addresses`.
+    FARPIPE_MESSAGE(Contents, invalidations, addresses, suspicions, guest_stages, roster,
+                    directory_id)
   };
+
+  // Omits the addresses and the roster if they were stored under another `directory_id`.
+  static Contents ParseContents(ByteSpan bytes, Digest directory_id);
 
   Context& context_;
   Overlay& overlay_;

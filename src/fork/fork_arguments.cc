@@ -1,0 +1,52 @@
+#include "fork/fork_arguments.h"
+
+#include <algorithm>
+
+#include "fork/fork_changes.h"
+
+namespace farpipe {
+namespace {
+
+constexpr std::string_view kPrefix = "--fork-at ";
+
+std::vector<std::string> FilterSettings(std::vector<std::string> lines, const Config& config,
+                                        bool is_overridden) {
+  std::erase_if(lines, [&](const std::string& line) {
+    return config.overridden_settings.contains(line.substr(0, line.find(' '))) != is_overridden;
+  });
+  return lines;
+}
+
+}  // namespace
+
+std::string FormatForkArguments(const Config& config, Step fork_step) {
+  std::string text = std::string(kPrefix) + std::to_string(fork_step.value());
+  for (const auto& lines : {ListGivenSettings(config), ListDataSettings(config)}) {
+    for (const std::string& line : FilterSettings(lines, config, /*is_overridden=*/true)) {
+      text += " --set " + line;
+    }
+  }
+  for (const std::string& line : ListRevertLines(config)) text += " " + line;
+  return text;
+}
+
+std::vector<std::string> ListOverriddenSettings(const Config& config) {
+  return FilterSettings(ListGivenSettings(config), config, /*is_overridden=*/true);
+}
+
+std::vector<std::string> ListFileSettings(const Config& config) {
+  return FilterSettings(ListGivenSettings(config), config, /*is_overridden=*/false);
+}
+
+bool MatchesForkArguments(const RunRecord& run, const Config& config, Step fork_step) {
+  return run.fork_step == fork_step &&
+         HasSettings(run.definition, ListOverriddenSettings(config)) &&
+         AcceptsSettings(run, ListRevertLines(config));
+}
+
+bool HasForkArguments(const RunRecord& run) {
+  return std::ranges::any_of(run.superseded_settings,
+                             [](const std::string& line) { return line.starts_with(kPrefix); });
+}
+
+}  // namespace farpipe
