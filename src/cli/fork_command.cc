@@ -25,7 +25,7 @@ Config ReadForkConfig(const ForkOptions& options) {
   const auto data_setting = std::ranges::find_if(config.given_settings, IsDataSetting);
   if (data_setting == config.given_settings.end()) return config;
   const auto path = std::filesystem::path(options.target.target) / kResolvedConfigName;
-  if (std::filesystem::exists(path)) {
+  if (IsDirectoryTarget(options.target.target) && std::filesystem::exists(path)) {
     const Config resolved = ReadConfig(path, options.config.overrides);
     config.data = resolved.data;
     config.file_data = resolved.file_data;
@@ -64,8 +64,7 @@ void AddForkCommand(CLI::App& app) {
     CheckOverridesAreForkable(options->config.overrides);
     const std::string& target = options->target.target;
     const LiveForkOptions fork{ReadForkConfig(*options), options->config.fork_step,
-                               std::filesystem::is_directory(target) ? target : "",
-                               options->config.is_dry_run};
+                               IsDirectoryTarget(target) ? target : "", options->config.is_dry_run};
     RunLocator locator(target, options->target.secret_file);
     const ForkResult result = ForkCluster(locator, fork);
     for (const std::string& warning : result.warnings) {

@@ -6,6 +6,7 @@
 #include "data/tokenizer_record.h"
 #include "data/vocabulary.h"
 #include "model/fingerprint.h"
+#include "monitor/run_locator.h"
 #include "stage/run_inputs.h"
 #include "trainer/run_report.h"
 
@@ -55,7 +56,7 @@ mode_t ModelOptions::ComputeDeniedOutputModes(const std::filesystem::path& outpu
 DataConfig ModelOptions::ReadRecordedData() const {
   for (const std::filesystem::path directory : sources) {
     const std::filesystem::path path = directory / kResolvedConfigName;
-    if (std::filesystem::exists(path)) return ReadConfig(path, {}).data;
+    if (IsDirectoryTarget(directory) && exists(path)) return ReadConfig(path, {}).data;
   }
   return {};
 }

@@ -14,6 +14,7 @@
 #include "monitor/run_locator.h"
 #include "stage/stage_state.h"
 #include "store/state_directories.h"
+#include "transport/query.h"
 
 namespace farpipe {
 namespace {
@@ -29,15 +30,18 @@ void PrintWarning(const CheckpointSource& source, const Error& error) {
 // What the sources hold together.
 class Catalog {
  public:
-  // `step` is the one that the user has named, which a rollback may have abandoned.
-  Catalog(const std::vector<CheckpointSource>& sources, std::optional<Step> step,
-          ThreadPool& pool) {
+  // `step` is the one that the user has named, which a rollback may have abandoned. A source that
+  // `has_timed_out` is not asked again, because the wait outlasts the steps that the others list.
+  Catalog(const std::vector<CheckpointSource>& sources, std::optional<Step> step, ThreadPool& pool,
+          std::vector<uint8_t>& has_timed_out) {
     std::vector<CheckpointInventory> inventories(sources.size());
     pool.ParallelFor(sources.size(), [&](size_t index) {
+      if (has_timed_out[index] != 0) return;
       try {
         inventories[index] = Deserialize<CheckpointInventory>(sources[index].send_query({}).span(),
                                                               "checkpoint inventory");
       } catch (const Error& error) {
+        if (dynamic_cast<const QueryTimeoutError*>(&error) != nullptr) has_timed_out[index] = 1;
         PrintWarning(sources[index], error);
       }
     });
@@ -155,17 +159,18 @@ std::vector<CheckpointSource> ListDirectorySources(const std::filesystem::path& 
 std::vector<CheckpointSource> ListWorkerSources(const std::string& target,
                                                 const std::filesystem::path& secret_file) {
   const auto locator = std::make_shared<RunLocator>(target, secret_file);
-  const RunLocator::Contact contact = locator->FindWorker();
-  const RunStatus& status = contact.status.run;
+  const RunLocator::Routes found =
+      locator->FindRoutes(locator->FindContacts(), /*includes_unreachable=*/false);
+  for (const auto& [name, error] : found.errors)
+    PrintWarning({"worker " + name}, Error("{}", error));
   std::vector<CheckpointSource> sources;
-  for (const WorkerStatus& worker : status.workers) {
-    if (worker.state == "unreachable") continue;
-    const std::string address = worker.name == status.reporter ? contact.address : worker.address;
-    sources.push_back({"worker " + worker.name,
-                       [locator, address](const CheckpointQuery& query) {
-                         return locator->client().QueryCheckpoints(address, query);
+  for (const auto& entry : found.routes) {
+    const WorkerRoute& route = entry.second;
+    sources.push_back({"worker " + route.name,
+                       [locator, route](const CheckpointQuery& query) {
+                         return locator->client().QueryCheckpoints(route, query);
                        },
-                       [locator, address] { return locator->client().FetchTokenizer(address); }});
+                       [locator, route] { return locator->client().FetchTokenizer(route); }});
   }
   return sources;
 }
@@ -189,10 +194,11 @@ CommittedStep LoadCommittedStep(const std::vector<CheckpointSource>& sources,
   // All stages are requested at once, so that a slow download does not outlast their retention.
   ThreadPool pool(kMaxConcurrentQueries);
   std::set<Digest> failed_states;
+  std::vector<uint8_t> has_timed_out(sources.size());
   std::optional<Step> required_step = step;
   std::optional<Step> previous_newest_step;
   for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
-    Catalog catalog(sources, step, pool);
+    Catalog catalog(sources, step, pool, has_timed_out);
     for (const Digest digest : failed_states) catalog.RemoveState(digest);
     const Step newest_step = catalog.GetNewestStep();
     if (!required_step) required_step = newest_step;

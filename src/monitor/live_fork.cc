@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <mutex>
+#include <thread>
 
 #include "fork/fork_definition.h"
 #include "fork/retained_commits.h"
@@ -14,9 +15,11 @@ namespace farpipe {
 namespace {
 
 constexpr int kMaxConcurrentQueries = 128;
+constexpr std::chrono::seconds kSwitchTimeout{20};
+constexpr std::chrono::milliseconds kSwitchPollInterval{50};
 
-RunLocator::Contact FindRunningWorker(RunLocator& locator) try {
-  return locator.FindWorker();
+std::vector<RunLocator::Contact> FindRunningWorkers(RunLocator& locator) try {
+  return locator.FindContacts();
 } catch (const Error& error) {
   throw Error("{}. To fork a run that has stopped, add --fork-at STEP to the command that ran it",
               error.what());
@@ -25,31 +28,28 @@ RunLocator::Contact FindRunningWorker(RunLocator& locator) try {
 class ClusterFork {
  public:
   ClusterFork(RunLocator& locator, const LiveForkOptions& options)
-      : client_(locator.client()), options_(options) {
-    const RunLocator::Contact contact = FindRunningWorker(locator);
-    // A worker that cannot start in the current run is unreachable, but answers queries.
-    for (const std::string& address : locator.ListAddresses()) names_[address] = address;
-    for (const WorkerStatus& worker : contact.status.run.workers) {
-      if (worker.name != contact.status.run.reporter) names_[worker.address] = worker.name;
-    }
-    names_[contact.address] = contact.status.run.reporter;
+      : client_(locator.client()), options_(options), contacts_(FindRunningWorkers(locator)) {
+    RunLocator::Routes found = locator.FindRoutes(contacts_, /*includes_unreachable=*/true);
+    routes_ = std::move(found.routes);
+    for (const auto& [name, error] : found.errors) result_.absent_workers.push_back(name);
   }
 
   ForkResult Run() {
     // The first round finds every error, and reads the data, while the run continues.
-    const RunCommit checked_commit =
-        CollectCommits(/*holds_checkpoints=*/false).SelectCommit(options_.step);
+    const RunCommit checked_commit = SelectCheckedCommit();
     const RunHistory history = PrepareFork(checked_commit);
     result_.history = AppendFork(history, checked_commit);
     CheckWorkers();
     if (!options_.is_dry_run) {
-      const RetainedCommits commits = CollectCommits(/*holds_checkpoints=*/true);
+      const RetainedCommits commits(CollectInventories(/*holds_checkpoints=*/true),
+                                    /*requires_all_stages=*/true);
       if (!HasSameRuns(history_, history)) throw Error("another fork was made in the meantime");
-      result_.history = AppendFork(history, commits.SelectCommit(options_.step));
-      QueryWorkers(
-          [this](const std::string& address) { client_.StartFork(address, result_.history); });
+      const RunCommit& commit = commits.SelectCommit(options_.step.value_or(last_step_));
+      result_.history = AppendFork(history, commit);
+      StartFork();
+      WaitUntilSwitched();
     }
-    result_.worker_count = static_cast<int>(names_.size());
+    result_.worker_count = static_cast<int>(routes_.size());
     std::ranges::sort(result_.absent_workers);
     return result_;
   }
@@ -79,10 +79,10 @@ class ClusterFork {
     std::set<std::string> errors;
     std::set<std::string> warnings;
     bool has_data = false;
-    QueryWorkers([&](const std::string& address) {
-      const ForkCheck check = client_.CheckFork(address, result_.history);
+    QueryWorkers([&](const WorkerRoute& route) {
+      const ForkCheck check = client_.CheckFork(route, result_.history);
       const std::lock_guard lock(mutex_);
-      const std::string prefix = fmt::format("worker {}: ", names_.at(address));
+      const std::string prefix = fmt::format("worker {}: ", route.name);
       if (!check.error.empty()) errors.insert(prefix + check.error);
       for (const std::string& warning : check.warnings) warnings.insert(prefix + warning);
       has_data |= check.has_data;
@@ -98,56 +98,132 @@ class ClusterFork {
     result_.warnings.assign(warnings.begin(), warnings.end());
   }
 
-  void MergeHistory(RunHistory history) {
-    if (history.size() > history_.size()) std::swap(history, history_);
+  void MergeHistory(const RunHistory& history) {
+    MergeRunHistory(history_, history);
     for (size_t index = 0; index < history.size(); ++index) {
-      if (history_[index].mixture.empty() && history_[index].run_id == history[index].run_id) {
-        history_[index].mixture = history[index].mixture;
+      if (history_[index].mixture.empty()) history_[index].mixture = history[index].mixture;
+    }
+  }
+
+  // Also sets `history_` and `last_step_`. Throws Error if the workers belong to rival forks.
+  std::vector<CheckpointInventory> CollectInventories(bool holds_checkpoints) {
+    std::vector<ForkInventory> replies;
+    QueryWorkers([&](const WorkerRoute& route) {
+      ForkInventory reply = client_.FetchForkInventory(route, holds_checkpoints);
+      const std::lock_guard lock(mutex_);
+      replies.push_back(std::move(reply));
+    });
+    std::vector<CheckpointInventory> inventories;
+    for (const ForkInventory& reply : replies) {
+      MergeHistory(reply.history);
+      inventories.push_back(reply.inventory);
+      // A failed disk may not have recorded the fork.
+      if (reply.history.size() > 1) MergeRunHistory(inventories.back().history, reply.history);
+    }
+    if (history_.empty()) throw Error("no worker that answers has joined a run");
+    last_step_ = std::max(history_.back().fork_step,
+                          RetainedCommits(inventories, /*requires_all_stages=*/true).last_step());
+    for (const ForkInventory& reply : replies) {
+      if (reply.history.size() == history_.size()) {
+        last_step_ = std::max(last_step_, reply.committed_step);
+      }
+    }
+    return inventories;
+  }
+
+  // The run advances while the workers answer, so one may name a commit that another has not stored
+  // yet. Each has stored it, or a later one, by the next round.
+  RunCommit SelectCheckedCommit() {
+    std::vector<CheckpointInventory> inventories = CollectInventories(/*holds_checkpoints=*/false);
+    if (options_.step) {
+      return RetainedCommits(inventories, /*requires_all_stages=*/true).SelectCommit(options_.step);
+    }
+    const Step step = last_step_;
+    inventories = CollectInventories(/*holds_checkpoints=*/false);
+    RunCommit commit =
+        RetainedCommits(inventories, /*requires_all_stages=*/false).SelectCommit(std::nullopt);
+    for (Stage stage; stage.value() < std::ssize(commit.record.state_digests); ++stage) {
+      const auto holds_stage = [&](const CheckpointInventory& inventory) {
+        return std::ranges::any_of(inventory.states, [&](const StateInfo& state) {
+          return state.stage == stage && state.step >= step;
+        });
+      };
+      if (std::ranges::any_of(inventories, holds_stage)) continue;
+      throw Error(
+          "cannot fork at step {}, the last commit: no worker that answers holds stage {} of it. "
+          "Wait for that stage's workers, or roll back with --fork-at",
+          step, stage);
+    }
+    return commit;
+  }
+
+  // A worker that switches relays nothing more.
+  void StartFork() {
+    for (const bool is_relayed : {true, false}) {
+      QueryWorkers([&](const WorkerRoute& route) {
+        if (route.is_relayed == is_relayed) client_.StartFork(route, result_.history);
+      });
+    }
+  }
+
+  // Whether `contact` is in the fork, and again reaches the switched workers that it reached
+  // before.
+  bool HasSwitched(const RunLocator::Contact& contact) try {
+    const StatusDocument status = client_.FetchStatusDocument(contact.address, kAlertsRequest);
+    if (status.at("forks").size() + 1 < result_.history.size()) return false;
+    std::set<WorkerName> reached;
+    for (const StatusDocument& worker : status.at("workers")) {
+      if (worker.at("state") != "unreachable") reached.insert(worker.value("name", ""));
+    }
+    return std::ranges::all_of(contact.status.run.workers, [&](const WorkerStatus& worker) {
+      return worker.state == "unreachable" || !routes_.contains(worker.name) ||
+             reached.contains(worker.name);
+    });
+  } catch (const Error&) {
+    return false;  // It is restarting.
+  }
+
+  // So that the next command finds the whole cluster. The fork is durable already.
+  void WaitUntilSwitched() {
+    const auto deadline = std::chrono::steady_clock::now() + kSwitchTimeout;
+    for (const RunLocator::Contact& contact : contacts_) {
+      while (!HasSwitched(contact)) {
+        if (std::chrono::steady_clock::now() > deadline) {
+          return result_.warnings.push_back(
+              fmt::format("the fork is recorded, but not all workers have rejoined after {} s",
+                          kSwitchTimeout.count()));
+        }
+        std::this_thread::sleep_for(kSwitchPollInterval);
       }
     }
   }
 
-  RetainedCommits CollectCommits(bool holds_checkpoints) {
-    std::vector<CheckpointInventory> inventories;
-    QueryWorkers([&](const std::string& address) {
-      ForkInventory reply = client_.FetchForkInventory(address, holds_checkpoints);
-      const std::lock_guard lock(mutex_);
-      names_.at(address) = reply.name;
-      inventories.push_back(std::move(reply.inventory));
-      MergeHistory(std::move(reply.history));
-    });
-    // One worker may have several addresses.
-    std::set<std::string> names;
-    std::erase_if(names_, [&](const auto& entry) { return !names.insert(entry.second).second; });
-    std::erase_if(result_.absent_workers, [&](const auto& name) { return names.contains(name); });
-    if (history_.empty()) throw Error("no worker that answers has joined a run");
-    return {inventories, /*requires_all_stages=*/true};
-  }
-
   // A worker that fails is not asked again. Throws Error if all have failed.
-  void QueryWorkers(const std::function<void(const std::string&)>& query_worker) {
-    const std::vector<std::pair<std::string, std::string>> workers(names_.begin(), names_.end());
+  void QueryWorkers(const std::function<void(const WorkerRoute&)>& query_worker) {
+    const std::vector<std::pair<WorkerName, WorkerRoute>> workers(routes_.begin(), routes_.end());
     std::string last_error;
     pool_.ParallelFor(workers.size(), [&](size_t index) {
-      const auto& [address, name] = workers[index];
+      const auto& [name, route] = workers[index];
       try {
-        query_worker(address);
+        query_worker(route);
       } catch (const Error& error) {
         const std::lock_guard lock(mutex_);
         last_error = error.what();
-        names_.erase(address);
-        if (name != address) result_.absent_workers.push_back(name);
+        routes_.erase(name);
+        result_.absent_workers.push_back(name);
       }
     });
-    if (names_.empty()) throw Error("no worker accepted the fork: {}", last_error);
+    if (routes_.empty()) throw Error("no worker accepted the fork: {}", last_error);
   }
 
   const WorkerClient& client_;
   const LiveForkOptions& options_;
+  const std::vector<RunLocator::Contact> contacts_;
   ThreadPool pool_{kMaxConcurrentQueries};
   std::mutex mutex_;
-  std::map<std::string, std::string> names_;  // By address.
-  RunHistory history_;                        // The newest of any worker.
+  std::map<WorkerName, WorkerRoute> routes_;
+  Step last_step_;      // The last commit that any worker has named.
+  RunHistory history_;  // The newest of any worker.
   ForkChanges changes_;
   ForkResult result_;
 };

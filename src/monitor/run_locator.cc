@@ -3,10 +3,13 @@
 #include <algorithm>
 #include <fstream>
 #include <future>
+#include <mutex>
 #include <sstream>
 
 #include "config/config.h"
+#include "kernels/thread_pool.h"
 #include "store/directory_switch.h"
+#include "store/process_locks.h"
 #include "store/run_files.h"
 #include "store/state_directories.h"
 #include "store/store_reader.h"
@@ -19,19 +22,21 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr size_t kMaxConcurrentQueries = 32;
+constexpr size_t kMaxConcurrentRouteChecks = 128;
 
 std::string ReadSecret(const std::string& target, const fs::path& secret_file) {
-  if (!fs::is_directory(target) && target.find(':') == std::string::npos) {
+  const bool is_directory = IsDirectoryTarget(target);
+  if (!is_directory && target.find(':') == std::string::npos) {
     throw Error("'{}' is neither a directory nor an address of the form HOST:PORT", target);
   }
-  if (fs::exists(fs::path(target) / kRunName) &&
+  if (is_directory && fs::exists(fs::path(target) / kRunName) &&
       fs::is_directory(fs::path(target) / kTrainerStateDirectoryName)) {
     throw Error(
         "{} is the output directory of `train`, which has no workers; its progress is in {}",
         target, kCommitsName);
   }
   const fs::path launch_secret = fs::path(target) / kSecretName;
-  if (secret_file.empty() && !fs::exists(launch_secret)) {
+  if (secret_file.empty() && !(is_directory && fs::exists(launch_secret))) {
     throw Error("--secret-file is required, because {} is not the output directory of `launch`",
                 target);
   }
@@ -78,6 +83,44 @@ bool ReachesAddress(const StatusDocument& status, const std::string& address) {
          });
 }
 
+bool ReachesWorker(const StatusDocument& status, const StatusDocument& name) {
+  return std::ranges::any_of(status.at("workers"), [&](const StatusDocument& worker) {
+    return worker.at("name") == name && worker.at("state") != "unreachable";
+  });
+}
+
+bool IsLocked(const fs::path& directory) try {
+  GetPosixFileSystem().LockDirectory(directory);
+  return false;
+} catch (const DirectoryInUseError&) {
+  return true;
+}
+
+// A worker that has not joined a run lists no workers.
+bool HasJoinedRun(const StatusDocument& status) {
+  return !status.is_null() && !status.at("workers").empty();
+}
+
+void MergeStopReply(const StatusDocument& reply, StatusDocument& status) {
+  if (!HasJoinedRun(status)) status = reply;
+  StatusDocument& workers = status.at("workers");
+  std::set<std::string> names;
+  for (StatusDocument& worker : workers) {
+    names.insert(worker.at("name").get<std::string>());
+    if (worker.at("name") == reply.at("reporter")) {
+      worker["state"] = kStoppedState;
+    } else if (worker.at("state") == "unreachable" && ReachesWorker(reply, worker.at("name"))) {
+      worker["state"] = "stopping";
+    }
+  }
+  for (const StatusDocument& worker : reply.at("workers")) {
+    if (!names.contains(worker.at("name"))) workers.push_back(worker);
+  }
+  if (GetCommittedStep(reply) > GetCommittedStep(status)) {
+    status["last_commit"] = reply.at("last_commit");
+  }
+}
+
 // Ignores the commits that the current run of `history` has abandoned.
 StatusReport AddCommitsOfLine(StatusReport report, const RunHistory& history,
                               const StoreReader& reader, const SwitchProgress& progress) {
@@ -102,87 +145,196 @@ StatusReport AddCommitsOfLine(StatusReport report, const RunHistory& history,
 
 }  // namespace
 
+bool IsDirectoryTarget(const std::string& target) {
+  std::error_code error;
+  const bool is_directory = fs::is_directory(target, error);
+  if (error == std::errc::permission_denied && target.find(':') == std::string::npos) {
+    throw Error("cannot open {}: {}", target, error.message());
+  }
+  return is_directory;
+}
+
 RunLocator::RunLocator(const std::string& target, const fs::path& secret_file)
     : target_(target),
-      is_directory_(fs::is_directory(target)),
+      is_directory_(IsDirectoryTarget(target)),
       client_(ReadSecret(target, secret_file)) {}
 
 RunLocator::Answer RunLocator::AskWorkers(std::string_view request) {
-  return AskWorkers(request, ListAddresses());
+  return AskSides(request, ListEndpoints(), /*needs_all_sides=*/false).front();
 }
 
-RunLocator::Answer RunLocator::AskWorkers(std::string_view request,
-                                          std::vector<std::string> addresses) {
-  const bool is_single_worker = addresses.size() == 1;
-  std::stable_partition(addresses.begin(), addresses.end(),
-                        [this](const std::string& address) { return address == last_address_; });
-  std::optional<Answer> best;
+StatusDocument RunLocator::AskEndpoint(const Endpoint& endpoint, std::string_view request) const {
+  const fs::path& directory = endpoint.directory;
+  try {
+    StatusDocument status = client_.FetchStatusDocument(endpoint.address, request);
+    // Workers of release 0.3.0 and earlier do not say which directory they hold.
+    const bool holds_directory =
+        directory.empty() || (status.contains(kDirectoryIdField)
+                                  ? status.at(kDirectoryIdField) == ReadDirectoryId(directory)
+                                  : IsLocked(directory));
+    status.erase(kDirectoryIdField);
+    if (holds_directory && (endpoint.name.empty() || status.at("reporter") == endpoint.name)) {
+      return status;
+    }
+  } catch (const MismatchError&) {
+    if (directory.empty() || IsLocked(directory)) throw;
+  }
+  throw Error("the process at {} is not the worker {}", endpoint.address,
+              directory.empty() ? endpoint.name : "of " + directory.string());
+}
+
+std::vector<RunLocator::Answer> RunLocator::AskSides(std::string_view request,
+                                                     std::vector<Endpoint> endpoints,
+                                                     bool needs_all_sides) {
+  const bool is_single_worker = endpoints.size() == 1;
+  std::stable_partition(endpoints.begin(), endpoints.end(),
+                        [this](const Endpoint& other) { return other.address == last_address_; });
+  std::vector<Answer> sides;
   std::string failure = "no worker has started";
   bool has_timeout = false;
-  for (size_t batch_size = 1; !addresses.empty() && !(best && IsConclusive(best->status));
-       batch_size = kMaxConcurrentQueries) {
-    std::map<std::string, std::future<StatusDocument>> replies;
-    for (; !addresses.empty() && replies.size() < batch_size; addresses.erase(addresses.begin())) {
-      replies[addresses.front()] =
-          std::async(std::launch::async, &WorkerClient::FetchStatusDocument, &client_,
-                     addresses.front(), request);
+  for (size_t batch_size = 1; !endpoints.empty(); batch_size = kMaxConcurrentQueries) {
+    std::multimap<std::string, std::future<StatusDocument>> replies;
+    for (; !endpoints.empty() && replies.size() < batch_size; endpoints.erase(endpoints.begin())) {
+      replies.emplace(endpoints.front().address,
+                      std::async(std::launch::async, &RunLocator::AskEndpoint, this,
+                                 endpoints.front(), request));
     }
     for (auto& [address, reply] : replies) {
       try {
         StatusDocument status = reply.get();
-        std::erase_if(addresses,
-                      [&](const std::string& other) { return ReachesAddress(status, other); });
-        if (!best || RankStatus(status) > RankStatus(best->status)) {
-          best = Answer{address, std::move(status)};
-        }
+        std::erase_if(endpoints,
+                      [&](const Endpoint& other) { return ReachesAddress(status, other.address); });
+        sides.push_back({address, std::move(status)});
       } catch (const MismatchError&) {
         if (is_single_worker) throw;
         failure = fmt::format("the worker at {} has another secret or protocol version", address);
+      } catch (const QueryTimeoutError& error) {
+        has_timeout = true;
+        silent_addresses_.insert(address);
+        failure = error.what();
       } catch (const Error& error) {
-        has_timeout |= dynamic_cast<const QueryTimeoutError*>(&error) != nullptr;
         failure = error.what();
       }
     }
+    std::stable_sort(sides.begin(), sides.end(), [](const Answer& left, const Answer& right) {
+      return RankStatus(left.status) > RankStatus(right.status);
+    });
+    if (!needs_all_sides && !sides.empty() && IsConclusive(sides.front().status)) break;
   }
-  if (!best) {
+  if (sides.empty()) {
     const std::string message = fmt::format("no worker of {} answers: {}", target_, failure);
     if (has_timeout) throw QueryTimeoutError("{}", message);
     throw Error("{}", message);
   }
-  last_address_ = best->address;
-  return *best;
+  last_address_ = sides.front().address;
+  std::vector<Answer> distinct_sides;
+  for (Answer& side : sides) {
+    const auto covers_side = [&](const Answer& other) {
+      return other.status.at("run_id") == side.status.at("run_id") &&
+             ReachesWorker(other.status, side.status.at("reporter"));
+    };
+    if (std::ranges::none_of(distinct_sides, covers_side))
+      distinct_sides.push_back(std::move(side));
+  }
+  return distinct_sides;
+}
+
+void RunLocator::StopSides(const std::vector<Answer>& sides, std::vector<Endpoint>& endpoints,
+                           StatusDocument& status) const {
+  for (const Answer& side : sides) {
+    std::erase_if(endpoints, [&](const Endpoint& other) { return other.address == side.address; });
+    try {
+      MergeStopReply(client_.FetchStatusDocument(side.address, kStopRequest), status);
+    } catch (const QueryFailedError&) {
+      throw;
+    } catch (const QueryTimeoutError&) {
+      throw;
+    } catch (const Error&) {
+      // After an earlier request, the worker may have exited since its answer.
+      if (status.is_null()) throw;
+    }
+  }
 }
 
 StatusDocument RunLocator::StopRun() {
-  std::vector<std::string> addresses = ListAddresses();
-  const auto stop_one_side = [&] {
-    const std::string address = AskWorkers(kAlertsRequest, addresses).address;
-    StatusDocument side = client_.FetchStatusDocument(address, kStopRequest);
-    std::erase_if(addresses, [&](const std::string& other) {
-      return other == address || ReachesAddress(side, other);
-    });
-    return side;
-  };
-  StatusDocument status = stop_one_side();
-  try {
-    while (!addresses.empty()) {
-      const StatusDocument side = stop_one_side();
-      for (StatusDocument& worker : status.at("workers")) {
-        if (ReachesAddress(side, worker.at("address"))) worker["state"] = "stopped";
-      }
-      if (GetCommittedStep(side) > GetCommittedStep(status)) {
-        status["last_commit"] = side.at("last_commit");
+  std::vector<Endpoint> endpoints = ListEndpoints();
+  std::set<std::string> known_addresses;
+  for (const Endpoint& endpoint : endpoints) known_addresses.insert(endpoint.address);
+  StatusDocument status;
+  std::vector<Answer> sides = AskSides(kAlertsRequest, endpoints, /*needs_all_sides=*/true);
+  // A worker that was listed as reachable may just have been cut off, so each is checked.
+  while (!sides.empty()) {
+    StopSides(sides, endpoints, status);
+    for (const StatusDocument& worker : status.at("workers")) {
+      const std::string address = worker.at("address");
+      if (worker.at("state") != "unreachable" && worker.at("state") != kStoppedState &&
+          worker.at("state") != "excluded" && known_addresses.insert(address).second) {
+        endpoints.push_back({.address = address, .name = worker.at("name")});
       }
     }
-  } catch (const Error&) {
-    // No other worker answers.
+    std::erase_if(endpoints,
+                  [&](const Endpoint& other) { return silent_addresses_.contains(other.address); });
+    try {
+      sides = AskSides(kAlertsRequest, endpoints, /*needs_all_sides=*/true);
+    } catch (const Error&) {
+      sides.clear();
+    }
+  }
+  if (!HasJoinedRun(status)) {
+    throw Error(
+        "worker {} has exited, but it had not joined its run, so other workers may still be "
+        "running; run `farpipe stop` with the address of one of them",
+        status.value("reporter", ""));
+  }
+  for (StatusDocument& worker : status.at("workers")) {
+    if (worker.at("state") != kStoppedState && silent_addresses_.contains(worker.at("address"))) {
+      worker["state"] = "unreachable";
+    }
   }
   return status;
 }
 
-RunLocator::Contact RunLocator::FindWorker() {
-  const std::string address = AskWorkers().address;
-  return {address, client_.FetchStatus(address)};
+std::vector<RunLocator::Contact> RunLocator::FindContacts() {
+  std::vector<Contact> contacts;
+  for (const Answer& side : AskSides(kAlertsRequest, ListEndpoints(), /*needs_all_sides=*/true)) {
+    contacts.push_back({side.address, client_.FetchStatus(side.address)});
+  }
+  return contacts;
+}
+
+RunLocator::Routes RunLocator::FindRoutes(const std::vector<Contact>& contacts,
+                                          bool includes_unreachable) const {
+  Routes result;
+  std::map<WorkerName, std::vector<WorkerRoute>> candidates;
+  for (const Contact& contact : contacts) {
+    const WorkerName& reporter = contact.status.run.reporter;
+    result.routes.emplace(reporter, WorkerRoute{reporter, contact.address});
+    for (const WorkerStatus& worker : contact.status.run.workers) {
+      const bool is_reachable = worker.state != "unreachable";
+      if (!is_reachable && !includes_unreachable) continue;
+      candidates[worker.name].push_back({worker.name, worker.address});
+      if (is_reachable) candidates[worker.name].push_back({worker.name, contact.address, true});
+    }
+  }
+  std::erase_if(candidates, [&](const auto& entry) { return result.routes.contains(entry.first); });
+  std::mutex mutex;
+  ThreadPool pool(static_cast<int>(std::min(candidates.size() + 1, kMaxConcurrentRouteChecks)));
+  pool.ParallelFor(candidates.size(), [&](size_t index) {
+    const auto entry = std::next(candidates.begin(), static_cast<ptrdiff_t>(index));
+    for (const WorkerRoute& route : entry->second) {
+      try {
+        client_.CheckRoute(route);
+        const std::lock_guard lock(mutex);
+        result.routes.emplace(route.name, route);
+        result.errors.erase(route.name);
+        return;
+      } catch (const Error& error) {
+        const std::lock_guard lock(mutex);
+        result.errors.emplace(route.name, error.what());
+      }
+    }
+  });
+  return result;
 }
 
 StatusDocument RunLocator::GetStatus(std::string_view request) {
@@ -200,18 +352,20 @@ StatusDocument RunLocator::GetStatus(std::string_view request) {
   }
 }
 
-std::vector<std::string> RunLocator::ListAddresses() const {
-  std::vector<std::string> addresses;
+std::vector<RunLocator::Endpoint> RunLocator::ListEndpoints() const {
+  std::vector<Endpoint> endpoints;
   std::string address;
   if (is_directory_) {
     for (const fs::path& directory : ListWorkerDirectories(target_)) {
-      if (std::ifstream(directory / kAddressFileName) >> address) addresses.push_back(address);
+      if (std::ifstream(directory / kAddressFileName) >> address) {
+        endpoints.push_back({address, directory});
+      }
     }
   } else {
     std::istringstream list(target_);
-    while (std::getline(list, address, ',')) addresses.push_back(address);
+    while (std::getline(list, address, ',')) endpoints.push_back({address});
   }
-  return addresses;
+  return endpoints;
 }
 
 StatusReport ReadStatusFromDisk(const fs::path& run_directory) {

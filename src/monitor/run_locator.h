@@ -1,6 +1,8 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -13,6 +15,9 @@ inline constexpr const char* kAddressFileName = "address";
 
 // Returns what the files of `launch` or of a worker say, in phase "finished" or "not_running".
 StatusReport ReadStatusFromDisk(const std::filesystem::path& directory);
+
+// Unlike std::filesystem::is_directory, it accepts an address list of any length.
+bool IsDirectoryTarget(const std::string& target);
 
 // Finds a worker of a run that answers.
 class RunLocator {
@@ -35,27 +40,54 @@ class RunLocator {
     std::string address;
     StatusReport status;
   };
-  // The same for clients that need equal protocol versions anyway.
-  Contact FindWorker();
+  // Returns a worker of each side of a partition that the target names, the best first. It needs
+  // equal protocol versions.
+  std::vector<Contact> FindContacts();
+
+  struct Routes {
+    std::map<WorkerName, WorkerRoute> routes;
+    std::map<WorkerName, std::string> errors;  // Of the workers without a route.
+  };
+  // Tries every worker that `contacts` list: at its own address, and then through the contact.
+  // A worker that cannot start in the current run is unreachable, but answers queries.
+  Routes FindRoutes(const std::vector<Contact>& contacts, bool includes_unreachable) const;
 
   // AskWorkers's status or, if no worker of a directory answers, what its files say.
   StatusDocument GetStatus(std::string_view request = kStatusRequest);
 
   // Ends the run on every side of a partition that the target names. Returns the last status, in
-  // which the workers that no request has reached are unreachable.
+  // which the workers that no request has reached are unreachable. Throws Error if no worker
+  // that answers has joined a run.
   StatusDocument StopRun();
 
-  // Those that the target names.
-  std::vector<std::string> ListAddresses() const;
   const WorkerClient& client() const { return client_; }
 
  private:
-  Answer AskWorkers(std::string_view request, std::vector<std::string> addresses);
+  // An address may belong to another process by now. The members that are set identify the right
+  // one.
+  struct Endpoint {
+    std::string address;
+    std::filesystem::path directory;
+    WorkerName name;
+  };
+
+  // Those that the target names.
+  std::vector<Endpoint> ListEndpoints() const;
+  StatusDocument AskEndpoint(const Endpoint& endpoint, std::string_view request) const;
+  // Returns one answer for each side, the best first. Throws Error if there is none. Adds the
+  // addresses that neither answer nor refuse to `silent_addresses_`.
+  std::vector<Answer> AskSides(std::string_view request, std::vector<Endpoint> endpoints,
+                               bool needs_all_sides);
+  // Stops `sides`, and merges their replies into `status`. Leaves
+  // those in `endpoints` that must be checked again.
+  void StopSides(const std::vector<Answer>& sides, std::vector<Endpoint>& endpoints,
+                 StatusDocument& status) const;
 
   std::string target_;
   bool is_directory_ = false;
   WorkerClient client_;
   std::string last_address_;
+  std::set<std::string> silent_addresses_;
 };
 
 }  // namespace farpipe

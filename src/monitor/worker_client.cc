@@ -15,7 +15,7 @@ constexpr Duration kDiskTimeout = std::chrono::seconds(60);
 
 StatusReport WorkerClient::FetchStatus(const std::string& address) const {
   return Deserialize<StatusReport>(
-      SendQuery(address, *tls_context_, Serialize(Query(StatusQuery())), kStatusTimeout),
+      SendQuery(address, *tls_context_, Serialize(Query(StatusQuery())), kSwitchTimeout),
       "status of the worker at " + address);
 }
 
@@ -27,34 +27,42 @@ StatusDocument WorkerClient::FetchStatusDocument(const std::string& address,
   return StatusDocument::parse(reply);
 }
 
-SharedBytes WorkerClient::QueryCheckpoints(const std::string& address,
+Bytes WorkerClient::SendOnRoute(const WorkerRoute& route, Bytes request, Duration timeout) const {
+  const Query query = AddressedQuery{route.name, route.is_relayed, std::move(request)};
+  return SendQuery(route.address, *tls_context_, Serialize(query), timeout);
+}
+
+void WorkerClient::CheckRoute(const WorkerRoute& route) const {
+  SendOnRoute(route, {}, route.is_relayed ? 2 * kStatusTimeout : kStatusTimeout);
+}
+
+SharedBytes WorkerClient::QueryCheckpoints(const WorkerRoute& route,
                                            const CheckpointQuery& query) const {
-  return SharedBytes(SendQuery(address, *tls_context_, Serialize(Query(query)), kDiskTimeout));
+  return SharedBytes(SendOnRoute(route, Serialize(Query(query)), kDiskTimeout));
 }
 
-DataTokenizer WorkerClient::FetchTokenizer(const std::string& address) const {
+DataTokenizer WorkerClient::FetchTokenizer(const WorkerRoute& route) const {
   return Deserialize<DataTokenizer>(
-      SendQuery(address, *tls_context_, Serialize(Query(TokenizerQuery())), kDiskTimeout),
-      "tokenizer of the worker at " + address);
+      SendOnRoute(route, Serialize(Query(TokenizerQuery())), kDiskTimeout),
+      "tokenizer of worker " + route.name);
 }
 
-ForkInventory WorkerClient::FetchForkInventory(const std::string& address,
+ForkInventory WorkerClient::FetchForkInventory(const WorkerRoute& route,
                                                bool holds_checkpoints) const {
   const Query query = ForkInventoryQuery{holds_checkpoints};
   return Deserialize<ForkInventory>(
-      SendQuery(address, *tls_context_, Serialize(query), kStatusTimeout),
-      "inventory of the worker at " + address);
+      SendOnRoute(route, Serialize(query), holds_checkpoints ? 2 * kStatusTimeout : kSwitchTimeout),
+      "inventory of worker " + route.name);
 }
 
-ForkCheck WorkerClient::CheckFork(const std::string& address, const RunHistory& history) const {
+ForkCheck WorkerClient::CheckFork(const WorkerRoute& route, const RunHistory& history) const {
   return Deserialize<ForkCheck>(
-      SendQuery(address, *tls_context_, Serialize(Query(ForkCheckQuery{history})),
-                kQueryHandlerTimeout),
-      "reply of the worker at " + address);
+      SendOnRoute(route, Serialize(Query(ForkCheckQuery{history})), kQueryHandlerTimeout),
+      "reply of worker " + route.name);
 }
 
-void WorkerClient::StartFork(const std::string& address, const RunHistory& history) const {
-  SendQuery(address, *tls_context_, Serialize(Query(ForkQuery{history})), kSwitchTimeout);
+void WorkerClient::StartFork(const WorkerRoute& route, const RunHistory& history) const {
+  SendOnRoute(route, Serialize(Query(ForkQuery{history})), kSwitchTimeout);
 }
 
 }  // namespace farpipe

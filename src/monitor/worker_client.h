@@ -17,6 +17,10 @@ namespace farpipe {
 inline constexpr std::string_view kStatusRequest = "status";
 inline constexpr std::string_view kAlertsRequest = "alerts";  // See Node::GetStatus(false).
 inline constexpr std::string_view kStopRequest = "stop";      // Answered when the worker has ended.
+// In the reply to kStopRequest, the state of a worker that has confirmed the stop.
+inline constexpr const char* kStoppedState = "stopped";
+// A further field of those replies after release 0.3.0: GetLockedDirectoryId of the worker.
+inline constexpr const char* kDirectoryIdField = "directory_id";
 
 // The requests that need equal protocol versions. WorkerClient's methods define the replies.
 struct StatusQuery {
@@ -37,14 +41,26 @@ struct ForkCheckQuery {
   RunHistory history;
   FARPIPE_FIELDS(history)
 };
+struct AddressedQuery {
+  WorkerName destination;
+  bool is_relayed = false;  // Otherwise a receiver with another name refuses it.
+  Bytes request;            // An empty one has an empty reply.
+  FARPIPE_FIELDS(destination, is_relayed, request)
+};
 using Query = std::variant<StatusQuery, CheckpointQuery, ForkInventoryQuery, ForkQuery,
-                           ForkCheckQuery, TokenizerQuery>;
+                           ForkCheckQuery, TokenizerQuery, AddressedQuery>;
+
+struct WorkerRoute {
+  WorkerName name;
+  std::string address;
+  bool is_relayed = false;  // `address` is that of another worker.
+};
 
 struct ForkInventory {
   RunHistory history;
   CheckpointInventory inventory;
-  WorkerName name;
-  FARPIPE_FIELDS(history, inventory, name)
+  Step committed_step;  // As the node knows it. The log on its disk may end earlier.
+  FARPIPE_FIELDS(history, inventory, committed_step)
 };
 
 // Whether one worker can run a fork.
@@ -65,19 +81,23 @@ class WorkerClient {
   StatusReport FetchStatus(const std::string& address) const;
   // `request` is one of the texts above.
   StatusDocument FetchStatusDocument(const std::string& address, std::string_view request) const;
+  // Returns if the worker answers on `route`.
+  void CheckRoute(const WorkerRoute& route) const;
   // Returns AnswerCheckpointQuery of the worker's state directory.
-  SharedBytes QueryCheckpoints(const std::string& address, const CheckpointQuery& query) const;
+  SharedBytes QueryCheckpoints(const WorkerRoute& route, const CheckpointQuery& query) const;
   // Returns ReadRecordedTokenizer of the worker's state directory.
-  DataTokenizer FetchTokenizer(const std::string& address) const;
+  DataTokenizer FetchTokenizer(const WorkerRoute& route) const;
   // With `holds_checkpoints`, the worker then leaves its disk unchanged for a few seconds, so that
   // StartFork can still use any state of the result.
-  ForkInventory FetchForkInventory(const std::string& address, bool holds_checkpoints) const;
+  ForkInventory FetchForkInventory(const WorkerRoute& route, bool holds_checkpoints) const;
   // Changes nothing. It takes as long as the worker needs to read data that is new to it.
-  ForkCheck CheckFork(const std::string& address, const RunHistory& history) const;
+  ForkCheck CheckFork(const WorkerRoute& route, const RunHistory& history) const;
   // Returns once the worker has durably recorded the fork. It then restarts in it.
-  void StartFork(const std::string& address, const RunHistory& history) const;
+  void StartFork(const WorkerRoute& route, const RunHistory& history) const;
 
  private:
+  Bytes SendOnRoute(const WorkerRoute& route, Bytes request, Duration timeout) const;
+
   std::shared_ptr<const TlsContext> tls_context_;
 };
 

@@ -12,6 +12,7 @@
 #include "protocol/messages/commit.h"
 #include "protocol/messages/membership.h"
 #include "protocol/messages/message_fields.h"
+#include "protocol/messages/query.h"
 #include "protocol/messages/reports.h"
 #include "protocol/messages/steering.h"
 #include "protocol/messages/summaries.h"
@@ -62,7 +63,7 @@ using Message =
                  Chunk, ChunkAck, Inventory, Progress, Statistics, Assignment, CopyAssignment,
                  StageSummary, StatusRequest, StatusReply, ChunkBacklog, WorkerInfoRequest, Delta,
                  DeltaRefusal, LinkCredit, JoinRequest, Referral, Bundle, StageTimes, StageShares,
-                 HostingAssignment, PinUpdate, StopRequest, NetworkProbe, RunSummary>;
+                 HostingAssignment, PinUpdate, StopRequest, NetworkProbe, RunSummary, RelayedQuery>;
 
 template <typename... Types>
 bool HoldsAnyOf(const Message& message) {

@@ -68,6 +68,7 @@ struct Node::Implementation {
   StatusService status{context, overlay, disk, ledger, invalidations, inboxes};
   NodeMetadata metadata{context, overlay, disk, invalidations, status.roster()};
   Termination termination{context, overlay, disk, ledger, invalidations};
+  std::function<void(const WorkerName&, const RelayedQuery&)> relayed_query_handler;
   std::map<Stage, Leader> leaders;
   std::optional<Coordinator> coordinator;
 
@@ -168,6 +169,9 @@ void Node::Implementation::DispatchPacket(Packet packet, const SharedBytes& payl
       [&](const CommitRequest& request) { ledger.OnRequest(source, request); },
       [&](const Shutdown& shutdown) { termination.OnShutdown(source, shutdown); },
       [&](const StopRequest& request) { stop_saver.OnRequest(request); },
+      [&](const RelayedQuery& query) {
+        if (relayed_query_handler) relayed_query_handler(source, query);
+      },
       [&](const PinUpdate& update) { pins.OnUpdate(update); },
       [&](const Subscription& request) {
         needs_reconcile |= replicas.OnSubscription(packet, request);
@@ -380,6 +384,22 @@ void Node::OnFrame(const WorkerName& peer, const Frame& frame) {
 Time Node::ProcessInputs(Time now) { return implementation_->ProcessInputs(now); }
 
 void Node::RequestStop() { implementation_->stop_saver.RequestStop(); }
+
+bool Node::IsStopping() const {
+  return implementation_->stop_saver.HasRequest() || implementation_->termination.IsShuttingDown();
+}
+
+bool Node::SendRelayedQuery(const WorkerName& destination, RelayedQuery message) {
+  Overlay& overlay = implementation_->overlay;
+  if (overlay.membership().FindReachable(destination) == nullptr) return false;
+  overlay.Send(destination, std::move(message));
+  return true;
+}
+
+void Node::SetRelayedQueryHandler(
+    std::function<void(const WorkerName&, const RelayedQuery&)> handler) {
+  implementation_->relayed_query_handler = std::move(handler);
+}
 
 void Node::ReloadPins() {
   implementation_->pins.Reload();

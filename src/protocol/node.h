@@ -17,6 +17,7 @@
 namespace farpipe {
 
 class Dataset;
+struct RelayedQuery;
 struct RunDefinition;
 
 struct NodeOptions {
@@ -89,6 +90,12 @@ class Node {
   // Ends the run on every reachable worker, once the steps computed so far are committed or cannot
   // be. A second call does not wait for that.
   void RequestStop();
+  // Whether this or a reachable worker was asked to stop, or the run has failed.
+  bool IsStopping() const;
+  // Best effort. Returns false if `destination` is unreachable.
+  bool SendRelayedQuery(const WorkerName& destination, RelayedQuery message);
+  // `handler` gets the source and the message, and must not call the node.
+  void SetRelayedQueryHandler(std::function<void(const WorkerName&, const RelayedQuery&)> handler);
   // Reads the pins in the state directory again, and spreads the new ones.
   void ReloadPins();
   // For a node that started without NodeOptions::dataset. `error` says why `dataset` is null.

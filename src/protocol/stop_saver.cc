@@ -10,12 +10,24 @@ constexpr Duration kMaxSaveDuration = std::chrono::minutes(2);
 }  // namespace
 
 void StopSaver::RequestStop() {
-  is_forced_ = std::exchange(was_requested_locally_, true);
-  OnRequest({ledger_.GetAgreedStep()});
+  const StopRequest request{ledger_.GetAgreedStep(), context_.GetName(),
+                            context_.options.incarnation};
+  is_forced_ = !requests_.emplace(request.requester, request).second;
+}
+
+bool StopSaver::IsValid(const StopRequest& request) const {
+  if (request.requester == context_.GetName()) {
+    return request.incarnation == context_.options.incarnation;
+  }
+  const WorkerInfo* requester = overlay_.membership().FindReachable(request.requester);
+  return requester != nullptr && requester->incarnation == request.incarnation;
 }
 
 void StopSaver::OnRequest(const StopRequest& request) {
-  if (!request_) request_ = request;
+  if (!IsValid(request)) return;
+  StopRequest& known = requests_.emplace(request.requester, request).first->second;
+  known.step = std::max(known.step, request.step);
+  known.step_duration_ms = std::max(known.step_duration_ms, request.step_duration_ms);
 }
 
 bool StopSaver::HasAllStages() const {
@@ -25,21 +37,42 @@ bool StopSaver::HasAllStages() const {
   return true;
 }
 
+// The first interval starts with the node, so that the first step has a duration too.
+void StopSaver::MeasureSteps() {
+  if (!agreement_time_) agreement_time_ = context_.now;
+  if (std::exchange(agreed_step_, ledger_.GetAgreedStep()) == ledger_.GetAgreedStep()) return;
+  step_durations_.push_back(context_.now - std::exchange(*agreement_time_, context_.now));
+  if (step_durations_.size() > kMaxWaitSteps) step_durations_.pop_front();
+}
+
+bool StopSaver::UpdateOwnRequest(StopRequest& request) {
+  if (!request_time_) request_time_ = context_.now;
+  if (!has_final_step_) request.step = ledger_.GetAgreedStep();
+  has_final_step_ |= !ledger_.IsFetching();
+  const Duration timeout =
+      kMaxWaitSteps * milliseconds(request.step_duration_ms) + kMaxSaveDuration;
+  return (has_final_step_ && ledger_.GetCommittedStep() >= request.step) || is_forced_ ||
+         context_.now >= *request_time_ + timeout || !HasAllStages();
+}
+
 bool StopSaver::SaveBeforeStop() {
-  if (std::exchange(agreed_step_, ledger_.GetAgreedStep()) != ledger_.GetAgreedStep()) {
-    step_duration_ = context_.now - agreement_time_.value_or(context_.now);
-    agreement_time_ = context_.now;
+  MeasureSteps();
+  std::erase_if(requests_, [this](const auto& entry) { return !IsValid(entry.second); });
+  StopRequest* own_request = FindOrNull(requests_, context_.GetName());
+  if (own_request != nullptr && UpdateOwnRequest(*own_request)) return true;
+  std::optional<Step>& stop_step = context_.retention.stop_step;
+  stop_step.reset();
+  const bool is_send_due = context_.now >= next_send_time_;
+  for (auto& [requester, request] : requests_) {
+    if (!stop_step || request.step < *stop_step) stop_step = request.step + 1;
+    for (const Duration duration : step_durations_) {
+      request.step_duration_ms =
+          std::max(request.step_duration_ms, static_cast<uint32_t>(duration / milliseconds(1)));
+    }
+    if (!is_send_due) continue;
+    next_send_time_ = context_.now + kRefreshInterval;
+    for (const WorkerName& peer : overlay_.ListNeighbors()) overlay_.Send(peer, request);
   }
-  if (!request_) return false;
-  if (!deadline_) deadline_ = context_.now + kMaxWaitSteps * step_duration_ + kMaxSaveDuration;
-  if (ledger_.GetCommittedStep() >= request_->step || is_forced_ || context_.now >= *deadline_ ||
-      (was_requested_locally_ && !HasAllStages())) {
-    return true;
-  }
-  context_.retention.stop_step = request_->step + 1;
-  if (context_.now < next_send_time_) return false;
-  next_send_time_ = context_.now + kRefreshInterval;
-  for (const WorkerName& peer : overlay_.ListNeighbors()) overlay_.Send(peer, *request_);
   return false;
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+#include <map>
 #include <optional>
 
 #include "protocol/storage/ledger.h"
@@ -7,7 +9,8 @@
 namespace farpipe {
 
 // Delays a stop until the steps that were agreed on before it are committed. That takes the
-// checkpoints of one more step. It does not wait for a run that cannot commit.
+// checkpoints of one more step. It does not wait for a run that cannot commit. Only the worker
+// that was asked ends the run, so a request has no effect once that process is gone.
 class StopSaver {
  public:
   StopSaver(Context& context, Overlay& overlay, const Ledger& ledger)
@@ -18,21 +21,26 @@ class StopSaver {
   void OnRequest(const StopRequest& request);
   // Returns whether the run should stop now.
   bool SaveBeforeStop();
+  bool HasRequest() const { return !requests_.empty(); }
 
  private:
   bool HasAllStages() const;
+  bool IsValid(const StopRequest& request) const;
+  void MeasureSteps();
+  // Returns whether `request`, which is this worker's own, has waited long enough.
+  bool UpdateOwnRequest(StopRequest& request);
 
   Context& context_;
   Overlay& overlay_;
   const Ledger& ledger_;
-  std::optional<StopRequest> request_;
-  bool was_requested_locally_ = false;
+  std::map<WorkerName, StopRequest> requests_;  // By requester.
   bool is_forced_ = false;
-  std::optional<Time> deadline_;
+  bool has_final_step_ = false;  // The step of the own request no longer follows the log.
+  std::optional<Time> request_time_;
   Time next_send_time_ = Time::min();
   Step agreed_step_;
-  std::optional<Time> agreement_time_;  // When `agreed_step_` was reached.
-  Duration step_duration_{};
+  std::optional<Time> agreement_time_;   // When `agreed_step_` was reached.
+  std::deque<Duration> step_durations_;  // The most recent ones.
 };
 
 }  // namespace farpipe

@@ -12,6 +12,7 @@ namespace farpipe {
 namespace {
 
 // Four times the header of a state, which holds the same description. Every block reads it again.
+constexpr size_t kProgressBlockBytes = size_t{1} << 20;
 constexpr size_t kMaxHeaderBytes = kPageBytes;
 constexpr uint64_t kVerifyBlockBytes = uint64_t{4} << 20;
 
@@ -74,10 +75,11 @@ CheckpointHeader ReadCheckpointHeader(FileSystem& file_system, const std::filesy
   return ReadHeader(*file_system.OpenFile(path, OpenMode::kRead), path);
 }
 
-Checkpoint ReadCheckpointFile(FileSystem& file_system, const std::filesystem::path& path) {
+Checkpoint ReadCheckpointFile(FileSystem& file_system, const std::filesystem::path& path,
+                              const std::function<void()>& report_progress) {
   CheckpointReader reader(ReadCheckpointHeader(file_system, path));
   Buffer<uint8_t> buffer(reader.header().state_size_bytes);
-  reader.ReadBlock(file_system, path, 0, buffer.span());
+  reader.ReadBlock(file_system, path, 0, buffer.span(), report_progress);
   return {reader.header().entry, ShareBuffer(std::move(buffer))};
 }
 
@@ -94,12 +96,21 @@ SharedBytes VerifyCheckpointFile(FileSystem& file_system, const std::filesystem:
 }
 
 void CheckpointReader::ReadBlock(FileSystem& file_system, const std::filesystem::path& path,
-                                 uint64_t offset, std::span<uint8_t> output) {
+                                 uint64_t offset, std::span<uint8_t> output,
+                                 const std::function<void()>& report_progress) {
   const uint64_t state_size_bytes = header_.state_size_bytes;
   FARPIPE_CHECK(offset + output.size() <= state_size_bytes);
   const std::unique_ptr<File> file = file_system.OpenFile(path, OpenMode::kRead);
-  if (ReadHeader(*file, path).state_size_bytes != state_size_bytes ||
-      file->Read(file->GetSize() - state_size_bytes + offset, output) != output.size()) {
+  bool is_intact = ReadHeader(*file, path).state_size_bytes == state_size_bytes;
+  const size_t part_bytes = report_progress ? kProgressBlockBytes : output.size();
+  for (size_t start = 0; is_intact && start < output.size(); start += part_bytes) {
+    const std::span<uint8_t> part =
+        output.subspan(start, std::min(part_bytes, output.size() - start));
+    is_intact =
+        file->Read(file->GetSize() - state_size_bytes + offset + start, part) == part.size();
+    if (report_progress) report_progress();
+  }
+  if (!is_intact) {
     throw DamageError("{} no longer has a state of {} bytes", path.string(), state_size_bytes);
   }
   if (offset != digest_.GetSize()) return;

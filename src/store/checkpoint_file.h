@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <string>
 
 #include "base/bytes.h"
@@ -51,7 +52,9 @@ Bytes EncodeCheckpointHeader(const CheckpointHeader& header, const uint8_t* stat
 
 // Verifies only the header.
 CheckpointHeader ReadCheckpointHeader(FileSystem& file_system, const std::filesystem::path& path);
-Checkpoint ReadCheckpointFile(FileSystem& file_system, const std::filesystem::path& path);
+// Calls `report_progress`, if it is set, after every MiB.
+Checkpoint ReadCheckpointFile(FileSystem& file_system, const std::filesystem::path& path,
+                              const std::function<void()>& report_progress = {});
 // Reads the state in blocks, and returns only the first.
 SharedBytes VerifyCheckpointFile(FileSystem& file_system, const std::filesystem::path& path,
                                  const CheckpointHeader& header);
@@ -64,7 +67,7 @@ class CheckpointReader {
 
   // Fills `output` from `offset` of the state. The block that completes a wrong digest throws.
   void ReadBlock(FileSystem& file_system, const std::filesystem::path& path, uint64_t offset,
-                 std::span<uint8_t> output);
+                 std::span<uint8_t> output, const std::function<void()>& report_progress = {});
   bool IsVerified() const { return is_verified_; }
   const CheckpointHeader& header() const { return header_; }
 

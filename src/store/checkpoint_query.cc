@@ -10,15 +10,16 @@
 namespace farpipe {
 namespace {
 
-SharedBytes LoadState(const StoreReader& reader, const StateInfo& info) {
+std::filesystem::path FindCheckpointPath(const StoreReader& reader, const StateInfo& info) {
   FileSystem& file_system = reader.file_system();
   if (!file_system.Exists(reader.GetCheckpointPath(info))) {
     const int run_count = GetCurrentRunIndex(ReadRunHistory(reader.GetDirectory(), file_system));
     for (const auto& [index, earlier] : ListEarlierStores(reader, run_count)) {
-      if (file_system.Exists(earlier.GetCheckpointPath(info))) return earlier.LoadCheckpoint(info);
+      if (file_system.Exists(earlier.GetCheckpointPath(info)))
+        return earlier.GetCheckpointPath(info);
     }
   }
-  return reader.LoadCheckpoint(info);
+  return reader.GetCheckpointPath(info);
 }
 
 // Returns the steps of the states that it adds.
@@ -136,9 +137,11 @@ std::map<Step, RunCommit> ListAbandonedPins(const std::vector<CheckpointInventor
   return pins;
 }
 
-SharedBytes AnswerCheckpointQuery(const StoreReader& reader, const CheckpointQuery& query) {
-  if (query.state) return LoadState(reader, *query.state);
-  return SharedBytes(Serialize(ReadInventory(reader)));
+SharedBytes AnswerCheckpointQuery(const StoreReader& reader, const CheckpointQuery& query,
+                                  const std::function<void()>& report_progress) {
+  if (!query.state) return SharedBytes(Serialize(ReadInventory(reader)));
+  const std::filesystem::path path = FindCheckpointPath(reader, *query.state);
+  return ReadCheckpointFile(reader.file_system(), path, report_progress).state_bytes;
 }
 
 }  // namespace farpipe

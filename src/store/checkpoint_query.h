@@ -51,6 +51,7 @@ std::map<Step, RunCommit> ListAbandonedPins(const std::vector<CheckpointInventor
 
 // Returns the state's bytes or a serialized CheckpointInventory. Blocks on the disk. Throws Error
 // if the state is damaged or was deleted.
-SharedBytes AnswerCheckpointQuery(const StoreReader& reader, const CheckpointQuery& query);
+SharedBytes AnswerCheckpointQuery(const StoreReader& reader, const CheckpointQuery& query,
+                                  const std::function<void()>& report_progress = {});
 
 }  // namespace farpipe

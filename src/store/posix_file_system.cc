@@ -127,7 +127,8 @@ class PosixFileSystem final : public FileSystem {
   }
 
   void RemoveFile(const Path& path) override {
-    const int result = std::remove(path.c_str());
+    int result = unlink(path.c_str());
+    if (result < 0 && errno == EISDIR) result = rmdir(path.c_str());
     if (result < 0 && errno != ENOENT) CheckResult(result, "remove", path);
   }
 

@@ -13,6 +13,9 @@ constexpr Duration kServerTimeout = std::chrono::minutes(2);
 
 constexpr uint32_t kFirstStableQueryVersion = 5;
 
+// ReplyHeader::body_bytes of a progress report. Another header follows.
+constexpr uint64_t kProgressMarker = UINT64_MAX;
+
 // Followed by frames whose payloads make up the body.
 struct ReplyHeader {
   std::string error;
@@ -20,24 +23,34 @@ struct ReplyHeader {
   FARPIPE_FIELDS(error, body_bytes)
 };
 
-Task<QueryReply> RunHandler(const QueryHandler& handler, SharedBytes request) {
+Task<QueryReply> RunHandler(ConnectionPtr connection, const QueryHandler& handler,
+                            SharedBytes request) {
   struct PendingReply {
     asio::steady_timer timer;
     std::optional<QueryReply> reply;
   };
   const asio::any_io_executor executor = co_await asio::this_coro::executor;
-  const auto pending = std::make_shared<PendingReply>(
-      PendingReply{asio::steady_timer(executor, kQueryHandlerTimeout), std::nullopt});
+  const auto pending =
+      std::make_shared<PendingReply>(PendingReply{asio::steady_timer(executor), std::nullopt});
   handler(request, [pending](QueryReply reply) {
+    if (pending->reply && !pending->reply->is_progress) return;
     pending->reply = std::move(reply);
     pending->timer.cancel();
   });
-  if (!pending->reply) {
-    asio::error_code cancelled;
-    co_await pending->timer.async_wait(asio::redirect_error(asio::use_awaitable, cancelled));
+  while (true) {
+    if (!pending->reply) {
+      asio::error_code cancelled;
+      pending->timer.expires_after(kQueryHandlerTimeout);
+      co_await pending->timer.async_wait(asio::redirect_error(asio::use_awaitable, cancelled));
+    }
+    const std::optional<QueryReply> reply = std::exchange(pending->reply, std::nullopt);
+    if (!reply) throw Error("a query was not answered in time");
+    if (!reply->is_progress) co_return *reply;
+    connection->AppendMessage(ReplyHeader{"", kProgressMarker});
+    connection->SetTimeout(kServerTimeout);
+    co_await connection->Flush();
+    connection->ClearTimeout();
   }
-  if (!pending->reply) throw Error("a query was not answered in time");
-  co_return *pending->reply;
 }
 
 Task<> RunClient(ConnectionPtr connection, const std::string& address, const TlsContext& context,
@@ -51,8 +64,12 @@ Task<> RunClient(ConnectionPtr connection, const std::string& address, const Tls
   co_await connection->Flush();
   const auto version = co_await connection->ReadMessage<uint32_t>("protocol version");
   if (!is_stable || version < kFirstStableQueryVersion) CheckProtocolVersion(version);
-  const auto header = co_await connection->ReadMessage<ReplyHeader>("query reply");
-  if (!header.error.empty()) throw Error("{}", header.error);
+  ReplyHeader header{"", kProgressMarker};
+  while (header.body_bytes == kProgressMarker) {
+    header = co_await connection->ReadMessage<ReplyHeader>("query reply");
+    connection->SetTimeout(timeout);
+  }
+  if (!header.error.empty()) throw QueryFailedError("{}", header.error);
   while (body.size() < header.body_bytes) {
     connection->SetTimeout(timeout);
     const Frame frame = co_await connection->ReadFrame();
@@ -66,7 +83,7 @@ Task<> RunClient(ConnectionPtr connection, const std::string& address, const Tls
 Task<> ServeQuery(ConnectionPtr connection, QueryHandler handler) {
   const Frame request = co_await connection->ReadFrame();
   connection->ClearTimeout();
-  const QueryReply reply = co_await RunHandler(handler, request.header);
+  const QueryReply reply = co_await RunHandler(connection, handler, request.header);
   connection->AppendMessage(ReplyHeader{reply.error, reply.body.size()});
   size_t offset = 0;
   do {
@@ -92,6 +109,8 @@ Bytes SendQuery(const std::string& address, const TlsContext& context, Bytes req
     io_context.run();
   } catch (const MismatchError& error) {
     throw MismatchError("worker at {}: {}", address, error.what());
+  } catch (const QueryFailedError& error) {
+    throw QueryFailedError("worker at {}: {}", address, error.what());
   } catch (const Error& error) {
     if (std::chrono::steady_clock::now() - start_time >= timeout) {
       throw QueryTimeoutError("worker at {}: {}", address, error.what());

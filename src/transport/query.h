@@ -12,9 +12,12 @@ namespace farpipe {
 struct QueryReply {
   std::string error;  // Empty on success.
   SharedBytes body;
+  // The reply follows later, and the client's timeout restarts. Not for a stable query.
+  bool is_progress = false;
+  std::shared_ptr<void> completion_token;  // Released once the reply is sent, or cannot be.
 };
 
-// Must be called once, on the transport's thread.
+// Must be called once without `is_progress`, on the transport's thread.
 using QueryResponder = std::function<void(QueryReply)>;
 using QueryHandler = std::function<void(const SharedBytes& request, QueryResponder respond)>;
 
@@ -26,6 +29,12 @@ Task<> ServeQuery(ConnectionPtr connection, QueryHandler handler);
 
 // The worker neither answered nor refused the connection.
 class QueryTimeoutError : public Error {
+ public:
+  using Error::Error;
+};
+
+// The worker has answered with an error.
+class QueryFailedError : public Error {
  public:
   using Error::Error;
 };

@@ -3,7 +3,9 @@
 #include "data/tokenizer_record.h"
 
 #include "fork/stored_mixtures.h"
+#include "store/process_locks.h"
 #include "store/run_files.h"
+#include "transport/transport.h"
 
 namespace farpipe {
 namespace {
@@ -11,9 +13,13 @@ namespace {
 // The node collects the status of other stages only while it is being asked for it.
 constexpr std::chrono::milliseconds kStatusCollectionTime{500};
 constexpr std::chrono::seconds kStatusLifetime{8};
+constexpr std::chrono::milliseconds kDiscoveryPollInterval{50};
+constexpr std::chrono::seconds kProgressInterval{1};
 
 QueryReply CreateDocumentReply(const StatusReport& report) {
-  const std::string text = FormatStatusJson(CreateStatusDocument(report));
+  StatusDocument document = CreateStatusDocument(report);
+  document[kDirectoryIdField] = GetLockedDirectoryId();
+  const std::string text = FormatStatusJson(document);
   return {"", SharedBytes(Bytes(text.begin(), text.end()))};
 }
 
@@ -32,29 +38,68 @@ void QueryServer::HandleRequest(const SharedBytes& request, const QueryResponder
   } else if (text == kAlertsRequest) {
     respond(CreateDocumentReply(callbacks_.get_status(false)));
   } else if (text == kStopRequest) {
-    if (stop_responders_.empty()) workers_before_stop_ = callbacks_.get_status(false).run.workers;
     stop_responders_.push_back(respond);
-    callbacks_.request_stop();
+    SpawnTask(io_context_.get_executor(), RunAfterDiscovery([this] { RequestStop(); }));
   } else {
     std::visit([&](const auto& query) { this->HandleQuery(query, respond); },
                Deserialize<Query>(request.span(), "query"));
   }
 }
 
-void QueryServer::AnswerStopQueries() {
+Task<> QueryServer::RunAfterDiscovery(std::function<void()> action) const {
+  while (callbacks_.is_discovering_peers()) co_await SleepFor(kDiscoveryPollInterval);
+  action();
+}
+
+void QueryServer::RequestStop() {
+  if (!workers_before_stop_) workers_before_stop_ = callbacks_.get_status(false).run.workers;
+  callbacks_.request_stop();
+}
+
+void QueryServer::OnSessionClosed(const WorkerName& peer, const std::string& reason) {
+  if (!workers_before_stop_ || reason == kLocalDisconnectReason) {
+    has_peer_closed_.erase(peer);
+  } else {
+    has_peer_closed_[peer] = !reason.starts_with(kNoInputReason);
+  }
+}
+
+void QueryServer::AnswerStopQueries(const std::string& error) {
   if (stop_responders_.empty()) return;
   StatusReport report = callbacks_.get_status(false);
   // By now, the workers that have obeyed are unreachable too.
-  report.run.workers = workers_before_stop_;
-  for (const QueryResponder& respond : std::exchange(stop_responders_, {})) {
-    respond(CreateDocumentReply(report));
+  if (workers_before_stop_) report.run.workers = *workers_before_stop_;
+  for (WorkerStatus& worker : report.run.workers) {
+    if (const auto found = has_peer_closed_.find(worker.name); found != has_peer_closed_.end()) {
+      worker.state = found->second ? kStoppedState : "unreachable";
+    }
+  }
+  QueryReply reply = error.empty() ? CreateDocumentReply(report) : QueryReply{error, {}};
+  reply.completion_token = final_reply_token_;
+  for (const QueryResponder& respond : std::exchange(stop_responders_, {})) respond(reply);
+}
+
+void QueryServer::OnRelayedQuery(const WorkerName& source, const RelayedQuery& message) {
+  asio::post(io_context_, [this, source, message] { relay_.OnMessage(source, message); });
+}
+
+void QueryServer::HandleQuery(const AddressedQuery& query, const QueryResponder& respond) {
+  if (query.destination == callbacks_.name) {
+    if (query.request.empty()) return respond({});
+    HandleRequest(SharedBytes(Bytes(query.request)), respond);
+  } else if (query.is_relayed) {
+    relay_.ForwardRequest(query.destination, Serialize(Query(query)), respond);
+  } else {
+    respond({fmt::format("its name is {}, not {}", callbacks_.name, query.destination), {}});
   }
 }
 
 void QueryServer::HandleQuery(StatusQuery /*query*/, const QueryResponder& respond) {
-  CollectStatus([respond](const StatusReport& report) {
+  const auto send_report = [respond](const StatusReport& report) {
     respond({"", SharedBytes(Serialize(report))});
-  });
+  };
+  SpawnTask(io_context_.get_executor(),
+            RunAfterDiscovery([this, send_report] { CollectStatus(send_report); }));
 }
 
 void QueryServer::CollectStatus(std::function<void(const StatusReport&)> on_collected) {
@@ -71,7 +116,20 @@ void QueryServer::CollectStatus(std::function<void(const StatusReport&)> on_coll
 }
 
 void QueryServer::HandleQuery(const CheckpointQuery& query, const QueryResponder& respond) {
-  SubmitDiskJob([this, query] { return AnswerCheckpointQuery(reader_, query); }, respond);
+  SubmitDiskJob(
+      [this, query] {
+        return AnswerCheckpointQuery(reader_, query, [this] { ReportDiskProgress(); });
+      },
+      respond);
+}
+
+void QueryServer::ReportDiskProgress() {
+  const auto now = std::chrono::steady_clock::now();
+  if (now < next_progress_time_) return;
+  next_progress_time_ = now + kProgressInterval;
+  asio::post(io_context_, [this] {
+    for (const auto& [id, respond] : disk_responders_) respond({.is_progress = true});
+  });
 }
 
 void QueryServer::HandleQuery(TokenizerQuery /*query*/, const QueryResponder& respond) {
@@ -81,10 +139,11 @@ void QueryServer::HandleQuery(TokenizerQuery /*query*/, const QueryResponder& re
 }
 
 void QueryServer::HandleQuery(ForkInventoryQuery query, const QueryResponder& respond) {
-  const auto read_disk = [this, forks = callbacks_.get_history()] {
+  const auto read_disk = [this, forks = callbacks_.get_history(),
+                          step = callbacks_.get_status(false).GetCommittedStep()] {
     RunHistory history = forks.empty() ? ReadRunHistory(reader_.GetDirectory()) : forks;
     AddRecordedMixtures(reader_.GetDirectory(), history);
-    return SharedBytes(Serialize(ForkInventory{history, ReadInventory(reader_), callbacks_.name}));
+    return SharedBytes(Serialize(ForkInventory{history, ReadInventory(reader_), step}));
   };
   if (!query.holds_checkpoints) return SubmitDiskJob(read_disk, respond);
   callbacks_.hold_disk(CreateDiskJob(read_disk, respond));
@@ -93,7 +152,7 @@ void QueryServer::HandleQuery(ForkInventoryQuery query, const QueryResponder& re
 void QueryServer::HandleQuery(const ForkQuery& query, const QueryResponder& respond) const {
   try {
     callbacks_.start_fork(query.history);
-    respond({});
+    respond({.completion_token = final_reply_token_});
   } catch (const Error& error) {
     respond({error.what(), {}});
   }
@@ -120,8 +179,13 @@ std::function<void()> QueryServer::CreateDiskJob(std::function<SharedBytes()> re
 
 void QueryServer::SubmitDiskJob(std::function<SharedBytes()> read_disk,
                                 const QueryResponder& respond) {
-  if (!disk_thread_.SubmitUnlessBacklogged(CreateDiskJob(std::move(read_disk), respond))) {
-    respond({"too many queries are waiting for the disk", {}});
+  const uint64_t id = disk_job_count_++;
+  disk_responders_[id] = respond;
+  const auto finish_job = [this, id](QueryReply reply) {
+    disk_responders_.extract(id).mapped()(std::move(reply));
+  };
+  if (!disk_thread_.SubmitUnlessBacklogged(CreateDiskJob(std::move(read_disk), finish_job))) {
+    finish_job({"too many queries are waiting for the disk", {}});
   }
 }
 

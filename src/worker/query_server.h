@@ -1,12 +1,14 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <vector>
 
 #include "monitor/worker_client.h"
 #include "store/store_reader.h"
 #include "transport/query.h"
 #include "worker/job_thread.h"
+#include "worker/query_relay.h"
 
 namespace farpipe {
 
@@ -24,6 +26,9 @@ class QueryServer {
     std::function<std::function<ForkCheck()>(const RunHistory&)> create_fork_check;
     std::function<RunHistory()> get_history;  // Empty unless the run is a fork.
     WorkerName name;
+    QueryRelay::Sender send_relayed_query;
+    // Whether the worker has just started, and may know only a part of its run.
+    std::function<bool()> is_discovering_peers;
   };
 
   QueryServer(asio::io_context& io_context, const std::filesystem::path& state_directory,
@@ -31,10 +36,20 @@ class QueryServer {
 
   // Throws Error if `request` is malformed.
   void HandleRequest(const SharedBytes& request, const QueryResponder& respond);
-  // Call when the run has ended.
-  void AnswerStopQueries();
+  void OnRelayedQuery(const WorkerName& source, const RelayedQuery& message);
+  void OnSessionOpened(const WorkerName& peer) { has_peer_closed_[peer] = false; }
+  void OnSessionClosed(const WorkerName& peer, const std::string& reason);
+  // Call when the sessions have ended. With an `error`, the stop has failed.
+  void AnswerStopQueries(const std::string& error);
+  // Whether a reply that announces this process's exit or restart is still being sent.
+  bool IsSendingFinalReply() const { return final_reply_token_.use_count() > 1; }
 
  private:
+  void RequestStop();
+  Task<> RunAfterDiscovery(std::function<void()> action) const;
+  // Runs on the disk thread. The progress of one job counts for those that wait behind it.
+  void ReportDiskProgress();
+  void HandleQuery(const AddressedQuery& query, const QueryResponder& respond);
   void HandleQuery(StatusQuery query, const QueryResponder& respond);
   void HandleQuery(const CheckpointQuery& query, const QueryResponder& respond);
   void HandleQuery(TokenizerQuery query, const QueryResponder& respond);
@@ -52,7 +67,15 @@ class QueryServer {
   const StoreReader reader_;
   const Callbacks callbacks_;
   std::vector<QueryResponder> stop_responders_;
-  std::vector<WorkerStatus> workers_before_stop_;
+  std::optional<std::vector<WorkerStatus>> workers_before_stop_;
+  // Of the open sessions, and of those that have ended since the stop request.
+  std::map<WorkerName, bool> has_peer_closed_;
+  const std::shared_ptr<void> final_reply_token_ = std::make_shared<bool>();
+  std::map<uint64_t, QueryResponder> disk_responders_;  // Of the jobs of `disk_thread_`.
+  uint64_t disk_job_count_ = 0;
+  std::chrono::steady_clock::time_point next_progress_time_;  // Belongs to `disk_thread_`.
+  QueryRelay relay_{io_context_, callbacks_.send_relayed_query,
+                    std::bind_front(&QueryServer::HandleRequest, this)};
   std::chrono::steady_clock::time_point status_complete_time_;
   std::chrono::steady_clock::time_point status_expiry_time_;
   JobThread disk_thread_{"query"};

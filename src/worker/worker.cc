@@ -43,6 +43,9 @@ constexpr std::chrono::seconds kRunWaitTimeout{5};
 constexpr std::chrono::seconds kForkSurveyTime{5};
 // After this time, the join addresses that Admission has not selected yet are dialled at once.
 constexpr std::chrono::seconds kMaxFirstDialDelay{2};
+// How long `stop` and `fork` wait for a worker that has just started to find every stage.
+constexpr std::chrono::seconds kDiscoveryTimeout{5};
+constexpr std::chrono::seconds kFinalReplyTimeout{60};
 constexpr const char* kInterruptedMessage = "Interrupted. The same command rejoins the run.";
 
 Time GetMonotonicTime() {
@@ -102,6 +105,8 @@ class Worker final : private TransportListener {
   // Null before the worker has joined a run and once it is exiting.
   Node* GetNodeForInput();
   StatusReport GetStatus(bool polls_leaders);
+  bool IsDiscoveringPeers();
+  bool SendRelayedQuery(const WorkerName& destination, RelayedQuery message);
   void RequestStop();
   void HoldDisk(std::function<void()> job);
   void StartFork(const RunHistory& history);
@@ -143,6 +148,7 @@ class Worker final : private TransportListener {
   std::optional<NodeRunner> runner_;
   std::optional<NodeOutcome> outcome_;
   int signal_number_ = 0;
+  Clock::time_point discovery_deadline_ = Clock::now() + kDiscoveryTimeout;
 };
 
 Worker::Worker(const WorkerOptions& options, StartupState state)
@@ -164,7 +170,9 @@ Worker::Worker(const WorkerOptions& options, StartupState state)
            [this](const RunHistory& history) {
              return std::bind_front(farpipe::CheckFork, options_, history);
            },
-           [this] { return options_.config.history; }, options.name}) {
+           [this] { return options_.config.history; }, options.name,
+           std::bind_front(&Worker::SendRelayedQuery, this),
+           std::bind_front(&Worker::IsDiscoveringPeers, this)}) {
   for (const std::string& warning : state.warnings) console_.PrintWarning(warning);
 }
 
@@ -192,11 +200,13 @@ void Worker::RunUntilExit() {
 }
 
 void Worker::OnSessionOpened(const WorkerName& peer) {
+  query_server_.OnSessionOpened(peer);
   StartNodeIfAdmitted();
   if (Node* node = GetNodeForInput()) node->OnSessionOpened(peer);
 }
 
 void Worker::OnSessionClosed(const WorkerName& peer, const std::string& reason) {
+  query_server_.OnSessionClosed(peer, reason);
   if (Node* node = GetNodeForInput()) {
     if (reason != kLocalDisconnectReason && reason != kEndOfFileReason) {
       console_.PrintWarning(fmt::format("lost the connection to {}: {}", peer, reason));
@@ -495,6 +505,9 @@ void Worker::StartNodeIfAdmitted() {
                                [this](const NodeOutcome& outcome) { OnNodeEnded(outcome); }},
       node_options_);
   if (!node_options_.dataset) GetNodeForInput()->SetDataset(nullptr, data_error_);
+  runner_->GetNodeForInput().SetRelayedQueryHandler(
+      std::bind_front(&QueryServer::OnRelayedQuery, &query_server_));
+  discovery_deadline_ = Clock::now() + kDiscoveryTimeout;
   SpawnTask(io_context_.get_executor(), WatchPins());
   if (!history.empty()) SpawnTask(io_context_.get_executor(), WatchRequiredRun());
 }
@@ -573,12 +586,25 @@ StatusReport Worker::GetStatus(bool polls_leaders) {
   return status;
 }
 
+bool Worker::IsDiscoveringPeers() {
+  if (outcome_ || Clock::now() >= discovery_deadline_) return false;
+  if (!runner_) return true;
+  if (runner_->node().IsStopping()) return false;
+  const RunStatus status = runner_->GetNodeForInput().GetStatus(/*polls_leaders=*/false);
+  const bool may_have_peers = is_restart_ || !options_.join_addresses.empty();
+  return status.phase == kStartingPhase || status.phase == "stalled" ||
+         (may_have_peers && status.conditions.size() < 2);
+}
+
+bool Worker::SendRelayedQuery(const WorkerName& destination, RelayedQuery message) {
+  return runner_ && runner_->GetNodeForInput().SendRelayedQuery(destination, std::move(message));
+}
+
 void Worker::RequestStop() {
   if (Node* node = GetNodeForInput()) {
     node->RequestStop();
   } else {
     BeginExit({NodeOutcome::Kind::kStopped, "Stopped before joining a run."});
-    query_server_.AnswerStopQueries();
   }
 }
 
@@ -590,7 +616,9 @@ void Worker::HoldDisk(std::function<void()> job) {
 void Worker::StartFork(const RunHistory& history) {
   if (next_run_ && HasSameRuns(next_run_->history, history))
     return;  // A peer was faster than the client.
-  if (outcome_) throw Error("worker {} is exiting", options_.name);
+  if (outcome_ || (runner_ && runner_->node().IsStopping())) {
+    throw Error("worker {} is exiting", options_.name);
+  }
   ValidateHistory(history);
   const RunIdentity& current = transport_.GetRunIdentity();
   if (history.size() < 2) throw Error("the request names no fork");
@@ -632,8 +660,8 @@ Task<> Worker::ExitAfterForkSurvey(NodeOutcome outcome) {
 void Worker::BeginExit(const NodeOutcome& outcome) {
   if (outcome_) return;
   outcome_ = outcome;
-  query_server_.AnswerStopQueries();
-  transport_.Finish();
+  // The reply to a relayed fork is queued first.
+  asio::post(io_context_, [this] { transport_.Finish(); });
   SpawnTask(io_context_.get_executor(), CloseSessions());
 }
 
@@ -642,6 +670,12 @@ Task<> Worker::CloseSessions() {
   do {
     co_await SleepFor(std::chrono::milliseconds(5));
   } while (transport_.GetSessionCount() > 0 && Clock::now() < deadline);
+  const Clock::time_point reply_deadline = Clock::now() + kFinalReplyTimeout;
+  do {
+    query_server_.AnswerStopQueries(
+        next_run_ ? "it is switching to another run, which continues; repeat `farpipe stop`" : "");
+    co_await SleepFor(std::chrono::milliseconds(5));
+  } while (query_server_.IsSendingFinalReply() && Clock::now() < reply_deadline);
   if (next_run_) {
     // A signal that the event loop has not read by now would be lost in the restart.
     for (const int signal_number : {SIGINT, SIGTERM}) std::signal(signal_number, SIG_DFL);

@@ -18,6 +18,8 @@ constexpr Duration kMaxSessionWait = seconds(1);
 
 Priority GetPriority(const Message& message) {
   if (HoldsAnyOf<NetworkProbe>(message)) return Priority::kData;
+  const auto* query = std::get_if<RelayedQuery>(&message);
+  if (query != nullptr && query->body_bytes > RelayedQuery::kBlockBytes) return Priority::kData;
   const auto* chunk = std::get_if<Chunk>(&message);
   if (chunk == nullptr) return Priority::kControl;
   return chunk->background ? Priority::kBackground : Priority::kData;

@@ -14,9 +14,13 @@ struct PinUpdate {
 };
 
 // The run ends once `step` is committed, so the next steps are checkpoint steps.
+// It is valid while that process of `requester` is reachable, which then floods the Shutdown.
 struct StopRequest {
   Step step;
-  FARPIPE_MESSAGE(StopRequest, step)
+  WorkerName requester;
+  uint64_t incarnation = 0;
+  uint32_t step_duration_ms = 0;  // The longest that a worker has measured.
+  FARPIPE_MESSAGE(StopRequest, step, requester, incarnation, step_duration_ms)
 };
 
 }  // namespace farpipe

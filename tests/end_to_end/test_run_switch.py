@@ -1,0 +1,124 @@
+"""A switch to a fork, as the worker and the readers of its directory see it."""
+
+import fcntl
+import json
+import os
+import shutil
+import signal
+
+import pytest
+from disk_faults import DiskFaults
+from fork_helpers import ALL_SNAPSHOTS, WorkerGroup, evaluate, list_pins, train
+from launched_run import ENDLESS_RUN, TIMEOUT_SECONDS, check_success, run_farpipe, wait_until
+
+SETTINGS = {**ENDLESS_RUN, **ALL_SNAPSHOTS, "model.layers_per_stage": [1]}
+NEW_RATE = {"optimizer.learning_rate": 0.001}
+
+
+def start_single_worker(run, *arguments, settings=None, **options):
+    group = WorkerGroup(run, {**SETTINGS, **(settings or {})})
+    group.start("a", 0, *arguments, **options)
+    group.wait_for_step("a", 12)
+    return group
+
+
+def check_fork_continues(group):
+    step = group.fork("a", NEW_RATE)
+    log_path = group.run.directory / "a.log"
+    wait_until(lambda: log_path.read_text().count("Joined run") == 2
+               or group.processes["a"].poll() is not None, "the worker has restarted")
+    assert group.processes["a"].poll() is None
+    group.wait_for_step("a", step + 3, run_count=2)
+
+
+@pytest.mark.parametrize("changed_input", ["config", "secret", "working_directory"])
+def test_switch_does_not_read_its_inputs_again(run, changed_input):
+    working_directory = run.directory / "working_directory"
+    working_directory.mkdir()
+    group = start_single_worker(run, limit=lambda: os.chdir(working_directory))
+    if changed_input == "config":
+        run.config_path.write_text("misspelled = 1\n")
+    elif changed_input == "secret":
+        group.secret_option[1] = group.secret_option[1].rename(run.directory / "moved")
+    else:
+        working_directory.rmdir()
+    check_fork_continues(group)
+
+
+def test_fork_to_a_retired_int8_version_is_refused(run):
+    group = start_single_worker(run, settings={"training.precision": "int8"})
+    result = group.query("fork", "a", "--set=training.int8_version=1")
+    assert result.returncode == 1 and "training.int8_version must be" in result.stderr
+
+
+def test_switch_keeps_the_lock_and_the_trace(run):
+    trace_path = run.directory / "trace.json"
+    group = start_single_worker(run, "--trace", trace_path)
+    trace = wait_until(trace_path.read_bytes, "the trace has events")
+    client = run.start_process(["fork", group.get_directory("a"), *group.secret_option,
+                                "--set=training.steps=999999"], run.directory / "fork.log")
+    descriptor = os.open(group.get_directory("a"), os.O_RDONLY)
+    while not client.poll() and not (group.get_directory("a") / "forks.json").exists():
+        with pytest.raises(BlockingIOError):
+            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    os.close(descriptor)
+    assert client.wait(TIMEOUT_SECONDS) == 0
+    assert trace_path.read_bytes().startswith(trace)
+
+
+def test_sigterm_during_a_switch_ends_the_worker(run):
+    faults = DiskFaults(run.directory)
+    with pytest.MonkeyPatch.context() as patch:
+        for name, value in faults.environment.items():
+            patch.setenv(name, value)
+        group = start_single_worker(run)
+    faults.set_rules("sync forks.pending delay 2000")
+    run.start_process(["fork", group.get_directory("a"), *group.secret_option,
+                       "--set=training.steps=999999"], run.directory / "fork.log")
+    wait_until(lambda: any(group.get_directory("a").glob("forks.*")), "the fork is recorded")
+    group.processes["a"].terminate()
+    assert group.wait_for_exit() == [-signal.SIGTERM]
+
+
+def test_readers_see_a_rollback_that_is_only_pending(run):
+    group = start_single_worker(run)
+    group.kill("a")
+    copy = shutil.copytree(group.get_directory("a"), run.directory / "copy")
+    group.start("a", 0)
+    group.fork("a", NEW_RATE, "--fork-at", 5)
+    group.wait_for_step("a", 8, run_count=2)
+    group.kill("a")
+    # As if the worker had died directly after it confirmed the fork.
+    shutil.copy(group.get_directory("a") / "forks.json", copy / "forks.pending.json")
+    assert evaluate(copy) == evaluate(group.get_directory("a"), "--step", 5)
+    status = check_success(run_farpipe("status", copy, "--json", *group.secret_option))
+    assert json.loads(status.stdout)["last_commit"]["step"] == 5
+
+
+def test_interrupted_rollback_does_not_depend_on_parents(run):
+    run.configure([], ALL_SNAPSHOTS)
+    output_directory = run.directory / "train"
+    check_success(train(run))
+    list_pins(output_directory, "--step", 20)
+    expected = evaluate(output_directory, "--step", 20)
+    faults = DiskFaults(run.directory)
+    faults.set_rules("unlink state/commits/ kill 0")
+    process = run.start_process(
+        ["train", run.config_path, "--output", output_directory, "--threads", 1, "--fork-at", 10,
+         "--set=training.steps=13"], run.directory / "train.log", faults.environment)
+    assert process.wait(TIMEOUT_SECONDS) == -signal.SIGKILL
+    shutil.rmtree(output_directory / "state" / "parents")
+    check_success(train(run, fork_step=10, settings={"training.steps": 13}))
+    assert evaluate(output_directory, "--step", 20) == expected
+
+
+def test_abandoned_pin_is_usable_after_the_new_line_has_passed_it(run):
+    run.configure([], {"training.steps": 13})
+    output_directory = run.directory / "train"
+    check_success(train(run))
+    list_pins(output_directory, "--step", 13)
+    expected = evaluate(output_directory, "--step", 13)
+    check_success(train(run, fork_step=10, settings={"training.steps": 30}))
+    assert evaluate(output_directory, "--step", 13) == expected
+    check_success(train(run, fork_step=13, settings={"training.steps": 16}))
+    assert evaluate(output_directory, "--step", 13) == expected
