@@ -45,6 +45,8 @@ class SafetyChecker {
   const std::map<EventKind, size_t>& GetEventCounts() const { return event_counts_; }
   // The microbatches that replicas have added to their sums, repetitions included.
   int GetAddCount(Stage stage, Step step) { return add_counts_[{stage, step}]; }
+  // The steps from `step` on are checkpoint steps, as after a stop request.
+  void SetStopStep(Step step) { retention_.stop_step = step; }
 
  private:
   // What survives a power loss on one machine.
@@ -67,7 +69,7 @@ class SafetyChecker {
 
   const World& world_;
   const Oracle& oracle_;
-  const RetentionPolicy retention_;
+  RetentionPolicy retention_;
   SettledPeerLister list_settled_peers_;
   VerificationFindings findings_;
   HistoryAuditor auditor_;

@@ -14,20 +14,28 @@ Step GetAgreedStep(Machine& machine) {
   return status.last_agreed.value_or(CommitRecord()).step;
 }
 
+void RequestStop(Cluster& cluster, Machine& requester) {
+  cluster.checker().SetStopStep(GetAgreedStep(requester) + 1);
+  requester.process->DeliverInput([](Node& node) { node.RequestStop(); });
+}
+
 Scenario CreateScenarioWithoutCommits(const Oracle& oracle) {
   Scenario scenario = CreateFenmarkScenario(oracle);
+  scenario.config.cluster.workers = {{"s0a", 0, "east"}, {"s0b", 0, "east"}, {"s1a", 1, "east"}};
+  scenario.config.cluster.links.clear();
+  scenario.config.runtime.rebalance_delay_ms = 0;
   scenario.config.runtime.commit_every = 100;
   scenario.config.runtime.snapshot_every = 100;
   return scenario;
 }
 
 TEST(StopRequestTest, AWorkerThatWasCutOffDoesNotStopTheResumedRun) {
-  const Oracle oracle = ComputeFenmarkOracle(90, 2);
+  const Oracle oracle = ComputeFenmarkOracle(90, 2, 2);
   Cluster cluster(CreateScenarioWithoutCommits(oracle), oracle, 1);
   cluster.StartAllWorkers();
   Machine& requester = cluster.GetMachine("s0a");
   ASSERT_TRUE(cluster.RunUntil([&] { return GetAgreedStep(requester) >= Step(2); }, 600s));
-  requester.process->DeliverInput([](Node& node) { node.RequestStop(); });
+  RequestStop(cluster, requester);
   cluster.RunFor(20ms);
   Machine* const isolated = &cluster.GetMachine("s0b");
   const MachineList others =
@@ -45,7 +53,7 @@ TEST(StopRequestTest, AWorkerThatWasCutOffDoesNotStopTheResumedRun) {
 }
 
 TEST(StopRequestTest, ARestartedWorkerDoesNotShortenTheWaitForSlowSteps) {
-  const Oracle oracle = ComputeFenmarkOracle(90, 2);
+  const Oracle oracle = ComputeFenmarkOracle(90, 2, 2);
   for (const char* requester_name : {"s0a", "s0b"}) {
     Scenario scenario = CreateScenarioWithoutCommits(oracle);
     for (auto& entry : scenario.costs.job_durations) entry.second *= kSlowdown;
@@ -60,7 +68,7 @@ TEST(StopRequestTest, ARestartedWorkerDoesNotShortenTheWaitForSlowSteps) {
     cluster.StartAllWorkers();
     cluster.RunFor(5s);
     Machine& requester = cluster.GetMachine(requester_name);
-    requester.process->DeliverInput([](Node& node) { node.RequestStop(); });
+    RequestStop(cluster, requester);
     ASSERT_TRUE(cluster.RunUntil([&] { return requester.outcome.has_value(); }, 10000s));
     EXPECT_GE(cluster.checker().GetCommitStep(), Step(3)) << requester_name;
   }
