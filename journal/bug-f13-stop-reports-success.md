@@ -14,3 +14,5 @@ if it was just cut off, had no session with the contact, and the client's connec
 
 **Tests.** `test_stop_fails_if_it_reaches_no_run`, `test_stop_names_a_worker_that_was_still_listed_as_reachable`,
 `test_commands_directly_after_a_fork_reach_every_worker`.
+
+**Open.** If a fork arrives while `stop` saves, `stop` can still exit 0 while another worker runs on. The cause is unknown.
