@@ -104,3 +104,4 @@ add noise. `test_pytorch_reference.py` is the test of the requirement that gradi
 | `plant_bugs.py`, the missing sync of the log | Removes `Sync` from the append | The same, for the new text of that function | Not yet done |
 | `test_revert_returns_to_an_earlier_fork_of_the_same_step`, fourth command | Both workers exit 0 and ignore the command's `--set`, which asserted F15 | Each exits 1 and names `--revert`. The number of runs and the setting in effect are checked as before | Not yet done |
 | `test_workers_refuse_and_print_the_fork_command` | The fork appears before stage 1's worker starts, which asserted F4 | That worker starts before the wait. The worker without options must still follow, and the exit statuses and digests are checked as before | Not yet done |
+| `SafetyChecker::SetStopStep` | The checker knew only the configured checkpoint steps | `StopRequestTest`, which is new, tells it the step from which a stop saves every step. No other test calls it | Not yet done |

@@ -17,12 +17,13 @@ namespace {
 constexpr int kMaxConcurrentQueries = 128;
 constexpr std::chrono::seconds kSwitchTimeout{20};
 constexpr std::chrono::milliseconds kSwitchPollInterval{50};
+constexpr std::string_view kStoppedRunAdvice =
+    "To fork a run that has stopped, add --fork-at STEP to the command that ran it";
 
 std::vector<RunLocator::Contact> FindRunningWorkers(RunLocator& locator) try {
   return locator.FindContacts();
 } catch (const Error& error) {
-  throw Error("{}. To fork a run that has stopped, add --fork-at STEP to the command that ran it",
-              error.what());
+  throw Error("{}. {}", error.what(), kStoppedRunAdvice);
 }
 
 class ClusterFork {
@@ -105,7 +106,8 @@ class ClusterFork {
     }
   }
 
-  // Also sets `history_` and `last_step_`. Throws Error if the workers belong to rival forks.
+  // Also sets `history_` and `last_step_`. Throws Error if the workers belong to rival forks, or if
+  // one is stopping.
   std::vector<CheckpointInventory> CollectInventories(bool holds_checkpoints) {
     std::vector<ForkInventory> replies;
     QueryWorkers([&](const WorkerRoute& route) {
@@ -115,6 +117,7 @@ class ClusterFork {
     });
     std::vector<CheckpointInventory> inventories;
     for (const ForkInventory& reply : replies) {
+      if (reply.is_stopping) throw Error("the run is stopping. {}", kStoppedRunAdvice);
       MergeHistory(reply.history);
       inventories.push_back(reply.inventory);
       // A failed disk may not have recorded the fork.
@@ -170,7 +173,10 @@ class ClusterFork {
   // before.
   bool HasSwitched(const RunLocator::Contact& contact) try {
     const StatusDocument status = client_.FetchStatusDocument(contact.address, kAlertsRequest);
-    if (status.at("forks").size() + 1 < result_.history.size()) return false;
+    const StatusDocument& forks = status.at("forks");
+    if (forks.empty() || forks.back().at("run_id") != result_.history.back().run_id.ToHex()) {
+      return false;
+    }
     std::set<WorkerName> reached;
     for (const StatusDocument& worker : status.at("workers")) {
       if (worker.at("state") != "unreachable") reached.insert(worker.value("name", ""));

@@ -60,7 +60,8 @@ struct ForkInventory {
   RunHistory history;
   CheckpointInventory inventory;
   Step committed_step;  // As the node knows it. The log on its disk may end earlier.
-  FARPIPE_FIELDS(history, inventory, committed_step)
+  bool is_stopping = false;
+  FARPIPE_FIELDS(history, inventory, committed_step, is_stopping)
 };
 
 // Whether one worker can run a fork.

@@ -167,7 +167,10 @@ void Node::Implementation::DispatchPacket(Packet packet, const SharedBytes& payl
       },
       [&](const CommitUpdate& update) { ledger.OnUpdate(source, update); },
       [&](const CommitRequest& request) { ledger.OnRequest(source, request); },
-      [&](const Shutdown& shutdown) { termination.OnShutdown(source, shutdown); },
+      [&](const Shutdown& shutdown) {
+        stop_saver.OnShutdown(source);
+        termination.OnShutdown(source, shutdown);
+      },
       [&](const StopRequest& request) { stop_saver.OnRequest(request); },
       [&](const RelayedQuery& query) {
         if (relayed_query_handler) relayed_query_handler(source, query);
@@ -387,6 +390,10 @@ void Node::RequestStop() { implementation_->stop_saver.RequestStop(); }
 
 bool Node::IsStopping() const {
   return implementation_->stop_saver.HasRequest() || implementation_->termination.IsShuttingDown();
+}
+
+const std::set<WorkerName>& Node::GetStoppedPeers() const {
+  return implementation_->stop_saver.stopped_peers();
 }
 
 bool Node::SendRelayedQuery(const WorkerName& destination, RelayedQuery message) {

@@ -92,6 +92,8 @@ class Node {
   void RequestStop();
   // Whether this or a reachable worker was asked to stop, or the run has failed.
   bool IsStopping() const;
+  // The neighbours that have announced their exit.
+  const std::set<WorkerName>& GetStoppedPeers() const;
   // Best effort. Returns false if `destination` is unreachable.
   bool SendRelayedQuery(const WorkerName& destination, RelayedQuery message);
   // `handler` gets the source and the message, and must not call the node.

@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 #include <optional>
+#include <set>
 
 #include "protocol/storage/ledger.h"
 
@@ -22,6 +23,8 @@ class StopSaver {
   // Returns whether the run should stop now.
   bool SaveBeforeStop();
   bool HasRequest() const { return !requests_.empty(); }
+  void OnShutdown(const WorkerName& peer) { stopped_peers_.insert(peer); }
+  const std::set<WorkerName>& stopped_peers() const { return stopped_peers_; }
 
  private:
   bool HasAllStages() const;
@@ -34,6 +37,7 @@ class StopSaver {
   Overlay& overlay_;
   const Ledger& ledger_;
   std::map<WorkerName, StopRequest> requests_;  // By requester.
+  std::set<WorkerName> stopped_peers_;
   bool is_forced_ = false;
   bool has_final_step_ = false;  // The step of the own request no longer follows the log.
   std::optional<Time> request_time_;

@@ -12,8 +12,8 @@ namespace farpipe {
 namespace {
 
 // Four times the header of a state, which holds the same description. Every block reads it again.
-constexpr size_t kProgressBlockBytes = size_t{1} << 20;
 constexpr size_t kMaxHeaderBytes = kPageBytes;
+constexpr size_t kProgressBlockBytes = size_t{1} << 20;
 constexpr uint64_t kVerifyBlockBytes = uint64_t{4} << 20;
 
 CheckpointHeader ReadHeader(File& file, const std::filesystem::path& path) {

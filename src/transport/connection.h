@@ -14,8 +14,6 @@ namespace farpipe {
 
 // The message of the Error for an orderly close by the peer.
 inline constexpr std::string_view kEndOfFileReason = "the peer closed the connection";
-// The start of the reason for which a silent session is closed.
-inline constexpr std::string_view kNoInputReason = "no input";
 
 // The peer has another secret, run or protocol version, so retrying cannot succeed.
 class MismatchError : public Error {

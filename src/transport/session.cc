@@ -74,10 +74,9 @@ void Session::CheckLiveness(Duration elapsed) {
   }
   const auto [shorter, longer] = std::minmax(control_.time_since_input, bulk_.time_since_input);
   if (shorter >= control_.timeout && shorter >= GetTimeout()) {
-    Close(fmt::format("{} for {} ms", kNoInputReason, shorter.count() / 1000));
+    Close(fmt::format("no input for {} ms", shorter.count() / 1000));
   } else if (longer >= bulk_.timeout) {
-    Close(fmt::format("{} on one of two connections for {} ms", kNoInputReason,
-                      longer.count() / 1000));
+    Close(fmt::format("no input on one of two connections for {} ms", longer.count() / 1000));
   }
 }
 

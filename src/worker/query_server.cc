@@ -15,6 +15,8 @@ constexpr std::chrono::milliseconds kStatusCollectionTime{500};
 constexpr std::chrono::seconds kStatusLifetime{8};
 constexpr std::chrono::milliseconds kDiscoveryPollInterval{50};
 constexpr std::chrono::seconds kProgressInterval{1};
+// Longer than the client waits for the other workers' inventories.
+constexpr std::chrono::seconds kForkStartTimeout{8};
 
 QueryReply CreateDocumentReply(const StatusReport& report) {
   StatusDocument document = CreateStatusDocument(report);
@@ -39,7 +41,7 @@ void QueryServer::HandleRequest(const SharedBytes& request, const QueryResponder
     respond(CreateDocumentReply(callbacks_.get_status(false)));
   } else if (text == kStopRequest) {
     stop_responders_.push_back(respond);
-    SpawnTask(io_context_.get_executor(), RunAfterDiscovery([this] { RequestStop(); }));
+    SpawnTask(io_context_.get_executor(), RequestStop());
   } else {
     std::visit([&](const auto& query) { this->HandleQuery(query, respond); },
                Deserialize<Query>(request.span(), "query"));
@@ -51,27 +53,29 @@ Task<> QueryServer::RunAfterDiscovery(std::function<void()> action) const {
   action();
 }
 
-void QueryServer::RequestStop() {
+Task<> QueryServer::RequestStop() {
+  while (callbacks_.is_discovering_peers() || std::chrono::steady_clock::now() < fork_deadline_) {
+    co_await SleepFor(kDiscoveryPollInterval);
+  }
   if (!workers_before_stop_) workers_before_stop_ = callbacks_.get_status(false).run.workers;
   callbacks_.request_stop();
 }
 
 void QueryServer::OnSessionClosed(const WorkerName& peer, const std::string& reason) {
-  if (!workers_before_stop_ || reason == kLocalDisconnectReason) {
-    has_peer_closed_.erase(peer);
-  } else {
-    has_peer_closed_[peer] = !reason.starts_with(kNoInputReason);
-  }
+  if (!workers_before_stop_ || reason == kLocalDisconnectReason) neighbors_.erase(peer);
 }
 
-void QueryServer::AnswerStopQueries(const std::string& error) {
+void QueryServer::AnswerStopQueries(const std::string& error,
+                                    const std::set<WorkerName>& stopped_peers) {
   if (stop_responders_.empty()) return;
   StatusReport report = callbacks_.get_status(false);
   // By now, the workers that have obeyed are unreachable too.
   if (workers_before_stop_) report.run.workers = *workers_before_stop_;
   for (WorkerStatus& worker : report.run.workers) {
-    if (const auto found = has_peer_closed_.find(worker.name); found != has_peer_closed_.end()) {
-      worker.state = found->second ? kStoppedState : "unreachable";
+    if (stopped_peers.contains(worker.name)) {
+      worker.state = kStoppedState;
+    } else if (neighbors_.contains(worker.name)) {
+      worker.state = "unreachable";  // A restart closes a session too.
     }
   }
   QueryReply reply = error.empty() ? CreateDocumentReply(report) : QueryReply{error, {}};
@@ -140,12 +144,15 @@ void QueryServer::HandleQuery(TokenizerQuery /*query*/, const QueryResponder& re
 
 void QueryServer::HandleQuery(ForkInventoryQuery query, const QueryResponder& respond) {
   const auto read_disk = [this, forks = callbacks_.get_history(),
-                          step = callbacks_.get_status(false).GetCommittedStep()] {
+                          step = callbacks_.get_status(false).GetCommittedStep(),
+                          is_stopping = !stop_responders_.empty() || callbacks_.is_stopping()] {
     RunHistory history = forks.empty() ? ReadRunHistory(reader_.GetDirectory()) : forks;
     AddRecordedMixtures(reader_.GetDirectory(), history);
-    return SharedBytes(Serialize(ForkInventory{history, ReadInventory(reader_), step}));
+    return SharedBytes(
+        Serialize(ForkInventory{history, ReadInventory(reader_), step, is_stopping}));
   };
   if (!query.holds_checkpoints) return SubmitDiskJob(read_disk, respond);
+  fork_deadline_ = std::chrono::steady_clock::now() + kForkStartTimeout;
   callbacks_.hold_disk(CreateDiskJob(read_disk, respond));
 }
 

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <set>
 #include <vector>
 
 #include "monitor/worker_client.h"
@@ -29,6 +30,7 @@ class QueryServer {
     QueryRelay::Sender send_relayed_query;
     // Whether the worker has just started, and may know only a part of its run.
     std::function<bool()> is_discovering_peers;
+    std::function<bool()> is_stopping;
   };
 
   QueryServer(asio::io_context& io_context, const std::filesystem::path& state_directory,
@@ -37,15 +39,16 @@ class QueryServer {
   // Throws Error if `request` is malformed.
   void HandleRequest(const SharedBytes& request, const QueryResponder& respond);
   void OnRelayedQuery(const WorkerName& source, const RelayedQuery& message);
-  void OnSessionOpened(const WorkerName& peer) { has_peer_closed_[peer] = false; }
+  void OnSessionOpened(const WorkerName& peer) { neighbors_.insert(peer); }
   void OnSessionClosed(const WorkerName& peer, const std::string& reason);
-  // Call when the sessions have ended. With an `error`, the stop has failed.
-  void AnswerStopQueries(const std::string& error);
+  // Call when the sessions have ended. With an `error`, the stop has failed. `stopped_peers` have
+  // confirmed it.
+  void AnswerStopQueries(const std::string& error, const std::set<WorkerName>& stopped_peers);
   // Whether a reply that announces this process's exit or restart is still being sent.
   bool IsSendingFinalReply() const { return final_reply_token_.use_count() > 1; }
 
  private:
-  void RequestStop();
+  Task<> RequestStop();
   Task<> RunAfterDiscovery(std::function<void()> action) const;
   // Runs on the disk thread. The progress of one job counts for those that wait behind it.
   void ReportDiskProgress();
@@ -69,7 +72,9 @@ class QueryServer {
   std::vector<QueryResponder> stop_responders_;
   std::optional<std::vector<WorkerStatus>> workers_before_stop_;
   // Of the open sessions, and of those that have ended since the stop request.
-  std::map<WorkerName, bool> has_peer_closed_;
+  std::set<WorkerName> neighbors_;
+  // Until then, a fork that has found this worker not stopping may still start.
+  std::chrono::steady_clock::time_point fork_deadline_;
   const std::shared_ptr<void> final_reply_token_ = std::make_shared<bool>();
   std::map<uint64_t, QueryResponder> disk_responders_;  // Of the jobs of `disk_thread_`.
   uint64_t disk_job_count_ = 0;

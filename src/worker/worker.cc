@@ -106,6 +106,7 @@ class Worker final : private TransportListener {
   Node* GetNodeForInput();
   StatusReport GetStatus(bool polls_leaders);
   bool IsDiscoveringPeers();
+  bool IsStopping() { return runner_ && runner_->node().IsStopping(); }
   bool SendRelayedQuery(const WorkerName& destination, RelayedQuery message);
   void RequestStop();
   void HoldDisk(std::function<void()> job);
@@ -172,7 +173,8 @@ Worker::Worker(const WorkerOptions& options, StartupState state)
            },
            [this] { return options_.config.history; }, options.name,
            std::bind_front(&Worker::SendRelayedQuery, this),
-           std::bind_front(&Worker::IsDiscoveringPeers, this)}) {
+           std::bind_front(&Worker::IsDiscoveringPeers, this),
+           std::bind_front(&Worker::IsStopping, this)}) {
   for (const std::string& warning : state.warnings) console_.PrintWarning(warning);
 }
 
@@ -589,7 +591,7 @@ StatusReport Worker::GetStatus(bool polls_leaders) {
 bool Worker::IsDiscoveringPeers() {
   if (outcome_ || Clock::now() >= discovery_deadline_) return false;
   if (!runner_) return true;
-  if (runner_->node().IsStopping()) return false;
+  if (IsStopping()) return false;
   const RunStatus status = runner_->GetNodeForInput().GetStatus(/*polls_leaders=*/false);
   const bool may_have_peers = is_restart_ || !options_.join_addresses.empty();
   return status.phase == kStartingPhase || status.phase == "stalled" ||
@@ -616,7 +618,7 @@ void Worker::HoldDisk(std::function<void()> job) {
 void Worker::StartFork(const RunHistory& history) {
   if (next_run_ && HasSameRuns(next_run_->history, history))
     return;  // A peer was faster than the client.
-  if (outcome_ || (runner_ && runner_->node().IsStopping())) {
+  if (outcome_ || IsStopping()) {
     throw Error("worker {} is exiting", options_.name);
   }
   ValidateHistory(history);
@@ -673,7 +675,8 @@ Task<> Worker::CloseSessions() {
   const Clock::time_point reply_deadline = Clock::now() + kFinalReplyTimeout;
   do {
     query_server_.AnswerStopQueries(
-        next_run_ ? "it is switching to another run, which continues; repeat `farpipe stop`" : "");
+        next_run_ ? "it is switching to another run, which continues; repeat `farpipe stop`" : "",
+        runner_ ? runner_->node().GetStoppedPeers() : std::set<WorkerName>());
     co_await SleepFor(std::chrono::milliseconds(5));
   } while (query_server_.IsSendingFinalReply() && Clock::now() < reply_deadline);
   if (next_run_) {

@@ -7,6 +7,7 @@ import signal
 import socket
 
 import pytest
+from disk_faults import DiskFaults
 from fork_helpers import ALL_SNAPSHOTS, WorkerGroup, evaluate, read_runs
 from launched_run import (ENDLESS_RUN, FIXED_STAGES, TIMEOUT_SECONDS, check_success, run_farpipe,
                           wait_until)
@@ -82,6 +83,37 @@ def test_commands_directly_after_a_fork_reach_every_worker(run):
     check_success(group.query("stop", "a"))
     assert group.wait_for_exit() == [3, 3]
     assert read_runs(group.get_directory("b"))[2]["fork_step"] >= first_step
+
+
+def test_fork_sees_the_workers_rejoin_after_a_rollback_past_an_earlier_fork(run):
+    group = start_two_sites(run)
+    group.fork("a", NEW_RATE)
+    result = check_success(group.query("fork", "a", NEW_RATE_OPTION, "--fork-at", 5))
+    assert "rejoined" not in result.stderr
+
+
+def test_fork_during_a_stop_changes_nothing(run):
+    faults = DiskFaults(run.directory)
+    with pytest.MonkeyPatch.context() as patch:
+        for name, value in faults.environment.items():
+            patch.setenv(name, value)
+        group = start_two_sites(run, settings={"checkpoint.commit_every": 5})
+    faults.set_rules("create /checkpoints/ errno 28")  # The stop cannot complete its save.
+
+    def has_uncommitted_step():
+        status = json.loads(group.query("status", "a", "--json").stdout)
+        return status["last_computed"]["step"] > status["last_commit"]["step"]
+
+    wait_until(has_uncommitted_step, "a step waits for its commit")
+    client = run.start_process(["stop", group.get_directory("a"), *group.secret_option],
+                               run.directory / "stop.log")
+    wait_until(lambda: group.query("fork", "b", NEW_RATE_OPTION, "--dry-run").returncode,
+               "the stop has begun")
+    assert "the run is stopping" in group.query("fork", "b", NEW_RATE_OPTION).stderr
+    faults.set_rules()
+    assert client.wait(TIMEOUT_SECONDS) == 0
+    assert group.wait_for_exit() == [3, 3]
+    assert not any(group.get_directory("b").glob("forks*"))
 
 
 def test_commands_on_a_copy_do_not_reach_the_original(run):
