@@ -35,6 +35,7 @@ void HistoryAuditor::AddEvent(const std::string& worker, const Event& event) {
                                     GetEventKindName(event.kind), event.step);
   }
   AddEpoch(worker, event);
+  if (usage_) usage_->AddEvent(worker, event);
   switch (event.kind) {
     case EventKind::kStart:
       log_ends_[worker] = event.step;
@@ -194,9 +195,14 @@ void HistoryAuditor::AddResult(const TaskKey& task, Digest epoch, const Observat
   work_epochs_[step].insert(epoch);
   const Observation& first = results_.try_emplace({task, epoch}, observation).first->second;
   if (first.digest == observation.digest) return;
-  divergences_.try_emplace(
-      {step, epoch}, fmt::format("{} and {} disagree on {} in step {} of stage {}", first.worker,
-                                 observation.worker, description, step, std::get<Stage>(task)));
+  const std::string text =
+      fmt::format("{} and {} disagree on {} in step {} of stage {}", first.worker,
+                  observation.worker, description, step, std::get<Stage>(task));
+  if (usage_ && std::get<std::optional<Microbatch>>(task)) {
+    conflicts_.try_emplace({task, epoch}, text);
+  } else {
+    divergences_.try_emplace({step, epoch}, text);
+  }
 }
 
 void HistoryAuditor::CheckStates(const std::vector<CommitRecord>& commits,
@@ -233,6 +239,16 @@ void HistoryAuditor::CheckStates(const std::vector<CommitRecord>& commits,
 }
 
 void HistoryAuditor::CheckDivergences(Step last_step) {
+  for (const auto& [key, description] : conflicts_) {
+    const auto& [task, epoch] = key;
+    if (const auto worker = usage_->FindUnusedDissenter(
+            task, epoch, std::bind_front(&HistoryAuditor::IsExcluded, this))) {
+      findings_.notes.Add("{}, so one of them is faulty; no commit used the result of {}",
+                          description, *worker);
+    } else {
+      divergences_.try_emplace({std::get<Step>(task), epoch}, description);
+    }
+  }
   for (const auto& [key, description] : divergences_) {
     const auto& [step, epoch] = key;
     if (step > last_step || IsRepeated(step, epoch)) {

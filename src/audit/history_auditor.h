@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "audit/findings.h"
+#include "audit/result_usage.h"
 #include "stage/state_info.h"
 #include "store/event.h"
 
@@ -33,6 +34,8 @@ class HistoryAuditor {
 
   // The run is a fork at `step`. Call it before adding events.
   void SetForkStep(Step step) { fork_step_ = step; }
+  // Makes a note of a divergent result that no commit used. Call it before adding events.
+  void AcceptUnusedResults() { usage_.emplace(); }
   // Sets the name by which invalidations refer to `worker`. A start event replaces it.
   void SetName(const std::string& worker, std::string name) { names_[worker] = std::move(name); }
   // Each worker's events come in order.
@@ -47,7 +50,7 @@ class HistoryAuditor {
 
  private:
   using StateKey = std::tuple<Step, Stage, Digest>;
-  using TaskKey = std::tuple<Step, Stage, std::optional<Microbatch>, std::optional<MessageKind>>;
+  using TaskKey = ResultUsage::TaskKey;
   struct Observation {
     std::string worker;
     Digest digest;
@@ -99,6 +102,8 @@ class HistoryAuditor {
   std::map<Digest, MessageHistory> messages_;
   std::map<std::pair<TaskKey, Digest>, Observation> results_;   // By epoch.
   std::map<std::pair<Step, Digest>, std::string> divergences_;  // The first of each step and epoch.
+  std::optional<ResultUsage> usage_;
+  std::map<std::pair<TaskKey, Digest>, std::string> conflicts_;  // Those that `usage_` decides.
   std::map<Step, std::set<Digest>> work_epochs_;
   std::map<Origin, Step> first_contribution_steps_;
   std::map<std::string, Digest> current_epochs_;  // By worker.

@@ -3,9 +3,11 @@
 #include <mutex>
 #include <nlohmann/json.hpp>
 #include <sstream>
+#include <thread>
 
 #include "kernels/thread_pool.h"
 #include "stage/state_format.h"
+#include "store/directory_switch.h"
 #include "store/event_log.h"
 #include "store/files.h"
 #include "store/retention_files.h"
@@ -18,12 +20,18 @@ namespace farpipe {
 namespace {
 
 using Path = std::filesystem::path;
+using ProgressByDirectory = std::map<Path, SwitchProgress>;
+
+constexpr std::chrono::milliseconds kSwitchTimeout{30'000};
+constexpr std::chrono::milliseconds kSwitchPollInterval{50};
 
 // In a run in progress, each kind of evidence is written after the kind that confirms it. So it is
 // read in the opposite order: reports, events, commit logs, checkpoints.
 class Verifier {
  public:
-  explicit Verifier(FileSystem& file_system) : file_system_(file_system) {}
+  explicit Verifier(FileSystem& file_system) : file_system_(file_system) {
+    auditor_.AcceptUnusedResults();
+  }
 
   void ReadReport(const Path& path) {
     if (!file_system_.Exists(path)) return;
@@ -31,21 +39,28 @@ class Verifier {
         AsText(ReadFilePrefix(*file_system_.OpenFile(path, OpenMode::kRead), SIZE_MAX));
   }
 
-  // A worker that missed a fork still has the parent's commits.
-  void RemoveEarlierRuns(std::vector<Path>& workers) {
-    std::map<int, std::vector<Path>> workers_by_run;
-    for (const Path& worker : workers)
-      workers_by_run[ReadCurrentRunIndex(worker)].push_back(worker);
-    workers = workers_by_run.extract(std::prev(workers_by_run.end())).mapped();
-    if (const RunHistory history = ReadRunHistory(workers.front()); !history.empty()) {
-      auditor_.SetForkStep(history.back().fork_step);
+  // Returns the workers that are in the newest run of `progress`, and reads the reports of that
+  // run. A directory that missed a fork still has the parent's commits.
+  std::vector<Path> SelectNewestRun(std::vector<Path> workers, const std::vector<Path>& directories,
+                                    const ProgressByDirectory& progress) {
+    int run_index = -1;
+    for (const Path& worker : workers) {
+      const SwitchProgress& state = progress.at(worker);
+      if (state.has_left_run || state.store_index <= run_index) continue;
+      run_index = state.store_index;
+      if (run_index > 0) auditor_.SetForkStep(state.history.at(run_index).fork_step);
     }
-    for (const auto& entry : workers_by_run) {
-      for (const Path& worker : entry.second) {
-        notes_.Add("{} has not switched to the newest fork, and is skipped", worker.string());
-        reports_.erase(worker / kCommitsName);
+    for (const auto& [directory, state] : progress) {
+      if (state.has_left_run || state.store_index != run_index) {
+        notes_.Add("{} {}, and is skipped", directory.string(),
+                   state.store_index > run_index ? "is in a later fork than its workers"
+                                                 : "has not switched to the newest fork");
+        std::erase(workers, directory);
+      } else if (std::ranges::count(directories, directory) > 0) {
+        ReadReport(directory / kCommitsName);
       }
     }
+    return workers;
   }
 
   // Thread-safe.
@@ -101,15 +116,27 @@ class Verifier {
               violations_.Add("promise 1: the commit log of {} differs from another at step {}",
                               worker, record.step);
             });
-    if (scan.damage_report.empty()) return;
-    (scan.is_torn ? notes_ : violations_).Add("{}", scan.damage_report);
+    ReportDamage(scan);
   }
 
   // Headers only, which is quick enough for a consistent view of a run in progress.
-  void CheckLastCommit(const std::vector<Path>& workers, bool has_all_workers) {
+  void CheckLastCommit(const std::vector<Path>& workers, const std::vector<Path>& all_workers,
+                       const ProgressByDirectory& progress, bool has_all_workers) {
     if (commits_.empty()) return;
     const CommitRecord& last = commits_.back();
     std::set<Digest> digests;
+    // A skipped worker may be the only holder of a stage of the fork's origin.
+    for (const Path& worker : all_workers) {
+      if (std::ranges::count(workers, worker) > 0) continue;
+      const StoreReader reader(file_system_, worker);
+      const int run_index = progress.at(worker).store_index;
+      auto stores = ListEarlierStores(reader, run_index + 1);
+      stores.emplace_back(run_index, reader);
+      for (const auto& [index, store] : stores) {
+        for (const CheckpointEntry& entry : store.ListCheckpoints())
+          digests.insert(entry.info.digest);
+      }
+    }
     std::set<Stage> advanced_stages;
     for (const Path& worker : workers) {
       // Up to release 0.3.0, a crash could tear the append of a commit interval.
@@ -131,8 +158,8 @@ class Verifier {
     }
   }
 
-  // Thread-safe.
-  void VerifyCheckpoint(const std::string& worker, const Path& path) {
+  // Thread-safe. Returns nothing if the file is damaged or was deleted.
+  std::optional<StateInfo> VerifyCheckpoint(const Path& path) {
     try {
       const CheckpointHeader header = ReadCheckpointHeader(file_system_, path);
       const SharedBytes first_block = VerifyCheckpointFile(file_system_, path, header);
@@ -145,12 +172,33 @@ class Verifier {
       }
       const std::lock_guard lock(mutex_);
       ++report_.checkpoint_count;
-      auditor_.AddCheckpoint(worker, info);
-      states_[info.digest] = info;
+      return info;
     } catch (const Error& error) {
       const std::lock_guard lock(mutex_);
       if (file_system_.Exists(path)) violations_.Add("{}", error.what());
+      return std::nullopt;
     }
+  }
+
+  // Thread-safe.
+  void AddCheckpoint(const std::string& worker, const Path& path) {
+    const std::optional<StateInfo> info = VerifyCheckpoint(path);
+    if (!info) return;
+    const std::lock_guard lock(mutex_);
+    auditor_.AddCheckpoint(worker, *info);
+    states_[info->digest] = *info;
+  }
+
+  // Thread-safe. Its steps are not in the current line, so no event refers to them.
+  void VerifyPinnedDirectory(const Path& directory) {
+    const StoreReader reader(file_system_, directory);
+    const std::vector<Path> paths = reader.ListCheckpointPaths();
+    if (paths.empty()) return;
+    for (const Path& path : paths) VerifyCheckpoint(path);
+    const CommitLogScan scan = CommitLog(file_system_, reader.GetCommitDirectory())
+                                   .Scan(report_.run_id, [](const CommitRecord&) {});
+    const std::lock_guard lock(mutex_);
+    ReportDamage(scan);
   }
 
   VerificationReport Finish() {
@@ -162,6 +210,11 @@ class Verifier {
   }
 
  private:
+  void ReportDamage(const CommitLogScan& scan) {
+    if (scan.damage_report.empty()) return;
+    (scan.is_torn ? notes_ : violations_).Add("{}", scan.damage_report);
+  }
+
   bool HasCommitAfter(const Path& worker, Step step) const {
     return !StoreReader(file_system_, worker).ReadCommits(step + 1, 1).empty();
   }
@@ -229,11 +282,48 @@ class Verifier {
   std::map<Digest, StateInfo> states_;   // Of the intact checkpoints.
 };
 
+ProgressByDirectory ReadProgress(FileSystem& file_system, std::vector<Path> directories,
+                                 const std::vector<Path>& workers) {
+  directories.insert(directories.end(), workers.begin(), workers.end());
+  ProgressByDirectory progress;
+  for (const Path& directory : directories) {
+    SwitchProgress& state = progress[directory] = ReadSwitchProgress(file_system, directory);
+    // The event logs leave before the commits do.
+    state.has_left_run |=
+        state.store_index < GetCurrentRunIndex(state.history) &&
+        file_system.Exists(GetStagingDirectory(GetParentDirectory(directory, state.store_index)));
+  }
+  return progress;
+}
+
+// Returns nothing if every worker is in the middle of a switch.
+std::optional<VerificationReport> VerifyNewestRun(FileSystem& file_system,
+                                                  const std::vector<Path>& directories,
+                                                  const std::vector<Path>& all_workers,
+                                                  const ProgressByDirectory& progress,
+                                                  bool has_all_workers, ThreadPool& pool) {
+  Verifier verifier(file_system);
+  const std::vector<Path> workers = verifier.SelectNewestRun(all_workers, directories, progress);
+  if (workers.empty()) return std::nullopt;
+  pool.ParallelFor(workers.size(), [&](size_t index) { verifier.ReadEvents(workers[index]); });
+  for (const Path& worker : workers) verifier.ReadCommitLog(worker);
+  verifier.CheckLastCommit(workers, all_workers, progress, has_all_workers);
+  pool.ParallelFor(workers.size(), [&](size_t index) {
+    const Path& worker = workers[index];
+    for (const Path& path : StoreReader(file_system, worker).ListCheckpointPaths()) {
+      verifier.AddCheckpoint(worker, path);
+    }
+    for (int run_index = 0; run_index < progress.at(worker).store_index; ++run_index) {
+      verifier.VerifyPinnedDirectory(GetPinnedDirectory(worker, run_index));
+    }
+  });
+  return verifier.Finish();
+}
+
 }  // namespace
 
 VerificationReport VerifyRun(FileSystem& file_system, const std::vector<Path>& directories,
                              bool has_all_workers, ThreadPool& pool) {
-  Verifier verifier(file_system);
   std::vector<Path> workers;
   for (const Path& directory : directories) {
     const std::vector<Path> state_directories = ListStateDirectories(file_system, directory);
@@ -245,18 +335,25 @@ VerificationReport VerifyRun(FileSystem& file_system, const std::vector<Path>& d
       has_all_workers |= worker != directory;
       if (std::count(workers.begin(), workers.end(), worker) == 0) workers.push_back(worker);
     }
-    verifier.ReadReport(directory / kCommitsName);
   }
-  verifier.RemoveEarlierRuns(workers);
-  pool.ParallelFor(workers.size(), [&](size_t index) { verifier.ReadEvents(workers[index]); });
-  for (const Path& worker : workers) verifier.ReadCommitLog(worker);
-  verifier.CheckLastCommit(workers, has_all_workers);
-  pool.ParallelFor(workers.size(), [&](size_t index) {
-    for (const Path& path : StoreReader(file_system, workers[index]).ListCheckpointPaths()) {
-      verifier.VerifyCheckpoint(workers[index], path);
+  auto remaining_time = kSwitchTimeout;
+  while (true) {
+    const ProgressByDirectory progress = ReadProgress(file_system, directories, workers);
+    try {
+      const auto report =
+          VerifyNewestRun(file_system, directories, workers, progress, has_all_workers, pool);
+      if (ReadProgress(file_system, directories, workers) != progress) continue;
+      if (report) return *report;
+    } catch (const Error&) {
+      if (ReadProgress(file_system, directories, workers) == progress) throw;
     }
-  });
-  return verifier.Finish();
+    remaining_time -= kSwitchPollInterval;
+    if (remaining_time.count() < 0) {
+      throw Error("{} is in the middle of a switch to a fork; starting its run completes that",
+                  workers.front().string());
+    }
+    std::this_thread::sleep_for(kSwitchPollInterval);
+  }
 }
 
 }  // namespace farpipe

@@ -28,7 +28,8 @@ struct VerificationReport {
 // nothing, so the run may be in progress.
 //
 // If `has_all_workers`, or with an output directory, the last commit's states must be present.
-// Throws Error if a directory holds no state, is unreadable, or has a newer format.
+// Throws Error if a directory holds no state, is unreadable, or has a newer format, and if every
+// state directory stays in the middle of a switch to a fork.
 VerificationReport VerifyRun(FileSystem& file_system,
                              const std::vector<std::filesystem::path>& directories,
                              bool has_all_workers, ThreadPool& pool);

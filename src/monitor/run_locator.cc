@@ -66,7 +66,7 @@ int64_t CountReachableWorkers(const StatusDocument& status) {
 // No other side of a partition can have a better answer.
 bool IsConclusive(const StatusDocument& status) {
   return IsAdvancing(status) &&
-         2 * CountReachableWorkers(status) >= std::ssize(status.at("workers"));
+         2 * CountReachableWorkers(status) > std::ssize(status.at("workers"));
 }
 
 // Greater is better.
@@ -186,12 +186,12 @@ StatusDocument RunLocator::AskEndpoint(const Endpoint& endpoint, std::string_vie
 std::vector<RunLocator::Answer> RunLocator::AskSides(std::string_view request,
                                                      std::vector<Endpoint> endpoints,
                                                      bool needs_all_sides) {
-  const bool is_single_worker = endpoints.size() == 1;
   std::stable_partition(endpoints.begin(), endpoints.end(),
                         [this](const Endpoint& other) { return other.address == last_address_; });
   std::vector<Answer> sides;
   std::string failure = "no worker has started";
   bool has_timeout = false;
+  std::exception_ptr mismatch;
   for (size_t batch_size = 1; !endpoints.empty(); batch_size = kMaxConcurrentQueries) {
     std::multimap<std::string, std::future<StatusDocument>> replies;
     for (; !endpoints.empty() && replies.size() < batch_size; endpoints.erase(endpoints.begin())) {
@@ -206,8 +206,7 @@ std::vector<RunLocator::Answer> RunLocator::AskSides(std::string_view request,
                       [&](const Endpoint& other) { return ReachesAddress(status, other.address); });
         sides.push_back({address, std::move(status)});
       } catch (const MismatchError&) {
-        if (is_single_worker) throw;
-        failure = fmt::format("the worker at {} has another secret or protocol version", address);
+        mismatch = std::current_exception();
       } catch (const QueryTimeoutError& error) {
         has_timeout = true;
         silent_addresses_.insert(address);
@@ -222,6 +221,7 @@ std::vector<RunLocator::Answer> RunLocator::AskSides(std::string_view request,
     if (!needs_all_sides && !sides.empty() && IsConclusive(sides.front().status)) break;
   }
   if (sides.empty()) {
+    if (mismatch) std::rethrow_exception(mismatch);
     const std::string message = fmt::format("no worker of {} answers: {}", target_, failure);
     if (has_timeout) throw QueryTimeoutError("{}", message);
     throw Error("{}", message);

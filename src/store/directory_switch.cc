@@ -172,7 +172,7 @@ class DirectorySwitch {
       file_system_.SyncDirectory(parent_directory.parent_path());
       // An earlier release may have changed the store of an archived run already.
       if (has_store_) {
-        const StoreReader staging(file_system_, switch_directory.string() + ".moving");
+        const StoreReader staging(file_system_, GetStagingDirectory(switch_directory));
         LinkWholeStore(is_archived ? StoreReader(file_system_, parent_directory) : store_, staging);
         file_system_.RenameFile(staging.GetDirectory(), switch_directory);
       }
@@ -204,7 +204,7 @@ class DirectorySwitch {
 
   // The parent's directory gets its name last, so its existence says that it is complete.
   void ArchiveRun(const fs::path& parent_directory) {
-    const StoreReader staging(file_system_, parent_directory.string() + ".moving");
+    const StoreReader staging(file_system_, GetStagingDirectory(parent_directory));
     const fs::path& staging_directory = staging.GetDirectory();
     CreateDurableDirectory(file_system_, staging_directory);
     const auto link_file = [&](const fs::path& name) {
@@ -262,6 +262,8 @@ class DirectorySwitch {
 };
 
 }  // namespace
+
+fs::path GetStagingDirectory(const fs::path& directory) { return directory.string() + ".moving"; }
 
 SwitchProgress ReadSwitchProgress(FileSystem& file_system, const fs::path& directory) {
   // In this order, a concurrent switch cannot make the index exceed the history.

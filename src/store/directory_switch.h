@@ -22,6 +22,9 @@ struct SwitchProgress {
   }
 };
 
+// The name of `directory` while a switch fills it.
+std::filesystem::path GetStagingDirectory(const std::filesystem::path& directory);
+
 // Needs no lock. Throws Error if the record of the forks is damaged.
 SwitchProgress ReadSwitchProgress(FileSystem& file_system, const std::filesystem::path& directory);
 

@@ -6,8 +6,18 @@
 
 #include "store/run_files.h"
 #include "store/store_reader.h"
+#include "store/stored_record.h"
 
 namespace farpipe {
+namespace {
+
+int ReadStoreIndex(FileSystem& file_system, const std::filesystem::path& directory) try {
+  return ReadCurrentRunIndex(directory, file_system);
+} catch (const DamageError&) {
+  return 0;  // SwitchToFork repairs the directory.
+}
+
+}  // namespace
 
 uint64_t EstimateCheckpointBytes(const RetentionPolicy& policy, uint64_t state_size_bytes,
                                  int64_t transient_step_count) {
@@ -23,7 +33,8 @@ uint64_t SumOwnAndCopiedStateBytes(std::vector<uint64_t> state_sizes_bytes, Stag
 }
 
 void CheckFreeSpace(FileSystem& file_system, const std::filesystem::path& directory,
-                    uint64_t required_bytes) {
+                    uint64_t required_bytes, const RunHistory& history,
+                    const RetentionPolicy& policy) {
   const StoreReader reader(file_system, directory);
   std::filesystem::path ancestor = reader.GetDirectory();
   while (!file_system.Exists(ancestor)) ancestor = ancestor.parent_path();
@@ -39,12 +50,22 @@ void CheckFreeSpace(FileSystem& file_system, const std::filesystem::path& direct
     std::ranges::copy(file_system.ListDirectory(path),
                       std::inserter(linked_names, linked_names.end()));
   }
+  const int run_index = GetCurrentRunIndex(history);
+  const int store_index = run_index > 0 ? ReadStoreIndex(file_system, reader.GetDirectory()) : 0;
   uint64_t linked_bytes = 0;
   for (const std::string& name : file_system.ListDirectory(checkpoint_directory)) {
     const std::filesystem::path path = checkpoint_directory / name;
     if (!ParseCheckpointFileSuffix(name) || !file_system.Exists(path)) continue;
-    (linked_names.contains(name) ? linked_bytes : available_bytes) +=
-        file_system.OpenFile(path, OpenMode::kRead)->GetSize();
+    const uint64_t size_bytes = file_system.OpenFile(path, OpenMode::kRead)->GetSize();
+    const Step step = ParseCheckpointFileStep(name);
+    const bool is_kept = run_index > 0 && store_index <= run_index &&
+                         IsInLine(history, store_index, step) &&
+                         policy.IsRetained(step, policy.final_step);
+    if (!is_kept && linked_names.contains(name)) {
+      linked_bytes += size_bytes;
+    } else if (is_kept || store_index >= run_index) {
+      available_bytes += size_bytes;
+    }
   }
   if (available_bytes >= required_bytes) return;
   throw Error(

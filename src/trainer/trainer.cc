@@ -42,11 +42,12 @@ void CheckResources(const Config& config, const RunInputs& inputs,
   for (const StageEngine& engine : pipeline.engines()) {
     state_size_bytes += engine.GetStateSizeBytes();
   }
+  const RetentionPolicy policy =
+      CreateRetentionPolicy(config.runtime, config.definition, config.history);
   // CommitStep deletes the expired step before the next one is saved.
   CheckFreeSpace(GetPosixFileSystem(), output_directory / kTrainerStateDirectoryName,
-                 EstimateCheckpointBytes(
-                     CreateRetentionPolicy(config.runtime, config.definition, config.history),
-                     state_size_bytes, /*transient_step_count=*/1));
+                 EstimateCheckpointBytes(policy, state_size_bytes, /*transient_step_count=*/1),
+                 config.history, policy);
 }
 
 Config ReplaceData(Config config, const DataConfig& data) {

@@ -2,6 +2,7 @@
 
 #include "stage/run_inputs.h"
 #include "worker/startup_state.h"
+#include "worker/state_directory.h"
 
 namespace farpipe {
 namespace {
@@ -31,6 +32,7 @@ ForkCheck CheckFork(WorkerOptions options, const RunHistory& history) {
     }
     NodeOptions node = CreateNodeOptions(options);
     check.warnings = SetResourceLimits(options, node);
+    CheckParentsDirectory(options.state_directory);
     if (had_space) CheckWorkerDisk(options);
   });
   if (!check.error.empty() || options.stage > 0) return check;

@@ -7,6 +7,7 @@
 #include "stage/run_inputs.h"
 #include "store/run_files.h"
 #include "worker/startup_state.h"
+#include "worker/state_directory.h"
 
 namespace farpipe {
 namespace {
@@ -22,6 +23,7 @@ Config CreateCheckedFork(WorkerOptions options, const ForkSurvey& survey, const 
   NodeOptions node = CreateNodeOptions(options);
   SetResourceLimits(options, node);
   CheckWorkerDisk(options);
+  CheckParentsDirectory(options.state_directory);
   const RunInputs inputs = OpenRunInputs(options.config, options.state_directory);
   const auto is_other_tokenizer = [&](Digest digest) {
     return inputs.dataset->tokenizer().DiffersFrom({.identity = TokenizerIdentity{digest}});

@@ -105,7 +105,8 @@ int CountStorableStages(const WorkerOptions& options,
   for (size_t count = state_sizes_bytes.size(); count > kMaxCopyStageCount + 1; --count) {
     try {
       CheckStateDirectoryCapacity(options.state_directory,
-                                  EstimateRequiredBytes(options.config, count * max_size_bytes));
+                                  EstimateRequiredBytes(options.config, count * max_size_bytes),
+                                  options.config);
       return static_cast<int>(count);
     } catch (const Error&) {
       continue;
@@ -175,7 +176,8 @@ void CheckWorkerDisk(const WorkerOptions& options) {
   const uint64_t state_size_bytes =
       SumOwnAndCopiedStateBytes(ListStateSizes(options.config), Stage(std::max(options.stage, 0)));
   CheckStateDirectoryCapacity(options.state_directory,
-                              EstimateRequiredBytes(options.config, state_size_bytes));
+                              EstimateRequiredBytes(options.config, state_size_bytes),
+                              options.config);
 }
 
 StartupState LoadStartupState(WorkerOptions& options, bool is_dry_run) {

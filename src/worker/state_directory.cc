@@ -49,9 +49,23 @@ bool InspectStateDirectory(const fs::path& directory, RunIdentity& run) {
   return fs::exists(directory / kIdentityName);
 }
 
-void CheckStateDirectoryCapacity(const fs::path& directory, uint64_t required_bytes) {
+void CheckStateDirectoryCapacity(const fs::path& directory, uint64_t required_bytes,
+                                 const Config& config) {
   CheckIsWritable(directory);
-  CheckFreeSpace(GetPosixFileSystem(), directory, required_bytes);
+  CheckFreeSpace(GetPosixFileSystem(), directory, required_bytes, config.history,
+                 CreateRetentionPolicy(config.runtime, config.definition, config.history));
+}
+
+void CheckParentsDirectory(const fs::path& directory) {
+  const fs::path parents = GetParentDirectory(directory, 0).parent_path();
+  if (!fs::exists(fs::symlink_status(parents))) return;
+  // rename(2) compares the mounts before it refuses the name ".".
+  if (!fs::is_directory(parents) ||
+      (std::rename((directory / ".").c_str(), (parents / ".").c_str()) != 0 && errno == EXDEV)) {
+    throw Error("{} must be a directory on the same mount as {}; rename or remove it",
+                parents.string(), directory.string());
+  }
+  CheckIsWritable(parents);
 }
 
 void WriteContactFiles(const fs::path& directory, const std::string& local_address) {

@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <string>
 
+#include "config/config.h"
 #include "transport/handshake.h"
 
 namespace farpipe {
@@ -17,7 +18,11 @@ void CheckIsNotOutputDirectory(const std::filesystem::path& directory);
 bool InspectStateDirectory(const std::filesystem::path& directory, RunIdentity& run);
 
 // Writes nothing. Throws Error if `directory` is not writable, or cannot grow to `required_bytes`.
-void CheckStateDirectoryCapacity(const std::filesystem::path& directory, uint64_t required_bytes);
+void CheckStateDirectoryCapacity(const std::filesystem::path& directory, uint64_t required_bytes,
+                                 const Config& config);
+
+// Writes nothing. Throws Error if a switch cannot move files from `directory` to its parents/.
+void CheckParentsDirectory(const std::filesystem::path& directory);
 
 // Writes the process ID and the worker's address.
 void WriteContactFiles(const std::filesystem::path& directory, const std::string& local_address);

@@ -322,8 +322,13 @@ Task<> Worker::Start() {
                      "the state directory " + options_.state_directory.string());
   }
   if (!options_.trace_path.empty()) {
-    trace_ = std::make_unique<TraceWriter>(options_.trace_path, options_.name, node_options_.stage,
-                                           options_.appends_trace);
+    try {
+      trace_ = std::make_unique<TraceWriter>(options_.trace_path, options_.name,
+                                             node_options_.stage, options_.appends_trace);
+    } catch (const Error& error) {
+      if (!options_.appends_trace) throw;
+      console_.PrintWarning(fmt::format("the trace ends at this switch: {}", error.what()));
+    }
   }
   // `launch` gives all its workers the same run.
   transport_.SetSeekingRun(options_.report_descriptor < 0);

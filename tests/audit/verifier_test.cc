@@ -257,6 +257,40 @@ TEST_F(VerifierTest, AnInvalidationExplainsOnlyTheResultsThatWereComputedAgain) 
   ExpectViolation("in step 3 of stage 0, yet the step was committed");
 }
 
+TEST_F(VerifierTest, AnUnusedGradientOfAWorkerThatEndedIsANote) {
+  const auto add_gradient = [&](int worker_index, int microbatch_index, Digest result) {
+    AddEvent(worker_index,
+             {EventKind::kAdd, Stage(1), Step(3), Microbatch(microbatch_index), {}, result});
+  };
+  FindLine(1, EventKind::kUpdate, 3)->event.parts = {MicrobatchSet::CreateFull(2)};
+  for (int index = 0; index < 2; ++index) add_gradient(1, index, {5, 5});
+  AddEvent(0, {.kind = EventKind::kStart, .step = Step(3)});
+  add_gradient(0, 0, {6, 6});
+  EXPECT_THAT(ListViolations(), IsEmpty());
+  EXPECT_THAT(report_.findings.notes.messages, Contains(HasSubstr("no commit used the result")));
+
+  const auto original_logs = logs_;
+  add_gradient(0, 1, {5, 5});  // Its sum is complete, so the update may have used it.
+  ExpectViolation("yet the step was committed");
+  logs_ = original_logs;
+  AddEvent(0, FindLine(1, EventKind::kUpdate, 3)->event);  // It did not end.
+  ExpectViolation("yet the step was committed");
+  logs_ = original_logs;
+  AddEvent(0, {.kind = EventKind::kExclude, .detail = "s1", .epoch = Digest{1, 1}});
+  ExpectViolation("yet the step was committed");
+}
+
+TEST_F(VerifierTest, ADivergentMessageOfAWorkerThatEndedIsAViolationOnlyIfItWasDecoded) {
+  Event event = FindLine(0, EventKind::kEncode, 3)->event;
+  event.digest = Digest{9, 9};
+  AddEvent(1, {.kind = EventKind::kStart, .step = Step(3)});
+  AddEvent(1, event);
+  EXPECT_THAT(ListViolations(), IsEmpty());
+  event.kind = EventKind::kDecode;
+  AddEvent(0, event);
+  ExpectViolation("disagree on a message");
+}
+
 TEST_F(VerifierTest, FindsADivergentStateThatWasOnlyDeleted) {
   FindLine(0, EventKind::kDelete, 1)->event.digest = Digest{9, 9};
   ExpectViolation("divergence");

@@ -182,3 +182,11 @@ def test_long_address_list_is_accepted(run):
                                 ["fork", NEW_RATE_OPTION], ["stop"]]:
         check_success(run_farpipe(command, addresses, *arguments, *group.secret_option))
     assert group.wait_for_exit() == [3, 3]
+
+
+def test_status_of_a_directory_fails_with_a_wrong_secret(run):
+    group = start_two_sites(run)
+    shutil.copy(run.config_path, run.output_directory / "resolved_config.toml")
+    group.secret_option[1].write_text("another secret of enough characters")
+    result = run_farpipe("status", run.output_directory, *group.secret_option)
+    assert result.returncode == 1 and "secret" in result.stderr

@@ -5,6 +5,7 @@ import json
 import os
 import shutil
 import signal
+import tempfile
 
 import pytest
 from disk_faults import DiskFaults
@@ -43,6 +44,24 @@ def test_switch_does_not_read_its_inputs_again(run, changed_input):
     else:
         working_directory.rmdir()
     check_fork_continues(group)
+
+
+def test_switch_continues_without_the_directory_of_the_trace(run):
+    trace_directory = run.directory / "traces"
+    trace_directory.mkdir()
+    group = start_single_worker(run, "--trace", trace_directory / "trace.json")
+    trace_directory.rename(run.directory / "moved")
+    check_fork_continues(group)
+
+
+def test_fork_is_refused_if_parents_is_on_another_mount(run):
+    group = start_single_worker(run)
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as archive_directory:
+        if os.stat(archive_directory).st_dev == run.directory.stat().st_dev:
+            pytest.skip("the test's directory is on the file system of /dev/shm")
+        (group.get_directory("a") / "parents").symlink_to(archive_directory)
+        result = group.query("fork", "a", "--set=training.steps=999999")
+    assert result.returncode == 1 and "on the same mount" in result.stderr
 
 
 def test_fork_to_a_retired_int8_version_is_refused(run):

@@ -2,8 +2,13 @@
 
 import json
 import shutil
+import signal
 
-from launched_run import FIXED_STAGES, create_fault, create_workers, read_json_lines, run_farpipe
+import pytest
+from disk_faults import DiskFaults
+from fork_helpers import ALL_SNAPSHOTS, WorkerGroup, list_pins, train
+from launched_run import (ENDLESS_RUN, FIXED_STAGES, TIMEOUT_SECONDS, check_success, create_fault,
+                          create_workers, read_json_lines, run_farpipe)
 
 
 def alter_event(directory, worker, kind, **fields):
@@ -51,3 +56,48 @@ def test_message_with_a_wrong_codec_version_is_refused_and_counted(run):
     (refusal,) = run.read_events("s1a", "refuse")
     assert "its codec digest is" in refusal["detail"]
     assert "1 refusals" in run_farpipe("verify", run.output_directory).stdout
+
+
+def test_verify_reads_abandoned_pins(run):
+    run.configure([], ALL_SNAPSHOTS)
+    directory = run.directory / "train"
+    check_success(train(run))
+    list_pins(directory, "--step", 20)
+    check_success(train(run, fork_step=10, settings={"training.steps": 13}))
+    for name in ["checkpoints", "commits"]:
+        check_success(run_farpipe("verify", directory))
+        path = max(directory.glob(f"state/pinned/0/{name}/*"))
+        flip_last_bit(path)
+        result = run_farpipe("verify", directory)
+        assert result.returncode == 1 and str(path) in result.stdout
+        flip_last_bit(path)
+
+
+def test_verify_accepts_an_output_directory_that_switches_after_its_workers(run):
+    run.configure([], ALL_SNAPSHOTS)
+    check_success(train(run))
+    directory = shutil.copytree(run.directory / "train", run.directory / "copy",
+                                ignore=shutil.ignore_patterns("state"))
+    check_success(train(run, fork_step=10, settings={"training.steps": 13}))
+    shutil.copytree(run.directory / "train" / "state", directory / "state")
+    assert "13 committed steps" in check_success(run_farpipe("verify", directory)).stdout
+
+
+def test_verify_finds_the_origin_in_a_worker_that_has_not_switched(run):
+    group = WorkerGroup(run, {**ENDLESS_RUN, **FIXED_STAGES, **ALL_SNAPSHOTS})
+    group.start("a", 0)
+    faults = DiskFaults(run.directory)
+    with pytest.MonkeyPatch.context() as patch:
+        for name, value in faults.environment.items():
+            patch.setenv(name, value)
+        group.start("b", 1)
+    group.wait_for_step("b", 12)
+    faults.set_rules("rename forks.backup kill 0")
+    run.start_process(["fork", group.get_directory("a"), *group.secret_option, "--fork-at", 10],
+                      run.directory / "fork.log")
+    assert group.processes["b"].wait(TIMEOUT_SECONDS) == -signal.SIGKILL
+    group.wait_for_step("a", 10, run_count=2)
+    group.kill("a")
+    for path in group.get_directory("a").glob("checkpoints/*-stage1-*"):
+        path.unlink()
+    check_success(run_farpipe("verify", *map(group.get_directory, "ab"), "--all-workers"))

@@ -325,6 +325,16 @@ TEST_F(StoreTest, FreeSpaceExcludesCheckpointsThatAParentLinks) {
   CheckFreeSpace(file_system_, "/runs/worker", 2000);
 }
 
+TEST_F(StoreTest, FreeSpaceExcludesExpiringCheckpointsThatAForkWillLink) {
+  const Step step = checkpoint_.entry.info.step;
+  const RunHistory history = {{}, {.fork_step = step}};
+  RetentionPolicy policy{.final_step = step + 100};
+  file_system_.SetCapacity(file_system_.GetUsedBytes() + 1000);
+  EXPECT_THROW(CheckFreeSpace(file_system_, "/runs/worker", 2000, history, policy), Error);
+  policy.origin_steps = {step};
+  CheckFreeSpace(file_system_, "/runs/worker", 2000, history, policy);
+}
+
 TEST_F(StoreTest, ReaderWorksBesideTheWriter) {
   EXPECT_EQ(reader_.ReadMetadata().value().run_id, kSampleRunId);
   EXPECT_THAT(reader_.ListCheckpoints(), ElementsAre(checkpoint_.entry));

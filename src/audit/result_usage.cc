@@ -1,0 +1,72 @@
+#include "audit/result_usage.h"
+
+#include <algorithm>
+
+namespace farpipe {
+
+void ResultUsage::AddEvent(const std::string& worker, const Event& event) {
+  if (event.kind == EventKind::kStart || !process_indices_.contains(worker)) {
+    process_indices_[worker] = processes_.size();
+    processes_.push_back({worker, Step(0)});
+  }
+  const size_t index = process_indices_.at(worker);
+  if (event.kind == EventKind::kUpdate) {
+    processes_[index].last_update_step = std::max(processes_[index].last_update_step, event.step);
+    parts_[{event.step, event.stage, event.epoch}].insert(event.parts.begin(), event.parts.end());
+  } else if (event.kind == EventKind::kAdd || event.kind == EventKind::kEncode ||
+             event.kind == EventKind::kDecode) {
+    const TaskKey task{event.step, event.stage, event.microbatch,
+                       event.kind == EventKind::kAdd ? std::nullopt : event.message_kind};
+    results_[{task, event.epoch}].push_back({index, event.kind, *event.digest});
+  }
+}
+
+// An update names the microbatches of each sum. Only a process that added all of them can have
+// supplied that sum.
+bool ResultUsage::MayBeUsed(const TaskKey& task, Digest epoch, const Result& result) const {
+  if (result.kind != EventKind::kAdd) return result.kind == EventKind::kDecode;
+  const Step step = std::get<Step>(task);
+  const Stage stage = std::get<Stage>(task);
+  const auto has_added = [&](Microbatch microbatch) {
+    const auto found = results_.find({{step, stage, microbatch, std::nullopt}, epoch});
+    return found != results_.end() &&
+           std::ranges::count(found->second, result.process_index, &Result::process_index) > 0;
+  };
+  const auto parts = parts_.find({step, stage, epoch});
+  return parts != parts_.end() &&
+         std::ranges::any_of(parts->second, [&](const MicrobatchSet& part) {
+           return part.Contains(*std::get<std::optional<Microbatch>>(task)) &&
+                  std::ranges::all_of(part.ListMembers(), has_added);
+         });
+}
+
+std::optional<std::string> ResultUsage::FindUnusedDissenter(
+    const TaskKey& task, Digest epoch,
+    const std::function<bool(const std::string&)>& is_excluded) const {
+  const std::vector<Result>& results = results_.at({task, epoch});
+  std::set<Digest> used_digests;
+  for (const Result& result : results) {
+    if (MayBeUsed(task, epoch, result)) used_digests.insert(result.digest);
+  }
+  std::set<std::string> authors;
+  std::set<std::string> dissenters;
+  bool has_ended = true;
+  for (const Result& result : results) {
+    const Process& process = processes_[result.process_index];
+    if (!used_digests.contains(result.digest)) {
+      dissenters.insert(process.worker);
+      has_ended &= process.last_update_step < std::get<Step>(task);
+    } else if (result.kind != EventKind::kDecode) {
+      authors.insert(process.worker);
+    }
+  }
+  if (used_digests.size() != 1 || dissenters.size() != 1 ||
+      std::ranges::any_of(authors, is_excluded)) {
+    return std::nullopt;
+  }
+  const std::string& dissenter = *dissenters.begin();
+  if (has_ended || authors.size() > 1 || is_excluded(dissenter)) return dissenter;
+  return std::nullopt;
+}
+
+}  // namespace farpipe
