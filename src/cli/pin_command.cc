@@ -9,6 +9,7 @@
 #include "base/file_owner_scope.h"
 #include "cli/commands.h"
 #include "monitor/run_locator.h"
+#include "store/checkpoint_query.h"
 #include "store/directory_switch.h"
 #include "store/retention_files.h"
 #include "store/run_files.h"
@@ -39,6 +40,7 @@ struct StoredSteps {
   std::map<int, StagesByStep> pinned_stages;  // Those of GetPinnedDirectory, by the run's index.
 };
 
+// Throws Error if they belong to different runs, or to rival forks.
 std::vector<Path> FindStateDirectories(const PinOptions& options) {
   std::vector<Path> all;
   for (const Path& directory : options.directories) {
@@ -48,6 +50,15 @@ std::vector<Path> FindStateDirectories(const PinOptions& options) {
                   directory.string());
     }
     all.insert(all.end(), found.begin(), found.end());
+  }
+  RunHistory history;
+  for (const Path& directory : all) {
+    MergeRunHistory(history, ReadRunHistory(directory));
+    // The state directory of `train` has no history before its first fork.
+    for (const CommitRecord& record :
+         StoreReader(GetPosixFileSystem(), directory).ReadCommits(Step(1), 1)) {
+      MergeRunHistory(history, {{.run_id = record.parent_digest}});
+    }
   }
   return all;
 }
@@ -124,8 +135,9 @@ PinSet CreateChanges(const PinOptions& options, const StoredSteps& stored) {
       PinSet removals = CreateRemovals(stored.pins, stored.history, step);
       if (removals.empty()) throw Error("step {} is not pinned", step);
       changes.merge(removals);
-    } else if (!pinned_steps.contains(step)) {
-      if (!IsKeptByRun(stored, step)) {
+    } else {
+      // A pinned step gets a new entry too, because another worker may have the old one's removal.
+      if (!pinned_steps.contains(step) && !IsKeptByRun(stored, step)) {
         throw Error(
             "no given directory has a checkpoint of step {}, and the run does not retain one at "
             "its commit of step {}; without --step, `farpipe pin` lists the steps that have one",

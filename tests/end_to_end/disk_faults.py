@@ -1,7 +1,9 @@
 """Injects disk faults into a process through the preloaded library disk_faults.c."""
 
+import os
 import pathlib
 import subprocess
+from unittest import mock
 
 
 class DiskFaults:
@@ -13,6 +15,10 @@ class DiskFaults:
                         pathlib.Path(__file__).with_suffix(".c")], check=True)
         self.rule_path = directory / "disk_fault_rules"
         self.environment = {"LD_PRELOAD": str(library_path), "DISK_FAULT_FILE": str(self.rule_path)}
+
+    def patch_environment(self):
+        """Returns a context in which new processes inherit `environment`."""
+        return mock.patch.dict(os.environ, self.environment)
 
     def set_rules(self, *rules):
         """disk_faults.c defines the syntax, for example "read commits/ errno 5"."""

@@ -94,9 +94,7 @@ def test_fork_sees_the_workers_rejoin_after_a_rollback_past_an_earlier_fork(run)
 
 def test_fork_during_a_stop_changes_nothing(run):
     faults = DiskFaults(run.directory)
-    with pytest.MonkeyPatch.context() as patch:
-        for name, value in faults.environment.items():
-            patch.setenv(name, value)
+    with faults.patch_environment():
         group = start_two_sites(run, settings={"checkpoint.commit_every": 5})
     faults.set_rules("create /checkpoints/ errno 28")  # The stop cannot complete its save.
 
@@ -190,3 +188,26 @@ def test_status_of_a_directory_fails_with_a_wrong_secret(run):
     group.secret_option[1].write_text("another secret of enough characters")
     result = run_farpipe("status", run.output_directory, *group.secret_option)
     assert result.returncode == 1 and "secret" in result.stderr
+
+
+def test_address_list_answers_from_the_leading_half(run, closed_address):
+    group = WorkerGroup(run, {**SETTINGS, "model.layers_per_stage": [1]})
+    group.start("a", 0)
+    group.start("b", 0, site="west")
+    group.wait_for_step("b", len(group.read_commits("a")) + 12)
+    check_success(group.query("stop", "a"))
+    group.wait_for_exit()
+    # No connection between the workers passes this proxy.
+    group.start("b", 0, "--proxy", closed_address, site="west")
+    faults = DiskFaults(run.directory)
+    faults.set_rules("sync /checkpoints/ delay 200")
+    with faults.patch_environment():
+        group.start("a", 0, "--proxy", closed_address)
+    group.wait_for_step("a", len(group.read_commits("a")) + 3)
+    wait_until(lambda: len(group.read_commits("b")) > len(group.read_commits("a")) + 100,
+               "b is ahead")
+    expected_step = len(group.read_commits("b"))
+    target = [",".join(read_address(group, name) for name in "ab"), *group.secret_option]
+    status = json.loads(check_success(run_farpipe("status", *target, "--json")).stdout)
+    assert status["last_commit"]["step"] >= expected_step
+    assert evaluate(*target, "--data", run.directory / "val.bin")["step"] >= expected_step

@@ -87,9 +87,7 @@ def test_switch_keeps_the_lock_and_the_trace(run):
 
 def test_sigterm_during_a_switch_ends_the_worker(run):
     faults = DiskFaults(run.directory)
-    with pytest.MonkeyPatch.context() as patch:
-        for name, value in faults.environment.items():
-            patch.setenv(name, value)
+    with faults.patch_environment():
         group = start_single_worker(run)
     faults.set_rules("sync forks.pending delay 2000")
     run.start_process(["fork", group.get_directory("a"), *group.secret_option,

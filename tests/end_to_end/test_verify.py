@@ -4,7 +4,6 @@ import json
 import shutil
 import signal
 
-import pytest
 from disk_faults import DiskFaults
 from fork_helpers import ALL_SNAPSHOTS, WorkerGroup, list_pins, train
 from launched_run import (ENDLESS_RUN, FIXED_STAGES, TIMEOUT_SECONDS, check_success, create_fault,
@@ -87,9 +86,7 @@ def test_verify_finds_the_origin_in_a_worker_that_has_not_switched(run):
     group = WorkerGroup(run, {**ENDLESS_RUN, **FIXED_STAGES, **ALL_SNAPSHOTS})
     group.start("a", 0)
     faults = DiskFaults(run.directory)
-    with pytest.MonkeyPatch.context() as patch:
-        for name, value in faults.environment.items():
-            patch.setenv(name, value)
+    with faults.patch_environment():
         group.start("b", 1)
     group.wait_for_step("b", 12)
     faults.set_rules("rename forks.backup kill 0")

@@ -1,0 +1,31 @@
+"""`farpipe pin` confirms only pins that take effect."""
+
+from fork_helpers import ALL_SNAPSHOTS, WorkerGroup, list_pins, train
+from launched_run import ENDLESS_RUN, FIXED_STAGES, check_success, run_farpipe
+
+
+def start_two_stages(run, settings):
+    group = WorkerGroup(run, {**ENDLESS_RUN, **FIXED_STAGES, **settings})
+    group.start("a", 0)
+    group.start("b", 1)
+    return group
+
+
+def test_repeated_pin_outlasts_a_removal_in_another_directory(run):
+    group = start_two_stages(run, ALL_SNAPSHOTS)
+    group.wait_for_step("b", 12)
+    group.kill("a", "b")
+    first, second = map(group.get_directory, "ab")
+    list_pins(first, second, "--step", 10)
+    list_pins(first, "--remove")
+    list_pins(second, "--step", 10)
+    assert "step 10: stages 0 1, pinned" in list_pins(first, second)
+
+
+def test_directories_of_different_runs_are_refused(run):
+    run.configure([], {"training.steps": 6})
+    check_success(train(run, "first"))
+    check_success(train(run, "second", settings={"optimizer.learning_rate": 0.001}))
+    result = run_farpipe("pin", run.directory / "first", run.directory / "second", "--step", 6)
+    assert result.returncode == 1 and "different runs" in result.stderr
+    assert "pinned" not in list_pins(run.directory / "first")
