@@ -89,6 +89,7 @@ void AddWorkerCommand(CLI::App& app) {
       options->adopted_run = restart->run;
       options->secret = restart->secret;
       options->listen_address = restart->listen_address;
+      options->listen_descriptor = restart->listen_descriptor;
       options->appends_trace = true;
     }
     options->fork_step = config_options->fork_step;

@@ -11,25 +11,41 @@ constexpr Duration kStatusTimeout = std::chrono::seconds(3);
 constexpr Duration kSwitchTimeout = std::chrono::seconds(20);
 constexpr Duration kDiskTimeout = std::chrono::seconds(60);
 
+// A worker that switches to a fork breaks its connections, and its next process accepts new ones.
+Bytes SendRepeatableQuery(const std::string& address, const TlsContext& context,
+                          const Bytes& request, Duration timeout, bool is_stable = false) try {
+  return SendQuery(address, context, request, timeout, is_stable);
+} catch (const MismatchError&) {
+  throw;
+} catch (const QueryFailedError&) {
+  throw;
+} catch (const QueryTimeoutError&) {
+  throw;
+} catch (const Error&) {
+  return SendQuery(address, context, request, timeout, is_stable);
+}
+
 }  // namespace
 
 StatusReport WorkerClient::FetchStatus(const std::string& address) const {
   return Deserialize<StatusReport>(
-      SendQuery(address, *tls_context_, Serialize(Query(StatusQuery())), kSwitchTimeout),
+      SendRepeatableQuery(address, *tls_context_, Serialize(Query(StatusQuery())), kSwitchTimeout),
       "status of the worker at " + address);
 }
 
 StatusDocument WorkerClient::FetchStatusDocument(const std::string& address,
                                                  std::string_view request) const {
-  const Bytes reply = SendQuery(address, *tls_context_, Bytes(request.begin(), request.end()),
-                                request == kStopRequest ? kQueryHandlerTimeout : kStatusTimeout,
-                                /*is_stable=*/true);
+  const Bytes bytes(request.begin(), request.end());
+  const Bytes reply =
+      request == kStopRequest
+          ? SendQuery(address, *tls_context_, bytes, kQueryHandlerTimeout, /*is_stable=*/true)
+          : SendRepeatableQuery(address, *tls_context_, bytes, kStatusTimeout, /*is_stable=*/true);
   return StatusDocument::parse(reply);
 }
 
 Bytes WorkerClient::SendOnRoute(const WorkerRoute& route, Bytes request, Duration timeout) const {
   const Query query = AddressedQuery{route.name, route.is_relayed, std::move(request)};
-  return SendQuery(route.address, *tls_context_, Serialize(query), timeout);
+  return SendRepeatableQuery(route.address, *tls_context_, Serialize(query), timeout);
 }
 
 void WorkerClient::CheckRoute(const WorkerRoute& route) const {

@@ -57,6 +57,15 @@ tcp::acceptor OpenListener(const asio::any_io_executor& executor, const Address&
   }
 }
 
+tcp::acceptor AdoptListener(const asio::any_io_executor& executor, int descriptor) {
+  int family = AF_INET;
+  socklen_t size_bytes = sizeof(family);
+  getsockopt(descriptor, SOL_SOCKET, SO_DOMAIN, &family, &size_bytes);
+  tcp::acceptor acceptor(executor, family == AF_INET6 ? tcp::v6() : tcp::v4(), descriptor);
+  acceptor.non_blocking(true);
+  return acceptor;
+}
+
 std::vector<tcp::socket> AcceptQueuedConnections(tcp::acceptor& acceptor, int max_count) {
   std::vector<tcp::socket> sockets;
   for (int count = 0; count < max_count; ++count) {

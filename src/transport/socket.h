@@ -11,6 +11,8 @@ namespace farpipe {
 // Throws Error if `address` cannot be resolved or bound.
 asio::ip::tcp::acceptor OpenListener(const asio::any_io_executor& executor, const Address& address,
                                      int socket_buffer_bytes);
+// Takes over the descriptor of a listener that an earlier process has opened.
+asio::ip::tcp::acceptor AdoptListener(const asio::any_io_executor& executor, int descriptor);
 
 // Takes up to `max_count` connections from the listen queue without blocking, and returns those
 // that their clients have not closed meanwhile.

@@ -25,8 +25,10 @@ Transport::Transport(asio::io_context& io_context, TransportOptions options,
   SpawnTask(executor_, CheckLivenessPeriodically());
 }
 
-void Transport::Listen(const std::string& address) {
-  acceptor_ = OpenListener(executor_, ParseAddress(address), options_.socket_buffer_bytes);
+void Transport::Listen(const std::string& address, int inherited_descriptor) {
+  acceptor_ = inherited_descriptor >= 0
+                  ? AdoptListener(executor_, inherited_descriptor)
+                  : OpenListener(executor_, ParseAddress(address), options_.socket_buffer_bytes);
   listen_port_ = acceptor_.local_endpoint().port();
 }
 
@@ -59,6 +61,8 @@ bool Transport::IsWritable(const WorkerName& peer) const {
   const Peer* found = FindOpenPeer(peer);
   return found == nullptr || found->session->PollWritable();
 }
+
+int Transport::DuplicateListener() { return dup(acceptor_.native_handle()); }
 
 void Transport::Finish() {
   acceptor_.close();

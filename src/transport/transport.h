@@ -67,7 +67,10 @@ class Transport {
   Transport(asio::io_context& io_context, TransportOptions options, TransportListener& listener);
 
   // Listens on `address` instead. Throws Error, and then keeps the previous socket.
-  void Listen(const std::string& address);
+  void Listen(const std::string& address, int inherited_descriptor = -1);
+  // Returns a descriptor that keeps queueing connections after Finish, for the Listen of a
+  // restarted process, or -1.
+  int DuplicateListener();
   // Until AcceptSessions, only queries are served, and workers that dial learn `waiting_for`.
   void RefuseSessions(std::string waiting_for) { waiting_for_ = std::move(waiting_for); }
   void AcceptSessions(RunIdentity run);

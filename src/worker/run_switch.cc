@@ -43,12 +43,17 @@ std::vector<int> WriteToPipes(ByteSpan bytes) {
 }  // namespace
 
 void RestartWorker(const WorkerOptions& options, const std::string& listen_address,
-                   const AdoptedRun& run) {
-  const RestartState state{run, options.config_source, options.secret, listen_address,
+                   int listen_descriptor, const AdoptedRun& run) {
+  const RestartState state{run,
+                           options.config_source,
+                           options.secret,
+                           listen_address,
+                           listen_descriptor,
                            ListProcessLocks()};
   const std::vector<int> pipes = WriteToPipes(Serialize(state));
   setenv(kDescriptorVariable, fmt::format("{}", fmt::join(pipes, " ")).c_str(), /*overwrite=*/1);
-  std::set<int> kept_descriptors = {options.report_descriptor, options.fault_descriptor};
+  std::set<int> kept_descriptors = {options.report_descriptor, options.fault_descriptor,
+                                    listen_descriptor};
   kept_descriptors.insert(pipes.begin(), pipes.end());
   kept_descriptors.insert(state.lock_descriptors.begin(), state.lock_descriptors.end());
   RestartProcess(ReadCommandLine(), kept_descriptors);

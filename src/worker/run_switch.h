@@ -17,14 +17,15 @@ struct RestartState {
   ConfigSource config_source;
   std::string secret;
   std::string listen_address;
+  int listen_descriptor = -1;
   std::vector<int> lock_descriptors;  // ListProcessLocks.
-  FARPIPE_FIELDS(run, config_source, secret, listen_address, lock_descriptors)
+  FARPIPE_FIELDS(run, config_source, secret, listen_address, listen_descriptor, lock_descriptors)
 };
 
 // Replaces this process with one that has the same command and the lock of the state directory,
-// listens on `listen_address`, and starts in `run`.
+// listens on `listen_descriptor` or else on `listen_address`, and starts in `run`.
 [[noreturn]] void RestartWorker(const WorkerOptions& options, const std::string& listen_address,
-                                const AdoptedRun& run);
+                                int listen_descriptor, const AdoptedRun& run);
 
 // Returns what RestartWorker has passed to this process, if anything. Call it once.
 std::optional<RestartState> TakeRestartState();

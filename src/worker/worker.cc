@@ -130,6 +130,7 @@ class Worker final : private TransportListener {
   const Config computed_config_;
   const std::string fork_error_;
   std::optional<AdoptedRun> next_run_;
+  int next_listen_descriptor_ = -1;
   std::string waiting_for_;  // Empty once the listeners and the data are open.
   bool is_listening_ = false;
   bool has_met_peer_ = false;
@@ -397,7 +398,7 @@ Task<> Worker::CheckFork() {
 }
 
 Task<> Worker::OpenListeners() {
-  if (!is_listening_) transport_.Listen(options_.listen_address);
+  if (!is_listening_) transport_.Listen(options_.listen_address, options_.listen_descriptor);
   is_listening_ = true;
   monitor_.emplace(options_.monitor_address);
   node_options_.address = GetAdvertisedAddress(options_, transport_.GetListenPort());
@@ -643,6 +644,7 @@ void Worker::StartFork(const RunHistory& history) {
 void Worker::RestartInRun(AdoptedRun run, const std::string& message) {
   if (outcome_) return;
   next_run_ = std::move(run);
+  if (is_listening_) next_listen_descriptor_ = transport_.DuplicateListener();
   BeginExit({NodeOutcome::Kind::kStopped, message});
 }
 
@@ -700,7 +702,7 @@ void Worker::ExitProcess() {
     // Peers know the port, even if the system chose it.
     Address address = ParseAddress(options_.listen_address);
     if (is_listening_) address.port = transport_.GetListenPort();
-    RestartWorker(options_, FormatAddress(address), *next_run_);
+    RestartWorker(options_, FormatAddress(address), next_listen_descriptor_, *next_run_);
   }
   if (runner_) runner_->FlushOutput(Clock::now() + kExitTimeout);
   if (trace_) trace_->Flush(Clock::now() + kExitTimeout);

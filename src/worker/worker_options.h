@@ -43,6 +43,7 @@ struct WorkerOptions {
   int fault_descriptor = -1;         // See InjectedFaults.
   std::filesystem::path trace_path;  // Empty for no trace.
   bool appends_trace = false;
+  int listen_descriptor = -1;  // See RestartWorker.
 };
 
 // Throws Error, naming the option.

@@ -5,6 +5,7 @@ import json
 import os
 import shutil
 import signal
+import socket
 import tempfile
 
 import pytest
@@ -95,6 +96,19 @@ def test_sigterm_during_a_switch_ends_the_worker(run):
     wait_until(lambda: any(group.get_directory("a").glob("forks.*")), "the fork is recorded")
     group.processes["a"].terminate()
     assert group.wait_for_exit() == [-signal.SIGTERM]
+
+
+def test_worker_accepts_connections_throughout_a_switch(run):
+    faults = DiskFaults(run.directory)
+    faults.set_rules("rename forks.backup delay 1000")
+    with faults.patch_environment():
+        group = start_single_worker(run)
+    host, port = (group.get_directory("a") / "address").read_text().split(":")
+    client = run.start_process(["fork", group.get_directory("a"), *group.secret_option,
+                                "--set=training.steps=999999"], run.directory / "fork.log")
+    wait_until((group.get_directory("a") / "parents").exists, "the switch has begun")
+    socket.create_connection((host, int(port))).close()
+    assert client.wait(TIMEOUT_SECONDS) == 0
 
 
 def test_readers_see_a_rollback_that_is_only_pending(run):
