@@ -111,10 +111,13 @@ std::optional<RetentionPolicy> ReadClusterPolicy(const PinOptions& options,
   return std::nullopt;
 }
 
+// The policy says nothing about what an earlier run has deleted, except for the origins.
 bool IsKeptByRun(const StoredSteps& stored, Step step) {
   const std::optional<RetentionPolicy>& policy = stored.cluster_policy;
   return stored.stages.contains(step) ||
          (policy && step > Step(0) && step <= stored.commit_step &&
+          (policy->origin_steps.contains(step) ||
+           policy->origin_steps.upper_bound(step) == policy->origin_steps.end()) &&
           policy->IsCheckpointStep(step) && policy->IsRetained(step, stored.commit_step));
 }
 
@@ -140,7 +143,8 @@ PinSet CreateChanges(const PinOptions& options, const StoredSteps& stored) {
       if (!pinned_steps.contains(step) && !IsKeptByRun(stored, step)) {
         throw Error(
             "no given directory has a checkpoint of step {}, and the run does not retain one at "
-            "its commit of step {}; without --step, `farpipe pin` lists the steps that have one",
+            "its commit of step {} or the step precedes a fork; name a directory that stores it. "
+            "Without --step, `farpipe pin` lists the steps that have one",
             step, stored.commit_step);
       }
       changes.insert({value, GetCurrentRunIndex(stored.history),

@@ -29,3 +29,14 @@ def test_directories_of_different_runs_are_refused(run):
     result = run_farpipe("pin", run.directory / "first", run.directory / "second", "--step", 6)
     assert result.returncode == 1 and "different runs" in result.stderr
     assert "pinned" not in list_pins(run.directory / "first")
+
+
+def test_snapshot_that_expired_before_a_rollback_is_refused(run):
+    group = start_two_stages(run, {"training.steps": 30, "checkpoint.keep_snapshots": 3,
+                                   "checkpoint.history_mib": 0})
+    assert group.wait_for_exit() == [0, 0]
+    for stage, name in enumerate("ab"):
+        group.start(name, stage, "--fork-at", 20, "--set=training.steps=22")
+    assert group.wait_for_exit() == [0, 0]
+    result = run_farpipe("pin", group.get_directory("a"), "--step", 15)
+    assert result.returncode == 1 and "has a checkpoint of step 15" in result.stderr
