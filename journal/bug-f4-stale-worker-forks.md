@@ -6,6 +6,8 @@
 
 **Cause.** It recorded the fork from its own directory, before it had asked any peer.
 
-**Fix.** Workers exchange a `ForkSurvey` in their handshakes, which also makes them adopt the newest history. The fork is recorded after 5 s, once workers of every stage have answered. That delay is the cost.
+**Fix.** Workers exchange a `ForkSurvey` in their handshakes, which also makes them adopt the newest history. The fork is recorded after 5 s, once workers of every stage have answered. That delay is the cost. Running workers pass no survey on, so the forking worker also queries them through its `--join` addresses, as `fork` does.
 
-**Test.** `test_a_worker_that_missed_a_fork_learns_it_before_it_forks`.
+Two sides of a partition that each cover all stages can still fork differently. A worker that meets the other side raises the error `rival_run`. It does not pass that on to its own side.
+
+**Test.** `test_a_worker_that_missed_a_fork_learns_it_before_it_forks`, `test_a_fork_asks_running_workers_that_it_does_not_join`, `test_both_sides_report_a_rival_fork`.

@@ -48,6 +48,12 @@ bool ExtendsHistory(const RunHistory& history, const RunHistory& prefix) {
          HasSameRuns({history.begin(), history.begin() + std::ssize(prefix)}, prefix);
 }
 
+bool AreRivalHistories(const RunHistory& left, const RunHistory& right) {
+  const auto [left_run, right_run] =
+      std::ranges::mismatch(left, right, {}, &RunRecord::run_id, &RunRecord::run_id);
+  return left_run != left.begin() && left_run != left.end() && right_run != right.end();
+}
+
 // A parent precedes its forks, so the two paths up the tree meet at their common ancestor.
 Step GetLastSharedStep(const RunHistory& history, int run_index) {
   Step step = history.back().fork_step;

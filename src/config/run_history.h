@@ -60,6 +60,8 @@ int GetCurrentRunIndex(const RunHistory& history);
 bool HasSameRuns(const RunHistory& left, const RunHistory& right);
 // Whether `history` has all runs of `prefix` in the same order, and at least one more.
 bool ExtendsHistory(const RunHistory& history, const RunHistory& prefix);
+// Whether both continue one run, with different forks.
+bool AreRivalHistories(const RunHistory& left, const RunHistory& right);
 
 // Returns the last step up to which the commits of the run at `run_index` precede the current run.
 Step GetLastSharedStep(const RunHistory& history, int run_index);

@@ -115,6 +115,7 @@ class ChangeSelector {
       changes_.config.data = {};
       if (!current.data_digest) throw Error("data.train must name at least one shard");
       changes_.data = {*current.data_digest, current.mixture};
+      SelectInheritedValidation();
     } else {
       if (is_file_replaced && !current.data_overrides.empty()) changes_.config.data = InheritData();
       changes_.data = Identify(changes_.config.data);
@@ -124,6 +125,22 @@ class ChangeSelector {
       }
     }
     if (is_file_replaced && !config_.file_data.train.empty()) SupersedeCommandData();
+  }
+
+  // The fork keeps the current run's data, which may have no validation files.
+  void SelectInheritedValidation() {
+    constexpr const char* kName = "training.validation_microbatches";
+    if (!changes_.config.given_settings.contains(kName)) return;
+    const int count = config_.definition.training.validation_microbatches;
+    if (count == 0 || !InheritData().validation.empty() ||
+        ParseDefinition(history_.back().definition).training.validation_microbatches > 0) {
+      changes_.validation_microbatches = count;
+    } else if (config_.overridden_settings.contains(kName)) {
+      throw Error("{} = {} needs validation data; set data.train and data.validation too", kName,
+                  count);
+    } else {
+      changes_.superseded_settings.push_back(fmt::format("{} = {}", kName, count));
+    }
   }
 
   // So that the same command resumes the fork.
@@ -150,7 +167,17 @@ DataIdentity IdentifyData(Config config, const RunHistory& history,
   ResolveDefinition(config, &current);
   config.history.clear();
   const RunInputs inputs = OpenRunInputs(config, record_directory);
-  return {inputs.dataset->digest(), inputs.dataset->mixture()};
+  return {inputs.dataset->digest(), inputs.dataset->mixture(), inputs.dataset->tokenizer()};
+}
+
+void CheckForkTokenizer(const RunHistory& history, const DataTokenizer& tokenizer,
+                        const std::vector<Digest>& recorded_digests) {
+  const RunRecord& fork = history.back();
+  if (HasData(history.at(fork.parent_index), fork.data_digest.value())) return;
+  for (const Digest digest : recorded_digests) {
+    if (!tokenizer.DiffersFrom({.identity = TokenizerIdentity{digest}})) continue;
+    throw Error("data.train belongs to another tokenizer than the run; prepare it with the run's");
+  }
 }
 
 std::vector<std::string> ListRevertLines(const Config& config) {

@@ -8,12 +8,14 @@
 #include <vector>
 
 #include "config/config.h"
+#include "data/data_tokenizer.h"
 
 namespace farpipe {
 
 struct DataIdentity {
   Digest digest;
   Mixture mixture;
+  DataTokenizer tokenizer;  // Empty if it is unknown.
 };
 
 // Reads the data that `config`, a result of ReadConfig, names for a fork of `history`.
@@ -21,12 +23,19 @@ struct DataIdentity {
 DataIdentity IdentifyData(Config config, const RunHistory& history,
                           const std::filesystem::path& record_directory);
 
+// Throws Error if the last fork of `history` changes the data, whose `tokenizer` is not one that
+// workers have recorded for the run. The worker that opens the data may have no such record.
+void CheckForkTokenizer(const RunHistory& history, const DataTokenizer& tokenizer,
+                        const std::vector<Digest>& recorded_digests);
+
 struct ForkChanges {
   Config config;  // It gives only the settings to change.
   DataIdentity data;
   // See RunRecord.
   std::vector<std::string> data_overrides;
   std::vector<std::string> superseded_settings;
+  // Set if `config` gives it, but names no data. ResolveDefinition then ignores that value.
+  std::optional<int> validation_microbatches;
 };
 
 struct ForkCommand {

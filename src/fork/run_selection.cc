@@ -2,8 +2,10 @@
 
 #include <algorithm>
 
+#include "fork/directory_check.h"
 #include "fork/fork_arguments.h"
 #include "fork/fork_definition.h"
+#include "fork/history_repair.h"
 #include "fork/int8_upgrade.h"
 #include "fork/retained_commits.h"
 #include "fork/stored_mixtures.h"
@@ -92,18 +94,35 @@ std::span<const RunRecord> ListRunsSinceLastStart(const RunHistory& history) {
   return {first, history.end()};
 }
 
+// Whether the directory or a fork has a record of exactly the command's arguments.
+bool HasRecordedArguments(const RunRequest& request, const RunHistory& history) {
+  const std::string arguments = FormatForkArguments(request.config, request.fork_step.value());
+  return std::ranges::count(ReadForkArguments(request.directory), arguments) > 0 ||
+         std::ranges::any_of(history, [&](const RunRecord& run) {
+           return std::ranges::count(run.superseded_settings, arguments) > 0;
+         });
+}
+
 // Whether the command's --fork-at has made or resumed a fork before. Without a record, it is
 // enough that it could have. `is_worker`: another machine's command may have made the fork.
 bool HasUsedForkArguments(const RunRequest& request, const RunHistory& history, bool is_worker) {
   if (!request.fork_step) return false;
-  const std::string arguments = FormatForkArguments(request.config, *request.fork_step);
-  const std::vector<std::string> recorded = ReadForkArguments(request.directory);
-  return std::ranges::count(recorded, arguments) > 0 ||
-         std::ranges::any_of(history, [&](const RunRecord& run) {
-           return std::ranges::count(run.superseded_settings, arguments) > 0 ||
-                  (recorded.empty() && !run.is_live && (is_worker || !HasForkArguments(run)) &&
-                   MatchesForkArguments(run, request.config, *request.fork_step));
-         });
+  return HasRecordedArguments(request, history) ||
+         (ReadForkArguments(request.directory).empty() &&
+          std::ranges::any_of(history, [&](const RunRecord& run) {
+            return !run.is_live && (is_worker || !HasForkArguments(run)) &&
+                   MatchesForkArguments(run, request.config, *request.fork_step);
+          }));
+}
+
+// Whether new arguments, which match a stored fork by their settings, may name other data.
+bool MayRequestOtherData(RunRequest request, const RunHistory& history) {
+  if (!request.fork_step || request.data_digest || HasRecordedArguments(request, history)) {
+    return false;
+  }
+  const bool names_data = std::ranges::any_of(request.config.overridden_settings, IsDataSetting);
+  if (!names_data && ReadForkArguments(request.directory).empty()) return false;
+  return !request.ReadData(history) || !request.MatchesAny(ListRunsSinceLastStart(history));
 }
 
 // Whether a worker's command has returned to earlier arguments, whose --set is no longer in effect.
@@ -146,6 +165,11 @@ Config AppendFork(const RunRequest& request, RunHistory history, const RunCommit
   AddRecordedMixtures(request.directory, history);
   ForkChanges changes = SelectForkChanges(
       {request.config, parent_index, first_run_index, request.directory}, history);
+  if (const int version = request.config.definition.training.int8_version;
+      request.config.overridden_settings.contains("training.int8_version") &&
+      version != kInt8Version) {
+    throw Error("training.int8_version must be {} for a fork, got {}", kInt8Version, version);
+  }
   SetCurrentInt8Version(changes.config);
   if (!HasData(history[parent_index], changes.data.digest)) {
     AddMixtureFromData(request.directory, request.config.file_data, parent_index, history);
@@ -221,6 +245,24 @@ void CheckClusterHoldsCommit(const ClusterConfig& cluster, const fs::path& outpu
   }
 }
 
+// Renamed workers would silently compute the whole run again.
+void CheckClusterCanResume(const ClusterConfig& cluster, const fs::path& output_directory) {
+  const fs::path workers_directory = output_directory / kWorkersDirectoryName;
+  const auto has_directory = [&](const WorkerConfig& worker) {
+    return fs::exists(workers_directory / worker.name);
+  };
+  if (!fs::exists(workers_directory) || std::ranges::all_of(cluster.workers, has_directory)) return;
+  CommitRecord record;
+  try {
+    record = RetainedCommits(ReadInventories(output_directory), /*requires_all_stages=*/true)
+                 .SelectCommit(std::nullopt)
+                 .record;
+  } catch (const Error&) {
+    return;  // The earlier workers could not resume either.
+  }
+  CheckClusterHoldsCommit(cluster, output_directory, record);
+}
+
 RunWait CreateForkWait(Step fork_step) {
   return {fmt::format("no worker of stage 0 has started a fork at step {} with these settings yet",
                       fork_step),
@@ -250,6 +292,11 @@ Config CreateReplayConfig(Config config, int run_index) {
 
 Config SelectRun(const Config& config, const fs::path& output_directory,
                  std::optional<Step> fork_step, bool is_dry_run) {
+  if (!output_directory.empty()) {
+    CheckDirectoryIsCompatible(output_directory);
+    if (!is_dry_run) RepairOutputHistories(output_directory);
+    if (!fork_step) CheckClusterCanResume(config.cluster, output_directory);
+  }
   const RunHistory history =
       output_directory.empty() ? RunHistory() : ReadNewestHistory(output_directory);
   if (!fork_step && history.size() < 2) return ResumeRun(config, history, output_directory);
@@ -262,6 +309,7 @@ Config SelectRun(const Config& config, const fs::path& output_directory,
   const std::span<const RunRecord> recent_runs = ListRunsSinceLastStart(history);
   if (request.MatchesAny(recent_runs)) {
     CheckCommandData(request, history);
+    if (fork_step) CheckClusterCanResume(config.cluster, output_directory);
     if (fork_step && !is_dry_run) {
       const std::string arguments = FormatForkArguments(config, *fork_step);
       if (std::ranges::count(recent_runs.front().superseded_settings, arguments) == 0) {
@@ -292,7 +340,10 @@ WorkerRun SelectWorkerRun(Config config, const RunHistory& history, const fs::pa
                           error ? ": " + error.message() : " does not exist")};
       config.data.initial_weights.clear();
     }
-    if (fork_step) wait = CreateForkWait(*fork_step);
+    if (fork_step) {
+      wait = CreateForkWait(*fork_step);
+      wait->adopts_parent_run = home_stage <= 0;
+    }
     return {CompleteForNewRun(std::move(config)), wait};
   }
   const bool is_used =
@@ -308,7 +359,12 @@ WorkerRun SelectWorkerRun(Config config, const RunHistory& history, const fs::pa
     if (!reason && run.config.definition.HasRetiredInt8()) {
       reason = DescribeWorkerInt8Upgrade(history, state_directory);
     }
-    if (reason) run.wait = {*reason};
+    if (reason) {
+      run.wait = {*reason};
+    } else if (home_stage != 0 && !is_switching && MayRequestOtherData(request, history)) {
+      run.wait = CreateForkWait(fork_step.value());
+      run.wait->accepts_stored_run = true;
+    }
     return run;
   }
 

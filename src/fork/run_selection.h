@@ -29,6 +29,12 @@ Config SelectRun(const Config& config, const std::filesystem::path& output_direc
 struct RunWait {
   std::string reason;
   bool has_deadline = true;  // The reason is an error unless a peer has that run already.
+  // Only a worker with the data can tell whether the command forks. If a peer continues the
+  // directory's run, this worker does too.
+  bool accepts_stored_run = false;
+  // The directory is empty. The worker takes the run of a peer that waits for the same fork, and
+  // then makes that fork.
+  bool adopts_parent_run = false;
 };
 
 struct WorkerRun {

@@ -26,6 +26,29 @@ std::vector<RunLocator::Contact> FindRunningWorkers(RunLocator& locator) try {
   throw Error("{}. {}", error.what(), kStoppedRunAdvice);
 }
 
+// Throws Error for what no single worker can see.
+void CheckWorkersTogether(const std::vector<ForkCheck>& checks, const RunHistory& history,
+                          const DataTokenizer& tokenizer) {
+  std::vector<Digest> tokenizer_digests;
+  std::vector<StageCapacity> current_capacities;
+  std::vector<StageCapacity> fork_capacities;
+  for (const ForkCheck& check : checks) {
+    if (check.tokenizer_digest) tokenizer_digests.push_back(*check.tokenizer_digest);
+    current_capacities.push_back(check.current_capacity);
+    fork_capacities.push_back(check.fork_capacity);
+  }
+  CheckForkTokenizer(history, tokenizer, tokenizer_digests);
+  const int stage_count = ParseDefinition(history.back().definition).GetStageCount();
+  // Stages whose workers are away must not prevent a rollback.
+  if (const int count = CountHostableStages(fork_capacities, stage_count);
+      count < CountHostableStages(current_capacities, stage_count)) {
+    throw Error(
+        "the memory and disks of the workers that answer would have room for only {} of the {} "
+        "stages of this fork, so the run is unchanged; add a worker first",
+        count, stage_count);
+  }
+}
+
 class ClusterFork {
  public:
   ClusterFork(RunLocator& locator, const LiveForkOptions& options)
@@ -80,6 +103,7 @@ class ClusterFork {
     std::set<std::string> errors;
     std::set<std::string> warnings;
     bool has_data = false;
+    std::vector<ForkCheck> checks;
     QueryWorkers([&](const WorkerRoute& route) {
       const ForkCheck check = client_.CheckFork(route, result_.history);
       const std::lock_guard lock(mutex_);
@@ -87,6 +111,7 @@ class ClusterFork {
       if (!check.error.empty()) errors.insert(prefix + check.error);
       for (const std::string& warning : check.warnings) warnings.insert(prefix + warning);
       has_data |= check.has_data;
+      checks.push_back(check);
     });
     if (errors.empty() && !has_data) {
       errors = warnings;
@@ -96,6 +121,7 @@ class ClusterFork {
       throw Error("the workers cannot run this fork, so the run is unchanged:\n  {}",
                   fmt::join(errors, "\n  "));
     }
+    CheckWorkersTogether(checks, result_.history, changes_.data.tokenizer);
     result_.warnings.assign(warnings.begin(), warnings.end());
   }
 

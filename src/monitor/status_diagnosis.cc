@@ -144,6 +144,18 @@ void AddHistoryAlerts(const Json& status, Json& alerts) {
   }
 }
 
+void AddRivalAlerts(const Json& status, Json& alerts) {
+  const Json rival_runs = status.value("rival_runs", Json::object());
+  for (const auto& [run_id, names] : rival_runs.items()) {
+    AddAlert(
+        alerts, "rival_run", run_id,
+        fmt::format("the cluster has split: worker {} is in the rival fork {}",
+                    fmt::join(names.get<std::vector<std::string>>(), ", "), run_id),
+        "Choose one fork. Stop the other's workers, and start them with empty state directories.",
+        "error");
+  }
+}
+
 void AddCreepAlerts(const Json& status, Json& alerts) {
   constexpr const char* kAdvice =
       "If it lasts, fork the run from an earlier snapshot, with a lower learning rate or ratio.";
@@ -195,6 +207,7 @@ void AddDiagnosis(StatusDocument& status) {
     AddHistoryAlerts(status, alerts);
     for (const Json& worker : status.at("workers")) AddWorkerAlerts(worker, sites, alerts);
   }
+  AddRivalAlerts(status, alerts);
   AddCreepAlerts(status, alerts);
   SortAlerts(alerts);
   status["health"] = alerts.empty() ? Json("ok") : alerts.front().at("severity");

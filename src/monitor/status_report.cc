@@ -221,6 +221,10 @@ StatusDocument CreateStatusDocument(const StatusReport& report) {
     worker["replicas"] =
         replicas != run.replicas.end() ? ConvertToJson(replicas->second) : Json::array();
   }
+  status["rival_runs"] = Json::object();
+  for (const auto& [name, run_id] : report.rival_runs) {
+    status["rival_runs"][run_id.ToHex()].push_back(name);
+  }
   AddDiagnosis(status);
   return status;
 }

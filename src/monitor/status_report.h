@@ -28,7 +28,9 @@ struct StatusReport {
   // Per boundary; empty where it is not compressed, or `rank` and `bits` decide.
   std::vector<std::optional<double>> target_ratios;
   std::vector<ForkSummary> line;  // Empty unless the run is a fork.
-  FARPIPE_FIELDS(run, tokens_per_step, uncompressed_message_bytes, step_seconds,
+  // The workers that the reporter has recently met in a rival fork, with its ID.
+  std::map<WorkerName, Digest> rival_runs;
+  FARPIPE_FIELDS(run, rival_runs, tokens_per_step, uncompressed_message_bytes, step_seconds,
                  seconds_since_commit, is_overdue, last_validation, learning_rate, token_count,
                  epoch_count, version, loss_creep, line, target_ratios)
 

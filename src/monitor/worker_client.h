@@ -6,6 +6,7 @@
 
 #include "config/run_history.h"
 #include "data/data_tokenizer.h"
+#include "fork/stage_capacity.h"
 #include "monitor/status_document.h"
 #include "monitor/status_report.h"
 #include "store/checkpoint_query.h"
@@ -69,7 +70,10 @@ struct ForkCheck {
   std::string error;  // Empty if it can.
   std::vector<std::string> warnings;
   bool has_data = false;  // It can host stage 0.
-  FARPIPE_FIELDS(error, warnings, has_data)
+  StageCapacity current_capacity;
+  StageCapacity fork_capacity;
+  std::optional<Digest> tokenizer_digest;  // Of the tokenizer that it has recorded for the run.
+  FARPIPE_FIELDS(error, warnings, has_data, current_capacity, fork_capacity, tokenizer_digest)
 };
 
 // Asks running workers. Every method blocks, and throws Error naming the address. Thread-safe.

@@ -438,6 +438,8 @@ const std::map<Stage, StageCounters>& Node::GetStageCounters() const {
 
 const TrafficCounters& Node::GetSentBytes() const { return implementation_->overlay.sent_bytes(); }
 
+Step Node::GetCommittedStep() const { return implementation_->ledger.GetCommittedStep(); }
+
 std::vector<CommitRecord> Node::GetCommitsAfter(Step step) const {
   return implementation_->ledger.ListCommittedAfter(step);
 }

@@ -116,6 +116,7 @@ class Node {
   const std::map<Stage, StageCounters>& GetStageCounters() const;
   // Describes the newest state of `stage` in memory; null if there is none.
   const StateInfo* FindNewestStateInfo(Stage stage) const;
+  Step GetCommittedStep() const;
   // The newest commit records that this node knows to be durable on some worker, in order.
   std::vector<CommitRecord> GetCommitsAfter(Step step) const;
   // The same for the steps on which the stages have agreed, but which are not committed yet.

@@ -144,12 +144,41 @@ RunHistory ReadRunHistory(const fs::path& directory, FileSystem& file_system) {
   RunHistory history = ReadForks(file_system, directory, {kPendingForksName});
   if (history.empty()) history = ReadRecordedForks(file_system, directory);
   if (!history.empty()) return history;
+  const std::optional<RunRecord> run = ReadDescribedRun(directory, file_system);
+  return run ? RunHistory{*run} : RunHistory();
+}
+
+// The checksum does not cover the version, so another version in one copy is damage.
+void CheckHistoryFormat(const fs::path& directory) {
+  const auto read_version = [&](const char* name) {
+    const Json content = Json::parse(ReadText(GetPosixFileSystem(), directory / name), nullptr,
+                                     /*allow_exceptions=*/false);
+    return content.is_object() ? content.value("format_version", Json()) : Json();
+  };
+  if (!fs::exists(directory / kForksName)) return;
+  const Json version = read_version(kForksName);
+  if (version.is_number() && version > kFormatVersion &&
+      version == read_version(kForksBackupName)) {
+    throw IncompatibilityError("{} has format version {}, but this program reads version {}",
+                               (directory / kForksName).string(), version.dump(), kFormatVersion);
+  }
+}
+
+std::optional<RunRecord> ReadDescribedRun(const fs::path& directory, FileSystem& file_system) {
   std::optional<RunRecord> run = ReadIdentity(directory, file_system);
   // A worker's run.json has no checksum, and the worker rewrites it.
   if (!run && !file_system.Exists(directory / kIdentityName)) {
     run = ReadReportedRun(file_system, directory);
   }
-  return run ? RunHistory{*run} : RunHistory();
+  return run;
+}
+
+std::optional<int> FindDescribedRun(const fs::path& directory, const RunHistory& history) {
+  const std::optional<RunRecord> run = ReadDescribedRun(directory);
+  for (int index = static_cast<int>(history.size()) - 1; run && index >= 0; --index) {
+    if (history[index].run_id == run->run_id) return index;
+  }
+  return std::nullopt;
 }
 
 void WritePendingHistory(const fs::path& directory, const RunHistory& history,

@@ -28,6 +28,14 @@ void WriteIdentity(const std::filesystem::path& directory, const RunRecord& run)
 // no intact file records one. Throws Error if the record of its forks is damaged.
 RunHistory ReadRunHistory(const std::filesystem::path& directory,
                           FileSystem& file_system = GetPosixFileSystem());
+// Throws IncompatibilityError if both copies of that record name a newer format version.
+void CheckHistoryFormat(const std::filesystem::path& directory);
+// Returns the run that the identity file or run.json describes, if either is intact.
+std::optional<RunRecord> ReadDescribedRun(const std::filesystem::path& directory,
+                                          FileSystem& file_system = GetPosixFileSystem());
+// Returns the last index of that run in `history`.
+std::optional<int> FindDescribedRun(const std::filesystem::path& directory,
+                                    const RunHistory& history);
 // Durably makes `history` the pending one of `directory`.
 void WritePendingHistory(const std::filesystem::path& directory, const RunHistory& history,
                          FileSystem& file_system = GetPosixFileSystem());

@@ -61,6 +61,11 @@ Task<> Connection::ConnectSocket(std::string address, std::string proxy, int soc
   co_await ConnectRoute();
 }
 
+Task<> Connection::ConnectEndpoints(std::vector<tcp::endpoint> endpoints, int socket_buffer_bytes) {
+  route_ = {.endpoints = std::move(endpoints), .socket_buffer_bytes = socket_buffer_bytes};
+  return ConnectRoute();
+}
+
 Task<> Connection::ConnectSocketLike(const Connection& other) {
   route_ = other.route_;
   return ConnectRoute();

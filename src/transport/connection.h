@@ -37,6 +37,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // Connects to `address`, through the HTTP proxy at `proxy` unless that is empty. The duration of
   // the last SetTimeout applies to each IP address in turn, and not to the name lookup.
   Task<> ConnectSocket(std::string address, std::string proxy, int socket_buffer_bytes);
+  // The same for the result of an earlier lookup, without a proxy.
+  Task<> ConnectEndpoints(std::vector<asio::ip::tcp::endpoint> endpoints, int socket_buffer_bytes);
   // Takes the same route as `other`, which is connected, without a lookup or failed attempts.
   Task<> ConnectSocketLike(const Connection& other);
   // Throws MismatchError if the secrets differ. `context` must outlive the handshake.

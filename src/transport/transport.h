@@ -29,6 +29,7 @@ struct TransportOptions {
 // The reason of a session that Transport::Disconnect closed.
 inline constexpr const char* kLocalDisconnectReason = "closed by this worker";
 
+// Of the failures at the machines of one host name, the first in this order is reported.
 enum class ConnectFailure : uint8_t {
   kUnreachable,  // A later attempt may succeed.
   kMismatch,     // The worker there has another secret, run or protocol version.
@@ -103,6 +104,16 @@ class Transport {
     Clock::time_point start_time;
   };
 
+  // One machine that an address names.
+  struct DialTarget {
+    std::string address;                             // The key in `names_by_address_`.
+    std::vector<asio::ip::tcp::endpoint> endpoints;  // Empty if a proxy resolves `address`.
+  };
+  struct DialFailure {
+    ConnectFailure kind = ConnectFailure::kSelf;
+    std::string reason;
+  };
+
   // In transport.cc: the open sessions.
   Task<> CheckLivenessPeriodically();
   // Returns false if `condition` is still false after `timeout` of running time.
@@ -115,9 +126,12 @@ class Transport {
   Task<> AcceptConnections();
   Task<> ServeConnection(asio::ip::tcp::socket socket);
   Task<> DialPeer(std::string address);
-  Task<> DialOnce(std::string address);
+  Task<std::vector<DialTarget>> ListDialTargets(std::string address);
+  // Returns nothing once there is a session with the worker at `target`.
+  Task<std::optional<DialFailure>> DialMachine(DialTarget target);
+  Task<> DialOnce(DialTarget target);
   Task<> DialBulkConnection(ConnectionPtr control, uint64_t session_id);
-  Task<ConnectionPtr> ConnectSocket(std::string address);
+  Task<ConnectionPtr> ConnectSocket(DialTarget target);
   Task<> GreetServer(ConnectionPtr connection, Greeting::Purpose purpose, uint64_t session_id);
   void AppendHello(Connection& connection) const;
   void AddBulkConnection(uint64_t session_id, ConnectionPtr connection);

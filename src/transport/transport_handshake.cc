@@ -93,38 +93,78 @@ Task<> Transport::ServeConnection(tcp::socket socket) {
   unauthenticated_connections_.erase(arrival_index);
 }
 
+// A host name may have an address for each of several workers. Each call opens at most one session.
 Task<> Transport::DialPeer(std::string address) {
-  std::optional<ConnectFailure> failure;
-  std::string reason;
+  std::vector<DialTarget> targets;
+  std::optional<DialFailure> result = DialFailure();
   try {
-    while (!failure) {
-      co_await DialOnce(address);
-      const WorkerName name = names_by_address_.at(address);
-      if (name == options_.name) failure = ConnectFailure::kSelf;
-      if (failure || peers_.contains(name)) break;
-      // The peer prefers a session that it dialled, or one that it has not yet found broken.
-      co_await SleepFor(kRetryInterval);
-      if (peers_.contains(name)) break;
-    }
-  } catch (const MismatchError& error) {
-    failure = ConnectFailure::kMismatch;
-    reason = error.what();
+    targets = co_await ListDialTargets(address);
   } catch (const Error& error) {
-    failure = ConnectFailure::kUnreachable;
-    reason = error.what();
+    result = {ConnectFailure::kUnreachable, error.what()};
+  }
+  for (const DialTarget& target : targets) {
+    if (const auto name = names_by_address_.find(target.address); name != names_by_address_.end()) {
+      const bool is_connected = FindOpenPeer(name->second) != nullptr;
+      if (is_connected) result.reset();
+      if (is_connected || name->second == options_.name) continue;
+    }
+    const std::optional<DialFailure> failure = co_await DialMachine(target);
+    if (!failure || (result && failure->kind < result->kind)) result = failure;
+    if (!failure) break;
   }
   dialling_addresses_.erase(address);
-  if (failure) listener_.OnConnectFailed(address, *failure, reason);
+  if (result) listener_.OnConnectFailed(address, result->kind, result->reason);
 }
 
-Task<> Transport::DialOnce(std::string address) {
+Task<std::vector<Transport::DialTarget>> Transport::ListDialTargets(std::string address) {
+  std::vector<DialTarget> targets(1, DialTarget{address, {}});
+  if (!options_.proxy_address.empty() && !options_.no_proxy_addresses.contains(address)) {
+    co_return targets;
+  }
+  targets.front().endpoints = co_await ResolveAddress(ParseAddress(address));
+  const std::set<tcp::endpoint> endpoints(targets.front().endpoints.begin(),
+                                          targets.front().endpoints.end());
+  const auto ipv4_count = std::ranges::count_if(
+      endpoints, [](const tcp::endpoint& endpoint) { return endpoint.address().is_v4(); });
+  // One address of each family is one machine.
+  if (ipv4_count <= 1 && std::ssize(endpoints) - ipv4_count <= 1) co_return targets;
+  targets.clear();
+  for (const tcp::endpoint& endpoint : endpoints) {
+    targets.push_back({FormatAddress({endpoint.address().to_string(), endpoint.port()}),
+                       std::vector<tcp::endpoint>(1, endpoint)});
+  }
+  std::ranges::shuffle(targets, std::mt19937_64(GenerateSessionId()));
+  co_return targets;
+}
+
+Task<std::optional<Transport::DialFailure>> Transport::DialMachine(DialTarget target) {
+  DialFailure failure;
+  try {
+    while (true) {
+      co_await DialOnce(target);
+      const WorkerName name = names_by_address_.at(target.address);
+      if (name == options_.name) break;
+      if (peers_.contains(name)) co_return std::nullopt;
+      // The peer prefers a session that it dialled, or one that it has not yet found broken.
+      co_await SleepFor(kRetryInterval);
+      if (peers_.contains(name)) co_return std::nullopt;
+    }
+  } catch (const MismatchError& error) {
+    failure = {ConnectFailure::kMismatch, error.what()};
+  } catch (const Error& error) {
+    failure = {ConnectFailure::kUnreachable, error.what()};
+  }
+  co_return failure;
+}
+
+Task<> Transport::DialOnce(DialTarget target) {
   const uint64_t session_id = GenerateSessionId();
-  const ConnectionPtr control = co_await ConnectSocket(address);
+  const ConnectionPtr control = co_await ConnectSocket(target);
   SpawnTask(executor_, DialBulkConnection(control, session_id));
   co_await GreetServer(control, Greeting::Purpose::kControl, session_id);
   co_await ReadProtocolVersion(*control);
   const WorkerName name = co_await NegotiateSession(control, session_id);
-  names_by_address_[address] = name;
+  names_by_address_[target.address] = name;
 }
 
 Task<> Transport::DialBulkConnection(ConnectionPtr control, uint64_t session_id) {
@@ -139,13 +179,16 @@ Task<> Transport::DialBulkConnection(ConnectionPtr control, uint64_t session_id)
   }
 }
 
-Task<ConnectionPtr> Transport::ConnectSocket(std::string address) {
+Task<ConnectionPtr> Transport::ConnectSocket(DialTarget target) {
   const auto connection = std::make_shared<Connection>(tcp::socket(executor_));
-  const std::string proxy =
-      options_.no_proxy_addresses.contains(address) ? "" : options_.proxy_address;
   // Short, because a new attempt finds a healed link sooner than TCP's exponential backoff does.
   connection->SetTimeout(GetHandshakeTimeout() / 3);
-  co_await connection->ConnectSocket(address, proxy, options_.socket_buffer_bytes);
+  if (target.endpoints.empty()) {
+    co_await connection->ConnectSocket(target.address, options_.proxy_address,
+                                       options_.socket_buffer_bytes);
+  } else {
+    co_await connection->ConnectEndpoints(target.endpoints, options_.socket_buffer_bytes);
+  }
   connection->SetTimeout(GetHandshakeTimeout());
   co_return connection;
 }

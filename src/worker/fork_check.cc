@@ -1,5 +1,6 @@
 #include "worker/fork_check.h"
 
+#include "data/tokenizer_record.h"
 #include "stage/run_inputs.h"
 #include "worker/startup_state.h"
 #include "worker/state_directory.h"
@@ -17,10 +18,24 @@ std::string CatchError(const std::function<void()>& check) {
   }
 }
 
+StageCapacity ComputeStageCapacity(const WorkerOptions& options) {
+  StageCapacity capacity{.home_stage = options.stage};
+  if (options.stage >= 0 && options.config.runtime.rebalance_delay_ms == 0) return capacity;
+  CatchError([&] {
+    NodeOptions node = CreateNodeOptions(options);
+    SetResourceLimits(options, node);
+    capacity.max_stage_count = node.max_stage_count;
+  });
+  return capacity;
+}
+
 }  // namespace
 
 ForkCheck CheckFork(WorkerOptions options, const RunHistory& history) {
-  ForkCheck check;
+  ForkCheck check{.current_capacity = ComputeStageCapacity(options)};
+  CatchError([&] {
+    check.tokenizer_digest = ReadRecordedTokenizer(options.state_directory).FindDigest();
+  });
   // A disk that is short of space already must not prevent the fork that would need less.
   const bool had_space = CatchError([&] { CheckWorkerDisk(options); }).empty();
   check.error = CatchError([&] {
@@ -33,6 +48,7 @@ ForkCheck CheckFork(WorkerOptions options, const RunHistory& history) {
     NodeOptions node = CreateNodeOptions(options);
     check.warnings = SetResourceLimits(options, node);
     CheckParentsDirectory(options.state_directory);
+    check.fork_capacity = ComputeStageCapacity(options);
     if (had_space) CheckWorkerDisk(options);
   });
   if (!check.error.empty() || options.stage > 0) return check;

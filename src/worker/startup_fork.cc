@@ -1,9 +1,13 @@
 #include "worker/startup_fork.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 
 #include "data/tokenizer_record.h"
+#include "fork/fork_changes.h"
 #include "fork/run_selection.h"
+#include "monitor/run_locator.h"
 #include "stage/run_inputs.h"
 #include "store/run_files.h"
 #include "worker/startup_state.h"
@@ -25,14 +29,7 @@ Config CreateCheckedFork(WorkerOptions options, const ForkSurvey& survey, const 
   CheckWorkerDisk(options);
   CheckParentsDirectory(options.state_directory);
   const RunInputs inputs = OpenRunInputs(options.config, options.state_directory);
-  const auto is_other_tokenizer = [&](Digest digest) {
-    return inputs.dataset->tokenizer().DiffersFrom({.identity = TokenizerIdentity{digest}});
-  };
-  const RunHistory& history = options.config.history;
-  if (!HasData(history.at(history.back().parent_index), inputs.dataset->digest()) &&
-      std::ranges::any_of(survey.tokenizer_digests, is_other_tokenizer)) {
-    throw Error("data.train belongs to another tokenizer than the run");
-  }
+  CheckForkTokenizer(options.config.history, inputs.dataset->tokenizer(), survey.tokenizer_digests);
   return options.config;
 }
 
@@ -60,6 +57,40 @@ ForkSurvey ReadForkSurvey(const WorkerOptions& options, Step fork_step) {
     }
   } catch (const Error&) {
     // The forking worker reports the stages that it has no answer for.
+  }
+  return survey;
+}
+
+ForkSurvey QueryRunningWorkers(const WorkerOptions& options) {
+  const RunHistory history = ReadWorkerHistory(options);
+  ForkSurvey survey{history.back().run_id, options.fork_step.value()};
+  std::vector<std::string> addresses = options.join_addresses;
+  // A query cannot pass a proxy.
+  std::erase_if(addresses, [&](const std::string& address) {
+    return !options.proxy_address.empty() &&
+           std::ranges::count(options.no_proxy_addresses, address) == 0;
+  });
+  RunLocator locator(fmt::to_string(fmt::join(addresses, ",")), WorkerClient(options.secret));
+  std::vector<RunLocator::Contact> contacts;
+  try {
+    contacts = locator.FindContacts();
+  } catch (const Error&) {
+    return survey;
+  }
+  const auto routes = locator.FindRoutes(contacts, /*includes_unreachable=*/false).routes;
+  for (const RunLocator::Contact& contact : contacts) {
+    for (const WorkerStatus& worker : contact.status.run.workers) {
+      if (!routes.contains(worker.name)) continue;
+      try {
+        const ForkInventory reply = locator.client().FetchForkInventory(
+            routes.at(worker.name), /*holds_checkpoints=*/false);
+        if (!HasSameRuns(reply.history, history)) continue;
+        for (const Stage stage : worker.hosted_stages)
+          survey.AddWorker(stage.value(), reply.inventory);
+      } catch (const Error&) {
+        // CreateStartupFork reports the stages that have no answer.
+      }
+    }
   }
   return survey;
 }

@@ -26,6 +26,10 @@ struct StartupFork {
   std::string waiting_for;  // If not empty, the survey does not suffice yet.
 };
 
+// Returns the answers of all workers that the running ones among the --join addresses reach. Their
+// handshakes carry only their own.
+ForkSurvey QueryRunningWorkers(const WorkerOptions& options);
+
 // Throws Error if the fork is impossible.
 StartupFork CreateStartupFork(const WorkerOptions& options, const ForkSurvey& survey);
 

@@ -5,6 +5,7 @@
 
 #include "base/memory_size.h"
 #include "base/serialize.h"
+#include "fork/directory_check.h"
 #include "fork/fork_arguments.h"
 #include "model/fingerprint.h"
 #include "protocol/context.h"
@@ -13,6 +14,7 @@
 #include "store/directory_switch.h"
 #include "store/free_space.h"
 #include "store/run_files.h"
+#include "store/stored_record.h"
 #include "trainer/model_size.h"
 #include "transport/socket.h"
 #include "worker/memory_check.h"
@@ -23,6 +25,19 @@ namespace farpipe {
 namespace {
 
 constexpr size_t kMinSafeSecretBytes = 16;
+constexpr size_t kMinDistinctSecretBytes = 5;
+
+// Whoever records a handshake can try secrets offline.
+std::optional<std::string> DescribeWeakSecret(const std::string& secret) {
+  const size_t distinct_count = std::set<char>(secret.begin(), secret.end()).size();
+  if (secret.size() >= kMinSafeSecretBytes && distinct_count >= kMinDistinctSecretBytes) {
+    return std::nullopt;
+  }
+  return fmt::format(
+      "the secret has fewer than {} characters, or fewer than {} different ones, and can be "
+      "guessed. A new run needs a --secret-file such as that of `head -c 32 /dev/urandom | base64`",
+      kMinSafeSecretBytes, kMinDistinctSecretBytes);
+}
 
 RunIdentity CreateRunIdentity(const WorkerOptions& options, bool is_waiting) {
   const Config& config = options.config;
@@ -64,21 +79,49 @@ void SwitchStateDirectory(const WorkerOptions& options, bool is_waiting) try {
 // Sets `options.config`, and the members of the result that say which run the worker is in.
 StartupState SelectStartupRun(WorkerOptions& options) {
   const AdoptedRun& adopted = options.adopted_run;
-  RunHistory history = ReadRunHistory(options.state_directory);
+  RunHistory history;
+  std::string damage_report;
+  try {
+    history = ReadRunHistory(options.state_directory);
+  } catch (const DamageError& error) {
+    if (adopted.history.empty()) damage_report = error.what();
+  }
   if (adopted.history.size() > history.size()) history = adopted.history;
   WorkerRun run = SelectWorkerRun(options.config, history, options.state_directory, options.stage,
                                   options.fork_step, /*is_switching=*/!adopted.history.empty());
+  if (!damage_report.empty()) run.wait = {damage_report, /*has_deadline=*/false};
   if (run.wait && run.wait->has_deadline && options.join_addresses.empty()) {
     throw Error("{}", run.wait->reason);
   }
   options.config = std::move(run.config);
-  StartupState state{
-      .wait = run.wait, .creates_fork = run.creates_fork, .computed_config = options.config};
+  StartupState state{.wait = run.wait,
+                     .creates_fork = run.creates_fork,
+                     .has_damaged_history = !damage_report.empty(),
+                     .computed_config = options.config};
   ReplayState& replay = state.transport.run.replay;
   if (HasSameRuns(adopted.history, options.config.history)) replay = adopted.replay;
   if (replay.run_index)
     state.computed_config = CreateReplayConfig(options.config, *replay.run_index);
   return state;
+}
+
+// A peer that has missed the directory's fork cannot replace its history.
+void RequireDescribedRun(const std::filesystem::path& directory, RunIdentity& run) {
+  GetPosixFileSystem().LockDirectory(directory);
+  if (const auto described = ReadDescribedRun(directory)) {
+    run.required_settings = described->definition;
+  }
+}
+
+// A weak secret starts no run, but an existing run keeps it, also on its new workers.
+void CheckSecret(const WorkerOptions& options, StartupState& state) {
+  const std::optional<std::string> weakness = DescribeWeakSecret(options.secret);
+  if (!weakness) return;
+  state.warnings.push_back(*weakness);
+  if (state.is_restart || state.wait) return;
+  if (options.join_addresses.empty()) throw Error("{}", *weakness);
+  state.wait = {*weakness};
+  state.transport.run.is_waiting = true;
 }
 
 uint64_t EstimateRequiredBytes(const Config& config, uint64_t state_size_bytes) {
@@ -182,6 +225,7 @@ void CheckWorkerDisk(const WorkerOptions& options) {
 
 StartupState LoadStartupState(WorkerOptions& options, bool is_dry_run) {
   CheckIsNotOutputDirectory(options.state_directory);
+  CheckDirectoryIsCompatible(options.state_directory);
   StartupState state = SelectStartupRun(options);
   const ReplayState replay = state.transport.run.replay;
   ValidateWorkerOptions(options);
@@ -204,10 +248,6 @@ StartupState LoadStartupState(WorkerOptions& options, bool is_dry_run) {
   std::ranges::copy(ListSocketWarnings(config.runtime.socket_buffer_bytes,
                                        /*needs_bbr=*/options.report_descriptor < 0),
                     std::back_inserter(state.warnings));
-  if (state.transport.secret.size() < kMinSafeSecretBytes) {
-    state.warnings.push_back(fmt::format(
-        "the secret has fewer than {} characters and can be guessed", kMinSafeSecretBytes));
-  }
   state.transport.run.replay = replay;
   try {
     std::ranges::copy(SetResourceLimits(options, state.node), std::back_inserter(state.warnings));
@@ -217,7 +257,12 @@ StartupState LoadStartupState(WorkerOptions& options, bool is_dry_run) {
     state.fork_error = error.what();
   }
   if (!is_dry_run) SwitchStateDirectory(options, state.wait.has_value());
-  state.is_restart = InspectStateDirectory(options.state_directory, state.transport.run);
+  if (state.has_damaged_history) {
+    RequireDescribedRun(options.state_directory, state.transport.run);
+  }
+  state.is_restart = state.has_damaged_history ||
+                     InspectStateDirectory(options.state_directory, state.transport.run);
+  CheckSecret(options, state);
   try {
     CheckWorkerDisk(options);
   } catch (const Error& error) {

@@ -20,6 +20,8 @@ struct StartupState {
   std::vector<std::string> warnings;
   std::optional<RunWait> wait;
   bool creates_fork = false;  // See WorkerRun.
+  // The directory's record of its forks is damaged, so the worker adopts only a forked run.
+  bool has_damaged_history = false;
   // That of the run whose steps the worker computes; see ReplayState.
   Config computed_config;
   // Why the worker cannot run the fork that it is in. It then waits for a later one.

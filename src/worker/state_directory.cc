@@ -5,6 +5,7 @@
 #include <cstring>
 
 #include "base/text_file.h"
+#include "fork/history_repair.h"
 #include "monitor/run_locator.h"
 #include "store/directory_switch.h"
 #include "store/free_space.h"
@@ -85,8 +86,10 @@ void PrepareStateDirectory(const fs::path& directory, const RunIdentity& run,
 
 void RecordAdoptedRun(const fs::path& directory, const RunIdentity& run) {
   CreatePrivateStateDirectory(directory);
-  if (!run.history.empty()) return RecordPendingFork(GetPosixFileSystem(), directory, run.history);
-  WriteIdentity(directory, {{}, run.definition, run.data_digest});
+  GetPosixFileSystem().LockDirectory(directory);
+  if (run.history.empty()) return WriteIdentity(directory, {{}, run.definition, run.data_digest});
+  RepairWorkerHistory(directory, run.history);
+  RecordPendingFork(GetPosixFileSystem(), directory, run.history);
 }
 
 }  // namespace farpipe

@@ -17,6 +17,7 @@
 #include "worker/fork_check.h"
 #include "worker/node_runner.h"
 #include "worker/query_server.h"
+#include "worker/replay_guard.h"
 #include "worker/run_switch.h"
 #include "worker/startup_fork.h"
 #include "worker/startup_state.h"
@@ -46,6 +47,9 @@ constexpr std::chrono::seconds kMaxFirstDialDelay{2};
 // How long `stop` and `fork` wait for a worker that has just started to find every stage.
 constexpr std::chrono::seconds kDiscoveryTimeout{5};
 constexpr std::chrono::seconds kFinalReplyTimeout{60};
+// A rival run is reported for this long after the last handshake with it.
+constexpr std::chrono::seconds kRivalLifetime{60};
+constexpr const char* kDataResource = "its data";
 constexpr const char* kInterruptedMessage = "Interrupted. The same command rejoins the run.";
 
 Time GetMonotonicTime() {
@@ -95,6 +99,10 @@ class Worker final : private TransportListener {
   Task<> OpenOptionalData();
   void SetDataError(const std::string& error);
   Task<> JoinRun();
+  // Whether the run of `hello` ends `run_wait_`, although ShouldAdoptRun is false.
+  bool EndsRunWait(const Hello& hello) const;
+  void CheckPeerReplay(const Hello& hello);
+  void MergePeerSurvey(const Hello& hello);
   // Adds this worker's answer to `fork_survey_`.
   Task<> AnswerForkSurvey(Step fork_step);
   Task<> CreateRequestedFork();
@@ -102,6 +110,7 @@ class Worker final : private TransportListener {
   // Each runs for as long as the node does.
   Task<> WatchPins();
   Task<> WatchRequiredRun();
+  void UpdateReplayGuard();
   // Null before the worker has joined a run and once it is exiting.
   Node* GetNodeForInput();
   StatusReport GetStatus(bool polls_leaders);
@@ -124,6 +133,11 @@ class Worker final : private TransportListener {
   const bool is_restart_;
   const std::optional<RunWait> run_wait_;
   const bool creates_fork_;
+  const bool has_damaged_history_;
+  ReplayGuard replay_guard_{Step(options_.config.definition.origin.fork.step),
+                            std::chrono::milliseconds(options_.config.runtime.replay_delay_ms)};
+  // The run of each worker with a rival history, and the time of its last handshake.
+  std::map<WorkerName, std::pair<Digest, Clock::time_point>> rival_runs_;
   Clock::time_point run_wait_deadline_;
   ForkSurvey fork_survey_;
   Clock::time_point next_survey_answer_time_;
@@ -159,6 +173,7 @@ Worker::Worker(const WorkerOptions& options, StartupState state)
       is_restart_(state.is_restart),
       run_wait_(state.wait),
       creates_fork_(state.creates_fork),
+      has_damaged_history_(state.has_damaged_history),
       computed_config_(state.computed_config),
       fork_error_(state.fork_error),
       transport_(io_context_, CreateInitialTransportOptions(state.transport), *this),
@@ -244,7 +259,7 @@ void Worker::OnClientRefused(const std::string& host, const std::string& reason)
 }
 
 void Worker::OnAdoptableRun(const WorkerName& peer, const RunIdentity& run) {
-  if (outcome_ || !run.data_digest) return;
+  if (outcome_ || !run.data_digest || (has_damaged_history_ && run.history.empty())) return;
   try {
     if (!HasSameRuns(run.history, options_.config.history) || run.history.empty()) {
       RecordAdoptedRun(options_.state_directory, run);
@@ -258,7 +273,45 @@ void Worker::OnAdoptableRun(const WorkerName& peer, const RunIdentity& run) {
 
 void Worker::OnHello(const Hello& hello) {
   has_met_peer_ = true;
-  if (hello.fork_survey.empty() || outcome_) return;
+  if (outcome_) return;
+  rival_runs_.erase(hello.name);
+  if (AreRivalHistories(options_.config.history, hello.run.history)) {
+    rival_runs_[hello.name] = {hello.run.history.back().run_id, Clock::now()};
+  }
+  if (EndsRunWait(hello)) return OnAdoptableRun(hello.name, hello.run);
+  CheckPeerReplay(hello);
+  MergePeerSurvey(hello);
+}
+
+bool Worker::EndsRunWait(const Hello& hello) const {
+  if (!run_wait_ || hello.run.required_settings || !hello.waiting_for.empty() ||
+      hello.run.numerics_fingerprint != transport_.GetRunIdentity().numerics_fingerprint) {
+    return false;
+  }
+  if (!hello.run.is_waiting) {
+    return run_wait_->accepts_stored_run && HasSameRuns(hello.run.history, options_.config.history);
+  }
+  return run_wait_->adopts_parent_run && !hello.fork_survey.empty() &&
+         Deserialize<ForkSurvey>(hello.fork_survey, "fork survey").fork_step == options_.fork_step;
+}
+
+void Worker::CheckPeerReplay(const Hello& hello) {
+  const ReplayState& replay = hello.run.replay;
+  if (!runner_ || !replay.run_index || !HasSameRuns(hello.run.history, options_.config.history))
+    return;
+  RunIdentity run = transport_.GetRunIdentity();
+  if (run.replay.Follows(replay) && replay_guard_.RefusesReplay(GetMonotonicTime())) {
+    run.replay = replay.Select(run.history, GetCurrentRunIndex(run.history));
+    transport_.AcceptSessions(std::move(run));
+  } else if (hello.waiting_for.starts_with(fmt::format("{}: ", kDataResource))) {
+    replay_guard_.OnDataMissing();
+  } else if (hello.waiting_for.starts_with(kDataResource)) {
+    replay_guard_.OnFirstStageAvailable();
+  }
+}
+
+void Worker::MergePeerSurvey(const Hello& hello) {
+  if (hello.fork_survey.empty()) return;
   const auto survey = Deserialize<ForkSurvey>(hello.fork_survey, "fork survey");
   if (hello.run.is_waiting && Clock::now() >= next_survey_answer_time_) {
     // The fork that explains this worker's command may follow the survey.
@@ -292,6 +345,10 @@ Task<> Worker::CreateRequestedFork() {
     const StartupFork fork = co_await RunInBackground(create_fork);
     if (!fork.waiting_for.empty()) {
       console_.PrintWarning("the fork is waiting for " + fork.waiting_for);
+      const std::function<ForkSurvey()> query_workers =
+          std::bind_front(QueryRunningWorkers, std::cref(options_));
+      const ForkSurvey answers = co_await RunInBackground(query_workers);
+      fork_survey_.MergeSurvey(answers);
     } else if (!outcome_) {
       StartFork(fork.history);
     }
@@ -312,7 +369,7 @@ Task<> Worker::Start() {
   if (run_wait_)
     console_.PrintLine("Asking the other workers for the run, because " + run_wait_->reason);
   if (!run_wait_) co_await WaitForResource("a fork that it can run", &Worker::CheckFork);
-  if (!run_wait_) co_await WaitForResource("its data", &Worker::OpenData);
+  if (!run_wait_) co_await WaitForResource(kDataResource, &Worker::OpenData);
   if (outcome_) co_return;
   RunIdentity run = transport_.GetRunIdentity();
   // The data of a worker with another home stage has no say in the run's identity.
@@ -417,7 +474,8 @@ Task<> Worker::OpenListeners() {
 Task<> Worker::OpenData() {
   if (options_.stage > 0 && options_.config.runtime.rebalance_delay_ms == 0) co_return;
   // Without a home stage, the worker that starts a run needs it.
-  if (options_.stage == 0 || (options_.stage < 0 && options_.join_addresses.empty())) {
+  if (options_.stage == 0 ||
+      (options_.stage < 0 && options_.join_addresses.empty() && !is_restart_)) {
     const std::function<RunInputs()> open_inputs =
         std::bind_front(OpenRunInputs, std::cref(computed_config_), options_.state_directory);
     node_options_.dataset = (co_await RunInBackground(open_inputs)).dataset;
@@ -466,7 +524,10 @@ Task<> Worker::OpenOptionalData() {
 
 void Worker::SetDataError(const std::string& error) {
   if (std::exchange(data_error_, error) == error) return;
-  if (options_.stage < 0) console_.PrintWarning("cannot host stage 0: " + error + "; retrying");
+  if (options_.stage < 0) {
+    console_.PrintWarning("cannot host stage 0: " + error + "; retrying");
+    replay_guard_.OnDataMissing();
+  }
   if (Node* node = GetNodeForInput()) node->SetDataset(nullptr, error);
 }
 
@@ -539,6 +600,7 @@ Task<> Worker::WatchPins() {
 // All workers follow this one, so it first makes sure that stage 0 can run.
 Task<> Worker::WatchRequiredRun() {
   for (; !outcome_; co_await SleepFor(kWatchInterval)) {
+    UpdateReplayGuard();
     const std::optional<int> run_index = runner_->node().FindRequiredRun();
     if (!run_index) continue;
     const RunHistory& history = options_.config.history;
@@ -570,6 +632,21 @@ Task<> Worker::WatchRequiredRun() {
   }
 }
 
+void Worker::UpdateReplayGuard() {
+  const RunIdentity& run = transport_.GetRunIdentity();
+  const Time now = GetMonotonicTime();
+  if (!run.replay.run_index) {
+    return replay_guard_.OnCommittedStep(runner_->node().GetCommittedStep(), now);
+  }
+  const RunStatus status = runner_->GetNodeForInput().GetStatus(/*polls_leaders=*/false);
+  if (status.stages.empty() || !status.stages.front().leader.empty()) {
+    replay_guard_.OnFirstStageAvailable();
+  } else if (replay_guard_.ShouldAbandonReplay(now)) {
+    RestartInRun({run.history, run.replay.Select(run.history, GetCurrentRunIndex(run.history))},
+                 "No reachable worker has the data for the replay; returning to the fork.");
+  }
+}
+
 Node* Worker::GetNodeForInput() {
   return runner_ && !outcome_ ? &runner_->GetNodeForInput() : nullptr;
 }
@@ -582,6 +659,7 @@ StatusReport Worker::GetStatus(bool polls_leaders) {
     runner_->reporter().FillTimes(status);
   } else if (waiting_for_.empty()) {
     status.run.waiting_for = admission_.DescribeWait();
+    if (run_wait_) status.run.waiting_for += "; " + run_wait_->reason;
     if (options_.stage < 0 && !data_error_.empty()) status.run.waiting_for += "; " + data_error_;
   } else {
     status.run.waiting_for =
@@ -590,6 +668,9 @@ StatusReport Worker::GetStatus(bool polls_leaders) {
   // A first start may take long to read its data.
   if (!runner_ && (is_restart_ || waiting_for_.empty()))
     status.is_overdue = Clock::now() > start_time_ + kJoinOverdueTime;
+  for (const auto& [name, rival] : rival_runs_) {
+    if (Clock::now() < rival.second + kRivalLifetime) status.rival_runs[name] = rival.first;
+  }
   status.FillFromConfig(options_.config);
   return status;
 }

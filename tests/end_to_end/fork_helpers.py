@@ -94,9 +94,9 @@ class WorkerGroup:
         for name in names:
             self.processes.pop(name).wait()
 
-    def wait_for_exit(self):
-        """Returns the exit statuses."""
-        processes, self.processes = self.processes.values(), {}
+    def wait_for_exit(self, names=None):
+        """Returns the exit statuses, by default of all workers."""
+        processes = [self.processes.pop(name) for name in names or list(self.processes)]
         wait_until(lambda: all(process.poll() is not None for process in processes), "all exit")
         return [process.returncode for process in processes]
 

@@ -1,0 +1,52 @@
+#include "fork/directory_check.h"
+
+#include "store/run_files.h"
+#include "store/state_directories.h"
+#include "store/stored_record.h"
+
+namespace farpipe {
+namespace {
+
+namespace fs = std::filesystem;
+
+void CheckStoreFormat(const fs::path& directory) {
+  StoreReader(GetPosixFileSystem(), directory).ReadMetadata();
+}
+
+// A switch moves the description of the earlier run away, so only a restore brings it back. The
+// commit log cannot show that, because its records do not name their run.
+void CheckHasSingleRun(const fs::path& directory) {
+  const RunHistory history = ReadRunHistory(directory);
+  if (history.size() < 2 || fs::exists(directory / kPendingForksName)) return;
+  const std::optional<int> index = FindDescribedRun(directory, history);
+  if (!index || *index == GetCurrentRunIndex(history)) return;
+  throw IncompatibilityError(
+      "{} mixes two runs: its {} names the fork {}, but other files belong to the earlier run {}. "
+      "Restore a backup only into an empty directory",
+      directory.string(), kForksName, history.back().run_id.ToHex(),
+      history[*index].run_id.ToHex());
+}
+
+void RunCheck(void (*check)(const fs::path&), const fs::path& directory) try {
+  check(directory);
+} catch (const IncompatibilityError&) {
+  throw;
+} catch (const std::runtime_error&) {
+  // The store repairs or reports damage and I/O errors.
+}
+
+}  // namespace
+
+void CheckDirectoryIsCompatible(const fs::path& directory) {
+  std::set<fs::path> paths = {directory};
+  for (const fs::path& path : ListStateDirectories(GetPosixFileSystem(), directory)) {
+    RunCheck(CheckStoreFormat, path);
+    paths.insert(path);
+  }
+  for (const fs::path& path : paths) {
+    RunCheck(CheckHistoryFormat, path);
+    RunCheck(CheckHasSingleRun, path);
+  }
+}
+
+}  // namespace farpipe
