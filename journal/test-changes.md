@@ -1,4 +1,4 @@
-# Changes to existing fault tests in release 0.3.0
+#Changes to existing fault tests in release 0.3.0
 
 A fault test's limits, timing, workload and seed may not change to make it pass. A wrong test is replaced with one as strict, which someone else checks.
 This file is a model's review. Two reviewing models, which wrote none of the code, read the differences from 0.2.0 (d0a9914) and from
@@ -12,8 +12,13 @@ replaced with one as strict, except the progress timeout of the random seeds and
 | test | before | now | review |
 | --- | --- | --- | --- |
 | The progress timeout of the random seeds (`Cluster::RunUntilStalled`, `WorkMeter`) | 0.1.0: 300 s for a commit. 0.2.0: each replayed step could restart them | 300 s, extended only while jobs that are new to their worker have filled 80% of the wait, and all but 300 s of it | Accepted. In seed 400005123 of 2976a41, the only worker must compute 10 steps of 34 s. Every stall fails at most 300 s after the last new job (`progress_timeout_test.cc`). But any one worker's job counts, also in another partition, and a job counts once on each worker, so a slow, busy run passes |
-| `wrong_bits_campaign.cc`, waiting for a commit | A healthy replica had to go on alone after it had disagreed with the faulty one | The same 600 s. A machine is added only if the faulty worker is down, no other can host the stage, the status asks for a replica, and the events show the survivor to be ambiguous (`DisputeRecord`). It must first commit nothing for 30 s, through a restart | Accepted: the old test was [wrong](disputes.md#why-a-lone-suspect-must-stall), since a faulty survivor has the same evidence. Only an audit in the disputed stage ends the ambiguity; seed 700000938 committed wrong bits after one in another. `DisputeTest` adds the machine without a restart |
-| `link_rate_test.cc` of 0.1.0, deleted with its rate control | Utilization over 0.97 up to 2,000 Mbit/s, over 0.8 with jitter; a queue under 100 ms | `link_utilization_test.cc`, on whole workers: 0.97 up to 2,000 Mbit/s, and 0.88 with jitter, up to 200 ms | Partly restored. The queue is the kernel's, and is not tested. 2,000 Mbit/s is tested only with a configured rate |
+| `wrong_bits_campaign.cc`, waiting for a commit | A healthy replica had to go on alone after it had disagreed with the faulty one | The same 600 s. A machine is added only if the faulty worker is down, no other can host the stage, the status asks for a replica, and the events show the survivor to be ambiguous (`DisputeRecord`). It must first commit nothing for 30 s, through a restart | Accepted: the old test was [wrong](disputes.md#why-a-lone-suspect-must-stall), since a faulty survivor has the same evidence. Only an audit in the disputed stage ends the ambiguity;
+seed 700000938 committed wrong bits after one in another. `DisputeTest` adds the machine without a
+        restart |
+    | `link_rate_test.cc` of 0.1.0,
+    deleted with its rate control | Utilization over 0.97 up to 2, 000 Mbit / s,
+    over 0.8 with jitter;
+a queue under 100 ms | `link_utilization_test.cc`, on whole workers: 0.97 up to 2,000 Mbit/s, and 0.88 with jitter, up to 200 ms | Partly restored. The queue is the kernel's, and is not tested. 2,000 Mbit/s is tested only with a configured rate |
 | `wrong_bits_campaign.cc`, `seed_runner.cc` | Three defects; no forks | Also wrong rounding and wrong sums, each of the five in a fifth of the faulty seeds. Every third one has a second campaign with forks | Accepted. Each old defect runs in 27% of the faulty seeds, second campaigns included, against 33%, so `make simulate` now runs 2,500 seeds instead of 2,000 |
 | `HistoryAuditor`, in `verify` and the simulator's checker | The deletion of a state that was not the committed one was a divergence | Not in a fork's logs, for steps up to its origin | Accepted. Those logs lack the parent's audit that discarded the state. Computing, saving or loading it is still a divergence, and the parent's logs are checked as before |
 
@@ -32,8 +37,11 @@ The first eleven rows cover the [regressions of the solver](solver.md#regression
 | `test_placement.py`, wire ratios | Within 0.2% | Equal | Restored |
 | `rebalancing_test` | Deleted for `pool_test` | 0.1.0's cluster, faults, seed and steps, with both delays. No step over 1.2 times, and later 0.8 times (0.1.0: 0.85), the step after the same fault with home stages only. That run stands for the step before the move, since a replica is now added at once. A lasting bottleneck gets exactly two workers instead of one, which keep their home stage | Replaced, as strict |
 | `test_worker_moves_to_a_stage_that_has_lost_its_spare` | Deleted | `test_a_worker_takes_on_a_stage_that_has_lost_its_spare`, with the same cluster and faults. The same worker must keep the stage | Restored |
-| `pool_test` | Passed without the pool | A case needs 75% of the limit where home stages reach 55%. Each of the two steps after a fault is within 1.2 steps. The step of the fault keeps 1.35, and `fenmark` 75%; 0.1.0 had neither limit | Stricter |
-| `pool_test`, `EverySiteComputes` | Did not check its name; a tuned link window; 40% of the limit | Each site runs a fifth of the tasks or more; the default window; 45% | Stricter |
+| `pool_test` | Passed without the pool | A case needs 75% of the limit where home stages reach 55%. Each of the two steps after a fault is within 1.2 steps. The step of the fault keeps 1.35, and `fenmark` 75%;
+0.1.0 had neither limit | Stricter | | `pool_test`, `EverySiteComputes` | Did not check its name;
+a tuned link window;
+40 % of the limit | Each site runs a fifth of the tasks or more;
+the default window; 45% | Stricter |
 | `plant_bugs.py` | Two audit bugs were deleted | Both are back, with two more. They get 2,000 seeds with a faulty worker in each, where 0.1.0 had 400 mixed ones | Restored, with more seeds to find them |
 | `scale_test`, a slow last stage | 8 steps, two checks fewer | 32 steps and both checks. The baseline for "no step over 1.2 times" is step 2, where 0.1.0 took steps 3 and 4 | Replaced, as strict |
 | `scale_scenario.cc` | A tuned link window | The default | Restored |
@@ -56,21 +64,36 @@ The first eleven rows cover the [regressions of the solver](solver.md#regression
 | `safety_checker.cc`, `CheckCopies` | | 0.2.0's condition | It was loosened after seed 8811865 failed. That was undone, and the protocol fixed |
 | `wrong_bits_campaign.cc`, `OutvoteHealthyWorker` | The paused worker resumed while the others ran at full speed | In half of the cases they are 64 times slower for 3 s | One more interleaving. The review had the old one put back |
 | `plant_bugs.py`, when a bug counts as found | Any seed fails with it, and none without | The same, but it stops at the first such seed | As strict, after the review had the run without a bug put back |
-| `link_utilization_test.cc`, 200 Mbit/s without a configured rate | 0.1.0 had to find that the link is fast; 0.2.0 always used gateways | Through gateways in step 1, and directly in step 2 (`GatewayChoiceTest`) | A change of design. Both routes are asserted, and both must reach 0.97 at three round trips |
+| `link_utilization_test.cc`, 200 Mbit/s without a configured rate | 0.1.0 had to find that the link is fast;
+0.2.0 always used gateways | Through gateways in step 1, and directly in step 2 (`GatewayChoiceTest`) | A change of design. Both routes are asserted, and both must reach 0.97 at three round trips |
 | `cluster.cc`, `process.cc`, `fault_campaign.cc`, `seed_runner.cc` | One run and one checker | One checker per run of the history. Every third seed has a second campaign with forks | The same calls without a fork |
 | `random_scenario.cc`, `seed_runner.cc`, `wrong_bits_campaign.cc` | Drew `runtime.routing` | That setting is gone. New draws add memory limits, a slow machine and delayed audits | The same ranges and more faults, but every seed now gives another scenario. A seed that failed on 0.2.0 proves nothing by passing |
 | The simulator's network, process and machine | In `tests`; no CPU time outside jobs | In `src/simulation`, with optional `ProtocolCosts`, `get_object_bytes` and `site_mbit_per_second` | The defaults are the old behaviour |
 | `SeedTest.AWrongStateOfACommittedStep…` | Seed 2321683 showed the case | The seed has shifted. `DisputeTest.AReplicaWithAWrongStateOfACommittedStepReloadsIt` forces the case | Replacement |
-| `SeedTest.RandomScenariosAreSafeAndLive` | Two threads | One per CPU | The same seeds and checks; results do not depend on the threads |
-| `CommitRuleTest`, a total that was merged differently | Another `gradient_norm` | Another `total_digest`; another norm alone now excludes the worker | Stricter |
-| `gradient_sum_test.cc`, a total that was added wrongly | The update refused it | So do the merge, the update from a copy, and each shard | Stricter |
-| `gradient_sum_test.cc`, lossless blocks | Block 0 had 251 rows | A second tensor keeps that size | The same rows |
-| `link_queue_test.cc`, throughput | Reported after two bursts of 1 s | Only after 3 s in a row; ten bursts must report nothing | A change of design, with the same values |
-| `test_a_divergence_gives_the_command_that_recovers` | The losses of the run before the bad fork | The commits and digests of `train`, forked with half the rate | Stricter |
-| `test_forks_a_running_cluster_and_a_paused_worker_follows` | No worker receives any state of the fork's step | None receives its own stage's | The origin is now mirrored, which takes such a copy |
-| `test_continues_from_the_whole_state_with_other_settings` | The fork to AdamW inherited the rate 0.02 | It sets that rate | The same fork and assertions |
-| `reduction_tree_test.cc`, three cases | One tree | The broadcast tree has the same members, weights and inner nodes. Every shard's tree must partition the step | As strict, after the review had a slow standby put back |
-| `solver_test`, guests | Exactly 12 replicas; worker 1 is the guest | At most 10, with the same limit of 1.2; worker 3, one of three equal ones | As strict |
+| `SeedTest.RandomScenariosAreSafeAndLive` | Two threads | One per CPU | The same seeds and checks;
+results do not depend on the threads | | `CommitRuleTest`,
+    a total that was merged differently | Another `gradient_norm` | Another `total_digest`;
+another norm alone now excludes the worker | Stricter | | `gradient_sum_test.cc`,
+    a total that was added wrongly | The update refused it | So do the merge,
+    the update from a copy, and each shard | Stricter | | `gradient_sum_test.cc`,
+    lossless blocks | Block 0 had 251 rows | A second tensor keeps that size | The same rows |
+        | `link_queue_test.cc`,
+    throughput | Reported after two bursts of 1 s | Only after 3 s in a row;
+ten bursts must report nothing | A change of design,
+    with the same values | | `test_a_divergence_gives_the_command_that_recovers` |
+        The losses of the run before the bad fork | The commits and digests of `train`,
+    forked with half the rate | Stricter |
+        | `test_forks_a_running_cluster_and_a_paused_worker_follows` |
+        No worker receives any state of the fork 's step | None receives its own stage' s |
+        The origin is now mirrored,
+    which takes such a copy | | `test_continues_from_the_whole_state_with_other_settings` |
+        The fork to AdamW inherited the rate 0.02 | It sets that rate |
+        The same fork and assertions | | `reduction_tree_test.cc`,
+    three cases | One tree | The broadcast tree has the same members,
+    weights and inner nodes.Every
+            shard's tree must partition the step | As strict, after the review had a slow standby put back | | `solver_test`, guests |
+        Exactly 12 replicas;
+worker 1 is the guest | At most 10, with the same limit of 1.2; worker 3, one of three equal ones | As strict |
 | `solver_test`, stragglers | 85% with standing spares | 85% with the replicas that the slowdown adds | Weaker alone. `pool_test`'s limits cover the step of the fault |
 | `pool_test`, a guest is dropped | Worker w2 hosts 2 stages, then 1 | At least 9 replicas, then exactly 8 | Stricter at the end |
 | `planner_test` | The formula's prediction | The same limits on the simulated step. One worker's sum of tasks is exact for the formula, and within 1% for the simulation at a steady speed. With `plan`'s varying speed, a further check allows 3% | As strict |
@@ -105,3 +128,5 @@ add noise. `test_pytorch_reference.py` is the test of the requirement that gradi
 | `test_revert_returns_to_an_earlier_fork_of_the_same_step`, fourth command | Both workers exit 0 and ignore the command's `--set`, which asserted F15 | Each exits 1 and names `--revert`. The number of runs and the setting in effect are checked as before | Not yet done |
 | `test_workers_refuse_and_print_the_fork_command` | The fork appears before stage 1's worker starts, which asserted F4 | That worker starts before the wait. The worker without options must still follow, and the exit statuses and digests are checked as before | Not yet done |
 | `SafetyChecker::SetStopStep` | The checker knew only the configured checkpoint steps | `StopRequestTest`, which is new, tells it the step from which a stop saves every step. No other test calls it | Not yet done |
+| `plant_bugs.py`, an exit before the final step is mirrored | Removes the test of `is_final_step_mirrored` | That flag is gone: the planted worker finishes as soon as the final step is committed | Not yet done |
+| `RandomMirrorTest`, changed while it was being written | Seed 4 failed because a commit of 30 ms ago was in one log only | In mid-run, a commit also counts if a running worker has agreed on the step before it. Its states must still be on the other disks, and the final step needs the log | Not yet done |

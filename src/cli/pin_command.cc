@@ -34,6 +34,7 @@ struct StoredSteps {
   RunHistory history;
   PinSet pins;
   Step commit_step;
+  size_t stage_count = 0;
   // Set for workers of a cluster that has further ones. A worker may lack a step that others keep.
   std::optional<RetentionPolicy> cluster_policy;
   StagesByStep stages;                        // The committed checkpoints of the current line.
@@ -75,6 +76,7 @@ StoredSteps ReadStoredSteps(const std::vector<Path>& directories) {
     if (ReadCurrentRunIndex(directory) != GetCurrentRunIndex(stored.history)) continue;
     if (const auto commit = StoreReader(file_system, directory).ReadLastCommit()) {
       stored.commit_step = std::max(stored.commit_step, commit->step);
+      stored.stage_count = commit->state_digests.size();
     }
   }
   for (const Path& directory : directories) {
@@ -189,17 +191,33 @@ bool IsWorkerRunning(const Path& directory) try {
   return true;
 }
 
-// Until then, the change is lost with the worker's machine.
-void WaitUntilShared(const Path& directory, size_t pin_count) {
+// Returns why a change of the pins may not take effect, or nothing.
+std::string DescribeUnsharedChange(const Path& directory, size_t pin_count,
+                                   const std::vector<Step>& steps) {
+  const SharedPins shared = RetentionFiles(GetPosixFileSystem(), directory).ReadSharedPins();
+  if (shared.count < pin_count) return "no second worker has the change yet";
+  const auto step = std::ranges::find_first_of(steps, shared.incomplete_steps);
+  if (step == steps.end()) return "";
+  return fmt::format(
+      "no worker that holds some stage of step {} has the pin yet, so its holders may still delete "
+      "it",
+      *step);
+}
+
+// Until then, the change is lost with the worker's machine, or one of `steps` expires elsewhere.
+void WaitUntilShared(std::vector<Path> directories, size_t pin_count,
+                     const std::vector<Step>& steps) {
   constexpr std::chrono::seconds kTimeout{10};
-  if (!exists(directory / kAddressFileName)) return;
+  std::erase_if(directories, [](const Path& path) { return !exists(path / kAddressFileName); });
+  if (directories.empty()) return;
+  std::partition(directories.begin(), directories.end(), IsWorkerRunning);
+  const Path& directory = directories.front();
   const auto deadline = std::chrono::steady_clock::now() + kTimeout;
-  while (RetentionFiles(GetPosixFileSystem(), directory).ReadSharedPinCount() < pin_count) {
+  for (std::string cause; !(cause = DescribeUnsharedChange(directory, pin_count, steps)).empty();) {
     if (!IsWorkerRunning(directory) || std::chrono::steady_clock::now() > deadline) {
       return fmt::print(stderr,
-                        "farpipe: warning: no second worker has the change yet; they learn it when "
-                        "they reach the worker of {}\n",
-                        directory.string());
+                        "farpipe: warning: {}; they learn it when they reach the worker of {}\n",
+                        cause, directory.string());
     }
     std::this_thread::sleep_for(std::chrono::milliseconds(20));
   }
@@ -216,7 +234,13 @@ void RunPin(const PinOptions& options) {
       const FileOwnerScope owner(directory);
       RetentionFiles(GetPosixFileSystem(), directory).AddPins(stored.pins);
     }
-    if (directories.size() == 1) WaitUntilShared(directories.front(), stored.pins.size());
+    std::vector<Step> remote_steps(options.steps.begin(), options.steps.end());
+    std::erase_if(remote_steps, [&](Step step) {
+      return options.removes || stored.stages[step].size() == stored.stage_count;
+    });
+    if (directories.size() == 1 || !remote_steps.empty()) {
+      WaitUntilShared(directories, stored.pins.size(), remote_steps);
+    }
   }
   // A running worker may have deleted a checkpoint meanwhile, so the directories are read again.
   PrintSteps(ReadStoredSteps(directories));

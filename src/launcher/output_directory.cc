@@ -87,17 +87,9 @@ std::vector<fs::path> OutputDirectory::ListWorkerDirectories() const {
   return directories;
 }
 
-// Release 0.1.0 wrote no marker, and its runs ended with the final commit.
 bool OutputDirectory::IsRunFinished() const {
   if (report_.GetLastStep() < Step(config_.definition.training.steps)) return false;
-  bool expects_marker = !config_.history.empty();
-  for (const fs::path& directory : ListWorkerDirectories()) {
-    if (ReadCurrentRunIndex(directory) != config_.GetRunIndex()) continue;
-    const RetentionFiles files(GetPosixFileSystem(), directory);
-    if (files.IsFinished(run_id_)) return true;
-    expects_marker |= files.HasPolicy();
-  }
-  return !expects_marker;
+  return HasRunFinished(ListWorkerDirectories(), run_id_, config_.GetRunIndex());
 }
 
 RunReport OutputDirectory::OpenReport() const {

@@ -10,6 +10,7 @@
 #include "kernels/thread_pool.h"
 #include "store/directory_switch.h"
 #include "store/process_locks.h"
+#include "store/retention_files.h"
 #include "store/run_files.h"
 #include "store/state_directories.h"
 #include "store/store_reader.h"
@@ -394,8 +395,15 @@ StatusReport ReadStatusFromDisk(const fs::path& run_directory) {
       // Other workers hold the same commits.
     }
   }
+  const Digest store_run_id = run.run_id;
   report.FillFromConfig(config);
-  run.phase = report.GetCommittedStep() == run.final_step ? "finished" : "not_running";
+  run.phase = "not_running";
+  if (report.GetCommittedStep() != run.final_step) return report;
+  if (HasRunFinished(ListWorkerDirectories(run_directory), store_run_id, config.GetRunIndex())) {
+    run.phase = "finished";
+  } else {
+    run.waiting_for = "the final step is committed, but not mirrored; start the workers again";
+  }
   return report;
 }
 

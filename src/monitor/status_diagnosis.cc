@@ -125,18 +125,34 @@ bool MayHoldUnreportedStates(const Json& worker) {
 }
 
 void AddHistoryAlerts(const Json& status, Json& alerts) {
-  const auto list_steps = [&](const char* key) {
-    std::set<int64_t> steps;
+  const auto list_steps = [&](const char* key, const char* abandoned_key) {
+    auto steps = status.value(abandoned_key, std::set<int64_t>());
     for (const Json& stage : status.at("stages"))
       steps.merge(stage.value(key, std::set<int64_t>()));
     return fmt::format("{}", fmt::join(steps, ", "));
   };
-  if (const std::string steps = list_steps("unmirrored_steps"); !steps.empty()) {
-    AddAlert(alerts, "history_unmirrored", "",
-             fmt::format("step {}, pinned or a fork's origin, is not mirrored yet", steps),
-             "Retire no machine until it is.");
+  const auto list_stages = [&](const char* key) {
+    std::vector<int> stages;
+    for (const Json& stage : status.at("stages")) {
+      if (stage.value(key, false)) stages.push_back(stage.at("stage"));
+    }
+    return fmt::format("{}", fmt::join(stages, ", "));
+  };
+  if (const std::string stages = list_stages("has_single_copy"); !stages.empty()) {
+    AddAlert(alerts, "single_copy", "",
+             fmt::format("the last commit of stage {} is on only one machine", stages),
+             "Repair the disks of the other machines, and retire no machine.", "error");
   }
-  if (const std::string steps = list_steps("lost_pins");
+  if (const std::string steps = list_steps("unmirrored_steps", "unmirrored_abandoned_pins");
+      !steps.empty()) {
+    AddAlert(alerts, "history_unmirrored", "", fmt::format("step {} is not mirrored yet", steps),
+             "Retire no machine until it is.");
+  } else if (const std::string stages = list_stages("is_stale"); !stages.empty()) {
+    AddAlert(alerts, "history_unmirrored", "",
+             fmt::format("there is no current report on the copies of stage {}", stages),
+             "Retire no machine until there is.");
+  }
+  if (const std::string steps = list_steps("lost_pins", "lost_abandoned_pins");
       !steps.empty() && std::ranges::none_of(status.at("workers"), MayHoldUnreportedStates)) {
     AddAlert(alerts, "pin_lost", "",
              fmt::format("no reachable worker holds some stage of pinned step {}", steps),

@@ -41,6 +41,8 @@ Json ConvertToJson(const StageStatus& stage) {
           {"metrics", stage.metrics},
           {"checkpoint_holders", holders},
           {"unmirrored_steps", ConvertToJson(stage.unmirrored_steps)},
+          {"is_stale", stage.is_stale},
+          {"has_single_copy", stage.has_single_copy},
           {"lost_pins", ConvertToJson(stage.lost_pins)}};
 }
 
@@ -208,6 +210,8 @@ StatusDocument CreateStatusDocument(const StatusReport& report) {
       {"step_seconds", ConvertToJson(report.step_seconds)},
       {"tokens_per_second", ConvertToJson(report.GetTokensPerSecond())},
       {"stages", ConvertToJson(run.stages)},
+      {"unmirrored_abandoned_pins", run.unmirrored_abandoned_pins},
+      {"lost_abandoned_pins", run.lost_abandoned_pins},
       {"boundaries", DescribeBoundaries(report)},
       {"links", DescribeLinks(run.links)},
       {"relayed_links", DescribeRelayedLinks(run)},

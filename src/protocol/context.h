@@ -59,7 +59,15 @@ struct Context {
   bool has_arithmetic_error = false;  // A job has thrown ArithmeticError.
   // By the coordinator's measurements, this worker is too slow to lead or to coordinate.
   bool has_slow_cpu = false;
-  bool is_final_step_mirrored = false;
+  // See EndRecord.
+  std::set<std::string> final_sites;
+  std::set<Step> unmirrored_steps;
+  bool is_finished = false;  // See Termination.
+  // Covers the reachable processes and the condition of their disks.
+  uint64_t members_checksum = 0;
+  Time other_site_contact_time = Time::min();  // When a second site was last reachable.
+  // A second site was reachable just now, or a known address has not been tried for long enough.
+  bool expects_other_site = false;
   RetentionPolicy retention =
       CreateRetentionPolicy(options.settings, *options.definition, options.history);
   PinTable pins{options.history};
@@ -82,6 +90,13 @@ struct Context {
   Step GetFinalStep() const {
     return options.replayed_run_index ? GetLastSharedStep(options.history, run_index)
                                       : retention.final_step;
+  }
+  // A report on what is mirrored is valid only for a worker that has the same value.
+  uint64_t GetMirrorChecksum() const { return members_checksum + pins.entries().size(); }
+  // Whether the checkpoints of `step` never expire.
+  bool IsPermanent(Step step) const {
+    return step == retention.final_step || pins.Contains(step) ||
+           retention.origin_steps.contains(step);
   }
   bool NeedsValidation(Step step) const {
     return GetTraining().validation_microbatches > 0 && options.definition->IsValidationStep(step);

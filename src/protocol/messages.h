@@ -32,7 +32,8 @@ struct StatusReply {
   bool is_replaying = false;
   bool is_blocked = false;  // The stage waits for something other than computation.
   std::vector<WorkerStatus> workers;
-  FARPIPE_MESSAGE(StatusReply, stage, base_step, is_replaying, is_blocked, workers)
+  uint64_t mirror_checksum = 0;  // See Context::GetMirrorChecksum.
+  FARPIPE_MESSAGE(StatusReply, stage, mirror_checksum, base_step, is_replaying, is_blocked, workers)
 };
 
 // Any level-triggered message, compressed against the previous one of its type.
@@ -63,7 +64,8 @@ using Message =
                  Chunk, ChunkAck, Inventory, Progress, Statistics, Assignment, CopyAssignment,
                  StageSummary, StatusRequest, StatusReply, ChunkBacklog, WorkerInfoRequest, Delta,
                  DeltaRefusal, LinkCredit, JoinRequest, Referral, Bundle, StageTimes, StageShares,
-                 HostingAssignment, PinUpdate, StopRequest, NetworkProbe, RunSummary, RelayedQuery>;
+                 HostingAssignment, PinUpdate, StopRequest, NetworkProbe, RunSummary, RelayedQuery,
+                 SharedFileRequest, SharedFilePart>;
 
 template <typename... Types>
 bool HoldsAnyOf(const Message& message) {

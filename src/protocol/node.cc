@@ -8,6 +8,7 @@
 #include "protocol/scheduling/leader.h"
 #include "protocol/status_service.h"
 #include "protocol/stop_saver.h"
+#include "protocol/storage/file_replicator.h"
 #include "protocol/storage/node_metadata.h"
 #include "protocol/storage/pin_replicator.h"
 #include "protocol/termination.h"
@@ -60,14 +61,15 @@ struct Node::Implementation {
   RefusalMonitor refusal_monitor{context, invalidations};
   Ledger ledger{context, overlay, disk};
   CheckpointManager checkpoint_manager{context, disk, ledger};
-  PinReplicator pins{context, overlay, disk};
+  PinReplicator pins{context, overlay, disk, checkpoint_manager};
+  FileReplicator shared_files{context, overlay, disk};
   StopSaver stop_saver{context, overlay, ledger};
   StageInboxes inboxes = StageInboxes(context.GetStageCount(), {context, membership});
   ReplicaSet replicas{context, overlay, disk, ledger, checkpoint_manager, inboxes};
   LeaderReporter reporter{context, overlay, disk, ledger, checkpoint_manager, replicas};
   StatusService status{context, overlay, disk, ledger, invalidations, inboxes};
   NodeMetadata metadata{context, overlay, disk, invalidations, status.roster()};
-  Termination termination{context, overlay, disk, ledger, invalidations};
+  Termination termination{context, overlay, disk, ledger, invalidations, checkpoint_manager};
   std::function<void(const WorkerName&, const RelayedQuery&)> relayed_query_handler;
   std::map<Stage, Leader> leaders;
   std::optional<Coordinator> coordinator;
@@ -105,9 +107,9 @@ void Node::Implementation::OpenStore() {
           const std::string pin_report =
               files.AdoptPolicy(context.retention, contents.checkpoints, log_end);
           if (!pin_report.empty()) contents.damage_reports.push_back(pin_report);
-          return [this, contents, is_finished = files.IsFinished(context.options.run_id)] {
-            if (is_finished) termination.OnFinishedMarkerFound();
+          return [this, contents, marker = files.ReadFinishedMarker(context.options.run_id)] {
             OnStoreOpened(contents);
+            if (marker) termination.OnFinishedMarkerFound(*marker);
           };
         } catch (const IncompatibilityError& error) {
           return fail_locally(error);
@@ -176,6 +178,8 @@ void Node::Implementation::DispatchPacket(Packet packet, const SharedBytes& payl
         if (relayed_query_handler) relayed_query_handler(source, query);
       },
       [&](const PinUpdate& update) { pins.OnUpdate(update); },
+      [&](const SharedFileRequest& request) { shared_files.OnRequest(source, request); },
+      [&](const SharedFilePart& part) { shared_files.OnPart(source, part); },
       [&](const Subscription& request) {
         needs_reconcile |= replicas.OnSubscription(packet, request);
       },
@@ -262,8 +266,10 @@ void Node::Implementation::Reconcile() {
   refusal_monitor.CheckRefusals(ledger.GetAgreedStep());
   metadata.SaveChanges();
   pins.ReplicatePins();
+  shared_files.ReplicateFiles();
   needs_reconcile |= context.hosted_stages != previous_stages;
-  overlay.PublishGossip(ledger.GetAgreedStep(), invalidations.List(), invalidations.suspicions());
+  overlay.PublishGossip(ledger.GetAgreedStep(), invalidations.List(), invalidations.suspicions(),
+                        termination.GetEndRecord());
   status.ExchangeStatus();
 }
 
@@ -299,8 +305,9 @@ Time Node::Implementation::RunRound() {
     needs_reconcile = true;
     overlay.SetExcluded(invalidations.ListExcluded());
   }
-  overlay.SetOwnCondition(disk.IsReady(), disk.GetError());
+  overlay.SetOwnCondition(disk.IsReady() && shared_files.IsReady(), disk.GetError());
   const Time overlay_time = overlay.UpdateSessions();
+  termination.ObserveMembers();
   if (std::exchange(membership_version, membership.GetVersion()) != membership.GetVersion()) {
     MarkAllChanged();
   }
@@ -374,6 +381,7 @@ void Node::OnSessionOpened(const WorkerName& peer) {
 void Node::OnSessionClosed(const WorkerName& peer) {
   implementation_->overlay.OnSessionClosed(peer);
   implementation_->termination.OnSessionClosed(peer);
+  implementation_->status.OnSessionClosed(peer);
 }
 
 void Node::OnConnectFailed(const std::string& address, const std::string& reason) {

@@ -18,6 +18,7 @@ namespace farpipe {
 
 class Dataset;
 struct RelayedQuery;
+class SharedFiles;
 struct RunDefinition;
 
 struct NodeOptions {
@@ -46,6 +47,9 @@ struct NodeOptions {
   // The most jobs of the replica that are submitted to the host and not yet complete.
   int max_concurrent_jobs = 1;
   int max_stage_count = std::numeric_limits<int>::max();  // That the memory and the disk can hold.
+  // The stages for whose snapshots the disk has room, including the hosted ones.
+  int max_stored_stage_count = std::numeric_limits<int>::max();
+  std::shared_ptr<SharedFiles> shared_files;  // May be null.
   // The stored activations of all hosted stages may take `memory_bytes` less `replica_bytes` for
   // each stage, or `min_activation_bytes` if that is more. Beyond it, forward tasks are repeated.
   size_t memory_bytes = 0;

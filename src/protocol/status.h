@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -65,8 +66,11 @@ struct StageStatus {
   std::map<Step, std::vector<WorkerName>> checkpoint_holders;
   std::vector<Step> unmirrored_steps;  // See CopyPlanner::ListUnmirroredSteps.
   std::vector<Step> lost_pins;         // See CopyPlanner::ListLostPins.
+  // The leader was asked, and has not answered since the last change of members or pins.
+  bool is_stale = false;
+  bool has_single_copy = false;  // See CopyPlanner::HasSingleCopy.
   FARPIPE_FIELDS(stage, leader, waiting_for, metrics, checkpoint_holders, unmirrored_steps,
-                 lost_pins)
+                 lost_pins, is_stale, has_single_copy)
   bool operator==(const StageStatus&) const = default;
 };
 
@@ -111,8 +115,12 @@ struct RunStatus {
   int64_t train_token_count = 0;  // 0 if no worker with data is reachable.
   // The newest step on which all stages agree. It is after `last_commit` between checkpoints.
   std::optional<CommitRecord> last_agreed;
+  // Of the pinned steps that a rollback has abandoned.
+  std::set<int64_t> unmirrored_abandoned_pins;
+  std::set<int64_t> lost_abandoned_pins;
   FARPIPE_FIELDS(reporter, run_id, final_step, last_commit, last_agreed, phase, waiting_for, stages,
-                 workers, conditions, replicas, boundary_creep, links, train_token_count)
+                 workers, conditions, replicas, boundary_creep, links, train_token_count,
+                 unmirrored_abandoned_pins, lost_abandoned_pins)
 };
 
 }  // namespace farpipe

@@ -6,6 +6,7 @@
 #include <tuple>
 
 #include "protocol/batching.h"
+#include "protocol/storage/file_replicator.h"
 
 namespace farpipe {
 namespace {
@@ -17,16 +18,23 @@ constexpr Duration kTrackingInterval = seconds(10);
 constexpr int kBatchingDelaysPerSample = 100;
 
 // `status.workers` still has an entry for each stage that a worker hosts.
-void AddReplicas(RunStatus& status) {
+void AddReplicas(const Membership& membership, RunStatus& status) {
+  std::map<WorkerName, std::set<Stage>> current_stages;
   std::set<WorkerName> computing;
   for (const WorkerStatus& worker : status.workers) {
     if (worker.state == "computing") computing.insert(worker.name);
+    if (worker.state != "catching_up") current_stages[worker.name].insert(worker.stage);
     status.replicas[worker.name].push_back({worker.stage, worker.microbatch_seconds,
                                             worker.assigned_microbatches,
                                             worker.finished_microbatches});
   }
   for (WorkerStatus& worker : status.workers) {
     if (worker.state == "standby" && computing.contains(worker.name)) worker.state = "computing";
+    const WorkerInfo* record = membership.FindReachable(worker.name);
+    if (record != nullptr &&
+        !std::ranges::includes(current_stages[worker.name], record->hosted_stages)) {
+      worker.state = "catching_up";
+    }
   }
 }
 
@@ -74,6 +82,9 @@ void StatusService::ExchangeStatus() {
   if (context_.now >= next_tracking_time_) {
     next_tracking_time_ = context_.now + kTrackingInterval;
     roster_.UpdateAbsences();
+    std::erase_if(close_times_, [&](const auto& entry) {
+      return context_.now > entry.second + kRefreshInterval;
+    });
   }
   overlay_.SetHostCondition(static_cast<float>(context_.host.GetRelativeSpeed()),
                             context_.host.DescribeBoundaryCreep());
@@ -134,12 +145,23 @@ void StatusService::AddSilentWorkers(RunStatus& status) const {
   });
 }
 
-const StatusReply* StatusService::AddStageReplies(RunStatus& status,
+// The exit of a neighbour is known here before the other workers' reports of it arrive.
+bool StatusService::AreHoldersUncertain() const {
+  return std::ranges::any_of(overlay_.membership().ListReachable(), [&](const WorkerInfo* worker) {
+    const Time* close_time = FindOrNull(close_times_, worker->name);
+    return !worker->ready ||
+           (close_time != nullptr && context_.now < *close_time + kRefreshInterval &&
+            !ContainsValue(overlay_.ListNeighbors(), worker->name));
+  });
+}
+
+const StatusReply* StatusService::AddStageReplies(RunStatus& status, bool polls_leaders,
                                                   std::vector<Stage>& missing_stages) const {
   const Step agreed_step = ledger_.GetAgreedStep();
   // A stage that is blocked explains the others' waits. Otherwise gradients flow backwards, so the
   // last stage that is waiting does.
   const StatusReply* cause = nullptr;
+  const bool is_uncertain = AreHoldersUncertain();
   for (Stage stage; stage < Stage(context_.GetStageCount()); ++stage) {
     const WorkerInfo* leader = overlay_.membership().FindLeader(stage);
     const StatusReply* reply =
@@ -159,16 +181,27 @@ const StatusReply* StatusService::AddStageReplies(RunStatus& status,
         cause = reply;
       }
     }
+    status.stages.back().is_stale =
+        polls_leaders && !context_.is_finished &&
+        (is_uncertain || reply == nullptr ||
+         reply->mirror_checksum != context_.GetMirrorChecksum() ||
+         (agreed_step == context_.retention.final_step && reply->base_step < agreed_step));
   }
   return cause;
 }
 
 void StatusService::DescribeEnd(const std::vector<Stage>& missing_stages, RunStatus& status) const {
-  if (context_.is_final_step_mirrored) {
+  if (context_.is_finished) {
     status.phase = "finished";
   } else if (missing_stages.empty()) {
     status.phase = "mirroring";
     status.waiting_for = "the final step is committed, and is being mirrored to a second site";
+    for (const WorkerInfo* worker : overlay_.membership().ListReachable()) {
+      if (worker->disk_error.empty()) continue;
+      status.waiting_for +=
+          fmt::format("; worker {} cannot store a copy: {}", worker->name, worker->disk_error);
+      break;
+    }
   } else {
     status.phase = "stalled";
     status.waiting_for = fmt::format(
@@ -187,8 +220,11 @@ RunStatus StatusService::GetStatus(bool polls_leaders) {
   if (const CommitRecord* record = ledger_.FindRecord(agreed_step)) status.last_agreed = *record;
 
   std::vector<Stage> missing_stages;
-  const StatusReply* cause = AddStageReplies(status, missing_stages);
-  AddReplicas(status);
+  const StatusReply* cause = AddStageReplies(status, polls_leaders, missing_stages);
+  AddReplicas(overlay_.membership(), status);
+  const WorkerList& members = overlay_.membership().ListReachable();
+  status.unmirrored_abandoned_pins = ListUnmirroredAbandonedPins(members);
+  status.lost_abandoned_pins = ListLostAbandonedPins(context_, members);
   AddSilentWorkers(status);
   AddConditionsAndLinks(overlay_.membership(), status);
 

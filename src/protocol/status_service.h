@@ -31,10 +31,14 @@ class StatusService {
   RunStatus GetStatus(bool polls_leaders);
   WorkerRoster& roster() { return roster_; }
 
+  void OnSessionClosed(const WorkerName& peer) { close_times_[peer] = context_.now; }
+
  private:
+  bool AreHoldersUncertain() const;
   // Appends the stages without a leader to `missing_stages`. Returns the reply that explains what
   // the run is waiting for, or null.
-  const StatusReply* AddStageReplies(RunStatus& status, std::vector<Stage>& missing_stages) const;
+  const StatusReply* AddStageReplies(RunStatus& status, bool polls_leaders,
+                                     std::vector<Stage>& missing_stages) const;
   void DescribeEnd(const std::vector<Stage>& missing_stages, RunStatus& status) const;
   void AddSilentWorkers(RunStatus& status) const;
 
@@ -47,6 +51,7 @@ class StatusService {
   std::map<Stage, std::set<WorkerName>> requesters_;
   WorkerRoster roster_{context_, overlay_.membership()};
   Time next_tracking_time_ = Time::min();
+  std::map<WorkerName, Time> close_times_;
   Time poll_until_ = Time::min();
   Time next_poll_time_ = Time::min();
   Statistics statistics_;

@@ -1,7 +1,11 @@
 #include "protocol/termination.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 
+#include "base/random.h"
+#include "protocol/durability/mirror_rule.h"
 #include "store/store.h"
 
 namespace farpipe {
@@ -10,18 +14,146 @@ namespace {
 constexpr Duration kMinLinger = milliseconds(300);
 constexpr Duration kMaxLinger = seconds(5);
 constexpr Duration kStallWarningDelay = seconds(30);
+// A run ends in one site only after the others have been away for this long. It outlasts a restart
+// of their workers, a short outage with the dialer's backoff, and a dial that times out.
+constexpr Duration kSiteReturnTimeout = seconds(15);
+// After a start, an address that refuses connections is tried for this long.
+constexpr Duration kMinDialDuration = seconds(5);
 
 }  // namespace
+
+void Termination::MergeMarkerSites(const std::set<std::string>& sites) {
+  if (sites.size() == 1 && !sites.contains(context_.options.site)) return;
+  if (!marker_sites_) marker_sites_.emplace();
+  MergeSiteRecord(sites, context_.options.site, *marker_sites_);
+}
+
+std::optional<Stage> Termination::FindMissingStage() const {
+  for (Stage stage; stage < Stage(context_.GetStageCount()); ++stage) {
+    if (overlay_.membership().FindLeader(stage) == nullptr) return stage;
+  }
+  return std::nullopt;
+}
 
 void Termination::OnGossip(const WorkerName& peer, const Gossip& gossip) {
   if (Gossip* known = FindOrNull(neighbor_gossip_, peer)) {
     // A neighbour that missed the end may need many requests for the commit log.
     const bool is_fetching =
         gossip.agreed_step > known->agreed_step && gossip.agreed_step < ledger_.GetAgreedStep();
-    if (is_fetching && context_.is_final_step_mirrored) linger_start_time_ = context_.now;
+    if (is_fetching && context_.is_finished) linger_start_time_ = context_.now;
     *known = gossip;
   }
-  context_.is_final_step_mirrored |= gossip.is_final_step_mirrored;
+  if (!gossip.end_record) return;
+  const EndRecord& record = *gossip.end_record;
+  MergeSiteRecord(record.final_sites, context_.options.site, context_.final_sites);
+  context_.unmirrored_steps.insert(record.unmirrored_steps.begin(), record.unmirrored_steps.end());
+  has_late_worker_ |= record.has_late_worker;
+  are_markers_void_ |= record.are_markers_void;
+  if (record.marker_sites) MergeMarkerSites(*record.marker_sites);
+}
+
+void Termination::OnFinishedMarkerFound(const FinishedMarker& marker) {
+  has_finished_marker_ = true;
+  stored_marker_ = marker;
+  stored_marker_->checkpoint_count =
+      std::max(marker.checkpoint_count, checkpoints_.CountFiles(context_.retention.final_step));
+  MergeMarkerSites(marker.sites);
+  context_.unmirrored_steps.insert(marker.unmirrored_steps.begin(), marker.unmirrored_steps.end());
+}
+
+bool Termination::IsVerifying() const {
+  return has_finished_marker_ && context_.final_sites.empty() && !are_markers_void_ &&
+         std::ranges::any_of(checkpoints_.ListUnverified(), [&](const CheckpointEntry& entry) {
+           return entry.info.step == context_.retention.final_step;
+         });
+}
+
+std::optional<EndRecord> Termination::GetEndRecord() const {
+  EndRecord record{context_.final_sites, marker_sites_,    are_markers_void_,
+                   IsVerifying(),        has_late_worker_, context_.unmirrored_steps};
+  return record != EndRecord() ? std::optional(std::move(record)) : std::nullopt;
+}
+
+bool Termination::HasUntriedAddress() const {
+  if (!disk_.IsReady()) return true;  // It holds the addresses of earlier neighbours.
+  const Duration elapsed = context_.now - ready_time_;
+  return elapsed < kSiteReturnTimeout &&
+         std::ranges::any_of(overlay_.dialer().seed_addresses(), [&](const std::string& address) {
+           // An address in `--join` may be another name of a reachable worker, and never fail.
+           const bool is_pending = overlay_.dialer().GetFailure(address).empty() &&
+                                   !ContainsValue(context_.options.join_addresses, address);
+           return (elapsed < kMinDialDuration || is_pending) &&
+                  std::ranges::none_of(
+                      overlay_.membership().ListReachable(),
+                      [&](const auto* worker) { return worker->address == address; });
+         });
+}
+
+void Termination::ObserveMembers() {
+  const Membership& membership = overlay_.membership();
+  if (!disk_.IsReady()) ready_time_ = context_.now;
+  // This comes first, because a paused worker finds its sessions closed when it continues.
+  if (reaches_other_site_) context_.other_site_contact_time = context_.now;
+  if (std::exchange(membership_version_, membership.GetVersion()) != membership.GetVersion()) {
+    reaches_other_site_ = SpansSites(membership.ListReachable());
+    context_.members_checksum = 0;
+    for (const WorkerInfo* worker : membership.ListReachable()) {
+      context_.members_checksum +=
+          RandomStream{worker->incarnation}.GetBits(worker->disk_error.empty() ? 0 : 1);
+    }
+  }
+  context_.expects_other_site =
+      context_.now < context_.other_site_contact_time + kSiteReturnTimeout ||
+      (ledger_.GetCommittedStep() >= context_.retention.final_step && HasUntriedAddress());
+}
+
+bool Termination::CoversSites(const std::set<std::string>& sites) const {
+  if (sites.size() > 1) return true;
+  // The marker of an earlier release names no site.
+  return !reaches_other_site_ && !context_.expects_other_site &&
+         (sites.empty() ? has_finished_marker_ || context_.other_site_contact_time == Time::min()
+                        : sites.contains(context_.options.site));
+}
+
+const std::set<std::string>* Termination::FindFinalSites() const {
+  if (ledger_.GetCommittedStep() < context_.retention.final_step) return nullptr;
+  if (!context_.final_sites.empty() && CoversSites(context_.final_sites)) {
+    return &context_.final_sites;
+  }
+  return AreMarkersSufficient() ? &*marker_sites_ : nullptr;
+}
+
+// Markers say what was true once, so they only stand in for leaders that cannot be asked.
+bool Termination::AreMarkersSufficient() const {
+  if (!marker_sites_ || are_markers_void_ || (has_late_worker_ && !FindMissingStage()))
+    return false;
+  // This worker's empty directory may have replaced the one that the markers count.
+  const bool may_be_replacement = !has_finished_marker_ && !had_commits_.value_or(false) &&
+                                  marker_sites_->size() > 1 &&
+                                  marker_sites_->contains(context_.options.site);
+  const bool is_verifying =
+      IsVerifying() || std::ranges::any_of(neighbor_gossip_, [](const auto& entry) {
+        return entry.second.end_record && entry.second.end_record->is_verifying;
+      });
+  return !may_be_replacement && !is_verifying && CoversSites(*marker_sites_);
+}
+
+std::string Termination::DescribeFinalSites() const {
+  if (const std::set<std::string>& sites = *FindFinalSites(); sites.size() > 1) {
+    std::string text =
+        fmt::format("The final step is in each of the sites {}.", fmt::join(sites, ", "));
+    if (context_.unmirrored_steps.empty()) return text;
+    return fmt::format(
+        "{} Step {} is not mirrored, for lack of disk space or of a reachable holder, so releasing "
+        "a site may lose it.",
+        text, fmt::join(context_.unmirrored_steps, ", "));
+  }
+  std::set<std::string> absent_sites = ListSites(overlay_.membership().ListUnreachable());
+  absent_sites.erase(context_.options.site);
+  std::string text = fmt::format("The final step is only in site {}", context_.options.site);
+  if (absent_sites.empty()) return text + ".";
+  return fmt::format("{}, because site {} is away. Do not release site {}.", text,
+                     fmt::join(absent_sites, ", "), context_.options.site);
 }
 
 void Termination::OnShutdown(const WorkerName& source, const Shutdown& shutdown) {
@@ -52,21 +184,29 @@ std::optional<NodeOutcome> Termination::DecideOutcome() {
     if (!shutdown_->failure) return NodeOutcome{Kind::kStopped};
     return NodeOutcome{Kind::kFailed, shutdown_->failure->message, shutdown_->failure->kind};
   }
-  const Step final_step = context_.retention.final_step;
-  if (!context_.is_final_step_mirrored || ledger_.GetCommittedStep() < final_step) {
-    return std::nullopt;
-  }
-  WriteFinishedMarker();
+  if (!context_.is_finished) return std::nullopt;
   return NodeOutcome{Kind::kFinished};
 }
 
-void Termination::WriteFinishedMarker() {
-  if (has_finished_marker_ || !disk_.IsOpen()) return;
+void Termination::UpdateFinishedMarker() {
+  if (is_writing_marker_ || !disk_.IsOpen() || !disk_.IsRetryDue()) return;
+  std::optional<FinishedMarker> marker;
+  if (const std::set<std::string>* sites = FindFinalSites()) {
+    marker = {checkpoints_.CountFiles(context_.retention.final_step), *sites,
+              context_.unmirrored_steps};
+  } else if (!are_markers_void_) {
+    return;
+  }
+  if (marker == stored_marker_) return;
   is_writing_marker_ = true;
   disk_.Submit(
-      [this, run_id = context_.options.run_id](Store& store) -> Completion {
-        store.GetRetentionFiles().MarkFinished(run_id);
-        return [this] { is_writing_marker_ = false; };
+      [this, marker, run_id = context_.options.run_id](Store& store) -> Completion {
+        RetentionFiles files = store.GetRetentionFiles();
+        marker ? files.MarkFinished(run_id, *marker) : files.RemoveFinishedMarker();
+        return [this, marker] {
+          is_writing_marker_ = false;
+          stored_marker_ = marker;
+        };
       },
       [this](const std::string& error) {
         is_writing_marker_ = false;
@@ -77,17 +217,14 @@ void Termination::WriteFinishedMarker() {
 bool Termination::HasLaggingNeighbor() const {
   return std::any_of(neighbor_gossip_.begin(), neighbor_gossip_.end(), [&](const auto& entry) {
     return entry.second.agreed_step < ledger_.GetAgreedStep() ||
-           (context_.is_final_step_mirrored && !entry.second.is_final_step_mirrored);
+           (context_.is_finished && entry.second.end_record != GetEndRecord());
   });
 }
 
 // Workers exit at the end of a run, so one that was away cannot tell it from an outage.
 void Termination::WarnOfPossibleEnd() {
-  Stage stage;
-  while (stage < Stage(context_.GetStageCount()) &&
-         overlay_.membership().FindLeader(stage) != nullptr)
-    ++stage;
-  if (stage == Stage(context_.GetStageCount())) {
+  const std::optional<Stage> stage = FindMissingStage();
+  if (!stage) {
     stall_start_time_.reset();
     has_warned_ = false;
     return;
@@ -97,16 +234,31 @@ void Termination::WarnOfPossibleEnd() {
     return;
   context_.RecordWarning(fmt::format(
       "stage {} has had no reachable replica for {} s, and the last commit known here is step {} "
-      "of "
-      "{}. If the run has finished meanwhile, start one of the finished workers again, and this "
-      "one "
-      "finishes too; or end it with `farpipe stop`",
-      stage, kStallWarningDelay / seconds(1), ledger_.GetCommittedStep(),
+      "of {}. This worker cannot tell the end of the run from an outage. If the run has finished "
+      "meanwhile, start the finished workers again, and this one finishes too once its site has "
+      "its copy; or end it with `farpipe stop`",
+      *stage, kStallWarningDelay / seconds(1), ledger_.GetCommittedStep(),
       context_.retention.final_step));
 }
 
 void Termination::UpdateTermination(bool is_writing) {
   if (!start_time_) start_time_ = context_.now;
+  if (!had_commits_ && disk_.IsOpen()) had_commits_ = ledger_.GetDurableStep() > Step(0);
+  has_late_worker_ |= marker_sites_ && disk_.IsReady() && !has_finished_marker_;
+  if (has_finished_marker_ && stored_marker_ && context_.final_sites.empty()) {
+    are_markers_void_ |=
+        checkpoints_.CountFiles(context_.retention.final_step) < stored_marker_->checkpoint_count;
+  }
+  context_.is_finished = FindFinalSites() != nullptr;
+  UpdateFinishedMarker();
+  if (pending_outcome_ && pending_outcome_->kind == NodeOutcome::Kind::kFinished) {
+    // A site may return while this worker lingers.
+    if (context_.is_finished) {
+      pending_outcome_->message = DescribeFinalSites();
+    } else {
+      pending_outcome_.reset();
+    }
+  }
   if (!pending_outcome_) {
     linger_start_time_ = context_.now;
     pending_outcome_ = DecideOutcome();
@@ -116,8 +268,8 @@ void Termination::UpdateTermination(bool is_writing) {
   const bool is_switching =
       !context_.options.history.empty() && !shutdown_ && context_.now < *start_time_ + kMaxLinger;
   // After a restart of a finished worker, those that missed the end need time to connect.
-  const bool is_needed = is_writing || is_writing_marker_ || has_finished_marker_ || is_switching ||
-                         HasLaggingNeighbor();
+  const bool is_needed =
+      is_writing || is_writing_marker_ || marker_sites_ || is_switching || HasLaggingNeighbor();
   const Duration linger = is_needed ? kMaxLinger : kMinLinger;
   if (context_.now >= linger_start_time_ + linger) outcome_ = pending_outcome_;
 }

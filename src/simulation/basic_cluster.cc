@@ -84,6 +84,7 @@ void BasicCluster::CreateProcess(Machine& machine, const RunHistory& history,
                           .run_id = inputs_.run_id,
                           .settings = world_.scenario.config.runtime,
                           .max_stage_count = world_.scenario.GetMaxStageCount(worker.name),
+                          .max_stored_stage_count = world_.scenario.max_stored_stage_count,
                           .min_activation_bytes = activation_mib < 0
                                                       ? size_t{1} << 40
                                                       : static_cast<size_t>(activation_mib) << 20,

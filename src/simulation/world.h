@@ -71,6 +71,7 @@ struct Scenario {
   size_t disk_block_bytes = NodeOptions().disk_block_bytes;
   WorkerName faulty_worker;                    // The one that computes wrong bits, if any.
   std::map<WorkerName, int> max_stage_counts;  // Of the workers whose memory limits them.
+  int max_stored_stage_count = NodeOptions().max_stored_stage_count;
   bool has_malformed_frames = false;
   bool has_data_everywhere = true;  // Otherwise some workers cannot host stage 0.
 

@@ -27,7 +27,7 @@ CheckpointHeader ReadHeader(File& file, const std::filesystem::path& path) {
                       header.state_size_bytes, available_bytes);
   }
   const std::string expected_name = GetCheckpointFileName(header.entry.info);
-  if (path.filename() != expected_name) {
+  if (path.filename() != expected_name && !path.native().ends_with(kReceivedExtension)) {
     throw DamageError("{} has the header of {}", path.string(), expected_name);
   }
   return header;

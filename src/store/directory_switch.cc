@@ -299,9 +299,7 @@ void UpdatePinnedDirectories(FileSystem& file_system, const fs::path& directory,
                              const RunHistory& history) {
   const PinSet pins = RetentionFiles(file_system, directory).ReadPins();
   for (int run_index = 0; run_index < GetCurrentRunIndex(history); ++run_index) {
-    std::set<Step> steps =
-        ListPinnedSteps(pins, {history.begin(), history.begin() + run_index + 1});
-    std::erase_if(steps, [&](Step step) { return IsInLine(history, run_index, step); });
+    const std::set<Step> steps = ListAbandonedPins(pins, history, run_index);
     const StoreReader pinned(file_system, GetPinnedDirectory(directory, run_index));
     const auto is_pinned = [&](Step step) { return steps.contains(step); };
     RemoveFiles(file_system, pinned.GetCheckpointDirectory(),

@@ -26,6 +26,12 @@ std::set<Step> ListPinnedSteps(const PinSet& pins, const RunHistory& history) {
   return steps;
 }
 
+std::set<Step> ListAbandonedPins(const PinSet& pins, const RunHistory& history, int run_index) {
+  std::set<Step> steps = ListPinnedSteps(pins, {history.begin(), history.begin() + run_index + 1});
+  std::erase_if(steps, [&](Step step) { return IsInLine(history, run_index, step); });
+  return steps;
+}
+
 PinSet CreateRemovals(const PinSet& pins, const RunHistory& history, Step step) {
   const bool is_in_line = ListPinnedSteps(pins, history).contains(step);
   PinSet removals;

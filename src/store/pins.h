@@ -27,6 +27,9 @@ std::vector<Pin> ListActivePins(const PinSet& pins);
 // Returns the pinned steps of the line that leads to the current run of `history`.
 std::set<Step> ListPinnedSteps(const PinSet& pins, const RunHistory& history);
 
+// Returns the pinned steps of the line of the run at `run_index` that the current line lacks.
+std::set<Step> ListAbandonedPins(const PinSet& pins, const RunHistory& history, int run_index);
+
 // Returns the removals of the active pins of `step`: of those in the current line if there are any,
 // and otherwise of those that a fork has left behind.
 PinSet CreateRemovals(const PinSet& pins, const RunHistory& history, Step step);

@@ -16,7 +16,7 @@ namespace farpipe {
 namespace {
 
 constexpr const char* kSharedPinsName = "pins_shared";
-constexpr size_t kMaxTextBytes = 256;
+constexpr size_t kMaxTextBytes = size_t{64} << 10;
 
 std::string FormatPinName(const Pin& pin) {
   return fmt::format("{}-{}-{:016x}{}", pin.step, pin.run_index, pin.tag,
@@ -142,14 +142,18 @@ void RetentionFiles::AddPins(const PinSet& pins) {
   if (file_system_.Exists(GetPinDirectory())) ApplyPinsToEarlierRuns(file_system_, directory_);
 }
 
-size_t RetentionFiles::ReadSharedPinCount() const {
-  size_t count = 0;
-  std::istringstream(ReadText(kSharedPinsName)) >> count;
-  return count;
+SharedPins RetentionFiles::ReadSharedPins() const {
+  SharedPins pins;
+  std::istringstream lines(ReadText(kSharedPinsName));
+  lines >> pins.count;
+  for (int64_t step = 0; lines >> step;) pins.incomplete_steps.emplace(step);
+  return pins;
 }
 
-void RetentionFiles::WriteSharedPinCount(size_t count) {
-  WriteText(kSharedPinsName, fmt::format("{}\n", count));
+void RetentionFiles::WriteSharedPins(const SharedPins& pins) {
+  std::string text = fmt::format("{}\n", pins.count);
+  for (const Step step : pins.incomplete_steps) text += fmt::format("{}\n", step);
+  WriteText(kSharedPinsName, text);
 }
 
 void RetentionFiles::MigratePins(int run_index) {
@@ -198,11 +202,30 @@ std::optional<RetentionPolicy> RetentionFiles::ReadPolicy() const {
   return ParsePolicy(ReadText(kPolicyName));
 }
 
-bool RetentionFiles::IsFinished(Digest run_id) const {
-  return ReadText(kFinishedName) == run_id.ToHex();
+std::optional<FinishedMarker> RetentionFiles::ReadFinishedMarker(Digest run_id) const {
+  std::istringstream lines(ReadText(kFinishedName));
+  std::string line;
+  if (!std::getline(lines, line) || line != run_id.ToHex()) return std::nullopt;
+  FinishedMarker marker;
+  std::getline(lines, line);
+  std::istringstream numbers(lines ? line : "");
+  numbers >> marker.checkpoint_count;
+  for (int64_t step = 0; numbers >> step;) marker.unmirrored_steps.emplace(step);
+  while (std::getline(lines, line)) marker.sites.insert(line);
+  return marker;
 }
 
-void RetentionFiles::MarkFinished(Digest run_id) { WriteText(kFinishedName, run_id.ToHex()); }
+void RetentionFiles::MarkFinished(Digest run_id, const FinishedMarker& marker) {
+  std::string text = fmt::format("{}\n{}", run_id.ToHex(), marker.checkpoint_count);
+  for (const Step step : marker.unmirrored_steps) text += fmt::format(" {}", step);
+  for (const std::string& site : marker.sites) text += "\n" + site;
+  WriteText(kFinishedName, text + "\n");
+}
+
+void RetentionFiles::RemoveFinishedMarker() {
+  file_system_.RemoveFile(directory_ / kFinishedName);
+  file_system_.SyncDirectory(directory_);
+}
 
 std::string RetentionFiles::ReadText(const char* name) const try {
   if (!file_system_.Exists(directory_ / name)) return "";
@@ -213,6 +236,19 @@ std::string RetentionFiles::ReadText(const char* name) const try {
 
 void RetentionFiles::WriteText(const char* name, const std::string& text) {
   ReplaceFile(file_system_, directory_ / name, [&](File& file) { file.Write(0, AsBytes(text)); });
+}
+
+// Release 0.1.0 wrote no marker, and its runs ended with the final commit.
+bool HasRunFinished(const std::vector<std::filesystem::path>& state_directories, Digest run_id,
+                    int run_index) {
+  bool expects_marker = run_index > 0;
+  for (const std::filesystem::path& directory : state_directories) {
+    if (ReadCurrentRunIndex(directory) != run_index) continue;
+    const RetentionFiles files(GetPosixFileSystem(), directory);
+    if (files.IsFinished(run_id)) return true;
+    expects_marker |= files.HasPolicy();
+  }
+  return !expects_marker;
 }
 
 }  // namespace farpipe

@@ -13,6 +13,22 @@
 
 namespace farpipe {
 
+// What the `finished` marker records. That of release 0.3.0 or earlier has no field.
+struct FinishedMarker {
+  int checkpoint_count = 0;         // Of the final step, in the marker's directory.
+  std::set<std::string> sites;      // Those that hold the final step.
+  std::set<Step> unmirrored_steps;  // The retained steps that may be in only one site.
+  bool operator==(const FinishedMarker&) const = default;
+};
+
+// What a worker has learned from the others about its pins.
+struct SharedPins {
+  size_t count = 0;  // Of the entries, when a second worker last had them all.
+  // The pinned steps with a stage of which no holder is known to have those entries.
+  std::set<Step> incomplete_steps;
+  bool operator==(const SharedPins&) const = default;
+};
+
 // The files of a state directory that decide what is kept: the pins, the policy under which the
 // checkpoints were written, and the marker of a finished run. Every change is durable on return,
 // and every method throws Error on failure. Pins need no lock, so the directory's worker may be
@@ -30,9 +46,8 @@ class RetentionFiles {
   // A pin of release 0.2.0 names no run, and is one of `run_index`: by default the current run.
   PinSet ReadPins(std::optional<int> run_index = std::nullopt) const;
   void AddPins(const PinSet& pins);
-  // The number of entries when a second worker was last known to have them all.
-  size_t ReadSharedPinCount() const;
-  void WriteSharedPinCount(size_t count);
+  SharedPins ReadSharedPins() const;
+  void WriteSharedPins(const SharedPins& pins);
   // Replaces the pins of release 0.2.0 with ones that name `run_index`.
   void MigratePins(int run_index);
 
@@ -45,9 +60,11 @@ class RetentionFiles {
   // Empty if it is missing or damaged.
   std::optional<RetentionPolicy> ReadPolicy() const;
 
-  // Whether the final step of the run was known to be mirrored.
-  bool IsFinished(Digest run_id) const;
-  void MarkFinished(Digest run_id);
+  // Empty unless the run has finished.
+  std::optional<FinishedMarker> ReadFinishedMarker(Digest run_id) const;
+  bool IsFinished(Digest run_id) const { return ReadFinishedMarker(run_id).has_value(); }
+  void MarkFinished(Digest run_id, const FinishedMarker& marker = {});
+  void RemoveFinishedMarker();
 
  private:
   std::filesystem::path GetPinDirectory() const { return directory_ / "pins"; }
@@ -58,5 +75,10 @@ class RetentionFiles {
   FileSystem& file_system_;
   std::filesystem::path directory_;
 };
+
+// Whether the run at `run_index`, whose final step is committed, has finished according to the
+// state directories of its workers.
+bool HasRunFinished(const std::vector<std::filesystem::path>& state_directories, Digest run_id,
+                    int run_index);
 
 }  // namespace farpipe

@@ -59,6 +59,9 @@ class Store {
   bool AppendCheckpointBlock(CheckpointWriter& writer, std::span<const SharedBytes> parts);
   void DiscardPartialCheckpoint(const CheckpointWriter& writer);
   void ReadCheckpointBlock(CheckpointReader& reader, uint64_t offset, std::span<uint8_t> output);
+  bool HasCheckpointFile(const StateInfo& info) const {
+    return file_system_.Exists(reader_.GetCheckpointPath(info));
+  }
   void DeleteCheckpoint(const StateInfo& info);
   // Moves a checkpoint that failed verification to lost/.
   void QuarantineCheckpoint(const StateInfo& info);

@@ -4,6 +4,7 @@
 
 #include "base/cpu_time.h"
 #include "data/dataset.h"
+#include "worker/directory_files.h"
 #include "worker/injected_faults.h"
 #include "worker/state_directory.h"
 #include "worker/thread_affinity.h"
@@ -40,6 +41,7 @@ NodeRunner::NodeRunner(Dependencies dependencies, NodeOptions node_options)
       return [this, error] { dependencies_.console.PrintWarning(error.what()); };
     }
   });
+  node_options.shared_files = OpenSharedFiles(dependencies_.options.state_directory, node_options);
   node_options.max_concurrent_jobs = scheduler_.thread_count();
   node_.emplace(std::move(node_options), static_cast<Host&>(*this));
   // This job never ends, so an exception after it would block in the destructor of its thread.

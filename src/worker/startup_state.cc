@@ -124,13 +124,6 @@ void CheckSecret(const WorkerOptions& options, StartupState& state) {
   state.transport.run.is_waiting = true;
 }
 
-uint64_t EstimateRequiredBytes(const Config& config, uint64_t state_size_bytes) {
-  return EstimateCheckpointBytes(
-             CreateRetentionPolicy(config.runtime, config.definition, config.history),
-             state_size_bytes, kMaxTransientStepCount) +
-         (static_cast<uint64_t>(config.runtime.event_log_mib) << 20);
-}
-
 std::vector<uint64_t> ListStateSizes(const Config& config) {
   const auto definition = std::make_shared<const RunDefinition>(config.definition);
   std::vector<uint64_t> sizes_bytes;
@@ -138,6 +131,18 @@ std::vector<uint64_t> ListStateSizes(const Config& config) {
     sizes_bytes.push_back(StageEngine(definition, Digest(), stage, nullptr).GetStateSizeBytes());
   }
   return sizes_bytes;
+}
+
+// `state_size_bytes` is the sum over the stages whose snapshots the worker stores. As its site's
+// only worker, it also gets the final step and the origins of all other stages.
+uint64_t EstimateRequiredBytes(const Config& config, uint64_t state_size_bytes) {
+  const auto policy = CreateRetentionPolicy(config.runtime, config.definition, config.history);
+  uint64_t total_bytes = 0;
+  for (const uint64_t size_bytes : ListStateSizes(config)) total_bytes += size_bytes;
+  const uint64_t other_bytes = total_bytes - std::min(total_bytes, state_size_bytes);
+  return EstimateCheckpointBytes(policy, state_size_bytes, kMaxTransientStepCount) +
+         other_bytes * (1 + policy.origin_steps.size()) +
+         (static_cast<uint64_t>(config.runtime.event_log_mib) << 20);
 }
 
 // CheckStateDirectoryCapacity covers the worker's first stage and kMaxCopyStageCount others.
@@ -210,6 +215,7 @@ std::vector<std::string> SetResourceLimits(const WorkerOptions& options, NodeOpt
     }
   }
   node.max_stage_count = CountStorableStages(options, ListStateSizes(config));
+  node.max_stored_stage_count = node.max_stage_count;
   SetMemoryLimits(memories,
                   options.memory_mib > 0 ? options.memory_mib << 20 : GetMemorySizeBytes(), node);
   return warnings;

@@ -21,11 +21,13 @@ RetentionLimits ComputeRetentionLimits(const RetentionPolicy& policy, const Stag
   std::set<Step> available = ListStepsThrough(common.available_steps, agreed_step);
   RetentionLimits limits{*available.rbegin(),
                          *ListStepsThrough(common.mirrored_steps, agreed_step).rbegin()};
+  limits.copied_step = *ListStepsThrough(common.copied_steps, agreed_step).rbegin();
   for (Step step = agreed_step + 1; step <= agreed_step + kMaxUncommittedSteps; ++step) {
     if (policy.IsCheckpointStep(step)) limits.checkpoint_steps.push_back(step);
   }
   std::erase_if(available, [&](Step step) {
-    return step <= limits.mirrored_step || !policy.IsSnapshotStep(step);
+    return step <= std::max(limits.mirrored_step, limits.copied_step) ||
+           !policy.IsSnapshotStep(step);
   });
   if (available.empty()) return limits;
   const Step chosen_step = std::max(previous.mirroring_step, common.mirroring_step);

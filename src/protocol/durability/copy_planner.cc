@@ -3,6 +3,7 @@
 #include <cstdlib>
 
 #include "base/random.h"
+#include "protocol/storage/file_replicator.h"
 
 namespace farpipe {
 namespace {
@@ -17,11 +18,9 @@ constexpr Duration kMinSaveWait = seconds(1);
 // Outlasts the 3 s in which a joiner follows referrals, and one further dial.
 constexpr Duration kMeetingTimeout = seconds(5);
 
-bool SpansSites(const std::vector<const WorkerInfo*>& holders) {
-  return std::any_of(holders.begin(), holders.end(), [&](const WorkerInfo* holder) {
-    return holder->site != holders.front()->site;
-  });
-}
+// For this long, the status expects a site that is away to hold the pins.
+constexpr Duration kMaxSiteAbsence = std::chrono::minutes(10);
+constexpr int kMinCrashLoopRestartCount = 2;
 
 }  // namespace
 
@@ -42,7 +41,7 @@ CopyTargetRank RankCopyTarget(const WorkerInfo& worker, Stage stage, const std::
 
 CopyPlanner::Holders CopyPlanner::ListExpectedHolders(const StageView& view,
                                                       const StateView& state) {
-  Holders holders = state.disk_holders;
+  Holders holders = ListWorkingDisks(state.disk_holders);
   const Step step = state.info.step;
   if (step < view.base_step || step > view.base_step + kMaxUncommittedSteps) return holders;
   for (const ReplicaView& replica : view.replicas) {
@@ -66,6 +65,20 @@ void CopyPlanner::UpdateTargetConditions(const StageView& view) {
     if (!worker->disk_error.empty()) disk_error_times_[worker->name] = context_.now;
   }
   for (const WorkerName& worker : view.overloaded_workers) overload_times_[worker] = context_.now;
+  std::erase_if(restarts_,
+                [&](const auto& entry) { return context_.now > entry.second.expiry_time; });
+  for (auto& [name, restarts] : restarts_) {
+    const WorkerInfo* worker = membership_.FindReachable(name);
+    if (worker != nullptr && worker->incarnation != restarts.incarnation) {
+      restarts = {worker->incarnation, restarts.count + 1, context_.now + kConditionLifetime};
+    }
+  }
+}
+
+bool CopyPlanner::IsUnreliable(const WorkerInfo& worker) const {
+  const Restarts* restarts = FindOrNull(restarts_, worker.name);
+  return worker.has_slow_network ||
+         (restarts != nullptr && restarts->count >= kMinCrashLoopRestartCount);
 }
 
 // A worker forgets a disk error that it has not met again, which does not prove the disk good.
@@ -85,7 +98,7 @@ const WorkerInfo* CopyPlanner::FindTarget(const Holders& holders, bool mirrors,
   if (!needs_machine && !needs_site) return nullptr;
   const std::string& site = holders.empty() ? context_.options.site : holders.front()->site;
   const WorkerInfo* best = nullptr;
-  std::pair<bool, CopyTargetRank> best_rank;
+  std::tuple<bool, bool, CopyTargetRank> best_rank;
   for (const WorkerInfo* worker : membership_.ListReachable()) {
     const bool adds_machine = needs_machine && is_new_machine(worker);
     const bool is_useful =
@@ -94,8 +107,9 @@ const WorkerInfo* CopyPlanner::FindTarget(const Holders& holders, bool mirrors,
         ContainsValue(skipped, worker)) {
       continue;
     }
-    const std::pair rank(!adds_machine, RankCopyTarget(*worker, stage_, site, needs_site,
-                                                       GetPenaltyTime(worker->name)));
+    const std::tuple rank(
+        !adds_machine, IsUnreliable(*worker),
+        RankCopyTarget(*worker, stage_, site, needs_site, GetPenaltyTime(worker->name)));
     if (best == nullptr || rank < best_rank) {
       best = worker;
       best_rank = rank;
@@ -117,9 +131,62 @@ const WorkerInfo* CopyPlanner::FindHedgeTarget(const StageView& view, const Stat
   return target != nullptr && GetPenaltyTime(target->name) == Time::min() ? target : nullptr;
 }
 
-bool CopyPlanner::IsMirrored(const StateView& state) const {
-  return !state.disk_holders.empty() && FindTarget(state.disk_holders, true) == nullptr &&
-         (SpansSites(state.disk_holders) || !IsMeetingPeers());
+bool CopyPlanner::IsOptional(const StageView& view, Step step) const {
+  return step <= view.agreed_step && context_.retention.IsSnapshotStep(step) &&
+         !context_.IsPermanent(step);
+}
+
+CopyPlanner::Holders CopyPlanner::ListWorkersWithoutSpace(const StageView& view, Step step) const {
+  return IsOptional(view, step) ? view.workers_without_space : Holders();
+}
+
+bool CopyPlanner::CanAddCopy(const StageView& view, const StateView& state, bool mirrors) const {
+  return FindTarget(ListWorkingDisks(state.disk_holders), mirrors,
+                    ListWorkersWithoutSpace(view, state.info.step)) != nullptr;
+}
+
+// Any one site may be released after the end, so it waits for everything that the run retains.
+std::set<std::string> CopyPlanner::ListFinalSites(const StageView& view) const {
+  const Step final_step = context_.retention.final_step;
+  const StateView* final_state = FindOrNull(view.states, final_step);
+  const WorkerList& members = membership_.ListReachable();
+  if (final_state == nullptr || view.committed_step < final_step ||
+      (!SpansSites(members) && context_.expects_other_site) ||
+      !ListUnmirroredAbandonedPins(members).empty()) {
+    return {};
+  }
+  for (const auto& [step, state] : view.states) {
+    if (!context_.IsPermanent(step) && !context_.retention.IsRetainedSnapshot(step, final_step))
+      continue;
+    // A snapshot for which no other disk has space stays where it is.
+    const WorkerList expected =
+        context_.IsPermanent(step) ? members : ListWorkingDisks(state.disk_holders);
+    if (CanAddCopy(view, state, true) ||
+        (!expected.empty() && !IsMirrored(state.confirmed_holders, expected))) {
+      return {};
+    }
+  }
+  return ListSites(final_state->confirmed_holders);
+}
+
+std::set<Step> CopyPlanner::ListUncopyableSteps(const StageView& view) const {
+  const std::vector<Step> lost_pins = ListLostPins(view);
+  std::set<Step> steps(lost_pins.begin(), lost_pins.end());
+  for (const auto& [step, state] : view.states) {
+    if (context_.retention.IsRetainedSnapshot(step, view.committed_step) &&
+        !SpansSites(state.confirmed_holders)) {
+      steps.insert(step);
+    }
+  }
+  return steps;
+}
+
+bool CopyPlanner::HasSingleCopy(const StageView& view) const {
+  const auto first = view.states.find(view.committed_step);
+  return view.committed_step > Step(0) && first != view.states.end() &&
+         std::none_of(first, view.states.end(), [&](const auto& entry) {
+           return IsOnEnoughMachines(entry.second.disk_holders, membership_.ListReachable());
+         });
 }
 
 // A short run must not end in one site only because it has not met the others yet. The timeout
@@ -160,17 +227,24 @@ void CopyPlanner::UpdateSlowDisks(const StageView& view, const StateView& state)
   }
 }
 
-bool CopyPlanner::IsPermanent(Step step) const {
-  return context_.pins.Contains(step) || context_.retention.origin_steps.contains(step);
-}
-
 std::vector<Step> CopyPlanner::ListUnmirroredSteps(const StageView& view) const {
   std::vector<Step> steps;
+  WorkerList known = membership_.ListReachable();
+  const bool has_other_site = context_.now < context_.other_site_contact_time + kMaxSiteAbsence;
+  std::ranges::copy(membership_.ListUnreachable(), std::back_inserter(known));
   for (const auto& [step, state] : view.states) {
-    if (IsPermanent(step) && step <= view.agreed_step && !state.disk_holders.empty() &&
-        !IsMirrored(state)) {
-      steps.push_back(step);
+    if (step == Step(0) || step > view.committed_step) continue;
+    bool is_safe = true;
+    if (context_.IsPermanent(step) && has_other_site) {
+      is_safe = IsMirrored(state.confirmed_holders, known);
+    } else if (step == view.committed_step && !context_.IsPermanent(step)) {
+      // Its holders log the commit a moment after the leader learns of it.
+      is_safe = IsOnEnoughMachines(state.disk_holders, known);
+    } else if (context_.IsPermanent(step) ||
+               context_.retention.IsRetainedSnapshot(step, view.committed_step)) {
+      is_safe = IsOnEnoughMachines(state.confirmed_holders, known);
     }
+    if (!is_safe) steps.push_back(step);
   }
   return steps;
 }
@@ -184,10 +258,11 @@ std::vector<Step> CopyPlanner::ListLostPins(const StageView& view) const {
 }
 
 void CopyPlanner::SelectStep(const StageView& view, const std::function<bool(Step)>& is_kept,
-                             std::optional<Step>& selected) const {
+                             bool mirrors, std::optional<Step>& selected) const {
   const auto needs_mirror = [&](Step step) {
     const StateView* state = FindOrNull(view.states, step);
-    return is_kept(step) && step <= view.agreed_step && state != nullptr && !IsMirrored(*state);
+    return is_kept(step) && step <= view.agreed_step && state != nullptr &&
+           CanAddCopy(view, *state, mirrors);
   };
   if (selected && needs_mirror(*selected)) return;
   selected.reset();
@@ -196,33 +271,60 @@ void CopyPlanner::SelectStep(const StageView& view, const std::function<bool(Ste
   }
 }
 
+void CopyPlanner::SelectFinalSites() {
+  std::map<std::string, std::set<Stage>> stages_by_site;
+  for (const WorkerInfo* worker : ListWorkingDisks(membership_.ListReachable())) {
+    stages_by_site[worker->site].insert(worker->hosted_stages.begin(), worker->hosted_stages.end());
+  }
+  for (size_t count = 0; count < kCopyCount && !stages_by_site.empty(); ++count) {
+    const auto best = std::ranges::max_element(
+        stages_by_site, {}, [](const auto& entry) { return entry.second.size(); });
+    final_sites_.insert(stages_by_site.extract(best).key());
+  }
+}
+
+const WorkerInfo* CopyPlanner::FindFinalSiteTarget(const Holders& holders) const {
+  for (const std::string& site : final_sites_) {
+    if (holders.empty() || ListSites(holders).contains(site)) continue;
+    Holders skipped = membership_.ListReachable();
+    std::erase_if(skipped, [&](const WorkerInfo* worker) { return worker->site == site; });
+    if (const WorkerInfo* target = FindTarget({holders.front()}, true, skipped)) return target;
+  }
+  return nullptr;
+}
+
 // The snapshot that all stages mirror comes first.
 void CopyPlanner::SelectSnapshot(const StageView& view, const RetentionLimits& limits) {
   const RetentionPolicy& retention = context_.retention;
-  SelectStep(view, std::bind_front(&CopyPlanner::IsPermanent, this), permanent_step_);
+  const auto is_retained = [&](Step step) {
+    return retention.IsRetainedSnapshot(step, view.agreed_step);
+  };
+  SelectStep(view, std::bind_front(&Context::IsPermanent, &context_), true, permanent_step_);
+  SelectStep(view, is_retained, false, repair_step_);
   if (limits.mirroring_step > Step(0)) {
     mirroring_step_ = limits.mirroring_step;
     return;
   }
-  SelectStep(
-      view, [&](Step step) { return retention.IsRetainedSnapshot(step, view.agreed_step); },
-      mirroring_step_);
+  SelectStep(view, is_retained, true, mirroring_step_);
 }
 
 std::map<WorkerName, std::vector<StateSource>> CopyPlanner::PlanCopies(
     const StageView& view, const RetentionLimits& limits) {
   UpdateTargetConditions(view);
   SelectSnapshot(view, limits);
+  if (view.agreed_step == context_.retention.final_step) SelectFinalSites();
   save_times_.erase(save_times_.begin(), save_times_.upper_bound(view.agreed_step));
   std::map<WorkerName, std::vector<StateSource>> copies;
   for (const auto& [step, state] : view.states) {
     const bool mirrors = step == mirroring_step_ || step == permanent_step_;
+    // The commit that a stop has made is at no checkpoint step.
     const bool needs_copies =
-        step >= view.committed_step && context_.retention.IsCheckpointStep(step);
-    if (step == Step(0) || !(mirrors || needs_copies)) continue;
+        step == view.committed_step ||
+        (step > view.committed_step && context_.retention.IsCheckpointStep(step));
+    if (step == Step(0) || !(mirrors || needs_copies || step == repair_step_)) continue;
     Holders holders = ListExpectedHolders(view, state);
     // A disk that is slow, but within its timeout, must not set the rate of commits.
-    Holders slow_holders;
+    Holders slow_holders = ListWorkersWithoutSpace(view, step);
     bool needs_site = mirrors;
     if (step >= view.agreed_step) UpdateSlowDisks(view, state);
     if (step > view.agreed_step) {
@@ -232,11 +334,17 @@ std::map<WorkerName, std::vector<StateSource>> CopyPlanner::PlanCopies(
       });
       // A state crosses a link only for a slow disk: a replica that is late waits for that link.
       needs_site = needs_site || (SpansSites(slow_holders) && !SpansSites(holders));
-      if (IsOverdue(state)) holders = state.disk_holders;
+      if (IsOverdue(state)) holders = ListWorkingDisks(state.disk_holders);
     }
-    while (const WorkerInfo* target = FindTarget(holders, needs_site, slow_holders)) {
+    const auto find_target = [&, is_final = step == context_.retention.final_step] {
+      const WorkerInfo* target = is_final ? FindFinalSiteTarget(holders) : nullptr;
+      return target != nullptr ? target : FindTarget(holders, needs_site, slow_holders);
+    };
+    while (const WorkerInfo* target = find_target()) {
       copies[target->name].push_back(state.CreateSource(*target));
       holders.push_back(target);
+      restarts_.try_emplace(target->name,
+                            Restarts{target->incarnation, 0, context_.now + kConditionLifetime});
     }
     if (step <= view.agreed_step) continue;
     if (const WorkerInfo* target = FindHedgeTarget(view, state, holders, slow_holders)) {

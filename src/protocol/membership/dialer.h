@@ -18,6 +18,7 @@ class Dialer {
 
   // Adds addresses to try besides those of known workers.
   void AddSeedAddresses(const std::vector<std::string>& addresses);
+  const std::vector<std::string>& seed_addresses() const { return seed_addresses_; }
   // Dials `address` unless it is in backoff.
   void Dial(const std::string& address);
   // Dials `address` only if it was requested `delay` or more ago too.

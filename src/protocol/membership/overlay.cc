@@ -127,13 +127,12 @@ Time Overlay::UpdateSessions() {
 
 // A change of the digest alone is not urgent, because the flood that caused it is on its way.
 void Overlay::PublishGossip(Step agreed_step, const std::set<Invalidation>& invalidations,
-                            const Suspicions& suspicions) {
+                            const Suspicions& suspicions,
+                            const std::optional<EndRecord>& end_record) {
   const bool has_changed = gossip_.agreed_step != agreed_step ||
                            gossip_.invalidations != invalidations ||
-                           gossip_.suspicions != suspicions ||
-                           gossip_.is_final_step_mirrored != context_.is_final_step_mirrored;
-  gossip_ = {membership_.GetDigest(), agreed_step, invalidations, context_.is_final_step_mirrored,
-             suspicions};
+                           gossip_.suspicions != suspicions || gossip_.end_record != end_record;
+  gossip_ = {membership_.GetDigest(), agreed_step, invalidations, end_record, suspicions};
   for (auto& [peer, next_time] : next_gossip_times_) {
     if (!has_changed && context_.now < next_time) continue;
     next_time = context_.now + kRefreshInterval;

@@ -35,6 +35,7 @@ class Overlay {
   void SetHostCondition(float speed, const std::map<Stage, std::string>& creep) {
     link_state_.SetHostCondition(speed, creep);
   }
+  void SetSharedFiles(const std::set<SharedFileKey>& keys) { link_state_.SetSharedFiles(keys); }
   void SetExcluded(std::set<WorkerName> excluded) { link_state_.SetExcluded(std::move(excluded)); }
   // Floods changes and opens and closes sessions. Returns the time at which it has more to do.
   Time UpdateSessions();
@@ -66,7 +67,8 @@ class Overlay {
   }
   // Publishes the membership digest and these values to all neighbours.
   void PublishGossip(Step agreed_step, const std::set<Invalidation>& invalidations,
-                     const Suspicions& suspicions = {});
+                     const Suspicions& suspicions = {},
+                     const std::optional<EndRecord>& end_record = {});
   // Call it after all that may send. Returns the time at which it has more to do.
   Time FlushBundles() { return router_.FlushBundles(); }
   // Serves the links first, because this worker's own chunks return credit by loopback.

@@ -82,11 +82,13 @@ struct StateSource {
 // How far every stage has come; a worker deletes no checkpoint that is still needed by this.
 struct RetentionLimits {
   Step common_step;     // The newest committed step whose state every stage holds.
-  Step mirrored_step;   // The newest snapshot that is mirrored for every stage.
+  Step mirrored_step;   // The newest snapshot that is in two sites for every stage.
   Step mirroring_step;  // The later snapshot that all stages are mirroring, or 0.
   // The next steps whose states the leader needs on disk. A replica's own settings may differ.
   std::vector<Step> checkpoint_steps;
-  FARPIPE_MESSAGE(RetentionLimits, common_step, mirrored_step, mirroring_step, checkpoint_steps)
+  Step copied_step;  // The newest of all stages' StageSummary::copied_steps, or 0.
+  FARPIPE_MESSAGE(RetentionLimits, common_step, mirrored_step, mirroring_step, checkpoint_steps,
+                  copied_step)
 };
 
 struct Assignment {
@@ -112,7 +114,9 @@ struct CopyAssignment {
   Stage stage;
   Digest epoch;
   std::vector<StateSource> states;
-  FARPIPE_MESSAGE(CopyAssignment, stage, epoch, states)
+  std::optional<RetentionLimits> retention;  // For a worker that hosts no stage.
+  std::vector<Step> optional_steps;          // Of `states`. See Inventory::lacks_snapshot_space.
+  FARPIPE_MESSAGE(CopyAssignment, stage, epoch, states, retention, optional_steps)
 };
 
 }  // namespace farpipe

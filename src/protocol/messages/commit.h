@@ -35,15 +35,27 @@ struct Suspicion {
 };
 using Suspicions = std::map<WorkerName, Suspicion>;
 
+// What a worker knows about the end of the run. Each set names the sites that hold every stage of
+// the final step. If there are several, the other retained steps survive the loss of any one site.
+struct EndRecord {
+  std::set<std::string> final_sites;                  // Empty until the leaders have found them.
+  std::optional<std::set<std::string>> marker_sites;  // From `finished` markers.
+  bool are_markers_void = false;    // A worker has lost a checkpoint since it wrote its marker.
+  bool is_verifying = false;        // The sender is still reading those checkpoints.
+  bool has_late_worker = false;     // A worker without a marker has met one with a marker.
+  std::set<Step> unmirrored_steps;  // The exceptions: see CopyPlanner::ListUncopyableSteps.
+  FARPIPE_MESSAGE(EndRecord, final_sites, unmirrored_steps, marker_sites, are_markers_void,
+                  is_verifying, has_late_worker)
+};
+
 // Lets a neighbour find out what it has missed.
 struct Gossip {
   Digest membership_digest;
   Step agreed_step;
   std::set<Invalidation> invalidations;
-  bool is_final_step_mirrored = false;
+  std::optional<EndRecord> end_record;  // Unset if it would be empty.
   Suspicions suspicions;
-  FARPIPE_MESSAGE(Gossip, membership_digest, agreed_step, invalidations, is_final_step_mirrored,
-                  suspicions)
+  FARPIPE_MESSAGE(Gossip, membership_digest, agreed_step, invalidations, end_record, suspicions)
 };
 
 // The record of a step on which all stages agree.

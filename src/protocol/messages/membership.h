@@ -4,11 +4,13 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
 #include "protocol/host.h"
 #include "protocol/messages/message_fields.h"
+#include "protocol/messages/shared_files.h"
 
 namespace farpipe {
 
@@ -55,13 +57,15 @@ struct WorkerInfo {
   bool has_slow_network = false;  // See NetworkProber.
   bool has_slow_cpu = false;      // See Context::has_slow_cpu.
   std::optional<JobFailure> job_failure;
-  std::string data_error;              // See Context::data_error.
-  bool lacks_initial_weights = false;  // See Context::lacks_initial_weights.
+  std::string data_error;                // See Context::data_error.
+  bool lacks_initial_weights = false;    // See Context::lacks_initial_weights.
+  std::set<SharedFileKey> shared_files;  // On its disk.
   FARPIPE_MESSAGE(WorkerInfo, name, sequence, incarnation, stage, site, address, has_home_stage,
                   hosted_stages, max_stage_count, ready, disk_error, has_data, link_throughputs,
                   relative_speed, boundary_creep, train_token_count, machine_id, has_slow_network,
-                  has_slow_cpu, job_failure, data_error, lacks_initial_weights)
+                  has_slow_cpu, job_failure, data_error, lacks_initial_weights, shared_files)
 
+  bool HasTokenizer() const { return shared_files.contains(SharedFileKey()); }
   // Such a worker gets a role only if no other can take them.
   bool IsSlow() const { return has_slow_network || has_slow_cpu; }
   bool CanCompute(Stage hosted) const { return !job_failure || !job_failure->AffectsStage(hosted); }

@@ -55,9 +55,12 @@ struct Inventory {
   std::optional<Step> solo_agreed_step;
   // The newest state that its replica has ever had in memory. A replay drops it for a while.
   std::optional<Step> highest_held_step;
+  // Its snapshots and pins that it has not verified, or whose commits it has not logged.
+  std::vector<Step> unconfirmed_steps;
+  bool lacks_snapshot_space = false;  // See NodeOptions::max_stored_stage_count.
   FARPIPE_MESSAGE(Inventory, stage, epoch, agreed_step, checkpoints, states, totals,
                   incoming_states, is_overloaded, has_slow_copy, solo_agreed_step,
-                  highest_held_step)
+                  highest_held_step, unconfirmed_steps, lacks_snapshot_space)
 
   // Returns its newest state in memory, if its states begin at or before `base_step`.
   std::optional<Step> GetUsableStep(Step base_step) const {

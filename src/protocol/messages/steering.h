@@ -2,6 +2,8 @@
 
 // Messages that spread what a user has asked of one worker.
 
+#include <map>
+
 #include "protocol/messages/message_fields.h"
 #include "store/pins.h"
 
@@ -10,7 +12,9 @@ namespace farpipe {
 // All that the sender knows.
 struct PinUpdate {
   PinSet pins;
-  FARPIPE_MESSAGE(PinUpdate, pins)
+  // For each pinned step, the stages that a worker holds which has stored exactly `pins`.
+  std::map<Step, std::set<Stage>> held_stages;
+  FARPIPE_MESSAGE(PinUpdate, pins, held_stages)
 };
 
 // The run ends once `step` is committed, so the next steps are checkpoint steps.

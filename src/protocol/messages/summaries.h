@@ -41,15 +41,20 @@ struct StageSummary {
   Step agreed_step;
   bool replaying = false;
   std::set<Step> available_steps;
-  std::set<Step> mirrored_steps;
-  Step mirroring_step;  // See RetentionLimits.
+  std::set<Step> mirrored_steps;  // The snapshots on working disks of two sites.
+  Step mirroring_step;            // See RetentionLimits.
   std::map<Step, StageReceipt> receipts;
   // The senders of activations for the next stage's leader, and of gradients for the previous
   // one's.
   std::map<Step, Placement> forward_placements;
   std::map<Step, Placement> backward_placements;
+  // The next two fields depend on who is reachable. See Context::GetMirrorChecksum.
+  uint64_t mirror_checksum = 0;
+  std::set<Step> copied_steps;        // The snapshots of which no further copy can be made.
+  std::set<std::string> final_sites;  // See CopyPlanner::ListFinalSites.
   FARPIPE_MESSAGE(StageSummary, stage, epoch, agreed_step, replaying, available_steps,
-                  mirrored_steps, mirroring_step, receipts, forward_placements, backward_placements)
+                  mirrored_steps, mirroring_step, receipts, forward_placements, backward_placements,
+                  mirror_checksum, copied_steps, final_sites)
 };
 
 // What the first stage's leader has collected from every stage's, so that the messages between

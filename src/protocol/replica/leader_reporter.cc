@@ -37,6 +37,8 @@ void LeaderReporter::PublishReports() {
   const std::vector<Stage> excess_stages = ListExcessStages(stages, context_);
   stages.insert(checkpoint_manager_.ListStages().begin(), checkpoint_manager_.ListStages().end());
   stages.insert(context_.hosted_stages.begin(), context_.hosted_stages.end());
+  const std::set<Stage>& refused_stages = checkpoint_manager_.refused_stages();
+  stages.insert(refused_stages.begin(), refused_stages.end());
   for (const Stage stage : stages) {
     const WorkerInfo* leader = overlay_.membership().FindLeader(stage);
     if (leader == nullptr) continue;
@@ -44,6 +46,9 @@ void LeaderReporter::PublishReports() {
     inventory.has_slow_copy = replicas_.fetcher().HasSlowCopy(stage);
     inventory.is_overloaded =
         ContainsValue(excess_stages, stage) || replicas_.fetcher().IsFetching();
+    inventory.unconfirmed_steps = checkpoint_manager_.ListUnconfirmedSteps(stage);
+    inventory.lacks_snapshot_space =
+        refused_stages.contains(stage) && !context_.hosted_stages.contains(stage);
     // What a hung disk holds cannot be read, and must not keep the others from replaying it.
     if (!disk_.IsHung()) inventory.checkpoints = checkpoint_manager_.ListValid(stage);
     if (const Replica* replica = FindOrNull(replicas_.replicas(), stage)) {

@@ -277,7 +277,14 @@ void ReplicaSet::StartJobs(const std::set<ObjectKey>& demand) {
 void ReplicaSet::SaveOrderedCopies() {
   for (const LeaderInboxes& inboxes : inboxes_) {
     inboxes.copy_assignment.ForEach([&](const WorkerInfo&, const CopyAssignment& copies) {
+      if (copies.retention && replicas_.empty() && copies.epoch == context_.epoch) {
+        checkpoint_manager_.SetRetentionLimits(*copies.retention);
+      }
       for (const StateSource& source : copies.states) {
+        if (ContainsValue(copies.optional_steps, source.info.step) &&
+            !checkpoint_manager_.ReserveSnapshotSpace(copies.stage)) {
+          continue;
+        }
         // A replica saves its resident states itself.
         if (copies.epoch == context_.epoch && FindObject(GetStateKey(source.info)).first.empty()) {
           fetcher_.Copy(source);

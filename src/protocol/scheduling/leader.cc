@@ -59,16 +59,14 @@ StageSummary Leader::SummarizeStates(const StageView& view) const {
   StageSummary summary{stage_, context_.epoch, view.agreed_step};
   for (const auto& [step, state] : view.states) {
     summary.available_steps.insert(step);
-    if (context_.retention.IsSnapshotStep(step) && copy_planner_.IsMirrored(state)) {
-      summary.mirrored_steps.insert(step);
+    if (!context_.retention.IsSnapshotStep(step)) continue;
+    if (SpansSites(state.confirmed_holders)) summary.mirrored_steps.insert(step);
+    if (!state.disk_holders.empty() && !copy_planner_.CanAddCopy(view, state, true)) {
+      summary.copied_steps.insert(step);
     }
   }
-  // The run ends with the mirroring of its final step, and any site may be released after that.
-  const Step final_step = context_.retention.final_step;
-  if (summary.mirrored_steps.contains(final_step) &&
-      !copy_planner_.ListUnmirroredSteps(view).empty()) {
-    summary.mirrored_steps.erase(final_step);
-  }
+  summary.final_sites = copy_planner_.ListFinalSites(view);
+  if (!summary.copied_steps.empty()) summary.mirror_checksum = context_.GetMirrorChecksum();
   return summary;
 }
 
@@ -171,9 +169,18 @@ void Leader::PublishAssignments(const StageView& view, AssignmentsByWorker& assi
 void Leader::PublishCopyAssignments(const StageView& view) {
   auto copies = copy_planner_.PlanCopies(view, run_.GetRetentionLimits());
   for (const WorkerName& target : std::exchange(copy_targets_, {})) copies.try_emplace(target);
+  for (const WorkerName& holder : view.stageless_holders) copies.try_emplace(holder);
   for (auto& [target, states] : copies) {
     if (!states.empty()) copy_targets_.insert(target);
-    overlay_.Publish(target, CopyAssignment{stage_, context_.epoch, std::move(states)});
+    CopyAssignment assignment{stage_, context_.epoch, std::move(states)};
+    for (const StateSource& source : assignment.states) {
+      const Step step = source.info.step;
+      if (copy_planner_.IsOptional(view, step)) assignment.optional_steps.push_back(step);
+    }
+    if (ContainsValue(view.stageless_holders, target)) {
+      assignment.retention = run_.GetRetentionLimits();
+    }
+    overlay_.Publish(target, std::move(assignment));
   }
 }
 
@@ -212,6 +219,9 @@ void Leader::RunLeaderRound(const std::set<WorkerName>& status_requesters) {
   if (!HasCurrentReports(view)) return;
   StageSummary summary = SummarizeStates(view);
   run_.Update(summary, FindReportedUnavailability(view));
+  if (summary.final_sites.size() > 1)
+    context_.unmirrored_steps.merge(copy_planner_.ListUncopyableSteps(view));
+  MergeSiteRecord(run_.final_sites(), context_.options.site, context_.final_sites);
   view.SetBaseStep(run_.GetBaseStep());
   const bool may_plan = MayPlan(view);
   if (may_plan) UpdatePlans(view);
@@ -248,6 +258,8 @@ void Leader::RunLeaderRound(const std::set<WorkerName>& status_requesters) {
   if (waiting_for.empty()) waiting_for = committer_.DescribeWait();
   StatusReply reply = DescribeStage(context_, view, inboxes_.statistics, plans_, waiting_for);
   reply.stage.unmirrored_steps = copy_planner_.ListUnmirroredSteps(view);
+  reply.stage.has_single_copy = copy_planner_.HasSingleCopy(view);
+  reply.mirror_checksum = context_.GetMirrorChecksum();
   reply.stage.lost_pins = copy_planner_.ListLostPins(view);
   for (const WorkerName& requester : status_requesters) overlay_.Send(requester, reply);
 }

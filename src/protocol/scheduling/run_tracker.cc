@@ -1,6 +1,7 @@
 #include "protocol/scheduling/run_tracker.h"
 
 #include "protocol/commit/retention_limits.h"
+#include "protocol/durability/mirror_rule.h"
 
 namespace farpipe {
 namespace {
@@ -9,13 +10,23 @@ void AddSummary(const StageSummary& summary, RunSummary& run) {
   if (!run.common) {
     run.common = {.epoch = summary.epoch,
                   .available_steps = summary.available_steps,
-                  .mirrored_steps = summary.mirrored_steps};
+                  .mirrored_steps = summary.mirrored_steps,
+                  .mirror_checksum = summary.mirror_checksum,
+                  .copied_steps = summary.copied_steps,
+                  .final_sites = summary.final_sites};
   }
   StageSummary& common = *run.common;
   std::erase_if(common.available_steps,
                 [&](Step step) { return !summary.available_steps.contains(step); });
   std::erase_if(common.mirrored_steps,
                 [&](Step step) { return !summary.mirrored_steps.contains(step); });
+  const bool has_same_members = summary.mirror_checksum == common.mirror_checksum;
+  std::erase_if(common.copied_steps, [&](Step step) {
+    return !has_same_members || !summary.copied_steps.contains(step);
+  });
+  std::erase_if(common.final_sites, [&](const std::string& site) {
+    return !has_same_members || !summary.final_sites.contains(site);
+  });
   common.agreed_step = std::max(common.agreed_step, summary.agreed_step);
   common.mirroring_step = std::max(common.mirroring_step, summary.mirroring_step);
   if (summary.replaying) run.replaying_stages.insert(summary.stage);
@@ -73,7 +84,13 @@ void RunTracker::Update(const StageSummary& own_summary, Duration reported_unava
   unavailability_.BeginRound(context_.now, reported_unavailability);
   required_run_index_.reset();
   const RunSummary run = MergeSummaries(own_summary);
+  limits_.copied_step = Step(0);
+  final_sites_.clear();
   if (!run.common) return unavailability_.RecordUnknown();
+  const size_t site_count = run.common->final_sites.size();
+  if (site_count > 1 || (site_count == 1 && !SpansSites(membership_.ListReachable()))) {
+    final_sites_ = run.common->final_sites;
+  }
   limits_ = ComputeRetentionLimits(context_.retention, *run.common, agreed_step, limits_);
   const Step common_step = limits_.common_step;
 
@@ -84,7 +101,7 @@ void RunTracker::Update(const StageSummary& own_summary, Duration reported_unava
   const int run_index = FindComputingRun(history, GetCurrentRunIndex(history), common_step + 1);
   // A restart in another run keeps only the states that are on disks.
   if (run_index > context_.run_index &&
-      (common_step > context_.GetFinalStep() || limits_.mirrored_step == common_step)) {
+      (common_step > context_.GetFinalStep() || limits_.copied_step == common_step)) {
     required_run_index_ = run_index;
   }
   // Going back discards work in memory, so a report that is only late must not cause it.

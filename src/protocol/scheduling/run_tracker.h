@@ -33,6 +33,8 @@ class RunTracker {
   // See Node::FindRequiredRun.
   std::optional<int> FindRequiredRun() const { return required_run_index_; }
   const RetentionLimits& GetRetentionLimits() const { return limits_; }
+  // See EndRecord::final_sites.
+  const std::set<std::string>& final_sites() const { return final_sites_; }
 
   // Returns each stage's receipt for the next commit or null, or none while a stage is unknown.
   std::vector<const StageReceipt*> ListNextReceipts(const StageSummary& own_summary) const;
@@ -55,6 +57,7 @@ class RunTracker {
   std::optional<Step> replay_step_;
   std::optional<int> required_run_index_;
   RetentionLimits limits_;
+  std::set<std::string> final_sites_;
   Step last_agreed_step_;
   UnavailabilityTimer unavailability_;
 };

@@ -42,7 +42,8 @@ StateSource StateView::CreateSource(const WorkerInfo& target) const {
   std::erase(holders, &target);
   const auto get_rank = [&](const WorkerInfo* holder) {
     return std::tuple(!holder->disk_error.empty() && !ContainsValue(memory_holders, holder),
-                      holder->site != target.site, GetAffinity(*holder, target), holder->name);
+                      holder->has_slow_network, holder->site != target.site,
+                      GetAffinity(*holder, target), holder->name);
   };
   std::sort(holders.begin(), holders.end(),
             [&](const auto* left, const auto* right) { return get_rank(left) < get_rank(right); });
@@ -55,13 +56,14 @@ StateSource StateView::CreateSource(const WorkerInfo& target) const {
 StageView::StageView(const Context& context, Stage stage, const Membership& membership,
                      const Ledger& ledger, const LeaderInboxes& inboxes)
     : stage(stage), agreed_step(ledger.GetAgreedStep()), committed_step(ledger.GetCommittedStep()) {
-  CollectStates(context, ledger, inboxes.inventories);
+  CollectStates(context, ledger, inboxes.inventories,
+                std::ranges::any_of(membership.ListReachable(), &WorkerInfo::HasTokenizer));
   CollectReplicas(context, membership, inboxes);
   EstimateCosts();
 }
 
 void StageView::CollectStates(const Context& context, const Ledger& ledger,
-                              const Inbox<Inventory>& reports) {
+                              const Inbox<Inventory>& reports, bool has_tokenizer) {
   std::map<Step, std::map<Digest, StateView>> variants;
   const auto get_variant = [&](const StateInfo& info) -> StateView& {
     const auto [entry, inserted] = variants[info.step].try_emplace(info.digest);
@@ -73,9 +75,18 @@ void StageView::CollectStates(const Context& context, const Ledger& ledger,
     if (inventory.stage != stage || inventory.epoch != context.epoch) return;
     if (inventory.has_slow_copy) slow_copy_targets.push_back(&holder);
     if (inventory.is_overloaded) overloaded_workers.push_back(holder.name);
+    if (inventory.lacks_snapshot_space) workers_without_space.push_back(&holder);
+    if (holder.hosted_stages.empty() && !inventory.checkpoints.empty()) {
+      stageless_holders.push_back(holder.name);
+    }
+    const bool can_export = holder.disk_error.empty() && holder.HasTokenizer() == has_tokenizer;
     for (const CheckpointEntry& entry : inventory.checkpoints) {
       if (entry.info.stage == stage && ledger.IsValid(entry.info, entry.epoch)) {
-        get_variant(entry.info).disk_holders.push_back(&holder);
+        StateView& state = get_variant(entry.info);
+        state.disk_holders.push_back(&holder);
+        if (can_export && !ContainsValue(inventory.unconfirmed_steps, entry.info.step)) {
+          state.confirmed_holders.push_back(&holder);
+        }
       }
     }
     for (const HeldState& held : inventory.states) {

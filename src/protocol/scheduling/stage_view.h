@@ -27,6 +27,9 @@ struct StateView {
   StateInfo info;
   std::vector<const WorkerInfo*> disk_holders;
   std::vector<const WorkerInfo*> memory_holders;
+  // Those of `disk_holders` from which `export` would succeed: the disk works, and has the verified
+  // state, its commit and the tokenizer.
+  std::vector<const WorkerInfo*> confirmed_holders;
 
   // Orders the holders for `target`: nearest first, and differently for each target.
   StateSource CreateSource(const WorkerInfo& target) const;
@@ -67,11 +70,14 @@ struct StageView {
   // See Inventory::has_slow_copy and Inventory::is_overloaded.
   std::vector<const WorkerInfo*> slow_copy_targets;
   std::vector<WorkerName> overloaded_workers;
+  std::vector<const WorkerInfo*> workers_without_space;  // See Inventory::lacks_snapshot_space.
+  std::vector<WorkerName> stageless_holders;  // They hold checkpoints, and host no stage.
   // The committed or undisputed states.
   std::map<Step, StateView> states;
 
  private:
-  void CollectStates(const Context& context, const Ledger& ledger, const Inbox<Inventory>& reports);
+  void CollectStates(const Context& context, const Ledger& ledger, const Inbox<Inventory>& reports,
+                     bool has_tokenizer);
   void CollectReplicas(const Context& context, const Membership& membership,
                        const LeaderInboxes& inboxes);
   void EstimateCosts();

@@ -12,6 +12,9 @@ constexpr int kMaxReadJobCount = 4;
 // The delay before a file is used again doubles with each I/O error.
 constexpr Duration kFileRetryDelay = seconds(5);
 constexpr int kMaxFileRetryDoublingCount = 8;
+constexpr Duration kFileCheckInterval = seconds(5);
+// A slow disk always has a new state to save, and would never write a mirror.
+constexpr int kMaxOvertakeCount = 2;
 
 namespace {
 
@@ -33,7 +36,14 @@ void ReadBlockWithRetries(Store& store, CheckpointReader& reader, uint64_t offse
 }  // namespace
 
 void CheckpointManager::OnStoreOpened(const std::vector<CheckpointHeader>& checkpoints) {
-  for (const CheckpointHeader& header : checkpoints) AddEntry(header, false);
+  for (const CheckpointHeader& header : checkpoints) {
+    AddEntry(header, false);
+    const StateInfo& info = header.entry.info;
+    if (context_.retention.IsRetained(info.step, ledger_.GetDurableStep()) ||
+        context_.retention.IsSnapshotStep(info.step)) {
+      startup_digests_.insert(info.digest);
+    }
+  }
 }
 
 // The first attempts precede a replay. Later ones are rare, since a bad sector blocks the disk.
@@ -90,7 +100,100 @@ void CheckpointManager::SetRetentionLimits(const RetentionLimits& limits) {
              limits.mirroring_step};
   ordered_steps_.insert(limits.checkpoint_steps.begin(), limits.checkpoint_steps.end());
   ordered_steps_.erase(ordered_steps_.begin(), ordered_steps_.lower_bound(ledger_.GetAgreedStep()));
-  context_.is_final_step_mirrored |= limits.mirrored_step == context_.retention.final_step;
+  if (startup_digests_.empty()) return;
+  const Step safe_step = std::max(
+      limits_.mirrored_step, CountFiles(limits.copied_step) > 0 ? limits.copied_step : Step(0));
+  std::erase_if(startup_digests_, [&](Digest digest) {
+    const Entry* entry = FindOrNull(entries_, digest);
+    return entry == nullptr || entry->header.entry.info.step < safe_step;
+  });
+}
+
+// A worker that starts does not know which of its steps is the last one that its site has in full.
+// It keeps its snapshots until a later one is in two sites, or is here and cannot be copied
+// further. It keeps another state only until it has a later one of that stage.
+bool CheckpointManager::IsKeptSinceStart(const StateInfo& info) const {
+  if (!startup_digests_.contains(info.digest)) return false;
+  return context_.retention.IsSnapshotStep(info.step) ||
+         std::ranges::none_of(entries_, [&](const auto& entry) {
+           const StateInfo& other = entry.second.header.entry.info;
+           return other.stage == info.stage && other.step > info.step &&
+                  !startup_digests_.contains(other.digest);
+         });
+}
+
+std::set<Stage> CheckpointManager::ListStoredStages(Step step) const {
+  std::set<Stage> stages;
+  for (const auto& [digest, stored] : entries_) {
+    const CheckpointEntry& entry = stored.header.entry;
+    if (entry.info.step == step && stored.IsAvailable() && IsValid(entry))
+      stages.insert(entry.info.stage);
+  }
+  return stages;
+}
+
+std::vector<Step> CheckpointManager::ListUnconfirmedSteps(Stage stage) const {
+  std::vector<Step> steps;
+  for (const auto& [digest, entry] : entries_) {
+    const StateInfo& info = entry.header.entry.info;
+    if (info.stage == stage && (!entry.is_verified || info.step > ledger_.GetDurableStep()) &&
+        (context_.retention.IsSnapshotStep(info.step) || context_.pins.Contains(info.step)) &&
+        IsValid(entry.header.entry)) {
+      steps.push_back(info.step);
+    }
+  }
+  return steps;
+}
+
+bool CheckpointManager::ReserveSnapshotSpace(Stage stage) {
+  if (context_.options.max_stored_stage_count >= context_.GetStageCount()) return true;
+  snapshot_stages_.insert(context_.hosted_stages.begin(), context_.hosted_stages.end());
+  for (const auto& [digest, entry] : entries_) {
+    const StateInfo& info = entry.header.entry.info;
+    if (context_.retention.IsSnapshotStep(info.step) && !context_.IsPermanent(info.step)) {
+      snapshot_stages_.insert(info.stage);
+    }
+  }
+  if (std::ssize(snapshot_stages_) < context_.options.max_stored_stage_count) {
+    snapshot_stages_.insert(stage);
+  }
+  refused_stages_.insert(stage);
+  std::erase_if(refused_stages_, [&](Stage other) { return snapshot_stages_.contains(other); });
+  return snapshot_stages_.contains(stage);
+}
+
+void CheckpointManager::CheckFiles() {
+  const bool has_error = !disk_.GetError().empty();
+  const bool is_new_error = !std::exchange(had_disk_error_, has_error) && has_error;
+  if (!disk_.IsOpen() || (!is_new_error && context_.now < next_check_time_)) return;
+  std::vector<StateInfo> states;
+  for (auto& [digest, entry] : entries_) {
+    const StateInfo& info = entry.header.entry.info;
+    if (!entry.is_verified || info.step > ledger_.GetCommittedStep() ||
+        !(context_.retention.IsSnapshotStep(info.step) || context_.pins.Contains(info.step))) {
+      continue;
+    }
+    entry.is_verified = !is_new_error;
+    states.push_back(info);
+  }
+  if (is_new_error) return;
+  const auto schedule_check = [this] { next_check_time_ = context_.now + kFileCheckInterval; };
+  if (states.empty()) return schedule_check();
+  next_check_time_ = Time::max();
+  disk_.Submit(
+      [this, states, schedule_check](Store& store) mutable -> Completion {
+        std::erase_if(states, [&](const StateInfo& info) { return store.HasCheckpointFile(info); });
+        return [this, states, schedule_check] {
+          for (const StateInfo& info : states) {
+            if (Entry* entry = FindOrNull(entries_, info.digest)) entry->is_verified = false;
+          }
+          schedule_check();
+        };
+      },
+      [this, schedule_check](const std::string& error) {
+        schedule_check();
+        disk_.ReportWriteError(error);
+      });
 }
 
 bool CheckpointManager::IsExpired(const CheckpointEntry& entry) const {
@@ -98,7 +201,7 @@ bool CheckpointManager::IsExpired(const CheckpointEntry& entry) const {
   const Step log_end = ledger_.GetDurableStep();
   if (!IsValid(entry)) return step < log_end;
   return !IsRetainedByWorker(context_.retention, limits_, log_end, step) &&
-         !context_.pins.Contains(step);
+         !context_.pins.Contains(step) && !IsKeptSinceStart(entry.info);
 }
 
 bool CheckpointManager::IsNeeded(const StateInfo& info) const {
@@ -147,8 +250,9 @@ std::pair<bool, Step> CheckpointManager::GetWriteRank(const StateInfo& info) con
 }
 
 void CheckpointManager::Save(const StateInfo& info, const SharedBytes& bytes) {
-  const bool is_checkpoint_step =
-      context_.retention.IsCheckpointStep(info.step) || ordered_steps_.contains(info.step);
+  const bool is_checkpoint_step = context_.retention.IsCheckpointStep(info.step) ||
+                                  ordered_steps_.contains(info.step) ||
+                                  info.step == ledger_.GetCommittedStep();
   const bool is_probe = disk_.IsProbeDue() && HasFile(info.digest);
   if (!is_probe && !(is_checkpoint_step && IsNeeded(info))) return;
   if (!save_request_ || GetWriteRank(info) < GetWriteRank(save_request_->first)) {
@@ -308,14 +412,19 @@ bool CheckpointManager::StartWrite() {
   }
   const NodeOptions& options = context_.options;
   std::shared_ptr<StateWrite> write = resident_write_;
+  const auto get_rank = [&](const std::shared_ptr<StateWrite>& candidate) {
+    const auto [is_agreed, step] = GetWriteRank(candidate->header().entry.info);
+    return std::pair(is_agreed != (overtake_count_ >= kMaxOvertakeCount), step);
+  };
+  bool has_agreed_copy = false;
   for (const std::shared_ptr<StateWrite>& copy : copies_) {
-    if (copy->HasBlock(options.GetTransferBlockBytes()) &&
-        (!write ||
-         GetWriteRank(copy->header().entry.info) < GetWriteRank(write->header().entry.info))) {
-      write = copy;
-    }
+    if (!copy->HasBlock(options.GetTransferBlockBytes())) continue;
+    has_agreed_copy |= GetWriteRank(copy->header().entry.info).first;
+    if (!write || get_rank(copy) < get_rank(write)) write = copy;
   }
   if (!write) return false;
+  const bool overtakes = has_agreed_copy && !GetWriteRank(write->header().entry.info).first;
+  overtake_count_ = overtakes ? overtake_count_ + 1 : 0;
   disk_.Submit(
       [this, write, writer = write->writer(),
        parts = write->TakeBlock(options.disk_block_bytes)](Store& store) -> Completion {
@@ -346,6 +455,7 @@ void CheckpointManager::OnWriteEnded(StateWrite& write, Status status) {
 
 void CheckpointManager::StartNextChange() {
   RereadHeaders();
+  CheckFiles();
   StartReads();
   for (auto& [digest, entry] : entries_) {
     std::erase_if(entry.reads, [](const auto& read) { return read.expired(); });

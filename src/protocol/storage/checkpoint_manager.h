@@ -62,6 +62,15 @@ class CheckpointManager {
   // The retained files whose state has not been read since the process started, or since an I/O
   // error.
   std::vector<CheckpointEntry> ListUnverified() const;
+  // See Inventory::unconfirmed_steps.
+  std::vector<Step> ListUnconfirmedSteps(Stage stage) const;
+  // The stages that have a valid checkpoint of `step`.
+  std::set<Stage> ListStoredStages(Step step) const;
+  int CountFiles(Step step) const { return static_cast<int>(ListStoredStages(step).size()); }
+  // Reserves the disk's space for the snapshots of `stage`, and returns whether it has that space.
+  bool ReserveSnapshotSpace(Stage stage);
+  // The stages for which ReserveSnapshotSpace has returned false.
+  const std::set<Stage>& refused_stages() const { return refused_stages_; }
   // Every stage of which this process has held a checkpoint.
   const std::set<Stage>& ListStages() const { return stages_; }
   // The stages of which it holds one now.
@@ -91,6 +100,9 @@ class CheckpointManager {
 
   bool IsValid(const CheckpointEntry& entry) const;
   bool IsExpired(const CheckpointEntry& entry) const;
+  bool IsKeptSinceStart(const StateInfo& info) const;
+  // A disk error, or a file that has disappeared, voids the verification of committed states.
+  void CheckFiles();
   // Lower ranks are written first.
   std::pair<bool, Step> GetWriteRank(const StateInfo& info) const;
   void AddEntry(const CheckpointHeader& header, bool is_verified);
@@ -120,6 +132,12 @@ class CheckpointManager {
   Time reread_time_ = Time::min();
   std::set<Stage> stages_;
   RetentionLimits limits_;
+  std::set<Digest> startup_digests_;  // See IsKeptSinceStart.
+  std::set<Stage> snapshot_stages_;   // See ReserveSnapshotSpace.
+  std::set<Stage> refused_stages_;
+  bool had_disk_error_ = false;
+  Time next_check_time_ = Time::min();
+  int overtake_count_ = 0;  // The blocks that were written while an agreed state's was waiting.
   std::set<Step> ordered_steps_;  // RetentionLimits::checkpoint_steps of all hosted stages.
   std::optional<std::pair<StateInfo, SharedBytes>> save_request_;
   std::shared_ptr<StateWrite> resident_write_;

@@ -1,7 +1,8 @@
 #pragma once
 
 #include "protocol/membership/overlay.h"
-#include "protocol/storage/disk.h"
+#include "protocol/storage/checkpoint_manager.h"
+#include "store/retention_files.h"
 
 namespace farpipe {
 
@@ -9,8 +10,9 @@ namespace farpipe {
 // pin outlasts every worker that it was given to.
 class PinReplicator {
  public:
-  PinReplicator(Context& context, Overlay& overlay, Disk& disk)
-      : context_(context), overlay_(overlay), disk_(disk) {}
+  PinReplicator(Context& context, Overlay& overlay, Disk& disk,
+                const CheckpointManager& checkpoints)
+      : context_(context), overlay_(overlay), disk_(disk), checkpoints_(checkpoints) {}
 
   void OnSessionOpened(const WorkerName& peer) { new_peers_.insert(peer); }
   void OnUpdate(const PinUpdate& update);
@@ -21,19 +23,26 @@ class PinReplicator {
   bool IsBusy() const { return is_busy_; }
 
  private:
+  // Starts `held_stages_` anew if the pins have changed.
+  void ResetOutdatedStages();
+  void AddHeldStages(Step step, const std::set<Stage>& stages);
+  std::set<Step> ListIncompleteSteps() const;
   void PublishPins();
   void SynchronizeDisk();
 
   Context& context_;
   Overlay& overlay_;
   Disk& disk_;
+  const CheckpointManager& checkpoints_;
   bool needs_reload_ = true;
   bool is_busy_ = false;
   // Pins are only added, so their count identifies a version.
   size_t stored_count_ = 0;
-  size_t published_count_ = 0;
+  size_t current_count_ = 0;
   size_t shared_count_ = 0;  // A neighbour has reported this version.
-  size_t stored_shared_count_ = 0;
+  SharedPins stored_shared_pins_;
+  std::map<Step, std::set<Stage>> held_stages_;  // See PinUpdate.
+  bool has_changed_ = false;
   std::set<WorkerName> new_peers_;
   Time next_refresh_time_ = Time::min();
 };

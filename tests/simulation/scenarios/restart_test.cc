@@ -122,7 +122,9 @@ TEST(RestartTest, AWorkerThatKnowsOfItsExclusionStartsNoCommit) {
   Disk disk(worker.context);
   const Ledger ledger(worker.context, worker.overlay, disk);
   InvalidationLog invalidations(worker.context);
-  const Termination termination(worker.context, worker.overlay, disk, ledger, invalidations);
+  const CheckpointManager checkpoints(worker.context, disk, ledger);
+  const Termination termination(worker.context, worker.overlay, disk, ledger, invalidations,
+                                checkpoints);
   invalidations.Merge({{"b"}});
   EXPECT_FALSE(termination.IsShuttingDown());
   invalidations.Merge({{"a"}});

@@ -1,0 +1,45 @@
+#include "protocol/durability/mirror_rule.h"
+
+#include <algorithm>
+
+namespace farpipe {
+
+std::set<std::string> ListSites(const WorkerList& workers) {
+  std::set<std::string> sites;
+  for (const WorkerInfo* worker : workers) sites.insert(worker->site);
+  return sites;
+}
+
+bool SpansSites(const WorkerList& workers) {
+  return std::ranges::any_of(
+      workers, [&](const WorkerInfo* worker) { return worker->site != workers.front()->site; });
+}
+
+bool SpansMachines(const WorkerList& workers) {
+  return std::ranges::any_of(workers, [&](const WorkerInfo* worker) {
+    return !AreOnOneMachine(*worker, *workers.front());
+  });
+}
+
+WorkerList ListWorkingDisks(WorkerList workers) {
+  std::erase_if(workers, [](const WorkerInfo* worker) { return !worker->disk_error.empty(); });
+  return workers;
+}
+
+bool IsOnEnoughMachines(const WorkerList& holders, const WorkerList& members) {
+  const WorkerList working = ListWorkingDisks(holders);
+  return !working.empty() && (SpansMachines(working) || !SpansMachines(members));
+}
+
+bool IsMirrored(const WorkerList& holders, const WorkerList& members) {
+  return IsOnEnoughMachines(holders, members) &&
+         (SpansSites(ListWorkingDisks(holders)) || !SpansSites(members));
+}
+
+void MergeSiteRecord(const std::set<std::string>& sites, const std::string& own_site,
+                     std::set<std::string>& merged) {
+  if (sites.size() < 2 && !sites.contains(own_site)) return;
+  if (sites.size() != merged.size() ? sites.size() > merged.size() : sites > merged) merged = sites;
+}
+
+}  // namespace farpipe
