@@ -208,11 +208,16 @@ def test_retirement_check_covers_snapshots_and_abandoned_pins(run, machines, is_
 
 
 def test_worker_without_a_stage_deletes_its_copies(run, machines):
-    machines.configure({**ENDLESS_RUN, "checkpoint.history_mib": 0})
-    machines.start_workers("a0", "a1")
+    machines.configure({**ENDLESS_RUN, "checkpoint.history_mib": 0,
+                        "runtime.rebalance_delay_ms": 60000})
+    machines.start_workers("a0", "b1", "b1x")
     machines.wait_for_step("a0", 1)
-    machines.start_workers("bx")
-    wait_until(lambda: run.read_events("bx", "delete"), "bx deletes a checkpoint")
+    machines.start_workers("ax")
+    machines.wait_for_status("a0", lambda status: any(
+        worker["name"] == "ax" and not worker["hosted_stages"] for worker in status["workers"]))
+    step = read_json_lines(run.get_worker_directory("a0") / "commits.jsonl")[-1]["step"]
+    wait_until(lambda: any(event["step"] > step for event in run.read_events("ax", "delete")),
+               "ax deletes a checkpoint")
 
 
 def test_pin_warns_unless_a_holder_of_each_stage_has_it(run, machines):
