@@ -421,6 +421,11 @@ void Node::ReloadPins() {
   implementation_->needs_reconcile = true;
 }
 
+void Node::RaiseMaxStageCount(int count) {
+  int& max_stage_count = implementation_->context.options.max_stage_count;
+  max_stage_count = std::max(max_stage_count, count);
+}
+
 void Node::SetDataset(std::shared_ptr<const Dataset> dataset, std::string error) {
   implementation_->context.options.dataset = std::move(dataset);
   implementation_->context.data_error = std::move(error);

@@ -104,6 +104,8 @@ class Node {
   void SetRelayedQueryHandler(std::function<void(const WorkerName&, const RelayedQuery&)> handler);
   // Reads the pins in the state directory again, and spreads the new ones.
   void ReloadPins();
+  // Raises NodeOptions::max_stage_count, after disk space has been freed.
+  void RaiseMaxStageCount(int count);
   // For a node that started without NodeOptions::dataset. `error` says why `dataset` is null.
   void SetDataset(std::shared_ptr<const Dataset> dataset, std::string error);
   // The index of the run that the workers must restart in, if it is not the one that they compute:

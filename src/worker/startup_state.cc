@@ -278,4 +278,20 @@ StartupState LoadStartupState(WorkerOptions& options, bool is_dry_run) {
   return state;
 }
 
+std::function<int()> CreateStageCounter(const WorkerOptions& options, NodeOptions node) {
+  return [&options, node = std::move(node), sizes_bytes = ListStateSizes(options.config),
+          storable_count = 0, max_stage_count = 0]() mutable {
+    try {
+      if (const int count = CountStorableStages(options, sizes_bytes); count > storable_count) {
+        SetResourceLimits(options, node);
+        storable_count = count;
+        max_stage_count = std::max(max_stage_count, node.max_stage_count);
+      }
+    } catch (const Error&) {
+      // The memory limit has been lowered since the start.
+    }
+    return max_stage_count;
+  };
+}
+
 }  // namespace farpipe

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -38,5 +39,9 @@ NodeOptions CreateNodeOptions(const WorkerOptions& options);
 // Returns warnings. Throws Error if the memory does not suffice.
 std::vector<std::string> SetResourceLimits(const WorkerOptions& options, NodeOptions& node);
 void CheckWorkerDisk(const WorkerOptions& options);
+
+// Returns a function that computes NodeOptions::max_stage_count from the free disk space at each
+// call. Its results never decrease. `options` must outlive it.
+std::function<int()> CreateStageCounter(const WorkerOptions& options, NodeOptions node);
 
 }  // namespace farpipe

@@ -36,6 +36,7 @@ constexpr std::chrono::seconds kStartupRetryInterval{1};
 constexpr std::chrono::seconds kOptionalDataTimeout{3};
 // After this time, a worker that has not joined its run reports the next commit as overdue.
 constexpr std::chrono::seconds kJoinOverdueTime{10};
+constexpr std::chrono::seconds kDiskSpaceInterval{5};
 constexpr std::chrono::milliseconds kWatchInterval{250};
 constexpr std::chrono::seconds kReplayRetryInterval{10};
 // How long a worker whose command contradicts its directory looks for a peer that explains it.
@@ -109,6 +110,7 @@ class Worker final : private TransportListener {
   void StartNodeIfAdmitted();
   // Each runs for as long as the node does.
   Task<> WatchPins();
+  Task<> WatchDiskSpace();
   Task<> WatchRequiredRun();
   void UpdateReplayGuard();
   // Null before the worker has joined a run and once it is exiting.
@@ -578,7 +580,19 @@ void Worker::StartNodeIfAdmitted() {
       std::bind_front(&QueryServer::OnRelayedQuery, &query_server_));
   discovery_deadline_ = Clock::now() + kDiscoveryTimeout;
   SpawnTask(io_context_.get_executor(), WatchPins());
+  if (node_options_.max_stage_count < node_options_.definition->GetStageCount()) {
+    SpawnTask(io_context_.get_executor(), WatchDiskSpace());
+  }
   if (!history.empty()) SpawnTask(io_context_.get_executor(), WatchRequiredRun());
+}
+
+Task<> Worker::WatchDiskSpace() {
+  const std::function<int()> counter = CreateStageCounter(options_, node_options_);
+  const std::function<int()> count_stages = std::cref(counter);  // A copy would lose its state.
+  for (; !outcome_; co_await SleepFor(kDiskSpaceInterval)) {
+    const int count = co_await RunInBackground(count_stages);
+    if (Node* node = GetNodeForInput()) node->RaiseMaxStageCount(count);
+  }
 }
 
 Task<> Worker::WatchPins() {

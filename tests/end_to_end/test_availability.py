@@ -15,8 +15,8 @@ class Workers:
 
     def __init__(self, run, names, settings=None):
         self.run = run
-        run.configure(create_workers([1, 1]), {**ENDLESS_RUN, "model.layers_per_stage": [1, 1],
-                                               **(settings or {})})
+        settings = {**ENDLESS_RUN, "model.layers_per_stage": [1, 1], **(settings or {})}
+        run.configure(create_workers([1] * len(settings["model.layers_per_stage"])), settings)
         self.secret_path = run.directory / "secret"
         self.secret_path.write_text("0123456789abcdef" * 4)
         self.secret_path.chmod(0o600)
@@ -129,6 +129,20 @@ def test_restart_needs_the_initial_weights_only_for_a_replay(run):
     start_workers()
     workers.wait_for_status("a0", lambda status: "data.initial_weights" in status["waiting_for"],
                             "the missing weights are named")
+
+
+def test_worker_hosts_more_stages_once_disk_space_is_freed(run):
+    workers = Workers(run, ["wa"], {"model.layers_per_stage": [1] * 4})
+    workers.start_all()
+    workers.wait_for_commits("wa")
+    workers.kill_workers("wa")
+    faults = DiskFaults(run.directory)
+    faults.set_rules(f"space workers/wa errno {errno.ENOSPC}")
+    workers.start_all(faults.environment)
+    workers.wait_for_status("wa", lambda status: any(
+        len(worker["hosted_stages"]) == 3 for worker in status["workers"]), "it hosts 3 stages")
+    faults.set_rules()
+    workers.wait_for_commits("wa")
 
 
 def test_stall_is_reported_after_a_restart(run):
