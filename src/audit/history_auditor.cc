@@ -118,7 +118,8 @@ void HistoryAuditor::AddCheckpoint(const std::string& worker, const StateInfo& i
 
 void HistoryAuditor::AddCommit(const std::string& worker, const Event& event) {
   const auto log_end = log_ends_.find(worker);
-  if (log_end != log_ends_.end() && event.step != log_end->second + 1) {
+  if (log_end != log_ends_.end() && event.step != log_end->second + 1 &&
+      (event.step <= log_end->second || event.detail != kAfterGapDetail)) {
     findings_.violations.Add("promise 1: {} committed step {} after step {}", worker, event.step,
                              log_end->second);
   }

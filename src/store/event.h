@@ -26,6 +26,9 @@ enum class EventKind : uint8_t {
   kWarning,   // `detail` describes a failure that the worker continues after.
 };
 
+// The detail of a kCommit event whose preceding records no other worker could send.
+inline constexpr const char* kAfterGapDetail = "after a gap";
+
 // One entry of a worker's audit log.
 struct Event {
   EventKind kind = EventKind::kWarning;

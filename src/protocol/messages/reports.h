@@ -46,7 +46,8 @@ struct Inventory {
   std::vector<CheckpointEntry> checkpoints;
   std::vector<HeldState> states;    // In memory, of consecutive steps.
   std::map<Step, uint64_t> totals;  // Complete update inputs, with the plan version that made them.
-  std::vector<Digest> incoming_states;  // Those whose transfer to this worker is advancing.
+  std::vector<Step> blocked_tree_steps;  // See Reduction::is_blocking_tree.
+  std::vector<Digest> incoming_states;   // Those whose transfer to this worker is advancing.
   // It is a poor target for copies: it stores those of kMaxCopyStageCount nearer stages, or is
   // fetching its own state.
   bool is_overloaded = false;
@@ -59,8 +60,8 @@ struct Inventory {
   std::vector<Step> unconfirmed_steps;
   bool lacks_snapshot_space = false;  // See NodeOptions::max_stored_stage_count.
   FARPIPE_MESSAGE(Inventory, stage, epoch, agreed_step, checkpoints, states, totals,
-                  incoming_states, is_overloaded, has_slow_copy, solo_agreed_step,
-                  highest_held_step, unconfirmed_steps, lacks_snapshot_space)
+                  blocked_tree_steps, incoming_states, is_overloaded, has_slow_copy,
+                  solo_agreed_step, highest_held_step, unconfirmed_steps, lacks_snapshot_space)
 
   // Returns its newest state in memory, if its states begin at or before `base_step`.
   std::optional<Step> GetUsableStep(Step base_step) const {

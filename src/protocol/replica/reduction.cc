@@ -40,6 +40,14 @@ void Reduction::ApplyAssignment(const ReductionAssignment& assignment) {
   UpdateTotal();
 }
 
+void Reduction::ObserveDemand(const std::set<ObjectKey>& demand) {
+  const auto is_awaited = [&](const SumKey& subtree) {
+    return subtree.microbatches != whole_key_.microbatches && !sums_.contains(subtree) &&
+           demand.contains(GetObjectKey(subtree));
+  };
+  is_blocking_tree_ = IsComplete() && std::ranges::any_of(subtrees_, is_awaited);
+}
+
 bool Reduction::IsComplete() const {
   return !total_.empty() && (context_.IsLastStage() || !feedback_.empty());
 }

@@ -22,6 +22,8 @@ class Reduction {
   // If `assignment` replaces the trees by one source of the total, only the missing shards are
   // fetched.
   void SetAssignment(const ReductionAssignment& assignment);
+  // Maintains is_blocking_tree. `demand` holds the objects that subscribers are waiting for.
+  void ObserveDemand(const std::set<ObjectKey>& demand);
   // Shards are many, so they are requested only once the replica `can_start` the step.
   void AddRequests(bool can_start, ObjectSources& requests) const;
   void OnObject(const ReceivedObject& object);
@@ -44,6 +46,8 @@ class Reduction {
   // Once complete: the plan's version, sums that partition the step in each shard, and the next
   // stage's feedback.
   uint64_t GetPlanVersion() const { return total_version_; }
+  // It has the total of an earlier plan, so it no longer produces a sum that the present one needs.
+  bool is_blocking_tree() const { return is_blocking_tree_; }
   const EncodedSums& GetTotal() const { return total_; }
   const SharedBytes& GetFeedback() const { return feedback_; }
 
@@ -91,6 +95,7 @@ class Reduction {
   EncodedSums total_;
   uint64_t total_version_ = 0;
   bool needs_merged_total_ = false;
+  bool is_blocking_tree_ = false;
   SharedBytes feedback_;
 };
 

@@ -119,6 +119,7 @@ void Replica::ApplyAssignment(const std::set<ObjectKey>& demand) {
   for (const auto& [step, assignment] : assignment_.reductions) {
     reductions_.try_emplace(step, context_, step).first->second.SetAssignment(assignment);
   }
+  for (auto& [step, reduction] : reductions_) reduction.ObserveDemand(demand);
   for (const auto& entry : assignment_.tasks) {
     const Step step = entry.first;
     if (!steps_.contains(step)) {
@@ -274,6 +275,7 @@ void Replica::AddToInventory(Inventory& inventory) const {
   inventory.solo_agreed_step = solo_agreed_step_;
   for (const auto& [step, reduction] : reductions_) {
     if (reduction.IsComplete()) inventory.totals[step] = reduction.GetPlanVersion();
+    if (reduction.is_blocking_tree()) inventory.blocked_tree_steps.push_back(step);
   }
 }
 

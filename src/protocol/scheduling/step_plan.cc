@@ -315,7 +315,13 @@ void StepPlan::Update(const StageView& view, const StageShares* shares,
     const Duration step_duration = context_.now - open_time_.value_or(context_.now);
     tree_deadline_ = context_.now + std::clamp(2 * step_duration, kMinTreeWait, kMaxTreeWait);
   }
-  if (tree_deadline_ && HasAbandonedMicrobatch()) tree_deadline_ = context_.now;
+  const auto is_blocking_tree = [&](const ReplicaView* member) {
+    return ContainsValue(member->inventory->blocked_tree_steps, step_);
+  };
+  if (tree_deadline_ &&
+      (HasAbandonedMicrobatch() || std::ranges::any_of(members_, is_blocking_tree))) {
+    tree_deadline_ = context_.now;
+  }
 }
 
 bool StepPlan::HasAbandonedMicrobatch() const {

@@ -90,6 +90,19 @@ void Ledger::SkipToRecord(const CommitRecord& record) {
   records_.push_back(record);
 }
 
+void Ledger::PrependRecords(const std::vector<CommitRecord>& records) {
+  for (auto record = records.rbegin(); record != records.rend(); ++record) {
+    if (record->step >= records_.front().step) continue;
+    if (records_.size() >= kMaxRecordsInMemory ||
+        ComputeCommitDigest(*record) != records_.front().parent_digest) {
+      return;
+    }
+    records_.push_front(*record);
+    earlier_state_digests_.resize(
+        std::max<int64_t>(std::ssize(earlier_state_digests_) - context_.GetStageCount(), 0));
+  }
+}
+
 void Ledger::OnStoreOpened(const std::vector<CommitRecord>& recent_commits,
                            const std::vector<Digest>& earlier_state_digests,
                            const std::vector<Step>& missing_steps) {
@@ -112,6 +125,7 @@ void Ledger::OnUpdate(const WorkerName& peer, const CommitUpdate& update) {
     if (!Learn(record)) return RequestRecords(peer);
   }
   repairer_.OnRecords(update.records);
+  PrependRecords(update.records);
   // The log must not end within a commit interval, where a batch may end.
   Step step = std::min(update.committed_step, update.records.back().step);
   while (step > committed_step_ && step != update.committed_step &&
@@ -145,16 +159,18 @@ void Ledger::RequestRecords(const WorkerName& peer) {
 void Ledger::OnRequest(const WorkerName& peer, const CommitRequest& request) {
   const Step first_step = request.first_step;
   if (first_step < Step(1) || first_step > GetAgreedStep()) return;
-  if (FindRecord(first_step) != nullptr) {
-    overlay_.Send(peer, CommitUpdate{ListRecordsAfter(first_step - 1, kMaxRecordsPerUpdate),
-                                     committed_step_});
+  const Step step = FindRecord(first_step) != nullptr ? first_step : repairer_.SkipGap(first_step);
+  const Step missing_step = step == first_step ? Step(0) : first_step;
+  if (FindRecord(step) != nullptr) {
+    overlay_.Send(peer, CommitUpdate{ListRecordsAfter(step - 1, kMaxRecordsPerUpdate),
+                                     committed_step_, missing_step});
   } else if (disk_.IsOpen() && !disk_.IsHung()) {
     disk_.Submit(
-        [this, peer, first_step, step = repairer_.SkipGap(first_step)](Store& store) -> Completion {
-          return [this, peer, missing_step = step == first_step ? Step(0) : first_step,
-                  records = store.ReadCommits(step, kMaxRecordsPerUpdate)] {
-            overlay_.Send(peer, CommitUpdate{records, committed_step_, missing_step});
-          };
+        [this, peer, step, missing_step](Store& store) -> Completion {
+          return
+              [this, peer, missing_step, records = store.ReadCommits(step, kMaxRecordsPerUpdate)] {
+                overlay_.Send(peer, CommitUpdate{records, committed_step_, missing_step});
+              };
         },
         [this](const std::string& error) { context_.RecordWarning(error); });
   }
@@ -183,11 +199,13 @@ void Ledger::AppendRecords() {
           disk_.ReportAppendedCommits();
           for (const CommitRecord& record : records) {
             Learn(record);
+            const bool follows_gap = record.step > durable_step_ + 1;
             while (++durable_step_ < record.step) repairer_.AddMissingStep(durable_step_);
             committed_step_ = std::max(committed_step_, record.step);
             context_.RecordEvent({.kind = EventKind::kCommit,
                                   .step = record.step,
-                                  .digest = ComputeCommitDigest(record)});
+                                  .digest = ComputeCommitDigest(record),
+                                  .detail = follows_gap ? kAfterGapDetail : ""});
           }
         };
       },

@@ -60,6 +60,8 @@ class Ledger {
   void EvictOldestRecord();
   // Continues with `record`, although those before it are unknown.
   void SkipToRecord(const CommitRecord& record);
+  // Keeps the records that fill a gap in memory too, so that they can be sent without the disk.
+  void PrependRecords(const std::vector<CommitRecord>& records);
   void RequestRecords(const WorkerName& peer);
   void AppendRecords();
 

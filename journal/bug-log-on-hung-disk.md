@@ -1,0 +1,14 @@
+# New workers waited for commit records on a hung disk
+
+**Found by** the simulator, seed 1162.
+
+**Cause.** A worker keeps only the records after its log's last gap in memory. The only survivor had a damaged first record, and
+then its disk hung. It did not answer requests for that record, so two new workers never learned the later ones.
+
+**Fix.** A request for a gap is answered from memory, and records that fill a gap stay in memory. The commit event after a gap
+says so, because `verify` otherwise reports the gap as a violation. Intact records that exist only on a hung disk still stall a
+new worker.
+
+**Rejected.** Skipping any records that nobody had sent for 10 s left gaps after transient disk faults (seeds 1347 and 2202).
+
+**Test.** `simulate --seed 1162`.
