@@ -131,3 +131,4 @@ add noise. `test_pytorch_reference.py` is the test of the requirement that gradi
 | `plant_bugs.py`, an exit before the final step is mirrored | Removes the test of `is_final_step_mirrored` | That flag is gone: the planted worker finishes as soon as the final step is committed | Not yet done |
 | `RandomMirrorTest`, changed while it was being written | Seed 4 failed because a commit of 30 ms ago was in one log only | In mid-run, a commit also counts if a running worker has agreed on the step before it. Its states must still be on the other disks, and the final step needs the log | Not yet done |
 | `HistoryAuditor::AddCommit`, which the simulator also runs | Each commit event follows the previous step | An event marked `after a gap` may skip forward. `SafetyChecker::ReadDurableLog` still decides which records a log may lack | Not yet done |
+| `CommitRuleTest`, "a state and the commit against one" | One author and the commit record exclude a dissenter, which asserted H5 | That excludes nobody and makes both suspects; two authors and the record exclude the dissenter | Not yet done |

@@ -85,6 +85,11 @@ class BoundaryCodec {
   // After DecodeGradient. Repeatable.
   Terms ComputeOwnerTerms(const OwnerPass& pass, ThreadPool& pool) const;
 
+  // Throws ArithmeticError unless `message`, which this machine has just encoded with `version`,
+  // can be decoded.
+  void VerifyOwnMessage(const CodecPtr& version, MessageKind kind, Step step, Microbatch microbatch,
+                        ByteSpan message, ThreadPool& pool) const;
+
   // Receiver, per microbatch.
   DecodedActivations DecodeActivations(const CodecPtr& version, MessageKind kind, Step step,
                                        Microbatch microbatch, ByteSpan message,

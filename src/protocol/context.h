@@ -43,6 +43,9 @@ struct Context {
   std::optional<Time> start_time;  // The first value of `now`.
   // The digest of the set of invalidations. Uncommitted work of another epoch is void.
   Digest epoch;
+  // Of the set of excluded workers. Uncommitted records that predate an exclusion are void too.
+  Digest exclusions_digest;
+  std::optional<RunStep> first_unaudited_step;  // See WorkerInfo.
   bool has_completion = false;  // A job has completed since the last reconciliation.
   // Set by any state machine that finds that the run cannot continue correctly.
   std::optional<RunFailure> run_failure;

@@ -43,6 +43,7 @@ struct Node::Implementation {
   void DispatchPacket(Packet packet, const SharedBytes& payload);
   void DispatchFrames();
   void DispatchLoopbackPackets();
+  void ApplyExclusions();
   void MarkAllChanged();
   void Reconcile();
   void MarkLeadersChanged();
@@ -299,11 +300,22 @@ Time Node::Implementation::AdvanceCoordinator() {
   return coordinator->RunCoordinatorRound(ledger.GetAgreedStep());
 }
 
+void Node::Implementation::ApplyExclusions() {
+  const std::set<WorkerName> excluded = invalidations.ListExcluded();
+  for (const WorkerName& name : excluded) {
+    if (const WorkerInfo* worker = membership.FindRecord(name)) {
+      invalidations.RecordExcludedWorker(*worker, ledger.GetCommittedStep());
+    }
+  }
+  ledger.ApplyExclusions();
+  overlay.SetExcluded(excluded);
+}
+
 Time Node::Implementation::RunRound() {
   if (std::exchange(epoch, context.epoch) != context.epoch) {
     leaders.clear();
     needs_reconcile = true;
-    overlay.SetExcluded(invalidations.ListExcluded());
+    ApplyExclusions();
   }
   overlay.SetOwnCondition(disk.IsReady() && shared_files.IsReady(), disk.GetError());
   const Time overlay_time = overlay.UpdateSessions();

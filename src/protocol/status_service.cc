@@ -133,10 +133,10 @@ void StatusService::AddSilentWorkers(RunStatus& status) const {
   }
   for (const RosterEntry& worker : roster_.ListAbsentWorkers()) {
     const bool is_excluded = excluded.contains(worker.name);
-    status.workers.push_back(
-        {worker.name, worker.stage, worker.site, worker.address,
-         is_excluded ? "excluded" : "unreachable",
-         is_excluded ? "its results were wrong" : overlay_.dialer().GetFailure(worker.address)});
+    status.workers.push_back({worker.name, worker.stage, worker.site, worker.address,
+                              is_excluded ? "excluded" : "unreachable",
+                              is_excluded ? invalidations_.DescribeExclusion(worker.name)
+                                          : overlay_.dialer().GetFailure(worker.address)});
     status.workers.back().unreachable_seconds = 1e-3 * static_cast<double>(worker.absence_ms);
     status.workers.back().hosted_stages = worker.hosted_stages;
   }

@@ -26,7 +26,8 @@ RoundedGradient::RoundedGradient(const SumLayout& layout, RandomStream random, i
                     static_cast<int>(std::bit_width(static_cast<unsigned>(microbatch_count - 1)))),
       values_(layout.GetValueCount()),
       row_shifts_(layout.GetRowCount(), kUnsetRow),
-      row_digests_(layout.GetRowCount()) {}
+      row_digests_(layout.GetRowCount()),
+      row_sums_(layout.GetRowCount()) {}
 
 void RoundedGradient::SetRows(size_t tensor_index, size_t first_row, MatrixView<const float> rows) {
   const SummedTensor& tensor = layout_.tensors()[tensor_index];
@@ -46,6 +47,7 @@ void RoundedGradient::SetRows(size_t tensor_index, size_t first_row, MatrixView<
     RoundStochastically(values, scale, static_cast<uint32_t>(random_.GetBits(row)), rounded.data());
     row_shifts_[row] = static_cast<uint8_t>(shift);
     row_digests_[row] = ComputeDigest(AsBytes(rounded));
+    row_sums_[row] = AddRoundedValues(rounded) << shift;
   }
   if (rows.row_count == 1) return;
   // The next call usually sets as many of the following values.
@@ -63,7 +65,8 @@ GradientSum::GradientSum(std::shared_ptr<const SumLayout> layout, Step step)
     : layout_(std::move(layout)),
       step_(step),
       values_(layout_->GetValueCount()),
-      blocks_(layout_->GetBlockCount()) {}
+      blocks_(layout_->GetBlockCount()),
+      row_sums_(layout_->GetRowCount()) {}
 
 void GradientSum::Add(Microbatch microbatch, const RoundedGradient& gradient,
                       const ScalarSums& scalars, int sign, ThreadPool& pool) {
@@ -95,7 +98,25 @@ void GradientSum::AddBlock(size_t block, const RoundedGradient& gradient, int si
     const size_t offset = layout_->GetRowOffset(row);
     AddRounded(&gradient.values_[offset], gradient.row_shifts_[row], sign,
                values_.span().subspan(offset, layout_->GetRowSize(row)));
+    row_sums_[row] += static_cast<uint64_t>(sign) * gradient.row_sums_[row];
   }
+}
+
+uint64_t GradientSum::VerifyBlock(size_t block) const {
+  if (!blocks_[block].is_initialized) return 0;
+  uint64_t block_sum = 0;
+  for (size_t row = layout_->GetFirstRow(block); row < layout_->GetFirstRow(block + 1); ++row) {
+    const auto values =
+        values_.span().subspan(layout_->GetRowOffset(row), layout_->GetRowSize(row));
+    if (AddValues(values) != row_sums_[row]) {
+      throw ArithmeticError(
+          "row {} of the gradient sum of step {} is not the sum of its microbatches, which means "
+          "faulty hardware",
+          row, step_);
+    }
+    block_sum += row_sums_[row];
+  }
+  return block_sum;
 }
 
 std::span<const int64_t> GradientSum::GetBlock(size_t block) const {

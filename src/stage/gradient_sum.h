@@ -52,6 +52,7 @@ class RoundedGradient {
   Buffer<int16_t> values_;
   std::vector<uint8_t> row_shifts_;  // A row's grid is 2^(shift - kSumFractionBits).
   std::vector<Digest> row_digests_;
+  std::vector<uint64_t> row_sums_;  // On the grid of the sum, modulo 2^64.
 };
 
 // The exact sum of a set of microbatches of one step. Concurrent calls of Add are safe.
@@ -68,6 +69,9 @@ class GradientSum {
   const ScalarSums& scalars() const { return scalars_; }
   // Returns an empty span for a block that is zero because nothing was added to it.
   std::span<const int64_t> GetBlock(size_t block) const;
+  // Returns the sum of the values of `block`, modulo 2^64. Throws ArithmeticError if a row
+  // contradicts its terms.
+  uint64_t VerifyBlock(size_t block) const;
 
  private:
   // Blocks are zeroed by their first addition, while they are in cache.
@@ -85,6 +89,7 @@ class GradientSum {
   ScalarSums scalars_;
   Buffer<int64_t> values_;
   std::vector<BlockState> blocks_;
+  std::vector<uint64_t> row_sums_;  // Accumulated from the terms, without reading `values_`.
 };
 
 }  // namespace farpipe

@@ -30,6 +30,22 @@ CodecPtr StageEngine::DecodeCodec(Step step, SharedBytes bytes) const {
   return context_->input_codec->DecodeVersion(step, std::move(bytes));
 }
 
+void StageEngine::VerifyActivationMessage(const StatePtr& state, Step step, Microbatch microbatch,
+                                          ByteSpan message, ThreadPool& pool) const {
+  if (!context_->output_codec) return;
+  context_->output_codec->VerifyOwnMessage(GetCodecVersion(*state->codec_state, step),
+                                           MessageKind::kActivation, step, microbatch, message,
+                                           pool);
+}
+
+void StageEngine::VerifyGradientMessage(const CodecPtr& input_codec, Step step,
+                                        Microbatch microbatch, ByteSpan message,
+                                        ThreadPool& pool) const {
+  if (!context_->input_codec) return;
+  context_->input_codec->VerifyOwnMessage(input_codec, MessageKind::kGradient, step, microbatch,
+                                          message, pool);
+}
+
 std::shared_ptr<GradientSum> StageEngine::CreateSum(Step step) const {
   return std::make_shared<GradientSum>(context_->sum_layout, step);
 }

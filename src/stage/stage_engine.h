@@ -84,6 +84,11 @@ class StageEngine {
   // the previous stage, empty on stage 0. After a RefusalError, `activations` is still usable.
   SharedBytes RunBackward(Activations& activations, const SharedBytes& gradient_message,
                           ThreadPool& pool) const;
+  // Throw ArithmeticError unless the result of RunForward or RunBackward can be decoded.
+  void VerifyActivationMessage(const StatePtr& state, Step step, Microbatch microbatch,
+                               ByteSpan message, ThreadPool& pool) const;
+  void VerifyGradientMessage(const CodecPtr& input_codec, Step step, Microbatch microbatch,
+                             ByteSpan message, ThreadPool& pool) const;
   // The weight-gradient task, after RunBackward. Adds the microbatch to `sum` (sign 1), subtracts
   // it exactly (sign -1), or only hashes it (`sum` null). Adding a member or subtracting a
   // non-member is an invariant violation. Returns a digest of the microbatch's output messages and

@@ -160,7 +160,7 @@ SharedBytes EncodeGradientSum(const SumLayout& layout, const SumIdentity& identi
                               SumShard shard) {
   std::atomic<uint64_t> value_checksum = GetLossTerm(shard, sum.scalars());
   const auto encode_block = [&](size_t block) {
-    value_checksum += AddValues(sum.GetBlock(block));
+    value_checksum += sum.VerifyBlock(block);
     return EncodeSumBlock(layout, block, sum.GetBlock(block), compact);
   };
   return AssembleSum(layout, {identity, shard, sum.microbatches(), sum.scalars()}, value_checksum,

@@ -94,6 +94,12 @@ uint64_t AddValues(std::span<const int64_t> values) {
   return sum;
 }
 
+uint64_t AddRoundedValues(std::span<const int16_t> values) {
+  int64_t sum = 0;
+  for (const int16_t value : values) sum += value;
+  return static_cast<uint64_t>(sum);
+}
+
 BitRange FindBitRange(std::span<const int64_t> sums) {
   uint64_t set_bits = 0;
   uint64_t changes = 0;  // Bit k is set if some value's bits k and k - 1 differ.
@@ -143,6 +149,10 @@ void AddRounded(const int16_t* rounded, int shift, int sign, std::span<int64_t> 
 }
 
 uint64_t AddValues(std::span<const int64_t> values) { return FARPIPE_DISPATCH(AddValues)(values); }
+
+uint64_t AddRoundedValues(std::span<const int16_t> values) {
+  return FARPIPE_DISPATCH(AddRoundedValues)(values);
+}
 
 BitRange FindBitRange(std::span<const int64_t> sums) {
   return FARPIPE_DISPATCH(FindBitRange)(sums);

@@ -19,6 +19,7 @@ void AddRounded(const int16_t* rounded, int shift, int sign, std::span<int64_t> 
 
 // Returns the sum of `values` modulo 2^64.
 uint64_t AddValues(std::span<const int64_t> values);
+uint64_t AddRoundedValues(std::span<const int16_t> values);
 
 // The bits [shift, shift + width) hold all values of a row in two's complement. Zeros have width 0.
 struct BitRange {

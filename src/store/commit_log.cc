@@ -366,10 +366,8 @@ void CommitLog::AppendToSegment(std::span<const CommitRecord> records) {
   const uint64_t offset = is_new_segment ? 0 : end_.segment_size_bytes;
   const Bytes bytes = EncodeRecords(records);
   CommitLogEnd end = end_;
-  if (records.front().step > end.step + 1) {
-    end = {records.front().step - 1, records.front().parent_digest};
-  }
   for (const CommitRecord& record : records) {
+    if (record.step > end.step + 1) end = {record.step - 1, record.parent_digest};
     FARPIPE_CHECK(record.step == end.step + 1 && record.parent_digest == end.digest);
     end = {record.step, ComputeCommitDigest(record), offset + bytes.size()};
   }

@@ -4,6 +4,7 @@
 
 #include <gmock/gmock.h>
 
+#include <cfenv>
 #include <functional>
 
 #include "codec/errors.h"
@@ -234,6 +235,12 @@ TEST(CommitRuleTest, ExcludesOnlyAWorkerThatIsOutvotedOnEqualInputs) {
          facts.GetState().authors.erase("b");
          facts.GetStep().committed_digest = kStateDigest;
        },
+       kAgreement},
+      {"two states and the commit against one",
+       [](Facts& facts) {
+         facts.AddStateOfC();
+         facts.GetStep().committed_digest = kStateDigest;
+       },
        kAgreement,
        {"c"}},
       {"two states against the committed one",
@@ -288,6 +295,28 @@ TEST(CommitRuleTest, CountsTheWorkersOfOneMachineOnce) {
          facts.GetState().authors["c"] = facts.GetState().authors["a"];
        },
        kTaskAudit},
+      {"they do not outvote it once it is unreachable",
+       [&](Facts& facts) {
+         share_machine(facts);
+         facts.AddStateOfC();
+         facts.GetStep().results[kSampleOfB]["c"] = kWrongResult;
+       },
+       kAgreement},
+      {"they do not outvote it once they are unreachable",
+       [&](Facts& facts) {
+         share_machine(facts);
+         facts.evidence.replicas = {{"c", kStep}};
+         facts.AddStateOfC();
+         facts.GetStep().results[kSampleOfB]["c"] = kWrongResult;
+       },
+       kAgreement},
+      {"they outvote a third worker of their machine",
+       [](Facts& facts) {
+         facts.evidence.machines = {{"a", 7}, {"b", 7}, {"c", 7}};
+         facts.AddStateOfC();
+       },
+       kAgreement,
+       {"c"}},
       {"they do not outvote it",
        [&](Facts& facts) {
          add_c(facts);
@@ -350,6 +379,12 @@ TEST(CommitRuleTest, SuspectsTheWorkersThatDisagreeOnEqualInputs) {
                 facts.AddStateOfC().authors["c"].total_digest = kOtherDigest;
               }),
               ElementsAre("c"));
+  EXPECT_THAT(list_suspects([](Facts& facts) {
+                facts.AddStateOfC();
+                facts.GetState().authors.erase("b");
+                facts.GetStep().committed_digest = kStateDigest;
+              }),
+              ElementsAre("a", "c"));
 }
 
 TEST(CommitRuleTest, ASiteWithTheLastCommitHoldsTheNextAtAnyCommitInterval) {
@@ -429,6 +464,28 @@ TEST(CommitRuleTest, CommitsOnlyAValidationLossOfTheReceiptsStates) {
   EXPECT_NE(DecideCommit(*definition, nullptr, {&first, &second}), std::nullopt);
   second.validation_states_digest = kOtherDigest + kOtherDigest;
   EXPECT_THROW(DecideCommit(*definition, nullptr, {&first, &second}), Error);
+}
+
+TEST(CommitRuleTest, DetectsAWrongBitInEveryFieldOfTheRecord) {
+  const auto definition =
+      CreateMinimalRun(1, "", {"training.validation_microbatches=3"}).definition;
+  StageReceipt receipt{{.step = Step(1), .digest = kStateDigest, .loss = 2}, 5};
+  receipt.validation_states_digest = kStateDigest + kStateDigest + kStateDigest;
+  const CommitRecord record = DecideCommit(*definition, nullptr, {&receipt}).value().record;
+  EXPECT_TRUE(MatchesReceipts(record, nullptr, {&receipt}, 3));
+  std::vector<CommitRecord> wrong_records(6, record);
+  ++wrong_records[0].step;
+  wrong_records[1].parent_digest.low ^= 1;
+  wrong_records[2].state_digests[0].high ^= 1;
+  wrong_records[3].loss = std::nextafter(record.loss, 0);
+  wrong_records[4].validation_loss = std::nextafter(record.validation_loss.value(), 0);
+  wrong_records[5].validation_loss.reset();
+  for (const CommitRecord& wrong_record : wrong_records) {
+    EXPECT_FALSE(MatchesReceipts(wrong_record, nullptr, {&receipt}, 3));
+  }
+  std::fesetround(FE_TOWARDZERO);
+  EXPECT_THROW(DecideCommit(*definition, nullptr, {&receipt}), ArithmeticError);
+  std::fesetround(FE_TONEAREST);
 }
 
 TEST(ProvenanceTest, SplitsWhatWasAppendedAndRefusesEveryTruncation) {

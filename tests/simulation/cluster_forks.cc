@@ -94,7 +94,10 @@ void Cluster::CheckDisk(Machine& machine) {
 
 void Cluster::CheckReplacedDisk(Machine& machine) {
   machine.pinned_states.clear();
-  for (SimulatedRun& run : runs_) run.replaced_disks.insert(&machine);
+  for (SimulatedRun& run : runs_) {
+    run.replaced_disks.insert(&machine);
+    run.checker->RecordLogDamage(machine);
+  }
   CheckDisk(machine);
 }
 

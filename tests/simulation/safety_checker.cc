@@ -30,12 +30,8 @@ SafetyChecker::SafetyChecker(const World& world, const Oracle& oracle,
 void SafetyChecker::InheritCommits(const SafetyChecker& parent, Step step) {
   commit_times_.assign(parent.commit_times_.begin(), parent.commit_times_.begin() + step.value());
   auditor_.SetForkStep(step);
-  for (const auto& [name, contents] : parent.disks_) {
-    disks_[name].missing_steps = {contents.missing_steps.begin(),
-                                  contents.missing_steps.lower_bound(step)};
-  }
   damaged_record_steps_ = {parent.damaged_record_steps_.begin(),
-                           parent.damaged_record_steps_.lower_bound(step)};
+                           parent.damaged_record_steps_.upper_bound(step)};
 }
 
 void SafetyChecker::OnEvent(Machine& machine, const Event& event) {
@@ -104,7 +100,7 @@ Step SafetyChecker::ReadDurableLog(const Machine& machine, DurableContents& cont
         throw Violation("{} committed step {} with another record than the single-process trainer",
                         machine.worker.name, log_end);
       } catch (const DamageError&) {
-        if (!contents.missing_steps.contains(log_end + 1)) return log_end;
+        if (!may_be_missing(log_end + 1)) return log_end;
         input = FindStoredRecord(StoredRecordKind::kCommit, record_input.subspan(1));
       }
     }
@@ -153,16 +149,26 @@ void SafetyChecker::OnDiskChanged(Machine& machine) {
   }
 }
 
+// A switch may take its log from the directory of an earlier run.
+void SafetyChecker::RecordLogDamage(Machine& machine) {
+  std::set<std::filesystem::path> directories;
+  for (const auto& [path, content] : machine.disk.GetImage()) {
+    if (path.ends_with(".log")) {
+      directories.insert(std::filesystem::path(path).parent_path().parent_path());
+    }
+  }
+  for (const std::filesystem::path& directory : directories) {
+    const CommitLog log(machine.disk, directory / "commits");
+    const Step last_step = log.ReadLast().value_or(CommitRecord()).step;
+    for (Step step(1); step < last_step; ++step) {
+      step = step + std::ssize(log.Read(step, SIZE_MAX));
+      if (step < last_step) damaged_record_steps_.insert(step);
+    }
+  }
+}
+
 void SafetyChecker::OnDiskReplaced(Machine& machine) {
   disks_.erase(machine.worker.name);
-  const StoreReader reader(machine.disk, kStateDirectory);
-  const Step last_step = reader.ReadLastCommit().value_or(CommitRecord()).step;
-  for (Step step(1); step < last_step; ++step) {
-    step = step + std::ssize(reader.ReadCommits(step));
-    if (step >= last_step) break;
-    disks_[machine.worker.name].missing_steps.insert(step);
-    damaged_record_steps_.insert(step);
-  }
   auditor_.AddGap(machine.worker.name);
   OnDiskChanged(machine);
 }

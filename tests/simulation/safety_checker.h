@@ -28,6 +28,8 @@ class SafetyChecker {
   void OnDiskChanged(Machine& machine);
   // Call after a fault has destroyed data, for which the worker is not to blame.
   void OnDiskReplaced(Machine& machine);
+  // Allows logs to lack the records that are missing on this disk after a fault.
+  void RecordLogDamage(Machine& machine);
   // Call when the worker exits because the run is finished.
   void OnFinished(const Machine& machine);
   // Call when the faulty worker is killed. Only in the uncommitted steps to which it has

@@ -37,15 +37,14 @@ void InsertKeys(const std::map<WorkerName, Vote>& votes, std::set<WorkerName>& w
   for (const auto& [worker, vote] : votes) workers.insert(worker);
 }
 
-template <typename Vote>
-bool IsMajority(const StageEvidence& evidence, const std::map<WorkerName, Vote>& votes) {
-  return evidence.SpansMachines(votes) || (votes.size() >= 2 && HasOneMachine(evidence));
-}
-
 void JudgeResults(const StageEvidence& evidence, const ResultsByWorker& results, Verdict& verdict) {
   std::map<TaskResult, ResultsByWorker> groups;
   for (const auto& entry : results) groups[entry.second].insert(entry);
-  const auto is_majority = [&](const auto& group) { return IsMajority(evidence, group.second); };
+  std::set<WorkerName> voters;
+  InsertKeys(results, voters);
+  const auto is_majority = [&](const auto& group) {
+    return IsMajority(evidence, group.second, voters);
+  };
   const bool is_decided = std::count_if(groups.begin(), groups.end(), is_majority) == 1;
   for (const auto& group : groups) {
     for (const auto& other : groups) {
@@ -59,18 +58,15 @@ void JudgeResults(const StageEvidence& evidence, const ResultsByWorker& results,
   }
 }
 
-// The commit record counts as one vote, and no other state can be the majority of a committed step.
-const StateEvidence* FindMajorityState(const StageEvidence& evidence, const StepEvidence& step) {
-  std::vector<const StateEvidence*> majorities;
+// The commit record is no vote, because it may repeat the result of a single author.
+std::set<Digest> ListMajorityStates(const StageEvidence& evidence, const StepEvidence& step) {
+  std::set<WorkerName> voters;
+  for (const auto& [digest, state] : step.states) InsertKeys(state.authors, voters);
+  std::set<Digest> digests;
   for (const auto& [digest, state] : step.states) {
-    if (step.committed_digest == digest ? !state.authors.empty()
-                                        : IsMajority(evidence, state.authors)) {
-      majorities.push_back(&state);
-    }
+    if (IsMajority(evidence, state.authors, voters)) digests.insert(digest);
   }
-  if (majorities.size() != 1) return nullptr;
-  const Digest digest = majorities.front()->info.digest;
-  return step.committed_digest.value_or(digest) == digest ? majorities.front() : nullptr;
+  return digests;
 }
 
 // Compares the inputs of an author of `info` with those of `other`, of which a checkpoint shows
@@ -88,9 +84,13 @@ bool MayHaveEqualInputs(const StateInfo& info, const UpdateInputs& inputs,
 }
 
 void JudgeStates(const StageEvidence& evidence, const StepEvidence& step, Verdict& verdict) {
-  const StateEvidence* majority = FindMajorityState(evidence, step);
+  const std::set<Digest> majorities = ListMajorityStates(evidence, step);
+  // No other state than the committed one can be the majority of its step.
+  const bool is_decided = majorities.size() == 1 &&
+                          (!step.committed_digest || majorities.contains(*step.committed_digest));
+  const StateEvidence* majority = is_decided ? &step.states.at(*majorities.begin()) : nullptr;
   for (const auto& [digest, state] : step.states) {
-    if (&state == majority || step.committed_digest == digest) continue;
+    if (majorities.contains(digest) && (is_decided || step.committed_digest == digest)) continue;
     for (const auto& [worker, inputs] : state.authors) {
       for (const auto& [other_digest, other] : step.states) {
         if (&other == &state || !MayHaveEqualInputs(state.info, inputs, other)) continue;

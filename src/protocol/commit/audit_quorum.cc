@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/context.h"
+
 namespace farpipe {
 namespace {
 
@@ -46,7 +48,8 @@ const WorkerName* FindSuspectOnMachine(const StageEvidence& evidence, const Work
   for (const WorkerName& suspect : evidence.suspects) {
     if (evidence.AreOnOneMachine(suspect, worker)) return &suspect;
   }
-  return nullptr;
+  const MachineId* machine = FindOrNull(evidence.machines, worker);
+  return machine != nullptr ? FindOrNull(evidence.suspect_machines, *machine) : nullptr;
 }
 
 }  // namespace farpipe

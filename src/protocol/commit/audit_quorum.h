@@ -37,6 +37,20 @@ class AuditQuorum {
 // Whether the stage has replicas, and all are on one machine.
 bool HasOneMachine(const StageEvidence& evidence);
 
+// Whether the keys of `votes` outvote the rest of `voters`. Workers count separately only if all
+// voters, reachable or not, are on the machine that has all of the stage's replicas.
+template <typename Vote>
+bool IsMajority(const StageEvidence& evidence, const std::map<WorkerName, Vote>& votes,
+                const std::set<WorkerName>& voters) {
+  if (evidence.SpansMachines(votes)) return true;
+  const auto is_on_stage_machine = [&](const WorkerName& worker) {
+    return evidence.AreOnOneMachine(worker, evidence.replicas.front().name);
+  };
+  return votes.size() >= 2 && HasOneMachine(evidence) &&
+         is_on_stage_machine(votes.begin()->first) &&
+         std::all_of(voters.begin(), voters.end(), is_on_stage_machine);
+}
+
 // Returns a suspect on the machine of `worker`, or null.
 const WorkerName* FindSuspectOnMachine(const StageEvidence& evidence, const WorkerName& worker);
 

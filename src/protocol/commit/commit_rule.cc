@@ -1,10 +1,14 @@
 #include "protocol/commit/commit_rule.h"
 
 #include <algorithm>
+#include <bit>
+#include <cmath>
 
+#include "codec/errors.h"
 #include "protocol/commit/audit.h"
 #include "protocol/context.h"
 #include "protocol/durability/second_site.h"
+#include "stage/fixed_point_loss.h"
 #include "stage/stage_engine.h"
 
 namespace farpipe {
@@ -46,7 +50,35 @@ void CheckValidationStates(const std::vector<StateInfo>& states, int microbatch_
               states.front().step);
 }
 
+// The residuals are exact, so the result depends neither on the division nor on the rounding mode.
+bool IsNearestQuotient(double quotient, double dividend, double divisor) {
+  const auto compute_residual = [&](double value) {
+    return std::abs(std::fma(value, divisor, -dividend));
+  };
+  return compute_residual(quotient) <= compute_residual(std::nextafter(quotient, -HUGE_VAL)) &&
+         compute_residual(quotient) <= compute_residual(std::nextafter(quotient, HUGE_VAL));
+}
+
 }  // namespace
+
+// One leader assembles the record, so no audit covers it. This check does not repeat the assembly,
+// whose fault could recur.
+bool MatchesReceipts(const CommitRecord& record, const CommitRecord* parent,
+                     const std::vector<const StageReceipt*>& receipts,
+                     int validation_microbatch_count) {
+  const StateInfo& last_state = receipts.back()->info;
+  const std::optional<int64_t> loss_sum = receipts.back()->validation_loss_sum;
+  const auto get_digest = [](const StageReceipt* receipt) { return receipt->info.digest; };
+  return record.step == last_state.step &&
+         record.parent_digest ==
+             (parent != nullptr ? ComputeCommitDigest(*parent) : last_state.run_id) &&
+         std::ranges::equal(record.state_digests, receipts, {}, {}, get_digest) &&
+         std::bit_cast<uint64_t>(record.loss) == std::bit_cast<uint64_t>(last_state.loss) &&
+         (loss_sum && record.validation_loss
+              ? IsNearestQuotient(*record.validation_loss, ComputeMeanLoss(*loss_sum, 1),
+                                  validation_microbatch_count)
+              : !loss_sum && !record.validation_loss);
+}
 
 ReceiptDecision DecideReceipt(const StageEvidence& evidence, const StepRequirements& requirements) {
   if (evidence.is_second_site_overdue) return MissingEvidence::kSecondSiteReplica;
@@ -125,8 +157,14 @@ std::optional<CommitProposal> DecideCommit(const RunDefinition& definition,
     validation_loss = ComputeValidationLoss(definition, *loss_sum);
   }
   const auto is_durable = [](const StageReceipt* receipt) { return receipt->is_durable; };
-  return CommitProposal{AssembleCommitRecord(parent, states, validation_loss),
-                        std::all_of(receipts.begin(), receipts.end(), is_durable)};
+  CommitProposal proposal{AssembleCommitRecord(parent, states, validation_loss),
+                          std::all_of(receipts.begin(), receipts.end(), is_durable)};
+  if (!MatchesReceipts(proposal.record, parent, receipts,
+                       definition.training.validation_microbatches)) {
+    throw ArithmeticError("this worker assembled a record of step {} that contradicts its receipts",
+                          states.back().step);
+  }
+  return proposal;
 }
 
 }  // namespace farpipe

@@ -44,9 +44,14 @@ ReceiptDecision DecideReceipt(const StageEvidence& evidence, const StepRequireme
 // Completes "the stage is waiting for".
 std::string_view DescribeMissingEvidence(MissingEvidence missing);
 
+// Whether `record` is the one that follows from `parent` and `receipts`.
+bool MatchesReceipts(const CommitRecord& record, const CommitRecord* parent,
+                     const std::vector<const StageReceipt*>& receipts,
+                     int validation_microbatch_count);
+
 // Returns the record that follows `parent` (null for step 1), or nothing while one of `receipts`,
 // which has one element per stage, is null. Throws Error if the receipts contradict each other or
-// `parent`.
+// `parent`, and ArithmeticError if the assembled record does not match them.
 std::optional<CommitProposal> DecideCommit(const RunDefinition& definition,
                                            const CommitRecord* parent,
                                            const std::vector<const StageReceipt*>& receipts);

@@ -47,7 +47,8 @@ struct StageEvidence {
   std::map<Step, StepEvidence> steps;
   std::map<WorkerName, MachineId> machines;  // A worker without an entry has its own machine.
   std::set<WorkerName> suspects;             // Those whose Suspicion applies to the stage.
-  bool is_second_site_overdue = false;       // See SecondSiteLag.
+  std::map<MachineId, WorkerName> suspect_machines;  // Where `suspects` ran in their disputes.
+  bool is_second_site_overdue = false;               // See SecondSiteLag.
 
   bool AreOnOneMachine(const WorkerName& left, const WorkerName& right) const {
     const auto left_entry = machines.find(left);

@@ -6,6 +6,8 @@ namespace farpipe {
 namespace {
 
 constexpr int kMaxDoublingCount = 3;
+// The last Suspicion::version, which no audit ends.
+constexpr uint32_t kExcludedVersion = UINT32_MAX;
 
 }  // namespace
 
@@ -13,6 +15,9 @@ void InvalidationLog::Merge(const std::set<Invalidation>& invalidations) {
   for (const Invalidation& invalidation : invalidations) {
     if (!invalidations_.insert(invalidation).second) continue;
     context_.epoch = ComputeDigest(Serialize(invalidations_));
+    if (!invalidation.excluded.empty()) {
+      context_.exclusions_digest = ComputeDigest(Serialize(ListExcluded()));
+    }
     context_.RecordEvent({.kind = EventKind::kExclude,
                           .stage = context_.options.stage,
                           .step = invalidation.step,
@@ -29,12 +34,16 @@ void InvalidationLog::MergeSuspicions(const Suspicions& suspicions) {
       merged.step = std::max(suspicion.step, known.step);
       merged.opponents.insert(known.opponents.begin(), known.opponents.end());
       merged.stages.insert(known.stages.begin(), known.stages.end());
+      merged.machine_ids.insert(known.machine_ids.begin(), known.machine_ids.end());
+      merged.first_unaudited_step =
+          std::max(suspicion.first_unaudited_step, known.first_unaudited_step);
     }
     context_.has_completion |= std::exchange(known, merged) != merged;
   }
 }
 
-void InvalidationLog::AddSuspects(const std::set<WorkerName>& workers, Stage stage, Step step) {
+void InvalidationLog::AddSuspects(const std::set<WorkerName>& workers, Stage stage, Step step,
+                                  const std::map<WorkerName, MachineId>& machines) {
   for (const WorkerName& worker : workers) {
     const Suspicion* known = FindOrNull(suspicions_, worker);
     Suspicion suspicion{(known != nullptr ? known->version : 0) | 1, step, workers};
@@ -42,13 +51,40 @@ void InvalidationLog::AddSuspects(const std::set<WorkerName>& workers, Stage sta
     if (known != nullptr && !known->stages.empty()) {
       suspicion.opponents.insert(known->opponents.begin(), known->opponents.end());
       suspicion.stages = known->stages;
+      suspicion.machine_ids = known->machine_ids;
+    }
+    if (const MachineId* machine = FindOrNull(machines, worker)) {
+      suspicion.machine_ids.insert(*machine);
     }
     suspicion.stages.insert(stage);
     MergeSuspicions({{worker, suspicion}});
   }
 }
 
-std::map<WorkerName, Step> InvalidationLog::ListSuspects(Stage stage) const {
+void InvalidationLog::RecordExcludedWorker(const WorkerInfo& worker, Step committed_step) {
+  Suspicion suspicion{.version = kExcludedVersion};
+  if (worker.machine_id != kUnsharedMachine) suspicion.machine_ids = {worker.machine_id};
+  if (worker.first_unaudited_step && worker.first_unaudited_step->step <= committed_step) {
+    suspicion.first_unaudited_step = worker.first_unaudited_step;
+  }
+  MergeSuspicions({{worker.name, suspicion}});
+}
+
+std::string InvalidationLog::DescribeExclusion(const WorkerName& worker) const {
+  const Suspicion* suspicion = FindOrNull(suspicions_, worker);
+  const auto first = suspicion != nullptr ? suspicion->first_unaudited_step : std::nullopt;
+  if (!first || !IsInLine(context_.options.history, first->run_index, first->step)) {
+    return "its results were wrong";
+  }
+  return fmt::format(
+      "its results were wrong, and commits from step {} on include steps that it computed without "
+      "an "
+      "audit; roll back with `farpipe fork --fork-at` to a retained step before that",
+      first->step);
+}
+
+std::map<WorkerName, Step> InvalidationLog::ListSuspects(Stage stage,
+                                                         bool includes_explained) const {
   const auto is_excluded = [&](const WorkerName& worker) {
     return invalidations_.contains({worker});
   };
@@ -61,7 +97,8 @@ std::map<WorkerName, Step> InvalidationLog::ListSuspects(Stage stage) const {
     const bool is_explained =
         excluded_count > 0 &&
         (has_passed_audit || excluded_count == std::ssize(suspicion.opponents));
-    if (suspicion.AppliesTo(stage) && !is_explained && !is_excluded(worker)) {
+    if (suspicion.AppliesTo(stage) &&
+        (includes_explained || (!is_explained && !is_excluded(worker)))) {
       suspects[worker] = suspicion.step;
     }
   }
@@ -70,7 +107,7 @@ std::map<WorkerName, Step> InvalidationLog::ListSuspects(Stage stage) const {
 
 void InvalidationLog::ClearSuspect(const WorkerName& worker, Stage stage) {
   const Suspicion* known = FindOrNull(suspicions_, worker);
-  if (known == nullptr || !known->AppliesTo(stage)) return;
+  if (known == nullptr || !known->AppliesTo(stage) || known->version == kExcludedVersion) return;
   Suspicion cleared = *known;
   cleared.version = (known->version | 1) + 1;
   cleared.stages.erase(stage);

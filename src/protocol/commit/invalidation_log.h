@@ -27,16 +27,21 @@ class InvalidationLog {
   // `step`.
   void RepeatWork(Step step, const std::string& reason);
   // `workers` disagree with each other, or with a worker that is not known.
-  void AddSuspects(const std::set<WorkerName>& workers, Stage stage, Step step);
+  void AddSuspects(const std::set<WorkerName>& workers, Stage stage, Step step,
+                   const std::map<WorkerName, MachineId>& machines = {});
   // `worker` has passed an audit in `stage`. A fault may affect only some computations, so it
   // remains a suspect in the other stages of its disputes.
   void ClearSuspect(const WorkerName& worker, Stage stage);
+  // Keeps the machine of an excluded worker under suspicion, and records its unaudited commits.
+  void RecordExcludedWorker(const WorkerInfo& worker, Step committed_step);
 
   const std::set<Invalidation>& List() const { return invalidations_; }
   const Suspicions& suspicions() const { return suspicions_; }
   std::set<WorkerName> ListExcluded() const;
-  // With Suspicion::step. A worker whose opponents have all been excluded is no suspect.
-  std::map<WorkerName, Step> ListSuspects(Stage stage) const;
+  std::string DescribeExclusion(const WorkerName& worker) const;
+  // With Suspicion::step. An exclusion explains the disputes of the excluded worker and of its
+  // opponents. It shows neither that they are healthy, nor that its machine's other workers are.
+  std::map<WorkerName, Step> ListSuspects(Stage stage, bool includes_explained = false) const;
 
  private:
   Invalidation CreateNextRepetition(Step step) const;

@@ -1,6 +1,46 @@
 #include "protocol/commit/stage_committer.h"
 
+#include "codec/errors.h"
+#include "protocol/scheduling/auditor_hosting.h"
+
 namespace farpipe {
+namespace {
+
+// Covers the steps that a lagging replica computes from retained totals.
+constexpr int kAuditedStateCount = kMaxUnauditedLeadSteps + 2 * kMaxUncommittedSteps;
+
+// Keeps only what outvotes another state: two authors, on two machines if possible.
+StateEvidence ReduceToTwoAuthors(const StageEvidence& evidence, const StateEvidence& state) {
+  const auto first = state.authors.begin();
+  const auto second = std::find_if(first, std::prev(state.authors.end()), [&](const auto& author) {
+    return !evidence.AreOnOneMachine(author.first, first->first);
+  });
+  StateEvidence reduced{state.info, {*first, *second}};
+  reduced.info.metrics.clear();
+  for (auto& [worker, inputs] : reduced.authors) inputs.total.samples = std::vector<Microbatch>();
+  return reduced;
+}
+
+}  // namespace
+
+void StageCommitter::DropAgreedSteps() {
+  const Step agreed_step = ledger_.GetAgreedStep();
+  std::map<Step, StepEvidence>& steps = evidence_.steps;
+  for (; !steps.empty() && steps.begin()->first <= agreed_step; steps.erase(steps.begin())) {
+    const auto& [step, step_evidence] = *steps.begin();
+    const StateEvidence* state =
+        FindOrNull(step_evidence.states, ledger_.FindStateDigest(step, stage_).value_or(Digest()));
+    if (state == nullptr || audited_states_.contains(step)) continue;
+    if (state->authors.size() >= 2) {
+      audited_states_[step] = ReduceToTwoAuthors(evidence_, *state);
+    } else if (!step_evidence.committed_digest && !context_.first_unaudited_step &&
+               state->authors.contains(context_.GetName())) {
+      context_.first_unaudited_step = RunStep{context_.run_index, step};
+    }
+  }
+  audited_states_.erase(audited_states_.begin(),
+                        audited_states_.upper_bound(agreed_step - kAuditedStateCount));
+}
 
 // Checkpoints of committed steps are valid only with the committed digest, so they prove nothing.
 void StageCommitter::CollectStates() {
@@ -24,6 +64,10 @@ void StageCommitter::CollectStates() {
       if (inputs) state.authors[worker.name] = *inputs;
     }
   });
+  for (const auto& [step, state] : audited_states_) {
+    if (!evidence_.steps.contains(step)) continue;
+    get_state(state.info).authors.insert(state.authors.begin(), state.authors.end());
+  }
 }
 
 void StageCommitter::CollectReplicas() {
@@ -56,9 +100,8 @@ void StageCommitter::CollectReplicas() {
 
 void StageCommitter::CollectEvidence(Step base_step) {
   base_step_ = base_step;
-  std::map<Step, StepEvidence>& steps = evidence_.steps;
-  steps.erase(steps.begin(), steps.upper_bound(ledger_.GetAgreedStep()));
-  for (auto& [step, step_evidence] : steps) {
+  DropAgreedSteps();
+  for (auto& [step, step_evidence] : evidence_.steps) {
     for (auto& [digest, state] : step_evidence.states) state.disk_holders.clear();
   }
   if (std::exchange(membership_version_, membership_.GetVersion()) != membership_.GetVersion()) {
@@ -97,12 +140,39 @@ std::optional<Dispute> StageCommitter::FindUnauditableUpdate() const {
   return std::nullopt;
 }
 
+bool StageCommitter::IsClearedByMajority(const WorkerName& worker) const {
+  const auto shares_machine = [&](const WorkerName& other) {
+    return evidence_.AreOnOneMachine(worker, other);
+  };
+  const Suspicion* suspicion = FindOrNull(invalidations_.suspicions(), worker);
+  return suspicion == nullptr || !std::ranges::all_of(verdict_.cleared_workers, shares_machine) ||
+         std::ranges::all_of(suspicion->opponents, shares_machine);
+}
+
+bool StageCommitter::CanUseTwoMachines() const {
+  if (!HasOneMachine(evidence_)) return true;
+  return std::ranges::any_of(membership_.ListReachable(), [&](const WorkerInfo* worker) {
+    return worker->ready && !worker->has_slow_network && !worker->job_failure &&
+           !evidence_.AreOnOneMachine(worker->name, evidence_.replicas.front().name) &&
+           CanAddStage(*worker, worker->hosted_stages.size(), stage_);
+  });
+}
+
 void StageCommitter::UpdateSuspects() {
-  if (dispute_) invalidations_.AddSuspects(verdict_.suspects, stage_, dispute_->step);
-  for (const WorkerName& worker : verdict_.cleared_workers)
-    invalidations_.ClearSuspect(worker, stage_);
+  if (dispute_) {
+    invalidations_.AddSuspects(verdict_.suspects, stage_, dispute_->step, evidence_.machines);
+  }
+  if (invalidations_.suspicions().empty()) return;
+  for (const auto& [worker, suspicion] : invalidations_.suspicions()) {
+    for (const MachineId id : suspicion.machine_ids) evidence_.machines.emplace(worker, id);
+  }
+  for (const WorkerName& worker : verdict_.cleared_workers) {
+    if (IsClearedByMajority(worker)) invalidations_.ClearSuspect(worker, stage_);
+  }
   evidence_.suspects.clear();
-  for (const auto& entry : invalidations_.ListSuspects(stage_)) {
+  evidence_.suspect_machines.clear();
+  for (const auto& entry :
+       invalidations_.ListSuspects(stage_, /*includes_explained=*/CanUseTwoMachines())) {
     const WorkerName& worker = entry.first;
     const auto clears_worker = [&](const auto& step) {
       return HasPassedAudit(evidence_, step.second, worker);
@@ -112,6 +182,9 @@ void StageCommitter::UpdateSuspects() {
       invalidations_.ClearSuspect(worker, stage_);
     } else {
       evidence_.suspects.insert(worker);
+      for (const MachineId machine : invalidations_.suspicions().at(worker).machine_ids) {
+        evidence_.suspect_machines[machine] = worker;
+      }
     }
   }
   if (HasSuspect()) last_suspect_step_ = ledger_.GetAgreedStep() + kMaxUncommittedSteps + 1;
@@ -158,6 +231,10 @@ std::optional<CommitProposal> StageCommitter::ProposeCommit(
   const Step agreed_step = ledger_.GetAgreedStep();
   try {
     return DecideCommit(*context_.options.definition, ledger_.FindRecord(agreed_step), receipts);
+  } catch (const ArithmeticError& error) {
+    context_.RecordWarning(error.what());
+    invalidations_.Merge({{context_.GetName()}});
+    return std::nullopt;
   } catch (const Error& error) {
     dispute_ = {agreed_step + 1, error.what()};
     return std::nullopt;
@@ -166,9 +243,13 @@ std::optional<CommitProposal> StageCommitter::ProposeCommit(
 
 bool StageCommitter::ExpectsState(const Dispute& dispute) const {
   const StepEvidence* step = FindOrNull(evidence_.steps, dispute.step);
-  return dispute.step > base_step_ && step != nullptr && step->states.size() > 1 &&
-         std::any_of(evidence_.replicas.begin(), evidence_.replicas.end(),
-                     [&](const auto& replica) { return replica.state_step < dispute.step; });
+  if (dispute.step <= base_step_ || step == nullptr) return false;
+  return std::ranges::any_of(evidence_.replicas, [&](const ReplicaEvidence& replica) {
+    if (step->states.size() > 1) return replica.state_step < dispute.step;
+    // It can repeat a disputed microbatch once it has received the parent state.
+    const Inventory* inventory = inboxes_.inventories.Find(replica.name);
+    return !replica.state_step && inventory != nullptr && !inventory->incoming_states.empty();
+  });
 }
 
 bool StageCommitter::JudgeFailedUpdates(bool is_meeting_peers) {
@@ -181,17 +262,28 @@ bool StageCommitter::JudgeFailedUpdates(bool is_meeting_peers) {
   }
   if (failures.empty()) return true;
   // Including the workers that are still opening their stores.
-  const auto host_count = std::ranges::count_if(
-      membership_.ListReachable(),
-      [&](const WorkerInfo* worker) { return ContainsValue(worker->hosted_stages, stage_); });
+  std::vector<const WorkerInfo*> hosts;
+  size_t machine_count = 0;
+  for (const WorkerInfo* worker : membership_.ListReachable()) {
+    if (!ContainsValue(worker->hosted_stages, stage_)) continue;
+    const auto shares_machine = [&](const WorkerInfo* host) {
+      return AreOnOneMachine(*host, *worker);
+    };
+    if (std::ranges::none_of(hosts, shares_machine)) ++machine_count;
+    hosts.push_back(worker);
+  }
+  const size_t vote_count = machine_count > 1 ? machine_count : hosts.size();
   const Digest epoch = context_.epoch;
-  for (const auto& [worker, failure] : failures) {
+  for (const auto& entry : failures) {
+    const FailedUpdate& failure = entry.second;
     const StepEvidence* step = FindOrNull(evidence_.steps, failure.step);
-    const auto has_two_authors = [](const auto& state) { return state.second.authors.size() >= 2; };
+    const auto outvotes_worker = [&](const auto& state) {
+      return IsMajority(evidence_, state.second.authors, {entry.first});
+    };
     if (failure.step <= ledger_.GetAgreedStep() ||
-        (step != nullptr && std::ranges::any_of(step->states, has_two_authors))) {
-      invalidations_.Merge({{worker}});
-    } else if (failures.size() > 1 || (host_count < 3 && !is_meeting_peers)) {
+        (step != nullptr && std::ranges::any_of(step->states, outvotes_worker))) {
+      invalidations_.Merge({{entry.first}});
+    } else if (IsMajority(evidence_, failures, {}) || (vote_count < 3 && !is_meeting_peers)) {
       context_.run_failure = {failure.error, FailureKind::kDivergence};
     }
   }
@@ -217,6 +309,10 @@ bool StageCommitter::ResolveDisputes(bool is_tie_break_ordered) {
 
 std::string StageCommitter::DescribeWait() const {
   if (const WorkerName* suspect = FindUnconfirmableSuspect()) {
+    if (invalidations_.ListExcluded().contains(*suspect)) {
+      return fmt::format("a replica on another machine than that of the excluded worker {}",
+                         *suspect);
+    }
     return fmt::format(
         "a replica on another machine, because worker {} disagreed with another on step {}",
         *suspect, invalidations_.suspicions().at(*suspect).step);

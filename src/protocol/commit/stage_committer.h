@@ -49,10 +49,15 @@ class StageCommitter {
   std::string DescribeWait() const;
 
  private:
+  void DropAgreedSteps();
   void CollectStates();
   void CollectReplicas();
   // Publishes the suspects of the dispute at once, and clears those that have passed an audit.
   void UpdateSuspects();
+  // Whether the majority of the present dispute also settles the earlier disputes of `worker`.
+  bool IsClearedByMajority(const WorkerName& worker) const;
+  // Whether the stage has replicas on two machines, or the coordinator can add the second.
+  bool CanUseTwoMachines() const;
   // Returns a suspect on the machine that has all of the stage's replicas, or null.
   const WorkerName* FindUnconfirmableSuspect() const;
   std::optional<Dispute> FindUnauditableUpdate() const;
@@ -68,6 +73,8 @@ class StageCommitter {
   const LeaderInboxes& inboxes_;
   Step base_step_;
   StageEvidence evidence_;
+  // Recently agreed states with two of their authors, whose votes outlast their copies in memory.
+  std::map<Step, StateEvidence> audited_states_;
   std::optional<uint64_t> membership_version_;  // Of `evidence_.working_disks`.
   SecondSiteLag second_site_lag_;
   Step last_suspect_step_;  // The last step to which a suspect may have contributed.

@@ -128,6 +128,7 @@ void LinkState::SetOwnCondition(bool ready, const std::string& disk_error) {
       own_record_.job_failure == context_.job_failure &&
       own_record_.has_data == (dataset != nullptr) &&
       own_record_.data_error == context_.data_error &&
+      own_record_.first_unaudited_step == context_.first_unaudited_step &&
       own_record_.lacks_initial_weights == context_.lacks_initial_weights &&
       std::equal(stages.begin(), stages.end(), own_record_.hosted_stages.begin(),
                  own_record_.hosted_stages.end())) {
@@ -141,6 +142,7 @@ void LinkState::SetOwnCondition(bool ready, const std::string& disk_error) {
   own_record_.max_stage_count = context_.options.max_stage_count;
   own_record_.job_failure = context_.job_failure;
   own_record_.data_error = context_.data_error;
+  own_record_.first_unaudited_step = context_.first_unaudited_step;
   own_record_.lacks_initial_weights = context_.lacks_initial_weights;
   own_record_.has_data = dataset != nullptr;
   own_record_.train_token_count = dataset ? dataset->train_token_count() : 0;

@@ -10,6 +10,7 @@
 
 #include "base/failure.h"
 #include "protocol/host.h"
+#include "protocol/messages/membership.h"
 #include "protocol/messages/message_fields.h"
 #include "store/checkpoint_file.h"
 
@@ -30,7 +31,9 @@ struct Suspicion {
   Step step;             // Only an audit of this step or a later one clears the worker.
   std::set<WorkerName> opponents;  // Those with whom it disagreed, as far as they are known.
   std::set<Stage> stages;          // Of its disputes; it is a suspect in each until an audit there.
-  FARPIPE_MESSAGE(Suspicion, version, step, opponents, stages)
+  std::set<MachineId> machine_ids;              // Where it ran. It applies to every worker there.
+  std::optional<RunStep> first_unaudited_step;  // Of an excluded worker. See WorkerInfo.
+  FARPIPE_MESSAGE(Suspicion, version, step, opponents, stages, machine_ids, first_unaudited_step)
   bool AppliesTo(Stage stage) const { return version % 2 == 1 || stages.contains(stage); }
 };
 using Suspicions = std::map<WorkerName, Suspicion>;
@@ -72,7 +75,8 @@ struct CommitUpdate {
   Step committed_step;  // The records up to this step are in the commit log of some worker.
   // If not 0, the sender's log lacks the requested records, from this step up to `records`.
   Step first_missing_step;
-  FARPIPE_MESSAGE(CommitUpdate, records, committed_step, first_missing_step)
+  Digest exclusions_digest;  // See Context::exclusions_digest.
+  FARPIPE_MESSAGE(CommitUpdate, records, committed_step, first_missing_step, exclusions_digest)
 };
 
 struct CommitRequest {

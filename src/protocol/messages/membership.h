@@ -35,6 +35,14 @@ struct JobFailure {
   bool AffectsStage(Stage other) const { return kind == Kind::kHung || other == stage; }
 };
 
+// A step of one run of the history.
+struct RunStep {
+  int run_index = 0;
+  Step step;
+  FARPIPE_MESSAGE(RunStep, run_index, step)
+  bool operator<(const RunStep& other) const { return GetFields() < other.GetFields(); }
+};
+
 // What every worker knows about each worker.
 struct WorkerInfo {
   WorkerName name;
@@ -54,16 +62,18 @@ struct WorkerInfo {
   std::map<Stage, std::string> boundary_creep;  // See Host::DescribeBoundaryCreep.
   int64_t train_token_count = 0;                // Of its data; 0 without data.
   MachineId machine_id = kUnsharedMachine;
-  bool has_slow_network = false;  // See NetworkProber.
-  bool has_slow_cpu = false;      // See Context::has_slow_cpu.
+  std::optional<RunStep> first_unaudited_step;  // The first that was agreed on its results alone.
+  bool has_slow_network = false;                // See NetworkProber.
+  bool has_slow_cpu = false;                    // See Context::has_slow_cpu.
   std::optional<JobFailure> job_failure;
   std::string data_error;                // See Context::data_error.
   bool lacks_initial_weights = false;    // See Context::lacks_initial_weights.
   std::set<SharedFileKey> shared_files;  // On its disk.
   FARPIPE_MESSAGE(WorkerInfo, name, sequence, incarnation, stage, site, address, has_home_stage,
                   hosted_stages, max_stage_count, ready, disk_error, has_data, link_throughputs,
-                  relative_speed, boundary_creep, train_token_count, machine_id, has_slow_network,
-                  has_slow_cpu, job_failure, data_error, lacks_initial_weights, shared_files)
+                  relative_speed, boundary_creep, train_token_count, machine_id,
+                  first_unaudited_step, has_slow_network, has_slow_cpu, job_failure, data_error,
+                  lacks_initial_weights, shared_files)
 
   bool HasTokenizer() const { return shared_files.contains(SharedFileKey()); }
   // Such a worker gets a role only if no other can take them.

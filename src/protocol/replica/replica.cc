@@ -28,7 +28,12 @@ Replica::Replica(Context& context, Stage stage, ObjectReceiver& receiver, StateF
       codecs_(context_) {}
 
 void Replica::EnterEpoch() {
-  assignment_ = {.base_step = assignment_.base_step};
+  std::optional<StateSource> load =
+      std::exchange(assignment_, {.base_step = assignment_.base_step}).load;
+  // An agreed state stays valid, so its transfer continues.
+  if (load && ledger_.FindStateDigest(load->info.step, context_.stage) == load->info.digest) {
+    assignment_.load = std::move(load);
+  }
   first_agreed_step_ = solo_agreed_step_ = std::nullopt;
   steps_.clear();
   reductions_.clear();

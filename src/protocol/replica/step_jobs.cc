@@ -35,14 +35,21 @@ ComputeJob StepTasks::CreateForwardJob(const StatePtr& state, const CodecPtr& co
   const Digest state_digest = uses_parent ? info.parent_digest : info.digest;
   const auto run =
       [this, engine = context_.engine, state, state_digest, input_key, microbatch, stores,
+       was_refused = work_.at(microbatch).was_refused,
        input = StageInput{codec, work_.at(microbatch).input}](ThreadPool& pool) -> Completion {
     ForwardResult result = engine->RunForward(state, input_key.step, microbatch, input, pool);
     if (!stores) result.activations.reset();
-    return [this, input_key, microbatch, result, state_digest, decoded = TraceInput(input),
+    if (was_refused) {
+      engine->VerifyActivationMessage(state, input_key.step, microbatch, result.message.span(),
+                                      pool);
+    }
+    return [this, input_key, microbatch, result, state_digest,
+            codec = was_refused ? input.codec : nullptr, decoded = TraceInput(input),
             encoded = TraceMessage(result.message)] {
       Work& work = work_.at(microbatch);
       work.output = result.message;
       work.activations = result.activations;
+      work.input_codec = codec;
       work.backward_done = false;
       work.output_codec_digest = encoded ? encoded->codec_digest : Digest();
       // A correct worker may hold a wrong state, which it has computed from a faulty one's sum.
@@ -68,8 +75,12 @@ ComputeJob StepTasks::CreateBackwardJob(Microbatch microbatch) {
       GetKey(ObjectKind::kGradient, context_.GetOutputBoundary(), microbatch);
   const auto run = [this, engine = context_.engine, input_key, microbatch,
                     activations = current.activations, gradient = current.output_gradient,
+                    input_codec = current.input_codec,
                     pinned_codec = current.output_codec_digest](ThreadPool& pool) -> Completion {
     const SharedBytes message = engine->RunBackward(*activations, gradient, pool);
+    if (input_codec != nullptr) {
+      engine->VerifyGradientMessage(input_codec, input_key.step, microbatch, message.span(), pool);
+    }
     std::optional<MessageTrace> decoded = TraceMessage(gradient);
     if (decoded) decoded->codec_digest = pinned_codec;
     return [this, input_key, microbatch, message, decoded, encoded = TraceMessage(message)] {

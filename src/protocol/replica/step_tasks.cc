@@ -154,7 +154,9 @@ void StepTasks::Discard(const ObjectKey& key) {
   // An input that this replica has decoded itself is sound, and an auditor will ask for it again.
   if (FindObject(key).empty() || (!is_produced_here && sample_ == key.microbatch)) return;
   GetMessage(key) = {};
-  work_.at(key.microbatch).activations.reset();
+  Work& work = work_.at(key.microbatch);
+  work.activations.reset();
+  work.was_refused |= is_produced_here;
 }
 
 // When its forward tasks have run out, a replica takes one gradient per backward task. It does not

@@ -64,6 +64,9 @@ class StepTasks {
     std::optional<Time> start_time;  // Of its first forward task.
     Digest output_codec_digest;
     Digest inputs_digest;
+    // A receiver has refused one of its messages, so the tasks check what they encode.
+    bool was_refused = false;
+    CodecPtr input_codec;  // That of `activations`. Only set if `was_refused`.
   };
   struct WorkItem {
     Route route;

@@ -7,9 +7,14 @@
 
 namespace farpipe {
 
+bool CanAddStage(const WorkerInfo& worker, size_t stage_count, Stage stage) {
+  return (stage > Stage(0) || worker.has_data) && worker.CanCompute(stage) &&
+         std::cmp_less(stage_count, worker.max_stage_count);
+}
+
 void AddAuditorHosts(const std::vector<const WorkerInfo*>& replicas,
                      const std::vector<const WorkerInfo*>& workers, const Hosting& hosted,
-                     int stage, size_t machine_count, Hosting& ordered) {
+                     int stage, size_t machine_count, Hosting& ordered, bool allows_guests) {
   std::vector<const WorkerInfo*> hosts;  // One per machine.
   const auto is_new_machine = [&](const WorkerInfo& worker) {
     return std::ranges::none_of(
@@ -33,9 +38,8 @@ void AddAuditorHosts(const std::vector<const WorkerInfo*>& replicas,
     std::optional<std::tuple<bool, bool, size_t, size_t>> best_rank;
     for (size_t index = 0; index < workers.size(); ++index) {
       const WorkerInfo& worker = *workers[index];
-      if (!is_new_machine(worker) || (stage == 0 && !worker.has_data) ||
-          !worker.CanCompute(Stage(stage)) ||
-          std::cmp_greater_equal(ordered[index].size(), worker.max_stage_count)) {
+      if (!is_new_machine(worker) || (worker.has_home_stage && !allows_guests) ||
+          !CanAddStage(worker, ordered[index].size(), Stage(stage))) {
         continue;
       }
       const std::tuple rank(!hosted[index].contains(stage), worker.site != site,

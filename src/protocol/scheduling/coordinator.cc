@@ -225,6 +225,15 @@ Hosting Coordinator::UpdateHosting(Snapshot& snapshot, Step agreed_step) {
     AddAuditorHosts(overlay_.membership().ListReplicas(stage), snapshot.workers, snapshot.hosted,
                     stage.value(), /*machine_count=*/2, ordered);
   }
+  // Replicas that share a machine do not audit each other. Where a stage has several, it gets a
+  // second machine.
+  for (int stage = 0; stage < context_.GetStageCount(); ++stage) {
+    const auto has_stage = [&](const std::set<int>& stages) { return stages.contains(stage); };
+    if (std::ranges::count_if(ordered, has_stage) < 2) continue;
+    AddAuditorHosts(overlay_.membership().ListReplicas(Stage(stage)), snapshot.workers,
+                    snapshot.hosted, stage, /*machine_count=*/2, ordered,
+                    /*allows_guests=*/delay > Duration());
+  }
 
   std::set<int> unsettled_stages;
   for (size_t worker = 0; worker < ordered.size(); ++worker) {

@@ -246,7 +246,8 @@ void Leader::RunLeaderRound(const std::set<WorkerName>& status_requesters) {
   }
   const std::optional<CommitProposal> proposal =
       committer_.ProposeCommit(run_.ListNextReceipts(summary));
-  if (!committer_.JudgeFailedUpdates(copy_planner_.IsMeetingPeers()) ||
+  if (summary.epoch != context_.epoch ||
+      !committer_.JudgeFailedUpdates(copy_planner_.IsMeetingPeers()) ||
       !committer_.ResolveDisputes(is_tie_break_ordered)) {
     return;
   }

@@ -84,6 +84,8 @@ void Ledger::SkipToRecord(const CommitRecord& record) {
       std::ssize(record.state_digests) != context_.GetStageCount()) {
     return;
   }
+  std::ranges::copy(ListRecordsAfter(durable_step_, SIZE_MAX),
+                    std::back_inserter(unlogged_records_));
   while (!records_.empty()) EvictOldestRecord();
   earlier_state_digests_.resize(earlier_state_digests_.size() +
                                 missing_count * context_.GetStageCount());
@@ -117,9 +119,21 @@ void Ledger::OnStoreOpened(const std::vector<CommitRecord>& recent_commits,
   committed_step_ = std::clamp(committed_step_, durable_step_, GetAgreedStep());
 }
 
+void Ledger::ApplyExclusions() {
+  if (exclusions_digest_ == context_.exclusions_digest) return;
+  exclusions_digest_ = context_.exclusions_digest;
+  // The first record after a gap comes from a peer's log.
+  const size_t min_count = earlier_state_digests_.empty() ? 0 : 1;
+  while (GetAgreedStep() > committed_step_ && records_.size() > min_count) records_.pop_back();
+  announced_step_ = std::min(announced_step_, GetAgreedStep());
+  proposal_.reset();
+}
+
 void Ledger::OnUpdate(const WorkerName& peer, const CommitUpdate& update) {
+  ApplyExclusions();
   const Step previous_step = GetAgreedStep();
-  if (update.records.empty()) return;
+  // Gossip merges the exclusions, and then has the records requested again.
+  if (update.records.empty() || update.exclusions_digest != exclusions_digest_) return;
   if (update.first_missing_step == previous_step + 1) SkipToRecord(update.records.front());
   for (const CommitRecord& record : update.records) {
     if (!Learn(record)) return RequestRecords(peer);
@@ -163,13 +177,14 @@ void Ledger::OnRequest(const WorkerName& peer, const CommitRequest& request) {
   const Step missing_step = step == first_step ? Step(0) : first_step;
   if (FindRecord(step) != nullptr) {
     overlay_.Send(peer, CommitUpdate{ListRecordsAfter(step - 1, kMaxRecordsPerUpdate),
-                                     committed_step_, missing_step});
+                                     committed_step_, missing_step, exclusions_digest_});
   } else if (disk_.IsOpen() && !disk_.IsHung()) {
     disk_.Submit(
         [this, peer, step, missing_step](Store& store) -> Completion {
           return
               [this, peer, missing_step, records = store.ReadCommits(step, kMaxRecordsPerUpdate)] {
-                overlay_.Send(peer, CommitUpdate{records, committed_step_, missing_step});
+                overlay_.Send(
+                    peer, CommitUpdate{records, committed_step_, missing_step, exclusions_digest_});
               };
         },
         [this](const std::string& error) { context_.RecordWarning(error); });
@@ -190,6 +205,10 @@ void Ledger::AppendRecords() {
     records.push_back(proposal_->record);
   }
   if (records.empty()) return;
+  std::erase_if(unlogged_records_, [&](const CommitRecord& record) {
+    return record.step <= durable_step_ || record.step >= records.front().step;
+  });
+  records.insert(records.begin(), unlogged_records_.begin(), unlogged_records_.end());
   is_appending_ = true;
   disk_.Submit(
       [this, records = std::move(records)](Store& store) -> Completion {
@@ -216,13 +235,14 @@ void Ledger::AppendRecords() {
 }
 
 void Ledger::UpdateLog() {
+  ApplyExclusions();
   if (deferred_peer_) RequestRecords(*std::exchange(deferred_peer_, std::nullopt));
   if (proposal_ && !proposal_->is_durable) Learn(std::exchange(proposal_, std::nullopt)->record);
   if (announced_step_ < GetAgreedStep()) {
     const CommitUpdate update{
         ListRecordsAfter(std::max(announced_step_, GetAgreedStep() - kMaxAnnouncedRecords),
                          kMaxAnnouncedRecords),
-        committed_step_};
+        committed_step_, Step(0), exclusions_digest_};
     for (const WorkerName& peer : overlay_.ListFloodPeers()) overlay_.Send(peer, update);
     announced_step_ = GetAgreedStep();
   }

@@ -32,6 +32,9 @@ class Ledger {
   // Announces the record of the next step; a durable one only after appending it to the log.
   void Propose(const CommitProposal& proposal);
   void WithdrawProposal() { proposal_.reset(); }
+  // Retracts the uncommitted records if a worker has been excluded since the last call. They may
+  // hold its unaudited results.
+  void ApplyExclusions();
   void UpdateLog();
 
   Step GetAgreedStep() const { return records_.empty() ? Step(0) : records_.back().step; }
@@ -71,10 +74,12 @@ class Ledger {
   LogRepairer repairer_;
   std::deque<CommitRecord> records_;
   std::deque<Digest> earlier_state_digests_;  // Of the steps before `records_`, by step and stage.
+  std::vector<CommitRecord> unlogged_records_;  // Those before a gap that the log still lacks.
   std::optional<CommitProposal> proposal_;
   bool is_appending_ = false;
   bool is_fetching_ = false;
   bool has_conflict_ = false;
+  Digest exclusions_digest_;  // Of the exclusions that the uncommitted records postdate.
   Step committed_step_;
   Step durable_step_;
   Step announced_step_;

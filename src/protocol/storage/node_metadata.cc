@@ -32,6 +32,10 @@ void NodeMetadata::OnStoreOpened(ByteSpan bytes) {
     while (!stored.insert(invalidation).second) ++invalidation.index;
   }
   invalidations_.Merge(stored);
+  if (const auto& first = saved_.first_unaudited_step;
+      first && IsInLine(context_.options.history, first->run_index, first->step)) {
+    context_.first_unaudited_step = first;
+  }
   context_.resumed_stages = saved_.guest_stages;
   roster_.RestoreEntries(std::exchange(saved_.roster, {}));
   overlay_.dialer().AddSeedAddresses(saved_.addresses);
@@ -40,7 +44,8 @@ void NodeMetadata::OnStoreOpened(ByteSpan bytes) {
 void NodeMetadata::SaveChanges() {
   if (!disk_.IsOpen() || is_saving_ || !disk_.IsRetryDue()) return;
   Contents contents{.suspicions = invalidations_.suspicions(),
-                    .directory_id = context_.options.directory_id};
+                    .directory_id = context_.options.directory_id,
+                    .first_unaudited_step = context_.first_unaudited_step};
   for (const Invalidation& invalidation : invalidations_.List()) {
     contents.invalidations.push_back({invalidation.excluded, invalidation.step});
   }
@@ -51,7 +56,8 @@ void NodeMetadata::SaveChanges() {
   }
   const bool are_findings_saved = contents.guest_stages == saved_.guest_stages &&
                                   contents.invalidations == saved_.invalidations &&
-                                  contents.suspicions == saved_.suspicions;
+                                  contents.suspicions == saved_.suspicions &&
+                                  contents.first_unaudited_step == saved_.first_unaudited_step;
   if (context_.now < next_address_time_ && are_findings_saved) return;
   next_address_time_ =
       context_.now +

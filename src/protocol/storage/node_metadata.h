@@ -44,8 +44,9 @@ class NodeMetadata {
     std::set<Stage> guest_stages;
     std::vector<RosterEntry> roster;
     Digest directory_id;  // NodeOptions::directory_id of the worker that stored `addresses`.
+    std::optional<RunStep> first_unaudited_step;
     FARPIPE_MESSAGE(Contents, invalidations, addresses, suspicions, guest_stages, roster,
-                    directory_id)
+                    directory_id, first_unaudited_step)
   };
 
   // Omits the addresses and the roster if they were stored under another `directory_id`.

@@ -29,9 +29,10 @@ class DisputeTest : public testing::Test {
                          {fmt::format("training.steps={}", step_count),
                           fmt::format("training.microbatches={}", microbatch_count)}));
     Scenario scenario = CreateFenmarkScenario(*oracle_);
-    scenario.config.cluster = {std::move(workers), {}};
+    scenario.config.cluster = {std::move(workers), links_};
     scenario.config.runtime.rebalance_delay_ms = rebalance_delay_ms_;
-    scenario.costs.payload_scale = 1;
+    if (commit_interval_) scenario.config.runtime.commit_every = *commit_interval_;
+    scenario.costs.payload_scale = payload_scale_;
     scenario.faulty_worker = "0wrong";
     cluster_.emplace(std::move(scenario), *oracle_, 1);
   }
@@ -84,7 +85,24 @@ class DisputeTest : public testing::Test {
 
   void FinishRun() { cluster_->RunUntilCommit(oracle_->GetFinalStep()); }
 
+  // Runs until the status of `observer` satisfies `is_expected`.
+  bool WaitForStatus(Machine& observer, const std::function<bool(const RunStatus&)>& is_expected) {
+    for (Duration elapsed = 0s; elapsed < 600s && observer.process; elapsed += 100ms) {
+      if (is_expected(observer.process->GetNode().GetStatus())) return true;
+      observer.process->DeliverInput([](Node&) {});
+      cluster_->RunFor(100ms);
+    }
+    return false;
+  }
+
+  void WaitForRepetition() {
+    ASSERT_TRUE(cluster_->RunUntil([&] { return CountEvents(EventKind::kExclude) > 0; }, 600s));
+  }
+
   int rebalance_delay_ms_ = 0;
+  std::optional<int> commit_interval_;
+  std::vector<LinkConfig> links_;
+  double payload_scale_ = 1;
   std::optional<Oracle> oracle_;
   std::optional<Cluster> cluster_;
 };
@@ -282,6 +300,100 @@ TEST_F(DisputeTest, TwoWorkersOfAFaultyMachineDoNotOutvoteAHealthyOne) {
   WaitForAllToExit();
   EXPECT_THAT(cluster_->GetMachine("a").outcome.value_or(NodeOutcome()).message,
               HasSubstr("no majority"));
+}
+
+TEST_F(DisputeTest, AStageWhoseWorkersShareAMachineGetsAnAuditorOnAnother) {
+  rebalance_delay_ms_ = 1000;
+  // Worker "a" is too slow to get a further stage for speed.
+  CreateCluster(2, {{"a", 0, "east", 0.1}, {"b", 1, "east"}, {"c", 1, "east"}}, 60);
+  for (const char* name : {"b", "c"}) cluster_->GetMachine(name).physical_machine = "shared";
+  std::set<Step> audited_steps;
+  cluster_->SetEventListener([&](const Machine& machine, const Event& event) {
+    if (event.kind == EventKind::kUpdate && event.stage == Stage(1) && machine.worker.name == "a") {
+      audited_steps.insert(event.step);
+    }
+  });
+  cluster_->StartAllWorkers();
+  FinishRun();
+  EXPECT_EQ(audited_steps.size(), 60);
+}
+
+TEST_F(DisputeTest, ASuspectsMachineCommitsNothingUnderAnotherName) {
+  commit_interval_ = 10;
+  CreateCluster(1, {{"a", 0, "east"}});
+  cluster_->StartAllWorkers();
+  cluster_->RunUntilCommit(Step(10));
+  Machine& faulty = AddFaultyReplica(Defect::kUpdates);
+  faulty.physical_machine = "faulty";
+  cluster_->StartWorker(faulty);
+  WaitForAllToExit();
+  Machine& renamed = AddFaultyReplica(Defect::kUpdates, "renamed");
+  renamed.physical_machine = faulty.physical_machine;
+  cluster_->ReplaceDisk(renamed, faulty.disk.GetImage());
+  cluster_->StartWorker(renamed);
+  ExpectNoCommitFor(120s);
+}
+
+// Worker "0wrong" adds wrongly and excludes itself, after it has disagreed with the faulty "a".
+TEST_F(DisputeTest, TheOpponentOfAnExcludedWorkerNeedsAnAuditWhileAnotherMachineCanGiveOne) {
+  CreateCluster(2, {{"0wrong", 1, "east"}, {"a", 1, "east"}, {"b", 0, "east"}}, 60);
+  cluster_->StartAllWorkers();
+  cluster_->RunUntilCommit(Step(3));
+  cluster_->GetMachine("a").rounding_mode = FE_TOWARDZERO;
+  WaitForRepetition();
+  Machine& excluded = cluster_->GetMachine("0wrong");
+  InjectSumDefect(excluded, SumDefect::kAddition);
+  ASSERT_TRUE(cluster_->RunUntil([&] { return !excluded.process; }, 600s));
+  EXPECT_THAT(excluded.outcome.value_or(NodeOutcome()).message, HasSubstr("is excluded"));
+  ExpectNoCommitFor(60s);
+}
+
+TEST_F(DisputeTest, AnExclusionVoidsTheAgreedStepsOfACommitInterval) {
+  commit_interval_ = 40;
+  CreateCluster(2, {{"0wrong", 0, "east"}, {"b", 1, "east"}}, 90);
+  cluster_->StartAllWorkers();
+  cluster_->RunUntilCommit(Step(40));
+  Machine& faulty = cluster_->GetMachine("0wrong");
+  faulty.rounding_mode = FE_TOWARDZERO;
+  Machine& observer = cluster_->GetMachine("b");
+  ASSERT_TRUE(WaitForStatus(observer, [](const RunStatus& status) {
+    return status.last_agreed && status.last_agreed->step >= Step(46);
+  }));
+  ASSERT_TRUE(HasWrongState(faulty));
+  for (const char* name : {"c", "d"})
+    cluster_->StartWorker(cluster_->AddMachine({name, 0, "east"}));
+  cluster_->RunUntilCommit(Step(80));
+  EXPECT_THAT(faulty.outcome.value_or(NodeOutcome()).message, HasSubstr("is excluded"));
+  EXPECT_THAT(
+      observer.process->GetNode().GetStatus().workers,
+      testing::Contains(testing::Field(&WorkerStatus::error, HasSubstr("commits from step 1 on"))));
+  FinishRun();
+}
+
+TEST_F(DisputeTest, ALaggingFaultyJoinerIsExcludedWithoutARepetition) {
+  for (const double speed : {0.05, 0.1, 0.2}) {
+    SCOPED_TRACE(speed);
+    CreateCluster(1, {{"0a", 0, "east"}, {"0b", 0, "east"}}, 100);
+    cluster_->SetEventListener([](const Machine&, const Event& event) {
+      EXPECT_FALSE(event.kind == EventKind::kExclude && event.detail.empty());
+    });
+    cluster_->StartAllWorkers();
+    cluster_->RunUntilCommit(Step(2));
+    Machine& faulty = AddFaultyReplica(Defect::kUpdates);
+    faulty.worker.speed = speed;
+    cluster_->StartWorker(faulty);
+    FinishRun();
+    EXPECT_THAT(faulty.outcome.value_or(NodeOutcome()).message, HasSubstr("is excluded"));
+  }
+}
+
+TEST_F(DisputeTest, ADisputeWaitsForTheStateTransferOfAThirdMachine) {
+  links_ = {{.sites = {"east", "west"}, .mbit_per_second = 1}};
+  payload_scale_ = 1000;
+  const Machine& faulty = StartWithFaultyWorker(1);
+  cluster_->StartWorker(cluster_->AddMachine({"third", 0, "west"}));
+  cluster_->RunUntil([&] { return !faulty.process; }, 3600s);
+  EXPECT_THAT(faulty.outcome.value_or(NodeOutcome()).message, HasSubstr("is excluded"));
 }
 
 TEST_F(DisputeTest, TheSecondCopyIsOnAnotherMachineIfThereIsOne) {
