@@ -7,6 +7,7 @@
 #include "fork/fork_definition.h"
 #include "fork/history_repair.h"
 #include "fork/int8_upgrade.h"
+#include "fork/legacy_definition.h"
 #include "fork/retained_commits.h"
 #include "fork/stored_mixtures.h"
 #include "stage/initial_weights.h"
@@ -297,8 +298,13 @@ Config SelectRun(const Config& config, const fs::path& output_directory,
     if (!is_dry_run) RepairOutputHistories(output_directory);
     if (!fork_step) CheckClusterCanResume(config.cluster, output_directory);
   }
-  const RunHistory history =
+  RunHistory history =
       output_directory.empty() ? RunHistory() : ReadNewestHistory(output_directory);
+  // Unlike a fork, a resumed run is checked against the stored run ID.
+  if (!RepairLegacyDefinition(output_directory, config.file_data, history) && fork_step) {
+    throw Error("{} is damaged: neither its settings nor those of {} yield the run's ID",
+                (output_directory / kRunName).string(), kResolvedConfigName);
+  }
   if (!fork_step && history.size() < 2) return ResumeRun(config, history, output_directory);
   if (history.empty()) {
     throw Error("--fork-at needs the directory of a run, but {} has none",

@@ -11,6 +11,7 @@
 #include "fork/run_selection.h"
 #include "launcher/file_descriptor.h"
 #include "store/directory_switch.h"
+#include "store/read_retry.h"
 #include "store/retention_files.h"
 #include "store/run_files.h"
 #include "store/store_reader.h"
@@ -72,6 +73,7 @@ OutputDirectory::OutputDirectory(const fs::path& path, const Config& config,
   for (const fs::path& directory : ListWorkerDirectories()) {
     const auto lock = WaitForLock(directory);
     CheckRunId(directory, run_id_);
+    if (!config_.history.empty()) WaitUntilReadable(directory);
     SwitchToFork(directory, DirectoryKind::kState, config_.history);
   }
   report_.Start();

@@ -95,11 +95,12 @@ void Node::Implementation::OpenStore() {
   if (disk.IsOpen() || is_opening_store || !disk.IsRetryDue()) return;
   is_opening_store = true;
   disk.Submit(
-      [this](Store& store) -> Completion {
+      [this, retries_reads = disk.BeginOpenAttempt()](Store& store) -> Completion {
         const auto fail_locally = [this](const Error& error) -> Completion {
           return [this, message = std::string(error.what())] { termination.FailLocally(message); };
         };
         try {
+          if (retries_reads) store.reader().CheckReadable();
           StoreContents contents =
               store.Open(Ledger::kMaxRecordsInMemory, /*first_required_step=*/Step(INT64_MAX));
           RetentionFiles files = store.GetRetentionFiles();
@@ -120,7 +121,7 @@ void Node::Implementation::OpenStore() {
       },
       [this](const std::string& error) {
         is_opening_store = false;
-        disk.ReportWriteError(error);
+        disk.ReportOpenError(error);
       });
 }
 

@@ -235,7 +235,7 @@ RunStatus StatusService::GetStatus(bool polls_leaders) {
     status.phase = kStartingPhase;
     status.waiting_for =
         fmt::format("worker {} is opening its state directory{}{}", context_.GetName(),
-                    disk_.IsReady() ? ": " : "", disk_.GetError());
+                    disk_.GetError().empty() ? "" : ": ", disk_.GetError());
   } else if (agreed_step >= context_.retention.final_step) {
     DescribeEnd(missing_stages, status);
   } else if (!missing_stages.empty()) {

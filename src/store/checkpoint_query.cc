@@ -55,6 +55,21 @@ void AlignInventory(const RunHistory& history, CheckpointInventory& inventory) {
   }
 }
 
+void RebuildReportedCommits(std::vector<CheckpointInventory>& inventories) {
+  std::vector<StateInfo> states;
+  for (const CheckpointInventory& inventory : inventories) {
+    states.insert(states.end(), inventory.states.begin(), inventory.states.end());
+  }
+  for (CheckpointInventory& inventory : inventories) {
+    for (const ReportedCommit& commit : std::exchange(inventory.reported_commits, {})) {
+      const std::optional<CommitRecord> record = RebuildCommitRecord(commit, states);
+      if (!record) continue;
+      inventory.commits.push_back(*record);
+      std::ranges::sort(inventory.commits, {}, &CommitRecord::step);
+    }
+  }
+}
+
 CheckpointInventory ReadStores(const StoreReader& reader, const SwitchProgress& progress) {
   const int current_index = GetCurrentRunIndex(progress.history);
   // Before the switch, no log ends where the line does.
@@ -82,6 +97,11 @@ CheckpointInventory ReadStores(const StoreReader& reader, const SwitchProgress& 
     inventory.commits = ReadCommitsOfSteps(reader, steps);
     const std::optional<CommitRecord> last = reader.ReadLastCommit();
     if (last && !steps.contains(last->step)) inventory.commits.push_back(*last);
+    if (last && progress.store_index == current_index) {
+      steps.erase(steps.lower_bound(last->step), steps.end());
+      for (const CommitRecord& record : inventory.commits) steps.erase(record.step);
+      inventory.reported_commits = ReadReportedCommits(reader, current_index, steps);
+    }
   }
   if (current_index > 0) AlignInventory(progress.history, inventory);
   return inventory;
@@ -107,6 +127,7 @@ void MergeRunHistory(RunHistory& newest, const RunHistory& other) {
 }
 
 RunHistory AlignInventories(std::vector<CheckpointInventory>& inventories) {
+  RebuildReportedCommits(inventories);
   RunHistory history;
   for (const CheckpointInventory& inventory : inventories) {
     MergeRunHistory(history, inventory.history);

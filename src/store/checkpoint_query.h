@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "config/run_history.h"
+#include "store/reported_commits.h"
 #include "store/store_reader.h"
 
 namespace farpipe {
@@ -32,7 +33,9 @@ struct CheckpointInventory {
   int run_index = 0;
   std::vector<RunCommit> parent_commits;  // The same from the logs of the runs before a fork.
   RunHistory history;                     // Empty unless the run is a fork.
-  FARPIPE_FIELDS(states, commits, run_index, parent_commits, history)
+  // Of the steps of `states` in a gap of the log. AlignInventories adds them to `commits`.
+  std::vector<ReportedCommit> reported_commits;
+  FARPIPE_FIELDS(states, commits, run_index, parent_commits, history, reported_commits)
 };
 
 // Describes the directory as it will be after a pending switch. Blocks on the disk.

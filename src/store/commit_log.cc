@@ -63,7 +63,7 @@ std::span<const CommitRecord> ConsumeSegmentRecords(std::span<const CommitRecord
 struct CommitLog::Segment {
   struct Entry {
     CommitRecord record;
-    uint64_t end_offset = 0;
+    uint64_t end_offset = 0;  // 0 for a pending record.
   };
   std::map<Step, Entry> entries;
   std::string damage_report;
@@ -171,11 +171,14 @@ CommitLogScan CommitLog::Scan(Digest run_id, const std::function<void(CommitReco
   for (const Step first_step : ListSegments()) {
     const std::filesystem::path path = GetSegmentPath(first_step);
     Segment segment = ReadSegment(first_step);
-    if (!segment.entries.empty()) scan.is_torn = false;
+    if (std::ranges::any_of(segment.entries,
+                            [](const auto& entry) { return entry.second.end_offset > 0; })) {
+      scan.is_torn = false;
+    }
     if (!segment.damage_report.empty()) {
       report_damage(segment.damage_report, segment.is_torn);
       scan.damaged_paths.push_back(path);
-      scan.has_unreadable_segment |= segment.is_unreadable;
+      if (segment.is_unreadable) scan.unreadable_segments.insert(first_step);
     }
     for (auto& [step, entry] : segment.entries) {
       scan.last_intact_step = step;
@@ -212,12 +215,26 @@ std::vector<CommitRecord> CommitLog::Read(Step first_step, size_t count) const {
   return records;
 }
 
+Step CommitLog::FindIntactStep(Step first_step, Step end_step) const {
+  for (Step step = GetSegmentStart(first_step); step < end_step; step = step + kStepsPerSegment) {
+    const Segment segment = ReadSegment(step);
+    const auto entry = segment.entries.lower_bound(first_step);
+    if (entry != segment.entries.end()) return std::min(entry->first, end_step);
+  }
+  return end_step;
+}
+
 std::optional<CommitRecord> CommitLog::ReadLast() const {
   for (std::vector<Step> steps = ListSegments(); !steps.empty(); steps.pop_back()) {
     const Segment segment = ReadSegment(steps.back());
     if (!segment.entries.empty()) return segment.entries.rbegin()->second.record;
   }
   return std::nullopt;
+}
+
+void CommitLog::CheckReadable() const {
+  ReadFileIfPresent(file_system_, directory_ / kPendingName);
+  for (const Step step : ListSegments()) ReadFileIfPresent(file_system_, GetSegmentPath(step));
 }
 
 void CommitLog::CopyPrefix(Step last_step, const std::filesystem::path& directory) const {
@@ -255,15 +272,32 @@ void CommitLog::CopyToLostDirectory(const std::filesystem::path& path) {
 void CommitLog::Recover(const CommitLogScan& scan) {
   end_ = scan.end;
   last_intact_step_ = scan.last_intact_step;
-  if (!scan.is_torn) {
-    for (const std::filesystem::path& path : scan.damaged_paths) CopyToLostDirectory(path);
+  unreadable_segments_ = scan.unreadable_segments;
+  for (const Step first_step : unreadable_segments_) {
+    last_intact_step_ = std::max(last_intact_step_, first_step + (kStepsPerSegment - 1));
   }
-  if (file_system_.Exists(directory_ / kPendingName)) {
+  for (const std::filesystem::path& path : scan.damaged_paths) {
+    if (!scan.is_torn && file_system_.Exists(path)) CopyToLostDirectory(path);
+  }
+  const bool has_pending_file = file_system_.Exists(directory_ / kPendingName);
+  if (has_pending_file) {
     file_system_.SyncDirectory(directory_);
     MergeRecords(ReadPendingRecords());
-    file_system_.RemoveFile(directory_ / kPendingName);
   }
+  LocateEnd();
+  if (has_pending_file) file_system_.RemoveFile(directory_ / kPendingName);
   SyncEnd();
+}
+
+void CommitLog::LocateEnd() {
+  if (end_.step == Step(0)) return;
+  const Segment segment = ReadSegmentFile(end_.step);
+  if (segment.is_unreadable) throw UnreadableError("{}", segment.damage_report);
+  const auto entry = segment.entries.find(end_.step);
+  if (entry == segment.entries.end()) {
+    throw DamageError("{} lacks step {}", GetSegmentPath(end_.step).string(), end_.step);
+  }
+  end_.segment_size_bytes = entry->second.end_offset;
 }
 
 uint64_t CommitLog::MergeRecords(std::span<const CommitRecord> records) {
@@ -272,13 +306,20 @@ uint64_t CommitLog::MergeRecords(std::span<const CommitRecord> records) {
     const std::span<const CommitRecord> part = ConsumeSegmentRecords(records);
     const Step step = part.back().step;
     Segment segment = ReadSegment(step);
+    const std::filesystem::path path = GetSegmentPath(step);
+    // A new error may be transient, and the file has records that `part` does not replace.
+    if (segment.is_unreadable && std::ssize(part) < kStepsPerSegment &&
+        !unreadable_segments_.contains(GetSegmentStart(step))) {
+      throw UnreadableError("{}", segment.damage_report);
+    }
     for (const CommitRecord& record : part) segment.entries[record.step] = {record};
     // Later records stem from an append that failed.
     const Bytes bytes = segment.EncodeUpTo(std::max({step, end_.step, last_intact_step_}));
     const bool is_end = end_.step > Step(0) && GetSegmentStart(step) == GetSegmentStart(end_.step);
     // After a failure, the size of the file is unknown.
     const bool had_damaged_end = std::exchange(has_damaged_end_, has_damaged_end_ || is_end);
-    ReplaceFile(file_system_, GetSegmentPath(step), [&](File& file) { file.Write(0, bytes); });
+    ReplaceFile(file_system_, path, [&](File& file) { file.Write(0, bytes); });
+    unreadable_segments_.erase(GetSegmentStart(step));
     has_damaged_end_ = had_damaged_end && !is_end;
     if (is_end) end_.segment_size_bytes = segment.EncodeUpTo(end_.step).size();
     end_offset = segment.EncodeUpTo(step).size();

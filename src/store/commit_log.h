@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -23,7 +24,7 @@ struct CommitLogScan {
   bool is_torn = false;       // The damage is an incomplete last record, as a crash may leave.
   Step last_intact_step;      // After `end.step` if intact records follow the damage.
   std::vector<std::filesystem::path> damaged_paths;
-  bool has_unreadable_segment = false;
+  std::set<Step> unreadable_segments;  // By first step.
 };
 
 // The hash chain of commit records from step 1, in segment files of a fixed number of steps, so
@@ -42,15 +43,21 @@ class CommitLog {
   // Returns up to `count` consecutive records; fewer at the end of the log or at damage. Safe while
   // another process appends.
   std::vector<CommitRecord> Read(Step first_step, size_t count) const;
+  // Returns the first step from `first_step` on whose record is intact, or else `end_step`.
+  Step FindIntactStep(Step first_step, Step end_step) const;
   // Returns the last intact record, whatever precedes it.
   std::optional<CommitRecord> ReadLast() const;
+
+  // Throws UnreadableError if a file has an I/O error.
+  void CheckReadable() const;
 
   // Durably creates a log in `directory` that has this one's intact records up to `last_step`.
   void CopyPrefix(Step last_step, const std::filesystem::path& directory) const;
 
   // Makes the log durable up to `scan.end`, where Append continues. Cuts a torn tail, and copies
-  // otherwise damaged files to lost/. Intact records after the damage stay in place, so the log is
-  // whole again once Append has filled the gap.
+  // otherwise damaged files to lost/. Intact records and unreadable segments after the damage stay
+  // in place, so the log is whole again once Append has filled the gap. After a failure, it may be
+  // repeated with the same `scan`.
   void Recover(const CommitLogScan& scan);
   // Requires Recover. Skips records that the log has already.
   // If `is_atomic`, a crash leaves all of them in the log or none. They may follow a gap.
@@ -75,6 +82,8 @@ class CommitLog {
   // Writes the segments of the ascending `records` again, with them and without any damage.
   // Returns the offset after the last of them.
   uint64_t MergeRecords(std::span<const CommitRecord> records);
+  // Takes the offset of `end_` from its segment file.
+  void LocateEnd();
   void SyncEnd();
   void RemoveLaterSegments();
   // Moves everything after `end_` to lost/ if it has another record for a step of `records`.
@@ -85,7 +94,8 @@ class CommitLog {
   FileSystem& file_system_;
   std::filesystem::path directory_;
   CommitLogEnd end_;
-  Step last_intact_step_;  // See CommitLogScan.
+  Step last_intact_step_;  // After `end_.step` if the files may have intact records up to it.
+  std::set<Step> unreadable_segments_;  // Of Recover, and not rewritten since.
   bool has_pending_file_ = false;
   bool has_damaged_end_ = false;  // The segment of `end_` was cut or removed while in use.
 };

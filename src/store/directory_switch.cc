@@ -192,7 +192,7 @@ class DirectorySwitch {
 
   // The entries that describe one run, and not its line.
   std::vector<std::string> ListReportNames() const {
-    std::vector<std::string> names = {kRunName, kCommitsName, kSummaryName,
+    std::vector<std::string> names = {kRunName, kRunBackupName, kCommitsName, kSummaryName,
                                       kTensorBoardDirectoryName};
     if (!has_store_) return names;
     names.insert(names.end(), {kIdentityName, RetentionFiles::kFinishedName});

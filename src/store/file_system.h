@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cerrno>
 #include <filesystem>
 #include <memory>
 #include <span>
@@ -24,6 +25,10 @@ class FileError : public Error {
               std::generic_category().message(error_number)),
         error_number_(error_number) {}
   int error_number() const { return error_number_; }
+  // A bad sector or a failed checksum, as opposed to missing permissions or resources.
+  bool IsMediaError() const {
+    return error_number_ == EIO || error_number_ == EBADMSG || error_number_ == EUCLEAN;
+  }
 
  private:
   int error_number_;

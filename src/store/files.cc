@@ -19,8 +19,7 @@ Bytes ReadFilePrefix(FileSystem& file_system, const std::filesystem::path& path,
     try {
       return ReadFilePrefix(*file_system.OpenFile(path, OpenMode::kRead), max_size_bytes);
     } catch (const FileError& error) {
-      const int number = error.error_number();
-      if (number != EIO && number != EBADMSG && number != EUCLEAN) throw;
+      if (!error.IsMediaError()) throw;
       if (attempt_count == kMaxAttemptCount) throw UnreadableError("{}", error.what());
     }
   }

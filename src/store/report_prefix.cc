@@ -7,6 +7,7 @@
 #include "store/files.h"
 #include "store/run_files.h"
 #include "store/state_directories.h"
+#include "store/stored_record.h"
 
 namespace farpipe {
 namespace {
@@ -56,7 +57,12 @@ void RestoreReports(FileSystem& file_system, const fs::path& directory, const Ru
     const fs::path parent = GetParentDirectory(directory, run_index);
     const auto add_file = [&](const fs::path& path, auto select_part) {
       if (!file_system.Exists(parent / path) || file_system.Exists(directory / path)) return;
-      const Bytes bytes = ReadFilePrefix(file_system, parent / path, SIZE_MAX);
+      Bytes bytes;
+      try {
+        bytes = ReadFilePrefix(file_system, parent / path, SIZE_MAX);
+      } catch (const UnreadableError&) {
+        return;  // The file stays in `parent`, and the commit log restores commits.jsonl.
+      }
       std::string part = select_part(AsText(bytes), GetLastSharedStep(history, run_index));
       if (part.size() > contents[path].size()) contents[path] = std::move(part);
     };

@@ -116,6 +116,7 @@ RunHistory ReadRecordedForks(FileSystem& file_system, const fs::path& directory)
 }
 
 std::optional<RunRecord> ReadReportedRun(FileSystem& file_system, const fs::path& directory) {
+  if (std::optional<RunRecord> run = ReadRunBackup(directory, file_system)) return run;
   try {
     const Json run = Json::parse(ReadText(file_system, directory / kRunName));
     return RunRecord{ParseDigest(run.at("run_id")), run.at("definition")};
@@ -138,6 +139,20 @@ std::optional<RunRecord> ReadIdentity(const fs::path& directory, FileSystem& fil
 void WriteIdentity(const fs::path& directory, const RunRecord& run) {
   WriteWithChecksum(GetPosixFileSystem(), directory / kIdentityName,
                     {{"definition", run.definition}, {"data_digest", run.data_digest->ToHex()}});
+}
+
+std::optional<RunRecord> ReadRunBackup(const fs::path& directory, FileSystem& file_system) {
+  if (!file_system.Exists(directory / kRunName) && !file_system.Exists(directory / kCommitsName)) {
+    return std::nullopt;
+  }
+  const std::optional<Json> run = ReadWithChecksum(file_system, directory / kRunBackupName);
+  if (!run) return std::nullopt;
+  return RunRecord{ParseDigest(run->at("run_id")), run->at("definition")};
+}
+
+void WriteRunBackup(const fs::path& directory, const RunRecord& run) {
+  WriteWithChecksum(GetPosixFileSystem(), directory / kRunBackupName,
+                    {{"run_id", run.run_id.ToHex()}, {"definition", run.definition}});
 }
 
 RunHistory ReadRunHistory(const fs::path& directory, FileSystem& file_system) {

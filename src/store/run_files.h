@@ -24,6 +24,13 @@ std::optional<RunRecord> ReadIdentity(const std::filesystem::path& directory,
 // Durable. `run` has a data digest.
 void WriteIdentity(const std::filesystem::path& directory, const RunRecord& run);
 
+// Returns the run in kRunBackupName, or nothing if the file is missing or damaged, or if the user
+// has removed the run's other reports.
+std::optional<RunRecord> ReadRunBackup(const std::filesystem::path& directory,
+                                       FileSystem& file_system = GetPosixFileSystem());
+// Durable.
+void WriteRunBackup(const std::filesystem::path& directory, const RunRecord& run);
+
 // Returns the runs of an output directory or a state directory, including a pending fork; none if
 // no intact file records one. Throws Error if the record of its forks is damaged.
 RunHistory ReadRunHistory(const std::filesystem::path& directory,

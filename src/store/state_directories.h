@@ -13,6 +13,7 @@ inline constexpr const char* kWorkersDirectoryName = "workers";     // Of `launc
 inline constexpr const char* kSecretName = "secret";                // Of `launch`.
 // A worker that was started by hand writes these to its state directory.
 inline constexpr const char* kRunName = "run.json";
+inline constexpr const char* kRunBackupName = "run.backup.json";  // A copy with a checksum.
 inline constexpr const char* kCommitsName = "commits.jsonl";
 inline constexpr const char* kSummaryName = "summary.json";
 inline constexpr const char* kTensorBoardDirectoryName = "tensorboard";

@@ -77,16 +77,16 @@ StoreContents Store::Open(size_t max_recent_commits, Step first_required_step) {
   const std::vector<std::filesystem::path> damaged_paths =
       ReadCheckpointHeaders(reader_.ListCheckpointPaths(), contents);
   // If nothing is readable, the disk has failed, perhaps only for a while.
-  if (scan.has_unreadable_segment && scan.last_intact_step == Step(0) && !has_metadata &&
+  if (!scan.unreadable_segments.empty() && scan.last_intact_step == Step(0) && !has_metadata &&
       contents.checkpoints.empty()) {
     throw Error("{}", scan.damage_report);
   }
 
   pending_repair_ = [this, damaged_paths, scan, has_metadata] {
+    RemoveTemporaryFiles(reader_.GetCheckpointDirectory());  // First, because it frees space.
     for (const std::filesystem::path& path : damaged_paths) {
       if (file_system_.Exists(path)) MoveToLostDirectory(path);
     }
-    RemoveTemporaryFiles(reader_.GetCheckpointDirectory());
     file_system_.CreateDirectory(reader_.GetCheckpointDirectory());
     file_system_.CreateDirectory(reader_.GetCommitDirectory());
     // A file's content is synced before it gets its final name, so only the names can be volatile.
@@ -99,7 +99,6 @@ StoreContents Store::Open(size_t max_recent_commits, Step first_required_step) {
     pending_repair_();
     pending_repair_ = nullptr;
   } catch (const FileError& error) {
-    if (error.error_number() != EROFS) throw;
     contents.write_error = error.what();
   }
   is_open_ = true;
@@ -150,6 +149,9 @@ void Store::VerifyCheckpoints(StoreContents& contents) {
     };
     const ReadResult result = ClassifyRead(read_state, contents.damage_reports);
     if (result == ReadResult::kDamaged) QuarantineCheckpoint(header.entry.info);
+    if (result == ReadResult::kUnreadable) {
+      contents.unreadable_paths.push_back(reader_.GetCheckpointPath(header.entry.info));
+    }
     return result != ReadResult::kIntact;
   });
 }
@@ -207,7 +209,12 @@ void Store::ReadCheckpointBlock(CheckpointReader& reader, uint64_t offset,
 SharedBytes Store::LoadCheckpoint(const StateInfo& info) { return reader_.LoadCheckpoint(info); }
 
 void Store::DeleteCheckpoint(const StateInfo& info) {
-  PrepareWrite();
+  try {
+    PrepareWrite();
+  } catch (const FileError& error) {
+    // The repair may need the space of this checkpoint.
+    if (error.error_number() != ENOSPC && error.error_number() != EDQUOT) throw;
+  }
   file_system_.RemoveFile(reader_.GetCheckpointPath(info));
   file_system_.SyncDirectory(reader_.GetCheckpointDirectory());
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <filesystem>
 #include <string>
 #include <vector>
@@ -16,13 +17,16 @@
 
 namespace farpipe {
 
+// How long a start repeats failed reads before it continues without the files.
+inline constexpr std::chrono::seconds kOpenRetryTimeout{10};
+
 struct StoreContents {
   std::vector<CheckpointHeader> checkpoints;  // Their states are not verified yet.
   std::vector<CommitRecord> recent_commits;   // The end of the commit log, in order.
   std::vector<Digest> earlier_state_digests;  // Of the commits before them, by step and stage.
   std::vector<Step> missing_steps;  // The gaps in the log. Their state digests above are zero.
   std::vector<std::filesystem::path> unreadable_paths;  // Checkpoints with an I/O error.
-  std::string write_error;                              // Set if the disk is read-only.
+  std::string write_error;                              // Set if the changes of Open failed.
   Bytes metadata;                                       // The last SaveMetadata, or empty.
   std::vector<std::string> damage_reports;              // One per file that failed verification.
 };
@@ -43,7 +47,7 @@ class Store {
   // belongs to another run or a newer format, and DirectoryInUseError if another process has opened
   // it. May be called again, for example after a disk failure.
   // The log continues after a gap only if the gap precedes `first_required_step`; see CommitLog.
-  // On a read-only disk, the changes wait for the first write.
+  // If the changes fail, as on a full or read-only disk, each write repeats them first.
   StoreContents Open(size_t max_recent_commits, Step first_required_step = Step(1));
   // Returns the `checkpoints` at `paths` that are readable now, and the `unreadable_paths`.
   StoreContents RereadCheckpoints(const std::vector<std::filesystem::path>& paths) const;
@@ -73,6 +77,8 @@ class Store {
   std::vector<CommitRecord> ReadCommits(Step first_step, size_t count);
 
   void SaveMetadata(ByteSpan metadata);
+  const CommitLog& commit_log() const { return commit_log_; }
+  const StoreReader& reader() const { return reader_; }
   RetentionFiles GetRetentionFiles() const { return {file_system_, reader_.GetDirectory()}; }
 
  private:

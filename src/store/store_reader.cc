@@ -24,6 +24,13 @@ std::optional<StoreMetadata> StoreReader::ReadMetadata() const {
   return ConsumeStoredValue<StoreMetadata>(StoredRecordKind::kMetadata, input, path);
 }
 
+void StoreReader::CheckReadable() const {
+  if (file_system_.Exists(GetMetadataPath())) {
+    ReadFilePrefix(file_system_, GetMetadataPath(), kMaxMetadataBytes);
+  }
+  CommitLog(file_system_, GetCommitDirectory()).CheckReadable();
+}
+
 std::vector<CheckpointEntry> StoreReader::ListCheckpoints() const {
   std::vector<CheckpointEntry> entries;
   for (const std::filesystem::path& path : ListCheckpointPaths()) {
@@ -31,7 +38,9 @@ std::vector<CheckpointEntry> StoreReader::ListCheckpoints() const {
       entries.push_back(ReadCheckpointHeader(file_system_, path).entry);
     } catch (const DamageError&) {
       continue;
-    } catch (const Error&) {
+    } catch (const Error& error) {
+      const auto* file_error = dynamic_cast<const FileError*>(&error);
+      if (file_error != nullptr && file_error->IsMediaError()) continue;
       if (file_system_.Exists(path)) throw;  // Otherwise the worker has deleted it meanwhile.
     }
   }

@@ -25,7 +25,10 @@ class StoreReader {
   // Empty if no worker has opened the directory. Throws DamageError or IncompatibilityError.
   std::optional<StoreMetadata> ReadMetadata() const;
 
-  // The checkpoints with an intact header, in order of step. Their states are not verified.
+  // Throws UnreadableError if the metadata or a file of the commit log has an I/O error.
+  void CheckReadable() const;
+
+  // The checkpoints with a readable, intact header, in order of step. States are not verified.
   std::vector<CheckpointEntry> ListCheckpoints() const;
   // Finds the file by the stage, step and digest of `info`, and verifies the digest. Throws Error
   // if the file is damaged or missing; a running worker may delete it at any time.

@@ -9,6 +9,7 @@
 #include "base/text_file.h"
 #include "base/wall_clock.h"
 #include "stage/attention_scores.h"
+#include "store/reported_commits.h"
 #include "store/run_files.h"
 #include "store/state_directories.h"
 #include "store/stored_record.h"
@@ -27,27 +28,6 @@ double ComputeMedian(std::vector<double> values) {
   return (values[(values.size() - 1) / 2] + values[values.size() / 2]) / 2;
 }
 
-struct CommitLine {
-  Step step;
-  Digest digest;
-  double loss = 0;
-  std::optional<double> validation_loss;
-};
-
-// Returns nothing if `line` is damaged.
-std::optional<CommitLine> ParseCommitLine(const std::string& line) try {
-  const Json json = Json::parse(line);
-  CommitLine commit{Step(json.at("step").get<int64_t>()),
-                    Digest::ParseHex(json.at("digest").get<std::string>()), json.at("loss")};
-  if (json.contains("validation_loss"))
-    commit.validation_loss = json["validation_loss"].get<double>();
-  return commit;
-} catch (const Json::exception&) {
-  return std::nullopt;
-} catch (const Error&) {
-  return std::nullopt;
-}
-
 }  // namespace
 
 RunReport::RunReport(std::filesystem::path output_directory, Config config, Digest run_id,
@@ -60,7 +40,9 @@ RunReport::RunReport(std::filesystem::path output_directory, Config config, Dige
       progress_line_(config_.definition),
       tensorboard_(directory_ / kTensorBoardDirectoryName) {
   if (directory_.empty()) throw Error("--output must name a directory, but is empty");
-  if (std::filesystem::exists(directory_ / kRunName)) {
+  if (const auto backup = ReadRunBackup(directory_)) {
+    CheckSameRun(backup->run_id.ToHex(), backup->definition);
+  } else if (std::filesystem::exists(directory_ / kRunName)) {
     CheckRunId();
   } else if (config_.history.empty() && std::filesystem::exists(directory_ / kCommitsName)) {
     throw Error("{} has a {} but no {}; choose another output directory", directory_.string(),
@@ -85,7 +67,16 @@ bool RunReport::IsRunStored() const {
   return false;
 }
 
+void RunReport::CheckSameRun(const std::string& run_id,
+                             const std::vector<std::string>& definition) const {
+  if (run_id == run_id_.ToHex() || IsRunStored()) return;
+  throw Error("{} belongs to another run: {}. {}", directory_.string(),
+              DescribeRunMismatch(definition, ListDefinition(config_.definition)),
+              kRunMismatchAdvice);
+}
+
 void RunReport::CheckRunId() const {
+  if (IsRunStored()) return;
   const std::filesystem::path path = directory_ / kRunName;
   try {
     const Json run = Json::parse(ReadTextFile(path));
@@ -93,12 +84,9 @@ void RunReport::CheckRunId() const {
       throw Error("{} has format version {}, but this program reads version {}", path.string(),
                   run.at("format_version").dump(), kFormatVersion);
     }
-    if (run.at("run_id") == run_id_.ToHex() || IsRunStored()) return;
-    throw Error("{} belongs to another run: {}. {}", directory_.string(),
-                DescribeRunMismatch(run.at("definition"), ListDefinition(config_.definition)),
-                kRunMismatchAdvice);
+    CheckSameRun(run.at("run_id"), run.at("definition"));
   } catch (const Json::exception& error) {
-    if (!IsRunStored()) throw Error("{} is damaged: {}", path.string(), error.what());
+    throw Error("{} is damaged: {}", path.string(), error.what());
   }
 }
 
@@ -107,13 +95,13 @@ void RunReport::CheckRunId() const {
 void RunReport::ReadCommits() {
   std::ifstream file(directory_ / kCommitsName, std::ios::binary);
   for (std::string line; std::getline(file, line) && !file.eof();) {
-    const std::optional<CommitLine> commit = ParseCommitLine(line);
-    if (!commit || commit->step != last_step_ + 1) return;
-    last_step_ = commit->step;
+    const std::optional<ReportedCommit> commit = ParseReportedCommit(line);
+    if (!commit || commit->record.step != last_step_ + 1) return;
+    last_step_ = commit->record.step;
     last_digest_ = commit->digest;
-    loss_ = commit->loss;
-    creep_detector_.AddLoss(commit->step, commit->loss);
-    if (commit->validation_loss) validation_loss_ = commit->validation_loss;
+    loss_ = commit->record.loss;
+    creep_detector_.AddLoss(commit->record.step, commit->record.loss);
+    if (commit->record.validation_loss) validation_loss_ = commit->record.validation_loss;
     last_line_offset_ = intact_size_bytes_;
     intact_size_bytes_ += line.size() + 1;
   }
@@ -125,8 +113,8 @@ void RunReport::Start() {
                     {"run_id", run_id_.ToHex()},
                     {"definition", ListDefinition(config_.definition)}};
   WriteTextFile(directory_ / kRunName, run.dump(2) + "\n");
-  // The constructor refuses a commits.jsonl that has outlasted run.json in a power loss.
-  GetPosixFileSystem().SyncDirectory(directory_);
+  // Also syncs the directory: the constructor refuses a commits.jsonl without either file.
+  WriteRunBackup(directory_, {run_id_, ListDefinition(config_.definition)});
   WriteTextFile(directory_ / kResolvedConfigName, FormatConfig(config_));
   AppendTextFile(directory_ / kCommitsName, "");
   std::filesystem::resize_file(directory_ / kCommitsName, intact_size_bytes_);

@@ -55,6 +55,7 @@ class RunReport {
 
  private:
   bool IsRunStored() const;
+  void CheckSameRun(const std::string& run_id, const std::vector<std::string>& definition) const;
   void CheckRunId() const;
   void ReadCommits();
   bool AppendCommit(const CommitRecord& record);

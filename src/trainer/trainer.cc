@@ -12,6 +12,7 @@
 #include "fork/stored_mixtures.h"
 #include "store/directory_switch.h"
 #include "store/free_space.h"
+#include "store/read_retry.h"
 #include "store/run_files.h"
 #include "store/state_directories.h"
 #include "store/store.h"
@@ -137,18 +138,37 @@ class Trainer {
     }
     // No peer can supply a damaged record, and those in commits.jsonl are not needed again.
     StoreContents contents = store_.Open(/*max_recent_commits=*/1, report_.GetLastStep() + 1);
-    store_.VerifyCheckpoints(contents);
+    AddIntactCheckpoints(contents);
     for (const std::string& report : contents.damage_reports) {
       fmt::print(stderr, "farpipe: warning: {}\n", report);
     }
-    for (const auto& [entry, state_size_bytes] : contents.checkpoints) {
-      checkpoints_[entry.info.step].emplace(entry.info.digest, entry.info);
-    }
     if (!contents.recent_commits.empty()) committed_step_ = contents.recent_commits.back().step;
     RestoreInheritedCommits();
+    RereadCheckpoints(contents.unreadable_paths);
     const std::string pin_report =
         store_.GetRetentionFiles().AdoptPolicy(retention_, contents.checkpoints, committed_step_);
     if (!pin_report.empty()) fmt::print(stderr, "farpipe: warning: {}\n", pin_report);
+  }
+
+  void AddIntactCheckpoints(StoreContents& contents) {
+    store_.VerifyCheckpoints(contents);
+    for (const auto& [entry, state_size_bytes] : contents.checkpoints) {
+      checkpoints_[entry.info.step].emplace(entry.info.digest, entry.info);
+    }
+  }
+
+  // Waits only for those of `unreadable_paths` that would shorten a replay.
+  void RereadCheckpoints(std::vector<std::filesystem::path> unreadable_paths) {
+    RetryRead([&] {
+      StoreContents contents = store_.RereadCheckpoints(unreadable_paths);
+      AddIntactCheckpoints(contents);
+      unreadable_paths = contents.unreadable_paths;
+      const Step intact_step = FindNewestIntactCommit().step;
+      return std::ranges::none_of(unreadable_paths, [&](const std::filesystem::path& path) {
+        const Step step = ParseCheckpointFileStep(path.filename().native());
+        return step > intact_step && step <= committed_step_;
+      });
+    });
   }
 
   // Damage may have cut the log before a fork's origin. What no earlier run has kept is replayed.
@@ -163,23 +183,26 @@ class Trainer {
     }
   }
 
-  // Loads the newest committed step whose checkpoints are all intact.
-  StartingStates LoadNewestStates() {
+  // Returns the newest commit whose checkpoints are all intact, or an empty record of step 0.
+  CommitRecord FindNewestIntactCommit() {
     for (auto step = checkpoints_.rbegin(); step != checkpoints_.rend(); ++step) {
-      const std::vector<CommitRecord> records = store_.ReadCommits(step->first, 1);
-      if (records.empty()) continue;
-      StartingStates start{records.front()};
-      const auto& digests = start.record.state_digests;
-      if (!std::all_of(digests.begin(), digests.end(),
-                       [&](Digest digest) { return step->second.contains(digest); })) {
-        continue;
+      for (const CommitRecord& record : store_.ReadCommits(step->first, 1)) {
+        if (std::ranges::all_of(record.state_digests,
+                                [&](Digest digest) { return step->second.contains(digest); })) {
+          return record;
+        }
       }
-      for (const Digest digest : digests) {
-        start.state_bytes.push_back(store_.LoadCheckpoint(step->second.at(digest)));
-      }
-      return start;
     }
     return {};
+  }
+
+  StartingStates LoadNewestStates() {
+    StartingStates start{FindNewestIntactCommit()};
+    for (const Digest digest : start.record.state_digests) {
+      start.state_bytes.push_back(
+          store_.LoadCheckpoint(checkpoints_.at(start.record.step).at(digest)));
+    }
+    return start;
   }
 
   // The steps after the newest intact one are replayed: here those before a fork's origin, and the
@@ -316,8 +339,9 @@ void RunTraining(const Config& config, const std::filesystem::path& output_direc
   CheckOutputDirectory(output_directory, OutputOwner::kTrain, config, inputs);
   CheckResources(config, inputs, output_directory, thread_count);
   if (is_dry_run) return fmt::print("{}\n{}\n", DescribeRun(config), kDryRunMessage);
+  const std::filesystem::path state_directory = output_directory / kTrainerStateDirectoryName;
+  WaitUntilReadable(state_directory);
   if (!config.history.empty()) {
-    const std::filesystem::path state_directory = output_directory / kTrainerStateDirectoryName;
     const auto lock = GetPosixFileSystem().LockDirectory(output_directory);
     const auto state_lock = GetPosixFileSystem().LockDirectory(state_directory);
     SwitchToFork(output_directory, DirectoryKind::kOutput, config.history);

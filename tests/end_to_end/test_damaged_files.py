@@ -4,17 +4,21 @@ import json
 import os
 import shutil
 import signal
+import subprocess
 
 import pytest
 
 from disk_faults import DiskFaults
 from fork_helpers import ALL_SNAPSHOTS, WorkerGroup, read_commits, train, train_commits
 from known_bugs import expect_failure
-from launched_run import (ENDLESS_RUN, FIXED_STAGES, check_success, create_workers, run_farpipe,
-                          wait_until)
+from launched_run import (BINARY, ENDLESS_RUN, FIXED_STAGES, check_success, create_workers,
+                          run_farpipe, wait_until)
 
 FIRST_SEGMENT = "commits/000000000001.log"
 STAGES = {"a": 0, "b": 1}
+SMALLEST_MODEL = {"model.layers_per_stage": [1], "model.hidden_size": 32,
+                  "model.intermediate_size": 32, "model.num_attention_heads": 1,
+                  "training.microbatches": 1, "training.validate_every": 0}
 
 
 @pytest.fixture
@@ -80,8 +84,35 @@ def test_a_snapshot_is_usable_although_its_record_is_lost_in_every_log(run):
     train_commits(run)
     damage_record(run.directory / "train/state", 10)
     train_commits(run)
-    with expect_failure("M28"):
-        check_success(run_farpipe("evaluate", run.directory / "train", "--step", 10))
+    check_success(run_farpipe("evaluate", run.directory / "train", "--step", 10))
+    train_commits(run, "reference")
+    run.configure([], {**ALL_SNAPSHOTS, "training.steps": 12})
+    assert train_commits(run, fork_step=10) == train_commits(run, "reference", fork_step=10)
+
+
+def test_a_lost_record_is_rebuilt_from_the_checkpoints_of_several_workers(run):
+    run.configure(create_workers([1, 1, 1]), ALL_SNAPSHOTS)
+    check_success(run_farpipe("launch", run.config_path, "--output", run.output_directory,
+                              "--no-pin"))
+    arguments = ["evaluate", run.output_directory, "--step", 10]
+    expected = check_success(run_farpipe(*arguments)).stdout
+    for directory in (run.output_directory / "workers").iterdir():
+        for step in [9, 10, 11]:
+            damage_record(directory, step)
+    assert check_success(run_farpipe(*arguments)).stdout == expected
+
+
+def test_a_new_worker_joins_although_an_old_record_was_damaged_while_in_use(run):
+    group = WorkerGroup(run, {**ENDLESS_RUN, **SMALLEST_MODEL, "checkpoint.commit_every": 100,
+                              "checkpoint.snapshot_every": 1000})
+    group.start("a", 0)
+    for step in range(100, 2300, 100):  # Beyond Ledger::kMaxRecordsInMemory.
+        group.wait_for_step("a", step)
+    damage_record(group.get_directory("a"), 20)
+    group.start("c", 0)
+    wait_until(lambda: any(event["step"] > step for event in run.read_events("c", "commit")),
+               "the new worker logs new commits")
+    assert any("steps 20 to 20" in event["detail"] for event in run.read_events("a", "warning"))
 
 
 def test_a_fork_resumes_with_both_records_of_its_history_damaged(run):
@@ -149,6 +180,67 @@ def test_a_run_resumes_with_a_damaged_report(run, command, name, prefix):
     check_success(run_farpipe(*arguments))
     assert (read_commits(run.output_directory),
             (run.output_directory / "run.json").read_text()) == expected
+
+
+@pytest.mark.parametrize("has_backup", [True, False], ids=["current", "release_0_3_0"])
+@pytest.mark.parametrize("fork_step", [None, 20])
+def test_train_takes_no_setting_from_a_damaged_run_json(run, has_backup, fork_step):
+    run.configure([], ALL_SNAPSHOTS)
+    train_commits(run, "original")
+    if not has_backup:
+        (run.directory / "original/run.backup.json").unlink(missing_ok=True)
+    if fork_step:
+        run.configure([], {**ALL_SNAPSHOTS, "training.steps": 22})
+    shutil.copytree(run.directory / "original", run.directory / "reference")
+    expected = train_commits(run, "reference", fork_step=fork_step)
+    for index, prefix in enumerate([b"weight_decay = ", b"optimizer.", b'"run_id": "', b'"run_id"',
+                                    b'"format_version": ', b'numerics_version = \\"']):
+        directory = shutil.copytree(run.directory / "original", run.directory / f"damaged{index}")
+        content = bytearray((directory / "run.json").read_bytes())
+        content[content.index(prefix) + len(prefix)] ^= 1
+        (directory / "run.json").write_bytes(content)
+        assert train_commits(run, directory.name, fork_step=fork_step) == expected, prefix
+
+
+@pytest.mark.parametrize("pattern", ["state/checkpoints/step000000010-stage0*", "tensorboard/*",
+                                     "commits.jsonl"])
+def test_an_unreadable_file_does_not_block_the_use_of_another_step(run, faults, pattern):
+    run.configure([], ALL_SNAPSHOTS)
+    train_commits(run)
+    shutil.copytree(run.directory / "train", run.directory / "reference")
+    path = next((run.directory / "train").glob(pattern))
+    faults.set_rules(f"read inode:{path.stat().st_ino}: errno 5")
+    check_success(run_farpipe("evaluate", run.directory / "train", "--step", 20))
+    check_success(run_farpipe("pin", run.directory / "train", "--step", 20))
+    run.configure([], {**ALL_SNAPSHOTS, "training.steps": 22})
+    assert train_commits(run, fork_step=20) == train_commits(run, "reference", fork_step=20)
+
+
+@pytest.mark.parametrize("name", [".checkpoint", ".log"])
+def test_train_does_not_replay_after_transient_read_errors(run, faults, name):
+    run.configure([], ALL_SNAPSHOTS)
+    last_step = len(train_commits(run))
+    faults.set_rules(f"read {name} errno 5")
+    with subprocess.Popen([BINARY, "train", run.config_path, "--output", run.directory / "train"],
+                          stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as process:
+        next(line for line in process.stderr if "Input/output error" in line)
+        faults.set_rules()
+        output = process.communicate()[0]
+    assert f"resuming after step {last_step}" in output and "replaying" not in output
+
+
+@pytest.mark.parametrize("names", [["a/commits/"], ["a/commits/", "a/metadata", "a/checkpoints/"]])
+def test_a_worker_resumes_at_the_last_commit_after_transient_read_errors(run, faults, names):
+    group, step = run_and_kill_workers(run)
+    faults.set_rules(*(f"read {name} errno 5" for name in names))
+    group.start("a", 0)
+    group.start("c", 1)
+    wait_until(lambda: run.read_events("c", "start") and any(
+        "Input/output error" in event["detail"] for event in run.read_events("a", "warning")),
+        "a read fails")
+    faults.set_rules()
+    assert wait_until(lambda: run.read_events("a", "start")[1:], "it opens")[0]["step"] >= step
+    assert wait_until(lambda: run.read_events("c", "update"), "a step ends")[0]["step"] >= step
 
 
 @pytest.mark.parametrize("rules, is_transient", [

@@ -174,6 +174,28 @@ class DamagedLogTest : public StoreTest {
     return Step(std::ssize(reader_.ReadCommits(Step(1))) + 1);
   }
 
+  void FailOperation(FileOperation failing_operation, const std::string& suffix, int error_number) {
+    file_system_.SetFaultHook([=](FileOperation operation, const std::string& path) {
+      if (operation == failing_operation && path.ends_with(suffix)) {
+        throw FileError("access", path, error_number);
+      }
+    });
+  }
+
+  // Leaves the records after `history_` in commits/pending, and the first of them torn.
+  std::vector<CommitRecord> TearAtomicAppend(int last_step) {
+    const std::string path = "/runs/worker/commits/000000000513.log";
+    std::vector<CommitRecord> records = CreateSampleCommits(last_step);
+    Bytes content = file_system_.GetImage().at(path);
+    FailOperation(FileOperation::kWrite, ".log", EIO);
+    EXPECT_THROW(store_->AppendCommits(records, /*is_atomic=*/true), FileError);
+    file_system_.SetFaultHook(nullptr);
+    AppendStoredRecord(StoredRecordKind::kCommit, Serialize(records[600]), content);
+    content.pop_back();
+    file_system_.SetFileContent(path, content);
+    return records;
+  }
+
   const std::vector<CommitRecord> history_ = CreateSampleCommits(600);
 };
 
@@ -223,6 +245,63 @@ TEST_F(DamagedLogTest, CutsATornTailWithoutACopy) {
   EXPECT_EQ(Reopen().recent_commits.back(), history_[598]);
   EXPECT_THAT(Reopen().damage_reports, IsEmpty());
   EXPECT_FALSE(file_system_.Exists("/runs/worker/lost"));
+}
+
+TEST_F(DamagedLogTest, KeepsALastSegmentThatIsUnreadableAtTheStart) {
+  FailOperation(FileOperation::kRead, "513.log", EIO);
+  EXPECT_EQ(Reopen().recent_commits.back(), history_[511]);
+  file_system_.SetFaultHook(nullptr);
+  store_->AppendCommits({history_[512]});
+  EXPECT_EQ(reader_.ReadCommits(Step(1)), history_);
+}
+
+TEST_F(DamagedLogTest, DoesNotReplaceASegmentThatBecomesUnreadableDuringARepair) {
+  const Step step = FlipBit(1000);
+  store_->Open(1, step + 1);
+  FailOperation(FileOperation::kRead, "001.log", EIO);
+  EXPECT_THROW(store_->RestoreCommits({history_[step.value() - 1]}), UnreadableError);
+  file_system_.SetFaultHook(nullptr);
+  store_->RestoreCommits({history_[step.value() - 1]});
+  EXPECT_EQ(reader_.ReadCommits(Step(1)), history_);
+}
+
+TEST_F(DamagedLogTest, ATornAppendOfTwoSegmentsIsNoDamage) {
+  TearAtomicAppend(770);
+  const CommitLogScan scan = CommitLog(file_system_, reader_.GetCommitDirectory())
+                                 .Scan(kSampleRunId, [](const CommitRecord&) {});
+  EXPECT_TRUE(scan.is_torn);
+  EXPECT_EQ(scan.end.step, Step(770));
+}
+
+TEST_F(DamagedLogTest, OpensDespiteAFailedRepairAndRepeatsIt) {
+  TearAtomicAppend(610);
+  const FakeFileSystem::Image image = file_system_.GetImage();
+  const std::vector<CommitRecord> records = CreateSampleCommits(611);
+  for (const auto& [operation, suffix, error_number] :
+       {std::tuple(FileOperation::kSync, ".log", EROFS),
+        std::tuple(FileOperation::kWrite, ".tmp", ENOSPC),
+        std::tuple(FileOperation::kRemove, "pending", EROFS),
+        std::tuple(FileOperation::kSyncDirectory, "commits", EIO)}) {
+    SCOPED_TRACE(suffix);
+    file_system_.RestoreImage(image);
+    FailOperation(operation, suffix, error_number);
+    const StoreContents contents = Reopen();
+    EXPECT_THAT(contents.write_error, HasSubstr(suffix));
+    EXPECT_EQ(contents.recent_commits.back(), records[609]);
+    EXPECT_THROW(store_->AppendCommits(records), FileError);
+    file_system_.SetFaultHook(nullptr);
+    store_->AppendCommits(records);
+    file_system_.LosePower();
+    EXPECT_EQ(reader_.ReadCommits(Step(1)), records);
+  }
+}
+
+TEST_F(DamagedLogTest, DeletesACheckpointWhileARepairLacksSpace) {
+  TearAtomicAppend(610);
+  FailOperation(FileOperation::kWrite, "", ENOSPC);
+  Reopen();
+  store_->DeleteCheckpoint(checkpoint_.entry.info);
+  EXPECT_THAT(reader_.ListCheckpoints(), IsEmpty());
 }
 
 TEST_F(DamagedLogTest, ReplacesANonCanonicalRecord) {

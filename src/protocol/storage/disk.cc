@@ -1,5 +1,7 @@
 #include "protocol/storage/disk.h"
 
+#include "store/store.h"
+
 namespace farpipe {
 namespace {
 
@@ -30,11 +32,24 @@ void Disk::Submit(std::function<Completion(Store&)> job,
 }
 
 void Disk::UpdateTimes() {
+  has_open_failed_ |= !is_open_ && IsHung();
   if (std::exchange(made_progress_, false)) last_progress_time_ = context_.now;
   if (pending_job_count_ == 0 && context_.now >= retry_time_ + kErrorLifetime) {
     write_error_.clear();
     log_error_.clear();
   }
+}
+
+bool Disk::BeginOpenAttempt() {
+  if (!open_deadline_) open_deadline_ = context_.now + kOpenRetryTimeout;
+  is_open_overdue_ = context_.now >= *open_deadline_;
+  return !is_open_overdue_;
+}
+
+// A ready worker without its log would lead the run from step 1, so one error is not enough.
+void Disk::ReportOpenError(const std::string& error) {
+  has_open_failed_ |= is_open_overdue_;
+  ReportWriteError(error);
 }
 
 void Disk::ReportWriteError(const std::string& error) {

@@ -19,10 +19,13 @@ class Disk {
   // Call before the other state machines advance: completions do not know the time.
   void UpdateTimes();
 
+  // Returns false once kOpenRetryTimeout has passed since the first attempt.
+  bool BeginOpenAttempt();
+  void ReportOpenError(const std::string& error);
   void ReportOpenedStore() { is_open_ = true; }
   bool IsOpen() const { return is_open_; }
   // Whether it is known what the disk holds, or that it has failed.
-  bool IsReady() const { return is_open_ || !GetError().empty(); }
+  bool IsReady() const { return is_open_ || has_open_failed_ || IsHung(); }
 
   // A failed write is retried after a delay. The error stands until a checkpoint is saved, or no
   // retry has failed for a while.
@@ -43,6 +46,9 @@ class Disk {
  private:
   Context& context_;
   bool is_open_ = false;
+  std::optional<Time> open_deadline_;
+  bool is_open_overdue_ = false;  // The last attempt began after `open_deadline_`.
+  bool has_open_failed_ = false;  // Such an attempt has failed, or any has hung.
   int pending_job_count_ = 0;
   bool made_progress_ = false;
   Time last_progress_time_{};

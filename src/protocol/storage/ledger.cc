@@ -181,11 +181,15 @@ void Ledger::OnRequest(const WorkerName& peer, const CommitRequest& request) {
   } else if (disk_.IsOpen() && !disk_.IsHung()) {
     disk_.Submit(
         [this, peer, step, missing_step](Store& store) -> Completion {
-          return
-              [this, peer, missing_step, records = store.ReadCommits(step, kMaxRecordsPerUpdate)] {
-                overlay_.Send(
-                    peer, CommitUpdate{records, committed_step_, missing_step, exclusions_digest_});
-              };
+          return [this, peer, step, missing_step,
+                  records = store.ReadCommits(step, kMaxRecordsPerUpdate)] {
+            // The peer repeats its request, and that reply skips the gap.
+            if (records.empty() && !records_.empty()) {
+              repairer_.DetectGap(step, std::min(records_.front().step, durable_step_));
+            }
+            overlay_.Send(peer,
+                          CommitUpdate{records, committed_step_, missing_step, exclusions_digest_});
+          };
         },
         [this](const std::string& error) { context_.RecordWarning(error); });
   }

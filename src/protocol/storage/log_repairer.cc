@@ -15,6 +15,49 @@ Step LogRepairer::SkipGap(Step step) const {
   return step;
 }
 
+void LogRepairer::DetectGap(Step first_step, Step end_step) {
+  if (first_step >= end_step || std::exchange(is_detecting_, true)) return;
+  disk_.Submit(
+      [this, first_step, end_step](Store& store) -> Completion {
+        return [this, first_step, directory = store.reader().GetCommitDirectory(),
+                intact_step = store.commit_log().FindIntactStep(first_step, end_step)] {
+          is_detecting_ = false;
+          if (intact_step == first_step) return;
+          for (Step step = first_step; step < intact_step; ++step) AddMissingStep(step);
+          context_.RecordWarning(fmt::format("{} has no intact record of steps {} to {}",
+                                             directory.string(), first_step, intact_step - 1));
+        };
+      },
+      [this](const std::string& error) {
+        is_detecting_ = false;
+        context_.RecordWarning(error);
+      });
+}
+
+void LogRepairer::RereadGaps() {
+  std::map<Step, int64_t> step_counts;  // By the first step of each gap.
+  for (auto step = missing_steps_.begin(); step != missing_steps_.end();) {
+    const Step end_step = SkipGap(*step);
+    step_counts[*step] = end_step - *step;
+    step = missing_steps_.lower_bound(end_step);
+  }
+  is_restoring_ = true;
+  disk_.Submit(
+      [this, step_counts](Store& store) -> Completion {
+        std::vector<Step> intact_steps;
+        for (const auto& [first_step, count] : step_counts) {
+          for (const CommitRecord& record : store.ReadCommits(first_step, count)) {
+            intact_steps.push_back(record.step);
+          }
+        }
+        return [this, intact_steps] {
+          is_restoring_ = false;
+          for (const Step step : intact_steps) missing_steps_.erase(step);
+        };
+      },
+      [this](const std::string& /*error*/) { is_restoring_ = false; });
+}
+
 void LogRepairer::OnRecords(const std::vector<CommitRecord>& records) {
   std::vector<CommitRecord> missing;
   for (const CommitRecord& record : records) {
@@ -57,6 +100,7 @@ void LogRepairer::RequestRecords() {
   next_step_ = Step(0);
   if (++peer_index_ < peers.size()) return;
   peer_index_ = 0;
+  RereadGaps();
   next_request_time_ = context_.now + seconds(1 << std::min(pass_count_++, kMaxDelayDoublingCount));
 }
 

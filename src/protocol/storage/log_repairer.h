@@ -16,17 +16,23 @@ class LogRepairer {
       : context_(context), overlay_(overlay), disk_(disk) {}
 
   void AddMissingStep(Step step) { missing_steps_.insert(step); }
+  // Adds the gap that a read has met at `first_step`, up to `end_step`, which is durable.
+  void DetectGap(Step first_step, Step end_step);
   // Returns the first step from `step` on that is not in a gap.
   Step SkipGap(Step step) const;
   void OnRecords(const std::vector<CommitRecord>& records);
   void RequestRecords();
 
  private:
+  // Ends the gaps that a transient read error has caused.
+  void RereadGaps();
+
   Context& context_;
   Overlay& overlay_;
   Disk& disk_;
   std::set<Step> missing_steps_;
   bool is_restoring_ = false;
+  bool is_detecting_ = false;
   // A pass asks each neighbour in turn for each gap.
   size_t peer_index_ = 0;
   Step next_step_;

@@ -1,0 +1,60 @@
+#include "fork/legacy_definition.h"
+
+#include "fork/stored_mixtures.h"
+#include "store/run_files.h"
+#include "store/state_directories.h"
+
+namespace farpipe {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Combines resolved_config.toml with the metadata's run ID and the initial weights of `reported`.
+// Returns no run if a file is missing or damaged.
+RunHistory ReadResolvedRun(const fs::path& directory, const RunHistory& reported) try {
+  // Later lines override these, which ListGivenSettings may omit.
+  std::vector<std::string> lines = {fmt::format("numerics_version = \"{}\"", kNumericsVersion),
+                                    "training.validation_microbatches = 0"};
+  std::ranges::copy(ListGivenSettings(ReadConfig(directory / kResolvedConfigName, {})),
+                    std::back_inserter(lines));
+  for (const RunRecord& run : reported) {
+    std::ranges::copy_if(run.definition, std::back_inserter(lines), [](const std::string& line) {
+      return line.starts_with("initial_weights = ");
+    });
+  }
+  for (const fs::path& path : ListStateDirectories(GetPosixFileSystem(), directory)) {
+    if (const auto metadata = StoreReader(GetPosixFileSystem(), path).ReadMetadata()) {
+      return {{metadata->run_id, ListDefinition(ParseDefinition(lines))}};
+    }
+  }
+  return {};
+} catch (const Error&) {
+  return {};
+}
+
+bool MatchesRunId(const fs::path& directory, const DataConfig& data, RunHistory history) {
+  if (history.empty()) return false;
+  AddRecordedMixtures(directory, history);
+  AddMixtureFromData(directory, data, /*run_index=*/0, history);
+  return history.front().data_digest.has_value();
+}
+
+}  // namespace
+
+bool RepairLegacyDefinition(const fs::path& output_directory, const DataConfig& data,
+                            RunHistory& history) {
+  if (output_directory.empty() || history.size() > 1 || ReadRunBackup(output_directory))
+    return true;
+  const RunHistory resolved = ReadResolvedRun(output_directory, history);
+  if (resolved.empty()) return true;
+  if (!history.empty() && history.front().definition == resolved.front().definition &&
+      history.front().run_id == resolved.front().run_id) {
+    return true;
+  }
+  if (MatchesRunId(output_directory, data, history)) return true;
+  if (!MatchesRunId(output_directory, data, resolved)) return false;
+  history = resolved;
+  return true;
+}
+
+}  // namespace farpipe

@@ -1,0 +1,94 @@
+#include "store/reported_commits.h"
+
+#include <nlohmann/json.hpp>
+#include <sstream>
+
+#include "store/files.h"
+#include "store/run_files.h"
+#include "store/state_directories.h"
+
+namespace farpipe {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Bounds the search among the states that several forks have for one step.
+constexpr size_t kMaxCandidateCount = 4096;
+
+// Returns no text if the file is unreadable or belongs to another run than that at `run_index`.
+std::string ReadCommitLines(FileSystem& file_system, fs::path directory, int run_index) try {
+  if (!file_system.Exists(directory / kCommitsName)) {
+    if (directory.parent_path().filename() == kWorkersDirectoryName) {
+      directory = directory.parent_path().parent_path();
+    } else if (directory.filename() == kTrainerStateDirectoryName) {
+      directory = directory.parent_path();
+    }
+  }
+  if (ReadCurrentRunIndex(directory, file_system) != run_index) return "";
+  const Bytes bytes = ReadFilePrefix(file_system, directory / kCommitsName, SIZE_MAX);
+  if (GetCurrentRunIndex(ReadRunHistory(directory, file_system)) != run_index) return "";
+  return std::string(AsText(bytes));
+} catch (const Error&) {
+  return "";
+}
+
+}  // namespace
+
+std::optional<ReportedCommit> ParseReportedCommit(std::string_view line) try {
+  const auto json = nlohmann::json::parse(line);
+  CommitRecord record{.step = Step(json.at("step").get<int64_t>()), .loss = json.at("loss")};
+  if (json.contains("validation_loss")) {
+    record.validation_loss = json["validation_loss"].get<double>();
+  }
+  return ReportedCommit{record, Digest::ParseHex(json.at("digest").get<std::string>())};
+} catch (const nlohmann::json::exception&) {
+  return std::nullopt;
+} catch (const Error&) {
+  return std::nullopt;
+}
+
+std::vector<ReportedCommit> ReadReportedCommits(const StoreReader& reader, int run_index,
+                                                const std::set<Step>& steps) {
+  std::vector<ReportedCommit> commits;
+  if (steps.empty()) return commits;
+  std::istringstream lines(ReadCommitLines(reader.file_system(), reader.GetDirectory(), run_index));
+  Digest parent_digest;
+  for (std::string line; commits.size() < steps.size() && std::getline(lines, line);) {
+    std::optional<ReportedCommit> commit = ParseReportedCommit(line);
+    if (!commit) continue;
+    commit->record.parent_digest = std::exchange(parent_digest, commit->digest);
+    if (steps.contains(commit->record.step)) commits.push_back(*commit);
+  }
+  return commits;
+}
+
+std::optional<CommitRecord> RebuildCommitRecord(const ReportedCommit& commit,
+                                                const std::vector<StateInfo>& states) {
+  CommitRecord record = commit.record;
+  std::map<Stage, std::map<Digest, const StateInfo*>> states_by_stage;
+  for (const StateInfo& state : states) {
+    if (state.step != record.step) continue;
+    states_by_stage[state.stage][state.digest] = &state;
+    if (record.step == Step(1)) record.parent_digest = state.run_id;
+  }
+  struct Candidate {
+    std::vector<Digest> state_digests;  // Of the first stages.
+    Digest boundary_digest;             // After the last of them.
+  };
+  std::vector<Candidate> candidates(1);
+  for (const auto& [stage, stage_states] : states_by_stage) {
+    for (const Candidate& prefix : std::exchange(candidates, {})) {
+      for (const auto& [digest, state] : stage_states) {
+        if (state->input_boundary_digest != prefix.boundary_digest) continue;
+        record.state_digests = prefix.state_digests;
+        record.state_digests.push_back(digest);
+        if (ComputeCommitDigest(record) == commit.digest) return record;
+        if (candidates.size() == kMaxCandidateCount) continue;
+        candidates.push_back({record.state_digests, state->output_boundary_digest});
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace farpipe
