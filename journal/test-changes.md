@@ -132,3 +132,7 @@ add noise. `test_pytorch_reference.py` is the test of the requirement that gradi
 | `RandomMirrorTest`, changed while it was being written | Seed 4 failed because a commit of 30 ms ago was in one log only | In mid-run, a commit also counts if a running worker has agreed on the step before it. Its states must still be on the other disks, and the final step needs the log | Not yet done |
 | `HistoryAuditor::AddCommit`, which the simulator also runs | Each commit event follows the previous step | An event marked `after a gap` may skip forward. `SafetyChecker::ReadDurableLog` still decides which records a log may lack | Not yet done |
 | `CommitRuleTest`, "a state and the commit against one" | One author and the commit record exclude a dissenter, which asserted H5 | That excludes nobody and makes both suspects; two authors and the record exclude the dissenter | Not yet done |
+| `check_round_trips` | A Mistral's export without a window has the checkpoint's 512 positions, which asserted T15 | It has as many as the window. The other checkpoints' checks are unchanged | Not yet done |
+| `test_exported_tokenizers_give_the_ids_of_training` | Documents lack the start token that a `tokenizer.json` adds, which asserted T12 | One such tokenizer has the old check with `--start-token ""`. With the other, every document and the export have the start token | Not yet done |
+| `check_exports`, `test_pretrained_model_keeps_its_loss_and_its_tokenizer` | The export loads with the checkpoint's tokenizer class, which replaces the rules that training used (T6) | It equals the checkpoint as the class that keeps those rules loads it, in the same fields | Not yet done |
+| `check_exports`, the new model | `tokenizer.json` is unchanged, so it adds a start token that the data lacks (T8) | It is unchanged, except that it has no post-processor | Not yet done |

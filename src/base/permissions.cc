@@ -1,12 +1,21 @@
 #include "base/permissions.h"
 
 #include <sys/stat.h>
+#include <sys/xattr.h>
 #include <unistd.h>
+
+#include <cerrno>
+#include <cstring>
+
+#include "base/error.h"
 
 namespace farpipe {
 namespace {
 
 namespace fs = std::filesystem;
+
+constexpr const char* kAccessAclName = "system.posix_acl_access";
+constexpr const char* kDefaultAclName = "system.posix_acl_default";
 
 // Returns the group of the files that this process creates below `path`, which may not exist yet.
 gid_t PredictGroup(fs::path path) {
@@ -33,7 +42,10 @@ mode_t ComputeDeniedModes(const fs::path& input_path, const fs::path& output_pat
     const mode_t others_mode = is_directory ? S_IXOTH : S_IROTH;
     const mode_t group_mode = is_directory ? S_IXGRP : S_IRGRP;
     if ((status.st_mode & others_mode) == 0) denied_modes |= S_IRWXO;
-    if ((status.st_mode & (status.st_gid == output_group ? group_mode : others_mode)) == 0) {
+    // With an ACL, the group's bits are only an upper bound on its access.
+    const bool uses_group_mode =
+        status.st_gid == output_group && getxattr(path.c_str(), kAccessAclName, nullptr, 0) <= 0;
+    if ((status.st_mode & (uses_group_mode ? group_mode : others_mode)) == 0) {
       denied_modes |= S_IRWXG;
     }
   }
@@ -45,6 +57,18 @@ ScopedUmask::ScopedUmask(mode_t denied_modes) : previous_mask_(umask(S_IRWXG | S
 }
 
 ScopedUmask::~ScopedUmask() { umask(previous_mask_); }
+
+void RestrictNewDirectory(const fs::path& directory, mode_t denied_modes) {
+  if (denied_modes == 0) return;
+  for (const char* name : {kDefaultAclName, kAccessAclName}) {
+    if (removexattr(directory.c_str(), name) != 0 && errno != ENODATA && errno != ENOTSUP) {
+      throw Error("cannot remove the ACL of {}: {}", directory.string(), std::strerror(errno));
+    }
+  }
+  std::error_code ignored;  // The file system may have no permissions.
+  fs::permissions(directory, static_cast<fs::perms>(denied_modes), fs::perm_options::remove,
+                  ignored);
+}
 
 void DenyOtherUsers(const fs::path& path) {
   std::error_code ignored;

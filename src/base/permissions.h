@@ -26,6 +26,10 @@ class ScopedUmask {
   mode_t previous_mask_;
 };
 
+// Removes `denied_modes` from a new directory, with the ACLs that it inherited: below a default ACL
+// the kernel ignores the umask. Does nothing if `denied_modes` is 0.
+void RestrictNewDirectory(const std::filesystem::path& directory, mode_t denied_modes);
+
 // Does nothing if the file system has no permissions, or `path` has another owner.
 void DenyOtherUsers(const std::filesystem::path& path);
 

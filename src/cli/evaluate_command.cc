@@ -1,3 +1,5 @@
+#include <fmt/ranges.h>
+
 #include <CLI/CLI.hpp>
 #include <cmath>
 #include <memory>
@@ -6,6 +8,8 @@
 #include "cli/commands.h"
 #include "cli/config_options.h"
 #include "cli/model_options.h"
+#include "data/mixture_record.h"
+#include "store/run_files.h"
 #include "trainer/local_pipeline.h"
 
 namespace farpipe {
@@ -18,12 +22,65 @@ struct EvaluateOptions {
   int thread_count = 1;
 };
 
+// The run that computed a step, and its [data] table, which a later fork may have changed.
+struct RecordedData {
+  RunRecord run;
+  DataConfig data;
+};
+
+RecordedData FindRecordedData(const ModelOptions& options, const CommittedStep& step) {
+  const RunHistory history =
+      options.secret_file.empty() ? ReadRunHistory(options.sources.front()) : RunHistory();
+  const std::vector<std::string> definition = ListDefinition(step.definition);
+  Config config{.data = options.ReadRecordedData()};
+  if (history.size() < 2) return {{.run_id = step.run_id, .definition = definition}, config.data};
+  int index = FindComputingRun(history, GetCurrentRunIndex(history), step.record.step);
+  // A pinned step may belong to an abandoned run.
+  if (const auto run = std::ranges::find(history, definition, &RunRecord::definition);
+      history[index].definition != definition && run != history.end()) {
+    index = static_cast<int>(run - history.begin());
+  }
+  if (HasData(history[index], history.back().data_digest.value_or(Digest())))
+    return {history[index], config.data};
+  ModelOptions parents;
+  for (const std::string& source : options.sources) {
+    parents.sources.push_back(GetParentDirectory(source, index));
+  }
+  config.data = parents.ReadRecordedData();
+  if (config.data.train.empty()) ApplyOverrides(config, history[index].data_overrides);
+  return {history[index], config.data};
+}
+
+void CheckValidationIsUnchanged(const Dataset& validation, const RecordedData& recorded,
+                                const std::vector<std::string>& directories,
+                                const SamplingSettings& settings) try {
+  std::map<Digest, Mixture> mixtures;
+  for (const std::string& directory : directories) mixtures.merge(ReadMixtureRecords(directory));
+  const auto entry = std::ranges::find_if(
+      mixtures, [&](const auto& record) { return HasData(recorded.run, record.first); });
+  const DataConfig& data = recorded.data;
+  // Releases before 0.3.0 did not record the digests of the training sources.
+  const Digest digest =
+      entry != mixtures.end()
+          ? validation.ComputeDigestWith(entry->second)
+          : Dataset::Open({data.train, data.validation, data.train_weights, directories.front()},
+                          settings)
+                .digest();
+  if (!HasData(recorded.run, digest)) throw Error("the data has changed");
+} catch (const Error& error) {
+  throw Error(
+      "cannot confirm that {} is the run's validation data: {}. Restore the run's files, or pass "
+      "--data",
+      fmt::join(recorded.data.validation, ", "), error.what());
+}
+
 void RunEvaluate(const EvaluateOptions& options) {
-  const std::vector<std::string> patterns = options.data_patterns.empty()
-                                                ? options.model.ReadRecordedData().validation
-                                                : options.data_patterns;
   const StoredModel model = options.model.LoadModel();
   const CommittedStep& step = model.step;
+  std::optional<RecordedData> recorded;
+  if (options.data_patterns.empty()) recorded = FindRecordedData(options.model, step);
+  const std::vector<std::string> patterns =
+      recorded ? recorded->data.validation : options.data_patterns;
   if (patterns.empty()) throw Error("no validation data is recorded for this run; pass --data");
   int microbatch_count = step.definition.training.validation_microbatches;
   if (options.microbatch_count > 0) microbatch_count = options.microbatch_count;
@@ -36,6 +93,10 @@ void RunEvaluate(const EvaluateOptions& options) {
       step.run_id};
   if (model.tokenizer.DiffersFrom(inputs.dataset->tokenizer())) {
     throw Error("{} belongs to another tokenizer than this run's", patterns.front());
+  }
+  if (recorded) {
+    CheckValidationIsUnchanged(*inputs.dataset, *recorded, options.model.sources,
+                               GetSamplingSettings(step.definition));
   }
   const double loss = LocalPipeline(inputs, options.thread_count, step.record, step.state_bytes)
                           .RunValidation(microbatch_count);

@@ -73,14 +73,25 @@ DataTokenizer ModelOptions::IdentifyDataTokenizer(const CommittedStep& step) con
 }
 
 std::optional<TokenizerFile> StoredModel::SelectTokenizer(const std::string& given_path) const {
-  if (given_path.empty()) return tokenizer.file;
+  std::optional<TokenizerFile> recorded = tokenizer.file;
+  // A fork may have added chats with the checkpoint's tokenizer.json to data of another file.
+  if (recorded && recorded->ParsesSpecialTokens() &&
+      recorded->source_files.contains(kTokenizerJsonFileName)) {
+    recorded->content = recorded->source_files.at(kTokenizerJsonFileName);
+  }
+  if (given_path.empty()) return recorded;
   TokenizerFile given = ReadTokenizerFile(given_path);
   if (tokenizer.DiffersFrom({.file = given})) {
     throw Error("{} is not the tokenizer of this run{}", given_path,
                 tokenizer.file ? ", which is " + tokenizer.file->name : "'s data");
   }
   if (tokenizer.file && (!tokenizer.file->source_files.empty() || given.source_files.empty())) {
-    return tokenizer.file;
+    return recorded;
+  }
+  if (recorded && recorded->document_tokens) {
+    given.document_tokens = recorded->document_tokens;
+  } else if (tokenizer.identity) {
+    AdoptDocumentTokens(*tokenizer.identity, given);
   }
   // Models pad their vocabulary, but by less than this share.
   constexpr int kPaddingDivisor = 8;

@@ -54,11 +54,23 @@ Config ProposeConfig(const Config& config, const PlanOptions& options, StageCost
   return ProposeWithRatios(config, options.max_ratio, cost_model);
 }
 
+// Only document masks take a setting from the token files, and no prediction depends on them.
+Config CompleteConfigWithOptionalData(Config config) {
+  try {
+    return CompleteConfig(config, nullptr);
+  } catch (const Error&) {
+    if (!config.definition.training.mask_documents) throw;
+  }
+  config.definition.training.mask_documents = false;
+  return CompleteConfig(config, nullptr);
+}
+
 void RunPlan(const PlanOptions& options) {
   if (std::filesystem::exists(options.output_path)) {
     throw Error("{} exists; remove it or choose another --output", options.output_path);
   }
-  Config config = CompleteConfig(options.config.Read(), nullptr);
+  const Config given = options.config.Read();
+  Config config = CompleteConfigWithOptionalData(given);
   if (options.predicts_only) ValidateCluster(config);
   SelectVerifiedIsa();
   Hardware hardware = options.hardware;
@@ -74,6 +86,7 @@ void RunPlan(const PlanOptions& options) {
   } else {
     fmt::print("{}:\n{}", options.predicts_only ? "As configured" : "Proposal", FormatPlan(plan));
   }
+  config.definition.training.mask_documents = given.definition.training.mask_documents;
   if (!options.output_path.empty()) WriteTextFile(options.output_path, FormatConfig(config));
 }
 

@@ -40,6 +40,15 @@ void RunPrepare(const PrepareArguments& arguments) {
   if (result.start_of_document_id >= 0) {
     fmt::print("start-of-document token: {}\n", result.start_of_document_id);
   }
+  if (result.separator_id >= 0) {
+    fmt::print("the end token occurs inside documents too, so token {} separates them\n",
+               result.separator_id);
+  }
+  if (!result.skipped_paths.empty()) {
+    fmt::print("hidden, special or metadata files skipped: {}, such as {}\n",
+               result.skipped_paths.size(), result.skipped_paths.front());
+  }
+  if (result.empty_file_count > 0) fmt::print("empty text files: {}\n", result.empty_file_count);
   if (!result.unparsed_token.empty()) {
     fmt::print(
         "the input spells out {}, which stays text; rendered chats need --parse-special-tokens\n",
@@ -75,10 +84,8 @@ void AddPrepareCommand(CLI::App& app) {
       ->required();
   command->add_option("--vocab-size", options->vocab_size, "Maximum number of distinct tokens")
       ->check(CLI::Range(1, 1 << 20));
-  command
-      ->add_option("--tokenizer", options->tokenizer_path,
-                   "Use this SentencePiece model or tokenizer.json instead of training one")
-      ->check(CLI::ExistingFile);
+  command->add_option("--tokenizer", options->tokenizer_path,
+                      "Use this SentencePiece model or tokenizer.json instead of training one");
   command->add_option_function<std::string>(
       "--start-token",
       [options](const std::string& token) { options->document_tokens.start_token = token; },

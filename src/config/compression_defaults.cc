@@ -55,7 +55,9 @@ bool SuitsSubspaceMethod(const RunDefinition& definition) {
 void SetDefaultMethod(RunDefinition& definition) {
   CompressionSettings& compression = definition.compression;
   // An uncompressed run is a standard model too, so that a fork of it may turn compression on.
+  // Trained projectors are part of the model, also without compression.
   compression.standard_model =
+      definition.starting_point.ranks.empty() &&
       !(SuitsSubspaceMethod(definition) && CompressesAnyBoundary(compression)) &&
       !DescribesSubspace(compression);
 }

@@ -24,16 +24,19 @@ std::vector<Setting> ListStoredSettings(RunDefinition& definition) {
   RunOrigin& origin = definition.origin;
   std::vector<Setting> settings = ListSettings(definition);
   settings.insert(settings.begin(), {"numerics_version", &origin.numerics_version});
-  settings.insert(settings.end(),
-                  {{"initial_weights", &origin.initial_weights_digest, 0, 0, {}, "\"\""},
-                   {"fork_step", &origin.fork.step, 0, kMaxCount, {}, "0"},
-                   {"fork_commit", &origin.fork.commit_digest, 0, 0, {}, "\"\""},
-                   {"fork_token_count", &origin.fork.token_count, 0, kMaxCount, {}, "0"},
-                   {"fork_data_position", &origin.fork.data_position, 0, kMaxCount, {}, "0"},
-                   {"fork_state_sizes", &origin.fork.state_sizes_bytes, 0, kMaxCount, {}, "[]"},
-                   {"fork_ranks", &origin.fork.ranks, 0, 1 << 15, {}, "[]"},
-                   {"fork_mixture_position", &origin.fork.mixture_position, 0, kMaxCount, {}, "0"},
-                   {"fork_sources", &origin.fork.source_positions, 0, 0, {}, "[]"}});
+  settings.insert(
+      settings.end(),
+      {{"initial_weights", &origin.initial_weights_digest, 0, 0, {}, "\"\""},
+       {"initial_ranks", &origin.initial_ranks, 0, 1 << 15, {}, "[]"},
+       {"fork_step", &origin.fork.step, 0, kMaxCount, {}, "0"},
+       {"fork_commit", &origin.fork.commit_digest, 0, 0, {}, "\"\""},
+       {"fork_token_count", &origin.fork.token_count, 0, kMaxCount, {}, "0"},
+       {"fork_data_position", &origin.fork.data_position, 0, kMaxCount, {}, "0"},
+       {"fork_state_sizes", &origin.fork.state_sizes_bytes, 0, kMaxCount, {}, "[]"},
+       {"fork_ranks", &origin.fork.ranks, 0, 1 << 15, {}, "[]"},
+       {"fork_mixture_position", &origin.fork.mixture_position, 0, kMaxCount, {}, "0"},
+       {"fork_moment_reset_step", &origin.fork.moment_reset_step, 0, kMaxCount, {}, "0"},
+       {"fork_sources", &origin.fork.source_positions, 0, 0, {}, "[]"}});
   return settings;
 }
 
@@ -169,12 +172,15 @@ PipelineShape RunDefinition::GetPipelineShape() const {
           .microbatch_size = training.microbatch_size,
           .sequence_length = training.sequence_length,
           .update_delay = training.update_delay,
-          .parent_ranks = origin.fork.ranks};
+          .parent_ranks = origin.fork.ranks.empty() ? origin.initial_ranks : origin.fork.ranks};
 }
 
 StageShape RunDefinition::GetStageShape(Stage stage) const {
   FARPIPE_CHECK(stage.value() >= 0 && stage.value() < GetStageCount());
   const auto layer_count = model.layers_per_stage.begin() + stage.value();
+  const auto get_mask_token = [&](int token) {
+    return training.mask_documents && token >= 0 ? std::optional<uint32_t>(token) : std::nullopt;
+  };
   return {.vocab_size = static_cast<size_t>(model.vocab_size),
           .hidden_size = static_cast<size_t>(model.hidden_size),
           .intermediate_size = static_cast<size_t>(model.intermediate_size),
@@ -188,9 +194,8 @@ StageShape RunDefinition::GetStageShape(Stage stage) const {
           .rope_scaling = model.rope_scaling,
           .norm_epsilon = model.rms_norm_eps,
           .z_loss = training.z_loss,
-          .document_end_token = training.mask_documents
-                                    ? std::optional<uint32_t>(training.end_of_document_token)
-                                    : std::nullopt,
+          .document_end_token = get_mask_token(training.end_of_document_token),
+          .document_start_token = get_mask_token(training.start_of_document_token),
           .sequence_length = static_cast<size_t>(training.sequence_length),
           .first_layer = std::accumulate(model.layers_per_stage.begin(), layer_count, size_t{0}),
           .layer_count = static_cast<size_t>(*layer_count),
@@ -209,7 +214,8 @@ void ValidateDefinition(const RunDefinition& definition) {
   ValidateModel(definition.model);
   ValidateStages(definition.model);
   const TrainingSettings& training = definition.training;
-  if (training.mask_documents && training.end_of_document_token < 0) {
+  if (training.mask_documents && training.end_of_document_token < 0 &&
+      training.start_of_document_token < 0) {
     throw Error(
         "training.mask_documents needs training.end_of_document_token, the ID of the token that "
         "ends a document");
@@ -217,6 +223,17 @@ void ValidateDefinition(const RunDefinition& definition) {
   if (training.end_of_document_token >= definition.model.vocab_size) {
     throw Error("training.end_of_document_token ({}) must be below model.vocab_size ({})",
                 training.end_of_document_token, definition.model.vocab_size);
+  }
+  if (training.start_of_document_token >= definition.model.vocab_size) {
+    throw Error("training.start_of_document_token ({}) must be below model.vocab_size ({})",
+                training.start_of_document_token, definition.model.vocab_size);
+  }
+  if (const int window = definition.model.sliding_window;
+      window > 0 && training.sequence_length > window) {
+    throw Error(
+        "the model has sliding_window = {}, which is supported only if training.sequence_length "
+        "({}) is at most that",
+        window, training.sequence_length);
   }
   if (int64_t{training.microbatch_size} * training.sequence_length > kMaxTokensPerMicrobatch) {
     throw Error("training.microbatch_size ({}) x training.sequence_length ({}) must be at most {}",

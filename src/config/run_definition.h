@@ -37,6 +37,8 @@ struct ModelSettings {
   bool qkv_bias = false;        // In the first three only, as in Qwen2.
   RopeScaling rope_scaling;
   int max_position_embeddings = 0;  // Only passed on to exports.
+  // The attention window of the initial weights, or 0. It limits sequences and exports.
+  int sliding_window = 0;
 
   int GetLayerCount() const;
   int GetKeyValueHeadCount() const {
@@ -74,6 +76,8 @@ struct TrainingSettings {
   // documents that are much shorter than a sequence. See journal/architectures.md.
   bool mask_documents = false;
   int end_of_document_token = -1;  // With mask_documents, LoadConfig takes it from the corpus.
+  // Stops attention before this token, for documents that have their end token inside too.
+  int start_of_document_token = -1;
   // Empty, or a first and a last step, whose batches are not trained on: from the first step on,
   // the run reads the batches that follow them.
   std::vector<int> skip_batches;
@@ -94,6 +98,8 @@ struct ForkPoint {
   // MixtureStart, with each source as FormatSourcePosition.
   int64_t mixture_position = 0;
   std::vector<std::string> source_positions;
+  // The step at which this fork or an ancestor moved the layers' matrices from Muon to AdamW.
+  int64_t moment_reset_step = 0;
 };
 
 // The part of a definition that is not configured.
@@ -101,6 +107,8 @@ struct RunOrigin {
   std::string numerics_version = kNumericsVersion;
   std::string initial_weights_digest;  // Empty for a random initialization.
   ForkPoint fork;
+  // The ranks of the initial weights' subspaces, unless the settings give them. Empty in a fork.
+  std::vector<int> initial_ranks;
 };
 
 // What a new run's defaults need to know about data.initial_weights. It is not stored.
@@ -109,7 +117,8 @@ struct StartingPoint {
   bool has_projectors = false;  // The weights were trained with the subspace method.
   int anchor_rank = 0;          // Of their anchor tables, if they have any.
   bool has_axis_aligned_anchors = false;
-  double weight_rms = 0;  // The median over the layers' matrices.
+  double weight_rms = 0;   // The median over the layers' matrices.
+  std::vector<int> ranks;  // Of each boundary's projector, or 0; up to the last one that exists.
 };
 
 // With the data's content, this determines every state of a run, bit for bit.

@@ -75,6 +75,7 @@ std::vector<Setting> ListSettings(RunDefinition& definition) {
       {.name = "model.max_position_embeddings",
        .field = &model.max_position_embeddings,
        .legacy_value = "0"},
+      {.name = "model.sliding_window", .field = &model.sliding_window, .legacy_value = "0"},
 
       {"training.seed", &training.seed, 0, 1e19},
       {"training.steps", &training.steps, 1, 1e9},
@@ -91,6 +92,10 @@ std::vector<Setting> ListSettings(RunDefinition& definition) {
        .legacy_value = "false"},
       {.name = "training.end_of_document_token",
        .field = &training.end_of_document_token,
+       .minimum = -1,
+       .legacy_value = "-1"},
+      {.name = "training.start_of_document_token",
+       .field = &training.start_of_document_token,
        .minimum = -1,
        .legacy_value = "-1"},
       {.name = "training.precision",

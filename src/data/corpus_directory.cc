@@ -8,6 +8,7 @@
 #include <cerrno>
 
 #include "base/error.h"
+#include "base/permissions.h"
 #include "data/tokenizer_file.h"
 
 namespace farpipe {
@@ -51,7 +52,7 @@ void CheckCorpusIsComplete(const fs::path& directory) {
   }
 }
 
-CorpusReplacement::CorpusReplacement(fs::path directory)
+CorpusReplacement::CorpusReplacement(fs::path directory, mode_t denied_modes)
     : directory_(std::move(directory)),
       staging_directory_(directory_ / kStagingName),
       is_new_directory_(fs::create_directories(directory_)),
@@ -63,6 +64,8 @@ CorpusReplacement::CorpusReplacement(fs::path directory)
   InstallCommittedCorpus();
   fs::remove_all(staging_directory_);
   fs::create_directory(staging_directory_);
+  RestrictNewDirectory(staging_directory_, denied_modes);
+  if (is_new_directory_) RestrictNewDirectory(directory_, denied_modes);
 }
 
 CorpusReplacement::~CorpusReplacement() {

@@ -23,7 +23,8 @@ void CheckCorpusIsComplete(const std::filesystem::path& directory);
 class CorpusReplacement {
  public:
   // Creates and locks `directory`, and finishes a replacement that a crash interrupted.
-  explicit CorpusReplacement(std::filesystem::path directory);
+  // The directories that it creates lack `denied_modes`.
+  explicit CorpusReplacement(std::filesystem::path directory, mode_t denied_modes = 0);
   CorpusReplacement(const CorpusReplacement&) = delete;
   CorpusReplacement& operator=(const CorpusReplacement&) = delete;
   // Removes the staging directory, and `directory` if it is new and empty.

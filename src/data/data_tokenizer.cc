@@ -1,10 +1,9 @@
 #include "data/data_tokenizer.h"
 
-#include <limits>
 #include <set>
 
-#include "data/shard_sequence.h"
-#include "data/vocabulary.h"
+#include "data/document_tokens.h"
+#include "data/tokenizer_merge.h"
 
 namespace farpipe {
 namespace {
@@ -31,12 +30,46 @@ void CheckSameVocabulary(const DataTokenizer& data, const TokenizerFile& checkpo
         "same vocabulary",
         checkpoint.name);
   }
-  if (!Vocabulary(*data.file).IsCompatibleWith(Vocabulary(checkpoint))) {
-    throw Error(
-        "data.train belongs to the tokenizer {}, but data.initial_weights to one with another "
-        "vocabulary; prepare the data with --tokenizer {}",
-        data.file->name, checkpoint.name);
+  CheckVocabulariesAgree(*data.file, checkpoint);
+}
+
+DocumentTokens GetDocumentTokens(const TokenizerIdentity& identity) {
+  const DocumentLayout layout = identity.layout.value_or(DocumentLayout());
+  return {layout.start_id, identity.end_of_document_id, layout.parses_special_tokens};
+}
+
+// Returns a tokenizer for each directory of `shards`. It has no content if only headers name it.
+std::vector<TokenizerFile> ReadCorpusTokenizers(const std::vector<Shard>& shards) {
+  std::vector<TokenizerFile> files;
+  std::set<std::filesystem::path> directories;
+  for (const Shard& shard : shards) {
+    const std::filesystem::path directory = std::filesystem::path(shard.file->name()).parent_path();
+    if (!directories.insert(directory).second) continue;
+    const auto path = FindTokenizerFile(directory);
+    TokenizerFile file =
+        path ? ReadTokenizerFile(*path) : TokenizerFile{.name = shard.file->name()};
+    if (shard.tokenizer && (shard.tokenizer->layout || (path && !file.document_tokens))) {
+      file.document_tokens = GetDocumentTokens(*shard.tokenizer);
+    }
+    files.push_back(std::move(file));
   }
+  return files;
+}
+
+// Keeps the delimiters that `identity`, of the shard `name`, has too.
+void MergeIdentity(const TokenizerIdentity& identity, const std::string& name,
+                   TokenizerIdentity& merged) {
+  const DocumentDelimiters own = identity.GetDelimiters();
+  DocumentDelimiters common = merged.GetDelimiters();
+  if (common.start_id != own.start_id) common.start_id = -1;
+  if (common.end_id != own.end_id) common.end_id = -1;
+  if (merged.end_of_document_id != identity.end_of_document_id && common.end_id < 0) {
+    throw Error("{} ends documents with token {}, but the files before it use token {}", name,
+                identity.end_of_document_id, merged.end_of_document_id);
+  }
+  if (identity.layout && (!merged.layout || identity.layout->parses_special_tokens))
+    merged = identity;
+  if (merged.layout) merged.layout->delimiters = common;
 }
 
 }  // namespace
@@ -70,55 +103,63 @@ DataTokenizer IdentifyTokenizer(const std::vector<Shard>& shards, int vocab_size
           first_name, name);
     }
   };
-  std::set<std::filesystem::path> directories;
   for (const Shard& shard : shards) {
-    const std::filesystem::path directory = std::filesystem::path(shard.file->name()).parent_path();
     if (const auto& identity = shard.tokenizer) {
       check_agreement(shard.file->name(), identity->digest);
       if (identity->vocab_size > vocab_size) {
         throw Error("{} comes from a tokenizer of {} tokens, but model.vocab_size is {}",
                     shard.file->name(), identity->vocab_size, vocab_size);
       }
-      if (tokenizer.identity &&
-          tokenizer.identity->end_of_document_id != identity->end_of_document_id) {
-        throw Error("{} ends documents with token {}, but the files before it use token {}",
-                    shard.file->name(), identity->end_of_document_id,
-                    tokenizer.identity->end_of_document_id);
-      }
-      tokenizer.identity = identity;
-    }
-    if (!directories.insert(directory).second) continue;
-    if (const auto path = FindTokenizerFile(directory)) {
-      tokenizer.file = ReadTokenizerFile(*path);
-      check_agreement(*path, tokenizer.file->ComputeContentDigest());
+      if (!tokenizer.identity) tokenizer.identity = *identity;
+      MergeIdentity(*identity, shard.file->name(), *tokenizer.identity);
     }
   }
+  const std::vector<TokenizerFile> files = ReadCorpusTokenizers(shards);
+  for (const TokenizerFile& file : files) {
+    if (file.content.empty()) continue;
+    check_agreement(file.name, file.ComputeContentDigest());
+    if (!tokenizer.file) tokenizer.file = file;
+  }
+  // The first source takes precedence, and validation data comes last.
+  for (auto file = files.rbegin(); tokenizer.file && file != files.rend(); ++file) {
+    MergeCorpusSettings(*file, *tokenizer.file);
+  }
   return tokenizer;
+}
+
+void CheckCorporaAgree(const std::vector<Shard>& shards) {
+  const std::vector<TokenizerFile> files = ReadCorpusTokenizers(shards);
+  const TokenizerFile* with_tokens = nullptr;
+  std::map<bool, const TokenizerFile*> with_template;  // by ParsesSpecialTokens
+  for (const TokenizerFile& file : files) {
+    if (with_tokens != nullptr) CheckSameStartToken(*with_tokens, file);
+    if (file.document_tokens) with_tokens = &file;
+    if (ReadChatTemplates(file).empty()) continue;
+    CheckSameChatTemplate(*with_template.emplace(file.ParsesSpecialTokens(), &file).first->second,
+                          file);
+  }
+}
+
+void AdoptDocumentTokens(const TokenizerIdentity& identity, TokenizerFile& file) {
+  DocumentTokens tokens = GetDocumentTokens(identity);
+  if (!identity.layout) tokens.start_id = SelectDocumentTokens(file).start_id;
+  file.document_tokens = tokens;
 }
 
 void AdoptCheckpointTokenizer(const std::filesystem::path& checkpoint_directory,
                               DataTokenizer& tokenizer) {
   const FileContents files = ReadSourceFiles(checkpoint_directory);
-  if (auto file = ReadCheckpointTokenizer(checkpoint_directory, files, tokenizer.FindDigest())) {
-    CheckSameVocabulary(tokenizer, *file);
-    if (!tokenizer.file) tokenizer.file = std::move(file);
+  const auto checkpoint =
+      ReadCheckpointTokenizer(checkpoint_directory, files, tokenizer.FindDigest());
+  if (checkpoint) CheckSameVocabulary(tokenizer, *checkpoint);
+  if (tokenizer.file) {
+    MergeCheckpointSettings(files, checkpoint, *tokenizer.file);
+  } else if (checkpoint) {
+    TokenizerFile file = *checkpoint;
+    if (HasTokenizerSettings(files)) file.source_files = files;
+    if (tokenizer.identity) AdoptDocumentTokens(*tokenizer.identity, file);
+    tokenizer.file = std::move(file);
   }
-  if (!tokenizer.file) return;
-  FileContents& source_files = tokenizer.file->source_files;
-  if (HasTokenizerSettings(files)) {
-    source_files = files;
-  } else if (!source_files.empty()) {
-    for (const char* name : {kModelConfigFileName, kGenerationConfigFileName}) {
-      source_files.erase(name);
-      if (files.contains(name)) source_files[name] = files.at(name);
-    }
-  }
-}
-
-std::optional<int32_t> FindEndOfDocumentId(const std::vector<std::string>& patterns) {
-  const std::optional<TokenizerIdentity> identity =
-      IdentifyTokenizer(ShardSequence(patterns).shards(), std::numeric_limits<int>::max()).identity;
-  return identity ? std::optional(identity->end_of_document_id) : std::nullopt;
 }
 
 }  // namespace farpipe

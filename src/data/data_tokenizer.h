@@ -24,13 +24,15 @@ struct DataTokenizer {
 // all agree, and if the tokenizer has more than `vocab_size` tokens.
 DataTokenizer IdentifyTokenizer(const std::vector<Shard>& shards, int vocab_size);
 
-// Replaces the settings of `tokenizer` by those in the directory of a run's initial weights. Throws
-// Error if the tokenizer there has another vocabulary.
+// Throws Error, naming two corpora, if no export could encode text as both of them do.
+void CheckCorporaAgree(const std::vector<Shard>& shards);
+
+// Gives `file`, which was not beside the shards, the document tokens of their headers.
+void AdoptDocumentTokens(const TokenizerIdentity& identity, TokenizerFile& file);
+
+// Adds the settings in the directory of a run's initial weights to `tokenizer`. Throws Error if the
+// tokenizer there has another vocabulary.
 void AdoptCheckpointTokenizer(const std::filesystem::path& checkpoint_directory,
                               DataTokenizer& tokenizer);
-
-// Returns the ID of the token that ends the documents of the files that match `patterns`, if
-// `prepare` wrote them. Throws Error if they cannot be opened.
-std::optional<int32_t> FindEndOfDocumentId(const std::vector<std::string>& patterns);
 
 }  // namespace farpipe

@@ -1,5 +1,7 @@
 #include "data/dataset.h"
 
+#include <algorithm>
+#include <array>
 #include <bit>
 #include <cmath>
 #include <map>
@@ -79,20 +81,63 @@ std::vector<uint64_t> QuantizeWeights(const DataSources& sources) {
   return quantized;
 }
 
+std::pair<dev_t, ino_t> GetFileId(const Shard& shard) {
+  return {shard.file->status().st_dev, shard.file->status().st_ino};
+}
+
+void CheckFilesAreDistinct(const std::vector<Shard>& shards, std::string_view setting_name) {
+  std::set<std::pair<dev_t, ino_t>> file_ids;
+  for (const Shard& shard : shards) {
+    if (file_ids.insert(GetFileId(shard)).second) continue;
+    throw Error("{} matches {} twice, which would repeat its tokens; name each file once",
+                setting_name, shard.file->name());
+  }
+}
+
 void CheckDisjoint(const std::vector<Shard>& train, const std::vector<Shard>& validation) {
-  const auto get_key = [](const Shard& shard) {
-    return std::pair(shard.file->status().st_dev, shard.file->status().st_ino);
-  };
   std::map<std::pair<dev_t, ino_t>, std::string> names;
-  for (const Shard& shard : validation) names[get_key(shard)] = shard.file->name();
+  for (const Shard& shard : validation) names[GetFileId(shard)] = shard.file->name();
   for (const Shard& shard : train) {
-    if (const auto entry = names.find(get_key(shard)); entry != names.end()) {
+    if (const auto entry = names.find(GetFileId(shard)); entry != names.end()) {
       throw Error(
           "data.train and data.validation both match {}{}; validation must be held out from "
           "training",
           shard.file->name(), entry->second == shard.file->name() ? "" : ", as " + entry->second);
     }
   }
+}
+
+bool HaveEqualTokens(const Shard& left, const Shard& right) {
+  constexpr int64_t kBlockTokens = 4096;
+  if (left.token_count != right.token_count || left.token_count == 0) return false;
+  for (int64_t position = 0; position < left.token_count; position += kBlockTokens) {
+    std::vector<int32_t> left_tokens(std::min(kBlockTokens, left.token_count - position));
+    std::vector<int32_t> right_tokens(left_tokens.size());
+    left.ReadTokens(position, left_tokens);
+    right.ReadTokens(position, right_tokens);
+    if (left_tokens != right_tokens) return false;
+  }
+  return true;
+}
+
+void CheckValidationIsNoCopy(std::span<const Shard> train, const std::vector<Shard>& validation) {
+  for (const Shard& held_out : validation) {
+    for (const Shard& shard : train) {
+      if (!HaveEqualTokens(shard, held_out)) continue;
+      throw Error(
+          "{} of data.validation has the same tokens as {} of data.train; validation must be held "
+          "out from training",
+          held_out.file->name(), shard.file->name());
+    }
+  }
+}
+
+// `directory` is an output directory or a state directory.
+bool HasCommits(const std::filesystem::path& directory) {
+  return std::ranges::any_of(std::array{"commits", "commits.jsonl"}, [&](const char* name) {
+    std::error_code error;
+    return !std::filesystem::is_empty(directory / name, error) && !error;
+  });
 }
 
 void CheckDirectories(const DataSources& sources) {
@@ -112,14 +157,18 @@ Dataset::Dataset(std::vector<Source> sources, TokenStream validation, DataTokeni
       tokenizer_(std::move(tokenizer)),
       settings_(settings) {
   FARPIPE_CHECK(settings.sequence_length > 0 && settings.microbatch_size > 0);
+  for (const Source& source : sources_) mixture_.push_back({source.stream.digest(), source.weight});
+  digest_ = ComputeDigestWith(mixture_);
+}
+
+Digest Dataset::ComputeDigestWith(const Mixture& mixture) const {
   std::vector<Digest> digests;
-  for (const Source& source : sources_) {
-    digests.push_back(source.stream.digest());
-    if (sources_.size() > 1) digests.push_back({.low = source.weight});
-    mixture_.push_back({source.stream.digest(), source.weight});
+  for (const auto& [digest, weight] : mixture) {
+    digests.push_back(digest);
+    if (mixture.size() > 1) digests.push_back({.low = weight});
   }
   digests.push_back(validation_.digest());
-  digest_ = ComputeDigest(AsBytes(std::span(digests)));
+  return ComputeDigest(AsBytes(std::span(digests)));
 }
 
 Dataset Dataset::Open(const DataSources& sources, const SamplingSettings& settings,
@@ -148,9 +197,31 @@ Dataset Dataset::Open(const DataSources& sources, const SamplingSettings& settin
     CheckTokenCount(validation.token_count(), "data.validation", settings);
   }
   CheckDisjoint(shards, validation.shards());
+  const size_t train_shard_count = shards.size();
   shards.insert(shards.end(), validation.shards().begin(), validation.shards().end());
   DataTokenizer tokenizer = IdentifyTokenizer(shards, settings.vocab_size);
-  ResolveRunTokenizer(sources.record_directory, sources.checkpoint_directory, tokenizer);
+  // Earlier releases lacked these checks, so they spare data that the run has already used.
+  const std::map<Digest, Mixture> used_data = sources.record_directory.empty()
+                                                  ? std::map<Digest, Mixture>()
+                                                  : ReadMixtureRecords(sources.record_directory);
+  // Releases before 0.3.0 did not record which data a run has used.
+  const bool may_be_new_data = !sources.record_directory.empty() &&
+                               (!used_data.empty() || !HasCommits(sources.record_directory));
+  std::exception_ptr new_data_error;
+  try {
+    ResolveRunTokenizer(sources.record_directory, sources.checkpoint_directory, tokenizer);
+    if (may_be_new_data) {
+      for (const auto& source : weighted_files) {
+        CheckFilesAreDistinct(source.first.shards(), "data.train");
+      }
+      CheckFilesAreDistinct(validation.shards(), "data.validation");
+      CheckCorporaAgree(shards);
+      CheckValidationIsNoCopy(std::span(shards).first(train_shard_count), validation.shards());
+    }
+  } catch (const Error&) {
+    if (used_data.empty() || ContradictsRecord(sources.record_directory, tokenizer)) throw;
+    new_data_error = std::current_exception();
+  }
 
   const auto open_stream = [&](ShardSequence& files) {
     const std::filesystem::path& directory = sources.record_directory;
@@ -161,7 +232,10 @@ Dataset Dataset::Open(const DataSources& sources, const SamplingSettings& settin
   std::vector<Source> train;
   train.reserve(weighted_files.size());
   for (auto& [files, weight] : weighted_files) train.push_back({open_stream(files), weight});
-  return {std::move(train), open_stream(validation), std::move(tokenizer), settings};
+  Dataset dataset(std::move(train), open_stream(validation), std::move(tokenizer), settings);
+  if (new_data_error && !used_data.contains(dataset.digest()))
+    std::rethrow_exception(new_data_error);
+  return dataset;
 }
 
 Dataset Dataset::CreateFromTokens(std::vector<int32_t> train_tokens,

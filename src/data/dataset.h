@@ -44,7 +44,7 @@ class Dataset {
   // Opens the shards that match the glob patterns, and checks them. Throws Error, naming the file
   // and the cause, for a pattern without a match, a malformed or truncated shard, a token that is
   // not below vocab_size, fewer than sequence_length + 1 tokens, shards of different tokenizers, or
-  // a file on both sides. A side without patterns has no microbatches.
+  // a file that is read twice. A side without patterns has no microbatches.
   static Dataset Open(const DataSources& sources, const SamplingSettings& settings,
                       const ProgressCallback& report_progress = ProgressPrinter(false));
 
@@ -56,6 +56,8 @@ class Dataset {
   // Covers the token sequences and their weights, but not their paths, file formats or division
   // into shards.
   const Digest& digest() const { return digest_; }
+  // Returns the digest that this validation data has together with the sources of `mixture`.
+  Digest ComputeDigestWith(const Mixture& mixture) const;
   const Mixture& mixture() const { return mixture_; }
   const DataTokenizer& tokenizer() const { return tokenizer_; }
   int64_t train_token_count() const;

@@ -11,6 +11,48 @@ namespace {
 
 using Json = nlohmann::json;
 
+int32_t FindRequiredId(const TokenizerFile& file, const Vocabulary& vocabulary,
+                       const std::string& token) {
+  const int32_t id = vocabulary.FindId(token);
+  if (id < 0) throw Error("{} has no token \"{}\"", file.name, token);
+  return id;
+}
+
+int32_t FindStartId(const TokenizerFile& file, const Vocabulary& vocabulary) {
+  const Json rules =
+      file.IsJson() ? Json::parse(file.content) : ParseSourceFile(file, kTokenizerJsonFileName);
+  if (const int32_t id = FindPrependedId(rules.value("post_processor", Json())); id >= 0) return id;
+  const Json config = ParseTokenizerConfig(file);
+  const bool is_llama_default =
+      rules.empty() && config.value("tokenizer_class", "").starts_with("Llama");
+  if (config.value("add_bos_token", Json(is_llama_default)) != true) return -1;
+  return vocabulary.FindId(config.contains("bos_token") ? ReadSpecialToken(config, "bos_token")
+                                                        : "<s>");
+}
+
+int32_t FindEndId(const TokenizerFile& file, const Vocabulary& vocabulary) {
+  // eos_token_id is an ID or a list. A config class's default may name an ordinary token.
+  for (const Json& id : ParseSourceFile(file, kModelConfigFileName).value("eos_token_id", Json())) {
+    if (vocabulary.IsAdded(id)) return id;
+  }
+  const std::string token = ReadSpecialToken(ParseTokenizerConfig(file), "eos_token");
+  if (file.IsJson()) return token.empty() ? -1 : FindRequiredId(file, vocabulary, token);
+  // The settings may name an added token, which only their tokenizer.json has.
+  if (const int32_t id = vocabulary.FindId(token); id >= 0) return id;
+  const int32_t id = vocabulary.FindId(SentencePieceModel(file.content).end_piece);
+  return vocabulary.IsSpecial(id) ? id : -1;
+}
+
+// Without a start token, a plain document follows the token that ends the one before. A
+// checkpoint's tokenizer says itself whether a prompt does too.
+bool PrependsEndToken(const TokenizerFile& file, const DocumentTokens& tokens) {
+  if (!HasTokenizerSettings(file.source_files)) return !tokens.parses_special_tokens;
+  return FindStartId(file, Vocabulary(file)) == tokens.end_id ||
+         ParseTokenizerConfig(file).value("special_tokens_pattern", Json()) == "bos";
+}
+
+}  // namespace
+
 Json ParseSourceFile(const TokenizerFile& file, const char* name) {
   return file.source_files.contains(name) ? Json::parse(file.source_files.at(name))
                                           : Json::object();
@@ -23,14 +65,6 @@ std::string ReadSpecialToken(const Json& config, const char* key) {
   return token.is_object() ? token.at("content") : token;
 }
 
-int32_t FindRequiredId(const TokenizerFile& file, const Vocabulary& vocabulary,
-                       const std::string& token) {
-  const int32_t id = vocabulary.FindId(token);
-  if (id < 0) throw Error("{} has no token \"{}\"", file.name, token);
-  return id;
-}
-
-// Returns the token that the post-processor of a tokenizer.json puts before a text, or -1.
 int32_t FindPrependedId(const Json& processor) {
   if (!processor.is_object()) return -1;
   for (const Json& step : processor.value("processors", Json::array())) {
@@ -44,38 +78,33 @@ int32_t FindPrependedId(const Json& processor) {
   return processor.at("special_tokens").at(token).at("ids").at(0);
 }
 
-int32_t FindStartId(const TokenizerFile& file, const Vocabulary& vocabulary) {
-  const Json rules = ParseSourceFile(file, kTokenizerJsonFileName);
-  if (const int32_t id = FindPrependedId(rules.value("post_processor", Json())); id >= 0) return id;
-  const Json config = ParseSourceFile(file, kTokenizerConfigFileName);
-  const bool is_llama_default =
-      rules.empty() && config.value("tokenizer_class", "").starts_with("Llama");
-  if (config.value("add_bos_token", Json(is_llama_default)) != true) return -1;
-  return vocabulary.FindId(config.contains("bos_token") ? ReadSpecialToken(config, "bos_token")
-                                                        : "<s>");
+Json ParseTokenizerConfig(const TokenizerFile& file) {
+  return file.source_files.contains(kTokenizerConfigFileName) || file.config.empty()
+             ? ParseSourceFile(file, kTokenizerConfigFileName)
+             : Json::parse(file.config);
 }
 
-int32_t FindEndId(const TokenizerFile& file, const Vocabulary& vocabulary) {
-  if (!file.IsJson()) {
-    const int32_t id = vocabulary.FindId(SentencePieceModel(file.content).end_piece);
-    return vocabulary.IsSpecial(id) ? id : -1;
+std::set<std::string> ListSpecialTokens(const TokenizerFile& file) try {
+  const Json config = ParseTokenizerConfig(file);
+  std::set<std::string> tokens;
+  for (const char* key : {"bos_token", "eos_token", "pad_token"}) {
+    tokens.insert(ReadSpecialToken(config, key));
   }
-  // eos_token_id is an ID or a list. A config class's default may name an ordinary token.
-  for (const Json& id : ParseSourceFile(file, kModelConfigFileName).value("eos_token_id", Json())) {
-    if (vocabulary.IsSpecial(id)) return id;
+  for (const Json& list :
+       {config.value("added_tokens_decoder", Json()),
+        config.value("additional_special_tokens", Json()),
+        config.value("extra_special_tokens", Json()),
+        ParseSourceFile(file, kTokenizerJsonFileName).value("added_tokens", Json())}) {
+    for (const Json& token : list) {
+      if (token.is_object() && !token.value("special", true)) continue;
+      tokens.insert((token.is_object() ? token.at("content") : token).get<std::string>());
+    }
   }
-  const std::string token =
-      file.config.empty() ? "" : ReadSpecialToken(Json::parse(file.config), "eos_token");
-  if (token.empty()) {
-    throw Error(
-        "{} does not say which token ends a document; pass --end-token, or put a {} with "
-        "eos_token beside it",
-        file.name, kTokenizerConfigFileName);
-  }
-  return FindRequiredId(file, vocabulary, token);
+  tokens.erase("");
+  return tokens;
+} catch (const Json::exception& error) {
+  throw Error("the settings beside {} are malformed: {:.200}", file.name, error.what());
 }
-
-}  // namespace
 
 DocumentTokens SelectDocumentTokens(const TokenizerFile& file,
                                     const GivenDocumentTokens& given) try {
@@ -103,6 +132,28 @@ DocumentTokens SelectDocumentTokens(const TokenizerFile& file,
 } catch (const Json::exception& error) {
   throw Error("cannot read the start and end tokens from the settings beside {}: {:.200}",
               file.name, error.what());
+}
+
+GenerationTokens SelectGenerationTokens(const TokenizerFile& file, const TokenizerUse& use) try {
+  const DocumentTokens tokens = SelectDocumentTokens(file);
+  GenerationTokens result{tokens.start_id,
+                          file.document_tokens.value_or(DocumentTokens()).other_end_ids};
+  if (tokens.start_id < 0 && !use.masks_documents && PrependsEndToken(file, tokens)) {
+    result.first_id = tokens.end_id;
+  }
+  if (tokens.end_id >= 0) result.stop_ids.insert(tokens.end_id);
+  if (!use.continues_checkpoint && !tokens.parses_special_tokens) return result;
+  const Vocabulary vocabulary(file);
+  for (const char* name : {kModelConfigFileName, kGenerationConfigFileName}) {
+    const Json ids = ParseSourceFile(file, name).value("eos_token_id", Json());
+    for (const Json& id : ids) {
+      // A single ordinary token is a config class's default.
+      if (ids.is_array() || vocabulary.IsAdded(id)) result.stop_ids.insert(id.get<int32_t>());
+    }
+  }
+  return result;
+} catch (const Json::exception& error) {
+  throw Error("the settings beside {} are malformed: {:.200}", file.name, error.what());
 }
 
 }  // namespace farpipe

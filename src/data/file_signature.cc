@@ -21,6 +21,7 @@ RecognizedFormat RecognizeFormat(std::string_view prefix) {
       {"\x89HDF", {kOther, "an HDF5 file"}},
       {"\x80\x04\x95", {kOther, "a Python pickle"}},
       {"\x80\x05\x95", {kOther, "a Python pickle"}},
+      {"version https://git-lfs.", {kOther, "a Git LFS pointer in place of the file's content"}},
       {"LITPKDS", {kOther, "a LitGPT packed file"}},
       {"MMIDIDX\0"sv, {kOther, "a Megatron index"}},
   });

@@ -11,7 +11,7 @@ struct RecognizedFormat {
   std::string_view description;  // such as "a gzip file"
 };
 
-// Recognizes common binary formats by the first bytes of a file, of which 16 suffice.
+// Recognizes common binary formats by the first bytes of a file, of which 32 suffice.
 RecognizedFormat RecognizeFormat(std::string_view prefix);
 
 }  // namespace farpipe

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <regex>
+#include <set>
 
 #include "base/error.h"
 #include "base/text_file.h"
@@ -15,38 +16,65 @@ namespace fs = std::filesystem;
 
 // Spark, Hive, Dask and Delta Lake put metadata beside the parts of a table, under names that start
 // with an underscore. Their readers skip those. Among text files, such a name is ordinary.
-void RemoveTableMetadata(const fs::path& directory, std::vector<std::string>& paths) {
+// So a table's directory that has other files too loses only the names that those programs use.
+void RemoveTableMetadata(const fs::path& directory, std::vector<std::string>& paths,
+                         std::vector<std::string>& skipped_paths) {
   static const std::regex kPartPattern(R"(part[-.]\d{5}.*|.*\.(parquet|parq|pq))");
-  const auto is_metadata = [&](const fs::path& path) {
-    return std::ranges::any_of(path.lexically_relative(directory), [](const fs::path& name) {
-      return name.native().starts_with('_') && name.native().find('=') == std::string::npos;
-    });
+  static const std::regex kMetadataPattern(
+      R"(_(SUCCESS|(common_|spark_)?metadata|delta_log|change_data|temporary|)"
+      R"(symlink_format_manifest|(started|committed)_\w+))");
+  const auto has_underscore = [](const fs::path& name) {
+    return name.native().starts_with('_') && name.native().find('=') == std::string::npos;
   };
-  if (std::ranges::any_of(paths, [&](const fs::path& path) {
-        return std::regex_match(path.filename().native(), kPartPattern) && !is_metadata(path);
-      })) {
-    std::erase_if(paths, is_metadata);
+  const auto is_part = [](const fs::path& path) {
+    return std::regex_match(path.filename().native(), kPartPattern);
+  };
+  std::set<fs::path> part_ancestors;
+  std::set<fs::path> text_ancestors;
+  for (const fs::path path : paths) {
+    fs::path relative = path.lexically_relative(directory);
+    while (!relative.empty() && !has_underscore(relative.filename())) {
+      relative = relative.parent_path();
+      (is_part(path) ? part_ancestors : text_ancestors).insert(relative);
+    }
   }
+  const auto is_metadata = [&](const fs::path& path) {
+    const fs::path relative = path.lexically_relative(directory);
+    fs::path parent;
+    for (const fs::path& name : relative) {
+      if (has_underscore(name) && part_ancestors.contains(parent) &&
+          (std::regex_match(name.native(), kMetadataPattern) ||
+           (parent / name == relative && !is_part(name) && !text_ancestors.contains(parent)))) {
+        return true;
+      }
+      parent /= name;
+    }
+    return false;
+  };
+  std::ranges::copy_if(paths, std::back_inserter(skipped_paths), is_metadata);
+  std::erase_if(paths, is_metadata);
 }
 
-std::vector<std::string> ListDirectory(const fs::path& directory,
-                                       const fs::path& output_directory) {
+std::vector<std::string> ListDirectory(const fs::path& directory, const fs::path& output_directory,
+                                       std::vector<std::string>& skipped_paths) {
   std::vector<std::string> paths;
   for (fs::recursive_directory_iterator entry(directory,
                                               fs::directory_options::follow_directory_symlink);
        entry != fs::recursive_directory_iterator(); ++entry) {
     const fs::path& path = entry->path();
     std::error_code ignored;
-    if (path.filename().native().starts_with('.') ||
-        (IsCorpusFile(path) && fs::equivalent(path.parent_path(), output_directory, ignored))) {
+    if (IsCorpusFile(path) && fs::equivalent(path.parent_path(), output_directory, ignored)) {
       entry.disable_recursion_pending();
+    } else if (path.filename().native().starts_with('.') || entry->is_other(ignored)) {
+      entry.disable_recursion_pending();
+      skipped_paths.push_back(path);
     } else if (!entry->exists()) {
       throw Error("cannot open {}: the target of the link does not exist", path.string());
     } else if (entry->is_regular_file()) {
       paths.push_back(path);
     }
   }
-  RemoveTableMetadata(directory, paths);
+  RemoveTableMetadata(directory, paths, skipped_paths);
   if (paths.empty()) throw Error("the directory {} has no input files", directory.string());
   std::sort(paths.begin(), paths.end());
   return paths;
@@ -54,15 +82,15 @@ std::vector<std::string> ListDirectory(const fs::path& directory,
 
 }  // namespace
 
-std::vector<InputFile> ListInputFiles(const std::vector<fs::path>& paths,
-                                      const fs::path& output_directory) {
+InputListing ListInputFiles(const std::vector<fs::path>& paths, const fs::path& output_directory) {
   std::vector<InputFile> files;
+  std::vector<std::string> skipped_paths;
   for (const fs::path& path : paths) {
     std::error_code error;
     if (path == "-") {
       files.push_back({path, "standard input"});
     } else if (fs::is_directory(path, error)) {
-      for (const std::string& name : ListDirectory(path, output_directory)) {
+      for (const std::string& name : ListDirectory(path, output_directory, skipped_paths)) {
         files.push_back({name, name});
       }
     } else if (error) {
@@ -71,7 +99,8 @@ std::vector<InputFile> ListInputFiles(const std::vector<fs::path>& paths,
       files.push_back({path, path});
     }
   }
-  return files;
+  std::ranges::sort(skipped_paths);
+  return {std::move(files), std::move(skipped_paths)};
 }
 
 bool IsPipe(const InputFile& file) { return file.path == "-" || !fs::is_regular_file(file.path); }

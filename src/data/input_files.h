@@ -12,11 +12,15 @@ struct InputFile {
   std::string name;            // for messages, and for the extension
 };
 
-// Replaces each directory by the files below it, in byte order of their paths. Leaves out names
-// that start with a dot, and the corpus in `output_directory`. Throws Error if a path does not
-// exist or a directory has no files.
-std::vector<InputFile> ListInputFiles(const std::vector<std::filesystem::path>& paths,
-                                      const std::filesystem::path& output_directory);
+struct InputListing {
+  std::vector<InputFile> files;
+  std::vector<std::string> skipped_paths;  // hidden names, special files and tables' metadata
+};
+
+// Replaces each directory by the files below it, in byte order of their paths. Leaves out the
+// corpus in `output_directory`. Throws Error if a path does not exist or a directory has no files.
+InputListing ListInputFiles(const std::vector<std::filesystem::path>& paths,
+                            const std::filesystem::path& output_directory);
 
 // Returns the sum of the files' sizes, or 0 if one is a pipe.
 int64_t SumFileSizes(const std::vector<InputFile>& files);

@@ -2,6 +2,7 @@
 
 #include <cstring>
 
+#include "base/error.h"
 #include "data/object_pool.h"
 #include "data/python_client.h"
 
@@ -14,11 +15,10 @@ std::vector<int32_t> UnpackTokens(std::string_view bytes) {
   return tokens;
 }
 
-// A continuation is encoded after a context, whose tokens are then dropped. A letter does for one
-// that starts a word, also with a tokenizer that discards unknown characters.
+// A continuation is encoded after a context, whose tokens are then dropped.
 std::string_view SelectContext(const TokenizerInput& input) {
   if (input.starts_document) return "";
-  return input.text.starts_with(' ') || input.text.starts_with('\n') ? "a" : kContinuationContext;
+  return input.context.empty() ? kContinuationContext : input.context;
 }
 
 class JsonTokenizer : public Tokenizer {
@@ -44,9 +44,17 @@ class JsonTokenizer : public Tokenizer {
     std::vector<std::vector<int32_t>> tokens;
     size_t index = 0;
     for (const TokenizerInput& input : inputs) {
-      const size_t context_size = input.starts_document ? 0 : results.at(index++).size();
+      const std::string context = input.starts_document ? "" : results.at(index++);
       const std::string_view result = results.at(index++);
-      tokens.push_back(UnpackTokens(result.substr(std::min(context_size, result.size()))));
+      if (result.starts_with(context)) {
+        tokens.push_back(UnpackTokens(result.substr(context.size())));
+      } else if (input.context.empty()) {
+        throw Error("{} has no token boundary before \"{:.40}\"; divide that document", file_.name,
+                    input.text);
+      } else {
+        const TokenizerInput without_context{input.text, false};
+        tokens.push_back(EncodeBatch({&without_context, 1}).front());
+      }
     }
     return tokens;
   }

@@ -1,8 +1,10 @@
 #include "data/line_reader.h"
 
 #include <algorithm>
+#include <regex>
 #include <utility>
 
+#include "base/error.h"
 #include "data/characters.h"
 
 namespace farpipe {
@@ -28,10 +30,25 @@ class CountingStream : public InputStream {
   int64_t& byte_count_;
 };
 
+// The amount of text that such a file has lost is unknown, so it cannot count as a bad line.
+void CheckContentMatchesName(const std::string& name, std::string_view prefix) {
+  static const std::regex kBinaryExtensionPattern(R"(\.(gz|gzip|zstd?|parquet|parq|pq))",
+                                                  std::regex::icase);
+  const std::string extension = std::filesystem::path(name).extension();
+  const RecognizedFormat format = RecognizeFormat(prefix);
+  const bool is_readable =
+      format.signature != FileSignature::kNone && format.signature != FileSignature::kOther;
+  if (is_readable || !std::regex_match(extension, kBinaryExtensionPattern)) return;
+  std::string_view description = format.description;
+  if (description.empty()) description = prefix.empty() ? "empty" : "damaged or misnamed";
+  throw Error("{} does not start like a {} file: it is {}", name, extension, description);
+}
+
 }  // namespace
 
 LineReader::LineReader(const InputFile& file, int64_t& input_bytes)
     : input_(std::make_unique<CountingStream>(OpenInputStream(file.path, file.name), input_bytes)) {
+  CheckContentMatchesName(file.name, PeekBytes(kBlockBytes));
   const FileSignature signature = RecognizeFormat(PeekBytes(kBlockBytes)).signature;
   if (signature == FileSignature::kGzip || signature == FileSignature::kZstd) {
     input_ =
@@ -62,7 +79,8 @@ std::string_view LineReader::ReadLine(size_t max_size_bytes) {
     end = text.find('\n', searched_size);
   }
   size_t size = end == std::string_view::npos ? text.size() : end + 1;
-  if (end == std::string_view::npos && size > max_size_bytes) {
+  is_line_incomplete_ = end == std::string_view::npos && size > max_size_bytes;
+  if (is_line_incomplete_) {
     size = max_size_bytes;
     while (IsUtf8ContinuationByte(text[size]) && max_size_bytes - size < kMaxCharacterBytes) --size;
   }

@@ -26,6 +26,8 @@ class LineReader {
   // Returns the next line with its LF, or nothing at the end. A line of more than `max_size_bytes`
   // comes in parts, which divide neither a character nor a CRLF.
   std::string_view ReadLine(size_t max_size_bytes);
+  // Whether the last result of ReadLine was cut at `max_size_bytes`.
+  bool is_line_incomplete() const { return is_line_incomplete_; }
 
  private:
   std::unique_ptr<InputStream> input_;
@@ -33,6 +35,7 @@ class LineReader {
   std::string buffer_;
   size_t position_ = 0;
   int64_t line_number_ = 0;
+  bool is_line_incomplete_ = false;
   bool is_at_line_start_ = true;
 };
 

@@ -70,6 +70,10 @@ void PassageReader::ReadFile(const InputFile& file) {
   } else if (format.signature != FileSignature::kNone) {
     RejectLine(fmt::format("{} is {}; convert it to text, JSON Lines or Parquet", file.name,
                            format.description));
+  } else if (prefix.empty() && is_json) {
+    RejectLine(fmt::format("{} is empty; restore or remove it", file.name));
+  } else if (prefix.empty()) {
+    ++empty_file_count_;
   } else if (is_json) {
     ReadJsonLines(lines, file.name);
   } else if (prefix.find('\0') != std::string_view::npos) {
@@ -108,7 +112,7 @@ void PassageReader::ReadJsonLines(LineReader& lines, const std::string& name) {
   int64_t line_number = 0;
   for (std::string_view line; !(line = lines.ReadLine(kMaxJsonLineBytes)).empty();) {
     if (std::exchange(line_number, lines.line_number()) == lines.line_number()) continue;
-    if (line.size() > kMaxJsonLineBytes / 2 && !line.ends_with('\n')) {
+    if (lines.is_line_incomplete()) {
       RejectLine(
           fmt::format("{}:{}: the line is longer than the limit of 1 GiB", name, line_number));
     } else if (line.find_first_not_of(" \t\r\n") != std::string_view::npos) {

@@ -33,6 +33,8 @@ class PassageReader {
   // The bytes taken from the files so far, before decompression.
   int64_t input_bytes() const { return input_bytes_; }
 
+  int64_t empty_file_count() const { return empty_file_count_; }  // of plain text
+
   // Throws Error if the file cannot be read or decompressed.
   void ReadFile(const InputFile& file);
 
@@ -47,6 +49,7 @@ class PassageReader {
   ReadOptions options_;
   PassageSplitter splitter_;
   int64_t input_bytes_ = 0;
+  int64_t empty_file_count_ = 0;
   std::unique_ptr<PythonClient> parquet_client_;
 };
 

@@ -13,11 +13,12 @@ struct Passage {
   uint64_t document_hash = 0;  // of the document's first MiB
   bool starts_document = false;
   bool ends_document = false;
+  std::string context;  // see TokenizerInput
 };
 
 // Cuts documents into passages, and turns CRLF and CR into LF. A cut is at the start of a word,
-// where it changes no token, unless a whole MiB has no such position. The cuts do not depend on how
-// the text is divided among calls.
+// unless a whole MiB has no such position. The cuts do not depend on how the text is divided among
+// calls.
 class PassageSplitter {
  public:
   explicit PassageSplitter(std::function<void(Passage)> visit) : visit_(std::move(visit)) {}

@@ -8,6 +8,8 @@
 #include "data/characters.h"
 #include "data/corpus_directory.h"
 #include "data/corpus_writer.h"
+#include "data/delimiter_scanner.h"
+#include "data/passage_alignment.h"
 #include "data/tokenizer.h"
 #include "data/vocabulary.h"
 #include "kernels/thread_pool.h"
@@ -61,29 +63,35 @@ class TextSampler {
 class CorpusEncoder {
  public:
   CorpusEncoder(const PrepareOptions& options, const Tokenizer& tokenizer,
-                const DocumentTokens& document_tokens, const fs::path& directory)
+                const DocumentTokens& document_tokens, const DocumentDelimiters& delimiters,
+                const fs::path& directory)
       : tokenizer_(tokenizer),
         parses_special_tokens_(document_tokens.parses_special_tokens),
-        result_{.tokenizer = {tokenizer.GetFile().ComputeContentDigest(), tokenizer.GetVocabSize(),
-                              document_tokens.end_id},
-                .start_of_document_id = document_tokens.start_id},
+        result_{
+            .tokenizer = {tokenizer.GetFile().ComputeContentDigest(), tokenizer.GetVocabSize(),
+                          document_tokens.end_id,
+                          DocumentLayout{document_tokens.start_id, parses_special_tokens_,
+                                         delimiters}},
+            .start_of_document_id = document_tokens.start_id,
+            .separator_id = delimiters.end_id == document_tokens.end_id ? -1 : delimiters.end_id},
         pool_(options.thread_count),
         writer_(directory, result_.tokenizer, options.max_shard_tokens,
                 options.validation_fraction) {
-    if (tokenizer.GetFile().IsJson() && !parses_special_tokens_) {
-      unparsed_end_token_ = Vocabulary(tokenizer.GetFile()).GetText(document_tokens.end_id);
+    if (tokenizer.GetFile().IsJson()) {
+      end_token_ = Vocabulary(tokenizer.GetFile()).GetText(document_tokens.end_id);
     }
   }
 
   void AddPassage(Passage passage) {
     result_.text_bytes += std::ssize(passage.text);
     if (passage.starts_document) ++result_.document_count;
-    if (passage.text.find(unparsed_end_token_) != std::string::npos) {
-      result_.unparsed_token = unparsed_end_token_;
+    if (!parses_special_tokens_ && passage.text.find(end_token_) != std::string::npos) {
+      result_.unparsed_token = end_token_;
     }
+    if (!passage.starts_document) AlignCutWithTokens(tokenizer_, batch_.back(), passage);
+    if (batch_bytes_ >= kBatchBytesPerThread * pool_.thread_count()) StartBatch();
     batch_bytes_ += passage.text.size() + sizeof(passage);
     batch_.push_back(std::move(passage));
-    if (batch_bytes_ >= kBatchBytesPerThread * pool_.thread_count()) StartBatch();
   }
 
   PrepareResult FinishShards() {
@@ -111,7 +119,7 @@ class CorpusEncoder {
         tasks.emplace_back();
         task_bytes = 0;
       }
-      tasks.back().push_back({passage.text, passage.starts_document});
+      tasks.back().push_back({passage.text, passage.starts_document, passage.context});
       task_bytes += passage.text.size();
     }
     std::vector<std::vector<std::vector<int32_t>>> results(tasks.size());
@@ -130,16 +138,24 @@ class CorpusEncoder {
     // A rendered chat template may have both already.
     const bool may_have_tokens = parses_special_tokens_ && !tokens.empty();
     const bool has_start = may_have_tokens && tokens.front() == start_id;
-    const bool has_end = may_have_tokens && tokens.back() == end_id;
+    if (passage.starts_document) has_end_token_ = false;
+    // ChatML puts a line feed after the end token.
+    if (const size_t last = passage.text.find_last_not_of(" \t\n");
+        may_have_tokens && last != std::string::npos) {
+      has_end_token_ = tokens.back() == end_id ||
+                       std::string_view{passage.text}.substr(0, last + 1).ends_with(end_token_);
+    }
     if (passage.starts_document && start_id >= 0 && !has_start)
       writer_.AppendTokens({&start_id, 1});
-    if (passage.ends_document && end_id >= 0 && !has_end) tokens.push_back(end_id);
+    if (passage.ends_document && end_id >= 0 && !has_end_token_) tokens.push_back(end_id);
+    if (passage.ends_document && result_.separator_id >= 0) tokens.push_back(result_.separator_id);
     writer_.AppendTokens(tokens);
   }
 
   const Tokenizer& tokenizer_;
   const bool parses_special_tokens_;
-  std::string unparsed_end_token_;  // empty unless --parse-special-tokens could apply to it
+  std::string end_token_;       // empty unless --parse-special-tokens could apply to it
+  bool has_end_token_ = false;  // whether the current document ends with it so far
   PrepareResult result_;
   ThreadPool pool_;
   CorpusWriter writer_;
@@ -173,9 +189,17 @@ std::unique_ptr<Tokenizer> LoadGivenTokenizer(const PrepareOptions& options) {
         "never recognizes a special token in a text");
   }
   if (options.tokenizer_path.empty()) return nullptr;
+  const DocumentTokens tokens = SelectDocumentTokens(file, options.document_tokens);
+  if (file.IsJson() && tokens.end_id < 0) {
+    throw Error(
+        "{} does not say which token ends a document; pass --end-token, or put a {} with "
+        "eos_token beside it",
+        file.name, kTokenizerConfigFileName);
+  }
   // An earlier corpus's choice says nothing about whether this input can be trusted.
-  if (options.parses_special_tokens) {
-    file.document_tokens = SelectDocumentTokens(file, options.document_tokens);
+  if (options.parses_special_tokens || options.document_tokens.start_token ||
+      options.document_tokens.end_token) {
+    file.document_tokens = tokens;
   }
   if (file.document_tokens)
     file.document_tokens->parses_special_tokens = options.parses_special_tokens;
@@ -187,10 +211,10 @@ std::unique_ptr<Tokenizer> LoadGivenTokenizer(const PrepareOptions& options) {
   return tokenizer;
 }
 
-// Reads all the files once. Throws Error if they have no text.
-void VisitPassages(const std::vector<InputFile>& files, const ReadOptions& options,
-                   std::string_view phase, const ProgressCallback& report_progress,
-                   const std::function<void(Passage)>& visit) {
+// Reads all the files once, and returns how many are empty. Throws Error if they have no text.
+int64_t VisitPassages(const std::vector<InputFile>& files, const ReadOptions& options,
+                      std::string_view phase, const ProgressCallback& report_progress,
+                      const std::function<void(Passage)>& visit) {
   const int64_t total_bytes = SumFileSizes(files);
   bool has_text = false;
   PassageReader reader(options, [&](Passage passage) {
@@ -200,6 +224,7 @@ void VisitPassages(const std::vector<InputFile>& files, const ReadOptions& optio
   });
   for (const InputFile& file : files) reader.ReadFile(file);
   if (!has_text) throw Error("the input has 0 bytes of text");
+  return reader.empty_file_count();
 }
 
 std::unique_ptr<Tokenizer> TrainOnInput(const std::vector<InputFile>& files,
@@ -233,11 +258,12 @@ mode_t ComputeDeniedInputModes(const std::vector<InputFile>& files,
 
 PrepareResult PrepareCorpus(const PrepareOptions& options,
                             const ProgressCallback& report_progress) {
-  std::vector<InputFile> files = ListInputFiles(options.input_paths, options.output_directory);
-  std::unique_ptr<Tokenizer> tokenizer = LoadGivenTokenizer(options);
+  auto [files, skipped_paths] = ListInputFiles(options.input_paths, options.output_directory);
   const mode_t denied_modes = ComputeDeniedInputModes(files, options.output_directory);
   const ScopedUmask restricted_umask(denied_modes);
-  CorpusReplacement replacement(options.output_directory);
+  CorpusReplacement replacement(options.output_directory, denied_modes);
+  // The tokenizer may be that of the corpus whose interrupted replacement has just been completed.
+  std::unique_ptr<Tokenizer> tokenizer = LoadGivenTokenizer(options);
   if (!options.overwrite) CheckNothingIsReplaced(options, tokenizer.get());
   ReadOptions reading = options.reading;
   if (!tokenizer) {
@@ -255,10 +281,21 @@ PrepareResult PrepareCorpus(const PrepareOptions& options,
     file.document_tokens = tokens;
   }
   WriteTokenizerFile(file, replacement.staging_directory());
-  CorpusEncoder encoder(options, *tokenizer, tokens, replacement.staging_directory());
-  VisitPassages(files, reading, "encoding", report_progress,
-                [&](Passage passage) { encoder.AddPassage(std::move(passage)); });
+  DelimiterScanner scanner(*tokenizer, tokens);
+  if (scanner.NeedsText()) {
+    CopyPipesToFiles(files, replacement.staging_directory());
+    VisitPassages(files, reading, "checking the input", report_progress,
+                  [&](const Passage& passage) { scanner.AddPassage(passage); });
+    if (reading.report_bad_line) reading.report_bad_line = [](const std::string&) {};
+  }
+  CorpusEncoder encoder(options, *tokenizer, tokens, scanner.SelectDelimiters(),
+                        replacement.staging_directory());
+  const int64_t empty_file_count =
+      VisitPassages(files, reading, "encoding", report_progress,
+                    [&](Passage passage) { encoder.AddPassage(std::move(passage)); });
   PrepareResult result = encoder.FinishShards();
+  result.skipped_paths = std::move(skipped_paths);
+  result.empty_file_count = empty_file_count;
   result.is_world_readable_input = (denied_modes & S_IROTH) == 0;
   replacement.CommitCorpus();
   return result;

@@ -31,6 +31,9 @@ struct PrepareOptions {
 struct PrepareResult {
   TokenizerIdentity tokenizer;
   int32_t start_of_document_id = -1;
+  int32_t separator_id = -1;               // follows each document that no other token delimits
+  std::vector<std::string> skipped_paths;  // see InputListing
+  int64_t empty_file_count = 0;
   bool is_world_readable_input = true;
   int64_t document_count = 0;
   int64_t text_bytes = 0;
@@ -41,9 +44,10 @@ struct PrepareResult {
   bool has_cut_document = false;  // see CorpusWriter
 };
 
-// Writes the tokenizer, train_*.bin and val_*.bin. With tokenizer_path, the input is read once. The
-// output does not depend on thread_count, and memory does not grow with the input. If it throws
-// Error, existing output is unchanged. It is accessible only to those who can read every input.
+// Writes the tokenizer, train_*.bin and val_*.bin. With tokenizer_path, the input is read once,
+// unless it can contain the start or end token. The output does not depend on thread_count, and
+// memory does not grow with the input. If it throws Error, existing output is unchanged. It is
+// accessible only to those who can read every input.
 PrepareResult PrepareCorpus(const PrepareOptions& options, const ProgressCallback& report_progress);
 
 }  // namespace farpipe

@@ -6,6 +6,7 @@ content. A request is a function's name and its arguments; a reply is an error m
 success, and the results.
 """
 
+import json
 import os
 import signal
 import sys
@@ -20,6 +21,7 @@ NULL_TEXT = b"\xff"  # Not UTF-8, so farpipe counts the row as bad.
 class Client:
     def __init__(self) -> None:
         self.tokenizer: Any = None
+        self.spellings: dict[int, list[int]] = {}
         self.batches: Iterator[Any] = iter(())
 
     def load_tokenizer(self, content: bytes, special_token_mode: bytes) -> list[bytes]:
@@ -31,12 +33,33 @@ class Client:
         self.tokenizer.encode_special_tokens = special_token_mode == b"text"
         if getattr(self.tokenizer.model, "dropout", None):
             self.tokenizer.model.dropout = None
+        # The model itself can have a special token as a piece, as a unigram model does.
+        model = json.loads(content)["model"]
+        self.spellings = {
+            token_id: [piece.id for character in token.content
+                       for piece in self.tokenize_character(character)]
+            for token_id, token in self.tokenizer.get_added_tokens_decoder().items()
+            if token.special and special_token_mode == b"text"
+            and token_id != model.get("unk_id") and token.content != model.get("unk_token")}
         return [b"%d" % (max(self.tokenizer.get_vocab().values()) + 1)]
+
+    def tokenize_character(self, character: str) -> list[Any]:
+        try:
+            return self.tokenizer.model.tokenize(character)
+        except Exception:  # The model lacks the character and an unknown token.
+            return []
+
+    def spell_special_tokens(self, token_ids: list[int]) -> list[int]:
+        if self.spellings.keys().isdisjoint(token_ids):
+            return token_ids
+        return [piece_id for token_id in token_ids
+                for piece_id in self.spellings.get(token_id, [token_id])]
 
     def encode_texts(self, *texts: bytes) -> list[bytes]:
         encodings = self.tokenizer.encode_batch_fast([text.decode() for text in texts],
                                                      add_special_tokens=False)
-        return [array("i", encoding.ids).tobytes() for encoding in encodings]
+        return [array("i", self.spell_special_tokens(encoding.ids)).tobytes()
+                for encoding in encodings]
 
     def decode_tokens(self, tokens: bytes) -> list[bytes]:
         return [self.tokenizer.decode(array("i", tokens).tolist()).encode()]

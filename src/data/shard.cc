@@ -29,7 +29,18 @@ constexpr std::array<LlmcVariant, 2> kLlmcVariants = {{{20240520, 1, 2}, {202408
 // In the part of the header that llm.c leaves unused, this marker precedes a TokenizerIdentity.
 constexpr int32_t kTokenizerMarker = 0x50524146;  // "FARP"
 constexpr size_t kTokenizerMarkerIndex = 3;
-static_assert(sizeof(TokenizerIdentity) == 24);
+
+struct StoredIdentity {
+  Digest digest;
+  int32_t vocab_size = 0;
+  int32_t end_id = 0;
+  int32_t has_layout = 0;  // Release 0.3.0 left this and the following fields zero.
+  int32_t start_id = 0;
+  int32_t parses_special_tokens = 0;
+  DocumentDelimiters delimiters{0, 0};
+  int32_t padding = 0;
+};
+static_assert(sizeof(StoredIdentity) == 48);
 
 constexpr int64_t kInspectedBytes = 1 << 16;
 
@@ -64,8 +75,13 @@ Shard ParseLlmcShard(const File& file, const LlmcVariant& variant) {
   }
   Shard shard{file, sizeof(header), header[2], variant.token_size_bytes};
   if (header[kTokenizerMarkerIndex] == kTokenizerMarker) {
-    shard.tokenizer =
-        ReadField<TokenizerIdentity>(file, (kTokenizerMarkerIndex + 1) * sizeof(int32_t));
+    const auto stored =
+        ReadField<StoredIdentity>(file, (kTokenizerMarkerIndex + 1) * sizeof(int32_t));
+    TokenizerIdentity identity{stored.digest, stored.vocab_size, stored.end_id};
+    if (stored.has_layout != 0) {
+      identity.layout = {stored.start_id, stored.parses_special_tokens != 0, stored.delimiters};
+    }
+    shard.tokenizer = identity;
   }
   return CheckFileSize(shard, "its header");
 }
@@ -134,6 +150,36 @@ bool HasWideTokens(std::string_view prefix) {
   return high_bits == 0 ? low_bits != 0 : high_bits < 16 && low_bits >= 4096;
 }
 
+// A header or padding can hide wide tokens from the prefix, and shift them by half a word. So the
+// majority of evenly spaced samples decides, each of which starts after any zeros.
+bool HasWideTokensAfterPrefix(const ReadOnlyFile& file) {
+  constexpr int64_t kSampleCount = 8;
+  constexpr int64_t kSampleBytes = 4096;
+  constexpr int64_t kMinNonzeroBytes = 32;
+  const int64_t block_count = (file.size_bytes() + kSampleBytes - 1) / kSampleBytes;
+  int vote_balance = 0;
+  for (int64_t block = 0; block < block_count; ++block) {
+    std::string sample(std::min(kSampleBytes, file.size_bytes() - block * kSampleBytes), '\0');
+    file.ReadBytes(block * kSampleBytes, std::as_writable_bytes(std::span(sample)));
+    if (std::ssize(sample) - std::ranges::count(sample, '\0') < kMinNonzeroBytes) continue;
+    const std::string reversed(sample.rbegin(), sample.rend());  // for big-endian tokens
+    const bool is_wide =
+        HasWideTokens(sample) || HasWideTokens(sample.substr(2)) || HasWideTokens(reversed);
+    vote_balance += is_wide ? 1 : -1;
+    block += block_count / kSampleCount;
+  }
+  return vote_balance > 0;
+}
+
+// A chunk starts with its item count, each item's offset and its own size.
+bool IsLitDataChunk(const File& file) {
+  constexpr int64_t kFieldBytes = sizeof(uint32_t);
+  const int64_t header_bytes = (ReadField<uint32_t>(file, 0) + int64_t{2}) * kFieldBytes;
+  return header_bytes < file->size_bytes() &&
+         ReadField<uint32_t>(file, kFieldBytes) == header_bytes &&
+         ReadField<uint32_t>(file, header_bytes - kFieldBytes) == file->size_bytes();
+}
+
 Shard ParseHeaderlessShard(const File& file, std::string_view prefix) {
   static const std::regex kOtherExtensionPattern(
       R"(\.(txt|md|csv|tsv|jsonl?|ndjson|parquet|arrow|gz|zstd?|xz|bz2|zip|tar|npz|pth?|pkl|h5|)"
@@ -149,7 +195,13 @@ Shard ParseHeaderlessShard(const File& file, std::string_view prefix) {
     throw Error("{} is {}, not a token file; `farpipe prepare` converts text to tokens",
                 file->name(), description);
   }
-  if (HasWideTokens(prefix)) {
+  if (IsLitDataChunk(file)) {
+    throw Error(
+        "{} is a LitData chunk, which does not state the type of its tokens; convert it with "
+        "numpy.save",
+        file->name());
+  }
+  if (HasWideTokens(prefix) || HasWideTokensAfterPrefix(*file)) {
     throw Error(
         "{} has no header, and its tokens are wider than 16 bits; put its Megatron .idx beside "
         "it, or convert it with numpy.save",
@@ -246,7 +298,14 @@ LlmcHeader CreateLlmcHeader(int token_size_bytes, int32_t token_count,
   LlmcHeader header = {variant.magic, variant.version, token_count};
   if (tokenizer) {
     header[kTokenizerMarkerIndex] = kTokenizerMarker;
-    std::memcpy(&header[kTokenizerMarkerIndex + 1], &*tokenizer, sizeof(*tokenizer));
+    StoredIdentity stored{tokenizer->digest, tokenizer->vocab_size, tokenizer->end_of_document_id};
+    if (const auto& layout = tokenizer->layout) {
+      stored.has_layout = 1;
+      stored.start_id = layout->start_id;
+      stored.parses_special_tokens = layout->parses_special_tokens ? 1 : 0;
+      stored.delimiters = layout->delimiters;
+    }
+    std::memcpy(&header[kTokenizerMarkerIndex + 1], &stored, sizeof(stored));
   }
   return header;
 }

@@ -3,6 +3,7 @@
 #include <dlfcn.h>
 
 #include "base/error.h"
+#include "data/document_tokens.h"
 #include "data/json_tokenizer.h"
 #include "data/tokenizer_module.h"
 
@@ -33,7 +34,8 @@ std::unique_ptr<Tokenizer> LoadTokenizer(const std::filesystem::path& path) {
 }
 
 std::unique_ptr<Tokenizer> LoadTokenizer(const TokenizerFile& file) {
-  return file.IsJson() ? LoadJsonTokenizer(file) : LoadModule().load_tokenizer(file);
+  return file.IsJson() ? LoadJsonTokenizer(file)
+                       : LoadModule().load_tokenizer(file, ListSpecialTokens(file));
 }
 
 std::unique_ptr<Tokenizer> TrainTokenizer(const std::vector<std::string>& samples, int vocab_size) {

@@ -19,6 +19,7 @@ inline constexpr std::string_view kContinuationContext = "\U0010fffd";
 struct TokenizerInput {
   std::string_view text;
   bool starts_document = true;
+  std::string_view context;  // The end of the document's preceding text, if it is known.
 };
 
 // A SentencePiece model or a tokenizer.json. Thread-safe. Text is valid UTF-8.

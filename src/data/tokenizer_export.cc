@@ -13,6 +13,7 @@
 #include "base/text_file.h"
 #include "data/document_tokens.h"
 #include "data/sentencepiece_model.h"
+#include "data/tokenizer_merge.h"
 #include "data/vocabulary.h"
 
 namespace farpipe {
@@ -164,97 +165,215 @@ Json CreatePostProcessor(const std::string& token, int32_t token_id) {
           {"special_tokens", {{token, {{"id", token}, {"ids", {token_id}}, {"tokens", {token}}}}}}};
 }
 
-// For this model type, AutoTokenizer replaces the rules of tokenizer.json by Qwen's, unless the
-// configuration has an auto_map. The module that it names is run only with trust_remote_code.
-void KeepRulesForQwen2(Json& config, const std::filesystem::path& directory) {
-  const std::string class_name = config["tokenizer_class"];
-  config["auto_map"]["AutoTokenizer"] = Json::array({nullptr, "tokenization." + class_name});
-  WriteTextFile(directory / "tokenization.py",
-                fmt::format("from transformers import {}\n", class_name));
+// Whether a post-processor puts more than a start token around a text.
+bool AddsFurtherTokens(const Json& processor) {
+  if (!processor.is_object()) return false;
+  const Json parts = processor.value("single", Json::array());
+  return processor.contains("sep") || parts.size() > 2 ||
+         (!parts.empty() && parts.back().contains("SpecialToken")) ||
+         std::ranges::any_of(processor.value("processors", Json::array()), AddsFurtherTokens);
 }
 
-Json DescribeTokenIds(const DocumentTokens& tokens) {
-  const auto describe_id = [](int32_t id) { return id >= 0 ? Json(id) : Json(); };
-  // Without a start token, each document follows the token that ends the one before.
-  return {{"bos_token_id", describe_id(tokens.start_id >= 0 ? tokens.start_id : tokens.end_id)},
-          {"eos_token_id", describe_id(tokens.end_id)}};
+// Whether Qwen2Tokenizer, which takes only the vocabulary and the merges, has these rules.
+bool HasQwenRules(const Json& rules) {
+  constexpr std::string_view kPattern =
+      R"((?i:'s|'t|'re|'ve|'m|'ll|'d)|[^\r\n\p{L}\p{N}]?\p{L}+|\p{N}| ?[^\s\p{L}\p{N}]+[\r\n]*|)"
+      R"(\s*[\r\n]+|\s+(?!\S)|\s+)";
+  const auto has_value = [&](const char* path, const Json& value) {
+    const Json::json_pointer pointer(path);
+    return rules.contains(pointer) && rules[pointer] == value;
+  };
+  return has_value("/normalizer/type", "NFC") &&
+         has_value("/pre_tokenizer/pretokenizers/0/pattern/Regex", kPattern) &&
+         has_value("/pre_tokenizer/pretokenizers/1/add_prefix_space", false);
 }
 
-Json CopySourceFiles(const TokenizerFile& file, const TokenizerExportOptions& options,
-                     const std::filesystem::path& directory) {
-  FileContents files = file.source_files;
-  const auto model_config_file = files.extract(kModelConfigFileName);
-  const Json model_config =
-      model_config_file ? Json::parse(model_config_file.mapped()) : Json::object();
-  if (!options.continues_checkpoint) files.erase(kGenerationConfigFileName);
-  WriteFileContents(files, directory);
+// Edits a tokenizer's source files, or creates them, to match the run's documents.
+class TokenizerExporter {
+ public:
+  TokenizerExporter(const TokenizerFile& file, const TokenizerExportOptions& options)
+      : file_(file),
+        options_(options),
+        has_settings_(HasTokenizerSettings(file.source_files)),
+        chat_templates_(ReadChatTemplates(file)),
+        tokens_(SelectDocumentTokens(file)),
+        generation_(SelectGenerationTokens(file, options.use)),
+        files_(file.source_files),
+        config_(ParseTokenizerConfig(file)) {}
 
-  Json config = Json::parse(files.at(kTokenizerConfigFileName));
-  const std::string class_name = config.value("tokenizer_class", "Qwen2Tokenizer");
-  if (options.model_type == "qwen2" && model_config.value("model_type", "") != "qwen2" &&
-      !class_name.starts_with("Qwen2") && !config.contains("auto_map")) {
-    KeepRulesForQwen2(config, directory);
-    WriteTextFile(directory / kTokenizerConfigFileName, config.dump(2) + "\n");
+  Json WriteFiles(const std::filesystem::path& directory) {
+    if (file_.IsJson()) {
+      AdoptJsonRules();
+    } else {
+      ConvertSentencePieceRules();
+    }
+    SetDocumentTokens();
+    SetSpecialTokenParsing();
+    SetTokenizerClass();
+    if (!rules_.is_null()) UpdateFile(kTokenizerJsonFileName, rules_, -1);
+    UpdateFile(kTokenizerConfigFileName, config_);
+
+    Json token_ids = Json::object();
+    if (options_.use.continues_checkpoint) {
+      const Json model_config = ParseSourceFile(file_, kModelConfigFileName);
+      for (const auto& entry : model_config.items()) {
+        if (entry.key().ends_with("_token_id")) token_ids[entry.key()] = entry.value();
+      }
+    } else {
+      files_.erase(kGenerationConfigFileName);
+    }
+    std::set<int32_t> stop_ids = generation_.stop_ids;
+    if (files_.contains(kGenerationConfigFileName)) {
+      UpdateFile(kGenerationConfigFileName,
+                 AddTokenIds(ParseSourceFile(file_, kGenerationConfigFileName), stop_ids));
+      stop_ids = {tokens_.end_id};  // That file takes precedence over config.json.
+    }
+    files_.erase(kModelConfigFileName);
+    WriteFileContents(files_, directory);
+    return AddTokenIds(token_ids, stop_ids);
   }
 
-  if (!options.continues_checkpoint || !model_config_file) {
-    return DescribeTokenIds(SelectDocumentTokens(file));
+ private:
+  // A file whose value is unchanged keeps its bytes.
+  void UpdateFile(const char* name, const Json& value, int indentation = 2) {
+    if (ParseSourceFile(file_, name) != value) files_[name] = value.dump(indentation) + "\n";
   }
-  Json token_ids = Json::object();
-  for (const auto& entry : model_config.items()) {
-    if (entry.key().ends_with("_token_id")) token_ids[entry.key()] = entry.value();
-  }
-  return token_ids;
-}
 
-Json CreateFiles(const TokenizerFile& file, const TokenizerExportOptions& options,
-                 const std::filesystem::path& directory) {
-  const DocumentTokens tokens = SelectDocumentTokens(file);
-  Json rules;
-  bool needs_sentencepiece = false;
-  if (file.IsJson()) {
-    rules = Json::parse(file.content);
-    rules["truncation"] = rules["padding"] = nullptr;
-    if (rules["model"].contains("dropout")) rules["model"]["dropout"] = nullptr;
-  } else {
-    const SentencePieceModel model(file.content);
-    rules = ConvertToJson(model);
+  void AdoptJsonRules() {
+    rules_ = Json::parse(file_.content);
+    // The checkpoint may have further special tokens.
+    if (const Json source = ParseSourceFile(file_, kTokenizerJsonFileName);
+        source.contains("added_tokens") && source["added_tokens"] != rules_["added_tokens"]) {
+      rules_["added_tokens"] = source["added_tokens"];
+      rules_["model"]["vocab"] = source.at("model").at("vocab");
+    }
+    rules_["truncation"] = rules_["padding"] = nullptr;
+    if (rules_["model"].contains("dropout")) rules_["model"]["dropout"] = nullptr;
+  }
+
+  void ConvertSentencePieceRules() {
+    const SentencePieceModel model(file_.content);
+    rules_ = ConvertToJson(model);
     // The two libraries break ties between equally likely unigram segmentations differently.
     // transformers can run SentencePiece itself, but then does not decode byte tokens.
-    needs_sentencepiece =
-        rules.is_null() ||
+    needs_sentencepiece_ =
+        rules_.is_null() ||
         (model.algorithm == SentencePieceModel::Algorithm::kUnigram && !model.has_byte_fallback);
-    WriteTextFile(directory / kSentencePieceFileName, file.content);
+    files_[kSentencePieceFileName] = file_.content;
+    if (rules_.is_null()) return;
+    for (const Json& token :
+         ParseSourceFile(file_, kTokenizerJsonFileName).value("added_tokens", Json())) {
+      if (token.at("id") >= model.pieces.size()) rules_["added_tokens"].push_back(token);
+    }
   }
-  Json config = {{"tokenizer_class", "PreTrainedTokenizerFast"},
-                 {"model_input_names", Json::array({"input_ids", "attention_mask"})},
-                 {"clean_up_tokenization_spaces", false},
-                 {"split_special_tokens", !tokens.parses_special_tokens}};
-  const Vocabulary vocabulary(file);
-  const int32_t first_id = tokens.start_id >= 0 ? tokens.start_id : tokens.end_id;
-  if (first_id >= 0) config["bos_token"] = vocabulary.GetText(first_id);
-  if (tokens.end_id >= 0) config["eos_token"] = vocabulary.GetText(tokens.end_id);
-  const bool prepends_token = tokens.start_id >= 0 || (options.prepends_end_token && first_id >= 0);
-  if (needs_sentencepiece) {
-    config["tokenizer_class"] = "SentencePieceBackend";
-    config["special_tokens_pattern"] = prepends_token ? "bos" : "none";
+
+  void SetDocumentTokens() {
+    const Vocabulary vocabulary(rules_.is_null() ? file_
+                                                 : TokenizerFile{file_.name, rules_.dump()});
+    const auto set_token = [&](const char* key, int32_t id, bool is_overridden) {
+      // A chat template that uses the variable must keep rendering the same text.
+      if (id >= 0 && (ReadSpecialToken(config_, key).empty() ||
+                      (is_overridden && chat_templates_.find(key) == std::string::npos))) {
+        if (ReadSpecialToken(config_, key) != vocabulary.GetText(id))
+          config_[key] = vocabulary.GetText(id);
+      }
+    };
+    const Json stop_ids =
+        ParseSourceFile(file_, kModelConfigFileName).value("eos_token_id", Json());
+    set_token("eos_token", tokens_.end_id,
+              !options_.use.continues_checkpoint || stop_ids.empty() ||
+                  stop_ids.front() != tokens_.end_id);
+
+    const int32_t first_id = generation_.first_id;
+    set_token("bos_token", first_id < 0 && !has_settings_ ? tokens_.end_id : first_id,
+              first_id >= 0);
+    if (config_.contains("add_bos_token")) config_["add_bos_token"] = first_id >= 0;
+    if (config_.contains("add_eos_token")) config_["add_eos_token"] = false;
+    if (needs_sentencepiece_) config_["special_tokens_pattern"] = first_id >= 0 ? "bos" : "none";
+    if (rules_.is_null()) return;
+    Json& own_processor = rules_["post_processor"];
+    if (FindPrependedId(own_processor) != first_id || AddsFurtherTokens(own_processor)) {
+      own_processor =
+          first_id >= 0 ? CreatePostProcessor(vocabulary.GetText(first_id), first_id) : Json();
+    }
   }
-  if (!rules.is_null()) {
-    rules["post_processor"] =
-        prepends_token ? CreatePostProcessor(vocabulary.GetText(first_id), first_id) : Json();
-    WriteTextFile(directory / kTokenizerJsonFileName, rules.dump() + "\n");
+
+  // Chat templates and the users of a checkpoint spell out its special tokens.
+  void SetSpecialTokenParsing() {
+    constexpr const char* kKey = "split_special_tokens";
+    if (tokens_.parses_special_tokens) {
+      if (!has_settings_ || config_.contains(kKey)) config_[kKey] = false;
+    } else if (chat_templates_.empty() &&
+               (!has_settings_ || (file_.document_tokens && !options_.use.continues_checkpoint))) {
+      config_[kKey] = true;
+    }
   }
-  if (options.model_type == "qwen2") KeepRulesForQwen2(config, directory);
-  WriteTextFile(directory / kTokenizerConfigFileName, config.dump(2) + "\n");
-  return DescribeTokenIds(tokens);
-}
+
+  // A model's own class replaces the rules of tokenizer.json, which training used, by its own.
+  void SetTokenizerClass() {
+    const std::string source_class = ReadSpecialToken(config_, "tokenizer_class");
+    if (source_class.starts_with("Qwen2") && !config_.contains("auto_map") && HasQwenRules(rules_))
+      return;
+    const std::string class_name =
+        needs_sentencepiece_ ? "SentencePieceBackend" : "PreTrainedTokenizerFast";
+    if (source_class != class_name &&
+        (needs_sentencepiece_ || source_class != "TokenizersBackend")) {
+      config_["tokenizer_class"] = class_name;
+      config_.emplace("model_input_names", Json::array({"input_ids", "attention_mask"}));
+      config_.emplace("clean_up_tokenization_spaces", false);
+      if (source_class.starts_with("Llama")) config_.emplace("padding_side", "left");
+      config_.erase("add_prefix_space");
+      config_.erase("legacy");
+    }
+    config_.erase("auto_map");
+    std::erase_if(files_, [](const auto& entry) { return entry.first.ends_with(".py"); });
+    if (options_.model_type != "qwen2" || HasQwenRules(rules_)) return;
+    // For this model type, AutoTokenizer takes Qwen's class unless the configuration has an
+    // auto_map. The module that it names is run only with trust_remote_code. It needs a class of
+    // its own, because save_pretrained copies the file that defines the class.
+    config_["auto_map"]["AutoTokenizer"] =
+        Json::array({nullptr, "tokenization.FarpipeTokenizerFast"});
+    files_["tokenization.py"] = fmt::format(
+        "from transformers import {0}\n\n\nclass FarpipeTokenizerFast({0}):\n    pass\n",
+        class_name);
+  }
+
+  // Adds the start token and `stop_ids` to a checkpoint's settings. A changed list starts with the
+  // end token, which `prepare` takes from there.
+  Json AddTokenIds(Json settings, std::set<int32_t> stop_ids) const {
+    if (tokens_.start_id >= 0) settings["bos_token_id"] = tokens_.start_id;
+    if (tokens_.end_id < 0) return settings;
+    settings.emplace("bos_token_id", tokens_.end_id);
+    Json& value = settings["eos_token_id"];
+    std::set<int32_t> source_ids;
+    for (const int32_t id : value) {
+      source_ids.insert(id);
+      if (generation_.stop_ids.contains(id)) stop_ids.insert(id);
+    }
+    if (source_ids == stop_ids) return settings;
+    stop_ids.erase(tokens_.end_id);
+    value = stop_ids.empty() ? Json(tokens_.end_id) : Json::array({tokens_.end_id});
+    for (const int32_t id : stop_ids) value.push_back(id);
+    return settings;
+  }
+
+  const TokenizerFile& file_;
+  const TokenizerExportOptions& options_;
+  const bool has_settings_;
+  const std::string chat_templates_;
+  const DocumentTokens tokens_;
+  const GenerationTokens generation_;
+  FileContents files_;
+  Json config_;
+  Json rules_;  // null for a SentencePiece model that tokenizer.json cannot express
+  bool needs_sentencepiece_ = false;
+};
 
 }  // namespace
 
 Json ExportTokenizer(const TokenizerFile& file, const TokenizerExportOptions& options,
                      const std::filesystem::path& directory) try {
-  return HasTokenizerSettings(file.source_files) ? CopySourceFiles(file, options, directory)
-                                                 : CreateFiles(file, options, directory);
+  return TokenizerExporter(file, options).WriteFiles(directory);
 } catch (const Json::exception& error) {
   throw Error("the settings beside {} are malformed: {:.200}", file.name, error.what());
 }

@@ -9,6 +9,7 @@
 
 #include "base/error.h"
 #include "base/text_file.h"
+#include "data/corpus_directory.h"
 #include "data/read_only_file.h"
 
 namespace farpipe {
@@ -45,7 +46,8 @@ void AddSourceFiles(const fs::path& directory, const fs::path& subdirectory, Fil
 DocumentTokens ReadDocumentTokens(const fs::path& path) try {
   const auto tokens = nlohmann::json::parse(ReadTextFile(path, kMaxTokenizerBytes));
   return {tokens.at("start_token_id"), tokens.at("end_token_id"),
-          tokens.value("parses_special_tokens", false)};
+          tokens.value("parses_special_tokens", false),
+          tokens.value("other_end_token_ids", std::set<int32_t>())};
 } catch (const nlohmann::json::exception& error) {
   throw Error("{} is malformed: {:.200}", path.string(), error.what());
 }
@@ -109,8 +111,9 @@ TokenizerFile ReadStoredTokenizerFile(const fs::path& path) {
 }
 
 TokenizerFile ReadTokenizerFile(const fs::path& path) {
-  TokenizerFile file = ReadStoredTokenizerFile(path);
   const fs::path directory = path.parent_path();
+  CheckCorpusIsComplete(directory);
+  TokenizerFile file = ReadStoredTokenizerFile(path);
   // The other files of a corpus directory may be left from an earlier tokenizer.
   if (file.document_tokens || fs::exists(directory / "train_000000.bin") ||
       !fs::exists(directory / kTokenizerConfigFileName)) {
@@ -141,6 +144,7 @@ void WriteTokenizerFile(const TokenizerFile& file, const fs::path& directory) {
   if (const auto& tokens = file.document_tokens) {
     nlohmann::json ids = {{"start_token_id", tokens->start_id}, {"end_token_id", tokens->end_id}};
     if (tokens->parses_special_tokens) ids["parses_special_tokens"] = true;
+    if (!tokens->other_end_ids.empty()) ids["other_end_token_ids"] = tokens->other_end_ids;
     WriteTextFile(directory / kDocumentTokensFileName, ids.dump() + "\n");
   }
   WriteTextFile(directory / (file.IsJson() ? kTokenizerJsonFileName : kSentencePieceFileName),

@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "base/digest.h"
@@ -26,7 +27,23 @@ struct DocumentTokens {
   int32_t start_id = -1;
   int32_t end_id = -1;
   bool parses_special_tokens = false;  // Their spelling in a text is the token. Needs IsJson().
-  FARPIPE_FIELDS(start_id, end_id, parses_special_tokens)
+  std::set<int32_t> other_end_ids;     // Those of a run's other corpora.
+  FARPIPE_FIELDS(start_id, end_id, parses_special_tokens, other_end_ids)
+};
+
+// Tokens that start or end every document and occur nowhere else, or -1.
+struct DocumentDelimiters {
+  int32_t start_id = -1;
+  int32_t end_id = -1;
+  FARPIPE_FIELDS(start_id, end_id)
+};
+
+// The rest of a corpus's DocumentTokens, and its delimiters.
+struct DocumentLayout {
+  int32_t start_id = -1;
+  bool parses_special_tokens = false;
+  DocumentDelimiters delimiters;
+  FARPIPE_FIELDS(start_id, parses_special_tokens, delimiters)
 };
 
 // The content of files, by relative path.
@@ -44,6 +61,9 @@ struct TokenizerFile {
   FARPIPE_FIELDS(name, content, config, source_files, document_tokens)
 
   bool IsJson() const;
+  bool ParsesSpecialTokens() const {
+    return document_tokens && document_tokens->parses_special_tokens;
+  }
   Digest ComputeContentDigest() const;
   // Whether `digest` is that of the content, or of the same tokenizer in the other format.
   bool MatchesDigest(Digest digest) const;
@@ -54,7 +74,12 @@ struct TokenizerIdentity {
   Digest digest;  // of the file's content
   int32_t vocab_size = 0;
   int32_t end_of_document_id = -1;
-  FARPIPE_FIELDS(digest, vocab_size, end_of_document_id)
+  std::optional<DocumentLayout> layout;  // absent up to release 0.3.0
+  FARPIPE_FIELDS(digest, vocab_size, end_of_document_id, layout)
+
+  DocumentDelimiters GetDelimiters() const {
+    return layout ? layout->delimiters : DocumentDelimiters{.end_id = end_of_document_id};
+  }
 };
 
 // Returns the files of `directory` that belong to TokenizerFile::source_files. Throws Error.

@@ -7,7 +7,8 @@ namespace farpipe {
 // Debian ships SentencePiece only as a shared library. The code that calls it is a module that is
 // loaded on first use, so that the executable alone suffices for every command that reads no text.
 struct TokenizerModule {
-  std::unique_ptr<Tokenizer> (*load_tokenizer)(const TokenizerFile&);
+  std::unique_ptr<Tokenizer> (*load_tokenizer)(const TokenizerFile&,
+                                               const std::set<std::string>& special_tokens);
   decltype(&TrainTokenizer) train_tokenizer;
 };
 

@@ -3,8 +3,10 @@
 #include <nlohmann/json.hpp>
 
 #include "base/permissions.h"
+#include "base/serialize.h"
 #include "base/text_file.h"
 #include "data/read_only_file.h"
+#include "data/tokenizer_merge.h"
 
 namespace farpipe {
 namespace {
@@ -14,6 +16,10 @@ namespace fs = std::filesystem;
 constexpr const char* kDirectoryName = "tokenizer";
 // For shards that name a tokenizer whose file is not beside them.
 constexpr const char* kIdentityFileName = "identity.json";
+// The whole record after its digest, which one rename replaces. The other files are a second copy,
+// in the form of a corpus, and the only one up to release 0.3.0.
+constexpr const char* kRecordFileName = "record";
+constexpr size_t kChecksumSize = 32;
 
 TokenizerIdentity ReadIdentity(const fs::path& path) try {
   const auto identity = nlohmann::json::parse(ReadTextFile(path));
@@ -23,15 +29,77 @@ TokenizerIdentity ReadIdentity(const fs::path& path) try {
   throw Error("{} is malformed: {:.200}", path.string(), error.what());
 }
 
+// Both return an empty result if their copy is missing, or is known to be damaged.
+DataTokenizer ReadVerifiedCopy(const fs::path& directory) try {
+  const std::string text = ReadTextFile(directory / kRecordFileName);
+  if (text.size() < kChecksumSize) return {};
+  const ByteSpan payload = AsBytes(text).subspan(kChecksumSize);
+  if (!text.starts_with(ComputeDigest(payload).ToHex())) return {};
+  auto tokenizer = Deserialize<DataTokenizer>(payload, "record of the tokenizer");
+  if (tokenizer.file) tokenizer.file->name = directory / tokenizer.file->name;
+  return tokenizer;
+} catch (const Error&) {
+  return {};
+}
+
+DataTokenizer ReadPlainCopy(const fs::path& directory) try {
+  if (const auto path = FindTokenizerFile(directory)) {
+    const TokenizerFile file = ReadStoredTokenizerFile(*path);
+    ReadChatTemplates(file);  // Throws if the settings are malformed.
+    return {.file = file};
+  }
+  return {.identity = ReadIdentity(directory / kIdentityFileName)};
+} catch (const Error&) {
+  return {};
+}
+
+Bytes SerializeRecord(DataTokenizer tokenizer) {
+  if (auto& file = tokenizer.file) {
+    file->name = file->IsJson() ? kTokenizerJsonFileName : kSentencePieceFileName;
+    tokenizer.identity.reset();
+  }
+  return Serialize(tokenizer);
+}
+
+void WritePlainCopy(const DataTokenizer& tokenizer, const fs::path& directory) {
+  for (const char* name : {kSentencePieceFileName, kTokenizerJsonFileName, kTokenizerConfigFileName,
+                           kDocumentTokensFileName, kTokenizerSourceDirectoryName}) {
+    fs::remove_all(directory / name);
+  }
+  if (tokenizer.file) {
+    WriteTokenizerFile(*tokenizer.file, directory);
+  } else if (const auto& identity = tokenizer.identity) {
+    const nlohmann::json values = {{"digest", identity->digest.ToHex()},
+                                   {"vocab_size", identity->vocab_size},
+                                   {"end_token_id", identity->end_of_document_id}};
+    WriteTextFile(directory / kIdentityFileName, values.dump() + "\n");
+  }
+}
+
+// Returns what the record in `directory` holds once it includes `tokenizer`.
+DataTokenizer MergeWithRecord(const DataTokenizer& tokenizer, const fs::path& directory) {
+  DataTokenizer record = ReadVerifiedCopy(directory);
+  if (!record.FindDigest()) {
+    record = ReadPlainCopy(directory);
+    // The headers of the run's shards prove the unverified copy wrong.
+    if (tokenizer.identity && record.DiffersFrom(tokenizer)) {
+      if (!record.file || !tokenizer.file) return tokenizer;
+      record.file->name = tokenizer.file->name;
+      record.file->content = tokenizer.file->content;
+    }
+  }
+  if (record.DiffersFrom(tokenizer)) return record;
+  if (!record.file) return tokenizer;
+  if (tokenizer.file) MergeCorpusSettings(*tokenizer.file, *record.file);
+  return record;
+}
+
 }  // namespace
 
 DataTokenizer ReadRecordedTokenizer(const fs::path& run_directory) {
-  const fs::path directory = run_directory / kDirectoryName;
-  if (const auto path = FindTokenizerFile(directory)) {
-    return {.file = ReadStoredTokenizerFile(*path)};
-  }
-  if (std::error_code ignored; fs::exists(directory / kIdentityFileName, ignored)) {
-    return {.identity = ReadIdentity(directory / kIdentityFileName)};
+  for (const auto read_copy : {ReadVerifiedCopy, ReadPlainCopy}) {
+    DataTokenizer tokenizer = read_copy(run_directory / kDirectoryName);
+    if (tokenizer.FindDigest()) return tokenizer;
   }
   std::error_code ignored;
   const fs::path group = fs::canonical(run_directory, ignored).parent_path();
@@ -44,19 +112,26 @@ DataTokenizer ReadRecordedTokenizer(const fs::path& run_directory) {
 
 void RecordTokenizer(const DataTokenizer& tokenizer, const fs::path& run_directory) {
   const fs::path directory = run_directory / kDirectoryName;
-  if (!tokenizer.FindDigest() || FindTokenizerFile(directory)) return;
+  if (!tokenizer.FindDigest()) return;
+  const DataTokenizer record = MergeWithRecord(tokenizer, directory);
+  const Bytes payload = SerializeRecord(record);
+  const DataTokenizer plain_copy = ReadPlainCopy(directory);
+  const bool has_plain_copy = record.file ? SerializeRecord(plain_copy) == payload
+                                          : plain_copy.FindDigest() == record.FindDigest();
+  if (has_plain_copy && SerializeRecord(ReadVerifiedCopy(directory)) == payload) return;
   fs::create_directory(directory);
   DenyOtherUsers(directory);  // A trained vocabulary holds words of the data.
-  if (tokenizer.file) {
-    WriteTokenizerFile(*tokenizer.file, directory);
-  } else if (const auto& identity = tokenizer.identity) {
-    const nlohmann::json values = {{"digest", identity->digest.ToHex()},
-                                   {"vocab_size", identity->vocab_size},
-                                   {"end_token_id", identity->end_of_document_id}};
-    WriteTextFile(directory / kIdentityFileName, values.dump() + "\n");
-  }
+  WriteTextFile(directory / kRecordFileName,
+                ComputeDigest(payload).ToHex().append(AsText(payload)));
+  ReadOnlyFile(directory).SyncContent();
+  if (!has_plain_copy) WritePlainCopy(record, directory);
   ReadOnlyFile(directory).SyncContent();
   ReadOnlyFile(run_directory).SyncContent();
+}
+
+bool ContradictsRecord(const fs::path& run_directory, const DataTokenizer& tokenizer) {
+  return tokenizer.DiffersFrom(tokenizer.identity ? ReadVerifiedCopy(run_directory / kDirectoryName)
+                                                  : ReadRecordedTokenizer(run_directory));
 }
 
 void ResolveRunTokenizer(const fs::path& run_directory, const fs::path& checkpoint_directory,
@@ -69,6 +144,18 @@ void ResolveRunTokenizer(const fs::path& run_directory, const fs::path& checkpoi
         "a new run in another directory",
         run_directory.string(),
         recorded.file ? "--tokenizer " + recorded.file->name : "the tokenizer of the run's data");
+  }
+  if (recorded.file && tokenizer.file) {
+    CheckSameStartToken(*recorded.file, *tokenizer.file);
+    const FileContents& files = recorded.file->source_files;
+    if (const auto source = files.find(kTokenizerJsonFileName);
+        source != files.end() && tokenizer.file->ParsesSpecialTokens() &&
+        source->second != tokenizer.file->content) {
+      const fs::path directory = fs::path(recorded.file->name).parent_path();
+      CheckVocabulariesAgree(
+          *tokenizer.file,
+          {directory / kTokenizerSourceDirectoryName / source->first, source->second});
+    }
   }
   if (!recorded.file && !checkpoint_directory.empty()) {
     AdoptCheckpointTokenizer(checkpoint_directory, tokenizer);

@@ -12,8 +12,13 @@ namespace farpipe {
 // Throws Error.
 DataTokenizer ReadRecordedTokenizer(const std::filesystem::path& run_directory);
 
-// Durably adds what the record lacks. Never replaces a recorded tokenizer.
+// Durably merges `tokenizer` into the record, as MergeCorpusSettings does, and repairs damaged
+// files. Never replaces an intact record by another tokenizer.
 void RecordTokenizer(const DataTokenizer& tokenizer, const std::filesystem::path& run_directory);
+
+// Whether `tokenizer` differs from the one in `run_directory`, and damage cannot be the cause: a
+// copy without a checksum yields to the headers of shards that the run has used.
+bool ContradictsRecord(const std::filesystem::path& run_directory, const DataTokenizer& tokenizer);
 
 // Throws Error if `tokenizer` differs from the one in `run_directory`. A run that has no record yet
 // takes the tokenizer in `checkpoint_directory`, as AdoptCheckpointTokenizer does. Either path may

@@ -15,7 +15,9 @@ Vocabulary::Vocabulary(const TokenizerFile& file) try {
   }
   using enum SentencePieceModel::PieceType;
   for (const SentencePieceModel::Piece& piece : SentencePieceModel(file.content).pieces) {
-    tokens_.emplace(GetSize(), Token{piece.text, piece.type == kControl || piece.type == kUnknown});
+    const bool is_special = piece.type == kControl || piece.type == kUnknown;
+    tokens_.emplace(GetSize(),
+                    Token{piece.text, is_special, is_special || piece.type == kUserDefined});
   }
 } catch (const nlohmann::json::exception& error) {
   throw Error("{} is not a tokenizer.json: {:.200}", file.name, error.what());
@@ -34,7 +36,7 @@ void Vocabulary::ReadJson(const std::string& content) {
     }
   }
   for (const nlohmann::json& token : rules.value("added_tokens", nlohmann::json::array())) {
-    tokens_[token.at("id")] = {token.at("content"), true};
+    tokens_[token.at("id")] = {token.at("content"), token.value("special", true), true};
   }
 }
 
@@ -44,17 +46,15 @@ int32_t Vocabulary::FindId(std::string_view text) const {
   return found == tokens_.end() ? -1 : found->first;
 }
 
-bool Vocabulary::IsCompatibleWith(const Vocabulary& other) const {
-  return IsSubsetOf(other) && other.IsSubsetOf(*this);
-}
-
-bool Vocabulary::IsSubsetOf(const Vocabulary& other) const {
-  return std::ranges::all_of(tokens_, [&](const auto& entry) {
-    const auto& [id, token] = entry;
-    return token.is_special || other.IsSpecial(id) ||
-           (other.tokens_.contains(id) &&
-            RestoreSpaces(other.tokens_.at(id).text) == RestoreSpaces(token.text));
-  });
+std::vector<int32_t> Vocabulary::ListMissingIds(const Vocabulary& other) const {
+  std::vector<int32_t> ids;
+  for (const auto& [id, token] : tokens_) {
+    if (!other.tokens_.contains(id) ||
+        RestoreSpaces(other.GetText(id)) != RestoreSpaces(token.text)) {
+      ids.push_back(id);
+    }
+  }
+  return ids;
 }
 
 }  // namespace farpipe

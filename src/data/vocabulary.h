@@ -4,6 +4,7 @@
 #include <map>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "data/tokenizer_file.h"
 
@@ -21,18 +22,20 @@ class Vocabulary {
   const std::string& GetText(int32_t id) const { return tokens_.at(id).text; }
   bool IsSpecial(int32_t id) const { return tokens_.contains(id) && tokens_.at(id).is_special; }
 
-  // Whether each ID has the same text in both, so that they suit the same embedding. Special tokens
-  // may differ: instruction tuning adds and renames them.
-  bool IsCompatibleWith(const Vocabulary& other) const;
+  // Whether the token is special, or is matched as a whole before the rest of a text.
+  bool IsAdded(int32_t id) const { return tokens_.contains(id) && tokens_.at(id).is_added; }
+
+  // Returns the IDs of the tokens that `other` lacks or spells differently.
+  std::vector<int32_t> ListMissingIds(const Vocabulary& other) const;
 
  private:
   struct Token {
     std::string text;
     bool is_special = false;
+    bool is_added = false;
   };
 
   void ReadJson(const std::string& content);
-  bool IsSubsetOf(const Vocabulary& other) const;
 
   std::map<int32_t, Token> tokens_;
 };

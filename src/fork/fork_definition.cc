@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "config/optimizer_defaults.h"
+#include "stage/initial_weights.h"
 #include "stage/stage_state.h"
 
 namespace farpipe {
@@ -41,17 +42,6 @@ void CheckAnchorsAreUnchanged(const StageContext& parent, const StageContext& fo
       "model; keep compression.anchors, compression.anchor_rank, "
       "compression.axis_aligned and compression.standard_model",
       fork.stage);
-}
-
-std::vector<int> ListSubspaceRanks(const RunDefinition& definition) {
-  const CompressionLayout layout =
-      ResolveCompression(definition.compression, definition.GetPipelineShape());
-  std::vector<int> ranks;
-  ranks.reserve(layout.boundaries.size());
-  for (const BoundaryLayout& boundary : layout.boundaries) {
-    ranks.push_back(boundary.IsSubspace() ? boundary.rank : 0);
-  }
-  return ranks;
 }
 
 void CheckSteps(const Config& config, const RunDefinition& parent, Step fork_step) {
@@ -136,6 +126,13 @@ RunRecord CreateFork(const RunHistory& history, const RunCommit& commit, ForkCha
   }
   inherited.origin.fork.ranks = ListSubspaceRanks(*parent);
   ResolveDefinition(config, &inherited);
+  if (config.definition.optimizer.name == "adamw") {
+    inherited.origin.fork.moment_reset_step =
+        parent->optimizer.name == "adamw" ? parent->origin.fork.moment_reset_step : step.value();
+    // int8 is the default of Muon only.
+    if (inherited.optimizer.name != "adamw") inherited.training.precision = "bf16";
+    ResolveDefinition(config, &inherited);
+  }
   // Subspaces cannot be added to a trained model, but a standard model's boundaries can compress.
   const auto has_subspace = [](const RunDefinition& definition) {
     return std::ranges::any_of(ListSubspaceRanks(definition), [](int rank) { return rank > 0; });

@@ -1,5 +1,7 @@
 #include "inference/export.h"
 
+#include <fcntl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <nlohmann/json.hpp>
@@ -38,6 +40,9 @@ int64_t GetMaxPositionCount(const RunDefinition& definition) {
   int64_t count = definition.model.max_position_embeddings;
   if (count == 0 && scaling.factor > 1)
     count = static_cast<int64_t>(scaling.factor * scaling.original_length);
+  // The export has no window, so it computes the model's function only within one.
+  const int window = definition.model.sliding_window;
+  if (window > 0 && (count == 0 || count > window)) count = window;
   return std::max<int64_t>(count, definition.training.sequence_length);
 }
 
@@ -90,10 +95,8 @@ void WriteFiles(const CommittedStep& step, const std::optional<TokenizerFile>& t
   if (type == ExportType::kBf16) RoundTensors(model.weights);
   Json config = CreateModelConfig(step, model, type);
   if (tokenizer) {
-    const TokenizerExportOptions options{
-        .model_type = config["model_type"],
-        .continues_checkpoint = !model.definition.origin.initial_weights_digest.empty(),
-        .prepends_end_token = !model.definition.training.mask_documents};
+    const TokenizerExportOptions options{.model_type = config["model_type"],
+                                         .use = GetTokenizerUse(model.definition)};
     config.update(ExportTokenizer(*tokenizer, options, directory));
   }
   WriteTextFile(directory / "config.json", config.dump(2) + "\n");
@@ -102,6 +105,26 @@ void WriteFiles(const CommittedStep& step, const std::optional<TokenizerFile>& t
     WriteSafetensors(directory / kCodecStatesFileName, model.codec_states);
     WriteTextFile(directory / "modeling_farpipe.py", CreateModelingSource(model.definition.model));
   }
+}
+
+// A rename fails on a mount point, and would leave the user's shell in a deleted directory.
+bool MustKeepDirectory(const std::filesystem::path& directory) {
+  struct statx status {};
+  return statx(AT_FDCWD, directory.c_str(), 0, 0, &status) == 0 &&
+         ((status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0 ||
+          std::filesystem::equivalent(directory, ".") ||
+          access(directory.parent_path().c_str(), W_OK) != 0);
+}
+
+// Nothing loads the model before config.json, which moves last.
+void MoveFiles(const std::filesystem::path& source, const std::filesystem::path& target) {
+  FileSystem& file_system = GetPosixFileSystem();
+  for (const std::string& name : file_system.ListDirectory(source)) {
+    if (name != kModelConfigFileName) std::filesystem::rename(source / name, target / name);
+  }
+  file_system.SyncDirectory(target);
+  std::filesystem::rename(source / kModelConfigFileName, target / kModelConfigFileName);
+  std::filesystem::remove(source);
 }
 
 }  // namespace
@@ -116,16 +139,24 @@ void ExportModel(const CommittedStep& step, const std::optional<TokenizerFile>& 
       !(std::filesystem::is_directory(target) && std::filesystem::is_empty(target))) {
     throw Error("{} exists and is not an empty directory", output_directory.string());
   }
-  const std::filesystem::path temporary = fmt::format("{}.{}.tmp", target.string(), getpid());
+  const bool keeps_directory = MustKeepDirectory(target);
+  const std::filesystem::path temporary =
+      fmt::format("{}{}.{}.tmp", target.string(), keeps_directory ? "/export" : "", getpid());
   std::filesystem::create_directories(target.parent_path());
   // The export takes the place of an existing empty directory.
-  const ScopedUmask restricted_umask(denied_modes | ComputeDeniedModes(target, target));
+  denied_modes |= ComputeDeniedModes(target, target);
+  const ScopedUmask restricted_umask(denied_modes);
   std::filesystem::create_directory(temporary);
   try {
+    RestrictNewDirectory(temporary, denied_modes);
     WriteFiles(step, tokenizer, type, temporary);
     GetPosixFileSystem().SyncDirectory(temporary);
-    std::filesystem::rename(temporary, target);
-    GetPosixFileSystem().SyncDirectory(target.parent_path());
+    if (keeps_directory) {
+      MoveFiles(temporary, target);
+    } else {
+      std::filesystem::rename(temporary, target);
+    }
+    GetPosixFileSystem().SyncDirectory(temporary.parent_path());
   } catch (const std::exception&) {
     std::filesystem::remove_all(temporary);
     throw;

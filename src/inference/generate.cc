@@ -114,8 +114,10 @@ std::vector<float> LanguageModel::ComputeNextLogits(std::span<const int32_t> tok
   if (definition.training.mask_documents) {
     // As in training, the last token does not see the documents that ended before it.
     for (size_t index = std::max<size_t>(context_end_, 1); index < tokens.size(); ++index) {
-      if (tokens[index - 1] == definition.training.end_of_document_token)
+      if (tokens[index - 1] == definition.training.end_of_document_token ||
+          tokens[index] == definition.training.start_of_document_token) {
         context_begin_ = context_end_ = index;
+      }
     }
   }
   if (tokens.size() - context_begin_ > max_length) {
@@ -148,31 +150,48 @@ void GenerateText(LanguageModel& model, const Tokenizer& tokenizer, std::string_
     throw Error("the tokenizer has {} tokens, but model.vocab_size is {}", tokenizer.GetVocabSize(),
                 model.GetVocabSize());
   }
-  const auto [start_id, end_id, parses_special_tokens] = SelectDocumentTokens(tokenizer.GetFile());
-  // Without a start token, each document follows the token that ends the one before.
-  const int32_t first_id = start_id >= 0 ? start_id : end_id;
+  const TokenizerFile& file = tokenizer.GetFile();
+  const auto [first_id, stop_ids] =
+      SelectGenerationTokens(file, GetTokenizerUse(model.definition()));
   std::vector<int32_t> tokens = tokenizer.Encode(prompt);
-  const bool has_first_id = parses_special_tokens && !tokens.empty() && tokens.front() == first_id;
+  const bool has_first_id =
+      file.ParsesSpecialTokens() && !tokens.empty() && tokens.front() == first_id;
   if (first_id >= 0 && !has_first_id) tokens.insert(tokens.begin(), first_id);
-  if (tokens.empty())
-    throw Error("the prompt is empty, and the tokenizer has no end-of-text token");
+  if (tokens.empty()) {
+    const int32_t end_id = SelectDocumentTokens(file).end_id;
+    if (end_id < 0) throw Error("the prompt is empty, and the tokenizer has no end-of-text token");
+    tokens = {end_id};
+  }
 
-  size_t emitted_size = 0;
-  for (int count = 0; count < options.max_token_count; ++count) {
+  std::string emitted_text;  // of the tokens from first_index to emitted_index
+  size_t first_index = 0;
+  size_t emitted_index = 0;
+  const auto emit_new_text = [&](bool is_last) {
+    std::string text = tokenizer.Decode(std::span(tokens).subspan(first_index));
     // A character that is split over byte tokens decodes as U+FFFD until it is complete.
-    if (const std::string text = tokenizer.Decode(tokens); !text.ends_with("\uFFFD")) {
-      emit_text(text.substr(std::exchange(emitted_size, text.size())));
+    if (!is_last && text.ends_with("\uFFFD")) return;
+    // One invalid byte makes a tokenizer.json replace the whole run of byte tokens around it.
+    if (!text.starts_with(emitted_text) && text.find("\uFFFD") != std::string::npos) {
+      first_index = emitted_index;
+      emitted_text.clear();
+      text = tokenizer.Decode(std::span(tokens).subspan(first_index));
     }
+    emit_text(std::string_view{text}.substr(std::min(emitted_text.size(), text.size())));
+    emitted_text = std::move(text);
+    emitted_index = tokens.size();
+  };
+  for (int count = 0; count < options.max_token_count; ++count) {
+    emit_new_text(/*is_last=*/false);
     std::vector<float> logits = model.ComputeNextLogits(tokens, pool);
     logits.resize(tokenizer.GetVocabSize());
     if (!std::ranges::all_of(logits, [](float logit) { return std::isfinite(logit); })) {
       throw Error("the model computed a logit that is NaN or infinite at token {}", tokens.size());
     }
     const int32_t token = SampleToken(logits, options, tokens.size());
-    if (token == end_id) break;
+    if (stop_ids.contains(token)) break;
     tokens.push_back(token);
   }
-  emit_text(tokenizer.Decode(tokens).substr(emitted_size));
+  emit_new_text(/*is_last=*/true);
 }
 
 }  // namespace farpipe

@@ -19,6 +19,7 @@ class LanguageModel {
  public:
   LanguageModel(ModelTensors tensors, ThreadPool& pool);
 
+  const RunDefinition& definition() const { return tensors_.definition; }
   int GetVocabSize() const { return tensors_.definition.model.vocab_size; }
 
   // Returns the logits of the token after `tokens`, which must extend those of the previous call.

@@ -62,4 +62,9 @@ ModelTensors CollectModelTensors(const CommittedStep& step) {
   return model;
 }
 
+TokenizerUse GetTokenizerUse(const RunDefinition& definition) {
+  return {.continues_checkpoint = !definition.origin.initial_weights_digest.empty(),
+          .masks_documents = definition.training.mask_documents};
+}
+
 }  // namespace farpipe

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "data/document_tokens.h"
 #include "inference/committed_step.h"
 #include "stage/safetensors.h"
 
@@ -19,5 +20,7 @@ struct ModelTensors {
 
 // The tensors share the storage of the step's states.
 ModelTensors CollectModelTensors(const CommittedStep& step);
+
+TokenizerUse GetTokenizerUse(const RunDefinition& definition);
 
 }  // namespace farpipe

@@ -49,27 +49,31 @@ class FarpipeForCausalLM(LlamaForCausalLM):
                 self.projectors[str(index)] = nn.Parameter(
                     torch.zeros(config.hidden_size, boundary["rank"]), requires_grad=False)
                 next_modules[boundary["next_layer"]].register_forward_pre_hook(
-                    partial(self._cross_boundary, index))
+                    partial(self._cross_boundary, index), with_kwargs=True)
         self._input_ids = None
         self.model.register_forward_pre_hook(self._record_input_ids, with_kwargs=True)
         self.post_init()
 
-    def _record_input_ids(self, _module: nn.Module, args: Any, kwargs: Any) -> None:
+    def _record_input_ids(self, _module: nn.Module, args: Any, kwargs: Any) -> Any:
         self._input_ids = args[0] if args else kwargs.get("input_ids")
         if self._input_ids is None:
             raise ValueError("the anchors need input_ids; inputs_embeds is not supported")
+        # The layers get the IDs as an argument, because gradient checkpointing repeats their calls
+        # after later forward passes. The final norm gets no such argument, and is never repeated.
+        return args, {**kwargs, "anchor_ids": self._input_ids}
 
-    def _compute_offsets(self, stage: int) -> Tensor:
+    def _compute_offsets(self, stage: int, input_ids: Tensor) -> Tensor:
         anchors = self.anchors[str(stage)] if stage > 0 else self.model.embed_tokens
-        return anchors(self._input_ids)
+        return anchors(input_ids)
 
-    def _cross_boundary(self, index: int, _module: nn.Module, args: Any) -> Any:
+    def _cross_boundary(self, index: int, _module: nn.Module, args: Any, kwargs: Any) -> Any:
         hidden = args[0]
+        input_ids = kwargs.get("anchor_ids", self._input_ids)
         projector = self.projectors[str(index)]
         uses_anchors = self.config.boundaries[index]["uses_anchors"]
         if uses_anchors:
-            hidden = hidden - self._compute_offsets(index)
+            hidden = hidden - self._compute_offsets(index, input_ids)
         hidden = hidden @ projector @ projector.T
         if uses_anchors:
-            hidden = hidden + self._compute_offsets(index + 1)
-        return (hidden, *args[1:])
+            hidden = hidden + self._compute_offsets(index + 1, input_ids)
+        return (hidden, *args[1:]), kwargs

@@ -30,7 +30,8 @@ struct StageShape {
   double z_loss = 0;
   // If set, no token after this one attends to it or to an earlier one.
   std::optional<uint32_t> document_end_token;
-  size_t sequence_length = 0;  // The longest sequence that will be passed in.
+  std::optional<uint32_t> document_start_token;  // Attention stops before it.
+  size_t sequence_length = 0;                    // The longest sequence that will be passed in.
 
   size_t first_layer = 0;  // Affects only the tensor names.
   size_t layer_count = 0;  // May be 0.

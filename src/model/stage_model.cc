@@ -90,8 +90,9 @@ struct StageModel::Weights {
     FARPIPE_CHECK(hidden.row_count % batch.sequence_length == 0);
     FARPIPE_CHECK(hidden.column_count == shape.hidden_size);
     if (shape.has_embedding) LookUpEmbeddings(batch.inputs, hidden, pool);
-    const std::vector<Segment> segments = ListSegments(hidden.row_count, batch.sequence_length,
-                                                       batch.inputs, shape.document_end_token);
+    const std::vector<Segment> segments =
+        ListSegments(hidden.row_count, batch.sequence_length, batch.inputs,
+                     shape.document_end_token, shape.document_start_token);
     for (const DecoderLayer& layer : layers) {
       DecoderActivations activations{
           layer.attention.RunForward(batch.sequence_length, segments, hidden, pool),

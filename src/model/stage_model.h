@@ -14,7 +14,7 @@ namespace farpipe {
 // Whole sequences of equal length, concatenated. A token outside the vocabulary is an Error.
 struct TokenBatch {
   size_t sequence_length = 0;         // At most StageShape::sequence_length.
-  std::span<const uint32_t> inputs;   // Read only with the embedding or a document_end_token.
+  std::span<const uint32_t> inputs;   // Read only with the embedding or document masks.
   std::span<const uint32_t> targets;  // Read only if the stage has the head.
 };
 

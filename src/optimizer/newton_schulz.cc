@@ -65,6 +65,15 @@ void OrthogonalizeMatrix(std::span<float> matrix, size_t row_count, size_t colum
       MultiplyBf16(iterate, polynomial, output, pool, OutputMode::kAccumulate);
     }
   }
+
+  // Below this norm, flushed squares can make it so much too small that the iteration diverges.
+  // Only a diverged result is replaced, so that all others keep their bits.
+  constexpr double kMinAccurateNorm = 1e-12;
+  constexpr double kMaxSquaredSingularValue = 2;
+  if (norm >= kMinAccurateNorm || std::isnan(norm)) return;
+  const bool has_converged =
+      ComputeSquareSum(matrix) <= kMaxSquaredSingularValue * static_cast<double>(size);
+  if (!has_converged) std::ranges::fill(matrix, 0.0F);
 }
 
 }  // namespace farpipe

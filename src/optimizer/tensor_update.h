@@ -14,7 +14,7 @@ enum class UpdateRule : uint8_t { kMuon, kAdamW };
 // One optimizer step of one tensor.
 struct TensorUpdate {
   UpdateRule rule;
-  Step step;
+  Step step;             // Counted from the moments' last reset.
   double learning_rate;  // With the schedule applied.
   double weight_decay;
   double gradient_scale;       // From clipping.

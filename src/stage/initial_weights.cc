@@ -7,12 +7,12 @@
 #include <cmath>
 #include <nlohmann/json.hpp>
 #include <numeric>
+#include <regex>
 #include <set>
 
 #include "base/median.h"
 #include "base/serialize.h"
 #include "base/text_file.h"
-#include "data/mapped_file.h"
 #include "stage/transformers_config.h"
 
 namespace farpipe {
@@ -41,7 +41,10 @@ std::set<Path> ListWeightFiles(const Path& path) {
   namespace fs = std::filesystem;
   if (!fs::is_directory(path)) return {path};
   std::set<Path> paths;
-  if (fs::exists(path / "model.safetensors")) {
+  const std::string name = ReadTransformersConfig(path).value_or(TransformersConfig()).weights_name;
+  if (!name.empty()) {
+    paths = name.ends_with(".index.json") ? ListIndexedFiles(path / name) : std::set{path / name};
+  } else if (fs::exists(path / "model.safetensors")) {
     paths = {path / "model.safetensors"};
   } else if (fs::exists(path / "model.safetensors.index.json")) {
     paths = ListIndexedFiles(path / "model.safetensors.index.json");
@@ -56,23 +59,19 @@ std::set<Path> ListWeightFiles(const Path& path) {
   return paths;
 }
 
-TensorMap MapTensors(const Path& path) {
+FileTensorMap OpenTensors(const Path& path) {
   const std::set<Path> paths = ListWeightFiles(path);
   if (paths.empty()) {
     throw Error("{} has no .safetensors file; `farpipe export` writes one from a run",
                 path.string());
   }
-  TensorMap tensors;
+  FileTensorMap tensors;
   for (const Path& file_path : paths) {
-    const SharedBytes file = MapFile(file_path);
-    try {
-      TensorMap file_tensors = ParseSafetensors(file);
-      tensors.merge(file_tensors);
-      if (!file_tensors.empty()) {
-        throw Error("tensor {} is in another file too", file_tensors.begin()->first);
-      }
-    } catch (const Error& error) {
-      throw Error("{}: {}", file_path.string(), error.what());
+    FileTensorMap file_tensors = OpenSafetensors(file_path);
+    tensors.merge(file_tensors);
+    if (!file_tensors.empty()) {
+      throw Error("{}: tensor {} is in another file too", file_path.string(),
+                  file_tensors.begin()->first);
     }
   }
   return tensors;
@@ -88,11 +87,16 @@ bool IsModelParameter(const std::string& name) {
 
 // Grouped-query attention shares each key and value head among several query heads. Repeating the
 // shared heads gives the same function.
-void RepeatSharedHeads(const StageShape& shape, StoredTensor& tensor) {
-  if (tensor.shape.empty() || tensor.shape[0] % shape.head_size != 0) return;
+bool HasSharedHeads(const StageShape& shape, const FileTensor& tensor) {
+  if (tensor.shape.empty() || tensor.shape[0] % shape.head_size != 0) return false;
   const size_t shared_count = tensor.shape[0] / shape.head_size;
   const size_t head_count = shape.key_value_head_count;
-  if (shared_count == 0 || shared_count == head_count || head_count % shared_count != 0) return;
+  return shared_count != 0 && shared_count != head_count && head_count % shared_count == 0;
+}
+
+void RepeatSharedHeads(const StageShape& shape, StoredTensor& tensor) {
+  const size_t shared_count = tensor.shape[0] / shape.head_size;
+  const size_t head_count = shape.key_value_head_count;
   const size_t head_size_bytes = tensor.bytes.size() / shared_count;
   Bytes repeated;
   for (size_t head = 0; head < head_count; ++head) {
@@ -105,16 +109,18 @@ void RepeatSharedHeads(const StageShape& shape, StoredTensor& tensor) {
 }
 
 // Returns the RMS of evenly spaced rows, or 0 if the matrix is not one of finite floats.
-double EstimateRms(const StoredTensor& matrix) try {
+double EstimateRms(const FileTensor& matrix) try {
   constexpr size_t kSampledRowCount = 16;
   const size_t row_count = matrix.shape[0];
-  if (row_count == 0 || matrix.shape[1] > matrix.bytes.size() / row_count) return 0;
-  const size_t row_size_bytes = matrix.bytes.size() / row_count;
+  if (row_count == 0 || matrix.shape[1] > matrix.size_bytes / row_count) return 0;
+  const size_t row_size_bytes = matrix.size_bytes / row_count;
   std::vector<float> row(matrix.shape[1]);
   double square_sum = 0;
   for (size_t index = 0; index < kSampledRowCount; ++index) {
     const size_t offset = index * row_count / kSampledRowCount * row_size_bytes;
-    ReadFloats({matrix.dtype, {}, matrix.bytes.GetSlice(offset, row_size_bytes)}, row);
+    const FileTensor slice{
+        matrix.dtype, {}, matrix.file, matrix.offset_bytes + offset, row_size_bytes};
+    ReadFloats(slice.ReadContent(), row);
     for (const double value : row) square_sum += value * value;
   }
   const double rms = std::sqrt(square_sum / static_cast<double>(kSampledRowCount * row.size()));
@@ -139,19 +145,37 @@ std::string GetAnchorExpansionName(Stage stage) {
 std::string GetProjectorName(Stage boundary) { return fmt::format("projectors.{}", boundary); }
 std::string GetCodecStateName(Stage boundary) { return fmt::format("codec_states.{}", boundary); }
 
+std::vector<int> ListSubspaceRanks(const RunDefinition& definition) {
+  const CompressionLayout layout =
+      ResolveCompression(definition.compression, definition.GetPipelineShape());
+  std::vector<int> ranks;
+  ranks.reserve(layout.boundaries.size());
+  for (const BoundaryLayout& boundary : layout.boundaries) {
+    ranks.push_back(boundary.IsSubspace() ? boundary.rank : 0);
+  }
+  return ranks;
+}
+
 StartingPoint InspectInitialWeights(const Path& path) {
   StartingPoint point{.is_trained = true};
   std::vector<double> rms_values;
-  for (const auto& [name, tensor] : MapTensors(path)) {
+  for (const auto& [name, tensor] : OpenTensors(path)) {
     if (name.ends_with("_proj.weight") && tensor.shape.size() == 2) {
       rms_values.push_back(EstimateRms(tensor));
     }
-    point.has_projectors |= name.starts_with("projectors.");
+    static const std::regex kProjectorPattern(R"(projectors\.(\d{1,4}))");
+    if (std::smatch match;
+        std::regex_match(name, match, kProjectorPattern) && tensor.shape.size() == 2) {
+      const size_t boundary = std::stoul(match[1]);
+      point.has_projectors = true;
+      point.ranks.resize(std::max(point.ranks.size(), boundary + 1));
+      point.ranks[boundary] = static_cast<int>(tensor.shape[1]);
+    }
     if (name.starts_with("anchors.") && name.ends_with(".weight") && tensor.shape.size() == 2) {
       point.anchor_rank = static_cast<int>(tensor.shape[1]);
     }
     if (name.starts_with("anchors.") && name.ends_with(".expansion")) {
-      point.has_axis_aligned_anchors |= HasZeroFirstRow(tensor);
+      point.has_axis_aligned_anchors |= HasZeroFirstRow(tensor.ReadContent());
     }
   }
   point.weight_rms = ComputeLowerMedian(rms_values);
@@ -160,16 +184,39 @@ StartingPoint InspectInitialWeights(const Path& path) {
 
 InitialWeights::InitialWeights(const Path& path, const RunDefinition& definition)
     : directory_(std::filesystem::is_directory(path) ? path : path.parent_path()),
-      tensors_(MapTensors(path)) {
+      tensors_(OpenTensors(path)) {
   if (const std::optional<TransformersConfig> config = ReadTransformersConfig(path)) {
     CheckSameModel(*config, definition);
     if (config->has_tied_head) UntieHead();
   }
   AdaptModelTensors(definition);
-  for (const auto& [name, tensor] : tensors_) {
-    digest_ = ComputeDigest(Serialize(
-        std::tuple(digest_, name, tensor.dtype, tensor.shape, ComputeDigest(tensor.bytes.span()))));
+  for (const auto& [name, location] : tensors_) {
+    const StoredTensor tensor = ReadAdaptedTensor(name);
+    const Digest digest = tensor_digests_[name] = ComputeDigest(tensor.bytes.span());
+    digest_ =
+        ComputeDigest(Serialize(std::tuple(digest_, name, tensor.dtype, tensor.shape, digest)));
   }
+}
+
+StoredTensor InitialWeights::ReadAdaptedTensor(const std::string& name) const {
+  StoredTensor tensor = tensors_.at(name).ReadContent();
+  if (shared_head_shapes_.contains(name)) RepeatSharedHeads(shared_head_shapes_.at(name), tensor);
+  return tensor;
+}
+
+StoredTensor InitialWeights::ReadVerifiedTensor(const std::string& name) const {
+  StoredTensor tensor = ReadAdaptedTensor(name);
+  if (ComputeDigest(tensor.bytes.span()) != tensor_digests_.at(name)) {
+    throw Error("{} changed after the run started; restore it and run the same command again",
+                tensors_.at(name).file->name());
+  }
+  return tensor;
+}
+
+int InitialWeights::GetColumnCount(const std::string& name) const {
+  const auto found = tensors_.find(name);
+  const bool is_matrix = found != tensors_.end() && found->second.shape.size() == 2;
+  return is_matrix ? static_cast<int>(found->second.shape[1]) : 0;
 }
 
 // A file holds either name of a tied pair. If it holds both, transformers uses both too.
@@ -192,9 +239,12 @@ void InitialWeights::AdaptModelTensors(const RunDefinition& definition) {
             "tensor {} is missing{}", spec.name,
             spec.role == TensorRole::kHead ? ", and no config.json sets tie_word_embeddings" : "");
       }
-      StoredTensor& tensor = tensors_.at(spec.name);
-      if (spec.module == Module::kKey || spec.module == Module::kValue)
-        RepeatSharedHeads(shape, tensor);
+      FileTensor tensor = tensors_.at(spec.name);
+      if ((spec.module == Module::kKey || spec.module == Module::kValue) &&
+          HasSharedHeads(shape, tensor)) {
+        shared_head_shapes_[spec.name] = shape;
+        tensor.shape[0] = shape.GetKeyValueSize();
+      }
       const std::vector<size_t> expected = spec.GetDimensions();
       if (tensor.shape != expected) {
         throw Error("tensor {} has shape [{}], but the [model] table implies [{}]", spec.name,
@@ -211,14 +261,14 @@ void InitialWeights::AdaptModelTensors(const RunDefinition& definition) {
 }
 
 bool InitialWeights::ReadTensor(const std::string& name, std::span<float> values) const {
-  const auto found = tensors_.find(name);
-  if (found == tensors_.end()) return false;
-  const std::vector<size_t>& shape = found->second.shape;
-  if (std::reduce(shape.begin(), shape.end(), size_t{1}, std::multiplies()) != values.size()) {
-    return false;
-  }
+  if (!tensors_.contains(name)) return false;
   try {
-    ReadFloats(found->second, values);
+    const StoredTensor tensor = ReadVerifiedTensor(name);
+    const std::vector<size_t>& shape = tensor.shape;
+    if (std::reduce(shape.begin(), shape.end(), size_t{1}, std::multiplies()) != values.size()) {
+      return false;
+    }
+    ReadFloats(tensor, values);
     if (!std::all_of(values.begin(), values.end(),
                      [](float value) { return std::isfinite(value); })) {
       throw Error("a value is NaN or infinite");
@@ -229,13 +279,48 @@ bool InitialWeights::ReadTensor(const std::string& name, std::span<float> values
   return true;
 }
 
-ByteSpan InitialWeights::GetCodecState(Stage boundary, int rank) const {
-  const auto projector = tensors_.find(GetProjectorName(boundary));
-  const auto state = tensors_.find(GetCodecStateName(boundary));
-  if (projector == tensors_.end() || state == tensors_.end()) return {};
-  const std::vector<size_t>& shape = projector->second.shape;
-  const bool has_rank = shape.size() == 2 && shape[1] == static_cast<size_t>(rank);
-  return has_rank ? state->second.bytes.span() : ByteSpan();
+SharedBytes InitialWeights::GetCodecState(Stage boundary, int rank) const {
+  const std::string name = GetCodecStateName(boundary);
+  const bool has_rank = rank > 0 && GetColumnCount(GetProjectorName(boundary)) == rank;
+  return has_rank && tensors_.contains(name) ? ReadVerifiedTensor(name).bytes : SharedBytes();
+}
+
+void InitialWeights::CheckSubspacesAreKept(const RunDefinition& definition) const {
+  const StartingPoint& start = definition.starting_point;
+  if (start.ranks.empty()) return;
+  const CompressionLayout layout =
+      ResolveCompression(definition.compression, definition.GetPipelineShape());
+  if (layout.boundaries.size() < start.ranks.size()) {
+    throw Error(
+        "the model depends on the projectors of {} boundaries, but model.layers_per_stage has {}; "
+        "set compression.rank = 0 to discard them, which raises the loss",
+        start.ranks.size(), layout.boundaries.size());
+  }
+  for (Stage boundary; boundary.value() < std::ssize(start.ranks); ++boundary) {
+    const BoundaryLayout& own = layout.boundaries[boundary.value()];
+    const int rank = own.IsSubspace() ? own.rank : 0;
+    if (rank != start.ranks[boundary.value()]) {
+      throw Error(
+          "the model was trained with a subspace of rank {} at boundary {}, but this run would "
+          "have rank {}; leave compression.rank, compression.bits and compression.standard_model "
+          "unset, lower compression.ratio, or raise the tokens per step",
+          start.ranks[boundary.value()], boundary, rank);
+    }
+    if (rank > 0 && !tensors_.contains(GetCodecStateName(boundary))) {
+      throw Error("tensor {} is missing; name a directory that has the export's {}",
+                  GetCodecStateName(boundary), kCodecStatesFileName);
+    }
+    const std::string table_name = GetAnchorTableName(boundary + 1);
+    const int anchor_rank = layout.anchor_ranks[boundary.value() + 1];
+    const bool has_expansion = anchor_rank > 0 && anchor_rank < definition.model.hidden_size;
+    if (anchor_rank != GetColumnCount(table_name) ||
+        (has_expansion && definition.compression.axis_aligned != start.has_axis_aligned_anchors)) {
+      throw Error(
+          "this run would change the trained anchors of stage {}, which have rank {}; leave "
+          "compression.anchors, compression.anchor_rank and compression.axis_aligned unset",
+          boundary + 1, GetColumnCount(table_name));
+    }
+  }
 }
 
 }  // namespace farpipe

@@ -22,11 +22,14 @@ std::string GetCodecStateName(Stage boundary);
 // Reads the names and shapes of the tensors at `path`, and a sample of their values. Throws Error.
 StartingPoint InspectInitialWeights(const std::filesystem::path& path);
 
+// Returns the rank of each boundary's projector, or 0 if it has none.
+std::vector<int> ListSubspaceRanks(const RunDefinition& definition);
+
 // The weights that a run starts from: the output of `farpipe export`, or a checkpoint that
 // transformers wrote.
 class InitialWeights {
  public:
-  // Maps a safetensors file, or the weight files of a directory. Throws Error, naming the tensor
+  // Opens a safetensors file, or the weight files of a directory. Throws Error, naming the tensor
   // or the setting, unless they describe the model of `definition`.
   InitialWeights(const std::filesystem::path& path, const RunDefinition& definition);
 
@@ -39,17 +42,27 @@ class InitialWeights {
   bool has_untied_head() const { return has_untied_head_; }
 
   // Returns false, with `values` unchanged, if no tensor has this name and size. That happens only
-  // for anchor tables. Throws Error if a value is non-finite.
+  // for anchor tables. Throws Error if a value is non-finite, or if the tensor has changed since
+  // digest() was computed.
   bool ReadTensor(const std::string& name, std::span<float> values) const;
   // Empty if the weights have no projector of this rank at `boundary`.
-  ByteSpan GetCodecState(Stage boundary, int rank) const;
+  SharedBytes GetCodecState(Stage boundary, int rank) const;
+
+  // Throws Error if a run of `definition` would replace a trained projector or anchor table.
+  void CheckSubspacesAreKept(const RunDefinition& definition) const;
 
  private:
+  StoredTensor ReadAdaptedTensor(const std::string& name) const;
+  StoredTensor ReadVerifiedTensor(const std::string& name) const;
+  // Returns 0 unless `name` is a matrix.
+  int GetColumnCount(const std::string& name) const;
   void UntieHead();
   void AdaptModelTensors(const RunDefinition& definition);
 
   std::filesystem::path directory_;
-  TensorMap tensors_;
+  FileTensorMap tensors_;
+  std::map<std::string, StageShape> shared_head_shapes_;  // for the tensors whose heads repeat
+  std::map<std::string, Digest> tensor_digests_;
   Digest digest_;
   bool has_untied_head_ = false;
 };

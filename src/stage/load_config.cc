@@ -1,8 +1,10 @@
 #include "stage/load_config.h"
 
+#include <algorithm>
+
 #include "base/error.h"
 #include "config/settings_table.h"
-#include "data/data_tokenizer.h"
+#include "data/document_delimiters.h"
 #include "stage/initial_weights.h"
 #include "stage/transformers_config.h"
 
@@ -12,12 +14,24 @@ namespace {
 // Records the starting point, and takes each setting of the [model] table that is not given from
 // the initial weights' config.json.
 void AdoptModelSettings(Config& config) try {
-  config.definition.starting_point = InspectInitialWeights(config.data.initial_weights);
+  RunDefinition& definition = config.definition;
+  StartingPoint& start = definition.starting_point;
+  start = InspectInitialWeights(config.data.initial_weights);
+  // Fewer stages cannot keep the trained subspaces. An explicit rank of 0 asks for new ones.
+  if (definition.GetStageCount() <= std::ssize(start.ranks) &&
+      definition.compression.defaults.rank == 0 &&
+      config.given_settings.contains("compression.rank")) {
+    start.ranks.clear();
+  }
+  if (!start.ranks.empty() && !config.given_settings.contains("compression.anchors")) {
+    definition.compression.anchors = start.anchor_rank > 0;
+  }
   const std::optional<TransformersConfig> checkpoint =
       ReadTransformersConfig(config.data.initial_weights);
   if (!checkpoint) return;
-  RunDefinition source{.model = checkpoint->model};
-  const std::vector<Setting> targets = ListSettings(config.definition);
+  RunDefinition source;
+  source.model = checkpoint->model;
+  const std::vector<Setting> targets = ListSettings(definition);
   for (const Setting& setting : ListSettings(source)) {
     if (!setting.name.starts_with("model.") || config.given_settings.contains(setting.name))
       continue;
@@ -27,10 +41,27 @@ void AdoptModelSettings(Config& config) try {
   throw Error("data.initial_weights: {}", error.what());
 }
 
+// A run whose settings give the trained ranks anyway keeps the ID that earlier releases gave it.
+void AdoptSubspaceRanks(RunDefinition& definition) {
+  const std::vector<int>& ranks = definition.starting_point.ranks;
+  if (ranks.empty()) return;
+  std::vector<int> run_ranks = ListSubspaceRanks(definition);
+  if (run_ranks.size() < ranks.size() || std::equal(ranks.begin(), ranks.end(), run_ranks.begin()))
+    return;
+  std::ranges::copy(ranks, run_ranks.begin());
+  definition.origin.initial_ranks = run_ranks;
+}
+
 void AdoptEndOfDocumentToken(Config& config) try {
   TrainingSettings& training = config.definition.training;
-  if (!training.mask_documents || training.end_of_document_token >= 0) return;
-  training.end_of_document_token = FindEndOfDocumentId(config.data.train).value_or(-1);
+  if (!training.mask_documents || training.end_of_document_token >= 0 ||
+      training.start_of_document_token >= 0) {
+    return;
+  }
+  const DocumentDelimiters delimiters =
+      FindDocumentDelimiters(config.data.train, config.data.validation);
+  training.end_of_document_token = delimiters.end_id;
+  if (delimiters.end_id < 0) training.start_of_document_token = delimiters.start_id;
 } catch (const Error& error) {
   throw Error("training.end_of_document_token is not set, and cannot be taken from the data: {}",
               error.what());
@@ -43,10 +74,12 @@ Config CompleteConfig(Config config, const RunDefinition* stored) {
   if (stored == nullptr) AdoptEndOfDocumentToken(config);
   ResolveDefinition(config, stored);
   RunDefinition& definition = config.definition;
+  if (stored == nullptr) AdoptSubspaceRanks(definition);
   if (config.data.initial_weights.empty() || definition.origin.fork.step > 0) return config;
   try {
     definition.initial_weights =
         std::make_shared<const InitialWeights>(config.data.initial_weights, definition);
+    if (stored == nullptr) definition.initial_weights->CheckSubspacesAreKept(definition);
     definition.origin.initial_weights_digest = definition.initial_weights->digest().ToHex();
   } catch (const std::runtime_error& error) {  // An Error, or a filesystem_error.
     if (definition.origin.initial_weights_digest.empty()) {

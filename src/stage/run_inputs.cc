@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "data/document_delimiters.h"
 #include "stage/initial_weights.h"
 
 namespace farpipe {
@@ -17,11 +18,9 @@ RunInputs OpenConfiguredInputs(const Config& config,
                      initial_weights ? initial_weights->directory() : ""},
                     GetSamplingSettings(config.definition));
   const TrainingSettings& training = config.definition.training;
-  const std::optional<TokenizerIdentity>& tokenizer = dataset.tokenizer().identity;
-  if (training.mask_documents && tokenizer && tokenizer->end_of_document_id >= 0 &&
-      tokenizer->end_of_document_id != training.end_of_document_token) {
-    throw Error("training.end_of_document_token is {}, but the documents of data.train end with {}",
-                training.end_of_document_token, tokenizer->end_of_document_id);
+  if (training.mask_documents) {
+    CheckDocumentDelimiters({training.start_of_document_token, training.end_of_document_token},
+                            dataset.tokenizer());
   }
   RunInputs inputs = CreateRunInputs(config.definition, std::move(dataset));
   inputs.data = data;

@@ -1,5 +1,7 @@
 #include "stage/safetensors.h"
 
+#include <fcntl.h>
+
 #include <cmath>
 #include <cstring>
 #include <limits>
@@ -40,30 +42,39 @@ void ConvertElements(ByteSpan bytes, std::span<float> values, const Convert& con
 
 }  // namespace
 
-TensorMap ParseSafetensors(const SharedBytes& file) {
+StoredTensor FileTensor::ReadContent() const {
+  Bytes bytes(size_bytes);
+  file->ReadBytes(static_cast<int64_t>(offset_bytes), std::as_writable_bytes(std::span(bytes)));
+  return {dtype, shape, SharedBytes(std::move(bytes))};
+}
+
+FileTensorMap OpenSafetensors(const std::filesystem::path& path) {
+  const auto file = std::make_shared<const ReadOnlyFile>(path, O_NONBLOCK);  // A FIFO would block.
+  const auto file_size = static_cast<size_t>(file->size_bytes());
   HeaderSize header_size = std::numeric_limits<HeaderSize>::max();
-  if (file.size() >= sizeof(header_size)) {
-    std::memcpy(&header_size, file.span().data(), sizeof(header_size));
+  if (file_size >= sizeof(header_size)) {
+    file->ReadBytes(0, std::as_writable_bytes(std::span(&header_size, 1)));
   }
-  if (header_size > kMaxHeaderBytes || header_size > file.size() - sizeof(header_size)) {
-    throw Error("it is truncated, or is not a safetensors file");
+  if (header_size > kMaxHeaderBytes || header_size > file_size - sizeof(header_size)) {
+    throw Error("{}: it is truncated, or is not a safetensors file", file->name());
   }
   const size_t data_offset = sizeof(header_size) + header_size;
-  TensorMap tensors;
+  FileTensorMap tensors;
   try {
-    const auto header =
-        nlohmann::json::parse(AsText(file.span().subspan(sizeof(header_size), header_size)));
+    const auto header = nlohmann::json::parse(
+        file->ReadPrefix(static_cast<int64_t>(data_offset)).substr(sizeof(header_size)));
     for (const auto& entry : header.items()) {
       if (entry.key() == kMetadataKey) continue;
       const std::array<size_t, 2> range = entry.value().at("data_offsets");
-      if (range[0] > range[1] || range[1] > file.size() - data_offset) {
-        throw Error("it is truncated: tensor {} lies outside the file", entry.key());
+      if (range[0] > range[1] || range[1] > file_size - data_offset) {
+        throw Error("{}: it is truncated: tensor {} lies outside the file", file->name(),
+                    entry.key());
       }
-      tensors[entry.key()] = {entry.value().at("dtype"), entry.value().at("shape"),
-                              file.GetSlice(data_offset + range[0], range[1] - range[0])};
+      tensors[entry.key()] = {entry.value().at("dtype"), entry.value().at("shape"), file,
+                              data_offset + range[0], range[1] - range[0]};
     }
   } catch (const nlohmann::json::exception& error) {
-    throw Error("its safetensors header is malformed: {}", error.what());
+    throw Error("{}: its safetensors header is malformed: {}", file->name(), error.what());
   }
   return tensors;
 }

@@ -2,11 +2,13 @@
 
 #include <filesystem>
 #include <map>
+#include <memory>
 #include <span>
 #include <string>
 #include <vector>
 
 #include "base/bytes.h"
+#include "data/read_only_file.h"
 
 namespace farpipe {
 
@@ -19,9 +21,22 @@ struct StoredTensor {
 
 using TensorMap = std::map<std::string, StoredTensor>;
 
-// The tensors share the storage of `file`. Throws Error if the header is malformed or a tensor
-// lies outside the file.
-TensorMap ParseSafetensors(const SharedBytes& file);
+// A tensor whose bytes are still in their file, which another process may change.
+struct FileTensor {
+  std::string dtype;
+  std::vector<size_t> shape;
+  std::shared_ptr<const ReadOnlyFile> file;
+  size_t offset_bytes = 0;
+  size_t size_bytes = 0;
+
+  // Throws Error if the file cannot be read, or has become shorter.
+  StoredTensor ReadContent() const;
+};
+
+using FileTensorMap = std::map<std::string, FileTensor>;
+
+// Reads the header. Throws Error if it is malformed or a tensor lies outside the file.
+FileTensorMap OpenSafetensors(const std::filesystem::path& path);
 
 // Replaces `path` once the new file is complete.
 void WriteSafetensors(const std::filesystem::path& path, const TensorMap& tensors);

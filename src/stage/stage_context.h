@@ -34,6 +34,7 @@ struct Parameter {
   float initial_mean = 0;
   float initial_deviation = 0;
   UpdateRule rule = UpdateRule::kAdamW;
+  int64_t moment_reset_step = 0;  // After this step, AdamW's moments were zero.
   double peak_learning_rate = 0;
   double weight_decay = 0;
   // Where each slot starts in the state's encoding; 0 for a slot that the parameter does not have.

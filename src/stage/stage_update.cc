@@ -42,7 +42,8 @@ CodecStatePtr CreateInitialCodecState(const StageContext& context, ThreadPool& p
   const auto& initial_weights = context.definition->initial_weights;
   const int rank = context.output_codec->layout().rank;
   return context.output_codec->CreateInitialState(
-      pool, initial_weights ? initial_weights->GetCodecState(context.stage, rank) : ByteSpan());
+      pool,
+      initial_weights ? initial_weights->GetCodecState(context.stage, rank).span() : ByteSpan());
 }
 
 void CopySlot(std::span<const float> source, std::span<float> destination) {
@@ -106,7 +107,7 @@ std::map<std::string, double> UpdateParameters(const StageContext& context,
     const ArrayUpdate weights = get_array(Slot::kWeights);
     UpdateTensor(context.definition->optimizer,
                  {.rule = parameter.rule,
-                  .step = step,
+                  .step = step - parameter.moment_reset_step,
                   .learning_rate = parameter.peak_learning_rate * schedule_factor,
                   .weight_decay = parameter.weight_decay,
                   .gradient_scale = ComputeClipScale(*context.definition, gradient_norm),

@@ -158,6 +158,7 @@ ModelSettings ReadModelSettings(const Json& config) {
   model.attention_bias = ReadValue<bool>(config, "attention_bias", false);
   model.rms_norm_eps = ReadValue<double>(config, "rms_norm_eps");
   model.max_position_embeddings = ReadValue<int>(config, "max_position_embeddings", 0);
+  model.sliding_window = ReadSlidingWindow(config);
   ReadRotaryPositions(config, model);
   return model;
 }
@@ -183,8 +184,9 @@ std::optional<TransformersConfig> ReadTransformersConfig(
   const std::string text = ReadTextFile(path, kMaxConfigBytes);
   try {
     const Json config = ApplyDefaults(Json::parse(text));
-    return TransformersConfig{path, ReadModelSettings(config), ReadSlidingWindow(config),
-                              ReadValue<bool>(config, "tie_word_embeddings", false)};
+    return TransformersConfig{path, ReadModelSettings(config),
+                              ReadValue<bool>(config, "tie_word_embeddings", false),
+                              ReadValue<std::string>(config, "transformers_weights", "")};
   } catch (const Json::exception& error) {
     throw Error("{} is malformed: {}", path.string(), error.what());
   } catch (const Error& error) {
@@ -194,11 +196,12 @@ std::optional<TransformersConfig> ReadTransformersConfig(
 
 void CheckSameModel(const TransformersConfig& config, const RunDefinition& definition) {
   const std::string path = config.path;
-  if (config.sliding_window > 0 && config.sliding_window < definition.training.sequence_length) {
+  const int window = config.model.sliding_window;
+  if (window > 0 && window < definition.training.sequence_length) {
     throw Error(
         "{} has sliding_window = {}, which is supported only if training.sequence_length ({}) is "
         "at most that",
-        path, config.sliding_window, definition.training.sequence_length);
+        path, window, definition.training.sequence_length);
   }
   if (config.model.GetLayerCount() != definition.model.GetLayerCount()) {
     throw Error("{} has num_hidden_layers = {}, but model.layers_per_stage adds up to {}", path,

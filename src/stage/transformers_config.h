@@ -12,9 +12,9 @@ namespace farpipe {
 
 struct TransformersConfig {
   std::filesystem::path path;
-  ModelSettings model;     // With all layers in one stage.
-  int sliding_window = 0;  // The shortest of any layer; 0 if every layer attends to all tokens.
+  ModelSettings model;  // With all layers in one stage.
   bool has_tied_head = false;
+  std::string weights_name;  // Of the safetensors file or index, unless it has the default name.
 };
 
 // Reads the config.json in the directory `weights_path`, or beside that file. Returns nothing if

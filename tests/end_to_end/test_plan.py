@@ -59,3 +59,10 @@ def test_ratios_follow_the_loss_budget(run):
     plans = {max_percent: propose(max_percent) for max_percent in [0, 0.5, 10]}
     assert all(plan["loss_gap_percent"] <= max_percent for max_percent, plan in plans.items())
     assert plans[0]["step_seconds"] > plans[0.5]["step_seconds"] > plans[10]["step_seconds"]
+
+
+def test_document_masks_need_no_token_files(run):
+    run.configure([create_worker(f"m{stage}", stage, "east") for stage in range(3)],
+                  {"training.mask_documents": True, "data.train": "absent/*.bin"})
+    check_success(run_farpipe("plan", run.config_path, "--output", run.directory / "plan.toml"))
+    assert "mask_documents = true" in (run.directory / "plan.toml").read_text()

@@ -35,8 +35,9 @@ def create_checkpoint(directory, model_type, weight_deviation):
     model.save_pretrained(directory, max_shard_size="100KB")
 
 
-def describe_settings(directory):
-    tokenizer = transformers.AutoTokenizer.from_pretrained(directory)
+def describe_settings(directory, class_name="AutoTokenizer"):
+    """PreTrainedTokenizerFast has the rules of tokenizer.json, as training does."""
+    tokenizer = getattr(transformers, class_name).from_pretrained(directory)
     config = transformers.AutoConfig.from_pretrained(directory)
     generation_config = transformers.GenerationConfig.from_pretrained(directory)
     return {"class": type(tokenizer).__name__,

@@ -60,8 +60,9 @@ def check_exports(directory):
         shutil.rmtree(directory / "removed")
         export_model(directory / f"run_{name}", directory / f"export_{name}")
     results = call_client("imported_client.py", [
-        ["describe_settings", directory / name]
-        for name in ["llama", "qwen2", "export_llama", "export_qwen2"]])
+        ["describe_settings", directory / f"{prefix}{name}", class_name]
+        for prefix, class_name in [("", "PreTrainedTokenizerFast"), ("export_", "AutoTokenizer")]
+        for name in WEIGHT_DEVIATIONS])
     assert results[:2] == results[2:]
     assert results[0]["ids"][0] == 256 and results[0]["chat"][-1] == 258
 
@@ -70,7 +71,10 @@ def check_exports(directory):
                                        "data.train": "given/train_*.bin", "data.validation": []})
     export = export_model(directory / "scratch", directory / "export_scratch")
     assert json.loads((export / "config.json").read_text())["eos_token_id"] == 258
-    for name in ["tokenizer.json", "tokenizer_config.json", "chat_template.jinja"]:
+    # Those documents have no start token.
+    assert json.loads((export / "tokenizer.json").read_text()) == {
+        **json.loads((directory / "llama/tokenizer.json").read_text()), "post_processor": None}
+    for name in ["tokenizer_config.json", "chat_template.jinja"]:
         assert (export / name).read_bytes() == (directory / "llama" / name).read_bytes()
 
 

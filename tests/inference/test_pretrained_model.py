@@ -44,7 +44,8 @@ def test_pretrained_model_keeps_its_loss_and_its_tokenizer(tmp_path, monkeypatch
     sequences = [tokens[first:first + SEQUENCE_LENGTH + 1]
                  for first in range(0, len(tokens) - 1, SEQUENCE_LENGTH)]
     expected_loss, expected_settings = call_client("imported_client.py", [
-        ["compute_loss", MODEL_DIRECTORY, sequences], ["describe_settings", MODEL_DIRECTORY]])
+        ["compute_loss", MODEL_DIRECTORY, sequences],
+        ["describe_settings", MODEL_DIRECTORY, "PreTrainedTokenizerFast"]])
 
     frozen = {"optimizer.name": "adamw", "optimizer.learning_rate": 0}
     for precision, tolerance in [("bf16", 1e-3), ("int8", 5e-3)]:

@@ -59,14 +59,18 @@ def test_exported_tokenizers_give_the_ids_of_training(tmp_path, monkeypatch):
     for name in TOKENIZERS:
         directory = tmp_path / name
         path = directory / ("tokenizer.json" if name.endswith("json") else "tokenizer.model")
+        options = ["--start-token", ""] if name == "byte_level_json" else []
         check_success(run_farpipe("prepare", input_path, "--tokenizer", path, "--threads", 2,
-                                  "--output", directory / "corpus"))
+                                  "--output", directory / "corpus", *options))
         train_model(directory, "run", {**SETTINGS, "model.qkv_bias": name == "llama"})
         export_model(directory / "run", directory / "export")
     results = call_libraries([["encode_documents", tmp_path / name / "export", DOCUMENTS]
                               for name in TOKENIZERS])
     for name, result in zip(TOKENIZERS, results):
         expected = read_documents(tmp_path / name / "corpus", result["end_id"])
+        if name == "metaspace_json":  # Its start token replaces the preceding end token.
+            assert {tokens[1] for tokens in expected} == {1}
+            expected = [tokens[1:] for tokens in expected]
         assert [text[:80] for text, tokens in zip(DOCUMENTS, result["tokens"])
                 if tokens not in expected] == [], name
         assert len(expected) == len(DOCUMENTS)

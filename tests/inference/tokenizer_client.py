@@ -16,7 +16,7 @@ def train_sentencepiece(directory, text_path, options):
 
 
 def train_tokenizer_json(directory, text_path, options):
-    """The result truncates, pads and adds a start token, none of which training may do."""
+    """The result adds a start token. It also truncates and pads, which training may not do."""
     tokenizer = tokenizers.Tokenizer(tokenizers.models.BPE(unk_token="<unk>"))
     alphabet = []
     if options["pre_tokenizer"] == "ByteLevel":

@@ -24,13 +24,22 @@ void ThrowIfFailed(const sentencepiece::util::Status& status, std::string_view o
 
 class SentencePieceTokenizer : public Tokenizer {
  public:
-  explicit SentencePieceTokenizer(TokenizerFile file) : file_(std::move(file)) {
+  SentencePieceTokenizer(TokenizerFile file, const std::set<std::string>& special_tokens)
+      : file_(std::move(file)) {
     if (!processor_.LoadFromSerializedProto(file_.content).ok()) {
       throw Error("{} is not a SentencePiece model or a tokenizer.json", file_.name);
     }
     context_token_count_ = std::ssize(EncodeWithLibrary(kContinuationContext));
     const SentencePieceModel model(file_.content);
     if (WordSplitter::SupportsModel(model)) word_splitter_.emplace(model);
+    const DocumentTokens markers = file_.document_tokens.value_or(DocumentTokens());
+    for (int32_t id = 0; id < std::ssize(model.pieces); ++id) {
+      const SentencePieceModel::Piece& piece = model.pieces[id];
+      if (piece.type == SentencePieceModel::PieceType::kUserDefined &&
+          (special_tokens.contains(piece.text) || id == markers.start_id || id == markers.end_id)) {
+        spellings_[id] = SpellText(piece.text);
+      }
+    }
     if (!model.IsLossless()) return;
     for (const char byte : kSpaceSymbol) {
       space_symbol_tokens_.push_back(
@@ -62,6 +71,14 @@ class SentencePieceTokenizer : public Tokenizer {
   std::vector<int32_t> EncodeWithLibrary(std::string_view text) const {
     std::vector<int32_t> tokens;
     ThrowIfFailed(processor_.Encode(text, &tokens), "encode text");
+    return tokens;
+  }
+
+  std::vector<int32_t> SpellText(std::string_view text) const {
+    std::vector<int32_t> tokens;
+    VisitCharacters(text, [&](std::string_view character) {
+      AppendSegment({character, false}, tokens);
+    });
     return tokens;
   }
 
@@ -98,15 +115,22 @@ class SentencePieceTokenizer : public Tokenizer {
         input.starts_document
             ? EncodeWithLibrary(input.text)
             : EncodeWithLibrary(std::string(kContinuationContext).append(input.text));
-    tokens.insert(tokens.end(),
-                  encoded.begin() + (input.starts_document ? 0 : context_token_count_),
-                  encoded.end());
+    for (const int32_t id :
+         std::span(encoded).subspan(input.starts_document ? 0 : context_token_count_)) {
+      if (const auto spelling = spellings_.find(id); spelling != spellings_.end()) {
+        tokens.insert(tokens.end(), spelling->second.begin(), spelling->second.end());
+      } else {
+        tokens.push_back(id);
+      }
+    }
   }
 
   TokenizerFile file_;
   sentencepiece::SentencePieceProcessor processor_;
   ptrdiff_t context_token_count_ = 0;
   std::vector<int32_t> space_symbol_tokens_;  // empty unless the model is lossless
+  // The library always matches user-defined symbols, so the special ones are spelled afterwards.
+  std::map<int32_t, std::vector<int32_t>> spellings_;
   std::optional<WordSplitter> word_splitter_;
   mutable ObjectPool<WordCache> caches_;
 };
@@ -120,6 +144,7 @@ std::unordered_set<std::string_view> SelectFrequentCharacters(
     VisitCharacters(sample, [&](std::string_view character) { ++counts[character]; });
     size_bytes += std::ssize(sample);
   }
+  counts.erase(kContinuationContext);  // It must merge with nothing.
   std::vector<std::pair<int64_t, std::string_view>> ranking;
   for (const auto& [character, count] : counts) {
     if (count >= size_bytes / kMinFrequencyDivisor) ranking.emplace_back(count, character);
@@ -156,8 +181,9 @@ class SampleIterator : public sentencepiece::SentenceIterator {
   size_t index_ = 0;
 };
 
-std::unique_ptr<Tokenizer> LoadModel(const TokenizerFile& file) {
-  return std::make_unique<SentencePieceTokenizer>(file);
+std::unique_ptr<Tokenizer> LoadModel(const TokenizerFile& file,
+                                     const std::set<std::string>& special_tokens) {
+  return std::make_unique<SentencePieceTokenizer>(file, special_tokens);
 }
 
 std::unique_ptr<Tokenizer> TrainModel(const std::vector<std::string>& samples, int vocab_size) {
@@ -184,7 +210,7 @@ std::unique_ptr<Tokenizer> TrainModel(const std::vector<std::string>& samples, i
   std::string model;
   ThrowIfFailed(sentencepiece::SentencePieceTrainer::Train(options, &iterator, &model),
                 "train the tokenizer");
-  return LoadModel({.name = "the trained tokenizer", .content = model});
+  return LoadModel({.name = "the trained tokenizer", .content = model}, {});
 }
 
 }  // namespace
