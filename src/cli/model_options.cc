@@ -3,6 +3,7 @@
 #include <CLI/CLI.hpp>
 
 #include "base/permissions.h"
+#include "data/tokenizer_merge.h"
 #include "data/tokenizer_record.h"
 #include "data/vocabulary.h"
 #include "model/fingerprint.h"
@@ -11,6 +12,20 @@
 #include "trainer/run_report.h"
 
 namespace farpipe {
+namespace {
+
+// A worker that joined without the initial weights has recorded only the data's settings.
+void AdoptChatTemplate(const std::vector<CheckpointSource>& sources, TokenizerFile& file) {
+  for (const CheckpointSource& source : sources) {
+    if (!ReadChatTemplates(file).empty()) return;
+    std::optional<TokenizerFile> other = FindRecordedTokenizer({source}).file;
+    if (!other || ReadChatTemplates(*other).empty()) continue;
+    MergeCorpusSettings(file, *other);
+    file = std::move(*other);
+  }
+}
+
+}  // namespace
 
 std::vector<CheckpointSource> ModelOptions::ListSources() const {
   std::vector<CheckpointSource> holders;
@@ -26,19 +41,22 @@ StoredModel ModelOptions::LoadModel() const {
   SelectVerifiedIsa();
   const std::vector<CheckpointSource> holders = ListSources();
   // The tokenizer comes first, because running workers may exit during a long download.
-  DataTokenizer tokenizer;
+  std::vector<CheckpointSource> tokenizer_sources;
   for (const std::string& source : sources) {
-    if (secret_file.empty() && !tokenizer.FindDigest()) tokenizer = ReadRecordedTokenizer(source);
+    if (!secret_file.empty()) break;
+    tokenizer_sources.push_back(
+        {.name = source, .read_tokenizer = [&source] { return ReadRecordedTokenizer(source); }});
   }
-  if (!tokenizer.file) {
-    DataTokenizer recorded = FindRecordedTokenizer(holders);
-    if (recorded.FindDigest()) tokenizer = std::move(recorded);
-  }
+  tokenizer_sources.insert(tokenizer_sources.end(), holders.begin(), holders.end());
+  DataTokenizer tokenizer = FindRecordedTokenizer(tokenizer_sources);
   CommittedStep committed =
       LoadCommittedStep(holders, step > 0 ? std::optional(Step(step)) : std::nullopt);
   if (!tokenizer.file) {
     DataTokenizer of_data = IdentifyDataTokenizer(committed);
     if (of_data.FindDigest()) tokenizer = std::move(of_data);
+  }
+  if (tokenizer.file && !committed.definition.origin.initial_weights_digest.empty()) {
+    AdoptChatTemplate(tokenizer_sources, *tokenizer.file);
   }
   return {std::move(committed), std::move(tokenizer)};
 }

@@ -183,8 +183,7 @@ StartingPoint InspectInitialWeights(const Path& path) {
 }
 
 InitialWeights::InitialWeights(const Path& path, const RunDefinition& definition)
-    : directory_(std::filesystem::is_directory(path) ? path : path.parent_path()),
-      tensors_(OpenTensors(path)) {
+    : tensors_(OpenTensors(path)) {
   if (const std::optional<TransformersConfig> config = ReadTransformersConfig(path)) {
     CheckSameModel(*config, definition);
     if (config->has_tied_head) UntieHead();

@@ -33,8 +33,6 @@ class InitialWeights {
   // or the setting, unless they describe the model of `definition`.
   InitialWeights(const std::filesystem::path& path, const RunDefinition& definition);
 
-  const std::filesystem::path& directory() const { return directory_; }
-
   // Covers the tensors' names, types and values, but not their division into files.
   const Digest& digest() const { return digest_; }
 
@@ -59,7 +57,6 @@ class InitialWeights {
   void UntieHead();
   void AdaptModelTensors(const RunDefinition& definition);
 
-  std::filesystem::path directory_;
   FileTensorMap tensors_;
   std::map<std::string, StageShape> shared_head_shapes_;  // for the tensors whose heads repeat
   std::map<std::string, Digest> tensor_digests_;

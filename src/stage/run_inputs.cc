@@ -8,15 +8,21 @@
 namespace farpipe {
 namespace {
 
+// A fork does not open the initial weights, but a worker that joins it records their tokenizer.
+std::filesystem::path FindCheckpointDirectory(const Config& config) {
+  const std::filesystem::path path = config.data.initial_weights;
+  std::error_code ignored;
+  if (config.definition.origin.initial_weights_digest.empty() || !exists(path, ignored)) return {};
+  return is_directory(path, ignored) ? path : path.parent_path();
+}
+
 RunInputs OpenConfiguredInputs(const Config& config,
                                const std::filesystem::path& record_directory) {
   const DataConfig& data = config.data;
   if (data.train.empty()) throw Error("data.train must name at least one shard");
-  const auto& initial_weights = config.definition.initial_weights;
-  Dataset dataset =
-      Dataset::Open({data.train, data.validation, data.train_weights, record_directory,
-                     initial_weights ? initial_weights->directory() : ""},
-                    GetSamplingSettings(config.definition));
+  Dataset dataset = Dataset::Open({data.train, data.validation, data.train_weights,
+                                   record_directory, FindCheckpointDirectory(config)},
+                                  GetSamplingSettings(config.definition));
   const TrainingSettings& training = config.definition.training;
   if (training.mask_documents) {
     CheckDocumentDelimiters({training.start_of_document_token, training.end_of_document_token},

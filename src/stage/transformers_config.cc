@@ -165,9 +165,10 @@ ModelSettings ReadModelSettings(const Json& config) {
 
 Json DescribeRopeScaling(const RopeScaling& scaling) {
   if (scaling.factor == 1) return nullptr;
+  constexpr double kMinLowFrequencyFactor = 1e-12;  // transformers divides by it.
   return {{"rope_type", "llama3"},
           {"factor", scaling.factor},
-          {"low_freq_factor", scaling.low_frequency_factor},
+          {"low_freq_factor", std::max(scaling.low_frequency_factor, kMinLowFrequencyFactor)},
           {"high_freq_factor", scaling.high_frequency_factor},
           {"original_max_position_embeddings", scaling.original_length}};
 }

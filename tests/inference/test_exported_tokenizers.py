@@ -235,3 +235,32 @@ def test_generate_starts_and_stops_like_the_export(tmp_path, sources):
     assert texts[:3] == expected
     assert texts[3:] == prompts * 2
     assert first_export["stop_ids"] == second_export["stop_ids"] == list(range(2, 400))
+
+
+@pytest.mark.parametrize("has_weights", [True, False])
+def test_record_that_starts_after_a_fork_loses_no_chat_template(tmp_path, sources, has_weights):
+    (tmp_path / "base").mkdir()
+    shutil.copy(sources / "chat/tokenizer.json", tmp_path / "base")
+    shutil.copytree(sources / "chat", tmp_path / "chat")
+    prepare_texts(tmp_path / "base", tmp_path / "corpus", [BASE_END])
+    train_model(tmp_path, "run", create_settings(tmp_path, "chat", ["corpus"]))
+    check_success(fork_run(tmp_path))
+    arguments = []
+    if not has_weights:
+        arguments = [shutil.copytree(tmp_path / "run", tmp_path / "other")]
+        shutil.rmtree(tmp_path / "chat")
+    shutil.rmtree(tmp_path / "run/tokenizer")  # As on a worker that joins the fork.
+    check_success(fork_run(tmp_path))
+    export = export_model(tmp_path / "run", tmp_path / "export", *arguments)
+    assert "chat_template" in json.loads((export / "tokenizer_config.json").read_text())
+    assert (export / "generation_config.json").exists()
+
+
+def test_export_with_a_low_frequency_factor_of_zero_loads(tmp_path, sources):
+    prepare_texts(sources / "chat", tmp_path / "corpus", [])
+    train_model(tmp_path, "run", create_settings(
+        sources, {"model.rope_scaling.factor": 8, "model.rope_scaling.low_freq_factor": 0},
+        ["corpus"]))
+    export = export_model(tmp_path / "run", tmp_path / "export")
+    [text] = call_client("chat_client.py", [["generate_text", export, "The", 1]])
+    assert text.startswith("The")
