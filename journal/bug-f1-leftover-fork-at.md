@@ -8,4 +8,6 @@
 
 **Fix.** A fork stores the `--fork-at`, `--set` and `--revert` options that made it, and `fork_arguments.json` those that a directory has followed. They resume or are refused, and never fork again. In a directory without that record, options count as used if a fork has their step and values. The cost: to fork again at one step, the change must be given with `--set`.
 
+A random schedule with edited files then showed that a new worker with such a command never joined: no single run had both the step and the file's settings. It now matches a peer's history as a restarted worker matches its own.
+
 **Test.** `test_leftover_fork_options_do_not_fork_again`, `test_train_refuses_used_fork_options_after_an_edit`.

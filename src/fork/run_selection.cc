@@ -393,6 +393,10 @@ WorkerRun SelectWorkerRun(Config config, const RunHistory& history, const fs::pa
   return waiting;
 }
 
+bool MatchesForkCommand(const RunHistory& history, const Config& config, Step fork_step) {
+  return RunRequest{config, {}, fork_step}.MatchesAny(history);
+}
+
 RunCommit SelectSurveyedCommit(const ForkSurvey& survey, const RunHistory& history,
                                bool requires_all_stages) {
   CheckpointInventory inventory = survey.inventory;

@@ -51,6 +51,10 @@ WorkerRun SelectWorkerRun(Config config, const RunHistory& history,
                           const std::filesystem::path& state_directory, int home_stage,
                           std::optional<Step> fork_step, bool is_switching);
 
+// Whether `history` has the fork of a command's --fork-at, and a run from then on has the settings
+// of its configuration file.
+bool MatchesForkCommand(const RunHistory& history, const Config& config, Step fork_step);
+
 // Returns the commit that a fork of `history` at the survey's step starts from. Throws Error; see
 // RetainedCommits.
 RunCommit SelectSurveyedCommit(const ForkSurvey& survey, const RunHistory& history,

@@ -17,6 +17,14 @@ int ReadStoreIndex(FileSystem& file_system, const std::filesystem::path& directo
   return 0;  // SwitchToFork repairs the directory.
 }
 
+// A running worker may delete the file at any time.
+uint64_t ReadFileSize(FileSystem& file_system, const std::filesystem::path& path) try {
+  return file_system.OpenFile(path, OpenMode::kRead)->GetSize();
+} catch (const FileError& error) {
+  if (error.error_number() != ENOENT) throw;
+  return 0;
+}
+
 }  // namespace
 
 uint64_t EstimateCheckpointBytes(const RetentionPolicy& policy, uint64_t state_size_bytes,
@@ -55,8 +63,8 @@ void CheckFreeSpace(FileSystem& file_system, const std::filesystem::path& direct
   uint64_t linked_bytes = 0;
   for (const std::string& name : file_system.ListDirectory(checkpoint_directory)) {
     const std::filesystem::path path = checkpoint_directory / name;
-    if (!ParseCheckpointFileSuffix(name) || !file_system.Exists(path)) continue;
-    const uint64_t size_bytes = file_system.OpenFile(path, OpenMode::kRead)->GetSize();
+    if (!ParseCheckpointFileSuffix(name)) continue;
+    const uint64_t size_bytes = ReadFileSize(file_system, path);
     const Step step = ParseCheckpointFileStep(name);
     const bool is_kept = run_index > 0 && store_index <= run_index &&
                          IsInLine(history, store_index, step) &&

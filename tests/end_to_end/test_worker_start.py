@@ -110,7 +110,9 @@ def test_leftover_fork_options_do_not_fork_again(run, group):
     live_step = group.fork("a", {}, run.config_path)
     group.wait_for_step("a", live_step + 5, run_count=3)
     assert list_fork_steps(group, "a") == [5, live_step]
-    group.kill("a")
+    group.start_worker("c", 0, "ab", *FORK_OPTIONS)
+    group.wait_for_step("c", live_step + 5, run_count=3)
+    group.kill("a", "c")
     write_shard(run.directory / "train.bin", generate_tokens(10000, seed=3))
     group.start_worker("a", 0, "ab", *FORK_OPTIONS)
     group.wait_for_log("a", "waiting for its data: ")

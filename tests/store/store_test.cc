@@ -391,6 +391,13 @@ TEST_F(StoreTest, FreeSpaceCountsExistingCheckpoints) {
               ThrowsMessage<Error>(HasSubstr("/runs/new/worker needs")));
 }
 
+TEST_F(StoreTest, FreeSpaceIgnoresACheckpointThatIsDeletedMeanwhile) {
+  file_system_.SetFaultHook([](FileOperation /*operation*/, const std::filesystem::path& path) {
+    if (path.extension() == ".checkpoint") throw FileError("open", path, ENOENT);
+  });
+  EXPECT_NO_THROW(CheckFreeSpace(file_system_, "/runs/worker", 1));
+}
+
 TEST_F(StoreTest, FreeSpaceExcludesCheckpointsThatAParentLinks) {
   const std::filesystem::path directory = "/runs/worker/parents/0/checkpoints";
   const std::filesystem::path path = reader_.GetCheckpointPath(checkpoint_.entry.info);
