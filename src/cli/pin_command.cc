@@ -35,11 +35,18 @@ struct StoredSteps {
   PinSet pins;
   Step commit_step;
   size_t stage_count = 0;
-  // Set for workers of a cluster that has further ones. A worker may lack a step that others keep.
+  // Set for running workers of a larger cluster. A worker may lack a step that others keep.
   std::optional<RetentionPolicy> cluster_policy;
   StagesByStep stages;                        // The committed checkpoints of the current line.
   std::map<int, StagesByStep> pinned_stages;  // Those of GetPinnedDirectory, by the run's index.
 };
+
+bool IsWorkerRunning(const Path& directory) try {
+  GetPosixFileSystem().LockDirectory(directory);
+  return false;
+} catch (const DirectoryInUseError&) {
+  return true;
+}
 
 // Throws Error if they belong to different runs, or to rival forks.
 std::vector<Path> FindStateDirectories(const PinOptions& options) {
@@ -107,6 +114,7 @@ std::optional<RetentionPolicy> ReadClusterPolicy(const PinOptions& options,
   for (const Path& directory : options.directories) {
     auto policy = RetentionFiles(GetPosixFileSystem(), directory).ReadPolicy();
     if (!policy || ReadCurrentRunIndex(directory) != GetCurrentRunIndex(history)) continue;
+    if (!IsWorkerRunning(directory)) continue;
     policy->origin_steps = ListOriginSteps(history);
     return policy;
   }
@@ -145,8 +153,8 @@ PinSet CreateChanges(const PinOptions& options, const StoredSteps& stored) {
       if (!pinned_steps.contains(step) && !IsKeptByRun(stored, step)) {
         throw Error(
             "no given directory has a checkpoint of step {}, and the run does not retain one at "
-            "its commit of step {} or the step precedes a fork; name a directory that stores it. "
-            "Without --step, `farpipe pin` lists the steps that have one",
+            "its commit of step {}, the step precedes a fork, or no given worker is running; name "
+            "a directory that stores it. Without --step, `farpipe pin` lists the stored steps",
             step, stored.commit_step);
       }
       changes.insert({value, GetCurrentRunIndex(stored.history),
@@ -182,13 +190,6 @@ void CompleteSwitch(const Path& directory) try {
   SwitchToFork(directory, DirectoryKind::kState, history);
 } catch (const DirectoryInUseError&) {
   // Its worker completes the switch.
-}
-
-bool IsWorkerRunning(const Path& directory) try {
-  GetPosixFileSystem().LockDirectory(directory);
-  return false;
-} catch (const DirectoryInUseError&) {
-  return true;
 }
 
 // Returns why a change of the pins may not take effect, or nothing.

@@ -1,7 +1,11 @@
 """`farpipe pin` confirms only pins that take effect."""
 
+import contextlib
+
+import pytest
 from fork_helpers import ALL_SNAPSHOTS, WorkerGroup, list_pins, train
-from launched_run import ENDLESS_RUN, FIXED_STAGES, check_success, run_farpipe
+from known_bugs import expect_failure
+from launched_run import ENDLESS_RUN, FIXED_STAGES, check_success, run_farpipe, wait_until
 
 
 def start_two_stages(run, settings):
@@ -40,3 +44,19 @@ def test_snapshot_that_expired_before_a_rollback_is_refused(run):
     assert group.wait_for_exit() == [0, 0]
     result = run_farpipe("pin", group.get_directory("a"), "--step", 15)
     assert result.returncode == 1 and "has a checkpoint of step 15" in result.stderr
+
+
+@pytest.mark.parametrize("is_running", [True, False])
+def test_snapshot_that_expired_under_earlier_settings_is_refused(run, is_running):
+    group = start_two_stages(run, {"checkpoint.history_mib": 0})
+    group.wait_for_step("b", 60)
+    wait_until(lambda: not group.list_holders(5, 0) + group.list_holders(5, 1), "step 5 expires")
+    group.kill("a", "b")
+    for stage, name in enumerate("ab"):
+        group.start(name, stage, "--set=checkpoint.keep_snapshots=1000")
+    group.wait_for_step("a", len(group.read_commits("a")) + 5)
+    if not is_running:
+        group.kill("a", "b")
+    result = run_farpipe("pin", group.get_directory("a"), "--step", 5)
+    with expect_failure("F17") if is_running else contextlib.nullcontext():
+        assert result.returncode == 1 and "step 5:" not in list_pins(group.get_directory("a"))
