@@ -65,4 +65,14 @@ void AppendTextFile(const std::filesystem::path& path, std::string_view text) {
   WriteToFile(path, "abe", {&text, 1});
 }
 
+size_t WriteToDescriptor(int descriptor, std::string_view text) {
+  size_t offset = 0;
+  while (offset < text.size()) {
+    const ssize_t size = TEMP_FAILURE_RETRY(write(descriptor, &text[offset], text.size() - offset));
+    if (size < 0) break;
+    offset += size;
+  }
+  return offset;
+}
+
 }  // namespace farpipe

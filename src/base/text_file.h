@@ -19,4 +19,7 @@ void WriteTextFile(const std::filesystem::path& path, std::string_view text);
 void WriteFileParts(const std::filesystem::path& path, std::span<const std::string_view> parts);
 void AppendTextFile(const std::filesystem::path& path, std::string_view text);
 
+// Returns the number of bytes written. If that is less than `text.size()`, errno has the cause.
+size_t WriteToDescriptor(int descriptor, std::string_view text);
+
 }  // namespace farpipe

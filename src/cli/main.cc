@@ -1,14 +1,33 @@
+#include <fcntl.h>
 #include <fmt/core.h>
 #include <sys/prctl.h>
+#include <unistd.h>
 
 #include <CLI/CLI.hpp>
 #include <cerrno>
+#include <cstring>
 #include <exception>
 
+#include "base/error.h"
+#include "base/log_output.h"
 #include "cli/commands.h"
 #include "cli/version.h"
 
 namespace {
+
+// Otherwise a file would get the number of a closed stream, and receive its output.
+void ReserveStandardDescriptors() {
+  for (const int descriptor : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    if (fcntl(descriptor, F_GETFD) < 0) open("/dev/null", O_RDONLY);
+  }
+}
+
+void FlushStandardOutput() {
+  if (std::fflush(stdout) != 0) {
+    throw farpipe::Error("cannot write to standard output: {}", std::strerror(errno));
+  }
+  if (std::ferror(stdout) != 0) throw farpipe::Error("cannot write to standard output");
+}
 
 // A usage error has status 1 like any other, so that a supervisor does not restart the command.
 int RunCommand(CLI::App& app, int argc, char** argv) {
@@ -29,6 +48,7 @@ int RunCommand(CLI::App& app, int argc, char** argv) {
 int main(int argc, char** argv) {
   // A process that has restarted itself is named "exe".
   prctl(PR_SET_NAME, program_invocation_short_name);
+  ReserveStandardDescriptors();
   try {
     CLI::App app("Trains one language model as a pipeline across machines joined by slow links.",
                  "farpipe");
@@ -48,9 +68,13 @@ int main(int argc, char** argv) {
     farpipe::AddEvaluateCommand(app);
     farpipe::AddGenerateCommand(app);
     farpipe::AddExportCommand(app);
-    return RunCommand(app, argc, argv);
+    const int exit_code = RunCommand(app, argc, argv);
+    farpipe::FlushLogLines();
+    FlushStandardOutput();
+    return exit_code;
   } catch (const std::exception& error) {
-    fmt::print(stderr, "farpipe: error: {}\n", error.what());
+    farpipe::LogToStderr("farpipe: error: {}", error.what());
+    farpipe::FlushLogLines();
     return 1;
   }
 }

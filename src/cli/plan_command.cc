@@ -6,6 +6,7 @@
 #include "cli/commands.h"
 #include "cli/config_options.h"
 #include "config/loss_estimate.h"
+#include "config/path_encoding.h"
 #include "model/fingerprint.h"
 #include "planner/placement_search.h"
 #include "planner/plan_report.h"
@@ -72,15 +73,19 @@ void RunPlan(const PlanOptions& options) {
   const Config given = options.config.Read();
   Config config = CompleteConfigWithOptionalData(given);
   if (options.predicts_only) ValidateCluster(config);
+  if (!options.output_path.empty()) CheckPathEncoding(config.data);
   SelectVerifiedIsa();
   Hardware hardware = options.hardware;
   hardware.busy_core_count = CountBusyCores(config);
   StageCostModel cost_model(hardware);
+  const Config input = config;
   if (!options.predicts_only) config = ProposeConfig(config, options, cost_model);
   const std::vector<StageProfile> profiles =
       options.profile_path.empty() ? cost_model.GetStageProfiles(config.definition)
                                    : ReadStageProfiles(options.profile_path, config.definition);
-  const nlohmann::json plan = DescribePlan(config, PredictRun(config, profiles, hardware));
+  Prediction prediction = PredictRun(config, profiles, hardware);
+  if (!options.predicts_only) KeepFasterPlacement(input, cost_model, config, prediction);
+  const nlohmann::json plan = DescribePlan(config, prediction);
   if (options.prints_json) {
     fmt::print("{}\n", plan.dump(2));
   } else {

@@ -1,4 +1,6 @@
 #include <CLI/CLI.hpp>
+#include <atomic>
+#include <csignal>
 #include <memory>
 
 #include "cli/commands.h"
@@ -15,12 +17,29 @@ struct ThrottleOptions {
   std::vector<std::string> arguments;
 };
 
+std::atomic<pid_t> child_process_group = 0;
+
+void ForwardSignal(int signal_number) {
+  if (const pid_t process_group = child_process_group) killpg(process_group, signal_number);
+}
+
+// The child leads its own process group, so the terminal's signals do not reach it.
+ExitStatus ForwardSignalsUntilExit(const ChildProcess& child) {
+  child_process_group = child.pid();
+  for (const int signal_number : {SIGINT, SIGTERM, SIGHUP, SIGQUIT, SIGUSR1, SIGUSR2}) {
+    std::signal(signal_number, ForwardSignal);
+  }
+  const ExitStatus status = child.WaitForExit();
+  child_process_group = 0;
+  return status;
+}
+
 // Returns the exit code that a shell would report.
 int RunThrottled(const ThrottleOptions& options) {
   const CoreReservation reservation(options.core_count);
   const ChildProcess child({.arguments = options.arguments, .cores = reservation.cores()});
   const SpeedLimiter limiter(child.pid(), options.speed);
-  const ExitStatus status = child.WaitForExit();
+  const ExitStatus status = ForwardSignalsUntilExit(child);
   return status.signal_number == 0 ? status.exit_code : 128 + status.signal_number;
 }
 

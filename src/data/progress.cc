@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "base/log_output.h"
+
 namespace farpipe {
 
 void ProgressPrinter::operator()(std::string_view phase, int64_t processed_bytes,
@@ -11,7 +13,7 @@ void ProgressPrinter::operator()(std::string_view phase, int64_t processed_bytes
   if (phase != phase_) {
     phase_ = phase;
     phase_start_ = last_line_time_ = now;
-    if (prints_phase_changes_) fmt::print(stderr, "{}\n", phase);
+    if (prints_phase_changes_) LogToStderr("{}", phase);
   }
   if (now - last_line_time_ < kInterval || processed_bytes == 0) return;
   last_line_time_ = now;
@@ -22,7 +24,7 @@ void ProgressPrinter::operator()(std::string_view phase, int64_t processed_bytes
     line += fmt::format(", {}%, {:.0f} s left", 100 * processed_bytes / total_bytes,
                         static_cast<double>(total_bytes - processed_bytes) / 1e6 / rate);
   }
-  fmt::print(stderr, "{}\n", line);
+  LogToStderr("{}", line);
 }
 
 }  // namespace farpipe

@@ -1,31 +1,11 @@
 #include "data/shard_sequence.h"
 
-#include <glob.h>
-
 #include <algorithm>
-#include <filesystem>
-#include <memory>
 
 #include "base/descriptor_limit.h"
+#include "data/data_pattern.h"
 
 namespace farpipe {
-namespace {
-
-std::vector<std::string> ExpandPattern(const std::string& pattern) {
-  std::error_code error;
-  if (std::filesystem::is_regular_file(pattern, error)) return {pattern};
-  glob_t matches{};
-  const std::unique_ptr<glob_t, void (*)(glob_t*)> owner(&matches, globfree);
-  if (glob(pattern.c_str(), GLOB_NOSORT, nullptr, &matches) != 0) {
-    throw Error("no file matches the data pattern {}: {}", pattern,
-                error ? error.message() : "Not a regular file");
-  }
-  std::vector<std::string> paths(matches.gl_pathv, matches.gl_pathv + matches.gl_pathc);
-  std::sort(paths.begin(), paths.end());
-  return paths;
-}
-
-}  // namespace
 
 ShardSequence::ShardSequence(const std::vector<std::string>& patterns) {
   RaiseDescriptorLimit();  // Every shard stays open.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/log_output.h"
 #include "fork/directory_check.h"
 #include "fork/fork_arguments.h"
 #include "fork/fork_definition.h"
@@ -41,9 +42,9 @@ Config CompleteForNewRun(Config config) {
   }
   const auto& initial_weights = config.definition.initial_weights;
   if (initial_weights && initial_weights->has_untied_head()) {
-    fmt::print(stderr,
-               "farpipe: note: data.initial_weights ties lm_head to the embedding. This run unties "
-               "them, because the first and the last stage may be in different sites\n");
+    LogToStderr(
+        "farpipe: note: data.initial_weights ties lm_head to the embedding. This run unties "
+        "them, because the first and the last stage may be in different sites");
   }
   return config;
 }

@@ -60,14 +60,23 @@ struct JobScheduler::Loop {
 
 JobScheduler::JobScheduler(int thread_count) : thread_count_(thread_count) {
   if (thread_count < 1) throw Error("thread count must be at least 1, got {}", thread_count);
-  for (int index = 1; index < thread_count; ++index) {
-    threads_.emplace_back([this] { ServeUntil([this] { return is_stopping_.load(); }); });
+  try {
+    for (int index = 1; index < thread_count; ++index) {
+      threads_.emplace_back([this] { ServeUntil([this] { return is_stopping_.load(); }); });
+    }
+  } catch (const std::exception& error) {
+    StopThreads();  // The destructor does not run.
+    throw Error("cannot create {} threads: {}; check `ulimit -u` and `ulimit -v`", thread_count,
+                error.what());
   }
 }
 
-JobScheduler::~JobScheduler() {
+JobScheduler::~JobScheduler() { StopThreads(); }
+
+void JobScheduler::StopThreads() {
   is_stopping_ = true;
   NotifyThreads();
+  threads_.clear();
 }
 
 void JobScheduler::Submit(int64_t priority, std::function<void(ThreadPool&)> job) {

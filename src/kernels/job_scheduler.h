@@ -51,6 +51,7 @@ class JobScheduler {
   bool RunNextTask(ThreadPool* own_pool, Loop* own_loop);
   std::unique_lock<std::mutex> Lock();
   void NotifyThreads();
+  void StopThreads();
 
   const int thread_count_;
   alignas(64) std::atomic<int> generation_ = 0;  // Changes whenever a waiting thread may proceed.

@@ -5,6 +5,7 @@
 #include <map>
 #include <mutex>
 
+#include "base/log_output.h"
 #include "monitor/run_locator.h"
 
 namespace farpipe {
@@ -22,11 +23,11 @@ class AlertPrinter {
       const std::string subject = alert.at("subject");
       const std::string key = alert.value("kind", "") + (subject.empty() ? "" : " of " + subject);
       if ((poll_counts_[key] = previous_counts[key] + 1) == 2) {
-        fmt::print(stderr, "farpipe: warning: {}\n", FormatAlert(alert));
+        LogToStderr("farpipe: warning: {}", FormatAlert(alert));
       }
     }
     for (const auto& [key, count] : previous_counts) {
-      if (count >= 2 && !poll_counts_.contains(key)) fmt::print(stderr, "resolved: {}\n", key);
+      if (count >= 2 && !poll_counts_.contains(key)) LogToStderr("resolved: {}", key);
     }
   }
 

@@ -37,9 +37,12 @@ void ClusterStatistics::AddReport(const WorkerConfig& worker, const WorkerReport
   std::set<int>& hosted_stages = reported_stages_[worker.name] = {};
   for (const StateInfo& state : report.states) hosted_stages.insert(state.stage.value());
   for (const auto& [stage, counters] : report.stage_counters) {
-    const BytesByKind previous_bytes = GetOrZero(previous.stage_counters, stage).sent_bytes;
+    const StageCounters previous_counters = GetOrZero(previous.stage_counters, stage);
+    Totals& totals = stages_.at(stage.value());
+    totals.forward_count += counters.forward_count - previous_counters.forward_count;
+    totals.backward_count += counters.backward_count - previous_counters.backward_count;
     for (const auto& [kind, bytes] : counters.sent_bytes) {
-      stages_.at(stage.value()).sent_bytes[kind] += bytes - GetOrZero(previous_bytes, kind);
+      totals.sent_bytes[kind] += bytes - GetOrZero(previous_counters.sent_bytes, kind);
     }
   }
   Totals& worker_totals = workers_[worker.name];
@@ -74,9 +77,9 @@ std::optional<double> ClusterStatistics::ComputeCompressionRatio(
   const uint64_t bytes = GetOrZero(sender.sent_bytes, is_forward ? "activation" : "gradient") +
                          GetOrZero(sender.sent_bytes, is_forward ? "codec" : "feedback");
   const RunDefinition& definition = config_.definition;
+  const uint64_t message_count = is_forward ? sender.forward_count : sender.backward_count;
   const uint64_t microbatch_count =
-      step_count ? *step_count * definition.training.microbatches
-                 : GetOrZero(sender.jobs, is_forward ? "forward" : "backward").count;
+      step_count ? *step_count * definition.training.microbatches : message_count;
   if (bytes == 0 || microbatch_count == 0) return std::nullopt;
   return 2.0 * definition.model.hidden_size * definition.GetTokensPerMicrobatch() *
          static_cast<double>(microbatch_count) / static_cast<double>(bytes);

@@ -29,7 +29,7 @@ class ClusterStatistics {
 
   // The smallest ratio of any boundary and direction; nothing until one has sent bytes.
   // `step_count` is the number of steps that all the bytes belong to. While later steps are in
-  // flight it is unknown, and the tokens are counted from the tasks that were run.
+  // flight it is unknown, and the tokens are counted from the messages that were sent.
   std::optional<double> ComputeMinCompressionRatio(std::optional<int64_t> step_count) const;
 
   // The fields of summary.json that only `launch` knows, after `step_count` (1 or more) steps.
@@ -42,6 +42,8 @@ class ClusterStatistics {
   using BytesByKind = std::map<std::string, uint64_t>;
   struct Totals {
     BytesByKind sent_bytes;
+    uint64_t forward_count = 0;  // As in StageCounters.
+    uint64_t backward_count = 0;
     std::map<std::string, JobTotals> jobs;
     double event_loop_cpu_seconds = 0;
     uint64_t max_resident_bytes = 0;

@@ -5,7 +5,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "base/text_file.h"
+#include "base/log_output.h"
 #include "base/wall_clock.h"
 #include "launcher/disk_faults.h"
 
@@ -13,14 +13,6 @@ namespace farpipe {
 namespace {
 
 using Seconds = std::chrono::duration<double>;
-
-bool KillsTargets(FaultAction action) {
-  return action != FaultAction::kPause && action != FaultAction::kResume &&
-         action != FaultAction::kSetSpeed && action != FaultAction::kAdd &&
-         action != FaultAction::kBackupDisk && action != FaultAction::kFillDisk &&
-         action != FaultAction::kSlowDisk && action != FaultAction::kHangDisk &&
-         action != FaultAction::kWrongCodec;
-}
 
 }  // namespace
 
@@ -31,7 +23,9 @@ FaultInjector::FaultInjector(asio::io_context& io_context, const FaultSchedule& 
       workers_(workers),
       network_(network),
       output_directory_(std::move(output_directory)),
-      timer_(io_context) {
+      faults_file_(output_directory_ / "faults.jsonl"),
+      timer_(io_context),
+      active_faults_(schedule.workers.size()) {
   while (members_.size() < initial_worker_count) members_.insert(static_cast<int>(members_.size()));
 }
 
@@ -111,17 +105,20 @@ FaultInjector::Action FaultInjector::ApplyFault(int fault_index) {
   }
   std::vector<Action> undo_actions;
   for (const int target : fault.targets) {
+    active_faults_[target].Add(fault, workers_[target].start_count());
     if (Action undo = ApplyToWorker(fault, target)) undo_actions.push_back(std::move(undo));
   }
-  return [undo_actions] {
+  return [this, &fault, undo_actions] {
+    for (const int target : fault.targets) active_faults_[target].Remove(fault);
     for (const Action& undo : undo_actions) undo();
   };
 }
 
 FaultInjector::Action FaultInjector::ApplyToWorker(const Fault& fault, int worker_index) {
   LocalWorker& worker = workers_[worker_index];
-  Action start_member = [this, worker_index] {
-    if (IsMember(worker_index)) workers_[worker_index].Start();
+  const ActiveFaults& active = active_faults_[worker_index];
+  Action start_member = [this, worker_index, &worker, &active] {
+    if (IsMember(worker_index) && !active.IsDown(worker.start_count())) worker.Start();
   };
   const auto apply_disk_fault = [&] {
     ApplyDiskFault(fault.action, worker.directory(),
@@ -133,22 +130,24 @@ FaultInjector::Action FaultInjector::ApplyToWorker(const Fault& fault, int worke
       return start_member;
     case FaultAction::kRestart:
       worker.Stop();
-      start_member();
+      if (IsMember(worker_index)) worker.Start();
       return nullptr;
     case FaultAction::kPause:
     case FaultAction::kResume:
       worker.SetPaused(fault.action == FaultAction::kPause);
-      return [&worker] { worker.SetPaused(false); };
+      return [&] { worker.SetPaused(active.IsPaused(worker.start_count())); };
     case FaultAction::kSetSpeed:
       worker.SetSpeed(fault.speed);
-      return [&worker, speed = schedule_.workers[worker_index].speed] { worker.SetSpeed(speed); };
+      return [&, speed = schedule_.workers[worker_index].speed] {
+        worker.SetSpeed(active.GetSpeed().value_or(speed));
+      };
     case FaultAction::kFillDisk:
       worker.SetDiskFull(true);
-      return [&worker] { worker.SetDiskFull(false); };
+      return [&] { worker.SetDiskFull(active.IsDiskFull()); };
     case FaultAction::kSlowDisk:
     case FaultAction::kHangDisk:
-      worker.SetDiskDelay(fault.delay_seconds);
-      return [&worker] { worker.SetDiskDelay(0); };
+      worker.SetDiskDelay(active.GetDiskDelaySeconds());
+      return [&] { worker.SetDiskDelay(active.GetDiskDelaySeconds()); };
     case FaultAction::kWrongCodec:
       worker.RequestWrongCodecMessage();
       return nullptr;
@@ -173,7 +172,7 @@ FaultInjector::Action FaultInjector::ApplyToWorker(const Fault& fault, int worke
   }
 }
 
-void FaultInjector::RecordFault(int fault_index, std::string_view event) const {
+void FaultInjector::RecordFault(int fault_index, std::string_view event) {
   const Fault& fault = schedule_.faults[fault_index];
   std::vector<std::string> targets;
   for (const int target : fault.targets) targets.push_back(schedule_.workers[target].name);
@@ -183,9 +182,9 @@ void FaultInjector::RecordFault(int fault_index, std::string_view event) const {
                                        {"targets", targets},
                                        {"committed_step", committed_step_.value()},
                                        {"time", GetUnixSeconds()}};
-  AppendTextFile(output_directory_ / "faults.jsonl", line.dump() + "\n");
-  fmt::print(stderr, "fault {}: {} of {} {}\n", fault_index, event, GetActionName(fault.action),
-             fmt::join(targets, " "));
+  faults_file_.Append(line.dump() + "\n");
+  LogToStderr("fault {}: {} of {} {}", fault_index, event, GetActionName(fault.action),
+              fmt::join(targets, " "));
 }
 
 }  // namespace farpipe

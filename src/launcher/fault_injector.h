@@ -9,9 +9,11 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "launcher/active_faults.h"
 #include "launcher/fault_schedule.h"
 #include "launcher/local_network.h"
 #include "launcher/local_worker.h"
+#include "trainer/report_file.h"
 
 namespace farpipe {
 
@@ -48,13 +50,15 @@ class FaultInjector {
   // Each returns the action that undoes the fault.
   Action ApplyFault(int fault_index);
   Action ApplyToWorker(const Fault& fault, int worker_index);
-  void RecordFault(int fault_index, std::string_view event) const;
+  void RecordFault(int fault_index, std::string_view event);
 
   const FaultSchedule& schedule_;
   std::deque<LocalWorker>& workers_;
   LocalNetwork& network_;
   const std::filesystem::path output_directory_;
+  ReportFile faults_file_;
   asio::steady_timer timer_;
+  std::vector<ActiveFaults> active_faults_;  // Indexed like `workers_`.
   std::set<int> members_;
   Step committed_step_;
   std::multimap<Step, std::pair<double, Action>> waiting_actions_;  // With their delay in seconds.

@@ -161,6 +161,14 @@ std::string_view GetActionName(FaultAction action) {
   return kActions[static_cast<size_t>(action)].name;
 }
 
+bool KillsTargets(FaultAction action) {
+  return action != FaultAction::kPause && action != FaultAction::kResume &&
+         action != FaultAction::kSetSpeed && action != FaultAction::kAdd &&
+         action != FaultAction::kBackupDisk && action != FaultAction::kFillDisk &&
+         action != FaultAction::kSlowDisk && action != FaultAction::kHangDisk &&
+         action != FaultAction::kWrongCodec;
+}
+
 FaultSchedule ParseFaultSchedule(std::string_view text, const Config& config) {
   const toml::table document = ParseToml(text);
   for (const auto& [key, value] : document) {

@@ -34,6 +34,7 @@ enum class FaultAction : uint8_t {
 
 // The value of `action` in a fault file.
 std::string_view GetActionName(FaultAction action);
+bool KillsTargets(FaultAction action);
 
 // The moment `seconds` after `step` is committed. Step 0 is the start of the launch.
 struct FaultTrigger {

@@ -3,8 +3,10 @@
 #include <nlohmann/json.hpp>
 
 #include "base/descriptor_limit.h"
+#include "base/log_output.h"
 #include "base/memory_size.h"
 #include "base/text_file.h"
+#include "config/path_encoding.h"
 #include "fork/recovery_advice.h"
 #include "launcher/alert_printer.h"
 #include "launcher/local_cluster.h"
@@ -61,6 +63,7 @@ void CheckClusterMemory(const Config& config) {
 }  // namespace
 
 int LaunchRun(LaunchOptions options) {
+  IgnoreWriteSignals();  // Workers inherit this, so SetDiskFull gives them write errors.
   ValidateCluster(options.config);
   CheckClusterMemory(options.config);
   FaultSchedule schedule = LoadFaultSchedule(options.faults_path, options.config);
@@ -69,6 +72,7 @@ int LaunchRun(LaunchOptions options) {
   }
   const RunInputs inputs = OpenRunInputs(options.config, options.output_directory);
   options.config.data = inputs.data;
+  CheckPathEncoding(options.config.data);  // The workers read resolved_config.toml.
   CheckOutputDirectory(options.output_directory, OutputOwner::kLaunch, options.config, inputs);
   if (options.is_dry_run) {
     fmt::print("{}\n{}\n", DescribeRun(options.config), kDryRunMessage);
@@ -79,10 +83,10 @@ int LaunchRun(LaunchOptions options) {
   OutputDirectory output(options.output_directory, options.config, inputs);
   inputs.dataset->SaveRecord(output.path());
   RunReport& report = output.report();
-  fmt::print("{}\n", DescribeRun(options.config));
   if (output.IsRunFinished()) {
+    LogToStdout("{}", DescribeRun(options.config));
     report.WriteSummary(nlohmann::json::object());
-    fmt::print("The run is already finished, at step {}.\n", report.GetLastStep());
+    LogToStdout("The run is already finished, at step {}.", report.GetLastStep());
     return 0;
   }
   if (options.config.history.empty() &&
@@ -96,12 +100,13 @@ int LaunchRun(LaunchOptions options) {
 
   RaiseDescriptorLimit();  // The proxy holds two descriptors per connection between sites.
   LocalCluster cluster(options, schedule, output);
-  fmt::print("Starting {} workers after step {}; their logs are in {}\n",
-             options.config.cluster.workers.size(), report.GetLastStep(),
-             output.GetWorkerDirectory("").string());
+  StartLogThreads();
+  LogToStdout("{}", DescribeRun(options.config));
+  LogToStdout("Starting {} workers after step {}; their logs are in {}",
+              options.config.cluster.workers.size(), report.GetLastStep(),
+              output.GetWorkerDirectory("").string());
   monitor.Start(RunLocator(output.path(), {}), output.path(), options.config);
-  if (!monitor.url().empty()) fmt::print("Status page: {}\n", monitor.url());
-  std::fflush(stdout);
+  if (!monitor.url().empty()) LogToStdout("Status page: {}", monitor.url());
   std::jthread alert_printer = StartAlertPrinter(output.path());
   cluster.RunWorkers();
   alert_printer.request_stop();
@@ -120,8 +125,7 @@ int LaunchRun(LaunchOptions options) {
                                         /*has_all_stages=*/true));
   }
   if (!cluster.failure().empty()) throw Error("{}", cluster.failure());
-  fmt::print("Stopped after step {}. Run the same command again to resume.\n",
-             report.GetLastStep());
+  LogToStdout("Stopped after step {}. Run the same command again to resume.", report.GetLastStep());
   return cluster.interrupt_signal();
 }
 

@@ -10,6 +10,7 @@
 #include <sstream>
 
 #include "base/descriptor_limit.h"
+#include "base/log_output.h"
 #include "launcher/file_descriptor.h"
 
 namespace farpipe {
@@ -130,14 +131,17 @@ void LinkProxy::AcceptConnection(int source) {
 
 void LinkProxy::WarnOfSocketError(const asio::error_code& error) {
   if (std::exchange(has_warned_, true)) return;
-  std::fputs(fmt::format("farpipe: warning: the link proxy cannot open a connection: {}; `ulimit "
-                         "-Hn` must allow two descriptors per connection between sites\n",
-                         error.message())
-                 .c_str(),
-             stderr);
+  LogToStderr(
+      "farpipe: warning: the link proxy cannot open a connection: {}; `ulimit "
+      "-Hn` must allow two descriptors per connection between sites",
+      error.message());
 }
 
 void LinkProxy::HandleRequest(const TunnelPtr& tunnel) {
+  if (tunnel->request.find(topology_.proxy_token) == std::string::npos) {
+    SendResponse(*tunnel->client, "407 Proxy Authentication Required");
+    return;
+  }
   std::string method;
   std::string address;
   std::istringstream(tunnel->request) >> method >> address;

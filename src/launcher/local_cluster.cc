@@ -7,6 +7,7 @@
 #include <csignal>
 #include <nlohmann/json.hpp>
 
+#include "base/log_output.h"
 #include "base/memory_size.h"
 #include "launcher/core_reservation.h"
 
@@ -49,7 +50,6 @@ LocalCluster::LocalCluster(const LaunchOptions& options, const FaultSchedule& sc
                 output.path()),
       statistics_(options.config) {
   IgnoreChildStops();
-  std::signal(SIGXFSZ, SIG_IGN);  // Workers inherit this, so SetDiskFull gives them write errors.
   const bool pins_cores = options.pins_cores && CanPinAllWorkers(options.config.cluster);
   // Among many runnable workers, the proxy and the speed limiters would get too little CPU time.
   const int nice_increment = schedule.workers.size() > kManyWorkersCount ? 19 : 0;
@@ -58,6 +58,7 @@ LocalCluster::LocalCluster(const LaunchOptions& options, const FaultSchedule& sc
     workers_.emplace_back(io_context_,
                           LocalWorker::Options{.config = config,
                                                .directory = output.GetWorkerDirectory(config.name),
+                                               .proxy_token = network_.proxy_token(),
                                                .restarts = options.restarts_workers,
                                                .pins_cores = pins_cores,
                                                .nice_increment = nice_increment},
@@ -135,8 +136,9 @@ std::vector<std::string> LocalCluster::ListJoinAddresses(int worker_index) const
 void LocalCluster::OnReport(const LocalWorker& worker, const WorkerReport& previous,
                             const WorkerReport& report) {
   if (report.run_index > output_.config().GetRunIndex() && output_.FollowFork(worker.directory())) {
-    fmt::print("{}\n", DescribeFork(output_.config().history));
+    LogToStdout("{}", DescribeFork(output_.config().history));
     initial_step_ = output_.report().GetLastStep();
+    initial_link_bytes_ = network_.GetLinkByteCounts();
     statistics_ = ClusterStatistics(output_.config());
   }
   if (report.run_index != output_.config().GetRunIndex()) return;
@@ -174,8 +176,8 @@ void LocalCluster::OnExit(const LocalWorker& worker) {
            injector_.IsMember(worker_index_by_name_.at(other.config().name));
   };
   if (std::any_of(workers_.begin(), workers_.end(), can_serve_stage) || !failure_.empty()) {
-    fmt::print(stderr, "{}; {}\n", message,
-               worker.state() == State::kRestarting ? "restarting it" : "not restarting it");
+    LogToStderr("{}; {}", message,
+                worker.state() == State::kRestarting ? "restarting it" : "not restarting it");
   } else {
     failure_ = message;
     failure_kind_ = worker.failure_kind();
@@ -223,8 +225,9 @@ nlohmann::json LocalCluster::BuildSummary() {
     for (int index = 0; index < std::ssize(workers_); ++index) {
       if (injector_.IsMember(index)) members.push_back(workers_[index].config());
     }
-    summary = statistics_.BuildSummary(step_count, output_.IsRunFinished(), members,
-                                       network_.GetLinkByteCounts());
+    LinkByteCounts link_bytes = network_.GetLinkByteCounts();
+    for (const auto& [sites, bytes] : initial_link_bytes_) link_bytes[sites] -= bytes;
+    summary = statistics_.BuildSummary(step_count, output_.IsRunFinished(), members, link_bytes);
   }
   for (const LocalWorker& worker : workers_) {
     nlohmann::json& entry = summary["workers"][worker.config().name];

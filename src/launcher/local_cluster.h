@@ -52,7 +52,9 @@ class LocalCluster : private LocalWorker::Delegate {
 
   const LaunchOptions& options_;
   OutputDirectory& output_;
+  // At the start of the launch, or at the last fork. The summary covers what follows.
   Step initial_step_;
+  LinkByteCounts initial_link_bytes_;
   LocalNetwork network_;
   asio::io_context io_context_{1};
   asio::signal_set signals_;

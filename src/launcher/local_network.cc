@@ -5,6 +5,8 @@
 
 #include <algorithm>
 
+#include "launcher/random_secret.h"
+
 namespace farpipe {
 namespace {
 
@@ -40,6 +42,7 @@ LocalNetwork::LocalNetwork(const FaultSchedule& schedule, const std::vector<Link
 
 NetworkTopology LocalNetwork::BuildTopology(const std::vector<LinkConfig>& links) {
   NetworkTopology topology{.links = GetLinkProperties(links)};
+  topology.proxy_token = GenerateSecret();
   for (const WorkerConfig& worker : schedule_.workers) {
     port_reservations_.emplace_back(
         CheckSystemCall(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0), "create a socket"));

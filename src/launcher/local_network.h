@@ -19,6 +19,7 @@ class LocalNetwork {
 
   std::string GetAddress(int worker) const;
   std::string GetProxyAddress(int worker) const;
+  const std::string& proxy_token() const { return topology_.proxy_token; }
   // The addresses that `worker` connects to without the proxy, whose CPU time would distort a fast
   // local network: those in its site that no scheduled partition separates from it.
   std::vector<std::string> ListDirectAddresses(int worker) const;

@@ -13,6 +13,7 @@
 #include "base/permissions.h"
 #include "launcher/core_reservation.h"
 #include "launcher/speed_limiter.h"
+#include "transport/proxy_token.h"
 #include "worker/injected_faults.h"
 
 namespace farpipe {
@@ -91,7 +92,8 @@ void LocalWorker::Start() {
                                  .nice_increment = options_.nice_increment};
   process_options.arguments.push_back(fmt::format("--report-fd={}", write_end.get()));
   process_options.arguments.push_back(fmt::format("--fault-fd={}", fault_file_.get()));
-  if (!config().isa.empty()) process_options.environment = {"FARPIPE_ISA=" + config().isa};
+  process_options.environment = {fmt::format("{}={}", kProxyTokenVariable, options_.proxy_token)};
+  if (!config().isa.empty()) process_options.environment.push_back("FARPIPE_ISA=" + config().isa);
   const pid_t pid = process->child.emplace(process_options).pid();
   process->limiter.emplace(pid, config().speed);
 

@@ -44,6 +44,7 @@ class LocalWorker {
   struct Options {
     WorkerConfig config;
     std::filesystem::path directory;
+    std::string proxy_token;
     bool restarts = true;
     bool pins_cores = true;  // If enough cores are free when a process starts.
     int nice_increment = 0;

@@ -31,6 +31,7 @@ struct NetworkTopology {
   std::vector<NetworkEndpoint> endpoints;
   // Traffic inside a site, or between sites that are not listed, is neither limited nor delayed.
   std::map<SitePair, LinkProperties> links;
+  std::string proxy_token;  // The proxy refuses a request without it.
 };
 
 // A silent black hole between two sets of indices into NetworkTopology::endpoints.

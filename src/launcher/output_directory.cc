@@ -1,15 +1,12 @@
 #include "launcher/output_directory.h"
 
 #include <fcntl.h>
-#include <fmt/format.h>
-#include <fmt/ranges.h>
-#include <sys/random.h>
 
-#include <array>
 #include <thread>
 
 #include "fork/run_selection.h"
 #include "launcher/file_descriptor.h"
+#include "launcher/random_secret.h"
 #include "store/directory_switch.h"
 #include "store/read_retry.h"
 #include "store/retention_files.h"
@@ -49,9 +46,7 @@ void CheckRunId(const fs::path& worker_directory, Digest run_id) {
 
 void CreateSecret(const fs::path& path) {
   if (fs::exists(path) && fs::file_size(path) > 0) return;
-  std::array<uint8_t, 32> bytes{};
-  CheckSystemCall(getrandom(bytes.data(), bytes.size(), 0), "generate a secret");
-  const std::string text = fmt::format("{:02x}\n", fmt::join(bytes, ""));
+  const std::string text = GenerateSecret() + "\n";
   const std::string operation = "write " + path.string();
   const FileDescriptor file(
       CheckSystemCall(open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600), operation));

@@ -7,6 +7,7 @@
 #include <asio/posix/stream_descriptor.hpp>
 #include <functional>
 
+#include "base/log_output.h"
 #include "base/serialize.h"
 #include "launcher/link_proxy.h"
 
@@ -65,7 +66,7 @@ ProxyProcess::ProxyProcess(const NetworkTopology& topology) {
       try {
         RunProxy(topology, child_socket.get());
       } catch (const std::exception& error) {
-        fmt::print(stderr, "farpipe: error: {}\n", error.what());
+        LogToStderr("farpipe: error: {}", error.what());
       }
       return 1;
     }));

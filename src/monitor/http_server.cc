@@ -54,6 +54,15 @@ void CloseIfInputExceedsLimit(evbuffer* input, const evbuffer_cb_info* /*change*
                             BEV_TRIG_DEFER_CALLBACKS);
 }
 
+// Removes the descriptor's events before closing it, because another thread may reuse its number.
+// libevent would close it only after a burst of accepts, which could exhaust the descriptors.
+void ReleaseConnection(bufferevent* connection) {
+  const evutil_socket_t descriptor = bufferevent_getfd(connection);
+  bufferevent_setfd(connection, -1);
+  evutil_closesocket(descriptor);
+  bufferevent_decref(connection);
+}
+
 }  // namespace
 
 HttpServer::HttpServer(const Address& address)
@@ -105,25 +114,33 @@ void HttpServer::Start(std::map<std::string, Route> routes) {
     pthread_sigmask(SIG_BLOCK, &signals, nullptr);
     while (!is_stopping_) {
       event_base_loopexit(event_base_.get(), &kStopPollInterval);
-      event_base_dispatch(event_base_.get());
+      do {
+        event_base_loop(event_base_.get(), EVLOOP_ONCE);
+        ReleaseEndedConnections();
+      } while (event_base_got_exit(event_base_.get()) == 0);
     }
   });
 }
 
-bufferevent* HttpServer::AddConnection() {
+void HttpServer::ReleaseEndedConnections() {
   std::erase_if(connections_, [](const std::shared_ptr<bufferevent>& connection) {
-    bufferevent_event_cb on_event = nullptr;  // Null once the server has closed the connection.
+    bufferevent_event_cb on_event = nullptr;  // Null once the server has freed the connection.
     bufferevent_getcb(connection.get(), nullptr, nullptr, &on_event, nullptr);
     return on_event == nullptr;
   });
+}
+
+bufferevent* HttpServer::AddConnection() {
+  ReleaseEndedConnections();
   if (connections_.size() >= GetMaxAnonymousConnectionCount()) {
     bufferevent_trigger_event(connections_.front().get(), BEV_EVENT_READING | BEV_EVENT_EOF, 0);
-    connections_.pop_front();
+    ReleaseEndedConnections();
   }
-  bufferevent* const connection = bufferevent_socket_new(event_base_.get(), -1, 0);
+  bufferevent* const connection =
+      bufferevent_socket_new(event_base_.get(), -1, BEV_OPT_CLOSE_ON_FREE);
   evbuffer_add_cb(bufferevent_get_input(connection), CloseIfInputExceedsLimit, connection);
   bufferevent_incref(connection);
-  connections_.emplace_back(connection, bufferevent_decref);
+  connections_.emplace_back(connection, ReleaseConnection);
   return connection;
 }
 

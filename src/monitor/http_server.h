@@ -37,11 +37,13 @@ class HttpServer {
  private:
   // Closes the oldest connection if there are too many.
   bufferevent* AddConnection();
+  void ReleaseEndedConnections();
   void HandleRequest(evhttp_request* request) const;
 
   std::shared_ptr<event_base> event_base_;
+  // By order of arrival. They own the descriptors, so they must outlive `server_`.
+  std::deque<std::shared_ptr<bufferevent>> connections_;
   std::shared_ptr<evhttp> server_;
-  std::deque<std::shared_ptr<bufferevent>> connections_;  // By order of arrival.
   uint16_t port_ = 0;
   bool is_loopback_ = false;
   std::map<std::string, Route> routes_;

@@ -157,14 +157,17 @@ void StatusReport::FillFromConfig(const Config& config) {
   }
   if (!run.last_commit || GetCommittedStep() < Step(definition.origin.fork.step)) return;
   const RunProgress progress =
-      ComputeRunProgress(definition, GetCommittedStep(), run.train_token_count);
+      ComputeRunProgress(config, GetCommittedStep(), run.train_token_count);
   learning_rate = progress.learning_rate;
   token_count = progress.token_count;
   epoch_count = progress.epoch_count;
 }
 
 std::optional<double> StatusReport::GetTokensPerSecond() const {
-  if (is_overdue || run.phase == "stalled") return 0;
+  if (is_overdue || run.phase == "stalled" || run.phase == "unresponsive" ||
+      run.phase == "not_running") {
+    return 0;
+  }
   if (!step_seconds) return std::nullopt;
   return static_cast<double>(tokens_per_step) / *step_seconds;
 }

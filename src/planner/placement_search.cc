@@ -6,7 +6,7 @@
 #include <numeric>
 #include <set>
 
-#include "planner/prediction.h"
+#include "base/error.h"
 
 namespace farpipe {
 namespace {
@@ -15,6 +15,7 @@ constexpr int kMaxSiteOrderCount = 24;
 // Bounds each phase of the search, in workers and stages of all candidates: a few seconds.
 constexpr int64_t kSearchBudget = 30'000;
 constexpr double kMinGain = 0.002;
+constexpr double kSimulationTolerance = 0.02;
 constexpr double kRatioTolerance = 0.02;
 
 // For each stage, the sites whose workers it may use.
@@ -241,18 +242,36 @@ void SetUniformRatio(Config& config, double ratio) {
 Config ProposePlacement(const Config& config, StageCostModel& cost_model) {
   const int stage_count = config.definition.GetStageCount();
   if (config.cluster.workers.empty()) throw Error("cluster.workers is empty");
+  Config proposal = config;
+  for (WorkerConfig& worker : proposal.cluster.workers) worker.stage = kNoHomeStage;
+  ValidateCluster(proposal);
   // The solver then divides the stages among the workers.
-  if (std::ssize(config.cluster.workers) < stage_count) {
-    Config proposal = config;
-    for (WorkerConfig& worker : proposal.cluster.workers) worker.stage = kNoHomeStage;
-    return proposal;
-  }
-  Config proposal = PlacementSearch(config, cost_model).FindPlacement();
+  if (std::ssize(config.cluster.workers) < stage_count) return proposal;
+  proposal = PlacementSearch(config, cost_model).FindPlacement();
   std::sort(proposal.cluster.workers.begin(), proposal.cluster.workers.end(),
             [](const WorkerConfig& left, const WorkerConfig& right) {
               return std::tie(left.stage, left.name) < std::tie(right.stage, right.name);
             });
   return proposal;
+}
+
+void KeepFasterPlacement(const Config& input, StageCostModel& cost_model, Config& proposal,
+                         Prediction& prediction) {
+  Config candidate = input;
+  candidate.definition.compression = proposal.definition.compression;
+  try {
+    ValidateCluster(candidate);
+  } catch (const Error&) {
+    return;
+  }
+  const std::vector<StageProfile> profiles = cost_model.GetStageProfiles(candidate.definition);
+  const double max_seconds = prediction.step_seconds * (1 - kSimulationTolerance);
+  // This lower bound saves a simulation.
+  if (ComputeStepLimit(candidate, ListTaskCosts(profiles), {}).seconds > max_seconds) return;
+  Prediction candidate_prediction = PredictRun(candidate, profiles, cost_model.hardware());
+  if (candidate_prediction.step_seconds > max_seconds) return;
+  proposal = std::move(candidate);
+  prediction = std::move(candidate_prediction);
 }
 
 Config ProposeRatios(Config config, double max_ratio, StageCostModel& cost_model) {

@@ -2,6 +2,7 @@
 
 #include "config/config.h"
 #include "planner/cost_model.h"
+#include "planner/prediction.h"
 
 namespace farpipe {
 
@@ -10,6 +11,11 @@ namespace farpipe {
 // stage gets two replicas where its site has enough machines; a site that would only slow the run
 // is left out. With fewer workers than stages, none gets a home stage.
 Config ProposePlacement(const Config& config, StageCostModel& cost_model);
+
+// The search ranks by a formula. This restores the layers and workers of `input` in `proposal`, and
+// replaces its `prediction`, if PredictRun finds them faster.
+void KeepFasterPlacement(const Config& input, StageCostModel& cost_model, Config& proposal,
+                         Prediction& prediction);
 
 // Returns `config` with each boundary's ratio as low as costs at most 2% of the speed that
 // `max_ratio` everywhere would give, because a lower ratio costs less loss.

@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "base/log_output.h"
 #include "store/store.h"
 
 namespace farpipe {
@@ -21,8 +22,8 @@ void WaitUntilReadable(const std::filesystem::path& state_directory) {
       return true;
     } catch (const UnreadableError& error) {
       if (!std::exchange(has_warned, true)) {
-        fmt::print(stderr, "farpipe: warning: {}; retrying for {} s\n", error.what(),
-                   kOpenRetryTimeout.count());
+        LogToStderr("farpipe: warning: {}; retrying for {} s", error.what(),
+                    kOpenRetryTimeout.count());
       }
       return false;
     }

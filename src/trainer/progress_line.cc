@@ -4,8 +4,9 @@
 
 #include <chrono>
 #include <cmath>
-#include <cstdio>
 #include <string>
+
+#include "base/log_output.h"
 
 namespace farpipe {
 namespace {
@@ -39,16 +40,14 @@ void ProgressLine::PrintCommit(const CommitRecord& record, int64_t new_step_coun
   line += fmt::format("  {} left", FormatDuration(remaining_steps * step_seconds));
   if (record.validation_loss)
     line += fmt::format("  validation loss {:.4f}", *record.validation_loss);
-  std::puts(line.c_str());
-  std::fflush(stdout);
+  LogToStdout("{}", line);
 }
 
 void ProgressLine::PrintUncommittedStep(const CommitRecord& record) const {
   std::string line = fmt::format("step {}/{}  loss {:.4f}", record.step, step_count_, record.loss);
   if (record.validation_loss)
     line += fmt::format("  validation loss {:.4f}", *record.validation_loss);
-  std::puts((line + "  (not saved yet)").c_str());
-  std::fflush(stdout);
+  LogToStdout("{}  (not saved yet)", line);
 }
 
 }  // namespace farpipe

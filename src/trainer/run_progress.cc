@@ -6,9 +6,23 @@
 #include "trainer/model_size.h"
 
 namespace farpipe {
+namespace {
 
-RunProgress ComputeRunProgress(const RunDefinition& definition, Step step,
-                               int64_t train_token_count) {
+// The tokens that were read or skipped up to `step`, of the sources that the run still has.
+int64_t CountCurrentSourceTokens(const Config& config, Step step) {
+  const MixtureStart start = config.definition.GetMixtureStart();
+  int64_t token_count = config.definition.GetDataPosition(step) - start.data_position;
+  const size_t source_count = config.history.empty() ? 0 : config.history.back().mixture.size();
+  for (size_t index = 0; index < std::min(source_count, start.sources.size()); ++index) {
+    token_count += start.sources[index].token_count;
+  }
+  return token_count;
+}
+
+}  // namespace
+
+RunProgress ComputeRunProgress(const Config& config, Step step, int64_t train_token_count) {
+  const RunDefinition& definition = config.definition;
   RunProgress progress{.token_count = definition.CountTrainedTokens(step)};
   if (step > Step(0)) {
     progress.learning_rate =
@@ -16,7 +30,7 @@ RunProgress ComputeRunProgress(const RunDefinition& definition, Step step,
         ComputeScheduleFactor(definition.optimizer, step, definition.training.steps);
   }
   if (train_token_count > 0) {
-    progress.epoch_count = static_cast<double>(definition.GetDataPosition(step)) /
+    progress.epoch_count = static_cast<double>(CountCurrentSourceTokens(config, step)) /
                            static_cast<double>(train_token_count);
   }
   return progress;

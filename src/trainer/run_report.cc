@@ -6,6 +6,7 @@
 #include <numeric>
 
 #include "base/error.h"
+#include "base/log_output.h"
 #include "base/text_file.h"
 #include "base/wall_clock.h"
 #include "stage/attention_scores.h"
@@ -38,7 +39,8 @@ RunReport::RunReport(std::filesystem::path output_directory, Config config, Dige
       train_token_count_(train_token_count),
       retention_(CreateRetentionPolicy(config_.runtime, config_.definition, config_.history)),
       progress_line_(config_.definition),
-      tensorboard_(directory_ / kTensorBoardDirectoryName) {
+      tensorboard_(directory_ / kTensorBoardDirectoryName),
+      commits_file_(directory_ / kCommitsName) {
   if (directory_.empty()) throw Error("--output must name a directory, but is empty");
   if (const auto backup = ReadRunBackup(directory_)) {
     CheckSameRun(backup->run_id.ToHex(), backup->definition);
@@ -141,7 +143,8 @@ bool RunReport::AppendCommit(const CommitRecord& record) {
                {"loss", record.loss},
                {"time", GetUnixSeconds()}};
   if (record.validation_loss) line["validation_loss"] = *record.validation_loss;
-  AppendTextFile(directory_ / kCommitsName, line.dump() + "\n");
+  commits_file_.Append(line.dump() + "\n");
+  if (requires_commit_writes_) commits_file_.Flush();
   if (shown_steps_.erase(record.step) == 0) WriteStepScalars(record);
   last_step_ = record.step;
   last_digest_ = digest;
@@ -158,8 +161,7 @@ void RunReport::WriteStepScalars(const CommitRecord& record) {
   std::map<std::string, double> scalars = {{"loss/training", record.loss}};
   if (record.validation_loss) scalars["loss/validation"] = *record.validation_loss;
   if (record.step > Step(config_.definition.origin.fork.step)) {
-    const RunProgress progress =
-        ComputeRunProgress(config_.definition, record.step, train_token_count_);
+    const RunProgress progress = ComputeRunProgress(config_, record.step, train_token_count_);
     scalars["run/learning_rate"] = progress.learning_rate;
     scalars["run/tokens"] = static_cast<double>(progress.token_count);
     if (progress.epoch_count) scalars["run/epochs"] = *progress.epoch_count;
@@ -202,9 +204,7 @@ void RunReport::WarnOfNewCreep() {
   for (const Creep& creep : creep_detector_.ListCreep()) {
     reported_creep_.emplace(creep.name, creep.stage);
     if (previous.contains({creep.name, creep.stage})) continue;
-    std::fputs(
-        fmt::format("farpipe: warning: step {}: {}\n", last_step_, creep.FormatMessage()).c_str(),
-        stderr);
+    LogToStderr("farpipe: warning: step {}: {}", last_step_, creep.FormatMessage());
   }
 }
 
@@ -220,10 +220,7 @@ void RunReport::AddStateMetrics(const StateInfo& state) {
   creep_detector_.AddMetrics(state.stage, state.step, state.metrics);
   if (const std::string growth = DescribeRunawayScores(state.stage, state.metrics);
       !growth.empty() && runaway_stages_.insert(state.stage).second) {
-    std::fputs(
-        fmt::format("farpipe: warning: step {}: {}. {}\n", state.step, growth, kRunawayScoresAdvice)
-            .c_str(),
-        stderr);
+    LogToStderr("farpipe: warning: step {}: {}. {}", state.step, growth, kRunawayScoresAdvice);
   }
   std::map<std::string, double> scalars;
   for (const auto& [name, value] : state.metrics) {
@@ -232,7 +229,8 @@ void RunReport::AddStateMetrics(const StateInfo& state) {
   tensorboard_.AddScalars(state.step, scalars);
 }
 
-void RunReport::WriteSummary(const nlohmann::json& extra_fields) const {
+void RunReport::WriteSummary(const nlohmann::json& extra_fields) {
+  commits_file_.Flush();
   if (step_seconds_.empty() && std::filesystem::exists(directory_ / kSummaryName)) return;
   Json summary = {{"run_id", run_id_.ToHex()},
                   {"step", last_step_.value()},

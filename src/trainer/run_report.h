@@ -14,6 +14,7 @@
 #include "store/state_directories.h"
 #include "trainer/creep_detector.h"
 #include "trainer/progress_line.h"
+#include "trainer/report_file.h"
 #include "trainer/tensorboard_writer.h"
 
 namespace farpipe {
@@ -30,6 +31,8 @@ class RunReport {
 
   // Creates the files, drops a torn last line of commits.jsonl, and starts the clock.
   void Start();
+  // Makes a failed append to commits.jsonl throw Error. By default, the line waits in memory.
+  void RequireCommitWrites() { requires_commit_writes_ = true; }
 
   // The last step in commits.jsonl, or 0.
   Step GetLastStep() const { return last_step_; }
@@ -50,8 +53,9 @@ class RunReport {
   void AddStateMetrics(const StateInfo& state);
 
   // Rates cover this invocation, from Start to its last commit. `extra_fields` is an object whose
-  // fields are added. An invocation without a commit keeps an existing summary.
-  void WriteSummary(const nlohmann::json& extra_fields) const;
+  // fields are added. An invocation without a commit keeps an existing summary. Throws Error if
+  // commits.jsonl still lacks a line.
+  void WriteSummary(const nlohmann::json& extra_fields);
 
  private:
   bool IsRunStored() const;
@@ -69,6 +73,8 @@ class RunReport {
   RetentionPolicy retention_;
   ProgressLine progress_line_;
   TensorBoardWriter tensorboard_;
+  ReportFile commits_file_;
+  bool requires_commit_writes_ = false;
   std::map<Stage, Step> metrics_steps_;
   CreepDetector creep_detector_;
   std::set<std::pair<std::string, std::optional<Stage>>> reported_creep_;

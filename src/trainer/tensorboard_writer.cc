@@ -11,11 +11,12 @@
 #include <protozero/pbf_writer.hpp>
 
 #include "base/error.h"
-#include "base/text_file.h"
 #include "base/wall_clock.h"
 
 namespace farpipe {
 namespace {
+
+constexpr size_t kMaxUnwrittenBytes = 1 << 20;
 
 // The field numbers of Event, Summary and Summary.Value.
 constexpr uint32_t kEventWallTimeField = 1;
@@ -50,26 +51,27 @@ std::string EncodeEventRecord(const std::function<void(protozero::pbf_writer&)>&
 }  // namespace
 
 TensorBoardWriter::TensorBoardWriter(const std::filesystem::path& directory)
-    : path_(directory /
+    : file_(directory /
             fmt::format("events.out.tfevents.{:.6f}.farpipe.{}", GetUnixSeconds(), getpid())) {}
 
 void TensorBoardWriter::AddScalars(Step step, const std::map<std::string, double>& scalars) {
-  if (!has_file_) {
-    std::filesystem::create_directories(path_.parent_path());
-    AppendTextFile(path_, EncodeEventRecord([](protozero::pbf_writer& event) {
-                     event.add_string(kEventFileVersionField, "brain.Event:2");
-                   }));
-    has_file_ = true;
+  if (file_.unwritten_size_bytes() > kMaxUnwrittenBytes) return;
+  std::error_code ignored_error;  // The append reports it.
+  if (!std::filesystem::exists(file_.path(), ignored_error)) {
+    std::filesystem::create_directory(file_.path().parent_path(), ignored_error);
+    file_.Append(EncodeEventRecord([](protozero::pbf_writer& event) {
+      event.add_string(kEventFileVersionField, "brain.Event:2");
+    }));
   }
-  AppendTextFile(path_, EncodeEventRecord([&](protozero::pbf_writer& event) {
-                   event.add_int64(kEventStepField, step.value());
-                   protozero::pbf_writer summary(event, kEventSummaryField);
-                   for (const auto& [tag, scalar] : scalars) {
-                     protozero::pbf_writer value(summary, kSummaryValueField);
-                     value.add_string(kValueTagField, tag);
-                     value.add_float(kValueSimpleValueField, static_cast<float>(scalar));
-                   }
-                 }));
+  file_.Append(EncodeEventRecord([&](protozero::pbf_writer& event) {
+    event.add_int64(kEventStepField, step.value());
+    protozero::pbf_writer summary(event, kEventSummaryField);
+    for (const auto& [tag, scalar] : scalars) {
+      protozero::pbf_writer value(summary, kSummaryValueField);
+      value.add_string(kValueTagField, tag);
+      value.add_float(kValueSimpleValueField, static_cast<float>(scalar));
+    }
+  }));
 }
 
 }  // namespace farpipe

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "base/ids.h"
+#include "trainer/report_file.h"
 
 namespace farpipe {
 
@@ -14,12 +15,12 @@ class TensorBoardWriter {
   // Touches no file before the first scalars.
   explicit TensorBoardWriter(const std::filesystem::path& directory);
 
-  // `scalars` is keyed by tag. Throws Error.
+  // `scalars` is keyed by tag. A file that was removed is created again, and a write error only
+  // gives a warning.
   void AddScalars(Step step, const std::map<std::string, double>& scalars);
 
  private:
-  std::filesystem::path path_;
-  bool has_file_ = false;
+  ReportFile file_;
 };
 
 }  // namespace farpipe

@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 #include <numeric>
 
+#include "base/log_output.h"
 #include "fork/recovery_advice.h"
 #include "fork/run_selection.h"
 #include "fork/stored_mixtures.h"
@@ -114,7 +115,7 @@ class Trainer {
     if (!is_new) RestorePipeline();
     report_.Start();
     dataset_->SaveRecord(state_directory_.parent_path());
-    fmt::print("{}\n", DescribeRun(config_));
+    LogToStdout("{}", DescribeRun(config_));
     for (const CommitRecord& record :
          store_.ReadCommits(std::max(report_.GetLastStep(), Step(1)), 1)) {
       report_.AddRecoveredCommit(record);  // Checks the last line.
@@ -125,8 +126,8 @@ class Trainer {
     RunSteps();
     report_.WriteSummary({{"boundaries", DescribeTraffic()}});
     if (!retention_.stop_step) return;
-    fmt::print("Stopped after step {}. Run the same command again to resume.\n", committed_step_);
-    std::fflush(stdout);
+    LogToStdout("Stopped after step {}. Run the same command again to resume.", committed_step_);
+    FlushLogLines();
     std::raise(SIGINT);
   }
 
@@ -140,14 +141,14 @@ class Trainer {
     StoreContents contents = store_.Open(/*max_recent_commits=*/1, report_.GetLastStep() + 1);
     AddIntactCheckpoints(contents);
     for (const std::string& report : contents.damage_reports) {
-      fmt::print(stderr, "farpipe: warning: {}\n", report);
+      LogToStderr("farpipe: warning: {}", report);
     }
     if (!contents.recent_commits.empty()) committed_step_ = contents.recent_commits.back().step;
     RestoreInheritedCommits();
     RereadCheckpoints(contents.unreadable_paths);
     const std::string pin_report =
         store_.GetRetentionFiles().AdoptPolicy(retention_, contents.checkpoints, committed_step_);
-    if (!pin_report.empty()) fmt::print(stderr, "farpipe: warning: {}\n", pin_report);
+    if (!pin_report.empty()) LogToStderr("farpipe: warning: {}", pin_report);
   }
 
   void AddIntactCheckpoints(StoreContents& contents) {
@@ -210,10 +211,10 @@ class Trainer {
   void RestorePipeline() {
     StartingStates start = LoadNewestStates();
     if (committed_step_ > Step(0)) {
-      fmt::print("resuming after step {} of {}\n", committed_step_, GetFinalStep());
+      LogToStdout("resuming after step {} of {}", committed_step_, GetFinalStep());
     }
     if (start.record.step < committed_step_) {
-      fmt::print("its checkpoints are incomplete: replaying from step {}\n", start.record.step + 1);
+      LogToStdout("its checkpoints are incomplete: replaying from step {}", start.record.step + 1);
     }
     const Step origin_step(config_.definition.origin.fork.step);
     while (start.record.step < origin_step) start = ReplayEarlierRun(std::move(start));
@@ -244,8 +245,11 @@ class Trainer {
       const CommitRecord record = pipeline_.RunStep();
       if (commit.valid()) commit.get();
       if (is_interrupted) retention_.stop_step = record.step;
-      commit = std::async(std::launch::async, &Trainer::CommitStep, this, record,
-                          pipeline_.states(), pipeline_.ComputeMinCompressionRatio());
+      // The call is deferred if no thread can be created. That attempt would consume an rvalue.
+      const auto commit_step =
+          std::bind_front(&Trainer::CommitStep, this, record, pipeline_.states(),
+                          pipeline_.ComputeMinCompressionRatio());
+      commit = std::async(std::launch::async | std::launch::deferred, commit_step);
     }
     if (commit.valid()) commit.get();
   }
@@ -332,6 +336,7 @@ class Trainer {
 
 void RunTraining(const Config& config, const std::filesystem::path& output_directory,
                  int thread_count, bool is_dry_run) {
+  IgnoreWriteSignals();
   std::vector<Stage> stages(config.definition.GetStageCount());
   std::iota(stages.begin(), stages.end(), Stage(0));
   CheckWeightsFitMemory(config.definition, stages);
@@ -339,6 +344,7 @@ void RunTraining(const Config& config, const std::filesystem::path& output_direc
   CheckOutputDirectory(output_directory, OutputOwner::kTrain, config, inputs);
   CheckResources(config, inputs, output_directory, thread_count);
   if (is_dry_run) return fmt::print("{}\n{}\n", DescribeRun(config), kDryRunMessage);
+  StartLogThreads();
   const std::filesystem::path state_directory = output_directory / kTrainerStateDirectoryName;
   WaitUntilReadable(state_directory);
   if (!config.history.empty()) {

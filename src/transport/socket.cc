@@ -10,6 +10,7 @@
 
 #include "base/error.h"
 #include "transport/congestion_control.h"
+#include "transport/proxy_token.h"
 
 namespace farpipe {
 namespace {
@@ -131,7 +132,11 @@ Task<std::vector<tcp::endpoint>> ResolveAddress(Address address) {
     return std::vector<tcp::endpoint>(results.begin(), results.end());
   });
   std::future<std::vector<tcp::endpoint>> endpoints = lookup.get_future();
-  std::thread(std::move(lookup)).detach();
+  try {
+    std::thread(std::move(lookup)).detach();
+  } catch (const std::system_error& thread_error) {
+    throw Error("cannot create a thread to resolve {}: {}", address.host, thread_error.what());
+  }
   while (endpoints.wait_for(std::chrono::seconds(0)) != std::future_status::ready) {
     co_await SleepFor(kLookupPollInterval);
   }
@@ -140,7 +145,11 @@ Task<std::vector<tcp::endpoint>> ResolveAddress(Address address) {
 
 Task<> OpenProxyTunnel(tcp::socket& socket, std::string address) {
   constexpr size_t kMaxResponseBytes = 8192;
-  const std::string request = fmt::format("CONNECT {0} HTTP/1.1\r\nHost: {0}\r\n\r\n", address);
+  std::string request = fmt::format("CONNECT {0} HTTP/1.1\r\nHost: {0}\r\n", address);
+  if (const char* const proxy_token = std::getenv(kProxyTokenVariable)) {
+    request += fmt::format("Proxy-Authorization: Bearer {}\r\n", proxy_token);
+  }
+  request += "\r\n";
   asio::error_code error;
   auto token = asio::redirect_error(asio::use_awaitable, error);
   co_await asio::async_write(socket, asio::buffer(request), token);

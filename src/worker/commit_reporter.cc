@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "base/cpu_time.h"
+#include "base/log_output.h"
 #include "data/dataset.h"
 #include "store/run_files.h"
 #include "store/state_directories.h"
@@ -63,6 +64,7 @@ CommitReporter::CommitReporter(const WorkerOptions& options, const NodeOptions& 
       commit_interval_(
           CreateRetentionPolicy(node.settings, *node.definition, node.history).commit_every),
       timer_(commit_interval_ * node.definition->GetTokensPerStep()) {
+  if (options.report_descriptor < 0) StartLogThreads();
   const auto task = std::make_shared<std::packaged_task<std::optional<CommitTiming>()>>(
       std::bind_front(ReadCommitTiming, options.state_directory));
   stored_timing_ = task->get_future();
@@ -252,6 +254,7 @@ RunReport& CommitReporter::OpenRunReport() {
     std::filesystem::remove(directory / kCommitsName);
     run_report_.emplace(directory, options_.config, run_id_, train_token_count_);
   }
+  run_report_->RequireCommitWrites();
   run_report_->Start();
   return *run_report_;
 }

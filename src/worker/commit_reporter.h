@@ -4,12 +4,12 @@
 #include <future>
 #include <optional>
 
+#include "base/job_thread.h"
 #include "monitor/status_report.h"
 #include "protocol/node.h"
 #include "trainer/creep_detector.h"
 #include "trainer/run_report.h"
 #include "worker/commit_timer.h"
-#include "worker/job_thread.h"
 #include "worker/report.h"
 #include "worker/worker_options.h"
 

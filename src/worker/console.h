@@ -4,7 +4,7 @@
 #include <map>
 #include <string>
 
-#include "worker/job_thread.h"
+#include "base/job_thread.h"
 
 namespace farpipe {
 

@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 
+#include "base/job_thread.h"
 #include "kernels/job_scheduler.h"
 #include "protocol/node.h"
 #include "store/event_log.h"
@@ -11,7 +12,6 @@
 #include "transport/transport.h"
 #include "worker/commit_reporter.h"
 #include "worker/console.h"
-#include "worker/job_thread.h"
 #include "worker/speed_tracker.h"
 #include "worker/trace_writer.h"
 

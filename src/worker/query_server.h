@@ -5,10 +5,10 @@
 #include <set>
 #include <vector>
 
+#include "base/job_thread.h"
 #include "monitor/worker_client.h"
 #include "store/store_reader.h"
 #include "transport/query.h"
-#include "worker/job_thread.h"
 #include "worker/query_relay.h"
 
 namespace farpipe {

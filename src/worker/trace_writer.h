@@ -6,8 +6,8 @@
 #include <string>
 #include <vector>
 
+#include "base/job_thread.h"
 #include "protocol/host.h"
-#include "worker/job_thread.h"
 
 namespace farpipe {
 

@@ -48,3 +48,15 @@ def test_idle_connections_to_a_proxy_port_do_not_end_launch(run):
     run.wait_for_step(len(run.read_commits()) + 10, launcher)
     for client in clients:
         client.close()
+
+
+def test_proxy_closes_a_tunnel_request_without_its_token(run):
+    run.configure(create_workers([1, 1, 1]), ENDLESS_RUN)
+    run.wait_for_step(1, run.start_launch())
+    command_line = pathlib.Path(f"/proc/{run.read_pid('s0a')}/cmdline").read_text()
+    port = re.search(r"--proxy[\0=]127\.0\.0\.1:(\d+)", command_line)[1]
+    address = (run.get_worker_directory("s1a") / "address").read_text().strip()
+    with connect_to_loopback(port) as client, client.makefile("rb") as response:
+        client.sendall(f"CONNECT {address} HTTP/1.1\r\n\r\n".encode())
+        assert response.readline().startswith(b"HTTP/1.1 407")
+        assert response.read() == b"\r\n"

@@ -54,3 +54,28 @@ def test_a_pin_by_root_belongs_to_the_owner_of_the_directory(run):
     assert any(state_directory.glob("pins/2-*"))
     owners = {(path.stat().st_uid, path.stat().st_gid) for path in state_directory.rglob("*")}
     assert owners == {(65534, 65533)}
+
+
+@pytest.mark.parametrize("pattern", ["*/train*.bin", "*/train.bin"])
+def test_data_pattern_refuses_an_unreadable_directory(public_directory, pattern):
+    run = LaunchedRun(public_directory)
+    run.configure([], {"data.train": [f"sources/{pattern}"]})
+    shutil.copy(BINARY, public_directory / "farpipe")
+    public_directory.chmod(0o777)
+    for name, mode in (("public", 0o755), ("private", 0o755), ("lost+found", 0)):
+        directory = public_directory / "sources" / name
+        directory.mkdir(parents=True)
+        shutil.copy(public_directory / "train.bin", directory)
+        directory.chmod(mode)
+    identity = {"user": UNPRIVILEGED_ID} if os.geteuid() == 0 else {}
+
+    def check_training():
+        return subprocess.run(
+            [public_directory / "farpipe", "train", run.config_path, "--dry-run", "--threads=1",
+             "--output", run.output_directory],
+            capture_output=True, text=True, timeout=TIMEOUT_SECONDS, **identity)
+
+    check_success(check_training())
+    (public_directory / "sources/private").chmod(0)
+    result = check_training()
+    assert result.returncode == 1 and "sources/private: Permission denied" in result.stderr

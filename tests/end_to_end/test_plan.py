@@ -2,7 +2,7 @@
 
 import json
 
-from launched_run import check_success, create_worker, run_farpipe
+from launched_run import check_success, create_worker, run_farpipe, write_toml
 
 
 def test_proposal_for_unassigned_machines_launches(run):
@@ -21,6 +21,35 @@ def test_proposal_for_unassigned_machines_launches(run):
     run.config_path = proposal_path
     assert "s per step" in run_farpipe("plan", proposal_path, "--predict-only").stdout
     run.check_finished(run.launch())
+
+
+def test_link_to_an_unknown_site_is_refused(run):
+    run.configure([{"name": "a", "site": "east"}, {"name": "b", "site": "west"}],
+                  {"model.layers_per_stage": [1, 1]})
+
+    def run_plan(site):
+        return run_farpipe("plan", run.config_path, "--teraflops=0.01", "--json",
+                           f"--set=cluster.links=[{{sites=['east', '{site}'], mbit_per_second=1}}]")
+
+    check_success(run_plan("west"))
+    result = run_plan("West")
+    assert result.returncode == 1 and "West" in result.stderr
+
+
+def test_proposal_is_not_slower_than_a_partial_assignment(run):
+    write_toml(run.config_path, {
+        "model.layers_per_stage": [0, 2, 0], "model.hidden_size": 128, "model.vocab_size": 50000,
+        "training.microbatches": 4, "training.sequence_length": 256, "compression.ratio": 1,
+        "cluster.links": [{"sites": ["east", "west"], "mbit_per_second": 200}],
+        "cluster.workers": [
+            create_worker("w0", 0), {"name": "w1", "site": "east"}, create_worker("w4", 1, "west"),
+            create_worker("w2", 2, speed=0.05), {"name": "w3", "site": "east", "speed": 0.05}]})
+
+    def predict_step_seconds(*options):
+        result = run_farpipe("plan", run.config_path, "--teraflops=0.1", "--json", *options)
+        return json.loads(check_success(result).stdout)["step_seconds"]
+
+    assert predict_step_seconds() <= 1.1 * predict_step_seconds("--predict-only")
 
 
 def test_a_saved_profile_repeats_the_prediction(run):

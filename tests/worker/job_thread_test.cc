@@ -1,4 +1,4 @@
-#include "worker/job_thread.h"
+#include "base/job_thread.h"
 
 #include <gtest/gtest.h>
 
