@@ -8,4 +8,6 @@
 
 **Fix.** A worker with a slow network, or with two restarts within two minutes, ranks last.
 
-**Test.** `MirrorTest.ACopyAvoidsAWorkerWithASlowNetwork`.
+**Still open.** The simulator found that a replica which holds the last commit, and restarts without any downtime more often than it can repeat a microbatch, blocks that step's audit. That wait is the commit rule's, and no fix was attempted.
+
+**Test.** `MirrorTest.ACopyAvoidsAWorkerWithASlowNetwork` and `ACopyAvoidsAWorkerThatKeepsRestarting`. `AnAuditDoesNotWaitForAReplicaThatKeepsRestarting` is expected to fail.

@@ -1,6 +1,7 @@
 // The end of a run and the status say that a site or a machine can go only while it can.
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "simulation/fenmark_scenario.h"
 #include "store/retention_policy.h"
@@ -169,6 +170,49 @@ TEST_F(MirrorTest, ACopyAvoidsAWorkerWithASlowNetwork) {
   }
   // One copy to that worker takes minutes.
   cluster.RunUntilCommit(Step(20), 120s);
+}
+
+// A copy takes about 5 s, and the worker runs for 1.5 s at a time.
+TEST_F(MirrorTest, ACopyAvoidsAWorkerThatKeepsRestarting) {
+  Scenario scenario = CreateScenario(100, 2, {"a0", "a0x", "b1", "b1x"});
+  scenario.costs.site_mbit_per_second = 100;
+  Cluster& cluster = StartCluster(std::move(scenario));
+  Machine& machine = cluster.GetMachine("b1x");
+  cluster.RunUntilCommit(Step(2));
+  cluster.KillWorker(machine);
+  cluster.RunUntilCommit(Step(8));
+  for (int count = 0; count < 60; ++count) {
+    cluster.StartWorker(machine);
+    cluster.RunFor(1500ms);
+    cluster.KillWorker(machine);
+    cluster.RunFor(50ms);
+  }
+  EXPECT_GE(cluster.checker().GetCommitStep(), Step(14));
+}
+
+TEST_F(MirrorTest, ASmallSiteTakesTheFinalStepOfEveryStageButNotEverySnapshot) {
+  Scenario scenario = CreateScenario(7, 4, {"a0", "a1", "a2", "a3", "b1"});
+  scenario.max_stored_stage_count = 3;
+  Cluster& cluster = StartCluster(std::move(scenario));
+  ASSERT_TRUE(RunUntilExit(cluster.ListMachines()));
+  EXPECT_EQ(ListCompleteSteps(ListSiteMachines("b")), std::set{Step(7)});
+  for (const Machine* machine : cluster.ListMachines()) {
+    EXPECT_THAT(machine->outcome.value().message, HasSubstr("Step 5 is not mirrored"));
+  }
+}
+
+TEST_F(MirrorTest, AnAuditDoesNotWaitForAReplicaThatKeepsRestarting) {
+  Scenario scenario = CreateScenario(100, 2, {"a0", "a0x", "b1", "b1x"});
+  scenario.costs.site_mbit_per_second = 100;
+  Cluster& cluster = StartCluster(std::move(scenario));
+  cluster.RunUntilCommit(Step(2));
+  for (int count = 0; count < 60; ++count) {
+    cluster.KillWorker(cluster.GetMachine("b1x"));
+    cluster.StartWorker(cluster.GetMachine("b1x"));
+    cluster.RunFor(1500ms);
+  }
+  // Bug A5 is open for this case.
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(cluster.checker().GetCommitStep(), Step(8)), "GetCommitStep");
 }
 
 // The parameter is the seed of the layout and the faults.
