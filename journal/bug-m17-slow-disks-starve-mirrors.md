@@ -8,4 +8,4 @@
 
 **Fix.** A waiting mirror gets every third block. That costs up to a third of a saturated disk's writes.
 
-**Test.** `MirrorTest.ASlowDiskMirrorsPinsWhileTheRunAdvances`.
+**Test.** `test_slow_disks_mirror_pins_while_the_run_advances`.

@@ -193,6 +193,11 @@ const StatusReply* StatusService::AddStageReplies(RunStatus& status, bool polls_
 void StatusService::DescribeEnd(const std::vector<Stage>& missing_stages, RunStatus& status) const {
   if (context_.is_finished) {
     status.phase = "finished";
+    // The leaders may have exited.
+    for (StageStatus& stage : status.stages) {
+      stage.unmirrored_steps.assign(context_.unmirrored_steps.begin(),
+                                    context_.unmirrored_steps.end());
+    }
   } else if (missing_stages.empty()) {
     status.phase = "mirroring";
     status.waiting_for = "the final step is committed, and is being mirrored to a second site";

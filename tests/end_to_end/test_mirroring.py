@@ -244,3 +244,20 @@ def test_commit_of_a_stop_is_copied_again(run, machines):
     step = read_json_lines(run.get_worker_directory("a0") / "commits.jsonl")[-1]["step"]
     machines.start_workers("a0", "a0x")
     wait_until(lambda: machines.list_checkpoints("a0x", step), "the commit has a second copy")
+
+
+def test_slow_disks_mirror_pins_while_the_run_advances(run, machines):
+    steps = range(5, 51, 5)
+    machines.configure({**ENDLESS_RUN, "checkpoint.keep_snapshots": 1000})
+    machines.start_workers("a0", "a1", "b0", "b1")
+    machines.wait_for_step("a1", 55)
+    check_success(run_farpipe("pin", run.get_worker_directory("a1"),
+                              "--step", ",".join(map(str, steps))))
+    machines.start_workers("a0x")
+    machines.wait_for_status("a1", lambda status: is_current(status, "a0x"))
+    machines.faults.set_rules("sync workers/ delay 50")
+    machines.retire_worker("a0")
+    wait_until(lambda: all(
+        any("-stage0-" in path.name for name in ("a0x", "a1")
+            for path in machines.list_checkpoints(name, step))
+        for step in steps), "site a has the pins again")

@@ -172,12 +172,15 @@ std::set<std::string> CopyPlanner::ListFinalSites(const StageView& view) const {
 std::set<Step> CopyPlanner::ListUncopyableSteps(const StageView& view) const {
   const std::vector<Step> lost_pins = ListLostPins(view);
   std::set<Step> steps(lost_pins.begin(), lost_pins.end());
-  for (const auto& [step, state] : view.states) {
-    if (context_.retention.IsRetainedSnapshot(step, view.committed_step) &&
-        !SpansSites(state.confirmed_holders)) {
-      steps.insert(step);
-    }
+  const RetentionPolicy& policy = context_.retention;
+  for (Step step(policy.snapshot_every); step < policy.final_step;
+       step = step + policy.snapshot_every) {
+    if (!policy.IsRetainedSnapshot(step, policy.final_step)) continue;
+    const StateView* state = FindOrNull(view.states, step);
+    if (state == nullptr || !SpansSites(state->confirmed_holders)) steps.insert(step);
   }
+  std::ranges::copy_if(policy.origin_steps, std::inserter(steps, steps.end()),
+                       [&](Step step) { return step > Step(0) && !view.states.contains(step); });
   return steps;
 }
 
