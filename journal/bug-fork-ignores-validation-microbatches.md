@@ -9,3 +9,5 @@
 **Fix.** The fork takes the number of microbatches, or is refused if it has no validation data. The retired int8 version is refused.
 
 **Test.** `test_a_fork_with_inherited_data_takes_or_refuses_each_override`.
+
+**Further cases (F37).** The same rule applies if `--set` changes part of the inherited data, and to a file's value that a fork has replaced or cannot take.

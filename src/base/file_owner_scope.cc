@@ -8,9 +8,15 @@
 
 namespace farpipe {
 
-FileOwnerScope::FileOwnerScope(const std::filesystem::path& directory) {
+FileOwnerScope::FileOwnerScope(const std::filesystem::path& path) {
   struct stat status {};
-  if (geteuid() != 0 || stat(directory.c_str(), &status) != 0) return;
+  if (stat(path.c_str(), &status) != 0) return;
+  if (geteuid() != 0) {
+    if (geteuid() == status.st_uid) return;
+    previous_umask_ = umask(S_IRWXO);
+    umask(*previous_umask_ & ~S_IRWXG);
+    return;
+  }
   // Root keeps its access to the directory's ancestors.
   prctl(PR_SET_SECUREBITS, SECBIT_NO_SETUID_FIXUP);
   setfsgid(status.st_gid);
@@ -18,6 +24,7 @@ FileOwnerScope::FileOwnerScope(const std::filesystem::path& directory) {
 }
 
 FileOwnerScope::~FileOwnerScope() {
+  if (previous_umask_) umask(*previous_umask_);
   setfsuid(geteuid());
   setfsgid(getegid());
 }

@@ -1,17 +1,23 @@
 #pragma once
 
+#include <sys/types.h>
+
 #include <filesystem>
+#include <optional>
 
 namespace farpipe {
 
-// While it exists, the files that this thread creates as root belong to the owner of `directory`,
-// so that an unprivileged worker can use them. It has no effect for other users.
+// While it exists, the owner of `path` can use the files that this thread creates. Those of root
+// belong to that owner. Those of another user are open to their group, through the process's umask.
 class FileOwnerScope {
  public:
-  explicit FileOwnerScope(const std::filesystem::path& directory);
+  explicit FileOwnerScope(const std::filesystem::path& path);
   FileOwnerScope(const FileOwnerScope&) = delete;
   FileOwnerScope& operator=(const FileOwnerScope&) = delete;
   ~FileOwnerScope();
+
+ private:
+  std::optional<mode_t> previous_umask_;
 };
 
 }  // namespace farpipe

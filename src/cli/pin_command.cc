@@ -181,9 +181,15 @@ void PrintSteps(StoredSteps stored) {
   }
 }
 
+// The state directory itself may belong to root, as a container's volume does.
+Path FindWorkerOwnedPath(const Path& directory) {
+  const Path path = StoreReader(GetPosixFileSystem(), directory).GetMetadataPath();
+  return exists(path) ? path : directory;
+}
+
 // A directory that release 0.2.0 has forked gets its earlier pins and checkpoints back.
 void CompleteSwitch(const Path& directory) try {
-  const FileOwnerScope owner(directory);
+  const FileOwnerScope owner(FindWorkerOwnedPath(directory));
   const RunHistory history = ReadRunHistory(directory);
   if (history.size() < 2 || IsHistoryRecorded(GetPosixFileSystem(), directory, history)) return;
   const auto lock = GetPosixFileSystem().LockDirectory(directory);
@@ -232,7 +238,7 @@ void RunPin(const PinOptions& options) {
   stored.pins.merge(CreateChanges(options, stored));
   if (options.removes || !options.steps.empty()) {
     for (const Path& directory : directories) {
-      const FileOwnerScope owner(directory);
+      const FileOwnerScope owner(FindWorkerOwnedPath(directory));
       RetentionFiles(GetPosixFileSystem(), directory).AddPins(stored.pins);
     }
     std::vector<Step> remote_steps(options.steps.begin(), options.steps.end());

@@ -9,6 +9,8 @@ namespace farpipe {
 namespace {
 
 constexpr const char* kDataName = "data";
+constexpr const char* kValidationCountName = "training.validation_microbatches";
+constexpr const char* kInt8VersionName = "training.int8_version";
 
 class ChangeSelector {
  public:
@@ -18,8 +20,10 @@ class ChangeSelector {
   ForkChanges SelectChanges() {
     CheckRevertedSettings();
     changes_.superseded_settings = ListRevertLines(config_);
+    SelectInt8Version();
     for (const std::string& line : ListGivenSettings(config_)) SelectSetting(line);
     SelectData();
+    SelectValidationCount();
     return changes_;
   }
 
@@ -60,8 +64,42 @@ class ChangeSelector {
     };
     if (config_.overridden_settings.contains(name)) return CheckOverride(name, line, has_value);
     if (!IsReplaced(has_value) || config_.reverted_settings.contains(name)) return;
-    changes_.config.given_settings.erase(name);
-    changes_.superseded_settings.push_back(line);
+    SupersedeSetting(name, line);
+  }
+
+  void SupersedeSetting(const std::string& name, const std::string& line) {
+    if (changes_.config.given_settings.erase(name) > 0)
+      changes_.superseded_settings.push_back(line);
+  }
+
+  void SelectInt8Version() {
+    const int version = config_.definition.training.int8_version;
+    if (!config_.given_settings.contains(kInt8VersionName) || version == kInt8Version) return;
+    if (config_.overridden_settings.contains(kInt8VersionName)) {
+      throw Error("{} must be {} for a fork, got {}", kInt8VersionName, kInt8Version, version);
+    }
+    SupersedeSetting(kInt8VersionName, fmt::format("{} = {}", kInt8VersionName, version));
+  }
+
+  // Whether the data that SelectData has chosen is known to include validation data.
+  bool HasValidationData() const {
+    if (!changes_.config.data.train.empty()) return !changes_.config.data.validation.empty();
+    return ParseDefinition(history_.back().definition).training.validation_microbatches > 0 ||
+           !InheritData().validation.empty();
+  }
+
+  // The count applies to the fork's validation data, which may not be the command's.
+  void SelectValidationCount() {
+    if (!changes_.config.given_settings.contains(kValidationCountName)) return;
+    const int count = config_.definition.training.validation_microbatches;
+    const std::string line = fmt::format("{} = {}", kValidationCountName, count);
+    if (count == 0 || HasValidationData()) return SelectSetting(line);
+    // As in a new run, the count is ignored if the command names only training data.
+    const bool is_ignored = !config_.data.train.empty() && config_.data.validation.empty();
+    if (!is_ignored && config_.overridden_settings.contains(kValidationCountName)) {
+      throw Error("{} needs validation data; set data.train and data.validation too", line);
+    }
+    SupersedeSetting(kValidationCountName, line);
   }
 
   DataIdentity Identify(const DataConfig& data) const {
@@ -115,7 +153,6 @@ class ChangeSelector {
       changes_.config.data = {};
       if (!current.data_digest) throw Error("data.train must name at least one shard");
       changes_.data = {*current.data_digest, current.mixture};
-      SelectInheritedValidation();
     } else {
       if (is_file_replaced && !current.data_overrides.empty()) changes_.config.data = InheritData();
       changes_.data = Identify(changes_.config.data);
@@ -125,22 +162,6 @@ class ChangeSelector {
       }
     }
     if (is_file_replaced && !config_.file_data.train.empty()) SupersedeCommandData();
-  }
-
-  // The fork keeps the current run's data, which may have no validation files.
-  void SelectInheritedValidation() {
-    constexpr const char* kName = "training.validation_microbatches";
-    if (!changes_.config.given_settings.contains(kName)) return;
-    const int count = config_.definition.training.validation_microbatches;
-    if (count == 0 || !InheritData().validation.empty() ||
-        ParseDefinition(history_.back().definition).training.validation_microbatches > 0) {
-      changes_.validation_microbatches = count;
-    } else if (config_.overridden_settings.contains(kName)) {
-      throw Error("{} = {} needs validation data; set data.train and data.validation too", kName,
-                  count);
-    } else {
-      changes_.superseded_settings.push_back(fmt::format("{} = {}", kName, count));
-    }
   }
 
   // So that the same command resumes the fork.

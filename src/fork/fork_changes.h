@@ -34,8 +34,6 @@ struct ForkChanges {
   // See RunRecord.
   std::vector<std::string> data_overrides;
   std::vector<std::string> superseded_settings;
-  // Set if `config` gives it, but names no data. ResolveDefinition then ignores that value.
-  std::optional<int> validation_microbatches;
 };
 
 struct ForkCommand {

@@ -110,8 +110,10 @@ RunRecord CreateFork(const RunHistory& history, const RunCommit& commit, ForkCha
       !HasData(history.back(), data_digest)) {
     inherited.training.validation_microbatches = TrainingSettings().validation_microbatches;
   }
-  inherited.training.validation_microbatches =
-      changes.validation_microbatches.value_or(inherited.training.validation_microbatches);
+  // Without data paths, ResolveDefinition takes the count from `inherited` even if it is given.
+  if (config.given_settings.contains("training.validation_microbatches")) {
+    inherited.training.validation_microbatches = config.definition.training.validation_microbatches;
+  }
   inherited.origin = {.initial_weights_digest = parent->origin.initial_weights_digest,
                       .fork = {.step = step.value(),
                                .commit_digest = ComputeCommitDigest(commit.record).ToHex(),

@@ -36,7 +36,8 @@ RetainedCommits::RetainedCommits(std::vector<CheckpointInventory> inventories,
         record.state_digests, [&](Digest digest) { return state_digests.contains(digest); });
     return held_count >= (requires_all_stages ? std::ssize(record.state_digests) : 1);
   };
-  for (const auto& [step, commit] : ListAbandonedPins(inventories)) {
+  const std::map<Step, RunCommit> pins = ListAbandonedPins(inventories);
+  for (const auto& [step, commit] : pins) {
     if (is_retained(commit.record)) abandoned_pins_.emplace(step, commit);
   }
   std::ranges::sort(commits, std::greater(), &RunCommit::run_index);
@@ -44,7 +45,7 @@ RetainedCommits::RetainedCommits(std::vector<CheckpointInventory> inventories,
     const CommitRecord& record = commit.record;
     if (commit.run_index == current_index) {
       last_step_ = std::max(last_step_, record.step);
-    } else if (record.step <= last_step_) {
+    } else if (record.step <= last_step_ || pins.contains(record.step)) {
       continue;
     }
     if (is_retained(record)) commits_.try_emplace(record.step, commit);

@@ -16,9 +16,9 @@ std::vector<CheckpointInventory> ReadInventories(const std::filesystem::path& di
 class RetainedCommits {
  public:
   // A commit counts if `inventories` hold the states of all its stages or, with
-  // `requires_all_stages` false, of any. Steps beyond the current run's last commit are those of
-  // the newest earlier run that retains them, and so are the steps of ListAbandonedPins. Throws
-  // Error if the inventories belong to rival forks.
+  // `requires_all_stages` false, of any. A step of ListAbandonedPins is the pinned commit. Other
+  // steps beyond the current run's last commit are those of the newest earlier run that retains
+  // them. Throws Error if the inventories belong to rival forks.
   RetainedCommits(std::vector<CheckpointInventory> inventories, bool requires_all_stages);
 
   // Returns the commit of `step`, or the newest of the current run. Throws Error, listing the

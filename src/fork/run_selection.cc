@@ -167,11 +167,6 @@ Config AppendFork(const RunRequest& request, RunHistory history, const RunCommit
   AddRecordedMixtures(request.directory, history);
   ForkChanges changes = SelectForkChanges(
       {request.config, parent_index, first_run_index, request.directory}, history);
-  if (const int version = request.config.definition.training.int8_version;
-      request.config.overridden_settings.contains("training.int8_version") &&
-      version != kInt8Version) {
-    throw Error("training.int8_version must be {} for a fork, got {}", kInt8Version, version);
-  }
   SetCurrentInt8Version(changes.config);
   if (!HasData(history[parent_index], changes.data.digest)) {
     AddMixtureFromData(request.directory, request.config.file_data, parent_index, history);

@@ -74,6 +74,7 @@ struct Context {
   RetentionPolicy retention =
       CreateRetentionPolicy(options.settings, *options.definition, options.history);
   PinTable pins{options.history};
+  std::set<Step> planned_pin_steps;  // Kept until PolicyAdopter has decided on their pins.
   const int run_index = options.replayed_run_index.value_or(GetCurrentRunIndex(options.history));
   // The highest training.steps of any run. Exclusions outlast the run that made them.
   const Step max_step = FindMaxStep(options.history, *options.definition);

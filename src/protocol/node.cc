@@ -11,6 +11,7 @@
 #include "protocol/storage/file_replicator.h"
 #include "protocol/storage/node_metadata.h"
 #include "protocol/storage/pin_replicator.h"
+#include "protocol/storage/policy_adopter.h"
 #include "protocol/termination.h"
 #include "store/store.h"
 
@@ -64,6 +65,7 @@ struct Node::Implementation {
   CheckpointManager checkpoint_manager{context, disk, ledger};
   PinReplicator pins{context, overlay, disk, checkpoint_manager};
   FileReplicator shared_files{context, overlay, disk};
+  PolicyAdopter policy_adopter{context, membership, disk, ledger};
   StopSaver stop_saver{context, overlay, ledger};
   StageInboxes inboxes = StageInboxes(context.GetStageCount(), {context, membership});
   ReplicaSet replicas{context, overlay, disk, ledger, checkpoint_manager, inboxes};
@@ -106,10 +108,9 @@ void Node::Implementation::OpenStore() {
           RetentionFiles files = store.GetRetentionFiles();
           const Step log_end =
               contents.recent_commits.empty() ? Step(0) : contents.recent_commits.back().step;
-          const std::string pin_report =
-              files.AdoptPolicy(context.retention, contents.checkpoints, log_end);
-          if (!pin_report.empty()) contents.damage_reports.push_back(pin_report);
-          return [this, contents, marker = files.ReadFinishedMarker(context.options.run_id)] {
+          return [this, contents, on_planned = policy_adopter.PlanChange(store, log_end),
+                  marker = files.ReadFinishedMarker(context.options.run_id)] {
+            on_planned();
             OnStoreOpened(contents);
             if (marker) termination.OnFinishedMarkerFound(*marker);
           };
@@ -266,6 +267,7 @@ void Node::Implementation::Reconcile() {
     reporter.PublishReports();
   }
   refusal_monitor.CheckRefusals(ledger.GetAgreedStep());
+  policy_adopter.ApplyChange();
   metadata.SaveChanges();
   pins.ReplicatePins();
   shared_files.ReplicateFiles();

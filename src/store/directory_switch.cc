@@ -35,9 +35,28 @@ std::vector<fs::path> ListCheckpoints(const StoreReader& store, const StepFilter
   return paths;
 }
 
-void LinkCheckpoints(const StoreReader& source, const StoreReader& target,
-                     const StepFilter& is_selected) {
-  const std::vector<fs::path> paths = ListCheckpoints(source, is_selected);
+// Omits the further links to files that the store of `directory` has found damaged. A name in lost/
+// proves nothing by itself, because an intact copy may have replaced that file.
+std::vector<fs::path> ListRestorableCheckpoints(const StoreReader& earlier,
+                                                const fs::path& directory,
+                                                const StepFilter& is_selected) {
+  FileSystem& file_system = earlier.file_system();
+  std::vector<fs::path> paths = ListCheckpoints(earlier, is_selected);
+  std::erase_if(paths, [&](const fs::path& path) {
+    if (!file_system.Exists(directory / kLostDirectoryName / path.filename())) return false;
+    try {
+      VerifyCheckpointFile(file_system, path, ReadCheckpointHeader(file_system, path));
+    } catch (const DamageError&) {
+      return true;
+    } catch (const Error&) {
+      // An I/O error may be transient, and must not block the switch.
+    }
+    return false;
+  });
+  return paths;
+}
+
+void LinkCheckpoints(const std::vector<fs::path>& paths, const StoreReader& target) {
   if (paths.empty()) return;
   FileSystem& file_system = target.file_system();
   const fs::path directory = target.GetCheckpointDirectory();
@@ -66,7 +85,7 @@ void CopyCommits(const StoreReader& source, const StoreReader& target, Step last
 }
 
 void LinkWholeStore(const StoreReader& source, const StoreReader& target) {
-  LinkCheckpoints(source, target, [](Step) { return true; });
+  LinkCheckpoints(source.ListCheckpointPaths(), target);
   CopyCommits(source, target, Step(INT64_MAX));
 }
 
@@ -96,7 +115,8 @@ void LinkEarlierRunsOfLine(const StoreReader& store, int store_index, const RunH
     const Step shared_step = GetLastSharedStep(history, index);
     const StoreReader parent(file_system, GetParentDirectory(store.GetDirectory(), index));
     const StoreReader target(file_system, GetSwitchDirectory(store.GetDirectory(), index));
-    LinkCheckpoints(parent, target, [&](Step step) { return step <= shared_step; });
+    LinkCheckpoints(ListCheckpoints(parent, [&](Step step) { return step <= shared_step; }),
+                    target);
     if (std::min(ReadLastStep(parent), shared_step) >
         std::max(ReadLastStep(target), GetLastSharedStep(history, store_index))) {
       CopyCommits(parent, target, shared_step);
@@ -122,7 +142,11 @@ class DirectorySwitch {
                   history_.back().run_id.ToHex());
     }
     if (!IsHistoryRecorded(file_system_, directory_, history_)) EnterRun();
-    if (has_store_) RemoveSwitchDirectories(file_system_, directory_);
+    if (!has_store_) return;
+    if (file_system_.Exists(GetSwitchDirectory(directory_, 0).parent_path())) {
+      UpdatePinnedDirectories(file_system_, directory_, history_);
+    }
+    RemoveSwitchDirectories(file_system_, directory_);
   }
 
  private:
@@ -245,13 +269,14 @@ class DirectorySwitch {
     RetentionFiles files(file_system_, directory_);
     for (const auto& [index, earlier] : ListEarlierStores(store_, GetCurrentRunIndex(history_))) {
       const int run_index = index;
-      LinkCheckpoints(earlier, store_,
-                      [&](Step step) { return IsInLine(history_, run_index, step); });
+      const auto is_in_line = [&](Step step) { return IsInLine(history_, run_index, step); };
+      LinkCheckpoints(ListRestorableCheckpoints(earlier, directory_, is_in_line), store_);
       // Release 0.2.0 moved these to the parent's directory.
       files.AddPins(RetentionFiles(file_system_, earlier.GetDirectory()).ReadPins(run_index));
       LinkIfMissing(file_system_, earlier.GetMetadataPath(), store_.GetMetadataPath());
     }
-    UpdatePinnedDirectories(file_system_, directory_, history_);
+    // If the switch is repeated, LeaveRun removes the restored checkpoints again.
+    UpdatePinnedDirectories(file_system_, directory_, history_, /*removes_others=*/false);
   }
 
   FileSystem& file_system_;
@@ -296,23 +321,26 @@ void SwitchToFork(const fs::path& directory, DirectoryKind kind, const RunHistor
 }
 
 void UpdatePinnedDirectories(FileSystem& file_system, const fs::path& directory,
-                             const RunHistory& history) {
+                             const RunHistory& history, bool removes_others) {
   const PinSet pins = RetentionFiles(file_system, directory).ReadPins();
   for (int run_index = 0; run_index < GetCurrentRunIndex(history); ++run_index) {
     const std::set<Step> steps = ListAbandonedPins(pins, history, run_index);
     const StoreReader pinned(file_system, GetPinnedDirectory(directory, run_index));
     const auto is_pinned = [&](Step step) { return steps.contains(step); };
-    RemoveFiles(file_system, pinned.GetCheckpointDirectory(),
-                ListCheckpoints(pinned, std::not_fn(is_pinned)));
+    if (removes_others) {
+      RemoveFiles(file_system, pinned.GetCheckpointDirectory(),
+                  ListCheckpoints(pinned, std::not_fn(is_pinned)));
+    }
     for (const auto get_path : {GetSwitchDirectory, GetParentDirectory}) {
       const StoreReader source(file_system, get_path(directory, run_index));
-      if (std::ranges::all_of(ListCheckpoints(source, is_pinned), [&](const fs::path& path) {
+      const std::vector<fs::path> paths = ListRestorableCheckpoints(source, directory, is_pinned);
+      if (std::ranges::all_of(paths, [&](const fs::path& path) {
             return file_system.Exists(pinned.GetCheckpointDirectory() / path.filename());
           })) {
         continue;
       }
       CopyCommits(source, pinned, *steps.rbegin());
-      LinkCheckpoints(source, pinned, is_pinned);
+      LinkCheckpoints(paths, pinned);
     }
   }
 }

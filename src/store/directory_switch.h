@@ -59,8 +59,8 @@ void SwitchToFork(const std::filesystem::path& directory, DirectoryKind kind,
                   const RunHistory& history, FileSystem& file_system = GetPosixFileSystem());
 
 // Makes GetPinnedDirectory of each earlier run hold the checkpoints that are pinned, but are not in
-// the line of the current run, and no others.
+// the line of the current run. `removes_others` requires that `history` is recorded.
 void UpdatePinnedDirectories(FileSystem& file_system, const std::filesystem::path& directory,
-                             const RunHistory& history);
+                             const RunHistory& history, bool removes_others = true);
 
 }  // namespace farpipe

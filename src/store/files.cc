@@ -55,7 +55,7 @@ void CreateDurableDirectory(FileSystem& file_system, const std::filesystem::path
 
 std::filesystem::path CreateLostDirectory(FileSystem& file_system,
                                           const std::filesystem::path& state_directory) {
-  std::filesystem::path path = state_directory / "lost";
+  std::filesystem::path path = state_directory / kLostDirectoryName;
   CreateDurableDirectory(file_system, path);
   return path;
 }

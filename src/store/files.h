@@ -13,6 +13,8 @@ inline constexpr std::string_view kTemporaryExtension = ".tmp";
 // The same, for a checkpoint that is being received.
 inline constexpr std::string_view kReceivedExtension = ".received.tmp";
 
+inline constexpr const char* kLostDirectoryName = "lost";
+
 // Returns the first `max_size_bytes` of the file, or all of a shorter one.
 Bytes ReadFilePrefix(File& file, size_t max_size_bytes);
 // Throws UnreadableError if repeated reads end in an I/O error.

@@ -1,14 +1,11 @@
 #include "store/pins.h"
 
 namespace farpipe {
-namespace {
 
 Pin CreateRemoval(Pin pin) {
   pin.is_removal = true;
   return pin;
 }
-
-}  // namespace
 
 std::vector<Pin> ListActivePins(const PinSet& pins) {
   std::vector<Pin> active;

@@ -21,6 +21,9 @@ struct Pin {
 
 using PinSet = std::set<Pin>;
 
+// Returns the entry that ends `pin`.
+Pin CreateRemoval(Pin pin);
+
 // Returns the pins without a removal.
 std::vector<Pin> ListActivePins(const PinSet& pins);
 

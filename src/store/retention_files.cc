@@ -164,36 +164,56 @@ void RetentionFiles::MigratePins(int run_index) {
   file_system_.SyncDirectory(GetPinDirectory());
 }
 
-std::string RetentionFiles::AdoptPolicy(const RetentionPolicy& policy,
-                                        const std::vector<CheckpointHeader>& checkpoints,
-                                        Step commit_step) {
-  const std::string previous_text = ReadText(kPolicyName);
-  if (previous_text == FormatPolicy(policy)) return "";
-  const std::optional<RetentionPolicy> previous = ParsePolicy(previous_text);
-  std::set<Step> steps;
-  for (const CheckpointHeader& header : checkpoints) {
-    const Step step = header.entry.info.step;
-    if (step <= commit_step && !policy.origin_steps.contains(step)) steps.insert(step);
-  }
-  const std::set<Step> expiring = ListExpiringSteps(policy, previous, steps, commit_step);
-  // All workers that see the same change make the same pins.
-  const uint64_t tag = ComputeDigest(AsBytes(previous_text + FormatPolicy(policy))).low;
-  const int run_index = ReadCurrentRunIndex(directory_, file_system_);
-  PinSet pins;
-  const PinSet existing_pins = ReadPins();
-  for (const Step step : expiring) {
-    // The removal of a pin from an earlier, equal change would also end one with the same tag.
-    Pin removal{step.value(), run_index, tag, /*is_removal=*/true};
-    while (existing_pins.contains(removal)) ++removal.tag;
-    pins.insert({step.value(), run_index, removal.tag});
-  }
-  AddPins(pins);
-  WriteText(kPolicyName, FormatPolicy(policy));
-  if (expiring.empty()) return "";
+void PolicyChange::DropObsoletePins(Step commit_step, const PinSet& known_pins) {
+  std::erase_if(pins, [&](const Pin& pin) {
+    return known_pins.contains(CreateRemoval(pin)) ||
+           (previous && !previous->IsRetained(Step(pin.step), commit_step));
+  });
+}
+
+std::string PolicyChange::DescribePins() const {
+  if (pins.empty()) return "";
   return fmt::format(
       "the checkpoints of {} steps from {} to {} were kept under other [checkpoint] settings, and "
       "are now pinned; `farpipe pin {}` lists them, and its option --remove releases them",
-      expiring.size(), *expiring.begin(), *expiring.rbegin(), directory_.string());
+      pins.size(), pins.begin()->step, pins.rbegin()->step, directory.string());
+}
+
+std::optional<PolicyChange> RetentionFiles::PlanPolicyChange(const RetentionPolicy& policy,
+                                                             std::set<Step> stored_steps,
+                                                             Step commit_step) const {
+  const std::string previous_text = ReadText(kPolicyName);
+  if (previous_text == FormatPolicy(policy)) return std::nullopt;
+  PolicyChange change{directory_, policy, ParsePolicy(previous_text)};
+  // The previous final step is now an origin, or is not in the line.
+  if (change.previous) change.previous->final_step = policy.final_step;
+  std::erase_if(stored_steps, [&](Step step) {
+    return step > commit_step || policy.origin_steps.contains(step);
+  });
+  // All workers that see the same change make the same pins.
+  const uint64_t tag = ComputeDigest(AsBytes(previous_text + FormatPolicy(policy))).low;
+  const int run_index = ReadCurrentRunIndex(directory_, file_system_);
+  const PinSet existing_pins = ReadPins();
+  for (const Step step : ListExpiringSteps(policy, change.previous, stored_steps, commit_step)) {
+    // Another worker may hold the removal of the pin of an earlier, equal change.
+    Pin pin{step.value(), run_index, tag};
+    while (existing_pins.contains(pin) || existing_pins.contains(CreateRemoval(pin))) ++pin.tag;
+    change.pins.insert(pin);
+  }
+  return change;
+}
+
+void RetentionFiles::ApplyPolicyChange(const PolicyChange& change) {
+  AddPins(change.pins);
+  WriteText(kPolicyName, FormatPolicy(change.policy));
+}
+
+std::string RetentionFiles::AdoptPolicy(const RetentionPolicy& policy,
+                                        const std::set<Step>& stored_steps, Step commit_step) {
+  const std::optional<PolicyChange> change = PlanPolicyChange(policy, stored_steps, commit_step);
+  if (!change) return "";
+  ApplyPolicyChange(*change);
+  return change->DescribePins();
 }
 
 bool RetentionFiles::HasPolicy() const { return file_system_.Exists(directory_ / kPolicyName); }

@@ -29,6 +29,19 @@ struct SharedPins {
   bool operator==(const SharedPins&) const = default;
 };
 
+// The replacement of the policy under which a state directory's checkpoints were kept.
+struct PolicyChange {
+  std::filesystem::path directory;
+  RetentionPolicy policy;
+  std::optional<RetentionPolicy> previous;  // Empty if it is unknown.
+  PinSet pins;  // Of the steps that `policy` could delete sooner than `previous`.
+
+  // Drops the pins that `known_pins` removes, or whose steps `previous` deletes by `commit_step`.
+  void DropObsoletePins(Step commit_step, const PinSet& known_pins);
+  // Returns a message for the user, or an empty string if there are no pins.
+  std::string DescribePins() const;
+};
+
 // The files of a state directory that decide what is kept: the pins, the policy under which the
 // checkpoints were written, and the marker of a finished run. Every change is durable on return,
 // and every method throws Error on failure. Pins need no lock, so the directory's worker may be
@@ -51,10 +64,14 @@ class RetentionFiles {
   // Replaces the pins of release 0.2.0 with ones that name `run_index`.
   void MigratePins(int run_index);
 
-  // Records `policy`. If it could delete `checkpoints` sooner than the policy under which they were
-  // kept, it first pins them, and returns a message for the user; otherwise an empty string.
-  std::string AdoptPolicy(const RetentionPolicy& policy,
-                          const std::vector<CheckpointHeader>& checkpoints, Step commit_step);
+  // Writes nothing. Empty if `policy` is the recorded one.
+  std::optional<PolicyChange> PlanPolicyChange(const RetentionPolicy& policy,
+                                               std::set<Step> stored_steps, Step commit_step) const;
+  // Adds the pins, and then records the policy. May be repeated.
+  void ApplyPolicyChange(const PolicyChange& change);
+  // Does both, and returns PolicyChange::DescribePins.
+  std::string AdoptPolicy(const RetentionPolicy& policy, const std::set<Step>& stored_steps,
+                          Step commit_step);
   // False in a directory that only release 0.1.0 has opened.
   bool HasPolicy() const;
   // Empty if it is missing or damaged.

@@ -156,6 +156,14 @@ void Store::VerifyCheckpoints(StoreContents& contents) {
   });
 }
 
+std::set<Step> Store::ListCheckpointSteps() const {
+  std::set<Step> steps;
+  for (const std::filesystem::path& path : reader_.ListCheckpointPaths()) {
+    steps.insert(ParseCheckpointFileStep(path.filename().native()));
+  }
+  return steps;
+}
+
 void Store::RemoveTemporaryFiles(const std::filesystem::path& directory) {
   for (const std::string& name : file_system_.ListDirectory(directory)) {
     const std::optional<std::string_view> suffix = ParseCheckpointFileSuffix(name);
@@ -169,6 +177,8 @@ void Store::MoveToLostDirectory(const std::filesystem::path& path) {
   const std::filesystem::path directory = CreateLostDirectory(file_system_, reader_.GetDirectory());
   file_system_.RenameFile(path, directory / path.filename());
   file_system_.SyncDirectory(directory);
+  // The rename does nothing if both names are hard links to one file.
+  file_system_.RemoveFile(path);
 }
 
 void Store::QuarantineCheckpoint(const StateInfo& info) {

@@ -54,6 +54,9 @@ class Store {
   // Reads every state of `contents`, and drops the checkpoints that fail as Open does.
   void VerifyCheckpoints(StoreContents& contents);
 
+  // Goes by the files' names, so it includes unreadable checkpoints.
+  std::set<Step> ListCheckpointSteps() const;
+
   // Saving the same state again only replaces its epoch.
   void SaveCheckpoint(const CheckpointEntry& entry, const SharedBytes& state_bytes);
   // Throws Error if the file is missing or does not have `info.digest`.

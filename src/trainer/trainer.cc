@@ -146,8 +146,8 @@ class Trainer {
     if (!contents.recent_commits.empty()) committed_step_ = contents.recent_commits.back().step;
     RestoreInheritedCommits();
     RereadCheckpoints(contents.unreadable_paths);
-    const std::string pin_report =
-        store_.GetRetentionFiles().AdoptPolicy(retention_, contents.checkpoints, committed_step_);
+    const std::string pin_report = store_.GetRetentionFiles().AdoptPolicy(
+        retention_, store_.ListCheckpointSteps(), committed_step_);
     if (!pin_report.empty()) LogToStderr("farpipe: warning: {}", pin_report);
   }
 

@@ -1,4 +1,5 @@
 import pytest
+from disk_faults import DiskFaults
 
 pytest.register_assert_rewrite("launched_run")
 
@@ -12,3 +13,12 @@ def run(tmp_path):
     yield launched_run
     launched_run.kill_processes()
     print(launched_run.format_logs())
+
+
+@pytest.fixture
+def faults(tmp_path, monkeypatch):
+    """Applies to every process of the test."""
+    disk_faults = DiskFaults(tmp_path)
+    for name, value in disk_faults.environment.items():
+        monkeypatch.setenv(name, value)
+    return disk_faults

@@ -8,7 +8,6 @@ import subprocess
 
 import pytest
 
-from disk_faults import DiskFaults
 from fork_helpers import ALL_SNAPSHOTS, WorkerGroup, read_commits, train, train_commits
 from known_bugs import expect_failure
 from launched_run import (BINARY, ENDLESS_RUN, FIXED_STAGES, check_success, create_workers,
@@ -19,15 +18,6 @@ STAGES = {"a": 0, "b": 1}
 SMALLEST_MODEL = {"model.layers_per_stage": [1], "model.hidden_size": 32,
                   "model.intermediate_size": 32, "model.num_attention_heads": 1,
                   "training.microbatches": 1, "training.validate_every": 0}
-
-
-@pytest.fixture
-def faults(tmp_path, monkeypatch):
-    """Applies to every process of the test."""
-    disk_faults = DiskFaults(tmp_path)
-    for name, value in disk_faults.environment.items():
-        monkeypatch.setenv(name, value)
-    return disk_faults
 
 
 def damage_record(directory, step):

@@ -79,3 +79,24 @@ def test_data_pattern_refuses_an_unreadable_directory(public_directory, pattern)
     (public_directory / "sources/private").chmod(0)
     result = check_training()
     assert result.returncode == 1 and "sources/private: Permission denied" in result.stderr
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+@pytest.mark.parametrize("user_id", [0, UNPRIVILEGED_ID - 1])
+def test_the_worker_can_add_to_the_pins_of_another_user(public_directory, user_id):
+    run = LaunchedRun(public_directory)
+    run.configure([], {"training.steps": 2})
+    check_success(run_farpipe("train", run.config_path, "--output", run.output_directory))
+    binary_path = shutil.copy(BINARY, public_directory)
+    for path in [public_directory, *public_directory.rglob("*")]:
+        os.chown(path, UNPRIVILEGED_ID, UNPRIVILEGED_ID)
+    state_directory = run.output_directory / "state"
+    os.chown(state_directory, 0, UNPRIVILEGED_ID)
+    state_directory.chmod(0o2770)
+    public_directory.chmod(0o750)
+    for step, user in [(1, user_id), (2, UNPRIVILEGED_ID)]:
+        check_success(subprocess.run(
+            [binary_path, "pin", state_directory, f"--step={step}"], capture_output=True, text=True,
+            timeout=TIMEOUT_SECONDS, user=user, group=UNPRIVILEGED_ID, extra_groups=[],
+            umask=0o022))
+    assert len(list(state_directory.glob("pins/*"))) == 2

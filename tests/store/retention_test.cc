@@ -76,9 +76,8 @@ std::vector<int64_t> ListPinsAfterChange(const RetentionPolicy& previous,
   file_system.SyncDirectory("/");
   RetentionFiles files(file_system, "/state");
   if (is_recorded) files.AdoptPolicy(previous, {}, Step(0));
-  std::vector<CheckpointHeader> checkpoints{{{{.step = Step(951)}}}};
-  for (const int64_t step : ListRetained(previous, 950))
-    checkpoints.push_back({{{.step = Step(step)}}});
+  std::set<Step> checkpoints{Step(951)};
+  for (const int64_t step : ListRetained(previous, 950)) checkpoints.emplace(step);
   const std::string message = files.AdoptPolicy(policy, checkpoints, Step(950));
   file_system.LosePower();
   std::vector<int64_t> pins;
@@ -113,13 +112,26 @@ TEST(RetentionFilesTest, PinsAgainWhenAChangeIsRepeatedAfterItsPinsWereRemoved) 
   FakeFileSystem file_system;
   file_system.CreateDirectory("/state");
   RetentionFiles files(file_system, "/state");
-  const std::vector<CheckpointHeader> checkpoints{{{{.step = Step(200)}}}};
+  const std::set<Step> checkpoints{Step(200)};
   for (int repetition = 0; repetition < 3; ++repetition) {
     files.AdoptPolicy({1, 2, 200, 2, 0, Step(2000)}, {}, Step(250));
     files.AdoptPolicy({1, 2, 1000, 2, 0, Step(2000)}, checkpoints, Step(250));
     ASSERT_THAT(files.ListPins(), ElementsAre(Step(200)));
     files.AddPins(CreateRemovals(files.ReadPins(), {}, Step(200)));
     ASSERT_THAT(files.ListPins(), IsEmpty());
+  }
+}
+
+TEST(RetentionFilesTest, ALateRemovalDoesNotEndThePinsOfARepeatedChange) {
+  FakeFileSystem file_system;
+  file_system.CreateDirectory("/state");
+  RetentionFiles files(file_system, "/state");
+  for (int repetition = 0; repetition < 3; ++repetition) {
+    const PinSet removals = CreateRemovals(files.ReadPins(), {}, Step(200));
+    files.AdoptPolicy({1, 2, 200, 2, 0, Step(2000)}, {}, Step(250));
+    files.AdoptPolicy({1, 2, 1000, 2, 0, Step(2000)}, {Step(200)}, Step(250));
+    files.AddPins(removals);
+    ASSERT_THAT(files.ListPins(), ElementsAre(Step(200)));
   }
 }
 

@@ -200,6 +200,7 @@ bool CheckpointManager::IsExpired(const CheckpointEntry& entry) const {
   const Step step = entry.info.step;
   const Step log_end = ledger_.GetDurableStep();
   if (!IsValid(entry)) return step < log_end;
+  if (context_.planned_pin_steps.contains(step)) return false;
   return !IsRetainedByWorker(context_.retention, limits_, log_end, step) &&
          !context_.pins.Contains(step) && !IsKeptSinceStart(entry.info);
 }
