@@ -222,6 +222,9 @@ void AddDiagnosis(StatusDocument& status) {
     AddLinkAlerts(status, alerts);
     AddHistoryAlerts(status, alerts);
     for (const Json& worker : status.at("workers")) AddWorkerAlerts(worker, sites, alerts);
+  } else if (const Json& stages = status.at("stages");
+             !stages.empty() && !stages.front().value("unmirrored_steps", Json::array()).empty()) {
+    AddHistoryAlerts(status, alerts);
   }
   AddRivalAlerts(status, alerts);
   AddCreepAlerts(status, alerts);
