@@ -34,8 +34,8 @@ def create_tokenizer(directory, kind, text_path, settings, added_tokens):
     is_unigram = kind == "unigram"
     rules = tokenizers.Tokenizer(
         tokenizers.models.Unigram() if is_unigram else tokenizers.models.BPE())
-    rules.pre_tokenizer = tokenizers.pre_tokenizers.ByteLevel(add_prefix_space=False,
-                                                              use_regex=kind != "multiword")
+    rules.pre_tokenizer = tokenizers.pre_tokenizers.ByteLevel(
+        add_prefix_space=False, use_regex=kind not in ("multiword", "unigram"))
     rules.decoder = tokenizers.decoders.ByteLevel()
     rules.train([text_path], tokenizers.trainers.UnigramTrainer(unk_token="<unk>", **options)
                 if is_unigram else tokenizers.trainers.BpeTrainer(**options))

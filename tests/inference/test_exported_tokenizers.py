@@ -1,6 +1,7 @@
 """Follows documents from `prepare`, through masks, mixtures and forks, to transformers."""
 
 import array
+import contextlib
 import json
 import pathlib
 import re
@@ -8,6 +9,7 @@ import shutil
 
 import pytest
 
+from known_bugs import expect_failure
 from launched_run import check_success, run_farpipe
 from trained_run import (PEER_PYTHON, TEXT_PATH, UNCOMPRESSED, call_client, export_model,
                          requires_transformers, run_training, train_model)
@@ -237,10 +239,13 @@ def test_generate_starts_and_stops_like_the_export(tmp_path, sources):
     assert first_export["stop_ids"] == second_export["stop_ids"] == list(range(2, 400))
 
 
-@pytest.mark.parametrize("has_weights", [True, False])
-def test_record_that_starts_after_a_fork_loses_no_chat_template(tmp_path, sources, has_weights):
-    (tmp_path / "base").mkdir()
-    shutil.copy(sources / "chat/tokenizer.json", tmp_path / "base")
+@pytest.mark.parametrize("has_weights, has_data_template",
+                         [(True, False), (False, False), (False, True)])
+def test_record_that_starts_after_a_fork_loses_no_chat_template(tmp_path, sources, has_weights,
+                                                                has_data_template):
+    shutil.copytree(sources / "template", tmp_path / "base")
+    if not has_data_template:
+        (tmp_path / "base/tokenizer_config.json").unlink()
     shutil.copytree(sources / "chat", tmp_path / "chat")
     prepare_texts(tmp_path / "base", tmp_path / "corpus", [BASE_END])
     train_model(tmp_path, "run", create_settings(tmp_path, "chat", ["corpus"]))
@@ -253,7 +258,8 @@ def test_record_that_starts_after_a_fork_loses_no_chat_template(tmp_path, source
     check_success(fork_run(tmp_path))
     export = export_model(tmp_path / "run", tmp_path / "export", *arguments)
     assert "chat_template" in json.loads((export / "tokenizer_config.json").read_text())
-    assert (export / "generation_config.json").exists()
+    with expect_failure("T32") if has_data_template else contextlib.nullcontext():
+        assert (export / "generation_config.json").exists()
 
 
 def test_export_with_a_low_frequency_factor_of_zero_loads(tmp_path, sources):

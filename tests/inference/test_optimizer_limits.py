@@ -34,7 +34,8 @@ def test_fork_to_adamw_corrects_the_bias_of_its_new_moments(tmp_path):
 def test_converged_muon_run_keeps_its_weights(tmp_path):
     write_shard(tmp_path / "constant.bin", [3] * 9000)
     commits = train_model(tmp_path, "run", {
-        **UNCOMPRESSED, "data.train": "constant.bin", "data.validation": [], "training.steps": 400,
-        "training.microbatches": 1, "model.hidden_size": 64, "optimizer.momentum": 0.8,
-        "checkpoint.commit_every": 100})
-    assert commits[-1]["loss"] < 0.001 and max(map(abs, read_matrix(tmp_path, 400))) < 10
+        **UNCOMPRESSED, "data.train": "constant.bin", "data.validation": [], "training.steps": 1000,
+        "training.microbatches": 1, "model.vocab_size": 64, "model.hidden_size": 64,
+        "model.intermediate_size": 64, "model.num_attention_heads": 1,
+        "model.layers_per_stage": [1, 1], "checkpoint.commit_every": 100})
+    assert commits[-1]["loss"] < 0.001 and max(map(abs, read_matrix(tmp_path, 1000))) < 10
