@@ -161,7 +161,14 @@ RunLocator::RunLocator(const std::string& target, const fs::path& secret_file)
       client_(ReadSecret(target, secret_file)) {}
 
 RunLocator::Answer RunLocator::AskWorkers(std::string_view request) {
-  return AskSides(request, ListEndpoints(), /*needs_all_sides=*/false).front();
+  // A minority may be ahead. A directory lists every worker, and each silent one costs a timeout.
+  const std::vector<Answer> sides =
+      AskSides(request, ListEndpoints(), /*needs_all_sides=*/!is_directory_);
+  return std::ranges::max(sides, {}, [&](const Answer& side) {
+    const bool is_comparable =
+        IsAdvancing(side.status) && side.status.at("run_id") == sides.front().status.at("run_id");
+    return is_comparable ? GetCommittedStep(side.status) : 0;
+  });
 }
 
 StatusDocument RunLocator::AskEndpoint(const Endpoint& endpoint, std::string_view request) const {

@@ -33,7 +33,8 @@ class RunLocator {
     StatusDocument status;
   };
   // Asks the worker that answered last. If it sees trouble, asks those that it cannot reach too,
-  // and returns the answer of the largest side that advances. Throws Error if none answers.
+  // and returns the answer of the advancing side with the newest commit among those asked. Throws
+  // Error if none answers.
   Answer AskWorkers(std::string_view request = kStatusRequest);
 
   struct Contact {

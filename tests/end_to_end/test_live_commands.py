@@ -9,8 +9,8 @@ import socket
 import pytest
 from disk_faults import DiskFaults
 from fork_helpers import ALL_SNAPSHOTS, WorkerGroup, evaluate, read_runs
-from launched_run import (ENDLESS_RUN, FIXED_STAGES, TIMEOUT_SECONDS, check_success, run_farpipe,
-                          wait_until)
+from launched_run import (ENDLESS_RUN, FIXED_STAGES, TIMEOUT_SECONDS, check_success, create_fault,
+                          create_worker, run_farpipe, wait_until)
 
 SETTINGS = {**ENDLESS_RUN, **FIXED_STAGES, **ALL_SNAPSHOTS}
 NEW_RATE = {"optimizer.learning_rate": 0.001}
@@ -211,3 +211,27 @@ def test_address_list_answers_from_the_leading_half(run, closed_address):
     status = json.loads(check_success(run_farpipe("status", *target, "--json")).stdout)
     assert status["last_commit"]["step"] >= expected_step
     assert evaluate(*target, "--data", run.directory / "val.bin")["step"] >= expected_step
+
+
+def test_address_list_answers_from_a_leading_minority(run):
+    workers = [create_worker("a", 0), create_worker("b", 0), create_worker("c", 0, "west")]
+    run.configure(workers, {**ENDLESS_RUN, "model.layers_per_stage": [1]},
+                  [create_fault("partition", "east", after_step=10),
+                   create_fault("slow_disk", "east", after_step=10, delay_seconds=0.1)])
+    launcher = run.start_launch()
+    run.wait_for_step(10, launcher)
+
+    def fetch_committed_step(*names):
+        addresses = [(run.get_worker_directory(name) / "address").read_text().strip()
+                     for name in names]
+        result = run_farpipe("status", ",".join(addresses), "--json",
+                             "--secret-file", run.output_directory / "secret")
+        commit = json.loads(check_success(result).stdout)["last_commit"]
+        return commit["step"] if commit else 0
+
+    wait_until(lambda: 15 < fetch_committed_step("a") < len(run.read_commits()) - 100,
+               "both sides advance, and c is ahead")
+    lagging_step = fetch_committed_step("a")
+    wait_until(lambda: fetch_committed_step("a") > lagging_step, "a is not overdue")
+    expected_step = len(run.read_commits())
+    assert fetch_committed_step("a", "c") >= expected_step
