@@ -243,10 +243,10 @@ void CommitLog::CopyPrefix(Step last_step, const std::filesystem::path& director
     if (first_step > last_step) break;
     const Segment segment = ReadSegment(first_step);
     const std::filesystem::path path = directory / GetSegmentPath(first_step).filename();
-    if (segment.is_unreadable && first_step + kStepsPerSegment <= last_step) {
+    const bool has_copy = segment.is_unreadable && file_system_.Exists(path);
+    if (has_copy || (segment.is_unreadable && first_step + kStepsPerSegment <= last_step)) {
       // The error may be transient.
-      file_system_.RemoveFile(path);
-      file_system_.LinkFile(GetSegmentPath(first_step), path);
+      if (!has_copy) file_system_.LinkFile(GetSegmentPath(first_step), path);
       file_system_.SyncDirectory(directory);
       continue;
     }

@@ -339,7 +339,12 @@ void UpdatePinnedDirectories(FileSystem& file_system, const fs::path& directory,
           })) {
         continue;
       }
-      CopyCommits(source, pinned, *steps.rbegin());
+      Step last_step = *steps.rbegin();
+      // An unreadable segment is linked only if the copy covers all of it.
+      if (source.ReadCommits(last_step, 1).empty()) {
+        last_step = last_step + CommitLog::kStepsPerSegment;
+      }
+      CopyCommits(source, pinned, last_step);
       LinkCheckpoints(paths, pinned);
     }
   }

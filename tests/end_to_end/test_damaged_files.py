@@ -80,6 +80,15 @@ def test_a_snapshot_is_usable_although_its_record_is_lost_in_every_log(run):
     assert train_commits(run, fork_step=10) == train_commits(run, "reference", fork_step=10)
 
 
+def test_a_log_is_whole_again_after_a_record_was_lost_in_every_log(run):
+    run.configure([], ALL_SNAPSHOTS)
+    train_commits(run)
+    damage_record(run.directory / "train/state", 10)
+    train_commits(run)
+    with expect_failure("M28"):
+        check_success(run_farpipe("verify", run.directory / "train"))
+
+
 def test_a_lost_record_is_rebuilt_from_the_checkpoints_of_several_workers(run):
     run.configure(create_workers([1, 1, 1]), ALL_SNAPSHOTS)
     check_success(run_farpipe("launch", run.config_path, "--output", run.output_directory,
@@ -204,6 +213,20 @@ def test_an_unreadable_file_does_not_block_the_use_of_another_step(run, faults, 
     check_success(run_farpipe("pin", run.directory / "train", "--step", 20))
     run.configure([], {**ALL_SNAPSHOTS, "training.steps": 22})
     assert train_commits(run, fork_step=20) == train_commits(run, "reference", fork_step=20)
+
+
+def test_an_abandoned_pin_keeps_a_record_that_is_unreadable_during_the_switch(run, faults):
+    run.configure([], ALL_SNAPSHOTS)
+    train_commits(run)
+    arguments = [run.directory / "train", "--step", 20]
+    check_success(run_farpipe("pin", *arguments))
+    expected = check_success(run_farpipe("evaluate", *arguments)).stdout
+    run.configure([], {**ALL_SNAPSHOTS, "training.steps": 12})
+    faults.set_rules("read /0/commits/ errno 5")
+    train_commits(run, fork_step=10)
+    faults.set_rules()
+    shutil.rmtree(run.directory / "train/state/parents")
+    assert check_success(run_farpipe("evaluate", *arguments)).stdout == expected
 
 
 @pytest.mark.parametrize("name", [".checkpoint", ".log"])

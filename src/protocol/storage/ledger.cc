@@ -19,8 +19,7 @@ const CommitRecord* Ledger::FindRecord(Step step) const {
 std::optional<Digest> Ledger::FindStateDigest(Step step, Stage stage) const {
   if (step < Step(1) || step > GetAgreedStep()) return std::nullopt;
   if (const CommitRecord* record = FindRecord(step)) return record->state_digests.at(stage.value());
-  const int64_t index = std::ssize(earlier_state_digests_) + stage.value() -
-                        (records_.front().step - step) * context_.GetStageCount();
+  const int64_t index = GetEarlierDigestIndex(step) + stage.value();
   if (index < 0 || earlier_state_digests_.at(index) == Digest()) return std::nullopt;
   return earlier_state_digests_.at(index);
 }
@@ -70,6 +69,18 @@ bool Ledger::Learn(const CommitRecord& record) {
         record.step)};
   }
   return !conflicts;
+}
+
+int64_t Ledger::GetEarlierDigestIndex(Step step) const {
+  return std::ssize(earlier_state_digests_) -
+         (records_.front().step - step) * context_.GetStageCount();
+}
+
+void Ledger::RestoreStateDigests(const CommitRecord& record) {
+  if (records_.empty() || record.step >= records_.front().step) return;
+  const int64_t index = GetEarlierDigestIndex(record.step);
+  if (index < 0 || std::ssize(record.state_digests) != context_.GetStageCount()) return;
+  std::ranges::copy(record.state_digests, earlier_state_digests_.begin() + index);
 }
 
 void Ledger::EvictOldestRecord() {

@@ -20,7 +20,10 @@ class Ledger {
   static constexpr size_t kMaxRecordsInMemory = 2048;
 
   Ledger(Context& context, Overlay& overlay, Disk& disk)
-      : context_(context), overlay_(overlay), disk_(disk), repairer_(context, overlay, disk) {}
+      : context_(context),
+        overlay_(overlay),
+        disk_(disk),
+        repairer_(context, overlay, disk, std::bind_front(&Ledger::RestoreStateDigests, this)) {}
 
   // See StoreContents.
   void OnStoreOpened(const std::vector<CommitRecord>& recent_commits,
@@ -60,6 +63,9 @@ class Ledger {
   Digest ComputeLastDigest() const;
   // Returns false if `record` does not continue the known records.
   bool Learn(const CommitRecord& record);
+  // The index of stage 0 of `step` in `earlier_state_digests_`; negative if it is too old.
+  int64_t GetEarlierDigestIndex(Step step) const;
+  void RestoreStateDigests(const CommitRecord& record);
   void EvictOldestRecord();
   // Continues with `record`, although those before it are unknown.
   void SkipToRecord(const CommitRecord& record);

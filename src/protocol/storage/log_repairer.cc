@@ -44,18 +44,21 @@ void LogRepairer::RereadGaps() {
   is_restoring_ = true;
   disk_.Submit(
       [this, step_counts](Store& store) -> Completion {
-        std::vector<Step> intact_steps;
+        std::vector<CommitRecord> records;
         for (const auto& [first_step, count] : step_counts) {
-          for (const CommitRecord& record : store.ReadCommits(first_step, count)) {
-            intact_steps.push_back(record.step);
-          }
+          std::ranges::move(store.ReadCommits(first_step, count), std::back_inserter(records));
         }
-        return [this, intact_steps] {
-          is_restoring_ = false;
-          for (const Step step : intact_steps) missing_steps_.erase(step);
-        };
+        return [this, records = std::move(records)] { FinishRepair(records); };
       },
       [this](const std::string& /*error*/) { is_restoring_ = false; });
+}
+
+void LogRepairer::FinishRepair(const std::vector<CommitRecord>& records) {
+  is_restoring_ = false;
+  for (const CommitRecord& record : records) {
+    missing_steps_.erase(record.step);
+    on_repaired_(record);
+  }
 }
 
 void LogRepairer::OnRecords(const std::vector<CommitRecord>& records) {
@@ -72,8 +75,7 @@ void LogRepairer::OnRecords(const std::vector<CommitRecord>& records) {
       [this, missing = std::move(missing)](Store& store) -> Completion {
         store.RestoreCommits(missing);
         return [this, missing] {
-          is_restoring_ = false;
-          for (const CommitRecord& record : missing) missing_steps_.erase(record.step);
+          FinishRepair(missing);
           next_step_ = missing.back().step;
           pass_count_ = 0;
           next_request_time_ = Time::min();

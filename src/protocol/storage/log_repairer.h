@@ -12,8 +12,10 @@ namespace farpipe {
 // background. Nothing waits for it, because a record may be lost in every log.
 class LogRepairer {
  public:
-  LogRepairer(Context& context, Overlay& overlay, Disk& disk)
-      : context_(context), overlay_(overlay), disk_(disk) {}
+  // `on_repaired` receives each record that the log has again.
+  LogRepairer(Context& context, Overlay& overlay, Disk& disk,
+              std::function<void(const CommitRecord&)> on_repaired)
+      : context_(context), overlay_(overlay), disk_(disk), on_repaired_(std::move(on_repaired)) {}
 
   void AddMissingStep(Step step) { missing_steps_.insert(step); }
   // Adds the gap that a read has met at `first_step`, up to `end_step`, which is durable.
@@ -26,10 +28,12 @@ class LogRepairer {
  private:
   // Ends the gaps that a transient read error has caused.
   void RereadGaps();
+  void FinishRepair(const std::vector<CommitRecord>& records);
 
   Context& context_;
   Overlay& overlay_;
   Disk& disk_;
+  std::function<void(const CommitRecord&)> on_repaired_;
   std::set<Step> missing_steps_;
   bool is_restoring_ = false;
   bool is_detecting_ = false;

@@ -77,6 +77,21 @@ TEST_F(FileErrorTest, AnUnreadableFileIsAdvertisedOnlyAfterItIsVerified) {
   EXPECT_TRUE(IsAdvertised());
 }
 
+TEST_F(FileErrorTest, AReplayIsCheckedAgainstARepairedRecord) {
+  const std::vector<CommitRecord> records =
+      CreateSampleCommits(Ledger::kMaxRecordsInMemory + 10, /*stage_count=*/1);
+  store_.AppendCommits({records[0]});
+  store_.AppendCommits({records.begin() + 2, records.end()});
+  const StoreContents contents = store_.Open(Ledger::kMaxRecordsInMemory, Step(3));
+  Ledger ledger(context_, overlay_, disk_);
+  ledger.OnStoreOpened(contents.recent_commits, contents.earlier_state_digests,
+                       contents.missing_steps);
+  EXPECT_FALSE(ledger.FindStateDigest(Step(2), Stage(0)));
+  ledger.OnUpdate("peer", {{records[1]}});
+  RunFor(seconds(1));
+  EXPECT_EQ(ledger.FindStateDigest(Step(2), Stage(0)), records[1].state_digests[0]);
+}
+
 TEST_F(FileErrorTest, AFailedRemovalIsRepeated) {
   const auto path = StoreReader(file_system_, "/worker").GetCheckpointPath(checkpoint_.entry.info);
   Bytes content = file_system_.GetImage().at(path);
