@@ -52,6 +52,7 @@ struct Context {
   // Set if only this worker cannot continue. The other replicas of its stages do.
   std::optional<std::string> worker_failure;
   std::optional<JobFailure> job_failure;
+  bool is_fetching_log = false;        // It lacks too many commit records to lead a stage.
   std::string data_error;              // Why NodeOptions::dataset is null.
   bool lacks_initial_weights = false;  // A replica is assigned to compute state 0, and cannot.
   // The guest stages of the previous process, until another worker is seen to host them.
@@ -101,6 +102,9 @@ struct Context {
   bool IsPermanent(Step step) const {
     return step == retention.final_step || pins.Contains(step) ||
            retention.origin_steps.contains(step);
+  }
+  int GetValidationGroupCount() const {
+    return std::min(GetTraining().validation_microbatches, GetTraining().microbatches);
   }
   bool NeedsValidation(Step step) const {
     return GetTraining().validation_microbatches > 0 && options.definition->IsValidationStep(step);

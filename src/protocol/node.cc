@@ -320,6 +320,7 @@ Time Node::Implementation::RunRound() {
     needs_reconcile = true;
     ApplyExclusions();
   }
+  context.is_fetching_log = ledger.CountMissingRecords() > ledger.GetMaxRecordsPerUpdate();
   overlay.SetOwnCondition(disk.IsReady() && shared_files.IsReady(), disk.GetError());
   const Time overlay_time = overlay.UpdateSessions();
   termination.ObserveMembers();

@@ -241,6 +241,11 @@ RunStatus StatusService::GetStatus(bool polls_leaders) {
     status.waiting_for =
         fmt::format("worker {} is opening its state directory{}{}", context_.GetName(),
                     disk_.GetError().empty() ? "" : ": ", disk_.GetError());
+  } else if (ledger_.IsBehind()) {
+    status.last_commit.reset();
+    status.phase = kStartingPhase;
+    status.waiting_for = fmt::format("worker {} is fetching the commit log, from step {}",
+                                     context_.GetName(), agreed_step + 1);
   } else if (agreed_step >= context_.retention.final_step) {
     DescribeEnd(missing_stages, status);
   } else if (!missing_stages.empty()) {

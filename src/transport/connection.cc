@@ -68,6 +68,7 @@ Task<> Connection::ConnectEndpoints(std::vector<tcp::endpoint> endpoints, int so
 
 Task<> Connection::ConnectSocketLike(const Connection& other) {
   route_ = other.route_;
+  limits_segment_size_ = other.limits_segment_size_;
   return ConnectRoute();
 }
 
@@ -78,6 +79,7 @@ Task<std::string> Connection::ConnectEndpoint(tcp::endpoint endpoint) {
   socket_.open(endpoint.protocol(), error);
   if (error) co_return error.message();
   ConfigureSocket(socket_.native_handle(), route_.socket_buffer_bytes);
+  if (limits_segment_size_) LimitSegmentSize(socket_.native_handle());
   timer_.expires_after(timeout_);
   timer_.async_wait([weak_self = weak_from_this(), expiry = timer_.expiry()](asio::error_code) {
     // A handler that is already queued is not cancelled, so the expiry identifies the attempt.
@@ -209,6 +211,11 @@ Duration Connection::GetMinRoundTripTime() {
 }
 
 bool Connection::IsRetransmitting() { return GetTcpInfo(socket_).tcpi_ca_state >= TCP_CA_Recovery; }
+
+bool Connection::IsUnacknowledged() {
+  constexpr int kMinRetransmissionCount = 3;
+  return GetTcpInfo(socket_).tcpi_retransmits >= kMinRetransmissionCount;
+}
 
 void Connection::ShutDownOutput() {
   asio::error_code ignored;

@@ -34,6 +34,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void SetTimeout(Duration timeout);
   void ClearTimeout() { timer_.cancel(); }
 
+  // Call it before connecting. See LimitSegmentSize.
+  void set_limits_segment_size(bool value) { limits_segment_size_ = value; }
   // Connects to `address`, through the HTTP proxy at `proxy` unless that is empty. The duration of
   // the last SetTimeout applies to each IP address in turn, and not to the name lookup.
   Task<> ConnectSocket(std::string address, std::string proxy, int socket_buffer_bytes);
@@ -69,6 +71,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Duration GetMinRoundTripTime();
   // Whether the kernel is repairing a loss, behind which later bytes wait.
   bool IsRetransmitting();
+  // Whether the kernel has repeatedly sent one packet that is still not acknowledged.
+  bool IsUnacknowledged();
   bool IsOpen() const { return close_reason_.empty(); }
   // The peer reads end of file after the bytes that were flushed.
   void ShutDownOutput();
@@ -99,6 +103,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   asio::steady_timer timer_;
   Duration timeout_{};
   Route route_;
+  bool limits_segment_size_ = false;
   uint64_t records_per_key_ = 0;
   uint64_t key_record_count_ = 0;  // At least the records that the sending key has protected.
   Bytes output_;                   // Ciphertext.

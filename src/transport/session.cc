@@ -11,7 +11,8 @@ constexpr int kMinHeartbeatsPerTimeout = 3;
 constexpr int kMaxHeartbeatsPerTimeout = 6;
 constexpr int kRetransmissionRoundTrips = 4;
 // Input on either connection proves that the peer is alive. One connection alone may be starved on
-// a congested link, and counts as broken only after this many peer timeouts.
+// a congested link, and counts as broken only after this many peer timeouts, unless the kernel
+// shows that sooner. Behind a proxy it does not.
 constexpr int kSingleConnectionTimeoutFactor = 20;
 // On a congested link TCP can back off for many round trips, so the timeout is at least this many.
 // Up to a round trip of 125 ms the default timeout is the longer. See journal/transport.md.
@@ -63,6 +64,9 @@ void Session::CheckLiveness(Duration elapsed) {
     const bool has_input = std::exchange(channel->received_bytes, received_bytes) != received_bytes;
     channel->time_since_input = has_input ? Duration() : channel->time_since_input + elapsed;
     channel->time_since_output += elapsed;
+    channel->unacknowledged_duration = channel->connection->IsUnacknowledged()
+                                           ? channel->unacknowledged_duration + elapsed
+                                           : Duration();
     if (channel->time_since_output >= channel->heartbeat_interval && channel->queues[0].empty()) {
       EnqueueFrame(*channel, 0, Frame());
     }
@@ -73,8 +77,13 @@ void Session::CheckLiveness(Duration elapsed) {
     EnqueueFrame(bulk_, 0, Frame());
   }
   const auto [shorter, longer] = std::minmax(control_.time_since_input, bulk_.time_since_input);
+  const Duration unacknowledged =
+      std::max(control_.unacknowledged_duration, bulk_.unacknowledged_duration);
   if (shorter >= control_.timeout && shorter >= GetTimeout()) {
     Close(fmt::format("no input for {} ms", shorter.count() / 1000));
+  } else if (unacknowledged >= control_.timeout && unacknowledged >= GetTimeout()) {
+    if (callbacks_.on_black_hole) callbacks_.on_black_hole();
+    Close("the path drops the packets of one of two connections; check its MTU and its firewall");
   } else if (longer >= bulk_.timeout) {
     Close(fmt::format("no input on one of two connections for {} ms", longer.count() / 1000));
   }

@@ -20,6 +20,8 @@ class Session : public std::enable_shared_from_this<Session> {
   struct Callbacks {
     std::function<void(const Frame&)> on_frame;
     std::function<void()> on_writable;
+    // The path loses the packets of one connection only. `on_close` follows.
+    std::function<void()> on_black_hole;
     // Called once, possibly from inside Send or Close. No frame follows.
     std::function<void()> on_close;
   };
@@ -56,6 +58,7 @@ class Session : public std::enable_shared_from_this<Session> {
     uint64_t received_bytes = 0;  // At the last CheckLiveness.
     Duration time_since_input{};
     Duration time_since_output{};
+    Duration unacknowledged_duration{};  // For which Connection::IsUnacknowledged has been true.
     Duration heartbeat_interval{};
   };
 

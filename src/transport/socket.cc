@@ -92,6 +92,11 @@ void ConfigureSocket(int descriptor, int socket_buffer_bytes) {
   }
 }
 
+void LimitSegmentSize(int descriptor) {
+  constexpr int kSegmentBytes = 1200;  // With its headers, below the minimum MTU of IPv6.
+  SetSocketOption(descriptor, IPPROTO_TCP, TCP_MAXSEG, kSegmentBytes);
+}
+
 std::vector<std::string> ListSocketWarnings(int socket_buffer_bytes, bool needs_bbr) {
   asio::io_context io_context;
   tcp::socket socket(io_context, tcp::v4());

@@ -22,6 +22,9 @@ std::vector<asio::ip::tcp::socket> AcceptQueuedConnections(asio::ip::tcp::accept
 // Sets the options of every connection. `socket_buffer_bytes` 0 leaves the sizes to the kernel.
 void ConfigureSocket(int descriptor, int socket_buffer_bytes);
 
+// Makes both ends of the socket's later connections send packets that fit any path's MTU.
+void LimitSegmentSize(int descriptor);
+
 // Returns a warning for each option of ConfigureSocket that this kernel refuses or reduces.
 // A refusal of BBR is listed only if `needs_bbr`.
 std::vector<std::string> ListSocketWarnings(int socket_buffer_bytes, bool needs_bbr);

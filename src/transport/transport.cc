@@ -110,6 +110,11 @@ void Transport::OpenSession(const WorkerName& name, Peer peer) {
   session->Start({
       .on_frame = [this, name](const Frame& frame) { listener_.OnFrame(name, frame); },
       .on_writable = [this] { listener_.OnWritable(); },
+      .on_black_hole =
+          [this] {
+            limits_segment_size_ = true;
+            LimitSegmentSize(acceptor_.native_handle());
+          },
       .on_close = [this,
                    name] { asio::post(executor_, [this, name] { ReportClosedSession(name); }); },
   });

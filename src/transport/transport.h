@@ -159,7 +159,8 @@ class Transport {
   std::map<uint64_t, ConnectionPtr> unpaired_bulk_connections_;    // By session ID.
   std::map<uint64_t, ConnectionPtr> unauthenticated_connections_;  // By order of arrival.
   uint64_t accepted_count_ = 0;
-  Duration running_time_{};  // Excludes the time in which this process was paused.
+  bool limits_segment_size_ = false;  // A path may have dropped large packets.
+  Duration running_time_{};           // Excludes the time in which this process was paused.
   TaskCondition state_changed_;
 };
 

@@ -181,6 +181,7 @@ Task<> Transport::DialBulkConnection(ConnectionPtr control, uint64_t session_id)
 
 Task<ConnectionPtr> Transport::ConnectSocket(DialTarget target) {
   const auto connection = std::make_shared<Connection>(tcp::socket(executor_));
+  connection->set_limits_segment_size(limits_segment_size_);
   // Short, because a new attempt finds a healed link sooner than TCP's exponential backoff does.
   connection->SetTimeout(GetHandshakeTimeout() / 3);
   if (target.endpoints.empty()) {

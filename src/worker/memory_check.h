@@ -27,6 +27,10 @@ WorkerMemory EstimateWorkerMemory(const StageEngine& engine, const RuntimeSettin
 void SetMemoryLimits(std::span<const WorkerMemory> stages, size_t memory_bytes,
                      NodeOptions& options);
 
+// Returns a warning if what --memory-mib cannot limit exceeds `memory_mib`, unless that is 0.
+std::optional<std::string> CheckMemoryOption(const WorkerMemory& memory, Stage stage,
+                                             const RuntimeSettings& settings, size_t memory_mib);
+
 // Throws Error if `available_bytes` is below the minimum, and returns a warning if it is below the
 // bound. A worker that runs out of memory costs only time, so it may try.
 std::optional<std::string> CheckWorkerMemory(const WorkerMemory& memory, Stage stage,

@@ -210,6 +210,10 @@ std::vector<std::string> SetResourceLimits(const WorkerOptions& options, NodeOpt
     const StageEngine engine(node.definition, Digest(), stage, /*dataset=*/nullptr);
     memories.push_back(EstimateWorkerMemory(engine, config.runtime, options.thread_count));
     if (node.has_home_stage && stage != node.stage) continue;
+    if (auto warning =
+            CheckMemoryOption(memories.back(), stage, config.runtime, options.memory_mib)) {
+      warnings = {*warning};
+    }
     if (auto warning = CheckWorkerMemory(memories.back(), stage, GetMemorySizeBytes())) {
       warnings = {*warning};
     }

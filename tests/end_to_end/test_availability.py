@@ -2,10 +2,12 @@
 
 import errno
 import json
+import shutil
 import socket
 
 import pytest
 from disk_faults import DiskFaults
+from known_bugs import expect_failure
 from launched_run import (ENDLESS_RUN, FIXED_STAGES, check_success, create_workers,
                           read_json_lines, run_farpipe, wait_until)
 
@@ -182,3 +184,50 @@ def test_dead_worker_stays_listed_despite_a_shared_address_and_a_restart(run):
     workers.wait_for_commits("a0")
     status = workers.wait_for_status("a0", lambda status: status["workers"], "it lists workers")
     assert has_alert(status, "worker_unreachable", "b1")
+
+
+SMALL_STEPS = {"model.hidden_size": 16, "model.intermediate_size": 16,
+               "model.num_attention_heads": 1, "training.microbatches": 3,
+               "training.microbatch_size": 1, "training.sequence_length": 16,
+               "compression.ratio": 2, "compression.rank": 8, "compression.bits": 4}
+
+
+def run_trainer(run):
+    """Returns the output directory of `farpipe train` for the run's configuration."""
+    output_directory = run.directory / "trainer"
+    check_success(run_farpipe("train", run.config_path, "--output", output_directory,
+                              "--threads", 1))
+    return output_directory
+
+
+def test_the_most_validation_microbatches_give_the_trainers_loss(run):
+    names = [prefix.ljust(40, "x") for prefix in ("a0", "a1", "b1", "a2")]
+    workers = Workers(run, names, {
+        **SMALL_STEPS, **FIXED_STAGES, "model.layers_per_stage": [1, 1, 1], "training.steps": 1,
+        "training.validation_microbatches": 16384})
+    expected = read_json_lines(run_trainer(run) / "commits.jsonl")[0]
+    workers.start_all()
+    path = run.get_worker_directory(names[0]) / "commits.jsonl"
+    commit = wait_until(lambda: read_json_lines(path), "step 1 commits")[0]
+    assert commit["validation_loss"] == expected["validation_loss"]
+    assert commit["digest"] == expected["digest"]
+
+
+def test_thousands_of_snapshots_do_not_stall_a_run(run):
+    step_count = 4000
+    workers = Workers(run, ["a0", "b0", "a1"], {
+        **SMALL_STEPS, "training.steps": step_count, "training.microbatches": 1,
+        "training.validate_every": 0, "optimizer.learning_rate": 0.002,
+        "checkpoint.snapshot_every": 1, "checkpoint.keep_snapshots": step_count})
+    state_directory = run_trainer(run) / "state"
+    for name in workers.sockets:
+        shutil.copytree(state_directory, run.get_worker_directory(name),
+                        ignore=shutil.ignore_patterns(f"*-stage{1 - int(name[1])}-*"))
+    workers.start_all()
+
+    def has_refused_message():
+        return "malformed message" in (run.directory / "a0.log").read_text()
+    wait_until(lambda: has_refused_message() or workers.processes["a0"].poll() == 0,
+               "the leader refuses a report or finishes")
+    with expect_failure("A21"):
+        assert not has_refused_message()

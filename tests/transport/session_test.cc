@@ -1,3 +1,6 @@
+#include <linux/filter.h>
+#include <netinet/tcp.h>
+
 #include <future>
 
 #include "transport/test_peer.h"
@@ -87,6 +90,50 @@ TEST_F(TransportTest, IdleSessionStaysOpenAndSilentOneCloses) {
   second.is_paused = false;
   ASSERT_TRUE(RunUntil([&] { return second.open_peers.empty(); }));
   ConnectPeers(second, first);
+}
+
+// Returns the connected sockets of this process whose local port is `port`.
+std::vector<int> ListAcceptedSockets(uint16_t port) {
+  std::vector<int> descriptors;
+  for (int descriptor = 0; descriptor < FD_SETSIZE; ++descriptor) {
+    asio::ip::tcp::endpoint endpoint;
+    auto size = static_cast<socklen_t>(endpoint.capacity());
+    if (getpeername(descriptor, endpoint.data(), &size) == 0 &&
+        getsockname(descriptor, endpoint.data(), &size) == 0 && endpoint.port() == port) {
+      descriptors.push_back(descriptor);
+    }
+  }
+  return descriptors;
+}
+
+TEST_F(TransportTest, APathThatDropsLargePacketsGetsANewSessionWithSmallOnes) {
+  constexpr int kPathMtu = 1280;
+  TransportOptions first_options = CreateOptions("a");
+  TransportOptions second_options = CreateOptions("b");
+  first_options.peer_timeout = second_options.peer_timeout = 1500ms;
+  TestPeer& first = AddPeer(first_options);
+  TestPeer& second = AddPeer(second_options);
+  ConnectPeers(first, second);
+  std::array<sock_filter, 4> instructions{{BPF_STMT(BPF_LD | BPF_LEN, 0),
+                                           BPF_JUMP(BPF_JMP | BPF_JGT, kPathMtu, 0, 1),
+                                           BPF_STMT(BPF_RET, 0), BPF_STMT(BPF_RET, kPathMtu)}};
+  const sock_fprog filter{instructions.size(), instructions.data()};
+  for (const int descriptor : ListAcceptedSockets(second.transport.GetListenPort())) {
+    ASSERT_EQ(setsockopt(descriptor, SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof(filter)), 0);
+  }
+  first.transport.Send("b", Priority::kData, CreateFrame(1, size_t{4} * kPathMtu));
+  ASSERT_TRUE(RunUntil([&] { return first.open_peers.empty() && second.open_peers.empty(); }));
+  EXPECT_THAT(first.last_reason, HasSubstr("check its MTU"));
+
+  ConnectPeers(first, second);
+  int limited_count = 0;
+  for (const int descriptor : ListAcceptedSockets(second.transport.GetListenPort())) {
+    int segment_bytes = 0;
+    socklen_t size = sizeof(segment_bytes);
+    ASSERT_EQ(getsockopt(descriptor, IPPROTO_TCP, TCP_MAXSEG, &segment_bytes, &size), 0);
+    limited_count += segment_bytes < kPathMtu ? 1 : 0;
+  }
+  EXPECT_EQ(limited_count, 2);
 }
 
 TEST_F(TransportTest, OwnPauseIsNotThePeersSilence) {

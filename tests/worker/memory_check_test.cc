@@ -32,5 +32,24 @@ TEST(MemoryCheckTest, OnlyTheBoundFollowsTheActivationBudgetAndTheThreads) {
             large.max_bytes);
 }
 
+TEST(MemoryCheckTest, TheBoundCoversTheMessagesOfAStep) {
+  const RunInputs inputs = CreateMinimalRun(3, "", {"training.microbatches=16384"});
+  const StageEngine engine(inputs.definition, inputs.run_id, Stage(1), nullptr);
+  const size_t message_bytes = sizeof(uint16_t) * inputs.definition->GetTokensPerMicrobatch() *
+                               inputs.definition->model.hidden_size;
+  EXPECT_GT(EstimateWorkerMemory(engine, {}, 1).replica_bytes, message_bytes * 4 * 16384);
+}
+
+TEST(MemoryCheckTest, TheMemoryOptionLimitsActivationsOrWarns) {
+  const WorkerMemory memory{.replica_bytes = size_t{200} << 20,
+                            .min_activation_bytes = size_t{1280} << 20};
+  NodeOptions options;
+  SetMemoryLimits({&memory, 1}, size_t{800} << 20, options);
+  EXPECT_LE(options.replica_bytes + options.min_activation_bytes, size_t{800} << 20);
+  EXPECT_EQ(CheckMemoryOption(memory, Stage(0), {}, 800), std::nullopt);
+  EXPECT_THAT(CheckMemoryOption(memory, Stage(0), {}, 100),
+              testing::Optional(HasSubstr("--memory-mib 100")));
+}
+
 }  // namespace
 }  // namespace farpipe

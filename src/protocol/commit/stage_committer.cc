@@ -210,10 +210,9 @@ bool StageCommitter::NeedsAudit(Step step) const {
 ReceiptDecision StageCommitter::DecideStep(Step step) const {
   const bool validates =
       stage_ == Stage(context_.GetStageCount() - 1) && context_.NeedsValidation(step);
-  return DecideReceipt(
-      evidence_,
-      {step, NeedsAudit(step), validates ? context_.GetTraining().validation_microbatches : 0,
-       context_.retention.IsCheckpointStep(step), ledger_.GetCommittedStep()});
+  return DecideReceipt(evidence_,
+                       {step, NeedsAudit(step), validates ? context_.GetValidationGroupCount() : 0,
+                        context_.retention.IsCheckpointStep(step), ledger_.GetCommittedStep()});
 }
 
 std::map<Step, StageReceipt> StageCommitter::IssueReceipts() const {

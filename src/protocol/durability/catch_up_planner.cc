@@ -7,12 +7,32 @@ size_t GetRingPredecessor(Stage stage, size_t site_count, size_t site_index, siz
   return (site_index + distance * stride) % site_count;
 }
 
-bool CatchUpPlanner::HasTotalsAfter(const StageView& view, Step step) {
-  if (step > view.base_step || step < view.base_step - kMaxLagSteps) return false;
+bool CatchUpPlanner::HasTotalsAfter(const StageView& view, Step step, int max_lag_steps) {
+  if (step > view.base_step || step < view.base_step - max_lag_steps) return false;
   for (Step next = step + 1; next <= view.base_step; ++next) {
     if (!view.totals.contains(next)) return false;
   }
   return true;
+}
+
+int CatchUpPlanner::GetMaxLagSteps(const ReplicaView& replica) const {
+  return restart_counts_.contains(replica.GetName()) ? kMaxExtendedLagSteps : kMaxLagSteps;
+}
+
+void CatchUpPlanner::CountRestart(const StageView& view, const ReplicaView& replica,
+                                  const StateSource& load) {
+  const Assignment* previous = FindOrNull(previous_assignment_, replica.GetName());
+  if (previous != nullptr && previous->load && previous->load->info.step < load.info.step &&
+      previous->load->info.step < view.base_step - kMaxLagSteps) {
+    ++restart_counts_[replica.GetName()];
+  }
+}
+
+std::string CatchUpPlanner::DescribeRestarts(const WorkerName& name) const {
+  const int* count = FindOrNull(restart_counts_, name);
+  if (count == nullptr || *count < 2) return "";
+  return fmt::format(
+      "its link is too slow to catch up: {} states became obsolete during their transfer", *count);
 }
 
 // A transfer in progress continues although newer states exist, or it might never finish.
@@ -20,7 +40,8 @@ std::optional<StateSource> CatchUpPlanner::SelectRestart(const StageView& view,
                                                          const ReplicaView& replica) const {
   const StateView* base_state = FindOrNull(view.states, view.base_step);
   const Assignment* previous = FindOrNull(previous_assignment_, replica.GetName());
-  if (previous != nullptr && previous->load && HasTotalsAfter(view, previous->load->info.step)) {
+  if (previous != nullptr && previous->load &&
+      HasTotalsAfter(view, previous->load->info.step, GetMaxLagSteps(replica))) {
     StateSource source = *previous->load;
     if (const StateView* state = FindOrNull(view.states, source.info.step)) {
       return state->CreateSource(*replica.worker_info);
@@ -145,8 +166,11 @@ void CatchUpPlanner::AddTotalSources(const StageView& view, const ReplicaView& r
 Step CatchUpPlanner::AddAssignment(const StageView& view, const ReplicaView& replica,
                                    Assignment& assignment) {
   std::optional<Step> state_step = replica.GetUsableStep(view.base_step);
-  if (!state_step || (*state_step < view.base_step && !HasTotalsAfter(view, *state_step))) {
+  if (state_step >= view.base_step) restart_counts_.erase(replica.GetName());
+  if (!state_step || (*state_step < view.base_step &&
+                      !HasTotalsAfter(view, *state_step, GetMaxLagSteps(replica)))) {
     assignment.load = SelectRestart(view, replica);
+    if (assignment.load) CountRestart(view, replica, *assignment.load);
     if (assignment.load && AwaitsSiteCopy(view, replica, assignment.load->info)) {
       assignment.load.reset();
       previous_assignment_.erase(replica.GetName());
@@ -180,8 +204,9 @@ void CatchUpPlanner::BeginRound(const StageView& view) {
   }
   std::stable_partition(replicas_.begin(), replicas_.end(),
                         [](const ReplicaView* replica) { return !replica->worker_info->IsSlow(); });
-  std::erase_if(previous_assignment_,
-                [&](const auto& entry) { return view.FindReplica(entry.first) == nullptr; });
+  const auto has_left = [&](const auto& entry) { return view.FindReplica(entry.first) == nullptr; };
+  std::erase_if(previous_assignment_, has_left);
+  std::erase_if(restart_counts_, has_left);
 }
 
 Step CatchUpPlanner::AddAssignments(const StageView& view,

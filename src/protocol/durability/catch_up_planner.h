@@ -21,6 +21,9 @@ size_t GetRingPredecessor(Stage stage, size_t site_count, size_t site_index, siz
 class CatchUpPlanner {
  public:
   static constexpr int kMaxLagSteps = farpipe::kMaxLagSteps;
+  // For a replica whose transfer has outlasted kMaxLagSteps. Its peers keep the further totals only
+  // while they are smaller than a state.
+  static constexpr int kMaxExtendedLagSteps = 256;
 
   CatchUpPlanner(const Context& context, const Membership& membership)
       : context_(context), membership_(membership) {}
@@ -28,12 +31,16 @@ class CatchUpPlanner {
   // Adds each replica's state to load, and a source for each total that its `reductions` do not
   // cover. Returns the oldest step whose total a replica still needs.
   Step AddAssignments(const StageView& view, std::map<WorkerName, Assignment>& assignments);
+  // Whether the totals lead from the state after `step` to the base state.
+  static bool HasTotalsAfter(const StageView& view, Step step, int max_lag_steps = kMaxLagSteps);
+  // Returns an error if the replica's transfers keep becoming obsolete, or an empty string.
+  std::string DescribeRestarts(const WorkerName& name) const;
 
  private:
+  int GetMaxLagSteps(const ReplicaView& replica) const;
+  void CountRestart(const StageView& view, const ReplicaView& replica, const StateSource& load);
   void BeginRound(const StageView& view);
   Step AddAssignment(const StageView& view, const ReplicaView& replica, Assignment& assignment);
-  // Whether the totals lead from the state after `step` to the base state.
-  static bool HasTotalsAfter(const StageView& view, Step step);
   std::optional<StateSource> SelectRestart(const StageView& view, const ReplicaView& replica) const;
   // Whether another replica of the site already fetches a state across a link, or from a disk. If
   // not, and `replica` must, it becomes that replica.
@@ -57,6 +64,7 @@ class CatchUpPlanner {
   // In this round, by site: the replicas that lack each total, and whether one fetches a state.
   std::map<std::pair<std::string, Step>, std::vector<const ReplicaView*>> total_requesters_;
   std::set<std::string> fetching_sites_;
+  std::map<WorkerName, int> restart_counts_;  // Since the replica was last current.
 };
 
 }  // namespace farpipe

@@ -12,11 +12,14 @@ namespace farpipe {
 namespace {
 
 constexpr int kCrossSiteHopCost = 16;
+// Worth a detour within the site, but not one through another site.
+constexpr int kSlowRelayCost = kCrossSiteHopCost;
 constexpr size_t kMinRememberedCount = 128;
 constexpr Duration kMinRememberedTime = std::chrono::minutes(10);
 
 int GetHopCost(const WorkerInfo& from, const WorkerInfo& to) {
-  return from.site == to.site ? 1 : kCrossSiteHopCost;
+  return (from.site == to.site ? 1 : kCrossSiteHopCost) +
+         (from.has_slow_network ? kSlowRelayCost : 0);
 }
 
 auto GetSortKey(const WorkerInfo& record) {
@@ -179,7 +182,7 @@ void Membership::Recompute(const std::set<WorkerName>& excluded, Time now) {
       max_replica_count_ = std::max(max_replica_count_, replicas_[stage.value()].size());
       const WorkerInfo*& leader = leaders_[stage.value()];
       const auto get_rank = [&](const WorkerInfo& replica) {
-        return std::pair(replica.IsSlow(), replica.stage != stage);
+        return std::tuple(replica.is_fetching_log, replica.IsSlow(), replica.stage != stage);
       };
       if (leader == nullptr || get_rank(record) < get_rank(*leader)) leader = &record;
     }

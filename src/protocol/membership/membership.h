@@ -51,8 +51,8 @@ class Membership {
   // The reachable and ready workers that host `stage`, in the order of ListReachable.
   const std::vector<const WorkerInfo*>& ListReplicas(Stage stage) const;
   size_t GetMaxReplicaCount() const { return max_replica_count_; }
-  // Returns the first replica, preferring those that are not slow and then those whose
-  // WorkerInfo::stage it is, or null.
+  // Returns the first replica, preferring those that have the commit log, those that are not slow
+  // and then those whose WorkerInfo::stage it is, or null.
   const WorkerInfo* FindLeader(Stage stage) const { return leaders_.at(stage.value()); }
   // Returns the last ready worker, preferring those that are not slow, or null. In a large cluster
   // it is no leader.

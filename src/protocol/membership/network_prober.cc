@@ -6,6 +6,9 @@ namespace {
 constexpr Duration kProbeInterval = seconds(10);
 constexpr Duration kEchoTimeout = seconds(2);
 constexpr int kFramesPerProbe = 4;
+// Each timeout divides the size of the probes to that peer by this factor.
+constexpr int kShrinkFactor = 8;
+constexpr int kMaxSizeDivisor = kShrinkFactor * kShrinkFactor * kShrinkFactor;
 // At ScaleThresholds::min_machine_mbit_per_second, which sets the size of a probe. It exceeds the
 // pauses of a machine with little CPU time.
 constexpr Duration kFrameDuration = milliseconds(32);
@@ -41,6 +44,15 @@ void NetworkProber::OnProbe(const WorkerName& peer, const NetworkProbe& probe,
       static_cast<double>((context_.now - pending_->send_time - 2 * kFrameDuration).count());
   const double min_bit_count =
       context_.options.thresholds.min_machine_mbit_per_second * duration_us;
+  // A small probe measures no rate near the limit, so a larger one must follow an early echo.
+  if (int* divisor = FindOrNull(size_divisors_, peer);
+      divisor != nullptr && context_.now < pending_->send_time + kEchoTimeout / kShrinkFactor) {
+    *divisor /= kShrinkFactor;
+    if (*divisor == 1) size_divisors_.erase(peer);
+    pending_.reset();
+    next_time_ = context_.now + kConfirmationInterval;
+    return;
+  }
   if (bit_count >= kFastFactor * min_bit_count) return RecordResult(Result::kFast);
   // If the peer is slow too, the site's network is, and no machine is to blame.
   RecordResult(bit_count < min_bit_count && probe.is_sender_fast ? Result::kSlow
@@ -80,18 +92,27 @@ const WorkerName* NetworkProber::SelectPeer() const {
 }
 
 void NetworkProber::SendProbeIfDue() {
-  if (pending_ && context_.now > pending_->send_time + kEchoTimeout) RecordResult(Result::kSlow);
+  if (pending_ && context_.now > pending_->send_time + kEchoTimeout) {
+    std::erase_if(size_divisors_, [&](const auto& entry) {
+      return membership_.FindRecord(entry.first) == nullptr;
+    });
+    int& divisor = size_divisors_.try_emplace(pending_->peer, 1).first->second;
+    divisor = std::min(divisor * kShrinkFactor, kMaxSizeDivisor);
+    RecordResult(Result::kSlow);
+  }
   if (pending_ || context_.now < std::max(next_time_, hold_end_time_)) return;
   const WorkerName* peer = SelectPeer();
   if (peer == nullptr) {
     has_slow_network_ = false;
     return;
   }
+  const int* divisor = FindOrNull(size_divisors_, *peer);
   const double frame_bytes = context_.options.thresholds.min_machine_mbit_per_second *
-                             static_cast<double>(kFrameDuration.count()) / 8;
+                             static_cast<double>(kFrameDuration.count()) / 8 /
+                             (divisor != nullptr ? *divisor : 1);
   const SharedBytes payload(
       Bytes(std::min(static_cast<size_t>(frame_bytes) + 1, kMaxFramePayloadBytes)));
-  pending_ = {context_.now};
+  pending_ = {context_.now, *peer};
   ++probe_count_;
   for (int frame = 0; frame < kFramesPerProbe; ++frame) {
     router_.SendProbe(*peer, {probe_count_}, payload);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 
 #include "protocol/membership/router.h"
@@ -27,6 +28,7 @@ class NetworkProber {
   enum class Result : uint8_t { kSlow, kUndecided, kFast };
   struct PendingProbe {
     Time send_time{};
+    WorkerName peer;
     // Without the first payload, which may have been on its way before `send_time`.
     std::optional<uint64_t> received_bytes;
     int echo_count = 0;
@@ -41,6 +43,8 @@ class NetworkProber {
   Router& router_;
   uint64_t probe_count_ = 0;
   std::optional<PendingProbe> pending_;
+  // Of the probes to peers whose echo has timed out. Full ones would saturate such a path.
+  std::map<WorkerName, int> size_divisors_;
   Time next_time_ = Time::min();
   int contrary_count_ = 0;  // The latest results that contradict `has_slow_network_`.
   std::optional<uint64_t> last_fast_probe_id_;

@@ -66,7 +66,7 @@ struct TaskAssignment {
   Routes routes;
   MicrobatchSet subtract;  // Summed here and by their owner too.
   std::map<Microbatch, Route> audits;
-  std::map<Microbatch, Route> validation_routes;
+  Routes validation_routes;  // Of groups; see ValidationTasks.
   WorkerName codec_source;
   bool is_secondary = false;  // See Context::secondary_stages.
   FARPIPE_MESSAGE(TaskAssignment, contribute, routes, subtract, audits, validation_routes,

@@ -88,7 +88,7 @@ struct TaskResult {
   auto operator<=>(const TaskResult&) const = default;
 };
 
-// The result of one validation microbatch.
+// The sum of the results of one group of validation microbatches; see ValidationTasks.
 struct ValidationLoss {
   int64_t loss_sum = 0;  // In fixed point.
   Digest states_digest;  // The sum of the digests of the states that it has passed through.

@@ -4,6 +4,8 @@
 
 #include <limits>
 
+#include "protocol/durability/second_site.h"
+
 namespace farpipe {
 namespace {
 
@@ -102,6 +104,18 @@ void Replica::Discard(const ObjectKey& key) {
   }
 }
 
+// See CatchUpPlanner::kMaxExtendedLagSteps.
+void Replica::DropExcessTotals() {
+  size_t size_bytes = 0;
+  for (auto end = reductions_.upper_bound(assignment_.base_step - kMaxLagSteps);
+       end != reductions_.begin(); --end) {
+    for (const auto& [key, bytes] : std::prev(end)->second.GetTotal()) size_bytes += bytes.size();
+    if (size_bytes <= context_.engine->GetStateSizeBytes()) continue;
+    reductions_.erase(reductions_.begin(), end);
+    return;
+  }
+}
+
 // Runs only between jobs, because a job's completion refers to the objects that created it.
 void Replica::DropUnneeded() {
   const Step base_step = assignment_.base_step;
@@ -116,6 +130,7 @@ void Replica::DropUnneeded() {
   for (auto& [step, reduction] : reductions_) {
     if (step < base_step) reduction.DropPartialSums();
   }
+  DropExcessTotals();
   codecs_.DropThrough(base_step);
   states_.DropUnneeded(base_step);
 }

@@ -62,6 +62,7 @@ class Replica {
   };
 
   void DropUnneeded();
+  void DropExcessTotals();
   void ApplyAssignment(const std::set<ObjectKey>& demand);
   std::optional<ComputeJob> CreateLoadJob();
   std::optional<ComputeJob> CreateReductionJob(const std::set<ObjectKey>& demand);

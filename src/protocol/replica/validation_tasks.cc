@@ -7,6 +7,8 @@
 namespace farpipe {
 namespace {
 
+constexpr int kWindowSize = 64;
+
 SharedBytes AppendStatesDigest(const SharedBytes& message, Digest digest) {
   Bytes bytes(message.span().begin(), message.span().end());
   const ByteSpan suffix = AsBytes(std::span(&digest, 1));
@@ -27,16 +29,67 @@ std::pair<SharedBytes, Digest> SplitStatesDigest(const SharedBytes& bytes) {
 
 }  // namespace
 
-void ValidationTasks::SetAssignment(const std::map<Microbatch, Route>& routes,
-                                    const std::set<ObjectKey>& demand) {
-  pending_.clear();
-  for (const auto& [microbatch, route] : routes) {
-    const ObjectKey output_key = GetKey(context_.GetOutputBoundary(), microbatch);
-    if (context_.IsLastStage() ? !losses_.contains(microbatch)
-                               : demand.contains(output_key) && !messages_.contains(output_key)) {
-      pending_.emplace(microbatch, route);
+ValidationTasks::Group& ValidationTasks::GetGroup(Microbatch group_index) {
+  return groups_.try_emplace(group_index, Group{.next_index = group_index.value()}).first->second;
+}
+
+// The window spans groups, so that it occupies several replicas of the earlier stages.
+void ValidationTasks::AddWindow(const Routes& routes) {
+  const TrainingSettings& training = context_.node.GetTraining();
+  MicrobatchSet assigned;
+  for (const auto& entry : routes) assigned.InsertAll(entry.second);
+  const std::vector<Microbatch> group_indices =
+      assigned.ListMembersExcept(finished_groups_, kWindowSize);
+  for (const Microbatch group_index : group_indices) {
+    const Group& group = GetGroup(group_index);
+    const int depth = kWindowSize / static_cast<int>(group_indices.size());
+    const int end = std::min(group.next_index + depth * training.microbatches,
+                             training.validation_microbatches);
+    for (int index = group.next_index; index < end; index += training.microbatches) {
+      if (!group.later_indices.contains(index))
+        pending_.emplace(Microbatch(index), *FindRoute(routes, group_index));
     }
   }
+}
+
+void ValidationTasks::SetAssignment(const Routes& routes, const std::set<ObjectKey>& demand) {
+  pending_.clear();
+  if (context_.IsLastStage()) return AddWindow(routes);
+  const Stage boundary = context_.GetOutputBoundary();
+  for (auto key = demand.lower_bound(GetKey(boundary, Microbatch(0)));
+       key != demand.end() && *key == GetKey(boundary, key->microbatch); ++key) {
+    const Route* route = FindRoute(routes, GetGroupIndex(key->microbatch));
+    if (route != nullptr && !messages_.contains(*key) &&
+        key->microbatch.value() < context_.node.GetTraining().validation_microbatches) {
+      pending_.emplace(key->microbatch, *route);
+    }
+  }
+}
+
+void ValidationTasks::AddLoss(Microbatch microbatch, const ValidationLoss& loss) {
+  const TrainingSettings& training = context_.node.GetTraining();
+  const Microbatch group_index = GetGroupIndex(microbatch);
+  Group& group = GetGroup(group_index);
+  if (microbatch.value() < group.next_index ||
+      !group.later_indices.insert(microbatch.value()).second)
+    return;
+  group.loss = {static_cast<int64_t>(static_cast<uint64_t>(group.loss.loss_sum) +
+                                     static_cast<uint64_t>(loss.loss_sum)),
+                group.loss.states_digest + loss.states_digest};
+  while (group.later_indices.erase(group.next_index) > 0) group.next_index += training.microbatches;
+  if (group.next_index < training.validation_microbatches) return;
+  finished_groups_.Insert(group_index);
+  losses_[group_index] = group.loss;
+}
+
+// A transfer holds its own reference, and an output that is requested again is recomputed.
+void ValidationTasks::AddOutput(const ObjectKey& key, SharedBytes message) {
+  messages_[key] = std::move(message);
+  std::erase(output_keys_, key);
+  output_keys_.push_back(key);
+  if (std::ssize(output_keys_) <= kWindowSize) return;
+  messages_.erase(output_keys_.front());
+  output_keys_.pop_front();
 }
 
 void ValidationTasks::AddRequests(ObjectSources& requests) const {
@@ -75,9 +128,9 @@ std::optional<ComputeJob> ValidationTasks::CreateJob(const StatePtr& state) {
             digest = earlier_digest + GetStateInfo(*state).digest] {
       messages_.erase(input_key);
       if (context_.IsLastStage()) {
-        losses_[input_key.microbatch] = {result.loss_sum, digest};
+        AddLoss(input_key.microbatch, {result.loss_sum, digest});
       } else {
-        messages_[output_key] = AppendStatesDigest(result.message, digest);
+        AddOutput(output_key, AppendStatesDigest(result.message, digest));
       }
       RecordMessageEvent(context_.node, EventKind::kDecode, input_key, decoded);
       RecordMessageEvent(context_.node, EventKind::kEncode, output_key, encoded);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <optional>
 #include <set>
@@ -14,12 +15,16 @@ namespace farpipe {
 // One replica's validation microbatches for the state after one step. The last stage needs their
 // losses; every other stage computes what the next one asks for. Each message ends with
 // ValidationLoss::states_digest of the stages so far.
+//
+// Microbatch i belongs to group i % training.microbatches. Groups are assigned and reported, and
+// the last stage requests only a window of microbatches, so no round's work grows with their
+// number.
 class ValidationTasks {
  public:
   ValidationTasks(ReplicaContext& context, CodecCache& codecs, Step step)
       : context_(context), codecs_(codecs), step_(step) {}
 
-  void SetAssignment(const std::map<Microbatch, Route>& routes, const std::set<ObjectKey>& demand);
+  void SetAssignment(const Routes& routes, const std::set<ObjectKey>& demand);
   void AddRequests(ObjectSources& requests) const;
   void OnObject(const ReceivedObject& object) { messages_[object.key] = object.bytes; }
   SharedBytes FindObject(const ObjectKey& key) const;
@@ -30,6 +35,19 @@ class ValidationTasks {
   const std::map<Microbatch, ValidationLoss>& GetLosses() const { return losses_; }
 
  private:
+  struct Group {
+    ValidationLoss loss;
+    int next_index = 0;           // Of its first unfinished microbatch.
+    std::set<int> later_indices;  // Of the finished ones after it.
+  };
+
+  void AddWindow(const Routes& routes);
+  Microbatch GetGroupIndex(Microbatch microbatch) const {
+    return Microbatch(microbatch.value() % context_.node.GetTraining().microbatches);
+  }
+  Group& GetGroup(Microbatch group_index);
+  void AddLoss(Microbatch microbatch, const ValidationLoss& loss);
+  void AddOutput(const ObjectKey& key, SharedBytes message);
   ObjectKey GetKey(Stage boundary, Microbatch microbatch) const {
     return {step_, ObjectKind::kValidation, boundary, microbatch};
   }
@@ -40,7 +58,10 @@ class ValidationTasks {
   Step step_;
   std::map<Microbatch, Route> pending_;
   std::map<ObjectKey, SharedBytes> messages_;
-  std::map<Microbatch, ValidationLoss> losses_;
+  std::deque<ObjectKey> output_keys_;  // The oldest first.
+  std::map<Microbatch, Group> groups_;
+  MicrobatchSet finished_groups_;
+  std::map<Microbatch, ValidationLoss> losses_;  // Of `finished_groups_`.
 };
 
 }  // namespace farpipe

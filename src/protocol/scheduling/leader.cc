@@ -262,6 +262,11 @@ void Leader::RunLeaderRound(const std::set<WorkerName>& status_requesters) {
   reply.stage.has_single_copy = copy_planner_.HasSingleCopy(view);
   reply.mirror_checksum = context_.GetMirrorChecksum();
   reply.stage.lost_pins = copy_planner_.ListLostPins(view);
+  for (WorkerStatus& worker : reply.workers) {
+    if (worker.error.empty() && worker.state == "catching_up") {
+      worker.error = catch_up_planner_.DescribeRestarts(worker.name);
+    }
+  }
   for (const WorkerName& requester : status_requesters) overlay_.Send(requester, reply);
 }
 

@@ -47,10 +47,9 @@ void AddRoutes(const Context& context, const StageView& view, const StepPlan& pl
     owner.reduction.own.Insert(Microbatch(index));
   }
   if (!context.NeedsValidation(plan.step()) || plan.step() <= view.agreed_step) return;
-  for (int index = 0; index < context.GetTraining().validation_microbatches; ++index) {
-    const int position = index % microbatch_count;
-    assignment[plan.forward_senders()[position]].tasks.validation_routes[Microbatch(index)] = {
-        FindOwner(neighbors.upstream, position), FindOwner(neighbors.downstream, position)};
+  for (int index = 0; index < context.GetValidationGroupCount(); ++index) {
+    Routes& routes = assignment[plan.forward_senders()[index]].tasks.validation_routes;
+    routes[{FindOwner(neighbors.upstream, index)}].Insert(Microbatch(index));
   }
 }
 

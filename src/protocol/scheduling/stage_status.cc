@@ -31,7 +31,16 @@ WorkerStatus DescribeReplica(const StageView& view, const ReplicaView& replica,
     status.state = status.assigned_microbatches > 0 || has_other_work ? "computing" : "standby";
     return status;
   }
-  status.state = "catching_up";
+  // The totals reach a site without a share a few steps late.
+  const auto is_in_site = [&](const ReplicaView* member) {
+    return member->worker_info->site == worker_info.site && member->FindProgress(step) != nullptr &&
+           !member->FindProgress(step)->assigned.empty();
+  };
+  const bool is_remote_standby = plan != nullptr && !plan->members().empty() &&
+                                 std::ranges::none_of(plan->members(), is_in_site) &&
+                                 status.state_step &&
+                                 CatchUpPlanner::HasTotalsAfter(view, *status.state_step);
+  status.state = is_remote_standby ? "standby" : "catching_up";
   if (status.error.empty() && status.state_step &&
       *status.state_step < view.base_step - CatchUpPlanner::kMaxLagSteps) {
     status.error = fmt::format("it is {} steps behind, and its link is too slow to catch up",

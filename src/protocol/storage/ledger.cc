@@ -159,14 +159,36 @@ void Ledger::OnUpdate(const WorkerName& peer, const CommitUpdate& update) {
   }
   committed_step_ = std::max(committed_step_, step);
   if (GetAgreedStep() == previous_step) return;
-  is_fetching_ = update.records.size() == kMaxRecordsPerUpdate;
+  is_fetching_ = update.records.size() == GetMaxRecordsPerUpdate();
   if (is_fetching_) {
     next_request_time_ = context_.now;
     RequestRecords(peer);
   }
 }
 
+// The state digests take at most half of a frame.
+size_t Ledger::GetMaxRecordsPerUpdate() const {
+  return std::min(kMaxRecordsPerUpdate,
+                  kMaxFrameHeaderBytes / 2 / (sizeof(Digest) * context_.GetStageCount()));
+}
+
+size_t Ledger::CountMissingRecords() const {
+  if (context_.now > peer_step_expiry_time_) return 0;
+  return std::max<int64_t>(peer_step_ - GetAgreedStep(), 0);
+}
+
+bool Ledger::IsBehind() const {
+  if (peer_step_expiry_time_ == Time::min())
+    return records_.empty() && !overlay_.ListNeighbors().empty();
+  return std::cmp_greater(CountMissingRecords(), was_current_ ? kMaxAnnouncedRecords : 0);
+}
+
 void Ledger::OnPeerAgreedStep(const WorkerName& peer, Step agreed_step) {
+  was_current_ |= std::max(agreed_step, peer_step_) <= GetAgreedStep();
+  if (agreed_step >= peer_step_ || context_.now > peer_step_expiry_time_) {
+    peer_step_ = agreed_step;
+    peer_step_expiry_time_ = context_.now + kMessageLifetime;
+  }
   if (agreed_step > GetAgreedStep()) RequestRecords(peer);
 }
 
@@ -187,13 +209,13 @@ void Ledger::OnRequest(const WorkerName& peer, const CommitRequest& request) {
   const Step step = FindRecord(first_step) != nullptr ? first_step : repairer_.SkipGap(first_step);
   const Step missing_step = step == first_step ? Step(0) : first_step;
   if (FindRecord(step) != nullptr) {
-    overlay_.Send(peer, CommitUpdate{ListRecordsAfter(step - 1, kMaxRecordsPerUpdate),
+    overlay_.Send(peer, CommitUpdate{ListRecordsAfter(step - 1, GetMaxRecordsPerUpdate()),
                                      committed_step_, missing_step, exclusions_digest_});
   } else if (disk_.IsOpen() && !disk_.IsHung()) {
     disk_.Submit(
         [this, peer, step, missing_step](Store& store) -> Completion {
           return [this, peer, step, missing_step,
-                  records = store.ReadCommits(step, kMaxRecordsPerUpdate)] {
+                  records = store.ReadCommits(step, GetMaxRecordsPerUpdate())] {
             // The peer repeats its request, and that reply skips the gap.
             if (records.empty() && !records_.empty()) {
               repairer_.DetectGap(step, std::min(records_.front().step, durable_step_));

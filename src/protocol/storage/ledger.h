@@ -47,6 +47,11 @@ class Ledger {
   bool IsAppending() const { return is_appending_; }
   // Whether the newest known record ended a full batch, so that the peer may have later ones.
   bool IsFetching() const { return is_fetching_; }
+  // By the neighbours' recent Gossip.
+  size_t CountMissingRecords() const;
+  // Whether this worker lacks more records than a flood in progress explains, or may.
+  bool IsBehind() const;
+  size_t GetMaxRecordsPerUpdate() const;
   // Returns null if `step` is uncommitted or too old.
   const CommitRecord* FindRecord(Step step) const;
   // Covers every agreed step whose record was not damaged, so that a replay of any length is
@@ -89,6 +94,9 @@ class Ledger {
   Step committed_step_;
   Step durable_step_;
   Step announced_step_;
+  Step peer_step_;  // The highest agreed step that a neighbour has recently reported.
+  Time peer_step_expiry_time_ = Time::min();
+  bool was_current_ = false;                 // It has had every record of a neighbour.
   std::optional<WorkerName> deferred_peer_;  // It was ahead before the disk was ready.
   Time next_request_time_ = Time::min();
 };

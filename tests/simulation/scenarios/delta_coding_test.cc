@@ -9,7 +9,7 @@ namespace {
 
 Message CreateAssignment(const WorkerName& last_upstream) {
   Assignment assignment;
-  std::map<Microbatch, Route>& routes = assignment.tasks[Step(1)].validation_routes;
+  std::map<Microbatch, Route>& routes = assignment.tasks[Step(1)].audits;
   for (int index = 0; index < 200; ++index) {
     routes[Microbatch(index * 7)] = {std::to_string(index * 31), std::to_string(index * 17)};
   }

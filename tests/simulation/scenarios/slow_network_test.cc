@@ -76,6 +76,27 @@ TEST(SlowSiteNetworkTest, AMachineIsBlamedOnlyIfItsPeersAreFast) {
   }
 }
 
+TEST(SlowSiteNetworkTest, ProbesLeaveMostOfAVerySlowNetworkFree) {
+  constexpr double kMbitPerSecond = 0.6;
+  const Oracle oracle = ComputeFenmarkOracle(1, 2, 1);
+  Scenario scenario = CreateFenmarkScenario(oracle);
+  scenario.config.cluster = {{{"a", 0, "east"}, {"b", 0, "east"}, {"c", 0, "east"}}};
+  scenario.costs.job_durations["load"] = 1000s;
+  scenario.costs.payload_scale = 1;
+  Cluster cluster(scenario, oracle, 1);
+  cluster.network().LimitMachineRate("c", kMbitPerSecond);
+  cluster.StartAllWorkers();
+  cluster.RunFor(60s);
+  double sent_mbit = 0;
+  cluster.network().SetFrameFilter([&](const WorkerName& source, const Frame& frame) {
+    if (source == "c") sent_mbit += 8e-6 * static_cast<double>(frame.payload.size());
+  });
+  cluster.RunFor(200s);
+  EXPECT_LT(sent_mbit / 200, kMbitPerSecond / 4);
+  auto event_counts = cluster.checker().GetEventCounts();
+  EXPECT_EQ(event_counts[EventKind::kWarning], 1) << "only c has a slow network";
+}
+
 // The parameter is a configuration in which s3a has the slow network.
 class SlowNetworkGoodputTest : public testing::TestWithParam<const char*> {};
 

@@ -1,0 +1,110 @@
+// Workers that join a run which is far ahead of them.
+
+#include <gmock/gmock.h>
+
+#include "base/serialize.h"
+#include "protocol/storage/ledger.h"
+#include "simulation/fenmark_scenario.h"
+#include "simulation/null_host.h"
+
+namespace farpipe::simulation {
+namespace {
+
+// Worker "joiner" would lead, because its site sorts first.
+class LateJoinTest : public testing::Test {
+ protected:
+  void StartJoinerAfter(Step step, double mbit_per_second, double round_trip_ms) {
+    Scenario scenario = CreateFenmarkScenario(oracle_);
+    scenario.config.cluster = {{{"a", 0, "east"}, {"b", 0, "north"}},
+                               {{{"east", "north"}, 200, 2},
+                                {{"east", "central"}, mbit_per_second, round_trip_ms},
+                                {{"north", "central"}, mbit_per_second, round_trip_ms}}};
+    scenario.config.runtime.peer_timeout_ms = 5000;
+    scenario.costs.payload_scale = 1;
+    scenario.costs.get_object_bytes = [this](const ObjectKey& key) {
+      return key.kind == ObjectKind::kState ? state_bytes_ : 1000.0;
+    };
+    cluster_ = std::make_unique<Cluster>(std::move(scenario), oracle_, 1);
+    cluster_->StartAllWorkers();
+    cluster_->RunUntilCommit(step, 10s + 1s * step.value());
+    cluster_->StartWorker(cluster_->AddMachine({"joiner", 0, "central"}));
+  }
+
+  Node& GetNode(const WorkerName& name) { return cluster_->GetMachine(name).process->GetNode(); }
+
+  const Oracle oracle_ = ComputeFenmarkOracle(2200, 2, 1);
+  double state_bytes_ = 1e4;
+  std::unique_ptr<Cluster> cluster_;
+};
+
+TEST_F(LateJoinTest, CommitsContinueAndTheStatusIsStartingWhileTheLogIsFetched) {
+  constexpr Step kJoinStep(2000);
+  StartJoinerAfter(kJoinStep, 200, 600);
+  const auto run_until_fetched = [&](Step step) {
+    EXPECT_TRUE(cluster_->RunUntil(
+        [&] {
+          return GetNode("joiner").GetStatus(false).last_agreed.value_or(CommitRecord()).step >=
+                 step;
+        },
+        60s));
+    return cluster_->checker().GetCommitStep();
+  };
+  const Step first_step = run_until_fetched(Step(700));
+  EXPECT_EQ(GetNode("joiner").GetStatus(false).phase, "starting");
+  EXPECT_GT(run_until_fetched(Step(1700)), first_step + 2);
+}
+
+TEST_F(LateJoinTest, ATransferThatOutlastsTheUsualLagCompletes) {
+  state_bytes_ = 4e6;
+  StartJoinerAfter(Step(300), 10, 2);
+  EXPECT_TRUE(cluster_->RunUntil(
+      [&] {
+        const StateInfo* state = GetNode("joiner").FindNewestStateInfo(Stage(0));
+        return state != nullptr && state->step >= cluster_->checker().GetCommitStep();
+      },
+      60s));
+}
+
+TEST_F(LateJoinTest, TheStatusNamesAReplicaThatCannotCatchUp) {
+  state_bytes_ = 4e7;
+  StartJoinerAfter(Step(300), 10, 2);
+  EXPECT_TRUE(cluster_->RunUntil(
+      [&] {
+        return std::ranges::any_of(
+            GetNode("a").GetStatus().workers, [](const WorkerStatus& worker) {
+              return worker.name == "joiner" && worker.error.find("too slow") != std::string::npos;
+            });
+      },
+      60s));
+}
+
+TEST_F(LateJoinTest, ARemoteReplicaThatFollowsTheTotalsIsAStandby) {
+  StartJoinerAfter(Step(10), 200, 600);
+  cluster_->RunUntilCommit(Step(150));
+  for (int poll_count = 0; poll_count < 20; ++poll_count) {
+    GetNode("a").GetStatus();
+    cluster_->RunFor(2s);
+    for (const WorkerStatus& worker : GetNode("a").GetStatus().workers) {
+      EXPECT_NE(worker.state, "catching_up") << worker.name;
+    }
+  }
+}
+
+TEST(CommitUpdateTest, ABatchOfTheMostStagesFitsAFrame) {
+  constexpr int kStageCount = 1024;
+  RunDefinition definition = *ComputeFenmarkOracle(1, 1, 1).definition;
+  definition.model.layers_per_stage.assign(kStageCount, 1);
+  NullHost host;
+  Context context{.options = {.definition = std::make_shared<RunDefinition>(definition)},
+                  .host = host};
+  Overlay overlay(context);
+  Disk disk(context);
+  const CommitRecord record{.state_digests =
+                                std::vector<Digest>(kStageCount, Digest{~0ULL, ~0ULL})};
+  const CommitUpdate update{
+      std::vector(Ledger(context, overlay, disk).GetMaxRecordsPerUpdate(), record)};
+  EXPECT_LT(Serialize(update).size(), kMaxFrameHeaderBytes);
+}
+
+}  // namespace
+}  // namespace farpipe::simulation
