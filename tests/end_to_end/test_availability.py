@@ -3,12 +3,13 @@
 import errno
 import json
 import shutil
+import signal
 import socket
 
 import pytest
 from disk_faults import DiskFaults
 from known_bugs import expect_failure
-from launched_run import (ENDLESS_RUN, FIXED_STAGES, check_success, create_workers,
+from launched_run import (ENDLESS_RUN, FIXED_STAGES, check_success, create_worker, create_workers,
                           read_json_lines, run_farpipe, wait_until)
 
 
@@ -231,3 +232,31 @@ def test_thousands_of_snapshots_do_not_stall_a_run(run):
                "the leader refuses a report or finishes")
     with expect_failure("A21"):
         assert not has_refused_message()
+
+
+def test_a_replica_behind_a_slow_link_loses_its_stage(run):
+    run.configure([create_worker("a", 0), create_worker("b", 0), create_worker("c", 0, "west")],
+                  {**ENDLESS_RUN, "model.layers_per_stage": [1], "model.hidden_size": 128,
+                   "model.intermediate_size": 256, "runtime.peer_timeout_ms": 8000},
+                  mbit_per_second=1)
+    run.wait_for_step(6, run.start_launch())
+    status = run.wait_for_status(lambda status: len(status["workers"]) == 3, "c is listed")
+    remote_worker = next(worker for worker in status["workers"] if worker["name"] == "c")
+    with expect_failure("A6"):
+        assert remote_worker["hosted_stages"] == []
+
+
+def test_workers_commit_while_their_launcher_is_suspended(run):
+    run.configure(create_workers([1, 1]),
+                  {**ENDLESS_RUN, **FIXED_STAGES, "model.layers_per_stage": [1, 1]})
+    launcher = run.start_launch()
+    run.wait_for_step(3, launcher)
+    launcher.send_signal(signal.SIGSTOP)
+    expected_count = len(run.read_events("s0a", "commit")) + 20
+
+    def has_advanced():
+        return len(run.read_events("s0a", "commit")) >= expected_count
+    wait_until(lambda: has_advanced() or run.read_status().get("phase") == "stalled",
+               "the run advances or stalls")
+    with expect_failure("A14"):
+        assert has_advanced()
