@@ -59,6 +59,14 @@ class ClusterFork {
   }
 
   ForkResult Run() {
+    const auto has_joined_run = [](const RunLocator::Contact& contact) {
+      return !contact.status.run.workers.empty();
+    };
+    if (!options_.step && std::ranges::none_of(contacts_, has_joined_run)) {
+      throw Error(
+          "no worker that answers has joined its run, so the last commit is unknown; name a running "
+          "worker too, or choose the step with --fork-at");
+    }
     // The first round finds every error, and reads the data, while the run continues.
     const RunCommit checked_commit = SelectCheckedCommit();
     const RunHistory history = PrepareFork(checked_commit);

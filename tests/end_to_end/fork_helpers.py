@@ -73,7 +73,8 @@ class WorkerGroup:
     def get_directory(self, name):
         return self.run.get_worker_directory(name)
 
-    def start(self, name, stage, *arguments, site="east", limit=None, is_refused=False):
+    def start(self, name, stage, *arguments, site="east", limit=None, is_refused=False,
+              monitor_address="off"):
         """`stage` may be None. `limit` is a function that runs in the new process."""
         address_path = self.get_directory(name) / "address"
         address_path.unlink(missing_ok=True)
@@ -83,7 +84,7 @@ class WorkerGroup:
             ["worker", self.run.config_path, "--name", name, "--site", site, "--threads", 1,
              *([] if stage is None else ["--stage", stage]), "--listen", "127.0.0.1:0",
              "--state-dir", self.get_directory(name), "--join", ",".join(addresses),
-             "--monitor", "off", *self.secret_option, *arguments],
+             "--monitor", monitor_address, *self.secret_option, *arguments],
             self.run.directory / f"{name}.log", preexec_fn=limit)
         if not is_refused:
             wait_until(address_path.exists, f"{name} listens")

@@ -43,14 +43,29 @@ def test_fork_without_a_step_never_rolls_back(run):
     origin_step = group.fork("a", NEW_RATE)  # The only step that is mirrored.
     wait_until(lambda: "a" in group.list_holders(origin_step, 1), "the origin is mirrored")
     group.wait_for_step("a", origin_step + 10, run_count=2)
-    group.start("c", 1, site="west")  # It takes over the second copy of stage 1.
-    wait_until(lambda: len(list(group.get_directory("a").glob("checkpoints/*-stage1-*"))) == 1,
-               "worker a holds only the origin of stage 1")
-    group.kill("b", "c")
+    group.kill("a", "b")
+    # As if another worker had held the second copies of stage 1 since the origin.
+    for path in group.get_directory("a").glob("checkpoints/*-stage1-*"):
+        if not path.name.startswith(f"step{origin_step:09}"):
+            path.unlink()
+    group.start("a", 0)
+    wait_until(lambda: json.loads(group.query("status", "a", "--json").stdout)["phase"]
+               == "stalled", "worker a has resumed the run")
     for arguments in [["--dry-run"], []]:
         result = group.query("fork", "a", NEW_RATE_OPTION, *arguments)
         assert result.returncode == 1 and "holds stage 1" in result.stderr, result.stdout
     assert len(read_runs(group.get_directory("a"))) == 2
+
+
+def test_fork_through_a_waiting_worker_does_not_roll_back(run):
+    group = start_two_sites(run)
+    group.kill("a")  # It holds the second copy of stage 1.
+    group.start("c", 0)
+    with socket.create_server(("127.0.0.1", 0)) as other_server:
+        group.start("a", 0, monitor_address=f"127.0.0.1:{other_server.getsockname()[1]}")
+        group.wait_for_step("b", len(group.read_commits("b")) + 10)
+        result = group.query("fork", "a", NEW_RATE_OPTION)
+    assert result.returncode == 1 and "the last commit is unknown" in result.stderr, result.stdout
 
 
 def test_fork_and_evaluate_reach_a_worker_that_accepts_no_connection(run, closed_address):
@@ -94,13 +109,13 @@ def test_fork_sees_the_workers_rejoin_after_a_rollback_past_an_earlier_fork(run)
 
 def test_fork_during_a_stop_changes_nothing(run):
     faults = DiskFaults(run.directory)
+    faults.set_rules("create /checkpoints/step00000002 errno 28")  # The stop cannot save step 20.
     with faults.patch_environment():
         group = start_two_sites(run, settings={"checkpoint.commit_every": 5})
-    faults.set_rules("create /checkpoints/ errno 28")  # The stop cannot complete its save.
 
     def has_uncommitted_step():
         status = json.loads(group.query("status", "a", "--json").stdout)
-        return status["last_computed"]["step"] > status["last_commit"]["step"]
+        return status["last_computed"]["step"] == 19
 
     wait_until(has_uncommitted_step, "a step waits for its commit")
     client = run.start_process(["stop", group.get_directory("a"), *group.secret_option],
