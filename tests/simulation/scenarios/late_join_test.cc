@@ -10,15 +10,14 @@
 namespace farpipe::simulation {
 namespace {
 
-// Worker "joiner" would lead, because its site sorts first.
 class LateJoinTest : public testing::Test {
  protected:
   void StartJoinerAfter(Step step, double mbit_per_second, double round_trip_ms) {
     Scenario scenario = CreateFenmarkScenario(oracle_);
     scenario.config.cluster = {{{"a", 0, "east"}, {"b", 0, "north"}},
                                {{{"east", "north"}, 200, 2},
-                                {{"east", "central"}, mbit_per_second, round_trip_ms},
-                                {{"north", "central"}, mbit_per_second, round_trip_ms}}};
+                                {{"east", joiner_site_}, mbit_per_second, round_trip_ms},
+                                {{"north", joiner_site_}, mbit_per_second, round_trip_ms}}};
     scenario.config.runtime.peer_timeout_ms = 5000;
     scenario.costs.payload_scale = 1;
     scenario.costs.get_object_bytes = [this](const ObjectKey& key) {
@@ -27,13 +26,14 @@ class LateJoinTest : public testing::Test {
     cluster_ = std::make_unique<Cluster>(std::move(scenario), oracle_, 1);
     cluster_->StartAllWorkers();
     cluster_->RunUntilCommit(step, 10s + 1s * step.value());
-    cluster_->StartWorker(cluster_->AddMachine({"joiner", 0, "central"}));
+    cluster_->StartWorker(cluster_->AddMachine({"joiner", 0, joiner_site_}));
   }
 
   Node& GetNode(const WorkerName& name) { return cluster_->GetMachine(name).process->GetNode(); }
 
   const Oracle oracle_ = ComputeFenmarkOracle(2200, 2, 1);
   double state_bytes_ = 1e4;
+  std::string joiner_site_ = "central";  // It sorts first, so the joiner would lead.
   std::unique_ptr<Cluster> cluster_;
 };
 
@@ -55,7 +55,7 @@ TEST_F(LateJoinTest, CommitsContinueAndTheStatusIsStartingWhileTheLogIsFetched) 
 }
 
 TEST_F(LateJoinTest, ATransferThatOutlastsTheUsualLagCompletes) {
-  state_bytes_ = 4e6;
+  state_bytes_ = 5.5e6;
   StartJoinerAfter(Step(300), 10, 2);
   EXPECT_TRUE(cluster_->RunUntil(
       [&] {
@@ -79,6 +79,7 @@ TEST_F(LateJoinTest, TheStatusNamesAReplicaThatCannotCatchUp) {
 }
 
 TEST_F(LateJoinTest, ARemoteReplicaThatFollowsTheTotalsIsAStandby) {
+  joiner_site_ = "west";
   StartJoinerAfter(Step(10), 200, 600);
   cluster_->RunUntilCommit(Step(150));
   for (int poll_count = 0; poll_count < 20; ++poll_count) {
