@@ -1,13 +1,7 @@
 # Known bugs
 
 The bugs of release 0.3.0 (1ddc3b9) and later finds, with their present state. Promise IDs are those of [promises.md](promises.md).
-No independent test has tried to break the fixes yet. Of the open bugs, only M20 and M28 have a test that is expected to fail.
-
-`unmerged/` has attempts that have not passed the full checks, for `git apply --3way`. They conflict with each other. In `mirrors.patch`,
-the test of M10 and clang-tidy fail. `forks-at-start.patch` broke three existing tests when it was last run. `tokens.patch` is unfinished.
-`availability.patch` fails `SpreadClusterTest.PredictsTheProtocolsStep/2`: the protocol's step takes 0.51 s, and the planner predicts 0.84 s.
-The cause is unknown. `stage-limit.patch` builds on it.
-The code for F8 to F11 and F28 is partly merged, and its journal files are in `live-forks.patch`.
+Each fixed or attempted bug has a file `bug-ID-*.md`, which also names the limits of its fix. IDs from 50 on were found by testing the fixes.
 
 |ID|state|promise|bug|
 |---|---|---|---|
@@ -45,6 +39,25 @@ The code for F8 to F11 and F28 is partly merged, and its journal files are in `l
 |F32|open|P21, P44|After a finished fork, the same `--fork-at` with other `data.train` makes a later stage that starts first resume the old fork and exit 0. Only stage 0 compares data|
 |F33|open|P39|`pin A B` on two different runs confirms a pin that the run with fewer forks ignores. It compares no run IDs|
 |F34|open|P74|`verify` passes a truncated checkpoint in `pinned/`, which it does not read|
+|F35|open|P40|An interrupted undo of a rollback deletes the pins that it restores|
+|F36|open|P39|After two rollbacks, `--fork-at` takes a discarded step instead of the pinned one|
+|F37|open|B1, P45|A fork ignores `validation_microbatches`, and the repeated command rolls back at every start|
+|F38|open|P42|`fork` exits 0 and stalls the run if `parents/` links to another file system|
+|F39|open|P43|`fork` ends every worker if the `--trace` directory was moved|
+|F40|open|P74|A fork restores a quarantined checkpoint|
+|F41|open|P39|F18 remains in a state directory that root owns|
+|F42|open|P74|`verify` reports a false violation after an interrupted switch|
+|F43|open|P43|An unreadable TensorBoard file or `commits.jsonl` blocks a fork|
+|F44|open|P42|A fork's disk check fails if a checkpoint is deleted meanwhile|
+|F45|open|P43|Commands are refused a connection during a switch|
+|F50|open|P44|`--fork-at` waits without limit if a stage has only guest replicas|
+|F51|open|P45|A return to earlier `data.*` options is silently ignored|
+|F52|open|P44, P87|A new `--fork-at N --set data.train=B` counts as used, and training continues on the earlier data|
+|F53|open|P39, P92|`--fork-at N` and `--step N` take an expired step in `parents/` instead of the abandoned pin of that step|
+|F54|open|P44|A worker that missed a rollback to step N blocks a fork of the data at N|
+|F55|open|P44|An empty replacement of stage 0 with `--fork-at` waits without limit beside running workers|
+|F56|open|B1, P42|`fork` through a worker that waits for its data rolls the cluster back|
+|F57|open|P116|`launch` with only stale workers silently recomputes commits|
 |M1|open; `mirrors.patch`|P13|Workers exit 0 with the final step in one site if the other's disks are full. Releasing the first site loses the model|
 |M2|open; `mirrors.patch`|P13, P111|Without any fault, a small site's worker stores 8 stages instead of 3 and fills its disk, and M1 follows|
 |M3|open; `mirrors.patch`|P13|A site that was away at the end exits 0 without the final step, after the manual's own recovery|
@@ -73,6 +86,29 @@ The code for F8 to F11 and F28 is partly merged, and its journal files are in `l
 |M26|open; `mirrors.patch`|P25, P37|A site that returns after an outage deletes its newest checkpoints before it has later ones|
 |M27|open; `mirrors.patch`|P13, P39|Checkpoint files that are deleted under a running worker still count as a mirror|
 |M28|open|P15|A checkpoint whose commit record is damaged in every log cannot be used, and a new `commits.jsonl` ends before that record|
+|M29|open|P38|M11 remains on a cluster after an offline `pin --remove`|
+|M30|open|P38|A worker that was down during a change of `[checkpoint]` pins deleted steps|
+|M31|open|P38|Undoing a short rollback creates pins|
+|M32|open|B1|Read errors at a start remove the intact last log segment|
+|M33|open|B1|A restart on a full disk hides the log and the checkpoints|
+|M34|open|B4|After step 2,048, a damaged record in the only worker's log blocks a replacement|
+|M35|open|P92|One unreadable old checkpoint breaks commands on intact steps|
+|M36|open|P38|A snapshot that is unreadable during a change of `[checkpoint]` is deleted|
+|M37|open|B1|A write error during recovery erases commit records|
+|M38|open|P74|`verify` rejects a torn append of two segments|
+|M39|open|P12|M19 remains in `train`|
+|M40|open|P15, P45|A flipped bit in `run.json` prevents resuming, or changes a fork's settings|
+|M41|open|B1|A worker drops the records before a gap in its peer's log|
+|M42|open|P39|A read error during a rollback leaves a pin without its record|
+|M43|open|P1|A replay is not checked against a repaired record|
+|M44|open|P7|A stop's commit outside the commit interval is not copied again|
+|M45|open|P13|The end of a run does not name a snapshot that nobody can read|
+|M46|open|P13|The last line can list a site whose disk failed a second earlier|
+|M47|open|P34|By reading: a `metadata` file that is unreadable for over 10 s loses its exclusions|
+|M50|open|P13|After two restarts, an emptied site exits 0 without the final step|
+|M51|open|P13|On a finished directory of 0.3.0, a worker names its own site as the only holder|
+|M52|open|P14|A damaged abandoned pin prevents the end of the run|
+|M53|open|P13, P94|A damaged tokenizer is replicated, and counts as a mirror|
 |A1|open; `availability.patch`|B4|A read error on one worker's token file makes every worker exit 1. Known: so do two unrelated transient errors of one microbatch|
 |A2|open; `availability.patch`|B4|One worker's hung token read, or hung compute thread, stalls the run without limit|
 |A3|open; `availability.patch`|B4, P27|A stage whose only replica is a guest is lost at a restart or a fork, and the run stalls for good|
@@ -99,12 +135,24 @@ The code for F8 to F11 and F28 is partly merged, and its journal files are in `l
 |A24|open|P52, P115|Ctrl-C under `throttle` kills `train`, which loses its computed steps|
 |A25|fixed|P17, P18|A worker whose `checkpoints/` is removed commits nothing until a restart|
 |A26|open|P27|A healthy replacement with an empty directory exits 1 if it has the name of an excluded worker|
+|A27|open|D9|Clients that send CONNECT exhaust the descriptors of `launch`'s proxy|
+|A28|open|P114|An injected fault's end also ends an overlapping one|
+|A29|open|B8|A late move of a microbatch stalls a step for 2 s|
+|A30|open|B4|A new worker waits for commit records on a hung disk|
+|A50|open|P26|Workers that retry their data start a new run on partly copied files|
+|A51|open|B4|After a fork, the run waits 10 minutes for a worker whose jobs are known to hang|
 |S1|open; `availability.patch`|P66|After a restart, a run that cannot commit never becomes overdue, so the manual's paging rule never fires. A worker that waits for its data reports health|
 |S2|open; `availability.patch`|P67, P68|A restart or a fork forgets the workers that are down: with a dead site, `farpipe_healthy` is 1. A dead worker also vanishes if a live one has the same private address|
 |S3|open|P65|Known: an emptied worker reports old commits in the phase `training`, and a standby shows as `catching_up`. `fork` lists running workers as absent|
 |S4|open; `availability.patch`|P66|A rejoining worker, and the phase `mirroring`, raise a false `overdue`|
 |S5|open|P117|`summary.json` has a false step limit after a fork|
 |S6|open|P119|`plan` silently drops a link whose site is misspelled, and predicts 0.03 s for 2 s|
+|S7|open|P98|`launch` reports a ratio above 1 for an uncompressed run|
+|S8|open|P65|`epochs` is wrong after a fork to new data|
+|S9|open|P66|The paging rule does not fire when all workers are frozen|
+|S10|open|P65|`status DIR` with a wrong secret reports a live run as `not_running`|
+|S11|open|P119|`plan` proposes a placement that it predicts to be slower than its input|
+|S12|open|P119|`plan` needs token files with `mask_documents`|
 |T1|open; `tokens.patch`|P90, P91|A run from a subspace model's export discards the trained projectors if its batch or ratio differs: loss 1.81 became 2.17 to 5.10|
 |T2|open; `tokens.patch`|P82, P103|`mask_documents` cuts a rendered chat at every turn: SmolLM2-Instruct has loss 3.30 instead of 0.77|
 |T3|open; `tokens.patch`|P78|One Parquet file makes `prepare` drop every `_` path of the input tree: 400 of 500 documents|
@@ -133,6 +181,20 @@ The code for F8 to F11 and F28 is partly merged, and its journal files are in `l
 |T26|open|P87, P93|`evaluate RUN` accepts replaced validation files, because it never compares the data digest|
 |T27|open|P81, P93|`generate` stops only at the first ID of an `eos_token_id` list|
 |T28|open|P93, P94|Without a start token, `generate` prepends the end token and the export does not|
+|T29|open|P92|The HTTP thread reads a closed descriptor, and `export` by address writes empty files|
+|T30|open|P65, P92|In a partition, `status A,B` and `export A,B` answer from the lagging side|
+|T31|open|P87|A data pattern silently omits unreadable directories|
+|T32|open|P94|An export drops the chat template if a stage-0 worker joined after a fork|
+|T33|open|P94|`low_freq_factor = 0` gives an export that transformers cannot load|
+|T50|open|P94|A fork replaces the chat template of earlier steps|
+|T51|open|P82|`prepare` spells out byte-fallback tokens that are marked special|
+|T52|open|P103|Masks refuse text that has its own separators|
+|T53|open|P82|Text and chats that share a start token are refused together|
+|T54|open|P78|A table's `_checkpoints/` becomes training text|
+|T55|open|P94|An export of SentencePiece data loses a chat model's stop token|
+|T56|open|P94|That export inserts a space after each special token|
+|T57|open|D2|Undoing a fork to AdamW leaves Muon in bf16|
+|T58|open|P21|A new stage-0 worker cannot join an upgraded run whose data a new run would refuse|
 |H1|open|P6, P8|A stage whose replicas share a machine is never audited by another, and the solver makes such stages. Wrong steps commit|
 |H2|open|P8, P28|Two workers of one faulty machine outvote a healthy machine once either side is unreachable|
 |H3|open|P28|With a commit interval, an excluded worker's uncommitted steps are not repeated, and commit later|

@@ -1,4 +1,4 @@
-# New workers waited for commit records on a hung disk
+# A30: New workers waited for commit records on a hung disk
 
 **Found by** the simulator, seed 1162.
 

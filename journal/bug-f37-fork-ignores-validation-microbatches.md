@@ -1,4 +1,4 @@
-# A fork ignores validation_microbatches
+# F37: A fork ignores validation_microbatches
 
 **Found by** an independent model's test.
 

@@ -1,4 +1,4 @@
-# `status` of a directory hid a wrong secret
+# S10: `status` of a directory hid a wrong secret
 
 Found by an independent model's test.
 

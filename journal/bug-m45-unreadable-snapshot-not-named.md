@@ -1,4 +1,4 @@
-# The end of a run does not name a snapshot that nobody can read
+# M45: The end of a run does not name a snapshot that nobody can read
 
 **Found by** the simulator.
 

@@ -1,4 +1,4 @@
-# A fork's disk check races with a deletion
+# F44: A fork's disk check races with a deletion
 
 **Found by** a model's test of another fix.
 

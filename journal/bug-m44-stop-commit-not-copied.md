@@ -1,4 +1,4 @@
-# A stop's commit is not copied again
+# M44: A stop's commit is not copied again
 
 **Found by** a model's review.
 

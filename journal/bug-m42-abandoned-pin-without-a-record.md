@@ -1,4 +1,4 @@
-# A read error during a rollback leaves a pin without its record
+# M42: A read error during a rollback leaves a pin without its record
 
 **Found by** a model's review.
 

@@ -1,4 +1,4 @@
-# Commands failed while another client forked the run
+# F45: Commands failed while another client forked the run
 
 Found by an independent model's test.
 

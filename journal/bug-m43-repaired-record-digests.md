@@ -1,4 +1,4 @@
-# A replay is not checked against a repaired record
+# M43: A replay is not checked against a repaired record
 
 **Found by** a model's review.
 

@@ -1,4 +1,4 @@
-# A late move of a microbatch stalled a step for 2 s
+# A29: A late move of a microbatch stalled a step for 2 s
 
 **Found by** the simulator: `SpreadClusterTest` predicted 0.84 s for a step of 0.51 s, because one of six timed steps took 2.58 s.
 
