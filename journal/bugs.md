@@ -136,7 +136,7 @@ Each fixed or attempted bug has a file `bug-ID-*.md`, which also names the limit
 |A25|fixed|P17, P18|A worker whose `checkpoints/` is removed commits nothing until a restart|
 |A26|open|P27|A healthy replacement with an empty directory exits 1 if it has the name of an excluded worker|
 |A27|open|D9|Clients that send CONNECT exhaust the descriptors of `launch`'s proxy|
-|A28|open|P114|An injected fault's end also ends an overlapping one|
+|A28|open|P118|An injected fault's end also ends an overlapping one|
 |A29|open|B8|A late move of a microbatch stalls a step for 2 s|
 |A30|open|B4|A new worker waits for commit records on a hung disk|
 |A50|open|P26|Workers that retry their data start a new run on partly copied files|

@@ -64,7 +64,8 @@ class ClusterFork {
     };
     if (!options_.step && std::ranges::none_of(contacts_, has_joined_run)) {
       throw Error(
-          "no worker that answers has joined its run, so the last commit is unknown; name a running "
+          "no worker that answers has joined its run, so the last commit is unknown; name a "
+          "running "
           "worker too, or choose the step with --fork-at");
     }
     // The first round finds every error, and reads the data, while the run continues.

@@ -27,7 +27,9 @@ const WorkerInfo* FindMirrorTarget(const SharedFileKey& key, const WorkerList& h
   if (IsMirrored(holders, members)) return nullptr;
   WorkerList candidates = ListWorkingDisks(members);
   std::erase_if(candidates, [&](const auto* member) { return ContainsValue(holders, member); });
-  std::stable_partition(candidates.begin(), candidates.end(), [&](const auto* member) { return member->stage.value() == key.stage_index; });
+  std::stable_partition(candidates.begin(), candidates.end(), [&](const auto* member) {
+    return member->stage.value() == key.stage_index;
+  });
   for (const auto is_sufficient : {IsMirrored, IsOnEnoughMachines}) {
     if (is_sufficient(holders, members)) continue;
     for (const WorkerInfo* candidate : candidates) {
