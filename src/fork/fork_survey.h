@@ -11,7 +11,8 @@ namespace farpipe {
 struct ForkSurvey {
   Digest run_id;  // Of the current run. Zero if all workers have empty directories.
   Step fork_step;
-  // The home stages of the workers that answered. One without a home stage covers those it stores.
+  // The home and guest stages of the workers that answered. One without a home stage covers those
+  // it stores.
   std::vector<Stage> covered_stages;
   // The states and commits of `fork_step`, and the last commits. It has no history.
   CheckpointInventory inventory;

@@ -21,6 +21,9 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// Workers that were killed together may differ by a few commits, which `launch` computes again.
+constexpr int kMaxRecomputedStepCount = 8;
+
 // `farpipe fork` reaches the workers first, so their histories may be ahead of the launcher's.
 RunHistory ReadNewestHistory(const fs::path& output_directory) {
   RunHistory history = ReadRunHistory(output_directory);
@@ -62,7 +65,8 @@ struct RunRequest {
   std::filesystem::path directory;
   std::optional<Step> fork_step;
   std::optional<Digest> data_digest;
-  std::string data_error;  // Set if ReadData has failed.
+  std::string data_error;    // Set if ReadData has failed.
+  bool selects_data = true;  // False for a worker whose home stage is after stage 0.
 
   // Returns whether the command's data can be opened. An existing fork may have other paths, and
   // creating one reports the error.
@@ -105,16 +109,48 @@ bool HasRecordedArguments(const RunRequest& request, const RunHistory& history) 
          });
 }
 
+// Whether --set names data that none of `runs` has. Paths are local to a machine, so the content
+// decides. But a fork frees the earlier paths for any other use, so those of `runs` and of the
+// directory's last start never count. Nor does data that cannot be opened.
+bool RequestsOtherData(RunRequest request, const RunHistory& history,
+                       std::span<const RunRecord> runs) {
+  if (!request.selects_data ||
+      std::ranges::none_of(request.config.overridden_settings, IsDataSetting)) {
+    return false;
+  }
+  const std::vector<std::string> lines = ListDataSettings(request.config);
+  const std::optional<DataConfig> recorded = ReadRecordedData(request.directory);
+  if ((recorded && ListDataSettings({.data = *recorded}) == lines) ||
+      std::ranges::count(runs, lines, &RunRecord::data_overrides) > 0) {
+    return false;
+  }
+  if (!request.data_digest) request.ReadData(history);
+  if (!request.data_digest) return false;
+  const std::string data_line = FormatDataLine(*request.data_digest);
+  return std::ranges::none_of(
+      runs, [&](const RunRecord& run) { return AcceptsSettings(run, {data_line}); });
+}
+
+// MatchesForkArguments for the run at `run_index`, including the data, which may be a later run's.
+bool MatchesStoredFork(const RunRequest& request, const RunHistory& history, size_t run_index) {
+  return request.fork_step &&
+         MatchesForkArguments(history[run_index], request.config, *request.fork_step) &&
+         !RequestsOtherData(request, history, std::span(history).subspan(run_index));
+}
+
 // Whether the command's --fork-at has made or resumed a fork before. Without a record, it is
 // enough that it could have. `is_worker`: another machine's command may have made the fork.
 bool HasUsedForkArguments(const RunRequest& request, const RunHistory& history, bool is_worker) {
   if (!request.fork_step) return false;
-  return HasRecordedArguments(request, history) ||
-         (ReadForkArguments(request.directory).empty() &&
-          std::ranges::any_of(history, [&](const RunRecord& run) {
-            return !run.is_live && (is_worker || !HasForkArguments(run)) &&
-                   MatchesForkArguments(run, request.config, *request.fork_step);
-          }));
+  if (HasRecordedArguments(request, history)) return true;
+  if (!ReadForkArguments(request.directory).empty()) return false;
+  for (size_t index = 0; index < history.size(); ++index) {
+    if (!history[index].is_live && (is_worker || !HasForkArguments(history[index])) &&
+        MatchesStoredFork(request, history, index)) {
+      return true;
+    }
+  }
+  return false;
 }
 
 // Whether new arguments, which match a stored fork by their settings, may name other data.
@@ -131,10 +167,12 @@ bool MayRequestOtherData(RunRequest request, const RunHistory& history) {
 bool RepeatsReplacedArguments(const RunRequest& request, const RunHistory& history) {
   const std::string arguments = FormatForkArguments(request.config, request.fork_step.value());
   const std::vector<std::string> recorded = ReadForkArguments(request.directory);
-  return !recorded.empty() && recorded.back() != arguments &&
-         std::ranges::none_of(ListRunsSinceLastStart(history), [&](const RunRecord& run) {
-           return HasSettings(run.definition, ListOverriddenSettings(request.config));
-         });
+  if (recorded.empty() || recorded.back() == arguments) return false;
+  const std::span<const RunRecord> runs = ListRunsSinceLastStart(history);
+  const auto has_settings = [&](const RunRecord& run) {
+    return HasSettings(run.definition, ListOverriddenSettings(request.config));
+  };
+  return std::ranges::none_of(runs, has_settings) || RequestsOtherData(request, history, runs);
 }
 
 std::string DescribeUsedArguments(const RunRequest& request, const RunRecord& current) {
@@ -144,7 +182,7 @@ std::string DescribeUsedArguments(const RunRequest& request, const RunRecord& cu
   return fmt::format(
       "{} belongs to another run: {}. It has used `{}` before, and the same options never fork "
       "twice. To fork again, pass each change with --set, or add --revert TABLE.KEY to return to "
-      "an earlier value",
+      "an earlier value (--revert data for earlier data)",
       request.directory.string(),
       DescribeRunMismatch(current.definition, ListDefinition(config.definition)),
       FormatForkArguments(request.config, request.fork_step.value()));
@@ -242,13 +280,32 @@ void CheckClusterHoldsCommit(const ClusterConfig& cluster, const fs::path& outpu
   }
 }
 
-// Renamed workers would silently compute the whole run again.
+void CheckClusterIsCurrent(const ClusterConfig& cluster, const fs::path& workers_directory,
+                           Step last_step) {
+  Step cluster_step;
+  for (const WorkerConfig& worker : cluster.workers) {
+    const StoreReader reader(GetPosixFileSystem(), workers_directory / worker.name);
+    for (const StateInfo& state : ReadInventory(reader).states) {
+      cluster_step = std::max(cluster_step, state.step);
+    }
+  }
+  if (last_step.value() <= cluster_step.value() + kMaxRecomputedStepCount) return;
+  throw Error(
+      "the run has committed step {}, but the workers of cluster.workers hold no step after {}; "
+      "add the other workers of {} until these have caught up",
+      last_step, cluster_step, workers_directory.string());
+}
+
+// Renamed or stale workers would silently compute committed steps again.
 void CheckClusterCanResume(const ClusterConfig& cluster, const fs::path& output_directory) {
   const fs::path workers_directory = output_directory / kWorkersDirectoryName;
   const auto has_directory = [&](const WorkerConfig& worker) {
     return fs::exists(workers_directory / worker.name);
   };
-  if (!fs::exists(workers_directory) || std::ranges::all_of(cluster.workers, has_directory)) return;
+  if (!fs::exists(workers_directory) || cluster.workers.empty()) return;
+  const bool has_new_worker = !std::ranges::all_of(cluster.workers, has_directory);
+  const size_t directory_count = GetPosixFileSystem().ListDirectory(workers_directory).size();
+  if (!has_new_worker && directory_count == cluster.workers.size()) return;
   CommitRecord record;
   try {
     record = RetainedCommits(ReadInventories(output_directory), /*requires_all_stages=*/true)
@@ -257,6 +314,7 @@ void CheckClusterCanResume(const ClusterConfig& cluster, const fs::path& output_
   } catch (const Error&) {
     return;  // The earlier workers could not resume either.
   }
+  if (!has_new_worker) return CheckClusterIsCurrent(cluster, workers_directory, record.step);
   CheckClusterHoldsCommit(cluster, output_directory, record);
 }
 
@@ -334,6 +392,7 @@ Config SelectRun(const Config& config, const fs::path& output_directory,
 WorkerRun SelectWorkerRun(Config config, const RunHistory& history, const fs::path& state_directory,
                           int home_stage, std::optional<Step> fork_step, bool is_switching) {
   RunRequest request{config, state_directory, fork_step};
+  request.selects_data = home_stage <= 0;
   if (history.empty()) {
     std::optional<RunWait> wait;
     const std::string& weights_path = config.data.initial_weights;
@@ -348,9 +407,8 @@ WorkerRun SelectWorkerRun(Config config, const RunHistory& history, const fs::pa
     }
     return {CompleteForNewRun(std::move(config)), wait};
   }
-  const bool is_used =
-      HasUsedForkArguments(request, history, /*is_worker=*/true) ||
-      (is_switching && fork_step && MatchesForkArguments(history.back(), config, *fork_step));
+  const bool is_used = HasUsedForkArguments(request, history, /*is_worker=*/true) ||
+                       (is_switching && MatchesStoredFork(request, history, history.size() - 1));
   const bool has_data = fork_step && !is_used && home_stage <= 0 && request.ReadData(history);
   const bool is_replaced = is_used && !is_switching && RepeatsReplacedArguments(request, history);
   if (!is_replaced && request.MatchesAny(fork_step && !is_used ? ListRunsSinceLastStart(history)

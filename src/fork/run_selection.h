@@ -32,8 +32,8 @@ struct RunWait {
   // Only a worker with the data can tell whether the command forks. If a peer continues the
   // directory's run, this worker does too.
   bool accepts_stored_run = false;
-  // The directory is empty. The worker takes the run of a peer that waits for the same fork, and
-  // then makes that fork.
+  // The directory is empty. The worker takes the run of a peer that is running or waits for the
+  // same fork, and then makes that fork.
   bool adopts_parent_run = false;
 };
 

@@ -8,6 +8,7 @@
 #include "fork/fork_changes.h"
 #include "fork/run_selection.h"
 #include "monitor/run_locator.h"
+#include "protocol/storage/node_metadata.h"
 #include "stage/run_inputs.h"
 #include "store/run_files.h"
 #include "worker/startup_state.h"
@@ -50,10 +51,14 @@ ForkSurvey ReadForkSurvey(const WorkerOptions& options, Step fork_step) {
       return survey;
     }
     survey.run_id = history.back().run_id;
-    survey.AddWorker(options.stage,
-                     ReadInventory(StoreReader(GetPosixFileSystem(), options.state_directory)));
+    const StoreReader reader(GetPosixFileSystem(), options.state_directory);
+    survey.AddWorker(options.stage, ReadInventory(reader));
     if (const auto digest = ReadRecordedTokenizer(options.state_directory).FindDigest()) {
       survey.tokenizer_digests = {*digest};
+    }
+    if (const auto metadata = reader.ReadMetadata()) {
+      std::ranges::copy(NodeMetadata::ParseGuestStages(metadata->content),
+                        std::back_inserter(survey.covered_stages));
     }
   } catch (const Error&) {
     // The forking worker reports the stages that it has no answer for.

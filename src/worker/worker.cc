@@ -292,7 +292,8 @@ bool Worker::EndsRunWait(const Hello& hello) const {
   }
   if (!hello.run.is_waiting) {
     if (!is_restart_ && options_.fork_step) {
-      return MatchesForkCommand(hello.run.history, options_.config, *options_.fork_step);
+      return run_wait_->adopts_parent_run ||
+             MatchesForkCommand(hello.run.history, options_.config, *options_.fork_step);
     }
     return run_wait_->accepts_stored_run && HasSameRuns(hello.run.history, options_.config.history);
   }
