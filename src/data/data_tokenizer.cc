@@ -63,7 +63,8 @@ void MergeIdentity(const TokenizerIdentity& identity, const std::string& name,
   DocumentDelimiters common = merged.GetDelimiters();
   if (common.start_id != own.start_id) common.start_id = -1;
   if (common.end_id != own.end_id) common.end_id = -1;
-  if (merged.end_of_document_id != identity.end_of_document_id && common.end_id < 0) {
+  if (merged.end_of_document_id != identity.end_of_document_id && common.end_id < 0 &&
+      common.start_id < 0) {
     throw Error("{} ends documents with token {}, but the files before it use token {}", name,
                 identity.end_of_document_id, merged.end_of_document_id);
   }

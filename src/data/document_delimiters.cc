@@ -1,8 +1,12 @@
 #include "data/document_delimiters.h"
 
 #include <limits>
+#include <nlohmann/json.hpp>
 
+#include "data/document_tokens.h"
 #include "data/shard_sequence.h"
+#include "data/tokenizer_merge.h"
+#include "data/vocabulary.h"
 
 namespace farpipe {
 namespace {
@@ -15,6 +19,19 @@ DocumentDelimiters GetRequiredDelimiters(const TokenizerIdentity& identity) {
       "{} occurs inside some; prepare all the data with an --end-token that no document contains, "
       "such as the base model's",
       identity.end_of_document_id);
+}
+
+// Whether `id` is known to end a text and not a turn, so that it is a delimiter inside an input
+// document too. That is unknown for "</s>", which ends the turns of some chat formats.
+bool IsTextSeparator(const TokenizerFile& file, int32_t id) {
+  const Vocabulary vocabulary(file);
+  if (!vocabulary.IsSpecial(id)) return false;
+  const std::string& token = vocabulary.GetText(id);
+  if (token != "<|endoftext|>" && token != "<|end_of_text|>") return false;
+  const std::string templates = ReadChatTemplates(file);
+  return templates.find(token) == std::string::npos &&
+         (templates.find("eos_token") == std::string::npos ||
+          ReadSpecialToken(ParseTokenizerConfig(file), "eos_token") != token);
 }
 
 }  // namespace
@@ -41,6 +58,10 @@ DocumentDelimiters FindDocumentDelimiters(const std::vector<std::string>& train_
 
 void CheckDocumentDelimiters(const DocumentDelimiters& configured, const DataTokenizer& data) {
   if (!data.identity || data.identity->end_of_document_id < 0) return;
+  if (configured.start_id < 0 && configured.end_id == data.identity->end_of_document_id &&
+      data.file && IsTextSeparator(*data.file, configured.end_id)) {
+    return;
+  }
   const DocumentDelimiters actual = GetRequiredDelimiters(*data.identity);
   if ((configured.start_id < 0 || configured.start_id == actual.start_id) &&
       (configured.end_id < 0 || configured.end_id == actual.end_id)) {

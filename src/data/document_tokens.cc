@@ -51,6 +51,13 @@ bool PrependsEndToken(const TokenizerFile& file, const DocumentTokens& tokens) {
          ParseTokenizerConfig(file).value("special_tokens_pattern", Json()) == "bos";
 }
 
+// Whether the settings of `file` list `id` as an added token, which its own vocabulary may lack.
+bool IsAddedBySettings(const TokenizerFile& file, const Json& id) {
+  const Json tokens = ParseSourceFile(file, kTokenizerJsonFileName).value("added_tokens", Json());
+  return std::ranges::any_of(tokens, [&](const Json& token) { return token.at("id") == id; }) ||
+         ParseTokenizerConfig(file).value("added_tokens_decoder", Json()).contains(id.dump());
+}
+
 }  // namespace
 
 Json ParseSourceFile(const TokenizerFile& file, const char* name) {
@@ -148,7 +155,9 @@ GenerationTokens SelectGenerationTokens(const TokenizerFile& file, const Tokeniz
     const Json ids = ParseSourceFile(file, name).value("eos_token_id", Json());
     for (const Json& id : ids) {
       // A single ordinary token is a config class's default.
-      if (ids.is_array() || vocabulary.IsAdded(id)) result.stop_ids.insert(id.get<int32_t>());
+      if (ids.is_array() || vocabulary.IsAdded(id) || IsAddedBySettings(file, id)) {
+        result.stop_ids.insert(id.get<int32_t>());
+      }
     }
   }
   return result;

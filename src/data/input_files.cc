@@ -21,7 +21,7 @@ void RemoveTableMetadata(const fs::path& directory, std::vector<std::string>& pa
                          std::vector<std::string>& skipped_paths) {
   static const std::regex kPartPattern(R"(part[-.]\d{5}.*|.*\.(parquet|parq|pq))");
   static const std::regex kMetadataPattern(
-      R"(_(SUCCESS|(common_|spark_)?metadata|delta_log|change_data|temporary|)"
+      R"(_(SUCCESS|(common_|spark_)?metadata|delta_log|change_data|temporary|checkpoints?|)"
       R"(symlink_format_manifest|(started|committed)_\w+))");
   const auto has_underscore = [](const fs::path& name) {
     return name.native().starts_with('_') && name.native().find('=') == std::string::npos;

@@ -35,11 +35,13 @@ class Client:
             self.tokenizer.model.dropout = None
         # The model itself can have a special token as a piece, as a unigram model does.
         model = json.loads(content)["model"]
+        # A byte-fallback token encodes its byte, not its spelling.
+        byte_tokens = {f"<0x{byte:02X}>" for byte in range(256) if model.get("byte_fallback")}
         self.spellings = {
             token_id: [piece.id for character in token.content
                        for piece in self.tokenize_character(character)]
             for token_id, token in self.tokenizer.get_added_tokens_decoder().items()
-            if token.special and special_token_mode == b"text"
+            if token.special and special_token_mode == b"text" and token.content not in byte_tokens
             and token_id != model.get("unk_id") and token.content != model.get("unk_token")}
         return [b"%d" % (max(self.tokenizer.get_vocab().values()) + 1)]
 

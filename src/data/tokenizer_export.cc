@@ -154,6 +154,27 @@ Json ConvertToJson(SentencePieceModel model) {
           {"decoder", CreateDecoder(model)}};
 }
 
+// Whether a pre-tokenizer adds the dummy prefix only to the first segment of a text.
+bool PrefixesOnlyFirstSegment(const Json& pre_tokenizer) {
+  return pre_tokenizer.is_object() &&
+         (pre_tokenizer.value("prepend_scheme", Json()) == "first" ||
+          std::ranges::any_of(pre_tokenizer.value("pretokenizers", Json::array()),
+                              PrefixesOnlyFirstSegment));
+}
+
+// Replaces the Prepend normalizer of `rules`, which also applies after each special token.
+void RestrictPrefixToFirstSegment(const SentencePieceModel& model, Json& rules) {
+  std::erase_if(rules["normalizer"]["normalizers"].get_ref<Json::array_t&>(),
+                [](const Json& step) { return step.at("type") == "Prepend"; });
+  Json steps = Json::array();
+  steps.push_back({{"type", "Metaspace"},
+                   {"replacement", model.IsLossless() ? " " : kSpaceSymbol},
+                   {"prepend_scheme", "first"},
+                   {"split", false}});
+  if (!rules["pre_tokenizer"].is_null()) steps.push_back(rules["pre_tokenizer"]);
+  rules["pre_tokenizer"] = {{"type", "Sequence"}, {"pretokenizers", steps}};
+}
+
 Json CreatePostProcessor(const std::string& token, int32_t token_id) {
   const Json start = {{"SpecialToken", {{"id", token}, {"type_id", 0}}}};
   const auto create_sequence = [](const char* id) -> Json {
@@ -261,8 +282,14 @@ class TokenizerExporter {
         (model.algorithm == SentencePieceModel::Algorithm::kUnigram && !model.has_byte_fallback);
     files_[kSentencePieceFileName] = file_.content;
     if (rules_.is_null()) return;
-    for (const Json& token :
-         ParseSourceFile(file_, kTokenizerJsonFileName).value("added_tokens", Json())) {
+    const Json source = ParseSourceFile(file_, kTokenizerJsonFileName);
+    // Rendered chats must keep the IDs that the source's tokenizer gives them.
+    if (model.adds_dummy_prefix && !chat_templates_.empty() &&
+        (PrefixesOnlyFirstSegment(source.value("pre_tokenizer", Json())) ||
+         config_.value("legacy", Json()) == false)) {
+      RestrictPrefixToFirstSegment(model, rules_);
+    }
+    for (const Json& token : source.value("added_tokens", Json())) {
       if (token.at("id") >= model.pieces.size()) rules_["added_tokens"].push_back(token);
     }
   }

@@ -147,6 +147,10 @@ void ResolveRunTokenizer(const fs::path& run_directory, const fs::path& checkpoi
   }
   if (recorded.file && tokenizer.file) {
     CheckSameStartToken(*recorded.file, *tokenizer.file);
+    // Only rendered chats replace the recorded template.
+    if (tokenizer.file->ParsesSpecialTokens()) {
+      CheckSameChatTemplate(*recorded.file, *tokenizer.file);
+    }
     const FileContents& files = recorded.file->source_files;
     if (const auto source = files.find(kTokenizerJsonFileName);
         source != files.end() && tokenizer.file->ParsesSpecialTokens() &&

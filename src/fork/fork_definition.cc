@@ -134,6 +134,11 @@ RunRecord CreateFork(const RunHistory& history, const RunCommit& commit, ForkCha
     // int8 is the default of Muon only.
     if (inherited.optimizer.name != "adamw") inherited.training.precision = "bf16";
     ResolveDefinition(config, &inherited);
+  } else if (inherited.optimizer.name == "adamw" && parent->optimizer.name != "adamw" &&
+             inherited.training.precision == "bf16") {
+    // This fork undoes a change to AdamW, and with it the precision that the change selected.
+    inherited.training.precision = parent->training.precision;
+    ResolveDefinition(config, &inherited);
   }
   // Subspaces cannot be added to a trained model, but a standard model's boundaries can compress.
   const auto has_subspace = [](const RunDefinition& definition) {

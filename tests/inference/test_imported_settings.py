@@ -61,9 +61,12 @@ def check_exports(directory):
         export_model(directory / f"run_{name}", directory / f"export_{name}")
     results = call_client("imported_client.py", [
         ["describe_settings", directory / f"{prefix}{name}", class_name]
-        for prefix, class_name in [("", "PreTrainedTokenizerFast"), ("export_", "AutoTokenizer")]
+        for prefix, class_name in [("", "PreTrainedTokenizerFast"), ("export_", "AutoTokenizer"),
+                                   ("", "AutoTokenizer")]
         for name in WEIGHT_DEVIATIONS])
-    assert results[:2] == results[2:]
+    assert results[:2] == results[2:4]
+    for actual, expected in zip(results[2:4], results[4:], strict=True):
+        assert (actual["ids"], actual["chat"]) == (expected["ids"], expected["chat"])
     assert results[0]["ids"][0] == 256 and results[0]["chat"][-1] == 258
 
     # A new model has the tokenizer, but stops at the token that ended its documents.
