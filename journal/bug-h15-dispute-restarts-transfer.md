@@ -8,4 +8,4 @@
 
 **Fix.** The dispute's timer waits while such a transfer advances, and a new epoch keeps the load of an agreed state.
 
-**Test.** `DisputeTest.ADisputeWaitsForTheStateTransferOfAThirdMachine`.
+**Test.** `DisputeTest.ADisputeWaitsForTheStateTransferOfAThirdMachine`. Its first version passed without the fix, because its defect also changed the states.

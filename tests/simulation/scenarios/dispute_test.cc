@@ -390,7 +390,14 @@ TEST_F(DisputeTest, ALaggingFaultyJoinerIsExcludedWithoutARepetition) {
 TEST_F(DisputeTest, ADisputeWaitsForTheStateTransferOfAThirdMachine) {
   links_ = {{.sites = {"east", "west"}, .mbit_per_second = 1}};
   payload_scale_ = 1000;
-  const Machine& faulty = StartWithFaultyWorker(1);
+  CreateCluster(1, {{"0wrong", 0, "east"}, {"a", 0, "east"}});
+  cluster_->StartAllWorkers();
+  cluster_->RunUntilCommit(Step(2));
+  // Its updates stay right, so the replicas have equal states.
+  Machine& faulty = cluster_->GetMachine("0wrong");
+  faulty.before_task = [](const JobLabel& label) {
+    if (label.name == std::string_view("forward")) std::fesetround(FE_TOWARDZERO);
+  };
   cluster_->StartWorker(cluster_->AddMachine({"third", 0, "west"}));
   cluster_->RunUntil([&] { return !faulty.process; }, 3600s);
   EXPECT_THAT(faulty.outcome.value_or(NodeOutcome()).message, HasSubstr("is excluded"));
