@@ -152,4 +152,20 @@ add noise. `test_pytorch_reference.py` is the test of the requirement that gradi
 | `RandomMirrorTest`, at the end of a run | Every retained step survives the release of any site | The same, except for the steps that the worker's last line names as not mirrored. In seed 28 a snapshot's only disk has failed; the line did not name it, which is fixed | Not yet done |
 | `MirrorTest.ASlowDiskMirrorsPinsWhileTheRunAdvances` | Passed without the fix of M17 | `test_slow_disks_mirror_pins_while_the_run_advances`, on real processes | A model's review: accepted |
 | `delta_coding_test` | Its sample message fills `validation_routes` | It fills `audits`, which has the former type of that field. The assertions are the same | A model's review: accepted |
+| `SafetyChecker::ReadDurableLog` | A log ends at its first damaged record, which asserted M13 | A log may lack only a record that the injector damaged: in that log, or in another before this one had the step (seed 1838, where a new worker copies the only log). Every record is still compared with the trainer's | Not yet done |
+| `plant_bugs.py`, the missing sync of the log | Removes `Sync` from the append | The same, for the new text of that function | Not yet done |
+| `test_revert_returns_to_an_earlier_fork_of_the_same_step`, fourth command | Both workers exit 0 and ignore the command's `--set`, which asserted F15 | Each exits 1 and names `--revert`. The number of runs and the setting in effect are checked as before | Not yet done |
+| `test_workers_refuse_and_print_the_fork_command` | The fork appears before stage 1's worker starts, which asserted F4 | That worker starts before the wait. The worker without options must still follow, and the exit statuses and digests are checked as before | Not yet done |
+| `SafetyChecker::SetStopStep` | The checker knew only the configured checkpoint steps | `StopRequestTest`, which is new, tells it the step from which a stop saves every step. No other test calls it | Not yet done |
+| `plant_bugs.py`, an exit before the final step is mirrored | Removes the test of `is_final_step_mirrored` | That flag is gone: the planted worker finishes as soon as the final step is committed | Not yet done |
+| `RandomMirrorTest`, changed while it was being written | Seed 4 failed because a commit of 30 ms ago was in one log only | In mid-run, a commit also counts if a running worker has agreed on the step before it. Its states must still be on the other disks, and the final step needs the log | Not yet done |
+| `HistoryAuditor::AddCommit`, which the simulator also runs | Each commit event follows the previous step | An event marked `after a gap` may skip forward. `SafetyChecker::ReadDurableLog` still decides which records a log may lack | Not yet done |
+| `CommitRuleTest`, "a state and the commit against one" | One author and the commit record exclude a dissenter, which asserted H5 | That excludes nobody and makes both suspects; two authors and the record exclude the dissenter | Not yet done |
+| `check_round_trips` | A Mistral's export without a window has the checkpoint's 512 positions, which asserted T15 | It has as many as the window. The other checkpoints' checks are unchanged | Not yet done |
+| `test_exported_tokenizers_give_the_ids_of_training` | Documents lack the start token that a `tokenizer.json` adds, which asserted T12 | One such tokenizer has the old check with `--start-token ""`. With the other, every document and the export have the start token | Not yet done |
+| `check_exports`, `test_pretrained_model_keeps_its_loss_and_its_tokenizer` | The export loads with the checkpoint's tokenizer class, which replaces the rules that training used (T6) | It equals the checkpoint as the class that keeps those rules loads it, in the same fields | Not yet done |
+| `check_exports`, the new model | `tokenizer.json` is unchanged, so it adds a start token that the data lacks (T8) | It is unchanged, except that it has no post-processor | Not yet done |
+| `RandomMirrorTest`, at the end of a run | Every retained step survives the release of any site | The same, except for the steps that the worker's last line names as not mirrored, if each missing stage has a holder that the test had killed, isolated or given a disk fault, and had not repaired 10 s before the final commit. An independent check rejected the first version, which lacked that condition. The seeds rose from 20 to 30. In seed 28 a snapshot's only disk has failed; the line did not name it, which is fixed | Not yet done |
+| `MirrorTest.ASlowDiskMirrorsPinsWhileTheRunAdvances` | Passed without the fix of M17 | `test_slow_disks_mirror_pins_while_the_run_advances`, on real processes | Not yet done |
+| `delta_coding_test` | Its sample message fills `validation_routes` | It fills `audits`, which has the former type of that field. The assertions are the same | Not yet done |
 | `test_fork_without_a_step_never_rolls_back`, `test_fork_during_a_stop_changes_nothing` (both new) | Each failed once because its set-up raced: the stage still had a holder, or the stop had nothing to save | The set-ups establish those conditions without a race. The assertions are unchanged | Not yet done |

@@ -127,8 +127,12 @@ const std::set<std::string>* Termination::FindFinalSites() const {
 bool Termination::AreMarkersSufficient() const {
   if (!marker_sites_ || are_markers_void_ || (has_late_worker_ && !FindMissingStage()))
     return false;
-  // This worker's empty directory may have replaced the one that the markers count.
-  const bool may_be_replacement = !has_finished_marker_ && !had_commits_.value_or(false) &&
+  // This worker's directory may have replaced the one that the markers count. Commits alone do not
+  // disprove that, because an earlier start may have fetched them.
+  const bool has_final_step =
+      had_commits_.value_or(false) &&
+      checkpoints_.CountFiles(context_.retention.final_step) >= context_.GetStageCount();
+  const bool may_be_replacement = !has_finished_marker_ && !has_final_step &&
                                   marker_sites_->size() > 1 &&
                                   marker_sites_->contains(context_.options.site);
   const bool is_verifying =
@@ -139,9 +143,20 @@ bool Termination::AreMarkersSufficient() const {
 }
 
 std::string Termination::DescribeFinalSites() const {
-  if (const std::set<std::string>& sites = *FindFinalSites(); sites.size() > 1) {
+  const std::set<std::string>& sites = *FindFinalSites();
+  if (sites.empty()) {
+    return "An earlier release finished this run without recording which sites hold the final "
+           "step. Export it before releasing any site.";
+  }
+  if (sites.size() > 1) {
+    const bool is_unconfirmed = has_late_worker_ && sites != context_.final_sites;
     std::string text =
-        fmt::format("The final step is in each of the sites {}.", fmt::join(sites, ", "));
+        is_unconfirmed
+            ? fmt::format(
+                  "The final step was in each of the sites {}, but a worker lacks the `finished` "
+                  "marker. Start workers of all stages before releasing any site.",
+                  fmt::join(sites, ", "))
+            : fmt::format("The final step is in each of the sites {}.", fmt::join(sites, ", "));
     if (context_.unmirrored_steps.empty()) return text;
     return fmt::format(
         "{} Step {} is not mirrored, for lack of disk space or of a reachable holder, so releasing "

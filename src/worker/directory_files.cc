@@ -41,6 +41,7 @@ class DirectoryFiles final : public SharedFiles {
       }
     }
     for (const auto& [key, path] : state_paths_) {
+      if (damaged_keys_.contains(key)) continue;
       if (keys.contains({SharedFileKind::kPinnedLog, key.run_index, key.step})) keys.insert(key);
     }
     return keys;
@@ -58,6 +59,7 @@ class DirectoryFiles final : public SharedFiles {
     if (path == state_paths_.end()) {
       throw Error("{} no longer has pinned step {}", directory_.string(), request.key.step);
     }
+    if (request.offset == 0) VerifyState(request.key, path->second);
     Bytes bytes(request.max_size_bytes);
     bytes.resize(file_system_.OpenFile(path->second, OpenMode::kRead)->Read(request.offset, bytes));
     return std::string(AsText(bytes));
@@ -71,6 +73,7 @@ class DirectoryFiles final : public SharedFiles {
     file->Sync();  // One sync of a whole state could outlast runtime.disk_timeout_ms.
     if (part.content.size() == request.max_size_bytes) return;
     InstallFile(request.key, *file);
+    damaged_keys_.erase(request.key);
     file_system_.RemoveFile(received_path_);
   } catch (const Error&) {
     std::error_code ignored;
@@ -89,6 +92,13 @@ class DirectoryFiles final : public SharedFiles {
 
   StoreReader GetPinnedStore(int run_index) const {
     return {file_system_, GetPinnedDirectory(directory_, run_index)};
+  }
+
+  void VerifyState(const SharedFileKey& key, const fs::path& path) try {
+    VerifyCheckpointFile(file_system_, path, ReadCheckpointHeader(file_system_, path));
+  } catch (const DamageError&) {
+    damaged_keys_.insert(key);
+    throw;
   }
 
   Bytes PackFiles(const SharedFileKey& key) const {
@@ -141,6 +151,7 @@ class DirectoryFiles final : public SharedFiles {
   const RunHistory history_;
   const std::shared_ptr<const Dataset> dataset_;
   std::map<SharedFileKey, fs::path> state_paths_;  // As of the last ListKeys.
+  std::set<SharedFileKey> damaged_keys_;  // ListKeys omits them until a copy replaces the file.
   std::optional<SharedFileKey> packed_key_;
   Bytes packed_bytes_;
 };

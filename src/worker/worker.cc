@@ -63,6 +63,17 @@ TransportOptions CreateInitialTransportOptions(TransportOptions options) {
   return options;
 }
 
+// Whether `data` names each file, and each has a header, so that an incomplete copy fails to open.
+bool HasDeclaredSize(const DataConfig& data) {
+  const auto has_header = [](const std::string& pattern) {
+    std::error_code ignored;
+    return std::filesystem::is_regular_file(pattern, ignored) &&
+           OpenShard(pattern).offset_bytes > 0;
+  };
+  return std::ranges::all_of(data.train, has_header) &&
+         std::ranges::all_of(data.validation, has_header);
+}
+
 // The life cycle of a worker process: it joins a run, passes the transport's events to its node,
 // and exits.
 class Worker final : private TransportListener {
@@ -498,13 +509,23 @@ Task<> Worker::OpenData() {
 Task<> Worker::OpenOptionalData() {
   const std::function<RunInputs()> open_inputs =
       std::bind_front(OpenRunInputs, std::cref(computed_config_), options_.state_directory);
-  while (!outcome_ && !node_options_.dataset) {
+  const std::function<bool()> has_declared_size =
+      std::bind_front(HasDeclaredSize, std::cref(computed_config_.data));
+  for (bool is_retry = false; !outcome_ && !node_options_.dataset; is_retry = true) {
     const Clock::time_point attempt_time = Clock::now();
     try {
       const auto dataset = (co_await RunInBackground(open_inputs, &data_thread_)).dataset;
-      // Before the node starts, StartNodeIfAdmitted compares them.
-      if (runner_ && options_.config.history.empty() &&
-          dataset->digest() != transport_.GetRunIdentity().data_digest) {
+      if (is_retry && options_.stage < 0 && !transport_.GetRunIdentity().data_digest) {
+        const bool is_complete = co_await RunInBackground(has_declared_size, &data_thread_);
+        if (!is_complete) {
+          throw Error(
+              "its data appeared after its start and may be incomplete; to start a new run, "
+              "restart this worker once all files are copied");
+        }
+      }
+      const std::optional<Digest> run_digest = transport_.GetRunIdentity().data_digest;
+      if ((runner_ || is_retry) && options_.config.history.empty() && run_digest &&
+          dataset->digest() != *run_digest) {
         throw Error("its data differs from the run's");
       }
       node_options_.dataset = dataset;

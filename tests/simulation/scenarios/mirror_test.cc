@@ -12,7 +12,6 @@ namespace {
 
 using testing::Contains;
 using testing::HasSubstr;
-using testing::IsSupersetOf;
 
 // Worker "b1x" is in site b and hosts stage 1.
 class MirrorTest : public testing::Test {
@@ -223,7 +222,9 @@ class RandomMirrorTest : public MirrorTest, public testing::WithParamInterface<i
   int DrawIndex(size_t count) { return static_cast<int>(random_.DrawBits() % count); }
 
   void InjectFault(Machine& machine) {
-    switch (DrawIndex(9)) {
+    const int fault_index = DrawIndex(9);
+    if (fault_index <= 3) repair_times_[&machine] = Time::max();
+    switch (fault_index) {
       case 0:
         return cluster_->KillWorker(machine);
       case 1:
@@ -236,6 +237,8 @@ class RandomMirrorTest : public MirrorTest, public testing::WithParamInterface<i
         machine.disk_delay = 500ms;
         return;
       case 5:
+        for (const Machine* isolated : ListSiteMachines(machine.worker.site))
+          repair_times_[isolated] = Time::max();
         return cluster_->IsolateSite(machine.worker.site);
       case 6:
         return PinSnapshot(machine);
@@ -252,6 +255,8 @@ class RandomMirrorTest : public MirrorTest, public testing::WithParamInterface<i
   }
 
   void RepairFaults() {
+    for (auto& [machine, time] : repair_times_)
+      time = std::min(time, cluster_->world().queue.GetTime());
     cluster_->HealNetwork();
     for (Machine* machine : cluster_->ListMachines()) {
       cluster_->SetDiskFault(*machine, DiskFault::kNone);
@@ -260,8 +265,28 @@ class RandomMirrorTest : public MirrorTest, public testing::WithParamInterface<i
     cluster_->StartAllWorkers();
   }
 
+  // Whether `others` lack a stage of `step`, and each such stage has a holder that was failed or
+  // unreachable after the final commit, or within kSettlingTime before it.
+  bool HasFailedHolders(Step step, const MachineList& others) {
+    std::set<Stage> remaining_stages;
+    std::set<Stage> covered_stages;
+    for (Machine* machine : cluster_->ListMachines()) {
+      const bool is_remaining = std::ranges::count(others, machine) > 0;
+      const bool has_failed = repair_times_.contains(machine) &&
+                              repair_times_.at(machine) >= last_training_time_ - kSettlingTime;
+      for (const auto& [info, epoch] :
+           StoreReader(machine->disk, kStateDirectory).ListCheckpoints()) {
+        if (info.step != step) continue;
+        if (is_remaining) remaining_stages.insert(info.stage);
+        if (is_remaining || has_failed) covered_stages.insert(info.stage);
+      }
+    }
+    const int stage_count = oracle_->definition->GetStageCount();
+    return std::ssize(remaining_stages) < stage_count && std::ssize(covered_stages) == stage_count;
+  }
+
   // Checks that the other machines hold what the run retains at the commit of `commit_step`,
-  // except for the steps that `message` names as not mirrored.
+  // except for the steps that `message` names as not mirrored and for which HasFailedHolders holds.
   void CheckRemoval(const MachineList& removed, Step commit_step, const std::string& message = "") {
     std::set<Step> expected = ListCompleteSteps(cluster_->ListMachines());
     std::erase_if(expected, [&](Step step) {
@@ -287,7 +312,8 @@ class RandomMirrorTest : public MirrorTest, public testing::WithParamInterface<i
     if (remaining.upper_bound(commit_step) != remaining.end()) expected.erase(commit_step);
     for (const Step step : expected) {
       if (testing::Value(message,
-                         testing::ContainsRegex(fmt::format(" {}[, ].*not mirrored", step))))
+                         testing::ContainsRegex(fmt::format(" {}[, ].*not mirrored", step))) &&
+          HasFailedHolders(step, others))
         continue;
       EXPECT_TRUE(remaining.contains(step)) << fmt::format(
           "step {} is lost with {} at {} s, commit {}", step, removed.front()->worker.name,
@@ -326,6 +352,8 @@ class RandomMirrorTest : public MirrorTest, public testing::WithParamInterface<i
 
   void RunAndCheckClaims(Duration duration) {
     for (; duration > 0ms && !HasFailure(); duration -= kCheckInterval) {
+      if (cluster_->checker().GetCommitStep() < Step(kStepCount))
+        last_training_time_ = cluster_->world().queue.GetTime();
       const MachineList running =
           cluster_->ListMachines([](const Machine& machine) { return !machine.outcome; });
       cluster_->RunUntil(
@@ -341,6 +369,8 @@ class RandomMirrorTest : public MirrorTest, public testing::WithParamInterface<i
   static constexpr Duration kCheckInterval = 400ms;
   SeededRandom random_{static_cast<uint64_t>(GetParam())};
   RetentionPolicy policy_;
+  std::map<const Machine*, Time> repair_times_;  // Time::max() during a fault.
+  Time last_training_time_{};                    // The last check before the final commit.
 };
 
 TEST_P(RandomMirrorTest, WhatMayBeRemovedHoldsNoOnlyCopy) {
