@@ -8,14 +8,15 @@ namespace farpipe {
 namespace {
 
 RunDefinition CreateDefinition(const std::vector<std::string>& overrides,
-                               StartingPoint starting_point = {}) {
+                               const StartingPoint& starting_point = {}) {
   Config config = ParseConfig("model.layers_per_stage = [3, 3, 3, 3, 3, 3, 3, 3]", ".", overrides);
   config.definition.starting_point = starting_point;
   ResolveDefinition(config, nullptr);
   return config.definition;
 }
 
-bool IsStandard(const std::vector<std::string>& overrides, StartingPoint starting_point = {}) {
+bool IsStandard(const std::vector<std::string>& overrides,
+                const StartingPoint& starting_point = {}) {
   return CreateDefinition(overrides, starting_point).compression.standard_model;
 }
 
@@ -76,7 +77,7 @@ TEST(CompressionDefaultsTest, GivenSettingsChooseTheMethod) {
 }
 
 TEST(CompressionDefaultsTest, OnlyASubspaceOverPlainTrainedWeightsIsCalibrated) {
-  const auto get_steps = [](StartingPoint point) {
+  const auto get_steps = [](const StartingPoint& point) {
     return CreateDefinition({"compression.standard_model=false"}, point)
         .compression.calibration_steps;
   };

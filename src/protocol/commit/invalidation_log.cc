@@ -63,7 +63,12 @@ void InvalidationLog::AddSuspects(const std::set<WorkerName>& workers, Stage sta
 
 void InvalidationLog::RecordExcludedWorker(const WorkerInfo& worker, Step committed_step) {
   Suspicion suspicion{.version = kExcludedVersion};
-  if (worker.machine_id != kUnsharedMachine) suspicion.machine_ids = {worker.machine_id};
+  // A later record of that name may be that of a replacement on a healthy machine.
+  const Suspicion* known = FindOrNull(suspicions_, worker.name);
+  if (worker.machine_id != kUnsharedMachine &&
+      (known == nullptr || known->version != kExcludedVersion)) {
+    suspicion.machine_ids = {worker.machine_id};
+  }
   if (worker.first_unaudited_step && worker.first_unaudited_step->step <= committed_step) {
     suspicion.first_unaudited_step = worker.first_unaudited_step;
   }

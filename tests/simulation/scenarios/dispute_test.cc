@@ -207,6 +207,16 @@ TEST(SuspicionTest, AnAuditInAnotherStageDoesNotClearTheDisputedOne) {
   EXPECT_TRUE(log.ListSuspects(Stage(0)).contains("b"));
 }
 
+TEST(SuspicionTest, AReplacementWithTheNameOfAnExcludedWorkerLeavesItsMachineUnsuspected) {
+  NullHost host;
+  Context context{.options = {.definition = CreateMinimalRun(1, "scalar", {}).definition},
+                  .host = host};
+  InvalidationLog log(context);
+  for (const MachineId id : {7, 8})
+    log.RecordExcludedWorker({.name = "a", .machine_id = id}, Step(1));
+  EXPECT_THAT(log.suspicions().at("a").machine_ids, testing::ElementsAre(7));
+}
+
 TEST_F(DisputeTest, ASuspectWithoutAnotherMachineStallsAndSaysWhy) {
   Machine& faulty = StartWithFaultyWorker(1);
   WaitForAllToExit();
