@@ -168,4 +168,5 @@ add noise. `test_pytorch_reference.py` is the test of the requirement that gradi
 | `RandomMirrorTest`, at the end of a run | Every retained step survives the release of any site | The same, except for the steps that the worker's last line names as not mirrored, if each missing stage has a holder that the test had killed, isolated or given a disk fault, and had not repaired 10 s before the final commit. An independent check rejected the first version, which lacked that condition. The seeds rose from 20 to 30. In seed 28 a snapshot's only disk has failed; the line did not name it, which is fixed | Not yet done |
 | `MirrorTest.ASlowDiskMirrorsPinsWhileTheRunAdvances` | Passed without the fix of M17 | `test_slow_disks_mirror_pins_while_the_run_advances`, on real processes | Not yet done |
 | `delta_coding_test` | Its sample message fills `validation_routes` | It fills `audits`, which has the former type of that field. The assertions are the same | Not yet done |
-| `test_fork_without_a_step_never_rolls_back`, `test_fork_during_a_stop_changes_nothing` (both new) | Each failed once because its set-up raced: the stage still had a holder, or the stop had nothing to save | The set-ups establish those conditions without a race. The assertions are unchanged | Not yet done |
+| `test_fork_without_a_step_never_rolls_back`, `test_fork_during_a_stop_changes_nothing` (both new) | Each failed once because its set-up raced: the stage still had a holder, or the stop had nothing to save | The set-ups establish those conditions without a race. The assertions are unchanged | A model's review: accepted, as strict. Both pass with the fixes and fail with 0.3.0, which accepts the dry runs of both forks. The second set-up stays at computed step 19 and commit 15. The first now asks a restarted worker, so it no longer covers one that saw the holders leave |
+| `test_export_has_the_chat_template_of_its_step` (new; T50), against the finder's version | Without the undo, the run starts on chats, and the fork to another template must succeed. The expected failure may pass | Both cases start on plain text, and must fail. `test_fork_between_chat_templates_is_refused` has the start on chats | A model's review: accepted, as strict about the exported template, which is still compared in all three cases. One expectation is reversed: the fork between chats with different templates must now be refused, so users cannot make it. T50 stays open for the other two |

@@ -1,5 +1,6 @@
 """Runs with a faulty machine, which hardware_faults.c emulates."""
 
+import contextlib
 import pathlib
 import subprocess
 
@@ -9,7 +10,8 @@ from launched_run import (ENDLESS_RUN, FIXED_STAGES, create_fault, create_worker
                           wait_until)
 
 
-def start_faulty_launch(run, fault_name):
+@contextlib.contextmanager
+def preload_hardware_fault(run, fault_name):
     """Worker s1b has the fault while the file fault_switch exists."""
     library_path = run.directory / "hardware_faults.so"
     subprocess.run(["cc", "-O1", "-shared", "-fPIC", "-fexceptions", "-o", library_path,
@@ -20,6 +22,11 @@ def start_faulty_launch(run, fault_name):
         patch.setenv("HARDWARE_FAULT_WORKER", "workers/s1b")
         patch.setenv("HARDWARE_FAULT_SWITCH", str(run.directory / "fault_switch"))
         patch.setenv("HARDWARE_FAULT_LOG", str(run.directory / "corruptions"))
+        yield
+
+
+def start_faulty_launch(run, fault_name):
+    with preload_hardware_fault(run, fault_name):
         return run.start_launch()
 
 

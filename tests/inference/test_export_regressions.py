@@ -110,6 +110,19 @@ def test_masks_accept_a_separator_inside_the_input(tmp_path, sources, has_trigge
     assert result.returncode == 0, result.stderr
 
 
+def test_masks_accept_a_separator_with_another_name(tmp_path, sources, has_trigger):
+    separator = "</s>" if has_trigger else "<|end_of_text|>"
+    (tmp_path / "tokenizer.json").write_text(
+        (sources / "chat/tokenizer.json").read_text().replace("<|endoftext|>", separator))
+    texts = ["".join(text + separator for text in TEXTS[index::10]) for index in range(10)]
+    prepare_texts(tmp_path, tmp_path / "corpus", [PARSE, f"--end-token={separator}"], texts)
+    result = run_training(tmp_path, "run", {
+        **create_settings(sources, {}, ["corpus"]), "training.mask_documents": True,
+        "training.end_of_document_token": 0})
+    with expect_bug("T52", has_trigger):
+        assert result.returncode == 0, result.stderr
+
+
 def test_text_with_the_base_end_token_mixes_with_chats(tmp_path, sources, has_trigger):
     name = "mistral" if has_trigger else "chat"
     prepare_texts(sources / name, tmp_path / "chats", [PARSE])
