@@ -58,6 +58,7 @@ Each fixed or attempted bug has a file `bug-ID-*.md`, which also names the limit
 |F55|open|P44|An empty replacement of stage 0 with `--fork-at` waits without limit beside running workers|
 |F56|open|B1, P42|`fork` through a worker that waits for its data rolls the cluster back|
 |F57|open|P116|`launch` with only stale workers silently recomputes commits|
+|F58|open|P1|With `update_delay`, the second step of a fork to another precision depends on a restart|
 |M1|open; `mirrors.patch`|P13|Workers exit 0 with the final step in one site if the other's disks are full. Releasing the first site loses the model|
 |M2|open; `mirrors.patch`|P13, P111|Without any fault, a small site's worker stores 8 stages instead of 3 and fills its disk, and M1 follows|
 |M3|open; `mirrors.patch`|P13|A site that was away at the end exits 0 without the final step, after the manual's own recovery|

@@ -243,3 +243,24 @@ def test_an_interrupt_of_train_saves_its_last_step(run):
     commits = read_commits(output)
     assert any(output.glob(f"state/checkpoints/step{len(commits):09}-*"))
     check_stopped_commits(run, commits, loss)
+
+
+@pytest.mark.parametrize("update_delay", [0, 1])
+@pytest.mark.parametrize("precision, new_precision", [("int8", "bf16"), ("bf16", "int8")])
+def test_fork_to_another_precision_replays_from_its_first_step(run, update_delay, precision,
+                                                               new_precision):
+    run.configure([], {"training.steps": 5, "training.update_delay": update_delay,
+                       "training.precision": precision, "compression.quantizer": "transform",
+                       "compression.standard_model": False, "compression.weighted_axes": True,
+                       "checkpoint.keep_last": 10})
+    command = ["train", run.config_path, "--output", run.directory / "output"]
+    check_success(run_farpipe(*command))
+    command += ["--fork-at", 5, "--set=training.steps=9",
+                f"--set=training.precision={new_precision}"]
+    check_success(run_farpipe(*command))
+    paths = list(run.directory.glob("output/**/checkpoints/step00000000[789]-*"))
+    assert paths
+    for path in paths:
+        path.unlink()
+    check_success(run_farpipe(*command))
+    assert all(path.exists() for path in paths)  # A file's name has its digest.
