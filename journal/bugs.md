@@ -5,212 +5,212 @@ Each fixed or attempted bug has a file `bug-ID-*.md`, which also names the limit
 
 |ID|state|promise|bug|
 |---|---|---|---|
-|F1|open; `forks-at-start.patch`|B1, P44|A `--fork-at 30` that is left in a worker's command line forks again after `run.toml` is edited. A live fork at step 185 rolled the cluster back to 30|
-|F2|open; `forks-at-start.patch`|B1, P87|With such a command line, one flipped bit in one machine's token file, or a new shard, rolls the cluster back, and it trains on the damaged data|
-|F3|open; `live-forks.patch`|B1, P42|`fork` without `--fork-at` rolls back to a snapshot while a stage's holders are down, or directly after another fork, and exits 0. It does so without any fault if a stage's workers are reached only by relay|
-|F4|open; `forks-at-start.patch`|P41, P43|A stage-0 worker forks from its own stale history before it asks a peer. The cluster splits into two runs with health `ok`, or continues an abandoned line, or locks the worker out|
-|F5|open; `forks-at-start.patch`|B1, P41|Forking a copy of the state directories rolls back the original cluster, through the addresses in `metadata`|
-|F6|open; `live-forks.patch`|P52, P65|`fork`, `stop` and `status` with a directory act on whichever run has its `address` now: the original of a copy, or a later run|
-|F7|open; `forks-at-start.patch`|P21, P27|New workers with a fork's own configuration meet each other first, and train a second run from step 0|
-|F8|partly fixed; `live-forks.patch`|P42, P43|`fork` reports success and ends every worker if `run.toml` or the secret file changed since their start, or if it sets `int8_version = 1`. So does a deleted working directory, or `--` in the command line|
-|F9|partly fixed; `live-forks.patch`|P39, P43|`farpipe pin DIR`, even as a listing, takes the lock during a switch, and the worker exits 1|
-|F10|partly fixed; `live-forks.patch`|P48, P92|After a confirmed rollback, `export`, `evaluate` and `status` by directory answer from the abandoned line, for good if a worker missed the switch|
-|F11|partly fixed; `live-forks.patch`|P40, P50|Removing `parents/` after an interrupted rollback loses pins, or the commit log|
-|F12|open; `forks-at-start.patch`|P26, P127|In a forked run, a stage-0 worker that restarts before its data is mounted fails an invariant and exits 1|
-|F13|open; `live-forks.patch`|P52|`stop` exits 0 while the run continues: through a starting worker, after a fork, or if a fork arrives while it saves. `stop A,B` skips a site that was just cut off|
-|F14|open; `live-forks.patch`|P17, P52|A worker that was cut off during a `stop` later stops the resumed run|
-|F15|open; `forks-at-start.patch`|P45|An explicit `--set` of an earlier value is silently ignored|
-|F16|open|P41, P44, P48|A pinned step is "not retained" for `fork` and `export --step` once a rollback's new line has passed it. After stage 0's machine or site was replaced, `--fork-at` refuses a retained step, or waits without limit|
-|F17|open|P39|`pin` accepts a step that no worker stores|
+|F1|fixed|B1, P44|A `--fork-at 30` that is left in a worker's command line forks again after `run.toml` is edited. A live fork at step 185 rolled the cluster back to 30|
+|F2|fixed|B1, P87|With such a command line, one flipped bit in one machine's token file, or a new shard, rolls the cluster back, and it trains on the damaged data|
+|F3|fixed|B1, P42|`fork` without `--fork-at` rolls back to a snapshot while a stage's holders are down, or directly after another fork, and exits 0. It does so without any fault if a stage's workers are reached only by relay|
+|F4|fixed|P41, P43|A stage-0 worker forks from its own stale history before it asks a peer. The cluster splits into two runs with health `ok`, or continues an abandoned line, or locks the worker out|
+|F5|fixed|B1, P41|Forking a copy of the state directories rolls back the original cluster, through the addresses in `metadata`|
+|F6|fixed|P52, P65|`fork`, `stop` and `status` with a directory act on whichever run has its `address` now: the original of a copy, or a later run|
+|F7|fixed|P21, P27|New workers with a fork's own configuration meet each other first, and train a second run from step 0|
+|F8|fixed|P42, P43|`fork` reports success and ends every worker if `run.toml` or the secret file changed since their start, or if it sets `int8_version = 1`. So does a deleted working directory, or `--` in the command line|
+|F9|fixed|P39, P43|`farpipe pin DIR`, even as a listing, takes the lock during a switch, and the worker exits 1|
+|F10|fixed|P48, P92|After a confirmed rollback, `export`, `evaluate` and `status` by directory answer from the abandoned line, for good if a worker missed the switch|
+|F11|fixed|P40, P50|Removing `parents/` after an interrupted rollback loses pins, or the commit log|
+|F12|fixed|P26, P127|In a forked run, a stage-0 worker that restarts before its data is mounted fails an invariant and exits 1|
+|F13|fixed|P52|`stop` exits 0 while the run continues: through a starting worker, after a fork, or if a fork arrives while it saves. `stop A,B` skips a site that was just cut off|
+|F14|fixed|P17, P52|A worker that was cut off during a `stop` later stops the resumed run|
+|F15|fixed|P45|An explicit `--set` of an earlier value is silently ignored|
+|F16|fixed|P41, P44, P48|A pinned step is "not retained" for `fork` and `export --step` once a rollback's new line has passed it. After stage 0's machine or site was replaced, `--fork-at` refuses a retained step, or waits without limit|
+|F17|partly fixed|P39|`pin` accepts a step that no worker stores|
 |F18|fixed|P39, P127|`pin` as root leaves an unprivileged worker with a lasting disk error|
-|F19|open|P15, P17|A backup from before a rollback, copied over one state directory, ends every worker|
-|F20|open|P116|`launch` with renamed workers silently recomputes the run from step 1|
-|F21|open|P74|`verify` reports a violation of promise 1 during a live fork|
-|F22|open|P42|Known: a fork's disk check counts the checkpoints that it will link as free, and the disk fills|
-|F23|open; `live-forks.patch`|P41, P46|`fork A,B` on two rival forks takes the history of one and the origin of the other, and `verify` passes. `export` of both sides' directories mixes them too|
-|F24|open|P46, P84|Workers without `--stage` accept a fork to data of another tokenizer, and train on it|
-|F25|open|P39|A pin in a cut-off site is confirmed without a warning, and the other sites delete a stage of that step|
-|F26|open; `live-forks.patch`|P52|`stop` discards the computed steps after 120 s if one replica has just restarted|
-|F27|open|P42|`fork` accepts a fork after which the workers no longer cover all stages, for lack of memory or data|
-|F28|partly fixed; `live-forks.patch`|P27, P71|During a switch, `SIGTERM` is lost, `launch` can exit 1, and the trace is truncated. Directly after `fork`, `stop` and `export` by address fail|
-|F29|open; `live-forks.patch`|P52|An address list over 255 bytes is refused, and `stop` exits 1 if its reply is large|
-|F30|open|B4|A lagging site's replay takes a healthy site back to the earlier run, where it can stall for good|
-|F31|open|P39|On a stopped cluster, `pin A --remove` and then `pin B --step 30` prints "pinned", and the restart deletes the step. `pin` adds no new tag for a step that is pinned locally|
-|F32|open|P21, P44|After a finished fork, the same `--fork-at` with other `data.train` makes a later stage that starts first resume the old fork and exit 0. Only stage 0 compares data|
-|F33|open|P39|`pin A B` on two different runs confirms a pin that the run with fewer forks ignores. It compares no run IDs|
-|F34|open|P74|`verify` passes a truncated checkpoint in `pinned/`, which it does not read|
-|F35|open|P40|An interrupted undo of a rollback deletes the pins that it restores|
-|F36|open|P39|After two rollbacks, `--fork-at` takes a discarded step instead of the pinned one|
-|F37|open|B1, P45|A fork ignores `validation_microbatches`, and the repeated command rolls back at every start|
-|F38|open|P42|`fork` exits 0 and stalls the run if `parents/` links to another file system|
-|F39|open|P43|`fork` ends every worker if the `--trace` directory was moved|
-|F40|open|P74|A fork restores a quarantined checkpoint|
-|F41|open|P39|F18 remains in a state directory that root owns|
-|F42|open|P74|`verify` reports a false violation after an interrupted switch|
-|F43|open|P43|An unreadable TensorBoard file or `commits.jsonl` blocks a fork|
-|F44|open|P42|A fork's disk check fails if a checkpoint is deleted meanwhile|
-|F45|open|P43|Commands are refused a connection during a switch|
-|F50|open|P44|`--fork-at` waits without limit if a stage has only guest replicas|
-|F51|open|P45|A return to earlier `data.*` options is silently ignored|
-|F52|open|P44, P87|A new `--fork-at N --set data.train=B` counts as used, and training continues on the earlier data|
+|F19|fixed|P15, P17|A backup from before a rollback, copied over one state directory, ends every worker|
+|F20|fixed|P116|`launch` with renamed workers silently recomputes the run from step 1|
+|F21|fixed|P74|`verify` reports a violation of promise 1 during a live fork|
+|F22|fixed|P42|Known: a fork's disk check counts the checkpoints that it will link as free, and the disk fills|
+|F23|fixed|P41, P46|`fork A,B` on two rival forks takes the history of one and the origin of the other, and `verify` passes. `export` of both sides' directories mixes them too|
+|F24|fixed|P46, P84|Workers without `--stage` accept a fork to data of another tokenizer, and train on it|
+|F25|fixed|P39|A pin in a cut-off site is confirmed without a warning, and the other sites delete a stage of that step|
+|F26|fixed|P52|`stop` discards the computed steps after 120 s if one replica has just restarted|
+|F27|fixed|P42|`fork` accepts a fork after which the workers no longer cover all stages, for lack of memory or data|
+|F28|fixed|P27, P71|During a switch, `SIGTERM` is lost, `launch` can exit 1, and the trace is truncated. Directly after `fork`, `stop` and `export` by address fail|
+|F29|fixed|P52|An address list over 255 bytes is refused, and `stop` exits 1 if its reply is large|
+|F30|fixed|B4|A lagging site's replay takes a healthy site back to the earlier run, where it can stall for good|
+|F31|fixed|P39|On a stopped cluster, `pin A --remove` and then `pin B --step 30` prints "pinned", and the restart deletes the step. `pin` adds no new tag for a step that is pinned locally|
+|F32|fixed|P21, P44|After a finished fork, the same `--fork-at` with other `data.train` makes a later stage that starts first resume the old fork and exit 0. Only stage 0 compares data|
+|F33|fixed|P39|`pin A B` on two different runs confirms a pin that the run with fewer forks ignores. It compares no run IDs|
+|F34|fixed|P74|`verify` passes a truncated checkpoint in `pinned/`, which it does not read|
+|F35|fixed|P40|An interrupted undo of a rollback deletes the pins that it restores|
+|F36|fixed|P39|After two rollbacks, `--fork-at` takes a discarded step instead of the pinned one|
+|F37|fixed|B1, P45|A fork ignores `validation_microbatches`, and the repeated command rolls back at every start|
+|F38|fixed|P42|`fork` exits 0 and stalls the run if `parents/` links to another file system|
+|F39|fixed|P43|`fork` ends every worker if the `--trace` directory was moved|
+|F40|fixed|P74|A fork restores a quarantined checkpoint|
+|F41|fixed|P39|F18 remains in a state directory that root owns|
+|F42|fixed|P74|`verify` reports a false violation after an interrupted switch|
+|F43|fixed|P43|An unreadable TensorBoard file or `commits.jsonl` blocks a fork|
+|F44|fixed|P42|A fork's disk check fails if a checkpoint is deleted meanwhile|
+|F45|fixed|P43|Commands are refused a connection during a switch|
+|F50|fixed|P44|`--fork-at` waits without limit if a stage has only guest replicas|
+|F51|fixed|P45|A return to earlier `data.*` options is silently ignored|
+|F52|fixed|P44, P87|A new `--fork-at N --set data.train=B` counts as used, and training continues on the earlier data|
 |F53|open|P39, P92|`--fork-at N` and `--step N` take an expired step in `parents/` instead of the abandoned pin of that step|
-|F54|open|P44|A worker that missed a rollback to step N blocks a fork of the data at N|
-|F55|open|P44|An empty replacement of stage 0 with `--fork-at` waits without limit beside running workers|
-|F56|open|B1, P42|`fork` through a worker that waits for its data rolls the cluster back|
-|F57|open|P116|`launch` with only stale workers silently recomputes commits|
-|F58|open|P1|With `update_delay`, the second step of a fork to another precision depends on a restart|
-|M1|open; `mirrors.patch`|P13|Workers exit 0 with the final step in one site if the other's disks are full. Releasing the first site loses the model|
-|M2|open; `mirrors.patch`|P13, P111|Without any fault, a small site's worker stores 8 stages instead of 3 and fills its disk, and M1 follows|
-|M3|open; `mirrors.patch`|P13|A site that was away at the end exits 0 without the final step, after the manual's own recovery|
-|M4|open; `mirrors.patch`|P13|Workers exit 0 before a slow site has logged the final commit, and `export` there writes step 350 of 400|
-|M5|open; `mirrors.patch`|P13, P65|`status DIR` says `finished` for a final step that is not mirrored|
-|M6|open; `mirrors.patch`|P27|The manual's retirement check passes while the new worker lacks a stage, and the run replays from step 1|
-|M7|open; `mirrors.patch`|P27, P37|It also passes while snapshots are on one machine, and they are lost|
-|M8|open; `mirrors.patch`|P27, P39|A dead disk still counts as a pin's mirror|
-|M9|open; `mirrors.patch`|P27, P67|`history_unmirrored` is missing if there is no copy target, if a leader's reply is late, and just after a retirement|
-|M10|open; `mirrors.patch`|P39|Known: a pin that a rollback abandoned is not mirrored again, and is lost without an alert|
+|F54|fixed|P44|A worker that missed a rollback to step N blocks a fork of the data at N|
+|F55|fixed|P44|An empty replacement of stage 0 with `--fork-at` waits without limit beside running workers|
+|F56|fixed|B1, P42|`fork` through a worker that waits for its data rolls the cluster back|
+|F57|partly fixed|P116|`launch` with only stale workers silently recomputes commits|
+|F58|fixed|P1|With `update_delay`, the second step of a fork to another precision depends on a restart|
+|M1|fixed|P13|Workers exit 0 with the final step in one site if the other's disks are full. Releasing the first site loses the model|
+|M2|fixed|P13, P111|Without any fault, a small site's worker stores 8 stages instead of 3 and fills its disk, and M1 follows|
+|M3|fixed|P13|A site that was away at the end exits 0 without the final step, after the manual's own recovery|
+|M4|fixed|P13|Workers exit 0 before a slow site has logged the final commit, and `export` there writes step 350 of 400|
+|M5|fixed|P13, P65|`status DIR` says `finished` for a final step that is not mirrored|
+|M6|fixed|P27|The manual's retirement check passes while the new worker lacks a stage, and the run replays from step 1|
+|M7|fixed|P27, P37|It also passes while snapshots are on one machine, and they are lost|
+|M8|fixed|P27, P39|A dead disk still counts as a pin's mirror|
+|M9|fixed|P27, P67|`history_unmirrored` is missing if there is no copy target, if a leader's reply is late, and just after a retirement|
+|M10|fixed|P39|Known: a pin that a rollback abandoned is not mirrored again, and is lost without an alert|
 |M11|fixed|P38|Snapshots that are announced as "now pinned" are deleted if the same change of settings was made before|
 |M12|fixed|P38|A shorter `commit_every` deletes the `keep_last` checkpoints without a pin|
 |M13|fixed|B1|Known: damage to an old commit record takes the last commit back (603 to 19), also if each log loses another record (`DISTINCT=1`)|
 |M14|fixed|B1|Known: a kill between two log segments ends the log at a step that no stage saved|
-|M15|open; `mirrors.patch`|P12|A finished run whose final state is damaged everywhere exits 0 without a replay|
-|M16|open; `mirrors.patch`|P7|Commits rest on one machine while a second is reachable with a full disk. See "Promises that conflict"|
-|M17|open; `mirrors.patch`|P37|With 50 ms per `fsync`, new checkpoints starve the mirroring of pins|
-|M18|open; `mirrors.patch`|P35, P111|A worker that hosts no stage never deletes its copies|
+|M15|fixed|P12|A finished run whose final state is damaged everywhere exits 0 without a replay|
+|M16|as decided below|P7|Commits rest on one machine while a second is reachable with a full disk. See "Promises that conflict"|
+|M17|fixed|P37|With 50 ms per `fsync`, new checkpoints starve the mirroring of pins|
+|M18|fixed|P35, P111|A worker that hosts no stage never deletes its copies|
 |M19|fixed|P12, P14|Intact checkpoints are ignored after read errors at a start, or on a read-only disk, and the run replays from step 1|
 |M20|partly fixed|P15|One damaged file prevents resuming for good: an unreadable log segment, a log that is cut before a fork's origin, a digest in `commits.jsonl`, the tokenizer's copy, `run.json`, or (known) both copies of `forks.json`|
 |M21|fixed|P67, P112|Failing log appends raise no alert, and checkpoints pile up|
-|M22|open|P16|A worker writes to a directory before it has the lock, and forks one of a newer format before it refuses it|
+|M22|fixed|P16|A worker writes to a directory before it has the lock, and forks one of a newer format before it refuses it|
 |M23|fixed|P2|Every save fails on a device with sectors above 4 KiB|
-|M24|open; `mirrors.patch`|P13|A 3 s link outage, a restart or a fork at the end finishes the run with a stage in one site, although both are reachable|
-|M25|open; `mirrors.patch`|P13, P94|The tokenizer is not mirrored, so releasing stage 0's site loses it|
-|M26|open; `mirrors.patch`|P25, P37|A site that returns after an outage deletes its newest checkpoints before it has later ones|
-|M27|open; `mirrors.patch`|P13, P39|Checkpoint files that are deleted under a running worker still count as a mirror|
-|M28|open|P15|A checkpoint whose commit record is damaged in every log cannot be used, and a new `commits.jsonl` ends before that record|
-|M29|open|P38|M11 remains on a cluster after an offline `pin --remove`|
-|M30|open|P38|A worker that was down during a change of `[checkpoint]` pins deleted steps|
-|M31|open|P38|Undoing a short rollback creates pins|
-|M32|open|B1|Read errors at a start remove the intact last log segment|
-|M33|open|B1|A restart on a full disk hides the log and the checkpoints|
-|M34|open|B4|After step 2,048, a damaged record in the only worker's log blocks a replacement|
-|M35|open|P92|One unreadable old checkpoint breaks commands on intact steps|
-|M36|open|P38|A snapshot that is unreadable during a change of `[checkpoint]` is deleted|
-|M37|open|B1|A write error during recovery erases commit records|
-|M38|open|P74|`verify` rejects a torn append of two segments|
-|M39|open|P12|M19 remains in `train`|
-|M40|open|P15, P45|A flipped bit in `run.json` prevents resuming, or changes a fork's settings|
-|M41|open|B1|A worker drops the records before a gap in its peer's log|
-|M42|open|P39|A read error during a rollback leaves a pin without its record|
-|M43|open|P1|A replay is not checked against a repaired record|
-|M44|open|P7|A stop's commit outside the commit interval is not copied again|
-|M45|open|P13|The end of a run does not name a snapshot that nobody can read|
+|M24|fixed|P13|A 3 s link outage, a restart or a fork at the end finishes the run with a stage in one site, although both are reachable|
+|M25|fixed|P13, P94|The tokenizer is not mirrored, so releasing stage 0's site loses it|
+|M26|fixed|P25, P37|A site that returns after an outage deletes its newest checkpoints before it has later ones|
+|M27|fixed|P13, P39|Checkpoint files that are deleted under a running worker still count as a mirror|
+|M28|partly fixed|P15|A checkpoint whose commit record is damaged in every log cannot be used, and a new `commits.jsonl` ends before that record|
+|M29|fixed|P38|M11 remains on a cluster after an offline `pin --remove`|
+|M30|fixed|P38|A worker that was down during a change of `[checkpoint]` pins deleted steps|
+|M31|fixed|P38|Undoing a short rollback creates pins|
+|M32|fixed|B1|Read errors at a start remove the intact last log segment|
+|M33|fixed|B1|A restart on a full disk hides the log and the checkpoints|
+|M34|fixed|B4|After step 2,048, a damaged record in the only worker's log blocks a replacement|
+|M35|fixed|P92|One unreadable old checkpoint breaks commands on intact steps|
+|M36|fixed|P38|A snapshot that is unreadable during a change of `[checkpoint]` is deleted|
+|M37|fixed|B1|A write error during recovery erases commit records|
+|M38|fixed|P74|`verify` rejects a torn append of two segments|
+|M39|fixed|P12|M19 remains in `train`|
+|M40|partly fixed|P15, P45|A flipped bit in `run.json` prevents resuming, or changes a fork's settings|
+|M41|fixed|B1|A worker drops the records before a gap in its peer's log|
+|M42|fixed|P39|A read error during a rollback leaves a pin without its record|
+|M43|fixed|P1|A replay is not checked against a repaired record|
+|M44|fixed|P7|A stop's commit outside the commit interval is not copied again|
+|M45|fixed|P13|The end of a run does not name a snapshot that nobody can read|
 |M46|open|P13|The last line can list a site whose disk failed a second earlier|
-|M47|open|P34|By reading: a `metadata` file that is unreadable for over 10 s loses its exclusions|
-|M50|open|P13|After two restarts, an emptied site exits 0 without the final step|
-|M51|open|P13|On a finished directory of 0.3.0, a worker names its own site as the only holder|
-|M52|open|P14|A damaged abandoned pin prevents the end of the run|
-|M53|open|P13, P94|A damaged tokenizer is replicated, and counts as a mirror|
-|A1|open; `availability.patch`|B4|A read error on one worker's token file makes every worker exit 1. Known: so do two unrelated transient errors of one microbatch|
-|A2|open; `availability.patch`|B4|One worker's hung token read, or hung compute thread, stalls the run without limit|
-|A3|open; `availability.patch`|B4, P27|A stage whose only replica is a guest is lost at a restart or a fork, and the run stalls for good|
+|M47|partly fixed|P34|By reading: a `metadata` file that is unreadable for over 10 s loses its exclusions|
+|M50|fixed|P13|After two restarts, an emptied site exits 0 without the final step|
+|M51|fixed|P13|On a finished directory of 0.3.0, a worker names its own site as the only holder|
+|M52|fixed|P14|A damaged abandoned pin prevents the end of the run|
+|M53|fixed|P13, P94|A damaged tokenizer is replicated, and counts as a mirror|
+|A1|fixed|B4|A read error on one worker's token file makes every worker exit 1. Known: so do two unrelated transient errors of one microbatch|
+|A2|fixed|B4|One worker's hung token read, or hung compute thread, stalls the run without limit|
+|A3|fixed|B4, P27|A stage whose only replica is a guest is lost at a restart or a fork, and the run stalls for good|
 |A4|fixed|D9|One HTTP connection without the secret grows a worker's memory without bound|
-|A5|open; `mirrors.patch`|B4, P23|A worker with a slow network, or in a crash loop, stays the target of a stage's second copy, and commits stop|
+|A5|partly fixed|B4, P23|A worker with a slow network, or in a crash loop, stays the target of a stage's second copy, and commits stop|
 |A6|open|B4, B8|Known: a third replica behind a slow link takes the run from 18 commits per second to 0.2|
-|A7|open|B4, P105|Validation takes quadratic time in its microbatches (over 240 s at the allowed 16,384, against 1.2 s in `train`), and its assignment can exceed the message limit. Known: 16,384 training microbatches committed nothing in 140 s|
-|A8|open; `forks-at-start.patch`|P21, P26|A restarted worker exits 1 if one `--join` address now belongs to another run or has an old secret, and its peers are not up yet|
+|A7|partly fixed|B4, P105|Validation takes quadratic time in its microbatches (over 240 s at the allowed 16,384, against 1.2 s in `train`), and its assignment can exceed the message limit. Known: 16,384 training microbatches committed nothing in 140 s|
+|A8|fixed|P21, P26|A restarted worker exits 1 if one `--join` address now belongs to another run or has an old secret, and its peers are not up yet|
 |A9|fixed|D9|Idle connections to a proxy port of `launch` end the run|
-|A10|open; `mirrors.patch`|P13|Known: a worker that was away at the end waits without limit. See "Promises that conflict"|
-|A11|open|P103|`launch` fails under a directory whose name is not UTF-8|
-|A12|open|P58|Known: a recorded handshake allows guessing the secret offline, and a secret under 16 bytes only gives a warning|
-|A13|open; `availability.patch`|P26, P18|A worker without `--stage` that restarts before its data is mounted never retries, and never prints a data error. Files that a worker does not need hang or end its start, and a replay waits silently for deleted initial weights|
+|A10|as decided below|P13|Known: a worker that was away at the end waits without limit. See "Promises that conflict"|
+|A11|fixed|P103|`launch` fails under a directory whose name is not UTF-8|
+|A12|fixed|P58|Known: a recorded handshake allows guessing the secret offline, and a secret under 16 bytes only gives a warning|
+|A13|fixed|P26, P18|A worker without `--stage` that restarts before its data is mounted never retries, and never prints a data error. Files that a worker does not need hang or end its start, and a replay waits silently for deleted initial weights|
 |A14|open|B4, B8|Known: a lost fork origin stalls until the earlier run's data returns; a suspended launcher blocks its workers; `ChooseHosting` cycles until a guard ends it; a worker at 10% speed halved the goodput in 2 of 6 runs|
-|A15|open|B4, P63|A path-MTU black hole on one replica stops the run without limit, and one silent connection stops it for 30 s instead of 1.5|
-|A16|open|P60|A `--join` host name with one address per machine isolates every worker|
-|A17|open|P108, P110|The memory estimate omits a step's messages, so a worker with the documented memory crashes. `--memory-mib` is exceeded twofold without a warning|
-|A18|open|B4, P116|Failed output ends the run: a closed terminal, a full log, or a moved `tensorboard/`. An unread pipe stops `commits.jsonl`, and commands whose output is lost exit 0|
-|A19|open|P22|An emptied worker leads before it has the log, which stops commits late in a run. A transfer that outlasts 8 steps restarts for ever, without an alert|
-|A20|open|B4, P23|Network probes saturate a link under 770 kbit/s. A worker with a slow network stays the relay of others|
-|A21|open|P58, P103|Messages outgrow 1 MiB with thousands of snapshots, which stalls the run, or with 240 stages, which crashes the sender|
-|A22|open|P106, P17|`fork`, `train` and `worker` deadlock or exit if a thread cannot be created|
-|A23|open; `stage-limit.patch`|P26|A restart on a nearly full disk caps a worker at three stages for good|
-|A24|open|P52, P115|Ctrl-C under `throttle` kills `train`, which loses its computed steps|
+|A15|fixed|B4, P63|A path-MTU black hole on one replica stops the run without limit, and one silent connection stops it for 30 s instead of 1.5|
+|A16|fixed|P60|A `--join` host name with one address per machine isolates every worker|
+|A17|partly fixed|P108, P110|The memory estimate omits a step's messages, so a worker with the documented memory crashes. `--memory-mib` is exceeded twofold without a warning|
+|A18|fixed|B4, P116|Failed output ends the run: a closed terminal, a full log, or a moved `tensorboard/`. An unread pipe stops `commits.jsonl`, and commands whose output is lost exit 0|
+|A19|fixed|P22|An emptied worker leads before it has the log, which stops commits late in a run. A transfer that outlasts 8 steps restarts for ever, without an alert|
+|A20|fixed|B4, P23|Network probes saturate a link under 770 kbit/s. A worker with a slow network stays the relay of others|
+|A21|partly fixed|P58, P103|Messages outgrow 1 MiB with thousands of snapshots, which stalls the run, or with 240 stages, which crashes the sender|
+|A22|fixed|P106, P17|`fork`, `train` and `worker` deadlock or exit if a thread cannot be created|
+|A23|fixed|P26|A restart on a nearly full disk caps a worker at three stages for good|
+|A24|fixed|P52, P115|Ctrl-C under `throttle` kills `train`, which loses its computed steps|
 |A25|fixed|P17, P18|A worker whose `checkpoints/` is removed commits nothing until a restart|
 |A26|open|P27|A healthy replacement with an empty directory exits 1 if it has the name of an excluded worker|
-|A27|open|D9|Clients that send CONNECT exhaust the descriptors of `launch`'s proxy|
-|A28|open|P118|An injected fault's end also ends an overlapping one|
-|A29|open|B8|A late move of a microbatch stalls a step for 2 s|
-|A30|open|B4|A new worker waits for commit records on a hung disk|
-|A50|open|P26|Workers that retry their data start a new run on partly copied files|
+|A27|fixed|D9|Clients that send CONNECT exhaust the descriptors of `launch`'s proxy|
+|A28|fixed|P118|An injected fault's end also ends an overlapping one|
+|A29|fixed|B8|A late move of a microbatch stalls a step for 2 s|
+|A30|partly fixed|B4|A new worker waits for commit records on a hung disk|
+|A50|fixed|P26|Workers that retry their data start a new run on partly copied files|
 |A51|open|B4|After a fork, the run waits 10 minutes for a worker whose jobs are known to hang|
-|S1|open; `availability.patch`|P66|After a restart, a run that cannot commit never becomes overdue, so the manual's paging rule never fires. A worker that waits for its data reports health|
-|S2|open; `availability.patch`|P67, P68|A restart or a fork forgets the workers that are down: with a dead site, `farpipe_healthy` is 1. A dead worker also vanishes if a live one has the same private address|
-|S3|open|P65|Known: an emptied worker reports old commits in the phase `training`, and a standby shows as `catching_up`. `fork` lists running workers as absent|
-|S4|open; `availability.patch`|P66|A rejoining worker, and the phase `mirroring`, raise a false `overdue`|
-|S5|open|P117|`summary.json` has a false step limit after a fork|
-|S6|open|P119|`plan` silently drops a link whose site is misspelled, and predicts 0.03 s for 2 s|
-|S7|open|P98|`launch` reports a ratio above 1 for an uncompressed run|
-|S8|open|P65|`epochs` is wrong after a fork to new data|
-|S9|open|P66|The paging rule does not fire when all workers are frozen|
-|S10|open|P65|`status DIR` with a wrong secret reports a live run as `not_running`|
-|S11|open|P119|`plan` proposes a placement that it predicts to be slower than its input|
-|S12|open|P119|`plan` needs token files with `mask_documents`|
-|T1|open; `tokens.patch`|P90, P91|A run from a subspace model's export discards the trained projectors if its batch or ratio differs: loss 1.81 became 2.17 to 5.10|
-|T2|open; `tokens.patch`|P82, P103|`mask_documents` cuts a rendered chat at every turn: SmolLM2-Instruct has loss 3.30 instead of 0.77|
-|T3|open; `tokens.patch`|P78|One Parquet file makes `prepare` drop every `_` path of the input tree: 400 of 500 documents|
-|T4|open; `tokens.patch`|P79|Empty or damaged archives and tables are skipped, and Git LFS pointers become documents|
-|T5|open; `tokens.patch`|P84, P94|An export loses added tokens and the data's chat template. Tokenizers with added tokens at swapped IDs count as equal|
-|T6|open; `tokens.patch`|P94|An export's `model_type` selects another tokenizer class, which drops spaces or gives other IDs|
-|T7|open; `tokens.patch`|P82|Chats that are mixed with text, or added by a fork, lose `--parse-special-tokens` in the export|
-|T8|open; `tokens.patch`|P81, P94|An export ignores `--end-token` and `--start-token`, so transformers never stops|
-|T9|open; `tokens.patch`|P80, P95|Under a default ACL, private corpora and exports are world-readable, while `prepare` says that they are not|
-|T10|open; `tokens.patch`|D5|A killed `prepare --overwrite`, run again, loses the corpus's own tokenizer files|
-|T11|open; `tokens.patch`|P77|32-bit tokens train as 16-bit ones: LitData chunks, and (known) a headerless file whose first 64 KiB are zero. Known: a copy of a training file passes as validation data|
-|T12|open|P81|Documents get the wrong start or end token from a lone `tokenizer.json`, or from a checkpoint's `tokenizer.model`|
-|T13|open|P82|A spelled-out special token becomes that token with a unigram tokenizer or user-defined symbols|
-|T14|open|P82|Every ChatML chat gets a second end token|
-|T15|open|P90, P94|A Mistral with a window of 64 and 512 positions exports without the window, so 396 of 512 predictions differ. A fork can raise `sequence_length` past the window|
-|T16|open|P90|`transformers_weights` in `config.json` is ignored, so other weights load|
-|T17|open; `live-forks.patch`|P92|`export` by address fails after 5 minutes if one replica is frozen, and cannot read a stage that is reached only by relay. It also fails if a state takes over 60 s to read|
-|T18|open|P47|A fork from Muon to AdamW zeroes the moments but keeps the bias correction of the run's step. Known: it also keeps int8|
-|T19|open|B4, P49|Muon's normalization underflows on a vanishing gradient, and stops a converged run as diverged|
-|T20|open|P92, P94, P95|An export fails beside a lone `tokenizer.json` or into an empty mount point, replaces `.`, or has a tokenizer that cannot be saved|
-|T21|open|P78, P81, P93|`generate` garbles a cut character; a last JSON line over 512 MiB is refused; a trained tokenizer can drop U+10FFFD|
-|T22|open; `tokens.patch`|P1|Initial weights that are overwritten after a worker's start commit under the original run ID. A truncated file raises SIGBUS|
-|T23|open|P93|`evaluate --step` of a commit before a fork uses the fork's validation data|
-|T24|open|P78, P81|`prepare` drops text at its 32 KiB cuts if a `tokenizer.json` merges across spaces: the context that it prepends merges with the text|
-|T25|open|P94|A subspace export has wrong gradients with gradient checkpointing and two forward passes, because it keeps only the last `input_ids`|
-|T26|open|P87, P93|`evaluate RUN` accepts replaced validation files, because it never compares the data digest|
-|T27|open|P81, P93|`generate` stops only at the first ID of an `eos_token_id` list|
-|T28|open|P93, P94|Without a start token, `generate` prepends the end token and the export does not|
-|T29|open|P92|The HTTP thread reads a closed descriptor, and `export` by address writes empty files|
-|T30|open|P65, P92|In a partition, `status A,B` and `export A,B` answer from the lagging side|
-|T31|open|P87|A data pattern silently omits unreadable directories|
-|T32|open|P94|An export drops the chat template if a stage-0 worker joined after a fork|
-|T33|open|P94|`low_freq_factor = 0` gives an export that transformers cannot load|
-|T50|open|P94|A fork replaces the chat template of earlier steps|
-|T51|open|P82|`prepare` spells out byte-fallback tokens that are marked special|
-|T52|open|P103|Masks refuse text that has its own separators|
-|T53|open|P82|Text and chats that share a start token are refused together|
-|T54|open|P78|A table's `_checkpoints/` becomes training text|
-|T55|open|P94|An export of SentencePiece data loses a chat model's stop token|
-|T56|open|P94|That export inserts a space after each special token|
-|T57|open|D2|Undoing a fork to AdamW leaves Muon in bf16|
+|S1|fixed|P66|After a restart, a run that cannot commit never becomes overdue, so the manual's paging rule never fires. A worker that waits for its data reports health|
+|S2|partly fixed|P67, P68|A restart or a fork forgets the workers that are down: with a dead site, `farpipe_healthy` is 1. A dead worker also vanishes if a live one has the same private address|
+|S3|partly fixed|P65|Known: an emptied worker reports old commits in the phase `training`, and a standby shows as `catching_up`. `fork` lists running workers as absent|
+|S4|fixed|P66|A rejoining worker, and the phase `mirroring`, raise a false `overdue`|
+|S5|fixed|P117|`summary.json` has a false step limit after a fork|
+|S6|fixed|P119|`plan` silently drops a link whose site is misspelled, and predicts 0.03 s for 2 s|
+|S7|fixed|P98|`launch` reports a ratio above 1 for an uncompressed run|
+|S8|fixed|P65|`epochs` is wrong after a fork to new data|
+|S9|fixed|P66|The paging rule does not fire when all workers are frozen|
+|S10|fixed|P65|`status DIR` with a wrong secret reports a live run as `not_running`|
+|S11|fixed|P119|`plan` proposes a placement that it predicts to be slower than its input|
+|S12|fixed|P119|`plan` needs token files with `mask_documents`|
+|T1|fixed|P90, P91|A run from a subspace model's export discards the trained projectors if its batch or ratio differs: loss 1.81 became 2.17 to 5.10|
+|T2|fixed|P82, P103|`mask_documents` cuts a rendered chat at every turn: SmolLM2-Instruct has loss 3.30 instead of 0.77|
+|T3|fixed|P78|One Parquet file makes `prepare` drop every `_` path of the input tree: 400 of 500 documents|
+|T4|fixed|P79|Empty or damaged archives and tables are skipped, and Git LFS pointers become documents|
+|T5|fixed|P84, P94|An export loses added tokens and the data's chat template. Tokenizers with added tokens at swapped IDs count as equal|
+|T6|fixed|P94|An export's `model_type` selects another tokenizer class, which drops spaces or gives other IDs|
+|T7|fixed|P82|Chats that are mixed with text, or added by a fork, lose `--parse-special-tokens` in the export|
+|T8|fixed|P81, P94|An export ignores `--end-token` and `--start-token`, so transformers never stops|
+|T9|fixed|P80, P95|Under a default ACL, private corpora and exports are world-readable, while `prepare` says that they are not|
+|T10|fixed|D5|A killed `prepare --overwrite`, run again, loses the corpus's own tokenizer files|
+|T11|fixed|P77|32-bit tokens train as 16-bit ones: LitData chunks, and (known) a headerless file whose first 64 KiB are zero. Known: a copy of a training file passes as validation data|
+|T12|fixed|P81|Documents get the wrong start or end token from a lone `tokenizer.json`, or from a checkpoint's `tokenizer.model`|
+|T13|fixed|P82|A spelled-out special token becomes that token with a unigram tokenizer or user-defined symbols|
+|T14|fixed|P82|Every ChatML chat gets a second end token|
+|T15|fixed|P90, P94|A Mistral with a window of 64 and 512 positions exports without the window, so 396 of 512 predictions differ. A fork can raise `sequence_length` past the window|
+|T16|fixed|P90|`transformers_weights` in `config.json` is ignored, so other weights load|
+|T17|fixed|P92|`export` by address fails after 5 minutes if one replica is frozen, and cannot read a stage that is reached only by relay. It also fails if a state takes over 60 s to read|
+|T18|fixed|P47|A fork from Muon to AdamW zeroes the moments but keeps the bias correction of the run's step. Known: it also keeps int8|
+|T19|fixed|B4, P49|Muon's normalization underflows on a vanishing gradient, and stops a converged run as diverged|
+|T20|fixed|P92, P94, P95|An export fails beside a lone `tokenizer.json` or into an empty mount point, replaces `.`, or has a tokenizer that cannot be saved|
+|T21|fixed|P78, P81, P93|`generate` garbles a cut character; a last JSON line over 512 MiB is refused; a trained tokenizer can drop U+10FFFD|
+|T22|fixed|P1|Initial weights that are overwritten after a worker's start commit under the original run ID. A truncated file raises SIGBUS|
+|T23|fixed|P93|`evaluate --step` of a commit before a fork uses the fork's validation data|
+|T24|fixed|P78, P81|`prepare` drops text at its 32 KiB cuts if a `tokenizer.json` merges across spaces: the context that it prepends merges with the text|
+|T25|fixed|P94|A subspace export has wrong gradients with gradient checkpointing and two forward passes, because it keeps only the last `input_ids`|
+|T26|fixed|P87, P93|`evaluate RUN` accepts replaced validation files, because it never compares the data digest|
+|T27|fixed|P81, P93|`generate` stops only at the first ID of an `eos_token_id` list|
+|T28|fixed|P93, P94|Without a start token, `generate` prepends the end token and the export does not|
+|T29|fixed|P92|The HTTP thread reads a closed descriptor, and `export` by address writes empty files|
+|T30|fixed|P65, P92|In a partition, `status A,B` and `export A,B` answer from the lagging side|
+|T31|fixed|P87|A data pattern silently omits unreadable directories|
+|T32|partly fixed|P94|An export drops the chat template if a stage-0 worker joined after a fork|
+|T33|fixed|P94|`low_freq_factor = 0` gives an export that transformers cannot load|
+|T50|partly fixed|P94|A fork replaces the chat template of earlier steps|
+|T51|fixed|P82|`prepare` spells out byte-fallback tokens that are marked special|
+|T52|partly fixed|P103|Masks refuse text that has its own separators|
+|T53|fixed|P82|Text and chats that share a start token are refused together|
+|T54|fixed|P78|A table's `_checkpoints/` becomes training text|
+|T55|fixed|P94|An export of SentencePiece data loses a chat model's stop token|
+|T56|fixed|P94|That export inserts a space after each special token|
+|T57|fixed|D2|Undoing a fork to AdamW leaves Muon in bf16|
 |T58|open|P21|A new stage-0 worker cannot join an upgraded run whose data a new run would refuse|
-|H1|open|P6, P8|A stage whose replicas share a machine is never audited by another, and the solver makes such stages. Wrong steps commit|
-|H2|open|P8, P28|Two workers of one faulty machine outvote a healthy machine once either side is unreachable|
-|H3|open|P28|With a commit interval, an excluded worker's uncommitted steps are not repeated, and commit later|
-|H4|open|P33|Known: a worker's additions to its own sum are unchecked, and commit even if all are wrong|
-|H5|open|P28, P33|An unaudited commit counts as a second vote, so a faulty replica gets healthy joiners excluded|
-|H6|open|P1, P6|One flipped bit in a leader's commit record is logged unchecked, and ends every worker|
-|H7|open|P30|A suspect's machine commits alone under another worker name|
-|H8|open|P30|Known: an exclusion clears the excluded worker's opponent, which may be faulty too. See "Promises that conflict"|
+|H1|fixed|P6, P8|A stage whose replicas share a machine is never audited by another, and the solver makes such stages. Wrong steps commit|
+|H2|fixed|P8, P28|Two workers of one faulty machine outvote a healthy machine once either side is unreachable|
+|H3|fixed|P28|With a commit interval, an excluded worker's uncommitted steps are not repeated, and commit later|
+|H4|fixed|P33|Known: a worker's additions to its own sum are unchecked, and commit even if all are wrong|
+|H5|fixed|P28, P33|An unaudited commit counts as a second vote, so a faulty replica gets healthy joiners excluded|
+|H6|fixed|P1, P6|One flipped bit in a leader's commit record is logged unchecked, and ends every worker|
+|H7|fixed|P30|A suspect's machine commits alone under another worker name|
+|H8|as decided below|P30|Known: an exclusion clears the excluded worker's opponent, which may be faulty too. See "Promises that conflict"|
 |H9|open|P1|Known: a wrong validation loss commits|
-|H10|open|P1|Known: a stage's only replica commits unaudited, also for 16 steps of a catch-up, and (simulator only) as the last to leave for a fork. See "Promises that conflict"|
-|H11|open; `availability.patch`|B4|One flipped bit in a message, or (known) a non-finite task on one machine, ends the run as a divergence|
-|H12|open|B4, P33|A replica whose messages cannot be decoded is never blamed: the run ends, or stalls without limit|
-|H13|open|P33|A slow, always-wrong joiner is never excluded, and halts the run again and again. Known: every exclusion halts it for 11 s|
-|H14|open|P74|Known: `verify` exits 1 on a correct run in which a faulty worker logged an unused result|
-|H15|open|P30|Each repetition of a dispute discards the third machine's state transfer, so one faulty worker ends a run with large states|
+|H10|as decided below|P1|Known: a stage's only replica commits unaudited, also for 16 steps of a catch-up, and (simulator only) as the last to leave for a fork. See "Promises that conflict"|
+|H11|fixed|B4|One flipped bit in a message, or (known) a non-finite task on one machine, ends the run as a divergence|
+|H12|fixed|B4, P33|A replica whose messages cannot be decoded is never blamed: the run ends, or stalls without limit|
+|H13|fixed|P33|A slow, always-wrong joiner is never excluded, and halts the run again and again. Known: every exclusion halts it for 11 s|
+|H14|partly fixed|P74|Known: `verify` exits 1 on a correct run in which a faulty worker logged an unused result|
+|H15|fixed|P30|Each repetition of a dispute discards the third machine's state transfer, so one faulty worker ends a run with large states|
 |L1|open|B5|The defaults (Muon, subspace) lose 3.0 to 5.0% at widths 64 and 128 with a 4x feed-forward layer and a small vocabulary, without a notice|
 |L2|open|B5|Known: a standard model with few tokens per step. SmolLM2 loses 3.0% with 16,384 and 8% with 8,192|
 |L3|open|B5|Known: a standard model from scratch at width 128 loses 3.3 to 5.2%, in part without a notice|
