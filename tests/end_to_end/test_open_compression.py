@@ -13,6 +13,10 @@ from launched_run import check_success, create_workers, run_farpipe, write_shard
 
 long_test = pytest.mark.skipif(not os.environ.get("FARPIPE_LONG_TESTS"),
                                reason="can take minutes; set FARPIPE_LONG_TESTS=1")
+STANDARD_MODEL_RUN = {
+    "compression.standard_model": True, "model.layers_per_stage": [1] * 8, "training.steps": 400,
+    "training.validate_every": 0, "training.validation_microbatches": 256,
+    "checkpoint.commit_every": 100, "training.seed": 1}
 
 
 def configure_default_compression(run, settings):
@@ -32,14 +36,8 @@ def write_text_shards(run):
     write_shard(run.directory / "train.bin", b"".join(path.read_bytes() for path in paths))
 
 
-@long_test
-def test_default_compression_loses_at_most_three_percent_or_gives_a_notice(run):
-    write_text_shards(run)
-    configure_default_compression(run, {
-        "model.hidden_size": 64, "model.intermediate_size": 256, "model.num_attention_heads": 1,
-        "model.layers_per_stage": [1] * 4, "training.steps": 1600, "training.microbatches": 2,
-        "training.validate_every": 0, "training.validation_microbatches": 256,
-        "checkpoint.commit_every": 100, "training.seed": 1})
+def compute_loss_ratio(run):
+    """Returns the final validation loss, divided by that of uncompressed bf16 training."""
     overrides = {"compressed": {},
                  "reference": {"compression.ratio": 1, "training.precision": "bf16"}}
     for name, settings in overrides.items():
@@ -48,9 +46,30 @@ def test_default_compression_loses_at_most_three_percent_or_gives_a_notice(run):
     assert [process.wait(3600) for process in run.processes] == [0, 0]
     loss, reference_loss = (read_commits(run.directory / name)[-1]["validation_loss"]
                             for name in overrides)
+    return loss / reference_loss
+
+
+@long_test
+def test_default_compression_loses_at_most_three_percent_or_gives_a_notice(run):
+    write_text_shards(run)
+    configure_default_compression(run, {
+        "model.hidden_size": 64, "model.intermediate_size": 256, "model.num_attention_heads": 1,
+        "model.layers_per_stage": [1] * 4, "training.steps": 1600, "training.microbatches": 2,
+        "training.validate_every": 0, "training.validation_microbatches": 256,
+        "checkpoint.commit_every": 100, "training.seed": 1})
+    loss_ratio = compute_loss_ratio(run)
     has_notice = "Notice" in (run.directory / "compressed.log").read_text()
     with expect_failure("L1"):
-        assert loss <= 1.03 * reference_loss or has_notice
+        assert loss_ratio <= 1.03 or has_notice
+
+
+@long_test
+def test_standard_model_of_width_128_loses_at_most_three_percent(run):
+    write_text_shards(run)
+    configure_default_compression(run, STANDARD_MODEL_RUN)
+    loss_ratio = compute_loss_ratio(run)
+    with expect_failure("L3"):
+        assert loss_ratio <= 1.03
 
 
 def test_reported_ratio_counts_validation_messages(run):
