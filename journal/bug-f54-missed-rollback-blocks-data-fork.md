@@ -9,3 +9,5 @@
 **Fix.** Both comparisons use `MatchesStoredFork`, which includes the data.
 
 **Test.** `test_worker_that_missed_a_rollback_forks_to_new_data`.
+
+**Undone.** This fix caused F60, which is worse. The test is expected to fail.

@@ -7,8 +7,8 @@
 **Cause.** A codec version's factors are packed for the model's precision, which its bytes do not hold. The origin's version for that step stayed packed
 for the parent's precision in memory, but was packed for the fork's after a load. Release 0.3.0 has the same code.
 
-**Fix.** An update packs every version that it keeps for its own precision. Forks without `update_delay` keep their digests. Of the two results that such a
-delayed fork had in 0.3.0, that of the load remains. A stored fork with the other one continues from its checkpoints, but cannot replay that step.
+**Fix.** A delayed fork packs its origin's versions for its own precision. A first attempt did that only in the update, and failed 17 seeds, because
+the second step's tasks can also run on the origin. Forks without `update_delay` keep their digests. A stored delayed one continues from its checkpoints, but cannot replay from its origin.
 Keeping that too needs a setting with a `legacy_value`, which is not built.
 
 **Test.** `test_fork_to_another_precision_replays_from_its_first_step`.

@@ -50,15 +50,18 @@ Each fixed or attempted bug has a file `bug-ID-*.md`, which also names the limit
 |F43|fixed|P43|An unreadable TensorBoard file or `commits.jsonl` blocks a fork|
 |F44|fixed|P42|A fork's disk check fails if a checkpoint is deleted meanwhile|
 |F45|fixed|P43|Commands are refused a connection during a switch|
-|F50|fixed|P44|`--fork-at` waits without limit if a stage has only guest replicas|
+|F50|open|P44|`--fork-at` waits without limit if a stage has only guest replicas|
 |F51|fixed|P45|A return to earlier `data.*` options is silently ignored|
 |F52|fixed|P44, P87|A new `--fork-at N --set data.train=B` counts as used, and training continues on the earlier data|
 |F53|open|P39, P92|`--fork-at N` and `--step N` take an expired step in `parents/` instead of the abandoned pin of that step|
-|F54|fixed|P44|A worker that missed a rollback to step N blocks a fork of the data at N|
+|F54|open|P44|A worker that missed a rollback to step N blocks a fork of the data at N|
 |F55|fixed|P44|An empty replacement of stage 0 with `--fork-at` waits without limit beside running workers|
 |F56|fixed|B1, P42|`fork` through a worker that waits for its data rolls the cluster back|
 |F57|partly fixed|P116|`launch` with only stale workers silently recomputes commits|
 |F58|fixed|P1|With `update_delay`, the second step of a fork to another precision depends on a restart|
+|F60|fixed|B1, P87|A joiner with the cluster's `--fork-at` and an incomplete copy of the data rolls the cluster back|
+|F61|fixed|P21, P41|A stale worker with a guest stage forks alone|
+|F62|open|P53|After a downgrade to 0.3.0 and a fork there, a stale `run.backup.json` makes the directory be refused|
 |M1|fixed|P13|Workers exit 0 with the final step in one site if the other's disks are full. Releasing the first site loses the model|
 |M2|fixed|P13, P111|Without any fault, a small site's worker stores 8 stages instead of 3 and fills its disk, and M1 follows|
 |M3|fixed|P13|A site that was away at the end exits 0 without the final step, after the manual's own recovery|
@@ -105,11 +108,12 @@ Each fixed or attempted bug has a file `bug-ID-*.md`, which also names the limit
 |M44|fixed|P7|A stop's commit outside the commit interval is not copied again|
 |M45|fixed|P13|The end of a run does not name a snapshot that nobody can read|
 |M46|open|P13|The last line can list a site whose disk failed a second earlier|
-|M47|partly fixed|P34|By reading: a `metadata` file that is unreadable for over 10 s loses its exclusions|
+|M47|partly fixed|P34|A `metadata` file that is unreadable for over 10 s loses its exclusions|
 |M50|fixed|P13|After two restarts, an emptied site exits 0 without the final step|
 |M51|fixed|P13|On a finished directory of 0.3.0, a worker names its own site as the only holder|
 |M52|fixed|P14|A damaged abandoned pin prevents the end of the run|
 |M53|fixed|P13, P94|A damaged tokenizer is replicated, and counts as a mirror|
+|M60|open|P38|A read error on `retention` during a change of `[checkpoint]` deletes the newest snapshot without a pin|
 |A1|fixed|B4|A read error on one worker's token file makes every worker exit 1. Known: so do two unrelated transient errors of one microbatch|
 |A2|fixed|B4|One worker's hung token read, or hung compute thread, stalls the run without limit|
 |A3|fixed|B4, P27|A stage whose only replica is a guest is lost at a restart or a fork, and the run stalls for good|
@@ -142,6 +146,7 @@ Each fixed or attempted bug has a file `bug-ID-*.md`, which also names the limit
 |A30|partly fixed|B4|A new worker waits for commit records on a hung disk|
 |A50|fixed|P26|Workers that retry their data start a new run on partly copied files|
 |A51|open|B4|After a fork, the run waits 10 minutes for a worker whose jobs are known to hang|
+|A60|open|B4|Closing the controlling terminal ends the process with `SIGHUP`|
 |S1|fixed|P66|After a restart, a run that cannot commit never becomes overdue, so the manual's paging rule never fires. A worker that waits for its data reports health|
 |S2|partly fixed|P67, P68|A restart or a fork forgets the workers that are down: with a dead site, `farpipe_healthy` is 1. A dead worker also vanishes if a live one has the same private address|
 |S3|partly fixed|P65|Known: an emptied worker reports old commits in the phase `training`, and a standby shows as `catching_up`. `fork` lists running workers as absent|

@@ -149,7 +149,7 @@ add noise. `test_pytorch_reference.py` is the test of the requirement that gradi
 | `test_exported_tokenizers_give_the_ids_of_training` | Documents lack the start token that a `tokenizer.json` adds, which asserted T12 | One such tokenizer has the old check with `--start-token ""`. With the other, every document and the export have the start token | Not yet done |
 | `check_exports`, `test_pretrained_model_keeps_its_loss_and_its_tokenizer` | The export loads with the checkpoint's tokenizer class, which replaces the rules that training used (T6) | It equals the checkpoint as the class that keeps those rules loads it, in the same fields. `check_exports` also compares the IDs of a text and a chat with the checkpoint's AutoTokenizer | Not yet done |
 | `check_exports`, the new model | `tokenizer.json` is unchanged, so it adds a start token that the data lacks (T8) | It is unchanged, except that it has no post-processor | Not yet done |
-| `RandomMirrorTest`, at the end of a run | Every retained step survives the release of any site | The same, except for the steps that the worker's last line names as not mirrored. In seed 28 a snapshot's only disk has failed; the line did not name it, which is fixed | Not yet done |
+| `RandomMirrorTest`, at the end of a run | Every retained step survives the release of any site | The same, except for the steps that the worker's last line names as not mirrored. In seed 28 a snapshot's only disk has failed; the line did not name it, which is fixed | A model's review: rejected. It excuses a step if one holder failed instead of all, counts full and repaired disks, and can exempt the final step |
 | `MirrorTest.ASlowDiskMirrorsPinsWhileTheRunAdvances` | Passed without the fix of M17 | `test_slow_disks_mirror_pins_while_the_run_advances`, on real processes | A model's review: accepted |
 | `delta_coding_test` | Its sample message fills `validation_routes` | It fills `audits`, which has the former type of that field. The assertions are the same | A model's review: accepted |
 | `SafetyChecker::ReadDurableLog` | A log ends at its first damaged record, which asserted M13 | A log may lack only a record that the injector damaged: in that log, or in another before this one had the step (seed 1838, where a new worker copies the only log). Every record is still compared with the trainer's | Not yet done |
@@ -165,7 +165,7 @@ add noise. `test_pytorch_reference.py` is the test of the requirement that gradi
 | `test_exported_tokenizers_give_the_ids_of_training` | Documents lack the start token that a `tokenizer.json` adds, which asserted T12 | One such tokenizer has the old check with `--start-token ""`. With the other, every document and the export have the start token | Not yet done |
 | `check_exports`, `test_pretrained_model_keeps_its_loss_and_its_tokenizer` | The export loads with the checkpoint's tokenizer class, which replaces the rules that training used (T6) | It equals the checkpoint as the class that keeps those rules loads it, in the same fields | Not yet done |
 | `check_exports`, the new model | `tokenizer.json` is unchanged, so it adds a start token that the data lacks (T8) | It is unchanged, except that it has no post-processor | Not yet done |
-| `RandomMirrorTest`, at the end of a run | Every retained step survives the release of any site | The same, except for the steps that the worker's last line names as not mirrored, if each missing stage has a holder that the test had killed, isolated or given a disk fault, and had not repaired 10 s before the final commit. An independent check rejected the first version, which lacked that condition. The seeds rose from 20 to 30. In seed 28 a snapshot's only disk has failed; the line did not name it, which is fixed | Not yet done |
+| `RandomMirrorTest`, at the end of a run | Every retained step survives the release of any site | The same, except for the steps that the worker's last line names as not mirrored, if each missing stage has a holder that the test had killed, isolated or given a disk fault, and had not repaired 10 s before the final commit. An independent check rejected the first version, which lacked that condition. The seeds rose from 20 to 30. In seed 28 a snapshot's only disk has failed; the line did not name it, which is fixed | A model's review: rejected. It excuses a step if one holder failed instead of all, counts full and repaired disks, and can exempt the final step |
 | `MirrorTest.ASlowDiskMirrorsPinsWhileTheRunAdvances` | Passed without the fix of M17 | `test_slow_disks_mirror_pins_while_the_run_advances`, on real processes | Not yet done |
 | `delta_coding_test` | Its sample message fills `validation_routes` | It fills `audits`, which has the former type of that field. The assertions are the same | Not yet done |
 | `test_fork_without_a_step_never_rolls_back`, `test_fork_during_a_stop_changes_nothing` (both new) | Each failed once because its set-up raced: the stage still had a holder, or the stop had nothing to save | The set-ups establish those conditions without a race. The assertions are unchanged | A model's review: accepted, as strict. Both pass with the fixes and fail with 0.3.0, which accepts the dry runs of both forks. The second set-up stays at computed step 19 and commit 15. The first now asks a restarted worker, so it no longer covers one that saw the holders leave |

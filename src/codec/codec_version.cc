@@ -36,10 +36,7 @@ Matrix<float> ProjectTokenMeans(const VersionSource& source, ThreadPool& pool) {
 
 CodecVersion::CodecVersion(const CodecContext& context, Step step, SharedBytes bytes,
                            ThreadPool& pool)
-    : step_(step),
-      model_format_(context.model_format),
-      bytes_(std::move(bytes)),
-      digest_(ComputeDigest(bytes_.span())) {
+    : step_(step), bytes_(std::move(bytes)), digest_(ComputeDigest(bytes_.span())) {
   const ScopedFlushToZero flush_to_zero;
   ByteReader reader = OpenEnvelope(bytes_.span(), context.GetAddress(EnvelopeKind::kVersion, step));
   const int bit_count = context.layout.sync_bits;

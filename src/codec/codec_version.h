@@ -22,7 +22,6 @@ class CodecVersion {
   CodecVersion(const CodecContext& context, Step step, SharedBytes bytes, ThreadPool& pool);
 
   Step step() const { return step_; }
-  NumberFormat model_format() const { return model_format_; }
   Digest digest() const { return digest_; }
   const SharedBytes& bytes() const { return bytes_; }
   double orthogonality_error() const { return orthogonality_error_; }
@@ -51,7 +50,6 @@ class CodecVersion {
   void PackFactors(const CodecContext& context, ThreadPool& pool);
 
   Step step_;
-  NumberFormat model_format_;  // For which the factors are packed.
   SharedBytes bytes_;
   Digest digest_;
   double orthogonality_error_ = 0;

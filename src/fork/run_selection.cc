@@ -407,8 +407,10 @@ WorkerRun SelectWorkerRun(Config config, const RunHistory& history, const fs::pa
     }
     return {CompleteForNewRun(std::move(config)), wait};
   }
-  const bool is_used = HasUsedForkArguments(request, history, /*is_worker=*/true) ||
-                       (is_switching && MatchesStoredFork(request, history, history.size() - 1));
+  // A joiner's data may be an incomplete copy, which is no request for a fork.
+  const bool is_used =
+      HasUsedForkArguments(request, history, /*is_worker=*/true) ||
+      (is_switching && fork_step && MatchesForkArguments(history.back(), config, *fork_step));
   const bool has_data = fork_step && !is_used && home_stage <= 0 && request.ReadData(history);
   const bool is_replaced = is_used && !is_switching && RepeatsReplacedArguments(request, history);
   if (!is_replaced && request.MatchesAny(fork_step && !is_used ? ListRunsSinceLastStart(history)

@@ -34,6 +34,11 @@ StatePtr ConvertParentState(const StageContext& context, const StageContext& par
   if (context.output_codec && !context.output_codec->SharesStates(*parent_context.output_codec)) {
     codec_state =
         context.output_codec->ConvertState(*parent_context.output_codec, *parent.codec_state, pool);
+  } else if (context.output_codec && context.definition->training.update_delay > 0 &&
+             context.shape.number_format != parent_context.shape.number_format) {
+    // A version is packed for one precision. The delayed one must equal that of a loaded next
+    // state.
+    codec_state = context.output_codec->DecodeState(GetCodecStateBytes(*codec_state), pool);
   }
   Bytes feedback(parent.feedback.span().begin(), parent.feedback.span().end());
   if (context.input_codec && !context.input_codec->SharesStates(*parent_context.input_codec)) {

@@ -8,7 +8,6 @@
 #include "fork/fork_changes.h"
 #include "fork/run_selection.h"
 #include "monitor/run_locator.h"
-#include "protocol/storage/node_metadata.h"
 #include "stage/run_inputs.h"
 #include "store/run_files.h"
 #include "worker/startup_state.h"
@@ -51,14 +50,10 @@ ForkSurvey ReadForkSurvey(const WorkerOptions& options, Step fork_step) {
       return survey;
     }
     survey.run_id = history.back().run_id;
-    const StoreReader reader(GetPosixFileSystem(), options.state_directory);
-    survey.AddWorker(options.stage, ReadInventory(reader));
+    survey.AddWorker(options.stage,
+                     ReadInventory(StoreReader(GetPosixFileSystem(), options.state_directory)));
     if (const auto digest = ReadRecordedTokenizer(options.state_directory).FindDigest()) {
       survey.tokenizer_digests = {*digest};
-    }
-    if (const auto metadata = reader.ReadMetadata()) {
-      std::ranges::copy(NodeMetadata::ParseGuestStages(metadata->content),
-                        std::back_inserter(survey.covered_stages));
     }
   } catch (const Error&) {
     // The forking worker reports the stages that it has no answer for.

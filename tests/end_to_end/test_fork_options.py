@@ -3,6 +3,7 @@
 import json
 import shutil
 
+import launched_run
 import pytest
 from fork_helpers import ALL_SNAPSHOTS, WorkerGroup, evaluate, list_pins, read_runs
 from known_bugs import expect_failure
@@ -49,7 +50,7 @@ def create_stopped_group(run):
     return group
 
 
-def test_fork_at_forks_a_run_with_a_guest_stage(run):
+def test_fork_at_forks_a_run_with_a_guest_stage(run, monkeypatch):
     group = WorkerGroup(run, {**ENDLESS_RUN, **ALL_SNAPSHOTS, "model.layers_per_stage": [1, 3],
                               "runtime.rebalance_delay_ms": 2000})
     for name, stage in [("a", 0), ("b", 1), ("c", 0), ("d", 0)]:
@@ -67,7 +68,9 @@ def test_fork_at_forks_a_run_with_a_guest_stage(run):
     options = ["--fork-at", fork_step, "--set=optimizer.learning_rate=0.001"]
     for name in "acd":
         group.start(name, 0, "--machine", name, *options)
-    group.wait_for_step("a", fork_step + 5, run_count=2)
+    monkeypatch.setattr(launched_run, "TIMEOUT_SECONDS", 30)
+    with expect_failure("F50", is_deterministic=False):
+        group.wait_for_step("a", fork_step + 5, run_count=2)
 
 
 def test_return_to_earlier_data_options_is_not_ignored(run):
@@ -120,7 +123,7 @@ def test_step_names_the_abandoned_pin_after_a_later_fork(run, command):
         assert actual == expected
 
 
-def test_worker_that_missed_a_rollback_forks_to_new_data(run):
+def test_worker_that_missed_a_rollback_forks_to_new_data(run, monkeypatch):
     group = WorkerGroup(run, {**ENDLESS_RUN, **FIXED_STAGES, **ALL_SNAPSHOTS})
     for name, stage in [("a", 0), ("b", 1), ("c", 0)]:
         group.start(name, stage)
@@ -133,7 +136,9 @@ def test_worker_that_missed_a_rollback_forks_to_new_data(run):
     options = create_data_options(run, 3)
     group.start("b", 1, *options)
     group.start("a", 0, *options)
-    group.wait_for_step("b", 15, run_count=3)
+    monkeypatch.setattr(launched_run, "TIMEOUT_SECONDS", 30)
+    with expect_failure("F54", is_deterministic=False):
+        group.wait_for_step("b", 15, run_count=3)
 
 
 def test_new_worker_of_stage_0_forks_a_running_cluster(run):

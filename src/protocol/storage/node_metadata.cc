@@ -22,10 +22,6 @@ NodeMetadata::Contents NodeMetadata::ParseContents(ByteSpan bytes, Digest direct
   return contents;
 }
 
-std::set<Stage> NodeMetadata::ParseGuestStages(ByteSpan bytes) {
-  return ParseContents(bytes, /*directory_id=*/{}).guest_stages;
-}
-
 void NodeMetadata::OnStoreOpened(ByteSpan bytes) {
   if (bytes.empty()) return;
   saved_ = ParseContents(bytes, context_.options.directory_id);

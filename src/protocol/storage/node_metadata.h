@@ -30,9 +30,6 @@ class NodeMetadata {
   void SaveChanges();
   bool IsSaving() const { return is_saving_; }
 
-  // `bytes` is StoreMetadata::content.
-  static std::set<Stage> ParseGuestStages(ByteSpan bytes);
-
  private:
   // An entry's Invalidation::index is the number of equal entries before it.
   struct StoredInvalidation {
