@@ -256,7 +256,8 @@ def test_workers_commit_while_their_launcher_is_suspended(run):
 
     def has_advanced():
         return len(run.read_events("s0a", "commit")) >= expected_count
-    wait_until(lambda: has_advanced() or run.read_status().get("phase") == "stalled",
-               "the run advances or stalls")
     with expect_failure("A14"):
+        # A blocked run is not always in the phase "stalled", so the timeout shows the bug too.
+        wait_until(lambda: has_advanced() or run.read_status().get("phase") == "stalled",
+                   "the run advances or stalls")
         assert has_advanced()
