@@ -10,4 +10,6 @@
 
 **Test.** `test_worker_that_missed_a_rollback_forks_to_new_data`.
 
-**Undone.** This fix caused F60, which is worse. The test is expected to fail.
+**Undone.** This fix caused F60, which is worse.
+
+**Second fix.** Other data counts as a request only if no start has made a fork with these arguments, and the directory has itself used the adopted run's data. A new worker, or one that missed a fork of the data, has not, so its faulty copy never forks. The worker then does what it would have done had it not missed the rollback.

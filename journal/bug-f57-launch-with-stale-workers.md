@@ -6,6 +6,6 @@
 
 **Cause.** `CheckClusterCanResume` checked nothing if every worker had a directory.
 
-**Fix.** If other workers' directories hold a complete commit more than 8 steps beyond every checkpoint of the listed workers, `launch` refuses. A smaller lag is still computed again, so that workers can be removed after a crash. The check does not compare each stage separately.
+**Fix.** If other workers' directories hold a complete commit more than 8 steps beyond the listed workers' newest checkpoint of some stage in the current line, `launch` refuses. A smaller lag is still computed again, so that workers can be removed after a crash. `launch` says so, and the digests are the same.
 
-**Test.** `test_launch_with_stale_workers_does_not_recompute_commits`.
+**Test.** `test_launch_with_stale_workers_does_not_recompute_commits`, `test_launch_refuses_workers_of_which_one_stage_is_stale`.

@@ -6,6 +6,6 @@
 
 **Cause.** An unreadable file counts as damaged, so that it does not prevent a resume (M20).
 
-**Fix.** In part: the read is retried for 10 s. A longer error still loses them, unless a peer has them.
+**Fix.** The read is retried for 10 s. Metadata with exclusions or suspects is also written to `audit_findings`, which replaces a missing, damaged or unreadable `metadata`. Cost: a second write, only in runs with findings. If both files fail, only peers have the exclusions.
 
-**Test.** The test that is marked `expect_failure("M47")` shows what remains.
+**Test.** `test_exclusion_survives_temporarily_unreadable_metadata`.

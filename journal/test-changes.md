@@ -171,3 +171,5 @@ add noise. `test_pytorch_reference.py` is the test of the requirement that gradi
 | `test_fork_without_a_step_never_rolls_back`, `test_fork_during_a_stop_changes_nothing` (both new) | Each failed once because its set-up raced: the stage still had a holder, or the stop had nothing to save | The set-ups establish those conditions without a race. The assertions are unchanged | A model's review: accepted, as strict. Both pass with the fixes and fail with 0.3.0, which accepts the dry runs of both forks. The second set-up stays at computed step 19 and commit 15. The first now asks a restarted worker, so it no longer covers one that saw the holders leave |
 | `test_export_has_the_chat_template_of_its_step` (new; T50), against the finder's version | Without the undo, the run starts on chats, and the fork to another template must succeed. The expected failure may pass | Both cases start on plain text, and must fail. `test_fork_between_chat_templates_is_refused` has the start on chats | A model's review: accepted, as strict about the exported template, which is still compared in all three cases. One expectation is reversed: the fork between chats with different templates must now be refused, so users cannot make it. T50 stays open for the other two |
 | `test_workers_commit_while_their_launcher_is_suspended` (new) | Failed outside its mark when A14 blocked the run without the phase `stalled` | That wait is inside the mark. The timeout and the assertion are unchanged | Not yet done |
+| `RandomMirrorTest`, at the end of a run | The rejected exemption above | A named step is exempt only if it precedes the final step, and every holder of every missing stage is killed, cut off from the reporter or has a failing disk at the time of the check. Full and repaired disks do not count. Same seeds and schedules | Not yet done |
+| `test_fork_of_release_030_resumes_after_a_second_upgrade` | Skipped without a binary of 0.3.0 | Restores the stale backup that 0.3.0 leaves, so that it always runs, also without `run.json` | Not yet done |

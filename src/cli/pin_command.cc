@@ -212,22 +212,50 @@ std::string DescribeUnsharedChange(const Path& directory, size_t pin_count,
 }
 
 // Until then, the change is lost with the worker's machine, or one of `steps` expires elsewhere.
-void WaitUntilShared(std::vector<Path> directories, size_t pin_count,
-                     const std::vector<Step>& steps) {
+// Returns those of `steps` that no worker of the run stores in full.
+std::vector<Step> WaitUntilShared(std::vector<Path> directories, size_t pin_count,
+                                  std::vector<Step> steps) {
   constexpr std::chrono::seconds kTimeout{10};
   std::erase_if(directories, [](const Path& path) { return !exists(path / kAddressFileName); });
-  if (directories.empty()) return;
+  if (directories.empty()) return {};
   std::partition(directories.begin(), directories.end(), IsWorkerRunning);
   const Path& directory = directories.front();
   const auto deadline = std::chrono::steady_clock::now() + kTimeout;
   for (std::string cause; !(cause = DescribeUnsharedChange(directory, pin_count, steps)).empty();) {
-    if (!IsWorkerRunning(directory) || std::chrono::steady_clock::now() > deadline) {
-      return fmt::print(stderr,
-                        "farpipe: warning: {}; they learn it when they reach the worker of {}\n",
-                        cause, directory.string());
+    const bool is_running = IsWorkerRunning(directory);
+    if (!is_running || std::chrono::steady_clock::now() > deadline) {
+      const SharedPins shared = RetentionFiles(GetPosixFileSystem(), directory).ReadSharedPins();
+      std::erase_if(steps, [&](Step step) { return !shared.incomplete_steps.contains(step); });
+      if (is_running && shared.surveyed_count >= pin_count && !steps.empty()) return steps;
+      fmt::print(stderr, "farpipe: warning: {}; they learn it when they reach the worker of {}\n",
+                 cause, directory.string());
+      break;
     }
     std::this_thread::sleep_for(std::chrono::milliseconds(20));
   }
+  return {};
+}
+
+void WritePins(const std::vector<Path>& directories, const PinSet& pins) {
+  for (const Path& directory : directories) {
+    const FileOwnerScope owner(FindWorkerOwnedPath(directory));
+    RetentionFiles(GetPosixFileSystem(), directory).AddPins(pins);
+  }
+}
+
+// Removes the pins of `missing_steps` among `changes`, and throws Error. Earlier pins remain.
+void RefuseMissingSteps(const std::vector<Path>& directories, const PinSet& changes,
+                        const std::vector<Step>& missing_steps) {
+  if (missing_steps.empty()) return;
+  PinSet removals;
+  for (const Pin& pin : changes) {
+    if (std::ranges::count(missing_steps, Step(pin.step)) > 0) removals.insert(CreateRemoval(pin));
+  }
+  WritePins(directories, removals);
+  throw Error(
+      "cannot pin step {}: all workers are reachable, but none has reported a checkpoint of some "
+      "stage of it",
+      fmt::join(missing_steps, ", "));
 }
 
 void RunPin(const PinOptions& options) {
@@ -235,18 +263,17 @@ void RunPin(const PinOptions& options) {
   for (const Path& directory : directories) CompleteSwitch(directory);
   StoredSteps stored = ReadStoredSteps(directories);
   stored.cluster_policy = ReadClusterPolicy(options, stored.history);
-  stored.pins.merge(CreateChanges(options, stored));
+  const PinSet changes = CreateChanges(options, stored);
+  stored.pins.insert(changes.begin(), changes.end());
   if (options.removes || !options.steps.empty()) {
-    for (const Path& directory : directories) {
-      const FileOwnerScope owner(FindWorkerOwnedPath(directory));
-      RetentionFiles(GetPosixFileSystem(), directory).AddPins(stored.pins);
-    }
+    WritePins(directories, stored.pins);
     std::vector<Step> remote_steps(options.steps.begin(), options.steps.end());
     std::erase_if(remote_steps, [&](Step step) {
       return options.removes || stored.stages[step].size() == stored.stage_count;
     });
     if (directories.size() == 1 || !remote_steps.empty()) {
-      WaitUntilShared(directories, stored.pins.size(), remote_steps);
+      RefuseMissingSteps(directories, changes,
+                         WaitUntilShared(directories, stored.pins.size(), remote_steps));
     }
   }
   // A running worker may have deleted a checkpoint meanwhile, so the directories are read again.

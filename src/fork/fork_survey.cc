@@ -1,5 +1,6 @@
 #include "fork/fork_survey.h"
 
+#include <algorithm>
 #include <set>
 
 #include "base/serialize.h"
@@ -28,6 +29,9 @@ void ForkSurvey::AddWorker(int home_stage, CheckpointInventory stored) {
   Step last_step;
   for (const CommitRecord& record : stored.commits) last_step = std::max(last_step, record.step);
   std::erase_if(stored.states, [&](const StateInfo& state) { return state.step != fork_step; });
+  std::erase_if(stored.retained_digests, [&](Digest digest) {
+    return std::ranges::count(stored.states, digest, &StateInfo::digest) == 0;
+  });
   std::erase_if(stored.commits, [&](const CommitRecord& record) {
     return record.step != fork_step && record.step != last_step;
   });
@@ -42,6 +46,7 @@ void ForkSurvey::MergeSurvey(const ForkSurvey& other) {
   if (other.run_id != run_id && other.run_id != Digest()) return;
   AppendMissingValues(covered_stages, other.covered_stages);
   AppendMissingValues(inventory.states, other.inventory.states);
+  AppendMissingValues(inventory.retained_digests, other.inventory.retained_digests);
   AppendMissingValues(inventory.commits, other.inventory.commits);
   AppendMissingValues(inventory.parent_commits, other.inventory.parent_commits);
   AppendMissingValues(tokenizer_digests, other.tokenizer_digests);

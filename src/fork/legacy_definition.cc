@@ -1,6 +1,7 @@
 #include "fork/legacy_definition.h"
 
 #include "fork/stored_mixtures.h"
+#include "stage/stage_state.h"
 #include "store/run_files.h"
 #include "store/state_directories.h"
 
@@ -8,6 +9,10 @@ namespace farpipe {
 namespace {
 
 namespace fs = std::filesystem;
+
+bool IsInitialWeightsLine(const std::string& line) {
+  return line.starts_with("initial_weights = ");
+}
 
 // Combines resolved_config.toml with the metadata's run ID and the initial weights of `reported`.
 // Returns no run if a file is missing or damaged.
@@ -18,9 +23,7 @@ RunHistory ReadResolvedRun(const fs::path& directory, const RunHistory& reported
   std::ranges::copy(ListGivenSettings(ReadConfig(directory / kResolvedConfigName, {})),
                     std::back_inserter(lines));
   for (const RunRecord& run : reported) {
-    std::ranges::copy_if(run.definition, std::back_inserter(lines), [](const std::string& line) {
-      return line.starts_with("initial_weights = ");
-    });
+    std::ranges::copy_if(run.definition, std::back_inserter(lines), IsInitialWeightsLine);
   }
   for (const fs::path& path : ListStateDirectories(GetPosixFileSystem(), directory)) {
     if (const auto metadata = StoreReader(GetPosixFileSystem(), path).ReadMetadata()) {
@@ -29,6 +32,23 @@ RunHistory ReadResolvedRun(const fs::path& directory, const RunHistory& reported
   }
   return {};
 } catch (const Error&) {
+  return {};
+}
+
+// Returns the run of the first intact checkpoint, or no run.
+RunHistory ReadCheckpointRun(const fs::path& directory) {
+  FileSystem& file_system = GetPosixFileSystem();
+  for (const fs::path& state_directory : ListStateDirectories(file_system, directory)) {
+    for (const fs::path& path : StoreReader(file_system, state_directory).ListCheckpointPaths()) {
+      try {
+        const SharedBytes state = ReadCheckpointFile(file_system, path).state_bytes;
+        return {{ParseStateInfo(state.span()).run_id,
+                 ListDefinition(ReadStateDefinition(state.span()))}};
+      } catch (const Error&) {
+        continue;
+      }
+    }
+  }
   return {};
 }
 
@@ -46,15 +66,20 @@ bool RepairLegacyDefinition(const fs::path& output_directory, const DataConfig& 
   if (output_directory.empty() || history.size() > 1 || ReadRunBackup(output_directory))
     return true;
   const RunHistory resolved = ReadResolvedRun(output_directory, history);
-  if (resolved.empty()) return true;
-  if (!history.empty() && history.front().definition == resolved.front().definition &&
-      history.front().run_id == resolved.front().run_id) {
+  const bool are_equal = !history.empty() && !resolved.empty() &&
+                         history.front().definition == resolved.front().definition &&
+                         history.front().run_id == resolved.front().run_id;
+  // resolved_config.toml does not confirm the digest of the initial weights.
+  if (are_equal && std::ranges::none_of(history.front().definition, IsInitialWeightsLine))
     return true;
-  }
   if (MatchesRunId(output_directory, data, history)) return true;
-  if (!MatchesRunId(output_directory, data, resolved)) return false;
-  history = resolved;
-  return true;
+  const auto adopt_run = [&](const RunHistory& candidate) {
+    if (!MatchesRunId(output_directory, data, candidate)) return false;
+    history = candidate;
+    return true;
+  };
+  return adopt_run(resolved) || adopt_run(ReadCheckpointRun(output_directory)) || are_equal ||
+         resolved.empty();
 }
 
 }  // namespace farpipe

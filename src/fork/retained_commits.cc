@@ -45,10 +45,11 @@ RetainedCommits::RetainedCommits(std::vector<CheckpointInventory> inventories,
     const CommitRecord& record = commit.record;
     if (commit.run_index == current_index) {
       last_step_ = std::max(last_step_, record.step);
-    } else if (record.step <= last_step_ || pins.contains(record.step)) {
+    } else if (record.step <= last_step_) {
       continue;
     }
-    if (is_retained(record)) commits_.try_emplace(record.step, commit);
+    if (is_retained(record) && !pins.contains(record.step))
+      commits_.try_emplace(record.step, commit);
   }
 }
 

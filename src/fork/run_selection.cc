@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/log_output.h"
+#include "data/mixture_record.h"
 #include "fork/directory_check.h"
 #include "fork/fork_arguments.h"
 #include "fork/fork_definition.h"
@@ -153,6 +154,25 @@ bool HasUsedForkArguments(const RunRequest& request, const RunHistory& history, 
   return false;
 }
 
+// Whether the fork that a worker has just adopted is the one that its --fork-at requests. Its data
+// may be a faulty copy of that fork's, so other data disproves this only if no start has made such
+// a fork, and the directory has itself used the data that the command now replaces.
+bool HasAdoptedRequestedFork(const RunRequest& request, const RunHistory& history) {
+  const auto matches_arguments = [&](const RunRecord& run) {
+    return request.fork_step && MatchesForkArguments(run, request.config, *request.fork_step);
+  };
+  if (!matches_arguments(history.back())) return false;
+  return std::ranges::any_of(
+             history,
+             [&](const RunRecord& run) { return !run.is_live && matches_arguments(run); }) ||
+         std::ranges::none_of(ReadMixtureRecords(request.directory),
+                              [&](const auto& record) {
+                                const auto& [digest, mixture] = record;
+                                return HasData(history.back(), digest);
+                              }) ||
+         MatchesStoredFork(request, history, history.size() - 1);
+}
+
 // Whether new arguments, which match a stored fork by their settings, may name other data.
 bool MayRequestOtherData(RunRequest request, const RunHistory& history) {
   if (!request.fork_step || request.data_digest || HasRecordedArguments(request, history)) {
@@ -261,16 +281,22 @@ std::optional<std::string> DescribeWorkerDataMismatch(const RunRequest& request,
   return error.what();
 }
 
-// `launch` starts only the workers of [cluster], and each reads only its own directory.
-void CheckClusterHoldsCommit(const ClusterConfig& cluster, const fs::path& output_directory,
-                             const CommitRecord& record) {
-  const fs::path workers_directory = output_directory / kWorkersDirectoryName;
-  if (!fs::exists(workers_directory)) return;
+std::set<Digest> ListClusterStates(const ClusterConfig& cluster,
+                                   const fs::path& workers_directory) {
   std::set<Digest> digests;
   for (const WorkerConfig& worker : cluster.workers) {
     const StoreReader reader(GetPosixFileSystem(), workers_directory / worker.name);
     for (const StateInfo& state : ReadInventory(reader).states) digests.insert(state.digest);
   }
+  return digests;
+}
+
+// `launch` starts only the workers of [cluster], and each reads only its own directory.
+void CheckClusterHoldsCommit(const ClusterConfig& cluster, const fs::path& output_directory,
+                             const CommitRecord& record) {
+  const fs::path workers_directory = output_directory / kWorkersDirectoryName;
+  if (!fs::exists(workers_directory)) return;
+  const std::set<Digest> digests = ListClusterStates(cluster, workers_directory);
   for (size_t stage = 0; stage < record.state_digests.size(); ++stage) {
     if (cluster.workers.empty() || digests.contains(record.state_digests[stage])) continue;
     throw Error(
@@ -280,20 +306,39 @@ void CheckClusterHoldsCommit(const ClusterConfig& cluster, const fs::path& outpu
   }
 }
 
-void CheckClusterIsCurrent(const ClusterConfig& cluster, const fs::path& workers_directory,
-                           Step last_step) {
-  Step cluster_step;
-  for (const WorkerConfig& worker : cluster.workers) {
-    const StoreReader reader(GetPosixFileSystem(), workers_directory / worker.name);
-    for (const StateInfo& state : ReadInventory(reader).states) {
-      cluster_step = std::max(cluster_step, state.step);
+// Returns the minimum over the stages of the newest committed step that the workers of `cluster`
+// hold. A step that a rollback has abandoned does not count.
+Step FindClusterStep(const ClusterConfig& cluster, const fs::path& output_directory,
+                     size_t stage_count) {
+  std::vector<CheckpointInventory> inventories = ReadInventories(output_directory);
+  AlignInventories(inventories);
+  const std::set<Digest> digests =
+      ListClusterStates(cluster, output_directory / kWorkersDirectoryName);
+  std::vector<Step> stage_steps(stage_count);
+  for (const CheckpointInventory& inventory : inventories) {
+    for (const CommitRecord& record : inventory.commits) {
+      for (size_t stage = 0; stage < std::min(stage_count, record.state_digests.size()); ++stage) {
+        if (digests.contains(record.state_digests[stage]))
+          stage_steps[stage] = std::max(stage_steps[stage], record.step);
+      }
     }
   }
-  if (last_step.value() <= cluster_step.value() + kMaxRecomputedStepCount) return;
-  throw Error(
-      "the run has committed step {}, but the workers of cluster.workers hold no step after {}; "
-      "add the other workers of {} until these have caught up",
-      last_step, cluster_step, workers_directory.string());
+  return std::ranges::min(stage_steps);
+}
+
+void CheckClusterIsCurrent(const ClusterConfig& cluster, const fs::path& output_directory,
+                           const CommitRecord& record) {
+  const Step cluster_step = FindClusterStep(cluster, output_directory, record.state_digests.size());
+  if (cluster_step >= record.step) return;
+  const std::string description = fmt::format(
+      "the run has committed step {}, but the workers of cluster.workers hold no step after {} of "
+      "some stage",
+      record.step, cluster_step);
+  if (record.step - cluster_step > kMaxRecomputedStepCount) {
+    throw Error("{}; add the other workers of {} until these have caught up", description,
+                (output_directory / kWorkersDirectoryName).string());
+  }
+  LogToStderr("farpipe: note: {}; they compute the same steps again", description);
 }
 
 // Renamed or stale workers would silently compute committed steps again.
@@ -314,7 +359,7 @@ void CheckClusterCanResume(const ClusterConfig& cluster, const fs::path& output_
   } catch (const Error&) {
     return;  // The earlier workers could not resume either.
   }
-  if (!has_new_worker) return CheckClusterIsCurrent(cluster, workers_directory, record.step);
+  if (!has_new_worker) return CheckClusterIsCurrent(cluster, output_directory, record);
   CheckClusterHoldsCommit(cluster, output_directory, record);
 }
 
@@ -407,10 +452,8 @@ WorkerRun SelectWorkerRun(Config config, const RunHistory& history, const fs::pa
     }
     return {CompleteForNewRun(std::move(config)), wait};
   }
-  // A joiner's data may be an incomplete copy, which is no request for a fork.
-  const bool is_used =
-      HasUsedForkArguments(request, history, /*is_worker=*/true) ||
-      (is_switching && fork_step && MatchesForkArguments(history.back(), config, *fork_step));
+  const bool is_used = HasUsedForkArguments(request, history, /*is_worker=*/true) ||
+                       (is_switching && HasAdoptedRequestedFork(request, history));
   const bool has_data = fork_step && !is_used && home_stage <= 0 && request.ReadData(history);
   const bool is_replaced = is_used && !is_switching && RepeatsReplacedArguments(request, history);
   if (!is_replaced && request.MatchesAny(fork_step && !is_used ? ListRunsSinceLastStart(history)

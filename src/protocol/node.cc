@@ -269,7 +269,7 @@ void Node::Implementation::Reconcile() {
   refusal_monitor.CheckRefusals(ledger.GetAgreedStep());
   policy_adopter.ApplyChange();
   metadata.SaveChanges();
-  pins.ReplicatePins();
+  pins.ReplicatePins(status.roster());
   shared_files.ReplicateFiles();
   needs_reconcile |= context.hosted_stages != previous_stages;
   overlay.PublishGossip(ledger.GetAgreedStep(), invalidations.List(), invalidations.suspicions(),

@@ -61,11 +61,15 @@ void Termination::OnFinishedMarkerFound(const FinishedMarker& marker) {
   context_.unmirrored_steps.insert(marker.unmirrored_steps.begin(), marker.unmirrored_steps.end());
 }
 
+bool Termination::HasUnverifiedFinalStep() const {
+  return std::ranges::any_of(checkpoints_.ListUnverified(), [&](const CheckpointEntry& entry) {
+    return entry.info.step == context_.retention.final_step;
+  });
+}
+
 bool Termination::IsVerifying() const {
   return has_finished_marker_ && context_.final_sites.empty() && !are_markers_void_ &&
-         std::ranges::any_of(checkpoints_.ListUnverified(), [&](const CheckpointEntry& entry) {
-           return entry.info.step == context_.retention.final_step;
-         });
+         HasUnverifiedFinalStep();
 }
 
 std::optional<EndRecord> Termination::GetEndRecord() const {
@@ -130,7 +134,7 @@ bool Termination::AreMarkersSufficient() const {
   // This worker's directory may have replaced the one that the markers count. Commits alone do not
   // disprove that, because an earlier start may have fetched them.
   const bool has_final_step =
-      had_commits_.value_or(false) &&
+      had_commits_.value_or(false) && !HasUnverifiedFinalStep() &&
       checkpoints_.CountFiles(context_.retention.final_step) >= context_.GetStageCount();
   const bool may_be_replacement = !has_finished_marker_ && !has_final_step &&
                                   marker_sites_->size() > 1 &&
@@ -157,6 +161,12 @@ std::string Termination::DescribeFinalSites() const {
                   "marker. Start workers of all stages before releasing any site.",
                   fmt::join(sites, ", "))
             : fmt::format("The final step is in each of the sites {}.", fmt::join(sites, ", "));
+    if (!late_disk_failures_.empty()) {
+      text = fmt::format(
+          "The final step was in each of the sites {}, but worker {} has reported a disk error "
+          "since. Export it before releasing any site.",
+          fmt::join(sites, ", "), fmt::join(late_disk_failures_, ", "));
+    }
     if (context_.unmirrored_steps.empty()) return text;
     return fmt::format(
         "{} Step {} is not mirrored, for lack of disk space or of a reachable holder, so releasing "
@@ -169,6 +179,24 @@ std::string Termination::DescribeFinalSites() const {
   if (absent_sites.empty()) return text + ".";
   return fmt::format("{}, because site {} is away. Do not release site {}.", text,
                      fmt::join(absent_sites, ", "), context_.options.site);
+}
+
+// The record counts no disk that had failed before it. Writing the marker tests the others.
+void Termination::UpdateDiskFailures() {
+  if (ledger_.GetCommittedStep() < context_.retention.final_step) return;
+  const std::set<std::string>* sites = FindFinalSites();
+  if (sites == nullptr) {
+    early_disk_failures_.clear();
+    late_disk_failures_.clear();
+  }
+  for (const WorkerInfo* worker : overlay_.membership().ListReachable()) {
+    if (worker->disk_error.empty()) continue;
+    if (sites == nullptr) {
+      early_disk_failures_.insert(worker->name);
+    } else if (sites->contains(worker->site) && !early_disk_failures_.contains(worker->name)) {
+      late_disk_failures_.insert(worker->name);
+    }
+  }
 }
 
 void Termination::OnShutdown(const WorkerName& source, const Shutdown& shutdown) {
@@ -265,6 +293,7 @@ void Termination::UpdateTermination(bool is_writing) {
         checkpoints_.CountFiles(context_.retention.final_step) < stored_marker_->checkpoint_count;
   }
   context_.is_finished = FindFinalSites() != nullptr;
+  UpdateDiskFailures();
   UpdateFinishedMarker();
   if (pending_outcome_ && pending_outcome_->kind == NodeOutcome::Kind::kFinished) {
     // A site may return while this worker lingers.

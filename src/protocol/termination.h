@@ -58,6 +58,8 @@ class Termination {
   bool CoversSites(const std::set<std::string>& sites) const;
   // Returns null unless the run is finished for this worker.
   const std::set<std::string>* FindFinalSites() const;
+  void UpdateDiskFailures();
+  bool HasUnverifiedFinalStep() const;
   // Whether the checkpoints that this worker's marker counts are still being read.
   bool IsVerifying() const;
   std::string DescribeFinalSites() const;
@@ -77,6 +79,9 @@ class Termination {
   bool has_late_worker_ = false;
   std::optional<bool> had_commits_;  // When the store was opened.
   std::optional<FinishedMarker> stored_marker_;
+  // The workers with a disk error just before the run finished, and those with a new one since.
+  std::set<WorkerName> early_disk_failures_;
+  std::set<WorkerName> late_disk_failures_;
   uint64_t membership_version_ = 0;
   bool reaches_other_site_ = false;
   bool has_finished_marker_ = false;  // At the start.

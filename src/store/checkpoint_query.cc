@@ -23,10 +23,12 @@ std::filesystem::path FindCheckpointPath(const StoreReader& reader, const StateI
 }
 
 // Returns the steps of the states that it adds.
-std::set<Step> AddStates(const StoreReader& reader, CheckpointInventory& inventory) {
+std::set<Step> AddStates(const StoreReader& reader, bool is_retained,
+                         CheckpointInventory& inventory) {
   std::set<Step> steps;
   for (const CheckpointEntry& entry : reader.ListCheckpoints()) {
     inventory.states.push_back(entry.info);
+    if (is_retained) inventory.retained_digests.push_back(entry.info.digest);
     steps.insert(entry.info.step);
   }
   return steps;
@@ -81,9 +83,11 @@ CheckpointInventory ReadStores(const StoreReader& reader, const SwitchProgress& 
   };
   CheckpointInventory inventory{.run_index = progress.store_index};
   std::set<Step> steps;
-  if (!progress.has_left_run) steps = AddStates(reader, inventory);
+  if (!progress.has_left_run) steps = AddStates(reader, /*is_retained=*/true, inventory);
   for (const auto& [index, parent] : ListEarlierStores(reader, current_index)) {
-    std::set<Step> parent_steps = AddStates(parent, inventory);
+    const bool is_retained =
+        parent.GetDirectory() != GetParentDirectory(reader.GetDirectory(), index);
+    std::set<Step> parent_steps = AddStates(parent, is_retained, inventory);
     steps.insert(parent_steps.begin(), parent_steps.end());
     add_end_of_line(parent, index, parent_steps);
     const bool is_pinned =
@@ -140,7 +144,7 @@ std::map<Step, RunCommit> ListAbandonedPins(const std::vector<CheckpointInventor
   std::set<Digest> digests;
   std::map<Step, RunCommit> pins;
   for (const CheckpointInventory& inventory : inventories) {
-    for (const StateInfo& state : inventory.states) digests.insert(state.digest);
+    digests.insert(inventory.retained_digests.begin(), inventory.retained_digests.end());
     for (const RunCommit& commit : inventory.parent_commits) {
       if (!commit.is_pinned || IsInLine(inventory.history, commit.run_index, commit.record.step)) {
         continue;

@@ -35,7 +35,10 @@ struct CheckpointInventory {
   RunHistory history;                     // Empty unless the run is a fork.
   // Of the steps of `states` in a gap of the log. AlignInventories adds them to `commits`.
   std::vector<ReportedCommit> reported_commits;
-  FARPIPE_FIELDS(states, commits, run_index, parent_commits, history, reported_commits)
+  // Of the `states` outside of GetParentDirectory, which also has steps that have expired since.
+  std::vector<Digest> retained_digests;
+  FARPIPE_FIELDS(states, commits, run_index, parent_commits, history, reported_commits,
+                 retained_digests)
 };
 
 // Describes the directory as it will be after a pending switch. Blocks on the disk.
@@ -49,7 +52,7 @@ void MergeRunHistory(RunHistory& newest, const RunHistory& other);
 RunHistory AlignInventories(std::vector<CheckpointInventory>& inventories);
 
 // Returns, by step, the pinned commits that a rollback has abandoned, except for the steps of which
-// the current line has a checkpoint. `inventories` are aligned.
+// the current line retains a checkpoint. `inventories` are aligned.
 std::map<Step, RunCommit> ListAbandonedPins(const std::vector<CheckpointInventory>& inventories);
 
 // Returns the state's bytes or a serialized CheckpointInventory. Blocks on the disk. Throws Error

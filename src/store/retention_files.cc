@@ -73,7 +73,8 @@ bool ExpiresSooner(const RetentionPolicy& policy, const RetentionPolicy& previou
   return expected_count > 1 && policy.CountCommitsUntilExpiry(step, commit_step) < expected_count;
 }
 
-// Without a `previous` policy, all but the last commits must be assumed to be snapshots.
+// Release 0.1.0 recorded no `previous` policy. It saved every step, so all steps but the last
+// `keep_last` of its log must be assumed to be snapshots.
 std::set<Step> ListExpiringSteps(const RetentionPolicy& policy,
                                  const std::optional<RetentionPolicy>& previous,
                                  const std::set<Step>& steps, Step commit_step) {
@@ -81,15 +82,16 @@ std::set<Step> ListExpiringSteps(const RetentionPolicy& policy,
   int64_t later_count = std::ssize(steps);
   for (const Step step : steps) {
     const bool is_among_last = --later_count < policy.keep_last;
-    const bool was_snapshot = previous && previous->IsRetainedSnapshot(step, commit_step);
-    const bool is_expiring =
-        was_snapshot ? !KeepsEverySnapshot(policy, *previous)
-                     : !is_among_last && (!previous || (previous->IsRetained(step, commit_step) &&
-                                                        previous->keep_last > policy.keep_last));
-    if (is_expiring ||
-        (previous && !was_snapshot && ExpiresSooner(policy, *previous, step, commit_step))) {
-      expiring.insert(step);
+    if (!previous) {
+      if (commit_step - step >= policy.keep_last) expiring.insert(step);
+      continue;
     }
+    const bool is_expiring = previous->IsRetainedSnapshot(step, commit_step)
+                                 ? !KeepsEverySnapshot(policy, *previous)
+                                 : (!is_among_last && previous->IsRetained(step, commit_step) &&
+                                    previous->keep_last > policy.keep_last) ||
+                                       ExpiresSooner(policy, *previous, step, commit_step);
+    if (is_expiring) expiring.insert(step);
   }
   return expiring;
 }
@@ -147,12 +149,15 @@ SharedPins RetentionFiles::ReadSharedPins() const {
   std::istringstream lines(ReadText(kSharedPinsName));
   lines >> pins.count;
   for (int64_t step = 0; lines >> step;) pins.incomplete_steps.emplace(step);
+  lines.clear();
+  if (std::string label; lines >> label && label == "surveyed") lines >> pins.surveyed_count;
   return pins;
 }
 
 void RetentionFiles::WriteSharedPins(const SharedPins& pins) {
   std::string text = fmt::format("{}\n", pins.count);
   for (const Step step : pins.incomplete_steps) text += fmt::format("{}\n", step);
+  if (pins.surveyed_count > 0) text += fmt::format("surveyed {}\n", pins.surveyed_count);
   WriteText(kSharedPinsName, text);
 }
 
@@ -194,7 +199,11 @@ std::optional<PolicyChange> RetentionFiles::PlanPolicyChange(const RetentionPoli
   const uint64_t tag = ComputeDigest(AsBytes(previous_text + FormatPolicy(policy))).low;
   const int run_index = ReadCurrentRunIndex(directory_, file_system_);
   const PinSet existing_pins = ReadPins();
-  for (const Step step : ListExpiringSteps(policy, change.previous, stored_steps, commit_step)) {
+  // Under a policy that is damaged or unreadable, any step may have been a snapshot.
+  if (change.previous || !HasPolicy()) {
+    stored_steps = ListExpiringSteps(policy, change.previous, stored_steps, commit_step);
+  }
+  for (const Step step : stored_steps) {
     // Another worker may hold the removal of the pin of an earlier, equal change.
     Pin pin{step.value(), run_index, tag};
     while (existing_pins.contains(pin) || existing_pins.contains(CreateRemoval(pin))) ++pin.tag;

@@ -26,6 +26,9 @@ struct SharedPins {
   size_t count = 0;  // Of the entries, when a second worker last had them all.
   // The pinned steps with a stage of which no holder is known to have those entries.
   std::set<Step> incomplete_steps;
+  // The number of entries, if `incomplete_steps` is not empty although the worker reaches all
+  // workers of the run and their disks work. Otherwise 0.
+  size_t surveyed_count = 0;
   bool operator==(const SharedPins&) const = default;
 };
 

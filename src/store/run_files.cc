@@ -116,7 +116,6 @@ RunHistory ReadRecordedForks(FileSystem& file_system, const fs::path& directory)
 }
 
 std::optional<RunRecord> ReadReportedRun(FileSystem& file_system, const fs::path& directory) {
-  if (std::optional<RunRecord> run = ReadRunBackup(directory, file_system)) return run;
   try {
     const Json run = Json::parse(ReadText(file_system, directory / kRunName));
     return RunRecord{ParseDigest(run.at("run_id")), run.at("definition")};
@@ -124,6 +123,16 @@ std::optional<RunRecord> ReadReportedRun(FileSystem& file_system, const fs::path
   } catch (const Error&) {
   }
   return std::nullopt;
+}
+
+// Release 0.3.0 replaces run.json in a fork, but leaves the backup. Damage to run.json does not
+// change both the run ID and the definition and leave valid JSON.
+bool IsBackupStale(FileSystem& file_system, const fs::path& directory, const RunRecord& backup) {
+  const std::optional<RunRecord> reported = ReadReportedRun(file_system, directory);
+  if (reported && reported->run_id == backup.run_id) return false;
+  if (reported && reported->definition != backup.definition) return true;
+  const std::optional<Json> forks = ReadWithChecksum(file_system, directory / kForksName);
+  return forks && ParseHistory(*forks).back().run_id != backup.run_id;
 }
 
 }  // namespace
@@ -147,7 +156,9 @@ std::optional<RunRecord> ReadRunBackup(const fs::path& directory, FileSystem& fi
   }
   const std::optional<Json> run = ReadWithChecksum(file_system, directory / kRunBackupName);
   if (!run) return std::nullopt;
-  return RunRecord{ParseDigest(run->at("run_id")), run->at("definition")};
+  RunRecord backup{ParseDigest(run->at("run_id")), run->at("definition")};
+  if (IsBackupStale(file_system, directory, backup)) return std::nullopt;
+  return backup;
 }
 
 void WriteRunBackup(const fs::path& directory, const RunRecord& run) {
@@ -183,7 +194,8 @@ std::optional<RunRecord> ReadDescribedRun(const fs::path& directory, FileSystem&
   std::optional<RunRecord> run = ReadIdentity(directory, file_system);
   // A worker's run.json has no checksum, and the worker rewrites it.
   if (!run && !file_system.Exists(directory / kIdentityName)) {
-    run = ReadReportedRun(file_system, directory);
+    run = ReadRunBackup(directory, file_system);
+    if (!run) run = ReadReportedRun(file_system, directory);
   }
   return run;
 }

@@ -10,6 +10,9 @@
 namespace farpipe {
 namespace {
 
+// A second copy of the metadata, from the last time at which it had audit findings.
+constexpr const char* kFindingsName = "audit_findings";
+
 enum class ReadResult : uint8_t {
   kIntact,
   kDamaged,
@@ -30,6 +33,14 @@ ReadResult ClassifyRead(const std::function<void()>& read_file, std::vector<std:
     reports.emplace_back(error.what());
     return ReadResult::kUnreadable;
   }
+}
+
+// Sets `contents.metadata`, unless the copy is missing or damaged.
+void ReadFindings(const StoreReader& reader, Digest run_id, StoreContents& contents) try {
+  std::optional<StoreMetadata> copy = reader.ReadMetadata(reader.GetDirectory() / kFindingsName);
+  if (copy && copy->run_id == run_id) contents.metadata = std::move(copy->content);
+} catch (const DamageError& error) {
+  contents.damage_reports.emplace_back(error.what());
 }
 
 }  // namespace
@@ -53,6 +64,7 @@ StoreContents Store::Open(size_t max_recent_commits, Step first_required_step) {
   // Everything is read before anything is changed, so that a refused directory stays as it was.
   StoreContents contents;
   const bool has_metadata = VerifyMetadata(contents);
+  if (!has_metadata) ReadFindings(reader_, run_id_, contents);
   std::deque<CommitRecord> recent_commits;
   std::vector<Digest>& digests = contents.earlier_state_digests;
   const auto evict_commits = [&](size_t max_count) {
@@ -82,7 +94,7 @@ StoreContents Store::Open(size_t max_recent_commits, Step first_required_step) {
     throw Error("{}", scan.damage_report);
   }
 
-  pending_repair_ = [this, damaged_paths, scan, has_metadata] {
+  pending_repair_ = [this, damaged_paths, scan, has_metadata, metadata = contents.metadata] {
     RemoveTemporaryFiles(reader_.GetCheckpointDirectory());  // First, because it frees space.
     for (const std::filesystem::path& path : damaged_paths) {
       if (file_system_.Exists(path)) MoveToLostDirectory(path);
@@ -93,7 +105,7 @@ StoreContents Store::Open(size_t max_recent_commits, Step first_required_step) {
     file_system_.SyncDirectory(reader_.GetCheckpointDirectory());
     file_system_.SyncDirectory(reader_.GetDirectory());
     commit_log_.Recover(scan);
-    if (!has_metadata) WriteMetadata({});
+    if (!has_metadata) WriteMetadata(reader_.GetMetadataPath(), metadata);
   };
   try {
     pending_repair_();
@@ -252,17 +264,18 @@ std::vector<CommitRecord> Store::ReadCommits(Step first_step, size_t count) {
   return commit_log_.Read(first_step, std::min<size_t>(count, durable_count));
 }
 
-void Store::SaveMetadata(ByteSpan metadata) {
+void Store::SaveMetadata(ByteSpan metadata, bool has_findings) {
   PrepareWrite();
-  WriteMetadata(metadata);
+  WriteMetadata(reader_.GetMetadataPath(), metadata);
+  if (has_findings) WriteMetadata(reader_.GetDirectory() / kFindingsName, metadata);
 }
 
-void Store::WriteMetadata(ByteSpan metadata) {
+void Store::WriteMetadata(const std::filesystem::path& path, ByteSpan metadata) {
   Bytes bytes;
   AppendStoredRecord(StoredRecordKind::kMetadata,
                      Serialize(StoreMetadata{run_id_, Bytes(metadata.begin(), metadata.end())}),
                      bytes);
-  ReplaceFile(file_system_, reader_.GetMetadataPath(), [&](File& file) { file.Write(0, bytes); });
+  ReplaceFile(file_system_, path, [&](File& file) { file.Write(0, bytes); });
 }
 
 void Store::PrepareWrite() {

@@ -79,7 +79,8 @@ class Store {
   // Returns up to `count` records from `first_step`, without reading the whole log.
   std::vector<CommitRecord> ReadCommits(Step first_step, size_t count);
 
-  void SaveMetadata(ByteSpan metadata);
+  // Open falls back to the last `metadata` that was saved with `has_findings`.
+  void SaveMetadata(ByteSpan metadata, bool has_findings = false);
   const CommitLog& commit_log() const { return commit_log_; }
   const StoreReader& reader() const { return reader_; }
   RetentionFiles GetRetentionFiles() const { return {file_system_, reader_.GetDirectory()}; }
@@ -96,7 +97,7 @@ class Store {
   void PrepareWrite();
   // Creates a subdirectory again that was removed while in use.
   void RestoreDirectory(const std::filesystem::path& path);
-  void WriteMetadata(ByteSpan metadata);
+  void WriteMetadata(const std::filesystem::path& path, ByteSpan metadata);
 
   FileSystem& file_system_;
   Digest run_id_;

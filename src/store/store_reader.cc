@@ -16,8 +16,7 @@ StoreReader::StoreReader(FileSystem& file_system, const std::filesystem::path& d
     : file_system_(file_system),
       directory_((std::filesystem::absolute(directory) / "").parent_path()) {}
 
-std::optional<StoreMetadata> StoreReader::ReadMetadata() const {
-  const std::string path = GetMetadataPath();
+std::optional<StoreMetadata> StoreReader::ReadMetadata(const std::string& path) const {
   if (!file_system_.Exists(path)) return std::nullopt;
   const Bytes bytes = ReadFilePrefix(file_system_, path, kMaxMetadataBytes);
   ByteSpan input = bytes;

@@ -23,7 +23,8 @@ class StoreReader {
   StoreReader(FileSystem& file_system, const std::filesystem::path& directory);
 
   // Empty if no worker has opened the directory. Throws DamageError or IncompatibilityError.
-  std::optional<StoreMetadata> ReadMetadata() const;
+  std::optional<StoreMetadata> ReadMetadata() const { return ReadMetadata(GetMetadataPath()); }
+  std::optional<StoreMetadata> ReadMetadata(const std::string& path) const;
 
   // Throws UnreadableError if the metadata or a file of the commit log has an I/O error.
   void CheckReadable() const;

@@ -14,6 +14,7 @@
 #include "store/directory_switch.h"
 #include "store/free_space.h"
 #include "store/read_retry.h"
+#include "store/reported_commits.h"
 #include "store/run_files.h"
 #include "store/state_directories.h"
 #include "store/store.h"
@@ -146,6 +147,7 @@ class Trainer {
     if (!contents.recent_commits.empty()) committed_step_ = contents.recent_commits.back().step;
     RestoreInheritedCommits();
     RereadCheckpoints(contents.unreadable_paths);
+    RestoreLostRecords({contents.missing_steps.begin(), contents.missing_steps.end()});
     const std::string pin_report = store_.GetRetentionFiles().AdoptPolicy(
         retention_, store_.ListCheckpointSteps(), committed_step_);
     if (!pin_report.empty()) LogToStderr("farpipe: warning: {}", pin_report);
@@ -181,6 +183,17 @@ class Trainer {
       const std::vector<CommitRecord> records = earlier.ReadCommits(committed_step_ + 1, count);
       store_.AppendCommits(records, /*is_atomic=*/true);
       committed_step_ = committed_step_ + std::ssize(records);
+    }
+  }
+
+  // Restores the records of those `missing_steps` that have intact checkpoints.
+  void RestoreLostRecords(const std::set<Step>& missing_steps) {
+    for (const ReportedCommit& commit :
+         ReadReportedCommits(store_.reader(), config_.GetRunIndex(), missing_steps)) {
+      if (!checkpoints_.contains(commit.record.step)) continue;
+      std::vector<StateInfo> states;
+      for (const auto& [digest, info] : checkpoints_.at(commit.record.step)) states.push_back(info);
+      if (const auto record = RebuildCommitRecord(commit, states)) store_.RestoreCommits({*record});
     }
   }
 

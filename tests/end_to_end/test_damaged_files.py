@@ -1,5 +1,6 @@
 """A damaged or unreadable file never takes a commit back, and never prevents a resume."""
 
+import contextlib
 import json
 import os
 import shutil
@@ -80,12 +81,13 @@ def test_a_snapshot_is_usable_although_its_record_is_lost_in_every_log(run):
     assert train_commits(run, fork_step=10) == train_commits(run, "reference", fork_step=10)
 
 
-def test_a_log_is_whole_again_after_a_record_was_lost_in_every_log(run):
+@pytest.mark.parametrize("is_snapshot", [True, False])
+def test_a_log_is_whole_again_after_a_record_was_lost_in_every_log(run, is_snapshot):
     run.configure([], ALL_SNAPSHOTS)
     train_commits(run)
-    damage_record(run.directory / "train/state", 10)
+    damage_record(run.directory / "train/state", 10 if is_snapshot else 11)
     train_commits(run)
-    with expect_failure("M28"):
+    with contextlib.nullcontext() if is_snapshot else expect_failure("M28"):
         check_success(run_farpipe("verify", run.directory / "train"))
 
 

@@ -119,8 +119,7 @@ def test_step_names_the_abandoned_pin_after_a_later_fork(run, command):
         group.fork("a", {"optimizer.learning_rate": 0.003}, "--fork-at", 150)
         group.wait_for_step("a", 151, run_count=run_count + 1)
         actual, expected = group.read_commits("a")[149]["digest"], expected_commit["digest"]
-    with expect_failure("F53", is_deterministic=False):
-        assert actual == expected
+    assert actual == expected
 
 
 def test_worker_that_missed_a_rollback_forks_to_new_data(run, monkeypatch):
@@ -137,8 +136,7 @@ def test_worker_that_missed_a_rollback_forks_to_new_data(run, monkeypatch):
     group.start("b", 1, *options)
     group.start("a", 0, *options)
     monkeypatch.setattr(launched_run, "TIMEOUT_SECONDS", 30)
-    with expect_failure("F54", is_deterministic=False):
-        group.wait_for_step("b", 15, run_count=3)
+    group.wait_for_step("b", 15, run_count=3)
 
 
 def test_new_worker_of_stage_0_forks_a_running_cluster(run):
@@ -165,3 +163,17 @@ def test_launch_with_stale_workers_does_not_recompute_commits(run):
     status = run.wait_for_status(
         lambda status: process.poll() == 1 or status["phase"] == "training", "launch has started")
     assert status["last_commit"]["step"] >= committed_step
+
+
+def test_launch_refuses_workers_of_which_one_stage_is_stale(run):
+    workers = create_workers([1, 1])
+    run.configure(workers, {"model.layers_per_stage": [1, 1], "training.steps": 20})
+    arguments = ["launch", run.config_path, "--output", run.output_directory, "--no-pin"]
+    check_success(run_farpipe(*arguments))
+    paths = list(run.output_directory.glob("workers/*/checkpoints/step0000000[12]*-stage1-*"))
+    shutil.copytree(max(paths, key=lambda path: path.name).parents[1],
+                    run.output_directory / "workers/unlisted")
+    for path in paths:
+        path.unlink()
+    result = run_farpipe(*arguments)
+    assert result.returncode == 1 and "hold no step after 5" in result.stderr

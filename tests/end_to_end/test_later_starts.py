@@ -3,7 +3,6 @@
 import fcntl
 import os
 import pty
-import subprocess
 import termios
 
 import pytest
@@ -43,19 +42,17 @@ def test_new_worker_with_incomplete_data_does_not_roll_back(run, is_incomplete):
     assert len(read_runs(group.get_directory("b"))) == 2
 
 
-@pytest.mark.skipif("FARPIPE_030_BINARY" not in os.environ, reason="needs release 0.3.0")
-@pytest.mark.parametrize("has_run_backup", [True])
-def test_fork_of_release_030_resumes_after_a_second_upgrade(run, has_run_backup):
+@pytest.mark.parametrize("has_run_json", [True, False])
+def test_fork_of_release_030_resumes_after_a_second_upgrade(run, has_run_json):
     run.configure([], {"training.steps": 10})
     check_success(train(run))
-    if not has_run_backup:
-        (run.directory / "train" / "run.backup.json").unlink()
-    subprocess.run([os.environ["FARPIPE_030_BINARY"], "train", run.config_path, "--threads=1",
-                    "--output", run.directory / "train", "--fork-at=10",
-                    "--set=training.steps=20"], check=True)
-    result = train(run, fork_step=10, settings={"training.steps": 20})
-    with expect_failure("F62", is_deterministic=False):
-        assert result.returncode == 0, result.stderr
+    check_success(train(run, fork_step=10, settings={"training.steps": 20}))
+    directory = run.directory / "train"
+    # Release 0.3.0 neither archives nor writes this file.
+    (directory / "parents/0/run.backup.json").replace(directory / "run.backup.json")
+    if not has_run_json:  # It was killed after the switch.
+        (directory / "run.json").unlink()
+    check_success(train(run, fork_step=10, settings={"training.steps": 20}))
 
 
 @pytest.mark.parametrize("is_controlling_terminal", [True])
@@ -92,5 +89,4 @@ def test_change_of_settings_pins_snapshots_after_a_read_error(run, has_read_erro
     with faults.patch_environment():
         check_success(train(run, fork_step=32,
                             settings={"training.steps": 44, "checkpoint.snapshot_every": 7}))
-    with expect_failure("M60", is_deterministic=False):
-        assert "step 30:" in list_pins(run.directory / "train")
+    assert "step 30:" in list_pins(run.directory / "train")

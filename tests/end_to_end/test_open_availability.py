@@ -60,8 +60,7 @@ def test_exclusion_survives_temporarily_unreadable_metadata(run, faults):
     restart_and_list_exclusions()
     faults.set_rules()
     excluded_names = restart_and_list_exclusions()
-    with expect_failure("M47"):
-        assert excluded_names == ["s1b"]
+    assert excluded_names == ["s1b"]
 
 
 def test_train_resumes_with_a_damaged_initial_weights_digest_and_no_backup(run):
@@ -80,5 +79,4 @@ def test_train_resumes_with_a_damaged_initial_weights_digest_and_no_backup(run):
     content[content.index(prefix) + len(prefix)] ^= 1
     path.write_bytes(content)
     result = train(run, "damaged")
-    with expect_failure("M40"):
-        assert result.returncode == 0, result.stderr
+    assert result.returncode == 0, result.stderr

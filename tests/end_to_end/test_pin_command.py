@@ -1,10 +1,8 @@
 """`farpipe pin` confirms only pins that take effect."""
 
-import contextlib
 
 import pytest
 from fork_helpers import ALL_SNAPSHOTS, WorkerGroup, list_pins, train
-from known_bugs import expect_failure
 from launched_run import ENDLESS_RUN, FIXED_STAGES, check_success, run_farpipe, wait_until
 
 
@@ -58,5 +56,4 @@ def test_snapshot_that_expired_under_earlier_settings_is_refused(run, is_running
     if not is_running:
         group.kill("a", "b")
     result = run_farpipe("pin", group.get_directory("a"), "--step", 5)
-    with expect_failure("F17") if is_running else contextlib.nullcontext():
-        assert result.returncode == 1 and "step 5:" not in list_pins(group.get_directory("a"))
+    assert result.returncode == 1 and "step 5:" not in list_pins(group.get_directory("a"))

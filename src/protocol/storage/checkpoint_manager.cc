@@ -332,6 +332,12 @@ void CheckpointManager::OnReadFailed(StateRead& read, const std::string& error, 
   if (is_damaged) {
     damaged_.insert(std::move(failed));
   } else {
+    // The whole disk may have failed, so the final step counts only after another read.
+    for (auto& [digest, entry] : entries_) {
+      if (failed.mapped().failure_count == 0 &&
+          entry.header.entry.info.step == context_.retention.final_step)
+        entry.is_verified = false;
+    }
     SuspendEntry(std::move(failed.mapped()));
   }
   context_.RecordWarning(error);

@@ -56,11 +56,19 @@ std::set<int64_t> ListUnmirroredAbandonedPins(const WorkerList& members) {
 std::set<int64_t> ListLostAbandonedPins(const Context& context, const WorkerList& members) {
   std::set<int64_t> steps;
   const auto holders = ListHolders(members);
+  const RunHistory& history = context.options.history;
+  // Several abandoned lines may have a step of the same number.
+  const auto find_computing_run = [&](int run_index, int64_t step) {
+    return run_index < std::ssize(history) ? FindComputingRun(history, run_index, Step(step))
+                                           : run_index;
+  };
   for (const Pin& pin : ListActivePins(context.pins.entries())) {
     if (IsInLine(context.options.history, pin.run_index, Step(pin.step))) continue;
     std::set<int> stages;
     for (const auto& [key, workers] : holders) {
-      if (key.kind == SharedFileKind::kPinnedState && key.step == pin.step) {
+      if (key.kind == SharedFileKind::kPinnedState && key.step == pin.step &&
+          find_computing_run(key.run_index, key.step) ==
+              find_computing_run(pin.run_index, pin.step)) {
         stages.insert(key.stage_index);
       }
     }

@@ -84,9 +84,12 @@ void NodeMetadata::SaveChanges() {
     }
   }
   is_saving_ = true;
+  const bool has_findings = !contents.invalidations.empty() ||
+                            contents.suspicions != Suspicions() ||
+                            contents.suspicions != saved_.suspicions;
   disk_.Submit(
-      [this, contents, roster_digest](Store& store) -> Completion {
-        store.SaveMetadata(Serialize(contents));
+      [this, contents, roster_digest, has_findings](Store& store) -> Completion {
+        store.SaveMetadata(Serialize(contents), has_findings);
         return [this, contents, roster_digest] {
           is_saving_ = false;
           saved_ = contents;

@@ -50,11 +50,27 @@ void PinReplicator::PublishPins() {
   }
 }
 
-void PinReplicator::SynchronizeDisk() {
+bool PinReplicator::ReachesAllDisks(const WorkerRoster& roster) const {
+  const Membership& membership = overlay_.membership();
+  const auto& workers = membership.ListReachable();
+  if (shared_count_ != current_count_ && workers.size() > 1) return false;
+  for (Stage stage; stage < Stage(context_.GetStageCount()); ++stage) {
+    if (membership.FindLeader(stage) == nullptr) return false;
+  }
+  return roster.ListAbsentWorkers().empty() &&
+         std::ranges::all_of(workers, [](const WorkerInfo* worker) {
+           return worker->ready && worker->disk_error.empty();
+         });
+}
+
+void PinReplicator::SynchronizeDisk(const WorkerRoster& roster) {
   const bool has_new_pins = stored_count_ < context_.pins.entries().size();
-  const SharedPins shared_pins{shared_count_, ListIncompleteSteps()};
+  SharedPins shared_pins{shared_count_, ListIncompleteSteps()};
+  if (!shared_pins.incomplete_steps.empty() && ReachesAllDisks(roster))
+    shared_pins.surveyed_count = current_count_;
   const bool is_newly_shared =
-      shared_count_ == current_count_ && shared_pins != stored_shared_pins_;
+      (shared_count_ == current_count_ && shared_pins != stored_shared_pins_) ||
+      shared_pins.surveyed_count != stored_shared_pins_.surveyed_count;
   if (!disk_.IsOpen() || is_busy_ || !disk_.IsRetryDue() ||
       !(needs_reload_ || has_new_pins || is_newly_shared)) {
     return;
@@ -81,14 +97,14 @@ void PinReplicator::SynchronizeDisk() {
       });
 }
 
-void PinReplicator::ReplicatePins() {
+void PinReplicator::ReplicatePins(const WorkerRoster& roster) {
   ResetOutdatedStages();
   if (stored_count_ == current_count_ && disk_.GetError().empty()) {
     for (const Step step : ListIncompleteSteps())
       AddHeldStages(step, checkpoints_.ListStoredStages(step));
   }
   PublishPins();
-  SynchronizeDisk();
+  SynchronizeDisk(roster);
 }
 
 }  // namespace farpipe

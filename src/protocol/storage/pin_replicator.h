@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/membership/overlay.h"
+#include "protocol/membership/worker_roster.h"
 #include "protocol/storage/checkpoint_manager.h"
 #include "store/retention_files.h"
 
@@ -18,7 +19,7 @@ class PinReplicator {
   void OnUpdate(const PinUpdate& update);
   // `farpipe pin` writes to the disk at any time.
   void Reload() { needs_reload_ = true; }
-  void ReplicatePins();
+  void ReplicatePins(const WorkerRoster& roster);
   // Whether the disk is being read, or is receiving pins.
   bool IsBusy() const { return is_busy_; }
 
@@ -28,7 +29,9 @@ class PinReplicator {
   void AddHeldStages(Step step, const std::set<Stage>& stages);
   std::set<Step> ListIncompleteSteps() const;
   void PublishPins();
-  void SynchronizeDisk();
+  void SynchronizeDisk(const WorkerRoster& roster);
+  // Whether every worker that may store a pinned step can report it.
+  bool ReachesAllDisks(const WorkerRoster& roster) const;
 
   Context& context_;
   Overlay& overlay_;

@@ -108,6 +108,19 @@ TEST_F(MirrorTest, BothSidesSayWhyASiteThatIsAwayLacksTheFinalStep) {
   EXPECT_THAT(warnings, HasSubstr("cannot tell the end of the run from an outage"));
 }
 
+TEST_F(MirrorTest, TheLastLineNamesADiskThatFailsAfterItsCopyIsConfirmed) {
+  Cluster& cluster = StartCluster(CreateScenario(3, 2, {"a0", "a1", "b1"}));
+  const auto is_finished = [](const Machine& machine) {
+    return machine.process && machine.process->GetNode().GetStatus().phase == "finished";
+  };
+  ASSERT_TRUE(cluster.RunUntil([&] { return !cluster.ListMachines(is_finished).empty(); }, 600s));
+  cluster.SetDiskFault(cluster.GetMachine("b1"), DiskFault::kFailing);
+  ASSERT_TRUE(RunUntilExit(cluster.ListMachines()));
+  for (const Machine* machine : cluster.ListMachines()) {
+    EXPECT_THAT(machine->outcome.value().message, HasSubstr("worker b1 has reported a disk error"));
+  }
+}
+
 TEST_F(MirrorTest, AMarkerDoesNotCountForASiteThatWasEmptied) {
   Cluster& cluster = StartCluster(CreateScenario(3, 2, {"a0", "a1", "b0"}));
   ASSERT_TRUE(RunUntilExit(cluster.ListMachines()));
@@ -117,6 +130,27 @@ TEST_F(MirrorTest, AMarkerDoesNotCountForASiteThatWasEmptied) {
   cluster.StartAllWorkers();
   ASSERT_TRUE(RunUntilExit(cluster.ListMachines()));
   EXPECT_THAT(ListCompleteSteps(ListSiteMachines("b")), Contains(Step(3)));
+}
+
+TEST_F(MirrorTest, AMarkerDoesNotCountForUnverifiedFilesOfAnotherSite) {
+  Cluster& cluster = StartCluster(CreateScenario(3, 2, {"a0", "a1", "b0"}));
+  ASSERT_TRUE(RunUntilExit(cluster.ListMachines()));
+  Machine& machine = cluster.GetMachine("b0");
+  FakeFileSystem::Image image = machine.disk.GetImage();
+  std::erase_if(image, [](const auto& file) { return file.first.ends_with("/finished"); });
+  for (auto& [path, content] : image) {
+    if (path.find("step000000003-stage1") != std::string::npos) content.back() ^= 1;
+  }
+  cluster.ReplaceDisk(machine, image);
+  for (const char* name : {"a0", "b0"}) {
+    cluster.GetMachine(name).disk_delay = 1s;
+    cluster.StartWorker(cluster.GetMachine(name));
+  }
+  EXPECT_FALSE(cluster.RunUntil(
+      [&] {
+        return !machine.process || machine.process->GetNode().GetStatus().phase == "finished";
+      },
+      60s));
 }
 
 TEST_F(MirrorTest, ASiteThatReturnsKeepsACompleteStep) {
@@ -222,9 +256,7 @@ class RandomMirrorTest : public MirrorTest, public testing::WithParamInterface<i
   int DrawIndex(size_t count) { return static_cast<int>(random_.DrawBits() % count); }
 
   void InjectFault(Machine& machine) {
-    const int fault_index = DrawIndex(9);
-    if (fault_index <= 3) repair_times_[&machine] = Time::max();
-    switch (fault_index) {
+    switch (DrawIndex(9)) {
       case 0:
         return cluster_->KillWorker(machine);
       case 1:
@@ -237,8 +269,7 @@ class RandomMirrorTest : public MirrorTest, public testing::WithParamInterface<i
         machine.disk_delay = 500ms;
         return;
       case 5:
-        for (const Machine* isolated : ListSiteMachines(machine.worker.site))
-          repair_times_[isolated] = Time::max();
+        isolated_sites_.insert(machine.worker.site);
         return cluster_->IsolateSite(machine.worker.site);
       case 6:
         return PinSnapshot(machine);
@@ -255,8 +286,7 @@ class RandomMirrorTest : public MirrorTest, public testing::WithParamInterface<i
   }
 
   void RepairFaults() {
-    for (auto& [machine, time] : repair_times_)
-      time = std::min(time, cluster_->world().queue.GetTime());
+    isolated_sites_.clear();
     cluster_->HealNetwork();
     for (Machine* machine : cluster_->ListMachines()) {
       cluster_->SetDiskFault(*machine, DiskFault::kNone);
@@ -265,29 +295,40 @@ class RandomMirrorTest : public MirrorTest, public testing::WithParamInterface<i
     cluster_->StartAllWorkers();
   }
 
-  // Whether `others` lack a stage of `step`, and each such stage has a holder that was failed or
-  // unreachable after the final commit, or within kSettlingTime before it.
-  bool HasFailedHolders(Step step, const MachineList& others) {
+  // Whether `reporter` cannot get a file from `holder` now. A full disk is readable.
+  bool IsUnavailable(const Machine& holder, const Machine& reporter) const {
+    const bool is_disconnected = holder.worker.site != reporter.worker.site &&
+                                 (isolated_sites_.contains(holder.worker.site) ||
+                                  isolated_sites_.contains(reporter.worker.site));
+    return (!holder.process && !holder.outcome) || holder.disk_fault == DiskFault::kFailing ||
+           is_disconnected;
+  }
+
+  // Whether `step` precedes the final step, the last line of `reporter` names it as not mirrored,
+  // `others` lack a stage of it, and every holder of every such stage is unavailable.
+  bool IsExempt(Step step, const MachineList& others, const Machine& reporter) {
+    if (step == Step(kStepCount) || !reporter.outcome ||
+        !testing::Value(reporter.outcome->message,
+                        testing::ContainsRegex(fmt::format(" {}[, ].*not mirrored", step)))) {
+      return false;
+    }
     std::set<Stage> remaining_stages;
-    std::set<Stage> covered_stages;
+    std::set<Stage> available_stages;
     for (Machine* machine : cluster_->ListMachines()) {
-      const bool is_remaining = std::ranges::count(others, machine) > 0;
-      const bool has_failed = repair_times_.contains(machine) &&
-                              repair_times_.at(machine) >= last_training_time_ - kSettlingTime;
       for (const auto& [info, epoch] :
            StoreReader(machine->disk, kStateDirectory).ListCheckpoints()) {
         if (info.step != step) continue;
-        if (is_remaining) remaining_stages.insert(info.stage);
-        if (is_remaining || has_failed) covered_stages.insert(info.stage);
+        if (std::ranges::count(others, machine) > 0) remaining_stages.insert(info.stage);
+        if (!IsUnavailable(*machine, reporter)) available_stages.insert(info.stage);
       }
     }
-    const int stage_count = oracle_->definition->GetStageCount();
-    return std::ssize(remaining_stages) < stage_count && std::ssize(covered_stages) == stage_count;
+    return std::ssize(remaining_stages) < oracle_->definition->GetStageCount() &&
+           std::ranges::includes(remaining_stages, available_stages);
   }
 
   // Checks that the other machines hold what the run retains at the commit of `commit_step`,
-  // except for the steps that `message` names as not mirrored and for which HasFailedHolders holds.
-  void CheckRemoval(const MachineList& removed, Step commit_step, const std::string& message = "") {
+  // except for the steps for which IsExempt holds.
+  void CheckRemoval(const MachineList& removed, Step commit_step, const Machine& reporter) {
     std::set<Step> expected = ListCompleteSteps(cluster_->ListMachines());
     std::erase_if(expected, [&](Step step) {
       const auto has_pin = [&](const Machine& machine) {
@@ -311,10 +352,7 @@ class RandomMirrorTest : public MirrorTest, public testing::WithParamInterface<i
     const std::set<Step> remaining = ListCompleteSteps(others, known_step);
     if (remaining.upper_bound(commit_step) != remaining.end()) expected.erase(commit_step);
     for (const Step step : expected) {
-      if (testing::Value(message,
-                         testing::ContainsRegex(fmt::format(" {}[, ].*not mirrored", step))) &&
-          HasFailedHolders(step, others))
-        continue;
+      if (IsExempt(step, others, reporter)) continue;
       EXPECT_TRUE(remaining.contains(step)) << fmt::format(
           "step {} is lost with {} at {} s, commit {}", step, removed.front()->worker.name,
           ConvertToSeconds(cluster_->world().queue.GetTime()), commit_step);
@@ -332,8 +370,7 @@ class RandomMirrorTest : public MirrorTest, public testing::WithParamInterface<i
         return;
       }
       for (const Machine* machine : cluster_->ListMachines()) {
-        CheckRemoval(ListSiteMachines(machine->worker.site), Step(kStepCount),
-                     reporter.outcome->message);
+        CheckRemoval(ListSiteMachines(machine->worker.site), Step(kStepCount), reporter);
       }
       return;
     }
@@ -345,15 +382,13 @@ class RandomMirrorTest : public MirrorTest, public testing::WithParamInterface<i
     }
     for (const WorkerStatus& worker : status.workers) {
       if (worker.state != "unreachable" && status.workers.size() > 1) {
-        CheckRemoval({&cluster_->GetMachine(worker.name)}, status.last_commit->step);
+        CheckRemoval({&cluster_->GetMachine(worker.name)}, status.last_commit->step, reporter);
       }
     }
   }
 
   void RunAndCheckClaims(Duration duration) {
     for (; duration > 0ms && !HasFailure(); duration -= kCheckInterval) {
-      if (cluster_->checker().GetCommitStep() < Step(kStepCount))
-        last_training_time_ = cluster_->world().queue.GetTime();
       const MachineList running =
           cluster_->ListMachines([](const Machine& machine) { return !machine.outcome; });
       cluster_->RunUntil(
@@ -369,8 +404,7 @@ class RandomMirrorTest : public MirrorTest, public testing::WithParamInterface<i
   static constexpr Duration kCheckInterval = 400ms;
   SeededRandom random_{static_cast<uint64_t>(GetParam())};
   RetentionPolicy policy_;
-  std::map<const Machine*, Time> repair_times_;  // Time::max() during a fault.
-  Time last_training_time_{};                    // The last check before the final commit.
+  std::set<std::string> isolated_sites_;
 };
 
 TEST_P(RandomMirrorTest, WhatMayBeRemovedHoldsNoOnlyCopy) {
