@@ -49,4 +49,12 @@ bool HasForkArguments(const RunRecord& run) {
                              [](const std::string& line) { return line.starts_with(kPrefix); });
 }
 
+bool DropsDataArguments(const RunRecord& run, const Config& config, Step fork_step) {
+  return MatchesForkArguments(run, config, fork_step) && config.reverted_settings.empty() &&
+         std::ranges::none_of(config.overridden_settings, IsDataSetting) &&
+         std::ranges::any_of(run.superseded_settings, [](const std::string& line) {
+           return line.starts_with(kPrefix) && line.find(" --set data.") != std::string::npos;
+         });
+}
+
 }  // namespace farpipe

@@ -73,6 +73,14 @@ struct RunRequest {
   // creating one reports the error.
   bool ReadData(const RunHistory& history) try {
     data_digest = IdentifyData(config, history, directory).digest;
+    // A fork would keep the current data too, so dropping the --set requests none.
+    const auto drops_data = [&](const RunRecord& run) {
+      return fork_step && DropsDataArguments(run, config, *fork_step);
+    };
+    const auto has_data = [&](const RunRecord& run) { return HasData(run, data_digest.value()); };
+    if (std::ranges::any_of(history, drops_data) && std::ranges::any_of(history, has_data)) {
+      data_digest = history.back().data_digest;
+    }
     return true;
   } catch (const Error& error) {
     data_error = error.what();

@@ -5,7 +5,7 @@ import shutil
 
 import launched_run
 import pytest
-from fork_helpers import ALL_SNAPSHOTS, WorkerGroup, evaluate, list_pins, read_runs
+from fork_helpers import ALL_SNAPSHOTS, WorkerGroup, evaluate, list_pins, read_runs, train
 from known_bugs import expect_failure
 from launched_run import (ENDLESS_RUN, FIXED_STAGES, check_success, create_workers,
                           generate_tokens, run_farpipe, wait_until, write_shard)
@@ -81,6 +81,20 @@ def test_return_to_earlier_data_options_is_not_ignored(run):
     seed = 3
     overrides = start_and_read_data_overrides(group, *create_data_options(run, seed))
     assert overrides is None or f"train{seed}.bin" in overrides
+
+
+def test_dropping_the_data_option_of_a_fork_does_not_roll_back(run):
+    group = create_stopped_group(run)
+    for options in [create_data_options(run, 3), ["--fork-at", 10]]:
+        assert "train3.bin" in start_and_read_data_overrides(group, *options)
+    assert len(read_runs(group.get_directory("a"))) == 2
+
+
+def test_train_resumes_without_the_data_option_of_its_fork(run):
+    run.configure([], {"training.steps": 12})
+    for options in [[], create_data_options(run, 3), ["--fork-at", 10], ["--fork-at", 10]]:
+        check_success(train(run, arguments=options))
+    assert len(read_runs(run.directory / "train")) == 2
 
 
 def test_replaced_worker_forks_to_new_data(run):
