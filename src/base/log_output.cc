@@ -62,6 +62,7 @@ void WriteLogLine(LogStream stream, std::string line) {
 }
 
 void IgnoreWriteSignals() {
+  std::signal(SIGHUP, SIG_IGN);
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);
 }

@@ -25,7 +25,7 @@ void LogToStderr(fmt::format_string<Args...> format, Args&&... args) {
   WriteLogLine(LogStream::kStderr, fmt::format(format, std::forward<Args>(args)...));
 }
 
-// Turns SIGPIPE and SIGXFSZ into write errors, for child processes too.
+// Turns SIGHUP, SIGPIPE and SIGXFSZ into write errors, for child processes too.
 void IgnoreWriteSignals();
 // After this call, a stream that blocks no longer blocks WriteLogLine: its lines are queued, and
 // dropped if the queue is full.

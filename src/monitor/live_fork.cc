@@ -79,8 +79,7 @@ class ClusterFork {
       if (!HasSameRuns(history_, history)) throw Error("another fork was made in the meantime");
       const RunCommit& commit = commits.SelectCommit(options_.step.value_or(last_step_));
       result_.history = AppendFork(history, commit);
-      StartFork();
-      WaitUntilSwitched();
+      SwitchWorkers();
     }
     result_.worker_count = static_cast<int>(routes_.size());
     std::ranges::sort(result_.absent_workers);
@@ -195,13 +194,23 @@ class ClusterFork {
     return commit;
   }
 
-  // A worker that switches relays nothing more.
-  void StartFork() {
+  void SwitchWorkers() {
+    const std::map<WorkerName, WorkerRoute> checked_routes = routes_;
+    const size_t absent_count = result_.absent_workers.size();
+    // A worker that switches relays nothing more.
     for (const bool is_relayed : {true, false}) {
       QueryWorkers([&](const WorkerRoute& route) {
         if (route.is_relayed == is_relayed) client_.StartFork(route, result_.history);
       });
     }
+    // A request also fails if its worker, or the relay, is restarting because a peer has told it of
+    // the fork. So only a second failure, after the restarts, counts.
+    const auto confirmed_routes = std::exchange(routes_, checked_routes);
+    result_.absent_workers.resize(absent_count);
+    WaitUntilSwitched();
+    QueryWorkers([&](const WorkerRoute& route) {
+      if (!confirmed_routes.contains(route.name)) client_.StartFork(route, result_.history);
+    });
   }
 
   // Whether `contact` is in the fork, and again reaches the switched workers that it reached

@@ -52,6 +52,8 @@ struct Context {
   // Set if only this worker cannot continue. The other replicas of its stages do.
   std::optional<std::string> worker_failure;
   std::optional<JobFailure> job_failure;
+  // The JobLabel::name of a job that hung, in an earlier process too, until such a job succeeds.
+  std::string hung_job_name;
   bool is_fetching_log = false;        // It lacks too many commit records to lead a stage.
   std::string data_error;              // Why NodeOptions::dataset is null.
   bool lacks_initial_weights = false;  // A replica is assigned to compute state 0, and cannot.

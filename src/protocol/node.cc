@@ -180,6 +180,8 @@ void Node::Implementation::DispatchPacket(Packet packet, const SharedBytes& payl
       [&](const RelayedQuery& query) {
         if (relayed_query_handler) relayed_query_handler(source, query);
       },
+      [&](const RosterRequest& request) { status.OnRosterRequest(source, request); },
+      [&](const RosterUpdate& update) { status.OnRosterUpdate(update); },
       [&](const PinUpdate& update) { pins.OnUpdate(update); },
       [&](const SharedFileRequest& request) { shared_files.OnRequest(source, request); },
       [&](const SharedFilePart& part) { shared_files.OnPart(source, part); },

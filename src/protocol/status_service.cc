@@ -78,7 +78,27 @@ RelayedPeers ListRelayedPeers(const Overlay& overlay) {
 
 }  // namespace
 
+void StatusService::OnRosterUpdate(const RosterUpdate& update) {
+  if (!roster_.MergeEntries(update.entries)) return;
+  for (auto& [peer, received] : roster_requests_) received.is_answered = false;
+}
+
+void StatusService::ExchangeRosters() {
+  if (!disk_.IsReady()) return;
+  for (const WorkerName& peer : overlay_.ListFloodPeers()) {
+    if (overlay_.membership().FindReachable(peer) != nullptr && asked_peers_.insert(peer).second) {
+      overlay_.Send(peer, roster_.CreateRequest());
+    }
+  }
+  for (auto& [peer, received] : roster_requests_) {
+    if (std::exchange(received.is_answered, true)) continue;
+    RosterUpdate update = roster_.AnswerRequest(received.request);
+    if (!update.entries.empty()) overlay_.Send(peer, std::move(update));
+  }
+}
+
 void StatusService::ExchangeStatus() {
+  ExchangeRosters();
   if (context_.now >= next_tracking_time_) {
     next_tracking_time_ = context_.now + kTrackingInterval;
     roster_.UpdateAbsences();

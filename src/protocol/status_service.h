@@ -31,9 +31,23 @@ class StatusService {
   RunStatus GetStatus(bool polls_leaders);
   WorkerRoster& roster() { return roster_; }
 
-  void OnSessionClosed(const WorkerName& peer) { close_times_[peer] = context_.now; }
+  void OnSessionClosed(const WorkerName& peer) {
+    close_times_[peer] = context_.now;
+    asked_peers_.erase(peer);
+    roster_requests_.erase(peer);
+  }
+  void OnRosterRequest(const WorkerName& peer, RosterRequest request) {
+    roster_requests_[peer] = {request};
+  }
+  void OnRosterUpdate(const RosterUpdate& update);
 
  private:
+  struct ReceivedRequest {
+    RosterRequest request;
+    bool is_answered = false;
+  };
+
+  void ExchangeRosters();
   bool AreHoldersUncertain() const;
   // Appends the stages without a leader to `missing_stages`. Returns the reply that explains what
   // the run is waiting for, or null.
@@ -50,6 +64,8 @@ class StatusService {
   const StageInboxes& inboxes_;
   std::map<Stage, std::set<WorkerName>> requesters_;
   WorkerRoster roster_{context_, overlay_.membership()};
+  std::set<WorkerName> asked_peers_;  // For their rosters, in the current sessions.
+  std::map<WorkerName, ReceivedRequest> roster_requests_;
   Time next_tracking_time_ = Time::min();
   std::map<WorkerName, Time> close_times_;
   Time poll_until_ = Time::min();

@@ -4,6 +4,7 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include <fstream>
 #include <nlohmann/json.hpp>
 #include <thread>
 
@@ -21,14 +22,26 @@ namespace {
 constexpr int64_t kMaxBurstCommitCount = 8;
 constexpr std::chrono::seconds kTimingWriteInterval{1};
 
-// Blocks until the previous report has been read, so that the run cannot outpace the launcher and
-// its fault schedule. The launcher reads at once unless it is starved of CPU time, and its workers
-// die with it.
-void WriteToPipe(int descriptor, ByteSpan bytes) {
+bool IsLauncherSuspended() {
+  std::ifstream file(fmt::format("/proc/{}/status", getppid()));
+  for (std::string line; std::getline(file, line);) {
+    if (line.starts_with("State:")) return line.find("stop") != std::string::npos;
+  }
+  return false;
+}
+
+// Blocks until the previous report has been read, so that the run cannot outpace a launcher that is
+// starved of CPU time, and its fault schedule. Returns false if the launcher is suspended instead.
+bool WaitUntilPipeIsEmpty(int descriptor) {
   int unread_bytes = 0;
   while (ioctl(descriptor, FIONREAD, &unread_bytes) == 0 && unread_bytes > 0) {
+    if (IsLauncherSuspended()) return false;
     std::this_thread::sleep_for(std::chrono::milliseconds(1));
   }
+  return true;
+}
+
+void WriteToPipe(int descriptor, ByteSpan bytes) {
   while (!bytes.empty()) {
     const ssize_t written_bytes = write(descriptor, bytes.data(), bytes.size());
     if (written_bytes < 0 && errno != EINTR) return;
@@ -114,16 +127,23 @@ void CommitReporter::ReportNewCommits(const Node& node) {
   UpdateTimer(commits);
   if (commits.empty()) {
     std::vector<CommitRecord> uncommitted = node.GetUncommittedAfter(last_uncommitted_step_);
-    if (uncommitted.empty()) return;
-    last_uncommitted_step_ = uncommitted.back().step;
-    return SubmitReport(node, {}, std::move(uncommitted));
+    if (uncommitted.empty() && deferred_commits_.empty()) return;
+    if (!uncommitted.empty()) last_uncommitted_step_ = uncommitted.back().step;
+    return SubmitOrDeferReport(node, {}, std::move(uncommitted));
   }
   for (const CommitRecord& record : commits) {
     if (record.validation_loss) last_validation_ = record;
   }
   UpdateCreep(node, commits);
   last_step_ = commits.back().step;
-  SubmitReport(node, std::move(commits));
+  SubmitOrDeferReport(node, std::move(commits), {});
+}
+
+void CommitReporter::SubmitOrDeferReport(const Node& node, std::vector<CommitRecord> commits,
+                                         std::vector<CommitRecord> uncommitted) {
+  if (!commits.empty()) deferred_commits_ = std::move(commits);
+  if (options_.report_descriptor >= 0 && !WaitUntilPipeIsEmpty(options_.report_descriptor)) return;
+  SubmitReport(node, std::exchange(deferred_commits_, {}), std::move(uncommitted));
 }
 
 void CommitReporter::UpdateCreep(const Node& node, const std::vector<CommitRecord>& commits) {
@@ -152,7 +172,7 @@ void CommitReporter::UpdateCreep(const Node& node, const std::vector<CommitRecor
 }
 
 void CommitReporter::ReportExit(const Node& node, Clock::time_point deadline) {
-  SubmitReport(node, {});
+  SubmitReport(node, std::exchange(deferred_commits_, {}));
   thread_.WaitUntilIdle(deadline);
 }
 

@@ -35,6 +35,8 @@ class CommitReporter {
  private:
   void UpdateTimer(const std::vector<CommitRecord>& commits);
   void UpdateCreep(const Node& node, const std::vector<CommitRecord>& commits);
+  void SubmitOrDeferReport(const Node& node, std::vector<CommitRecord> commits,
+                           std::vector<CommitRecord> uncommitted);
   void SubmitReport(const Node& node, std::vector<CommitRecord> commits,
                     std::vector<CommitRecord> uncommitted = {});
   // These run on `thread_`.
@@ -45,6 +47,8 @@ class CommitReporter {
   const Digest run_id_;
   const int64_t train_token_count_;
   WorkerReport totals_;
+  // The newest commits while the launcher is suspended. It reads earlier ones from the logs.
+  std::vector<CommitRecord> deferred_commits_;
   Step last_step_;
   Step last_uncommitted_step_;
   const Clock::time_point start_time_ = Clock::now();

@@ -5,6 +5,7 @@
 #include <random>
 
 #include "base/descriptor_limit.h"
+#include "base/log_output.h"
 #include "base/serialize.h"
 #include "fork/recovery_advice.h"
 #include "model/fingerprint.h"
@@ -872,7 +873,7 @@ void CheckWorker(WorkerOptions options) {
 void RunWorker(WorkerOptions options) {
   SelectVerifiedIsa();
   RaiseDescriptorLimit();
-  std::signal(SIGPIPE, SIG_IGN);
+  IgnoreWriteSignals();
   Worker(options, LoadStartupState(options)).RunUntilExit();
 }
 

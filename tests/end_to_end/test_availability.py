@@ -9,8 +9,8 @@ import socket
 import pytest
 from disk_faults import DiskFaults
 from known_bugs import expect_failure
-from launched_run import (ENDLESS_RUN, FIXED_STAGES, check_success, create_worker, create_workers,
-                          read_json_lines, run_farpipe, wait_until)
+from launched_run import (ENDLESS_RUN, FIXED_STAGES, TIMEOUT_SECONDS, check_success, create_worker,
+                          create_workers, read_json_lines, run_farpipe, wait_until)
 
 
 class Workers:
@@ -187,6 +187,39 @@ def test_dead_worker_stays_listed_despite_a_shared_address_and_a_restart(run):
     assert has_alert(status, "worker_unreachable", "b1")
 
 
+@pytest.mark.parametrize("restarts_survivors", [False, True])
+def test_new_worker_lists_a_worker_that_died_before_it_joined(run, restarts_survivors):
+    workers = Workers(run, ["a0", "a1", "b1", "c1"])
+    workers.start_worker("a0")
+    workers.start_worker("a1")
+    workers.start_worker("b1", site="north")
+    workers.wait_for_commits("b1")
+    wait_until(lambda: b"north" in (run.get_worker_directory("a0") / "metadata").read_bytes(),
+               "a0 has stored its roster")
+    workers.kill_workers("b1")
+    if restarts_survivors:
+        workers.kill_workers("a0", "a1")
+        workers.start_worker("a0")
+        workers.start_worker("a1")
+    for name in ("a0", "a1", "c1"):
+        if name == "c1":
+            workers.start_worker(name)
+        workers.wait_for_status(name, lambda status: has_alert(status, "worker_unreachable", "b1"),
+                                f"{name} lists b1")
+
+
+def test_fork_counts_a_worker_that_switches_through_a_peer(run):
+    workers = Workers(run, ["a0", "a1", "b1"])
+    faults = DiskFaults(run.directory)
+    with faults.patch_environment():
+        workers.start_all()
+    workers.wait_for_commits("b1")
+    faults.set_rules("write b1/fork errno 5")  # So b1 fails the command's request.
+    result = check_success(run_farpipe("fork", workers.get_address("a0"), "--secret-file",
+                                       workers.secret_path, "--set=optimizer.learning_rate=0.001"))
+    assert result.stdout.endswith("3 workers have switched to it.\n")
+
+
 SMALL_STEPS = {"model.hidden_size": 16, "model.intermediate_size": 16,
                "model.num_attention_heads": 1, "training.microbatches": 3,
                "training.microbatch_size": 1, "training.sequence_length": 16,
@@ -256,8 +289,11 @@ def test_workers_commit_while_their_launcher_is_suspended(run):
 
     def has_advanced():
         return len(run.read_events("s0a", "commit")) >= expected_count
-    with expect_failure("A14"):
-        # A blocked run is not always in the phase "stalled", so the timeout shows the bug too.
-        wait_until(lambda: has_advanced() or run.read_status().get("phase") == "stalled",
-                   "the run advances or stalls")
-        assert has_advanced()
+    wait_until(lambda: has_advanced() or run.read_status().get("phase") == "stalled",
+               "the run advances or stalls")
+    assert has_advanced()
+    launcher.send_signal(signal.SIGCONT)
+    run.wait_for_step(expected_count, launcher)
+    check_success(run_farpipe("stop", run.output_directory))
+    assert launcher.wait(TIMEOUT_SECONDS) == 0
+    run.check_commits()

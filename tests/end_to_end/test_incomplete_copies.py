@@ -154,5 +154,4 @@ def test_fork_does_not_wait_for_a_worker_whose_jobs_hang(run):
     workers.wait_for_status("a0", lambda status: count_commits(run, "a0") >= expected_count
                             or (status["seconds_since_commit"] or 0) > 25,
                             "100 steps commit or the last commit is 25 s old")
-    with expect_failure("A51", is_deterministic=False):
-        assert count_commits(run, "a0") >= expected_count
+    assert count_commits(run, "a0") >= expected_count

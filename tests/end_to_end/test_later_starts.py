@@ -76,8 +76,7 @@ def test_run_continues_after_its_terminal_closes(run, command, is_controlling_te
     expected_count = len(run.read_commits()) + 50
     wait_until(lambda: process.poll() is not None or len(run.read_commits()) >= expected_count,
                "the process exits or commits 50 steps")
-    with expect_failure("A60", is_deterministic=False):
-        assert process.poll() is None
+    assert process.poll() is None
 
 
 @pytest.mark.parametrize("has_read_error", [True])

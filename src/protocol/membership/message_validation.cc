@@ -74,6 +74,11 @@ class Validator {
     }
   }
 
+  void Check(const RosterEntry& entry) const {
+    Require(entry.absence_ms >= 0 && milliseconds(entry.absence_ms) < std::chrono::years(100),
+            "an absence is out of range");
+  }
+
   void Check(const ObjectKey& key) const {
     Require(key.kind <= ObjectKind::kState, "an object kind is unknown");
   }

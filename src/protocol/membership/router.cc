@@ -52,7 +52,7 @@ void Router::OnSessionClosed(const WorkerName& peer) {
 // Sent messages count too: a subscriber may receive nothing from its source for most of a step.
 void Router::RecordUse(Session& session, const Message& message) const {
   if (HoldsAnyOf<WorkerInfoUpdate, WorkerInfoRequest, Gossip, CommitUpdate, JoinRequest, Referral,
-                 NetworkProbe>(message)) {
+                 RosterRequest, RosterUpdate, NetworkProbe>(message)) {
     return;
   }
   session.is_used = true;

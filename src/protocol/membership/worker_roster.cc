@@ -11,6 +11,7 @@ namespace {
 constexpr Duration kMaxListedAbsence = std::chrono::hours(24);
 // Each change of a stored absence is a write.
 constexpr int64_t kStoredAbsenceUnitMs = 600'000;
+constexpr size_t kMaxSentEntryCount = 1024;  // So that an update fits a frame.
 
 RosterEntry CreateEntry(const WorkerInfo& worker) {
   return {worker.name, worker.stage, worker.site, worker.address, worker.hosted_stages};
@@ -19,11 +20,30 @@ RosterEntry CreateEntry(const WorkerInfo& worker) {
 }  // namespace
 
 void WorkerRoster::RestoreEntries(const std::vector<RosterEntry>& entries) {
-  restored_entries_ = entries;
-  for (const RosterEntry& entry : entries) {
-    loss_times_[entry.name] = context_.now - milliseconds(entry.absence_ms);
-  }
+  has_stored_entries_ = !entries.empty();
+  MergeEntries(entries);
   UpdateAbsences();
+}
+
+bool WorkerRoster::MergeEntries(const std::vector<RosterEntry>& entries) {
+  const size_t previous_count = restored_entries_.size();
+  for (const RosterEntry& entry : entries) {
+    if (membership_.FindRecord(entry.name) == nullptr &&
+        loss_times_.emplace(entry.name, context_.now - milliseconds(entry.absence_ms)).second) {
+      restored_entries_.push_back(entry);
+    }
+  }
+  return restored_entries_.size() > previous_count;
+}
+
+RosterUpdate WorkerRoster::AnswerRequest(const RosterRequest& request) const {
+  std::vector<RosterEntry> entries = ListAbsentWorkers();
+  std::erase_if(entries, [&](const RosterEntry& entry) {
+    return !request.includes_restored && membership_.FindRecord(entry.name) == nullptr;
+  });
+  std::ranges::stable_sort(entries, {}, &RosterEntry::absence_ms);
+  entries.resize(std::min(entries.size(), kMaxSentEntryCount));
+  return {std::move(entries)};
 }
 
 void WorkerRoster::UpdateAbsences() {

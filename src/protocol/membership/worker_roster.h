@@ -9,18 +9,8 @@
 
 namespace farpipe {
 
-struct RosterEntry {
-  WorkerName name;
-  Stage stage;
-  std::string site;
-  std::string address;
-  std::vector<Stage> hosted_stages;  // Not stored, because they change often.
-  int64_t absence_ms = 0;            // At least; the time between two processes does not count.
-  FARPIPE_MESSAGE(RosterEntry, name, stage, site, address, hosted_stages, absence_ms)
-};
-
 // The workers that belong to the run, for its status. Peers send only the records of reachable
-// workers, so a restarted worker knows the others from its disk alone.
+// workers, so a process knows the others from its disk, and from its neighbours' rosters.
 class WorkerRoster {
  public:
   WorkerRoster(const Context& context, const Membership& membership)
@@ -32,11 +22,18 @@ class WorkerRoster {
   // Omits the workers that have been replaced or retired, unless their stage has no replica.
   std::vector<RosterEntry> ListAbsentWorkers() const;
 
+  RosterRequest CreateRequest() const { return {.includes_restored = !has_stored_entries_}; }
+  RosterUpdate AnswerRequest(const RosterRequest& request) const;
+  // Adds the entries of unknown workers, and returns whether there were any.
+  bool MergeEntries(const std::vector<RosterEntry>& entries);
+
  private:
   const Context& context_;
   const Membership& membership_;
   std::vector<RosterEntry> restored_entries_;  // Those of which the membership has no record.
   std::map<WorkerName, Time> loss_times_;
+  // If so, it takes no entries from other disks: an old one would bring back retired workers.
+  bool has_stored_entries_ = false;
 };
 
 }  // namespace farpipe

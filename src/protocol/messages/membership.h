@@ -107,6 +107,28 @@ struct WorkerInfoRequest {
   FARPIPE_MESSAGE(WorkerInfoRequest, known_checksums)
 };
 
+// See WorkerRoster.
+struct RosterEntry {
+  WorkerName name;
+  Stage stage;
+  std::string site;
+  std::string address;
+  std::vector<Stage> hosted_stages;  // Not stored, because they change often.
+  int64_t absence_ms = 0;            // At least; the time between two processes does not count.
+  FARPIPE_MESSAGE(RosterEntry, name, stage, site, address, hosted_stages, absence_ms)
+};
+
+// Asks a neighbour for the workers that it cannot reach.
+struct RosterRequest {
+  bool includes_restored = false;  // Also those that the neighbour's process has never seen.
+  FARPIPE_MESSAGE(RosterRequest, includes_restored)
+};
+
+struct RosterUpdate {
+  std::vector<RosterEntry> entries;
+  FARPIPE_MESSAGE(RosterUpdate, entries)
+};
+
 // Describes a payload that the receiver returns at once. See NetworkProber.
 struct NetworkProbe {
   uint64_t id = 0;

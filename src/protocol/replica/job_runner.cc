@@ -131,6 +131,7 @@ void JobRunner::RecordCompletions() {
     job.elapsed += std::min(elapsed, kRefreshInterval);
     if (!job.is_complete || job.has_failed) continue;
     failures_.erase(GetFailureKey(context_.epoch, job.label));
+    if (context_.hung_job_name == job.label.name) context_.hung_job_name.clear();
     Duration& peak = peak_durations_[{job.label.stage, job.label.name}];
     peak = std::max(job.elapsed, peak - peak / 8);
   }
@@ -146,7 +147,8 @@ Duration JobRunner::EstimateMaxDuration(const ComputeJob& job) const {
   for (const auto& [key, peak] : peak_durations_) {
     if (key.second == name) return job.max_duration + kHungJobFactor * peak;
   }
-  return job.max_duration + kUnmeasuredJobDuration;
+  // What has made a job hang usually outlasts a restart.
+  return job.max_duration + (context_.hung_job_name.empty() ? kUnmeasuredJobDuration : Duration());
 }
 
 void JobRunner::DetectHungJob() {
@@ -157,6 +159,7 @@ void JobRunner::DetectHungJob() {
   if (was_hung == (job != jobs_.end())) return;
   if (was_hung) return failure.reset();
   const JobLabel& label = job->label;
+  context_.hung_job_name = label.name;
   failure = {JobFailure::Kind::kHung, label.stage, label.step,
              fmt::format("the {} job of stage {}, step {} has not returned within {} s", label.name,
                          label.stage, label.step, job->timeout / seconds(1))};

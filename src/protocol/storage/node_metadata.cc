@@ -36,6 +36,7 @@ void NodeMetadata::OnStoreOpened(ByteSpan bytes) {
       first && IsInLine(context_.options.history, first->run_index, first->step)) {
     context_.first_unaudited_step = first;
   }
+  if (context_.hung_job_name.empty()) context_.hung_job_name = saved_.hung_job_name;
   context_.resumed_stages = saved_.guest_stages;
   roster_.RestoreEntries(std::exchange(saved_.roster, {}));
   overlay_.dialer().AddSeedAddresses(saved_.addresses);
@@ -45,7 +46,8 @@ void NodeMetadata::SaveChanges() {
   if (!disk_.IsOpen() || is_saving_ || !disk_.IsRetryDue()) return;
   Contents contents{.suspicions = invalidations_.suspicions(),
                     .directory_id = context_.options.directory_id,
-                    .first_unaudited_step = context_.first_unaudited_step};
+                    .first_unaudited_step = context_.first_unaudited_step,
+                    .hung_job_name = context_.hung_job_name};
   for (const Invalidation& invalidation : invalidations_.List()) {
     contents.invalidations.push_back({invalidation.excluded, invalidation.step});
   }
@@ -57,6 +59,7 @@ void NodeMetadata::SaveChanges() {
   const bool are_findings_saved = contents.guest_stages == saved_.guest_stages &&
                                   contents.invalidations == saved_.invalidations &&
                                   contents.suspicions == saved_.suspicions &&
+                                  contents.hung_job_name == saved_.hung_job_name &&
                                   contents.first_unaudited_step == saved_.first_unaudited_step;
   if (context_.now < next_address_time_ && are_findings_saved) return;
   next_address_time_ =

@@ -45,8 +45,9 @@ class NodeMetadata {
     std::vector<RosterEntry> roster;
     Digest directory_id;  // NodeOptions::directory_id of the worker that stored `addresses`.
     std::optional<RunStep> first_unaudited_step;
+    std::string hung_job_name;
     FARPIPE_MESSAGE(Contents, invalidations, addresses, suspicions, guest_stages, roster,
-                    directory_id, first_unaudited_step)
+                    directory_id, first_unaudited_step, hung_job_name)
   };
 
   // Omits the addresses and the roster if they were stored under another `directory_id`.

@@ -1,0 +1,14 @@
+# A14: a suspended launcher blocked its workers
+
+**Found by** a model's review.
+
+**Symptom.** After `SIGSTOP` or Ctrl-Z to `launch`, nothing committed.
+
+**Cause.** A worker's event loop waited until the launcher had read its previous report, so that a run cannot outpace its faults.
+
+**Fix.** A worker waits only while the launcher is not suspended. Otherwise it keeps its newest commits for a later report, and
+the launcher reads the rest from the commit logs. Cost: scheduled faults start late.
+
+**Still open.** The launcher itself suspends a worker whose `speed` is below 1, which can therefore stay suspended with it.
+
+**Test.** `test_workers_commit_while_their_launcher_is_suspended`.
