@@ -10,5 +10,7 @@ says so, because `verify` otherwise reports the gap as a violation. Intact recor
 new worker.
 
 **Rejected.** Skipping any records that nobody had sent for 10 s left gaps after transient disk faults (seeds 1347 and 2202).
+Skipping them only after their disk had hung for two minutes broke the simulator's invariant too ("the commit log of a lacks
+step 1"), with a wiped worker whose only peer's disk hung at step 2,100.
 
 **Test.** `simulate --seed 1162`.

@@ -8,6 +8,10 @@
 
 **Fix.** A worker with a slow network, or with two restarts within two minutes, ranks last.
 
-**Still open.** The simulator found that a replica which holds the last commit, and restarts without any downtime more often than it can repeat a microbatch, blocks that step's audit. That wait is the commit rule's, and no fix was attempted.
+**Audits.** The simulator found that a replica which restarts more often than it can repeat a microbatch blocked the audit. It may
+also be the leader or the coordinator, so it counts its own restarts in `metadata`. After three processes that each started a job,
+finished no microbatch and lasted under two minutes, it loses its roles and microbatches, and its stage gets another auditor.
+Cost: two more writes of `metadata` per start, and up to two idle minutes after a crash loop. If no other machine has the memory
+for the stage, the audit still waits.
 
-**Test.** `MirrorTest.ACopyAvoidsAWorkerWithASlowNetwork` and `ACopyAvoidsAWorkerThatKeepsRestarting`. `AnAuditDoesNotWaitForAReplicaThatKeepsRestarting` is expected to fail.
+**Test.** `MirrorTest.ACopyAvoidsAWorkerWithASlowNetwork`, `ACopyAvoidsAWorkerThatKeepsRestarting` and `AnAuditDoesNotWaitForAReplicaThatKeepsRestarting`.

@@ -173,3 +173,4 @@ add noise. `test_pytorch_reference.py` is the test of the requirement that gradi
 | `test_workers_commit_while_their_launcher_is_suspended` (new) | Failed outside its mark when A14 blocked the run without the phase `stalled` | That wait is inside the mark. The timeout and the assertion are unchanged | Not yet done |
 | `RandomMirrorTest`, at the end of a run | The rejected exemption above | A named step is exempt only if it precedes the final step, and every holder of every missing stage is killed, cut off from the reporter or has a failing disk at the time of the check. Full and repaired disks do not count. Same seeds and schedules | Not yet done |
 | `test_fork_of_release_030_resumes_after_a_second_upgrade` | Skipped without a binary of 0.3.0 | Restores the stale backup that 0.3.0 leaves, so that it always runs, also without `run.json` | Not yet done |
+| The tests of A5, A14 (launcher), A21, A51 and A60 | Expected failures | The same assertions must pass. A14's test also resumes the launcher and checks its commits | Not yet done |

@@ -34,6 +34,7 @@ inline constexpr int kMaxUncommittedSteps = 2;
 inline constexpr int kMaxTransientStepCount = kMaxUncommittedSteps + 3;
 // The most children of a replica in the tree that reduces a site's gradient sums.
 inline constexpr size_t kTreeFanIn = 4;
+inline constexpr int kMinCrashLoopProcessCount = 3;
 
 // What all of one node's state machines share.
 struct Context {
@@ -54,6 +55,10 @@ struct Context {
   std::optional<JobFailure> job_failure;
   // The JobLabel::name of a job that hung, in an earlier process too, until such a job succeeds.
   std::string hung_job_name;
+  // The consecutive processes that started a job, but ended early and without finishing a
+  // microbatch; and whether this one would count.
+  int interrupted_process_count = 0;
+  bool is_first_microbatch_pending = false;
   bool is_fetching_log = false;        // It lacks too many commit records to lead a stage.
   std::string data_error;              // Why NodeOptions::dataset is null.
   bool lacks_initial_weights = false;  // A replica is assigned to compute state 0, and cannot.
@@ -92,6 +97,7 @@ struct Context {
   const WorkerName& GetName() const { return options.name; }
   const TrainingSettings& GetTraining() const { return options.definition->training; }
   int GetStageCount() const { return options.definition->GetStageCount(); }
+  bool IsCrashLooping() const { return interrupted_process_count >= kMinCrashLoopProcessCount; }
   // The last step that this node computes. Except in a replay of an earlier run, that is
   // `retention.final_step`.
   Step GetFinalStep() const {

@@ -7,7 +7,6 @@ import subprocess
 
 import launched_run
 import test_mirroring
-from known_bugs import expect_failure
 from launched_run import (ENDLESS_RUN, VOCAB_SIZE, check_success, generate_tokens,
                           read_json_lines, run_farpipe, wait_until, write_shard)
 from test_availability import Workers

@@ -126,6 +126,7 @@ void LinkState::SetOwnCondition(bool ready, const std::string& disk_error) {
       own_record_.has_slow_cpu == context_.has_slow_cpu &&
       own_record_.max_stage_count == context_.options.max_stage_count &&
       own_record_.is_fetching_log == context_.is_fetching_log &&
+      own_record_.is_crash_looping == context_.IsCrashLooping() &&
       own_record_.job_failure == context_.job_failure &&
       own_record_.has_data == (dataset != nullptr) &&
       own_record_.data_error == context_.data_error &&
@@ -142,6 +143,7 @@ void LinkState::SetOwnCondition(bool ready, const std::string& disk_error) {
   own_record_.disk_error = disk_error;
   own_record_.max_stage_count = context_.options.max_stage_count;
   own_record_.is_fetching_log = context_.is_fetching_log;
+  own_record_.is_crash_looping = context_.IsCrashLooping();
   own_record_.job_failure = context_.job_failure;
   own_record_.data_error = context_.data_error;
   own_record_.first_unaudited_step = context_.first_unaudited_step;

@@ -261,7 +261,9 @@ bool Membership::IsDispensable(const WorkerInfo& worker) const {
   for (const WorkerInfo* other : reachable_) {
     if (other->ready && other->site == worker.site) fast_majority += other->IsSlow() ? -1 : 1;
   }
-  return fast_majority > 0 &&
+  const WorkerInfo* leader = FindLeader(worker.stage);
+  const bool has_stable_leader = leader != nullptr && !leader->IsSlow();
+  return (fast_majority > 0 || (worker.is_crash_looping && has_stable_leader)) &&
          std::all_of(worker.hosted_stages.begin(), worker.hosted_stages.end(), [&](Stage stage) {
            return FindLeader(stage) != nullptr && !FindLeader(stage)->IsSlow();
          });

@@ -58,8 +58,8 @@ class Membership {
   // it is no leader.
   const WorkerInfo* FindCoordinator() const;
 
-  // Whether `worker` is slow, most of its site is not, and others host all of its stages. It then
-  // gets no microbatches.
+  // Whether `worker` is in a crash loop, or is slow while most of its site is not, and others host
+  // all of its stages. It then gets no microbatches.
   bool IsDispensable(const WorkerInfo& worker) const;
 
   const Gateways& gateways() const { return gateways_; }

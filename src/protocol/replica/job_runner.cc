@@ -14,6 +14,8 @@ constexpr int kCostBits = 7;
 constexpr int kHungJobFactor = 20;
 // Nothing shows how slow a machine is until it has finished a job of the same kind.
 constexpr Duration kUnmeasuredJobDuration = std::chrono::minutes(10);
+// A process that has run for this long is in no crash loop.
+constexpr Duration kMinStableUptime = std::chrono::minutes(2);
 
 auto GetFailureKey(Digest epoch, const JobLabel& label) {
   return std::tuple(epoch, std::string_view(label.name), label.stage, label.step, label.microbatch);
@@ -40,9 +42,11 @@ void JobRunner::Start(ComputeJob job) {
   FARPIPE_CHECK(job.task ? CanStartTask() : !IsBusy());
   RecordCompletions();
   if (job.on_start) job.on_start();
+  context_.is_first_microbatch_pending = !is_stable_;
   JobLabel label = job.label;
   StartedJob* started = &jobs_.emplace_back(StartedJob{job.task.has_value()});
   started->label = label;
+  started->ends_microbatch = job.task == TaskKind::kWeightGradient;
   started->timeout =
       milliseconds(context_.options.settings.disk_timeout_ms) + EstimateMaxDuration(job);
   if (job.task || label.name == std::string_view("update")) {
@@ -132,10 +136,16 @@ void JobRunner::RecordCompletions() {
     if (!job.is_complete || job.has_failed) continue;
     failures_.erase(GetFailureKey(context_.epoch, job.label));
     if (context_.hung_job_name == job.label.name) context_.hung_job_name.clear();
+    is_stable_ |= job.ends_microbatch;
     Duration& peak = peak_durations_[{job.label.stage, job.label.name}];
     peak = std::max(job.elapsed, peak - peak / 8);
   }
   jobs_.remove_if([](const StartedJob& job) { return job.is_complete; });
+  is_stable_ |= context_.now > context_.start_time.value_or(context_.now) + kMinStableUptime;
+  if (is_stable_) {
+    context_.interrupted_process_count = 0;
+    context_.is_first_microbatch_pending = false;
+  }
   DetectHungJob();
 }
 

@@ -84,6 +84,7 @@ class JobRunner {
     double duration_us = 0;                       // Its share of the time until `advance_time_`.
     bool is_complete = false;
     bool has_failed = false;
+    bool ends_microbatch = false;
     JobLabel label;
     Duration elapsed{};  // Without the pauses of the whole process.
     Duration timeout{};
@@ -97,6 +98,7 @@ class JobRunner {
   Context& context_;
   std::list<StartedJob> jobs_;  // Completions point to the elements.
   Time advance_time_{};
+  bool is_stable_ = false;  // See Context::interrupted_process_count.
   SpeedEstimator speed_{context_.options.max_concurrent_jobs};
   // The epochs and labels of the jobs whose last attempt failed.
   std::set<std::tuple<Digest, std::string_view, Stage, Step, Microbatch>> failures_;

@@ -36,7 +36,7 @@ const ReplicaView* FindAuditor(const StageEvidence& evidence, const StageView& v
   const bool has_one_machine = HasOneMachine(evidence);
   const size_t target_index = &target - view.replicas.data();
   const ReplicaView* best = nullptr;
-  std::tuple<bool, bool, bool> best_rank;
+  std::tuple<bool, bool, bool, bool> best_rank;
   for (size_t distance = 1; distance < view.replicas.size(); ++distance) {
     const ReplicaView& replica = view.replicas[(target_index + distance) % view.replicas.size()];
     const auto is_on_its_machine = [&](const auto& entry) {
@@ -47,7 +47,8 @@ const ReplicaView* FindAuditor(const StageEvidence& evidence, const StageView& v
     // Between two machines that disagree, a further worker of either is no third vote.
     if (!adds_machine && !has_one_machine) continue;
     const StepProgress* progress = replica.FindProgress(step);
-    const std::tuple rank(progress == nullptr || !progress->forward_started.Contains(sample),
+    const std::tuple rank(replica.worker_info->is_crash_looping,
+                          progress == nullptr || !progress->forward_started.Contains(sample),
                           replica.worker_info->site != target.worker_info->site,
                           2 * replica.costs.GetTotal() > 3 * target.costs.GetTotal());
     if (best == nullptr || rank < best_rank) {

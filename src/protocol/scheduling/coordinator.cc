@@ -116,8 +116,9 @@ Coordinator::Snapshot Coordinator::TakeSnapshot() const {
     has_every_stage &= !membership.ListReplicas(stage).empty();
   }
   for (const WorkerInfo* worker : membership.ListReachable()) {
-    const bool is_omitted =
-        has_every_stage && worker->has_slow_network && membership.IsDispensable(*worker);
+    const bool is_omitted = has_every_stage &&
+                            (worker->has_slow_network || worker->is_crash_looping) &&
+                            membership.IsDispensable(*worker);
     if (!worker->ready || is_omitted || IsOutOfService(*worker)) continue;
     indices[worker->name] = snapshot.workers.size();
     snapshot.workers.push_back(worker);
@@ -224,6 +225,15 @@ Hosting Coordinator::UpdateHosting(Snapshot& snapshot, Step agreed_step) {
     period.suspect_stages.insert(stage.value());
     AddAuditorHosts(overlay_.membership().ListReplicas(stage), snapshot.workers, snapshot.hosted,
                     stage.value(), /*machine_count=*/2, ordered);
+  }
+  // A replica in a crash loop never finishes an audit, so another machine must.
+  for (Stage stage; stage < Stage(context_.GetStageCount()); ++stage) {
+    std::vector<const WorkerInfo*> replicas = overlay_.membership().ListReplicas(stage);
+    const auto is_crash_looping = [](const WorkerInfo* worker) { return worker->is_crash_looping; };
+    if (std::erase_if(replicas, is_crash_looping) == 0 || replicas.empty()) continue;
+    period.suspect_stages.insert(stage.value());
+    AddAuditorHosts(replicas, snapshot.workers, snapshot.hosted, stage.value(), /*machine_count=*/2,
+                    ordered);
   }
   // Replicas that share a machine do not audit each other. Where a stage has several, it gets a
   // second machine.

@@ -37,6 +37,8 @@ void NodeMetadata::OnStoreOpened(ByteSpan bytes) {
     context_.first_unaudited_step = first;
   }
   if (context_.hung_job_name.empty()) context_.hung_job_name = saved_.hung_job_name;
+  context_.interrupted_process_count =
+      std::clamp(saved_.interrupted_process_count, 0, kMinCrashLoopProcessCount);
   context_.resumed_stages = saved_.guest_stages;
   roster_.RestoreEntries(std::exchange(saved_.roster, {}));
   overlay_.dialer().AddSeedAddresses(saved_.addresses);
@@ -47,7 +49,9 @@ void NodeMetadata::SaveChanges() {
   Contents contents{.suspicions = invalidations_.suspicions(),
                     .directory_id = context_.options.directory_id,
                     .first_unaudited_step = context_.first_unaudited_step,
-                    .hung_job_name = context_.hung_job_name};
+                    .hung_job_name = context_.hung_job_name,
+                    .interrupted_process_count = context_.interrupted_process_count +
+                                                 (context_.is_first_microbatch_pending ? 1 : 0)};
   for (const Invalidation& invalidation : invalidations_.List()) {
     contents.invalidations.push_back({invalidation.excluded, invalidation.step});
   }
@@ -56,11 +60,12 @@ void NodeMetadata::SaveChanges() {
     contents.guest_stages.insert(context_.hosted_stages.begin(), context_.hosted_stages.end());
     contents.guest_stages.erase(context_.options.stage);
   }
-  const bool are_findings_saved = contents.guest_stages == saved_.guest_stages &&
-                                  contents.invalidations == saved_.invalidations &&
-                                  contents.suspicions == saved_.suspicions &&
-                                  contents.hung_job_name == saved_.hung_job_name &&
-                                  contents.first_unaudited_step == saved_.first_unaudited_step;
+  const bool are_findings_saved =
+      contents.guest_stages == saved_.guest_stages &&
+      contents.invalidations == saved_.invalidations && contents.suspicions == saved_.suspicions &&
+      contents.interrupted_process_count == saved_.interrupted_process_count &&
+      contents.hung_job_name == saved_.hung_job_name &&
+      contents.first_unaudited_step == saved_.first_unaudited_step;
   if (context_.now < next_address_time_ && are_findings_saved) return;
   next_address_time_ =
       context_.now +

@@ -46,8 +46,9 @@ class NodeMetadata {
     Digest directory_id;  // NodeOptions::directory_id of the worker that stored `addresses`.
     std::optional<RunStep> first_unaudited_step;
     std::string hung_job_name;
+    int interrupted_process_count = 0;
     FARPIPE_MESSAGE(Contents, invalidations, addresses, suspicions, guest_stages, roster,
-                    directory_id, first_unaudited_step, hung_job_name)
+                    directory_id, first_unaudited_step, hung_job_name, interrupted_process_count)
   };
 
   // Omits the addresses and the roster if they were stored under another `directory_id`.

@@ -227,8 +227,7 @@ TEST_F(MirrorTest, AnAuditDoesNotWaitForAReplicaThatKeepsRestarting) {
     cluster.StartWorker(cluster.GetMachine("b1x"));
     cluster.RunFor(1500ms);
   }
-  // Bug A5 is open for this case.
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(cluster.checker().GetCommitStep(), Step(8)), "GetCommitStep");
+  EXPECT_GE(cluster.checker().GetCommitStep(), Step(8));
 }
 
 // The parameter is the seed of the layout and the faults.
