@@ -92,8 +92,7 @@ void NodeMetadata::SaveChanges() {
     }
   }
   is_saving_ = true;
-  const bool has_findings = !contents.invalidations.empty() ||
-                            contents.suspicions != Suspicions() ||
+  const bool has_findings = !contents.invalidations.empty() || !contents.suspicions.empty() ||
                             contents.suspicions != saved_.suspicions;
   disk_.Submit(
       [this, contents, roster_digest, has_findings](Store& store) -> Completion {
