@@ -174,3 +174,5 @@ add noise. `test_pytorch_reference.py` is the test of the requirement that gradi
 | `RandomMirrorTest`, at the end of a run | The rejected exemption above | A named step is exempt only if it precedes the final step, and every holder of every missing stage is killed, cut off from the reporter or has a failing disk at the time of the check. Full and repaired disks do not count. Same seeds and schedules | Not yet done |
 | `test_fork_of_release_030_resumes_after_a_second_upgrade` | Skipped without a binary of 0.3.0 | Restores the stale backup that 0.3.0 leaves, so that it always runs, also without `run.json` | Not yet done |
 | The tests of A5, A14 (launcher), A21, A51 and A60 | Expected failures | The same assertions must pass. A14's test also resumes the launcher and checks its commits | Not yet done |
+| `train_reference_fork` in `test_forks.py` | The reference trainer kept 100,000 snapshots, so it refused to start with under 28 GiB of free disk space, and the test timed out | It keeps 1,000 snapshots at multiples of the fork's step, and its exit fails the test at once. The cluster and the assertions are unchanged | Not yet done |
+| `test_stop_ends_both_sides_of_a_partition` | Timed out once. Delaying two workers' start until the partition gives the same timeout: nobody knows them (S13) | Paused stages hold the run until all nine workers have joined, with fixed stages. The partition and the assertions are unchanged | Not yet done |

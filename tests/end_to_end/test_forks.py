@@ -28,9 +28,11 @@ def train_reference_fork(run, fork_step, settings):
     """Returns the commits of a fork of an endless run, computed by `train`."""
     parent = run.start_process(
         ["train", run.config_path, "--output", run.directory / "train", "--threads", 1,
-         "--set=checkpoint.snapshot_every=1", "--set=checkpoint.keep_snapshots=100000"],
+         *format_overrides({**ALL_SNAPSHOTS, "checkpoint.snapshot_every": fork_step})],
         run.directory / "train.log")
-    wait_until(lambda: len(read_commits(run.directory / "train")) >= fork_step, "the parent exists")
+    wait_until(lambda: len(read_commits(run.directory / "train")) >= fork_step
+               or parent.poll() is not None, "the parent exists")
+    assert parent.poll() is None, (run.directory / "train.log").read_text()
     parent.kill()
     parent.wait()
     return train_commits(run, "train", fork_step, settings)

@@ -110,9 +110,21 @@ def test_stop_names_only_the_worker_that_it_missed(run):
 
 
 def test_stop_ends_both_sides_of_a_partition(run):
-    run.configure(create_workers([3, 3, 3], spread=True), ENDLESS_RUN,
-                  [create_fault("partition", "east", after_step=3)])
+    # A stage is paused until every worker has joined, since three workers can reach step 3 alone.
+    last_stage = ["s2a", "s2b", "s2c"]
+    run.configure(create_workers([3, 3, 3], spread=True), {**ENDLESS_RUN, **FIXED_STAGES},
+                  [create_fault("pause", *last_stage, after_step=0),
+                   create_fault("partition", "east", after_step=3)])
     launch = run.start_launch()
+    run.wait_for_status(lambda status: len(status["workers"]) >= 6, "two stages have joined")
+    first_stage_pids = [run.read_pid(name) for name in ["s0a", "s0b", "s0c"]]
+    for pid in first_stage_pids:
+        os.kill(pid, signal.SIGSTOP)
+    run.end_pause(*last_stage)
+    run.wait_for_status(lambda status: len(status["workers"]) == 9, "all workers have joined")
+    for pid in first_stage_pids:
+        os.kill(pid, signal.SIGCONT)
+    run.wait_for_fault(1)
     run.wait_for_status(lambda status: "site east is cut off" in str(status["alerts"]), "it is cut")
     assert "unreachable" not in check_success(run_farpipe("stop", run.output_directory)).stdout
     assert launch.wait(TIMEOUT_SECONDS) == 0
