@@ -9,8 +9,8 @@ import socket
 import pytest
 from disk_faults import DiskFaults
 from known_bugs import expect_failure
-from launched_run import (ENDLESS_RUN, FIXED_STAGES, TIMEOUT_SECONDS, check_success, create_worker,
-                          create_workers, read_json_lines, run_farpipe, wait_until)
+from launched_run import (ENDLESS_RUN, FIXED_STAGES, TIMEOUT_SECONDS, check_success, create_fault,
+                          create_worker, create_workers, read_json_lines, run_farpipe, wait_until)
 
 
 class Workers:
@@ -297,3 +297,13 @@ def test_workers_commit_while_their_launcher_is_suspended(run):
     check_success(run_farpipe("stop", run.output_directory))
     assert launcher.wait(TIMEOUT_SECONDS) == 0
     run.check_commits()
+
+
+def test_status_of_a_launch_lists_workers_that_never_joined(run):
+    workers = create_workers([3, 3, 3], spread=True)
+    run.configure(workers, ENDLESS_RUN, [create_fault("partition", "east", after_step=0)])
+    run.wait_for_step(1, run.start_launch())
+    status = run.wait_for_status(lambda status: status["workers"], "it lists workers")
+    # The workers may meet before the partition begins.
+    with expect_failure("S13", is_deterministic=False):
+        assert len(status["workers"]) == len(workers)
