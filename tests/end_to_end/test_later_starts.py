@@ -8,7 +8,6 @@ import termios
 import pytest
 from disk_faults import DiskFaults
 from fork_helpers import WorkerGroup, list_pins, read_runs, train
-from known_bugs import expect_failure
 from launched_run import (ENDLESS_RUN, FIXED_STAGES, check_success, create_workers,
                           generate_tokens, wait_until, write_shard)
 
