@@ -176,3 +176,5 @@ add noise. `test_pytorch_reference.py` is the test of the requirement that gradi
 | The tests of A5, A14 (launcher), A21, A51 and A60 | Expected failures | The same assertions must pass. A14's test also resumes the launcher and checks its commits | Not yet done |
 | `train_reference_fork` in `test_forks.py` | The reference trainer kept 100,000 snapshots, so it refused to start with under 28 GiB of free disk space, and the test timed out | It keeps 1,000 snapshots at multiples of the fork's step, and its exit fails the test at once. The cluster and the assertions are unchanged | Not yet done |
 | `test_stop_ends_both_sides_of_a_partition` | Timed out once. Delaying two workers' start until the partition gives the same timeout: nobody knows them (S13) | Paused stages hold the run until all nine workers have joined, with fixed stages. The partition and the assertions are unchanged | Not yet done |
+| `LossEstimateTest.RunsThatWereMeasuredAboveTheLimitHaveANoticeWithTheFigure` | A standard model of width 512 with 16,384 tokens per step has an estimate of 3 to 6%, which asserted L2 | Width 128 with the same tokens per axis has that estimate, and the old case has a notice with `compact_axes = false` | Not yet done |
+| `test_default_compression_loses_at_most_three_percent` | A notice excused a gap above 3% | The gap must be at most 3% | Not yet done |

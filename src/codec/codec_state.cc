@@ -51,7 +51,9 @@ CodecParameters CodecParameters::CreateZero(const CodecContext& context) {
   }
   for (const DirectionIndex index : kDirectionIndices) {
     const Direction& direction = context.directions.at(index);
-    if (direction.covariance_term) parameters.covariances.at(index) = CreateZeroMatrix(rank, rank);
+    if (direction.axes == QuantizerAxes::kPrincipal) {
+      parameters.covariances.at(index) = CreateZeroMatrix(rank, rank);
+    }
     const MatrixShape shape = direction.quantizer->GetCodebookShape();
     parameters.codebooks.at(index) = CreateZeroMatrix(shape.row_count, shape.column_count);
   }

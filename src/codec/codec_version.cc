@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "codec/compact_axes.h"
 #include "codec/matrix_util.h"
 #include "optimizer/stiefel.h"
 
@@ -32,6 +33,31 @@ Matrix<float> ProjectTokenMeans(const VersionSource& source, ThreadPool& pool) {
   return ComputeProduct(means, source.rotations[kForward], pool);
 }
 
+void AppendAxes(const CodecContext& context, const VersionSource& source, Bytes& bytes,
+                ThreadPool& pool) {
+  if (context.layout.HasCompactAxes()) {
+    for (const Bytes& axes : source.compact_axes) AppendValues(bytes, axes);
+    return;
+  }
+  const int bit_count = context.layout.sync_bits;
+  const Matrix<float>& forward = source.rotations[kForward];
+  AppendNarrowMatrix(bytes, ComputeProduct(source.projector, forward, pool).view(), bit_count);
+  if (context.HasBackwardRotation()) {
+    AppendNarrowMatrix(bytes,
+                       ComputeProduct(Transpose(forward), source.rotations[kBackward], pool).view(),
+                       bit_count);
+  }
+}
+
+size_t ComputeAxesSizeBytes(const CodecContext& context) {
+  if (context.layout.HasCompactAxes()) {
+    return 2 * ComputeCompactAxesSizeBytes(context.rank(), context.layout.compact_axis_count);
+  }
+  const size_t row_count =
+      context.hidden_size() + (context.HasBackwardRotation() ? context.rank() : 0);
+  return ComputeNarrowSizeBytes(row_count, context.rank(), context.layout.sync_bits);
+}
+
 }  // namespace
 
 CodecVersion::CodecVersion(const CodecContext& context, Step step, SharedBytes bytes,
@@ -42,7 +68,10 @@ CodecVersion::CodecVersion(const CodecContext& context, Step step, SharedBytes b
   const int bit_count = context.layout.sync_bits;
   // Rounding costs the matrices their orthogonality, and the retraction restores it.
   const auto read_orthonormal = [&](size_t row_count) {
-    Matrix<float> matrix = ReadNarrowMatrix(reader, row_count, context.rank(), bit_count);
+    Matrix<float> matrix =
+        context.layout.HasCompactAxes()
+            ? ReadCompactAxes(reader, row_count, context.layout.compact_axis_count, pool)
+            : ReadNarrowMatrix(reader, row_count, context.rank(), bit_count);
     OrthonormalizeColumns(matrix.view(), pool);
     orthogonality_error_ =
         std::max(orthogonality_error_, MeasureOrthogonalityError(matrix.view(), pool));
@@ -50,7 +79,10 @@ CodecVersion::CodecVersion(const CodecContext& context, Step step, SharedBytes b
   };
   if (context.layout.IsCompressed()) {
     bases_[kForward] = read_orthonormal(context.hidden_size());
-    if (context.HasBackwardRotation()) {
+    if (context.layout.HasCompactAxes()) {
+      bases_[kBackward] = read_orthonormal(context.hidden_size());
+      rotation_ = ComputeProduct(Transpose(bases_[kForward]), bases_[kBackward], pool);
+    } else if (context.HasBackwardRotation()) {
       rotation_ = read_orthonormal(context.rank());
       bases_[kBackward] = ComputeProduct(bases_[kForward], rotation_, pool);
     } else {
@@ -131,13 +163,7 @@ CodecPtr CreateVersion(const CodecContext& context, Step step, const VersionSour
                               context.layout.forward.sync_size_bytes);
   if (context.layout.IsCompressed()) {
     const int bit_count = context.layout.sync_bits;
-    const Matrix<float>& forward = source.rotations[kForward];
-    AppendNarrowMatrix(bytes, ComputeProduct(source.projector, forward, pool).view(), bit_count);
-    if (context.HasBackwardRotation()) {
-      AppendNarrowMatrix(
-          bytes, ComputeProduct(Transpose(forward), source.rotations[kBackward], pool).view(),
-          bit_count);
-    }
+    AppendAxes(context, source, bytes, pool);
     for (const auto& codebook : source.codebooks) AppendNarrowMatrix(bytes, codebook, bit_count);
     AppendValues(bytes, source.sensitivities);
     if (context.layout.mean_count > 0) {
@@ -152,9 +178,7 @@ CodecPtr CreateVersion(const CodecContext& context, Step step, const VersionSour
 size_t ComputeVersionSizeBytes(const CodecContext& context) {
   if (!context.layout.IsCompressed()) return kEnvelopeSizeBytes;
   const int bit_count = context.layout.sync_bits;
-  const size_t row_count =
-      context.hidden_size() + (context.HasBackwardRotation() ? context.rank() : 0);
-  size_t size = kEnvelopeSizeBytes + ComputeNarrowSizeBytes(row_count, context.rank(), bit_count);
+  size_t size = kEnvelopeSizeBytes + ComputeAxesSizeBytes(context);
   for (const Direction& direction : context.directions) {
     const MatrixShape shape = direction.quantizer->GetCodebookShape();
     size += ComputeNarrowSizeBytes(shape.row_count, shape.column_count, bit_count);

@@ -67,6 +67,7 @@ class CodecVersion {
 struct VersionSource {
   ConstMatrixView<float> projector;
   std::array<Matrix<float>, 2> rotations;  // From the projector's columns to the quantizer's axes.
+  std::array<Bytes, 2> compact_axes;       // projector x rotations, if the layout has compact axes.
   std::array<ConstMatrixView<float>, 2> codebooks;
   std::vector<float> sensitivities;  // Of the backward axes; empty without axis weights.
   const TokenAverages* token_averages = nullptr;

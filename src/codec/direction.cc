@@ -28,8 +28,11 @@ Direction::Direction(const PipelineShape& shape, const BoundaryLayout& layout, b
   if (layout.learn_projector && !(layout.is_standard && is_gradient)) {
     projector_term = add_term("projector", shape.hidden_size, layout.rank);
   }
-  if (axes == QuantizerAxes::kPrincipal) {
+  if (axes == QuantizerAxes::kPrincipal && !(layout.HasCompactAxes() && is_gradient)) {
     covariance_term = add_term("covariance", layout.rank, layout.rank);
+  }
+  if (layout.HasCompactAxes() && !is_gradient) {
+    gradient_covariance_term = add_term("gradient_covariance", layout.rank, layout.rank);
   }
   if (const MatrixShape statistics = quantizer->GetStatisticsShape(); statistics.row_count > 0) {
     codebook_term = add_term("codebook", statistics.row_count, statistics.column_count);

@@ -28,6 +28,8 @@ struct Direction {
   std::optional<size_t> metrics_term;
   std::optional<size_t> projector_term;   // Along the forward direction's axes.
   std::optional<size_t> covariance_term;  // Of the projected values, with trace 1.
+  // Of the gradients as the owner decodes them. It replaces the covariance in the feedback.
+  std::optional<size_t> gradient_covariance_term;
   std::optional<size_t> codebook_term;
   std::optional<size_t> frequency_term;  // Of the tokens; exists with `remainder_term`.
   std::optional<size_t> remainder_term;  // What the token means leave, summed by token.

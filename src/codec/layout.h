@@ -52,13 +52,15 @@ struct BoundaryLayout {
   bool is_axis_aligned = false;  // Of the initial projector.
   bool diffuses_errors = false;
   int projector_row_interval = 1;
-  int mean_count = 0;  // Rows of the table of token means; 0 without one.
+  int mean_count = 0;          // Rows of the table of token means; 0 without one.
+  int compact_axis_count = 0;  // Per direction (codec/compact_axes.h); 0 sends whole matrices.
   int calibration_steps = 0;
   DirectionLayout forward;
   DirectionLayout backward;
   size_t validation_size_bytes = 0;  // Upper bound on a validation message.
 
   bool IsCompressed() const { return rank > 0; }
+  bool HasCompactAxes() const { return compact_axis_count > 0; }
   // Whether the projector and the anchors are part of the model.
   bool IsSubspace() const { return IsCompressed() && !is_standard; }
   // Whether the terms of `step` move the projector to the activations' principal axes.

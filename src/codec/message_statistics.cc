@@ -20,10 +20,27 @@ ConstMatrixView<float> SampleRows(ConstMatrixView<float> rows, size_t max_count)
           rows.stride * interval};
 }
 
+Matrix<float> NormalizeRows(ConstMatrixView<float> rows) {
+  Matrix<float> normalized = CreateZeroMatrix(rows.row_count, rows.column_count);
+  for (size_t row = 0; row < rows.row_count; ++row) {
+    const float energy = ComputeDot(rows.GetRowSpan(row), rows.GetRowSpan(row));
+    if (energy == 0) continue;
+    AddScaledRow(rows.GetRow(row), 1 / std::sqrt(energy), normalized.view().GetRowSpan(row));
+  }
+  return normalized;
+}
+
 // Returns Z^T Z of a sample of rows, scaled to trace 1.
-std::vector<float> ComputeCovariance(ConstMatrixView<float> values, ThreadPool& pool) {
+std::vector<float> ComputeCovariance(const BoundaryLayout& layout, ConstMatrixView<float> values,
+                                     ThreadPool& pool) {
   const size_t rank = values.column_count;
-  const ConstMatrixView<float> sample = SampleRows(values, kCovarianceSampleRowCount);
+  ConstMatrixView<float> sample = SampleRows(values, kCovarianceSampleRowCount);
+  Matrix<float> normalized;
+  if (layout.HasCompactAxes()) {
+    // Good axes save as many bits in a small row as in a large one.
+    normalized = NormalizeRows(sample);
+    sample = normalized.view();
+  }
   std::vector<float> covariance(rank * rank);
   MultiplyBf16(Transpose(sample), sample, {covariance.data(), rank, rank}, pool);
   double trace = 0;
@@ -65,7 +82,8 @@ Terms CollectStatistics(const CodecContext& context, const CodecVersion& version
   metrics[kQuantizationError] = ComputeShare(result.squared_error, coded_energy, 0);
   if (direction.covariance_term) {
     terms[*direction.covariance_term] = ComputeCovariance(
-        result.residuals.row_count() > 0 ? result.residuals.view() : values.coded, pool);
+        context.layout, result.residuals.row_count() > 0 ? result.residuals.view() : values.coded,
+        pool);
   }
   if (direction.codebook_term) {
     const std::span<const float> statistics = result.statistics.span();
@@ -81,6 +99,13 @@ Terms CollectStatistics(const CodecContext& context, const CodecVersion& version
     for (float& value : term) value *= weight;
   }
   return terms;
+}
+
+std::vector<float> ComputeGradientCovariance(const CodecContext& context,
+                                             ConstMatrixView<float> gradients, ThreadPool& pool) {
+  std::vector<float> term = ComputeCovariance(context.layout, gradients, pool);
+  for (float& value : term) value /= static_cast<float>(context.shape.microbatch_count);
+  return term;
 }
 
 }  // namespace farpipe

@@ -19,5 +19,8 @@ struct MessageValues {
 Terms CollectStatistics(const CodecContext& context, const CodecVersion& version,
                         DirectionIndex index, const MessageValues& values,
                         const QuantizationResult& result, ThreadPool& pool);
+// Returns the owner's term for decoded `gradients`, which are along the backward axes.
+std::vector<float> ComputeGradientCovariance(const CodecContext& context,
+                                             ConstMatrixView<float> gradients, ThreadPool& pool);
 
 }  // namespace farpipe

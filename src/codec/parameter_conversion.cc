@@ -63,7 +63,8 @@ CodecParameters ConvertCodecParameters(const CodecContext& context,
   if (!keeps_rank) parameters.projector = ResizeProjector(context, parent, pool);
   for (const DirectionIndex index : kDirectionIndices) {
     const Matrix<float>& covariance = parent.parameters.covariances.at(index);
-    if (!keeps_rank && covariance.row_count() > 0 && context.directions.at(index).covariance_term) {
+    if (!keeps_rank && covariance.row_count() > 0 &&
+        parameters.covariances.at(index).row_count() > 0) {
       parameters.covariances.at(index) = ProjectCovariance(
           covariance,
           ComputeProduct(Transpose(parameters.projector), parent.parameters.projector, pool), pool);

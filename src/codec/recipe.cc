@@ -3,13 +3,15 @@
 #include <algorithm>
 #include <cmath>
 
+#include "codec/compact_axes.h"
+
 namespace farpipe {
 
 std::string ChooseQuantizer(const BoundarySettings& settings) {
   return settings.bits == 16 ? "bf16" : settings.bits > 6 ? "scalar" : "transform";
 }
 
-Recipe ChooseRecipe(const BoundarySettings& settings, int hidden_size) {
+Recipe ChooseRecipe(const BoundarySettings& settings, int hidden_size, bool is_high_rank) {
   if (settings.rank != 0) return {.rank = settings.rank};
   double bits = settings.bits;
   double tolerance = 1;
@@ -19,6 +21,7 @@ Recipe ChooseRecipe(const BoundarySettings& settings, int hidden_size) {
     // Rank and bits share each doubling of the ratio: 5.3 bits at 8x and 2.7 bits at 32x. These
     // quantizers take fractional bits, so overheads come out of the bits first.
     bits = std::min(15 / std::sqrt(settings.ratio), 5.5);
+    if (is_high_rank && settings.ratio <= 8 && settings.quantizer == "transform") bits = 4;
     tolerance = 0.75;
   }
   const auto rank = static_cast<int>(hidden_size * 16 / (settings.ratio * bits));
@@ -41,6 +44,21 @@ int ChooseMeanCount(const BoundarySettings& settings, const PipelineShape& shape
       static_cast<int>(std::min<double>(kBudgetFraction * step_bits_per_axis / kTokenMeanBits,
                                         std::min(shape.vocab_size + 1, kMaxMeanCount)));
   return count < kMinMeanCount ? 0 : count;
+}
+
+int ChooseCompactAxisCount(const BoundarySettings& settings, const PipelineShape& shape) {
+  constexpr double kBudgetFraction = 0.025;  // For each direction's axes.
+  const double budget_bytes = kBudgetFraction * 2 / settings.ratio * shape.hidden_size *
+                              shape.GetRowCount() * shape.microbatch_count;
+  int axis_count = 1;
+  for (int increment = 1 << 16; increment > 0; increment /= 2) {
+    const int trial = axis_count + increment;
+    if (trial < shape.hidden_size && static_cast<double>(ComputeCompactAxesSizeBytes(
+                                         shape.hidden_size, trial)) <= budget_bytes) {
+      axis_count = trial;
+    }
+  }
+  return axis_count;
 }
 
 int GetNextLowerRank(int rank) { return rank <= 8 ? rank - 1 : (rank - 1) / 8 * 8; }

@@ -35,6 +35,11 @@ struct CompressionSettings {
   // so that the errors partly cancel in the weights' gradients. On by default for a standard model;
   // a subspace has too little rounding error to gain from it (journal/codec-error-diffusion.md).
   bool error_diffusion = false;
+  // A standard model's versions hold only as many principal axes as a small share of a step's bytes
+  // allows, and its feedback holds no covariance (journal/bug-l2-compact-axes.md).
+  bool compact_axes = false;
+  // Up to 8x, a subspace gets more axes with fewer bits (journal/bug-l1-narrow-subspaces.md).
+  bool high_rank = false;
   // The projector learns from one row in this many, which saves that share of two products.
   int projector_row_interval = 1;
   // The initial projector and the anchors' expansion select coordinates, instead of being dense.
@@ -53,7 +58,8 @@ struct CompressionSettings {
   bool learn_projector = true;
   FARPIPE_FIELDS(defaults, boundaries, standard_model, weighted_axes, error_diffusion,
                  projector_row_interval, calibration_steps, anchor_rank, anchor_learning_rate,
-                 anchor_rate_scale, axis_aligned, projector_step, anchors, learn_projector)
+                 anchor_rate_scale, axis_aligned, projector_step, anchors, learn_projector,
+                 compact_axes, high_rank)
 };
 
 }  // namespace farpipe

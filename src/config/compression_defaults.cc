@@ -66,6 +66,16 @@ void SetDefaultErrorDiffusion(RunDefinition& definition) {
   definition.compression.error_diffusion = definition.compression.standard_model;
 }
 
+void SetDefaultCompactAxes(RunDefinition& definition) {
+  definition.compression.compact_axes = definition.compression.standard_model;
+}
+
+void SetDefaultHighRank(RunDefinition& definition) {
+  CompressionSettings& compression = definition.compression;
+  compression.high_rank = !compression.standard_model && definition.model.hidden_size < 256 &&
+                          !DescribesSubspace(compression.defaults);
+}
+
 void SetDefaultProjectorRowInterval(RunDefinition& definition) {
   constexpr int64_t kMinSampleRowCount = 16384;
   constexpr int64_t kMaxInterval = 8;

@@ -14,6 +14,9 @@ bool SuitsSubspaceMethod(const RunDefinition& definition);
 void SetDefaultMethod(RunDefinition& definition);
 // A standard model has about 2 bits per value, at which the gradients' rounding costs loss.
 void SetDefaultErrorDiffusion(RunDefinition& definition);
+void SetDefaultCompactAxes(RunDefinition& definition);
+// A narrow model loses more by a low rank than by rounding.
+void SetDefaultHighRank(RunDefinition& definition);
 // A projector needs only a sample of a large step's rows.
 void SetDefaultProjectorRowInterval(RunDefinition& definition);
 // Only trained weights have principal axes for a projector to find.

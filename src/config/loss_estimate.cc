@@ -42,14 +42,18 @@ double GetStandardGapPercent(const RunDefinition& definition) {
   return definition.model.hidden_size >= 256 ? 1.9 : 2.6;
 }
 
-// Each bit per value divides the noise by 4. A small step has fewer, because the versions take more
-// of its bytes. Below the measured range the loss grows much faster.
+// Each bit per value divides the noise by 4. A small step's versions hold fewer principal axes.
+// Below the measured ranges the loss grows much faster.
 std::optional<BoundaryGap> FindStandardGap(const RunDefinition& definition,
                                            const BoundaryLayout& boundary) {
   constexpr double kFenmarkBits = 1.85;
   constexpr double kMinMeasuredBits = 0.65;
   const double bits = boundary.forward.bits * boundary.rank / definition.model.hidden_size;
-  if (bits < kMinMeasuredBits) return std::nullopt;
+  constexpr int64_t kMinMeasuredTokensPerAxis = 14;
+  if (bits < kMinMeasuredBits ||
+      definition.GetTokensPerStep() < kMinMeasuredTokensPerAxis * definition.model.hidden_size) {
+    return std::nullopt;
+  }
   return BoundaryGap{GetStandardGapPercent(definition) / kMeasuredBoundaryCount *
                      std::pow(4, kFenmarkBits - bits)};
 }

@@ -59,6 +59,25 @@ TEST(CompressionDefaultsTest, OnlyAStandardModelDiffusesErrors) {
   EXPECT_TRUE(CreateDefinition({"compression.standard_model=true"}).compression.error_diffusion);
 }
 
+BoundaryLayout ResolveFirstBoundary(const std::vector<std::string>& overrides) {
+  const RunDefinition definition = CreateDefinition(overrides);
+  return ResolveCompression(definition.compression, definition.GetPipelineShape()).boundaries[0];
+}
+
+TEST(CompressionDefaultsTest, ANarrowSubspaceHasHalfTheWidthAt8x) {
+  EXPECT_EQ(ResolveFirstBoundary({"model.hidden_size=64"}).rank, 32);
+  EXPECT_EQ(ResolveFirstBoundary({"model.hidden_size=128"}).rank, 64);
+  EXPECT_EQ(ResolveFirstBoundary({"model.hidden_size=128", "compression.ratio=32"}).rank, 24);
+  EXPECT_EQ(ResolveFirstBoundary({"model.hidden_size=512"}).rank, 192);
+}
+
+TEST(CompressionDefaultsTest, AStandardModelKeepsItsBitsInASmallStep) {
+  const BoundaryLayout layout =
+      ResolveFirstBoundary({"compression.standard_model=true", "training.microbatches=2"});
+  EXPECT_GT(layout.forward.bits, 1.7);
+  EXPECT_GT(layout.backward.bits, 1.9);
+}
+
 TEST(CompressionDefaultsTest, OnlyLargeStepsSampleTheProjectorsRows) {
   const auto get_interval = [](int microbatch_count) {
     return CreateDefinition({"training.sequence_length=2048",

@@ -56,8 +56,12 @@ TEST(LossEstimateTest, RunsThatWereMeasuredWithinTheLimitHaveNoNotice) {
 TEST(LossEstimateTest, RunsThatWereMeasuredAboveTheLimitHaveANoticeWithTheFigure) {
   const auto has_figure = testing::ContainsRegex("end [345]\\.[0-9]% above");
   EXPECT_THAT(DescribeRisk({"model.hidden_size=128", "model.vocab_size=32768"}), has_figure);
-  EXPECT_THAT(DescribeRisk({"compression.standard_model=true", "training.microbatches=8"}),
+  EXPECT_THAT(DescribeRisk({"compression.standard_model=true", "model.hidden_size=128",
+                            "training.microbatches=2"}),
               has_figure);
+  EXPECT_NE(DescribeRisk({"compression.standard_model=true", "training.microbatches=8",
+                          "compression.compact_axes=false"}),
+            "");
   EXPECT_THAT(DescribeRisk({"optimizer.name=adamw", "training.steps=400"}), has_figure);
   EXPECT_THAT(DescribeRisk({"compression.ratio=32"}), has_figure);
   EXPECT_THAT(DescribeRisk({"compression.ratio=1", "compression.boundary.2.ratio=64",

@@ -50,7 +50,7 @@ def compute_loss_ratio(run):
 
 
 @long_test
-def test_default_compression_loses_at_most_three_percent_or_gives_a_notice(run):
+def test_default_compression_loses_at_most_three_percent(run):
     write_text_shards(run)
     configure_default_compression(run, {
         "model.hidden_size": 64, "model.intermediate_size": 256, "model.num_attention_heads": 1,
@@ -58,9 +58,7 @@ def test_default_compression_loses_at_most_three_percent_or_gives_a_notice(run):
         "training.validate_every": 0, "training.validation_microbatches": 256,
         "checkpoint.commit_every": 100, "training.seed": 1})
     loss_ratio = compute_loss_ratio(run)
-    has_notice = "Notice" in (run.directory / "compressed.log").read_text()
-    with expect_failure("L1"):
-        assert loss_ratio <= 1.03 or has_notice
+    assert loss_ratio <= 1.03
 
 
 @long_test
