@@ -48,7 +48,9 @@ bool SuitsSubspaceMethod(const RunDefinition& definition) {
   const int anchor_rank = given_rank != 0 ? given_rank : ComputeAnchorRank(definition.model);
   // Narrower tables lost more than a standard model.
   constexpr int kMinNarrowRank = 128;
-  return definition.optimizer.name == "muon" &&
+  // At these widths, AdamW loses less with a subspace than with a standard model.
+  const bool suits_adamw = hidden_size >= 128 && hidden_size < 256;
+  return (definition.optimizer.name == "muon" || suits_adamw) &&
          anchor_rank >= std::clamp(kMinNarrowRank, hidden_size / 4, hidden_size / 2);
 }
 

@@ -34,11 +34,16 @@ struct SubspaceGap {
 constexpr double kSubspaceNoisePercent = 1.3 / kMeasuredBoundaryCount;
 constexpr std::array kSubspaceGaps = {SubspaceGap{8, 0}, SubspaceGap{32, 1}, SubspaceGap{64, 2}};
 
+// Compression delays the steep phase, which AdamW has only just left in so short a run.
+bool IsShortAdamWRun(const RunDefinition& definition) {
+  return definition.optimizer.name == "adamw" && definition.training.steps < 800 &&
+         !definition.starting_point.is_trained;
+}
+
 // Returns a standard model's gap with the bits per value that `fenmark` has at 8x.
 double GetStandardGapPercent(const RunDefinition& definition) {
   if (definition.starting_point.is_trained) return 1.35;  // journal/trained-weights.md
-  // Compression delays the steep phase, which AdamW has only just left in so short a run.
-  if (definition.optimizer.name == "adamw" && definition.training.steps < 800) return 5.1;
+  if (IsShortAdamWRun(definition)) return 5.1;
   return definition.model.hidden_size >= 256 ? 1.9 : 2.6;
 }
 
@@ -67,7 +72,7 @@ std::optional<BoundaryGap> FindBoundaryGap(const RunDefinition& definition,
   const double ratio = std::min(boundary.forward.ratio, boundary.backward.ratio) / kRatioTolerance;
   if (boundary.is_standard)
     return ratio <= 8 ? FindStandardGap(definition, boundary) : std::nullopt;
-  if (!SuitsSubspaceMethod(definition)) return std::nullopt;
+  if (!SuitsSubspaceMethod(definition) || IsShortAdamWRun(definition)) return std::nullopt;
   for (const SubspaceGap& gap : kSubspaceGaps) {
     if (ratio <= gap.ratio) return BoundaryGap{kSubspaceNoisePercent, gap.rank_percent};
   }

@@ -28,6 +28,12 @@ TEST(CompressionDefaultsTest, OnlyMuonFromScratchAndItsModelsUseTheSubspaceMetho
   EXPECT_TRUE(IsStandard({"compression.ratio=1"}));
 }
 
+TEST(CompressionDefaultsTest, AdamWUsesTheSubspaceMethodAtWidth128) {
+  EXPECT_FALSE(IsStandard({"optimizer.name=adamw", "model.hidden_size=128"}));
+  EXPECT_TRUE(IsStandard({"optimizer.name=adamw", "model.hidden_size=256"}));
+  EXPECT_TRUE(IsStandard({"optimizer.name=adamw", "model.hidden_size=128"}, {.is_trained = true}));
+}
+
 TEST(CompressionDefaultsTest, AVocabularyTooLargeForAnchorsGetsAStandardModel) {
   EXPECT_FALSE(IsStandard({"model.hidden_size=2048", "model.vocab_size=32000"}));
   EXPECT_TRUE(IsStandard({"model.hidden_size=2048", "model.vocab_size=128256"}));
@@ -67,7 +73,7 @@ BoundaryLayout ResolveFirstBoundary(const std::vector<std::string>& overrides) {
 TEST(CompressionDefaultsTest, ANarrowSubspaceHasHalfTheWidthAt8x) {
   EXPECT_EQ(ResolveFirstBoundary({"model.hidden_size=64"}).rank, 32);
   EXPECT_EQ(ResolveFirstBoundary({"model.hidden_size=128"}).rank, 64);
-  EXPECT_EQ(ResolveFirstBoundary({"model.hidden_size=128", "compression.ratio=32"}).rank, 24);
+  EXPECT_EQ(ResolveFirstBoundary({"model.hidden_size=128", "compression.ratio=32"}).rank, 16);
   EXPECT_EQ(ResolveFirstBoundary({"model.hidden_size=512"}).rank, 192);
 }
 

@@ -20,6 +20,8 @@ STANDARD_MODEL_RUN = {
 
 
 def configure_default_compression(run, settings):
+    if settings.get("optimizer.name") == "adamw":  # The default method of wider AdamW runs.
+        settings = {"compression.standard_model": True, **settings}
     write_toml(run.config_path, {
         "data.train": ["train.bin"], "data.validation": ["val.bin"], "model.vocab_size": 256,
         "model.hidden_size": 128, "model.intermediate_size": 128, "model.num_attention_heads": 2,
