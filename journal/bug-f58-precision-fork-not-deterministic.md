@@ -8,7 +8,8 @@
 for the parent's precision in memory, but was packed for the fork's after a load. Release 0.3.0 has the same code.
 
 **Fix.** A delayed fork packs its origin's versions for its own precision. A first attempt did that only in the update, and failed 17 seeds, because
-the second step's tasks can also run on the origin. Forks without `update_delay` keep their digests. A stored delayed one continues from its checkpoints, but cannot replay from its origin.
-Keeping that too needs a setting with a `legacy_value`, which is not built.
+the second step's tasks can also run on the origin. Forks without `update_delay` keep their digests. A new delayed one stores `fork_repacks_codec`.
+One of release 0.3.0 lacks that line, and is computed as that release did, so it replays from its origin with its stored digests. Its second
+step still depends on whether its first was loaded, because the directory does not record which happened.
 
-**Test.** `test_fork_to_another_precision_replays_from_its_first_step`.
+**Test.** `test_fork_to_another_precision_replays_from_its_first_step` and `test_stored_fork_replays_from_its_origin`.

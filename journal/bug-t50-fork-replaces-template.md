@@ -7,8 +7,9 @@ rollback.
 
 **Cause.** A run has one tokenizer record for all steps, and a fork's template was not compared with it.
 
-**Fix.** Partial. A fork from chats to chats with another template is refused. A fork from plain text to chats still
-replaces the template for all steps; that needs a record for each fork.
+**Fix.** The record keeps a version of the settings for each run that changed them. A fork extends its parent's version,
+and `export` and `generate` select the version of the run that computed the step. Each version costs one more copy of the
+tokenizer. Only the copy with a checksum has them, so after damage to that file all steps get the newest settings.
+A fork from chats to chats with another template is refused.
 
-**Test.** `test_fork_between_chat_templates_is_refused`. `test_export_has_the_chat_template_of_its_step` is an expected
-failure.
+**Test.** `test_export_has_the_chat_template_of_its_step` and `test_fork_between_chat_templates_is_refused`.

@@ -7,7 +7,9 @@
 
 **Cause.** The fix of T2 took every end token inside a document for the end of a turn.
 
-**Fix.** Partial. The setting is accepted for `<|endoftext|>` and `<|end_of_text|>`, unless the chat template uses the
-token. Other separators are still refused, because `</s>` also ends turns and a fork inherits the setting.
+**Fix.** The setting is accepted for `<|endoftext|>` and `<|end_of_text|>`. Any other added token, such as `</s>`, may
+also end turns, so it is accepted only if the user gives the setting or the run already uses that data. A fork to new data
+that only inherits the setting is refused. So is a token that the chat template uses, because the token files do not show
+whether such text is a chat.
 
-**Test.** `test_masks_accept_a_separator_inside_the_input`.
+**Test.** `test_masks_accept_a_separator_inside_the_input` and `test_masks_accept_a_separator_with_another_name`.

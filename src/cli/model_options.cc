@@ -14,11 +14,37 @@
 namespace farpipe {
 namespace {
 
-// A worker that joined without the initial weights has recorded only the data's settings.
-void AdoptChatTemplate(const std::vector<CheckpointSource>& sources, TokenizerFile& file) {
+std::optional<TokenizerFile> SelectRunFile(const DataTokenizer& record, Digest run_key) {
+  const TokenizerFile* file = record.FindRunFile(run_key);
+  return file != nullptr ? *file : record.file;
+}
+
+// Returns the settings of one run. Reads `sources` only while `record`, which has a file, and those
+// read so far are partial or have missed that run.
+TokenizerFile CollectRunSettings(DataTokenizer record, const std::vector<CheckpointSource>& sources,
+                                 Digest run_key) {
+  const TokenizerFile first_file = record.file.value();
+  std::optional<TokenizerFile> partial_file;
+  std::optional<TokenizerFile> stale_file;
+  for (auto source = sources.begin();; record = FindRecordedTokenizer({*source++})) {
+    if (const TokenizerFile* file = record.FindRunFile(run_key)) {
+      if (!record.is_partial) return *file;
+      if (!partial_file) partial_file = *file;
+    } else if (!record.is_partial && !stale_file) {
+      stale_file = record.file;
+    }
+    if (source == sources.end()) break;
+  }
+  if (!stale_file) return partial_file.value_or(first_file);
+  if (partial_file) MergeCorpusSettings(*partial_file, *stale_file);
+  return *stale_file;
+}
+
+// Up to release 0.3.0, a record that lacks the initial weights' settings is not marked as partial.
+void AdoptChatTemplate(const std::vector<CheckpointSource>& sources, Digest run_key, TokenizerFile& file) {
   for (const CheckpointSource& source : sources) {
     if (!ReadChatTemplates(file).empty()) return;
-    std::optional<TokenizerFile> other = FindRecordedTokenizer({source}).file;
+    std::optional<TokenizerFile> other = SelectRunFile(FindRecordedTokenizer({source}), run_key);
     if (!other || ReadChatTemplates(*other).empty()) continue;
     MergeCorpusSettings(file, *other);
     file = std::move(*other);
@@ -55,8 +81,12 @@ StoredModel ModelOptions::LoadModel() const {
     DataTokenizer of_data = IdentifyDataTokenizer(committed);
     if (of_data.FindDigest()) tokenizer = std::move(of_data);
   }
+  const Digest run_key = ComputeLineageKey(committed.definition);
+  if (tokenizer.file && !tokenizer.run_keys.empty()) {
+    tokenizer.file = CollectRunSettings(tokenizer, tokenizer_sources, run_key);
+  }
   if (tokenizer.file && !committed.definition.origin.initial_weights_digest.empty()) {
-    AdoptChatTemplate(tokenizer_sources, *tokenizer.file);
+    AdoptChatTemplate(tokenizer_sources, run_key, *tokenizer.file);
   }
   return {std::move(committed), std::move(tokenizer)};
 }

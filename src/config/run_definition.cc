@@ -36,6 +36,8 @@ std::vector<Setting> ListStoredSettings(RunDefinition& definition) {
        {"fork_ranks", &origin.fork.ranks, 0, 1 << 15, {}, "[]"},
        {"fork_mixture_position", &origin.fork.mixture_position, 0, kMaxCount, {}, "0"},
        {"fork_moment_reset_step", &origin.fork.moment_reset_step, 0, kMaxCount, {}, "0"},
+       {"fork_repacks_codec", &origin.fork.repacks_codec, 0, 0, {}, "false"},
+       {"fork_lowers_scalar_bits", &origin.fork.lowers_scalar_bits, 0, 0, {}, "false"},
        {"fork_sources", &origin.fork.source_positions, 0, 0, {}, "[]"}});
   return settings;
 }
@@ -172,7 +174,8 @@ PipelineShape RunDefinition::GetPipelineShape() const {
           .microbatch_size = training.microbatch_size,
           .sequence_length = training.sequence_length,
           .update_delay = training.update_delay,
-          .parent_ranks = origin.fork.ranks.empty() ? origin.initial_ranks : origin.fork.ranks};
+          .parent_ranks = origin.fork.ranks.empty() ? origin.initial_ranks : origin.fork.ranks,
+          .lowers_scalar_bits = origin.fork.lowers_scalar_bits || !origin.initial_ranks.empty()};
 }
 
 StageShape RunDefinition::GetStageShape(Stage stage) const {

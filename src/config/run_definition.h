@@ -100,6 +100,9 @@ struct ForkPoint {
   std::vector<std::string> source_positions;
   // The step at which this fork or an ancestor moved the layers' matrices from Muon to AdamW.
   int64_t moment_reset_step = 0;
+  // Both are false up to release 0.3.0, and where they would have no effect.
+  bool repacks_codec = false;       // The origin's codec versions take the fork's precision.
+  bool lowers_scalar_bits = false;  // See PipelineShape.
 };
 
 // The part of a definition that is not configured.

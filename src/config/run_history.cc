@@ -87,6 +87,14 @@ std::set<Step> ListOriginSteps(const RunHistory& history) {
   return steps;
 }
 
+Step FindLastDataChange(const RunHistory& history) {
+  for (int index = GetCurrentRunIndex(history); index > 0; index = history[index].parent_index) {
+    const RunRecord& fork = history[index];
+    if (!HasData(history[fork.parent_index], fork.data_digest.value())) return fork.fork_step;
+  }
+  return Step(0);
+}
+
 int FindComputingRun(const RunHistory& history, int run_index, Step step) {
   while (run_index > 0 && history.at(run_index).fork_step >= step) {
     run_index = history.at(run_index).parent_index;

@@ -73,6 +73,8 @@ bool IsInLine(const RunHistory& history, int run_index, Step step);
 Step FindMaxStep(const RunHistory& history, const RunDefinition& definition);
 // The steps at which the current run and its ancestors were forked.
 std::set<Step> ListOriginSteps(const RunHistory& history);
+// Returns the step after which the current run's line last changed its data, or 0.
+Step FindLastDataChange(const RunHistory& history);
 
 // Returns the index of the run that computed `step` in the commit log of the run at `run_index`.
 int FindComputingRun(const RunHistory& history, int run_index, Step step);

@@ -207,7 +207,7 @@ Dataset Dataset::Open(const DataSources& sources, const SamplingSettings& settin
   // Releases before 0.3.0 did not record which data a run has used.
   const bool may_be_new_data = !sources.record_directory.empty() &&
                                (!used_data.empty() || !HasCommits(sources.record_directory));
-  std::exception_ptr new_data_error;
+  std::string new_data_error;
   try {
     ResolveRunTokenizer(sources.record_directory, sources.checkpoint_directory, tokenizer);
     if (may_be_new_data) {
@@ -218,10 +218,15 @@ Dataset Dataset::Open(const DataSources& sources, const SamplingSettings& settin
       CheckCorporaAgree(shards);
       CheckValidationIsNoCopy(std::span(shards).first(train_shard_count), validation.shards());
     }
-  } catch (const Error&) {
-    if (used_data.empty() || ContradictsRecord(sources.record_directory, tokenizer)) throw;
-    new_data_error = std::current_exception();
+  } catch (const Error& error) {
+    if (sources.record_directory.empty() || ContradictsRecord(sources.record_directory, tokenizer)) {
+      throw;
+    }
+    if (!sources.is_existing_run) new_data_error = error.what();
   }
+  if (!new_data_error.empty() && used_data.empty()) throw NewDataError("{}", new_data_error);
+  tokenizer.run_keys = {sources.lineage.key};
+  tokenizer.is_partial = sources.lacks_checkpoint || !sources.lineage.earlier_keys.empty();
 
   const auto open_stream = [&](ShardSequence& files) {
     const std::filesystem::path& directory = sources.record_directory;
@@ -233,8 +238,10 @@ Dataset Dataset::Open(const DataSources& sources, const SamplingSettings& settin
   train.reserve(weighted_files.size());
   for (auto& [files, weight] : weighted_files) train.push_back({open_stream(files), weight});
   Dataset dataset(std::move(train), open_stream(validation), std::move(tokenizer), settings);
-  if (new_data_error && !used_data.contains(dataset.digest()))
-    std::rethrow_exception(new_data_error);
+  if (!new_data_error.empty() && !used_data.contains(dataset.digest())) {
+    throw NewDataError("{}", new_data_error);
+  }
+  dataset.lineage_ = sources.lineage;
   return dataset;
 }
 
@@ -256,7 +263,7 @@ int64_t Dataset::train_token_count() const {
 }
 
 void Dataset::SaveRecord(const std::filesystem::path& directory) const {
-  RecordTokenizer(tokenizer_, directory);
+  RecordTokenizer(tokenizer_, directory, lineage_);
   WriteMixtureRecord(directory, digest_, mixture_);
   const std::filesystem::path index_directory = directory / kIndexDirectoryName;
   std::filesystem::create_directory(index_directory);

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/digest.h"
+#include "base/error.h"
 #include "base/ids.h"
 #include "data/data_tokenizer.h"
 #include "data/mixture.h"
@@ -32,6 +33,16 @@ struct DataSources {
   // and the tokenizer must be the recorded one.
   std::filesystem::path record_directory;
   std::filesystem::path checkpoint_directory;  // Of the run's initial weights, if it has any.
+  bool lacks_checkpoint = false;  // It has some, but this machine does not.
+  RunLineage lineage;
+  // The run has accepted its data before, and the caller compares the digests.
+  bool is_existing_run = false;
+};
+
+// Refuses data for a new run or a new fork. A run of an earlier release may be using that data.
+class NewDataError : public Error {
+ public:
+  using Error::Error;
 };
 
 // The training and validation tokens of a run. Immutable and thread-safe. A read throws Error if a
@@ -90,6 +101,7 @@ class Dataset {
   Mixture mixture_;
   TokenStream validation_;
   DataTokenizer tokenizer_;
+  RunLineage lineage_;
   SamplingSettings settings_;
   Digest digest_;
 };

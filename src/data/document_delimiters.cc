@@ -17,17 +17,18 @@ DocumentDelimiters GetRequiredDelimiters(const TokenizerIdentity& identity) {
   throw Error(
       "training.mask_documents needs a token that occurs only between documents, but the end token "
       "{} occurs inside some; prepare all the data with an --end-token that no document contains, "
-      "such as the base model's",
+      "such as the base model's. If it separates texts and no chat template uses it, set "
+      "training.end_of_document_token to it",
       identity.end_of_document_id);
 }
 
 // Whether `id` is known to end a text and not a turn, so that it is a delimiter inside an input
-// document too. That is unknown for "</s>", which ends the turns of some chat formats.
-bool IsTextSeparator(const TokenizerFile& file, int32_t id) {
+// document too. Only the user knows that of "</s>", which ends the turns of some chat formats.
+bool IsTextSeparator(const TokenizerFile& file, int32_t id, bool is_confirmed) {
   const Vocabulary vocabulary(file);
-  if (!vocabulary.IsSpecial(id)) return false;
+  if (!vocabulary.IsSpecial(id) && !vocabulary.IsAdded(id)) return false;
   const std::string& token = vocabulary.GetText(id);
-  if (token != "<|endoftext|>" && token != "<|end_of_text|>") return false;
+  if (!is_confirmed && token != "<|endoftext|>" && token != "<|end_of_text|>") return false;
   const std::string templates = ReadChatTemplates(file);
   return templates.find(token) == std::string::npos &&
          (templates.find("eos_token") == std::string::npos ||
@@ -56,10 +57,10 @@ DocumentDelimiters FindDocumentDelimiters(const std::vector<std::string>& train_
   return GetRequiredDelimiters(*data.identity);
 }
 
-void CheckDocumentDelimiters(const DocumentDelimiters& configured, const DataTokenizer& data) {
+void CheckDocumentDelimiters(const DocumentDelimiters& configured, const DataTokenizer& data, bool is_end_confirmed) {
   if (!data.identity || data.identity->end_of_document_id < 0) return;
   if (configured.start_id < 0 && configured.end_id == data.identity->end_of_document_id &&
-      data.file && IsTextSeparator(*data.file, configured.end_id)) {
+      data.file && IsTextSeparator(*data.file, configured.end_id, is_end_confirmed)) {
     return;
   }
   const DocumentDelimiters actual = GetRequiredDelimiters(*data.identity);

@@ -15,6 +15,7 @@ DocumentDelimiters FindDocumentDelimiters(const std::vector<std::string>& train_
                                           const std::vector<std::string>& validation_patterns);
 
 // Throws Error if a token of `configured` is known not to delimit the documents of `data`.
-void CheckDocumentDelimiters(const DocumentDelimiters& configured, const DataTokenizer& data);
+// `is_end_confirmed`: the user chose the end token, and a fork did not merely inherit it.
+void CheckDocumentDelimiters(const DocumentDelimiters& configured, const DataTokenizer& data, bool is_end_confirmed);
 
 }  // namespace farpipe

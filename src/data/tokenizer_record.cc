@@ -1,6 +1,7 @@
 #include "data/tokenizer_record.h"
 
 #include <nlohmann/json.hpp>
+#include <utility>
 
 #include "base/permissions.h"
 #include "base/serialize.h"
@@ -37,6 +38,9 @@ DataTokenizer ReadVerifiedCopy(const fs::path& directory) try {
   if (!text.starts_with(ComputeDigest(payload).ToHex())) return {};
   auto tokenizer = Deserialize<DataTokenizer>(payload, "record of the tokenizer");
   if (tokenizer.file) tokenizer.file->name = directory / tokenizer.file->name;
+  for (TokenizerVersion& version : tokenizer.earlier_versions) {
+    version.file.name = directory / version.file.name;
+  }
   return tokenizer;
 } catch (const Error&) {
   return {};
@@ -56,6 +60,7 @@ DataTokenizer ReadPlainCopy(const fs::path& directory) try {
 Bytes SerializeRecord(DataTokenizer tokenizer) {
   if (auto& file = tokenizer.file) {
     file->name = file->IsJson() ? kTokenizerJsonFileName : kSentencePieceFileName;
+    for (TokenizerVersion& version : tokenizer.earlier_versions) version.file.name = file->name;
     tokenizer.identity.reset();
   }
   return Serialize(tokenizer);
@@ -76,8 +81,27 @@ void WritePlainCopy(const DataTokenizer& tokenizer, const fs::path& directory) {
   }
 }
 
+// `record` must have a file.
+void MergeRunSettings(const TokenizerFile& corpus, const RunLineage& lineage, DataTokenizer& record) {
+  TokenizerFile& current = record.file.value();
+  if (record.run_keys.empty()) {  // The plain copy names no runs.
+    record.run_keys = {lineage.earlier_keys.begin(), lineage.earlier_keys.end()};
+    if (record.run_keys.empty()) record.run_keys = {lineage.key};
+  }
+  if (record.run_keys.contains(lineage.key)) return MergeCorpusSettings(corpus, current);
+  if (record.FindRunFile(lineage.key) != nullptr) return;  // An earlier run is being replayed.
+  const TokenizerFile* parent = record.FindRunFile(lineage.parent_key);
+  TokenizerFile merged = parent != nullptr ? *parent : current;
+  MergeCorpusSettings(corpus, merged);
+  if (Serialize(merged) != Serialize(current)) {
+    record.earlier_versions.push_back(
+        {std::exchange(current, std::move(merged)), std::exchange(record.run_keys, {})});
+  }
+  record.run_keys.insert(lineage.key);
+}
+
 // Returns what the record in `directory` holds once it includes `tokenizer`.
-DataTokenizer MergeWithRecord(const DataTokenizer& tokenizer, const fs::path& directory) {
+DataTokenizer MergeWithRecord(const DataTokenizer& tokenizer, const fs::path& directory, const RunLineage& lineage) {
   DataTokenizer record = ReadVerifiedCopy(directory);
   if (!record.FindDigest()) {
     record = ReadPlainCopy(directory);
@@ -90,7 +114,7 @@ DataTokenizer MergeWithRecord(const DataTokenizer& tokenizer, const fs::path& di
   }
   if (record.DiffersFrom(tokenizer)) return record;
   if (!record.file) return tokenizer;
-  if (tokenizer.file) MergeCorpusSettings(*tokenizer.file, *record.file);
+  if (tokenizer.file) MergeRunSettings(*tokenizer.file, lineage, record);
   return record;
 }
 
@@ -110,13 +134,13 @@ DataTokenizer ReadRecordedTokenizer(const fs::path& run_directory) {
                                                                            : owner.parent_path());
 }
 
-void RecordTokenizer(const DataTokenizer& tokenizer, const fs::path& run_directory) {
+void RecordTokenizer(const DataTokenizer& tokenizer, const fs::path& run_directory, const RunLineage& lineage) {
   const fs::path directory = run_directory / kDirectoryName;
   if (!tokenizer.FindDigest()) return;
-  const DataTokenizer record = MergeWithRecord(tokenizer, directory);
+  const DataTokenizer record = MergeWithRecord(tokenizer, directory, lineage);
   const Bytes payload = SerializeRecord(record);
   const DataTokenizer plain_copy = ReadPlainCopy(directory);
-  const bool has_plain_copy = record.file ? SerializeRecord(plain_copy) == payload
+  const bool has_plain_copy = record.file ? SerializeRecord(plain_copy) == SerializeRecord({.file = record.file})
                                           : plain_copy.FindDigest() == record.FindDigest();
   if (has_plain_copy && SerializeRecord(ReadVerifiedCopy(directory)) == payload) return;
   fs::create_directory(directory);

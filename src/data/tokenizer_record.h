@@ -13,8 +13,10 @@ namespace farpipe {
 DataTokenizer ReadRecordedTokenizer(const std::filesystem::path& run_directory);
 
 // Durably merges `tokenizer` into the record, as MergeCorpusSettings does, and repairs damaged
-// files. Never replaces an intact record by another tokenizer.
-void RecordTokenizer(const DataTokenizer& tokenizer, const std::filesystem::path& run_directory);
+// files. Never replaces an intact record by another tokenizer. A fork's settings extend those of its
+// parent, and leave those of every earlier run unchanged.
+void RecordTokenizer(const DataTokenizer& tokenizer, const std::filesystem::path& run_directory,
+                     const RunLineage& lineage = {});
 
 // Whether `tokenizer` differs from the one in `run_directory`, and damage cannot be the cause: a
 // copy without a checksum yields to the headers of shards that the run has used.

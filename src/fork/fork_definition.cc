@@ -95,6 +95,16 @@ void SetMixtureStart(const RunDefinition& parent, const RunRecord& parent_record
                          FormatSourcePosition);
 }
 
+// A fork whose results equal those of release 0.3.0 also keeps the ID that it had there.
+void SetCodecConversion(const RunDefinition& parent, RunDefinition& definition) {
+  ForkPoint& fork = definition.origin.fork;
+  fork.repacks_codec = definition.training.update_delay > 0 &&
+                       definition.GetNumberFormat() != parent.GetNumberFormat();
+  const std::vector<int> legacy_ranks = ListSubspaceRanks(definition);
+  fork.lowers_scalar_bits = true;
+  if (ListSubspaceRanks(definition) == legacy_ranks) fork.lowers_scalar_bits = false;
+}
+
 }  // namespace
 
 RunRecord CreateFork(const RunHistory& history, const RunCommit& commit, ForkChanges changes) {
@@ -148,6 +158,7 @@ RunRecord CreateFork(const RunHistory& history, const RunCommit& commit, ForkCha
     inherited.compression.standard_model = true;
     ResolveDefinition(config, &inherited);
   }
+  SetCodecConversion(*parent, config.definition);
 
   CheckModelIsUnchanged(*parent, config.definition);
   CheckSteps(config, *parent, step);

@@ -53,6 +53,26 @@ Config CompleteForNewRun(Config config) {
   return config;
 }
 
+// The cluster may have a run of an earlier release, with inputs that a new run refuses. A waiting
+// worker only needs some valid definition that has the given settings.
+WorkerRun CompleteForNewWorker(Config config, const std::optional<RunWait>& wait) {
+  std::string refusal;
+  try {
+    return {CompleteForNewRun(config), wait};
+  } catch (const Error& error) {
+    refusal = error.what();
+  }
+  if (!config.given_settings.contains("training.end_of_document_token")) {
+    config.definition.training.end_of_document_token = 0;
+  }
+  try {
+    ResolveDefinition(config, nullptr);
+  } catch (const Error&) {
+    throw Error("{}", refusal);
+  }
+  return {std::move(config), wait.value_or(RunWait{refusal})};
+}
+
 Config CompleteForStoredRun(Config config, const RunHistory& history) {
   if (history.size() > 1) return FollowHistory(std::move(config), history);
   if (history.empty()) return CompleteForNewRun(std::move(config));
@@ -458,7 +478,7 @@ WorkerRun SelectWorkerRun(Config config, const RunHistory& history, const fs::pa
       wait = CreateForkWait(*fork_step);
       wait->adopts_parent_run = home_stage <= 0;
     }
-    return {CompleteForNewRun(std::move(config)), wait};
+    return CompleteForNewWorker(std::move(config), wait);
   }
   const bool is_used = HasUsedForkArguments(request, history, /*is_worker=*/true) ||
                        (is_switching && HasAdoptedRequestedFork(request, history));

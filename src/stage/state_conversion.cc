@@ -34,8 +34,7 @@ StatePtr ConvertParentState(const StageContext& context, const StageContext& par
   if (context.output_codec && !context.output_codec->SharesStates(*parent_context.output_codec)) {
     codec_state =
         context.output_codec->ConvertState(*parent_context.output_codec, *parent.codec_state, pool);
-  } else if (context.output_codec && context.definition->training.update_delay > 0 &&
-             context.shape.number_format != parent_context.shape.number_format) {
+  } else if (context.output_codec && context.definition->origin.fork.repacks_codec) {
     // A version is packed for one precision. The delayed one must equal that of a loaded next
     // state.
     codec_state = context.output_codec->DecodeState(GetCodecStateBytes(*codec_state), pool);

@@ -76,6 +76,8 @@ auto CreepDetector::Series::FindRise(size_t first_index, double tolerance) const
   return std::pair(best_quarter, quarters.back());
 }
 
+CreepDetector::CreepDetector(Step data_change_step) : loss_{.last_step = data_change_step} {}
+
 void CreepDetector::AddLoss(Step step, double loss) { loss_.Add(step, loss); }
 
 void CreepDetector::AddMetrics(Stage stage, Step step,

@@ -25,6 +25,9 @@ struct Creep {
 // thread-safe.
 class CreepDetector {
  public:
+  // Ignores the losses up to `data_change_step`, which are those of other data.
+  explicit CreepDetector(Step data_change_step = Step(0));
+
   // Both ignore a step that is not newer than the last one of its series. Steps may be missing.
   void AddLoss(Step step, double loss);
   void AddMetrics(Stage stage, Step step, const std::map<std::string, double>& metrics);

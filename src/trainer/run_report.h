@@ -76,7 +76,7 @@ class RunReport {
   ReportFile commits_file_;
   bool requires_commit_writes_ = false;
   std::map<Stage, Step> metrics_steps_;
-  CreepDetector creep_detector_;
+  CreepDetector creep_detector_{FindLastDataChange(config_.history)};
   std::set<std::pair<std::string, std::optional<Stage>>> reported_creep_;
   std::set<Stage> runaway_stages_;  // Those whose attention scores have been reported.
 

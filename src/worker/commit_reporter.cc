@@ -49,8 +49,7 @@ void WriteToPipe(int descriptor, ByteSpan bytes) {
   }
 }
 
-CreepDetector ReadStoredLosses(const std::filesystem::path& state_directory) {
-  CreepDetector detector;
+CreepDetector ReadStoredLosses(const std::filesystem::path& state_directory, CreepDetector detector) {
   try {
     const StoreReader reader(GetPosixFileSystem(), state_directory);
     for (const CommitRecord& record : reader.ReadCommits(Step(1))) {
@@ -149,7 +148,7 @@ void CommitReporter::SubmitOrDeferReport(const Node& node, std::vector<CommitRec
 void CommitReporter::UpdateCreep(const Node& node, const std::vector<CommitRecord>& commits) {
   if (last_step_ == Step(0) && commits.front().step > Step(1)) {
     const auto task = std::make_shared<std::packaged_task<CreepDetector()>>(
-        std::bind_front(ReadStoredLosses, options_.state_directory));
+        std::bind_front(ReadStoredLosses, options_.state_directory, loss_creep_detector_));
     stored_losses_ = task->get_future();
     thread_.Submit([task] { (*task)(); });
   }

@@ -56,7 +56,7 @@ class CommitReporter {
   CommitTimer timer_;
   std::future<std::optional<CommitTiming>> stored_timing_;
   Clock::time_point next_timing_write_time_;
-  CreepDetector loss_creep_detector_;
+  CreepDetector loss_creep_detector_{FindLastDataChange(options_.config.history)};
   std::future<CreepDetector> stored_losses_;  // Of the commit log; replaces the above once read.
   CreepDetector boundary_creep_detector_;
   std::map<Stage, std::string> boundary_creep_;

@@ -41,6 +41,10 @@ ForkCheck CheckFork(WorkerOptions options, const RunHistory& history) {
   check.error = CatchError([&] {
     ValidateHistory(history);
     options.config = FollowHistory(options.config, history);
+    // `launch` gives its workers every setting, so this one is not the user's choice.
+    if (options.report_descriptor >= 0) {
+      options.config.given_settings.erase("training.end_of_document_token");
+    }
     if (options.config.definition.HasRetiredInt8()) {
       throw Error("training.int8_version must be {}, got {}", kInt8Version,
                   options.config.definition.training.int8_version);

@@ -107,6 +107,7 @@ class Worker final : private TransportListener {
   Task<Result> RunInBackground(std::function<Result()> job, JobThread* thread = nullptr);
   Task<> CheckFork();
   Task<> OpenListeners();
+  std::function<RunInputs()> CreateInputsOpener() const;
   Task<> OpenData();
   // Tries until the data is open and is that of the run, also while the node runs.
   Task<> OpenOptionalData();
@@ -145,7 +146,7 @@ class Worker final : private TransportListener {
   const WorkerOptions& options_;
   NodeOptions node_options_;
   const bool is_restart_;
-  const std::optional<RunWait> run_wait_;
+  std::optional<RunWait> run_wait_;
   const bool creates_fork_;
   const bool has_damaged_history_;
   ReplayGuard replay_guard_{Step(options_.config.definition.origin.fork.step),
@@ -384,12 +385,14 @@ void Worker::OnQuery(const SharedBytes& request, QueryResponder respond) {
 Task<> Worker::Start() {
   co_await WaitForResource("its address", &Worker::OpenListeners);
   if (run_wait_ && !run_wait_->has_deadline && is_restart_) PublishContact();
-  if (run_wait_)
-    console_.PrintLine("Asking the other workers for the run, because " + run_wait_->reason);
   if (!run_wait_) co_await WaitForResource("a fork that it can run", &Worker::CheckFork);
   if (!run_wait_) co_await WaitForResource(kDataResource, &Worker::OpenData);
   if (outcome_) co_return;
   RunIdentity run = transport_.GetRunIdentity();
+  if (run_wait_) {
+    console_.PrintLine("Asking the other workers for the run, because " + run_wait_->reason);
+    run.is_waiting = true;
+  }
   // The data of a worker with another home stage has no say in the run's identity.
   if (node_options_.dataset != nullptr && options_.stage <= 0 && run.history.empty() &&
       !run_wait_) {
@@ -488,15 +491,25 @@ Task<> Worker::OpenListeners() {
   co_return;
 }
 
+std::function<RunInputs()> Worker::CreateInputsOpener() const {
+  return std::bind_front(
+      transport_.GetRunIdentity().data_digest ? OpenExistingRunInputs : OpenRunInputs,
+      std::cref(computed_config_), options_.state_directory);
+}
+
 // Stage 0 needs the data. It lets any other worker host stage 0.
 Task<> Worker::OpenData() {
   if (options_.stage > 0 && options_.config.runtime.rebalance_delay_ms == 0) co_return;
   // Without a home stage, the worker that starts a run needs it.
   if (options_.stage == 0 ||
       (options_.stage < 0 && options_.join_addresses.empty() && !is_restart_)) {
-    const std::function<RunInputs()> open_inputs =
-        std::bind_front(OpenRunInputs, std::cref(computed_config_), options_.state_directory);
-    node_options_.dataset = (co_await RunInBackground(open_inputs)).dataset;
+    const std::function<RunInputs()> open_inputs = CreateInputsOpener();
+    try {
+      node_options_.dataset = (co_await RunInBackground(open_inputs)).dataset;
+    } catch (const NewDataError& error) {
+      if (options_.join_addresses.empty()) throw;
+      run_wait_ = {error.what()};
+    }
     co_return;
   }
   SpawnTask(io_context_.get_executor(), OpenOptionalData());
@@ -508,12 +521,11 @@ Task<> Worker::OpenData() {
 }
 
 Task<> Worker::OpenOptionalData() {
-  const std::function<RunInputs()> open_inputs =
-      std::bind_front(OpenRunInputs, std::cref(computed_config_), options_.state_directory);
   const std::function<bool()> has_declared_size =
       std::bind_front(HasDeclaredSize, std::cref(computed_config_.data));
   for (bool is_retry = false; !outcome_ && !node_options_.dataset; is_retry = true) {
     const Clock::time_point attempt_time = Clock::now();
+    const std::function<RunInputs()> open_inputs = CreateInputsOpener();
     try {
       const auto dataset = (co_await RunInBackground(open_inputs, &data_thread_)).dataset;
       if (is_retry && options_.stage < 0 && !transport_.GetRunIdentity().data_digest) {
@@ -648,7 +660,7 @@ Task<> Worker::WatchRequiredRun() {
     const std::function<std::string()> find_error = [this, replay] {
       try {
         if (replay.run_index) {
-          OpenRunInputs(CreateReplayConfig(options_.config, *replay.run_index),
+          OpenExistingRunInputs(CreateReplayConfig(options_.config, *replay.run_index),
                         options_.state_directory);
         }
         return std::string();

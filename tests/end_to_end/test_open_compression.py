@@ -107,8 +107,7 @@ def test_fork_that_doubles_the_scalar_ratio_keeps_the_rank(run):
     parent_rank = export_rank("parent")
     check_success(train(run, fork_step=3, settings={"compression.ratio": 16, "training.steps": 4}))
     fork_rank = export_rank("fork")
-    with expect_failure("L7"):
-        assert fork_rank == parent_rank
+    assert fork_rank == parent_rank
 
 
 def test_low_bit_gradients_do_not_diverge_at_learning_rate_zero(run):

@@ -1,7 +1,6 @@
 """Edge cases of prepare, document masks, forks and exports, each with and without its trigger."""
 
 import array
-import contextlib
 import json
 import os
 import re
@@ -11,7 +10,6 @@ import pytest
 
 import launched_run
 import test_exported_tokenizers
-from known_bugs import expect_failure
 from launched_run import check_success, run_farpipe, wait_until
 from test_exported_tokenizers import (BASE_END, PARSE, TEXTS, create_settings, fork_run,
                                       prepare_texts, split_documents)
@@ -39,12 +37,6 @@ transformers.LlamaForCausalLM(transformers.LlamaConfig(
 """
 
 
-def expect_bug(bug_id, has_trigger):
-    if has_trigger:
-        return expect_failure(bug_id)
-    return contextlib.nullcontext()
-
-
 def read_chat_template(directory):
     return json.loads((directory / "tokenizer_config.json").read_text())["chat_template"]
 
@@ -68,8 +60,7 @@ def test_export_has_the_chat_template_of_its_step(tmp_path, sources, has_trigger
                                f'data.validation=["{tmp_path}/first/val_*.bin"]'))
     after = export_model(tmp_path / "run", tmp_path / "after", "--step", 2 if is_undone else 1)
     expected, actual = read_chat_template(before), read_chat_template(after)
-    with expect_bug("T50", has_trigger):
-        assert actual == expected
+    assert actual == expected
 
 
 def test_fork_between_chat_templates_is_refused(tmp_path, sources, has_trigger):
@@ -119,8 +110,7 @@ def test_masks_accept_a_separator_with_another_name(tmp_path, sources, has_trigg
     result = run_training(tmp_path, "run", {
         **create_settings(sources, {}, ["corpus"]), "training.mask_documents": True,
         "training.end_of_document_token": 0})
-    with expect_bug("T52", has_trigger):
-        assert result.returncode == 0, result.stderr
+    assert result.returncode == 0, result.stderr
 
 
 def test_text_with_the_base_end_token_mixes_with_chats(tmp_path, sources, has_trigger):
@@ -220,5 +210,4 @@ def test_new_worker_joins_an_upgraded_run(tmp_path, sources, monkeypatch, reques
             process.wait()
     start_worker("new", 0, start_cluster()[1])
     outcome = wait_for_log("new", r"step \d+/|farpipe: error.*\n")[0]
-    with expect_bug("T58", has_trigger):
-        assert outcome.startswith("step"), outcome
+    assert outcome.startswith("step"), outcome

@@ -1,7 +1,6 @@
 """Follows documents from `prepare`, through masks, mixtures and forks, to transformers."""
 
 import array
-import contextlib
 import json
 import pathlib
 import re
@@ -9,7 +8,6 @@ import shutil
 
 import pytest
 
-from known_bugs import expect_failure
 from launched_run import check_success, run_farpipe
 from trained_run import (PEER_PYTHON, TEXT_PATH, UNCOMPRESSED, call_client, export_model,
                          requires_transformers, run_training, train_model)
@@ -258,8 +256,7 @@ def test_record_that_starts_after_a_fork_loses_no_chat_template(tmp_path, source
     check_success(fork_run(tmp_path))
     export = export_model(tmp_path / "run", tmp_path / "export", *arguments)
     assert "chat_template" in json.loads((export / "tokenizer_config.json").read_text())
-    with expect_failure("T32") if has_data_template else contextlib.nullcontext():
-        assert (export / "generation_config.json").exists()
+    assert (export / "generation_config.json").exists()
 
 
 def test_export_with_a_low_frequency_factor_of_zero_loads(tmp_path, sources):
