@@ -178,3 +178,5 @@ add noise. `test_pytorch_reference.py` is the test of the requirement that gradi
 | `test_stop_ends_both_sides_of_a_partition` | Timed out once. Delaying two workers' start until the partition gives the same timeout: nobody knows them (S13) | Paused stages hold the run until all nine workers have joined, with fixed stages. The partition and the assertions are unchanged | Not yet done |
 | `LossEstimateTest.RunsThatWereMeasuredAboveTheLimitHaveANoticeWithTheFigure` | A standard model of width 512 with 16,384 tokens per step has an estimate of 3 to 6%, which asserted L2 | Width 128 with the same tokens per axis has that estimate, and the old case has a notice with `compact_axes = false` | Not yet done |
 | `test_default_compression_loses_at_most_three_percent` | A notice excused a gap above 3% | The gap must be at most 3% | Not yet done |
+| `test_reports_each_step_once_and_a_summary`, `test_summary_reports_the_ratio_and_the_link_limit_from_bytes_sent` (L5) | The expected ratio omits validation messages | It counts their tokens and bytes. The tolerances and the lower bound are the same | Not yet done |
+| `test_adamw_trains_a_plain_llama_at_the_default_ratio` (L5) | The reported ratio, which omitted validation, is at least 8 | The same quantity is computed from the summary's bytes. The ratio with validation is an expected failure in another test | Not yet done |

@@ -41,7 +41,8 @@ TokenizerFile CollectRunSettings(DataTokenizer record, const std::vector<Checkpo
 }
 
 // Up to release 0.3.0, a record that lacks the initial weights' settings is not marked as partial.
-void AdoptChatTemplate(const std::vector<CheckpointSource>& sources, Digest run_key, TokenizerFile& file) {
+void AdoptChatTemplate(const std::vector<CheckpointSource>& sources, Digest run_key,
+                       TokenizerFile& file) {
   for (const CheckpointSource& source : sources) {
     if (!ReadChatTemplates(file).empty()) return;
     std::optional<TokenizerFile> other = SelectRunFile(FindRecordedTokenizer({source}), run_key);

@@ -9,12 +9,15 @@
 #include <cmath>
 
 #include "config/compression_defaults.h"
+#include "config/settings_table.h"
 
 namespace farpipe {
 namespace {
 
 constexpr double kLimitPercent = 3;
 constexpr double kMeasuredBoundaryCount = 7;
+constexpr int kMinMeasuredWidth = 64;
+constexpr int kMaxMeasuredWidth = 576;
 // A layout's ratio is at or slightly above the configured one.
 constexpr double kRatioTolerance = 1.05;
 
@@ -79,12 +82,42 @@ std::optional<BoundaryGap> FindBoundaryGap(const RunDefinition& definition,
   return std::nullopt;
 }
 
+// The measured runs have set only the ratios and the method.
+bool HasDefaultCodec(const RunDefinition& definition, const CompressionLayout& layout) try {
+  const CompressionSettings& given = definition.compression;
+  RunDefinition reference = definition;
+  CompressionSettings& defaults = reference.compression;
+  defaults = {.defaults = {.ratio = given.defaults.ratio}, .standard_model = given.standard_model};
+  for (const auto& [index, boundary] : given.boundaries)
+    defaults.boundaries[index].ratio = boundary.ratio;
+  for (const Setting& setting : ListSettings(reference)) {
+    if (setting.set_default != nullptr && setting.set_default != SetDefaultMethod &&
+        setting.name.starts_with("compression.")) {
+      setting.set_default(reference);
+    }
+  }
+  const CompressionLayout expected = ResolveCompression(defaults, definition.GetPipelineShape());
+  return layout.boundaries == expected.boundaries && layout.anchor_ranks == expected.anchor_ranks &&
+         given.anchor_learning_rate == defaults.anchor_learning_rate &&
+         given.anchor_rate_scale == defaults.anchor_rate_scale &&
+         given.projector_step == defaults.projector_step;
+} catch (const Error&) {
+  return false;  // The defaults cannot meet the ratio.
+}
+
 }  // namespace
 
 std::optional<double> EstimateLossGapPercent(const RunDefinition& definition) {
+  const CompressionLayout layout =
+      ResolveCompression(definition.compression, definition.GetPipelineShape());
+  if (std::ranges::none_of(layout.boundaries, &BoundaryLayout::IsCompressed)) return 0;
+  const int width = definition.model.hidden_size;
+  if (width < kMinMeasuredWidth || width > kMaxMeasuredWidth ||
+      !HasDefaultCodec(definition, layout)) {
+    return std::nullopt;
+  }
   BoundaryGap total;
-  for (const BoundaryLayout& boundary :
-       ResolveCompression(definition.compression, definition.GetPipelineShape()).boundaries) {
+  for (const BoundaryLayout& boundary : layout.boundaries) {
     const std::optional<BoundaryGap> gap = FindBoundaryGap(definition, boundary);
     if (!gap) return std::nullopt;
     total.noise_percent += gap->noise_percent;

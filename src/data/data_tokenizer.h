@@ -28,7 +28,7 @@ struct TokenizerVersion {
 struct DataTokenizer {
   std::optional<TokenizerIdentity> identity;  // from the headers that `prepare` writes
   std::optional<TokenizerFile> file;          // from beside the token files, or from the checkpoint
-  std::set<Digest> run_keys;  // The runs that `file` is known to apply to.
+  std::set<Digest> run_keys;                  // The runs that `file` is known to apply to.
   std::vector<TokenizerVersion> earlier_versions;
   bool is_partial = false;  // It may lack the settings of the initial weights or of earlier data.
   FARPIPE_FIELDS(identity, file, run_keys, earlier_versions, is_partial)

@@ -219,7 +219,8 @@ Dataset Dataset::Open(const DataSources& sources, const SamplingSettings& settin
       CheckValidationIsNoCopy(std::span(shards).first(train_shard_count), validation.shards());
     }
   } catch (const Error& error) {
-    if (sources.record_directory.empty() || ContradictsRecord(sources.record_directory, tokenizer)) {
+    if (sources.record_directory.empty() ||
+        ContradictsRecord(sources.record_directory, tokenizer)) {
       throw;
     }
     if (!sources.is_existing_run) new_data_error = error.what();

@@ -33,7 +33,7 @@ struct DataSources {
   // and the tokenizer must be the recorded one.
   std::filesystem::path record_directory;
   std::filesystem::path checkpoint_directory;  // Of the run's initial weights, if it has any.
-  bool lacks_checkpoint = false;  // It has some, but this machine does not.
+  bool lacks_checkpoint = false;               // It has some, but this machine does not.
   RunLineage lineage;
   // The run has accepted its data before, and the caller compares the digests.
   bool is_existing_run = false;

@@ -57,7 +57,8 @@ DocumentDelimiters FindDocumentDelimiters(const std::vector<std::string>& train_
   return GetRequiredDelimiters(*data.identity);
 }
 
-void CheckDocumentDelimiters(const DocumentDelimiters& configured, const DataTokenizer& data, bool is_end_confirmed) {
+void CheckDocumentDelimiters(const DocumentDelimiters& configured, const DataTokenizer& data,
+                             bool is_end_confirmed) {
   if (!data.identity || data.identity->end_of_document_id < 0) return;
   if (configured.start_id < 0 && configured.end_id == data.identity->end_of_document_id &&
       data.file && IsTextSeparator(*data.file, configured.end_id, is_end_confirmed)) {

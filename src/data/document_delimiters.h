@@ -16,6 +16,7 @@ DocumentDelimiters FindDocumentDelimiters(const std::vector<std::string>& train_
 
 // Throws Error if a token of `configured` is known not to delimit the documents of `data`.
 // `is_end_confirmed`: the user chose the end token, and a fork did not merely inherit it.
-void CheckDocumentDelimiters(const DocumentDelimiters& configured, const DataTokenizer& data, bool is_end_confirmed);
+void CheckDocumentDelimiters(const DocumentDelimiters& configured, const DataTokenizer& data,
+                             bool is_end_confirmed);
 
 }  // namespace farpipe

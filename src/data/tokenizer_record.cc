@@ -82,7 +82,8 @@ void WritePlainCopy(const DataTokenizer& tokenizer, const fs::path& directory) {
 }
 
 // `record` must have a file.
-void MergeRunSettings(const TokenizerFile& corpus, const RunLineage& lineage, DataTokenizer& record) {
+void MergeRunSettings(const TokenizerFile& corpus, const RunLineage& lineage,
+                      DataTokenizer& record) {
   TokenizerFile& current = record.file.value();
   if (record.run_keys.empty()) {  // The plain copy names no runs.
     record.run_keys = {lineage.earlier_keys.begin(), lineage.earlier_keys.end()};
@@ -101,7 +102,8 @@ void MergeRunSettings(const TokenizerFile& corpus, const RunLineage& lineage, Da
 }
 
 // Returns what the record in `directory` holds once it includes `tokenizer`.
-DataTokenizer MergeWithRecord(const DataTokenizer& tokenizer, const fs::path& directory, const RunLineage& lineage) {
+DataTokenizer MergeWithRecord(const DataTokenizer& tokenizer, const fs::path& directory,
+                              const RunLineage& lineage) {
   DataTokenizer record = ReadVerifiedCopy(directory);
   if (!record.FindDigest()) {
     record = ReadPlainCopy(directory);
@@ -134,14 +136,16 @@ DataTokenizer ReadRecordedTokenizer(const fs::path& run_directory) {
                                                                            : owner.parent_path());
 }
 
-void RecordTokenizer(const DataTokenizer& tokenizer, const fs::path& run_directory, const RunLineage& lineage) {
+void RecordTokenizer(const DataTokenizer& tokenizer, const fs::path& run_directory,
+                     const RunLineage& lineage) {
   const fs::path directory = run_directory / kDirectoryName;
   if (!tokenizer.FindDigest()) return;
   const DataTokenizer record = MergeWithRecord(tokenizer, directory, lineage);
   const Bytes payload = SerializeRecord(record);
   const DataTokenizer plain_copy = ReadPlainCopy(directory);
-  const bool has_plain_copy = record.file ? SerializeRecord(plain_copy) == SerializeRecord({.file = record.file})
-                                          : plain_copy.FindDigest() == record.FindDigest();
+  const bool has_plain_copy =
+      record.file ? SerializeRecord(plain_copy) == SerializeRecord({.file = record.file})
+                  : plain_copy.FindDigest() == record.FindDigest();
   if (has_plain_copy && SerializeRecord(ReadVerifiedCopy(directory)) == payload) return;
   fs::create_directory(directory);
   DenyOtherUsers(directory);  // A trained vocabulary holds words of the data.

@@ -13,8 +13,8 @@ namespace farpipe {
 DataTokenizer ReadRecordedTokenizer(const std::filesystem::path& run_directory);
 
 // Durably merges `tokenizer` into the record, as MergeCorpusSettings does, and repairs damaged
-// files. Never replaces an intact record by another tokenizer. A fork's settings extend those of its
-// parent, and leave those of every earlier run unchanged.
+// files. Never replaces an intact record by another tokenizer. A fork's settings extend those of
+// its parent, and leave those of every earlier run unchanged.
 void RecordTokenizer(const DataTokenizer& tokenizer, const std::filesystem::path& run_directory,
                      const RunLineage& lineage = {});
 

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "config/gradient_noise.h"
 #include "config/optimizer_defaults.h"
 #include "stage/initial_weights.h"
 #include "stage/stage_state.h"
@@ -162,6 +163,7 @@ RunRecord CreateFork(const RunHistory& history, const RunCommit& commit, ForkCha
 
   CheckModelIsUnchanged(*parent, config.definition);
   CheckSteps(config, *parent, step);
+  CheckGradientNoise(config.definition, parent.get());
   CheckRateFollowsOptimizer(config, inherited.optimizer);
   const auto definition = std::make_shared<const RunDefinition>(config.definition);
   for (const StageContext& stage : parent_stages) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/log_output.h"
+#include "config/gradient_noise.h"
 #include "data/mixture_record.h"
 #include "fork/directory_check.h"
 #include "fork/fork_arguments.h"
@@ -44,6 +45,7 @@ Config CompleteForNewRun(Config config) {
     throw Error("training.int8_version must be {} for a new run, got {}", kInt8Version,
                 config.definition.training.int8_version);
   }
+  CheckGradientNoise(config.definition, /*parent=*/nullptr);
   const auto& initial_weights = config.definition.initial_weights;
   if (initial_weights && initial_weights->has_untied_head()) {
     LogToStderr(

@@ -21,6 +21,18 @@ double ComputeMeanSeconds(const JobTotals& totals) {
   return totals.count == 0 ? 0 : totals.cpu_seconds / static_cast<double>(totals.count);
 }
 
+// Returns the messages that one direction of a boundary needs for the run's last `step_count`
+// steps.
+uint64_t CountMessages(const RunDefinition& definition, int64_t step_count, bool is_forward) {
+  const TrainingSettings& training = definition.training;
+  uint64_t count = step_count * training.microbatches;
+  for (int64_t index = 0; is_forward && index < step_count; ++index) {
+    if (definition.IsValidationStep(Step(training.steps - index)))
+      count += training.validation_microbatches;
+  }
+  return count;
+}
+
 }  // namespace
 
 ClusterStatistics::ClusterStatistics(Config config)
@@ -75,11 +87,12 @@ std::optional<double> ClusterStatistics::ComputeCompressionRatio(
   const bool is_forward = direction == Direction::kForward;
   const Totals& sender = stages_[is_forward ? boundary : boundary + 1];
   const uint64_t bytes = GetOrZero(sender.sent_bytes, is_forward ? "activation" : "gradient") +
-                         GetOrZero(sender.sent_bytes, is_forward ? "codec" : "feedback");
+                         GetOrZero(sender.sent_bytes, is_forward ? "codec" : "feedback") +
+                         (is_forward ? GetOrZero(sender.sent_bytes, "validation") : 0);
   const RunDefinition& definition = config_.definition;
   const uint64_t message_count = is_forward ? sender.forward_count : sender.backward_count;
   const uint64_t microbatch_count =
-      step_count ? *step_count * definition.training.microbatches : message_count;
+      step_count ? CountMessages(definition, *step_count, is_forward) : message_count;
   if (bytes == 0 || microbatch_count == 0) return std::nullopt;
   return 2.0 * definition.model.hidden_size * definition.GetTokensPerMicrobatch() *
          static_cast<double>(microbatch_count) / static_cast<double>(bytes);

@@ -79,7 +79,7 @@ Json ConvertToJson(const std::vector<T>& values) {
 }
 
 bool IsBoundaryTraffic(const std::string& kind, bool is_forward) {
-  return is_forward ? kind == "activation" || kind == "codec"
+  return is_forward ? kind == "activation" || kind == "validation" || kind == "codec"
                     : kind == "gradient" || kind == "feedback";
 }
 

@@ -20,7 +20,8 @@ std::filesystem::path FindCheckpointDirectory(const Config& config) {
 RunLineage GetLineage(const RunHistory& history) {
   if (history.size() < 2) return {};
   std::vector<Digest> keys;
-  for (const RunRecord& run : history) keys.push_back(ComputeLineageKey(ParseDefinition(run.definition)));
+  for (const RunRecord& run : history)
+    keys.push_back(ComputeLineageKey(ParseDefinition(run.definition)));
   return {{keys.begin(), keys.end() - 1}, keys.at(history.back().parent_index), keys.back()};
 }
 
@@ -31,14 +32,16 @@ RunInputs OpenConfiguredInputs(const Config& config, const std::filesystem::path
   const std::filesystem::path checkpoint_directory = FindCheckpointDirectory(config);
   const bool lacks_checkpoint =
       checkpoint_directory.empty() && !config.definition.origin.initial_weights_digest.empty();
-  Dataset dataset = Dataset::Open({data.train, data.validation, data.train_weights,
-                                   record_directory, checkpoint_directory, lacks_checkpoint, GetLineage(config.history), is_existing_run},
-                                  GetSamplingSettings(config.definition));
+  Dataset dataset = Dataset::Open(
+      {data.train, data.validation, data.train_weights, record_directory, checkpoint_directory,
+       lacks_checkpoint, GetLineage(config.history), is_existing_run},
+      GetSamplingSettings(config.definition));
   const TrainingSettings& training = config.definition.training;
   if (training.mask_documents) {
     const bool is_end_confirmed =
         is_existing_run || config.given_settings.contains("training.end_of_document_token") ||
-        (!record_directory.empty() && ReadMixtureRecords(record_directory).contains(dataset.digest()));
+        (!record_directory.empty() &&
+         ReadMixtureRecords(record_directory).contains(dataset.digest()));
     CheckDocumentDelimiters({training.start_of_document_token, training.end_of_document_token},
                             dataset.tokenizer(), is_end_confirmed);
   }
@@ -47,7 +50,8 @@ RunInputs OpenConfiguredInputs(const Config& config, const std::filesystem::path
   return inputs;
 }
 
-RunInputs OpenForkInputs(const Config& config, const std::filesystem::path& record_directory, bool is_existing_run) {
+RunInputs OpenForkInputs(const Config& config, const std::filesystem::path& record_directory,
+                         bool is_existing_run) {
   RunInputs inputs = OpenConfiguredInputs(config, record_directory, is_existing_run);
   if (!HasData(config.history.back(), inputs.dataset->digest())) {
     throw Error("this data belongs to another run: {}. {}", DescribeRunMismatch({}, {}),
@@ -57,8 +61,10 @@ RunInputs OpenForkInputs(const Config& config, const std::filesystem::path& reco
   return inputs;
 }
 
-RunInputs OpenInputs(const Config& config, const std::filesystem::path& record_directory, bool is_existing_run) {
-  if (config.history.empty()) return OpenConfiguredInputs(config, record_directory, is_existing_run);
+RunInputs OpenInputs(const Config& config, const std::filesystem::path& record_directory,
+                     bool is_existing_run) {
+  if (config.history.empty())
+    return OpenConfiguredInputs(config, record_directory, is_existing_run);
   try {
     return OpenForkInputs(config, record_directory, is_existing_run);
   } catch (const Error&) {
@@ -99,7 +105,8 @@ RunInputs OpenRunInputs(const Config& config, const std::filesystem::path& recor
   return OpenInputs(config, record_directory, /*is_existing_run=*/false);
 }
 
-RunInputs OpenExistingRunInputs(const Config& config, const std::filesystem::path& record_directory) {
+RunInputs OpenExistingRunInputs(const Config& config,
+                                const std::filesystem::path& record_directory) {
   return OpenInputs(config, record_directory, /*is_existing_run=*/true);
 }
 

@@ -30,6 +30,7 @@ Digest ComputeLineageKey(const RunDefinition& definition);
 RunInputs OpenRunInputs(const Config& config, const std::filesystem::path& record_directory = {});
 // The same without the checks of new data. Unless the run is a fork, the caller must compare the
 // data's digest with the run's.
-RunInputs OpenExistingRunInputs(const Config& config, const std::filesystem::path& record_directory);
+RunInputs OpenExistingRunInputs(const Config& config,
+                                const std::filesystem::path& record_directory);
 
 }  // namespace farpipe

@@ -47,6 +47,7 @@ struct LocalPipeline::StepWork {
   std::vector<std::shared_ptr<GradientSum>> sums;
   std::vector<std::atomic<uint64_t>> activation_bytes;
   std::vector<std::atomic<uint64_t>> gradient_bytes;
+  std::vector<std::atomic<uint64_t>> validation_bytes;
 };
 
 LocalPipeline::LocalPipeline(int thread_count, RunInputs inputs)
@@ -116,7 +117,8 @@ CommitRecord LocalPipeline::ComputeStep() {
   const RunDefinition& definition = *inputs_.definition;
   StepWork work{.step = GetStep() + 1,
                 .activation_bytes = std::vector<std::atomic<uint64_t>>(engines_.size()),
-                .gradient_bytes = std::vector<std::atomic<uint64_t>>(engines_.size())};
+                .gradient_bytes = std::vector<std::atomic<uint64_t>>(engines_.size()),
+                .validation_bytes = std::vector<std::atomic<uint64_t>>(engines_.size())};
   work.codecs = DecodeCodecs(states_, work.step);
   for (const StageEngine& engine : engines_) work.sums.push_back(engine.CreateSum(work.step));
   scheduler_.RunJobs(definition.training.microbatches, microbatch_concurrency_,
@@ -127,7 +129,7 @@ CommitRecord LocalPipeline::ComputeStep() {
 
   std::optional<double> validation_loss;
   if (definition.IsValidationStep(work.step)) {
-    validation_loss = ComputeValidation(states, definition.training.validation_microbatches);
+    validation_loss = ComputeValidation(states, definition.training.validation_microbatches, &work);
   }
   std::vector<StateInfo> infos;
   infos.reserve(states.size());
@@ -177,7 +179,8 @@ std::vector<StatePtr> LocalPipeline::ApplyUpdates(StepWork& work) {
   return states;
 }
 
-double LocalPipeline::ComputeValidation(const std::vector<StatePtr>& states, int microbatch_count) {
+double LocalPipeline::ComputeValidation(const std::vector<StatePtr>& states, int microbatch_count,
+                                        StepWork* work) {
   const TrainingSettings& training = inputs_.definition->training;
   const std::vector<CodecPtr> codecs =
       DecodeCodecs(states, GetStateInfo(*states.front()).step + 1 + training.update_delay);
@@ -186,6 +189,7 @@ double LocalPipeline::ComputeValidation(const std::vector<StatePtr>& states, int
       microbatch_count, microbatch_concurrency_, [&](size_t index, ThreadPool& pool) {
         ValidationResult result;
         for (size_t stage = 0; stage < engines_.size(); ++stage) {
+          if (work != nullptr) work->validation_bytes[stage] += result.message.size();
           result = engines_[stage].RunValidation(states[stage], Microbatch(static_cast<int>(index)),
                                                  {codecs[stage], result.message}, pool);
         }
@@ -199,23 +203,33 @@ void LocalPipeline::AddTraffic(const StepWork& work) {
     BoundaryTraffic& traffic = traffic_[boundary];
     traffic.activation_bytes += work.activation_bytes[boundary + 1];
     traffic.gradient_bytes += work.gradient_bytes[boundary + 1];
+    traffic.validation_bytes += work.validation_bytes[boundary + 1];
     traffic.codec_bytes += GetCodecBytes(states_[boundary], work.step).size();
     traffic.feedback_bytes += GetFeedbackBytes(states_[boundary + 1]).size();
   }
   ++computed_step_count_;
+  if (inputs_.definition->IsValidationStep(work.step)) {
+    validation_microbatch_count_ += inputs_.definition->training.validation_microbatches;
+  }
 }
 
 std::optional<double> LocalPipeline::ComputeMinCompressionRatio() const {
-  uint64_t max_bytes = 0;
-  for (const BoundaryTraffic& traffic : traffic_) {
-    max_bytes = std::max({max_bytes, traffic.activation_bytes + traffic.codec_bytes,
-                          traffic.gradient_bytes + traffic.feedback_bytes});
-  }
-  if (max_bytes == 0) return std::nullopt;
+  if (traffic_.empty() || computed_step_count_ == 0) return std::nullopt;
   const RunDefinition& definition = *inputs_.definition;
-  const auto token_count =
-      static_cast<double>(computed_step_count_ * definition.GetTokensPerStep());
-  return token_count * definition.model.hidden_size * sizeof(Bf16) / static_cast<double>(max_bytes);
+  const auto backward_count =
+      static_cast<double>(computed_step_count_ * definition.training.microbatches);
+  const double forward_count = backward_count + static_cast<double>(validation_microbatch_count_);
+  double max_message_bytes = 0;
+  for (const BoundaryTraffic& traffic : traffic_) {
+    const uint64_t forward_bytes =
+        traffic.activation_bytes + traffic.validation_bytes + traffic.codec_bytes;
+    const uint64_t backward_bytes = traffic.gradient_bytes + traffic.feedback_bytes;
+    max_message_bytes =
+        std::max({max_message_bytes, static_cast<double>(forward_bytes) / forward_count,
+                  static_cast<double>(backward_bytes) / backward_count});
+  }
+  return 2.0 * definition.model.hidden_size * definition.GetTokensPerMicrobatch() /
+         max_message_bytes;
 }
 
 std::vector<CommitRecord> ComputeReferenceCommits(const RunInputs& inputs, int thread_count) {

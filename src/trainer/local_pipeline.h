@@ -21,6 +21,7 @@ struct BoundaryTraffic {
   uint64_t codec_bytes = 0;
   uint64_t gradient_bytes = 0;
   uint64_t feedback_bytes = 0;
+  uint64_t validation_bytes = 0;
 };
 
 // Every stage of a run in one process, without I/O. It is the reference for distributed runs: their
@@ -69,7 +70,9 @@ class LocalPipeline {
   std::vector<CodecPtr> DecodeCodecs(const std::vector<StatePtr>& states, Step step);
   void RunMicrobatch(StepWork& work, Microbatch microbatch, ThreadPool& pool) const;
   std::vector<StatePtr> ApplyUpdates(StepWork& work);
-  double ComputeValidation(const std::vector<StatePtr>& states, int microbatch_count);
+  // Adds the messages' bytes to `work`, unless it is null.
+  double ComputeValidation(const std::vector<StatePtr>& states, int microbatch_count,
+                           StepWork* work = nullptr);
   void AddTraffic(const StepWork& work);
 
   RunInputs inputs_;
@@ -80,6 +83,7 @@ class LocalPipeline {
   std::optional<CommitRecord> last_record_;
   std::vector<BoundaryTraffic> traffic_;
   int64_t computed_step_count_ = 0;
+  int64_t validation_microbatch_count_ = 0;
 };
 
 // Returns the commit records of the whole run.

@@ -324,6 +324,7 @@ class Trainer {
     nlohmann::json boundaries = nlohmann::json::array();
     for (const BoundaryTraffic& traffic : pipeline_.traffic()) {
       boundaries.push_back({{"activation_bytes", traffic.activation_bytes},
+                            {"validation_bytes", traffic.validation_bytes},
                             {"codec_bytes", traffic.codec_bytes},
                             {"gradient_bytes", traffic.gradient_bytes},
                             {"feedback_bytes", traffic.feedback_bytes}});

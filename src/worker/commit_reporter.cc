@@ -49,7 +49,8 @@ void WriteToPipe(int descriptor, ByteSpan bytes) {
   }
 }
 
-CreepDetector ReadStoredLosses(const std::filesystem::path& state_directory, CreepDetector detector) {
+CreepDetector ReadStoredLosses(const std::filesystem::path& state_directory,
+                               CreepDetector detector) {
   try {
     const StoreReader reader(GetPosixFileSystem(), state_directory);
     for (const CommitRecord& record : reader.ReadCommits(Step(1))) {

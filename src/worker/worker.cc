@@ -661,7 +661,7 @@ Task<> Worker::WatchRequiredRun() {
       try {
         if (replay.run_index) {
           OpenExistingRunInputs(CreateReplayConfig(options_.config, *replay.run_index),
-                        options_.state_directory);
+                                options_.state_directory);
         }
         return std::string();
       } catch (const Error& error) {

@@ -26,6 +26,13 @@ TEST(LossEstimateTest, DoesNotExtrapolate) {
   EXPECT_FALSE(EstimateGap({"compression.ratio=128"}));
   EXPECT_FALSE(EstimateGap({"compression.ratio=16", "compression.standard_model=true"}));
   EXPECT_FALSE(EstimateGap({"compression.quantizer=rvq"}));
+  for (const char* setting :
+       {"compression.anchors=false", "compression.learn_projector=false",
+        "compression.backward_bits=1", "compression.rank=64", "compression.anchor_rank=512",
+        "compression.projector_step=0", "model.hidden_size=2048"}) {
+    EXPECT_FALSE(EstimateGap({setting})) << setting;
+  }
+  EXPECT_EQ(EstimateGap({"compression.quantizer=transform"}), EstimateGap({}));
   EXPECT_FALSE(EstimateGap({"optimizer.name=adamw", "compression.standard_model=false"}));
   EXPECT_FALSE(EstimateGap({"model.vocab_size=128256", "compression.standard_model=false"}));
 }

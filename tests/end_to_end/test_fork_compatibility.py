@@ -71,7 +71,7 @@ def test_new_worker_joins_a_run_whose_data_a_new_run_refuses(run):
     group.start("a", 0)
     group.start("b", 1)
     group.wait_for_step("a", 2)
-    group.start("c", 0, repeated_option)
+    group.start("c", 0, repeated_option, is_refused=True)  # Does not wait for its address.
     wait_until(lambda: group.processes["c"].poll() is not None or group.read_commits("c"),
                "c exits or commits a step")
     assert group.processes["c"].poll() is None

@@ -83,8 +83,16 @@ def test_reported_ratio_counts_validation_messages(run):
     # 24 training microbatches and 1 validation microbatch, each of 1024 tokens in bf16.
     ratio = 25 * 1024 * 128 * 2 / sum(sent_bytes.get(kind, 0)
                                       for kind in ("activation", "codec", "validation"))
+    assert ratio >= 0.9 * summary["boundaries"][0]["forward_ratio"], sent_bytes
+
+
+def test_standard_model_meets_its_ratio_with_validation_messages(run):
+    configure_default_compression(run, {"optimizer.name": "adamw", "training.microbatches": 8})
+    check_success(train(run))
+    ratio = json.loads((run.directory / "train/summary.json").read_text())["min_compression_ratio"]
+    assert ratio >= 25 / (24 / 8 + 1.01)  # One of 25 messages is bf16.
     with expect_failure("L5"):
-        assert ratio >= 0.9 * summary["boundaries"][0]["forward_ratio"], sent_bytes
+        assert ratio >= 8
 
 
 def test_unmeasured_backward_bits_give_a_notice(run):
@@ -92,8 +100,7 @@ def test_unmeasured_backward_bits_give_a_notice(run):
         "model.hidden_size": 64, "model.num_attention_heads": 1, "model.layers_per_stage": [1] * 8,
         "compression.backward_bits": 0.25})
     result = check_success(train(run))
-    with expect_failure("L6"):
-        assert "Notice" in result.stdout + result.stderr
+    assert "Notice" in result.stdout + result.stderr
 
 
 def test_fork_that_doubles_the_scalar_ratio_keeps_the_rank(run):
@@ -117,5 +124,13 @@ def test_low_bit_gradients_do_not_diverge_at_learning_rate_zero(run):
         "training.microbatch_size": 1, "training.sequence_length": 1024, "optimizer.name": "adamw",
         "optimizer.learning_rate": 0, "compression.ratio": 16})
     result = train(run)
-    with expect_failure("L8"):
-        assert "diverged" not in result.stdout + result.stderr
+    assert "diverged" not in result.stdout + result.stderr
+
+
+def test_unbounded_gradient_noise_is_refused_for_runs_and_forks(run):
+    configure_default_compression(run, {"model.layers_per_stage": [1] * 8, "training.steps": 1,
+                                        "optimizer.name": "adamw"})
+    settings = {"compression.backward_bits": 0.25, "training.steps": 2}
+    check_success(train(run))
+    for result in train(run, "new", settings=settings), train(run, fork_step=1, settings=settings):
+        assert result.returncode == 1 and "too few bits per value for 8 stages" in result.stderr

@@ -1,6 +1,7 @@
 """Without faults, the digests of a cluster do not depend on its shape or its runtime settings."""
 
 import json
+import tomllib
 
 import pytest
 
@@ -81,8 +82,11 @@ def test_summary_reports_the_ratio_and_the_link_limit_from_bytes_sent(run, repli
     link = summary["links"]["east->central"]
     sent_bytes = link["bytes_by_kind"]
     forward_ratio = summary["boundaries"][0]["forward_ratio"]
-    assert forward_ratio == pytest.approx(2 * hidden_size * token_count * step_count /
-                                          (sent_bytes["activation"] + sent_bytes["codec"]))
+    config = tomllib.loads((run.output_directory / "resolved_config.toml").read_text())
+    validation_token_count = 512 * config["training"]["validation_microbatches"]
+    assert forward_ratio == pytest.approx(
+        2 * hidden_size * (token_count * step_count + validation_token_count) /
+        (sent_bytes["activation"] + sent_bytes["validation"] + sent_bytes["codec"]))
     # Under load two replicas hedge, and each may then send any message.
     assert 8 / replica_count <= summary["min_compression_ratio"] <= forward_ratio
     assert link["wire_bytes"] > sent_bytes["activation"] + sent_bytes["codec"]

@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import tomllib
 
 import pytest
 
@@ -36,10 +37,13 @@ def test_reports_each_step_once_and_a_summary(run):
     summary = run.read_summary()
     assert summary["validation_loss"] == commits[-1]["validation_loss"] < commits[0]["loss"]
     assert 0 < summary["max_orthogonality_error"] < 1e-6
-    largest_bytes = max(max(boundary["activation_bytes"] + boundary["codec_bytes"],
-                            boundary["gradient_bytes"] + boundary["feedback_bytes"])
-                        for boundary in summary["boundaries"])
-    assert summary["min_compression_ratio"] == pytest.approx(2 * 32 * 12 * 6 * 16 / largest_bytes)
+    config = tomllib.loads((run.output_directory / "resolved_config.toml").read_text())
+    forward_count = 12 * 6 + 2 * config["training"]["validation_microbatches"]
+    message_bytes = max(
+        max((boundary["activation_bytes"] + boundary["validation_bytes"] + boundary["codec_bytes"])
+            / forward_count, (boundary["gradient_bytes"] + boundary["feedback_bytes"]) / (12 * 6))
+        for boundary in summary["boundaries"])
+    assert summary["min_compression_ratio"] == pytest.approx(2 * 32 * 16 / message_bytes)
     assert len(list_checkpoints(run)) == 3 * len([5, 10, 11, 12])
 
     check_success(train(run))
