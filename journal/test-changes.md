@@ -179,4 +179,4 @@ add noise. `test_pytorch_reference.py` is the test of the requirement that gradi
 | `LossEstimateTest.RunsThatWereMeasuredAboveTheLimitHaveANoticeWithTheFigure` | A standard model of width 512 with 16,384 tokens per step has an estimate of 3 to 6%, which asserted L2 | Width 128 with the same tokens per axis has that estimate, and the old case has a notice with `compact_axes = false` | Not yet done |
 | `test_default_compression_loses_at_most_three_percent` | A notice excused a gap above 3% | The gap must be at most 3% | Not yet done |
 | `test_reports_each_step_once_and_a_summary`, `test_summary_reports_the_ratio_and_the_link_limit_from_bytes_sent` (L5) | The expected ratio omits validation messages | It counts their tokens and bytes. The tolerances and the lower bound are the same | Not yet done |
-| `test_adamw_trains_a_plain_llama_at_the_default_ratio` (L5) | The reported ratio, which omitted validation, is at least 8 | The same quantity is computed from the summary's bytes. The ratio with validation is an expected failure in another test | Not yet done |
+| `test_adamw_trains_a_plain_llama_at_the_default_ratio`, `test_changing_the_ratio_keeps_the_loss_within_one_percent` (L5) | The reported ratio, which omitted validation, has a lower bound | The same quantity is computed from the summary's bytes. The ratio with validation is an expected failure in another test | Not yet done |

@@ -1,8 +1,10 @@
 """What the tests of forks, pins and `stop` share."""
 
 import json
+import math
 import re
 import struct
+import tomllib
 
 from launched_run import check_success, read_json_lines, remove_times, run_farpipe, wait_until
 
@@ -30,6 +32,17 @@ def train_commits(run, name="train", fork_step=None, settings=None):
 
 def list_losses(commits):
     return [(commit["loss"], commit.get("validation_loss")) for commit in commits]
+
+
+def compute_training_ratio(directory, step_count):
+    """Returns the compression ratio of `train`'s last `step_count` steps, without validation."""
+    config = tomllib.loads((directory / "resolved_config.toml").read_text())
+    uncompressed_bytes = 2 * step_count * config["model"]["hidden_size"] * math.prod(
+        config["training"][key] for key in ("microbatches", "microbatch_size", "sequence_length"))
+    return uncompressed_bytes / max(
+        max(boundary["activation_bytes"] + boundary["codec_bytes"],
+            boundary["gradient_bytes"] + boundary["feedback_bytes"])
+        for boundary in json.loads((directory / "summary.json").read_text())["boundaries"])
 
 
 def evaluate(*arguments):

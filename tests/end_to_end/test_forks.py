@@ -9,8 +9,8 @@ import signal
 import subprocess
 
 import pytest
-from fork_helpers import (ALL_SNAPSHOTS, evaluate, format_overrides, list_losses, read_commits,
-                          train, train_commits)
+from fork_helpers import (ALL_SNAPSHOTS, compute_training_ratio, evaluate, format_overrides,
+                          list_losses, read_commits, train, train_commits)
 from launched_run import (ENDLESS_RUN, FIXED_STAGES, RVQ_SETTINGS, TIMEOUT_SECONDS, check_success,
                           create_workers, generate_tokens, read_tree, remove_times,
                           run_farpipe, wait_until, write_shard)
@@ -113,8 +113,7 @@ def test_changing_the_ratio_keeps_the_loss_within_one_percent(run, is_standard, 
     assert fork[15]["loss"] != parent[15]["loss"]
     assert [commit["loss"] for commit in fork] == pytest.approx(
         [commit["loss"] for commit in parent], rel=0.01)
-    assert json.loads((run.directory / "train/summary.json").read_text())[
-        "min_compression_ratio"] > 0.95 * ratio
+    assert compute_training_ratio(run.directory / "train", step_count=10) > 0.95 * ratio
     unchanged = train_commits(run, "train", 20)
     assert list_losses(unchanged) == list_losses(fork)
 

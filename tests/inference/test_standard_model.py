@@ -1,12 +1,12 @@
 """`compression.standard_model`: the boundaries are only a lossy code, and the model is plain."""
 
 import json
-import math
 import os
 import tomllib
 
 import pytest
 
+from fork_helpers import compute_training_ratio
 from launched_run import check_success, run_farpipe
 from trained_run import UNCOMPRESSED, evaluate_model, export_model, prepare_corpus, train_model
 
@@ -32,15 +32,7 @@ def test_adamw_trains_a_plain_llama_at_the_default_ratio(tmp_path):
     commits = train_model(tmp_path, "standard", settings)
     plain_commits = train_model(tmp_path, "plain", {**settings, **UNCOMPRESSED})
     assert read_compression_settings(tmp_path / "standard")["standard_model"]
-    summary = json.loads((tmp_path / "standard/summary.json").read_text())
-    config = tomllib.loads((tmp_path / "standard/resolved_config.toml").read_text())
-    uncompressed_bytes = 2 * config["model"]["hidden_size"] * math.prod(
-        config["training"][key]
-        for key in ("steps", "microbatches", "microbatch_size", "sequence_length"))
-    assert uncompressed_bytes >= 8 * max(
-        max(boundary["activation_bytes"] + boundary["codec_bytes"],
-            boundary["gradient_bytes"] + boundary["feedback_bytes"])
-        for boundary in summary["boundaries"])
+    assert compute_training_ratio(tmp_path / "standard", step_count=20) >= 8
     loss = commits[-1]["validation_loss"]
     assert loss == pytest.approx(plain_commits[-1]["validation_loss"], 0.03)
     assert evaluate_model(tmp_path / "standard")["loss"] == loss
