@@ -67,8 +67,16 @@ def test_default_compression_loses_at_most_three_percent(run):
 def test_standard_model_of_width_128_loses_at_most_three_percent(run):
     write_text_shards(run)
     configure_default_compression(run, STANDARD_MODEL_RUN)
-    loss_ratio = compute_loss_ratio(run)
-    with expect_failure("L3"):
+    assert compute_loss_ratio(run) <= 1.03
+
+
+def test_recorded_short_adamw_run_loses_at_most_three_percent():
+    """Each run takes 13 core-hours. `benchmarks/loss_study.py run NAME` replaces its record."""
+    path = pathlib.Path(__file__).parents[2] / "benchmarks/loss_results.jsonl"
+    losses = {record["name"]: record["validation_losses"]
+              for record in map(json.loads, path.read_text().splitlines())}
+    loss_ratio = losses["full_adamw_400_8x"]["400"] / losses["full_adamw_400"]["400"]
+    with expect_failure("L4"):
         assert loss_ratio <= 1.03
 
 
