@@ -62,9 +62,7 @@ def test_wrong_validation_pass_changes_no_commit(run):
     launcher = start_faulty_launch(run, "validation_rounding")
     wait_until(lambda: run.read_events("s1b", "update"), "s1b has applied an update")
     commits, expected_commits = compute_commits_with_fault(run, launcher)
-    # The measured speeds decide whether s1b gets a microbatch.
-    with expect_failure("H9", is_deterministic=False):
-        assert commits == expected_commits
+    assert commits == expected_commits
 
 
 def test_only_remaining_replica_commits_nothing_wrong(run):

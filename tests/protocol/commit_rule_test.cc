@@ -427,6 +427,37 @@ TEST(CommitRuleTest, RequiresEveryValidationMicrobatch) {
             ReceiptDecision(StageReceipt{facts.GetState().info, 12, true}));
 }
 
+TEST(CommitRuleTest, RequiresTwoMachinesForEveryValidationGroup) {
+  Facts facts;
+  const auto decide_receipt = [&] { return DecideReceipt(facts.evidence, facts.requirements); };
+  facts.requirements.validation_group_count = 2;
+  auto& results = facts.GetStep().validation_results;
+  results[Microbatch(0)] = {{"a", kResult}, {"b", kResult}};
+  EXPECT_EQ(decide_receipt(), ReceiptDecision(kValidation));
+  results[Microbatch(1)]["a"] = kResult;
+  EXPECT_EQ(decide_receipt(), ReceiptDecision(MissingEvidence::kValidationAudit));
+  results[Microbatch(1)]["b"] = kResult;
+  EXPECT_TRUE(std::holds_alternative<StageReceipt>(decide_receipt()));
+  results[Microbatch(1)]["b"].outputs.low ^= 1;
+  EXPECT_EQ(decide_receipt(), ReceiptDecision(MissingEvidence::kAgreement));
+  results[Microbatch(1)]["c"] = kResult;
+  EXPECT_EQ(JudgeDispute(facts.evidence, kStep).faulty_workers, std::set<WorkerName>{"b"});
+}
+
+TEST(CommitRuleTest, CommitsOnlyTheValidationMessagesThatWereAudited) {
+  const auto definition =
+      CreateMinimalRun(2, "", {"training.validation_microbatches=1"}).definition;
+  StageReceipt first{{.stage = Stage(0), .step = Step(1), .digest = kStateDigest}};
+  StageReceipt second{{.stage = Stage(1), .step = Step(1), .digest = kOtherDigest}, 5};
+  second.validation_states_digest = kStateDigest + kOtherDigest;
+  const Digest message_digest{77, 77};
+  first.validation_result = {.outputs = message_digest};
+  second.validation_result = {.inputs = message_digest + kOtherDigest};
+  EXPECT_NE(DecideCommit(*definition, nullptr, {&first, &second}), std::nullopt);
+  first.validation_result = {.outputs = Digest{78, 78}};
+  EXPECT_THROW(DecideCommit(*definition, nullptr, {&first, &second}), Error);
+}
+
 TEST(CommitRuleTest, AStepWithoutACheckpointIsAuditedButNotDurable) {
   Facts facts;
   facts.requirements.needs_checkpoint = false;

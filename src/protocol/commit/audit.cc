@@ -16,6 +16,18 @@ ResultsByWorker::const_iterator FindDissent(const ResultsByWorker& results) {
                       [&](const auto& entry) { return entry.second != results.begin()->second; });
 }
 
+std::optional<Dispute> FindDisputedResult(const std::map<Microbatch, ResultsByWorker>& tasks,
+                                          std::string_view task_name, Step step) {
+  for (const auto& [microbatch, results] : tasks) {
+    const auto dissent = FindDissent(results);
+    if (dissent == results.end()) continue;
+    return Dispute{
+        step, fmt::format("workers {} and {} disagree on {} {} of step {}", results.begin()->first,
+                          dissent->first, task_name, microbatch, step)};
+  }
+  return std::nullopt;
+}
+
 bool HasDisputedStates(const StepEvidence& step) {
   return step.states.size() > 1 || (step.committed_digest && !step.states.empty() &&
                                     !step.states.contains(*step.committed_digest));
@@ -163,13 +175,16 @@ TotalAudit AuditTotal(const StepEvidence& step, const StateEvidence& state,
   return best;
 }
 
+bool IsValidationConfirmed(const StepEvidence& step, int group_count, const AuditQuorum& quorum) {
+  return std::ranges::count_if(step.validation_results, [&](const auto& entry) {
+           return quorum.IsMetBy(entry.second) && AreUnanimous(entry.second);
+         }) == group_count;
+}
+
 std::optional<Dispute> FindFirstDispute(const StageEvidence& evidence) {
   for (const auto& [step, step_evidence] : evidence.steps) {
-    for (const auto& [microbatch, results] : step_evidence.results) {
-      const auto dissent = FindDissent(results);
-      if (dissent == results.end()) continue;
-      return Dispute{step, fmt::format("workers {} and {} disagree on microbatch {} of step {}",
-                                       results.begin()->first, dissent->first, microbatch, step)};
+    if (auto dispute = FindDisputedResult(step_evidence.results, "microbatch", step)) {
+      return dispute;
     }
     if (HasDisputedStates(step_evidence)) {
       return Dispute{step, DescribeDisputedStates(step_evidence)};
@@ -181,6 +196,10 @@ std::optional<Dispute> FindFirstDispute(const StageEvidence& evidence) {
                                          state.info.stage, step)};
       }
     }
+    if (auto dispute =
+            FindDisputedResult(step_evidence.validation_results, "validation group", step)) {
+      return dispute;
+    }
   }
   return std::nullopt;
 }
@@ -189,6 +208,9 @@ Verdict JudgeDispute(const StageEvidence& evidence, Step step) {
   Verdict verdict;
   const StepEvidence& step_evidence = evidence.steps.at(step);
   for (const auto& [microbatch, results] : step_evidence.results) {
+    JudgeResults(evidence, results, verdict);
+  }
+  for (const auto& [group, results] : step_evidence.validation_results) {
     JudgeResults(evidence, results, verdict);
   }
   JudgeStates(evidence, step_evidence, verdict);

@@ -37,6 +37,9 @@ bool AreUnanimous(const ResultsByWorker& results);
 TotalAudit AuditTotal(const StepEvidence& step, const StateEvidence& state,
                       const AuditQuorum& quorum);
 
+// Whether each of `group_count` groups has unanimous results that meet `quorum`.
+bool IsValidationConfirmed(const StepEvidence& step, int group_count, const AuditQuorum& quorum);
+
 // Returns the earliest step with two different results for a microbatch, or two different states.
 std::optional<Dispute> FindFirstDispute(const StageEvidence& evidence);
 

@@ -38,6 +38,30 @@ bool AddValidationLosses(const StepEvidence& step, int microbatch_count, StageRe
   return true;
 }
 
+// Returns nothing if a group has no result. Requires that each group's results are unanimous.
+std::optional<TaskResult> SumValidationResults(const StepEvidence& step, int group_count) {
+  TaskResult sum;
+  for (Microbatch group; group < Microbatch(group_count); ++group) {
+    const ResultsByWorker* results = FindOrNull(step.validation_results, group);
+    if (results == nullptr || results->empty()) return std::nullopt;
+    const TaskResult& result = results->begin()->second;
+    sum = {sum.inputs + result.inputs, sum.outputs + result.outputs};
+  }
+  return sum;
+}
+
+// The sender of a validation message may be lost before it has reported its result.
+void CheckValidationMessages(const StageReceipt& sender, const StageReceipt& receiver,
+                             int microbatch_count) {
+  if (!sender.validation_result || !receiver.validation_result) return;
+  Digest expected = sender.validation_result->outputs;
+  for (int index = 0; index < microbatch_count; ++index) expected = expected + receiver.info.digest;
+  if (receiver.validation_result->inputs == expected) return;
+  throw Error(
+      "cannot commit step {}: stage {} used other validation messages than stage {} computed",
+      receiver.info.step, receiver.info.stage, sender.info.stage);
+}
+
 // A validation message may outlive the state that it was computed from.
 void CheckValidationStates(const std::vector<StateInfo>& states, int microbatch_count,
                            Digest validation_states_digest) {
@@ -111,6 +135,14 @@ ReceiptDecision DecideReceipt(const StageEvidence& evidence, const StepRequireme
       !AddValidationLosses(*step, requirements.validation_microbatch_count, receipt)) {
     return MissingEvidence::kValidation;
   }
+  if (const int group_count = requirements.validation_group_count; group_count > 0) {
+    receipt.validation_result = SumValidationResults(*step, group_count);
+    if (!receipt.validation_result) return MissingEvidence::kValidation;
+    if (requirements.needs_validation_audit &&
+        !IsValidationConfirmed(*step, group_count, {evidence, requirements.step})) {
+      return MissingEvidence::kValidationAudit;
+    }
+  }
   return receipt;
 }
 
@@ -120,6 +152,7 @@ std::string_view DescribeMissingEvidence(MissingEvidence missing) {
       return "its update";
     case MissingEvidence::kAgreement:
     case MissingEvidence::kTaskAudit:
+    case MissingEvidence::kValidationAudit:
       return "the audit of its replicas' results";
     case MissingEvidence::kUpdateAudit:
       return "the audit of its update by a second replica";
@@ -145,6 +178,8 @@ std::optional<CommitProposal> DecideCommit(const RunDefinition& definition,
   states.reserve(receipts.size());
   for (const StageReceipt* receipt : receipts) states.push_back(receipt->info);
   for (size_t stage = 1; stage < receipts.size(); ++stage) {
+    CheckValidationMessages(*receipts[stage - 1], *receipts[stage],
+                            definition.training.validation_microbatches);
     if (receipts[stage - 1]->feedback_digest == receipts[stage]->parent_feedback_digest) continue;
     throw Error(
         "cannot commit step {}: stage {} applied other feedback than the state of stage {} holds",

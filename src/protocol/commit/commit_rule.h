@@ -23,6 +23,8 @@ struct StepRequirements {
   int validation_microbatch_count = 0;
   bool needs_checkpoint = true;  // Otherwise the step is committed by a later one.
   Step last_committed_step = step - 1;
+  int validation_group_count = 0;  // In every stage, whereas only the last one has losses.
+  bool needs_validation_audit = true;
 };
 
 // The first condition that the evidence does not establish.
@@ -35,6 +37,7 @@ enum class MissingEvidence : uint8_t {
   kSecondSite,
   kSecondSiteReplica,
   kValidation,
+  kValidationAudit,  // No second machine has computed a group of validation microbatches.
 };
 using ReceiptDecision = std::variant<MissingEvidence, StageReceipt>;
 

@@ -39,6 +39,7 @@ struct StepEvidence {
   std::optional<Digest> committed_digest;
   std::map<Microbatch, ResultsByWorker> results;
   std::map<Microbatch, ValidationLoss> validation_losses;
+  std::map<Microbatch, ResultsByWorker> validation_results;  // By group.
 };
 
 struct StageEvidence {

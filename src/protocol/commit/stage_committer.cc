@@ -92,8 +92,14 @@ void StageCommitter::CollectReplicas() {
       for (const auto& [microbatch, result] : reported.results) {
         step_evidence.results[microbatch][worker->name] = result;
       }
-      step_evidence.validation_losses.insert(reported.validation_losses.begin(),
-                                             reported.validation_losses.end());
+      if (step <= ledger_.GetAgreedStep()) continue;
+      for (const auto& [group, result] : reported.validation_results) {
+        step_evidence.validation_results[group][worker->name] = result;
+      }
+      // A restarted worker replaces its result, so it must replace its loss too.
+      for (const auto& [group, loss] : reported.validation_losses) {
+        step_evidence.validation_losses[group] = loss;
+      }
     }
   }
 }
@@ -158,6 +164,17 @@ bool StageCommitter::CanUseTwoMachines() const {
   });
 }
 
+bool StageCommitter::AwaitsValidationAudit(Step step) const {
+  if (step <= ledger_.GetAgreedStep() || !context_.NeedsValidation(step)) return false;
+  const StepEvidence* evidence = FindOrNull(evidence_.steps, step);
+  const auto spans_machines = [&](const auto& entry) {
+    return evidence_.SpansMachines(entry.second);
+  };
+  return evidence == nullptr ||
+         std::ranges::count_if(evidence->validation_results, spans_machines) <
+             context_.GetValidationGroupCount();
+}
+
 void StageCommitter::UpdateSuspects() {
   if (dispute_) {
     invalidations_.AddSuspects(verdict_.suspects, stage_, dispute_->step, evidence_.machines);
@@ -177,8 +194,10 @@ void StageCommitter::UpdateSuspects() {
     const auto clears_worker = [&](const auto& step) {
       return HasPassedAudit(evidence_, step.second, worker);
     };
-    if (!dispute_ && std::any_of(evidence_.steps.lower_bound(entry.second), evidence_.steps.end(),
-                                 clears_worker)) {
+    // The dispute may have been about validation, which is the last part of a step to be repeated.
+    if (!dispute_ && !AwaitsValidationAudit(entry.second) &&
+        std::any_of(evidence_.steps.lower_bound(entry.second), evidence_.steps.end(),
+                    clears_worker)) {
       invalidations_.ClearSuspect(worker, stage_);
     } else {
       evidence_.suspects.insert(worker);
@@ -207,12 +226,17 @@ bool StageCommitter::NeedsAudit(Step step) const {
   return step <= last_suspect_step_ || (interval != 0 && (step.value() - 1) % interval == 0);
 }
 
+bool StageCommitter::NeedsValidationAudit(Step step) const {
+  return context_.options.settings.audit_every != 0 || NeedsAudit(step);
+}
+
 ReceiptDecision StageCommitter::DecideStep(Step step) const {
-  const bool validates =
-      stage_ == Stage(context_.GetStageCount() - 1) && context_.NeedsValidation(step);
+  const int group_count = context_.NeedsValidation(step) ? context_.GetValidationGroupCount() : 0;
+  const bool is_last_stage = stage_ == Stage(context_.GetStageCount() - 1);
   return DecideReceipt(evidence_,
-                       {step, NeedsAudit(step), validates ? context_.GetValidationGroupCount() : 0,
-                        context_.retention.IsCheckpointStep(step), ledger_.GetCommittedStep()});
+                       {step, NeedsAudit(step), is_last_stage ? group_count : 0,
+                        context_.retention.IsCheckpointStep(step), ledger_.GetCommittedStep(),
+                        group_count, NeedsValidationAudit(step)});
 }
 
 std::map<Step, StageReceipt> StageCommitter::IssueReceipts() const {

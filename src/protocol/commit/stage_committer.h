@@ -32,6 +32,8 @@ class StageCommitter {
   void CollectEvidence(Step base_step);
   const StageEvidence& evidence() const { return evidence_; }
   bool NeedsAudit(Step step) const;
+  // The steps that runtime.audit_every selects may include no validation step, so all are audited.
+  bool NeedsValidationAudit(Step step) const;
   // Whether a replica is on the machine of a suspect, so that the stage needs two machines.
   bool HasSuspect() const;
 
@@ -54,6 +56,8 @@ class StageCommitter {
   void CollectReplicas();
   // Publishes the suspects of the dispute at once, and clears those that have passed an audit.
   void UpdateSuspects();
+  // Whether `step` is still to be agreed, and has a validation group that lacks a second machine.
+  bool AwaitsValidationAudit(Step step) const;
   // Whether the majority of the present dispute also settles the earlier disputes of `worker`.
   bool IsClearedByMajority(const WorkerName& worker) const;
   // Whether the stage has replicas on two machines, or the coordinator can add the second.

@@ -69,8 +69,9 @@ struct TaskAssignment {
   Routes validation_routes;  // Of groups; see ValidationTasks.
   WorkerName codec_source;
   bool is_secondary = false;  // See Context::secondary_stages.
+  Routes validation_audits;   // The groups to compute even if the next stage does not ask for them.
   FARPIPE_MESSAGE(TaskAssignment, contribute, routes, subtract, audits, validation_routes,
-                  codec_source, is_secondary)
+                  codec_source, is_secondary, validation_audits)
 };
 
 struct StateSource {

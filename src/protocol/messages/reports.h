@@ -109,10 +109,14 @@ struct StepProgress {
   std::optional<Microbatch> sample;          // The microbatch that it offers for audit.
   std::map<Microbatch, TaskResult> results;  // Of the sample and of the audits that it ran.
   std::map<Microbatch, ValidationLoss> validation_losses;
+  MicrobatchSet validation_started;  // The groups of which it has computed a microbatch.
+  // Of each finished group: the sums of the digests of its input messages and states, and of its
+  // output messages or losses.
+  std::map<Microbatch, TaskResult> validation_results;
   bool has_stopped = false;  // It knows that the stage has its total, and sums nothing more.
   FARPIPE_MESSAGE(StepProgress, other_work_us, assigned, forward_started, backward_started, summed,
                   inputs, gradients, outputs, input_gradients, sample, results, validation_losses,
-                  has_stopped)
+                  validation_started, validation_results, has_stopped)
 };
 
 // The times from a replica's own sum of `step` to its total, and to each other site's last sum.

@@ -11,6 +11,7 @@
 #include "base/microbatch_set.h"
 #include "protocol/host.h"
 #include "protocol/messages/message_fields.h"
+#include "protocol/messages/reports.h"
 #include "stage/state_info.h"
 
 namespace farpipe {
@@ -29,9 +30,10 @@ struct StageReceipt {
   bool is_durable = false;  // The state is on enough disks.
   Digest feedback_digest;   // See UpdateInputs.
   Digest parent_feedback_digest;
-  Digest validation_states_digest;  // The sum of ValidationLoss::states_digest.
+  Digest validation_states_digest;              // The sum of ValidationLoss::states_digest.
+  std::optional<TaskResult> validation_result;  // The sum of StepProgress::validation_results.
   FARPIPE_MESSAGE(StageReceipt, info, validation_loss_sum, is_durable, feedback_digest,
-                  parent_feedback_digest, validation_states_digest)
+                  parent_feedback_digest, validation_states_digest, validation_result)
 };
 
 // Goes to the leaders of the neighbouring stages, and of the first stage.

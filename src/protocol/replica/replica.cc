@@ -153,7 +153,7 @@ void Replica::ApplyAssignment(const std::set<ObjectKey>& demand) {
     const Reduction* reduction = FindOrNull(reductions_, step);
     work.training.SetAssignment(assignment, reduction != nullptr && reduction->IsComplete(),
                                 demand);
-    work.validation.SetAssignment(assignment.validation_routes, demand);
+    work.validation.SetAssignment(assignment, demand);
   }
 }
 
@@ -311,7 +311,7 @@ Progress Replica::GetProgress() const {
   }
   for (const auto& [step, work] : steps_) {
     StepProgress& step_progress = progress.steps[step] = work.training.GetProgress();
-    step_progress.validation_losses = work.validation.GetLosses();
+    work.validation.AddToProgress(step_progress);
   }
   progress.failed_update = runner_.FindFailedUpdate(context_.stage);
   return progress;

@@ -2,12 +2,16 @@
 
 #include <cstring>
 
+#include "base/serialize.h"
 #include "codec/errors.h"
 
 namespace farpipe {
 namespace {
 
 constexpr int kWindowSize = 64;
+// A replica of the next stage and its auditor may be several windows apart.
+constexpr size_t kMaxOutputCount = 1024;
+constexpr size_t kOutputBudgetBytes = size_t{16} << 20;
 
 SharedBytes AppendStatesDigest(const SharedBytes& message, Digest digest) {
   Bytes bytes(message.span().begin(), message.span().end());
@@ -52,8 +56,11 @@ void ValidationTasks::AddWindow(const Routes& routes) {
   }
 }
 
-void ValidationTasks::SetAssignment(const Routes& routes, const std::set<ObjectKey>& demand) {
+void ValidationTasks::SetAssignment(const TaskAssignment& assignment,
+                                    const std::set<ObjectKey>& demand) {
+  const Routes& routes = assignment.validation_routes;
   pending_.clear();
+  AddWindow(assignment.validation_audits);
   if (context_.IsLastStage()) return AddWindow(routes);
   const Stage boundary = context_.GetOutputBoundary();
   for (auto key = demand.lower_bound(GetKey(boundary, Microbatch(0)));
@@ -66,7 +73,8 @@ void ValidationTasks::SetAssignment(const Routes& routes, const std::set<ObjectK
   }
 }
 
-void ValidationTasks::AddLoss(Microbatch microbatch, const ValidationLoss& loss) {
+void ValidationTasks::AddResult(Microbatch microbatch, const ValidationLoss& loss,
+                                const TaskResult& result) {
   const TrainingSettings& training = context_.node.GetTraining();
   const Microbatch group_index = GetGroupIndex(microbatch);
   Group& group = GetGroup(group_index);
@@ -76,18 +84,30 @@ void ValidationTasks::AddLoss(Microbatch microbatch, const ValidationLoss& loss)
   group.loss = {static_cast<int64_t>(static_cast<uint64_t>(group.loss.loss_sum) +
                                      static_cast<uint64_t>(loss.loss_sum)),
                 group.loss.states_digest + loss.states_digest};
+  group.result = {group.result.inputs + result.inputs, group.result.outputs + result.outputs};
+  started_groups_.Insert(group_index);
   while (group.later_indices.erase(group.next_index) > 0) group.next_index += training.microbatches;
   if (group.next_index < training.validation_microbatches) return;
   finished_groups_.Insert(group_index);
-  losses_[group_index] = group.loss;
+}
+
+void ValidationTasks::AddToProgress(StepProgress& progress) const {
+  progress.validation_started = started_groups_;
+  for (const Microbatch group_index : finished_groups_.ListMembers()) {
+    const Group& group = groups_.at(group_index);
+    progress.validation_results[group_index] = group.result;
+    if (context_.IsLastStage()) progress.validation_losses[group_index] = group.loss;
+  }
 }
 
 // A transfer holds its own reference, and an output that is requested again is recomputed.
 void ValidationTasks::AddOutput(const ObjectKey& key, SharedBytes message) {
+  const size_t max_count =
+      std::clamp<size_t>(kOutputBudgetBytes / message.size(), kWindowSize, kMaxOutputCount);
   messages_[key] = std::move(message);
   std::erase(output_keys_, key);
   output_keys_.push_back(key);
-  if (std::ssize(output_keys_) <= kWindowSize) return;
+  if (output_keys_.size() <= max_count) return;
   messages_.erase(output_keys_.front());
   output_keys_.pop_front();
 }
@@ -123,15 +143,19 @@ std::optional<ComputeJob> ValidationTasks::CreateJob(const StatePtr& state) {
     const auto [message, earlier_digest] = SplitStatesDigest(bytes);
     const StageInput input{codec, message};
     const ValidationResult result = engine->RunValidation(state, input_key.microbatch, input, pool);
-    return [this, input_key, output_key, result, decoded = TraceInput(input),
-            encoded = TraceMessage(result.message),
-            digest = earlier_digest + GetStateInfo(*state).digest] {
+    const Digest state_digest = GetStateInfo(*state).digest;
+    const ValidationLoss loss{result.loss_sum, earlier_digest + state_digest};
+    const SharedBytes output = result.message.empty()
+                                   ? SharedBytes()
+                                   : AppendStatesDigest(result.message, loss.states_digest);
+    const TaskResult digests{
+        ComputeDigest(bytes.span()) + state_digest,
+        output.empty() ? ComputeDigest(Serialize(loss)) : ComputeDigest(output.span())};
+    return [this, input_key, output_key, loss, output, digests, decoded = TraceInput(input),
+            encoded = TraceMessage(result.message)] {
       messages_.erase(input_key);
-      if (context_.IsLastStage()) {
-        AddLoss(input_key.microbatch, {result.loss_sum, digest});
-      } else {
-        AddOutput(output_key, AppendStatesDigest(result.message, digest));
-      }
+      AddResult(input_key.microbatch, loss, digests);
+      if (!output.empty()) AddOutput(output_key, output);
       RecordMessageEvent(context_.node, EventKind::kDecode, input_key, decoded);
       RecordMessageEvent(context_.node, EventKind::kEncode, output_key, encoded);
     };

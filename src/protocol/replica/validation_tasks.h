@@ -13,8 +13,8 @@
 namespace farpipe {
 
 // One replica's validation microbatches for the state after one step. The last stage needs their
-// losses; every other stage computes what the next one asks for. Each message ends with
-// ValidationLoss::states_digest of the stages so far.
+// losses; every other stage computes what the next one asks for, and the groups that it audits.
+// Each message ends with ValidationLoss::states_digest of the stages so far.
 //
 // Microbatch i belongs to group i % training.microbatches. Groups are assigned and reported, and
 // the last stage requests only a window of microbatches, so no round's work grows with their
@@ -24,7 +24,7 @@ class ValidationTasks {
   ValidationTasks(ReplicaContext& context, CodecCache& codecs, Step step)
       : context_(context), codecs_(codecs), step_(step) {}
 
-  void SetAssignment(const Routes& routes, const std::set<ObjectKey>& demand);
+  void SetAssignment(const TaskAssignment& assignment, const std::set<ObjectKey>& demand);
   void AddRequests(ObjectSources& requests) const;
   void OnObject(const ReceivedObject& object) { messages_[object.key] = object.bytes; }
   SharedBytes FindObject(const ObjectKey& key) const;
@@ -32,11 +32,12 @@ class ValidationTasks {
 
   // `state` is the state after this step.
   std::optional<ComputeJob> CreateJob(const StatePtr& state);
-  const std::map<Microbatch, ValidationLoss>& GetLosses() const { return losses_; }
+  void AddToProgress(StepProgress& progress) const;
 
  private:
   struct Group {
     ValidationLoss loss;
+    TaskResult result;            // See StepProgress::validation_results.
     int next_index = 0;           // Of its first unfinished microbatch.
     std::set<int> later_indices;  // Of the finished ones after it.
   };
@@ -46,7 +47,7 @@ class ValidationTasks {
     return Microbatch(microbatch.value() % context_.node.GetTraining().microbatches);
   }
   Group& GetGroup(Microbatch group_index);
-  void AddLoss(Microbatch microbatch, const ValidationLoss& loss);
+  void AddResult(Microbatch microbatch, const ValidationLoss& loss, const TaskResult& result);
   void AddOutput(const ObjectKey& key, SharedBytes message);
   ObjectKey GetKey(Stage boundary, Microbatch microbatch) const {
     return {step_, ObjectKind::kValidation, boundary, microbatch};
@@ -60,8 +61,8 @@ class ValidationTasks {
   std::map<ObjectKey, SharedBytes> messages_;
   std::deque<ObjectKey> output_keys_;  // The oldest first.
   std::map<Microbatch, Group> groups_;
+  MicrobatchSet started_groups_;
   MicrobatchSet finished_groups_;
-  std::map<Microbatch, ValidationLoss> losses_;  // Of `finished_groups_`.
 };
 
 }  // namespace farpipe

@@ -32,7 +32,8 @@ std::map<Microbatch, const ReplicaView*> ListSamples(const StepEvidence& evidenc
 // slower than the target, or it would delay its own next step.
 const ReplicaView* FindAuditor(const StageEvidence& evidence, const StageView& view, Step step,
                                const ReplicaView& target, Microbatch sample,
-                               const ResultsByWorker& results) {
+                               const ResultsByWorker& results,
+                               MicrobatchSet StepProgress::*started) {
   const bool has_one_machine = HasOneMachine(evidence);
   const size_t target_index = &target - view.replicas.data();
   const ReplicaView* best = nullptr;
@@ -48,7 +49,7 @@ const ReplicaView* FindAuditor(const StageEvidence& evidence, const StageView& v
     if (!adds_machine && !has_one_machine) continue;
     const StepProgress* progress = replica.FindProgress(step);
     const std::tuple rank(replica.worker_info->is_crash_looping,
-                          progress == nullptr || !progress->forward_started.Contains(sample),
+                          progress == nullptr || !(progress->*started).Contains(sample),
                           replica.worker_info->site != target.worker_info->site,
                           2 * replica.costs.GetTotal() > 3 * target.costs.GetTotal());
     if (best == nullptr || rank < best_rank) {
@@ -83,13 +84,54 @@ bool AddAuditAssignment(const StageEvidence& evidence, const StageView& view, co
                             ? Route{target_name, target_name}
                             : *FindRoute(assignment[target_name].tasks[step].routes, sample);
     const ReplicaView* auditor = results.contains(target_name)
-                                     ? FindAuditor(evidence, view, step, target, sample, results)
+                                     ? FindAuditor(evidence, view, step, target, sample, results,
+                                                   &StepProgress::forward_started)
                                      : &target;
     if (auditor == nullptr) continue;
     assignment[auditor->GetName()]
         .tasks.try_emplace(step, TaskAssignment{.codec_source = target_name, .is_secondary = true})
         .first->second.audits.emplace(sample, route);
     breaks_tie |= !AreUnanimous(results);
+  }
+  return breaks_tie;
+}
+
+bool AddValidationAudits(const StageEvidence& evidence, const StageView& view, const StepPlan& plan,
+                         const ValidationAuditOptions& options,
+                         std::map<WorkerName, Assignment>& assignment) {
+  if (plan.members().empty()) return false;
+  const Step step = plan.step();
+  const StepEvidence* step_evidence = FindOrNull(evidence.steps, step);
+  const AuditQuorum quorum(evidence, step);
+  bool breaks_tie = false;
+  for (Microbatch group; group < Microbatch(options.group_count); ++group) {
+    const ResultsByWorker* results =
+        step_evidence != nullptr ? FindOrNull(step_evidence->validation_results, group) : nullptr;
+    ResultsByWorker voters = results != nullptr ? *results : ResultsByWorker();
+    const bool is_disputed = !AreUnanimous(voters);
+    const auto has_enough_voters = [&] {
+      return !is_disputed && (options.needs_audit ? quorum.IsMetBy(voters) : !voters.empty());
+    };
+    if (has_enough_voters()) continue;
+    const ReplicaView& sender = *plan.members()[plan.forward_senders()[group.value()]];
+    const Route route =
+        *FindRoute(assignment[sender.GetName()].tasks[step].validation_routes, group);
+    const auto assign_group = [&](const ReplicaView& replica) {
+      assignment[replica.GetName()]
+          .tasks.try_emplace(step, TaskAssignment{.is_secondary = true})
+          .first->second.validation_audits[route]
+          .Insert(group);
+      breaks_tie |= is_disputed;
+    };
+    // The sender counts before it has a result, so that its auditor computes at the same time.
+    if (voters.try_emplace(sender.GetName()).second) {
+      if (options.is_next_stage_finished || is_disputed) assign_group(sender);
+      if (has_enough_voters()) continue;
+    }
+    if (const ReplicaView* auditor = FindAuditor(evidence, view, step, sender, group, voters,
+                                                 &StepProgress::validation_started)) {
+      assign_group(*auditor);
+    }
   }
   return breaks_tie;
 }

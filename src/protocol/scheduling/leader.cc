@@ -140,8 +140,14 @@ bool Leader::AddPlanAssignment(const StageView& view, const StepPlan& plan,
     if (step > view.base_step) worker_assignment.tasks[step] = std::move(tasks);
     if (uses_tree) worker_assignment.reductions[step] = std::move(reduction);
   }
-  return step > view.base_step && committer_.NeedsAudit(step) &&
-         AddAuditAssignment(committer_.evidence(), view, plan, assignment);
+  const bool breaks_tie = step > view.base_step && committer_.NeedsAudit(step) &&
+                          AddAuditAssignment(committer_.evidence(), view, plan, assignment);
+  if (step <= view.agreed_step || !context_.NeedsValidation(step)) return breaks_tie;
+  const StageSummary* next_summary = run_.FindSummary(stage_ + 1);
+  const ValidationAuditOptions options{
+      context_.GetValidationGroupCount(), committer_.NeedsValidationAudit(step),
+      next_summary != nullptr && next_summary->receipts.contains(step)};
+  return AddValidationAudits(committer_.evidence(), view, plan, options, assignment) || breaks_tie;
 }
 
 void Leader::PublishAssignments(const StageView& view, AssignmentsByWorker& assignment,
