@@ -44,6 +44,7 @@ struct Node::Implementation {
   void DispatchPacket(Packet packet, const SharedBytes& payload);
   void DispatchFrames();
   void DispatchLoopbackPackets();
+  void MergeOwnExclusions();
   void ApplyExclusions();
   void MarkAllChanged();
   void Reconcile();
@@ -79,6 +80,8 @@ struct Node::Implementation {
 
   std::vector<std::pair<WorkerName, Frame>> frames;
   bool is_opening_store = false;
+  bool may_have_computed = false;  // It has held a state, or its directory was used before.
+  std::set<Invalidation> deferred_invalidations;  // See MergeOwnExclusions.
   bool needs_reconcile = true;
   std::set<Stage> changed_stages;  // Whose leader, if it is this worker, has new input.
   // The values that the previous round saw.
@@ -111,6 +114,7 @@ void Node::Implementation::OpenStore() {
           return [this, contents, on_planned = policy_adopter.PlanChange(store, log_end),
                   marker = files.ReadFinishedMarker(context.options.run_id)] {
             on_planned();
+            may_have_computed |= !contents.metadata.empty() || !contents.recent_commits.empty();
             OnStoreOpened(contents);
             if (marker) termination.OnFinishedMarkerFound(*marker);
           };
@@ -164,7 +168,12 @@ void Node::Implementation::DispatchPacket(Packet packet, const SharedBytes& payl
       [](const Delta&) {},
       [](const DeltaRefusal&) {},
       [&](const Gossip& gossip) {
-        invalidations.Merge(gossip.invalidations);
+        if (gossip.invalidations.contains({context.GetName()})) {
+          deferred_invalidations.insert(gossip.invalidations.begin(), gossip.invalidations.end());
+          MergeOwnExclusions();
+        } else {
+          invalidations.Merge(gossip.invalidations);
+        }
         invalidations.MergeSuspicions(gossip.suspicions);
         termination.OnGossip(source, gossip);
         ledger.OnPeerAgreedStep(source, gossip.agreed_step);
@@ -305,6 +314,13 @@ Time Node::Implementation::AdvanceCoordinator() {
   return coordinator->RunCoordinatorRound(ledger.GetAgreedStep());
 }
 
+// Only the store shows whether an exclusion of this name is that of a predecessor.
+void Node::Implementation::MergeOwnExclusions() {
+  if (deferred_invalidations.empty() || !disk.IsReady()) return;
+  invalidations.Merge(std::exchange(deferred_invalidations, {}));
+  if (disk.IsOpen() && !may_have_computed) invalidations.ReadmitWorker(context.GetName());
+}
+
 void Node::Implementation::ApplyExclusions() {
   const std::set<WorkerName> excluded = invalidations.ListExcluded();
   for (const WorkerName& name : excluded) {
@@ -317,6 +333,12 @@ void Node::Implementation::ApplyExclusions() {
 }
 
 Time Node::Implementation::RunRound() {
+  may_have_computed |= std::ranges::any_of(replicas.replicas(), [](const auto& entry) {
+    return entry.second.highest_held_step().has_value();
+  });
+  // A leader can assemble a wrong record, and exclude itself, before it holds a state.
+  may_have_computed |= invalidations.ListExcluded().contains(context.GetName());
+  MergeOwnExclusions();
   if (std::exchange(epoch, context.epoch) != context.epoch) {
     leaders.clear();
     needs_reconcile = true;

@@ -215,10 +215,12 @@ bool Termination::IsShuttingDown() const {
 std::optional<NodeOutcome> Termination::DecideOutcome() {
   using Kind = NodeOutcome::Kind;
   if (invalidations_.ListExcluded().contains(context_.GetName())) {
-    return NodeOutcome{Kind::kFailed,
-                       fmt::format("worker {} is excluded from the run: its results were wrong, "
-                                   "which means faulty hardware",
-                                   context_.GetName())};
+    return NodeOutcome{
+        Kind::kFailed,
+        fmt::format("worker {} is excluded from the run: its results were wrong, "
+                    "which means faulty hardware; start its replacement with an empty state "
+                    "directory, and with a new name if this one is refused again",
+                    context_.GetName())};
   }
   if (context_.worker_failure) return NodeOutcome{Kind::kFailed, *context_.worker_failure};
   if (context_.run_failure && !shutdown_) shutdown_ = {context_.run_failure};

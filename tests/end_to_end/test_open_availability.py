@@ -36,10 +36,7 @@ def test_healthy_replacement_may_have_the_name_of_an_excluded_worker(run):
     process = group.processes["s1b"]
     wait_until(lambda: process.poll() is not None or run.read_events("s1b", "add"),
                "the replacement computes a microbatch or exits")
-    if process.poll() is not None:
-        assert (run.directory / "s1b.log").read_text().count("error: worker s1b is excluded") == 2
-    with expect_failure("A26"):
-        assert process.poll() is None
+    assert process.poll() is None
 
 
 def test_exclusion_survives_temporarily_unreadable_metadata(run, faults):

@@ -6,6 +6,8 @@ namespace farpipe {
 namespace {
 
 constexpr int kMaxDoublingCount = 3;
+// Bounds the lost work if a faulty worker is restarted with an empty directory again and again.
+constexpr int kMaxReadmissionCount = 2;
 // The last Suspicion::version, which no audit ends.
 constexpr uint32_t kExcludedVersion = UINT32_MAX;
 
@@ -15,14 +17,28 @@ void InvalidationLog::Merge(const std::set<Invalidation>& invalidations) {
   for (const Invalidation& invalidation : invalidations) {
     if (!invalidations_.insert(invalidation).second) continue;
     context_.epoch = ComputeDigest(Serialize(invalidations_));
-    if (!invalidation.excluded.empty()) {
-      context_.exclusions_digest = ComputeDigest(Serialize(ListExcluded()));
+    const bool is_exclusion = !invalidation.excluded.empty() && invalidation.index % 2 == 0;
+    if (is_exclusion) {
+      context_.exclusions_digest =
+          context_.exclusions_digest + ComputeDigest(Serialize(invalidation));
     }
     context_.RecordEvent({.kind = EventKind::kExclude,
                           .stage = context_.options.stage,
                           .step = invalidation.step,
-                          .detail = invalidation.excluded});
+                          .detail = is_exclusion ? invalidation.excluded : ""});
   }
+}
+
+void InvalidationLog::ExcludeWorker(const WorkerName& worker) {
+  const Invalidation next = AssignNextIndex({worker});
+  if (next.index % 2 == 0) Merge({next});
+}
+
+void InvalidationLog::ReadmitWorker(const WorkerName& worker) {
+  const Invalidation next = AssignNextIndex({worker});
+  if (next.index % 2 == 0 || next.index > 2 * kMaxReadmissionCount) return;
+  context_.RecordWarning(fmt::format("worker {} replaces an excluded worker of that name", worker));
+  Merge({next});
 }
 
 void InvalidationLog::MergeSuspicions(const Suspicions& suspicions) {
@@ -119,20 +135,20 @@ void InvalidationLog::ClearSuspect(const WorkerName& worker, Stage stage) {
   MergeSuspicions({{worker, cleared}});
 }
 
-Invalidation InvalidationLog::CreateNextRepetition(Step step) const {
-  Invalidation invalidation{.step = step};
+Invalidation InvalidationLog::AssignNextIndex(Invalidation invalidation) const {
   while (invalidations_.contains(invalidation)) ++invalidation.index;
   return invalidation;
 }
 
 Duration InvalidationLog::GetDisputeTimeout(Step step) const {
   return milliseconds(context_.options.settings.replay_delay_ms) *
-         (1 << std::min(CreateNextRepetition(step).index % kMaxDisputeCount, kMaxDoublingCount));
+         (1 << std::min(AssignNextIndex({.step = step}).index % kMaxDisputeCount,
+                        kMaxDoublingCount));
 }
 
 // The work is void even if the run fails, so that a restart on repaired machines computes it anew.
 void InvalidationLog::RepeatWork(Step step, const std::string& reason) {
-  const Invalidation invalidation = CreateNextRepetition(step);
+  const Invalidation invalidation = AssignNextIndex({.step = step});
   if ((invalidation.index + 1) % kMaxDisputeCount == 0) {
     context_.run_failure = RunFailure{fmt::format(
         "{}, again after repeating the work, and no majority shows who is wrong; replace the "
@@ -148,6 +164,7 @@ std::set<WorkerName> InvalidationLog::ListExcluded() const {
   std::set<WorkerName> excluded;
   for (const Invalidation& invalidation : invalidations_) {
     if (!invalidation.excluded.empty()) excluded.insert(invalidation.excluded);
+    if (invalidation.index % 2 == 1) excluded.erase(invalidation.excluded);
   }
   return excluded;
 }

@@ -19,6 +19,10 @@ class InvalidationLog {
 
   void Merge(const std::set<Invalidation>& invalidations);
   void MergeSuspicions(const Suspicions& suspicions);
+  // The invalidations of one name alternate: an even index excludes it, and an odd one readmits it.
+  void ExcludeWorker(const WorkerName& worker);
+  // Ends the exclusion of a name that a replacement has taken. The name remains a suspect.
+  void ReadmitWorker(const WorkerName& worker);
 
   // How long a dispute of `step` must last before RepeatWork. It doubles up to three times, so
   // that another stage's audit, which may find the cause, can complete.
@@ -44,7 +48,8 @@ class InvalidationLog {
   std::map<WorkerName, Step> ListSuspects(Stage stage, bool includes_explained = false) const;
 
  private:
-  Invalidation CreateNextRepetition(Step step) const;
+  // Returns `invalidation` with the first index that is not in the log.
+  Invalidation AssignNextIndex(Invalidation invalidation) const;
 
   Context& context_;
   std::set<Invalidation> invalidations_;

@@ -8,7 +8,7 @@ constexpr int kMinRecurrenceCount = 4;
 }  // namespace
 
 void RefusalMonitor::CheckRefusals(Step agreed_step) {
-  if (context_.has_arithmetic_error) invalidations_.Merge({{context_.GetName()}});
+  if (context_.has_arithmetic_error) invalidations_.ExcludeWorker(context_.GetName());
   // The cause may be a wrong input from another machine, so all stages repeat the step once.
   if (const auto& failure = context_.job_failure;
       failure && failure->kind == JobFailure::Kind::kNonFinite) {

@@ -256,7 +256,7 @@ std::optional<CommitProposal> StageCommitter::ProposeCommit(
     return DecideCommit(*context_.options.definition, ledger_.FindRecord(agreed_step), receipts);
   } catch (const ArithmeticError& error) {
     context_.RecordWarning(error.what());
-    invalidations_.Merge({{context_.GetName()}});
+    invalidations_.ExcludeWorker(context_.GetName());
     return std::nullopt;
   } catch (const Error& error) {
     dispute_ = {agreed_step + 1, error.what()};
@@ -305,7 +305,7 @@ bool StageCommitter::JudgeFailedUpdates(bool is_meeting_peers) {
     };
     if (failure.step <= ledger_.GetAgreedStep() ||
         (step != nullptr && std::ranges::any_of(step->states, outvotes_worker))) {
-      invalidations_.Merge({{entry.first}});
+      invalidations_.ExcludeWorker(entry.first);
     } else if (IsMajority(evidence_, failures, {}) || (vote_count < 3 && !is_meeting_peers)) {
       context_.run_failure = {failure.error, FailureKind::kDivergence};
     }
@@ -319,7 +319,7 @@ bool StageCommitter::ResolveDisputes(bool is_tie_break_ordered) {
     return true;
   }
   const Digest epoch = context_.epoch;
-  for (const WorkerName& worker : verdict_.faulty_workers) invalidations_.Merge({{worker}});
+  for (const WorkerName& worker : verdict_.faulty_workers) invalidations_.ExcludeWorker(worker);
   if (!dispute_start_time_ || is_tie_break_ordered || ExpectsState(*dispute_)) {
     dispute_start_time_ = context_.now;
   } else if (epoch == context_.epoch &&
@@ -332,7 +332,7 @@ bool StageCommitter::ResolveDisputes(bool is_tie_break_ordered) {
 
 std::string StageCommitter::DescribeWait() const {
   if (const WorkerName* suspect = FindUnconfirmableSuspect()) {
-    if (invalidations_.ListExcluded().contains(*suspect)) {
+    if (invalidations_.List().contains({*suspect})) {
       return fmt::format("a replica on another machine than that of the excluded worker {}",
                          *suspect);
     }
