@@ -15,5 +15,10 @@ Two limits remain. A transient fault in an unused result of a worker that contin
 worker dies and a faulty one recomputes its microbatch and is never excluded, `verify` prints only the note. The
 simulator keeps the strict rule.
 
+**Why the first limit stays.** Its logs equal those of a wrong commit that one sound worker contradicted, which
+`AnUnusedGradientOfAWorkerThatEndedIsANote` requires to be a violation. Only a third result can separate the two cases.
+`verify` usually lacks the parent state and the messages to compute one, so the leader would have to audit every
+microbatch that two workers have summed. That was not built.
+
 **Tests.** `VerifierTest.AnUnusedGradientOfAWorkerThatEndedIsANote`,
 `VerifierTest.ADivergentMessageOfAWorkerThatEndedIsAViolationOnlyIfItWasDecoded`.
