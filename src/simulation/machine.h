@@ -31,6 +31,8 @@ struct Machine {
   int rounding_mode = FE_TONEAREST;  // Of its compute jobs.
   // If set, it runs each compute job, and may inject a fault of the hardware meanwhile.
   std::function<Completion(const std::function<Completion()>& job)> run_job;
+  // The same for each Node::ProcessInputs.
+  std::function<Time(const std::function<Time()>& round)> run_round;
   std::function<void(const JobLabel&)> before_task;  // See Host::InterceptJob.
   bool has_hung_compute = false;                     // No compute job ends while it is set.
   FakeFileSystem disk;

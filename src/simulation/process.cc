@@ -63,7 +63,8 @@ void Process::ScheduleProcessing(Duration delay) {
     if (advance_time_ != time) return;
     advance_time_.reset();
     const Time now = world_.queue.GetTime() + machine_.clock_offset;
-    const Time next_time = node_->ProcessInputs(now);
+    const auto round = [&] { return node_->ProcessInputs(now); };
+    const Time next_time = machine_.run_round ? machine_.run_round(round) : round();
     round_end_time_ = processor_.AddRound();
     const std::set<Stage>& stages = node_->GetHostedStages();
     std::erase_if(hosting_times_, [&](const auto& entry) { return !stages.contains(entry.first); });

@@ -75,6 +75,11 @@ struct Scenario {
   bool has_malformed_frames = false;
   bool has_data_everywhere = true;  // Otherwise some workers cannot host stage 0.
 
+  // The further workers of the machine of `faulty_worker` have its name, a hyphen and a suffix.
+  bool IsFaulty(const WorkerName& name) const {
+    return !faulty_worker.empty() &&
+           (name == faulty_worker || name.starts_with(faulty_worker + "-"));
+  }
   int GetMaxStageCount(const WorkerName& name) const {
     const auto entry = max_stage_counts.find(name);
     return entry != max_stage_counts.end() ? entry->second : config.definition.GetStageCount();

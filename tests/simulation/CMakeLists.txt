@@ -12,6 +12,15 @@ set_property(SOURCE sum_defects.cc PROPERTY COMPILE_DEFINITIONS FARPIPE_ADD_SYMB
 target_link_options(simulation INTERFACE
                     LINKER:--wrap=${add_symbol},--wrap=${encode_symbol},--undefined=__wrap_${add_symbol})
 
+# The same holds for machine_defects.cc, AddRounded and AssembleCommitRecord.
+set(accumulate_symbol _ZN7farpipe10AddRoundedEPKsiiSt4spanIlLm18446744073709551615EE)
+set(assemble_symbol
+    _ZN7farpipe20AssembleCommitRecordEPKNS_12CommitRecordERKSt6vectorINS_9StateInfoESaIS4_EESt8optionalIdE)
+set_property(SOURCE machine_defects.cc PROPERTY COMPILE_DEFINITIONS FARPIPE_ACCUMULATE_SYMBOL="${accumulate_symbol}"
+                                                                    FARPIPE_ASSEMBLE_SYMBOL="${assemble_symbol}")
+target_link_options(simulation INTERFACE
+                    LINKER:--wrap=${accumulate_symbol},--wrap=${assemble_symbol},--undefined=__wrap_${assemble_symbol})
+
 add_executable(simulate simulate_main.cc)
 target_link_libraries(simulate PRIVATE simulation)
 if(NOT FARPIPE_SANITIZERS)

@@ -202,7 +202,7 @@ std::vector<MachineList> Cluster::ListComponents() {
     return machine.process && !machine.process->IsPaused() && !machine.outcome &&
            (machine.has_open_store || machine.disk_fault == DiskFault::kNone ||
             machine.disk_fault == DiskFault::kHung) &&
-           machine.worker.name != world_.scenario.faulty_worker;
+           !world_.scenario.IsFaulty(machine.worker.name);
   });
   std::vector<MachineList> components;
   while (!remaining.empty()) {

@@ -40,10 +40,10 @@ void SafetyChecker::OnEvent(Machine& machine, const Event& event) {
   auditor_.AddEvent(machine.worker.name, event);
   const bool is_result = event.kind == EventKind::kAdd || event.kind == EventKind::kEncode ||
                          event.kind == EventKind::kUpdate;
-  if (is_result && machine.worker.name == world_.scenario.faulty_worker) {
+  if (is_result && world_.scenario.IsFaulty(machine.worker.name)) {
     faulty_steps_.insert({event.step, event.step + 1, event.step + 2});
   }
-  if (event.kind == EventKind::kExclude && machine.worker.name == world_.scenario.faulty_worker) {
+  if (event.kind == EventKind::kExclude && world_.scenario.IsFaulty(machine.worker.name)) {
     faulty_steps_.clear();
   }
   CheckFindings();
@@ -67,7 +67,7 @@ void SafetyChecker::OnEvent(Machine& machine, const Event& event) {
                     event.detail);
   }
   if (event.kind == EventKind::kExclude && !event.detail.empty() &&
-      event.detail != world_.scenario.faulty_worker) {
+      !world_.scenario.IsFaulty(event.detail)) {
     throw Violation("{} excluded {}, which computes correctly", machine.worker.name, event.detail);
   }
 }
@@ -248,6 +248,7 @@ bool SafetyChecker::IsCausedByFaultyWorker(const std::string& message) const {
   const std::string& faulty_worker = world_.scenario.faulty_worker;
   if (faulty_worker.empty() || !message.starts_with("divergence")) return false;
   if (message.find(" " + faulty_worker + " ") != std::string::npos) return true;
+  if (message.find(" " + faulty_worker + "-") != std::string::npos) return true;
   return std::any_of(excused_steps_.begin(), excused_steps_.end(), [&](Step step) {
     return message.find(fmt::format(" step {} ", step)) != std::string::npos;
   });

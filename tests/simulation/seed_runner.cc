@@ -5,6 +5,7 @@
 
 #include "kernels/thread_pool.h"
 #include "simulation/fault_campaign.h"
+#include "simulation/faulty_machine_campaign.h"
 #include "simulation/random_scenario.h"
 #include "simulation/wrong_bits_campaign.h"
 
@@ -31,10 +32,14 @@ void ReportCrash(int signal_number) {
 }
 
 // Returns the failure, or an empty string.
-std::string RunCampaign(Cluster& cluster) {
+std::string RunCampaign(Cluster& cluster, bool has_faulty_machine) {
   try {
     const bool has_faulty_worker = !cluster.world().scenario.faulty_worker.empty();
-    has_faulty_worker ? RunWrongBitsCampaign(cluster) : RunFaultCampaign(cluster);
+    if (has_faulty_machine) {
+      RunFaultyMachineCampaign(cluster);
+    } else {
+      has_faulty_worker ? RunWrongBitsCampaign(cluster) : RunFaultCampaign(cluster);
+    }
     return "";
   } catch (const std::exception& error) {
     cluster.world().Trace("", "FAILURE {}", error.what());
@@ -57,13 +62,19 @@ std::string RunForkSeed(const Scenario& scenario, const Oracle& oracle, uint64_t
   }
 }
 
-void RunSeed(uint64_t seed, const Oracle& oracle, TraceLevel trace_level, bool adds_faulty_worker,
-             std::mutex& mutex, SeedResults& results) {
+void RunSeed(uint64_t seed, const Oracle& oracle, TraceLevel trace_level,
+             HardwareFaults hardware_faults, std::mutex& mutex, SeedResults& results) {
   current_seed = seed;
   SeededRandom random({kScenarioStream, seed});
   Scenario scenario = DrawScenario(*oracle.definition, random);
   if (seed % kStandbySitesSeedInterval == 0) UseStandbySites(scenario, random);
-  if (adds_faulty_worker || seed % kWrongBitsSeedInterval == 0) AddFaultyWorker(scenario, random);
+  const bool has_faulty_machine = hardware_faults == HardwareFaults::kFaultyMachine;
+  if (has_faulty_machine) {
+    AddFaultyMachine(scenario, random);
+  } else if (hardware_faults == HardwareFaults::kFaultyWorker ||
+             seed % kWrongBitsSeedInterval == 0) {
+    AddFaultyWorker(scenario, random);
+  }
   if (seed % kNoHomeStageSeedInterval == 0 && scenario.faulty_worker.empty()) {
     for (WorkerConfig& worker : scenario.config.cluster.workers) {
       if (random.DrawBool(0.4)) worker.stage = kNoHomeStage;
@@ -76,10 +87,10 @@ void RunSeed(uint64_t seed, const Oracle& oracle, TraceLevel trace_level, bool a
   if (has_slow_network) {
     cluster.network().LimitMachineRate(random.DrawElement(cluster.ListMachines())->worker.name, 10);
   }
-  const std::string failure = RunCampaign(cluster);
+  const std::string failure = RunCampaign(cluster, has_faulty_machine);
   if (trace_level != TraceLevel::kNone) cluster.TraceStatus();
   const Scenario& used_scenario = cluster.world().scenario;
-  const bool has_forks = seed % kForkSeedInterval == 0;
+  const bool has_forks = !has_faulty_machine && seed % kForkSeedInterval == 0;
   const std::string fork_failure =
       has_forks ? RunForkSeed(used_scenario, oracle, seed, trace_level) : "";
 
@@ -96,7 +107,7 @@ void RunSeed(uint64_t seed, const Oracle& oracle, TraceLevel trace_level, bool a
 }  // namespace
 
 SeedResults RunSeeds(uint64_t first_seed, uint64_t seed_count, int thread_count,
-                     TraceLevel trace_level, bool adds_faulty_workers) {
+                     TraceLevel trace_level, HardwareFaults hardware_faults) {
   for (const int signal_number : {SIGSEGV, SIGABRT, SIGFPE})
     std::signal(signal_number, ReportCrash);
   const uint64_t end_seed = first_seed + seed_count;
@@ -110,7 +121,7 @@ SeedResults RunSeeds(uint64_t first_seed, uint64_t seed_count, int thread_count,
     const Oracle oracle = ComputeOracle(DrawRun(random));
     for (uint64_t seed = std::max(group * kSeedsPerDefinition, first_seed);
          seed < std::min((group + 1) * kSeedsPerDefinition, end_seed); ++seed) {
-      RunSeed(seed, oracle, trace_level, adds_faulty_workers, mutex, results);
+      RunSeed(seed, oracle, trace_level, hardware_faults, mutex, results);
     }
   });
   return results;

@@ -15,10 +15,16 @@ struct SeedResults {
   std::map<EventKind, size_t> event_counts;
 };
 
+enum class HardwareFaults : uint8_t {
+  kSomeSeeds,      // Some seeds have a worker that computes wrong bits.
+  kFaultyWorker,   // Every seed has one.
+  kFaultyMachine,  // Every seed runs RunFaultyMachineCampaign.
+};
+
 // Runs the random scenario of each seed in [first_seed, first_seed + seed_count). A seed's outcome
-// does not depend on `seed_count`, `thread_count` or `trace_level`. With `adds_faulty_workers`,
-// every seed has a worker that computes wrong bits.
+// does not depend on `seed_count`, `thread_count` or `trace_level`.
 SeedResults RunSeeds(uint64_t first_seed, uint64_t seed_count, int thread_count,
-                     TraceLevel trace_level, bool adds_faulty_workers = false);
+                     TraceLevel trace_level,
+                     HardwareFaults hardware_faults = HardwareFaults::kSomeSeeds);
 
 }  // namespace farpipe::simulation

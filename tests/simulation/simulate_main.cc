@@ -18,7 +18,7 @@ int RunCommand(int argc, char** argv) {
   uint64_t seed_count = 1;
   auto thread_count = static_cast<int>(std::thread::hardware_concurrency());
   int trace_count = 0;
-  bool adds_faulty_workers = false;
+  HardwareFaults hardware_faults = HardwareFaults::kSomeSeeds;
   std::vector<int> worker_counts;
   std::vector<int> fixed_batch_worker_counts;
   double task_factor = 1;
@@ -31,8 +31,13 @@ int RunCommand(int argc, char** argv) {
   CLI::Option* count_option =
       app.add_option("--count", seed_count, "The number of seeds")->check(CLI::PositiveNumber);
   app.add_option("--threads", thread_count, "Default: every CPU")->check(CLI::PositiveNumber);
-  app.add_flag("--faulty-worker", adds_faulty_workers,
-               "Give every seed a worker that computes wrong bits, not one in 13");
+  app.add_flag_callback(
+      "--faulty-worker", [&] { hardware_faults = HardwareFaults::kFaultyWorker; },
+      "Give every seed a worker that computes wrong bits, not one in 13");
+  app.add_flag_callback(
+         "--faulty-machine", [&] { hardware_faults = HardwareFaults::kFaultyMachine; },
+         "Give every seed a faulty machine with several workers, which return under new names")
+      ->excludes("--faulty-worker");
   app.add_flag("--trace", trace_count,
                "Print every event and the final status; twice adds every frame")
       ->excludes(count_option);
@@ -67,9 +72,8 @@ int RunCommand(int argc, char** argv) {
                TabulateFixedBatch(shape, fixed_batch_worker_counts, seed_count, thread_count));
     return 0;
   }
-  const auto results =
-      RunSeeds(first_seed, seed_count, thread_count,
-               static_cast<TraceLevel>(std::min(trace_count, 2)), adds_faulty_workers);
+  const auto results = RunSeeds(first_seed, seed_count, thread_count,
+                                static_cast<TraceLevel>(std::min(trace_count, 2)), hardware_faults);
   for (const auto& [seed, failure] : results.failures) fmt::print("seed {}: {}\n", seed, failure);
   fmt::print("{} of {} seeds failed; {:.0f} simulated seconds, {} commits; events:",
              results.failures.size(), seed_count, ConvertToSeconds(results.simulated_time),
