@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.22)
-project(farpipe VERSION 0.3.0 LANGUAGES CXX)
+project(farpipe VERSION 0.3.1 LANGUAGES CXX)
 
 include(cmake/options.cmake)
 include(cmake/libraries.cmake)
