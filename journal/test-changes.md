@@ -136,47 +136,19 @@ add noise. `test_pytorch_reference.py` is the test of the requirement that gradi
 | `test_exported_tokenizers_give_the_ids_of_training` | Documents lack the start token that a `tokenizer.json` adds, which asserted T12 | One such tokenizer has the old check with `--start-token ""`. With the other, every document and the export have the start token | A model's review: accepted |
 | `check_exports`, `test_pretrained_model_keeps_its_loss_and_its_tokenizer` | The export loads with the checkpoint's tokenizer class, which replaces the rules that training used (T6) | It equals the checkpoint as the class that keeps those rules loads it, in the same fields | A model's review: accepted for the class; it asked to keep comparing the IDs with `AutoTokenizer`'s |
 | `check_exports`, the new model | `tokenizer.json` is unchanged, so it adds a start token that the data lacks (T8) | It is unchanged, except that it has no post-processor | A model's review: accepted |
-| `SafetyChecker::ReadDurableLog` | A log ends at its first damaged record, which asserted M13 | A log may lack only a record that the injector damaged: in that log, or in another before this one had the step (seed 1838, where a new worker copies the only log). Every record is still compared with the trainer's | Not yet done |
-| `plant_bugs.py`, the missing sync of the log | Removes `Sync` from the append | The same, for the new text of that function | Not yet done |
-| `test_revert_returns_to_an_earlier_fork_of_the_same_step`, fourth command | Both workers exit 0 and ignore the command's `--set`, which asserted F15 | Each exits 1 and names `--revert`. The number of runs and the setting in effect are checked as before | Not yet done |
-| `test_workers_refuse_and_print_the_fork_command` | The fork appears before stage 1's worker starts, which asserted F4 | That worker starts before the wait. The worker without options must still follow, and the exit statuses and digests are checked as before | Not yet done |
-| `SafetyChecker::SetStopStep` | The checker knew only the configured checkpoint steps | `StopRequestTest`, which is new, tells it the step from which a stop saves every step. No other test calls it | Not yet done |
-| `plant_bugs.py`, an exit before the final step is mirrored | Removes the test of `is_final_step_mirrored` | That flag is gone: the planted worker finishes as soon as the final step is committed | Not yet done |
-| `RandomMirrorTest`, changed while it was being written | Seed 4 failed because a commit of 30 ms ago was in one log only | In mid-run, a commit also counts if a running worker has agreed on the step before it. Its states must still be on the other disks, and the final step needs the log | Not yet done |
-| `HistoryAuditor::AddCommit`, which the simulator also runs | Each commit event follows the previous step | An event marked `after a gap` may skip forward. `SafetyChecker::ReadDurableLog` still decides which records a log may lack | Not yet done |
-| `CommitRuleTest`, "a state and the commit against one" | One author and the commit record exclude a dissenter, which asserted H5 | That excludes nobody and makes both suspects; two authors and the record exclude the dissenter | Not yet done |
-| `check_round_trips` | A Mistral's export without a window has the checkpoint's 512 positions, which asserted T15 | It has as many as the window. The other checkpoints' checks are unchanged | Not yet done |
-| `test_exported_tokenizers_give_the_ids_of_training` | Documents lack the start token that a `tokenizer.json` adds, which asserted T12 | One such tokenizer has the old check with `--start-token ""`. With the other, every document and the export have the start token | Not yet done |
-| `check_exports`, `test_pretrained_model_keeps_its_loss_and_its_tokenizer` | The export loads with the checkpoint's tokenizer class, which replaces the rules that training used (T6) | It equals the checkpoint as the class that keeps those rules loads it, in the same fields. `check_exports` also compares the IDs of a text and a chat with the checkpoint's AutoTokenizer | Not yet done |
-| `check_exports`, the new model | `tokenizer.json` is unchanged, so it adds a start token that the data lacks (T8) | It is unchanged, except that it has no post-processor | Not yet done |
-| `RandomMirrorTest`, at the end of a run | Every retained step survives the release of any site | The same, except for the steps that the worker's last line names as not mirrored. In seed 28 a snapshot's only disk has failed; the line did not name it, which is fixed | A model's review: rejected. It excuses a step if one holder failed instead of all, counts full and repaired disks, and can exempt the final step |
+| `RandomMirrorTest`, at the end of a run | Every retained step survives the release of any site | The same, except for the steps that the worker's last line names as not mirrored, if each missing stage has a holder that the test had killed, isolated or given a disk fault, and had not repaired 10 s before the final commit. An independent check rejected the first version, which lacked that condition. The seeds rose from 20 to 30. In seed 28 a snapshot's only disk has failed; the line did not name it, which is fixed | A model's review: rejected. It excuses a step if one holder failed instead of all, counts full and repaired disks, and can exempt the final step |
 | `MirrorTest.ASlowDiskMirrorsPinsWhileTheRunAdvances` | Passed without the fix of M17 | `test_slow_disks_mirror_pins_while_the_run_advances`, on real processes | A model's review: accepted |
 | `delta_coding_test` | Its sample message fills `validation_routes` | It fills `audits`, which has the former type of that field. The assertions are the same | A model's review: accepted |
-| `SafetyChecker::ReadDurableLog` | A log ends at its first damaged record, which asserted M13 | A log may lack only a record that the injector damaged: in that log, or in another before this one had the step (seed 1838, where a new worker copies the only log). Every record is still compared with the trainer's | Not yet done |
-| `plant_bugs.py`, the missing sync of the log | Removes `Sync` from the append | The same, for the new text of that function | Not yet done |
-| `test_revert_returns_to_an_earlier_fork_of_the_same_step`, fourth command | Both workers exit 0 and ignore the command's `--set`, which asserted F15 | Each exits 1 and names `--revert`. The number of runs and the setting in effect are checked as before | Not yet done |
-| `test_workers_refuse_and_print_the_fork_command` | The fork appears before stage 1's worker starts, which asserted F4 | That worker starts before the wait. The worker without options must still follow, and the exit statuses and digests are checked as before | Not yet done |
-| `SafetyChecker::SetStopStep` | The checker knew only the configured checkpoint steps | `StopRequestTest`, which is new, tells it the step from which a stop saves every step. No other test calls it | Not yet done |
-| `plant_bugs.py`, an exit before the final step is mirrored | Removes the test of `is_final_step_mirrored` | That flag is gone: the planted worker finishes as soon as the final step is committed | Not yet done |
-| `RandomMirrorTest`, changed while it was being written | Seed 4 failed because a commit of 30 ms ago was in one log only | In mid-run, a commit also counts if a running worker has agreed on the step before it. Its states must still be on the other disks, and the final step needs the log | Not yet done |
-| `HistoryAuditor::AddCommit`, which the simulator also runs | Each commit event follows the previous step | An event marked `after a gap` may skip forward. `SafetyChecker::ReadDurableLog` still decides which records a log may lack | Not yet done |
-| `CommitRuleTest`, "a state and the commit against one" | One author and the commit record exclude a dissenter, which asserted H5 | That excludes nobody and makes both suspects; two authors and the record exclude the dissenter | Not yet done |
-| `check_round_trips` | A Mistral's export without a window has the checkpoint's 512 positions, which asserted T15 | It has as many as the window. The other checkpoints' checks are unchanged | Not yet done |
-| `test_exported_tokenizers_give_the_ids_of_training` | Documents lack the start token that a `tokenizer.json` adds, which asserted T12 | One such tokenizer has the old check with `--start-token ""`. With the other, every document and the export have the start token | Not yet done |
-| `check_exports`, `test_pretrained_model_keeps_its_loss_and_its_tokenizer` | The export loads with the checkpoint's tokenizer class, which replaces the rules that training used (T6) | It equals the checkpoint as the class that keeps those rules loads it, in the same fields | Not yet done |
-| `check_exports`, the new model | `tokenizer.json` is unchanged, so it adds a start token that the data lacks (T8) | It is unchanged, except that it has no post-processor | Not yet done |
-| `RandomMirrorTest`, at the end of a run | Every retained step survives the release of any site | The same, except for the steps that the worker's last line names as not mirrored, if each missing stage has a holder that the test had killed, isolated or given a disk fault, and had not repaired 10 s before the final commit. An independent check rejected the first version, which lacked that condition. The seeds rose from 20 to 30. In seed 28 a snapshot's only disk has failed; the line did not name it, which is fixed | A model's review: rejected. It excuses a step if one holder failed instead of all, counts full and repaired disks, and can exempt the final step |
-| `MirrorTest.ASlowDiskMirrorsPinsWhileTheRunAdvances` | Passed without the fix of M17 | `test_slow_disks_mirror_pins_while_the_run_advances`, on real processes | Not yet done |
-| `delta_coding_test` | Its sample message fills `validation_routes` | It fills `audits`, which has the former type of that field. The assertions are the same | Not yet done |
 | `test_fork_without_a_step_never_rolls_back`, `test_fork_during_a_stop_changes_nothing` (both new) | Each failed once because its set-up raced: the stage still had a holder, or the stop had nothing to save | The set-ups establish those conditions without a race. The assertions are unchanged | A model's review: accepted, as strict. Both pass with the fixes and fail with 0.3.0, which accepts the dry runs of both forks. The second set-up stays at computed step 19 and commit 15. The first now asks a restarted worker, so it no longer covers one that saw the holders leave |
 | `test_export_has_the_chat_template_of_its_step` (new; T50), against the finder's version | Without the undo, the run starts on chats, and the fork to another template must succeed. The expected failure may pass | Both cases start on plain text, and must fail. `test_fork_between_chat_templates_is_refused` has the start on chats | A model's review: accepted, as strict about the exported template, which is still compared in all three cases. One expectation is reversed: the fork between chats with different templates must now be refused, so users cannot make it. T50 stays open for the other two |
-| `test_workers_commit_while_their_launcher_is_suspended` (new) | Failed outside its mark when A14 blocked the run without the phase `stalled` | That wait is inside the mark. The timeout and the assertion are unchanged | Not yet done |
-| `RandomMirrorTest`, at the end of a run | The rejected exemption above | A named step is exempt only if it precedes the final step, and every holder of every missing stage is killed, cut off from the reporter or has a failing disk at the time of the check. Full and repaired disks do not count. Same seeds and schedules | Not yet done |
-| `test_fork_of_release_030_resumes_after_a_second_upgrade` | Skipped without a binary of 0.3.0 | Restores the stale backup that 0.3.0 leaves, so that it always runs, also without `run.json` | Not yet done |
-| The tests of A5, A14 (launcher), A21, A51 and A60 | Expected failures | The same assertions must pass. A14's test also resumes the launcher and checks its commits | Not yet done |
-| `train_reference_fork` in `test_forks.py` | The reference trainer kept 100,000 snapshots, so it refused to start with under 28 GiB of free disk space, and the test timed out | It keeps 1,000 snapshots at multiples of the fork's step, and its exit fails the test at once. The cluster and the assertions are unchanged | Not yet done |
-| `test_stop_ends_both_sides_of_a_partition` | Timed out once. Delaying two workers' start until the partition gives the same timeout: nobody knows them (S13) | Paused stages hold the run until all nine workers have joined, with fixed stages. The partition and the assertions are unchanged | Not yet done |
-| `LossEstimateTest.RunsThatWereMeasuredAboveTheLimitHaveANoticeWithTheFigure` | A standard model of width 512 with 16,384 tokens per step has an estimate of 3 to 6%, which asserted L2 | Width 128 with the same tokens per axis has that estimate, and the old case has a notice with `compact_axes = false` | Not yet done |
-| `test_default_compression_loses_at_most_three_percent` | A notice excused a gap above 3% | The gap must be at most 3% | Not yet done |
-| `test_reports_each_step_once_and_a_summary`, `test_summary_reports_the_ratio_and_the_link_limit_from_bytes_sent` (L5) | The expected ratio omits validation messages | It counts their tokens and bytes. The tolerances and the lower bound are the same | Not yet done |
-| `test_adamw_trains_a_plain_llama_at_the_default_ratio`, `test_changing_the_ratio_keeps_the_loss_within_one_percent` (L5) | The reported ratio, which omitted validation, has a lower bound | The same quantity is computed from the summary's bytes. The ratio with validation is an expected failure in another test | Not yet done |
+| `test_workers_commit_while_their_launcher_is_suspended` (new) | Failed outside its mark when A14 blocked the run without the phase `stalled` | That wait is inside the mark. The timeout and the assertion are unchanged | A model's review: superseded, because the mark is gone |
+| `RandomMirrorTest`, at the end of a run | The rejected exemption above | A named step is exempt only if it precedes the final step, and every holder of every missing stage is killed, cut off from the reporter or has a failing disk at the time of the check. Full and repaired disks do not count. Same seeds and schedules | A model's review: accepted. A holder counts as unavailable even if its fault began just before the check |
+| `test_fork_of_release_030_resumes_after_a_second_upgrade` | Skipped without a binary of 0.3.0 | Restores the stale backup that 0.3.0 leaves, so that it always runs, also without `run.json` | A model's review: accepted. It no longer resumes a fork that 0.3.0 itself wrote |
+| The tests of A5, A14 (launcher), A51 and A60 | Expected failures | The same assertions must pass. A14's test also resumes the launcher and checks its commits | A model's review: accepted, stricter |
+| `train_reference_fork` in `test_forks.py` | The reference trainer kept 100,000 snapshots, so it refused to start with under 28 GiB of free disk space, and the test timed out | It keeps 1,000 snapshots at multiples of the fork's step, and its exit fails the test at once. The cluster and the assertions are unchanged | A model's review: accepted, as strict |
+| `test_stop_ends_both_sides_of_a_partition` | Timed out once. Delaying two workers' start until the partition gives the same timeout: nobody knows them (S13) | Paused stages hold the run until all nine workers have joined, with fixed stages. The partition and the assertions are unchanged | A model's review: accepted. The workload is narrower: no rebalancing, and no worker starts during the partition |
+| `LossEstimateTest.RunsThatWereMeasuredAboveTheLimitHaveANoticeWithTheFigure` | A standard model of width 512 with 16,384 tokens per step has an estimate of 3 to 6%, which asserted L2 | Width 128 with the same tokens per axis has that estimate, and the old case has a notice with `compact_axes = false` | A model's review: accepted with a limit. The earlier case now needs a notice, but no longer one of 3 to 6% |
+| `test_default_compression_loses_at_most_three_percent` | A notice excused a gap above 3% | The gap must be at most 3% | A model's review: accepted, stricter |
+| `test_reports_each_step_once_and_a_summary`, `test_summary_reports_the_ratio_and_the_link_limit_from_bytes_sent` (L5) | The expected ratio omits validation messages | It counts their tokens and bytes. The tolerances and the lower bound are the same | A model's review: accepted, as strict |
+| `test_adamw_trains_a_plain_llama_at_the_default_ratio`, `test_changing_the_ratio_keeps_the_loss_within_one_percent` (L5) | The reported ratio, which omitted validation, has a lower bound | The same quantity is computed from the summary's bytes. The ratio with validation is an expected failure in another test | A model's review: accepted, as strict |
+| `SafetyChecker`, `ListComponents` | One worker is faulty | `IsFaulty` covers all workers of the faulty machine, by a prefix of their names | A model's review: as strict while no healthy worker has that prefix |

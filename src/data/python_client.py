@@ -22,6 +22,7 @@ class Client:
     def __init__(self) -> None:
         self.tokenizer: Any = None
         self.spellings: dict[int, list[int]] = {}
+        self.skipped_ids: set[int] = set()
         self.batches: Iterator[Any] = iter(())
 
     def load_tokenizer(self, content: bytes, special_token_mode: bytes) -> list[bytes]:
@@ -37,6 +38,9 @@ class Client:
         model = json.loads(content)["model"]
         # A byte-fallback token encodes its byte, not its spelling.
         byte_tokens = {f"<0x{byte:02X}>" for byte in range(256) if model.get("byte_fallback")}
+        self.skipped_ids = {
+            token_id for token_id, token in self.tokenizer.get_added_tokens_decoder().items()
+            if token.special and token.content not in byte_tokens}
         self.spellings = {
             token_id: [piece.id for character in token.content
                        for piece in self.tokenize_character(character)]
@@ -64,7 +68,8 @@ class Client:
                 for encoding in encodings]
 
     def decode_tokens(self, tokens: bytes) -> list[bytes]:
-        return [self.tokenizer.decode(array("i", tokens).tolist()).encode()]
+        ids = [token_id for token_id in array("i", tokens) if token_id not in self.skipped_ids]
+        return [self.tokenizer.decode(ids, skip_special_tokens=False).encode()]
 
     def open_parquet(self, path: bytes, column_name: bytes) -> list[bytes]:
         """Returns the number of rows."""

@@ -50,11 +50,17 @@ bool HasForkArguments(const RunRecord& run) {
 }
 
 bool DropsDataArguments(const RunRecord& run, const Config& config, Step fork_step) {
+  const auto has_more_data_options = [&](std::string arguments) {
+    for (const std::string& line :
+         FilterSettings(ListDataSettings(config), config, /*is_overridden=*/true)) {
+      const size_t offset = arguments.find(" --set " + line);
+      if (offset == std::string::npos) return false;
+      arguments.erase(offset, (" --set " + line).size());
+    }
+    return arguments.starts_with(kPrefix) && arguments.find(" --set data.") != std::string::npos;
+  };
   return MatchesForkArguments(run, config, fork_step) && config.reverted_settings.empty() &&
-         std::ranges::none_of(config.overridden_settings, IsDataSetting) &&
-         std::ranges::any_of(run.superseded_settings, [](const std::string& line) {
-           return line.starts_with(kPrefix) && line.find(" --set data.") != std::string::npos;
-         });
+         std::ranges::any_of(run.superseded_settings, has_more_data_options);
 }
 
 }  // namespace farpipe

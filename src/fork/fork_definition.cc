@@ -148,7 +148,11 @@ RunRecord CreateFork(const RunHistory& history, const RunCommit& commit, ForkCha
   } else if (inherited.optimizer.name == "adamw" && parent->optimizer.name != "adamw" &&
              inherited.training.precision == "bf16") {
     // This fork undoes a change to AdamW, and with it the precision that the change selected.
-    inherited.training.precision = parent->training.precision;
+    for (const RunRecord& run : history) {
+      const RunDefinition definition = ParseDefinition(run.definition);
+      if (definition.optimizer.name == "adamw") continue;
+      inherited.training.precision = definition.training.precision;
+    }
     ResolveDefinition(config, &inherited);
   }
   // Subspaces cannot be added to a trained model, but a standard model's boundaries can compress.

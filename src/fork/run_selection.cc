@@ -184,14 +184,14 @@ bool HasUsedForkArguments(const RunRequest& request, const RunHistory& history, 
   return false;
 }
 
-// Whether the fork that a worker has just adopted is the one that its --fork-at requests. Its data
+// Whether a fork that a worker has just adopted is the one that its --fork-at requests. Its data
 // may be a faulty copy of that fork's, so other data disproves this only if no start has made such
 // a fork, and the directory has itself used the data that the command now replaces.
 bool HasAdoptedRequestedFork(const RunRequest& request, const RunHistory& history) {
   const auto matches_arguments = [&](const RunRecord& run) {
     return request.fork_step && MatchesForkArguments(run, request.config, *request.fork_step);
   };
-  if (!matches_arguments(history.back())) return false;
+  if (std::ranges::none_of(history, matches_arguments)) return false;
   return std::ranges::any_of(
              history,
              [&](const RunRecord& run) { return !run.is_live && matches_arguments(run); }) ||

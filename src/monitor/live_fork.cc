@@ -60,7 +60,11 @@ class ClusterFork {
 
   ForkResult Run() {
     const auto has_joined_run = [](const RunLocator::Contact& contact) {
-      return !contact.status.run.workers.empty();
+      const RunStatus& run = contact.status.run;
+      // A restarted worker knows only its own log until it reaches every stage or sees a commit.
+      return !run.workers.empty() &&
+             (contact.status.seconds_since_commit ||
+              std::ranges::count(run.stages, WorkerName(), &StageStatus::leader) == 0);
     };
     if (!options_.step && std::ranges::none_of(contacts_, has_joined_run)) {
       throw Error(

@@ -92,4 +92,16 @@ void RecordAdoptedRun(const fs::path& directory, const RunIdentity& run) {
   RecordPendingFork(GetPosixFileSystem(), directory, run.history);
 }
 
+void RecordRequestedFork(const fs::path& directory, const RunIdentity& run) {
+  const fs::path pending_path = directory / kPendingForksName;
+  const bool was_switching = GetPosixFileSystem().Exists(pending_path);
+  try {
+    RecordAdoptedRun(directory, run);
+  } catch (const Error&) {
+    // The file has its name before the directory is synced. If it remains, the fork is accepted.
+    if (std::error_code ignored; !was_switching) fs::remove(pending_path, ignored);
+    if (!HasSameRuns(ReadRunHistory(directory), run.history)) throw;
+  }
+}
+
 }  // namespace farpipe

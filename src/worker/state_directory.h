@@ -34,4 +34,7 @@ void PrepareStateDirectory(const std::filesystem::path& directory, const RunIden
 // Makes `run`, which has a data digest, the one that the worker continues at its next start.
 void RecordAdoptedRun(const std::filesystem::path& directory, const RunIdentity& run);
 
+// RecordAdoptedRun for a client's request: if it throws, the next start does not switch to `run`.
+void RecordRequestedFork(const std::filesystem::path& directory, const RunIdentity& run);
+
 }  // namespace farpipe

@@ -770,7 +770,7 @@ void Worker::StartFork(const RunHistory& history) {
   const RunRecord& fork = history.back();
   const RunIdentity run{fork.definition, current.numerics_fingerprint, fork.data_digest, history};
   if (!ShouldAdoptRun(current, run)) throw Error("worker {} has another run", options_.name);
-  RecordAdoptedRun(options_.state_directory, run);
+  RecordRequestedFork(options_.state_directory, run);
   RestartInRun({history}, "Switching to a fork.");
 }
 

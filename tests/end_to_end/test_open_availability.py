@@ -4,7 +4,6 @@ import json
 import shutil
 
 from fork_helpers import WorkerGroup, train, train_commits
-from known_bugs import expect_failure
 from launched_run import ENDLESS_RUN, FIXED_STAGES, check_success, run_farpipe, wait_until
 from test_hardware_faults import preload_hardware_fault
 
