@@ -21,7 +21,7 @@ Each fixed or attempted bug has a file `bug-ID-*.md`, which also names the limit
 |F14|fixed|P17, P52|A worker that was cut off during a `stop` later stops the resumed run|
 |F15|fixed|P45|An explicit `--set` of an earlier value is silently ignored|
 |F16|fixed|P41, P44, P48|A pinned step is "not retained" for `fork` and `export --step` once a rollback's new line has passed it. After stage 0's machine or site was replaced, `--fork-at` refuses a retained step, or waits without limit|
-|F17|partly fixed|P39|`pin` accepts a step that no worker stores|
+|F17|fixed|P39|`pin` accepts a step that no worker stores|
 |F18|fixed|P39, P127|`pin` as root leaves an unprivileged worker with a lasting disk error|
 |F19|fixed|P15, P17|A backup from before a rollback, copied over one state directory, ends every worker|
 |F20|fixed|P116|`launch` with renamed workers silently recomputes the run from step 1|
@@ -53,15 +53,23 @@ Each fixed or attempted bug has a file `bug-ID-*.md`, which also names the limit
 |F50|open|P44|`--fork-at` waits without limit if a stage has only guest replicas|
 |F51|fixed|P45|A return to earlier `data.*` options is silently ignored|
 |F52|fixed|P44, P87|A new `--fork-at N --set data.train=B` counts as used, and training continues on the earlier data|
-|F53|open|P39, P92|`--fork-at N` and `--step N` take an expired step in `parents/` instead of the abandoned pin of that step|
-|F54|open|P44|A worker that missed a rollback to step N blocks a fork of the data at N|
+|F53|fixed|P39, P92|`--fork-at N` and `--step N` take an expired step in `parents/` instead of the abandoned pin of that step|
+|F54|fixed|P44|A worker that missed a rollback to step N blocks a fork of the data at N|
 |F55|fixed|P44|An empty replacement of stage 0 with `--fork-at` waits without limit beside running workers|
 |F56|fixed|B1, P42|`fork` through a worker that waits for its data rolls the cluster back|
 |F57|partly fixed|P116|`launch` with only stale workers silently recomputes commits|
 |F58|fixed|P1|With `update_delay`, the second step of a fork to another precision depends on a restart|
 |F60|fixed|B1, P87|A joiner with the cluster's `--fork-at` and an incomplete copy of the data rolls the cluster back|
 |F61|fixed|P21, P41|A stale worker with a guest stage forks alone|
-|F62|open|P53|After a downgrade to 0.3.0 and a fork there, a stale `run.backup.json` makes the directory be refused|
+|F62|fixed|P53|After a downgrade to 0.3.0 and a fork there, a stale `run.backup.json` makes the directory be refused|
+|F70|fixed|B1, P42|A `fork` that failed on a directory's `fsync` takes effect at a later restart, and rolls the cluster back|
+|F75|fixed|B1, P42|`fork` through a restarted worker that reaches no peer rolls the cluster back to its stale step|
+|F80|fixed|B1, P87|After a later fork, a joiner with the cluster's old `--fork-at` and incomplete data rolls the cluster back|
+|F81|open|P21, P41|A stale worker without `--stage` that starts 5 s early with `--fork-at` forks alone, which splits the run|
+|F82|open|P44, P87|An empty stage-0 worker ignores a new `--set data.train` if a fork has the same step and settings|
+|F83|open|P41, P48|After an identical fork is repeated, a fork at the abandoned pin replays, and stalls without the earlier data|
+|F86|fixed|B1, P44|Dropping one of two `--set data.*` options beside a leftover `--fork-at` rolls back|
+|F87|open|P39|`pin` refuses a stored snapshot if all its holders take 3 s per `fsync`|
 |M1|fixed|P13|Workers exit 0 with the final step in one site if the other's disks are full. Releasing the first site loses the model|
 |M2|fixed|P13, P111|Without any fault, a small site's worker stores 8 stages instead of 3 and fills its disk, and M1 follows|
 |M3|fixed|P13|A site that was away at the end exits 0 without the final step, after the manual's own recovery|
@@ -101,19 +109,22 @@ Each fixed or attempted bug has a file `bug-ID-*.md`, which also names the limit
 |M37|fixed|B1|A write error during recovery erases commit records|
 |M38|fixed|P74|`verify` rejects a torn append of two segments|
 |M39|fixed|P12|M19 remains in `train`|
-|M40|partly fixed|P15, P45|A flipped bit in `run.json` prevents resuming, or changes a fork's settings|
+|M40|fixed|P15, P45|A flipped bit in `run.json` prevents resuming, or changes a fork's settings|
 |M41|fixed|B1|A worker drops the records before a gap in its peer's log|
 |M42|fixed|P39|A read error during a rollback leaves a pin without its record|
 |M43|fixed|P1|A replay is not checked against a repaired record|
 |M44|fixed|P7|A stop's commit outside the commit interval is not copied again|
 |M45|fixed|P13|The end of a run does not name a snapshot that nobody can read|
-|M46|open|P13|The last line can list a site whose disk failed a second earlier|
-|M47|partly fixed|P34|A `metadata` file that is unreadable for over 10 s loses its exclusions|
+|M46|fixed|P13|The last line can list a site whose disk failed a second earlier|
+|M47|fixed|P34|A `metadata` file that is unreadable for over 10 s loses its exclusions|
 |M50|fixed|P13|After two restarts, an emptied site exits 0 without the final step|
 |M51|fixed|P13|On a finished directory of 0.3.0, a worker names its own site as the only holder|
 |M52|fixed|P14|A damaged abandoned pin prevents the end of the run|
 |M53|fixed|P13, P94|A damaged tokenizer is replicated, and counts as a mirror|
-|M60|open|P38|A read error on `retention` during a change of `[checkpoint]` deletes the newest snapshot without a pin|
+|M60|fixed|P38|A read error on `retention` during a change of `[checkpoint]` deletes the newest snapshot without a pin|
+|M70|open|P13, P39|Restarted workers of a finished run exit 0 before new pins are mirrored, if that takes over 5 s|
+|M71|open|P39|`pin` gives no warning if the only other disk is read-only|
+|M85|open|P38, P13|A returning worker with a damaged `retention` file pins steps that other stages have deleted, which raises `pin_lost`|
 |A1|fixed|B4|A read error on one worker's token file makes every worker exit 1. Known: so do two unrelated transient errors of one microbatch|
 |A2|fixed|B4|One worker's hung token read, or hung compute thread, stalls the run without limit|
 |A3|fixed|B4, P27|A stage whose only replica is a guest is lost at a restart or a fork, and the run stalls for good|
@@ -139,17 +150,19 @@ Each fixed or attempted bug has a file `bug-ID-*.md`, which also names the limit
 |A23|fixed|P26|A restart on a nearly full disk caps a worker at three stages for good|
 |A24|fixed|P52, P115|Ctrl-C under `throttle` kills `train`, which loses its computed steps|
 |A25|fixed|P17, P18|A worker whose `checkpoints/` is removed commits nothing until a restart|
-|A26|open|P27|A healthy replacement with an empty directory exits 1 if it has the name of an excluded worker|
+|A26|fixed|P27|A healthy replacement with an empty directory exits 1 if it has the name of an excluded worker|
 |A27|fixed|D9|Clients that send CONNECT exhaust the descriptors of `launch`'s proxy|
 |A28|fixed|P118|An injected fault's end also ends an overlapping one|
 |A29|fixed|B8|A late move of a microbatch stalls a step for 2 s|
 |A30|partly fixed|B4|A new worker waits for commit records on a hung disk|
 |A50|fixed|P26|Workers that retry their data start a new run on partly copied files|
-|A51|open|B4|After a fork, the run waits 10 minutes for a worker whose jobs are known to hang|
-|A60|open|B4|Closing the controlling terminal ends the process with `SIGHUP`|
+|A51|fixed|B4|After a fork, the run waits 10 minutes for a worker whose jobs are known to hang|
+|A60|fixed|B4|Closing the controlling terminal ends the process with `SIGHUP`|
+|A70|open|B4, P112|A fork freezes a worker whose disk hangs|
+|A71|open|B4, P12|With 1 s per checkpoint read, a restarted fork alternates with its replay and commits nothing|
 |S1|fixed|P66|After a restart, a run that cannot commit never becomes overdue, so the manual's paging rule never fires. A worker that waits for its data reports health|
-|S2|partly fixed|P67, P68|A restart or a fork forgets the workers that are down: with a dead site, `farpipe_healthy` is 1. A dead worker also vanishes if a live one has the same private address|
-|S3|partly fixed|P65|Known: an emptied worker reports old commits in the phase `training`, and a standby shows as `catching_up`. `fork` lists running workers as absent|
+|S2|fixed|P67, P68|A restart or a fork forgets the workers that are down: with a dead site, `farpipe_healthy` is 1. A dead worker also vanishes if a live one has the same private address|
+|S3|fixed|P65|Known: an emptied worker reports old commits in the phase `training`, and a standby shows as `catching_up`. `fork` lists running workers as absent|
 |S4|fixed|P66|A rejoining worker, and the phase `mirroring`, raise a false `overdue`|
 |S5|fixed|P117|`summary.json` has a false step limit after a fork|
 |S6|fixed|P119|`plan` silently drops a link whose site is misspelled, and predicts 0.03 s for 2 s|
@@ -159,6 +172,8 @@ Each fixed or attempted bug has a file `bug-ID-*.md`, which also names the limit
 |S10|fixed|P65|`status DIR` with a wrong secret reports a live run as `not_running`|
 |S11|fixed|P119|`plan` proposes a placement that it predicts to be slower than its input|
 |S12|fixed|P119|`plan` needs token files with `mask_documents`|
+|S13|open|P67, P68|`status` of a launch omits workers that never joined the side that answers|
+|S70|open|P52, P65|During a slow start, `stop` prints "Stopped after step 0"|
 |T1|fixed|P90, P91|A run from a subspace model's export discards the trained projectors if its batch or ratio differs: loss 1.81 became 2.17 to 5.10|
 |T2|fixed|P82, P103|`mask_documents` cuts a rendered chat at every turn: SmolLM2-Instruct has loss 3.30 instead of 0.77|
 |T3|fixed|P78|One Parquet file makes `prepare` drop every `_` path of the input tree: 400 of 500 documents|
@@ -190,17 +205,22 @@ Each fixed or attempted bug has a file `bug-ID-*.md`, which also names the limit
 |T29|fixed|P92|The HTTP thread reads a closed descriptor, and `export` by address writes empty files|
 |T30|fixed|P65, P92|In a partition, `status A,B` and `export A,B` answer from the lagging side|
 |T31|fixed|P87|A data pattern silently omits unreadable directories|
-|T32|partly fixed|P94|An export drops the chat template if a stage-0 worker joined after a fork|
+|T32|fixed|P94|An export drops the chat template if a stage-0 worker joined after a fork|
 |T33|fixed|P94|`low_freq_factor = 0` gives an export that transformers cannot load|
-|T50|partly fixed|P94|A fork replaces the chat template of earlier steps|
+|T50|fixed|P94|A fork replaces the chat template of earlier steps|
 |T51|fixed|P82|`prepare` spells out byte-fallback tokens that are marked special|
-|T52|partly fixed|P103|Masks refuse text that has its own separators|
+|T52|fixed|P103|Masks refuse text that has its own separators|
 |T53|fixed|P82|Text and chats that share a start token are refused together|
 |T54|fixed|P78|A table's `_checkpoints/` becomes training text|
 |T55|fixed|P94|An export of SentencePiece data loses a chat model's stop token|
 |T56|fixed|P94|That export inserts a space after each special token|
 |T57|fixed|D2|Undoing a fork to AdamW leaves Muon in bf16|
-|T58|open|P21|A new stage-0 worker cannot join an upgraded run whose data a new run would refuse|
+|T58|fixed|P21|A new stage-0 worker cannot join an upgraded run whose data a new run would refuse|
+|T75|fixed|P93|`generate` drops byte-fallback tokens that are marked special|
+|T76|open|P94, P80|After `prepare --overwrite` with a lone `tokenizer.json`, an export has the previous tokenizer's chat template|
+|T77|open|P94|Added tokens that only `tokenizer_config.json` lists have other IDs in training than in the export|
+|T78|open|P93|After a chat checkpoint trains on plain text, `generate` and the export encode chat prompts differently|
+|T79|fixed|P45|Undoing a fork to AdamW discards an explicit bf16|
 |H1|fixed|P6, P8|A stage whose replicas share a machine is never audited by another, and the solver makes such stages. Wrong steps commit|
 |H2|fixed|P8, P28|Two workers of one faulty machine outvote a healthy machine once either side is unreachable|
 |H3|fixed|P28|With a commit interval, an excluded worker's uncommitted steps are not repeated, and commit later|
@@ -209,21 +229,21 @@ Each fixed or attempted bug has a file `bug-ID-*.md`, which also names the limit
 |H6|fixed|P1, P6|One flipped bit in a leader's commit record is logged unchecked, and ends every worker|
 |H7|fixed|P30|A suspect's machine commits alone under another worker name|
 |H8|as decided below|P30|Known: an exclusion clears the excluded worker's opponent, which may be faulty too. See "Promises that conflict"|
-|H9|open|P1|Known: a wrong validation loss commits|
+|H9|fixed|P1|Known: a wrong validation loss commits|
 |H10|as decided below|P1|Known: a stage's only replica commits unaudited, also for 16 steps of a catch-up, and (simulator only) as the last to leave for a fork. See "Promises that conflict"|
 |H11|fixed|B4|One flipped bit in a message, or (known) a non-finite task on one machine, ends the run as a divergence|
 |H12|fixed|B4, P33|A replica whose messages cannot be decoded is never blamed: the run ends, or stalls without limit|
 |H13|fixed|P33|A slow, always-wrong joiner is never excluded, and halts the run again and again. Known: every exclusion halts it for 11 s|
 |H14|partly fixed|P74|Known: `verify` exits 1 on a correct run in which a faulty worker logged an unused result|
 |H15|fixed|P30|Each repetition of a dispute discards the third machine's state transfer, so one faulty worker ends a run with large states|
-|L1|open|B5|The defaults (Muon, subspace) lose 3.0 to 5.0% at widths 64 and 128 with a 4x feed-forward layer and a small vocabulary, without a notice|
-|L2|open|B5|Known: a standard model with few tokens per step. SmolLM2 loses 3.0% with 16,384 and 8% with 8,192|
-|L3|open|B5|Known: a standard model from scratch at width 128 loses 3.3 to 5.2%, in part without a notice|
+|L1|fixed|B5|The defaults (Muon, subspace) lose 3.0 to 5.0% at widths 64 and 128 with a 4x feed-forward layer and a small vocabulary, without a notice|
+|L2|partly fixed|B5|Known: a standard model with few tokens per step. SmolLM2 loses 3.0% with 16,384 and 8% with 8,192|
+|L3|partly fixed|B5|Known: a standard model from scratch at width 128 loses 3.3 to 5.2%, in part without a notice|
 |L4|open|B5|Known: AdamW on `fenmark` loses 5.5% in 400 steps|
-|L5|open|P98|A standard model's validation messages are plain bf16 and are not counted: 8.23 reported, 5.35 on the link|
-|L6|open|P97|Unmeasured settings give no notice: `backward_bits = 0.25` loses 45%. Known: neither does the 1.3B job|
-|L7|open|P47, D4|With the scalar quantizer, a fork that doubles the ratio halves the rank, and the loss rises by 39%|
-|L8|open|P101|Below 1 bit, the gradient's noise grows at every boundary until the sum overflows, and the error blames the learning rate|
+|L5|partly fixed|P98|A standard model's validation messages are plain bf16 and are not counted: 8.23 reported, 5.35 on the link|
+|L6|fixed|P97|Unmeasured settings give no notice: `backward_bits = 0.25` loses 45%. Known: neither does the 1.3B job|
+|L7|fixed|P47, D4|With the scalar quantizer, a fork that doubles the ratio halves the rank, and the loss rises by 39%|
+|L8|fixed|P101|Below 1 bit, the gradient's noise grows at every boundary until the sum overflows, and the error blames the learning rate|
 
 ## Promises that conflict
 

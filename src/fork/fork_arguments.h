@@ -23,7 +23,7 @@ bool MatchesForkArguments(const RunRecord& run, const Config& config, Step fork_
 // False for a live fork, and for a fork of release 0.3.0 or earlier.
 bool HasForkArguments(const RunRecord& run);
 
-// Whether `run` was made with a --set of [data], and `config` matches it but names no data.
+// Whether `run` was made with a --set of [data], and `config` matches it but drops that option.
 bool DropsDataArguments(const RunRecord& run, const Config& config, Step fork_step);
 
 }  // namespace farpipe

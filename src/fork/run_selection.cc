@@ -99,10 +99,12 @@ struct RunRequest {
     const auto drops_data = [&](const RunRecord& run) {
       return fork_step && DropsDataArguments(run, config, *fork_step);
     };
-    const auto has_data = [&](const RunRecord& run) { return HasData(run, data_digest.value()); };
-    if (std::ranges::any_of(history, drops_data) && std::ranges::any_of(history, has_data)) {
-      data_digest = history.back().data_digest;
-    }
+    if (std::ranges::none_of(history, drops_data)) return true;
+    Config file_config = config;
+    file_config.data = config.file_data;
+    const Digest file_digest = IdentifyData(file_config, history, directory).digest;
+    const auto has_data = [&](const RunRecord& run) { return HasData(run, file_digest); };
+    if (std::ranges::any_of(history, has_data)) data_digest = history.back().data_digest;
     return true;
   } catch (const Error& error) {
     data_error = error.what();

@@ -61,16 +61,15 @@ class ClusterFork {
   ForkResult Run() {
     const auto has_joined_run = [](const RunLocator::Contact& contact) {
       const RunStatus& run = contact.status.run;
-      // A restarted worker knows only its own log until it reaches every stage or sees a commit.
+      // A restarted worker knows only its own log until it reaches every stage or times a step.
       return !run.workers.empty() &&
-             (contact.status.seconds_since_commit ||
+             (contact.status.step_seconds ||
               std::ranges::count(run.stages, WorkerName(), &StageStatus::leader) == 0);
     };
     if (!options_.step && std::ranges::none_of(contacts_, has_joined_run)) {
       throw Error(
           "no worker that answers has joined its run, so the last commit is unknown; name a "
-          "running "
-          "worker too, or choose the step with --fork-at");
+          "running worker too, or choose the step with --fork-at");
     }
     // The first round finds every error, and reads the data, while the run continues.
     const RunCommit checked_commit = SelectCheckedCommit();

@@ -133,6 +133,7 @@ def test_low_bit_gradients_do_not_diverge_at_learning_rate_zero(run):
         "optimizer.learning_rate": 0, "compression.ratio": 16})
     result = train(run)
     assert "diverged" not in result.stdout + result.stderr
+    assert result.returncode == 0 or "too few bits per value" in result.stderr
 
 
 def test_unbounded_gradient_noise_is_refused_for_runs_and_forks(run):

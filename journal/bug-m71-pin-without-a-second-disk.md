@@ -1,0 +1,11 @@
+# M71: Pin without a second disk
+
+**Found by** an independent model's test.
+
+**How it showed.** `pin` gives no warning if the only other disk is read-only.
+
+**Cause.** Peers echo pins that they have not saved.
+
+**Fix.** Not attempted.
+
+**Test.** `test_pin_warns_if_no_second_disk_has_it`, which is expected to fail.
