@@ -60,11 +60,7 @@ class ClusterFork {
 
   ForkResult Run() {
     const auto has_joined_run = [](const RunLocator::Contact& contact) {
-      const RunStatus& run = contact.status.run;
-      // A restarted worker knows only its own log until it reaches every stage or times a step.
-      return !run.workers.empty() &&
-             (contact.status.step_seconds ||
-              std::ranges::count(run.stages, WorkerName(), &StageStatus::leader) == 0);
+      return !contact.status.run.workers.empty();
     };
     if (!options_.step && std::ranges::none_of(contacts_, has_joined_run)) {
       throw Error(
@@ -73,6 +69,7 @@ class ClusterFork {
     }
     // The first round finds every error, and reads the data, while the run continues.
     const RunCommit checked_commit = SelectCheckedCommit();
+    if (!options_.step) CheckLastCommitIsKnown();
     const RunHistory history = PrepareFork(checked_commit);
     result_.history = AppendFork(history, checked_commit);
     CheckWorkers();
@@ -90,6 +87,19 @@ class ClusterFork {
   }
 
  private:
+  // A restarted worker knows only its own log until it reaches every stage or times a step.
+  void CheckLastCommitIsKnown() const {
+    const auto is_current = [](const RunLocator::Contact& contact) {
+      return contact.status.step_seconds ||
+             std::ranges::count(contact.status.run.stages, WorkerName(), &StageStatus::leader) == 0;
+    };
+    if (result_.absent_workers.empty() || std::ranges::any_of(contacts_, is_current)) return;
+    throw Error(
+        "the workers that answer have not reached every stage since their start, and {} may have "
+        "later commits; name a running worker too, or choose the step with --fork-at",
+        fmt::join(result_.absent_workers, ", "));
+  }
+
   // Sets `changes_`, and returns the history with all that is known about its data.
   RunHistory PrepareFork(const RunCommit& commit) {
     RunHistory history = history_;

@@ -11,6 +11,7 @@ from known_bugs import expect_failure
 from launched_run import (ENDLESS_RUN, FIXED_STAGES, check_success, generate_tokens, run_farpipe,
                           wait_until, write_shard)
 from test_fork_options import create_data_options
+from test_later_starts import copy_shards, read_log
 
 
 class StaticAddressGroup(WorkerGroup):
@@ -42,26 +43,23 @@ class StaticAddressGroup(WorkerGroup):
 
 
 def test_joiner_with_incomplete_data_after_a_live_fork_does_not_roll_back(run):
-    group = StaticAddressGroup(run, {**ENDLESS_RUN, **FIXED_STAGES, **ALL_SNAPSHOTS})
-    group.start("a", 0)
-    group.start("b", 1)
-    group.wait_for_step("a", 15)
-    group.stop_workers("a")
-    (run.directory / "corpus").mkdir()
-    for seed in [3, 4]:
-        write_shard(run.directory / "corpus" / f"{seed}.bin", generate_tokens(20000, seed))
-    for name, stage in [("a", 0), ("b", 1)]:
-        group.start(name, stage, "--fork-at", 10, f"--set=data.train={run.directory}/corpus/*.bin")
-    group.wait_for_step("a", 60, run_count=2)
+    group = WorkerGroup(run, {**ENDLESS_RUN, **FIXED_STAGES})
+    data_option = copy_shards(run, "a", 2)
+    group.start("a", 0, data_option, "--set=training.steps=10")
+    group.start("b", 1, "--set=training.steps=10")
+    assert group.wait_for_exit() == [0, 0]
+    options = ["--fork-at", 10, "--set=training.steps=1000000"]
+    group.start("b", 1, *options)
+    group.start("a", 0, data_option, *options)
+    group.wait_for_step("b", 50, run_count=2)
     fork_step = group.fork("a", {"optimizer.learning_rate": 0.001})
-    group.wait_for_step("a", fork_step + 20, run_count=3)
-    expected_runs = read_runs(group.get_directory("a"))
-    (run.directory / "copy").mkdir()
-    shutil.copy(run.directory / "corpus" / "3.bin", run.directory / "copy")
-    group.start("c", 0, "--fork-at", 10, f"--set=data.train={run.directory}/copy/*.bin")
-    wait_until(lambda: group.read_commits("c") or "waiting for its data" in group.read_log("c")
-               or group.processes["c"].poll() is not None, "worker c joins or refuses its data")
-    assert len(read_runs(group.get_directory("a"))) == len(expected_runs)
+    group.wait_for_step("b", fork_step + 20, run_count=3)
+    expected_count = len(read_runs(group.get_directory("b")))
+    group.start("c", 0, copy_shards(run, "c", 1), *options)
+    wait_until(lambda: group.processes["c"].poll() is not None
+               or "waiting for its data" in read_log(run, "c")
+               or len(group.read_commits("c")) >= 20, "c rejects its data or commits step 20")
+    assert len(read_runs(group.get_directory("b"))) == expected_count
 
 
 def test_stale_worker_without_a_stage_does_not_fork_alone(run):
