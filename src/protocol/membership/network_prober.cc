@@ -49,8 +49,10 @@ void NetworkProber::OnProbe(const WorkerName& peer, const NetworkProbe& probe,
       divisor != nullptr && context_.now < pending_->send_time + kEchoTimeout / kShrinkFactor) {
     *divisor /= kShrinkFactor;
     if (*divisor == 1) size_divisors_.erase(peer);
+    // A pause after each peer's prompt echo would delay the recovery by the size of the site.
+    const bool is_prompt = context_.now < pending_->send_time + kFrameDuration;
     pending_.reset();
-    next_time_ = context_.now + kConfirmationInterval;
+    next_time_ = context_.now + (is_prompt ? Duration() : kConfirmationInterval);
     return;
   }
   if (bit_count >= kFastFactor * min_bit_count) return RecordResult(Result::kFast);
