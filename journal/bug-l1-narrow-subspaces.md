@@ -19,4 +19,6 @@ Byte tokens of Python's standard library, 4 stages, 1,600 steps of 2,048 tokens:
 | 128, 1 | 1.2146 | +0.5% | +0.3% | |
 | 128, 2 | 1.1961 | +1.7% | +1.8% | |
 
+Seeds 4 and 5 at width 64, run after the choice, gave -0.2% and +0.9%. Seed 6 was not finished.
+
 **Tests.** `CompressionDefaultsTest.ANarrowSubspaceHasHalfTheWidthAt8x`, and the long test `test_default_compression_loses_at_most_three_percent`.

@@ -21,4 +21,7 @@
 The three parts were not measured separately, and the share and the reflections' bits were not tuned. The run with 1,024 tokens now has 2.08 at step 8.
 Subspaces, whose projectors are part of the model, still send them whole. Stored runs keep their digests, and a fork can turn the setting on.
 
+With 8,192 tokens per step and Muon, the validation loss at step 25 of 100 was 2.2879 against 2.2702: +0.8%. The runs were stopped there for lack of CPU time.
+The old gap grew with the steps, so this does not establish the gap at step 100. The run with 16,384 tokens was not repeated.
+
 **Tests.** `CompactAxesTest` and `CompressionDefaultsTest.AStandardModelKeepsItsBitsInASmallStep`.

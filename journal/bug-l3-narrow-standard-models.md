@@ -13,8 +13,9 @@ Byte tokens of Python's standard library, 8 stages, 400 steps of 4,096 tokens, d
 | --- | --- | --- | --- |
 | Muon, uncompressed | 1.2881 | 1.2904 | 1.2926 |
 | Standard model, whole rotations | +4.6% | | |
-| Standard model, compact axes | +2.3% | | |
+| Standard model, compact axes | +2.3% | +2.2% | +2.6% |
 | AdamW, uncompressed | 1.4317 | 1.4435 | 1.4260 |
+| Standard model, compact axes | +1.9% | | |
 | Subspace of rank 64 | -1.6% | -1.2% | 0.0% |
 
 **What remains.** A vocabulary of 32,768 at width 128 still gets a standard model, which had +3.5% with 131,072 tokens per step. Versions were already cheap there, and it was not run again.

@@ -12,5 +12,6 @@ and one distribution for both codebooks coded 20,000 Gaussian values. It was com
 | gain, dB | 0.11 | 0.29 | 0.47 | 0.59 | 0.66 | 0.72 |
 
 That is half of the expected 1 dB, and a tenth of the forward noise, where the gap must nearly halve. It was not built into the codec.
+A pair of training runs at width 256 was not finished. More bits during the steep phase remain untried.
 
 **Test.** `test_recorded_short_adamw_run_loses_at_most_three_percent` is expected to fail. It reads the recorded run, which predates compact axes.
