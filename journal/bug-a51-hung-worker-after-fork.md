@@ -9,3 +9,5 @@
 may count as hung during its first jobs.
 
 **Test.** `test_fork_does_not_wait_for_a_worker_whose_jobs_hang`.
+It failed once at a load average of 210, when a step stalled for 25 s and the hung worker wrote nothing for 24 s. The cause is unknown;
+18 further runs at a load of about 90 did not reproduce it.

@@ -6,6 +6,6 @@
 
 **Cause.** The fix of F56 counted any worker that lists workers as having joined.
 
-**Fix.** Without `--fork-at`, a named worker must reach every stage, or have timed a step since its start. The age of the last commit, tried first, survives restarts. One side of a partition that holds every stage can still be forked alone.
+**Fix.** Without `--fork-at`, and while a known worker is absent, a named worker must reach every stage, or have timed a step since its start. The age of the last commit, tried first, survives restarts. One side of a partition that holds every stage can still be forked alone.
 
 **Test.** `test_fork_through_a_restarted_isolated_worker_does_not_roll_back`.
