@@ -120,9 +120,10 @@ def wait_for_monitor(log_path):
                                         log_path.read_text()), "the monitor listens")[1]
 
 
-def run_farpipe(*arguments):
+def run_farpipe(*arguments, is_long=False):
+    """`is_long`: the command computes for about a minute even on idle cores."""
     return subprocess.run([BINARY, *map(str, arguments)], capture_output=True, text=True,
-                          timeout=TIMEOUT_SECONDS)
+                          timeout=TIMEOUT_SECONDS * (4 if is_long else 1))
 
 
 def check_success(result):

@@ -230,7 +230,8 @@ def run_trainer(run):
     """Returns the output directory of `farpipe train` for the run's configuration."""
     output_directory = run.directory / "trainer"
     check_success(run_farpipe("train", run.config_path, "--output", output_directory,
-                              "--threads", 1))
+                              "--threads", 1,
+                              is_long=True))
     return output_directory
 
 

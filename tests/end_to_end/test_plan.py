@@ -83,7 +83,8 @@ def test_ratios_follow_the_loss_budget(run):
     def propose(max_percent):
         return json.loads(check_success(run_farpipe(
             "plan", run.config_path, "--json", "--teraflops", 1, "--lan-mbit-per-second", 5,
-            "--set=compression.standard_model=false", "--max-loss-gap", max_percent)).stdout)
+            "--set=compression.standard_model=false", "--max-loss-gap", max_percent,
+            is_long=True)).stdout)
 
     plans = {max_percent: propose(max_percent) for max_percent in [0, 0.5, 10]}
     assert all(plan["loss_gap_percent"] <= max_percent for max_percent, plan in plans.items())
