@@ -138,7 +138,7 @@ Each fixed or attempted bug has a file `bug-ID-*.md`, which also names the limit
 |A11|fixed|P103|`launch` fails under a directory whose name is not UTF-8|
 |A12|fixed|P58|Known: a recorded handshake allows guessing the secret offline, and a secret under 16 bytes only gives a warning|
 |A13|fixed|P26, P18|A worker without `--stage` that restarts before its data is mounted never retries, and never prints a data error. Files that a worker does not need hang or end its start, and a replay waits silently for deleted initial weights|
-|A14|open|B4, B8|Known: a lost fork origin stalls until the earlier run's data returns; a suspended launcher blocks its workers; `ChooseHosting` cycles until a guard ends it; a worker at 10% speed halved the goodput in 2 of 6 runs|
+|A14|partly fixed|B4, B8|Known: a lost fork origin stalls until the earlier run's data returns; a suspended launcher blocks its workers; `ChooseHosting` cycles until a guard ends it; a worker at 10% speed halved the goodput in 2 of 6 runs|
 |A15|fixed|B4, P63|A path-MTU black hole on one replica stops the run without limit, and one silent connection stops it for 30 s instead of 1.5|
 |A16|fixed|P60|A `--join` host name with one address per machine isolates every worker|
 |A17|partly fixed|P108, P110|The memory estimate omits a step's messages, so a worker with the documented memory crashes. `--memory-mib` is exceeded twofold without a warning|
