@@ -7,7 +7,7 @@
 **Cause.** A worker's event loop waited until the launcher had read its previous report, so that a run cannot outpace its faults.
 
 **Fix.** A worker waits only while the launcher is not suspended. Otherwise it keeps its newest commits for a later report, and
-the launcher reads the rest from the commit logs. Cost: scheduled faults start late.
+the launcher reads the rest from the commit logs. With a fault schedule, workers still wait: the first version let them outpace it.
 
 **Still open.** The launcher itself suspends a worker whose `speed` is below 1, which can therefore stay suspended with it.
 

@@ -161,6 +161,7 @@ Each fixed or attempted bug has a file `bug-ID-*.md`, which also names the limit
 |A70|open|B4, P112|A fork freezes a worker whose disk hangs|
 |A71|open|B4, P12|With 1 s per checkpoint read, a restarted fork alternates with its replay and commits nothing|
 |A72|fixed|B8|A machine whose network has recovered regains its roles a second later for each peer whose probe had timed out|
+|A73|open|B8|After two quick losses, a stage's only replica can be replaced by two new ones, which costs a transfer|
 |S1|fixed|P66|After a restart, a run that cannot commit never becomes overdue, so the manual's paging rule never fires. A worker that waits for its data reports health|
 |S2|fixed|P67, P68|A restart or a fork forgets the workers that are down: with a dead site, `farpipe_healthy` is 1. A dead worker also vanishes if a live one has the same private address|
 |S3|fixed|P65|Known: an emptied worker reports old commits in the phase `training`, and a standby shows as `catching_up`. `fork` lists running workers as absent|

@@ -61,7 +61,8 @@ LocalCluster::LocalCluster(const LaunchOptions& options, const FaultSchedule& sc
                                                .proxy_token = network_.proxy_token(),
                                                .restarts = options.restarts_workers,
                                                .pins_cores = pins_cores,
-                                               .nice_increment = nice_increment},
+                                               .nice_increment = nice_increment,
+                                               .has_fault_schedule = !schedule.faults.empty()},
                           static_cast<LocalWorker::Delegate&>(*this));
   }
 }

@@ -94,6 +94,9 @@ void LocalWorker::Start() {
   process_options.arguments.push_back(fmt::format("--fault-fd={}", fault_file_.get()));
   process_options.environment = {fmt::format("{}={}", kProxyTokenVariable, options_.proxy_token)};
   if (!config().isa.empty()) process_options.environment.push_back("FARPIPE_ISA=" + config().isa);
+  if (options_.has_fault_schedule) {
+    process_options.environment.push_back(fmt::format("{}=1", kFaultScheduleVariable));
+  }
   const pid_t pid = process->child.emplace(process_options).pid();
   process->limiter.emplace(pid, config().speed);
 

@@ -48,6 +48,7 @@ class LocalWorker {
     bool restarts = true;
     bool pins_cores = true;  // If enough cores are free when a process starts.
     int nice_increment = 0;
+    bool has_fault_schedule = false;
   };
 
   LocalWorker(asio::io_context& io_context, Options options, Delegate& delegate);

@@ -35,7 +35,7 @@ bool IsLauncherSuspended() {
 bool WaitUntilPipeIsEmpty(int descriptor) {
   int unread_bytes = 0;
   while (ioctl(descriptor, FIONREAD, &unread_bytes) == 0 && unread_bytes > 0) {
-    if (IsLauncherSuspended()) return false;
+    if (std::getenv(kFaultScheduleVariable) == nullptr && IsLauncherSuspended()) return false;
     std::this_thread::sleep_for(std::chrono::milliseconds(1));
   }
   return true;
