@@ -8,4 +8,4 @@
 
 **Fix.** Not attempted.
 
-**Test.** The last assertion of `test_a_worker_takes_on_a_stage_that_has_lost_its_spare`, which may fail.
+**Test.** `test_a_worker_takes_on_a_stage_that_has_lost_its_spare` showed it once. No directed test exists.

@@ -153,4 +153,3 @@ add noise. `test_pytorch_reference.py` is the test of the requirement that gradi
 | `test_adamw_trains_a_plain_llama_at_the_default_ratio`, `test_changing_the_ratio_keeps_the_loss_within_one_percent` (L5) | The reported ratio, which omitted validation, has a lower bound | The same quantity is computed from the summary's bytes. The ratio with validation is an expected failure in another test | A model's review: accepted, as strict |
 | `SafetyChecker`, `ListComponents` | One worker is faulty | `IsFaulty` covers all workers of the faulty machine, by a prefix of their names | A model's review: as strict while no healthy worker has that prefix |
 | `test_ratios_follow_the_loss_budget`, and `run_trainer` in `test_availability.py` | `plan` (83 CPU seconds before the last fixes, 91 after) and a `train` of 4,000 steps counted as hung after 180 s, which failed on loaded cores | After 720 s. Neither command runs with a fault, and the assertions and the cluster's timeouts are unchanged | A model's review: accepted. It also applies to the reference trainer of the test with the most validation microbatches |
-| `test_a_worker_takes_on_a_stage_that_has_lost_its_spare` | The first added worker still hosts the stage at the end. That failed once under load | That assertion is the expected failure of the open bug A73, so **the test is looser until it is fixed**. Some worker of stage 0 must host the stage | Not yet done |

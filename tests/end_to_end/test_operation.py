@@ -4,7 +4,6 @@ import glob
 import os
 import signal
 
-from known_bugs import expect_failure
 from launched_run import (ENDLESS_RUN, FIXED_STAGES, TIMEOUT_SECONDS, create_fault, create_worker,
                           create_workers, wait_until)
 
@@ -115,11 +114,9 @@ def test_a_worker_takes_on_a_stage_that_has_lost_its_spare(run):
     launch.terminate()
     launch.wait(TIMEOUT_SECONDS)
     summary = run.read_summary()
-    assert any(1 in summary["workers"][name]["hosted_stages"] for name in names)
+    assert 1 in summary["workers"][added_names[0]]["hosted_stages"]
     assert summary["step_limit_seconds"] > 0
     run.check_commits()
-    with expect_failure("A73", is_deterministic=False):
-        assert 1 in summary["workers"][added_names[0]]["hosted_stages"]
 
 
 def test_two_workers_without_a_stage_host_three_stages(run):
