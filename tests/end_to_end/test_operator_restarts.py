@@ -1,0 +1,68 @@
+"""Restarts after an operator has moved data or restored a backup, or after a disk's damage."""
+
+import shutil
+
+from fork_helpers import ALL_SNAPSHOTS, WorkerGroup, read_runs
+from known_bugs import expect_failure
+from launched_run import ENDLESS_RUN, check_success, create_workers, run_farpipe, wait_until
+
+
+def test_moved_data_does_not_repeat_an_earlier_fork(run):
+    group = WorkerGroup(run, {**ENDLESS_RUN, **ALL_SNAPSHOTS})
+    data_option = f'--set=data.train=["{run.directory}/train.bin"]'
+    first_fork = ["--fork-at", 5, "--set=training.steps=2000000"]
+    second_fork = ["--fork-at", 10, "--set=optimizer.learning_rate=0.005"]
+    for run_count, arguments in enumerate([[], first_fork], start=1):
+        group.start("s0a", 0, data_option, *arguments)
+        group.start("s1a", 1, *arguments)
+        group.wait_for_step("s0a", 6 * run_count, run_count)
+        check_success(group.query("stop", "s0a"))
+        group.wait_for_exit()
+    # s0a keeps its command line, and follows the second fork.
+    group.start("s0a", 0, data_option, *first_fork)
+    group.start("s1a", 1, *first_fork)
+    group.start("s0b", 0, *second_fork)
+    for name in group.processes:
+        group.wait_for_step(name, 20, run_count=3)
+
+    group.kill("s0a")
+    moved_path = shutil.copy(run.directory / "train.bin", run.directory / "moved.bin")
+    log_path = run.directory / "s0a.log"
+    log_path.write_text("")
+    group.start("s0a", 0, f'--set=data.train=["{moved_path}"]', *first_fork)
+    wait_until(lambda: "Joined run" in log_path.read_text()
+               or group.processes["s0a"].poll() is not None, "s0a joins or exits")
+    with expect_failure("F96", is_deterministic=False):
+        assert [record["fork_step"] for record in read_runs(group.get_directory("s0a"))] == [
+            0, 5, 10]
+
+
+def test_launch_refuses_a_backup_of_an_earlier_fork_over_its_directory(run):
+    run.configure(create_workers([1]), {"model.layers_per_stage": [1], "training.steps": 5,
+                                        "training.microbatches": 1})
+    first_fork = ["--fork-at", 5, "--set=training.steps=10"]
+    assert run.launch() == 0
+    assert run.launch(*first_fork) == 0
+    backup_directory = shutil.copytree(run.output_directory, run.directory / "backup")
+    # The backup has no file that replaces the commit log's second segment, from step 257.
+    assert run.launch("--fork-at", 5, "--set=training.steps=260") == 0
+    shutil.copytree(backup_directory, run.output_directory, dirs_exist_ok=True)
+
+    status = run_farpipe("status", run.output_directory)
+    run.launch(*first_fork)
+    with expect_failure("F97", is_deterministic=False):
+        assert "mixes two runs" in run.log_path.read_text(), status.stdout
+
+
+def test_launch_replays_a_damaged_final_step(run):
+    run.configure(create_workers([1, 1, 1]), {"training.steps": 8})
+    assert run.launch() == 0
+    for path in run.output_directory.glob("workers/*/checkpoints/step000000008-stage1-*"):
+        content = bytearray(path.read_bytes())
+        content[-100] ^= 1
+        path.write_bytes(content)
+
+    assert run.launch() == 0
+    result = run_farpipe("export", run.output_directory, "--output", run.directory / "export")
+    with expect_failure("M96", is_deterministic=False):
+        assert result.returncode == 0, result.stderr
