@@ -1,10 +1,11 @@
-"""Restarts after an operator has moved data or restored a backup, or after a disk's damage."""
+"""Restarts after moved data, a restored backup, damaged files or live forks."""
 
 import shutil
 
 from fork_helpers import ALL_SNAPSHOTS, WorkerGroup, read_runs
 from known_bugs import expect_failure
-from launched_run import ENDLESS_RUN, check_success, create_workers, run_farpipe, wait_until
+from launched_run import (ENDLESS_RUN, TIMEOUT_SECONDS, check_success, create_workers,
+                          run_farpipe, wait_until)
 
 
 def test_moved_data_does_not_repeat_an_earlier_fork(run):
@@ -66,3 +67,24 @@ def test_launch_replays_a_damaged_final_step(run):
     result = run_farpipe("export", run.output_directory, "--output", run.directory / "export")
     with expect_failure("M96", is_deterministic=False):
         assert result.returncode == 0, result.stderr
+
+
+def test_new_fork_options_are_not_taken_for_an_earlier_live_fork(run):
+    run.configure(create_workers([1, 1]),
+                  {**ENDLESS_RUN, **ALL_SNAPSHOTS, "model.layers_per_stage": [1, 1]})
+    launcher = run.start_launch()
+    run.wait_for_step(12, launcher)
+    for run_count, (step, rate) in enumerate([(10, 0.01), (5, 0.03)], start=2):
+        check_success(run_farpipe("fork", run.output_directory, "--fork-at", step,
+                                  f"--set=optimizer.learning_rate={rate}"))
+        wait_until(lambda: (run.output_directory / "forks.json").exists()
+                   and len(read_runs(run.output_directory)) == run_count, "the launcher follows")
+    check_success(run_farpipe("stop", run.output_directory))
+    assert launcher.wait(TIMEOUT_SECONDS) == 0
+
+    run.log_path.write_text("")
+    launcher = run.start_launch("--fork-at", 10, "--set=optimizer.learning_rate=0.01")
+    wait_until(lambda: "Starting" in run.log_path.read_text() or launcher.poll() is not None,
+               "the launcher starts or refuses")
+    with expect_failure("F98", is_deterministic=False):
+        assert launcher.poll() == 1 or len(read_runs(run.output_directory)) == 4
