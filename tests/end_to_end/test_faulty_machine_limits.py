@@ -186,3 +186,27 @@ def test_replacement_of_an_excluded_worker_keeps_the_rollback_advice(run, cluste
         "all leaders have reported")
     with expect_failure("H92", is_deterministic=False):
         assert "roll back" in json.dumps(status), (status["health"], status["alerts"])
+
+
+def test_worker_that_contradicts_the_commit_log_does_not_commit_alone(run, cluster):
+    cluster.configure(["s0a", "s0b", "s1a", "s1b"],
+                      {**ENDLESS_RUN, "runtime.rebalance_delay_ms": 0,
+                       "runtime.replay_delay_ms": 1000})
+    for name in ["s0a", "s1a"]:
+        cluster.start_worker(name)
+    assert cluster.wait_for_step("s0a", 3)
+    cluster.processes["s1a"].kill()
+    cluster.start_worker("s0b")
+    assert cluster.wait_for_step("s0b", 3)
+    cluster.processes["s0a"].kill()  # It has the only remaining copy of stage 1.
+    cluster.switch_path.touch()
+    cluster.start_worker("s1b", fault_name="update_rounding")
+    wait_until(lambda: "s1b and the commit log" in cluster.read_log("s1b")
+               or any(event.get("detail") == "s1b" for event in run.read_events("s0b", "exclude")),
+               "the replay of s1b has contradicted the commit log")
+    cluster.start_worker("s0a")
+    step_count = len(cluster.read_commits("s0a")) + 10
+    assert cluster.wait_for_step("s0a", step_count)
+    expected_digest = run.compute_reference_commits(step_count)[-1]["digest"]
+    with expect_failure("A91", is_deterministic=False):
+        assert cluster.read_commits("s0a")[step_count - 1]["digest"] == expected_digest
