@@ -1,0 +1,173 @@
+"""Repeats the runs of a history_load.py record with `farpipe train`, for the expected answers."""
+
+import json
+import re
+import shutil
+import signal
+import subprocess
+
+from history_cluster import (
+    GENERATE_ARGUMENTS,
+    describe_export,
+    list_checkpoints,
+    read_intact_commits,
+)
+from launched_run import BINARY, run_farpipe
+
+
+class ReferenceRecorder:
+    def __init__(self, load):
+        self.directory, self.config_path = load.directory, load.cluster.run.config_path
+        self.events, self.record_event = load.events, load.record_event
+
+    def list_observed_steps(self, runs):
+        """Returns, for each run's index, the greatest step that the reference must reach."""
+        last_steps = [1] * len(runs)
+        indexes = {run["run_id"]: index for index, run in enumerate(runs)}
+
+        def add_step(index, step):
+            if index is not None and index < len(runs):
+                last_steps[index] = max(last_steps[index], step)
+
+        for run in runs:
+            add_step(run["parent_index"], run["fork_step"])
+        for event in self.events:
+            if event["kind"] == "directory":
+                for index, commits in [
+                    *event["parent_commits"].items(),
+                    (max(len(event["runs"]) - 1, 0), event["commits"]),
+                ]:
+                    add_step(
+                        int(index) if str(index).isdigit() else None,
+                        commits[-1]["step"] if commits else 0,
+                    )
+            elif event.get("command") == "status" and event.get("reply", {}).get("last_computed"):
+                add_step(
+                    indexes.get(event["reply"]["run_id"]), event["reply"]["last_computed"]["step"]
+                )
+        return last_steps
+
+    def train_reference(self, output, arguments, last_step):
+        command = [
+            BINARY,
+            "train",
+            self.config_path,
+            "--output",
+            output,
+            "--threads",
+            1,
+            "--set",
+            "checkpoint.keep_last=1000",
+            "--set",
+            "checkpoint.commit_every=1",
+            *arguments,
+        ]
+        process = subprocess.Popen(
+            list(map(str, command)), stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
+        )
+        lines = []
+        for line in process.stdout:
+            lines.append(line)
+            if (match := re.match(r"step (\d+)/", line)) and int(match[1]) >= last_step:
+                process.send_signal(signal.SIGINT)
+                break
+        process.communicate()
+        return "".join(lines[-3:])
+
+    def record_reference(self):
+        directories = [event for event in self.events if event["kind"] == "directory"]
+        runs = max((event["runs"] for event in directories), key=len) or [
+            {"run_id": None, "parent_index": 0, "fork_step": 0}
+        ]
+        last_steps = self.list_observed_steps(runs)
+        root = self.directory / "reference"
+        fork_settings = {
+            str(event["settings"]["optimizer.learning_rate"]): event["settings"]
+            for event in self.events
+            if event.get("command") == "fork"
+        }
+        requests = [
+            event
+            for event in self.events
+            if event.get("command") in ("export", "evaluate", "generate") and event["status"] == 0
+        ]
+        settings = {}
+        try:
+            for index, run in enumerate(runs):
+                output, arguments = root / str(index), []
+                if index > 0:
+                    # P45: the requested settings of all forks apply, not the stored definition.
+                    rate = next(
+                        line.split(" = ")[1]
+                        for line in run["definition"]
+                        if line.startswith("optimizer.learning_rate ")
+                    )
+                    settings.update(fork_settings[rate])
+                    prefix = f"step{run['fork_step']:09}-"
+                    shutil.copytree(
+                        root / str(run["parent_index"]),
+                        output,
+                        ignore=lambda _, names: [
+                            name
+                            for name in names
+                            if name.endswith(".checkpoint") and not name.startswith(prefix)
+                        ],
+                    )
+                    arguments = ["--fork-at", run["fork_step"]]
+                    arguments += [
+                        text
+                        for key, value in settings.items()
+                        for text in ("--set", f"{key}={value}", "--revert", key)
+                    ]
+                message = self.train_reference(
+                    output, arguments, max(last_steps[index], run["fork_step"]) + 15
+                )
+                commits = {
+                    commit["step"]: commit
+                    for commit in read_intact_commits(output / "commits.jsonl")
+                }
+                results = {}
+                for request in requests:
+                    step = request["step"] or request["reply"]["step"]
+                    key = f"{request['command']} {step}"
+                    is_candidate = (
+                        request["command"] == "generate"
+                        or commits.get(step, {}).get("digest") == request["reply"]["digest"]
+                    )
+                    if (
+                        step > run["fork_step"]
+                        and step in commits
+                        and is_candidate
+                        and key not in results
+                    ):
+                        results[key] = self.query_reference(output, request["command"], step)
+                self.record_event(
+                    "reference",
+                    index=index,
+                    parent_index=run["parent_index"],
+                    fork_step=run["fork_step"],
+                    message=message,
+                    run_id=json.loads((output / "run.json").read_text())["run_id"],
+                    results=results,
+                    commits=[commit for step, commit in commits.items() if step > run["fork_step"]],
+                    states=[
+                        entry
+                        for entry in list_checkpoints(output / "state")
+                        if entry[0] > run["fork_step"]
+                    ],
+                )
+        finally:
+            shutil.rmtree(root, ignore_errors=True)
+
+    def query_reference(self, output, command, step):
+        arguments = {
+            "export": ["--output", self.directory / "export"],
+            "evaluate": ["--threads", 1],
+            "generate": GENERATE_ARGUMENTS,
+        }
+        result = run_farpipe(command, output, "--step", step, *arguments[command])
+        if result.returncode != 0:
+            return {"error": result.stderr}
+        if command == "export":
+            return describe_export(self.directory / "export")
+        return json.loads(result.stdout) if command == "evaluate" else result.stdout
