@@ -9,18 +9,15 @@ replaced with one as strict, except the progress timeout of the random seeds and
 
 ## Still looser
 
-| test | before | now | review |
+The last column is a model's work after 0.3.0. It only adds checks.
+
+| test | before | now | what was closed, and why the rest cannot be |
 | --- | --- | --- | --- |
-| The progress timeout of the random seeds (`Cluster::RunUntilStalled`, `WorkMeter`) | 0.1.0: 300 s for a commit. 0.2.0: each replayed step could restart them | 300 s, extended only while jobs that are new to their worker have filled 80% of the wait, and all but 300 s of it | Accepted. In seed 400005123 of 2976a41, the only worker must compute 10 steps of 34 s. Every stall fails at most 300 s after the last new job (`progress_timeout_test.cc`). But any one worker's job counts, also in another partition, and a job counts once on each worker, so a slow, busy run passes |
-| `wrong_bits_campaign.cc`, waiting for a commit | A healthy replica had to go on alone after it had disagreed with the faulty one | The same 600 s. A machine is added only if the faulty worker is down, no other can host the stage, the status asks for a replica, and the events show the survivor to be ambiguous (`DisputeRecord`). It must first commit nothing for 30 s, through a restart | Accepted: the old test was [wrong](disputes.md#why-a-lone-suspect-must-stall), since a faulty survivor has the same evidence. Only an audit in the disputed stage ends the ambiguity;
-seed 700000938 committed wrong bits after one in another. `DisputeTest` adds the machine without a
-        restart |
-    | `link_rate_test.cc` of 0.1.0,
-    deleted with its rate control | Utilization over 0.97 up to 2, 000 Mbit / s,
-    over 0.8 with jitter;
-a queue under 100 ms | `link_utilization_test.cc`, on whole workers: 0.97 up to 2,000 Mbit/s, and 0.88 with jitter, up to 200 ms | Partly restored. The queue is the kernel's, and is not tested. 2,000 Mbit/s is tested only with a configured rate |
-| `wrong_bits_campaign.cc`, `seed_runner.cc` | Three defects; no forks | Also wrong rounding and wrong sums, each of the five in a fifth of the faulty seeds. Every third one has a second campaign with forks | Accepted. Each old defect runs in 27% of the faulty seeds, second campaigns included, against 33%, so `make simulate` now runs 2,500 seeds instead of 2,000 |
-| `HistoryAuditor`, in `verify` and the simulator's checker | The deletion of a state that was not the committed one was a divergence | Not in a fork's logs, for steps up to its origin | Accepted. Those logs lack the parent's audit that discarded the state. Computing, saving or loading it is still a divergence, and the parent's logs are checked as before |
+| The progress timeout of the random seeds (`Cluster::RunUntilStalled`, `WorkMeter`) | 0.1.0: 300 s for a commit. 0.2.0: each replayed step could restart them | 300 s, extended only while new jobs have filled 80% of the wait, and all but 300 s of it | Closed: a job in another partition no longer counts, and a job counts on two workers, for its audit, instead of on each (`progress_timeout_test.cc`). The extension itself must stay. In seed 400005123 of 2976a41, the only worker had to compute 10 steps of 34 s, so no correct protocol commits within 300 s. Every stall fails at most 300 s after the last new job |
+| `wrong_bits_campaign.cc`, waiting for a commit | A healthy replica had to go on alone after it had disagreed with the faulty one | The same 600 s. A machine is added only if the faulty worker is down, no other can host the stage, the status asks for a replica, and the events show the survivor to be ambiguous (`DisputeRecord`). It must first commit nothing for 30 s, through a restart | Cannot be closed: the old test was [wrong](disputes.md#why-a-lone-suspect-must-stall). A faulty survivor has the same evidence as a healthy one, so a protocol that passes it also commits wrong bits. Only an audit in the disputed stage ends the ambiguity; seed 700000938 committed wrong bits after one in another. `DisputeTest` adds the machine without a restart |
+| `link_rate_test.cc` of 0.1.0, deleted with its rate control | Utilization over 0.97 up to 2,000 Mbit/s, over 0.8 with jitter; a queue under 100 ms | `link_utilization_test.cc`, on whole workers: 0.97 up to 2,000 Mbit/s, and 0.88 with jitter, up to 200 ms | Closed: 2,000 Mbit/s is now also tested without a configured rate. The queue's limit cannot be restored there. It tested farpipe's own pacing, which the kernel's congestion control replaced, and the simulator models neither that nor a bottleneck's buffer. No test bounds that queue |
+| `wrong_bits_campaign.cc`, `seed_runner.cc` | Three defects; no forks | Also wrong rounding and wrong sums, each of the five in a fifth of the faulty seeds. Every third one has a second campaign with forks | No gap remains. Each old defect runs in 27% of the faulty seeds, second campaigns included, against 33%. `make simulate` runs 2,500 seeds instead of 2,000, and 27% of 2,500 exceeds 33% of 2,000 |
+| `HistoryAuditor`, in `verify` and the simulator's checker | The deletion of a state that was not the committed one was a divergence | Not in a fork's logs, for steps up to its origin | Cannot be closed: a fork rightly deletes a state that its parent's audit discarded, and its logs lack that audit, so the old check rejects correct runs. A deleted state was computed, received or saved before, and those events are still divergences in the logs of the run in which they occurred |
 
 ## The loosenings of 0.2.0
 

@@ -61,6 +61,10 @@ def test_wrong_validation_pass_changes_no_commit(run):
                    "training.validation_microbatches": 16, **ENDLESS_RUN, **FIXED_STAGES})
     launcher = start_faulty_launch(run, "validation_rounding")
     wait_until(lambda: run.read_events("s1b", "update"), "s1b has applied an update")
+    (run.directory / "fault_switch").touch()
+    wait_until((run.directory / "corruptions").exists, "s1b has computed a wrong validation pass")
+    wait_until(lambda: any(event.get("detail") == "s1b" for name in ["s1a", "s1c"]
+                           for event in run.read_events(name, "exclude")), "s1b is excluded")
     commits, expected_commits = compute_commits_with_fault(run, launcher)
     assert commits == expected_commits
 

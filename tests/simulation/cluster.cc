@@ -28,9 +28,10 @@ Cluster::Cluster(Scenario scenario, const Oracle& oracle, uint64_t seed, TraceLe
   });
 }
 
-bool Cluster::RunUntilStalled(const std::function<bool()>& is_done, Duration timeout) {
+bool Cluster::RunUntilStalled(const std::function<bool()>& is_done, Duration timeout,
+                              const MachineList& machines) {
   const Time start_time = world_.queue.GetTime();
-  work_meter_.emplace();
+  work_meter_.emplace(machines);
   bool has_ended = RunUntil(is_done, timeout);
   while (!has_ended) {
     const Time now = world_.queue.GetTime();

@@ -22,8 +22,10 @@ class Cluster : public BasicCluster {
           TraceLevel trace_level = TraceLevel::kNone);
 
   // Like RunUntil, unless the computation itself does not fit in `timeout`. The wait goes on only
-  // while new jobs (see WorkMeter) have filled 80% of it, and all but `timeout` of it.
-  bool RunUntilStalled(const std::function<bool()>& is_done, Duration timeout);
+  // while new jobs of `machines` (see WorkMeter) have filled 80% of it, and all but `timeout` of
+  // it.
+  bool RunUntilStalled(const std::function<bool()>& is_done, Duration timeout,
+                       const MachineList& machines);
   // Throws Violation unless `step` is committed within `timeout`.
   void RunUntilCommit(Step step, Duration timeout = 600s);
 

@@ -249,7 +249,7 @@ class FaultCampaign {
                   return cluster_.checker().GetLogEnd(*member) >= step;
                 }));
       };
-      if (cluster_.RunUntilStalled(has_advanced, kProgressTimeout)) continue;
+      if (cluster_.RunUntilStalled(has_advanced, kProgressTimeout, component)) continue;
       throw Violation("{} can reach a replica of every stage, but step {} is not committed there",
                       component.front()->worker.name, step);
     }
@@ -271,7 +271,7 @@ class FaultCampaign {
                return run.checker->GetLogEnd(*member) >= step;
              });
     };
-    if (cluster_.RunUntilStalled(has_advanced, kProgressTimeout)) return;
+    if (cluster_.RunUntilStalled(has_advanced, kProgressTimeout, component)) return;
     throw Violation("{} can reach a replica of every stage, but step {} of run {} is not committed",
                     component.front()->worker.name, step, run_index);
   }
@@ -308,7 +308,9 @@ class FaultCampaign {
     const Time repair_time = world_.queue.GetTime();
     while (!IsCommitted(final_step_)) {
       const Step step = cluster_.checker().GetCommitStep() + 1;
-      if (cluster_.RunUntilStalled([&] { return IsCommitted(step); }, kProgressTimeout)) continue;
+      const auto has_advanced = [&] { return IsCommitted(step); };
+      if (cluster_.RunUntilStalled(has_advanced, kProgressTimeout, cluster_.ListMachines()))
+        continue;
       throw Violation("every fault is repaired, but step {} is not committed", step);
     }
     const auto is_running = [](const Machine& machine) { return !machine.outcome; };

@@ -101,7 +101,7 @@ INSTANTIATE_TEST_SUITE_P(Links, LinkUtilizationTest,
 
 INSTANTIATE_TEST_SUITE_P(FastLinks, LinkUtilizationTest,
                          testing::Combine(testing::Values(2000), testing::Values(2, 200),
-                                          testing::Values(true)));
+                                          testing::Bool()));
 
 INSTANTIATE_TEST_SUITE_P(Links, JitterTest,
                          testing::Combine(testing::Values(3, 12.5, 200),

@@ -24,7 +24,7 @@ class ProgressTimeoutTest : public testing::Test {
   double WaitForCommit(bool expects_commit) {
     cluster_.StartAllWorkers();
     EXPECT_EQ(cluster_.RunUntilStalled([&] { return cluster_.checker().GetCommitStep() > Step(0); },
-                                       300s),
+                                       300s, measured_machines_),
               expects_commit);
     return ConvertToSeconds(cluster_.world().queue.GetTime());
   }
@@ -32,6 +32,7 @@ class ProgressTimeoutTest : public testing::Test {
   const Oracle oracle_ = ComputeFenmarkOracle(1, 20, 1);
   Cluster cluster_{CreateScenario(oracle_), oracle_, 1};
   Machine& machine_ = cluster_.GetMachine("a");
+  MachineList measured_machines_{&machine_};
 };
 
 TEST_F(ProgressTimeoutTest, AllowsAStepWhoseTasksExceedTheTimeout) {
@@ -51,6 +52,23 @@ TEST_F(ProgressTimeoutTest, GivesNoTimeForRepeatedTasks) {
     });
   }
   EXPECT_EQ(WaitForCommit(false), 300);
+}
+
+TEST_F(ProgressTimeoutTest, GivesNoTimeForTheTasksOfAnotherComponent) {
+  measured_machines_.clear();
+  EXPECT_EQ(WaitForCommit(false), 300);
+}
+
+TEST_F(ProgressTimeoutTest, CountsAJobOnTwoWorkersAtMost) {
+  for (const char* name : {"b", "c"})
+    measured_machines_.push_back(&cluster_.AddMachine({name, 0, "east"}));
+  WorkMeter meter(measured_machines_);
+  Time now{};
+  for (const Machine* machine : measured_machines_) {
+    meter.OnJobStarted(*machine, {.name = "backward", .step = Step(1)}, now, 7s);
+    now += 7s;
+  }
+  EXPECT_EQ(meter.GetDuration(now), 14s);
 }
 
 }  // namespace
