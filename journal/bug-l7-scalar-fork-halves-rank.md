@@ -9,4 +9,16 @@
 **Fix.** The scalar quantizer does too, down to 2 bits. A fork whose ranks depend on that stores `fork_lowers_scalar_bits`,
 so stored forks keep their layout.
 
+**What remains.** The manual promises a loss within 1% after a doubled ratio (D4), which a model's measurement does not confirm. The parent has width 128 and
+4 stages, trains on the bytes of Python's standard library, and forks at step 100. Each cell is one seed's validation loss against the parent's. No fix was attempted.
+
+| fork | 4,096 tokens per step, after 60 steps | 16,384, after 30 |
+| --- | --- | --- |
+| 8x to 4x, the defaults or `scalar` | -0.1% | |
+| 8x to 16x, the defaults | +1.8% | +1.8% |
+| 8x to 16x, `high_rank = false` as in 0.3.0 | | +0.7% |
+| 8x to 16x, `scalar` | +4.7% | +2.6% |
+
+`test_doubling_the_ratio_keeps_the_loss_within_one_percent` is expected to fail.
+
 **Test.** `test_fork_that_doubles_the_scalar_ratio_keeps_the_rank` and `test_stored_fork_replays_from_its_origin`.

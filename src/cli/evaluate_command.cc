@@ -113,8 +113,7 @@ void RunEvaluate(const EvaluateOptions& options) {
 
 void AddEvaluateCommand(CLI::App& app) {
   const auto options = std::make_shared<EvaluateOptions>();
-  CLI::App* command =
-      app.add_subcommand("evaluate", "Prints a commit's loss, through its boundaries, as JSON");
+  CLI::App* command = app.add_subcommand("evaluate", "Prints a commit's validation loss as JSON");
   command->footer("Example:\n  farpipe evaluate runs/main --step 100 --data 'other/val_*.bin'");
   AddModelOptions(*command, options->model);
   command

@@ -119,7 +119,7 @@ void AddPlanCommand(CLI::App& app) {
   CLI::Option* max_loss_gap =
       command
           .add_option("--max-loss-gap", options->max_loss_gap_percent,
-                      "Proposes ratios whose measured cost in loss is at most this many percent")
+                      "Proposes ratios whose estimated cost in loss is at most this many percent")
           ->check(CLI::Range(0.0, 100.0))
           ->excludes(max_ratio);
   CLI::Option* predict_only =

@@ -31,7 +31,8 @@ void AddStopCommand(CLI::App& app) {
   CLI::App& command = *app.add_subcommand(
       "stop", "Saves the steps computed so far, and ends every reachable worker");
   command.footer(
-      "Starting the workers again resumes the run. A second `stop` does not wait for the save.\n\n"
+      "Starting the workers again resumes the run. Nothing is saved if the run is stalled, if the "
+      "save takes longer than four steps plus two minutes, or after a second `stop`.\n\n"
       "Examples:\n  farpipe stop runs/fenmark\n"
       "  farpipe stop 198.51.100.1:7400 --secret-file secret");
   const auto options = std::make_shared<TargetOptions>();

@@ -88,7 +88,7 @@ def test_export_refuses_a_step_older_than_the_commit_log(directory, commits, tmp
     check_success(run_farpipe("export", stale, current, "--step", 35, "--output", output_directory))
 
 
-def test_generate_depends_only_on_its_arguments(directory, commits):
+def test_generate_depends_only_on_its_arguments(directory, commits, monkeypatch):
     prompt = "// \u4f60\u597d {} %s"
 
     def generate(*arguments):
@@ -100,6 +100,8 @@ def test_generate_depends_only_on_its_arguments(directory, commits):
     assert generate("--threads", 3) == text
     assert generate("--seed", 2) != text
     assert generate("--top-k", 1) == generate("--temperature", 0)
+    monkeypatch.setenv("FARPIPE_ISA", "avx2")
+    assert generate() == text
 
 
 @pytest.mark.parametrize("precision", ["bf16", "int8"])
