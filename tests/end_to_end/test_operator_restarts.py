@@ -1,8 +1,9 @@
-"""Restarts after moved data, a restored backup, damaged files or live forks."""
+"""Operator commands after moved data, a restored backup, damaged files or forks."""
 
 import shutil
 
-from fork_helpers import ALL_SNAPSHOTS, WorkerGroup, read_runs
+from disk_faults import DiskFaults
+from fork_helpers import ALL_SNAPSHOTS, WorkerGroup, read_commits, read_runs, train
 from known_bugs import expect_failure
 from launched_run import (ENDLESS_RUN, TIMEOUT_SECONDS, check_success, create_workers,
                           run_farpipe, wait_until)
@@ -88,3 +89,29 @@ def test_new_fork_options_are_not_taken_for_an_earlier_live_fork(run):
                "the launcher starts or refuses")
     with expect_failure("F98", is_deterministic=False):
         assert launcher.poll() == 1 or len(read_runs(run.output_directory)) == 4
+
+
+def test_verify_with_slow_reads_accepts_a_running_trainer(run):
+    run.configure([], {**ENDLESS_RUN, "training.microbatches": 1,
+                       "checkpoint.snapshot_every": 100000})
+    directory = run.directory / "train"
+    run.start_process(["train", run.config_path, "--output", directory, "--threads", 1],
+                      run.directory / "train.log")
+    wait_until(lambda: len(read_commits(directory)) >= 3, "step 3 is committed")
+    disk_faults = DiskFaults(run.directory)
+    disk_faults.set_rules("read .checkpoint delay 1000")
+    with disk_faults.patch_environment():
+        result = run_farpipe("verify", directory)
+    with expect_failure("M97", is_deterministic=False):
+        assert result.returncode == 0, result.stdout
+
+
+def test_pin_in_a_parent_directory_survives_its_removal(run):
+    run.configure([], {"training.steps": 20})
+    check_success(train(run))
+    check_success(train(run, fork_step=5, settings={"training.steps": 8}))
+    state_directory = run.directory / "train" / "state"
+    pin_result = run_farpipe("pin", state_directory / "parents" / "0", "--step", 15)
+    shutil.rmtree(state_directory / "parents")
+    with expect_failure("M98", is_deterministic=False):
+        assert pin_result.returncode == 1 or any(state_directory.rglob("step000000015-*"))

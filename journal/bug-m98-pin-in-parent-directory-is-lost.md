@@ -1,0 +1,13 @@
+# M98: A pin in `parents/N` is confirmed, and lost with `parents/`
+
+**Found by** an independent model's test.
+
+**How it showed.** `pin` refused an abandoned step with "name a directory that stores it". `pin STATE/parents/0 --step 40` then printed
+"pinned" and exited 0. Removing `parents/`, which the manual says deletes nothing pinned, deleted every copy of the step.
+
+**Cause.** `FindStateDirectories` takes `parents/N` for a state directory, and the pin is written inside it. Only a later switch reads those
+pins, so the step is neither linked into `pinned/N` nor mirrored.
+
+**Fix.** None.
+
+**Test.** `test_pin_in_a_parent_directory_survives_its_removal`.
