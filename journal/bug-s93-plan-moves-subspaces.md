@@ -1,0 +1,11 @@
+# S93: `plan` moves the boundaries of a subspace export
+
+**Found by** an independent model's test.
+
+**How it showed.** For a run that starts from a subspace export with `[1, 2]` layers, `plan --max-loss-gap 3` proposes `[2, 1]` and estimates a loss gap of 0.2%. The validation loss of the proposed run starts at 3.59 instead of 2.83, and is still 3.22 after 1,000 steps. Neither `plan` nor the run gives a notice.
+
+**Cause.** The placement search always divides the layers anew. Neither it nor `EstimateLossGapPercent` knows after which layers the projectors were trained, although the export's `config.json` has `next_layer`.
+
+**Fix.** None.
+
+**Test.** `test_proposal_keeps_the_loss_or_reports_the_gap`, which is expected to fail.
