@@ -202,6 +202,14 @@ Hosting Coordinator::UpdateHosting(Snapshot& snapshot, Step agreed_step) {
                            hostings_[worker_info.name].planned_speed);
   }
   AddResumedStages(snapshot.cluster, snapshot.hosted, previous);
+  ++round_count_;
+  for (size_t worker = 0; worker < previous.size(); ++worker) {
+    std::map<int, int64_t>& rounds = hostings_.at(snapshot.workers[worker]->name).start_rounds;
+    std::erase_if(rounds,
+                  [&](const auto& entry) { return !previous[worker].contains(entry.first); });
+    for (const int stage : previous[worker]) rounds.try_emplace(stage, round_count_);
+    snapshot.cluster.workers[worker].start_rounds = rounds;
+  }
   planned_work_.resize(snapshot.cluster.stages.size());
   for (size_t stage = 0; stage < planned_work_.size(); ++stage) {
     snapshot.cluster.has_large_change |=

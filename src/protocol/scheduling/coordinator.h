@@ -39,7 +39,8 @@ class Coordinator {
     double measured_speed = 0;
     double planned_speed = 0;  // See ClusterModel::has_large_change.
     std::set<int> stages;
-    std::map<int, Time> surplus_times;  // Since when the solver has not needed each.
+    std::map<int, int64_t> start_rounds;  // See WorkerModel::start_rounds.
+    std::map<int, Time> surplus_times;    // Since when the solver has not needed each.
     Time publication_end_time = Time::min();
   };
 
@@ -61,6 +62,7 @@ class Coordinator {
   const Duration start_delay_;
   Time next_time_ = Time::min();
   size_t worker_count_ = 0;
+  int64_t round_count_ = 0;
   std::map<WorkerName, WorkerHosting> hostings_;
   HostingCycleGuard cycle_guard_;
   std::vector<double> planned_work_;  // By stage; see ClusterModel::has_large_change.

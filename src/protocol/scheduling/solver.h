@@ -3,7 +3,9 @@
 // Decides which worker hosts which stage, and how many microbatches of each it computes. Pure
 // functions, which the coordinator calls with measurements and `farpipe plan` with estimates.
 
+#include <cstdint>
 #include <limits>
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -25,6 +27,8 @@ struct WorkerModel {
   std::optional<int> home_stage;  // Always hosted. Without one, the worker is unassigned.
   bool has_data = true;           // Stage 0 needs the data.
   int max_stage_count = std::numeric_limits<int>::max();
+  // By hosted stage: the coordinator's round that added it. It is absent for a new replica.
+  std::map<int, int64_t> start_rounds;
 };
 
 struct ClusterModel {
@@ -46,7 +50,8 @@ using MicrobatchCounts = std::vector<std::vector<int>>;
 // Returns `current` with the fewest changes such that, as far as memory and data allow:
 // - every stage that has no worker of its own is on two unassigned workers, in two sites;
 // - a worker hosts a further stage only if that pays. Unless `allows_secondary_stages`, a worker
-//   with a home stage hosts no other.
+//   with a home stage hosts no other;
+// - the guests that give a stage its minimum of hosts are its oldest, whatever their speeds.
 // The result is a fixed point: with the same `cluster`, a second call changes nothing.
 Hosting ChooseHosting(const ClusterModel& cluster, const Hosting& current,
                       bool allows_secondary_stages);

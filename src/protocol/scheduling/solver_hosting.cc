@@ -48,6 +48,9 @@ class SiteHosting {
   // Returns the stage of `worker` with the most hosts, if it has more than `min_host_count` or than
   // its own minimum.
   std::optional<int> FindSurplusStage(size_t worker, int min_host_count) const;
+  // Whether `worker` is a guest of `stage`, which has less than its minimum of hosts without this
+  // guest and the newer ones.
+  bool IsRequiredGuest(size_t worker, int stage) const;
   void SetHosted(size_t worker, int stage, bool is_hosted);
   // A worker that is full gives up a stage that keeps `min_host_count` hosts.
   bool AddHost(int stage, int min_host_count);
@@ -102,6 +105,20 @@ std::optional<int> SiteHosting::FindSurplusStage(size_t worker, int min_host_cou
     }
   }
   return surplus;
+}
+
+bool SiteHosting::IsRequiredGuest(size_t worker, int stage) const {
+  const auto is_guest = [&](size_t host) {
+    return cluster_.workers[host].home_stage.value_or(stage) != stage;
+  };
+  if (!is_guest(worker) || !cluster_.workers[worker].start_rounds.contains(stage)) return false;
+  const std::pair rank(cluster_.workers[worker].start_rounds.at(stage), worker);
+  const auto is_preferred_host = [&](size_t host) {
+    if (!hosting_[host].contains(stage)) return false;
+    const std::map<int, int64_t>& rounds = cluster_.workers[host].start_rounds;
+    return !is_guest(host) || (rounds.contains(stage) && std::pair(rounds.at(stage), host) < rank);
+  };
+  return std::ranges::count_if(workers_, is_preferred_host) < stages_.min_host_counts.at(stage);
 }
 
 void SiteHosting::SetHosted(size_t worker, int stage, bool is_hosted) {
@@ -231,6 +248,7 @@ void SiteHosting::AddReplicas(double deadline_seconds) {
 }
 
 // The order does not depend on the speeds, so their noise does not change which replica is surplus.
+// A required guest stays, or else each replica that is added for speed could replace it.
 void SiteHosting::RemoveReplicas(double deadline_seconds) {
   std::vector<size_t> workers = workers_;
   std::stable_sort(workers.begin(), workers.end(), [&](size_t left, size_t right) {
@@ -239,7 +257,8 @@ void SiteHosting::RemoveReplicas(double deadline_seconds) {
   for (const size_t worker : workers) {
     for (const int stage : std::set(hosting_[worker])) {
       if (hosting_[worker].size() == 1 || stage == cluster_.workers[worker].home_stage ||
-          host_counts_[stage] <= stages_.min_host_counts.at(stage)) {
+          host_counts_[stage] <= stages_.min_host_counts.at(stage) ||
+          IsRequiredGuest(worker, stage)) {
         continue;
       }
       SetHosted(worker, stage, false);
