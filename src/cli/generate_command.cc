@@ -4,6 +4,8 @@
 #include "cli/commands.h"
 #include "cli/config_options.h"
 #include "cli/model_options.h"
+#include "data/json_tokenizer.h"
+#include "data/tokenizer_export.h"
 #include "inference/generate.h"
 
 namespace farpipe {
@@ -21,7 +23,10 @@ void RunGenerate(const GenerateOptions& options) {
   const StoredModel stored = options.model.LoadModel();
   const std::optional<TokenizerFile> file = stored.SelectTokenizer(options.tokenizer_path);
   if (!file) throw Error("the tokenizer of this run is not recorded; pass --tokenizer");
-  const std::unique_ptr<Tokenizer> tokenizer = LoadTokenizer(*file);
+  const std::optional<std::string> rules =
+      FindExportRulesForPrompt(*file, GetTokenizerUse(stored.step.definition), options.prompt);
+  const std::unique_ptr<Tokenizer> tokenizer =
+      rules ? LoadParsingTokenizer(*file, *rules) : LoadTokenizer(*file);
   ThreadPool pool(options.thread_count);
   LanguageModel model(CollectModelTensors(stored.step), pool);
   GenerateText(model, *tokenizer, options.prompt, options.sampling, pool,

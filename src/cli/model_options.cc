@@ -3,6 +3,7 @@
 #include <CLI/CLI.hpp>
 
 #include "base/permissions.h"
+#include "data/added_tokens.h"
 #include "data/tokenizer_merge.h"
 #include "data/tokenizer_record.h"
 #include "data/vocabulary.h"
@@ -126,10 +127,16 @@ std::optional<TokenizerFile> StoredModel::SelectTokenizer(const std::string& giv
   // A fork may have added chats with the checkpoint's tokenizer.json to data of another file.
   if (recorded && recorded->ParsesSpecialTokens() &&
       recorded->source_files.contains(kTokenizerJsonFileName)) {
-    recorded->content = recorded->source_files.at(kTokenizerJsonFileName);
+    const std::string& source = recorded->source_files.at(kTokenizerJsonFileName);
+    recorded->content = MergeAddedTokens(source, *recorded);
+    // Up to release 0.3.0, the model may have no embeddings for the added tokens of the settings.
+    if (Vocabulary(*recorded).GetSize() > step.definition.model.vocab_size) {
+      recorded->content = source;
+    }
   }
   if (given_path.empty()) return recorded;
   TokenizerFile given = ReadTokenizerFile(given_path);
+  RestorePreparedContent(tokenizer.FindDigest(), given);
   if (tokenizer.DiffersFrom({.file = given})) {
     throw Error("{} is not the tokenizer of this run{}", given_path,
                 tokenizer.file ? ", which is " + tokenizer.file->name : "'s data");

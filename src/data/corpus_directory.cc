@@ -85,8 +85,9 @@ void CorpusReplacement::CommitCorpus() {
 void CorpusReplacement::InstallCommittedCorpus() {
   if (fs::exists(directory_ / kCommittedName)) {
     locked_directory_.SyncContent();
+    const bool is_json = fs::exists(directory_ / kCommittedName / kTokenizerJsonFileName);
     for (const fs::path& path : ListCorpusFiles(directory_)) {
-      if (!IsHuggingFaceFile(path)) fs::remove_all(path);
+      if (is_json || !IsHuggingFaceFile(path)) fs::remove_all(path);
     }
     locked_directory_.SyncContent();
     fs::rename(directory_ / kCommittedName, directory_ / kInstallingName);

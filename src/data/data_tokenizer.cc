@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "data/added_tokens.h"
 #include "data/document_tokens.h"
 #include "data/tokenizer_merge.h"
 
@@ -16,6 +17,17 @@ std::optional<TokenizerFile> ReadCheckpointTokenizer(const std::filesystem::path
   for (const char* name : {kSentencePieceFileName, kTokenizerJsonFileName}) {
     if (files.contains(name) && (!file || ComputeDigest(AsBytes(files.at(name))) == data_digest)) {
       file = ReadStoredTokenizerFile(directory / name);
+    }
+  }
+  if (file && files.contains(kTokenizerJsonFileName) &&
+      file->ComputeContentDigest() != data_digest) {
+    TokenizerFile extended{.name = directory / kTokenizerJsonFileName,
+                           .content = files.at(kTokenizerJsonFileName),
+                           .source_files = files};
+    RestorePreparedContent(data_digest, extended);
+    if (extended.ComputeContentDigest() == data_digest) {
+      file = ReadStoredTokenizerFile(extended.name);
+      file->content = std::move(extended.content);
     }
   }
   return file;

@@ -216,6 +216,7 @@ Dataset Dataset::Open(const DataSources& sources, const SamplingSettings& settin
       }
       CheckFilesAreDistinct(validation.shards(), "data.validation");
       CheckCorporaAgree(shards);
+      CheckRunAddedTokens(sources.record_directory, tokenizer);
       CheckValidationIsNoCopy(std::span(shards).first(train_shard_count), validation.shards());
     }
   } catch (const Error& error) {

@@ -22,7 +22,7 @@ int32_t FindStartId(const TokenizerFile& file, const Vocabulary& vocabulary) {
   const Json rules =
       file.IsJson() ? Json::parse(file.content) : ParseSourceFile(file, kTokenizerJsonFileName);
   if (const int32_t id = FindPrependedId(rules.value("post_processor", Json())); id >= 0) return id;
-  const Json config = ParseTokenizerConfig(file);
+  const Json config = ParseEffectiveConfig(file);
   const bool is_llama_default =
       rules.empty() && config.value("tokenizer_class", "").starts_with("Llama");
   if (config.value("add_bos_token", Json(is_llama_default)) != true) return -1;
@@ -35,7 +35,7 @@ int32_t FindEndId(const TokenizerFile& file, const Vocabulary& vocabulary) {
   for (const Json& id : ParseSourceFile(file, kModelConfigFileName).value("eos_token_id", Json())) {
     if (vocabulary.IsAdded(id)) return id;
   }
-  const std::string token = ReadSpecialToken(ParseTokenizerConfig(file), "eos_token");
+  const std::string token = ReadSpecialToken(ParseEffectiveConfig(file), "eos_token");
   if (file.IsJson()) return token.empty() ? -1 : FindRequiredId(file, vocabulary, token);
   // The settings may name an added token, which only their tokenizer.json has.
   if (const int32_t id = vocabulary.FindId(token); id >= 0) return id;
@@ -91,8 +91,16 @@ Json ParseTokenizerConfig(const TokenizerFile& file) {
              : Json::parse(file.config);
 }
 
+Json ParseEffectiveConfig(const TokenizerFile& file) {
+  Json config = ParseTokenizerConfig(file);
+  if (!config.contains("added_tokens_decoder")) {
+    config.update(ParseSourceFile(file, kSpecialTokensMapFileName));
+  }
+  return config;
+}
+
 std::set<std::string> ListSpecialTokens(const TokenizerFile& file) try {
-  const Json config = ParseTokenizerConfig(file);
+  const Json config = ParseEffectiveConfig(file);
   std::set<std::string> tokens;
   for (const char* key : {"bos_token", "eos_token", "pad_token"}) {
     tokens.insert(ReadSpecialToken(config, key));

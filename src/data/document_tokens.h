@@ -8,6 +8,8 @@
 
 namespace farpipe {
 
+inline constexpr const char* kSpecialTokensMapFileName = "special_tokens_map.json";
+
 // Tokens that the user names, by their text. An empty start token stands for none.
 struct GivenDocumentTokens {
   std::optional<std::string> start_token;
@@ -44,6 +46,8 @@ std::set<std::string> ListSpecialTokens(const TokenizerFile& file);
 // absent file gives an empty object.
 nlohmann::json ParseSourceFile(const TokenizerFile& file, const char* name);
 nlohmann::json ParseTokenizerConfig(const TokenizerFile& file);
+// The same with the values of special_tokens_map.json, where transformers prefers those.
+nlohmann::json ParseEffectiveConfig(const TokenizerFile& file);
 std::string ReadSpecialToken(const nlohmann::json& config, const char* key);
 // Returns the token that the post-processor of a tokenizer.json puts before a text, or -1.
 int32_t FindPrependedId(const nlohmann::json& processor);

@@ -23,7 +23,8 @@ std::string_view SelectContext(const TokenizerInput& input) {
 
 class JsonTokenizer : public Tokenizer {
  public:
-  explicit JsonTokenizer(TokenizerFile file) : file_(std::move(file)) {
+  JsonTokenizer(TokenizerFile file, std::optional<std::string> parsing_rules)
+      : file_(std::move(file)), parsing_rules_(std::move(parsing_rules)) {
     auto client = std::make_unique<PythonClient>();
     vocab_size_ = std::stoi(LoadInClient(*client).at(0));
     clients_.ReturnObject(std::move(client));
@@ -65,10 +66,10 @@ class JsonTokenizer : public Tokenizer {
 
  private:
   std::vector<std::string> LoadInClient(PythonClient& client) const {
-    const bool parses_special_tokens =
-        file_.document_tokens && file_.document_tokens->parses_special_tokens;
+    const bool parses_special_tokens = parsing_rules_ || file_.ParsesSpecialTokens();
     return client.CallFunction("load_tokenizer",
-                               {file_.content, parses_special_tokens ? "token" : "text"},
+                               {parsing_rules_ ? *parsing_rules_ : file_.content,
+                                parses_special_tokens ? "token" : "text"},
                                "load " + file_.name);
   }
 
@@ -86,6 +87,7 @@ class JsonTokenizer : public Tokenizer {
   }
 
   TokenizerFile file_;
+  std::optional<std::string> parsing_rules_;
   int vocab_size_ = 0;
   mutable ObjectPool<PythonClient> clients_;
 };
@@ -93,7 +95,11 @@ class JsonTokenizer : public Tokenizer {
 }  // namespace
 
 std::unique_ptr<Tokenizer> LoadJsonTokenizer(TokenizerFile file) {
-  return std::make_unique<JsonTokenizer>(std::move(file));
+  return std::make_unique<JsonTokenizer>(std::move(file), std::nullopt);
+}
+
+std::unique_ptr<Tokenizer> LoadParsingTokenizer(TokenizerFile file, std::string rules) {
+  return std::make_unique<JsonTokenizer>(std::move(file), std::move(rules));
 }
 
 }  // namespace farpipe

@@ -1,10 +1,12 @@
 #include "data/prepare.h"
 
+#include <algorithm>
 #include <future>
 #include <utility>
 
 #include "base/error.h"
 #include "base/permissions.h"
+#include "data/added_tokens.h"
 #include "data/characters.h"
 #include "data/corpus_directory.h"
 #include "data/corpus_writer.h"
@@ -179,6 +181,33 @@ void CheckNothingIsReplaced(const PrepareOptions& options, const Tokenizer* toke
   }
 }
 
+// Whether `directory` holds weights, or the settings of a tokenizer without a corpus.
+bool IsCheckpointDirectory(const fs::path& directory) {
+  return std::ranges::any_of(
+             fs::directory_iterator(directory),
+             [](const fs::path& path) { return path.extension() == ".safetensors"; }) ||
+         (fs::exists(directory / kTokenizerConfigFileName) &&
+          !fs::exists(directory / kDocumentTokensFileName) &&
+          !fs::exists(directory / "train_000000.bin"));
+}
+
+// Throws Error if a corpus with the tokenizer `file` would remove or change that of a checkpoint.
+void CheckCheckpointIsKept(const fs::path& directory, const TokenizerFile& file) {
+  if (!IsCheckpointDirectory(directory)) return;
+  FileContents contents = {{kSentencePieceFileName, file.IsJson() ? "" : file.content}};
+  if (file.IsJson()) {
+    contents[kTokenizerJsonFileName] = file.content;
+    contents[kTokenizerConfigFileName] = file.config;
+  }
+  const FileContents existing_files = ReadSourceFiles(directory);
+  for (const auto& [name, content] : contents) {
+    if (!existing_files.contains(name) || existing_files.at(name) == content) continue;
+    throw Error(
+        "the corpus would replace {}, which belongs to a checkpoint; choose another --output",
+        (directory / name).string());
+  }
+}
+
 // Returns null if a tokenizer is to be trained.
 std::unique_ptr<Tokenizer> LoadGivenTokenizer(const PrepareOptions& options) {
   TokenizerFile file;
@@ -189,6 +218,8 @@ std::unique_ptr<Tokenizer> LoadGivenTokenizer(const PrepareOptions& options) {
         "never recognizes a special token in a text");
   }
   if (options.tokenizer_path.empty()) return nullptr;
+  // The tokenizer of a corpus keeps its digest, so that further data can be mixed with that corpus.
+  if (file.IsJson() && !file.document_tokens) file.content = MergeAddedTokens(file.content, file);
   const DocumentTokens tokens = SelectDocumentTokens(file, options.document_tokens);
   if (file.IsJson() && tokens.end_id < 0) {
     throw Error(
@@ -264,6 +295,8 @@ PrepareResult PrepareCorpus(const PrepareOptions& options,
   CorpusReplacement replacement(options.output_directory, denied_modes);
   // The tokenizer may be that of the corpus whose interrupted replacement has just been completed.
   std::unique_ptr<Tokenizer> tokenizer = LoadGivenTokenizer(options);
+  CheckCheckpointIsKept(options.output_directory,
+                        tokenizer ? tokenizer->GetFile() : TokenizerFile());
   if (!options.overwrite) CheckNothingIsReplaced(options, tokenizer.get());
   ReadOptions reading = options.reading;
   if (!tokenizer) {

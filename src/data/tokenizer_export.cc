@@ -11,6 +11,7 @@
 
 #include "base/error.h"
 #include "base/text_file.h"
+#include "data/added_tokens.h"
 #include "data/document_tokens.h"
 #include "data/sentencepiece_model.h"
 #include "data/tokenizer_merge.h"
@@ -220,9 +221,7 @@ class TokenizerExporter {
         tokens_(SelectDocumentTokens(file)),
         generation_(SelectGenerationTokens(file, options.use)),
         files_(file.source_files),
-        config_(ParseTokenizerConfig(file)) {}
-
-  Json WriteFiles(const std::filesystem::path& directory) {
+        config_(ParseTokenizerConfig(file)) {
     if (file_.IsJson()) {
       AdoptJsonRules();
     } else {
@@ -230,6 +229,23 @@ class TokenizerExporter {
     }
     SetDocumentTokens();
     SetSpecialTokenParsing();
+  }
+
+  std::optional<std::string> FindRulesForPrompt(std::string_view prompt) const {
+    if (rules_.is_null() || config_.value("split_special_tokens", Json()) == true) {
+      return std::nullopt;
+    }
+    std::string content = MergeAddedTokens(rules_.dump(), file_);
+    for (const Json& token : Json::parse(content).value("added_tokens", Json())) {
+      if (token.value("special", true) &&
+          prompt.find(token.at("content").get<std::string>()) != std::string_view::npos) {
+        return content;
+      }
+    }
+    return std::nullopt;
+  }
+
+  Json WriteFiles(const std::filesystem::path& directory) {
     SetTokenizerClass();
     if (!rules_.is_null()) UpdateFile(kTokenizerJsonFileName, rules_, -1);
     UpdateFile(kTokenizerConfigFileName, config_);
@@ -260,10 +276,16 @@ class TokenizerExporter {
     if (ParseSourceFile(file_, name) != value) files_[name] = value.dump(indentation) + "\n";
   }
 
+  Json ParseSourceRules() const {
+    const auto source = file_.source_files.find(kTokenizerJsonFileName);
+    if (source == file_.source_files.end()) return Json::object();
+    return Json::parse(MergeAddedTokens(source->second, file_));
+  }
+
   void AdoptJsonRules() {
     rules_ = Json::parse(file_.content);
     // The checkpoint may have further special tokens.
-    if (const Json source = ParseSourceFile(file_, kTokenizerJsonFileName);
+    if (const Json source = ParseSourceRules();
         source.contains("added_tokens") && source["added_tokens"] != rules_["added_tokens"]) {
       rules_["added_tokens"] = source["added_tokens"];
       rules_["model"]["vocab"] = source.at("model").at("vocab");
@@ -297,12 +319,16 @@ class TokenizerExporter {
   void SetDocumentTokens() {
     const Vocabulary vocabulary(rules_.is_null() ? file_
                                                  : TokenizerFile{file_.name, rules_.dump()});
+    const Json source_config = ParseEffectiveConfig(file_);
+    Json token_map = ParseSourceFile(file_, kSpecialTokensMapFileName);
     const auto set_token = [&](const char* key, int32_t id, bool is_overridden) {
+      const std::string source_token = ReadSpecialToken(source_config, key);
       // A chat template that uses the variable must keep rendering the same text.
-      if (id >= 0 && (ReadSpecialToken(config_, key).empty() ||
+      if (id >= 0 && (source_token.empty() ||
                       (is_overridden && chat_templates_.find(key) == std::string::npos))) {
-        if (ReadSpecialToken(config_, key) != vocabulary.GetText(id))
-          config_[key] = vocabulary.GetText(id);
+        if (source_token == vocabulary.GetText(id)) return;
+        config_[key] = vocabulary.GetText(id);
+        if (token_map.contains(key)) token_map[key] = vocabulary.GetText(id);
       }
     };
     const Json stop_ids =
@@ -314,6 +340,7 @@ class TokenizerExporter {
     const int32_t first_id = generation_.first_id;
     set_token("bos_token", first_id < 0 && !has_settings_ ? tokens_.end_id : first_id,
               first_id >= 0);
+    UpdateFile(kSpecialTokensMapFileName, token_map);
     if (config_.contains("add_bos_token")) config_["add_bos_token"] = first_id >= 0;
     if (config_.contains("add_eos_token")) config_["add_eos_token"] = false;
     if (needs_sentencepiece_) config_["special_tokens_pattern"] = first_id >= 0 ? "bos" : "none";
@@ -401,6 +428,15 @@ class TokenizerExporter {
 Json ExportTokenizer(const TokenizerFile& file, const TokenizerExportOptions& options,
                      const std::filesystem::path& directory) try {
   return TokenizerExporter(file, options).WriteFiles(directory);
+} catch (const Json::exception& error) {
+  throw Error("the settings beside {} are malformed: {:.200}", file.name, error.what());
+}
+
+std::optional<std::string> FindExportRulesForPrompt(const TokenizerFile& file,
+                                                    const TokenizerUse& use,
+                                                    std::string_view prompt) try {
+  const TokenizerExportOptions options{.use = use};
+  return TokenizerExporter(file, options).FindRulesForPrompt(prompt);
 } catch (const Json::exception& error) {
   throw Error("the settings beside {} are malformed: {:.200}", file.name, error.what());
 }

@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <nlohmann/json_fwd.hpp>
+#include <optional>
 #include <string>
 
 #include "data/document_tokens.h"
@@ -18,5 +19,11 @@ struct TokenizerExportOptions {
 // config.json. Throws Error.
 nlohmann::json ExportTokenizer(const TokenizerFile& file, const TokenizerExportOptions& options,
                                const std::filesystem::path& directory);
+
+// Returns the export's tokenizer.json, with the added tokens of its settings, if the export finds a
+// special token in `prompt`. Throws Error.
+std::optional<std::string> FindExportRulesForPrompt(const TokenizerFile& file,
+                                                    const TokenizerUse& use,
+                                                    std::string_view prompt);
 
 }  // namespace farpipe

@@ -114,6 +114,14 @@ TokenizerFile ReadTokenizerFile(const fs::path& path) {
   const fs::path directory = path.parent_path();
   CheckCorpusIsComplete(directory);
   TokenizerFile file = ReadStoredTokenizerFile(path);
+  // The settings of a corpus are those of its tokenizer.model, if it has one.
+  if (file.document_tokens && path.filename() == kTokenizerJsonFileName &&
+      fs::exists(directory / kSentencePieceFileName)) {
+    const auto source = file.source_files.find(kTokenizerJsonFileName);
+    if (source == file.source_files.end() || source->second != file.content) {
+      return {.name = file.name, .content = file.content, .config = file.config};
+    }
+  }
   // The other files of a corpus directory may be left from an earlier tokenizer.
   if (file.document_tokens || fs::exists(directory / "train_000000.bin") ||
       !fs::exists(directory / kTokenizerConfigFileName)) {

@@ -6,6 +6,7 @@
 #include "base/permissions.h"
 #include "base/serialize.h"
 #include "base/text_file.h"
+#include "data/added_tokens.h"
 #include "data/read_only_file.h"
 #include "data/tokenizer_merge.h"
 
@@ -191,6 +192,14 @@ void ResolveRunTokenizer(const fs::path& run_directory, const fs::path& checkpoi
   }
   if (!recorded.file && !checkpoint_directory.empty()) {
     AdoptCheckpointTokenizer(checkpoint_directory, tokenizer);
+  }
+}
+
+void CheckRunAddedTokens(const fs::path& run_directory, const DataTokenizer& tokenizer) {
+  if (!tokenizer.file) return;
+  CheckAddedTokensAreKnown(*tokenizer.file, *tokenizer.file);
+  if (const DataTokenizer recorded = ReadRecordedTokenizer(run_directory); recorded.file) {
+    CheckAddedTokensAreKnown(*tokenizer.file, *recorded.file);
   }
 }
 

@@ -29,4 +29,9 @@ void ResolveRunTokenizer(const std::filesystem::path& run_directory,
                          const std::filesystem::path& checkpoint_directory,
                          DataTokenizer& tokenizer);
 
+// Throws Error if the export of the run in `run_directory` would have an added token that the
+// resolved `tokenizer` of its data encodes as text.
+void CheckRunAddedTokens(const std::filesystem::path& run_directory,
+                         const DataTokenizer& tokenizer);
+
 }  // namespace farpipe

@@ -59,7 +59,8 @@ def describe_export(directory, texts):
     tokenizer.save_pretrained(f"{directory}.copy")
     rows = tokenizer(texts).input_ids
     return {"rows": rows, "texts": tokenizer.batch_decode(rows, skip_special_tokens=True),
-            "stop_ids": model.generation_config.eos_token_id, "template": tokenizer.chat_template}
+            "stop_ids": model.generation_config.eos_token_id, "template": tokenizer.chat_template,
+            "end_token": tokenizer.eos_token}
 
 
 def encode_texts(directory, texts):

@@ -1,0 +1,23 @@
+#pragma once
+
+// transformers extends a tokenizer.json by the tokens that the settings beside it list.
+
+#include <optional>
+#include <string>
+
+#include "data/tokenizer_file.h"
+
+namespace farpipe {
+
+// Returns `content`, a tokenizer.json, with the added tokens of the settings of `file`, under the
+// IDs that transformers gives them. It keeps its bytes if it has them all. Throws Error.
+std::string MergeAddedTokens(const std::string& content, const TokenizerFile& file);
+
+// Merges the added tokens into a tokenizer.json if that gives it the digest `data_digest`.
+void RestorePreparedContent(std::optional<Digest> data_digest, TokenizerFile& file);
+
+// Throws Error, naming a token, if the settings of `run` add one that a text of `data` could spell,
+// and that the tokenizer of `data` lacks.
+void CheckAddedTokensAreKnown(const TokenizerFile& data, const TokenizerFile& run);
+
+}  // namespace farpipe
