@@ -6,6 +6,8 @@
 
 **Cause.** Only the export also parses special tokens for a template.
 
-**Fix.** Not attempted.
+**Fix.** If the export would find a special token in the prompt, `generate` uses the export's rules. Cost: such a prompt needs the Python
+package `tokenizers` even if the run has a SentencePiece model.
 
-**Test.** `test_generate_encodes_a_chat_prompt_like_the_export`, which is expected to fail.
+**Tests.** `test_generate_encodes_a_chat_prompt_like_the_export`,
+`test_generate_parses_the_chat_prompt_of_a_sentencepiece_checkpoint`.

@@ -39,6 +39,33 @@ class Verifier {
         AsText(ReadFilePrefix(*file_system_.OpenFile(path, OpenMode::kRead), SIZE_MAX));
   }
 
+  // Only a directory of the same run may be skipped for having missed a fork.
+  void CheckSameLineage(const std::vector<Path>& workers, const ProgressByDirectory& progress) {
+    const auto list_run_ids = [&](const Path& directory) {
+      const SwitchProgress& state = progress.at(directory);
+      std::vector<Digest> ids;
+      for (const RunRecord& run : state.history) {
+        if (std::ssize(ids) <= state.store_index) ids.push_back(run.run_id);
+      }
+      if (!ids.empty()) return ids;
+      MessageList ignored;  // ReadCommitLog reports damage.
+      if (const auto id = ReadRunId(StoreReader(file_system_, directory), ignored)) ids = {*id};
+      return ids;
+    };
+    const Path newest = std::ranges::max(
+        workers, {}, [&](const Path& worker) { return progress.at(worker).store_index; });
+    // Without a fork, no worker is skipped, and ReadCommitLog compares their runs.
+    if (progress.at(newest).store_index == 0) return;
+    const std::vector<Digest> expected_ids = list_run_ids(newest);
+    for (const auto& [directory, state] : progress) {
+      const std::vector<Digest> ids = list_run_ids(directory);
+      const auto [id, expected_id] = std::ranges::mismatch(ids, expected_ids);
+      if (id == ids.end() || expected_id == expected_ids.end()) continue;
+      violations_.Add("{} belongs to run {}, and {} to run {}", directory.string(), id->ToHex(),
+                      newest.string(), expected_id->ToHex());
+    }
+  }
+
   // Returns the workers that are in the newest run of `progress`, and reads the reports of that
   // run. A directory that missed a fork still has the parent's commits.
   std::vector<Path> SelectNewestRun(std::vector<Path> workers, const std::vector<Path>& directories,
@@ -97,7 +124,7 @@ class Verifier {
 
   void ReadCommitLog(const std::string& worker) {
     const StoreReader reader(file_system_, worker);
-    const std::optional<Digest> run_id = ReadRunId(reader);
+    const std::optional<Digest> run_id = ReadRunId(reader, violations_);
     if (!run_id) return;
     if (report_.worker_count++ == 0) report_.run_id = *run_id;
     if (*run_id != report_.run_id) {
@@ -219,11 +246,11 @@ class Verifier {
     return !StoreReader(file_system_, worker).ReadCommits(step + 1, 1).empty();
   }
 
-  std::optional<Digest> ReadRunId(const StoreReader& reader) {
+  static std::optional<Digest> ReadRunId(const StoreReader& reader, MessageList& damage_reports) {
     try {
       if (const auto metadata = reader.ReadMetadata()) return metadata->run_id;
     } catch (const DamageError& error) {
-      violations_.Add("{}", error.what());
+      damage_reports.Add("{}", error.what());
     }
     const std::vector<CommitRecord> records = reader.ReadCommits(Step(1), 1);
     if (records.empty()) return std::nullopt;
@@ -305,6 +332,7 @@ std::optional<VerificationReport> VerifyNewestRun(FileSystem& file_system,
   Verifier verifier(file_system);
   const std::vector<Path> workers = verifier.SelectNewestRun(all_workers, directories, progress);
   if (workers.empty()) return std::nullopt;
+  verifier.CheckSameLineage(all_workers, progress);
   pool.ParallelFor(workers.size(), [&](size_t index) { verifier.ReadEvents(workers[index]); });
   for (const Path& worker : workers) verifier.ReadCommitLog(worker);
   verifier.CheckLastCommit(workers, all_workers, progress, has_all_workers);

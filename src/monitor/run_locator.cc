@@ -8,6 +8,7 @@
 
 #include "config/config.h"
 #include "kernels/thread_pool.h"
+#include "monitor/unjoined_workers.h"
 #include "store/directory_switch.h"
 #include "store/process_locks.h"
 #include "store/retention_files.h"
@@ -64,10 +65,11 @@ int64_t CountReachableWorkers(const StatusDocument& status) {
   });
 }
 
-// No other side of a partition can have a better answer.
-bool IsConclusive(const StatusDocument& status) {
-  return IsAdvancing(status) &&
-         2 * CountReachableWorkers(status) > std::ssize(status.at("workers"));
+// No other side of a partition can have a better answer. A side lists only the workers that it has
+// met, which can be fewer than `endpoint_count`.
+bool IsConclusive(const StatusDocument& status, int64_t endpoint_count) {
+  return IsAdvancing(status) && 2 * CountReachableWorkers(status) >
+                                    std::max(std::ssize(status.at("workers")), endpoint_count);
 }
 
 // Greater is better.
@@ -196,6 +198,7 @@ std::vector<RunLocator::Answer> RunLocator::AskSides(std::string_view request,
                                                      bool needs_all_sides) {
   std::stable_partition(endpoints.begin(), endpoints.end(),
                         [this](const Endpoint& other) { return other.address == last_address_; });
+  const int64_t endpoint_count = std::ssize(endpoints);
   std::vector<Answer> sides;
   std::string failure = "no worker has started";
   bool has_timeout = false;
@@ -226,7 +229,8 @@ std::vector<RunLocator::Answer> RunLocator::AskSides(std::string_view request,
     std::stable_sort(sides.begin(), sides.end(), [](const Answer& left, const Answer& right) {
       return RankStatus(left.status) > RankStatus(right.status);
     });
-    if (!needs_all_sides && !sides.empty() && IsConclusive(sides.front().status)) break;
+    if (!needs_all_sides && !sides.empty() && IsConclusive(sides.front().status, endpoint_count))
+      break;
   }
   if (sides.empty()) {
     if (mismatch) std::rethrow_exception(mismatch);
@@ -347,7 +351,9 @@ RunLocator::Routes RunLocator::FindRoutes(const std::vector<Contact>& contacts,
 
 StatusDocument RunLocator::GetStatus(std::string_view request) {
   try {
-    return AskWorkers(request).status;
+    StatusDocument status = AskWorkers(request).status;
+    if (is_directory_) AddUnjoinedWorkers(target_, status);
+    return status;
   } catch (const MismatchError&) {
     throw;
   } catch (const Error& error) {

@@ -274,7 +274,7 @@ def test_a_replica_behind_a_slow_link_loses_its_stage(run):
                    "model.intermediate_size": 256, "runtime.peer_timeout_ms": 8000},
                   mbit_per_second=1)
     run.wait_for_step(6, run.start_launch())
-    status = run.wait_for_status(lambda status: len(status["workers"]) == 3, "c is listed")
+    status = run.wait_for_members(3)
     remote_worker = next(worker for worker in status["workers"] if worker["name"] == "c")
     with expect_failure("A6"):
         assert remote_worker["hosted_stages"] == []
@@ -306,5 +306,4 @@ def test_status_of_a_launch_lists_workers_that_never_joined(run):
     run.wait_for_step(1, run.start_launch())
     status = run.wait_for_status(lambda status: status["workers"], "it lists workers")
     # The workers may meet before the partition begins.
-    with expect_failure("S13", is_deterministic=False):
-        assert len(status["workers"]) == len(workers)
+    assert len(status["workers"]) == len(workers)

@@ -181,7 +181,7 @@ def test_forks_a_running_cluster_and_a_paused_worker_follows(run):
                   {**ENDLESS_RUN, **FIXED_STAGES, "checkpoint.snapshot_every": 1000000})
     launcher = run.start_launch()
     run.wait_for_step(8, launcher)
-    run.wait_for_status(lambda status: len(status["workers"]) == 6, "all workers have joined")
+    run.wait_for_members(6)
     pids = [run.read_pid("s0a"), run.read_pid("s1b")]
     os.kill(pids[1], signal.SIGSTOP)
     refusal = run_farpipe("fork", run.output_directory, "--set=model.hidden_size=64")

@@ -102,6 +102,7 @@ def test_stop_names_only_the_worker_that_it_missed(run):
     run.configure(create_workers([2, 2, 2]), ENDLESS_RUN,
                   [create_fault("remove", "s1b", after_step=3)])
     run.start_launch()
+    run.wait_for_fault(0)
     run.wait_for_status(lambda status: [worker["state"] == "unreachable" for worker in
                                         status["workers"]] == [False] * 3 + [True] + [False] * 2,
                         "one worker is missing")

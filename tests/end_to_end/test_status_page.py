@@ -164,8 +164,7 @@ def test_bottleneck_follows_a_lasting_change_but_not_noise(run, browser):
 def test_page_renders_given_states(run, browser):
     run.configure(create_workers([2, 1, 1]), {**ENDLESS_RUN, **FIXED_STAGES})
     open_page(run, browser)
-    status = run.wait_for_status(lambda status: len(status["workers"]) == 4
-                                 and status["tokens_per_second"], "all have joined")
+    status = run.wait_for_members(4, lambda status: status["tokens_per_second"])
     wait_until(lambda: read_texts(browser, ".worker"), "the page is complete")
     browser.execute_script("timer.terminate()")
     status["step_seconds"] = 10

@@ -83,6 +83,25 @@ def test_verify_accepts_an_output_directory_that_switches_after_its_workers(run)
     assert "13 committed steps" in check_success(run_farpipe("verify", directory)).stdout
 
 
+def test_verify_skips_only_directories_of_the_same_run(run):
+    directory = run.directory / "train"
+
+    def copy_state(name):
+        return shutil.copytree(directory / "state", run.directory / name)
+
+    run.configure([], {**ALL_SNAPSHOTS, "training.seed": 99})
+    check_success(train(run))
+    unrelated = copy_state("unrelated")
+    shutil.rmtree(directory)
+    run.configure([], ALL_SNAPSHOTS)
+    check_success(train(run))
+    parent = copy_state("parent")
+    check_success(train(run, fork_step=10, settings={"training.steps": 13}))
+    check_success(run_farpipe("verify", parent, directory / "state", "--all-workers"))
+    result = run_farpipe("verify", unrelated, directory / "state", "--all-workers")
+    assert result.returncode == 1 and f"violation: {unrelated} belongs to run" in result.stdout
+
+
 def test_verify_finds_the_origin_in_a_worker_that_has_not_switched(run):
     group = WorkerGroup(run, {**ENDLESS_RUN, **FIXED_STAGES, **ALL_SNAPSHOTS})
     group.start("a", 0)
