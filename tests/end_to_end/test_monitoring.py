@@ -126,7 +126,10 @@ def test_stop_ends_both_sides_of_a_partition(run):
     for pid in first_stage_pids:
         os.kill(pid, signal.SIGCONT)
     run.wait_for_fault(1)
-    run.wait_for_status(lambda status: "site east is cut off" in str(status["alerts"]), "it is cut")
+    # The output directory would give the status of east whenever that side is ahead.
+    arguments = ["status", run.get_worker_directory("s0b"), "--secret-file",
+                 run.output_directory / "secret"]
+    wait_until(lambda: "site east is cut off" in run_farpipe(*arguments).stdout, "it is cut")
     assert "unreachable" not in check_success(run_farpipe("stop", run.output_directory)).stdout
     assert launch.wait(TIMEOUT_SECONDS) == 0
 
