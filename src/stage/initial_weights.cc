@@ -320,6 +320,18 @@ void InitialWeights::CheckSubspacesAreKept(const RunDefinition& definition) cons
           boundary + 1, GetColumnCount(table_name));
     }
   }
+  for (int index = static_cast<int>(start.ranks.size()); index < std::ssize(layout.boundaries);
+       ++index) {
+    const auto given = definition.compression.boundaries.find(index);
+    if (!layout.boundaries[index].IsSubspace() ||
+        (given != definition.compression.boundaries.end() && given->second.rank != 0)) {
+      continue;
+    }
+    throw Error(
+        "the model has no projector at boundary {0}, and an untrained one raises the loss; set "
+        "compression.boundary.{0}.ratio = 1, or compression.boundary.{0}.rank = {1} to add one",
+        index, layout.boundaries[index].rank);
+  }
 }
 
 }  // namespace farpipe

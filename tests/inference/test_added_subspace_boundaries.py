@@ -1,8 +1,9 @@
 """Starts runs from a subspace export that has no projector at one of their boundaries."""
 
+import re
+
 import pytest
 
-from known_bugs import expect_failure
 from launched_run import check_success, read_json_lines
 from trained_run import export_model, prepare_corpus, run_training, train_model
 
@@ -27,5 +28,16 @@ def test_added_boundary_keeps_the_loss_or_is_reported(tmp_path, source_settings)
         return
     check_success(result)
     [commit] = read_json_lines(tmp_path / "tuned/commits.jsonl")
-    with expect_failure("T93", is_deterministic=False):
-        assert "Notice:" in result.stdout or commit["validation_loss"] == expected_loss
+    assert "Notice:" in result.stdout or commit["validation_loss"] == expected_loss
+
+
+def test_both_remedies_for_an_added_boundary_start_the_run(tmp_path):
+    prepare_corpus(tmp_path)
+    train_model(tmp_path, "source",
+                {**DEFAULT_CODEC, "model.layers_per_stage": [1, 2], "training.steps": 1})
+    export_model(tmp_path / "source", tmp_path / "export")
+    remedies = re.findall(r"(compression\.\S+) = (\d+)",
+                          run_training(tmp_path, "refused", TUNING).stderr)
+    assert len(remedies) == 2
+    for key, value in remedies:
+        train_model(tmp_path, key, {**TUNING, key: int(value)})
