@@ -218,12 +218,6 @@ class LaunchedRun:
         return wait_until(lambda: (status := self.read_status()) and condition(status) and status,
                           description)
 
-    def wait_for_members(self, count, condition=lambda status: True):
-        """Returns a status that lists `count` workers, all of them reachable."""
-        return self.wait_for_status(
-            lambda status: [worker["state"] != "unreachable" for worker in status["workers"]]
-            == [True] * count and condition(status), f"{count} workers have joined")
-
     def wait_for_step(self, step, process):
         wait_until(lambda: len(self.read_commits()) >= step or process.poll() is not None,
                    f"step {step} is committed")

@@ -11,6 +11,7 @@ from disk_faults import DiskFaults
 from known_bugs import expect_failure
 from launched_run import (ENDLESS_RUN, FIXED_STAGES, TIMEOUT_SECONDS, check_success, create_fault,
                           create_worker, create_workers, read_json_lines, run_farpipe, wait_until)
+from members import wait_for_members
 
 
 class Workers:
@@ -274,7 +275,7 @@ def test_a_replica_behind_a_slow_link_loses_its_stage(run):
                    "model.intermediate_size": 256, "runtime.peer_timeout_ms": 8000},
                   mbit_per_second=1)
     run.wait_for_step(6, run.start_launch())
-    status = run.wait_for_members(3)
+    status = wait_for_members(run, 3)
     remote_worker = next(worker for worker in status["workers"] if worker["name"] == "c")
     with expect_failure("A6"):
         assert remote_worker["hosted_stages"] == []

@@ -14,6 +14,7 @@ from fork_helpers import (ALL_SNAPSHOTS, compute_training_ratio, evaluate, forma
 from launched_run import (ENDLESS_RUN, FIXED_STAGES, RVQ_SETTINGS, TIMEOUT_SECONDS, check_success,
                           create_workers, generate_tokens, read_tree, remove_times,
                           run_farpipe, wait_until, write_shard)
+from members import wait_for_members
 
 CONSTANT_RATE = {"optimizer.decay_fraction": 0}
 
@@ -181,7 +182,7 @@ def test_forks_a_running_cluster_and_a_paused_worker_follows(run):
                   {**ENDLESS_RUN, **FIXED_STAGES, "checkpoint.snapshot_every": 1000000})
     launcher = run.start_launch()
     run.wait_for_step(8, launcher)
-    run.wait_for_members(6)
+    wait_for_members(run, 6)
     pids = [run.read_pid("s0a"), run.read_pid("s1b")]
     os.kill(pids[1], signal.SIGSTOP)
     refusal = run_farpipe("fork", run.output_directory, "--set=model.hidden_size=64")

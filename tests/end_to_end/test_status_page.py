@@ -8,6 +8,7 @@ import signal
 import pytest
 from launched_run import (ENDLESS_RUN, FIXED_STAGES, TIMEOUT_SECONDS, check_success, create_fault,
                           create_workers, run_farpipe, wait_for_monitor, wait_until)
+from members import wait_for_members
 
 webdriver = pytest.importorskip("selenium.webdriver")
 pytestmark = pytest.mark.skipif(not (shutil.which("chromium") and shutil.which("chromedriver")),
@@ -164,7 +165,7 @@ def test_bottleneck_follows_a_lasting_change_but_not_noise(run, browser):
 def test_page_renders_given_states(run, browser):
     run.configure(create_workers([2, 1, 1]), {**ENDLESS_RUN, **FIXED_STAGES})
     open_page(run, browser)
-    status = run.wait_for_members(4, lambda status: status["tokens_per_second"])
+    status = wait_for_members(run, 4, lambda status: status["tokens_per_second"])
     wait_until(lambda: read_texts(browser, ".worker"), "the page is complete")
     browser.execute_script("timer.terminate()")
     status["step_seconds"] = 10
