@@ -15,7 +15,7 @@ Bug IDs are those of [bugs.md](bugs.md). A promise whose bug is open stays in th
 |D8|Restored|deployment#worker-options|`test_state_and_secret_are_private`|
 |D9|Restored|deployment#preparing-a-machine|`test_idle_connections_leave_descriptors_for_saving`; A4, A9, A27|
 |D10|Restored|models#using-a-commit|`test_generate_depends_only_on_its_arguments` now also compares AVX2 with the machine's best instruction set|
-|D11|Restored|benchmarks#loss|`benchmarks/drift.py` checks it. The figure over 100,000 steps is from 0.3.0 or earlier|
+|D11|Restored|benchmarks#loss|`benchmarks/drift.py` checks it. The figure over 100,000 steps is from 0.3.0 or earlier. A repetition, ended for lack of CPU time, had 27,508 to 28,688 KiB from step 4,851 to 13,647|
 |D12|Restored|deployment#running-under-systemd|By reading: `StateDirectory=` implies `RequiresMountsFor=`, says systemd.exec(5)|
 |D13|Restored|verification#auditing-a-run, monitoring#alerts|By reading `src/audit` and `SpeedTracker`|
 |C1|Resolved|guarantees|It names the limit of audits, as the README already did (H10)|

@@ -1,4 +1,4 @@
-#Changes to existing fault tests in release 0.3.0
+# Changes to existing fault tests in release 0.3.0
 
 A fault test's limits, timing, workload and seed may not change to make it pass. A wrong test is replaced with one as strict, which someone else checks.
 This file is a model's review. Two reviewing models, which wrote none of the code, read the differences from 0.2.0 (d0a9914) and from
@@ -34,11 +34,8 @@ The first eleven rows cover the [regressions of the solver](solver.md#regression
 | `test_placement.py`, wire ratios | Within 0.2% | Equal | Restored |
 | `rebalancing_test` | Deleted for `pool_test` | 0.1.0's cluster, faults, seed and steps, with both delays. No step over 1.2 times, and later 0.8 times (0.1.0: 0.85), the step after the same fault with home stages only. That run stands for the step before the move, since a replica is now added at once. A lasting bottleneck gets exactly two workers instead of one, which keep their home stage | Replaced, as strict |
 | `test_worker_moves_to_a_stage_that_has_lost_its_spare` | Deleted | `test_a_worker_takes_on_a_stage_that_has_lost_its_spare`, with the same cluster and faults. The same worker must keep the stage | Restored |
-| `pool_test` | Passed without the pool | A case needs 75% of the limit where home stages reach 55%. Each of the two steps after a fault is within 1.2 steps. The step of the fault keeps 1.35, and `fenmark` 75%;
-0.1.0 had neither limit | Stricter | | `pool_test`, `EverySiteComputes` | Did not check its name;
-a tuned link window;
-40 % of the limit | Each site runs a fifth of the tasks or more;
-the default window; 45% | Stricter |
+| `pool_test` | Passed without the pool | A case needs 75% of the limit where home stages reach 55%. Each of the two steps after a fault is within 1.2 steps. The step of the fault keeps 1.35, and `fenmark` 75%; 0.1.0 had neither limit | Stricter |
+| `pool_test`, `EverySiteComputes` | Did not check its name; a tuned link window; 40% of the limit | Each site runs a fifth of the tasks or more; the default window; 45% | Stricter |
 | `plant_bugs.py` | Two audit bugs were deleted | Both are back, with two more. They get 2,000 seeds with a faulty worker in each, where 0.1.0 had 400 mixed ones | Restored, with more seeds to find them |
 | `scale_test`, a slow last stage | 8 steps, two checks fewer | 32 steps and both checks. The baseline for "no step over 1.2 times" is step 2, where 0.1.0 took steps 3 and 4 | Replaced, as strict |
 | `scale_scenario.cc` | A tuned link window | The default | Restored |
@@ -61,36 +58,21 @@ the default window; 45% | Stricter |
 | `safety_checker.cc`, `CheckCopies` | | 0.2.0's condition | It was loosened after seed 8811865 failed. That was undone, and the protocol fixed |
 | `wrong_bits_campaign.cc`, `OutvoteHealthyWorker` | The paused worker resumed while the others ran at full speed | In half of the cases they are 64 times slower for 3 s | One more interleaving. The review had the old one put back |
 | `plant_bugs.py`, when a bug counts as found | Any seed fails with it, and none without | The same, but it stops at the first such seed | As strict, after the review had the run without a bug put back |
-| `link_utilization_test.cc`, 200 Mbit/s without a configured rate | 0.1.0 had to find that the link is fast;
-0.2.0 always used gateways | Through gateways in step 1, and directly in step 2 (`GatewayChoiceTest`) | A change of design. Both routes are asserted, and both must reach 0.97 at three round trips |
+| `link_utilization_test.cc`, 200 Mbit/s without a configured rate | 0.1.0 had to find that the link is fast; 0.2.0 always used gateways | Through gateways in step 1, and directly in step 2 (`GatewayChoiceTest`) | A change of design. Both routes are asserted, and both must reach 0.97 at three round trips |
 | `cluster.cc`, `process.cc`, `fault_campaign.cc`, `seed_runner.cc` | One run and one checker | One checker per run of the history. Every third seed has a second campaign with forks | The same calls without a fork |
 | `random_scenario.cc`, `seed_runner.cc`, `wrong_bits_campaign.cc` | Drew `runtime.routing` | That setting is gone. New draws add memory limits, a slow machine and delayed audits | The same ranges and more faults, but every seed now gives another scenario. A seed that failed on 0.2.0 proves nothing by passing |
 | The simulator's network, process and machine | In `tests`; no CPU time outside jobs | In `src/simulation`, with optional `ProtocolCosts`, `get_object_bytes` and `site_mbit_per_second` | The defaults are the old behaviour |
 | `SeedTest.AWrongStateOfACommittedStep…` | Seed 2321683 showed the case | The seed has shifted. `DisputeTest.AReplicaWithAWrongStateOfACommittedStepReloadsIt` forces the case | Replacement |
-| `SeedTest.RandomScenariosAreSafeAndLive` | Two threads | One per CPU | The same seeds and checks;
-results do not depend on the threads | | `CommitRuleTest`,
-    a total that was merged differently | Another `gradient_norm` | Another `total_digest`;
-another norm alone now excludes the worker | Stricter | | `gradient_sum_test.cc`,
-    a total that was added wrongly | The update refused it | So do the merge,
-    the update from a copy, and each shard | Stricter | | `gradient_sum_test.cc`,
-    lossless blocks | Block 0 had 251 rows | A second tensor keeps that size | The same rows |
-        | `link_queue_test.cc`,
-    throughput | Reported after two bursts of 1 s | Only after 3 s in a row;
-ten bursts must report nothing | A change of design,
-    with the same values | | `test_a_divergence_gives_the_command_that_recovers` |
-        The losses of the run before the bad fork | The commits and digests of `train`,
-    forked with half the rate | Stricter |
-        | `test_forks_a_running_cluster_and_a_paused_worker_follows` |
-        No worker receives any state of the fork 's step | None receives its own stage' s |
-        The origin is now mirrored,
-    which takes such a copy | | `test_continues_from_the_whole_state_with_other_settings` |
-        The fork to AdamW inherited the rate 0.02 | It sets that rate |
-        The same fork and assertions | | `reduction_tree_test.cc`,
-    three cases | One tree | The broadcast tree has the same members,
-    weights and inner nodes.Every
-            shard's tree must partition the step | As strict, after the review had a slow standby put back | | `solver_test`, guests |
-        Exactly 12 replicas;
-worker 1 is the guest | At most 10, with the same limit of 1.2; worker 3, one of three equal ones | As strict |
+| `SeedTest.RandomScenariosAreSafeAndLive` | Two threads | One per CPU | The same seeds and checks; results do not depend on the threads |
+| `CommitRuleTest`, a total that was merged differently | Another `gradient_norm` | Another `total_digest`; another norm alone now excludes the worker | Stricter |
+| `gradient_sum_test.cc`, a total that was added wrongly | The update refused it | So do the merge, the update from a copy, and each shard | Stricter |
+| `gradient_sum_test.cc`, lossless blocks | Block 0 had 251 rows | A second tensor keeps that size | The same rows |
+| `link_queue_test.cc`, throughput | Reported after two bursts of 1 s | Only after 3 s in a row; ten bursts must report nothing | A change of design, with the same values |
+| `test_a_divergence_gives_the_command_that_recovers` | The losses of the run before the bad fork | The commits and digests of `train`, forked with half the rate | Stricter |
+| `test_forks_a_running_cluster_and_a_paused_worker_follows` | No worker receives any state of the fork's step | None receives its own stage's | The origin is now mirrored, which takes such a copy |
+| `test_continues_from_the_whole_state_with_other_settings` | The fork to AdamW inherited the rate 0.02 | It sets that rate | The same fork and assertions |
+| `reduction_tree_test.cc`, three cases | One tree | The broadcast tree has the same members, weights and inner nodes. Every shard's tree must partition the step | As strict, after the review had a slow standby put back |
+| `solver_test`, guests | Exactly 12 replicas; worker 1 is the guest | At most 10, with the same limit of 1.2; worker 3, one of three equal ones | As strict |
 | `solver_test`, stragglers | 85% with standing spares | 85% with the replicas that the slowdown adds | Weaker alone. `pool_test`'s limits cover the step of the fault |
 | `pool_test`, a guest is dropped | Worker w2 hosts 2 stages, then 1 | At least 9 replicas, then exactly 8 | Stricter at the end |
 | `planner_test` | The formula's prediction | The same limits on the simulated step. One worker's sum of tasks is exact for the formula, and within 1% for the simulation at a steady speed. With `plan`'s varying speed, a further check allows 3% | As strict |
