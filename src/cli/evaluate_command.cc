@@ -28,9 +28,19 @@ struct RecordedData {
   DataConfig data;
 };
 
+// Some of the directories may have missed a fork.
+RunHistory ReadLongestHistory(const std::vector<std::string>& directories) {
+  RunHistory longest;
+  for (const std::string& directory : directories) {
+    RunHistory history = ReadRunHistory(directory);
+    if (history.size() > longest.size()) longest = std::move(history);
+  }
+  return longest;
+}
+
 RecordedData FindRecordedData(const ModelOptions& options, const CommittedStep& step) {
   const RunHistory history =
-      options.secret_file.empty() ? ReadRunHistory(options.sources.front()) : RunHistory();
+      options.secret_file.empty() ? ReadLongestHistory(options.sources) : RunHistory();
   const std::vector<std::string> definition = ListDefinition(step.definition);
   Config config{.data = options.ReadRecordedData()};
   if (history.size() < 2) return {{.run_id = step.run_id, .definition = definition}, config.data};
@@ -39,6 +49,10 @@ RecordedData FindRecordedData(const ModelOptions& options, const CommittedStep& 
   if (const auto run = std::ranges::find(history, definition, &RunRecord::definition);
       history[index].definition != definition && run != history.end()) {
     index = static_cast<int>(run - history.begin());
+  }
+  if (ComputeLineageKey(ParseDefinition(history[index].definition)) !=
+      ComputeLineageKey(step.definition)) {
+    throw Error("no SOURCE records the fork that computed step {}; pass --data", step.record.step);
   }
   if (HasData(history[index], history.back().data_digest.value_or(Digest())))
     return {history[index], config.data};
@@ -74,30 +88,48 @@ void CheckValidationIsUnchanged(const Dataset& validation, const RecordedData& r
       fmt::join(recorded.data.validation, ", "), error.what());
 }
 
+Dataset OpenValidation(const StoredModel& model, const std::vector<std::string>& patterns) {
+  if (patterns.empty()) throw Error("no validation data is recorded for this run; pass --data");
+  Dataset validation =
+      Dataset::Open({.validation_patterns = patterns}, GetSamplingSettings(model.step.definition));
+  if (model.tokenizer.DiffersFrom(validation.tokenizer())) {
+    throw Error("{} belongs to another tokenizer than this run's", patterns.front());
+  }
+  return validation;
+}
+
+Dataset OpenRecordedValidation(const ModelOptions& options, const StoredModel& model) {
+  const RecordedData recorded = FindRecordedData(options, model.step);
+  const auto open_validation = [&](const DataConfig& data) {
+    Dataset validation = OpenValidation(model, data.validation);
+    CheckValidationIsUnchanged(validation, {recorded.run, data}, options.sources,
+                               GetSamplingSettings(model.step.definition));
+    return validation;
+  };
+  try {
+    return open_validation(recorded.data);
+  } catch (const Error&) {
+    if (recorded.run.data_overrides.empty()) throw;
+  }
+  // After a live fork, a worker's resolved_config.toml still has the paths of its command.
+  Config config{.data = recorded.data};
+  ApplyOverrides(config, recorded.run.data_overrides);
+  return open_validation(config.data);
+}
+
 void RunEvaluate(const EvaluateOptions& options) {
   const StoredModel model = options.model.LoadModel();
   const CommittedStep& step = model.step;
-  std::optional<RecordedData> recorded;
-  if (options.data_patterns.empty()) recorded = FindRecordedData(options.model, step);
-  const std::vector<std::string> patterns =
-      recorded ? recorded->data.validation : options.data_patterns;
-  if (patterns.empty()) throw Error("no validation data is recorded for this run; pass --data");
   int microbatch_count = step.definition.training.validation_microbatches;
   if (options.microbatch_count > 0) microbatch_count = options.microbatch_count;
   if (microbatch_count == 0) microbatch_count = TrainingSettings().validation_microbatches;
 
   const RunInputs inputs{
       std::make_shared<const RunDefinition>(step.definition),
-      std::make_shared<const Dataset>(
-          Dataset::Open({.validation_patterns = patterns}, GetSamplingSettings(step.definition))),
+      std::make_shared<const Dataset>(options.data_patterns.empty()
+                                          ? OpenRecordedValidation(options.model, model)
+                                          : OpenValidation(model, options.data_patterns)),
       step.run_id};
-  if (model.tokenizer.DiffersFrom(inputs.dataset->tokenizer())) {
-    throw Error("{} belongs to another tokenizer than this run's", patterns.front());
-  }
-  if (recorded) {
-    CheckValidationIsUnchanged(*inputs.dataset, *recorded, options.model.sources,
-                               GetSamplingSettings(step.definition));
-  }
   const double loss = LocalPipeline(inputs, options.thread_count, step.record, step.state_bytes)
                           .RunValidation(microbatch_count);
   const nlohmann::ordered_json result = {

@@ -59,4 +59,13 @@ std::vector<std::string> ExpandPattern(const std::string& pattern) {
   return paths;
 }
 
+std::vector<std::string> ExpandPatternDirectory(const std::string& pattern) {
+  const std::filesystem::path directory = std::filesystem::path(pattern).parent_path();
+  if (std::error_code ignored;
+      directory.empty() || std::filesystem::is_directory(directory, ignored)) {
+    return {directory};
+  }
+  return MatchPaths(directory);
+}
+
 }  // namespace farpipe

@@ -12,6 +12,7 @@
 
 #include "base/random.h"
 #include "data/corpus_directory.h"
+#include "data/data_pattern.h"
 #include "data/mixture_record.h"
 #include "data/tokenizer_record.h"
 
@@ -142,8 +143,10 @@ bool HasCommits(const std::filesystem::path& directory) {
 
 void CheckDirectories(const DataSources& sources) {
   for (const auto* patterns : {&sources.train_patterns, &sources.validation_patterns}) {
-    for (const std::filesystem::path pattern : *patterns) {
-      CheckCorpusIsComplete(pattern.parent_path());
+    for (const std::string& pattern : *patterns) {
+      for (const std::string& directory : ExpandPatternDirectory(pattern)) {
+        CheckCorpusIsComplete(directory);
+      }
     }
   }
 }

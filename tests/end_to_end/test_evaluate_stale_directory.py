@@ -3,7 +3,6 @@
 import json
 
 from fork_helpers import WorkerGroup, evaluate
-from known_bugs import expect_failure
 from launched_run import ENDLESS_RUN, FIXED_STAGES, check_success, run_farpipe, write_shard
 
 
@@ -32,5 +31,5 @@ def test_stale_first_directory_does_not_select_the_validation_data(run):
     result = run_farpipe("evaluate", first, last, stale)
     assert result.returncode == 1 or json.loads(result.stdout) == expected
     result = run_farpipe("evaluate", stale, first, last)
-    with expect_failure("T94", is_deterministic=False):
-        assert result.returncode == 1 or json.loads(result.stdout) == expected
+    assert result.returncode == 1 or json.loads(result.stdout) == expected
+    assert evaluate(stale, first, last) == evaluate(first, last, stale) == expected

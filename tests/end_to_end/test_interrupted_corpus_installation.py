@@ -1,7 +1,6 @@
 """Trains on a pattern that spans several corpora, of which `prepare` has installed one in part."""
 
 import pytest
-from known_bugs import expect_failure
 from launched_run import DEFAULT_SETTINGS, check_success, read_json_lines, run_farpipe, write_toml
 
 TEXT_PATHS = ["/usr/share/common-licenses/GPL-2", "/usr/share/common-licenses/GPL-3"]
@@ -33,5 +32,4 @@ def test_wildcard_directory_refuses_a_partly_installed_corpus(tmp_path, faults, 
     result = train_step(tmp_path, "interrupted", "corpora/*/train_*.bin")
     digests = [[commit["digest"] for commit in read_json_lines(tmp_path / name / "commits.jsonl")]
                for name in ["complete", "interrupted"]]
-    with expect_failure("T95", is_deterministic=False):
-        assert result.returncode == 1 or digests[0] == digests[1]
+    assert result.returncode == 1 or digests[0] == digests[1]
