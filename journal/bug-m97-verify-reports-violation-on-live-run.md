@@ -8,6 +8,7 @@
 **Cause.** `CheckLastCommit` lists the checkpoint files once, and then reads their headers. A listed file that has expired meanwhile is
 skipped, and its successor is not in the list, so the stage counts as neither held nor advanced.
 
-**Fix.** None.
+**Fix.** After the listing, the verifier looks at the commit logs again. If one has advanced, the deletion was permitted, and the stage is not
+reported. The events still show a deletion that came too early.
 
 **Test.** `test_verify_with_slow_reads_accepts_a_running_trainer`.

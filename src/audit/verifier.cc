@@ -146,7 +146,7 @@ class Verifier {
     ReportDamage(scan);
   }
 
-  // Headers only, which is quick enough for a consistent view of a run in progress.
+  // Reads headers only.
   void CheckLastCommit(const std::vector<Path>& workers, const std::vector<Path>& all_workers,
                        const ProgressByDirectory& progress, bool has_all_workers) {
     if (commits_.empty()) return;
@@ -176,6 +176,9 @@ class Verifier {
         }
       }
     }
+    // A later commit lets the workers delete the listed files before their headers are read.
+    const auto has_advanced = [&](const Path& worker) { return HasCommitAfter(worker, last.step); };
+    if (has_all_workers && std::ranges::any_of(workers, has_advanced)) return;
     for (Stage stage(0); stage.value() < std::ssize(last.state_digests); ++stage) {
       if (digests.contains(last.state_digests[stage.value()])) continue;
       if (advanced_stages.contains(stage)) continue;

@@ -1,5 +1,7 @@
 #include "fork/directory_check.h"
 
+#include <algorithm>
+
 #include "store/run_files.h"
 #include "store/state_directories.h"
 #include "store/stored_record.h"
@@ -27,6 +29,29 @@ void CheckHasSingleRun(const fs::path& directory) {
       history[*index].run_id.ToHex());
 }
 
+// A backup of an earlier fork replaces kForksName too, but leaves the later fork's other files.
+// The order of the reads tolerates a concurrent switch.
+void CheckHasNoLaterFork(const fs::path& directory) {
+  const std::multimap<int, Digest> markers = ListForkMarkers(directory);
+  const RunHistory history = ReadRecordedHistory(directory);
+  if (history.size() < 2) return;
+  const int run_index = GetCurrentRunIndex(history);
+  const bool has_foreign_marker = std::ranges::any_of(markers, [&](const auto& marker) {
+    return marker.first > run_index || history[marker.first].run_id != marker.second;
+  });
+  // Release 0.3.0 and earlier wrote no marker. Only a later switch archives the current run.
+  const std::optional<RunRecord> archived =
+      ReadDescribedRun(GetParentDirectory(directory, run_index));
+  const bool is_archived = archived && archived->run_id == history.back().run_id &&
+                           !fs::exists(directory / kPendingForksName) &&
+                           ReadCurrentRunIndex(directory) == run_index;
+  if (!has_foreign_marker && !is_archived) return;
+  throw IncompatibilityError(
+      "{} mixes two runs: its {} ends with the fork {}, but other files belong to a fork that it "
+      "does not list. Restore a backup only into an empty directory",
+      directory.string(), kForksName, history.back().run_id.ToHex());
+}
+
 void RunCheck(void (*check)(const fs::path&), const fs::path& directory) try {
   check(directory);
 } catch (const IncompatibilityError&) {
@@ -37,6 +62,11 @@ void RunCheck(void (*check)(const fs::path&), const fs::path& directory) try {
 
 }  // namespace
 
+void CheckDirectoryIsNotMixed(const fs::path& directory) {
+  RunCheck(CheckHasSingleRun, directory);
+  RunCheck(CheckHasNoLaterFork, directory);
+}
+
 void CheckDirectoryIsCompatible(const fs::path& directory) {
   std::set<fs::path> paths = {directory};
   for (const fs::path& path : ListStateDirectories(GetPosixFileSystem(), directory)) {
@@ -45,7 +75,7 @@ void CheckDirectoryIsCompatible(const fs::path& directory) {
   }
   for (const fs::path& path : paths) {
     RunCheck(CheckHistoryFormat, path);
-    RunCheck(CheckHasSingleRun, path);
+    CheckDirectoryIsNotMixed(path);
   }
 }
 

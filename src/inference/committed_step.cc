@@ -10,6 +10,7 @@
 
 #include "base/serialize.h"
 #include "data/tokenizer_record.h"
+#include "fork/directory_check.h"
 #include "kernels/thread_pool.h"
 #include "monitor/run_locator.h"
 #include "stage/stage_state.h"
@@ -138,9 +139,11 @@ class Catalog {
 }  // namespace
 
 std::vector<CheckpointSource> ListDirectorySources(const std::filesystem::path& directory) {
+  CheckDirectoryIsNotMixed(directory);
   std::vector<CheckpointSource> sources;
   for (const std::filesystem::path& candidate :
        ListStateDirectories(GetPosixFileSystem(), directory)) {
+    CheckDirectoryIsNotMixed(candidate);
     const StoreReader reader(GetPosixFileSystem(), candidate);
     sources.push_back(
         {candidate,

@@ -13,6 +13,9 @@
 #include "launcher/trace_merge.h"
 #include "monitor/monitor.h"
 #include "stage/run_inputs.h"
+#include "store/retention_files.h"
+#include "store/store_reader.h"
+#include "store/stored_record.h"
 #include "trainer/model_size.h"
 #include "trainer/output_check.h"
 #include "trainer/run_progress.h"
@@ -60,6 +63,56 @@ void CheckClusterMemory(const Config& config) {
       config.cluster.workers.size(), total_bytes >> 20, GetMemorySizeBytes() >> 20);
 }
 
+// Returns why the workers must restore the final step of a finished run, or an empty string.
+std::string DescribeFinalStepDamage(const OutputDirectory& output) {
+  FileSystem& file_system = GetPosixFileSystem();
+  const Step final_step(output.config().definition.training.steps);
+  std::set<std::filesystem::path> member_directories;
+  for (const WorkerConfig& worker : output.config().cluster.workers) {
+    member_directories.insert(output.GetWorkerDirectory(worker.name));
+  }
+  std::vector<Digest> expected_digests;
+  std::set<Digest> intact_digests;
+  for (const auto& directory : ListStateDirectories(file_system, output.path())) {
+    const StoreReader reader(file_system, directory);
+    for (const CommitRecord& record : reader.ReadCommits(final_step, 1)) {
+      expected_digests = record.state_digests;
+    }
+    for (const std::filesystem::path& path : reader.ListCheckpointPaths()) {
+      if (ParseCheckpointFileStep(path.filename().native()) != final_step) continue;
+      try {
+        const CheckpointHeader header = ReadCheckpointHeader(file_system, path);
+        VerifyCheckpointFile(file_system, path, header);
+        intact_digests.insert(header.entry.info.digest);
+      } catch (const DamageError& error) {
+        // No worker would replace a damaged file in another directory.
+        if (member_directories.contains(directory)) return error.what();
+      } catch (const FileError&) {
+        // An unreadable copy counts as missing.
+      }
+    }
+  }
+  for (size_t stage = 0; stage < expected_digests.size(); ++stage) {
+    if (!intact_digests.contains(expected_digests[stage])) {
+      return fmt::format("no worker has an intact checkpoint of stage {}", stage);
+    }
+  }
+  return "";
+}
+
+// Returns whether the run is finished and its final step is intact. If the step is damaged, removes
+// the markers, so that the run counts as finished only once the workers have restored it.
+bool VerifyFinishedRun(const OutputDirectory& output) {
+  if (!output.IsRunFinished()) return false;
+  const std::string damage = DescribeFinalStepDamage(output);
+  if (damage.empty()) return true;
+  LogToStderr("farpipe: warning: restoring the final step of the finished run: {}", damage);
+  for (const auto& directory : ListStateDirectories(GetPosixFileSystem(), output.path())) {
+    RetentionFiles(GetPosixFileSystem(), directory).RemoveFinishedMarker();
+  }
+  return false;
+}
+
 }  // namespace
 
 int LaunchRun(LaunchOptions options) {
@@ -83,7 +136,7 @@ int LaunchRun(LaunchOptions options) {
   OutputDirectory output(options.output_directory, options.config, inputs);
   inputs.dataset->SaveRecord(output.path());
   RunReport& report = output.report();
-  if (output.IsRunFinished()) {
+  if (VerifyFinishedRun(output)) {
     LogToStdout("{}", DescribeRun(options.config));
     report.WriteSummary(nlohmann::json::object());
     LogToStdout("The run is already finished, at step {}.", report.GetLastStep());

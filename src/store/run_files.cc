@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
+#include <regex>
 
 #include "config/run_definition.h"
 #include "store/files.h"
@@ -16,6 +17,10 @@ using Json = nlohmann::ordered_json;
 
 constexpr int kFormatVersion = 1;
 constexpr const char* kForkArgumentsName = "fork_arguments.json";
+
+std::string FormatForkMarkerName(int run_index, Digest run_id) {
+  return fmt::format("fork-{}-{}", run_index, run_id.ToHex());
+}
 
 std::string FormatWithChecksum(Json content) {
   const std::string checksum = ComputeDigest(AsBytes(content.dump())).ToHex();
@@ -213,10 +218,28 @@ void WritePendingHistory(const fs::path& directory, const RunHistory& history,
   WriteWithChecksum(file_system, directory / kPendingForksName, FormatHistory(history));
 }
 
+std::multimap<int, Digest> ListForkMarkers(const fs::path& directory, FileSystem& file_system) {
+  static const std::regex kPattern(R"(fork-(0|[1-9]\d{0,8})-([0-9a-f]{32}))");
+  std::multimap<int, Digest> markers;
+  for (const std::string& name : file_system.ListDirectory(directory)) {
+    if (std::smatch match; std::regex_match(name, match, kPattern)) {
+      markers.emplace(std::stoi(match[1]), Digest::ParseHex(match.str(2)));
+    }
+  }
+  return markers;
+}
+
+// In this order, no crash leaves the marker of a fork that the recorded history lacks.
 void RecordHistory(FileSystem& file_system, const fs::path& directory, const RunHistory& history) {
+  for (const auto& [index, run_id] : ListForkMarkers(directory, file_system)) {
+    file_system.RemoveFile(directory / FormatForkMarkerName(index, run_id));
+  }
   for (const char* name : {kForksBackupName, kForksName}) {
     WriteWithChecksum(file_system, directory / name, FormatHistory(history));
   }
+  file_system.OpenFile(
+      directory / FormatForkMarkerName(GetCurrentRunIndex(history), history.back().run_id),
+      OpenMode::kWrite);
   file_system.RemoveFile(directory / kPendingForksName);
   file_system.SyncDirectory(directory);
 }
@@ -245,6 +268,10 @@ void RecordForkArguments(const fs::path& directory, const std::string& arguments
   const auto lock = GetPosixFileSystem().LockDirectory(directory);
   WriteWithChecksum(GetPosixFileSystem(), directory / kForkArgumentsName,
                     {{"arguments", recorded}});
+}
+
+RunHistory ReadRecordedHistory(const fs::path& directory) {
+  return ReadRecordedForks(GetPosixFileSystem(), directory);
 }
 
 int ReadCurrentRunIndex(const fs::path& directory, FileSystem& file_system) {

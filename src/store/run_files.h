@@ -3,6 +3,7 @@
 // The files that say which run a directory holds (docs/formats.md).
 
 #include <filesystem>
+#include <map>
 #include <optional>
 #include <string>
 
@@ -49,6 +50,10 @@ void WritePendingHistory(const std::filesystem::path& directory, const RunHistor
 // Durably ends a switch to `history`.
 void RecordHistory(FileSystem& file_system, const std::filesystem::path& directory,
                    const RunHistory& history);
+// Returns the forks that RecordHistory has marked in `directory`, as run IDs by index. A marker has
+// both in its name, so it survives a backup of another fork that is copied over the directory.
+std::multimap<int, Digest> ListForkMarkers(const std::filesystem::path& directory,
+                                           FileSystem& file_system = GetPosixFileSystem());
 // Whether RecordHistory has completed, and its files are intact.
 bool IsHistoryRecorded(FileSystem& file_system, const std::filesystem::path& directory,
                        const RunHistory& history);
@@ -59,6 +64,8 @@ std::vector<std::string> ReadForkArguments(const std::filesystem::path& director
 // Durably makes `arguments` the latest of them.
 void RecordForkArguments(const std::filesystem::path& directory, const std::string& arguments);
 
+// Returns the runs of the last completed switch; none before the first. Throws like ReadRunHistory.
+RunHistory ReadRecordedHistory(const std::filesystem::path& directory);
 // Returns the index of the run that the directory's commits and checkpoints belong to.
 int ReadCurrentRunIndex(const std::filesystem::path& directory,
                         FileSystem& file_system = GetPosixFileSystem());

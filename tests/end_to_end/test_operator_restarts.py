@@ -52,8 +52,7 @@ def test_launch_refuses_a_backup_of_an_earlier_fork_over_its_directory(run):
 
     status = run_farpipe("status", run.output_directory)
     run.launch(*first_fork)
-    with expect_failure("F97", is_deterministic=False):
-        assert "mixes two runs" in run.log_path.read_text(), status.stdout
+    assert "mixes two runs" in run.log_path.read_text(), status.stdout
 
 
 def test_launch_replays_a_damaged_final_step(run):
@@ -66,8 +65,7 @@ def test_launch_replays_a_damaged_final_step(run):
 
     assert run.launch() == 0
     result = run_farpipe("export", run.output_directory, "--output", run.directory / "export")
-    with expect_failure("M96", is_deterministic=False):
-        assert result.returncode == 0, result.stderr
+    assert result.returncode == 0, result.stderr
 
 
 def test_new_fork_options_are_not_taken_for_an_earlier_live_fork(run):
@@ -102,8 +100,7 @@ def test_verify_with_slow_reads_accepts_a_running_trainer(run):
     disk_faults.set_rules("read .checkpoint delay 1000")
     with disk_faults.patch_environment():
         result = run_farpipe("verify", directory)
-    with expect_failure("M97", is_deterministic=False):
-        assert result.returncode == 0, result.stdout
+    assert result.returncode == 0, result.stdout
 
 
 def test_pin_in_a_parent_directory_survives_its_removal(run):
