@@ -11,4 +11,8 @@ microbatch per stage, whatever the memory.
 and a worker warns if the rest can exceed `--memory-mib`. Cost: a worker with little memory recomputes more, and may host
 fewer stages.
 
+**Still open.** A worker below the worst case only warns. With the same 1 GiB and step, the middle stage still ends with `std::bad_alloc`.
+A refusal at the start would be wrong, because replicas share the messages, and their number is not known then. A fix must move retained
+messages to disk. That was not built.
+
 **Tests.** `MemoryCheckTest.TheBoundCoversTheMessagesOfAStep` and `TheMemoryOptionLimitsActivationsOrWarns`.

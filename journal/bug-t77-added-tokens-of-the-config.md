@@ -11,8 +11,10 @@
 lacks such a token is refused. A twin: `special_tokens_map.json` overrode the end token that an export wrote to `tokenizer_config.json`,
 so the export now changes both.
 
-**Limits.** A run that has already trained without the tokens still exports them. A SentencePiece `tokenizer.model` gets no added tokens.
+**Limits.** A run that has already trained without the tokens still exports them. A SentencePiece `tokenizer.model` gets no added tokens,
+and its data is refused for that only if the checkpoint has a `tokenizer.json` too.
 A named token such as `pad_token` is not added if the vocabulary lacks it.
 
 **Tests.** `test_prepare_uses_added_tokens_of_tokenizer_config`, `test_every_list_of_added_tokens_gives_the_ids_of_transformers`,
+`test_sentencepiece_data_without_an_added_token_is_refused`,
 `test_data_without_an_added_token_of_the_checkpoint_is_refused`, `test_special_tokens_map_does_not_override_the_exported_end_token`.

@@ -107,17 +107,20 @@ void CheckAddedTokensAreKnown(const TokenizerFile& data, const TokenizerFile& ru
   const auto source = run.source_files.find(kTokenizerJsonFileName);
   if (source == run.source_files.end()) return;
   const std::string content = MergeAddedTokens(source->second, run);
-  if (content == source->second) return;
+  if (content == source->second && data.IsJson()) return;
   const Vocabulary vocabulary({source->first, content});
   const Vocabulary data_vocabulary(data);
-  for (const int32_t id : vocabulary.ListMissingIds(Vocabulary({source->first, source->second}))) {
-    if (data_vocabulary.FindId(vocabulary.GetText(id)) == id ||
+  // A SentencePiece model also lacks the added tokens of the tokenizer.json beside it.
+  const Vocabulary base =
+      data.IsJson() ? Vocabulary({source->first, source->second}) : data_vocabulary;
+  for (const int32_t id : vocabulary.ListMissingIds(base)) {
+    if (!vocabulary.IsAdded(id) || data_vocabulary.FindId(vocabulary.GetText(id)) == id ||
         (vocabulary.IsSpecial(id) && !data.ParsesSpecialTokens())) {
       continue;
     }
     throw Error(
         "the run's tokenizer settings add \"{}\" as token {}, which {} lacks; prepare the data "
-        "again, with --tokenizer in the original directory of those settings",
+        "again, with the tokenizer.json in the original directory of those settings",
         vocabulary.GetText(id), id, data.name);
   }
 }

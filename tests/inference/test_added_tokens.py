@@ -159,3 +159,16 @@ def test_leftover_tokenizer_json_ignores_the_end_token_of_the_next_corpus(tmp_pa
     expected = prepare_texts(sources / "template", tmp_path / "corpus", [])
     prepare_texts(sources / "pieces", tmp_path / "corpus", [BASE_END, "--overwrite"])
     assert prepare_texts(tmp_path / "corpus", tmp_path / "next", []) == expected
+
+
+def test_sentencepiece_data_without_an_added_token_is_refused(tmp_path, sources):
+    prepare_texts(sources / "pieces", tmp_path / "first", [])
+    train_model(tmp_path, "run", create_settings(sources, "pieces", ["first"]))
+    checkpoint = export_model(tmp_path / "run", tmp_path / "checkpoint")
+    path = (checkpoint / "tokenizer.json").rename(tmp_path / "tokenizer.json")
+    update_json(path, {"added_tokens": [*json.loads(path.read_text())["added_tokens"],
+                                        {"id": 380, **create_added_token("<think>", False)}]})
+    prepare_texts(checkpoint, tmp_path / "corpus", [])
+    path.rename(checkpoint / "tokenizer.json")
+    result = run_training(tmp_path, "refused", create_settings(tmp_path, "checkpoint", ["corpus"]))
+    assert 'add "<think>" as token 380' in result.stderr
