@@ -4,8 +4,10 @@
 
 **How it showed.** `pin` refuses a stored snapshot if all its holders take 3 s per `fsync`.
 
-**Cause.** Holders report a stage only once the pin is synced, and the fix of F17 takes a missing report for a missing checkpoint. That fix stays, because a refusal is better than a false confirmation.
+**Cause.** Holders reported a stage only once the pin was synced, and the fix of F17 took a missing report for a missing checkpoint.
 
-**Fix.** Not attempted.
+**Fix.** Workers also report the stages that they have as soon as they know of the pin, including files with an I/O error. `pin` refuses a step only if that report lacks a stage after all workers have been reachable for 2 s. A holder that has not synced the pin causes the warning.
 
-**Test.** `test_pin_of_a_snapshot_on_slow_disks_is_not_removed`, which is expected to fail.
+**Twin: a pin during a deletion.** A model's review suspected it, and a delayed `unlink` showed it. A worker or `train` read the pins and then deleted, while `pin` saw the file, wrote the pin and printed "pinned". The deleting process now holds a shared `flock` on `checkpoints/` over both actions. `pin` writes the pin, waits for that lock, and only then checks that the step is complete.
+
+**Test.** `test_pin_of_a_snapshot_on_slow_disks_is_not_removed`, `test_pin_during_a_deletion_by_train_is_refused`, `test_pin_during_a_deletion_by_a_worker_is_not_confirmed`.

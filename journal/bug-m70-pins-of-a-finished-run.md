@@ -6,6 +6,8 @@
 
 **Cause.** `AreMarkersSufficient` accepts markers that predate the pins.
 
-**Fix.** Not attempted.
+**Fix.** The leaders' verdict on the final sites now lists the pins that it covers, and so does the marker. A worker with another active pin does not finish while all stages and a second site are reachable. Otherwise its last line names the step. This also covers a pin that arrives after the verdict, while the workers linger.
 
-**Test.** `test_restart_of_a_finished_run_mirrors_new_pins`, which is expected to fail.
+Cost: `EndRecord` and the `finished` marker have a further field.
+
+**Test.** `test_restart_of_a_finished_run_mirrors_new_pins`, `test_finished_workers_report_and_then_mirror_a_new_pin`.

@@ -6,6 +6,8 @@
 
 **Cause.** The fix of M60 pins every stored step. It stays, because M60 lost a snapshot.
 
-**Fix.** Not attempted.
+**Fix.** Before it pins, a worker with a damaged file asks every worker which stages of those steps it stores, and omits the steps with a stage that none has. The others keep the steps for 8 s, so that no deletion falls between the reply and the pin.
 
-**Test.** `test_returning_worker_with_a_damaged_policy_pins_no_deleted_step`, which is expected to fail.
+If a worker is away or does not reply within 10 s, every step is pinned as before: that worker may hold the missing stage, and a needless pin is better than a lost snapshot. Deriving the deleted steps from a peer's policy was rejected, because peers may have other settings.
+
+**Test.** `test_returning_worker_with_a_damaged_policy_pins_no_deleted_step`, `test_damaged_policy_pins_the_steps_that_all_stages_store`.

@@ -2,6 +2,7 @@
 #include <fmt/ranges.h>
 
 #include <CLI/CLI.hpp>
+#include <functional>
 #include <memory>
 #include <random>
 #include <thread>
@@ -20,6 +21,9 @@ namespace farpipe {
 namespace {
 
 using Path = std::filesystem::path;
+
+constexpr std::chrono::seconds kTimeout{10};
+constexpr std::chrono::milliseconds kPollInterval{20};
 
 struct PinOptions {
   std::vector<Path> directories;
@@ -47,6 +51,9 @@ bool IsWorkerRunning(const Path& directory) try {
 } catch (const DirectoryInUseError&) {
   return true;
 }
+
+// `train` writes no address file.
+bool IsWorkerDirectory(const Path& directory) { return exists(directory / kAddressFileName); }
 
 // Throws Error if they belong to different runs, or to rival forks.
 std::vector<Path> FindStateDirectories(const PinOptions& options) {
@@ -215,8 +222,7 @@ std::string DescribeUnsharedChange(const Path& directory, size_t pin_count,
 // Returns those of `steps` that no worker of the run stores in full.
 std::vector<Step> WaitUntilShared(std::vector<Path> directories, size_t pin_count,
                                   std::vector<Step> steps) {
-  constexpr std::chrono::seconds kTimeout{10};
-  std::erase_if(directories, [](const Path& path) { return !exists(path / kAddressFileName); });
+  std::erase_if(directories, std::not_fn(IsWorkerDirectory));
   if (directories.empty()) return {};
   std::partition(directories.begin(), directories.end(), IsWorkerRunning);
   const Path& directory = directories.front();
@@ -225,13 +231,13 @@ std::vector<Step> WaitUntilShared(std::vector<Path> directories, size_t pin_coun
     const bool is_running = IsWorkerRunning(directory);
     if (!is_running || std::chrono::steady_clock::now() > deadline) {
       const SharedPins shared = RetentionFiles(GetPosixFileSystem(), directory).ReadSharedPins();
-      std::erase_if(steps, [&](Step step) { return !shared.incomplete_steps.contains(step); });
+      std::erase_if(steps, [&](Step step) { return !shared.missing_steps.contains(step); });
       if (is_running && shared.surveyed_count >= pin_count && !steps.empty()) return steps;
       fmt::print(stderr, "farpipe: warning: {}; they learn it when they reach the worker of {}\n",
                  cause, directory.string());
       break;
     }
-    std::this_thread::sleep_for(std::chrono::milliseconds(20));
+    std::this_thread::sleep_for(kPollInterval);
   }
   return {};
 }
@@ -245,35 +251,65 @@ void WritePins(const std::vector<Path>& directories, const PinSet& pins) {
 
 // Removes the pins of `missing_steps` among `changes`, and throws Error. Earlier pins remain.
 void RefuseMissingSteps(const std::vector<Path>& directories, const PinSet& changes,
-                        const std::vector<Step>& missing_steps) {
+                        const std::vector<Step>& missing_steps, std::string_view cause) {
   if (missing_steps.empty()) return;
   PinSet removals;
   for (const Pin& pin : changes) {
     if (std::ranges::count(missing_steps, Step(pin.step)) > 0) removals.insert(CreateRemoval(pin));
   }
   WritePins(directories, removals);
-  throw Error(
-      "cannot pin step {}: all workers are reachable, but none has reported a checkpoint of some "
-      "stage of it",
-      fmt::join(missing_steps, ", "));
+  throw Error("cannot pin step {}: {}", fmt::join(missing_steps, ", "), cause);
+}
+
+// A deletion that read the pins before they were written may still remove a checkpoint.
+void WaitForDeletions(const std::vector<Path>& directories) {
+  const auto deadline = std::chrono::steady_clock::now() + kTimeout;
+  for (const Path& directory : directories) {
+    while (RetentionFiles(GetPosixFileSystem(), directory).IsDeleting()) {
+      if (std::chrono::steady_clock::now() > deadline) {
+        fmt::print(stderr,
+                   "farpipe: warning: {} has been deleting a checkpoint for {} s, which may be one "
+                   "of a newly pinned step\n",
+                   directory.string(), kTimeout.count());
+        break;
+      }
+      std::this_thread::sleep_for(kPollInterval);
+    }
+  }
+}
+
+// Returns those of `steps` of which the directories lack a stage, after the pins were written.
+std::vector<Step> ListIncompleteSteps(const std::vector<Path>& directories,
+                                      const std::vector<int64_t>& steps) {
+  WaitForDeletions(directories);
+  StoredSteps stored = ReadStoredSteps(directories);
+  std::vector<Step> incomplete_steps(steps.begin(), steps.end());
+  std::erase_if(incomplete_steps,
+                [&](Step step) { return stored.stages[step].size() >= stored.stage_count; });
+  return incomplete_steps;
 }
 
 void RunPin(const PinOptions& options) {
   const std::vector<Path> directories = FindStateDirectories(options);
   for (const Path& directory : directories) CompleteSwitch(directory);
+  const bool is_training_locally = std::ranges::none_of(directories, IsWorkerDirectory) &&
+                                   std::ranges::any_of(directories, IsWorkerRunning);
   StoredSteps stored = ReadStoredSteps(directories);
   stored.cluster_policy = ReadClusterPolicy(options, stored.history);
   const PinSet changes = CreateChanges(options, stored);
   stored.pins.insert(changes.begin(), changes.end());
   if (options.removes || !options.steps.empty()) {
     WritePins(directories, stored.pins);
-    std::vector<Step> remote_steps(options.steps.begin(), options.steps.end());
-    std::erase_if(remote_steps, [&](Step step) {
-      return options.removes || stored.stages[step].size() == stored.stage_count;
-    });
+    const std::vector<Step> remote_steps =
+        options.removes ? std::vector<Step>() : ListIncompleteSteps(directories, options.steps);
+    if (is_training_locally) {
+      RefuseMissingSteps(directories, changes, remote_steps,
+                         "the run has deleted the checkpoint of some stage of it");
+    }
     if (directories.size() == 1 || !remote_steps.empty()) {
-      RefuseMissingSteps(directories, changes,
-                         WaitUntilShared(directories, stored.pins.size(), remote_steps));
+      RefuseMissingSteps(
+          directories, changes, WaitUntilShared(directories, stored.pins.size(), remote_steps),
+          "all workers are reachable, but none has reported a checkpoint of some stage of it");
     }
   }
   // A running worker may have deleted a checkpoint meanwhile, so the directories are read again.

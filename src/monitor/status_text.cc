@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "monitor/status_document.h"
+#include "protocol/status.h"
 
 namespace farpipe {
 namespace {
@@ -101,7 +102,13 @@ std::string FormatAlert(const StatusDocument& alert) {
 }
 
 std::string FormatStopResult(const StatusDocument& status) {
-  std::string text = fmt::format("Stopped after step {}.\n", GetCommittedStep(status));
+  const bool is_commit_unknown =
+      status.at("phase") == kStartingPhase && status.at("last_commit").is_null();
+  std::string text =
+      is_commit_unknown
+          ? fmt::format("Stopped during the start, before worker {} knew of a commit.\n",
+                        status.value("reporter", ""))
+          : fmt::format("Stopped after step {}.\n", GetCommittedStep(status));
   int absent_count = 0;
   for (const Json& worker : status.at("workers")) {
     if (worker.at("state") != "unreachable") continue;

@@ -73,6 +73,7 @@ struct Context {
   // See EndRecord.
   std::set<std::string> final_sites;
   std::set<Step> unmirrored_steps;
+  PinSet checked_pins;
   bool is_finished = false;  // See Termination.
   // Covers the reachable processes and the condition of their disks.
   uint64_t members_checksum = 0;

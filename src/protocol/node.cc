@@ -66,7 +66,7 @@ struct Node::Implementation {
   CheckpointManager checkpoint_manager{context, disk, ledger};
   PinReplicator pins{context, overlay, disk, checkpoint_manager};
   FileReplicator shared_files{context, overlay, disk};
-  PolicyAdopter policy_adopter{context, membership, disk, ledger};
+  PolicyAdopter policy_adopter{context, overlay, disk, ledger};
   StopSaver stop_saver{context, overlay, ledger};
   StageInboxes inboxes = StageInboxes(context.GetStageCount(), {context, membership});
   ReplicaSet replicas{context, overlay, disk, ledger, checkpoint_manager, inboxes};
@@ -192,6 +192,8 @@ void Node::Implementation::DispatchPacket(Packet packet, const SharedBytes& payl
       [&](const RosterRequest& request) { status.OnRosterRequest(source, request); },
       [&](const RosterUpdate& update) { status.OnRosterUpdate(update); },
       [&](const PinUpdate& update) { pins.OnUpdate(update); },
+      [&](const StoredStagesRequest& request) { policy_adopter.OnRequest(source, request); },
+      [&](const StoredStagesReply& reply) { policy_adopter.OnReply(source, reply); },
       [&](const SharedFileRequest& request) { shared_files.OnRequest(source, request); },
       [&](const SharedFilePart& part) { shared_files.OnPart(source, part); },
       [&](const Subscription& request) {
@@ -229,8 +231,9 @@ void Node::Implementation::DispatchPacket(Packet packet, const SharedBytes& payl
       },
   };
   std::visit(handlers, packet.message);
-  needs_reconcile |= HoldsAnyOf<PinUpdate, CommitUpdate, CommitRequest, Shutdown, CopyAssignment,
-                                HostingAssignment, StatusRequest>(packet.message);
+  needs_reconcile |=
+      HoldsAnyOf<PinUpdate, CommitUpdate, CommitRequest, Shutdown, CopyAssignment,
+                 HostingAssignment, StatusRequest, StoredStagesReply>(packet.message);
 }
 
 void Node::Implementation::DispatchFrames() {
@@ -278,7 +281,7 @@ void Node::Implementation::Reconcile() {
     reporter.PublishReports();
   }
   refusal_monitor.CheckRefusals(ledger.GetAgreedStep());
-  policy_adopter.ApplyChange();
+  policy_adopter.ApplyChange(status.roster());
   metadata.SaveChanges();
   pins.ReplicatePins(status.roster());
   shared_files.ReplicateFiles();

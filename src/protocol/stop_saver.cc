@@ -37,6 +37,13 @@ bool StopSaver::HasAllStages() const {
   return true;
 }
 
+bool StopSaver::IsLogUnread() const {
+  const bool is_stalled = !HasAllStages();
+  return std::ranges::any_of(overlay_.membership().ListReachable(), [&](const WorkerInfo* worker) {
+    return !worker->ready && (is_stalled || worker->name == context_.GetName());
+  });
+}
+
 // The first interval starts with the node, so that the first step has a duration too.
 void StopSaver::MeasureSteps() {
   if (!agreement_time_) agreement_time_ = context_.now;
@@ -47,12 +54,13 @@ void StopSaver::MeasureSteps() {
 
 bool StopSaver::UpdateOwnRequest(StopRequest& request) {
   if (!request_time_) request_time_ = context_.now;
+  const bool is_starting = IsLogUnread();
   if (!has_final_step_) request.step = ledger_.GetAgreedStep();
-  has_final_step_ |= !ledger_.IsFetching();
+  has_final_step_ |= !is_starting && !ledger_.IsFetching();
   const Duration timeout =
       kMaxWaitSteps * milliseconds(request.step_duration_ms) + kMaxSaveDuration;
   return (has_final_step_ && ledger_.GetCommittedStep() >= request.step) || is_forced_ ||
-         context_.now >= *request_time_ + timeout || !HasAllStages();
+         context_.now >= *request_time_ + timeout || (!is_starting && !HasAllStages());
 }
 
 bool StopSaver::SaveBeforeStop() {

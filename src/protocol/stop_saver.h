@@ -28,6 +28,8 @@ class StopSaver {
 
  private:
   bool HasAllStages() const;
+  // Whether the last commit may be only in the log of a worker that is still opening its store.
+  bool IsLogUnread() const;
   bool IsValid(const StopRequest& request) const;
   void MeasureSteps();
   // Returns whether `request`, which is this worker's own, has waited long enough.

@@ -47,6 +47,7 @@ void Termination::OnGossip(const WorkerName& peer, const Gossip& gossip) {
   const EndRecord& record = *gossip.end_record;
   MergeSiteRecord(record.final_sites, context_.options.site, context_.final_sites);
   context_.unmirrored_steps.insert(record.unmirrored_steps.begin(), record.unmirrored_steps.end());
+  context_.checked_pins.insert(record.checked_pins.begin(), record.checked_pins.end());
   has_late_worker_ |= record.has_late_worker;
   are_markers_void_ |= record.are_markers_void;
   if (record.marker_sites) MergeMarkerSites(*record.marker_sites);
@@ -59,6 +60,7 @@ void Termination::OnFinishedMarkerFound(const FinishedMarker& marker) {
       std::max(marker.checkpoint_count, checkpoints_.CountFiles(context_.retention.final_step));
   MergeMarkerSites(marker.sites);
   context_.unmirrored_steps.insert(marker.unmirrored_steps.begin(), marker.unmirrored_steps.end());
+  context_.checked_pins.insert(marker.checked_pins.begin(), marker.checked_pins.end());
 }
 
 bool Termination::HasUnverifiedFinalStep() const {
@@ -74,7 +76,8 @@ bool Termination::IsVerifying() const {
 
 std::optional<EndRecord> Termination::GetEndRecord() const {
   EndRecord record{context_.final_sites, marker_sites_,    are_markers_void_,
-                   IsVerifying(),        has_late_worker_, context_.unmirrored_steps};
+                   IsVerifying(),        has_late_worker_, context_.unmirrored_steps,
+                   context_.checked_pins};
   return record != EndRecord() ? std::optional(std::move(record)) : std::nullopt;
 }
 
@@ -119,8 +122,22 @@ bool Termination::CoversSites(const std::set<std::string>& sites) const {
                         : sites.contains(context_.options.site));
 }
 
+std::set<Step> Termination::ListUncheckedPinSteps() const {
+  std::set<Step> steps;
+  for (const Pin& pin : ListActivePins(context_.pins.entries())) {
+    if (!context_.checked_pins.contains(pin)) steps.emplace(pin.step);
+  }
+  return steps;
+}
+
+bool Termination::MustMirrorNewPins() const {
+  return (reaches_other_site_ || context_.expects_other_site) && !FindMissingStage() &&
+         !ListUncheckedPinSteps().empty();
+}
+
 const std::set<std::string>* Termination::FindFinalSites() const {
-  if (ledger_.GetCommittedStep() < context_.retention.final_step) return nullptr;
+  if (ledger_.GetCommittedStep() < context_.retention.final_step || MustMirrorNewPins())
+    return nullptr;
   if (!context_.final_sites.empty() && CoversSites(context_.final_sites)) {
     return &context_.final_sites;
   }
@@ -166,6 +183,12 @@ std::string Termination::DescribeFinalSites() const {
           "The final step was in each of the sites {}, but worker {} has reported a disk error "
           "since. Export it before releasing any site.",
           fmt::join(sites, ", "), fmt::join(late_disk_failures_, ", "));
+    }
+    if (const std::set<Step> steps = ListUncheckedPinSteps(); !steps.empty()) {
+      text += fmt::format(
+          " Step {} was pinned after the end, and may be in one site only. Start workers of all "
+          "stages and of two sites before releasing any site.",
+          fmt::join(steps, ", "));
     }
     if (context_.unmirrored_steps.empty()) return text;
     return fmt::format(
@@ -238,7 +261,7 @@ void Termination::UpdateFinishedMarker() {
   std::optional<FinishedMarker> marker;
   if (const std::set<std::string>* sites = FindFinalSites()) {
     marker = {checkpoints_.CountFiles(context_.retention.final_step), *sites,
-              context_.unmirrored_steps};
+              context_.unmirrored_steps, context_.checked_pins};
   } else if (!are_markers_void_) {
     return;
   }

@@ -56,6 +56,10 @@ class Termination {
   bool HasUntriedAddress() const;
   // Whether the run is finished for this worker if the final step is in `sites`.
   bool CoversSites(const std::set<std::string>& sites) const;
+  // The steps of the active pins that are not in EndRecord::checked_pins.
+  std::set<Step> ListUncheckedPinSteps() const;
+  // Whether there are such steps, and the workers that can mirror them are reachable or expected.
+  bool MustMirrorNewPins() const;
   // Returns null unless the run is finished for this worker.
   const std::set<std::string>* FindFinalSites() const;
   void UpdateDiskFailures();

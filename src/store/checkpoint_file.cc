@@ -57,6 +57,14 @@ Step ParseCheckpointFileStep(std::string_view name) {
   return Step(step);
 }
 
+Stage ParseCheckpointFileStage(std::string_view name) {
+  constexpr std::string_view kPrefix = "-stage";
+  name.remove_prefix(name.find(kPrefix) + kPrefix.size());
+  int stage = 0;
+  std::from_chars(name.data(), name.data() + name.size(), stage);
+  return Stage(stage);
+}
+
 Bytes EncodeCheckpointHeader(const CheckpointHeader& header, const uint8_t* state_address) {
   Bytes bytes;
   AppendStoredRecord(StoredRecordKind::kCheckpoint, Serialize(header), bytes);

@@ -41,8 +41,9 @@ std::string GetCheckpointFileName(const StateInfo& info);
 // names belong to the user.
 std::optional<std::string_view> ParseCheckpointFileSuffix(std::string_view name);
 
-// Requires a result of GetCheckpointFileName.
+// These require a result of GetCheckpointFileName.
 Step ParseCheckpointFileStep(std::string_view name);
+Stage ParseCheckpointFileStage(std::string_view name);
 
 // Returns what precedes the state in the file. Padding gives a large state the same offset in a
 // page on disk as `state_address` has in memory, which permits direct I/O.

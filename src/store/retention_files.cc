@@ -10,13 +10,15 @@
 #include "store/directory_switch.h"
 #include "store/files.h"
 #include "store/run_files.h"
+#include "store/store_reader.h"
 #include "store/stored_record.h"
 
 namespace farpipe {
 namespace {
 
 constexpr const char* kSharedPinsName = "pins_shared";
-constexpr size_t kMaxTextBytes = size_t{64} << 10;
+constexpr const char* kCheckedPinsLabel = "pins";
+constexpr size_t kMaxTextBytes = size_t{16} << 20;
 
 std::string FormatPinName(const Pin& pin) {
   return fmt::format("{}-{}-{:016x}{}", pin.step, pin.run_index, pin.tag,
@@ -144,6 +146,19 @@ void RetentionFiles::AddPins(const PinSet& pins) {
   if (file_system_.Exists(GetPinDirectory())) ApplyPinsToEarlierRuns(file_system_, directory_);
 }
 
+std::unique_ptr<DirectoryLock> RetentionFiles::LockForDeletion() const {
+  return file_system_.LockDirectoryShared(
+      StoreReader(file_system_, directory_).GetCheckpointDirectory());
+}
+
+bool RetentionFiles::IsDeleting() const try {
+  const std::filesystem::path path = StoreReader(file_system_, directory_).GetCheckpointDirectory();
+  if (file_system_.Exists(path)) file_system_.LockDirectory(path);
+  return false;
+} catch (const DirectoryInUseError&) {
+  return true;
+}
+
 SharedPins RetentionFiles::ReadSharedPins() const {
   SharedPins pins;
   std::istringstream lines(ReadText(kSharedPinsName));
@@ -151,6 +166,7 @@ SharedPins RetentionFiles::ReadSharedPins() const {
   for (int64_t step = 0; lines >> step;) pins.incomplete_steps.emplace(step);
   lines.clear();
   if (std::string label; lines >> label && label == "surveyed") lines >> pins.surveyed_count;
+  for (int64_t step = 0; lines >> step;) pins.missing_steps.emplace(step);
   return pins;
 }
 
@@ -158,6 +174,7 @@ void RetentionFiles::WriteSharedPins(const SharedPins& pins) {
   std::string text = fmt::format("{}\n", pins.count);
   for (const Step step : pins.incomplete_steps) text += fmt::format("{}\n", step);
   if (pins.surveyed_count > 0) text += fmt::format("surveyed {}\n", pins.surveyed_count);
+  for (const Step step : pins.missing_steps) text += fmt::format("{}\n", step);
   WriteText(kSharedPinsName, text);
 }
 
@@ -240,6 +257,12 @@ std::optional<FinishedMarker> RetentionFiles::ReadFinishedMarker(Digest run_id) 
   std::istringstream numbers(lines ? line : "");
   numbers >> marker.checkpoint_count;
   for (int64_t step = 0; numbers >> step;) marker.unmirrored_steps.emplace(step);
+  numbers.clear();
+  if (std::string name; numbers >> name && name == kCheckedPinsLabel) {
+    while (numbers >> name) {
+      if (const std::optional<Pin> pin = ParsePinName(name)) marker.checked_pins.insert(*pin);
+    }
+  }
   while (std::getline(lines, line)) marker.sites.insert(line);
   return marker;
 }
@@ -247,6 +270,8 @@ std::optional<FinishedMarker> RetentionFiles::ReadFinishedMarker(Digest run_id) 
 void RetentionFiles::MarkFinished(Digest run_id, const FinishedMarker& marker) {
   std::string text = fmt::format("{}\n{}", run_id.ToHex(), marker.checkpoint_count);
   for (const Step step : marker.unmirrored_steps) text += fmt::format(" {}", step);
+  if (!marker.checked_pins.empty()) text += fmt::format(" {}", kCheckedPinsLabel);
+  for (const Pin& pin : marker.checked_pins) text += " " + FormatPinName(pin);
   for (const std::string& site : marker.sites) text += "\n" + site;
   WriteText(kFinishedName, text + "\n");
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <memory>
 #include <optional>
 #include <set>
 #include <string>
@@ -18,17 +19,19 @@ struct FinishedMarker {
   int checkpoint_count = 0;         // Of the final step, in the marker's directory.
   std::set<std::string> sites;      // Those that hold the final step.
   std::set<Step> unmirrored_steps;  // The retained steps that may be in only one site.
+  PinSet checked_pins;              // Those that `sites` and `unmirrored_steps` account for.
   bool operator==(const FinishedMarker&) const = default;
 };
 
 // What a worker has learned from the others about its pins.
 struct SharedPins {
-  size_t count = 0;  // Of the entries, when a second worker last had them all.
+  size_t count = 0;  // Of the entries, when a second worker had last stored them all.
   // The pinned steps with a stage of which no holder is known to have those entries.
   std::set<Step> incomplete_steps;
-  // The number of entries, if `incomplete_steps` is not empty although the worker reaches all
-  // workers of the run and their disks work. Otherwise 0.
-  size_t surveyed_count = 0;
+  // The pinned steps with a stage that no worker has, although this one reaches all workers of the
+  // run and their disks work.
+  std::set<Step> missing_steps;
+  size_t surveyed_count = 0;  // The number of entries if there are `missing_steps`, or else 0.
   bool operator==(const SharedPins&) const = default;
 };
 
@@ -62,6 +65,11 @@ class RetentionFiles {
   // A pin of release 0.2.0 names no run, and is one of `run_index`: by default the current run.
   PinSet ReadPins(std::optional<int> run_index = std::nullopt) const;
   void AddPins(const PinSet& pins);
+  // A process holds the result from reading the pins until it has deleted a checkpoint that they
+  // do not name. It may be null.
+  std::unique_ptr<DirectoryLock> LockForDeletion() const;
+  // Whether a process holds that lock. If none does, every later deletion sees the current pins.
+  bool IsDeleting() const;
   SharedPins ReadSharedPins() const;
   void WriteSharedPins(const SharedPins& pins);
   // Replaces the pins of release 0.2.0 with ones that name `run_index`.

@@ -60,8 +60,7 @@ def test_restart_of_a_finished_run_mirrors_new_pins(run, machines):  # noqa: F81
         (site, step, stage) for site in "ab" for step in steps for stage in range(2)
         if not any(f"-stage{stage}-" in path.name for name in names if name[0] == site
                    for path in machines.list_checkpoints(name, step))]
-    with expect_failure("M70", is_deterministic=False):
-        assert not missing_copies, (run.directory / "a0.log").read_text().splitlines()[-1]
+    assert not missing_copies, (run.directory / "a0.log").read_text().splitlines()[-1]
 
 
 @long_test
@@ -114,8 +113,7 @@ def test_stop_during_a_slow_start_names_the_last_commit(run, machines):  # noqa:
     machines.start_workers("a0", "b1")
     machines.wait_for_status("a0", lambda status: len(status["workers"]) == 2)
     output = check_success(machines.run_client("stop", machines.get_address("a0"))).stdout
-    with expect_failure("S70", is_deterministic=False):
-        assert all(int(step) >= last_step for step in re.findall(r"step (\d+)", output)), output
+    assert all(int(step) >= last_step for step in re.findall(r"step (\d+)", output)), output
 
 
 def test_pin_warns_if_no_second_disk_has_it(run, machines):  # noqa: F811
@@ -130,8 +128,7 @@ def test_pin_warns_if_no_second_disk_has_it(run, machines):  # noqa: F811
         machines.retire_worker(name)
     shutil.rmtree(run.get_worker_directory("a0"))
     listing = check_success(run_farpipe("pin", run.get_worker_directory("b1"))).stdout
-    with expect_failure("M71", is_deterministic=False):
-        assert "warning" in result.stderr or "pinned" in listing
+    assert "warning" in result.stderr or "pinned" in listing
 
 
 def test_returning_worker_with_a_damaged_policy_pins_no_deleted_step(run):
@@ -145,8 +142,7 @@ def test_returning_worker_with_a_damaged_policy_pins_no_deleted_step(run):
     group.start("c", 1)
     group.wait_for_step("c", len(group.read_commits("a")) + 40)
     lines = list_pins(*map(group.get_directory, "abcd")).splitlines()
-    with expect_failure("M85", is_deterministic=False):
-        assert [line for line in lines if "pinned" in line and "stages 0 1" not in line] == []
+    assert [line for line in lines if "pinned" in line and "stages 0 1" not in line] == []
 
 
 def test_pin_of_a_snapshot_on_slow_disks_is_not_removed(run, faults):
@@ -159,5 +155,4 @@ def test_pin_of_a_snapshot_on_slow_disks_is_not_removed(run, faults):
     wait_until(lambda: {"b", "c"} <= set(group.list_holders(step, 1)), "b and c store the step")
     faults.set_rules(*[f"sync workers/{name} delay 3000" for name in "bc"])
     result = run_farpipe("pin", group.get_directory("a"), "--step", step)
-    with expect_failure("F87", is_deterministic=False):
-        assert result.returncode == 0, result.stderr
+    assert result.returncode == 0, result.stderr

@@ -13,6 +13,7 @@
 #include "protocol/messages/membership.h"
 #include "protocol/messages/message_fields.h"
 #include "store/checkpoint_file.h"
+#include "store/pins.h"
 
 namespace farpipe {
 
@@ -47,8 +48,9 @@ struct EndRecord {
   bool is_verifying = false;        // The sender is still reading those checkpoints.
   bool has_late_worker = false;     // A worker without a marker has met one with a marker.
   std::set<Step> unmirrored_steps;  // The exceptions: see CopyPlanner::ListUncopyableSteps.
+  PinSet checked_pins;  // The pins that all leaders knew when they found two final sites.
   FARPIPE_MESSAGE(EndRecord, final_sites, unmirrored_steps, marker_sites, are_markers_void,
-                  is_verifying, has_late_worker)
+                  is_verifying, has_late_worker, checked_pins)
 };
 
 // Lets a neighbour find out what it has missed.

@@ -14,7 +14,23 @@ struct PinUpdate {
   PinSet pins;
   // For each pinned step, the stages that a worker holds which has stored exactly `pins`.
   std::map<Step, std::set<Stage>> held_stages;
-  FARPIPE_MESSAGE(PinUpdate, pins, held_stages)
+  // The same for the workers that know `pins`, which does not wait for their disks.
+  std::map<Step, std::set<Stage>> existing_stages;
+  std::set<WorkerName> storing_workers;  // Up to two that have stored exactly `pins`.
+  FARPIPE_MESSAGE(PinUpdate, pins, held_stages, existing_stages, storing_workers)
+};
+
+// Asks which stages of `steps` the receiver stores. It then keeps them for kMessageLifetime.
+struct StoredStagesRequest {
+  uint64_t id = 0;
+  std::set<Step> steps;
+  FARPIPE_MESSAGE(StoredStagesRequest, id, steps)
+};
+
+struct StoredStagesReply {
+  uint64_t id = 0;                         // Of the request.
+  std::map<Step, std::set<Stage>> stages;  // By the files' names, so unreadable ones count.
+  FARPIPE_MESSAGE(StoredStagesReply, id, stages)
 };
 
 // The run ends once `step` is committed, so the next steps are checkpoint steps.

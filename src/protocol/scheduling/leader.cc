@@ -228,6 +228,10 @@ void Leader::RunLeaderRound(const std::set<WorkerName>& status_requesters) {
   if (summary.final_sites.size() > 1)
     context_.unmirrored_steps.merge(copy_planner_.ListUncopyableSteps(view));
   MergeSiteRecord(run_.final_sites(), context_.options.site, context_.final_sites);
+  if (run_.final_sites().size() > 1) {
+    for (const Pin& pin : ListActivePins(context_.pins.entries()))
+      context_.checked_pins.insert(pin);
+  }
   view.SetBaseStep(run_.GetBaseStep());
   const bool may_plan = MayPlan(view);
   if (may_plan) UpdatePlans(view);

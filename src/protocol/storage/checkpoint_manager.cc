@@ -132,6 +132,19 @@ std::set<Stage> CheckpointManager::ListStoredStages(Step step) const {
   return stages;
 }
 
+std::set<Stage> CheckpointManager::ListFileStages(Step step) const {
+  std::set<Stage> stages;
+  for (const auto& [digest, stored] : entries_) {
+    const CheckpointEntry& entry = stored.header.entry;
+    if (entry.info.step == step && IsValid(entry)) stages.insert(entry.info.stage);
+  }
+  for (const std::filesystem::path& path : unreadable_paths_) {
+    const std::string name = path.filename();
+    if (ParseCheckpointFileStep(name) == step) stages.insert(ParseCheckpointFileStage(name));
+  }
+  return stages;
+}
+
 std::vector<Step> CheckpointManager::ListUnconfirmedSteps(Stage stage) const {
   std::vector<Step> steps;
   for (const auto& [digest, entry] : entries_) {
@@ -391,6 +404,7 @@ bool CheckpointManager::StartDelete() {
   // The user may pin a step at any time, so the job that deletes it reads the pins.
   disk_.Submit(
       [this, entry, is_valid = IsValid(entry.header.entry)](Store& store) -> Completion {
+        const auto lock = store.GetRetentionFiles().LockForDeletion();
         const PinSet pins = store.GetRetentionFiles().ReadPins();
         const bool is_pinned =
             is_valid &&

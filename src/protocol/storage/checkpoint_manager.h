@@ -66,6 +66,8 @@ class CheckpointManager {
   std::vector<Step> ListUnconfirmedSteps(Stage stage) const;
   // The stages that have a valid checkpoint of `step`.
   std::set<Stage> ListStoredStages(Step step) const;
+  // The same, and the stages whose file of `step` has an I/O error, which may be transient.
+  std::set<Stage> ListFileStages(Step step) const;
   int CountFiles(Step step) const { return static_cast<int>(ListStoredStages(step).size()); }
   // Reserves the disk's space for the snapshots of `stage`, and returns whether it has that space.
   bool ReserveSnapshotSpace(Stage stage);

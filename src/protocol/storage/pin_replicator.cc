@@ -7,6 +7,10 @@ namespace {
 
 // A worker ignores the sessions of the joiners that it refers to another.
 constexpr Duration kPinRefreshInterval = seconds(30);
+// The time for the pins to reach every worker, and for PinUpdate::existing_stages to return.
+constexpr Duration kSurveyDuration = seconds(2);
+// Of two workers, one is not the receiver.
+constexpr size_t kMaxStoringWorkerCount = 2;
 
 }  // namespace
 
@@ -14,17 +18,28 @@ void PinReplicator::ResetOutdatedStages() {
   const size_t count = context_.pins.entries().size();
   if (std::exchange(current_count_, count) == count) return;
   held_stages_.clear();
+  existing_stages_.clear();
+  storing_workers_.clear();
+  survey_start_time_.reset();
   has_changed_ = true;
 }
 
-void PinReplicator::AddHeldStages(Step step, const std::set<Stage>& stages) {
-  for (const Stage stage : stages) has_changed_ |= held_stages_[step].insert(stage).second;
+void PinReplicator::AddStages(Step step, const std::set<Stage>& stages,
+                              StagesByStep& reported_stages) {
+  for (const Stage stage : stages) has_changed_ |= reported_stages[step].insert(stage).second;
 }
 
-std::set<Step> PinReplicator::ListIncompleteSteps() const {
+void PinReplicator::AddStoringWorker(const WorkerName& worker) {
+  if (worker != context_.GetName()) shared_count_ = current_count_;
+  if (storing_workers_.size() < kMaxStoringWorkerCount) {
+    has_changed_ |= storing_workers_.insert(worker).second;
+  }
+}
+
+std::set<Step> PinReplicator::ListIncompleteSteps(const StagesByStep& reported_stages) const {
   std::set<Step> steps;
   for (const Step step : context_.pins.steps()) {
-    const std::set<Stage>* stages = FindOrNull(held_stages_, step);
+    const std::set<Stage>* stages = FindOrNull(reported_stages, step);
     if (stages == nullptr || std::ssize(*stages) < context_.GetStageCount()) steps.insert(step);
   }
   return steps;
@@ -33,9 +48,11 @@ std::set<Step> PinReplicator::ListIncompleteSteps() const {
 void PinReplicator::OnUpdate(const PinUpdate& update) {
   context_.pins.Merge(update.pins);
   if (update.pins != context_.pins.entries()) return;
-  shared_count_ = update.pins.size();
   ResetOutdatedStages();
-  for (const auto& [step, stages] : update.held_stages) AddHeldStages(step, stages);
+  for (const auto& [step, stages] : update.held_stages) AddStages(step, stages, held_stages_);
+  for (const auto& [step, stages] : update.existing_stages)
+    AddStages(step, stages, existing_stages_);
+  for (const WorkerName& worker : update.storing_workers) AddStoringWorker(worker);
 }
 
 void PinReplicator::PublishPins() {
@@ -46,7 +63,8 @@ void PinReplicator::PublishPins() {
   if (is_due) next_refresh_time_ = context_.now + kPinRefreshInterval;
   if (!is_due && new_peers.empty()) return;
   for (const WorkerName& peer : overlay_.ListNeighbors()) {
-    if (is_due || new_peers.contains(peer)) overlay_.Send(peer, PinUpdate{pins, held_stages_});
+    if (is_due || new_peers.contains(peer))
+      overlay_.Send(peer, PinUpdate{pins, held_stages_, existing_stages_, storing_workers_});
   }
 }
 
@@ -63,11 +81,22 @@ bool PinReplicator::ReachesAllDisks(const WorkerRoster& roster) const {
          });
 }
 
+std::set<Step> PinReplicator::SurveyMissingSteps(const WorkerRoster& roster) {
+  std::set<Step> steps = ListIncompleteSteps(existing_stages_);
+  if (steps.empty() || !ReachesAllDisks(roster)) {
+    survey_start_time_.reset();
+    return {};
+  }
+  if (!survey_start_time_) survey_start_time_ = context_.now;
+  if (context_.now < *survey_start_time_ + kSurveyDuration) steps.clear();
+  return steps;
+}
+
 void PinReplicator::SynchronizeDisk(const WorkerRoster& roster) {
   const bool has_new_pins = stored_count_ < context_.pins.entries().size();
-  SharedPins shared_pins{shared_count_, ListIncompleteSteps()};
-  if (!shared_pins.incomplete_steps.empty() && ReachesAllDisks(roster))
-    shared_pins.surveyed_count = current_count_;
+  SharedPins shared_pins{shared_count_, ListIncompleteSteps(held_stages_),
+                         SurveyMissingSteps(roster)};
+  if (!shared_pins.missing_steps.empty()) shared_pins.surveyed_count = current_count_;
   const bool is_newly_shared =
       (shared_count_ == current_count_ && shared_pins != stored_shared_pins_) ||
       shared_pins.surveyed_count != stored_shared_pins_.surveyed_count;
@@ -99,9 +128,12 @@ void PinReplicator::SynchronizeDisk(const WorkerRoster& roster) {
 
 void PinReplicator::ReplicatePins(const WorkerRoster& roster) {
   ResetOutdatedStages();
-  if (stored_count_ == current_count_ && disk_.GetError().empty()) {
-    for (const Step step : ListIncompleteSteps())
-      AddHeldStages(step, checkpoints_.ListStoredStages(step));
+  for (const Step step : ListIncompleteSteps(existing_stages_))
+    AddStages(step, checkpoints_.ListFileStages(step), existing_stages_);
+  if (current_count_ > 0 && stored_count_ == current_count_ && disk_.GetError().empty()) {
+    AddStoringWorker(context_.GetName());
+    for (const Step step : ListIncompleteSteps(held_stages_))
+      AddStages(step, checkpoints_.ListStoredStages(step), held_stages_);
   }
   PublishPins();
   SynchronizeDisk(roster);

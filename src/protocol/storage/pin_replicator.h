@@ -24,10 +24,16 @@ class PinReplicator {
   bool IsBusy() const { return is_busy_; }
 
  private:
-  // Starts `held_stages_` anew if the pins have changed.
+  using StagesByStep = std::map<Step, std::set<Stage>>;
+
+  // Drops what the workers have reported if the pins have changed.
   void ResetOutdatedStages();
-  void AddHeldStages(Step step, const std::set<Stage>& stages);
-  std::set<Step> ListIncompleteSteps() const;
+  void AddStages(Step step, const std::set<Stage>& stages, StagesByStep& reported_stages);
+  void AddStoringWorker(const WorkerName& worker);
+  // The pinned steps of which `reported_stages` lacks a stage.
+  std::set<Step> ListIncompleteSteps(const StagesByStep& reported_stages) const;
+  // See SharedPins::missing_steps.
+  std::set<Step> SurveyMissingSteps(const WorkerRoster& roster);
   void PublishPins();
   void SynchronizeDisk(const WorkerRoster& roster);
   // Whether every worker that may store a pinned step can report it.
@@ -42,9 +48,13 @@ class PinReplicator {
   // Pins are only added, so their count identifies a version.
   size_t stored_count_ = 0;
   size_t current_count_ = 0;
-  size_t shared_count_ = 0;  // A neighbour has reported this version.
+  size_t shared_count_ = 0;  // Another worker has stored this version.
   SharedPins stored_shared_pins_;
-  std::map<Step, std::set<Stage>> held_stages_;  // See PinUpdate.
+  // See PinUpdate.
+  StagesByStep held_stages_;
+  StagesByStep existing_stages_;
+  std::set<WorkerName> storing_workers_;
+  std::optional<Time> survey_start_time_;  // Since then, all disks have been reachable.
   bool has_changed_ = false;
   std::set<WorkerName> new_peers_;
   Time next_refresh_time_ = Time::min();

@@ -3,11 +3,17 @@
 #include "store/store.h"
 
 namespace farpipe {
+namespace {
+
+constexpr Duration kSurveyTimeout = seconds(10);
+
+}  // namespace
 
 Completion PolicyAdopter::PlanChange(Store& store, Step log_end) {
   RetentionFiles files = store.GetRetentionFiles();
   std::optional<PolicyChange> change =
       files.PlanPolicyChange(context_.retention, store.ListCheckpointSteps(), log_end);
+  const bool is_damaged = change && !change->previous && files.HasPolicy();
   std::string write_error;
   if (change && change->pins.empty()) {
     try {
@@ -17,35 +23,105 @@ Completion PolicyAdopter::PlanChange(Store& store, Step log_end) {
       write_error = error.what();  // A full or read-only disk still serves its checkpoints.
     }
   }
-  return [this, change, log_end, write_error] {
+  return [this, change, log_end, is_damaged, write_error] {
     if (!change) return;
     change_ = change;
     initial_log_end_ = log_end;
-    for (const Pin& pin : change->pins) context_.planned_pin_steps.emplace(pin.step);
+    is_policy_damaged_ = is_damaged;
+    for (const Pin& pin : change->pins) undecided_steps_.emplace(pin.step);
+    UpdateKeptSteps();
     if (!write_error.empty()) disk_.ReportWriteError(write_error);
   };
+}
+
+bool PolicyAdopter::HasAllStages() const {
+  for (Stage stage; stage < Stage(context_.GetStageCount()); ++stage) {
+    if (overlay_.membership().FindLeader(stage) == nullptr) return false;
+  }
+  return true;
 }
 
 // A step that some stage has deleted has expired according to that stage's log.
 bool PolicyAdopter::IsLastCommitKnown() const {
   if (ledger_.GetCommittedStep() >= context_.retention.final_step) return true;
-  for (Stage stage; stage < Stage(context_.GetStageCount()); ++stage) {
-    if (membership_.FindLeader(stage) == nullptr) return false;
+  return HasAllStages() && ledger_.GetAgreedStep() > initial_log_end_ && !ledger_.IsFetching();
+}
+
+void PolicyAdopter::UpdateKeptSteps() {
+  std::erase_if(requested_steps_, [&](const auto& entry) { return context_.now > entry.second; });
+  context_.planned_pin_steps = undecided_steps_;
+  for (const auto& [step, time] : requested_steps_) context_.planned_pin_steps.insert(step);
+}
+
+// The job follows every deletion that has begun, and no further one begins before the pins arrive.
+void PolicyAdopter::OnRequest(const WorkerName& source, const StoredStagesRequest& request) {
+  if (!disk_.IsOpen() || disk_.IsHung()) return;
+  for (const Step step : request.steps) requested_steps_[step] = context_.now + kMessageLifetime;
+  UpdateKeptSteps();
+  disk_.Submit(
+      [this, source, request](Store& store) -> Completion {
+        StoredStagesReply reply{request.id};
+        for (const std::filesystem::path& path : store.reader().ListCheckpointPaths()) {
+          const std::string name = path.filename();
+          const Step step = ParseCheckpointFileStep(name);
+          if (request.steps.contains(step))
+            reply.stages[step].insert(ParseCheckpointFileStage(name));
+        }
+        return [this, source, reply] { overlay_.Send(source, reply); };
+      },
+      [this](const std::string& error) { context_.RecordWarning(error); });
+}
+
+void PolicyAdopter::OnReply(const WorkerName& source, const StoredStagesReply& reply) {
+  if (!survey_ || reply.id != survey_->request_id) return;
+  survey_->responders.insert(source);
+  for (const auto& [step, stages] : reply.stages) {
+    survey_->stages[step].insert(stages.begin(), stages.end());
   }
-  return ledger_.GetAgreedStep() > initial_log_end_ && !ledger_.IsFetching();
+}
+
+bool PolicyAdopter::DropPinsOfDeletedSteps(const WorkerRoster& roster, PolicyChange& change) {
+  if (!survey_) {
+    survey_ = {.deadline = context_.now + kSurveyTimeout,
+               .request_id = context_.options.incarnation};
+  }
+  const bool has_all_replies = std::ranges::all_of(
+      overlay_.membership().ListReachable(),
+      [&](const WorkerInfo* worker) { return survey_->responders.contains(worker->name); });
+  if (has_all_replies && HasAllStages() && roster.ListAbsentWorkers().empty()) {
+    std::erase_if(change.pins, [&](const Pin& pin) {
+      return std::ssize(survey_->stages[Step(pin.step)]) < context_.GetStageCount();
+    });
+    return true;
+  }
+  // A finished worker exits before the deadline, so it waits for one round of replies only.
+  const bool is_last_round = context_.is_finished && survey_->next_request_time != Time::min() &&
+                             context_.now >= survey_->next_request_time;
+  if (context_.now >= survey_->deadline || is_last_round) return true;
+  if (context_.now >= survey_->next_request_time) {
+    survey_->next_request_time = context_.now + kRefreshInterval;
+    // A worker that has replied is asked again too, so that it keeps the steps.
+    for (const WorkerInfo* worker : overlay_.membership().ListReachable()) {
+      overlay_.Send(worker->name, StoredStagesRequest{survey_->request_id, undecided_steps_});
+    }
+  }
+  return false;
 }
 
 void PolicyAdopter::ConfirmPins(PolicyChange& change) {
   change.DropObsoletePins(ledger_.GetCommittedStep(), context_.pins.entries());
   context_.pins.Merge(change.pins);
-  context_.planned_pin_steps.clear();
+  undecided_steps_.clear();
+  UpdateKeptSteps();
   if (!change.pins.empty()) context_.RecordWarning(change.DescribePins());
 }
 
-void PolicyAdopter::ApplyChange() {
+void PolicyAdopter::ApplyChange(const WorkerRoster& roster) {
+  if (!requested_steps_.empty()) UpdateKeptSteps();
   if (!change_) return;
-  if (!context_.planned_pin_steps.empty()) {
+  if (!undecided_steps_.empty()) {
     if (!IsLastCommitKnown()) return;
+    if (is_policy_damaged_ && !DropPinsOfDeletedSteps(roster, *change_)) return;
     ConfirmPins(*change_);
   }
   if (!disk_.IsRetryDue()) return;

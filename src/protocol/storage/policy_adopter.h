@@ -2,7 +2,8 @@
 
 #include <optional>
 
-#include "protocol/membership/membership.h"
+#include "protocol/membership/overlay.h"
+#include "protocol/membership/worker_roster.h"
 #include "protocol/storage/disk.h"
 #include "protocol/storage/ledger.h"
 #include "store/retention_files.h"
@@ -11,26 +12,47 @@ namespace farpipe {
 
 // Carries out a change of the [checkpoint] settings. A worker that was down holds steps that the
 // run has deleted since, so the pins wait until the run's last commit is known. Until then the
-// steps are kept, and a restart plans the change again.
+// steps are kept, and a restart plans the change again. If the recorded policy is damaged, the
+// commit does not tell which steps are deleted, so every worker is asked.
 class PolicyAdopter {
  public:
-  PolicyAdopter(Context& context, const Membership& membership, Disk& disk, const Ledger& ledger)
-      : context_(context), membership_(membership), disk_(disk), ledger_(ledger) {}
+  PolicyAdopter(Context& context, Overlay& overlay, Disk& disk, const Ledger& ledger)
+      : context_(context), overlay_(overlay), disk_(disk), ledger_(ledger) {}
 
   // Runs on the disk thread, in the job that opens `store`. Its log ends at `log_end`.
   Completion PlanChange(Store& store, Step log_end);
-  void ApplyChange();
+  void OnRequest(const WorkerName& source, const StoredStagesRequest& request);
+  void OnReply(const WorkerName& source, const StoredStagesReply& reply);
+  void ApplyChange(const WorkerRoster& roster);
 
  private:
+  struct Survey {
+    Time deadline;
+    Time next_request_time = Time::min();
+    uint64_t request_id = 0;
+    std::set<WorkerName> responders;         // To the current request.
+    std::map<Step, std::set<Stage>> stages;  // What they store.
+  };
+
+  // Sets Context::planned_pin_steps.
+  void UpdateKeptSteps();
+  // Drops the pins of the steps with a stage that no worker stores. Returns false while it waits
+  // for replies. Without the reply of every worker, all pins remain.
+  bool DropPinsOfDeletedSteps(const WorkerRoster& roster, PolicyChange& change);
+  bool HasAllStages() const;
   bool IsLastCommitKnown() const;
   void ConfirmPins(PolicyChange& change);
 
   Context& context_;
-  const Membership& membership_;
+  Overlay& overlay_;
   Disk& disk_;
   const Ledger& ledger_;
   std::optional<PolicyChange> change_;  // Empty while it is being written, and afterwards.
   Step initial_log_end_;
+  bool is_policy_damaged_ = false;
+  std::set<Step> undecided_steps_;        // Those of `change_`, until ConfirmPins.
+  std::map<Step, Time> requested_steps_;  // Of StoredStagesRequest, with their expiry times.
+  std::optional<Survey> survey_;
 };
 
 }  // namespace farpipe
