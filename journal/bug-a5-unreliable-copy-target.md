@@ -15,3 +15,4 @@ Cost: two more writes of `metadata` per start, and up to two idle minutes after 
 for the stage, the audit still waits.
 
 **Test.** `MirrorTest.ACopyAvoidsAWorkerWithASlowNetwork`, `ACopyAvoidsAWorkerThatKeepsRestarting` and `AnAuditDoesNotWaitForAReplicaThatKeepsRestarting`.
+`AnAuditDoesNotWaitForAnIrreplaceableReplicaThatKeepsRestarting` is expected to fail. No fix was attempted, because it would have to waive the audit.

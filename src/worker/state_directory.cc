@@ -9,6 +9,7 @@
 #include "monitor/run_locator.h"
 #include "store/directory_switch.h"
 #include "store/free_space.h"
+#include "store/retention_files.h"
 #include "store/run_files.h"
 #include "store/state_directories.h"
 
@@ -16,6 +17,10 @@ namespace farpipe {
 namespace {
 
 namespace fs = std::filesystem;
+
+// An Inventory takes about 350 to 550 bytes per checkpoint, and must fit kMaxFrameHeaderBytes. The
+// remainder is for pins and uncommitted steps.
+constexpr int64_t kMaxRetainedCount = 1500;
 
 void CheckIsWritable(const fs::path& directory) {
   fs::path ancestor = fs::absolute(directory);
@@ -55,6 +60,25 @@ void CheckStateDirectoryCapacity(const fs::path& directory, uint64_t required_by
   CheckIsWritable(directory);
   CheckFreeSpace(GetPosixFileSystem(), directory, required_bytes, config.history,
                  CreateRetentionPolicy(config.runtime, config.definition, config.history));
+}
+
+void CheckRetainedCount(const fs::path& directory, const Config& config) {
+  const auto policy = CreateRetentionPolicy(config.runtime, config.definition, config.history);
+  if (policy.GetMaxRetainedCount() <= kMaxRetainedCount) return;
+  if (const auto previous = RetentionFiles(GetPosixFileSystem(), directory).ReadPolicy()) {
+    if (policy.keep_snapshots <= previous->keep_snapshots &&
+        policy.keep_last <= previous->keep_last &&
+        policy.snapshot_every >= previous->snapshot_every) {
+      return;
+    }
+  } else if (fs::exists(directory / kIdentityName)) {
+    return;
+  }
+  throw Error(
+      "a worker can retain at most {} checkpoints per stage, but checkpoint.keep_snapshots ({}), "
+      "checkpoint.snapshot_every ({}) and checkpoint.keep_last ({}) retain up to {} in {} steps",
+      kMaxRetainedCount, policy.keep_snapshots, policy.snapshot_every, policy.keep_last,
+      policy.GetMaxRetainedCount(), policy.final_step);
 }
 
 void CheckParentsDirectory(const fs::path& directory) {

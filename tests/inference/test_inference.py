@@ -167,7 +167,7 @@ def test_mismatched_initial_weights_are_refused(directory, snapshot_export, sett
 
 def test_export_from_running_workers_equals_export_from_their_disks(tmp_path):
     run = LaunchedRun(tmp_path)
-    run.configure(create_workers([2, 1, 2]), {**ENDLESS_RUN, "checkpoint.keep_snapshots": 10000})
+    run.configure(create_workers([2, 1, 2]), {**ENDLESS_RUN, "checkpoint.keep_snapshots": 1000})
     try:
         # The snapshot of step 10 remains if later steps are deleted while they are being listed.
         run.wait_for_step(10, run.start_launch())

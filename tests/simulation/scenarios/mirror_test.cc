@@ -230,6 +230,21 @@ TEST_F(MirrorTest, AnAuditDoesNotWaitForAReplicaThatKeepsRestarting) {
   EXPECT_GE(cluster.checker().GetCommitStep(), Step(8));
 }
 
+// Expected to fail (A5): no other machine has the memory to audit stage 1.
+TEST_F(MirrorTest, AnAuditDoesNotWaitForAnIrreplaceableReplicaThatKeepsRestarting) {
+  Scenario scenario = CreateScenario(100, 2, {"a0", "a0x", "b1", "b1x"});
+  scenario.costs.site_mbit_per_second = 100;
+  scenario.max_stage_counts = {{"a0", 1}, {"a0x", 1}};
+  Cluster& cluster = StartCluster(std::move(scenario));
+  cluster.RunUntilCommit(Step(2));
+  for (int count = 0; count < 60; ++count) {
+    cluster.KillWorker(cluster.GetMachine("b1x"));
+    cluster.StartWorker(cluster.GetMachine("b1x"));
+    cluster.RunFor(1500ms);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(cluster.checker().GetCommitStep(), Step(8)), "GetCommitStep");
+}
+
 // The parameter is the seed of the layout and the faults.
 class RandomMirrorTest : public MirrorTest, public testing::WithParamInterface<int> {
  protected:
