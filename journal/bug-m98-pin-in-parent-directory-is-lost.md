@@ -8,6 +8,7 @@
 **Cause.** `FindStateDirectories` takes `parents/N` for a state directory, and the pin is written inside it. Only a later switch reads those
 pins, so the step is neither linked into `pinned/N` nor mirrored.
 
-**Fix.** None.
+**Fix.** `pin` refuses to add or remove pins in `parents/N`, `pinned/N` and `switch/N` of a forked directory, also through a symbolic
+link. It says how to keep an abandoned step, and the first refusal says that such a step cannot be pinned.
 
-**Test.** `test_pin_in_a_parent_directory_survives_its_removal`.
+**Test.** `test_pin_in_a_parent_directory_survives_its_removal`, `test_pin_refuses_changes_in_the_store_of_an_earlier_run`.

@@ -2,6 +2,7 @@
 #include <fmt/ranges.h>
 
 #include <CLI/CLI.hpp>
+#include <array>
 #include <functional>
 #include <memory>
 #include <random>
@@ -55,6 +56,22 @@ bool IsWorkerRunning(const Path& directory) try {
 // `train` writes no address file.
 bool IsWorkerDirectory(const Path& directory) { return exists(directory / kAddressFileName); }
 
+// No worker reads a pin in the store of an earlier run, and that store may be removed.
+void CheckIsNotEarlierStore(const Path& directory) {
+  const Path path = canonical(directory);
+  const Path owner = path.parent_path().parent_path();
+  const bool is_earlier_store = std::ranges::any_of(
+      std::array{GetParentDirectory, GetPinnedDirectory, GetSwitchDirectory},
+      [&](auto get_path) { return get_path(owner, 0).parent_path() == path.parent_path(); });
+  if (!is_earlier_store || !(exists(owner / kForksName) || exists(owner / kPendingForksName))) {
+    return;
+  }
+  throw Error(
+      "{} holds the files of an earlier run, and has no pins of its own; name {} instead. To keep "
+      "a step that a rollback has abandoned, export it or fork at it",
+      directory.string(), owner.string());
+}
+
 // Throws Error if they belong to different runs, or to rival forks.
 std::vector<Path> FindStateDirectories(const PinOptions& options) {
   std::vector<Path> all;
@@ -64,6 +81,7 @@ std::vector<Path> FindStateDirectories(const PinOptions& options) {
       throw Error("{} is neither the output directory of a run nor a worker's state directory",
                   directory.string());
     }
+    if (options.removes || !options.steps.empty()) CheckIsNotEarlierStore(directory);
     all.insert(all.end(), found.begin(), found.end());
   }
   RunHistory history;
@@ -161,7 +179,8 @@ PinSet CreateChanges(const PinOptions& options, const StoredSteps& stored) {
         throw Error(
             "no given directory has a checkpoint of step {}, and the run does not retain one at "
             "its commit of step {}, the step precedes a fork, or no given worker is running; name "
-            "a directory that stores it. Without --step, `farpipe pin` lists the stored steps",
+            "a directory that stores it. A step that a rollback has abandoned cannot be pinned. "
+            "Without --step, `farpipe pin` lists the stored steps",
             step, stored.commit_step);
       }
       changes.insert({value, GetCurrentRunIndex(stored.history),

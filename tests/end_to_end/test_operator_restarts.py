@@ -110,5 +110,4 @@ def test_pin_in_a_parent_directory_survives_its_removal(run):
     state_directory = run.directory / "train" / "state"
     pin_result = run_farpipe("pin", state_directory / "parents" / "0", "--step", 15)
     shutil.rmtree(state_directory / "parents")
-    with expect_failure("M98", is_deterministic=False):
-        assert pin_result.returncode == 1 or any(state_directory.rglob("step000000015-*"))
+    assert pin_result.returncode == 1 or any(state_directory.rglob("step000000015-*"))

@@ -1,4 +1,4 @@
-"""Directories that a backup has overwritten, or whose final step is damaged."""
+"""Overwritten directories, damaged final steps, and the stores of earlier runs."""
 
 import shutil
 
@@ -54,3 +54,21 @@ def test_launch_restores_the_final_step_once(run, fault):
     assert all(path.exists() for path in paths)
     assert run.launch() == 0
     assert "already finished" in run.log_path.read_text()
+
+
+def test_pin_refuses_changes_in_the_store_of_an_earlier_run(run):
+    run.configure([], {"training.steps": 10})
+    state_directory = run.directory / "train" / "state"
+    check_success(train(run))
+    check_success(run_farpipe("pin", state_directory, "--step", 10))
+    check_success(train(run, fork_step=5, settings={"training.steps": 7}))
+    link_path = run.directory / "link"
+    link_path.symlink_to(state_directory / "parents" / "0")
+
+    files = read_tree(state_directory)
+    for directory in [f"{state_directory}/parents/0/", state_directory / "pinned" / "0", link_path]:
+        assert "step 10: " in run_farpipe("pin", directory).stdout
+        for arguments in [["--step", 10], ["--remove"]]:
+            result = run_farpipe("pin", directory, *arguments)
+            assert result.returncode == 1 and "files of an earlier run" in result.stderr
+    assert read_tree(state_directory) == files
