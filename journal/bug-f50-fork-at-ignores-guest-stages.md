@@ -6,8 +6,6 @@
 
 **Cause.** A regression of F4's fix: the survey counted only home stages.
 
-**Fix.** A worker also answers for the guest stages in its `metadata`, which a plain restart resumes too (A3). Stored copies still do not count. Cost: a stale worker that hosted every stage can fork alone if no other answers within 5 s, as a worker without a home stage can.
+**Fix.** A worker also answers for the guest stages in its `metadata`. By itself that caused F61, and was undone. Guest stages now need the quorum of F81.
 
 **Test.** `test_fork_at_forks_a_run_with_a_guest_stage`.
-
-**Undone.** This fix caused F61, which is worse. The test is expected to fail.

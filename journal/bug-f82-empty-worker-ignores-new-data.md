@@ -6,6 +6,8 @@
 
 **Cause.** `HasAdoptedRequestedFork` cannot tell new data from a faulty copy (F60). Release 0.3.0 exited with an error.
 
-**Fix.** Not attempted.
+**Fix.** A worker that waits for a fork sends its options. A worker that adopts its history, and has exactly the same options, knows that they are new to the cluster, and compares the data. This also covers a stale worker that missed the earlier fork.
 
-**Test.** `test_empty_replacement_does_not_ignore_new_data_options`, which is expected to fail.
+Still open: if the peer is running, or its options name other paths, new data and a faulty copy look the same, and the worker resumes the earlier fork. Refusing was rejected, because it would also end joiners whose copy is still in progress.
+
+**Test.** `test_empty_replacement_does_not_ignore_new_data_options`, `test_stale_worker_does_not_ignore_new_data_options`.

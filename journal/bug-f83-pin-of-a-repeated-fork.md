@@ -6,6 +6,6 @@
 
 **Cause.** Both runs have one ID, so the later run's record is selected, but the states are under the earlier run's `pinned/`.
 
-**Fix.** Not attempted.
+**Fix.** A switch restores the checkpoints of every earlier run that has the ID of the line's run at that step.
 
-**Test.** `test_fork_at_a_pin_after_a_repeated_fork_loads_the_pin`, which is expected to fail.
+**Test.** `test_fork_at_a_pin_after_a_repeated_fork_loads_the_pin`.

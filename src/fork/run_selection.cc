@@ -467,7 +467,8 @@ Config SelectRun(const Config& config, const fs::path& output_directory,
 }
 
 WorkerRun SelectWorkerRun(Config config, const RunHistory& history, const fs::path& state_directory,
-                          int home_stage, std::optional<Step> fork_step, bool is_switching) {
+                          int home_stage, std::optional<Step> fork_step, WorkerStart start) {
+  const bool is_switching = start != WorkerStart::kCommand;
   RunRequest request{config, state_directory, fork_step};
   request.selects_data = home_stage <= 0;
   if (history.empty()) {
@@ -485,12 +486,12 @@ WorkerRun SelectWorkerRun(Config config, const RunHistory& history, const fs::pa
     return CompleteForNewWorker(std::move(config), wait);
   }
   const bool is_used = HasUsedForkArguments(request, history, /*is_worker=*/true) ||
-                       (is_switching && HasAdoptedRequestedFork(request, history));
+                       (start == WorkerStart::kSwitch && HasAdoptedRequestedFork(request, history));
   const bool has_data = fork_step && !is_used && home_stage <= 0 && request.ReadData(history);
   const bool is_replaced = is_used && !is_switching && RepeatsReplacedArguments(request, history);
   if (!is_replaced && request.MatchesAny(fork_step && !is_used ? ListRunsSinceLastStart(history)
                                                                : std::span(history))) {
-    WorkerRun run{CompleteForStoredRun(config, history)};
+    WorkerRun run{.config = CompleteForStoredRun(config, history), .has_used_arguments = is_used};
     std::optional<std::string> reason;
     if (home_stage <= 0 && !is_switching) reason = DescribeWorkerDataMismatch(request, history);
     if (!reason && run.config.definition.HasRetiredInt8()) {
@@ -505,7 +506,7 @@ WorkerRun SelectWorkerRun(Config config, const RunHistory& history, const fs::pa
     return run;
   }
 
-  WorkerRun waiting{config};
+  WorkerRun waiting{.config = config, .has_used_arguments = is_used};
   waiting.config.definition = ParseDefinition(history.back().definition);
   if (history.size() > 1) waiting.config.history = history;
   if (!fork_step) {

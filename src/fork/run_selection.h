@@ -40,16 +40,22 @@ struct RunWait {
 struct WorkerRun {
   Config config;
   std::optional<RunWait> wait;
-  bool creates_fork = false;  // It waits for the ForkSurvey that CreateWorkerFork needs.
+  bool creates_fork = false;        // It waits for the ForkSurvey that CreateWorkerFork needs.
+  bool has_used_arguments = false;  // Its --fork-at options belong to a fork of the history.
+};
+
+enum class WorkerStart : uint8_t {
+  kCommand,
+  kSwitch,            // The worker has restarted itself, to follow a fork or a replay.
+  kSwitchBeforeFork,  // The same, with AdoptedRun::is_fork_pending.
 };
 
 // The same for a worker of `home_stage`, whose directory has `history`. It follows every fork that
 // is newer than its command. Only a worker that can host stage 0 creates a fork, because the fork's
-// ID covers the data. `is_switching`: the worker has restarted itself, to follow a fork or a
-// replay.
+// ID covers the data.
 WorkerRun SelectWorkerRun(Config config, const RunHistory& history,
                           const std::filesystem::path& state_directory, int home_stage,
-                          std::optional<Step> fork_step, bool is_switching);
+                          std::optional<Step> fork_step, WorkerStart start);
 
 // Whether `history` has the fork of a command's --fork-at, and a run from then on has the settings
 // of its configuration file.

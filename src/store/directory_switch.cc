@@ -107,6 +107,16 @@ Step ReadLastStep(const StoreReader& store) {
   return store.ReadLastCommit().value_or(CommitRecord()).step;
 }
 
+// Whether the line before the current run has the same commit of `step` as the log of the run at
+// `run_index`. A repeated fork has the ID of the abandoned one, and computes the same states.
+bool SharesCommit(const RunHistory& history, int run_index, Step step) {
+  const auto find_run_id = [&](int index) {
+    return history.at(FindComputingRun(history, index, step)).run_id;
+  };
+  return step <= history.back().fork_step &&
+         find_run_id(run_index) == find_run_id(GetCurrentRunIndex(history));
+}
+
 // The store has what the line shares with the run at `store_index`. A fork that undoes a rollback
 // needs more from the runs before it.
 void LinkEarlierRunsOfLine(const StoreReader& store, int store_index, const RunHistory& history) {
@@ -269,7 +279,7 @@ class DirectorySwitch {
     RetentionFiles files(file_system_, directory_);
     for (const auto& [index, earlier] : ListEarlierStores(store_, GetCurrentRunIndex(history_))) {
       const int run_index = index;
-      const auto is_in_line = [&](Step step) { return IsInLine(history_, run_index, step); };
+      const auto is_in_line = [&](Step step) { return SharesCommit(history_, run_index, step); };
       LinkCheckpoints(ListRestorableCheckpoints(earlier, directory_, is_in_line), store_);
       // Release 0.2.0 moved these to the parent's directory.
       files.AddPins(RetentionFiles(file_system_, earlier.GetDirectory()).ReadPins(run_index));

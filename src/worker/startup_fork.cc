@@ -8,6 +8,7 @@
 #include "fork/fork_changes.h"
 #include "fork/run_selection.h"
 #include "monitor/run_locator.h"
+#include "protocol/storage/node_metadata.h"
 #include "stage/run_inputs.h"
 #include "store/run_files.h"
 #include "worker/startup_state.h"
@@ -33,6 +34,14 @@ Config CreateCheckedFork(WorkerOptions options, const ForkSurvey& survey, const 
   return options.config;
 }
 
+NodeMetadata::StoredMembership ReadMembership(const WorkerOptions& options,
+                                              const StoreReader& reader) try {
+  return NodeMetadata::ParseMembership(reader.ReadMetadata().value_or(StoreMetadata()).content,
+                                       CreateNodeOptions(options).directory_id);
+} catch (const Error&) {
+  return {};  // The node also starts without damaged or unreadable metadata.
+}
+
 }  // namespace
 
 Config ParseCommandConfig(const WorkerOptions& options) {
@@ -43,15 +52,27 @@ Config ParseCommandConfig(const WorkerOptions& options) {
 
 ForkSurvey ReadForkSurvey(const WorkerOptions& options, Step fork_step) {
   ForkSurvey survey{.fork_step = fork_step};
+  SurveyAnswer answer{.name = options.name};
+  if (options.stage >= 0) answer.assigned_stages = {Stage(options.stage)};
   try {
     const RunHistory history = ReadWorkerHistory(options);
     if (history.empty()) {
-      survey.AddWorker(options.stage, {});
+      survey.AddAnswer(answer, {});
       return survey;
     }
     survey.run_id = history.back().run_id;
-    survey.AddWorker(options.stage,
-                     ReadInventory(StoreReader(GetPosixFileSystem(), options.state_directory)));
+    const StoreReader reader(GetPosixFileSystem(), options.state_directory);
+    const CheckpointInventory inventory = ReadInventory(reader);
+    auto [optional_stages, roster] = ReadMembership(options, reader);
+    if (options.stage < 0) {
+      for (const StateInfo& state : inventory.states) optional_stages.insert(state.stage);
+    }
+    answer.optional_stages.assign(optional_stages.begin(), optional_stages.end());
+    survey.AddAnswer(answer, inventory);
+    for (const RosterEntry& entry : roster) {
+      survey.known_workers.push_back(entry.name);
+      if (entry.absence_ms == 0) survey.recent_workers.push_back(entry.name);
+    }
     if (const auto digest = ReadRecordedTokenizer(options.state_directory).FindDigest()) {
       survey.tokenizer_digests = {*digest};
     }
@@ -85,8 +106,8 @@ ForkSurvey QueryRunningWorkers(const WorkerOptions& options) {
         const ForkInventory reply = locator.client().FetchForkInventory(
             routes.at(worker.name), /*holds_checkpoints=*/false);
         if (!HasSameRuns(reply.history, history)) continue;
-        for (const Stage stage : worker.hosted_stages)
-          survey.AddWorker(stage.value(), reply.inventory);
+        survey.AddAnswer({.name = worker.name, .assigned_stages = worker.hosted_stages},
+                         reply.inventory);
       } catch (const Error&) {
         // CreateStartupFork reports the stages that have no answer.
       }
@@ -116,10 +137,16 @@ StartupFork CreateStartupFork(const WorkerOptions& options, const ForkSurvey& su
   } catch (const Error& error) {
     commit_error = fmt::format("; so far, {}", error.what());
   }
-  for (Stage stage; stage < Stage(options.config.definition.GetStageCount()); ++stage) {
-    if (std::ranges::count(survey.covered_stages, stage) == 0) {
-      return {.waiting_for = fmt::format("a worker of stage {}{}", stage, commit_error)};
-    }
+  const int stage_count = options.config.definition.GetStageCount();
+  if (const Stage stage = survey.FindUncoveredStage(stage_count); stage < Stage(stage_count)) {
+    return {.waiting_for = fmt::format("a worker of stage {}{}", stage, commit_error)};
+  }
+  if (const auto names = survey.ListRequiredWorkers(stage_count); !names.empty()) {
+    return {.waiting_for = fmt::format(
+                "more of the workers {}, which may have a later fork. If they are retired, pass "
+                "the same --fork-at and --set options to `farpipe fork`, with the addresses of the "
+                "waiting workers",
+                fmt::join(names, ", "))};
   }
   if (commit_error.empty()) return {CreateCheckedFork(options, survey, commit).history};
   // Throws unless a part of the step is retained.

@@ -59,13 +59,17 @@ RunIdentity CreateRunIdentity(const WorkerOptions& options, bool is_waiting) {
 }
 
 // The store repeats a switch that fails, as it does every write.
-void SwitchStateDirectory(const WorkerOptions& options, bool is_waiting) try {
+void SwitchStateDirectory(const WorkerOptions& options, const StartupState& state) try {
   const std::filesystem::path& directory = options.state_directory;
   const RunHistory& history = options.config.history;
   if (history.empty()) return;
-  if (options.fork_step && !is_waiting) {
-    RecordForkArguments(directory,
-                        FormatForkArguments(ParseCommandConfig(options), *options.fork_step));
+  if (options.fork_step) {
+    const std::string arguments = FormatForkArguments(ParseCommandConfig(options), *options.fork_step);
+    // The next start of a refused command must not take its options for new ones.
+    if (!state.wait || (state.has_used_arguments && !options.adopted_run.history.empty() &&
+                        std::ranges::count(ReadForkArguments(directory), arguments) == 0)) {
+      RecordForkArguments(directory, arguments);
+    }
   }
   const auto lock = GetPosixFileSystem().LockDirectory(directory);
   SwitchToFork(directory, DirectoryKind::kState, history);
@@ -87,8 +91,10 @@ StartupState SelectStartupRun(WorkerOptions& options) {
     if (adopted.history.empty()) damage_report = error.what();
   }
   if (adopted.history.size() > history.size()) history = adopted.history;
+  WorkerStart start = adopted.history.empty() ? WorkerStart::kCommand : WorkerStart::kSwitch;
+  if (adopted.is_fork_pending) start = WorkerStart::kSwitchBeforeFork;
   WorkerRun run = SelectWorkerRun(options.config, history, options.state_directory, options.stage,
-                                  options.fork_step, /*is_switching=*/!adopted.history.empty());
+                                  options.fork_step, start);
   if (!damage_report.empty()) run.wait = {damage_report, /*has_deadline=*/false};
   if (run.wait && run.wait->has_deadline && options.join_addresses.empty()) {
     throw Error("{}", run.wait->reason);
@@ -96,6 +102,7 @@ StartupState SelectStartupRun(WorkerOptions& options) {
   options.config = std::move(run.config);
   StartupState state{.wait = run.wait,
                      .creates_fork = run.creates_fork,
+                     .has_used_arguments = run.has_used_arguments,
                      .has_damaged_history = !damage_report.empty(),
                      .computed_config = options.config};
   ReplayState& replay = state.transport.run.replay;
@@ -266,7 +273,7 @@ StartupState LoadStartupState(WorkerOptions& options, bool is_dry_run) {
     if (config.history.empty()) throw;
     state.fork_error = error.what();
   }
-  if (!is_dry_run) SwitchStateDirectory(options, state.wait.has_value());
+  if (!is_dry_run) SwitchStateDirectory(options, state);
   if (state.has_damaged_history) {
     RequireDescribedRun(options.state_directory, state.transport.run);
   }

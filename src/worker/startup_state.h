@@ -20,7 +20,8 @@ struct StartupState {
   bool is_restart = false;
   std::vector<std::string> warnings;
   std::optional<RunWait> wait;
-  bool creates_fork = false;  // See WorkerRun.
+  bool creates_fork = false;        // See WorkerRun.
+  bool has_used_arguments = false;  // See WorkerRun.
   // The directory's record of its forks is damaged, so the worker adopts only a forked run.
   bool has_damaged_history = false;
   // That of the run whose steps the worker computes; see ReplayState.

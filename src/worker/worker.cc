@@ -7,6 +7,7 @@
 #include "base/descriptor_limit.h"
 #include "base/log_output.h"
 #include "base/serialize.h"
+#include "fork/fork_arguments.h"
 #include "fork/recovery_advice.h"
 #include "model/fingerprint.h"
 #include "monitor/monitor.h"
@@ -155,6 +156,10 @@ class Worker final : private TransportListener {
   std::map<WorkerName, std::pair<Digest, Clock::time_point>> rival_runs_;
   Clock::time_point run_wait_deadline_;
   ForkSurvey fork_survey_;
+  // FormatForkArguments, if the worker waits for the fork that they request.
+  std::string pending_arguments_;
+  // Whether the last hello had the same. OnAdoptableRun directly follows its OnHello.
+  bool is_peer_fork_pending_ = false;
   Clock::time_point next_survey_answer_time_;
   const Config computed_config_;
   const std::string fork_error_;
@@ -207,6 +212,10 @@ Worker::Worker(const WorkerOptions& options, StartupState state)
            std::bind_front(&Worker::IsDiscoveringPeers, this),
            std::bind_front(&Worker::IsStopping, this)}) {
   for (const std::string& warning : state.warnings) console_.PrintWarning(warning);
+  if (!run_wait_ || run_wait_->has_deadline || !options.fork_step || has_damaged_history_) return;
+  pending_arguments_ = FormatForkArguments(ParseCommandConfig(options), *options.fork_step);
+  // A stale peer may adopt this worker's history before AnswerForkSurvey has read the disk.
+  transport_.SetForkSurvey(Serialize(ForkSurvey{.fork_step = *options.fork_step, .pending_arguments = pending_arguments_}));
 }
 
 void Worker::RunUntilExit() {
@@ -274,6 +283,7 @@ void Worker::OnClientRefused(const std::string& host, const std::string& reason)
 }
 
 void Worker::OnAdoptableRun(const WorkerName& peer, const RunIdentity& run) {
+  const bool is_fork_pending = run.is_waiting && is_peer_fork_pending_ && !run.history.empty();
   if (outcome_ || !run.data_digest || (has_damaged_history_ && run.history.empty())) return;
   try {
     if (!HasSameRuns(run.history, options_.config.history) || run.history.empty()) {
@@ -283,7 +293,7 @@ void Worker::OnAdoptableRun(const WorkerName& peer, const RunIdentity& run) {
     console_.PrintWarning(error.what());
     if (run.history.empty()) return;
   }
-  RestartInRun({run.history, run.replay}, fmt::format("Switching to the run of worker {}.", peer));
+  RestartInRun({run.history, run.replay, is_fork_pending}, fmt::format("Switching to the run of worker {}.", peer));
 }
 
 void Worker::OnHello(const Hello& hello) {
@@ -293,6 +303,9 @@ void Worker::OnHello(const Hello& hello) {
   if (AreRivalHistories(options_.config.history, hello.run.history)) {
     rival_runs_[hello.name] = {hello.run.history.back().run_id, Clock::now()};
   }
+  is_peer_fork_pending_ =
+      !pending_arguments_.empty() && !hello.fork_survey.empty() &&
+      Deserialize<ForkSurvey>(hello.fork_survey, "fork survey").pending_arguments == pending_arguments_;
   if (EndsRunWait(hello)) return OnAdoptableRun(hello.name, hello.run);
   CheckPeerReplay(hello);
   MergePeerSurvey(hello);
@@ -347,6 +360,7 @@ Task<> Worker::AnswerForkSurvey(Step fork_step) {
   const std::function<ForkSurvey()> read_survey =
       std::bind_front(ReadForkSurvey, std::cref(options_), fork_step);
   fork_survey_ = co_await RunInBackground(read_survey);
+  fork_survey_.pending_arguments = pending_arguments_;
   transport_.SetForkSurvey(Serialize(fork_survey_));
   // Only a node changes the checkpoints.
   if (!run_wait_) next_survey_answer_time_ = Clock::now() + kStartupRetryInterval;
@@ -363,7 +377,8 @@ Task<> Worker::CreateRequestedFork() {
         std::bind_front(CreateStartupFork, std::cref(options_), fork_survey_);
     const StartupFork fork = co_await RunInBackground(create_fork);
     if (!fork.waiting_for.empty()) {
-      console_.PrintWarning("the fork is waiting for " + fork.waiting_for);
+      run_wait_.value().reason = "the fork is waiting for " + fork.waiting_for;
+      console_.PrintWarning(run_wait_.value().reason);
       const std::function<ForkSurvey()> query_workers =
           std::bind_front(QueryRunningWorkers, std::cref(options_));
       const ForkSurvey answers = co_await RunInBackground(query_workers);

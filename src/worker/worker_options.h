@@ -12,7 +12,9 @@ namespace farpipe {
 struct AdoptedRun {
   RunHistory history;
   ReplayState replay;
-  FARPIPE_FIELDS(history, replay)
+  // The peer that supplied `history` waits for a new fork with this worker's --fork-at options.
+  bool is_fork_pending = false;
+  FARPIPE_FIELDS(history, replay, is_fork_pending)
 };
 
 // The arguments of `farpipe worker`.

@@ -93,7 +93,10 @@ def generate_tokens(count, seed):
 
 def read_json_lines(path):
     """Ignores a last line that is still being written."""
-    text = path.read_text() if path.exists() else ""
+    try:
+        text = path.read_text()
+    except FileNotFoundError:  # Also while a switch to a fork replaces the file.
+        text = ""
     return [json.loads(line) for line in text.split("\n")[:-1]]
 
 

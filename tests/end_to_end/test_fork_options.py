@@ -6,7 +6,6 @@ import shutil
 import launched_run
 import pytest
 from fork_helpers import ALL_SNAPSHOTS, WorkerGroup, evaluate, list_pins, read_runs, train
-from known_bugs import expect_failure
 from launched_run import (ENDLESS_RUN, FIXED_STAGES, check_success, create_workers,
                           generate_tokens, run_farpipe, wait_until, write_shard)
 
@@ -69,8 +68,7 @@ def test_fork_at_forks_a_run_with_a_guest_stage(run, monkeypatch):
     for name in "acd":
         group.start(name, 0, "--machine", name, *options)
     monkeypatch.setattr(launched_run, "TIMEOUT_SECONDS", 30)
-    with expect_failure("F50", is_deterministic=False):
-        group.wait_for_step("a", fork_step + 5, run_count=2)
+    group.wait_for_step("a", fork_step + 5, run_count=2)
 
 
 def test_return_to_earlier_data_options_is_not_ignored(run):

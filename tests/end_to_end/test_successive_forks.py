@@ -7,7 +7,6 @@ import socket
 
 from fork_helpers import (ALL_SNAPSHOTS, WorkerGroup, list_losses, list_pins, read_commits,
                           read_runs, train)
-from known_bugs import expect_failure
 from launched_run import (ENDLESS_RUN, FIXED_STAGES, check_success, generate_tokens, run_farpipe,
                           wait_until, write_shard)
 from test_fork_options import create_data_options
@@ -83,8 +82,7 @@ def test_stale_worker_without_a_stage_does_not_fork_alone(run):
         group.start(name, stages[name], *options)
     group.wait_for_step("b", 60, run_count=3)
     run_ids = {read_runs(group.get_directory(name))[-1]["run_id"] for name in "abc"}
-    with expect_failure("F81", is_deterministic=False):
-        assert len(run_ids) == 1
+    assert len(run_ids) == 1
 
 
 def test_empty_replacement_does_not_ignore_new_data_options(run):
@@ -107,8 +105,7 @@ def test_empty_replacement_does_not_ignore_new_data_options(run):
     shutil.rmtree(group.get_directory("a"))
     start_data_fork(4)
     wait_until(lambda: len(group.read_commits("b")) > last_step + 10, "training continues")
-    with expect_failure("F82", is_deterministic=False):
-        assert "train4.bin" in str(read_runs(group.get_directory("b"))[-1]["data_overrides"])
+    assert "train4.bin" in str(read_runs(group.get_directory("b"))[-1]["data_overrides"])
 
 
 def test_fork_at_a_pin_after_a_repeated_fork_loads_the_pin(run):
@@ -133,8 +130,7 @@ def test_fork_at_a_pin_after_a_repeated_fork_loads_the_pin(run):
     group.wait_for_step("a", 0, run_count=4)
     wait_until(lambda: len(group.read_commits("a")) > pin_step
                or "needs the earlier run's data" in group.read_log("a"), "the fork runs or stalls")
-    with expect_failure("F83", is_deterministic=False):
-        assert len(group.read_commits("a")) > pin_step
+    assert len(group.read_commits("a")) > pin_step
 
 
 def test_undone_fork_to_adamw_keeps_an_explicit_precision(run):

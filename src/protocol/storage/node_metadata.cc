@@ -22,6 +22,11 @@ NodeMetadata::Contents NodeMetadata::ParseContents(ByteSpan bytes, Digest direct
   return contents;
 }
 
+NodeMetadata::StoredMembership NodeMetadata::ParseMembership(ByteSpan bytes, Digest directory_id) {
+  Contents contents = ParseContents(bytes, directory_id);
+  return {std::move(contents.guest_stages), std::move(contents.roster)};
+}
+
 void NodeMetadata::OnStoreOpened(ByteSpan bytes) {
   if (bytes.empty()) return;
   saved_ = ParseContents(bytes, context_.options.directory_id);

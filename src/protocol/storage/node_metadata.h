@@ -30,6 +30,14 @@ class NodeMetadata {
   void SaveChanges();
   bool IsSaving() const { return is_saving_; }
 
+  struct StoredMembership {
+    std::set<Stage> guest_stages;
+    std::vector<RosterEntry> roster;
+  };
+  // `bytes` is StoreMetadata::content, and `directory_id` is NodeOptions::directory_id. Throws
+  // Error if `bytes` is malformed.
+  static StoredMembership ParseMembership(ByteSpan bytes, Digest directory_id);
+
  private:
   // An entry's Invalidation::index is the number of equal entries before it.
   struct StoredInvalidation {
