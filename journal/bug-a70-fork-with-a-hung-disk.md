@@ -6,6 +6,8 @@
 
 **Cause.** `RecordAdoptedRun` and `SwitchToFork` run outside `runtime.disk_timeout_ms`.
 
-**Fix.** Not attempted.
+**Fix.** A running worker waits `runtime.disk_timeout_ms` for the record. After that it restarts without writing, and its store makes the switch on the disk thread.
 
-**Test.** `test_fork_continues_with_a_hung_disk`, which is expected to fail.
+This covers hung writes and syncs. The restart still reads the directory, so it blocks if reads hang, and the kernel does not replace a process while one of its threads is in an uninterruptible wait.
+
+**Test.** `test_fork_continues_with_a_hung_disk`.

@@ -23,8 +23,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Workers that were killed together may differ by a few commits, which `launch` computes again.
-constexpr int kMaxRecomputedStepCount = 8;
+// Workers that were killed together may differ by a few commits, which `launch` copies to them.
+constexpr int kMaxImportedStepCount = 8;
 
 // `farpipe fork` reaches the workers first, so their histories may be ahead of the launcher's.
 RunHistory ReadNewestHistory(const fs::path& output_directory) {
@@ -366,11 +366,12 @@ void CheckClusterIsCurrent(const ClusterConfig& cluster, const fs::path& output_
       "the run has committed step {}, but the workers of cluster.workers hold no step after {} of "
       "some stage",
       record.step, cluster_step);
-  if (record.step - cluster_step > kMaxRecomputedStepCount) {
+  if (record.step - cluster_step > kMaxImportedStepCount) {
     throw Error("{}; add the other workers of {} until these have caught up", description,
                 (output_directory / kWorkersDirectoryName).string());
   }
-  LogToStderr("farpipe: note: {}; they compute the same steps again", description);
+  LogToStderr("farpipe: note: {}; they get step {} from the other directories", description,
+              record.step);
 }
 
 // Renamed or stale workers would silently compute committed steps again.

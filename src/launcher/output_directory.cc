@@ -4,7 +4,9 @@
 
 #include <thread>
 
+#include "base/log_output.h"
 #include "fork/run_selection.h"
+#include "launcher/commit_import.h"
 #include "launcher/file_descriptor.h"
 #include "launcher/random_secret.h"
 #include "store/directory_switch.h"
@@ -70,6 +72,14 @@ OutputDirectory::OutputDirectory(const fs::path& path, const Config& config,
     CheckRunId(directory, run_id_);
     if (!config_.history.empty()) WaitUntilReadable(directory);
     SwitchToFork(directory, DirectoryKind::kState, config_.history);
+  }
+  try {
+    ImportLastCommit(config_.cluster, path_, run_id_);
+  } catch (const Error& error) {
+    LogToStderr(
+        "farpipe: warning: cannot copy the last commit to the workers of cluster.workers, so they "
+        "compute it again: {}",
+        error.what());
   }
   report_.Start();
   CreateSecret(GetSecretPath());

@@ -148,6 +148,7 @@ std::vector<std::filesystem::path> Store::ReadCheckpointHeaders(
       contents.checkpoints.push_back(std::move(header));
     };
     const ReadResult result = ClassifyRead(read_header, contents.damage_reports);
+    if (on_progress_) on_progress_();
     if (result == ReadResult::kDamaged) damaged_paths.push_back(path);
     if (result == ReadResult::kUnreadable) contents.unreadable_paths.push_back(path);
   }

@@ -81,6 +81,10 @@ class Store {
 
   // Open falls back to the last `metadata` that was saved with `has_findings`.
   void SaveMetadata(ByteSpan metadata, bool has_findings = false);
+  // `on_progress` is called after each checkpoint header that Open reads. It may be empty.
+  void SetProgressHandler(std::function<void()> on_progress) {
+    on_progress_ = std::move(on_progress);
+  }
   const CommitLog& commit_log() const { return commit_log_; }
   const StoreReader& reader() const { return reader_; }
   RetentionFiles GetRetentionFiles() const { return {file_system_, reader_.GetDirectory()}; }
@@ -107,6 +111,7 @@ class Store {
   std::unique_ptr<DirectoryLock> lock_;
   bool is_open_ = false;
   std::function<void()> pending_repair_;  // The changes of Open.
+  std::function<void()> on_progress_;
 };
 
 }  // namespace farpipe

@@ -62,9 +62,10 @@ RunIdentity CreateRunIdentity(const WorkerOptions& options, bool is_waiting) {
 void SwitchStateDirectory(const WorkerOptions& options, const StartupState& state) try {
   const std::filesystem::path& directory = options.state_directory;
   const RunHistory& history = options.config.history;
-  if (history.empty()) return;
+  if (history.empty() || options.adopted_run.has_hung_disk) return;
   if (options.fork_step) {
-    const std::string arguments = FormatForkArguments(ParseCommandConfig(options), *options.fork_step);
+    const std::string arguments =
+        FormatForkArguments(ParseCommandConfig(options), *options.fork_step);
     // The next start of a refused command must not take its options for new ones.
     if (!state.wait || (state.has_used_arguments && !options.adopted_run.history.empty() &&
                         std::ranges::count(ReadForkArguments(directory), arguments) == 0)) {

@@ -3,6 +3,7 @@
 #include <csignal>
 #include <future>
 #include <random>
+#include <thread>
 
 #include "base/descriptor_limit.h"
 #include "base/log_output.h"
@@ -74,6 +75,18 @@ bool HasDeclaredSize(const DataConfig& data) {
   };
   return std::ranges::all_of(data.train, has_header) &&
          std::ranges::all_of(data.validation, has_header);
+}
+
+// Returns false if RecordAdoptedRun has not ended after `timeout`. The restart of the process then
+// ends it, as a crash would.
+bool RecordAdoptedRunWithTimeout(const std::filesystem::path& directory, const RunIdentity& run,
+                                 std::chrono::milliseconds timeout) {
+  std::packaged_task<void()> task([directory, run] { RecordAdoptedRun(directory, run); });
+  std::future<void> result = task.get_future();
+  std::thread(std::move(task)).detach();
+  if (result.wait_for(timeout) != std::future_status::ready) return false;
+  result.get();
+  return true;
 }
 
 // The life cycle of a worker process: it joins a run, passes the transport's events to its node,
@@ -215,7 +228,8 @@ Worker::Worker(const WorkerOptions& options, StartupState state)
   if (!run_wait_ || run_wait_->has_deadline || !options.fork_step || has_damaged_history_) return;
   pending_arguments_ = FormatForkArguments(ParseCommandConfig(options), *options.fork_step);
   // A stale peer may adopt this worker's history before AnswerForkSurvey has read the disk.
-  transport_.SetForkSurvey(Serialize(ForkSurvey{.fork_step = *options.fork_step, .pending_arguments = pending_arguments_}));
+  transport_.SetForkSurvey(Serialize(
+      ForkSurvey{.fork_step = *options.fork_step, .pending_arguments = pending_arguments_}));
 }
 
 void Worker::RunUntilExit() {
@@ -285,15 +299,22 @@ void Worker::OnClientRefused(const std::string& host, const std::string& reason)
 void Worker::OnAdoptableRun(const WorkerName& peer, const RunIdentity& run) {
   const bool is_fork_pending = run.is_waiting && is_peer_fork_pending_ && !run.history.empty();
   if (outcome_ || !run.data_digest || (has_damaged_history_ && run.history.empty())) return;
+  bool has_hung_disk = false;
   try {
-    if (!HasSameRuns(run.history, options_.config.history) || run.history.empty()) {
+    const bool is_new_run = !HasSameRuns(run.history, options_.config.history);
+    if (is_new_run && (runner_ || options_.adopted_run.has_hung_disk)) {
+      has_hung_disk = !RecordAdoptedRunWithTimeout(
+          options_.state_directory, run,
+          std::chrono::milliseconds(options_.config.runtime.disk_timeout_ms));
+    } else if (is_new_run || run.history.empty()) {
       RecordAdoptedRun(options_.state_directory, run);
     }
   } catch (const Error& error) {
     console_.PrintWarning(error.what());
     if (run.history.empty()) return;
   }
-  RestartInRun({run.history, run.replay, is_fork_pending}, fmt::format("Switching to the run of worker {}.", peer));
+  RestartInRun({run.history, run.replay, is_fork_pending, has_hung_disk},
+               fmt::format("Switching to the run of worker {}.", peer));
 }
 
 void Worker::OnHello(const Hello& hello) {
@@ -305,7 +326,8 @@ void Worker::OnHello(const Hello& hello) {
   }
   is_peer_fork_pending_ =
       !pending_arguments_.empty() && !hello.fork_survey.empty() &&
-      Deserialize<ForkSurvey>(hello.fork_survey, "fork survey").pending_arguments == pending_arguments_;
+      Deserialize<ForkSurvey>(hello.fork_survey, "fork survey").pending_arguments ==
+          pending_arguments_;
   if (EndsRunWait(hello)) return OnAdoptableRun(hello.name, hello.run);
   CheckPeerReplay(hello);
   MergePeerSurvey(hello);
@@ -791,6 +813,8 @@ void Worker::StartFork(const RunHistory& history) {
 
 void Worker::RestartInRun(AdoptedRun run, const std::string& message) {
   if (outcome_) return;
+  if (HasSameRuns(run.history, options_.config.history))
+    run.has_hung_disk = options_.adopted_run.has_hung_disk;
   next_run_ = std::move(run);
   if (is_listening_) next_listen_descriptor_ = transport_.DuplicateListener();
   BeginExit({NodeOutcome::Kind::kStopped, message});

@@ -14,7 +14,9 @@ struct AdoptedRun {
   ReplayState replay;
   // The peer that supplied `history` waits for a new fork with this worker's --fork-at options.
   bool is_fork_pending = false;
-  FARPIPE_FIELDS(history, replay, is_fork_pending)
+  // Recording `history` has timed out. The node's store then switches the directory, not the start.
+  bool has_hung_disk = false;
+  FARPIPE_FIELDS(history, replay, is_fork_pending, has_hung_disk)
 };
 
 // The arguments of `farpipe worker`.

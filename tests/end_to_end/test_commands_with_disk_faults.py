@@ -73,9 +73,8 @@ def test_fork_continues_with_a_hung_disk(run, machines):  # noqa: F811
     machines.wait_for_step("a0", read_last_step(run, "a0") + 5)
     result = check_success(machines.run_client("fork", machines.get_address("a0"), *FORK_OPTIONS))
     fork_step = int(re.search(r"at step (\d+)", result.stdout)[1])
-    with expect_failure("A70", is_deterministic=False):
-        machines.wait_for_status("a0", lambda status: status["forks"] and (
-            status["last_commit"] or {}).get("step", 0) > fork_step)
+    machines.wait_for_status("a0", lambda status: status["forks"] and (
+        status["last_commit"] or {}).get("step", 0) > fork_step)
 
 
 def stop_with_many_snapshots(run, cluster, is_forked):
@@ -103,8 +102,7 @@ def test_forked_run_resumes_after_a_slow_start(run, machines):  # noqa: F811
     last_step = read_last_step(run, "a0")
     wait_until(lambda: count_switches() >= 3 or read_last_step(run, "a0") > last_step + 2,
                "the run advances or switches three times")
-    with expect_failure("A71", is_deterministic=False):
-        assert read_last_step(run, "a0") > last_step + 2
+    assert read_last_step(run, "a0") > last_step + 2
 
 
 def test_stop_during_a_slow_start_names_the_last_commit(run, machines):  # noqa: F811

@@ -2,6 +2,7 @@
 
 #include "protocol/commit/retention_limits.h"
 #include "protocol/durability/mirror_rule.h"
+#include "protocol/storage/disk.h"
 
 namespace farpipe {
 namespace {
@@ -31,6 +32,8 @@ void AddSummary(const StageSummary& summary, RunSummary& run) {
   common.mirroring_step = std::max(common.mirroring_step, summary.mirroring_step);
   if (summary.replaying) run.replaying_stages.insert(summary.stage);
 }
+
+bool IsOpeningStore(const WorkerInfo* worker) { return worker->disk_error == kSlowOpenError; }
 
 }  // namespace
 
@@ -106,7 +109,10 @@ void RunTracker::Update(const StageSummary& own_summary, Duration reported_unava
   }
   // Going back discards work in memory, so a report that is only late must not cause it.
   if (common_step < GetBaseStep() || run_index < context_.run_index) {
-    if (is_lagging) unavailability_.Reset();
+    // Such a store may have the origin, and a restart in another run would open it from the start.
+    const bool awaits_store = run_index < context_.run_index &&
+                              std::ranges::any_of(membership_.ListReachable(), IsOpeningStore);
+    if (is_lagging || awaits_store) unavailability_.Reset();
     unavailability_.RecordUnavailable();
     const Duration delay = milliseconds(context_.options.settings.replay_delay_ms);
     const Duration uninterrupted = unavailability_.GetUninterruptedDuration();

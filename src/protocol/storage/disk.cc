@@ -17,11 +17,13 @@ void Disk::Submit(std::function<Completion(Store&)> job,
   context_.host.SubmitDisk(
       [this, job = std::move(job), on_error = std::move(on_error)](Store& store) -> Completion {
         Completion completion;
+        store.SetProgressHandler([this] { has_read_header_ = true; });
         try {
           completion = job(store);
         } catch (const Error& error) {
           completion = [on_error, message = std::string(error.what())] { on_error(message); };
         }
+        store.SetProgressHandler(nullptr);
         return [this, completion = std::move(completion)] {
           --pending_job_count_;
           made_progress_ = true;
@@ -33,6 +35,9 @@ void Disk::Submit(std::function<Completion(Store&)> job,
 
 void Disk::UpdateTimes() {
   has_open_failed_ |= !is_open_ && IsHung();
+  if (!is_open_ && has_read_header_.exchange(false)) {
+    slow_open_deadline_ = context_.now + milliseconds(context_.options.settings.disk_timeout_ms);
+  }
   if (std::exchange(made_progress_, false)) last_progress_time_ = context_.now;
   if (pending_job_count_ == 0 && context_.now >= retry_time_ + kErrorLifetime) {
     write_error_.clear();
@@ -77,6 +82,7 @@ bool Disk::IsHung() const {
 
 std::string Disk::GetError() const {
   if (!IsHung()) return write_error_.empty() ? log_error_ : write_error_;
+  if (!is_open_ && context_.now <= slow_open_deadline_) return std::string(kSlowOpenError);
   return fmt::format("the disk has made no progress for runtime.disk_timeout_ms ({})",
                      context_.options.settings.disk_timeout_ms);
 }

@@ -1,11 +1,17 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <string>
+#include <string_view>
 
 #include "protocol/context.h"
 
 namespace farpipe {
+
+// The error of a disk that counts as hung, but will report its checkpoints.
+inline constexpr std::string_view kSlowOpenError =
+    "the disk is still reading its checkpoints' headers after runtime.disk_timeout_ms";
 
 // Submits disk jobs, and tells from their results and durations whether the disk has failed. No
 // job moves more than NodeOptions::disk_block_bytes, so a long job means a lack of progress.
@@ -52,6 +58,8 @@ class Disk {
   int pending_job_count_ = 0;
   bool made_progress_ = false;
   Time last_progress_time_{};
+  std::atomic<bool> has_read_header_ = false;  // Set by the job that opens the store.
+  Time slow_open_deadline_ = Time::min();      // The timeout after the last such read.
   std::string write_error_;
   std::string log_error_;
   Time retry_time_ = Time::min();
