@@ -9,6 +9,8 @@ have hosted the stage. The manual says that the run stops only if a second machi
 **Cause.** `StageCommitter::JudgeFailedUpdates` fails the run at once if fewer than three machines host the stage. It neither waits for the other
 replica's state nor recruits a third machine; the fix of H11 covers only tasks.
 
-**Fix.** None.
+**Fix.** A failed update asks the coordinator for auditors, as a suspect does. If three machines can host the stage, the leader waits up to 60 s for
+them to take it, and their votes decide. With fewer machines or without guests, the run stops as before, because no majority is possible. Cost: a real
+divergence in the update of a stage's only replica is reported one state transfer later.
 
-**Test.** `test_non_finite_update_of_one_replica_does_not_end_the_run`, which is expected to fail.
+**Test.** `test_non_finite_update_of_one_replica_does_not_end_the_run`.

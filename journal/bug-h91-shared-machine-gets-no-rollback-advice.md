@@ -7,6 +7,7 @@ then outvoted both, and the run continued from the wrong state. `status` said on
 
 **Cause.** `StageCommitter::DropAgreedSteps` records `first_unaudited_step` only for a state with one author. It counts workers, not machines.
 
-**Fix.** None.
+**Fix.** The leader records the first step whose authors do not span two machines. Only the leader stores that step, so the advice appears once that
+worker is excluded. On a cluster of one machine it also appears for steps that two workers computed.
 
-**Test.** `test_exclusion_names_the_steps_that_one_machine_committed_alone`, which is expected to fail.
+**Test.** `test_exclusion_names_the_steps_that_one_machine_committed_alone`.

@@ -10,6 +10,7 @@ new name at the same address has the same effect.
 `WorkerRoster::ListAbsentWorkers` drops that row when its name or address is reachable again, and after 24 hours, although no rollback has left the
 steps behind.
 
-**Fix.** None.
+**Fix.** The status has `unaudited_exclusions` and the alert `unaudited_commits`, which come from the stored suspicions and not from the list of
+workers. They last until a rollback has left the step behind. The alert is a warning, because nothing else clears it and the steps may be right.
 
-**Test.** `test_replacement_of_an_excluded_worker_keeps_the_rollback_advice`, which is expected to fail.
+**Test.** `test_replacement_of_an_excluded_worker_keeps_the_rollback_advice`.

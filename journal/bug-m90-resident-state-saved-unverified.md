@@ -8,6 +8,7 @@ is in each of the sites east, west". That site's checkpoint was damaged, so rele
 **Cause.** `CheckpointWriter::AppendBlock` hashes only received states, and `CheckpointManager::OnWriteEnded` marks a resident one as verified too. No
 later step audits the final state.
 
-**Fix.** None.
+**Fix.** The writer hashes every state as it writes it, and a file with another digest never gets its name. A worker whose own state has changed
+excludes itself, so another worker of its site takes the copy. `train` exits with an error. Cost: one XXH3 pass per checkpoint, on the disk's thread.
 
-**Test.** `test_site_that_the_last_line_names_can_export_the_final_step`, which is expected to fail.
+**Test.** `test_site_that_the_last_line_names_can_export_the_final_step`.

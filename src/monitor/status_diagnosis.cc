@@ -172,6 +172,16 @@ void AddRivalAlerts(const Json& status, Json& alerts) {
   }
 }
 
+// The commits remain after the worker's replacement, and after the end of the run.
+void AddUnauditedCommitAlerts(const Json& status, Json& alerts) {
+  const Json exclusions = status.value("unaudited_exclusions", Json::object());
+  for (const auto& [name, description] : exclusions.items()) {
+    AddAlert(alerts, "unaudited_commits", name,
+             fmt::format("worker {} was excluded: {}", name, description.get<std::string>()),
+             "Until then, the model may differ from that of a run on healthy machines.");
+  }
+}
+
 void AddCreepAlerts(const Json& status, Json& alerts) {
   constexpr const char* kAdvice =
       "If it lasts, fork the run from an earlier snapshot, with a lower learning rate or ratio.";
@@ -227,6 +237,7 @@ void AddDiagnosis(StatusDocument& status) {
     AddHistoryAlerts(status, alerts);
   }
   AddRivalAlerts(status, alerts);
+  AddUnauditedCommitAlerts(status, alerts);
   AddCreepAlerts(status, alerts);
   SortAlerts(alerts);
   status["health"] = alerts.empty() ? Json("ok") : alerts.front().at("severity");

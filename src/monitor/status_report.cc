@@ -215,6 +215,7 @@ StatusDocument CreateStatusDocument(const StatusReport& report) {
       {"stages", ConvertToJson(run.stages)},
       {"unmirrored_abandoned_pins", run.unmirrored_abandoned_pins},
       {"lost_abandoned_pins", run.lost_abandoned_pins},
+      {"unaudited_exclusions", run.unaudited_exclusions},
       {"boundaries", DescribeBoundaries(report)},
       {"links", DescribeLinks(run.links)},
       {"relayed_links", DescribeRelayedLinks(run)},

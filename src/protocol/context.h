@@ -67,7 +67,7 @@ struct Context {
   // The steps and errors of the jobs that have refused an intact input since the last
   // reconciliation.
   std::vector<std::pair<Step, std::string>> refusals;
-  bool has_arithmetic_error = false;  // A job has thrown ArithmeticError.
+  bool has_arithmetic_error = false;  // A job threw ArithmeticError, or a state changed in memory.
   // By the coordinator's measurements, this worker is too slow to lead or to coordinate.
   bool has_slow_cpu = false;
   // See EndRecord.

@@ -250,6 +250,7 @@ RunStatus StatusService::GetStatus(bool polls_leaders) {
   const WorkerList& members = overlay_.membership().ListReachable();
   status.unmirrored_abandoned_pins = ListUnmirroredAbandonedPins(members);
   status.lost_abandoned_pins = ListLostAbandonedPins(context_, members);
+  status.unaudited_exclusions = invalidations_.DescribeUnauditedExclusions();
   AddSilentWorkers(status);
   AddConditionsAndLinks(overlay_.membership(), status);
 

@@ -54,16 +54,16 @@ void CheckpointWriter::WriteBlock(FileSystem& file_system,
 
 bool CheckpointWriter::AppendBlock(FileSystem& file_system, const std::filesystem::path& path,
                                    std::span<const SharedBytes> parts) {
-  const bool is_received = origin_ == StateOrigin::kReceived;
-  const SharedBytes block = !is_received && parts.size() == 1
+  const SharedBytes block = origin_ == StateOrigin::kResident && parts.size() == 1
                                 ? parts.front()
                                 : ConcatenateAligned(parts, state_offset_ + written_bytes_);
-  if (is_received) digest_.Append(block.span());
   try {
     WriteBlock(file_system, GetTemporaryPath(path), block.span());
+    digest_.Append(block.span());
     if (written_bytes_ < header_.state_size_bytes) return false;
-    if (is_received && digest_.GetDigest() != header_.entry.info.digest) {
-      throw DamageError("the bytes received for {} have digest {}", path.string(),
+    if (digest_.GetDigest() != header_.entry.info.digest) {
+      throw DamageError("the bytes {} for {} have digest {}",
+                        origin_ == StateOrigin::kReceived ? "received" : "in memory", path.string(),
                         digest_.GetDigest().ToHex());
     }
     file_system.RenameFile(GetTemporaryPath(path), path);

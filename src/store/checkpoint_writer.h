@@ -8,8 +8,8 @@
 namespace farpipe {
 
 enum class StateOrigin : uint8_t {
-  kResident,  // In memory, with a digest that was computed from these bytes.
-  kReceived,  // From another worker; it is hashed as it is written.
+  kResident,  // In this worker's memory.
+  kReceived,  // From another worker.
 };
 
 // Writes one checkpoint in blocks to a temporary file, which gets its final name once it is
@@ -22,7 +22,7 @@ class CheckpointWriter {
       : header_(std::move(header)), origin_(origin) {}
 
   // Appends the concatenation of `parts` to the state. Returns true once the checkpoint is durable
-  // at `path`. Throws DamageError if a received state has another digest, and Error for an I/O
+  // at `path`. Throws DamageError if the state has another digest, and Error for an I/O
   // failure; either removes the temporary file and ends the writer.
   bool AppendBlock(FileSystem& file_system, const std::filesystem::path& path,
                    std::span<const SharedBytes> parts);

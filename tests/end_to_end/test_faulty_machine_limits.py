@@ -1,4 +1,4 @@
-"""Faults of one machine that the audits and the dispute rules do not handle."""
+"""Faults of one machine that a comparison of two replicas' results does not reveal."""
 
 import contextlib
 import json
@@ -6,10 +6,8 @@ import pathlib
 import shutil
 import socket
 import subprocess
-import time
 
 import pytest
-from known_bugs import expect_failure
 from launched_run import (ENDLESS_RUN, TIMEOUT_SECONDS, check_success, create_workers,
                           read_json_lines, run_farpipe, wait_until)
 
@@ -113,8 +111,7 @@ def test_non_finite_update_of_one_replica_does_not_end_the_run(run, cluster):
                "both replicas have applied an update")
     cluster.switch_path.touch()
     has_advanced = cluster.wait_for_step("s0a", len(cluster.read_commits("s0a")) + 30)
-    with expect_failure("H90", is_deterministic=False):
-        assert has_advanced, cluster.read_log("s0a")[-600:]
+    assert has_advanced, cluster.read_log("s0a")[-600:]
 
 
 def test_site_that_the_last_line_names_can_export_the_final_step(run, cluster):
@@ -128,25 +125,22 @@ def test_site_that_the_last_line_names_can_export_the_final_step(run, cluster):
     assert "The final step is in each of the sites east, west." in cluster.read_log("s0b")
     result = run_farpipe("export", *map(run.get_worker_directory, ["s0b", "s1b"]),
                          "--step", 100, "--output", run.directory / "export")
-    with expect_failure("M90", is_deterministic=False):
-        check_success(result)
+    check_success(result)
 
 
-def test_flipped_bit_in_the_only_replicas_state_does_not_stall_the_run(run, cluster):
-    cluster.configure(["s0a", "s0b", "s1a"], {**ENDLESS_RUN, "runtime.rebalance_delay_ms": 0})
+def test_only_replica_is_excluded_if_its_state_changes_in_memory(run, cluster):
+    cluster.configure(["s0a", "s0b", "s1a", "s1b"],
+                      {**ENDLESS_RUN, "runtime.rebalance_delay_ms": 0})
     cluster.switch_path.touch()
-    for name in cluster.addresses:
+    for name in ["s0a", "s0b", "s1a"]:
         cluster.start_worker(name, fault_name="state_bit" if name == "s1a" else None,
                              fault_step=20)
-    assert cluster.wait_for_step("s0a", 19)
-    wait_until(lambda: any(event["step"] == 20 for event in run.read_events("s1a", "update")),
-               "s1a has computed step 20")
-    deadline = time.monotonic() + 15
-    wait_until(lambda: len(cluster.read_commits("s0a")) >= 20 or time.monotonic() > deadline,
-               "step 20 commits")
-    waiting_for = cluster.read_status("s0a")["waiting_for"]
-    with expect_failure("A90", is_deterministic=False):
-        assert len(cluster.read_commits("s0a")) >= 20, waiting_for
+    assert cluster.processes["s1a"].wait(TIMEOUT_SECONDS) == 1
+    assert "after step 20 has changed in memory" in cluster.read_log("s1a")
+    cluster.start_worker("s1b")
+    assert cluster.wait_for_step("s0a", 25)
+    expected_digest = run.compute_reference_commits(25)[-1]["digest"]
+    assert cluster.read_commits("s0a")[24]["digest"] == expected_digest
 
 
 def exclude_after_wrong_commits(run, cluster, faulty_names):
@@ -171,8 +165,7 @@ def exclude_after_wrong_commits(run, cluster, faulty_names):
 def test_exclusion_names_the_steps_that_one_machine_committed_alone(run, cluster):
     exclude_after_wrong_commits(run, cluster, ["s1a", "s1b"])
     status = cluster.read_status("s0a")
-    with expect_failure("H91", is_deterministic=False):
-        assert "roll back" in json.dumps(status), status["alerts"]
+    assert "roll back" in json.dumps(status), status["alerts"]
 
 
 def test_replacement_of_an_excluded_worker_keeps_the_rollback_advice(run, cluster):
@@ -184,12 +177,11 @@ def test_replacement_of_an_excluded_worker_keeps_the_rollback_advice(run, cluste
     status = wait_until(lambda: (reply := cluster.read_status("s0a")) and all(
         alert["kind"] != "history_unmirrored" for alert in reply["alerts"]) and reply,
         "all leaders have reported")
-    with expect_failure("H92", is_deterministic=False):
-        assert "roll back" in json.dumps(status), (status["health"], status["alerts"])
+    assert "roll back" in json.dumps(status), (status["health"], status["alerts"])
 
 
 def test_worker_that_contradicts_the_commit_log_does_not_commit_alone(run, cluster):
-    cluster.configure(["s0a", "s0b", "s1a", "s1b"],
+    cluster.configure(["s0a", "s0b", "s1a", "s1b", "s1c", "s1d"],
                       {**ENDLESS_RUN, "runtime.rebalance_delay_ms": 0,
                        "runtime.replay_delay_ms": 1000})
     for name in ["s0a", "s1a"]:
@@ -206,7 +198,12 @@ def test_worker_that_contradicts_the_commit_log_does_not_commit_alone(run, clust
                "the replay of s1b has contradicted the commit log")
     cluster.start_worker("s0a")
     step_count = len(cluster.read_commits("s0a")) + 10
+    wait_until(lambda: len(cluster.read_commits("s0a")) >= step_count
+               or any(event["stage"] == 1 for name in ["s0a", "s0b"]
+                      for event in run.read_events(name, "update")),
+               "s1b has committed alone, or another machine audits it")
+    for name in ["s1c", "s1d"]:  # Without guests, a majority needs further replicas.
+        cluster.start_worker(name)
     assert cluster.wait_for_step("s0a", step_count)
     expected_digest = run.compute_reference_commits(step_count)[-1]["digest"]
-    with expect_failure("A91", is_deterministic=False):
-        assert cluster.read_commits("s0a")[step_count - 1]["digest"] == expected_digest
+    assert cluster.read_commits("s0a")[step_count - 1]["digest"] == expected_digest

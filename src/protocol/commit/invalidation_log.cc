@@ -92,16 +92,23 @@ void InvalidationLog::RecordExcludedWorker(const WorkerInfo& worker, Step commit
 }
 
 std::string InvalidationLog::DescribeExclusion(const WorkerName& worker) const {
-  const Suspicion* suspicion = FindOrNull(suspicions_, worker);
-  const auto first = suspicion != nullptr ? suspicion->first_unaudited_step : std::nullopt;
-  if (!first || !IsInLine(context_.options.history, first->run_index, first->step)) {
-    return "its results were wrong";
+  const std::map<WorkerName, std::string> descriptions = DescribeUnauditedExclusions();
+  const std::string* description = FindOrNull(descriptions, worker);
+  return description != nullptr ? *description : "its results were wrong";
+}
+
+std::map<WorkerName, std::string> InvalidationLog::DescribeUnauditedExclusions() const {
+  std::map<WorkerName, std::string> descriptions;
+  for (const auto& [worker, suspicion] : suspicions_) {
+    const std::optional<RunStep>& first = suspicion.first_unaudited_step;
+    if (!first || !IsInLine(context_.options.history, first->run_index, first->step)) continue;
+    descriptions[worker] = fmt::format(
+        "its results were wrong, and commits from step {} on include steps that it computed "
+        "without "
+        "an audit; roll back with `farpipe fork --fork-at` to a retained step before that",
+        first->step);
   }
-  return fmt::format(
-      "its results were wrong, and commits from step {} on include steps that it computed without "
-      "an "
-      "audit; roll back with `farpipe fork --fork-at` to a retained step before that",
-      first->step);
+  return descriptions;
 }
 
 std::map<WorkerName, Step> InvalidationLog::ListSuspects(Stage stage,

@@ -43,6 +43,8 @@ class InvalidationLog {
   const Suspicions& suspicions() const { return suspicions_; }
   std::set<WorkerName> ListExcluded() const;
   std::string DescribeExclusion(const WorkerName& worker) const;
+  // The same for each name that was excluded after unaudited commits that are still in the line.
+  std::map<WorkerName, std::string> DescribeUnauditedExclusions() const;
   // With Suspicion::step. An exclusion explains the disputes of the excluded worker and of its
   // opponents. It shows neither that they are healthy, nor that its machine's other workers are.
   std::map<WorkerName, Step> ListSuspects(Stage stage, bool includes_explained = false) const;

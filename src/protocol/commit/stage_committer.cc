@@ -1,6 +1,7 @@
 #include "protocol/commit/stage_committer.h"
 
 #include "codec/errors.h"
+#include "protocol/durability/mirror_rule.h"
 #include "protocol/scheduling/auditor_hosting.h"
 
 namespace farpipe {
@@ -8,6 +9,8 @@ namespace {
 
 // Covers the steps that a lagging replica computes from retained totals.
 constexpr int kAuditedStateCount = kMaxUnauditedLeadSteps + 2 * kMaxUncommittedSteps;
+// How long a failed update waits for the coordinator to give the stage to further machines.
+constexpr Duration kAuditorHostingTimeout = seconds(60);
 
 // Keeps only what outvotes another state: two authors, on two machines if possible.
 StateEvidence ReduceToTwoAuthors(const StageEvidence& evidence, const StateEvidence& state) {
@@ -21,6 +24,22 @@ StateEvidence ReduceToTwoAuthors(const StageEvidence& evidence, const StateEvide
   return reduced;
 }
 
+bool CanBecomeAuditor(const WorkerInfo& worker, Stage stage) {
+  return worker.ready && !worker.has_slow_network && !worker.job_failure &&
+         CanAddStage(worker, worker.hosted_stages.size(), stage);
+}
+
+size_t CountMachines(const WorkerList& workers) {
+  size_t machine_count = 0;
+  for (auto worker = workers.begin(); worker != workers.end(); ++worker) {
+    const auto shares_machine = [&](const WorkerInfo* other) {
+      return AreOnOneMachine(*other, **worker);
+    };
+    if (std::none_of(workers.begin(), worker, shares_machine)) ++machine_count;
+  }
+  return machine_count;
+}
+
 }  // namespace
 
 void StageCommitter::DropAgreedSteps() {
@@ -31,10 +50,9 @@ void StageCommitter::DropAgreedSteps() {
     const StateEvidence* state =
         FindOrNull(step_evidence.states, ledger_.FindStateDigest(step, stage_).value_or(Digest()));
     if (state == nullptr || audited_states_.contains(step)) continue;
-    if (state->authors.size() >= 2) {
-      audited_states_[step] = ReduceToTwoAuthors(evidence_, *state);
-    } else if (!step_evidence.committed_digest && !context_.first_unaudited_step &&
-               state->authors.contains(context_.GetName())) {
+    if (state->authors.size() >= 2) audited_states_[step] = ReduceToTwoAuthors(evidence_, *state);
+    if (!step_evidence.committed_digest && !context_.first_unaudited_step &&
+        state->authors.contains(context_.GetName()) && !evidence_.SpansMachines(state->authors)) {
       context_.first_unaudited_step = RunStep{context_.run_index, step};
     }
   }
@@ -158,10 +176,18 @@ bool StageCommitter::IsClearedByMajority(const WorkerName& worker) const {
 bool StageCommitter::CanUseTwoMachines() const {
   if (!HasOneMachine(evidence_)) return true;
   return std::ranges::any_of(membership_.ListReachable(), [&](const WorkerInfo* worker) {
-    return worker->ready && !worker->has_slow_network && !worker->job_failure &&
-           !evidence_.AreOnOneMachine(worker->name, evidence_.replicas.front().name) &&
-           CanAddStage(*worker, worker->hosted_stages.size(), stage_);
+    return CanBecomeAuditor(*worker, stage_) &&
+           !evidence_.AreOnOneMachine(worker->name, evidence_.replicas.front().name);
   });
+}
+
+// The inputs or the commit may be wrong instead, so without another machine the stage goes on.
+void StageCommitter::SuspectLoneReplay() {
+  const StepEvidence& step = evidence_.steps.at(dispute_->step);
+  if (!step.committed_digest || step.states.size() != 1 || !CanUseTwoMachines()) return;
+  const auto& [digest, state] = *step.states.begin();
+  if (digest == *step.committed_digest || evidence_.SpansMachines(state.authors)) return;
+  for (const auto& [worker, inputs] : state.authors) verdict_.suspects.insert(worker);
 }
 
 bool StageCommitter::AwaitsValidationAudit(Step step) const {
@@ -177,6 +203,7 @@ bool StageCommitter::AwaitsValidationAudit(Step step) const {
 
 void StageCommitter::UpdateSuspects() {
   if (dispute_) {
+    SuspectLoneReplay();
     invalidations_.AddSuspects(verdict_.suspects, stage_, dispute_->step, evidence_.machines);
   }
   if (invalidations_.suspicions().empty()) return;
@@ -283,19 +310,24 @@ bool StageCommitter::JudgeFailedUpdates(bool is_meeting_peers) {
       failures[replica.name] = *progress->failed_update;
     }
   }
-  if (failures.empty()) return true;
-  // Including the workers that are still opening their stores.
-  std::vector<const WorkerInfo*> hosts;
-  size_t machine_count = 0;
-  for (const WorkerInfo* worker : membership_.ListReachable()) {
-    if (!ContainsValue(worker->hosted_stages, stage_)) continue;
-    const auto shares_machine = [&](const WorkerInfo* host) {
-      return AreOnOneMachine(*host, *worker);
-    };
-    if (std::ranges::none_of(hosts, shares_machine)) ++machine_count;
-    hosts.push_back(worker);
+  if (failures.empty()) {
+    update_failure_time_.reset();
+    return true;
   }
+  if (!update_failure_time_) update_failure_time_ = context_.now;
+  WorkerList hosts;  // Including the workers that are still opening their stores.
+  WorkerList possible_hosts;
+  for (const WorkerInfo* worker : membership_.ListReachable()) {
+    const bool is_host = ContainsValue(worker->hosted_stages, stage_);
+    if (is_host) hosts.push_back(worker);
+    if (is_host || CanBecomeAuditor(*worker, stage_)) possible_hosts.push_back(worker);
+  }
+  const size_t machine_count = CountMachines(hosts);
   const size_t vote_count = machine_count > 1 ? machine_count : hosts.size();
+  const bool expects_voters =
+      is_meeting_peers || (context_.options.settings.rebalance_delay_ms > 0 &&
+                           context_.now < *update_failure_time_ + kAuditorHostingTimeout &&
+                           CountMachines(possible_hosts) >= 3);
   const Digest epoch = context_.epoch;
   for (const auto& entry : failures) {
     const FailedUpdate& failure = entry.second;
@@ -306,7 +338,7 @@ bool StageCommitter::JudgeFailedUpdates(bool is_meeting_peers) {
     if (failure.step <= ledger_.GetAgreedStep() ||
         (step != nullptr && std::ranges::any_of(step->states, outvotes_worker))) {
       invalidations_.ExcludeWorker(entry.first);
-    } else if (IsMajority(evidence_, failures, {}) || (vote_count < 3 && !is_meeting_peers)) {
+    } else if (IsMajority(evidence_, failures, {}) || (vote_count < 3 && !expects_voters)) {
       context_.run_failure = {failure.error, FailureKind::kDivergence};
     }
   }

@@ -34,14 +34,14 @@ class StageCommitter {
   bool NeedsAudit(Step step) const;
   // The steps that runtime.audit_every selects may include no validation step, so all are audited.
   bool NeedsValidationAudit(Step step) const;
-  // Whether a replica is on the machine of a suspect, so that the stage needs two machines.
-  bool HasSuspect() const;
+  // Whether the stage needs further machines, because of a suspect or a failed update.
+  bool NeedsAuditors() const { return HasSuspect() || update_failure_time_; }
 
   std::map<Step, StageReceipt> IssueReceipts() const;
   // `receipts` holds each stage's receipt for the next step, or null.
   std::optional<CommitProposal> ProposeCommit(const std::vector<const StageReceipt*>& receipts);
   // Excludes a replica whose update has failed once two others have computed it. Fails the run if
-  // that cannot happen, and no peer is still to be met. Returns whether the epoch continues.
+  // that cannot happen, and no peer or guest is expected. Returns whether the epoch continues.
   bool JudgeFailedUpdates(bool is_meeting_peers);
   // Excludes outvoted workers, and has the work repeated if a dispute outlasts its timeout with
   // no further result to come. Returns whether the epoch continues.
@@ -56,6 +56,10 @@ class StageCommitter {
   void CollectReplicas();
   // Publishes the suspects of the dispute at once, and clears those that have passed an audit.
   void UpdateSuspects();
+  // Adds to the verdict the one machine whose replay of the disputed step contradicts its commit.
+  void SuspectLoneReplay();
+  // Whether a replica is on the machine of a suspect.
+  bool HasSuspect() const;
   // Whether `step` is still to be agreed, and has a validation group that lacks a second machine.
   bool AwaitsValidationAudit(Step step) const;
   // Whether the majority of the present dispute also settles the earlier disputes of `worker`.
@@ -85,6 +89,7 @@ class StageCommitter {
   std::optional<Dispute> dispute_;
   Verdict verdict_;
   std::optional<Time> dispute_start_time_;
+  std::optional<Time> update_failure_time_;  // Since when a replica has reported a failed update.
 };
 
 }  // namespace farpipe

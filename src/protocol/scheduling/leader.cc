@@ -81,7 +81,7 @@ void Leader::PublishTimes(const StageView& view) {
   }
   if (const WorkerInfo* coordinator = overlay_.membership().FindCoordinator()) {
     StageTimes times = times_reporter_.Update(view, unstarted_step);
-    times.has_suspect = committer_.HasSuspect();
+    times.has_suspect = committer_.NeedsAuditors();
     overlay_.Publish(coordinator->name, std::move(times));
   }
 }

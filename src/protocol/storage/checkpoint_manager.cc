@@ -466,7 +466,15 @@ bool CheckpointManager::StartWrite() {
 void CheckpointManager::OnWriteEnded(StateWrite& write, Status status) {
   is_writing_ = false;
   write.Close(status);
-  if (&write == resident_write_.get()) resident_write_.reset();
+  if (&write == resident_write_.get()) {
+    resident_write_.reset();
+    if (status == Status::kRefused) {
+      const StateInfo& info = write.header().entry.info;
+      context_.RecordWarning(fmt::format(
+          "the state of stage {} after step {} has changed in memory", info.stage, info.step));
+      context_.has_arithmetic_error = true;
+    }
+  }
   std::erase_if(copies_, [&](const auto& copy) { return copy.get() == &write; });
   if (status != Status::kSaved) return;
   AddEntry(write.header(), true);
