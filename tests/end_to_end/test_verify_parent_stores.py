@@ -1,0 +1,25 @@
+"""Verifies state directories together with the stores of their earlier runs."""
+
+from fork_helpers import WorkerGroup
+from known_bugs import expect_failure
+from launched_run import ENDLESS_RUN, FIXED_STAGES, check_success, run_farpipe
+
+
+def test_store_of_an_earlier_fork_is_no_violation(run):
+    workers = WorkerGroup(run, {**ENDLESS_RUN, **FIXED_STAGES})
+    workers.start("first", 0)
+    workers.start("last", 1)
+    workers.wait_for_step("first", 3)
+    for run_count, learning_rate in [(2, 0.01), (3, 0.005)]:
+        fork_step = workers.fork("first", {"optimizer.learning_rate": learning_rate})
+        for name in workers.processes:
+            workers.wait_for_step(name, fork_step + 3, run_count)
+    check_success(workers.query("stop", "first"))
+    workers.wait_for_exit()
+
+    first, last = map(workers.get_directory, ["first", "last"])
+    check_success(run_farpipe("verify", first, last, first / "parents/0"))
+    check_success(run_farpipe("verify", first / "parents/1", last / "parents/1"))
+    result = run_farpipe("verify", first, last, first / "parents/1")
+    with expect_failure("S103", is_deterministic=False):
+        assert result.returncode == 0, result.stdout
