@@ -1,0 +1,16 @@
+# F106: a backup that is updated across a rollback yields the abandoned line
+
+**Found by.** An independent model's test of the fix of F97. It breaks P48 and P92, and release 0.3.0 has it too.
+
+**How it showed.** A directory was copied to a backup at step 260, rolled back to step 5, trained to step 10, and copied to the same backup
+again without deleting files, as `rsync -a` does. After a restore into an empty directory, `evaluate` and `export` exited 0 with step 260
+of the abandoned line, and `status` named that line's step as the fork's last commit. Workers that were restored like this after a second
+fork all exited with "the state of stage 0 belongs to another fork of the run". A new backup restores correctly.
+
+**Cause.** This is F97 in the other order. `CheckHasNoLaterFork` accepts the marker of an earlier fork that the history lists, and the first
+run has none. The abandoned line's later log segments and checkpoints remain, and the missing records before them are taken for damage.
+`CheckHasSingleRun` notices only if the earlier run left a description that the copy did not replace, as a worker's first run does.
+
+**Fix.** None.
+
+**Test.** `test_backup_updated_after_a_rollback_does_not_yield_the_abandoned_line`.

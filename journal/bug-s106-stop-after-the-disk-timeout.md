@@ -1,0 +1,16 @@
+# S106: `stop` through a new worker still names step 0 during a slow start
+
+**Found by.** An independent model's test of the fix of S70. It breaks P52 and P65, and the manual's "names no step if that takes too long".
+Release 0.3.0 has it too.
+
+**How it showed.** A run had 40 commits. Its workers took over `disk_timeout_ms` to open their stores, and `stop` through a new worker printed
+"Stopped after step 0". Through a stale worker it printed that worker's step 5. With a start within the timeout, it names the last commit.
+It also printed step 0 when every read of the commit logs failed.
+
+**Cause.** After the timeout, a worker counts as `ready` although its log is unread, so `StopSaver::IsLogUnread` ends the wait.
+`FormatStopResult` omits the step only in the phase `starting`, which requires that the answering worker's own store is closed or that it
+is fetching. It ignores the peers that report `kSlowOpenError`.
+
+**Fix.** None.
+
+**Test.** `test_stop_through_a_new_worker_names_no_step_while_logs_are_unread`.

@@ -1,0 +1,51 @@
+"""A backup that is updated across a rollback, and pins that are made on two workers."""
+
+import re
+import shutil
+
+from fork_helpers import ALL_SNAPSHOTS, evaluate, list_pins, read_commits, train
+from known_bugs import expect_failure
+from launched_run import ENDLESS_RUN, check_success, run_farpipe, wait_until
+from test_mirroring import machines  # noqa: F401
+
+
+def test_backup_updated_after_a_rollback_does_not_yield_the_abandoned_line(run):
+    # The rolled-back directory has no file that replaces the log's second segment, from step 257.
+    run.configure([], {"model.layers_per_stage": [1], "training.steps": 260,
+                       "training.microbatches": 1, "training.validate_every": 1000})
+    directory = run.directory / "train"
+    check_success(train(run))
+    backup_directory = shutil.copytree(directory, run.directory / "backup")
+    check_success(train(run, fork_step=5, settings={"training.steps": 10}))
+    shutil.copytree(directory, backup_directory, dirs_exist_ok=True)
+    restored_directory = shutil.copytree(backup_directory, run.directory / "restored")
+    expected_digest = evaluate(directory)["digest"]
+
+    result = run_farpipe("evaluate", restored_directory)
+    with expect_failure("F106", is_deterministic=False):
+        assert "mixes two runs" in result.stderr or expected_digest in result.stdout, result.stdout
+
+
+def test_pin_is_not_confirmed_by_the_replication_of_another_pin(run, machines):  # noqa: F811
+    names = ["a0", "a0x", "b1", "b1x"]
+    directories = {name: run.get_worker_directory(name) for name in names}
+    machines.configure({**ENDLESS_RUN, **ALL_SNAPSHOTS})
+    machines.start_workers(*names)
+    for name in names:
+        machines.wait_for_step(name, 10)
+    machines.retire_worker("a0")
+    step = max(step for step in map(int, re.findall(r"step (\d+)", list_pins(directories["a0"])))
+               if step % 5)
+    wait_until(lambda: not any(machines.list_checkpoints(name, step) for name in names[1:])
+               and len(read_commits(directories["b1"])) > step, f"the others delete step {step}")
+    check_success(run_farpipe("pin", directories["b1"], "--step", 5))
+
+    # Worker a0 receives the first pin, and has not yet created its file when `pin` counts them.
+    machines.faults.set_rules("create a0/pins/5- delay 5000")
+    machines.start_workers("a0")
+    wait_until((directories["a0"] / "pins").exists, "a0 starts to store the pin of step 5")
+    result = run_farpipe("pin", directories["a0"], "--step", step)
+
+    listing = list_pins(*directories.values())
+    with expect_failure("M106", is_deterministic=False):
+        assert result.stderr or f"step {step}: stages 0 1, pinned" in listing, result.stdout
