@@ -10,3 +10,7 @@
 `--stage` are eligible. It costs one more replica of such a stage. A stage with a single host gets no second one (H10), nor does one for which no other machine has the memory.
 
 **Test.** `DisputeTest.AStageWhoseWorkersShareAMachineGetsAnAuditorOnAnother`. Its first version passed without the fix, because the stage got a guest for speed.
+
+**The same mistake after a restart.** A model's review suspected it, and the simulator confirmed it. The first commit waited for `--join` only if a worker had met no other
+worker. Two workers of one machine meet at once, so they committed unaudited steps before their first session with another machine. The leader now counts machines.
+Cost: a restart on a single machine waits up to 5 s if an address in `--join` is down. The test is `SecondSiteTest.TheWorkersOfARestartedMachineMeetAnotherMachineBeforeTheyCommit`.

@@ -1,6 +1,7 @@
 #include "protocol/scheduling/leader.h"
 
 #include "protocol/batching.h"
+#include "protocol/durability/mirror_rule.h"
 #include "protocol/scheduling/cluster_model.h"
 #include "protocol/scheduling/member_assignments.h"
 #include "protocol/scheduling/stage_status.h"
@@ -247,8 +248,8 @@ void Leader::RunLeaderRound(const std::set<WorkerName>& status_requesters) {
   // Workers that start a run or a fork together must not commit in groups that have not met yet.
   const bool is_first_step =
       view.agreed_step == Step(0) || context_.retention.origin_steps.contains(view.agreed_step);
-  // Nor must a worker that has met nobody yet, whose results would go unaudited.
-  const bool is_alone = overlay_.membership().ListReachable().size() == 1;
+  // Nor must a machine that has met no other yet, whose results would go unaudited.
+  const bool is_alone = !SpansMachines(overlay_.membership().ListReachable());
   if (!may_plan || ((is_first_step || is_alone) && copy_planner_.IsMeetingPeers())) {
     waiting_for = "the workers that are still joining";
   } else {

@@ -109,5 +109,20 @@ TEST(SecondSiteTest, ARestartedWorkerMeetsItsPeersBeforeItCommits) {
   EXPECT_THAT(cluster.network().ListPeers("a"), testing::Contains("b"));
 }
 
+// Workers of one machine meet each other at once, and do not audit each other.
+TEST(SecondSiteTest, TheWorkersOfARestartedMachineMeetAnotherMachineBeforeTheyCommit) {
+  const Oracle oracle = ComputeFenmarkOracle(12, 1, 1);
+  Cluster cluster(CreateDistantSitesScenario(
+                      oracle, {{"a", 0, "east"}, {"b", 0, "east"}, {"c", 0, "west"}}, 1000),
+                  oracle, 1);
+  for (const char* name : {"a", "b"}) cluster.GetMachine(name).physical_machine = "shared";
+  cluster.StartAllWorkers();
+  cluster.RunUntilCommit(Step(2));
+  for (Machine* machine : cluster.ListMachines()) cluster.CutPower(*machine);
+  cluster.StartAllWorkers();
+  cluster.RunUntilCommit(cluster.checker().GetCommitStep() + 1);
+  EXPECT_THAT(cluster.network().ListPeers("c"), testing::Not(testing::IsEmpty()));
+}
+
 }  // namespace
 }  // namespace farpipe::simulation
