@@ -29,6 +29,12 @@ double ComputeMedian(std::vector<double> values) {
   return (values[(values.size() - 1) / 2] + values[values.size() / 2]) / 2;
 }
 
+bool HasSummaryOfCommit(const std::filesystem::path& directory, Digest commit_digest) {
+  std::ifstream file(directory / kSummaryName, std::ios::binary);
+  const Json summary = Json::parse(file, nullptr, /*allow_exceptions=*/false);
+  return summary.contains("digest") && summary.at("digest") == commit_digest.ToHex();
+}
+
 }  // namespace
 
 RunReport::RunReport(std::filesystem::path output_directory, Config config, Digest run_id,
@@ -231,7 +237,7 @@ void RunReport::AddStateMetrics(const StateInfo& state) {
 
 void RunReport::WriteSummary(const nlohmann::json& extra_fields) {
   commits_file_.Flush();
-  if (step_seconds_.empty() && std::filesystem::exists(directory_ / kSummaryName)) return;
+  if (step_seconds_.empty() && HasSummaryOfCommit(directory_, last_digest_)) return;
   Json summary = {{"run_id", run_id_.ToHex()},
                   {"step", last_step_.value()},
                   {"digest", last_digest_.ToHex()},

@@ -53,8 +53,8 @@ class RunReport {
   void AddStateMetrics(const StateInfo& state);
 
   // Rates cover this invocation, from Start to its last commit. `extra_fields` is an object whose
-  // fields are added. An invocation without a commit keeps an existing summary. Throws Error if
-  // commits.jsonl still lacks a line.
+  // fields are added. An invocation without a timed commit keeps an existing summary of the last
+  // step. Throws Error if commits.jsonl still lacks a line.
   void WriteSummary(const nlohmann::json& extra_fields);
 
  private:
