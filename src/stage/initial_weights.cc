@@ -157,6 +157,11 @@ std::vector<int> ListSubspaceRanks(const RunDefinition& definition) {
 }
 
 StartingPoint InspectInitialWeights(const Path& path) {
+  // transformers would apply this adapter. One in safetensors is refused by its tensors' names.
+  if (const Path adapter_path = path / "adapter_model.bin"; std::filesystem::exists(adapter_path)) {
+    throw Error("{} is an adapter, which is not supported; merge it into the weights, or remove it",
+                adapter_path.string());
+  }
   StartingPoint point{.is_trained = true};
   std::vector<double> rms_values;
   for (const auto& [name, tensor] : OpenTensors(path)) {
