@@ -6,6 +6,8 @@
 
 **Cause.** The placement search always divides the layers anew. Neither it nor `EstimateLossGapPercent` knows after which layers the projectors were trained, although the export's `config.json` has `next_layer`.
 
-**Fix.** None.
+**Fix.** The search keeps the layers if the initial weights have projectors. A run that moves, adds or discards a projector has no estimate, and prints a notice.
+A twin: `--max-ratio` and `--max-loss-gap` compressed boundaries that had no projector, and predicted with a new run's ranks, so `train` refused the proposal. They now keep
+both. `--max-ratio` can still propose a ratio that the trained rank cannot meet, which `train` refuses.
 
-**Test.** `test_proposal_keeps_the_loss_or_reports_the_gap`, which is expected to fail.
+**Test.** The three tests in `test_planned_subspace_boundaries.py`.

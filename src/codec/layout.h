@@ -23,6 +23,7 @@ struct PipelineShape {
   // In a fork, the rank of each of its parent's subspaces; 0 where the boundary had none.
   std::vector<int> parent_ranks;
   bool lowers_scalar_bits = false;  // The scalar quantizer too gives up bits to keep those ranks.
+  bool keeps_ranks_with_bits = false;  // Those ranks apply even if the settings give `bits`.
 
   int GetRowCount() const { return microbatch_size * sequence_length; }
   // Each sequence has one more token than rows: the last row's target.

@@ -105,11 +105,31 @@ bool HasDefaultCodec(const RunDefinition& definition, const CompressionLayout& l
   return false;  // The defaults cannot meet the ratio.
 }
 
+// No measured run moves, resizes, adds or discards a projector of its initial weights.
+bool ChangesTrainedSubspaces(const RunDefinition& definition, const CompressionLayout& layout) {
+  const StartingPoint& start = definition.starting_point;
+  if (!start.has_projectors) return false;
+  if (start.ranks.empty() || start.ranks.size() > layout.boundaries.size()) return true;
+  int next_layer = 0;
+  for (size_t index = 0; index < layout.boundaries.size(); ++index) {
+    next_layer += definition.model.layers_per_stage[index];
+    const BoundaryLayout& boundary = layout.boundaries[index];
+    const int trained_rank = index < start.ranks.size() ? start.ranks[index] : 0;
+    if ((boundary.IsSubspace() ? boundary.rank : 0) != trained_rank) return true;
+    if (trained_rank > 0 && index < start.next_layers.size() &&
+        start.next_layers[index] != next_layer) {
+      return true;
+    }
+  }
+  return false;
+}
+
 }  // namespace
 
 std::optional<double> EstimateLossGapPercent(const RunDefinition& definition) {
   const CompressionLayout layout =
       ResolveCompression(definition.compression, definition.GetPipelineShape());
+  if (ChangesTrainedSubspaces(definition, layout)) return std::nullopt;
   if (std::ranges::none_of(layout.boundaries, &BoundaryLayout::IsCompressed)) return 0;
   const int width = definition.model.hidden_size;
   if (width < kMinMeasuredWidth || width > kMaxMeasuredWidth ||
@@ -127,6 +147,14 @@ std::optional<double> EstimateLossGapPercent(const RunDefinition& definition) {
 }
 
 std::string DescribeLossRisk(const RunDefinition& definition) {
+  if (ChangesTrainedSubspaces(
+          definition, ResolveCompression(definition.compression, definition.GetPipelineShape()))) {
+    return fmt::format(
+        "Notice: this run moves, adds or discards a projector of data.initial_weights, which may "
+        "raise the validation loss by much more than {:g}%. To avoid that, keep the "
+        "model.layers_per_stage and the compressed boundaries of the exported run.",
+        kLimitPercent);
+  }
   const std::optional<double> percent = EstimateLossGapPercent(definition);
   if (!percent) {
     return fmt::format(

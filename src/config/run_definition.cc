@@ -38,6 +38,7 @@ std::vector<Setting> ListStoredSettings(RunDefinition& definition) {
        {"fork_moment_reset_step", &origin.fork.moment_reset_step, 0, kMaxCount, {}, "0"},
        {"fork_repacks_codec", &origin.fork.repacks_codec, 0, 0, {}, "false"},
        {"fork_lowers_scalar_bits", &origin.fork.lowers_scalar_bits, 0, 0, {}, "false"},
+       {"fork_keeps_ranks_with_bits", &origin.fork.keeps_ranks_with_bits, 0, 0, {}, "false"},
        {"fork_sources", &origin.fork.source_positions, 0, 0, {}, "[]"}});
   return settings;
 }
@@ -175,7 +176,8 @@ PipelineShape RunDefinition::GetPipelineShape() const {
           .sequence_length = training.sequence_length,
           .update_delay = training.update_delay,
           .parent_ranks = origin.fork.ranks.empty() ? origin.initial_ranks : origin.fork.ranks,
-          .lowers_scalar_bits = origin.fork.lowers_scalar_bits || !origin.initial_ranks.empty()};
+          .lowers_scalar_bits = origin.fork.lowers_scalar_bits || !origin.initial_ranks.empty(),
+          .keeps_ranks_with_bits = origin.fork.keeps_ranks_with_bits};
 }
 
 StageShape RunDefinition::GetStageShape(Stage stage) const {

@@ -100,9 +100,10 @@ struct ForkPoint {
   std::vector<std::string> source_positions;
   // The step at which this fork or an ancestor moved the layers' matrices from Muon to AdamW.
   int64_t moment_reset_step = 0;
-  // Both are false up to release 0.3.0, and where they would have no effect.
-  bool repacks_codec = false;       // The origin's codec versions take the fork's precision.
-  bool lowers_scalar_bits = false;  // See PipelineShape.
+  // These are false up to release 0.3.0, and where they would have no effect.
+  bool repacks_codec = false;          // The origin's codec versions take the fork's precision.
+  bool lowers_scalar_bits = false;     // See PipelineShape.
+  bool keeps_ranks_with_bits = false;  // See PipelineShape.
 };
 
 // The part of a definition that is not configured.
@@ -122,6 +123,8 @@ struct StartingPoint {
   bool has_axis_aligned_anchors = false;
   double weight_rms = 0;   // The median over the layers' matrices.
   std::vector<int> ranks;  // Of each boundary's projector, or 0; up to the last one that exists.
+  // The index of the first layer after each boundary. Empty if config.json does not list them.
+  std::vector<int> next_layers;
 };
 
 // With the data's content, this determines every state of a run, bit for bit.

@@ -101,9 +101,11 @@ void SetCodecConversion(const RunDefinition& parent, RunDefinition& definition) 
   ForkPoint& fork = definition.origin.fork;
   fork.repacks_codec = definition.training.update_delay > 0 &&
                        definition.GetNumberFormat() != parent.GetNumberFormat();
-  const std::vector<int> legacy_ranks = ListSubspaceRanks(definition);
-  fork.lowers_scalar_bits = true;
-  if (ListSubspaceRanks(definition) == legacy_ranks) fork.lowers_scalar_bits = false;
+  for (bool* flag : {&fork.lowers_scalar_bits, &fork.keeps_ranks_with_bits}) {
+    const std::vector<int> legacy_ranks = ListSubspaceRanks(definition);
+    *flag = true;
+    if (ListSubspaceRanks(definition) == legacy_ranks) *flag = false;
+  }
 }
 
 }  // namespace

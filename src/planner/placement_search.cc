@@ -45,6 +45,17 @@ bool HasValidStages(const Config& config) {
          std::accumulate(counts.begin(), counts.end(), 0) == std::ssize(config.cluster.workers);
 }
 
+// A trained projector fits only the layers on both sides of its boundary.
+bool HasTrainedProjectors(const Config& config) {
+  return !config.definition.starting_point.ranks.empty();
+}
+
+// An untrained projector in a trained subspace model would raise its loss.
+bool CanCompressBoundary(const Config& config, int boundary) {
+  const std::vector<int>& ranks = config.definition.starting_point.ranks;
+  return ranks.empty() || (boundary < std::ssize(ranks) && ranks[boundary] > 0);
+}
+
 class PlacementSearch {
  public:
   PlacementSearch(const Config& config, StageCostModel& cost_model)
@@ -122,6 +133,7 @@ class PlacementSearch {
 
   // Gives each layer to the stage that is then the fastest.
   void SplitLayers(Config& candidate, const std::vector<double>& stage_speeds) {
+    if (HasTrainedProjectors(input_)) return;
     std::vector<int>& layers = candidate.definition.model.layers_per_stage;
     const int layer_count = std::accumulate(layers.begin(), layers.end(), 0);
     layers.assign(stage_count_, 1);
@@ -179,6 +191,7 @@ class PlacementSearch {
   }
 
   bool ImproveLayers() {
+    if (HasTrainedProjectors(input_)) return false;
     for (int source = 0; source < stage_count_; ++source) {
       for (int target = 0; target < stage_count_; ++target) {
         Config candidate = best_;
@@ -237,6 +250,14 @@ double EstimateStepSeconds(const Config& config, StageCostModel& cost_model) {
 void SetUniformRatio(Config& config, double ratio) {
   config.definition.compression.defaults = {.ratio = ratio};
   config.definition.compression.boundaries.clear();
+  if (!HasTrainedProjectors(config)) return;
+  // A run that starts from the proposal keeps the trained ranks.
+  config.definition.origin.initial_ranks = config.definition.starting_point.ranks;
+  for (int boundary = 0; boundary + 1 < config.definition.GetStageCount(); ++boundary) {
+    if (!CanCompressBoundary(config, boundary)) {
+      config.definition.compression.boundaries[boundary].ratio = 1;
+    }
+  }
 }
 
 Config ProposePlacement(const Config& config, StageCostModel& cost_model) {
@@ -259,6 +280,7 @@ void KeepFasterPlacement(const Config& input, StageCostModel& cost_model, Config
                          Prediction& prediction) {
   Config candidate = input;
   candidate.definition.compression = proposal.definition.compression;
+  candidate.definition.origin = proposal.definition.origin;
   try {
     ValidateCluster(candidate);
   } catch (const Error&) {
@@ -285,6 +307,7 @@ Config ProposeRatios(Config config, double max_ratio, StageCostModel& cost_model
   std::map<int, BoundarySettings>& boundaries = config.definition.compression.boundaries;
   for (double ratio = max_ratio / 2; ratio >= 2; ratio /= 2) {
     for (int boundary = 0; boundary + 1 < config.definition.GetStageCount(); ++boundary) {
+      if (!CanCompressBoundary(config, boundary)) continue;
       const std::map<int, BoundarySettings> accepted = boundaries;
       boundaries[boundary].ratio = ratio;
       if (EstimateStepSeconds(config, cost_model) > max_seconds) boundaries = accepted;

@@ -29,6 +29,7 @@ void AdoptModelSettings(Config& config) try {
   const std::optional<TransformersConfig> checkpoint =
       ReadTransformersConfig(config.data.initial_weights);
   if (!checkpoint) return;
+  start.next_layers = checkpoint->next_layers;
   RunDefinition source;
   source.model = checkpoint->model;
   const std::vector<Setting> targets = ListSettings(definition);

@@ -163,6 +163,15 @@ ModelSettings ReadModelSettings(const Json& config) {
   return model;
 }
 
+std::vector<int> ReadNextLayers(const Json& config) {
+  std::vector<int> next_layers;
+  if (!config.contains("anchor_ranks") || !config.contains("boundaries")) return next_layers;
+  for (const Json& boundary : config.at("boundaries")) {
+    next_layers.push_back(ReadValue<int>(boundary, "next_layer"));
+  }
+  return next_layers;
+}
+
 Json DescribeRopeScaling(const RopeScaling& scaling) {
   if (scaling.factor == 1) return nullptr;
   constexpr double kMinLowFrequencyFactor = 1e-12;  // transformers divides by it.
@@ -185,9 +194,9 @@ std::optional<TransformersConfig> ReadTransformersConfig(
   const std::string text = ReadTextFile(path, kMaxConfigBytes);
   try {
     const Json config = ApplyDefaults(Json::parse(text));
-    return TransformersConfig{path, ReadModelSettings(config),
-                              ReadValue<bool>(config, "tie_word_embeddings", false),
-                              ReadValue<std::string>(config, "transformers_weights", "")};
+    return TransformersConfig{
+        path, ReadModelSettings(config), ReadValue<bool>(config, "tie_word_embeddings", false),
+        ReadValue<std::string>(config, "transformers_weights", ""), ReadNextLayers(config)};
   } catch (const Json::exception& error) {
     throw Error("{} is malformed: {}", path.string(), error.what());
   } catch (const Error& error) {

@@ -15,6 +15,7 @@ struct TransformersConfig {
   ModelSettings model;  // With all layers in one stage.
   bool has_tied_head = false;
   std::string weights_name;  // Of the safetensors file or index, unless it has the default name.
+  std::vector<int> next_layers;  // See StartingPoint.
 };
 
 // Reads the config.json in the directory `weights_path`, or beside that file. Returns nothing if

@@ -23,7 +23,10 @@ STORED_FORKS = {
                    "compression.weighted_axes": True}, {"training.precision": "bf16"}),
     "scalar": ({"model.hidden_size": 32, "training.sequence_length": 256, "compression.ratio": 3,
                 "compression.quantizer": "scalar", "compression.rank": None,
-                "compression.bits": None}, {"compression.ratio": 5})}
+                "compression.bits": None}, {"compression.ratio": 5}),
+    "bits": ({"model.hidden_size": 32, "training.sequence_length": 256, "compression.ratio": 5,
+              "compression.quantizer": "scalar", "compression.rank": None,
+              "compression.bits": None}, {"compression.bits": 3})}
 
 
 def get_archive_path(name):
