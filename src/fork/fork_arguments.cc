@@ -30,6 +30,13 @@ std::string FormatForkArguments(const Config& config, Step fork_step) {
   return text;
 }
 
+std::string RemoveDataArguments(std::string arguments) {
+  const size_t offset = arguments.find(" --set data.");
+  if (offset == std::string::npos) return arguments;
+  const size_t end_offset = std::min(arguments.find(" --revert ", offset), arguments.size());
+  return arguments.erase(offset, end_offset - offset);
+}
+
 std::vector<std::string> ListOverriddenSettings(const Config& config) {
   return FilterSettings(ListGivenSettings(config), config, /*is_overridden=*/true);
 }

@@ -26,4 +26,7 @@ bool HasForkArguments(const RunRecord& run);
 // Whether `run` was made with a --set of [data], and `config` matches it but drops that option.
 bool DropsDataArguments(const RunRecord& run, const Config& config, Step fork_step);
 
+// Returns a result of FormatForkArguments without its --set options of the [data] table.
+std::string RemoveDataArguments(std::string arguments);
+
 }  // namespace farpipe

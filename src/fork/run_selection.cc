@@ -142,6 +142,56 @@ bool HasRecordedArguments(const RunRequest& request, const RunHistory& history) 
          });
 }
 
+// The same, except for the data's paths.
+bool HasRecordedSettings(const RunRequest& request, const RunHistory& history) {
+  if (!request.fork_step) return false;
+  const std::string arguments =
+      RemoveDataArguments(FormatForkArguments(request.config, *request.fork_step));
+  const auto has_arguments = [&](const std::vector<std::string>& lines) {
+    return std::ranges::count(lines, arguments, RemoveDataArguments) > 0;
+  };
+  return has_arguments(ReadForkArguments(request.directory)) ||
+         std::ranges::any_of(history, has_arguments, &RunRecord::superseded_settings);
+}
+
+// Whether the command differs from a recorded one only by other paths to the same data.
+bool HasMovedData(RunRequest request, const RunHistory& history) {
+  if (!request.selects_data || !HasRecordedSettings(request, history)) return false;
+  if (!request.data_digest) request.ReadData(history);
+  return std::ranges::any_of(history, [&](const RunRecord& run) {
+    return request.data_digest &&
+           MatchesForkArguments(run, request.config, request.fork_step.value()) &&
+           HasData(run, *request.data_digest);
+  });
+}
+
+// Returns an error if new arguments describe only forks of `farpipe fork` that a later one has
+// abandoned or changed. Resuming would ignore them, and they may be leftovers that must not roll
+// back.
+std::optional<std::string> DescribeReplacedLiveFork(const RunRequest& request,
+                                                    const RunHistory& history) {
+  if (!request.fork_step || HasRecordedArguments(request, history)) return std::nullopt;
+  const bool names_data = std::ranges::any_of(request.config.overridden_settings, IsDataSetting);
+  const bool has_current_values =
+      HasSettings(history.back().definition, ListOverriddenSettings(request.config)) &&
+      (!names_data || !request.data_digest ||
+       AcceptsSettings(history.back(), {FormatDataLine(*request.data_digest)}));
+  for (size_t index = history.size() - ListRunsSinceLastStart(history).size();
+       index < history.size(); ++index) {
+    const RunRecord& run = history[index];
+    if (!MatchesForkArguments(run, request.config, *request.fork_step)) continue;
+    if (!run.is_live || index + 1 == history.size() ||
+        (has_current_values && IsInLine(history, static_cast<int>(index), run.fork_step + 1))) {
+      return std::nullopt;
+    }
+  }
+  return fmt::format(
+      "`{}` describes a fork of `farpipe fork` that a later one has replaced. Remove these options "
+      "to resume the current run. To fork at step {} again, add --revert TABLE.KEY for a setting "
+      "that the later fork changed (--revert data for the data)",
+      FormatForkArguments(request.config, *request.fork_step), *request.fork_step);
+}
+
 // Whether --set names data that none of `runs` has. Paths are local to a machine, so the content
 // decides. But a fork frees the earlier paths for any other use, so those of `runs` and of the
 // directory's last start never count. Nor does data that cannot be opened.
@@ -175,7 +225,7 @@ bool MatchesStoredFork(const RunRequest& request, const RunHistory& history, siz
 // enough that it could have. `is_worker`: another machine's command may have made the fork.
 bool HasUsedForkArguments(const RunRequest& request, const RunHistory& history, bool is_worker) {
   if (!request.fork_step) return false;
-  if (HasRecordedArguments(request, history)) return true;
+  if (HasRecordedArguments(request, history) || HasMovedData(request, history)) return true;
   if (!ReadForkArguments(request.directory).empty()) return false;
   for (size_t index = 0; index < history.size(); ++index) {
     if (!history[index].is_live && (is_worker || !HasForkArguments(history[index])) &&
@@ -224,7 +274,10 @@ bool RepeatsReplacedArguments(const RunRequest& request, const RunHistory& histo
   const auto has_settings = [&](const RunRecord& run) {
     return HasSettings(run.definition, ListOverriddenSettings(request.config));
   };
-  return std::ranges::none_of(runs, has_settings) || RequestsOtherData(request, history, runs);
+  const bool has_last_settings =
+      RemoveDataArguments(recorded.back()) == RemoveDataArguments(arguments);
+  return (!has_last_settings && std::ranges::none_of(runs, has_settings)) ||
+         RequestsOtherData(request, history, runs);
 }
 
 std::string DescribeUsedArguments(const RunRequest& request, const RunRecord& current) {
@@ -447,6 +500,10 @@ Config SelectRun(const Config& config, const fs::path& output_directory,
   const std::span<const RunRecord> recent_runs = ListRunsSinceLastStart(history);
   if (request.MatchesAny(recent_runs)) {
     CheckCommandData(request, history);
+    if (const auto error = DescribeReplacedLiveFork(request, history);
+        error && !HasMovedData(request, history)) {
+      throw Error("{}", *error);
+    }
     if (fork_step) CheckClusterCanResume(config.cluster, output_directory);
     if (fork_step && !is_dry_run) {
       const std::string arguments = FormatForkArguments(config, *fork_step);
@@ -495,6 +552,7 @@ WorkerRun SelectWorkerRun(Config config, const RunHistory& history, const fs::pa
     WorkerRun run{.config = CompleteForStoredRun(config, history), .has_used_arguments = is_used};
     std::optional<std::string> reason;
     if (home_stage <= 0 && !is_switching) reason = DescribeWorkerDataMismatch(request, history);
+    if (!reason && !is_used && !is_switching) reason = DescribeReplacedLiveFork(request, history);
     if (!reason && run.config.definition.HasRetiredInt8()) {
       reason = DescribeWorkerInt8Upgrade(history, state_directory);
     }
@@ -516,6 +574,7 @@ WorkerRun SelectWorkerRun(Config config, const RunHistory& history, const fs::pa
     waiting.wait = {DescribeUsedArguments(request, history.back())};
   } else if (home_stage != 0 && !has_data) {
     waiting.wait = CreateForkWait(*fork_step);
+    waiting.wait->accepts_stored_run = HasRecordedSettings(request, history);
     if (!request.data_error.empty())
       waiting.wait->reason += ", and this one cannot: " + request.data_error;
   } else {

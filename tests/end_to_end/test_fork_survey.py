@@ -99,3 +99,18 @@ def test_restart_of_a_refused_joiner_does_not_roll_back(run):
                    or "Switching to a fork" in read_log(run, "c"), "c exits or forks")
         assert group.processes["c"].poll() == 1
     assert len(read_runs(group.get_directory("b"))) == 2
+
+
+def test_all_workers_resume_with_moved_data_after_two_forks(run):
+    group = StaticAddressGroup(run, {**ENDLESS_RUN, **FIXED_STAGES, **ALL_SNAPSHOTS})
+    stages = {"b": 1, "a": 0}
+    for run_count, options in enumerate(
+            [[], FORK_OPTIONS, ["--fork-at", 10, "--set=optimizer.learning_rate=0.001"]], start=1):
+        start_workers(group, stages, *options)
+        group.wait_for_step("b", 12, run_count)
+        group.stop_workers("a")
+    last_step = len(group.read_commits("b"))
+    path = (run.directory / "train.bin").rename(run.directory / "moved.bin")
+    start_workers(group, stages, *FORK_OPTIONS, f"--set=data.train={path}")
+    wait_until(lambda: len(group.read_commits("b")) > last_step + 2, "training continues")
+    assert len(read_runs(group.get_directory("b"))) == 3

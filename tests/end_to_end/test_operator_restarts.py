@@ -4,7 +4,6 @@ import shutil
 
 from disk_faults import DiskFaults
 from fork_helpers import ALL_SNAPSHOTS, WorkerGroup, read_commits, read_runs, train
-from known_bugs import expect_failure
 from launched_run import (ENDLESS_RUN, TIMEOUT_SECONDS, check_success, create_workers,
                           run_farpipe, wait_until)
 
@@ -34,9 +33,8 @@ def test_moved_data_does_not_repeat_an_earlier_fork(run):
     group.start("s0a", 0, f'--set=data.train=["{moved_path}"]', *first_fork)
     wait_until(lambda: "Joined run" in log_path.read_text()
                or group.processes["s0a"].poll() is not None, "s0a joins or exits")
-    with expect_failure("F96", is_deterministic=False):
-        assert [record["fork_step"] for record in read_runs(group.get_directory("s0a"))] == [
-            0, 5, 10]
+    assert [record["fork_step"] for record in read_runs(group.get_directory("s0a"))] == [
+        0, 5, 10]
 
 
 def test_launch_refuses_a_backup_of_an_earlier_fork_over_its_directory(run):
@@ -85,8 +83,7 @@ def test_new_fork_options_are_not_taken_for_an_earlier_live_fork(run):
     launcher = run.start_launch("--fork-at", 10, "--set=optimizer.learning_rate=0.01")
     wait_until(lambda: "Starting" in run.log_path.read_text() or launcher.poll() is not None,
                "the launcher starts or refuses")
-    with expect_failure("F98", is_deterministic=False):
-        assert launcher.poll() == 1 or len(read_runs(run.output_directory)) == 4
+    assert launcher.poll() == 1 or len(read_runs(run.output_directory)) == 4
 
 
 def test_verify_with_slow_reads_accepts_a_running_trainer(run):
