@@ -7,7 +7,6 @@ import shutil
 
 import pytest
 from fork_helpers import ALL_SNAPSHOTS, WorkerGroup, list_pins
-from known_bugs import expect_failure
 from launched_run import (ENDLESS_RUN, FIXED_STAGES, check_success, read_json_lines, run_farpipe,
                           wait_until)
 from test_mirroring import list_alerts, machines  # noqa: F401
