@@ -8,8 +8,8 @@
 
 **Fix.** A record consists of the previous digest and the losses, which `commits.jsonl` has, and the state digests, which the checkpoints have. Readers combine them, and accept the result if it has the digest in `commits.jsonl`.
 
-`train` also writes such a record back to its log.
+`train` also writes such a record back to its log. It computes a lost record without checkpoints again, from the last intact commit before it, and accepts the result if it has the digest in `commits.jsonl`. Cost: a start spends up to 100 steps on that.
 
-Not fixed: on workers, and for a step without checkpoints, the log keeps its gap, so `verify` reports it, and a new worker's `commits.jsonl` ends before it.
+Not fixed: on workers, and in `train` for a step that precedes the fork or is more than 100 steps after a checkpoint, the log keeps its gap, so `verify` reports it, and a new worker's `commits.jsonl` ends before it.
 
-**Test.** `test_a_snapshot_is_usable_although_its_record_is_lost_in_every_log`, `test_a_lost_record_is_rebuilt_from_the_checkpoints_of_several_workers`.
+**Test.** `test_a_snapshot_is_usable_although_its_record_is_lost_in_every_log`, `test_a_lost_record_is_rebuilt_from_the_checkpoints_of_several_workers`, `test_a_log_is_whole_again_after_a_record_was_lost_in_every_log`, `test_train_computes_lost_records_again`. `test_workers_restore_a_record_that_every_log_has_lost` is expected to fail.

@@ -134,7 +134,7 @@ void Node::Implementation::OnStoreOpened(const StoreContents& contents) {
   disk.ReportOpenedStore();
   if (!contents.write_error.empty()) disk.ReportWriteError(contents.write_error);
   ledger.OnStoreOpened(contents.recent_commits, contents.earlier_state_digests,
-                       contents.missing_steps);
+                       contents.missing_steps, contents.earlier_commits);
   checkpoint_manager.OnStoreOpened(contents.checkpoints);
   checkpoint_manager.SetUnreadablePaths(contents.unreadable_paths);
   metadata.OnStoreOpened(contents.metadata);

@@ -71,6 +71,7 @@ StoreContents Store::Open(size_t max_recent_commits, Step first_required_step) {
     for (; recent_commits.size() > max_count; recent_commits.pop_front()) {
       digests.insert(digests.end(), recent_commits.front().state_digests.begin(),
                      recent_commits.front().state_digests.end());
+      contents.earlier_commits.AddRecord(recent_commits.front());
     }
   };
   Step last_step;

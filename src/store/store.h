@@ -9,6 +9,7 @@
 #include "base/digest.h"
 #include "stage/state_info.h"
 #include "store/checkpoint_writer.h"
+#include "store/commit_archive.h"
 #include "store/commit_log.h"
 #include "store/file_system.h"
 #include "store/retention_files.h"
@@ -24,6 +25,7 @@ struct StoreContents {
   std::vector<CheckpointHeader> checkpoints;  // Their states are not verified yet.
   std::vector<CommitRecord> recent_commits;   // The end of the commit log, in order.
   std::vector<Digest> earlier_state_digests;  // Of the commits before them, by step and stage.
+  CommitArchive earlier_commits;              // Their other fields.
   std::vector<Step> missing_steps;  // The gaps in the log. Their state digests above are zero.
   std::vector<std::filesystem::path> unreadable_paths;  // Checkpoints with an I/O error.
   std::string write_error;                              // Set if the changes of Open failed.

@@ -79,6 +79,9 @@ RunInputs OpenReplayInputs(const Config& config, int run_index,
       config.definition.origin.fork.step, config.history.at(run_index).run_id.ToHex(), first_error);
 }
 
+// A start spends at most this many steps on lost commit records: the default snapshot interval.
+constexpr int64_t kMaxRecomputedStepCount = 100;
+
 // A committed step and the encoded state of each stage. Step 0 has no states.
 struct StartingStates {
   CommitRecord record;
@@ -97,6 +100,7 @@ class Trainer {
           const std::filesystem::path& output_directory, int thread_count)
       : config_(config),
         thread_count_(thread_count),
+        inputs_(inputs),
         dataset_(inputs.dataset),
         retention_(CreateRetentionPolicy(config.runtime, config.definition, config.history)),
         state_directory_(output_directory / kTrainerStateDirectoryName),
@@ -147,7 +151,8 @@ class Trainer {
     if (!contents.recent_commits.empty()) committed_step_ = contents.recent_commits.back().step;
     RestoreInheritedCommits();
     RereadCheckpoints(contents.unreadable_paths);
-    RestoreLostRecords({contents.missing_steps.begin(), contents.missing_steps.end()});
+    RecomputeLostRecords(
+        RestoreLostRecords({contents.missing_steps.begin(), contents.missing_steps.end()}));
     const std::string pin_report = store_.GetRetentionFiles().AdoptPolicy(
         retention_, store_.ListCheckpointSteps(), committed_step_);
     if (!pin_report.empty()) LogToStderr("farpipe: warning: {}", pin_report);
@@ -186,20 +191,76 @@ class Trainer {
     }
   }
 
-  // Restores the records of those `missing_steps` that have intact checkpoints.
-  void RestoreLostRecords(const std::set<Step>& missing_steps) {
+  // Restores the records of those `missing_steps` that have intact checkpoints, and returns the
+  // others.
+  std::set<Step> RestoreLostRecords(std::set<Step> missing_steps) {
     for (const ReportedCommit& commit :
          ReadReportedCommits(store_.reader(), config_.GetRunIndex(), missing_steps)) {
       if (!checkpoints_.contains(commit.record.step)) continue;
       std::vector<StateInfo> states;
       for (const auto& [digest, info] : checkpoints_.at(commit.record.step)) states.push_back(info);
-      if (const auto record = RebuildCommitRecord(commit, states)) store_.RestoreCommits({*record});
+      if (const auto record = RebuildCommitRecord(commit, states)) {
+        store_.RestoreCommits({*record});
+        missing_steps.erase(record->step);
+      }
+    }
+    return missing_steps;
+  }
+
+  // Computes those of `missing_steps` again that closely follow an intact commit of
+  // the current run. The run does not depend on them, so a failure is only a warning.
+  void RecomputeLostRecords(const std::set<Step>& missing_steps) {
+    if (missing_steps.empty()) return;
+    std::set<Step> intact_steps{Step(0)};
+    for (const auto& [step, states] : checkpoints_)
+      intact_steps.insert(FindNewestIntactCommit(step).step);
+    std::map<Step, std::set<Step>> steps_by_start;
+    for (const Step step : missing_steps) {
+      const Step start_step = *std::prev(intact_steps.lower_bound(step));
+      if (start_step >= Step(config_.definition.origin.fork.step) &&
+          step - start_step <= kMaxRecomputedStepCount) {
+        steps_by_start[start_step].insert(step);
+      }
+    }
+    int64_t remaining_count = kMaxRecomputedStepCount;
+    for (const auto& [start_step, steps] : steps_by_start) {
+      remaining_count -= *steps.rbegin() - start_step;
+      if (remaining_count < 0) return;
+      try {
+        RecomputeRecords(start_step, steps);
+      } catch (const Error& error) {
+        LogToStderr("farpipe: warning: cannot restore the commit record of step {}: {}",
+                    *steps.begin(), error.what());
+      }
     }
   }
 
-  // Returns the newest commit whose checkpoints are all intact, or an empty record of step 0.
-  CommitRecord FindNewestIntactCommit() {
-    for (auto step = checkpoints_.rbegin(); step != checkpoints_.rend(); ++step) {
+  void RecomputeRecords(Step start_step, const std::set<Step>& steps) {
+    LogToStdout("computing steps {} to {} again, to restore the commit log", start_step + 1,
+                *steps.rbegin());
+    LocalPipeline pipeline(thread_count_, inputs_);
+    StartPipeline(pipeline, LoadNewestStates(start_step));
+    std::vector<CommitRecord> records;
+    while (pipeline.GetStep() < *steps.rbegin()) {
+      const CommitRecord record = pipeline.RunStep();
+      if (steps.contains(record.step)) records.push_back(record);
+    }
+    std::set<Step> reported_steps;
+    for (const ReportedCommit& commit :
+         ReadReportedCommits(store_.reader(), config_.GetRunIndex(), steps)) {
+      const auto record = std::ranges::find(records, commit.record.step, &CommitRecord::step);
+      if (ComputeCommitDigest(*record) == commit.digest) reported_steps.insert(record->step);
+    }
+    if (reported_steps != steps)
+      throw Error("the result does not have the digest in {}", kCommitsName);
+    store_.RestoreCommits(records);
+  }
+
+  // Returns the newest commit up to `max_step` whose checkpoints are all intact, or an empty record
+  // of step 0.
+  CommitRecord FindNewestIntactCommit(Step max_step = Step(INT64_MAX)) {
+    for (auto step = std::make_reverse_iterator(checkpoints_.upper_bound(max_step));
+         step != checkpoints_.rend(); ++step) {
       for (const CommitRecord& record : store_.ReadCommits(step->first, 1)) {
         if (std::ranges::all_of(record.state_digests,
                                 [&](Digest digest) { return step->second.contains(digest); })) {
@@ -210,8 +271,8 @@ class Trainer {
     return {};
   }
 
-  StartingStates LoadNewestStates() {
-    StartingStates start{FindNewestIntactCommit()};
+  StartingStates LoadNewestStates(Step max_step = Step(INT64_MAX)) {
+    StartingStates start{FindNewestIntactCommit(max_step)};
     for (const Digest digest : start.record.state_digests) {
       start.state_bytes.push_back(
           store_.LoadCheckpoint(checkpoints_.at(start.record.step).at(digest)));
@@ -335,6 +396,7 @@ class Trainer {
 
   const Config& config_;
   int thread_count_;
+  const RunInputs& inputs_;
   std::shared_ptr<const Dataset> dataset_;
   RetentionPolicy retention_;
   std::filesystem::path state_directory_;

@@ -1,6 +1,5 @@
 """A damaged or unreadable file never takes a commit back, and never prevents a resume."""
 
-import contextlib
 import json
 import os
 import shutil
@@ -87,8 +86,7 @@ def test_a_log_is_whole_again_after_a_record_was_lost_in_every_log(run, is_snaps
     train_commits(run)
     damage_record(run.directory / "train/state", 10 if is_snapshot else 11)
     train_commits(run)
-    with contextlib.nullcontext() if is_snapshot else expect_failure("M28"):
-        check_success(run_farpipe("verify", run.directory / "train"))
+    check_success(run_farpipe("verify", run.directory / "train"))
 
 
 def test_a_lost_record_is_rebuilt_from_the_checkpoints_of_several_workers(run):

@@ -81,12 +81,34 @@ void Ledger::RestoreStateDigests(const CommitRecord& record) {
   const int64_t index = GetEarlierDigestIndex(record.step);
   if (index < 0 || std::ssize(record.state_digests) != context_.GetStageCount()) return;
   std::ranges::copy(record.state_digests, earlier_state_digests_.begin() + index);
+  archive_.AddRecord(record);
 }
 
 void Ledger::EvictOldestRecord() {
   const std::vector<Digest>& digests = records_.front().state_digests;
   earlier_state_digests_.insert(earlier_state_digests_.end(), digests.begin(), digests.end());
+  archive_.AddRecord(records_.front());
   records_.pop_front();
+}
+
+// A record counts only if the next one confirms its digest, or else is unknown.
+std::vector<CommitRecord> Ledger::ListArchivedRecords(Step first_step) const {
+  std::vector<CommitRecord> records;
+  for (Step step = first_step;
+       step < records_.front().step && records.size() < GetMaxRecordsPerUpdate(); ++step) {
+    std::optional<CommitRecord> record = archive_.FindRecord(step);
+    if (!record) break;
+    for (Stage stage; stage < Stage(context_.GetStageCount()); ++stage) {
+      const std::optional<Digest> digest = FindStateDigest(step, stage);
+      if (!digest) return records;
+      record->state_digests.push_back(*digest);
+    }
+    const std::optional<CommitRecord> next =
+        step + 1 == records_.front().step ? records_.front() : archive_.FindRecord(step + 1);
+    if (next && next->parent_digest != ComputeCommitDigest(*record)) break;
+    records.push_back(*std::move(record));
+  }
+  return records;
 }
 
 void Ledger::SkipToRecord(const CommitRecord& record) {
@@ -118,10 +140,11 @@ void Ledger::PrependRecords(const std::vector<CommitRecord>& records) {
 
 void Ledger::OnStoreOpened(const std::vector<CommitRecord>& recent_commits,
                            const std::vector<Digest>& earlier_state_digests,
-                           const std::vector<Step>& missing_steps) {
+                           const std::vector<Step>& missing_steps, const CommitArchive& archive) {
   for (const Step step : missing_steps) repairer_.AddMissingStep(step);
   if (recent_commits.empty()) return;
   earlier_state_digests_.assign(earlier_state_digests.begin(), earlier_state_digests.end());
+  archive_ = archive;
   // Records learned while the disk hung are kept only if they continue the log.
   const std::deque<CommitRecord> learned =
       std::exchange(records_, {recent_commits.begin(), recent_commits.end()});
@@ -208,6 +231,13 @@ void Ledger::OnRequest(const WorkerName& peer, const CommitRequest& request) {
   if (first_step < Step(1) || first_step > GetAgreedStep()) return;
   const Step step = FindRecord(first_step) != nullptr ? first_step : repairer_.SkipGap(first_step);
   const Step missing_step = step == first_step ? Step(0) : first_step;
+  const auto send_archived_records = [this, peer, step, missing_step] {
+    if (records_.empty()) return;
+    std::vector<CommitRecord> records = ListArchivedRecords(step);
+    if (records.empty()) return;
+    overlay_.Send(
+        peer, CommitUpdate{std::move(records), committed_step_, missing_step, exclusions_digest_});
+  };
   if (FindRecord(step) != nullptr) {
     overlay_.Send(peer, CommitUpdate{ListRecordsAfter(step - 1, GetMaxRecordsPerUpdate()),
                                      committed_step_, missing_step, exclusions_digest_});
@@ -224,7 +254,12 @@ void Ledger::OnRequest(const WorkerName& peer, const CommitRequest& request) {
                           CommitUpdate{records, committed_step_, missing_step, exclusions_digest_});
           };
         },
-        [this](const std::string& error) { context_.RecordWarning(error); });
+        [this, send_archived_records](const std::string& error) {
+          context_.RecordWarning(error);
+          send_archived_records();
+        });
+  } else {
+    send_archived_records();
   }
 }
 

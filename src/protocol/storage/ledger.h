@@ -7,6 +7,7 @@
 #include "protocol/membership/overlay.h"
 #include "protocol/storage/disk.h"
 #include "protocol/storage/log_repairer.h"
+#include "store/commit_archive.h"
 
 namespace farpipe {
 
@@ -16,7 +17,7 @@ namespace farpipe {
 // committed ones are appended to the local log in the background.
 class Ledger {
  public:
-  // Older records are read from the disk when a neighbour asks for them.
+  // Older records are read from the disk when a neighbour asks for them, unless it fails.
   static constexpr size_t kMaxRecordsInMemory = 2048;
 
   Ledger(Context& context, Overlay& overlay, Disk& disk)
@@ -28,7 +29,8 @@ class Ledger {
   // See StoreContents.
   void OnStoreOpened(const std::vector<CommitRecord>& recent_commits,
                      const std::vector<Digest>& earlier_state_digests,
-                     const std::vector<Step>& missing_steps = {});
+                     const std::vector<Step>& missing_steps = {},
+                     const CommitArchive& archive = {});
   void OnUpdate(const WorkerName& peer, const CommitUpdate& update);
   void OnRequest(const WorkerName& peer, const CommitRequest& request);
   void OnPeerAgreedStep(const WorkerName& peer, Step agreed_step);
@@ -72,6 +74,8 @@ class Ledger {
   int64_t GetEarlierDigestIndex(Step step) const;
   void RestoreStateDigests(const CommitRecord& record);
   void EvictOldestRecord();
+  // Returns consecutive records from `first_step` that precede `records_`, without the disk.
+  std::vector<CommitRecord> ListArchivedRecords(Step first_step) const;
   // Continues with `record`, although those before it are unknown.
   void SkipToRecord(const CommitRecord& record);
   // Keeps the records that fill a gap in memory too, so that they can be sent without the disk.
@@ -85,6 +89,7 @@ class Ledger {
   LogRepairer repairer_;
   std::deque<CommitRecord> records_;
   std::deque<Digest> earlier_state_digests_;  // Of the steps before `records_`, by step and stage.
+  CommitArchive archive_;                     // The other fields of those steps.
   std::vector<CommitRecord> unlogged_records_;  // Those before a gap that the log still lacks.
   std::optional<CommitProposal> proposal_;
   bool is_appending_ = false;
