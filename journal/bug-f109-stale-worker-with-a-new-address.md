@@ -1,0 +1,11 @@
+# F109: A stale worker with a new address forks alone
+
+**Found by** an independent model's test.
+
+**How it showed.** A worker missed a live fork, and came back with another IP address and a new `--fork-at`, 5 s before the others. It forked alone and trained a rival run, while the others made their own fork. This is F81 for a worker without `--stage`. For a worker with a guest stage it is F61, which the fix of F50 and F81 has brought back.
+
+**Cause.** `ReadMembership` calls `NodeMetadata::ParseContents`, which drops the roster if `directory_id` differs, and keeps the guest stages. That ID covers the advertised address. `ListRequiredWorkers` takes an empty roster for a run of one worker.
+
+**Fix.** None.
+
+**Test.** `test_stale_worker_with_a_new_address_does_not_fork_alone`.

@@ -1,0 +1,11 @@
+# F110: An empty worker that met a stale worker never counts in the survey
+
+**Found by** an independent model's test.
+
+**How it showed.** The machine of stage 1 was replaced, and all workers were started with `--fork-at`. The empty worker first met a worker that had missed a fork. After that one had caught up, both workers of stage 0 waited without limit for "a worker of stage 1", which was running. With the current worker first, the fork was made.
+
+**Cause.** `ForkSurvey::MergeSurvey` gives the empty worker's survey the first run ID that it meets, for good. The others ignore a survey of another run, and a waiting worker calls `AnswerForkSurvey` only once.
+
+**Fix.** None.
+
+**Test.** `test_empty_worker_that_met_a_stale_worker_counts_in_the_survey`.
