@@ -59,6 +59,11 @@ class Verifier {
     const std::vector<Digest> expected_ids = list_run_ids(newest);
     for (const auto& [directory, state] : progress) {
       const std::vector<Digest> ids = list_run_ids(directory);
+      // Without forks.json, as in parents/N, the index of a directory's run is unknown.
+      if (state.history.size() <= 1 && !ids.empty() &&
+          std::ranges::count(progress.at(newest).history, ids.front(), &RunRecord::run_id) > 0) {
+        continue;
+      }
       const auto [id, expected_id] = std::ranges::mismatch(ids, expected_ids);
       if (id == ids.end() || expected_id == expected_ids.end()) continue;
       violations_.Add("{} belongs to run {}, and {} to run {}", directory.string(), id->ToHex(),

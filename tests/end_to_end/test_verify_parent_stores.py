@@ -1,7 +1,6 @@
 """Verifies state directories together with the stores of their earlier runs."""
 
 from fork_helpers import WorkerGroup
-from known_bugs import expect_failure
 from launched_run import ENDLESS_RUN, FIXED_STAGES, check_success, run_farpipe
 
 
@@ -21,5 +20,4 @@ def test_store_of_an_earlier_fork_is_no_violation(run):
     check_success(run_farpipe("verify", first, last, first / "parents/0"))
     check_success(run_farpipe("verify", first / "parents/1", last / "parents/1"))
     result = run_farpipe("verify", first, last, first / "parents/1")
-    with expect_failure("S103", is_deterministic=False):
-        assert result.returncode == 0, result.stdout
+    assert result.returncode == 0, result.stdout
