@@ -12,8 +12,7 @@ lacks such a token is refused. A twin: `special_tokens_map.json` overrode the en
 so the export now changes both.
 
 **Limits.** A run that has already trained without the tokens still exports them. A SentencePiece `tokenizer.model` gets no added tokens,
-and its data is refused for that only if the checkpoint has a `tokenizer.json` too.
-A named token such as `pad_token` is not added if the vocabulary lacks it.
+so its data is refused if it lacks one (T105).
 
 **Tests.** `test_prepare_uses_added_tokens_of_tokenizer_config`, `test_every_list_of_added_tokens_gives_the_ids_of_transformers`,
 `test_sentencepiece_data_without_an_added_token_is_refused`,

@@ -4,6 +4,7 @@
 #include "cli/commands.h"
 #include "cli/config_options.h"
 #include "cli/model_options.h"
+#include "data/added_tokens.h"
 #include "data/json_tokenizer.h"
 #include "data/tokenizer_export.h"
 #include "inference/generate.h"
@@ -21,12 +22,16 @@ struct GenerateOptions {
 
 void RunGenerate(const GenerateOptions& options) {
   const StoredModel stored = options.model.LoadModel();
-  const std::optional<TokenizerFile> file = stored.SelectTokenizer(options.tokenizer_path);
+  std::optional<TokenizerFile> file = stored.SelectTokenizer(options.tokenizer_path);
   if (!file) throw Error("the tokenizer of this run is not recorded; pass --tokenizer");
   const std::optional<std::string> rules =
       FindExportRulesForPrompt(*file, GetTokenizerUse(stored.step.definition), options.prompt);
+  // The settings may list added tokens that have no embedding.
+  const int vocab_size = stored.step.definition.model.vocab_size;
+  if (file->IsJson()) file->content = TruncateAddedTokens(file->content, vocab_size);
   const std::unique_ptr<Tokenizer> tokenizer =
-      rules ? LoadParsingTokenizer(*file, *rules) : LoadTokenizer(*file);
+      rules ? LoadParsingTokenizer(*file, TruncateAddedTokens(*rules, vocab_size))
+            : LoadTokenizer(*file);
   ThreadPool pool(options.thread_count);
   LanguageModel model(CollectModelTensors(stored.step), pool);
   GenerateText(model, *tokenizer, options.prompt, options.sampling, pool,

@@ -129,10 +129,6 @@ std::optional<TokenizerFile> StoredModel::SelectTokenizer(const std::string& giv
       recorded->source_files.contains(kTokenizerJsonFileName)) {
     const std::string& source = recorded->source_files.at(kTokenizerJsonFileName);
     recorded->content = MergeAddedTokens(source, *recorded);
-    // Up to release 0.3.0, the model may have no embeddings for the added tokens of the settings.
-    if (Vocabulary(*recorded).GetSize() > step.definition.model.vocab_size) {
-      recorded->content = source;
-    }
   }
   if (given_path.empty()) return recorded;
   TokenizerFile given = ReadTokenizerFile(given_path);
@@ -153,7 +149,7 @@ std::optional<TokenizerFile> StoredModel::SelectTokenizer(const std::string& giv
   constexpr int kPaddingDivisor = 8;
   const int vocab_size = step.definition.model.vocab_size;
   const int token_count = Vocabulary(given).GetSize();
-  if (token_count > vocab_size ||
+  if ((token_count > vocab_size && !FitsWithoutAddedTokens(given, vocab_size)) ||
       (!tokenizer.FindDigest() && token_count < vocab_size - vocab_size / kPaddingDivisor)) {
     throw Error("{} has {} tokens, but the run's model.vocab_size is {}", given_path, token_count,
                 vocab_size);

@@ -7,14 +7,18 @@
 
 #include "base/error.h"
 #include "data/document_tokens.h"
+#include "data/tokenizer_merge.h"
 #include "data/vocabulary.h"
 
 namespace farpipe {
 namespace {
 
 using Json = nlohmann::json;
+using OrderedJson = nlohmann::ordered_json;
 
 constexpr const char* kDecoderKey = "added_tokens_decoder";
+constexpr const char* kExtraKey = "extra_special_tokens";
+constexpr const char* kAdditionalKey = "additional_special_tokens";
 
 // `value` is the token's text, or a table with the text and some of its flags.
 Json CreateAddedToken(const Json& value, bool is_special) {
@@ -29,20 +33,58 @@ Json CreateAddedToken(const Json& value, bool is_special) {
   return token;
 }
 
-// Returns the special tokens that `config` names, in the order in which transformers adds them.
-std::vector<Json> ListNamedTokens(const Json& config, const Vocabulary& vocabulary) {
+// Returns the special tokens that the settings of `file` name, in the order in which transformers
+// adds them: the standard keys, the model's own keys in the order of the file, and the lists.
+std::vector<Json> ListNamedTokens(const TokenizerFile& file) {
+  const auto parse_source = [&](const char* name, const std::string& fallback) {
+    const std::string& text =
+        file.source_files.contains(name) ? file.source_files.at(name) : fallback;
+    return OrderedJson::parse(text.empty() ? "{}" : text);
+  };
+  OrderedJson config = parse_source(kTokenizerConfigFileName, file.config);
+  const OrderedJson token_map = config.contains(kDecoderKey)
+                                    ? OrderedJson::object()
+                                    : parse_source(kSpecialTokensMapFileName, "");
+  const OrderedJson extra = config.value(kExtraKey, config.value(kAdditionalKey, OrderedJson()));
+  const bool has_list =
+      !extra.is_object() && (config.contains(kExtraKey) || config.contains(kAdditionalKey));
+  config.update(token_map);
+
   std::vector<Json> tokens;
-  for (const std::string key : {"bos_token", "eos_token", "unk_token", "sep_token", "pad_token",
-                                "cls_token", "mask_token"}) {
-    // The model has no embedding for one that the vocabulary lacks, such as a class's default.
-    if (vocabulary.FindId(ReadSpecialToken(config, key.c_str())) < 0) continue;
-    tokens.push_back(CreateAddedToken(config[key], /*is_special=*/true));
+  const auto append_token = [&](const OrderedJson& value) {
+    if (value.is_string() || value.contains("content")) {
+      tokens.push_back(CreateAddedToken(Json::parse(value.dump()), /*is_special=*/true));
+    }
+  };
+  for (const char* key : {"bos_token", "eos_token", "unk_token", "sep_token", "pad_token",
+                          "cls_token", "mask_token"}) {
+    append_token(config.value(key, OrderedJson()));
+    config.erase(key);
   }
-  for (const Json& token :
-       config.value("extra_special_tokens", config.value("additional_special_tokens", Json()))) {
-    tokens.push_back(CreateAddedToken(token, /*is_special=*/true));
+  for (const auto& entry : config.items()) {
+    if (entry.key().ends_with("_token")) append_token(entry.value());
   }
+  for (const OrderedJson& token : extra) append_token(token);
+  // A list in tokenizer_config.json overrides the map's list under the deprecated key.
+  const OrderedJson map_tokens = token_map.value(
+      kExtraKey, has_list ? OrderedJson() : token_map.value(kAdditionalKey, OrderedJson()));
+  for (const OrderedJson& token : map_tokens) append_token(token);
   return tokens;
+}
+
+// Returns the tokenizer.json that the settings of `file` extend. For a SentencePiece model without
+// one, it holds only the vocabulary.
+std::string SelectBaseRules(const TokenizerFile& file) {
+  const auto source = file.source_files.find(kTokenizerJsonFileName);
+  if (source != file.source_files.end()) return source->second;
+  if (file.IsJson()) return file.content;
+  const Vocabulary vocabulary(file);
+  Json pieces = Json::array();
+  for (int32_t id = 0; id < vocabulary.GetSize(); ++id) {
+    pieces.push_back(Json::array({vocabulary.GetText(id)}));
+  }
+  const Json rules = {{"model", {{"vocab", std::move(pieces)}}}};
+  return rules.dump(-1, ' ', false, Json::error_handler_t::replace);
 }
 
 }  // namespace
@@ -50,7 +92,7 @@ std::vector<Json> ListNamedTokens(const Json& config, const Vocabulary& vocabula
 std::string MergeAddedTokens(const std::string& content, const TokenizerFile& file) try {
   const Vocabulary vocabulary({kTokenizerJsonFileName, content});
   const Json config = ParseEffectiveConfig(file);
-  const std::vector<Json> named_tokens = ListNamedTokens(config, vocabulary);
+  const std::vector<Json> named_tokens = ListNamedTokens(file);
   Json rules = Json::parse(content);
   const Json original_tokens = rules.value("added_tokens", Json::array());
   Json tokens = original_tokens;
@@ -87,7 +129,22 @@ std::string MergeAddedTokens(const std::string& content, const TokenizerFile& fi
     }
   }
   for (const auto& [id, token] : listed_tokens) add_token(token, config.contains(kDecoderKey));
-  for (const Json& token : named_tokens) add_token(token, /*replaces_flags=*/false);
+  // An unknown bos_token or eos_token would mark every document with a token that the model has
+  // never seen. It is added only if the ID of a later token depends on it.
+  std::vector<Json> deferred_tokens;
+  for (const Json& token : named_tokens) {
+    const std::string text = token["content"];
+    const auto has_text = [&](const Json& other) { return other.at("content") == text; };
+    if (!text.empty() && vocabulary.FindId(text) < 0 && std::ranges::none_of(tokens, has_text)) {
+      if (text == ReadSpecialToken(config, "bos_token") ||
+          text == ReadSpecialToken(config, "eos_token")) {
+        deferred_tokens.push_back(token);
+        continue;
+      }
+      for (const Json& deferred : deferred_tokens) add_token(deferred, /*replaces_flags=*/false);
+    }
+    add_token(token, /*replaces_flags=*/false);
+  }
   if (tokens == original_tokens) return content;
   std::sort(tokens.begin(), tokens.end(),
             [](const Json& left, const Json& right) { return left.at("id") < right.at("id"); });
@@ -103,16 +160,37 @@ void RestorePreparedContent(std::optional<Digest> data_digest, TokenizerFile& fi
   if (ComputeDigest(AsBytes(content)) == data_digest) file.content = std::move(content);
 }
 
+bool FitsWithoutAddedTokens(const TokenizerFile& file, int vocab_size) {
+  if (!file.IsJson() || file.content.empty()) return false;
+  const Vocabulary vocabulary(file);
+  for (int32_t id = vocab_size; id < vocabulary.GetSize(); ++id) {
+    if (!vocabulary.IsAdded(id)) return false;
+  }
+  if (!file.source_files.contains(kTokenizerJsonFileName)) return !file.config.empty();
+  return Vocabulary({kTokenizerJsonFileName, SelectBaseRules(file)}).GetSize() <= vocab_size;
+}
+
+std::string TruncateAddedTokens(const std::string& content, int vocab_size) {
+  if (Vocabulary({kTokenizerJsonFileName, content}).GetSize() <= vocab_size) return content;
+  Json rules = Json::parse(content);
+  if (!rules.contains("added_tokens")) return content;
+  std::erase_if(rules["added_tokens"].get_ref<Json::array_t&>(),
+                [&](const Json& token) { return token.at("id") >= vocab_size; });
+  return rules.dump();
+}
+
 void CheckAddedTokensAreKnown(const TokenizerFile& data, const TokenizerFile& run) {
-  const auto source = run.source_files.find(kTokenizerJsonFileName);
-  if (source == run.source_files.end()) return;
-  const std::string content = MergeAddedTokens(source->second, run);
-  if (content == source->second && data.IsJson()) return;
-  const Vocabulary vocabulary({source->first, content});
+  const bool has_json_source = run.source_files.contains(kTokenizerJsonFileName);
+  if (!has_json_source && (run.IsJson() || run.source_files.empty())) return;
+  const std::string base_rules = SelectBaseRules(run);
+  const std::string content = MergeAddedTokens(base_rules, run);
+  if (content == base_rules && data.IsJson()) return;
+  const Vocabulary vocabulary({kTokenizerJsonFileName, content});
   const Vocabulary data_vocabulary(data);
   // A SentencePiece model also lacks the added tokens of the tokenizer.json beside it.
-  const Vocabulary base =
-      data.IsJson() ? Vocabulary({source->first, source->second}) : data_vocabulary;
+  const Vocabulary base = data.IsJson() || !has_json_source
+                              ? Vocabulary({kTokenizerJsonFileName, base_rules})
+                              : data_vocabulary;
   for (const int32_t id : vocabulary.ListMissingIds(base)) {
     if (!vocabulary.IsAdded(id) || data_vocabulary.FindId(vocabulary.GetText(id)) == id ||
         (vocabulary.IsSpecial(id) && !data.ParsesSpecialTokens())) {
@@ -120,8 +198,35 @@ void CheckAddedTokensAreKnown(const TokenizerFile& data, const TokenizerFile& ru
     }
     throw Error(
         "the run's tokenizer settings add \"{}\" as token {}, which {} lacks; prepare the data "
-        "again, with the tokenizer.json in the original directory of those settings",
-        vocabulary.GetText(id), id, data.name);
+        "again, with the tokenizer.json in the original directory of those settings{}",
+        vocabulary.GetText(id), id, data.name,
+        has_json_source ? "" : ", after transformers' save_pretrained has written one");
+  }
+}
+
+void CheckRunKeepsAddedTokens(const TokenizerFile& data, TokenizerFile run) {
+  if (data.content == run.content) return;
+  MergeCorpusSettings(data, run);
+  const Vocabulary vocabulary(data);
+  const Vocabulary exported({kTokenizerJsonFileName, MergeAddedTokens(SelectBaseRules(run), run)});
+  const DocumentTokens tokens = data.document_tokens.value_or(DocumentTokens());
+  std::vector<int32_t> ids = vocabulary.ListMissingIds(exported);
+  std::erase_if(ids, [&](int32_t id) {
+    return vocabulary.IsSpecial(id) && !tokens.parses_special_tokens && id != tokens.start_id &&
+           id != tokens.end_id;
+  });
+  // Unless the run parses special tokens, `generate` encodes plain text with run.content.
+  if (!run.ParsesSpecialTokens()) {
+    for (const int32_t id : vocabulary.ListMissingIds(Vocabulary(run))) {
+      if (!vocabulary.IsSpecial(id)) ids.push_back(id);
+    }
+  }
+  for (const int32_t id : ids) {
+    if (!vocabulary.IsAdded(id)) continue;
+    throw Error(
+        "{} adds \"{}\" as token {}, which the run's tokenizer lacks; prepare the data with "
+        "--tokenizer {}, or start a new run in another directory",
+        data.name, vocabulary.GetText(id), id, run.name);
   }
 }
 

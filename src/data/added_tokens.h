@@ -16,8 +16,18 @@ std::string MergeAddedTokens(const std::string& content, const TokenizerFile& fi
 // Merges the added tokens into a tokenizer.json if that gives it the digest `data_digest`.
 void RestorePreparedContent(std::optional<Digest> data_digest, TokenizerFile& file);
 
+// Whether only added tokens of the settings of `file` have IDs of `vocab_size` or more.
+bool FitsWithoutAddedTokens(const TokenizerFile& file, int vocab_size);
+
+// Returns `content`, a tokenizer.json, without the added tokens with IDs of `vocab_size` or more.
+std::string TruncateAddedTokens(const std::string& content, int vocab_size);
+
 // Throws Error, naming a token, if the settings of `run` add one that a text of `data` could spell,
 // and that the tokenizer of `data` lacks.
 void CheckAddedTokensAreKnown(const TokenizerFile& data, const TokenizerFile& run);
+
+// Throws Error, naming a token, if `data` can contain an added token that the export or `generate`
+// would lack after `run` has adopted the settings of `data`.
+void CheckRunKeepsAddedTokens(const TokenizerFile& data, TokenizerFile run);
 
 }  // namespace farpipe

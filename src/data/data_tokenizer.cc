@@ -1,5 +1,6 @@
 #include "data/data_tokenizer.h"
 
+#include <algorithm>
 #include <set>
 
 #include "data/added_tokens.h"
@@ -68,6 +69,25 @@ std::vector<TokenizerFile> ReadCorpusTokenizers(const std::vector<Shard>& shards
   return files;
 }
 
+// Throws Error if `digest`, of the file `name`, differs from `other_digest`, of one of `files`,
+// only by the added tokens of the settings.
+void CheckCorpusIsCurrent(const std::string& name, Digest digest, Digest other_digest,
+                          const std::vector<TokenizerFile>& files) {
+  for (const TokenizerFile& file : files) {
+    const auto source = file.source_files.find(kTokenizerJsonFileName);
+    if (source == file.source_files.end() || !file.IsJson() ||
+        file.ComputeContentDigest() != other_digest ||
+        ComputeDigest(AsBytes(source->second)) != digest) {
+      continue;
+    }
+    throw Error(
+        "{0} and {1} belong to different tokenizers: only the second has the added tokens of its "
+        "settings, which `prepare` ignored up to release 0.3.0; prepare the corpus of {0} again, "
+        "with --tokenizer {1}",
+        name, file.name);
+  }
+}
+
 // Keeps the delimiters that `identity`, of the shard `name`, has too.
 void MergeIdentity(const TokenizerIdentity& identity, const std::string& name,
                    TokenizerIdentity& merged) {
@@ -110,6 +130,8 @@ bool DataTokenizer::DiffersFrom(const DataTokenizer& other) const {
 
 DataTokenizer IdentifyTokenizer(const std::vector<Shard>& shards, int vocab_size) {
   DataTokenizer tokenizer;
+  const std::vector<TokenizerFile> files = ReadCorpusTokenizers(shards);
+  bool has_usable_file = false;
   std::string first_name;
   Digest first_digest;
   const auto check_agreement = [&](const std::string& name, const Digest& digest) {
@@ -117,6 +139,8 @@ DataTokenizer IdentifyTokenizer(const std::vector<Shard>& shards, int vocab_size
       first_name = name;
       first_digest = digest;
     } else if (digest != first_digest) {
+      CheckCorpusIsCurrent(first_name, first_digest, digest, files);
+      CheckCorpusIsCurrent(name, digest, first_digest, files);
       throw Error(
           "{} and {} belong to different tokenizers; prepare all the data of a run with the same "
           "--tokenizer",
@@ -126,7 +150,14 @@ DataTokenizer IdentifyTokenizer(const std::vector<Shard>& shards, int vocab_size
   for (const Shard& shard : shards) {
     if (const auto& identity = shard.tokenizer) {
       check_agreement(shard.file->name(), identity->digest);
-      if (identity->vocab_size > vocab_size) {
+      // TokenStream refuses the data if it does contain a token without an embedding.
+      if (identity->vocab_size > vocab_size && !has_usable_file) {
+        has_usable_file = std::ranges::any_of(files, [&](const TokenizerFile& file) {
+          return file.ComputeContentDigest() == identity->digest &&
+                 FitsWithoutAddedTokens(file, vocab_size);
+        });
+      }
+      if (identity->vocab_size > vocab_size && !has_usable_file) {
         throw Error("{} comes from a tokenizer of {} tokens, but model.vocab_size is {}",
                     shard.file->name(), identity->vocab_size, vocab_size);
       }
@@ -134,7 +165,6 @@ DataTokenizer IdentifyTokenizer(const std::vector<Shard>& shards, int vocab_size
       MergeIdentity(*identity, shard.file->name(), *tokenizer.identity);
     }
   }
-  const std::vector<TokenizerFile> files = ReadCorpusTokenizers(shards);
   for (const TokenizerFile& file : files) {
     if (file.content.empty()) continue;
     check_agreement(file.name, file.ComputeContentDigest());

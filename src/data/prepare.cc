@@ -235,7 +235,8 @@ std::unique_ptr<Tokenizer> LoadGivenTokenizer(const PrepareOptions& options) {
   if (file.document_tokens)
     file.document_tokens->parses_special_tokens = options.parses_special_tokens;
   auto tokenizer = LoadTokenizer(file);
-  if (options.vocab_size != 0 && tokenizer->GetVocabSize() > options.vocab_size) {
+  if (options.vocab_size != 0 && tokenizer->GetVocabSize() > options.vocab_size &&
+      !FitsWithoutAddedTokens(file, options.vocab_size)) {
     throw Error("{} has {} tokens, more than --vocab-size ({})", options.tokenizer_path.string(),
                 tokenizer->GetVocabSize(), options.vocab_size);
   }

@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/error.h"
+#include "data/added_tokens.h"
 #include "data/document_tokens.h"
 #include "data/vocabulary.h"
 
@@ -126,6 +127,12 @@ void MergeCorpusSettings(const TokenizerFile& corpus, TokenizerFile& run) {
         OverlaySettings(OverlaySettings(run.source_files, corpus.source_files), run.source_files);
   }
   if (run.IsJson() && (run.config.empty() || adds_template)) run.config = corpus.config;
+  // Up to release 0.3.0, the content lacks the added tokens of the run's own settings.
+  if (const auto source = run.source_files.find(kTokenizerJsonFileName);
+      source != run.source_files.end() && source->second == run.content && corpus.IsJson() &&
+      corpus.content != run.content && corpus.content == MergeAddedTokens(run.content, run)) {
+    run.content = corpus.content;
+  }
   if (!corpus.document_tokens) return;
   DocumentTokens tokens = *corpus.document_tokens;
   if (run.document_tokens) {

@@ -200,6 +200,7 @@ void CheckRunAddedTokens(const fs::path& run_directory, const DataTokenizer& tok
   CheckAddedTokensAreKnown(*tokenizer.file, *tokenizer.file);
   if (const DataTokenizer recorded = ReadRecordedTokenizer(run_directory); recorded.file) {
     CheckAddedTokensAreKnown(*tokenizer.file, *recorded.file);
+    CheckRunKeepsAddedTokens(*tokenizer.file, *recorded.file);
   }
 }
 
