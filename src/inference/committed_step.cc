@@ -200,13 +200,16 @@ CommittedStep LoadCommittedStep(const std::vector<CheckpointSource>& sources,
   std::vector<uint8_t> has_timed_out(sources.size());
   std::optional<Step> required_step = step;
   std::optional<Step> previous_newest_step;
+  Step failed_step;
   for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
     Catalog catalog(sources, step, pool, has_timed_out);
     for (const Digest digest : failed_states) catalog.RemoveState(digest);
     const Step newest_step = catalog.GetNewestStep();
     if (!required_step) required_step = newest_step;
-    const CommitRecord* const found =
-        catalog.FindCompleteCommit(*required_step, step.value_or(newest_step));
+    // A step that has outlasted a later one is a snapshot or a pin, and so outlasts the download.
+    const CommitRecord* found = catalog.FindCompleteCommit(*required_step, failed_step - 1);
+    if (found == nullptr)
+      found = catalog.FindCompleteCommit(*required_step, step.value_or(newest_step));
     if (found == nullptr) {
       // In a running cluster, one source may have been listed before it stored the step that
       // another source's log names. A listing is final once the logs have stopped advancing.
@@ -226,7 +229,10 @@ CommittedStep LoadCommittedStep(const std::vector<CheckpointSource>& sources,
     for (size_t stage = 0; stage < states.size(); ++stage) {
       if (states[stage].empty()) failed_states.insert(record.state_digests[stage]);
     }
-    if (failed_states.size() > failure_count) continue;
+    if (failed_states.size() > failure_count) {
+      failed_step = record.step;
+      continue;
+    }
     const Digest run_id = ParseStateInfo(states.at(0).span()).run_id;
     return {record, states, ReadStateDefinition(states[0].span()), run_id};
   }

@@ -1,0 +1,1 @@
+farpipe_add_test(inference farpipe_inference)
