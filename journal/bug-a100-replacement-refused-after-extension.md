@@ -9,6 +9,6 @@ The run had fewer than 40. A replacement needs other `[checkpoint]` values than 
 **Cause.** `CheckRetainedCount`, the fix of [A21](bug-a21-message-sizes.md), exempts only a directory that has run before. An empty one is refused
 even if it joins an existing run, and the fork that exceeds the limit is not.
 
-**Fix.** None.
+**Fix.** An empty worker with such settings waits for a run to join, as with a weak secret, and is refused only if it would start one.
 
-**Test.** `test_empty_worker_joins_a_run_that_a_fork_has_extended`, which is expected to fail.
+**Test.** `test_empty_worker_joins_a_run_that_a_fork_has_extended`.

@@ -121,15 +121,20 @@ void RequireDescribedRun(const std::filesystem::path& directory, RunIdentity& ru
   }
 }
 
+// A new worker may join an existing run despite `reason`, but starts none.
+void RefuseNewRun(const WorkerOptions& options, const std::string& reason, StartupState& state) {
+  if (state.wait) return;
+  if (options.join_addresses.empty()) throw Error("{}", reason);
+  state.wait = {reason};
+  state.transport.run.is_waiting = true;
+}
+
 // A weak secret starts no run, but an existing run keeps it, also on its new workers.
 void CheckSecret(const WorkerOptions& options, StartupState& state) {
   const std::optional<std::string> weakness = DescribeWeakSecret(options.secret);
   if (!weakness) return;
   state.warnings.push_back(*weakness);
-  if (state.is_restart || state.wait) return;
-  if (options.join_addresses.empty()) throw Error("{}", *weakness);
-  state.wait = {*weakness};
-  state.transport.run.is_waiting = true;
+  if (!state.is_restart) RefuseNewRun(options, *weakness, state);
 }
 
 std::vector<uint64_t> ListStateSizes(const Config& config) {
@@ -248,6 +253,10 @@ StartupState LoadStartupState(WorkerOptions& options, bool is_dry_run) {
   const ReplayState replay = state.transport.run.replay;
   ValidateWorkerOptions(options);
   const Config& config = options.config;
+  const auto excess_retention = DescribeExcessRetention(options.state_directory, config);
+  if (excess_retention && std::filesystem::exists(options.state_directory / kIdentityName)) {
+    throw Error("{}", *excess_retention);
+  }
   state.node = CreateNodeOptions(options);
   state.node.definition = std::make_shared<RunDefinition>(state.computed_config.definition);
   state.node.replayed_run_index = replay.run_index;
@@ -281,6 +290,7 @@ StartupState LoadStartupState(WorkerOptions& options, bool is_dry_run) {
   state.is_restart = state.has_damaged_history ||
                      InspectStateDirectory(options.state_directory, state.transport.run);
   CheckSecret(options, state);
+  if (excess_retention && !state.is_restart) RefuseNewRun(options, *excess_retention, state);
   try {
     CheckWorkerDisk(options);
   } catch (const Error& error) {

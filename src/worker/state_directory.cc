@@ -62,19 +62,20 @@ void CheckStateDirectoryCapacity(const fs::path& directory, uint64_t required_by
                  CreateRetentionPolicy(config.runtime, config.definition, config.history));
 }
 
-void CheckRetainedCount(const fs::path& directory, const Config& config) {
+std::optional<std::string> DescribeExcessRetention(const fs::path& directory,
+                                                   const Config& config) {
   const auto policy = CreateRetentionPolicy(config.runtime, config.definition, config.history);
-  if (policy.GetMaxRetainedCount() <= kMaxRetainedCount) return;
+  if (policy.GetMaxRetainedCount() <= kMaxRetainedCount) return std::nullopt;
   if (const auto previous = RetentionFiles(GetPosixFileSystem(), directory).ReadPolicy()) {
     if (policy.keep_snapshots <= previous->keep_snapshots &&
         policy.keep_last <= previous->keep_last &&
         policy.snapshot_every >= previous->snapshot_every) {
-      return;
+      return std::nullopt;
     }
   } else if (fs::exists(directory / kIdentityName)) {
-    return;
+    return std::nullopt;
   }
-  throw Error(
+  return fmt::format(
       "a worker can retain at most {} checkpoints per stage, but checkpoint.keep_snapshots ({}), "
       "checkpoint.snapshot_every ({}) and checkpoint.keep_last ({}) retain up to {} in {} steps",
       kMaxRetainedCount, policy.keep_snapshots, policy.snapshot_every, policy.keep_last,

@@ -21,10 +21,11 @@ bool InspectStateDirectory(const std::filesystem::path& directory, RunIdentity& 
 void CheckStateDirectoryCapacity(const std::filesystem::path& directory, uint64_t required_bytes,
                                  const Config& config);
 
-// Writes nothing. Throws Error if `config` retains more checkpoints than a report to a leader can
-// list. If a worker has used `directory`, it does so only for settings that retain more than those
-// of the last start, so that a run of an earlier release continues.
-void CheckRetainedCount(const std::filesystem::path& directory, const Config& config);
+// Writes nothing. Returns an error message if `config` retains more checkpoints than a report to a
+// leader can list. If a worker has used `directory`, it does so only for settings that retain more
+// than those of the last start, so that a run of an earlier release continues.
+std::optional<std::string> DescribeExcessRetention(const std::filesystem::path& directory,
+                                                   const Config& config);
 
 // Writes nothing. Throws Error if a switch cannot move files from `directory` to its parents/.
 void CheckParentsDirectory(const std::filesystem::path& directory);

@@ -5,7 +5,6 @@
 #include "base/error.h"
 #include "transport/address.h"
 #include "transport/asio.h"
-#include "worker/state_directory.h"
 
 namespace farpipe {
 namespace {
@@ -39,7 +38,6 @@ void ValidateWorkerOptions(const WorkerOptions& options) {
   if (options.report_descriptor >= 0 && fcntl(options.report_descriptor, F_GETFD) < 0) {
     throw Error("--report-fd ({}) is not an open descriptor", options.report_descriptor);
   }
-  CheckRetainedCount(options.state_directory, options.config);
 }
 
 std::string GetAdvertisedAddress(const WorkerOptions& options, uint16_t listen_port) {

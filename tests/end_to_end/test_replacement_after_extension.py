@@ -2,7 +2,6 @@
 
 import shutil
 
-from known_bugs import expect_failure
 from launched_run import FIXED_STAGES, create_workers, wait_until
 
 
@@ -19,5 +18,4 @@ def test_empty_worker_joins_a_run_that_a_fork_has_extended(run):
     run.start_launch(*arguments)
     wait_until(lambda: run.read_events("s0b", "update")
                or "can retain at most" in run.log_path.read_text(), "s0b computes or is refused")
-    with expect_failure("A100", is_deterministic=False):
-        assert run.read_events("s0b", "update")
+    assert run.read_events("s0b", "update")
