@@ -8,9 +8,10 @@ committed in the next 40 s. `status` waited for "more durable copies", for which
 **Cause.** The copy's target refuses the bytes (`StateWrite::Status::kRefused`) and requests them again. The source serves the same resident state
 each time: `Replica::Discard` ignores states, and nothing checks or recomputes it.
 
-**Fix.** That of [M90](bug-m90-resident-state-saved-unverified.md): the replica notices the change when it saves the state, and is excluded. A guest
-or a new replica continues from the last commit. Repeating the work on the same machine was rejected: within a commit interval, agreed steps may
-descend from the damaged state, and only an exclusion voids those. A replica whose own disk has failed saves nothing, and still does not notice.
+**Fix.** That of [M90](bug-m90-resident-state-saved-unverified.md): the replica notices the change when it saves the state, and is excluded. The run
+then stalls as after the death of an only replica, `status` asks for a replica, and a new one continues from the last commit. Repeating the work on
+the same machine was rejected: within a commit interval, agreed steps may descend from the damaged state, and only an exclusion voids those. A replica
+whose own disk has failed saves nothing, and still does not notice.
 
-**Test.** `test_only_replica_is_excluded_if_its_state_changes_in_memory`. The finder's version expected progress without guests and without a new
-replica.
+**Test.** `test_only_replica_is_excluded_if_its_state_changes_in_memory`. The finder's version expected progress without a new replica, and still
+fails.

@@ -9,6 +9,7 @@ keeps wrong steps. If the other worker is killed instead, `status` names step 1.
 **Cause.** `StageCommitter::DropAgreedSteps` stores `first_unaudited_step` only in the leader's own record, and
 `InvalidationLog::RecordExcludedWorker` reads only the excluded worker's record. The next leader stores the first step of its own term.
 
-**Fix.** None.
+**Fix.** An exclusion takes the earliest step in the records of all workers of that machine, unreachable ones included, and two reports for one run
+merge to the earlier step. If all other workers have restarted since the leader was lost, its record is gone, and the advice names a later step.
 
-**Test.** `test_advice_names_the_first_unaudited_step_of_the_machine`, which is expected to fail if the first worker is killed.
+**Test.** `test_advice_names_the_first_unaudited_step_of_the_machine`.

@@ -10,6 +10,6 @@ The same fault in the last stage, which has no projector, excludes its worker wi
 refused input, and `RefusalMonitor::CheckRefusals` only repeats the work. There is no failed update and no suspect, so the fix of
 [H90](bug-h90-non-finite-update-ends-run.md) adds no auditor, while the healthy replica waits for its audit. The faulty worker retries without a delay.
 
-**Fix.** None.
+**Fix.** `CreateVersion` throws `NonFiniteError` if it cannot decode the version that it has just encoded, so the update counts as failed.
 
-**Test.** `test_non_finite_update_of_any_stage_excludes_its_worker`, which is expected to fail for stage 0.
+**Test.** `test_non_finite_update_of_any_stage_excludes_its_worker`.

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "codec/compact_axes.h"
+#include "codec/errors.h"
 #include "codec/matrix_util.h"
 #include "optimizer/stiefel.h"
 
@@ -172,7 +173,12 @@ CodecPtr CreateVersion(const CodecContext& context, Step step, const VersionSour
     }
   }
   SealEnvelope(bytes);
-  return std::make_shared<const CodecVersion>(context, step, SharedBytes(std::move(bytes)), pool);
+  try {
+    return std::make_shared<const CodecVersion>(context, step, SharedBytes(std::move(bytes)), pool);
+  } catch (const RefusalError& error) {
+    // The bytes are this machine's own result, so fetching the inputs again would not help.
+    throw NonFiniteError("an update produced a non-finite or degenerate codec: {}", error.what());
+  }
 }
 
 size_t ComputeVersionSizeBytes(const CodecContext& context) {

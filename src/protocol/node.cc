@@ -328,7 +328,9 @@ void Node::Implementation::ApplyExclusions() {
   const std::set<WorkerName> excluded = invalidations.ListExcluded();
   for (const WorkerName& name : excluded) {
     if (const WorkerInfo* worker = membership.FindRecord(name)) {
-      invalidations.RecordExcludedWorker(*worker, ledger.GetCommittedStep());
+      std::vector<const WorkerInfo*> workers = membership.ListReachable();
+      std::ranges::copy(membership.ListUnreachable(), std::back_inserter(workers));
+      invalidations.RecordExcludedWorker(*worker, ledger.GetCommittedStep(), std::move(workers));
     }
   }
   ledger.ApplyExclusions();

@@ -1,7 +1,6 @@
 """One machine computes NaN in the update of a stage that owns a boundary's projector."""
 
 import pytest
-from known_bugs import expect_failure
 from launched_run import ENDLESS_RUN
 from test_faulty_machine_limits import cluster  # noqa: F401
 
@@ -17,8 +16,4 @@ def test_non_finite_update_of_any_stage_excludes_its_worker(
     assert all(cluster.wait_for_step(name, 20) for name in names)
     cluster.switch_path.touch()
     has_advanced = cluster.wait_for_step("s0b", len(cluster.read_commits("s0b")) + 30)
-    if faulty_name == "s1a":
-        assert has_advanced
-        return
-    with expect_failure("H101", is_deterministic=False):
-        assert has_advanced, cluster.read_log("s0b")[-600:]
+    assert has_advanced, cluster.read_log("s0b")[-600:]

@@ -3,7 +3,6 @@
 import re
 
 import pytest
-from known_bugs import expect_failure
 from launched_run import ENDLESS_RUN, FIXED_STAGES, TIMEOUT_SECONDS
 from test_faulty_machine_limits import cluster  # noqa: F401
 
@@ -41,5 +40,4 @@ def test_advice_names_the_first_unaudited_step_of_the_machine(
         assert read_advised_step(run, cluster, "s1b", "s1a") == 1
         return
     advised_step = read_advised_step(run, cluster, "s1a", "s1b")
-    with expect_failure("H100", is_deterministic=False):
-        assert advised_step == 1
+    assert advised_step == 1

@@ -11,6 +11,13 @@ constexpr int kMaxReadmissionCount = 2;
 // The last Suspicion::version, which no audit ends.
 constexpr uint32_t kExcludedVersion = UINT32_MAX;
 
+// A rollback may have abandoned the step of an earlier run.
+std::optional<RunStep> MergeUnauditedSteps(const std::optional<RunStep>& left,
+                                           const std::optional<RunStep>& right) {
+  return left && right && left->run_index == right->run_index ? std::min(left, right)
+                                                              : std::max(left, right);
+}
+
 }  // namespace
 
 void InvalidationLog::Merge(const std::set<Invalidation>& invalidations) {
@@ -52,7 +59,7 @@ void InvalidationLog::MergeSuspicions(const Suspicions& suspicions) {
       merged.stages.insert(known.stages.begin(), known.stages.end());
       merged.machine_ids.insert(known.machine_ids.begin(), known.machine_ids.end());
       merged.first_unaudited_step =
-          std::max(suspicion.first_unaudited_step, known.first_unaudited_step);
+          MergeUnauditedSteps(suspicion.first_unaudited_step, known.first_unaudited_step);
     }
     context_.has_completion |= std::exchange(known, merged) != merged;
   }
@@ -77,7 +84,8 @@ void InvalidationLog::AddSuspects(const std::set<WorkerName>& workers, Stage sta
   }
 }
 
-void InvalidationLog::RecordExcludedWorker(const WorkerInfo& worker, Step committed_step) {
+void InvalidationLog::RecordExcludedWorker(const WorkerInfo& worker, Step committed_step,
+                                           std::vector<const WorkerInfo*> known_workers) {
   Suspicion suspicion{.version = kExcludedVersion};
   // A later record of that name may be that of a replacement on a healthy machine.
   const Suspicion* known = FindOrNull(suspicions_, worker.name);
@@ -85,8 +93,15 @@ void InvalidationLog::RecordExcludedWorker(const WorkerInfo& worker, Step commit
       (known == nullptr || known->version != kExcludedVersion)) {
     suspicion.machine_ids = {worker.machine_id};
   }
-  if (worker.first_unaudited_step && worker.first_unaudited_step->step <= committed_step) {
-    suspicion.first_unaudited_step = worker.first_unaudited_step;
+  // Only a stage's leader records the step, and it may have been lost since.
+  std::optional<RunStep>& first = suspicion.first_unaudited_step;
+  known_workers.push_back(&worker);
+  for (const WorkerInfo* other : known_workers) {
+    const std::optional<RunStep>& step = other->first_unaudited_step;
+    if (step && step->step <= committed_step && AreOnOneMachine(*other, worker) &&
+        (!first || *step < *first)) {
+      first = step;
+    }
   }
   MergeSuspicions({{worker.name, suspicion}});
 }

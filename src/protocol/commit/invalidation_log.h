@@ -36,8 +36,10 @@ class InvalidationLog {
   // `worker` has passed an audit in `stage`. A fault may affect only some computations, so it
   // remains a suspect in the other stages of its disputes.
   void ClearSuspect(const WorkerName& worker, Stage stage);
-  // Keeps the machine of an excluded worker under suspicion, and records its unaudited commits.
-  void RecordExcludedWorker(const WorkerInfo& worker, Step committed_step);
+  // Keeps the machine of an excluded worker under suspicion, and records the first unaudited commit
+  // of any of its workers.
+  void RecordExcludedWorker(const WorkerInfo& worker, Step committed_step,
+                            std::vector<const WorkerInfo*> known_workers = {});
 
   const std::set<Invalidation>& List() const { return invalidations_; }
   const Suspicions& suspicions() const { return suspicions_; }
