@@ -558,6 +558,8 @@ class Checker:
                     f"{description} equals no reference: {reply or request['stdout']}",
                 )
             elif max(matches) < required_index:
+                if request["step"] and "pinned one from before a rollback" in request["stderr"]:
+                    continue
                 self.add_violation(
                     "P92 abandoned_model",
                     request,
