@@ -11,6 +11,9 @@ fork all exited with "the state of stage 0 belongs to another fork of the run". 
 run has none. The abandoned line's later log segments and checkpoints remain, and the missing records before them are taken for damage.
 `CheckHasSingleRun` notices only if the earlier run left a description that the copy did not replace, as a worker's first run does.
 
-**Fix.** None.
+**Fix.** The commands that refuse F97's directories also refuse one whose last log segment does not continue the previous one, if an
+earlier run's log in `parents/` has that segment's first record, or if an earlier fork's marker remains and its log does not. The mix goes
+undetected if `parents/` was removed and the abandoned run has no marker (the first run, or a fork of release 0.3.0). Abandoned checkpoints
+without such a segment are not detected either.
 
-**Test.** `test_backup_updated_after_a_rollback_does_not_yield_the_abandoned_line`.
+**Test.** `test_backup_updated_after_a_rollback_does_not_yield_the_abandoned_line`, `test_backup_of_an_abandoned_fork_is_refused_without_its_parents`.

@@ -10,4 +10,6 @@
 
 **Twin: a pin during a deletion.** A model's review suspected it, and a delayed `unlink` showed it. A worker or `train` read the pins and then deleted, while `pin` saw the file, wrote the pin and printed "pinned". The deleting process now holds a shared `flock` on `checkpoints/` over both actions. `pin` writes the pin, waits for that lock, and only then checks that the step is complete.
 
-**Test.** `test_pin_of_a_snapshot_on_slow_disks_is_not_removed`, `test_pin_during_a_deletion_by_train_is_refused`, `test_pin_during_a_deletion_by_a_worker_is_not_confirmed`.
+**Twin: a stopped `train`.** `pin` checked that a step is complete only while `train` ran, so it accepted a step whose deletion was interrupted. It now checks every directory of `train`.
+
+**Test.** `test_pin_refuses_a_partly_deleted_step_of_a_stopped_train`, `test_pin_of_a_snapshot_on_slow_disks_is_not_removed`, `test_pin_during_a_deletion_by_train_is_refused`, `test_pin_during_a_deletion_by_a_worker_is_not_confirmed`.

@@ -10,6 +10,7 @@ pin, the command fails as documented.
 job then writes the same count for the set that has only the other pin, with no incomplete step. `DescribeUnsharedChange` takes that for
 the confirmation of the new pin, which no worker has read yet.
 
-**Fix.** None.
+**Fix.** `pins_shared` also lists the entries that it refers to, and `pin` accepts it only if they include its own. A running worker of an
+earlier release still writes only the count.
 
 **Test.** `test_pin_is_not_confirmed_by_the_replication_of_another_pin`.

@@ -11,6 +11,9 @@ It also printed step 0 when every read of the commit logs failed.
 `FormatStopResult` omits the step only in the phase `starting`, which requires that the answering worker's own store is closed or that it
 is fetching. It ignores the peers that report `kSlowOpenError`.
 
-**Fix.** None.
+**Fix.** `stop` names no step if it knows no commit and a reachable worker has a disk error, or if a worker is still opening its store and
+the workers with working disks lack a stage. Other disk errors do not say whether the log was read, so in that state `stop` names the step
+that it knows, and the workers whose logs may have later commits. The reply to `stop` listed the workers' errors from before the wait, which
+defeated a first attempt; it now has their current disk errors.
 
-**Test.** `test_stop_through_a_new_worker_names_no_step_while_logs_are_unread`.
+**Test.** `test_stop_through_a_new_worker_names_no_step_while_logs_are_unread`, `test_stop_through_a_stale_worker_names_no_earlier_step`.

@@ -56,6 +56,11 @@ bool IsWorkerRunning(const Path& directory) try {
 // `train` writes no address file.
 bool IsWorkerDirectory(const Path& directory) { return exists(directory / kAddressFileName); }
 
+// Such a directory has all checkpoints of its run. A worker's copy may lack the address file.
+bool IsTrainDirectory(const Path& directory) {
+  return !IsWorkerDirectory(directory) && !exists(directory / kIdentityName);
+}
+
 // No worker reads a pin in the store of an earlier run, and that store may be removed.
 void CheckIsNotEarlierStore(const Path& directory) {
   const Path path = canonical(directory);
@@ -224,11 +229,18 @@ void CompleteSwitch(const Path& directory) try {
   // Its worker completes the switch.
 }
 
+// Whether `count`, a field of `shared`, refers to entries that include `pins`.
+bool CoversPins(const SharedPins& shared, size_t count, const PinSet& pins) {
+  // A worker of release 0.3.0 or earlier records only the count.
+  if (shared.entries.empty()) return count >= pins.size();
+  return count == shared.entries.size() && std::ranges::includes(shared.entries, pins);
+}
+
 // Returns why a change of the pins may not take effect, or nothing.
-std::string DescribeUnsharedChange(const Path& directory, size_t pin_count,
+std::string DescribeUnsharedChange(const Path& directory, const PinSet& pins,
                                    const std::vector<Step>& steps) {
   const SharedPins shared = RetentionFiles(GetPosixFileSystem(), directory).ReadSharedPins();
-  if (shared.count < pin_count) return "no second worker has the change yet";
+  if (!CoversPins(shared, shared.count, pins)) return "no second worker has the change yet";
   const auto step = std::ranges::find_first_of(steps, shared.incomplete_steps);
   if (step == steps.end()) return "";
   return fmt::format(
@@ -239,19 +251,21 @@ std::string DescribeUnsharedChange(const Path& directory, size_t pin_count,
 
 // Until then, the change is lost with the worker's machine, or one of `steps` expires elsewhere.
 // Returns those of `steps` that no worker of the run stores in full.
-std::vector<Step> WaitUntilShared(std::vector<Path> directories, size_t pin_count,
+std::vector<Step> WaitUntilShared(std::vector<Path> directories, const PinSet& pins,
                                   std::vector<Step> steps) {
   std::erase_if(directories, std::not_fn(IsWorkerDirectory));
   if (directories.empty()) return {};
   std::partition(directories.begin(), directories.end(), IsWorkerRunning);
   const Path& directory = directories.front();
   const auto deadline = std::chrono::steady_clock::now() + kTimeout;
-  for (std::string cause; !(cause = DescribeUnsharedChange(directory, pin_count, steps)).empty();) {
+  for (std::string cause; !(cause = DescribeUnsharedChange(directory, pins, steps)).empty();) {
     const bool is_running = IsWorkerRunning(directory);
     if (!is_running || std::chrono::steady_clock::now() > deadline) {
       const SharedPins shared = RetentionFiles(GetPosixFileSystem(), directory).ReadSharedPins();
       std::erase_if(steps, [&](Step step) { return !shared.missing_steps.contains(step); });
-      if (is_running && shared.surveyed_count >= pin_count && !steps.empty()) return steps;
+      if (is_running && CoversPins(shared, shared.surveyed_count, pins) && !steps.empty()) {
+        return steps;
+      }
       fmt::print(stderr, "farpipe: warning: {}; they learn it when they reach the worker of {}\n",
                  cause, directory.string());
       break;
@@ -311,8 +325,7 @@ std::vector<Step> ListIncompleteSteps(const std::vector<Path>& directories,
 void RunPin(const PinOptions& options) {
   const std::vector<Path> directories = FindStateDirectories(options);
   for (const Path& directory : directories) CompleteSwitch(directory);
-  const bool is_training_locally = std::ranges::none_of(directories, IsWorkerDirectory) &&
-                                   std::ranges::any_of(directories, IsWorkerRunning);
+  const bool is_local_run = std::ranges::all_of(directories, IsTrainDirectory);
   StoredSteps stored = ReadStoredSteps(directories);
   stored.cluster_policy = ReadClusterPolicy(options, stored.history);
   const PinSet changes = CreateChanges(options, stored);
@@ -321,13 +334,13 @@ void RunPin(const PinOptions& options) {
     WritePins(directories, stored.pins);
     const std::vector<Step> remote_steps =
         options.removes ? std::vector<Step>() : ListIncompleteSteps(directories, options.steps);
-    if (is_training_locally) {
+    if (is_local_run) {
       RefuseMissingSteps(directories, changes, remote_steps,
                          "the run has deleted the checkpoint of some stage of it");
     }
     if (directories.size() == 1 || !remote_steps.empty()) {
       RefuseMissingSteps(
-          directories, changes, WaitUntilShared(directories, stored.pins.size(), remote_steps),
+          directories, changes, WaitUntilShared(directories, stored.pins, remote_steps),
           "all workers are reachable, but none has reported a checkpoint of some stage of it");
     }
   }

@@ -52,6 +52,47 @@ void CheckHasNoLaterFork(const fs::path& directory) {
       directory.string(), kForksName, history.back().run_id.ToHex());
 }
 
+// Whether the log has no record that `record` continues, as after damage or a late join.
+bool FollowsGap(const StoreReader& store, const CommitRecord& record) {
+  const std::vector<CommitRecord> previous = store.ReadCommits(record.step - 1, 1);
+  return previous.empty() || ComputeCommitDigest(previous.front()) != record.parent_digest;
+}
+
+// A backup that is updated without deletions keeps the log segments of an abandoned line after
+// those of the current run. The order of the reads tolerates a concurrent switch.
+void CheckHasNoAbandonedSegment(const fs::path& directory) {
+  const RunHistory history = ReadRecordedHistory(directory);
+  if (history.size() < 2) return;
+  const int run_index = GetCurrentRunIndex(history);
+  const StoreReader store(GetPosixFileSystem(), directory);
+  const std::optional<CommitRecord> last = store.ReadLastCommit();
+  if (!last || last->step <= history.back().fork_step) return;
+  const Step first_step = last->step - (last->step.value() - 1) % CommitLog::kStepsPerSegment;
+  if (first_step <= history.back().fork_step || first_step == Step(1)) return;
+  const std::vector<CommitRecord> records = store.ReadCommits(first_step, 1);
+  if (records.empty() || !FollowsGap(store, records.front())) return;
+  // A switch removes the marker of the fork that it leaves. The first run has no marker.
+  const std::multimap<int, Digest> markers = ListForkMarkers(directory);
+  for (int index = 0; index < run_index; ++index) {
+    // A repeated fork has the ID of the abandoned one, and computes the same records.
+    const Digest run_id = history[FindComputingRun(history, index, first_step)].run_id;
+    if (run_id == history.back().run_id) continue;
+    const StoreReader parent(GetPosixFileSystem(), GetParentDirectory(directory, index));
+    const bool is_abandoned = parent.ReadLastCommit() ? parent.ReadCommits(first_step, 1) == records
+                                                      : markers.contains(index);
+    if (!is_abandoned) continue;
+    if (fs::exists(directory / kPendingForksName) || ReadCurrentRunIndex(directory) != run_index) {
+      return;
+    }
+    throw IncompatibilityError(
+        "{} mixes two runs: its {} ends with the fork {} at step {}, but its commits from step {} "
+        "belong to the earlier run {}. Update a backup only with a copy that also deletes files, "
+        "such as `rsync -a --delete`",
+        directory.string(), kForksName, history.back().run_id.ToHex(), history.back().fork_step,
+        first_step, run_id.ToHex());
+  }
+}
+
 void RunCheck(void (*check)(const fs::path&), const fs::path& directory) try {
   check(directory);
 } catch (const IncompatibilityError&) {
@@ -65,6 +106,7 @@ void RunCheck(void (*check)(const fs::path&), const fs::path& directory) try {
 void CheckDirectoryIsNotMixed(const fs::path& directory) {
   RunCheck(CheckHasSingleRun, directory);
   RunCheck(CheckHasNoLaterFork, directory);
+  RunCheck(CheckHasNoAbandonedSegment, directory);
 }
 
 void CheckDirectoryIsCompatible(const fs::path& directory) {

@@ -4,9 +4,11 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <set>
 
 #include "monitor/status_document.h"
 #include "protocol/status.h"
+#include "protocol/storage/disk.h"
 
 namespace farpipe {
 namespace {
@@ -84,6 +86,41 @@ std::string FormatLastCommit(const Json& status) {
                      FormatNumber(status, "seconds_since_commit", ", {:.1f} s ago"));
 }
 
+// Whether the reachable workers without a disk error host every stage.
+bool HasWorkingDiskForEveryStage(const Json& status) {
+  std::set<int> stages;
+  for (const Json& worker : status.at("workers")) {
+    if (worker.at("state") == "unreachable" || worker.at("has_disk_error")) continue;
+    for (const Json& stage : worker.at("hosted_stages")) stages.insert(stage.get<int>());
+  }
+  return stages.size() >= status.at("stages").size();
+}
+
+// A worker with a disk error may not have read its log, which may have later commits.
+std::string FormatStoppedStep(const Json& status) {
+  const bool has_commit = !status.at("last_commit").is_null();
+  if (!has_commit && status.at("phase") == kStartingPhase) {
+    return fmt::format("Stopped during the start, before worker {} knew of a commit.\n",
+                       status.value("reporter", ""));
+  }
+  std::string text = fmt::format("Stopped after step {}.\n", GetCommittedStep(status));
+  if (has_commit && HasWorkingDiskForEveryStage(status)) return text;
+  for (const Json& worker : status.at("workers")) {
+    if (!worker.at("has_disk_error")) continue;
+    const std::string name = worker.at("name");
+    const std::string error = worker.at("error");
+    if (error == kSlowOpenError) {
+      return fmt::format("Stopped during the start, before worker {} had read its log.\n", name);
+    }
+    if (!has_commit) {
+      return fmt::format("Stopped before a commit was known. Worker {} has a disk error: {}.\n",
+                         name, error);
+    }
+    text += fmt::format("The log of worker {} may have later commits: {}.\n", name, error);
+  }
+  return text;
+}
+
 }  // namespace
 
 int64_t GetCommittedStep(const StatusDocument& status) {
@@ -102,13 +139,7 @@ std::string FormatAlert(const StatusDocument& alert) {
 }
 
 std::string FormatStopResult(const StatusDocument& status) {
-  const bool is_commit_unknown =
-      status.at("phase") == kStartingPhase && status.at("last_commit").is_null();
-  std::string text =
-      is_commit_unknown
-          ? fmt::format("Stopped during the start, before worker {} knew of a commit.\n",
-                        status.value("reporter", ""))
-          : fmt::format("Stopped after step {}.\n", GetCommittedStep(status));
+  std::string text = FormatStoppedStep(status);
   int absent_count = 0;
   for (const Json& worker : status.at("workers")) {
     if (worker.at("state") != "unreachable") continue;

@@ -165,8 +165,16 @@ SharedPins RetentionFiles::ReadSharedPins() const {
   lines >> pins.count;
   for (int64_t step = 0; lines >> step;) pins.incomplete_steps.emplace(step);
   lines.clear();
-  if (std::string label; lines >> label && label == "surveyed") lines >> pins.surveyed_count;
-  for (int64_t step = 0; lines >> step;) pins.missing_steps.emplace(step);
+  std::string label;
+  if (lines >> label && label == "surveyed") {
+    lines >> pins.surveyed_count;
+    for (int64_t step = 0; lines >> step;) pins.missing_steps.emplace(step);
+    lines.clear();
+    lines >> label;
+  }
+  for (std::string name; label == kCheckedPinsLabel && lines >> name;) {
+    if (const std::optional<Pin> pin = ParsePinName(name)) pins.entries.insert(*pin);
+  }
   return pins;
 }
 
@@ -175,6 +183,8 @@ void RetentionFiles::WriteSharedPins(const SharedPins& pins) {
   for (const Step step : pins.incomplete_steps) text += fmt::format("{}\n", step);
   if (pins.surveyed_count > 0) text += fmt::format("surveyed {}\n", pins.surveyed_count);
   for (const Step step : pins.missing_steps) text += fmt::format("{}\n", step);
+  if (!pins.entries.empty()) text += fmt::format("{}\n", kCheckedPinsLabel);
+  for (const Pin& pin : pins.entries) text += FormatPinName(pin) + "\n";
   WriteText(kSharedPinsName, text);
 }
 

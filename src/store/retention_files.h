@@ -32,6 +32,8 @@ struct SharedPins {
   // run and their disks work.
   std::set<Step> missing_steps;
   size_t surveyed_count = 0;  // The number of entries if there are `missing_steps`, or else 0.
+  // The entries that the steps refer to. Release 0.3.0 and earlier recorded none.
+  PinSet entries;
   bool operator==(const SharedPins&) const = default;
 };
 

@@ -70,8 +70,16 @@ void QueryServer::AnswerStopQueries(const std::string& error,
   if (stop_responders_.empty()) return;
   StatusReport report = callbacks_.get_status(false);
   // By now, the workers that have obeyed are unreachable too.
+  const std::vector<WorkerStatus> current_workers = report.run.workers;
   if (workers_before_stop_) report.run.workers = *workers_before_stop_;
   for (WorkerStatus& worker : report.run.workers) {
+    // A disk may have exceeded runtime.disk_timeout_ms while the stop waited for it.
+    const auto condition = report.run.conditions.find(worker.name);
+    const auto current = std::ranges::find(current_workers, worker.name, &WorkerStatus::name);
+    if (condition != report.run.conditions.end() && condition->second.has_disk_error &&
+        current != current_workers.end() && !current->error.empty()) {
+      worker.error = current->error;
+    }
     if (stopped_peers.contains(worker.name)) {
       worker.state = kStoppedState;
     } else if (neighbors_.contains(worker.name)) {

@@ -4,7 +4,6 @@ import re
 import shutil
 
 from fork_helpers import ALL_SNAPSHOTS, evaluate, list_pins, read_commits, train
-from known_bugs import expect_failure
 from launched_run import ENDLESS_RUN, check_success, run_farpipe, wait_until
 from test_mirroring import machines  # noqa: F401
 
@@ -22,8 +21,7 @@ def test_backup_updated_after_a_rollback_does_not_yield_the_abandoned_line(run):
     expected_digest = evaluate(directory)["digest"]
 
     result = run_farpipe("evaluate", restored_directory)
-    with expect_failure("F106", is_deterministic=False):
-        assert "mixes two runs" in result.stderr or expected_digest in result.stdout, result.stdout
+    assert "mixes two runs" in result.stderr or expected_digest in result.stdout, result.stdout
 
 
 def test_pin_is_not_confirmed_by_the_replication_of_another_pin(run, machines):  # noqa: F811
@@ -47,5 +45,35 @@ def test_pin_is_not_confirmed_by_the_replication_of_another_pin(run, machines): 
     result = run_farpipe("pin", directories["a0"], "--step", step)
 
     listing = list_pins(*directories.values())
-    with expect_failure("M106", is_deterministic=False):
-        assert result.stderr or f"step {step}: stages 0 1, pinned" in listing, result.stdout
+    assert result.stderr or f"step {step}: stages 0 1, pinned" in listing, result.stdout
+
+
+def test_backup_of_an_abandoned_fork_is_refused_without_its_parents(run):
+    run.configure([], {"model.layers_per_stage": [1], "training.steps": 5,
+                       "training.microbatches": 1, "training.validate_every": 1000})
+    directory = run.directory / "train"
+    check_success(train(run))
+    check_success(train(run, fork_step=5, settings={"training.steps": 260}))
+    backup_directory = shutil.copytree(directory, run.directory / "backup")
+    check_success(train(run, fork_step=5, settings={"training.steps": 10}))
+    shutil.copytree(directory, backup_directory, dirs_exist_ok=True)
+    for path in list(backup_directory.glob("**/parents")):
+        shutil.rmtree(path)
+
+    assert "mixes two runs" in run_farpipe("evaluate", backup_directory).stderr
+    assert "mixes two runs" in train(run, "backup", settings={"training.steps": 10}).stderr
+
+
+def test_pin_refuses_a_partly_deleted_step_of_a_stopped_train(run):
+    run.configure([], {"model.layers_per_stage": [1, 1], "training.steps": 4,
+                       "checkpoint.keep_last": 3})
+    directory = run.directory / "train"
+    check_success(train(run))
+    [path] = directory.glob("state/checkpoints/step000000003-stage0-*.checkpoint")
+    path.unlink()
+
+    result = run_farpipe("pin", directory, "--step", 3)
+    assert result.returncode != 0 and "cannot pin step 3" in result.stderr
+    assert "pinned" not in list_pins(directory)
+    assert "step 2: stages 0 1, pinned" in check_success(
+        run_farpipe("pin", directory, "--step", 2)).stdout

@@ -106,12 +106,15 @@ void PinReplicator::SynchronizeDisk(const WorkerRoster& roster) {
   }
   is_busy_ = true;
   needs_reload_ = false;
+  // `farpipe pin` may have added other entries to the disk, so a count does not identify these.
+  SharedPins written_pins = shared_pins;
+  if (is_newly_shared) written_pins.entries = context_.pins.entries();
   disk_.Submit(
       [this, new_pins = has_new_pins ? context_.pins.entries() : PinSet(), is_newly_shared,
-       shared_pins](Store& store) {
+       shared_pins, written_pins](Store& store) {
         RetentionFiles files = store.GetRetentionFiles();
         files.AddPins(new_pins);
-        if (is_newly_shared) files.WriteSharedPins(shared_pins);
+        if (is_newly_shared) files.WriteSharedPins(written_pins);
         return Completion([this, stored = files.ReadPins(), is_newly_shared, shared_pins] {
           is_busy_ = false;
           stored_count_ = stored.size();
