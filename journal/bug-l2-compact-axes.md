@@ -21,7 +21,15 @@
 The three parts were not measured separately, and the share and the reflections' bits were not tuned. The run with 1,024 tokens now has 2.08 at step 8.
 Subspaces, whose projectors are part of the model, still send them whole. Stored runs keep their digests, and a fork can turn the setting on.
 
-With 8,192 tokens per step and Muon, the validation loss at step 25 of 100 was 2.2879 against 2.2702: +0.8%. The runs were stopped there for lack of CPU time.
-The old gap grew with the steps, so this does not establish the gap at step 100. The run with 16,384 tokens was not repeated.
+One run with 8,192 tokens per step, 8 stages, Muon and the defaults, validated on 32 sequences of a newer build of the corpus:
+
+| step of 200 | 50 | 100 | 150 | 200 |
+| --- | --- | --- | --- | --- |
+| Uncompressed bf16 | 2.1956 | 2.1558 | 2.1345 | 2.1283 |
+| 8x | 2.2336 | 2.1926 | 2.1797 | 2.1734 |
+| gap | +1.7% | +1.7% | +2.1% | +2.1% |
+
+The gap at step 100 was +7.7% before. With its validation messages, the run's ratio is 5.35 (L5).
+The runs with AdamW and with 16,384 tokens were not repeated.
 
 **Tests.** `CompactAxesTest` and `CompressionDefaultsTest.AStandardModelKeepsItsBitsInASmallStep`.

@@ -2,7 +2,7 @@
 
 **Found by** an independent model's test.
 
-**How it showed.** A run compressed a boundary after the export's last projector. Its loss rose from 2.84 to 4.89, without a notice.
+**How it showed.** A run compressed a boundary after the export's last projector. Its loss rose from 2.84 to 4.89, and was 3.95 after 1,000 steps. There was no notice.
 
 **Cause.** `CheckSubspacesAreKept` compared only the boundaries up to that projector.
 

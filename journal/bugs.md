@@ -50,14 +50,14 @@ Each fixed or attempted bug has a file `bug-ID-*.md`, which also names the limit
 |F43|fixed|P43|An unreadable TensorBoard file or `commits.jsonl` blocks a fork|
 |F44|fixed|P42|A fork's disk check fails if a checkpoint is deleted meanwhile|
 |F45|fixed|P43|Commands are refused a connection during a switch|
-|F50|open|P44|`--fork-at` waits without limit if a stage has only guest replicas|
+|F50|fixed|P44|`--fork-at` waits without limit if a stage has only guest replicas|
 |F51|fixed|P45|A return to earlier `data.*` options is silently ignored|
 |F52|fixed|P44, P87|A new `--fork-at N --set data.train=B` counts as used, and training continues on the earlier data|
 |F53|fixed|P39, P92|`--fork-at N` and `--step N` take an expired step in `parents/` instead of the abandoned pin of that step|
 |F54|fixed|P44|A worker that missed a rollback to step N blocks a fork of the data at N|
 |F55|fixed|P44|An empty replacement of stage 0 with `--fork-at` waits without limit beside running workers|
 |F56|fixed|B1, P42|`fork` through a worker that waits for its data rolls the cluster back|
-|F57|partly fixed|P116|`launch` with only stale workers silently recomputes commits|
+|F57|fixed|P116|`launch` with only stale workers silently recomputes commits|
 |F58|fixed|P1|With `update_delay`, the second step of a fork to another precision depends on a restart|
 |F60|fixed|B1, P87|A joiner with the cluster's `--fork-at` and an incomplete copy of the data rolls the cluster back|
 |F61|fixed|P21, P41|A stale worker with a guest stage forks alone|
@@ -65,11 +65,19 @@ Each fixed or attempted bug has a file `bug-ID-*.md`, which also names the limit
 |F70|fixed|B1, P42|A `fork` that failed on a directory's `fsync` takes effect at a later restart, and rolls the cluster back|
 |F75|fixed|B1, P42|`fork` through a restarted worker that reaches no peer rolls the cluster back to its stale step|
 |F80|fixed|B1, P87|After a later fork, a joiner with the cluster's old `--fork-at` and incomplete data rolls the cluster back|
-|F81|open|P21, P41|A stale worker without `--stage` that starts 5 s early with `--fork-at` forks alone, which splits the run|
-|F82|open|P44, P87|An empty stage-0 worker ignores a new `--set data.train` if a fork has the same step and settings|
-|F83|open|P41, P48|After an identical fork is repeated, a fork at the abandoned pin replays, and stalls without the earlier data|
+|F81|fixed|P21, P41|A stale worker without `--stage` that starts 5 s early with `--fork-at` forks alone, which splits the run|
+|F82|partly fixed|P44, P87|An empty stage-0 worker ignores a new `--set data.train` if a fork has the same step and settings|
+|F83|fixed|P41, P48|After an identical fork is repeated, a fork at the abandoned pin replays, and stalls without the earlier data|
 |F86|fixed|B1, P44|Dropping one of two `--set data.*` options beside a leftover `--fork-at` rolls back|
-|F87|open|P39|`pin` refuses a stored snapshot if all its holders take 3 s per `fsync`|
+|F87|fixed|P39|`pin` refuses a stored snapshot if all its holders take 3 s per `fsync`|
+|F96|fixed|B1, P43|Moving one worker's token files repeats an earlier fork|
+|F97|partly fixed|P15, B1|A backup of an earlier fork that is copied over its directory mixes two runs|
+|F98|fixed|P44, P48|A new `--fork-at` at the step of an earlier live fork is ignored|
+|F106|partly fixed|P48, P92|A backup that is updated across a rollback yields the abandoned line|
+|F109|fixed|P21, P41|A stale worker with a new address forks alone|
+|F110|fixed|P21, P44|An empty worker that met a stale worker never counts in the fork's survey|
+|F111|fixed|P74, P40|After a fork with a hung disk, the fork's events go to the parent's log|
+|F112|fixed|P44, P18|The advice of a waiting fork drops the configuration file's settings|
 |M1|fixed|P13|Workers exit 0 with the final step in one site if the other's disks are full. Releasing the first site loses the model|
 |M2|fixed|P13, P111|Without any fault, a small site's worker stores 8 stages instead of 3 and fills its disk, and M1 follows|
 |M3|fixed|P13|A site that was away at the end exits 0 without the final step, after the manual's own recovery|
@@ -122,9 +130,14 @@ Each fixed or attempted bug has a file `bug-ID-*.md`, which also names the limit
 |M52|fixed|P14|A damaged abandoned pin prevents the end of the run|
 |M53|fixed|P13, P94|A damaged tokenizer is replicated, and counts as a mirror|
 |M60|fixed|P38|A read error on `retention` during a change of `[checkpoint]` deletes the newest snapshot without a pin|
-|M70|open|P13, P39|Restarted workers of a finished run exit 0 before new pins are mirrored, if that takes over 5 s|
-|M71|open|P39|`pin` gives no warning if the only other disk is read-only|
-|M85|open|P38, P13|A returning worker with a damaged `retention` file pins steps that other stages have deleted, which raises `pin_lost`|
+|M70|fixed|P13, P39|Restarted workers of a finished run exit 0 before new pins are mirrored, if that takes over 5 s|
+|M71|fixed|P39|`pin` gives no warning if the only other disk is read-only|
+|M85|fixed|P38, P13|A returning worker with a damaged `retention` file pins steps that other stages have deleted, which raises `pin_lost`|
+|M90|fixed|P13, P7|A state that is damaged in memory counts as a verified mirror|
+|M96|fixed|P12, P116|`launch` calls a run finished whose final step is damaged|
+|M97|fixed|P74|`verify` reports a false violation on a run in progress|
+|M98|fixed|P39|A pin in `parents/N` is confirmed, and lost with `parents/`|
+|M106|fixed|P39|The replication of one pin confirms another|
 |A1|fixed|B4|A read error on one worker's token file makes every worker exit 1. Known: so do two unrelated transient errors of one microbatch|
 |A2|fixed|B4|One worker's hung token read, or hung compute thread, stalls the run without limit|
 |A3|fixed|B4, P27|A stage whose only replica is a guest is lost at a restart or a fork, and the run stalls for good|
@@ -154,14 +167,18 @@ Each fixed or attempted bug has a file `bug-ID-*.md`, which also names the limit
 |A27|fixed|D9|Clients that send CONNECT exhaust the descriptors of `launch`'s proxy|
 |A28|fixed|P118|An injected fault's end also ends an overlapping one|
 |A29|fixed|B8|A late move of a microbatch stalls a step for 2 s|
-|A30|partly fixed|B4|A new worker waits for commit records on a hung disk|
+|A30|fixed|B4|A new worker waits for commit records on a hung disk|
 |A50|fixed|P26|Workers that retry their data start a new run on partly copied files|
 |A51|fixed|B4|After a fork, the run waits 10 minutes for a worker whose jobs are known to hang|
 |A60|fixed|B4|Closing the controlling terminal ends the process with `SIGHUP`|
-|A70|open|B4, P112|A fork freezes a worker whose disk hangs|
-|A71|open|B4, P12|With 1 s per checkpoint read, a restarted fork alternates with its replay and commits nothing|
+|A70|partly fixed|B4, P112|A fork freezes a worker whose disk hangs|
+|A71|fixed|B4, P12|With 1 s per checkpoint read, a restarted fork alternates with its replay and commits nothing|
 |A72|fixed|B8|A machine whose network has recovered regains its roles a second later for each peer whose probe had timed out|
-|A73|open|B8|After two quick losses, a stage's only replica can be replaced by two new ones, which costs a transfer|
+|A73|fixed|B8|After two quick losses, a stage's only replica can be replaced by two new ones, which costs a transfer|
+|A90|fixed|B4, P18|A state that is damaged in memory stalls its only replica's stage, with a wrong cause|
+|A91|fixed|P30, P1|A replica whose replay contradicts the commit log goes on to commit alone|
+|A100|fixed|B4|An empty replacement is refused the `[checkpoint]` settings that the run uses|
+|A113|fixed|P92|`evaluate` and `export` fail on a cluster whose steps are faster than a query|
 |S1|fixed|P66|After a restart, a run that cannot commit never becomes overdue, so the manual's paging rule never fires. A worker that waits for its data reports health|
 |S2|fixed|P67, P68|A restart or a fork forgets the workers that are down: with a dead site, `farpipe_healthy` is 1. A dead worker also vanishes if a live one has the same private address|
 |S3|fixed|P65|Known: an emptied worker reports old commits in the phase `training`, and a standby shows as `catching_up`. `fork` lists running workers as absent|
@@ -174,8 +191,12 @@ Each fixed or attempted bug has a file `bug-ID-*.md`, which also names the limit
 |S10|fixed|P65|`status DIR` with a wrong secret reports a live run as `not_running`|
 |S11|fixed|P119|`plan` proposes a placement that it predicts to be slower than its input|
 |S12|fixed|P119|`plan` needs token files with `mask_documents`|
-|S13|open|P67, P68|`status` of a launch omits workers that never joined the side that answers|
-|S70|open|P52, P65|During a slow start, `stop` prints "Stopped after step 0"|
+|S13|fixed|P67, P68|`status` of a launch omits workers that never joined the side that answers|
+|S70|fixed|P52, P65|During a slow start, `stop` prints "Stopped after step 0"|
+|S93|fixed|P120, P97|`plan` moves the boundaries of a subspace export, and estimates a small gap|
+|S99|fixed|P117|`summary.json` stays stale if an invocation only recovers commits|
+|S103|fixed|P74|`verify` reports the store of an earlier fork as another run|
+|S106|partly fixed|P52, P65|`stop` through a new worker names step 0 if the start outlasts the disk timeout|
 |T1|fixed|P90, P91|A run from a subspace model's export discards the trained projectors if its batch or ratio differs: loss 1.81 became 2.17 to 5.10|
 |T2|fixed|P82, P103|`mask_documents` cuts a rendered chat at every turn: SmolLM2-Instruct has loss 3.30 instead of 0.77|
 |T3|fixed|P78|One Parquet file makes `prepare` drop every `_` path of the input tree: 400 of 500 documents|
@@ -219,10 +240,17 @@ Each fixed or attempted bug has a file `bug-ID-*.md`, which also names the limit
 |T57|fixed|D2|Undoing a fork to AdamW leaves Muon in bf16|
 |T58|fixed|P21|A new stage-0 worker cannot join an upgraded run whose data a new run would refuse|
 |T75|fixed|P93|`generate` drops byte-fallback tokens that are marked special|
-|T76|open|P94, P80|After `prepare --overwrite` with a lone `tokenizer.json`, an export has the previous tokenizer's chat template|
-|T77|open|P94|Added tokens that only `tokenizer_config.json` lists have other IDs in training than in the export|
-|T78|open|P93|After a chat checkpoint trains on plain text, `generate` and the export encode chat prompts differently|
+|T76|fixed|P94, P80|After `prepare --overwrite` with a lone `tokenizer.json`, an export has the previous tokenizer's chat template|
+|T77|partly fixed|P94|Added tokens that only `tokenizer_config.json` lists have other IDs in training than in the export|
+|T78|fixed|P93|After a chat checkpoint trains on plain text, `generate` and the export encode chat prompts differently|
 |T79|fixed|P45|Undoing a fork to AdamW discards an explicit bf16|
+|T93|fixed|P90, P91|A run from a subspace export gets an untrained projector|
+|T94|fixed|P92|`evaluate` uses the validation data of a stale directory|
+|T95|fixed|P80|A wildcard directory skips a partly installed corpus|
+|T99|fixed|P90|`adapter_model.bin` beside the initial weights is ignored|
+|T103|fixed|P94|A fork trains an added token that the export and `generate` lack|
+|T104|fixed|P94|An unused special token without an embedding prevents training and prompts|
+|T105|fixed|P94|SentencePiece data lacks an added token that only the settings list|
 |H1|fixed|P6, P8|A stage whose replicas share a machine is never audited by another, and the solver makes such stages. Wrong steps commit|
 |H2|fixed|P8, P28|Two workers of one faulty machine outvote a healthy machine once either side is unreachable|
 |H3|fixed|P28|With a commit interval, an excluded worker's uncommitted steps are not repeated, and commit later|
@@ -238,14 +266,20 @@ Each fixed or attempted bug has a file `bug-ID-*.md`, which also names the limit
 |H13|fixed|P33|A slow, always-wrong joiner is never excluded, and halts the run again and again. Known: every exclusion halts it for 11 s|
 |H14|partly fixed|P74|Known: `verify` exits 1 on a correct run in which a faulty worker logged an unused result|
 |H15|fixed|P30|Each repetition of a dispute discards the third machine's state transfer, so one faulty worker ends a run with large states|
+|H90|fixed|B4, P32|A non-finite update on one of two replicas ends the run|
+|H91|fixed|P1|Wrong commits of two workers on one machine are not named|
+|H92|fixed|P1|Replacing an excluded worker hides its wrong commits|
+|H100|partly fixed|P1|The advice to roll back names too late a step if the faulty machine's leader was lost|
+|H101|fixed|B4, P32|One machine's NaN in a projector update stalls the run, and then ends it|
 |L1|fixed|B5|The defaults (Muon, subspace) lose 3.0 to 5.0% at widths 64 and 128 with a 4x feed-forward layer and a small vocabulary, without a notice|
 |L2|partly fixed|B5|Known: a standard model with few tokens per step. SmolLM2 loses 3.0% with 16,384 and 8% with 8,192|
 |L3|partly fixed|B5|Known: a standard model from scratch at width 128 loses 3.3 to 5.2%, in part without a notice|
 |L4|open|B5|Known: AdamW on `fenmark` loses 5.5% in 400 steps|
 |L5|partly fixed|P98|A standard model's validation messages are plain bf16 and are not counted: 8.23 reported, 5.35 on the link|
 |L6|fixed|P97|Unmeasured settings give no notice: `backward_bits = 0.25` loses 45%. Known: neither does the 1.3B job|
-|L7|fixed|P47, D4|With the scalar quantizer, a fork that doubles the ratio halves the rank, and the loss rises by 39%|
+|L7|partly fixed|P47, D4|With the scalar quantizer, a fork that doubles the ratio halves the rank, and the loss rises by 39%|
 |L8|fixed|P101|Below 1 bit, the gradient's noise grows at every boundary until the sum overflows, and the error blames the learning rate|
+|L99|partly fixed|P47|A fork that sets `compression.bits`, or has far fewer tokens per step, changes the rank without a notice|
 
 ## Promises that conflict
 

@@ -132,3 +132,8 @@ add noise. `test_pytorch_reference.py` is the test of the requirement that gradi
 | `test_adamw_trains_a_plain_llama_at_the_default_ratio`, `test_changing_the_ratio_keeps_the_loss_within_one_percent` (L5) | The reported ratio, which omitted validation, has a lower bound | The same quantity is computed from the summary's bytes. The ratio with validation is an expected failure in another test | A model's review: accepted, as strict |
 | `SafetyChecker`, `ListComponents` | One worker is faulty | `IsFaulty` covers all workers of the faulty machine, by a prefix of their names | A model's review: as strict while no healthy worker has that prefix |
 | `test_ratios_follow_the_loss_budget`, and `run_trainer` in `test_availability.py` | `plan` (83 CPU seconds before the last fixes, 91 after) and a `train` of 4,000 steps counted as hung after 180 s, which failed on loaded cores | After 720 s. Neither command runs with a fault, and the assertions and the cluster's timeouts are unchanged | A model's review: accepted. It also applies to the reference trainer of the test with the most validation microbatches |
+| Barriers in `test_availability.py`, `test_forks.py` and `test_status_page.py` (S13) | `status` lists N workers | It lists N workers, all reachable, since it now also lists those that have not joined | A model's review: as strict |
+| `test_stop_ends_both_sides_of_a_partition`, its wait for the partition | The output directory's `status` names the cut. It timed out once, because that answer comes from the side that is ahead | A worker of the majority names it. The faults and assertions are the same | A model's review: as strict for `stop` |
+| `test_export_from_running_workers_equals_export_from_their_disks` (A21) | `keep_snapshots = 10000`, which is now refused | 1,000, with the same assertions | A model's review: as strict |
+| The finder's test of A90, an expected failure | Step 20 commits without a new worker | The faulty worker exits, and a new one commits the digests of `train` | A model's review: stricter in safety, **looser in progress**. The first version still fails, as it would after the death of an only replica |
+| The finder's test of A91, an expected failure | With guests off, the run continues with the digests of `train` | The same digests. Two replicas are added once the audit has begun or wrong steps have committed | A model's review: the same in safety, **looser in progress**. The first version stops at the sixth disagreement (P31). With guests, the run continues by itself |
