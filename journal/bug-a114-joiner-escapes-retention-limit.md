@@ -9,6 +9,7 @@ as its peer. Before the fix of A100, such a worker was refused.
 **Cause.** `LoadStartupState` (src/worker/startup_state.cc) only makes such a worker wait for a run. Nothing compares its settings with those of its
 peers, so the limit of A21 holds for no joiner.
 
-**Fix.** None.
+**Fix.** None. A worker does not know its peers' `[checkpoint]` settings, so it either refuses every such joiner (A100) or none. Refusing a run's
+replacements is worse, and release 0.3.0 had no limit either.
 
-**Test.** `test_empty_worker_is_refused_more_snapshots_than_its_peers_retain`.
+**Test.** `test_empty_worker_is_refused_more_snapshots_than_its_peers_retain`, which is expected to fail.

@@ -9,6 +9,6 @@ changes the learning rate instead of the data, they roll back, as release 0.3.0 
 **Cause.** `HasMovedData` (src/fork/run_selection.cc), the fix of F96, removes the data options from both sides, so a command with no data option equals
 the recorded one. `ReadData` gives such a command the current data, which is that of the first fork. The options then count as used.
 
-**Fix.** None.
+**Fix.** Only a command that names data can have moved it.
 
 **Test.** `test_rollback_to_the_step_of_an_earlier_fork_is_not_ignored`.

@@ -8,6 +8,6 @@
 **Cause.** The loop of `DescribeReplacedLiveFork` (src/fork/run_selection.cc) selects runs by `MatchesForkArguments`, which ignores the data. The newest fork
 has the same step, so `index + 1 == history.size()` accepts the command although `has_current_values` is false.
 
-**Fix.** None.
+**Fix.** The newest fork accepts the command only if it has the command's data too. Otherwise the command is refused, as in F98.
 
 **Test.** `test_options_of_a_replaced_live_fork_are_not_ignored`.

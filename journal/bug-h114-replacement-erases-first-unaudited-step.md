@@ -9,6 +9,7 @@ has another name, `status` names step 1. No other worker had restarted.
 **Cause.** `InvalidationLog::RecordExcludedWorker` (src/protocol/commit/invalidation_log.cc) reads `first_unaudited_step` from the membership records at
 the time of the exclusion. Records are kept by name, so that of the replacement has overwritten the only one with step 1.
 
-**Fix.** None.
+**Fix.** Each worker takes over the earliest such step of the workers on its machine, and stores it. The step is lost only if no other worker ran
+there at the same time as the leader, and the leader's record is gone at the exclusion.
 
 **Test.** `test_advice_survives_the_replacement_of_the_first_leader`.

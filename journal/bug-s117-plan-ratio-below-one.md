@@ -6,6 +6,6 @@
 
 **Cause.** `ProposeRatios` also times ratio 1, which now keeps the trained rank. Near the full rank, the overheads make the achieved ratio less than 1. `GetExplicitSettings` passes it on as a setting, which is refused. `--predict-only` of release 0.3.0 fails likewise for an explicit full rank with bf16.
 
-**Fix.** None.
+**Fix.** The setting is at least 1.
 
 **Test.** `test_max_ratio_accepts_the_ratio_of_the_export`.

@@ -6,6 +6,6 @@
 
 **Cause.** `ProposeRatios` returns ratio 1, which now keeps the trained ranks, and `EstimateLossGapPercent` has no estimate for that layout. `ProposeWithinLossGap` rejects it for that reason, and then returns the same layout as its fallback.
 
-**Fix.** None.
+**Fix.** If the lowered ratios have no estimate, and the uniform ratio is within the limit, `plan` proposes that ratio.
 
 **Test.** `test_proposal_on_a_fast_link_meets_max_loss_gap`.

@@ -78,6 +78,8 @@ Each fixed or attempted bug has a file `bug-ID-*.md`, which also names the limit
 |F110|fixed|P21, P44|An empty worker that met a stale worker never counts in the fork's survey|
 |F111|fixed|P74, P40|After a fork with a hung disk, the fork's events go to the parent's log|
 |F112|fixed|P44, P18|The advice of a waiting fork drops the configuration file's settings|
+|F114|fixed|P44, P48|A rollback to the step of an earlier data fork is ignored|
+|F115|fixed|P44, P46|Options that name the data of a replaced live fork are ignored|
 |M1|fixed|P13|Workers exit 0 with the final step in one site if the other's disks are full. Releasing the first site loses the model|
 |M2|fixed|P13, P111|Without any fault, a small site's worker stores 8 stages instead of 3 and fills its disk, and M1 follows|
 |M3|fixed|P13|A site that was away at the end exits 0 without the final step, after the manual's own recovery|
@@ -179,6 +181,7 @@ Each fixed or attempted bug has a file `bug-ID-*.md`, which also names the limit
 |A91|fixed|P30, P1|A replica whose replay contradicts the commit log goes on to commit alone|
 |A100|fixed|B4|An empty replacement is refused the `[checkpoint]` settings that the run uses|
 |A113|fixed|P92|`evaluate` and `export` fail on a cluster whose steps are faster than a query|
+|A114|open|B4, P103|An empty worker joins with more retained checkpoints than the limit, and slows the run|
 |S1|fixed|P66|After a restart, a run that cannot commit never becomes overdue, so the manual's paging rule never fires. A worker that waits for its data reports health|
 |S2|fixed|P67, P68|A restart or a fork forgets the workers that are down: with a dead site, `farpipe_healthy` is 1. A dead worker also vanishes if a live one has the same private address|
 |S3|fixed|P65|Known: an emptied worker reports old commits in the phase `training`, and a standby shows as `catching_up`. `fork` lists running workers as absent|
@@ -197,6 +200,8 @@ Each fixed or attempted bug has a file `bug-ID-*.md`, which also names the limit
 |S99|fixed|P117|`summary.json` stays stale if an invocation only recovers commits|
 |S103|fixed|P74|`verify` reports the store of an earlier fork as another run|
 |S106|partly fixed|P52, P65|`stop` through a new worker names step 0 if the start outlasts the disk timeout|
+|S117|fixed|P120|`plan --max-ratio` fails for a subspace export of ratio 2|
+|S118|fixed|P120|`plan --max-loss-gap` proposes settings without an estimate|
 |T1|fixed|P90, P91|A run from a subspace model's export discards the trained projectors if its batch or ratio differs: loss 1.81 became 2.17 to 5.10|
 |T2|fixed|P82, P103|`mask_documents` cuts a rendered chat at every turn: SmolLM2-Instruct has loss 3.30 instead of 0.77|
 |T3|fixed|P78|One Parquet file makes `prepare` drop every `_` path of the input tree: 400 of 500 documents|
@@ -269,8 +274,9 @@ Each fixed or attempted bug has a file `bug-ID-*.md`, which also names the limit
 |H90|fixed|B4, P32|A non-finite update on one of two replicas ends the run|
 |H91|fixed|P1|Wrong commits of two workers on one machine are not named|
 |H92|fixed|P1|Replacing an excluded worker hides its wrong commits|
-|H100|partly fixed|P1|The advice to roll back names too late a step if the faulty machine's leader was lost|
+|H100|fixed|P1|The advice to roll back names too late a step if the faulty machine's leader was lost|
 |H101|fixed|B4, P32|One machine's NaN in a projector update stalls the run, and then ends it|
+|H114|partly fixed|P1|The advice to roll back names too late a step if the faulty machine's first leader was replaced|
 |L1|fixed|B5|The defaults (Muon, subspace) lose 3.0 to 5.0% at widths 64 and 128 with a 4x feed-forward layer and a small vocabulary, without a notice|
 |L2|partly fixed|B5|Known: a standard model with few tokens per step. SmolLM2 loses 3.0% with 16,384 and 8% with 8,192|
 |L3|partly fixed|B5|Known: a standard model from scratch at width 128 loses 3.3 to 5.2%, in part without a notice|

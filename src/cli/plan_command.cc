@@ -35,14 +35,18 @@ Config ProposeWithinLossGap(const Config& config, double max_percent, StageCostM
   for (const double ratio : {64, 32, 8}) {
     Config uniform = config;
     SetUniformRatio(uniform, ratio);
+    std::optional<double> uniform_percent;
     try {
-      if (!EstimateLossGapPercent(uniform.definition)) continue;
+      uniform_percent = EstimateLossGapPercent(uniform.definition);
     } catch (const Error&) {
       continue;  // A step has too few tokens for this ratio.
     }
+    if (!uniform_percent) continue;
     Config proposal = ProposeWithRatios(config, ratio, cost_model);
     const std::optional<double> percent = EstimateLossGapPercent(proposal.definition);
     if (percent && *percent <= max_percent) return proposal;
+    // With trained ranks, the lower ratios have no estimate.
+    if (!percent && *uniform_percent <= max_percent) return ProposePlacement(uniform, cost_model);
   }
   return ProposeWithRatios(config, 1, cost_model);
 }

@@ -82,6 +82,10 @@ Config CompleteForStoredRun(Config config, const RunHistory& history) {
   return CompleteConfig(std::move(config), &stored);
 }
 
+bool NamesData(const Config& config) {
+  return std::ranges::any_of(config.overridden_settings, IsDataSetting);
+}
+
 // What a command asks for. Members that are empty match every run.
 struct RunRequest {
   const Config& config;
@@ -156,7 +160,8 @@ bool HasRecordedSettings(const RunRequest& request, const RunHistory& history) {
 
 // Whether the command differs from a recorded one only by other paths to the same data.
 bool HasMovedData(RunRequest request, const RunHistory& history) {
-  if (!request.selects_data || !HasRecordedSettings(request, history)) return false;
+  if (!request.selects_data || !NamesData(request.config) || !HasRecordedSettings(request, history))
+    return false;
   if (!request.data_digest) request.ReadData(history);
   return std::ranges::any_of(history, [&](const RunRecord& run) {
     return request.data_digest &&
@@ -171,17 +176,17 @@ bool HasMovedData(RunRequest request, const RunHistory& history) {
 std::optional<std::string> DescribeReplacedLiveFork(const RunRequest& request,
                                                     const RunHistory& history) {
   if (!request.fork_step || HasRecordedArguments(request, history)) return std::nullopt;
-  const bool names_data = std::ranges::any_of(request.config.overridden_settings, IsDataSetting);
   const bool has_current_values =
       HasSettings(history.back().definition, ListOverriddenSettings(request.config)) &&
-      (!names_data || !request.data_digest ||
+      (!NamesData(request.config) || !request.data_digest ||
        AcceptsSettings(history.back(), {FormatDataLine(*request.data_digest)}));
   for (size_t index = history.size() - ListRunsSinceLastStart(history).size();
        index < history.size(); ++index) {
     const RunRecord& run = history[index];
     if (!MatchesForkArguments(run, request.config, *request.fork_step)) continue;
-    if (!run.is_live || index + 1 == history.size() ||
-        (has_current_values && IsInLine(history, static_cast<int>(index), run.fork_step + 1))) {
+    if (!run.is_live ||
+        (has_current_values && (index + 1 == history.size() ||
+                                IsInLine(history, static_cast<int>(index), run.fork_step + 1)))) {
       return std::nullopt;
     }
   }
@@ -197,8 +202,7 @@ std::optional<std::string> DescribeReplacedLiveFork(const RunRequest& request,
 // directory's last start never count. Nor does data that cannot be opened.
 bool RequestsOtherData(RunRequest request, const RunHistory& history,
                        std::span<const RunRecord> runs) {
-  if (!request.selects_data ||
-      std::ranges::none_of(request.config.overridden_settings, IsDataSetting)) {
+  if (!request.selects_data || !NamesData(request.config)) {
     return false;
   }
   const std::vector<std::string> lines = ListDataSettings(request.config);
@@ -260,8 +264,7 @@ bool MayRequestOtherData(RunRequest request, const RunHistory& history) {
   if (!request.fork_step || request.data_digest || HasRecordedArguments(request, history)) {
     return false;
   }
-  const bool names_data = std::ranges::any_of(request.config.overridden_settings, IsDataSetting);
-  if (!names_data && ReadForkArguments(request.directory).empty()) return false;
+  if (!NamesData(request.config) && ReadForkArguments(request.directory).empty()) return false;
   return !request.ReadData(history) || !request.MatchesAny(ListRunsSinceLastStart(history));
 }
 

@@ -13,7 +13,8 @@ constexpr int kMeasuredMicrobatchCount = 4;
 // Derived settings would depend on the number of microbatches, which the measured step changes.
 BoundarySettings GetExplicitSettings(const BoundaryLayout& boundary) {
   if (!boundary.IsCompressed()) return {.ratio = 1};
-  return {.ratio = boundary.forward.ratio,
+  // Near the full rank, the overheads make the achieved ratio less than any valid setting.
+  return {.ratio = std::max(boundary.forward.ratio, 1.0),
           .quantizer = boundary.forward.quantizer,
           .rank = boundary.rank,
           .bits = boundary.forward.bits,

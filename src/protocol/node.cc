@@ -45,6 +45,7 @@ struct Node::Implementation {
   void DispatchFrames();
   void DispatchLoopbackPackets();
   void MergeOwnExclusions();
+  void AdoptUnauditedStep();
   void ApplyExclusions();
   void MarkAllChanged();
   void Reconcile();
@@ -324,6 +325,17 @@ void Node::Implementation::MergeOwnExclusions() {
   if (disk.IsOpen() && !may_have_computed) invalidations.ReadmitWorker(context.GetName());
 }
 
+// Every worker of a machine stores its first unaudited step, which then outlasts the leader.
+void Node::Implementation::AdoptUnauditedStep() {
+  const WorkerInfo* self = membership.FindRecord(context.GetName());
+  if (self == nullptr || self->machine_id == kUnsharedMachine) return;
+  std::optional<RunStep>& first = context.first_unaudited_step;
+  for (const WorkerInfo* worker : membership.ListReachable()) {
+    const std::optional<RunStep>& step = worker->first_unaudited_step;
+    if (step && AreOnOneMachine(*worker, *self) && (!first || *step < *first)) first = step;
+  }
+}
+
 void Node::Implementation::ApplyExclusions() {
   const std::set<WorkerName> excluded = invalidations.ListExcluded();
   for (const WorkerName& name : excluded) {
@@ -355,6 +367,7 @@ Time Node::Implementation::RunRound() {
   termination.ObserveMembers();
   if (std::exchange(membership_version, membership.GetVersion()) != membership.GetVersion()) {
     MarkAllChanged();
+    AdoptUnauditedStep();
   }
   if (std::exchange(agreed_step, ledger.GetAgreedStep()) != ledger.GetAgreedStep()) {
     MarkAllChanged();

@@ -46,11 +46,7 @@ def test_rollback_to_the_step_of_an_earlier_fork_is_not_ignored(run, changes_dat
     group.wait_for_step("a", 25, run_count=3)
     stop_workers(group)
     is_ignored = is_fork_ignored(run, group, ["--fork-at", 10])
-    if not changes_data:
-        assert not is_ignored
-        return
-    with expect_failure("F114", is_deterministic=False):
-        assert not is_ignored
+    assert not is_ignored
 
 
 @pytest.mark.parametrize("changes_data", [False, True])
@@ -66,11 +62,7 @@ def test_options_of_a_replaced_live_fork_are_not_ignored(run, changes_data):
         group.wait_for_step("a", 20, run_count)
     stop_workers(group)
     is_ignored = is_fork_ignored(run, group, options[0])
-    if not changes_data:
-        assert not is_ignored
-        return
-    with expect_failure("F115", is_deterministic=False):
-        assert not is_ignored
+    assert not is_ignored
 
 
 @pytest.mark.parametrize("replacement_name", ["s1c", "s1a"])
@@ -97,11 +89,7 @@ def test_advice_survives_the_replacement_of_the_first_leader(
     wait_for_commits(10)
     description = cluster.read_status("s0a")["unaudited_exclusions"]["s1b"]
     advised_step = int(re.search(r"from step (\d+) on", description)[1])
-    if replacement_name != "s1a":
-        assert advised_step == 1
-        return
-    with expect_failure("H114", is_deterministic=False):
-        assert advised_step == 1
+    assert advised_step == 1
 
 
 def test_empty_worker_is_refused_more_snapshots_than_its_peers_retain(run):

@@ -2,7 +2,6 @@
 
 import json
 
-from known_bugs import expect_failure
 from launched_run import check_success, create_worker, run_farpipe
 from trained_run import export_model, prepare_corpus, train_model
 
@@ -34,13 +33,11 @@ def test_max_ratio_accepts_the_ratio_of_the_export(tmp_path):
     configure_tuning(tmp_path, hidden_size=64, ratio=2, mbit_per_second=8)
     check_success(run_plan(tmp_path))
     result = run_plan(tmp_path, "--max-ratio", 2)
-    with expect_failure("S117", is_deterministic=False):
-        assert result.returncode == 0, result.stderr
+    assert result.returncode == 0, result.stderr
 
 
 def test_proposal_on_a_fast_link_meets_max_loss_gap(tmp_path):
     configure_tuning(tmp_path, hidden_size=128, ratio=8, mbit_per_second=10000)
     assert read_loss_gap(run_plan(tmp_path, "--predict-only")) <= 3
     percent = read_loss_gap(run_plan(tmp_path, "--max-loss-gap", 3))
-    with expect_failure("S118", is_deterministic=False):
-        assert percent is not None and percent <= 3
+    assert percent is not None and percent <= 3
