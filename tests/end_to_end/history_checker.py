@@ -533,6 +533,16 @@ class Checker:
             default=0,
         )
 
+    def names_pin(self, request, run_index):
+        """Whether --step names a step that was pinned no later than in run `run_index`."""
+        return bool(request["step"]) and any(
+            pin.get("step") == request["step"]
+            and not pin["removes"]
+            and pin["start"] < request["end"]
+            and self.get_required_run(pin, pin["targets"]) <= run_index
+            for pin in self.list_requests("pin")
+        )
+
     def check_models(self):
         for request in self.list_requests("export", "evaluate", "generate"):
             command, reply = request["command"], request.get("reply")
@@ -557,9 +567,7 @@ class Checker:
                     request,
                     f"{description} equals no reference: {reply or request['stdout']}",
                 )
-            elif max(matches) < required_index:
-                if request["step"] and "pinned one from before a rollback" in request["stderr"]:
-                    continue
+            elif max(matches) < required_index and not self.names_pin(request, max(matches)):
                 self.add_violation(
                     "P92 abandoned_model",
                     request,

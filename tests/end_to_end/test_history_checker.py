@@ -159,3 +159,12 @@ def test_exit_status_is_1_after_a_violation(events, tmp_path):
         record_path.write_text("".join(json.dumps(event) + "\n" for event in events))
         assert report_violations(record_path) == expected_status
         change_checkpoint_digest(Checker(events))
+
+
+def test_rejects_an_abandoned_step_that_nobody_pinned(events):
+    checker = Checker(events)
+    reply = {"step": 259, "digest": checker.get_commit(1, 259)["digest"], "hashes": {}}
+    checker.references[1]["results"]["export 259"] = reply
+    checker.list_requests("export")[-1].update(
+        step=259, reply=reply, stderr="note: step 259 is the pinned one from before a rollback")
+    assert "P92 abandoned_model" in [check for check, _ in checker.find_violations()]
