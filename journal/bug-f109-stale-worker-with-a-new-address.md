@@ -6,6 +6,8 @@
 
 **Cause.** `ReadMembership` calls `NodeMetadata::ParseContents`, which drops the roster if `directory_id` differs, and keeps the guest stages. That ID covers the advertised address. `ListRequiredWorkers` takes an empty roster for a run of one worker.
 
-**Fix.** None.
+**Fix.** The survey reads the stored roster whatever its `directory_id`. A moved or copied directory therefore waits for the same workers as the original, and `farpipe fork` ends that wait.
+
+Still open: a node that runs at the new address, without a new `--fork-at`, replaces the stored roster with the workers that it meets.
 
 **Test.** `test_stale_worker_with_a_new_address_does_not_fork_alone`.

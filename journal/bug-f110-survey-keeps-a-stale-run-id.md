@@ -6,6 +6,8 @@
 
 **Cause.** `ForkSurvey::MergeSurvey` gives the empty worker's survey the first run ID that it meets, for good. The others ignore a survey of another run, and a waiting worker calls `AnswerForkSurvey` only once.
 
-**Fix.** None.
+**Fix.** A worker without a run restarts its survey from its own answer when a peer with a longer history sends the survey of another run. The length only grows, so a stale peer cannot switch it back.
+
+Still open: an empty worker that reaches the current run only through other empty workers keeps the first run ID.
 
 **Test.** `test_empty_worker_that_met_a_stale_worker_counts_in_the_survey`.

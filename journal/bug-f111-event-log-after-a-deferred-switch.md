@@ -6,6 +6,6 @@
 
 **Cause.** With `has_hung_disk` (the fix of A70), the store switches the directory after `NodeRunner`'s `EventLogWriter` has opened the parent's file. The switch moves the open file.
 
-**Fix.** None.
+**Fix.** `EventLogWriter` keeps events in its bounded queue until the directory has recorded the fork. This also covers a switch that failed at the start, and that the store repeats. A process that exits before the switch drops its events.
 
 **Test.** `test_fork_with_a_hung_disk_starts_a_new_event_log`.

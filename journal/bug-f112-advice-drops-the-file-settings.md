@@ -6,6 +6,6 @@
 
 **Cause.** The message in `CreateStartupFork`, and steering.md, omit the `CONFIG` argument of `farpipe fork`.
 
-**Fix.** None.
+**Fix.** The message and steering.md name the configuration file.
 
 **Test.** `test_advice_of_a_waiting_fork_keeps_the_settings_of_the_file`.

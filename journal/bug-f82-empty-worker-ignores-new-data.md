@@ -10,4 +10,4 @@
 
 Still open: if the peer is running, or its options name other paths, new data and a faulty copy look the same, and the worker resumes the earlier fork. Refusing was rejected, because it would also end joiners whose copy is still in progress.
 
-**Test.** `test_empty_replacement_does_not_ignore_new_data_options`, `test_stale_worker_does_not_ignore_new_data_options`.
+**Test.** `test_empty_replacement_does_not_ignore_new_data_options`, `test_stale_worker_does_not_ignore_new_data_options`. The open case with a running peer is an expected failure in `test_empty_worker_does_not_ignore_new_data_options_if_its_peer_is_running`.

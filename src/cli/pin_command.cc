@@ -62,8 +62,8 @@ bool IsTrainDirectory(const Path& directory) {
 }
 
 // No worker reads a pin in the store of an earlier run, and that store may be removed.
-void CheckIsNotEarlierStore(const Path& directory) {
-  const Path path = canonical(directory);
+// `path` is an absolute name of `directory`, without a trailing separator.
+void CheckIsNotEarlierStore(const Path& directory, const Path& path) {
   const Path owner = path.parent_path().parent_path();
   const bool is_earlier_store = std::ranges::any_of(
       std::array{GetParentDirectory, GetPinnedDirectory, GetSwitchDirectory},
@@ -86,7 +86,12 @@ std::vector<Path> FindStateDirectories(const PinOptions& options) {
       throw Error("{} is neither the output directory of a run nor a worker's state directory",
                   directory.string());
     }
-    if (options.removes || !options.steps.empty()) CheckIsNotEarlierStore(directory);
+    if (options.removes || !options.steps.empty()) {
+      CheckIsNotEarlierStore(directory, canonical(directory));
+      // If parents/ is a symbolic link, the canonical path does not contain the owner.
+      CheckIsNotEarlierStore(directory,
+                             (absolute(directory) / "").lexically_normal().parent_path());
+    }
     all.insert(all.end(), found.begin(), found.end());
   }
   RunHistory history;

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "store/files.h"
+#include "store/run_files.h"
 #include "store/stored_record.h"
 
 namespace farpipe {
@@ -13,6 +14,7 @@ namespace {
 constexpr int kFileCount = 4;
 constexpr size_t kMaxQueuedEvents = size_t{1} << 16;
 constexpr size_t kMaxLineBytes = size_t{1} << 20;
+constexpr std::chrono::milliseconds kSwitchPollInterval{100};
 
 std::filesystem::path GetEventLogPath(const std::filesystem::path& directory, int index) {
   return directory / (index == 0 ? "events.jsonl" : fmt::format("events.{}.jsonl", index));
@@ -47,10 +49,11 @@ void VisitLines(File& file, const std::function<void(std::string_view)>& visit_l
 }  // namespace
 
 EventLogWriter::EventLogWriter(FileSystem& file_system, std::filesystem::path directory,
-                               uint64_t max_size_bytes)
+                               uint64_t max_size_bytes, int run_index)
     : file_system_(file_system),
       directory_(std::move(directory)),
       max_file_size_bytes_(max_size_bytes / kFileCount),
+      run_index_(run_index),
       thread_([this] { RunWriterThread(); }) {}
 
 EventLogWriter::~EventLogWriter() {
@@ -73,7 +76,22 @@ void EventLogWriter::RecordEvent(const Event& event) {
   queue_changed_.notify_one();
 }
 
+bool EventLogWriter::WaitForSwitch() {
+  for (bool is_last_attempt = false;;) {
+    try {
+      if (ReadCurrentRunIndex(directory_, file_system_) >= run_index_) return true;
+    } catch (const Error&) {
+      // The switch rewrites a damaged history, and an I/O error may be transient.
+    }
+    if (is_last_attempt) return false;
+    std::unique_lock lock(mutex_);
+    is_last_attempt =
+        queue_changed_.wait_for(lock, kSwitchPollInterval, [this] { return is_stopping_; });
+  }
+}
+
 void EventLogWriter::RunWriterThread() {
+  if (run_index_ > 0 && !WaitForSwitch()) return;
   while (true) {
     std::unique_lock lock(mutex_);
     queue_changed_.wait(lock, [this] { return is_stopping_ || !queue_.empty(); });

@@ -19,9 +19,11 @@ namespace farpipe {
 // fsync, and events are dropped while the disk is full, failed or hung. Thread-safe.
 class EventLogWriter {
  public:
-  // Touches no file before the first event. Does not create `directory`.
-  EventLogWriter(FileSystem& file_system, std::filesystem::path directory, uint64_t max_size_bytes);
-  // Writes the queued events.
+  // Writes no file before the first event. Does not create `directory`. Events stay queued until
+  // the directory's store holds the run at `run_index`, because a switch moves the log's files.
+  EventLogWriter(FileSystem& file_system, std::filesystem::path directory, uint64_t max_size_bytes,
+                 int run_index = 0);
+  // Writes the queued events, unless the switch is still pending.
   ~EventLogWriter();
 
   // Never blocks on the disk.
@@ -29,6 +31,8 @@ class EventLogWriter {
 
  private:
   void RunWriterThread();
+  // Returns false if the writer is destroyed before the switch to `run_index_` is complete.
+  bool WaitForSwitch();
   void WriteEvents(std::vector<LoggedEvent> events);
   void OpenCurrentFile();
   void RotateFiles();
@@ -36,6 +40,7 @@ class EventLogWriter {
   FileSystem& file_system_;
   const std::filesystem::path directory_;
   const uint64_t max_file_size_bytes_;
+  const int run_index_;
 
   // Used by the writer thread only.
   std::unique_ptr<File> file_;

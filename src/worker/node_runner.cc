@@ -26,7 +26,8 @@ NodeRunner::NodeRunner(Dependencies dependencies, NodeOptions node_options)
       is_replaying_run_(node_options.replayed_run_index.has_value()),
       event_log_(std::make_unique<EventLogWriter>(
           GetPosixFileSystem(), dependencies_.options.state_directory,
-          static_cast<uint64_t>(node_options.settings.event_log_mib) << 20)),
+          static_cast<uint64_t>(node_options.settings.event_log_mib) << 20,
+          GetCurrentRunIndex(node_options.history))),
       reporter_(dependencies_.options, node_options),
       advance_timer_(dependencies_.io_context) {
   const Transport& transport = dependencies_.transport;

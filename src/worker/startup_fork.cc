@@ -34,10 +34,8 @@ Config CreateCheckedFork(WorkerOptions options, const ForkSurvey& survey, const 
   return options.config;
 }
 
-NodeMetadata::StoredMembership ReadMembership(const WorkerOptions& options,
-                                              const StoreReader& reader) try {
-  return NodeMetadata::ParseMembership(reader.ReadMetadata().value_or(StoreMetadata()).content,
-                                       CreateNodeOptions(options).directory_id);
+NodeMetadata::StoredMembership ReadMembership(const StoreReader& reader) try {
+  return NodeMetadata::ParseMembership(reader.ReadMetadata().value_or(StoreMetadata()).content);
 } catch (const Error&) {
   return {};  // The node also starts without damaged or unreadable metadata.
 }
@@ -63,7 +61,7 @@ ForkSurvey ReadForkSurvey(const WorkerOptions& options, Step fork_step) {
     survey.run_id = history.back().run_id;
     const StoreReader reader(GetPosixFileSystem(), options.state_directory);
     const CheckpointInventory inventory = ReadInventory(reader);
-    auto [optional_stages, roster] = ReadMembership(options, reader);
+    auto [optional_stages, roster] = ReadMembership(reader);
     if (options.stage < 0) {
       for (const StateInfo& state : inventory.states) optional_stages.insert(state.stage);
     }
@@ -144,8 +142,8 @@ StartupFork CreateStartupFork(const WorkerOptions& options, const ForkSurvey& su
   if (const auto names = survey.ListRequiredWorkers(stage_count); !names.empty()) {
     return {.waiting_for = fmt::format(
                 "more of the workers {}, which may have a later fork. If they are retired, pass "
-                "the same --fork-at and --set options to `farpipe fork`, with the addresses of the "
-                "waiting workers",
+                "the same configuration file and the same --fork-at, --set and --revert options to "
+                "`farpipe fork`, after the addresses of the waiting workers",
                 fmt::join(names, ", "))};
   }
   if (commit_error.empty()) return {CreateCheckedFork(options, survey, commit).history};

@@ -169,6 +169,9 @@ class Worker final : private TransportListener {
   std::map<WorkerName, std::pair<Digest, Clock::time_point>> rival_runs_;
   Clock::time_point run_wait_deadline_;
   ForkSurvey fork_survey_;
+  // The worker's own part of `fork_survey_`, if its directory has no run.
+  std::optional<ForkSurvey> empty_directory_survey_;
+  size_t max_surveyed_run_count_ = 0;  // The longest history of a peer whose survey was merged.
   // FormatForkArguments, if the worker waits for the fork that they request.
   std::string pending_arguments_;
   // Whether the last hello had the same. OnAdoptableRun directly follows its OnHello.
@@ -373,6 +376,12 @@ void Worker::MergePeerSurvey(const Hello& hello) {
     SpawnTask(io_context_.get_executor(), AnswerForkSurvey(survey.fork_step));
   }
   if (runner_ || fork_survey_.fork_step == Step(0)) return;
+  // Without a run of its own, the worker answers for the run of the peer with the latest fork.
+  if (empty_directory_survey_ && survey.fork_step == fork_survey_.fork_step &&
+      survey.run_id != Digest() && hello.run.history.size() > max_surveyed_run_count_) {
+    max_surveyed_run_count_ = hello.run.history.size();
+    if (survey.run_id != fork_survey_.run_id) fork_survey_ = *empty_directory_survey_;
+  }
   fork_survey_.MergeSurvey(survey);
   transport_.SetForkSurvey(Serialize(fork_survey_));
 }
@@ -383,6 +392,9 @@ Task<> Worker::AnswerForkSurvey(Step fork_step) {
       std::bind_front(ReadForkSurvey, std::cref(options_), fork_step);
   fork_survey_ = co_await RunInBackground(read_survey);
   fork_survey_.pending_arguments = pending_arguments_;
+  empty_directory_survey_ =
+      fork_survey_.run_id == Digest() ? std::optional(fork_survey_) : std::nullopt;
+  max_surveyed_run_count_ = 0;
   transport_.SetForkSurvey(Serialize(fork_survey_));
   // Only a node changes the checkpoints.
   if (!run_wait_) next_survey_answer_time_ = Clock::now() + kStartupRetryInterval;

@@ -3,6 +3,7 @@
 import shutil
 
 from fork_helpers import ALL_SNAPSHOTS, WorkerGroup, read_runs
+from known_bugs import expect_failure
 from launched_run import ENDLESS_RUN, FIXED_STAGES, check_success, wait_until
 from test_fork_options import create_data_options
 from test_later_starts import copy_shards, read_log
@@ -81,6 +82,23 @@ def test_stale_worker_does_not_ignore_new_data_options(run):
     wait_until(lambda: len(read_runs(directory)) == 3
                or len(group.read_commits("b")) > last_step + 10, "training continues")
     assert "train4.bin" in str(read_runs(directory)[-1]["data_overrides"])
+
+
+def test_empty_worker_does_not_ignore_new_data_options_if_its_peer_is_running(run):
+    group = StaticAddressGroup(run, {**ENDLESS_RUN, **FIXED_STAGES, **ALL_SNAPSHOTS})
+    stages = {"b": 1, "a": 0}
+    start_workers(group, stages)
+    group.wait_for_step("a", 15)
+    group.stop_workers("a")
+    start_workers(group, stages, *create_data_options(run, 3))
+    group.wait_for_step("b", 12, run_count=2)
+    group.start("c", 0, *create_data_options(run, 4))
+    wait_until(lambda: group.processes["c"].poll() is not None
+               or "Joined run" in read_log(run, "c"), "c exits or joins")
+    data_overrides = str(read_runs(group.get_directory("b"))[-1]["data_overrides"])
+    with expect_failure("F82"):
+        assert group.processes["c"].poll() == 1 or "train4.bin" in data_overrides, (
+            "c has joined the earlier fork, without its data.train")
 
 
 def test_restart_of_a_refused_joiner_does_not_roll_back(run):

@@ -4,7 +4,6 @@ import json
 import time
 
 from fork_helpers import ALL_SNAPSHOTS, read_runs
-from known_bugs import expect_failure
 from launched_run import ENDLESS_RUN, FIXED_STAGES, run_farpipe, wait_until
 from test_fork_survey import assert_fork_waits, start_workers, wait_for_roster
 from test_successive_forks import StaticAddressGroup
@@ -32,8 +31,7 @@ def test_stale_worker_with_a_new_address_does_not_fork_alone(run):
     group.start("a", None, "--fork-at", 15, "--set=training.steps=2000000")
     wait_for_survey(group, "a")
     has_forked = "Switching to a fork" in group.read_log("a")
-    with expect_failure("F109", is_deterministic=False):
-        assert not has_forked, "worker a has forked without an answer of b or c"
+    assert not has_forked, "worker a has forked without an answer of b or c"
 
 
 def test_empty_worker_that_met_a_stale_worker_counts_in_the_survey(run):
@@ -59,8 +57,7 @@ def test_empty_worker_that_met_a_stale_worker_counts_in_the_survey(run):
     wait_until(lambda: len(read_runs(group.get_directory("c"))) == 3
                or time.monotonic() > deadline, "c forks, or 6 s pass")
     run_count = len(read_runs(group.get_directory("c")))
-    with expect_failure("F110", is_deterministic=False):
-        assert run_count == 3, "c waits for a worker of stage 1, although d is reachable"
+    assert run_count == 3, "c waits for a worker of stage 1, although d is reachable"
 
 
 def test_fork_with_a_hung_disk_starts_a_new_event_log(run, faults):
@@ -79,8 +76,7 @@ def test_fork_with_a_hung_disk_starts_a_new_event_log(run, faults):
     group.stop_workers("a")
     result = run_farpipe("verify", *[group.get_directory(name) / "parents/0" for name in "abcd"])
     has_event_log = (group.get_directory("c") / "events.jsonl").exists()
-    with expect_failure("F111", is_deterministic=False):
-        assert (has_event_log, result.returncode) == (True, 0), result.stdout[-300:]
+    assert (has_event_log, result.returncode) == (True, 0), result.stdout[-300:]
 
 
 def test_advice_of_a_waiting_fork_keeps_the_settings_of_the_file(run):
@@ -99,5 +95,4 @@ def test_advice_of_a_waiting_fork_keeps_the_settings_of_the_file(run):
          *group.secret_option, "--fork-at", 5], run.directory / "fork.log")
     group.wait_for_step("a", 0, run_count=2)
     definition = str(read_runs(group.get_directory("a"))[-1]["definition"])
-    with expect_failure("F112", is_deterministic=False):
-        assert "training.steps = 2000000" in definition, "the fork lacks the file's training.steps"
+    assert "training.steps = 2000000" in definition, "the fork lacks the file's training.steps"

@@ -56,6 +56,21 @@ def test_launch_restores_the_final_step_once(run, fault):
     assert "already finished" in run.log_path.read_text()
 
 
+def test_pin_refuses_changes_below_a_linked_parents_directory(run):
+    run.configure([], {"training.steps": 10})
+    parents_path = run.directory / "train" / "state" / "parents"
+    check_success(train(run))
+    check_success(train(run, fork_step=5, settings={"training.steps": 7}))
+    archive_path = parents_path.rename(run.directory / "archive")
+    parents_path.symlink_to(archive_path)
+
+    files = read_tree(archive_path)
+    for directory in [parents_path / "0", f"{parents_path}/0/"]:
+        result = run_farpipe("pin", directory, "--step", 10)
+        assert result.returncode == 1 and "files of an earlier run" in result.stderr
+    assert read_tree(archive_path) == files
+
+
 def test_pin_refuses_changes_in_the_store_of_an_earlier_run(run):
     run.configure([], {"training.steps": 10})
     state_directory = run.directory / "train" / "state"

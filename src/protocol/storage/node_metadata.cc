@@ -22,8 +22,9 @@ NodeMetadata::Contents NodeMetadata::ParseContents(ByteSpan bytes, Digest direct
   return contents;
 }
 
-NodeMetadata::StoredMembership NodeMetadata::ParseMembership(ByteSpan bytes, Digest directory_id) {
-  Contents contents = ParseContents(bytes, directory_id);
+NodeMetadata::StoredMembership NodeMetadata::ParseMembership(ByteSpan bytes) {
+  if (bytes.empty()) return {};
+  auto contents = Deserialize<Contents>(bytes, "worker metadata");
   return {std::move(contents.guest_stages), std::move(contents.roster)};
 }
 

@@ -34,9 +34,9 @@ class NodeMetadata {
     std::set<Stage> guest_stages;
     std::vector<RosterEntry> roster;
   };
-  // `bytes` is StoreMetadata::content, and `directory_id` is NodeOptions::directory_id. Throws
-  // Error if `bytes` is malformed.
-  static StoredMembership ParseMembership(ByteSpan bytes, Digest directory_id);
+  // `bytes` is StoreMetadata::content. The result includes a roster that was stored under another
+  // NodeOptions::directory_id. Throws Error if `bytes` is malformed.
+  static StoredMembership ParseMembership(ByteSpan bytes);
 
  private:
   // An entry's Invalidation::index is the number of equal entries before it.
