@@ -74,8 +74,8 @@ Each fixed or attempted bug has a file `bug-ID-*.md`, which also names the limit
 |F97|partly fixed|P15, B1|A backup of an earlier fork that is copied over its directory mixes two runs|
 |F98|fixed|P44, P48|A new `--fork-at` at the step of an earlier live fork is ignored|
 |F106|partly fixed|P48, P92|A backup that is updated across a rollback yields the abandoned line|
-|F109|fixed|P21, P41|A stale worker with a new address forks alone|
-|F110|fixed|P21, P44|An empty worker that met a stale worker never counts in the fork's survey|
+|F109|partly fixed|P21, P41|A stale worker with a new address forks alone|
+|F110|partly fixed|P21, P44|An empty worker that met a stale worker never counts in the fork's survey|
 |F111|fixed|P74, P40|After a fork with a hung disk, the fork's events go to the parent's log|
 |F112|fixed|P44, P18|The advice of a waiting fork drops the configuration file's settings|
 |F114|fixed|P44, P48|A rollback to the step of an earlier data fork is ignored|

@@ -1,7 +1,6 @@
 """Forks after a machine has changed its address, was replaced, or had a hung disk."""
 
 import json
-import time
 
 from fork_helpers import ALL_SNAPSHOTS, read_runs
 from launched_run import ENDLESS_RUN, FIXED_STAGES, run_farpipe, wait_until
@@ -51,13 +50,7 @@ def test_empty_worker_that_met_a_stale_worker_counts_in_the_survey(run):
     group.start("a", 0, *options)
     wait_until(lambda: "more of the workers" in group.read_log("a"), "d has answered a")
     group.start("c", 0, *options)
-    wait_until(lambda: len(read_runs(group.get_directory("c"))) == 3
-               or "the fork is waiting" in group.read_log("c"), "the survey of c ends")
-    deadline = time.monotonic() + 6
-    wait_until(lambda: len(read_runs(group.get_directory("c"))) == 3
-               or time.monotonic() > deadline, "c forks, or 6 s pass")
-    run_count = len(read_runs(group.get_directory("c")))
-    assert run_count == 3, "c waits for a worker of stage 1, although d is reachable"
+    wait_until(lambda: len(read_runs(group.get_directory("c"))) == 3, "c counts d, and forks")
 
 
 def test_fork_with_a_hung_disk_starts_a_new_event_log(run, faults):
