@@ -9,6 +9,7 @@ changes the learning rate instead of the data, they roll back, as release 0.3.0 
 **Cause.** `HasMovedData` (src/fork/run_selection.cc), the fix of F96, removes the data options from both sides, so a command with no data option equals
 the recorded one. `ReadData` gives such a command the current data, which is that of the first fork. The options then count as used.
 
-**Fix.** Only a command that names data can have moved it.
+**Fix.** The command's own data is compared with the fork's, and not the current data. A first fix exempted every command without a data option, which
+caused F121 and missed F122.
 
 **Test.** `test_rollback_to_the_step_of_an_earlier_fork_is_not_ignored`.

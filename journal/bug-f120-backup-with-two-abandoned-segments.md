@@ -9,6 +9,6 @@ the backup is refused. `verify` reports the gap. Release 0.3.0 has the bug too.
 **Cause.** `CheckHasNoAbandonedSegment` (src/fork/directory_check.cc), the fix of F106, examines only the last segment. That one continues the previous
 abandoned segment, so `FollowsGap` is false. Every rollback that abandons two whole segments of 256 steps, or the starts of two, escapes the check.
 
-**Fix.** None.
+**Fix.** Every segment after the fork's origin is checked, which reads that part of the log twice more.
 
 **Test.** `test_backup_with_two_abandoned_segments_does_not_yield_the_abandoned_line`.

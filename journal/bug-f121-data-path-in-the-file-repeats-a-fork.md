@@ -9,6 +9,7 @@ again, beside running workers that had passed step 40. With the copy's path in `
 **Cause.** Since the fix of F114, `HasMovedData` (src/fork/run_selection.cc) is false for a command without a data option, even if its configuration file
 names the content of the recorded option. The options then count as new. In F114, the file names other data than the fork's.
 
-**Fix.** None.
+**Fix.** `HasMovedData` compares the content that the command's options and file really name with that of the fork. This replaces the first fix of
+F114.
 
 **Test.** `test_data_path_in_the_file_does_not_repeat_an_earlier_fork`.

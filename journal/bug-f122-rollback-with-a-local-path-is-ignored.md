@@ -9,6 +9,6 @@ not ignored. Release 0.3.0 does not ignore this command.
 **Cause.** The fix of F114 exempts only commands with no data option. Here `NamesData` is true, and `ReadData` (src/fork/run_selection.cc) takes the
 missing `data.train` for a dropped option (F86), so `HasMovedData` counts the options as used. The command is ambiguous, but is not refused.
 
-**Fix.** None.
+**Fix.** That of F121. The command names other content than the fork's, so its options are new.
 
 **Test.** `test_rollback_with_a_local_validation_path_is_not_ignored`.

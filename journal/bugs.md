@@ -80,6 +80,9 @@ Each fixed or attempted bug has a file `bug-ID-*.md`, which also names the limit
 |F112|fixed|P44, P18|The advice of a waiting fork drops the configuration file's settings|
 |F114|fixed|P44, P48|A rollback to the step of an earlier data fork is ignored|
 |F115|fixed|P44, P46|Options that name the data of a replaced live fork are ignored|
+|F120|fixed|P48, P92|A backup with two abandoned log segments yields the abandoned line|
+|F121|fixed|B1|Moving a data path into the configuration file repeats an earlier fork|
+|F122|fixed|P44|A rollback to a data fork's step is ignored if the command has a local data path|
 |M1|fixed|P13|Workers exit 0 with the final step in one site if the other's disks are full. Releasing the first site loses the model|
 |M2|fixed|P13, P111|Without any fault, a small site's worker stores 8 stages instead of 3 and fills its disk, and M1 follows|
 |M3|fixed|P13|A site that was away at the end exits 0 without the final step, after the manual's own recovery|

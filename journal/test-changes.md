@@ -138,5 +138,5 @@ add noise. `test_pytorch_reference.py` is the test of the requirement that gradi
 | The finder's test of A90, an expected failure | Step 20 commits without a new worker | The faulty worker exits, and a new one commits the digests of `train` | A model's review: stricter in safety, **looser in progress**. The first version still fails, as it would after the death of an only replica |
 | The finder's test of A91, an expected failure | With guests off, the run continues with the digests of `train` | The same digests. Two replicas are added once the audit has begun or wrong steps have committed | A model's review: the same in safety, **looser in progress**. The first version stops at the sixth disagreement (P31). With guests, the run continues by itself |
 | `read_json_lines` in the end-to-end harness | Tests for the file, and then reads it, which raced with a fork's switch | Catches `FileNotFoundError` | A model's review: accepted, no assertion is weaker |
-| `history_checker.py`, "P92 abandoned_model" | Rejects every read of an abandoned step, although the manual allows `--step` to name a pinned one | Allows it if the record has that pin | A model's review rejected a first version, which trusted the program's own note. The present one has its planted error as a test, and was not reviewed again. It does not check that the pin was never removed, or that the new line lacks the step |
-| The finder's test of F110, an expected failure | Gives up 6 s after the survey, so that the failure is short | Waits for the fork with the harness's timeout. The bug was a wait without limit | PENDING |
+| `history_checker.py`, "P92 abandoned_model" | Rejects every read of an abandoned step, although the manual allows `--step` to name a pinned one | Allows it if the record has that pin | A model's review rejected a first version, which trusted the program's own note. A second review accepted the next, and showed that an earlier run's pin excused a later run's model. That is closed, without a further review. It does not check that the pin was never removed, or that the new line lacks the step |
+| The finder's test of F110, an expected failure | Gives up 6 s after the survey, so that the failure is short | Waits for the fork with the harness's timeout. The bug was a wait without limit | A model's review proposed the same change; the deadline had held in 12 runs on loaded cores |

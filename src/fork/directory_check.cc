@@ -58,17 +58,10 @@ bool FollowsGap(const StoreReader& store, const CommitRecord& record) {
   return previous.empty() || ComputeCommitDigest(previous.front()) != record.parent_digest;
 }
 
-// A backup that is updated without deletions keeps the log segments of an abandoned line after
-// those of the current run. The order of the reads tolerates a concurrent switch.
-void CheckHasNoAbandonedSegment(const fs::path& directory) {
-  const RunHistory history = ReadRecordedHistory(directory);
-  if (history.size() < 2) return;
+// Throws if the log segment that begins at `first_step` is that of an abandoned line.
+void CheckSegmentIsInLine(const fs::path& directory, const RunHistory& history, Step first_step) {
   const int run_index = GetCurrentRunIndex(history);
   const StoreReader store(GetPosixFileSystem(), directory);
-  const std::optional<CommitRecord> last = store.ReadLastCommit();
-  if (!last || last->step <= history.back().fork_step) return;
-  const Step first_step = last->step - (last->step.value() - 1) % CommitLog::kStepsPerSegment;
-  if (first_step <= history.back().fork_step || first_step == Step(1)) return;
   const std::vector<CommitRecord> records = store.ReadCommits(first_step, 1);
   if (records.empty() || !FollowsGap(store, records.front())) return;
   // A switch removes the marker of the fork that it leaves. The first run has no marker.
@@ -90,6 +83,21 @@ void CheckHasNoAbandonedSegment(const fs::path& directory) {
         "such as `rsync -a --delete`",
         directory.string(), kForksName, history.back().run_id.ToHex(), history.back().fork_step,
         first_step, run_id.ToHex());
+  }
+}
+
+// A backup that is updated without deletions keeps the log segments of an abandoned line after
+// those of the current run. The order of the reads tolerates a concurrent switch.
+void CheckHasNoAbandonedSegment(const fs::path& directory) {
+  const RunHistory history = ReadRecordedHistory(directory);
+  if (history.size() < 2) return;
+  const std::optional<CommitRecord> last =
+      StoreReader(GetPosixFileSystem(), directory).ReadLastCommit();
+  if (!last) return;
+  const Step shared_step = std::max(history.back().fork_step, Step(1));
+  for (Step first_step = last->step - (last->step.value() - 1) % CommitLog::kStepsPerSegment;
+       first_step > shared_step; first_step = first_step - CommitLog::kStepsPerSegment) {
+    CheckSegmentIsInLine(directory, history, first_step);
   }
 }
 

@@ -159,14 +159,18 @@ bool HasRecordedSettings(const RunRequest& request, const RunHistory& history) {
 }
 
 // Whether the command differs from a recorded one only by other paths to the same data.
-bool HasMovedData(RunRequest request, const RunHistory& history) {
-  if (!request.selects_data || !NamesData(request.config) || !HasRecordedSettings(request, history))
-    return false;
-  if (!request.data_digest) request.ReadData(history);
+bool HasMovedData(const RunRequest& request, const RunHistory& history) {
+  if (!request.selects_data || !HasRecordedSettings(request, history)) return false;
+  Digest data_digest;
+  try {
+    // ReadData would give a command that has dropped a data option the current run's data.
+    data_digest = IdentifyData(request.config, history, request.directory).digest;
+  } catch (const Error&) {
+    return false;  // Creating the fork reports it.
+  }
   return std::ranges::any_of(history, [&](const RunRecord& run) {
-    return request.data_digest &&
-           MatchesForkArguments(run, request.config, request.fork_step.value()) &&
-           HasData(run, *request.data_digest);
+    return MatchesForkArguments(run, request.config, request.fork_step.value()) &&
+           HasData(run, data_digest);
   });
 }
 

@@ -534,12 +534,17 @@ class Checker:
         )
 
     def names_pin(self, request, run_index):
-        """Whether --step names a step that was pinned no later than in run `run_index`."""
+        """Whether --step names a step that was pinned while the line of run `run_index` had it."""
         return bool(request["step"]) and any(
             pin.get("step") == request["step"]
             and not pin["removes"]
             and pin["start"] < request["end"]
             and self.get_required_run(pin, pin["targets"]) <= run_index
+            and not any(
+                fork["run_index"] == self.find_computing_run(run_index, request["step"])
+                and fork["start"] > pin["end"]
+                for fork in self.forks
+            )
             for pin in self.list_requests("pin")
         )
 

@@ -4,7 +4,6 @@ import re
 import shutil
 
 from fork_helpers import evaluate, read_runs, train
-from known_bugs import expect_failure
 from launched_run import check_success, run_farpipe, wait_until
 from test_fork_options import create_data_options, create_stopped_group, read_log
 from test_ignored_options_and_late_advice import is_fork_ignored, start_workers, stop_workers
@@ -23,8 +22,7 @@ def test_backup_with_two_abandoned_segments_does_not_yield_the_abandoned_line(ru
     expected_digest = evaluate(directory)["digest"]
 
     result = run_farpipe("evaluate", backup_directory)
-    with expect_failure("F120", is_deterministic=False):
-        assert "mixes two runs" in result.stderr or expected_digest in result.stdout, result.stdout
+    assert "mixes two runs" in result.stderr or expected_digest in result.stdout, result.stdout
 
 
 def test_data_path_in_the_file_does_not_repeat_an_earlier_fork(run):
@@ -54,8 +52,7 @@ def test_data_path_in_the_file_does_not_repeat_an_earlier_fork(run):
     wait_until(lambda: "Joined run" in read_log(run, "a")
                or group.processes["a"].poll() is not None, "a joins or exits")
     fork_steps = [record["fork_step"] for record in read_runs(group.get_directory("a"))[1:]]
-    with expect_failure("F121", is_deterministic=False):
-        assert fork_steps == [10, 20], "worker a has rolled the running cluster back"
+    assert fork_steps == [10, 20], "worker a has rolled the running cluster back"
 
 
 def test_rollback_with_a_local_validation_path_is_not_ignored(run):
@@ -69,5 +66,4 @@ def test_rollback_with_a_local_validation_path_is_not_ignored(run):
     group.wait_for_step("a", 25, run_count=3)
     stop_workers(group)
     is_ignored = is_fork_ignored(run, group, [path_option, "--fork-at", 10])
-    with expect_failure("F122", is_deterministic=False):
-        assert not is_ignored, "the workers have resumed the fork at step 20"
+    assert not is_ignored, "the workers have resumed the fork at step 20"
