@@ -1,0 +1,15 @@
+# F126: A rollback to a data fork's step is ignored once the configuration file names that data
+
+**Found by** an independent model's test.
+
+**How it showed.** A run was forked at step 10 with `--set data.train`, and the path was then written into the configuration file. The run was forked at
+step 20 with another learning rate. Workers that start with only `--fork-at 10` resume the second fork, without an error. With the file unchanged, they
+roll back. They also did before the fix of F121. Release 0.3.0 has the bug too. It breaks P44 and P48.
+
+**Cause.** `HasMovedData` (src/fork/run_selection.cc) finds the first fork's content in the file, so the options count as used, although the directory's
+last start had other options. The command is ambiguous: it may be a leftover, as in F121, or a rollback, as in F114. It is not refused, because
+`RepeatsReplacedArguments` finds no `--set` that a later fork has replaced.
+
+**Fix.** None.
+
+**Test.** `test_rollback_with_the_fork_data_in_the_file_is_not_ignored`.
