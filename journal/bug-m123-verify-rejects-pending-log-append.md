@@ -1,0 +1,15 @@
+# M123: `verify` reports a false violation while a worker's log append is pending
+
+**Found by** an independent model's test.
+
+**How it showed.** `verify` on a worker's directory exited 1 with "promise 1: commits.jsonl reports step 11, but the commit logs end at
+step 10" (P74), while writes to that worker's `commits/` took 8 s. The run was correct. If the worker exits before the append, the
+violation remains until its restart. It needs directories without the worker that made the commit. Release 0.3.0 has it too.
+
+**Cause.** `CommitReporter::ReportNewCommits` writes a line of `commits.jsonl` once the worker learns of a commit, and does not wait for
+the append to its own commit log. `CheckReport` in `src/audit/verifier.cc` takes each line after the logs' end for a violation, instead of
+missing evidence.
+
+**Fix.** None.
+
+**Test.** `test_verify_accepts_a_pending_log_append`.
