@@ -10,6 +10,7 @@ roll back. They also did before the fix of F121. Release 0.3.0 has the bug too. 
 last start had other options. The command is ambiguous: it may be a leftover, as in F121, or a rollback, as in F114. It is not refused, because
 `RepeatsReplacedArguments` finds no `--set` that a later fork has replaced.
 
-**Fix.** None.
+**Fix.** None. The command cannot be told from that of F121, where a fork would roll a running cluster back by accident, and that is worse. Refusing
+it would end the worker of F121.
 
-**Test.** `test_rollback_with_the_fork_data_in_the_file_is_not_ignored`.
+**Test.** `test_rollback_with_the_fork_data_in_the_file_is_not_ignored`, which is expected to fail.

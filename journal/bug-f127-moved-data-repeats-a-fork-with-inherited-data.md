@@ -12,6 +12,6 @@ to the same data do not make options new".
 first fork's training data, while the file still names the original. The digests therefore never match, and the options count as new. The same happens
 to a fork's own command after it has dropped `--set data.train` (F86).
 
-**Fix.** None.
+**Fix.** If the recorded fork kept its parent's data, and the command does not set `data.train`, the data of any run of the history counts as moved.
 
 **Test.** `test_moved_validation_data_does_not_repeat_a_fork_with_inherited_data`.

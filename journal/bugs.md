@@ -83,6 +83,8 @@ Each fixed or attempted bug has a file `bug-ID-*.md`, which also names the limit
 |F120|fixed|P48, P92|A backup with two abandoned log segments yields the abandoned line|
 |F121|fixed|B1|Moving a data path into the configuration file repeats an earlier fork|
 |F122|fixed|P44|A rollback to a data fork's step is ignored if the command has a local data path|
+|F126|open|P44, P48|A rollback is ignored if its options equal an earlier fork's, except that the file now names that fork's data|
+|F127|fixed|B1, P43|Moving a validation file repeats a fork that inherited its training data|
 |M1|fixed|P13|Workers exit 0 with the final step in one site if the other's disks are full. Releasing the first site loses the model|
 |M2|fixed|P13, P111|Without any fault, a small site's worker stores 8 stages instead of 3 and fills its disk, and M1 follows|
 |M3|fixed|P13|A site that was away at the end exits 0 without the final step, after the manual's own recovery|

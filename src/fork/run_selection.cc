@@ -168,9 +168,15 @@ bool HasMovedData(const RunRequest& request, const RunHistory& history) {
   } catch (const Error&) {
     return false;  // Creating the fork reports it.
   }
+  // The file may still name data that an earlier fork has replaced.
+  const bool has_earlier_data =
+      !request.config.overridden_settings.contains("data.train") &&
+      std::ranges::any_of(history, [&](const RunRecord& run) { return HasData(run, data_digest); });
   return std::ranges::any_of(history, [&](const RunRecord& run) {
+    const bool inherits_data =
+        run.data_digest && HasData(history.at(run.parent_index), *run.data_digest);
     return MatchesForkArguments(run, request.config, request.fork_step.value()) &&
-           HasData(run, data_digest);
+           (HasData(run, data_digest) || (has_earlier_data && inherits_data));
   });
 }
 

@@ -54,5 +54,4 @@ def test_moved_validation_data_does_not_repeat_a_fork_with_inherited_data(run):
     wait_until(lambda: "Joined run" in read_log(run, "a")
                or group.processes["a"].poll() is not None, "a joins or exits")
     fork_steps = [record["fork_step"] for record in read_runs(group.get_directory("a"))[1:]]
-    with expect_failure("F127", is_deterministic=False):
-        assert fork_steps == [10, 20, 30], "worker a has forked at step 20 again"
+    assert fork_steps == [10, 20, 30], "worker a has forked at step 20 again"
