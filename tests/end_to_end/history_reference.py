@@ -57,7 +57,7 @@ class ReferenceRecorder:
             "--threads",
             1,
             "--set",
-            f"checkpoint.keep_last={last_step + 1000}",
+            "checkpoint.keep_last=1000",
             "--set",
             "checkpoint.commit_every=1",
             *arguments,
