@@ -83,6 +83,7 @@ Each fixed or attempted bug has a file `bug-ID-*.md`, which also names the limit
 |F120|fixed|P48, P92|A backup with two abandoned log segments yields the abandoned line|
 |F121|fixed|B1|Moving a data path into the configuration file repeats an earlier fork|
 |F122|fixed|P44|A rollback to a data fork's step is ignored if the command has a local data path|
+|F123|open|P42, P52|A `fork` that a concurrent `stop` refuses leaves the last commits in only some logs until a restart|
 |F126|open|P44, P48|A rollback is ignored if its options equal an earlier fork's, except that the file now names that fork's data|
 |F127|fixed|B1, P43|Moving a validation file repeats a fork that inherited its training data|
 |M1|fixed|P13|Workers exit 0 with the final step in one site if the other's disks are full. Releasing the first site loses the model|
@@ -145,6 +146,7 @@ Each fixed or attempted bug has a file `bug-ID-*.md`, which also names the limit
 |M97|fixed|P74|`verify` reports a false violation on a run in progress|
 |M98|fixed|P39|A pin in `parents/N` is confirmed, and lost with `parents/`|
 |M106|fixed|P39|The replication of one pin confirms another|
+|M123|open|P74|`verify` reports a false violation while a worker's log append is pending|
 |A1|fixed|B4|A read error on one worker's token file makes every worker exit 1. Known: so do two unrelated transient errors of one microbatch|
 |A2|fixed|B4|One worker's hung token read, or hung compute thread, stalls the run without limit|
 |A3|fixed|B4, P27|A stage whose only replica is a guest is lost at a restart or a fork, and the run stalls for good|
