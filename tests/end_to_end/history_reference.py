@@ -69,7 +69,7 @@ class ReferenceRecorder:
         for line in process.stdout:
             lines.append(line)
             if (match := re.match(r"step (\d+)/", line)) and int(match[1]) >= last_step:
-                process.send_signal(signal.SIGINT)
+                process.send_signal(signal.SIGTERM)
                 break
         process.communicate()
         return "".join(lines[-3:])
