@@ -7,7 +7,7 @@ include(cmake/targets.cmake)
 
 # Each library depends only on those before it.
 foreach(directory base kernels model optimizer codec data config stage store fork audit trainer protocol
-                  simulation transport monitor worker launcher planner inference cli)
+                  simulation transport status client monitor worker launcher planner inference cli)
   if(EXISTS ${PROJECT_SOURCE_DIR}/src/${directory}/CMakeLists.txt)
     add_subdirectory(src/${directory})
   endif()

@@ -7,7 +7,7 @@
 #include "cli/commands.h"
 #include "cli/config_options.h"
 #include "cli/target_options.h"
-#include "monitor/live_fork.h"
+#include "client/live_fork.h"
 #include "store/state_directories.h"
 
 namespace farpipe {

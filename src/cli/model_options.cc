@@ -3,12 +3,12 @@
 #include <CLI/CLI.hpp>
 
 #include "base/permissions.h"
+#include "client/run_locator.h"
 #include "data/added_tokens.h"
 #include "data/tokenizer_merge.h"
 #include "data/tokenizer_record.h"
 #include "data/vocabulary.h"
 #include "model/fingerprint.h"
-#include "monitor/run_locator.h"
 #include "stage/run_inputs.h"
 #include "trainer/run_report.h"
 

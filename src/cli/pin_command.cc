@@ -10,7 +10,7 @@
 
 #include "base/file_owner_scope.h"
 #include "cli/commands.h"
-#include "monitor/run_locator.h"
+#include "client/run_locator.h"
 #include "store/checkpoint_query.h"
 #include "store/directory_switch.h"
 #include "store/retention_files.h"

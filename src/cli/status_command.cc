@@ -7,7 +7,7 @@
 
 #include "cli/commands.h"
 #include "cli/target_options.h"
-#include "monitor/run_locator.h"
+#include "client/run_locator.h"
 
 namespace farpipe {
 

@@ -1,4 +1,4 @@
-farpipe_add_library(inference farpipe_monitor farpipe_trainer)
+farpipe_add_library(inference farpipe_client)
 
 # The program carries the model file that it exports.
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS modeling_farpipe.py)

@@ -9,10 +9,10 @@
 #include <utility>
 
 #include "base/serialize.h"
+#include "client/run_locator.h"
 #include "data/tokenizer_record.h"
 #include "fork/directory_check.h"
 #include "kernels/thread_pool.h"
-#include "monitor/run_locator.h"
 #include "stage/stage_state.h"
 #include "store/state_directories.h"
 #include "transport/query.h"

@@ -6,7 +6,7 @@
 #include <mutex>
 
 #include "base/log_output.h"
-#include "monitor/run_locator.h"
+#include "client/run_locator.h"
 
 namespace farpipe {
 namespace {

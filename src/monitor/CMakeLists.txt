@@ -1,7 +1,6 @@
 find_library(EVENT_HTTP_LIBRARY libevent_extra.a REQUIRED)
 find_library(EVENT_CORE_LIBRARY libevent_core.a REQUIRED)
-farpipe_add_library(monitor farpipe_transport farpipe_store farpipe_trainer ${EVENT_HTTP_LIBRARY}
-                    ${EVENT_CORE_LIBRARY})
+farpipe_add_library(monitor farpipe_client ${EVENT_HTTP_LIBRARY} ${EVENT_CORE_LIBRARY})
 
 # Each file of the status page becomes a string literal that monitor.cc includes.
 foreach(name index.html status.css status.js charts.js meters.js)

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "monitor/fork_summary.h"
+#include "status/fork_summary.h"
 
 namespace farpipe {
 

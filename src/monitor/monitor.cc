@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "client/disk_status.h"
 #include "monitor/commit_history.h"
 #include "monitor/prometheus.h"
 #include "store/run_files.h"

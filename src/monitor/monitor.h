@@ -8,9 +8,9 @@
 #include <mutex>
 #include <string>
 
+#include "client/run_locator.h"
 #include "config/config.h"
 #include "monitor/http_server.h"
-#include "monitor/run_locator.h"
 
 namespace farpipe {
 

@@ -2,7 +2,7 @@
 
 #include <string>
 
-#include "monitor/status_document.h"
+#include "status/status_document.h"
 
 namespace farpipe {
 

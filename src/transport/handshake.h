@@ -11,7 +11,7 @@
 namespace farpipe {
 
 // Covers the handshake, the frames of protocol/ and the queries.
-inline constexpr uint32_t kProtocolVersion = 9;
+inline constexpr uint32_t kProtocolVersion = 10;
 
 // The first message of every connection, from the client.
 struct Greeting {

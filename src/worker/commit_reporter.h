@@ -5,8 +5,8 @@
 #include <optional>
 
 #include "base/job_thread.h"
-#include "monitor/status_report.h"
 #include "protocol/node.h"
+#include "status/status_report.h"
 #include "trainer/creep_detector.h"
 #include "trainer/run_report.h"
 #include "worker/commit_timer.h"

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "monitor/worker_client.h"
+#include "client/worker_client.h"
 #include "worker/worker_options.h"
 
 namespace farpipe {

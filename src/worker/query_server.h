@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/job_thread.h"
-#include "monitor/worker_client.h"
+#include "client/worker_client.h"
 #include "store/store_reader.h"
 #include "transport/query.h"
 #include "worker/query_relay.h"

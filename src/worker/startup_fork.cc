@@ -4,10 +4,10 @@
 
 #include <algorithm>
 
+#include "client/run_locator.h"
 #include "data/tokenizer_record.h"
 #include "fork/fork_changes.h"
 #include "fork/run_selection.h"
-#include "monitor/run_locator.h"
 #include "protocol/storage/node_metadata.h"
 #include "stage/run_inputs.h"
 #include "store/run_files.h"

@@ -5,11 +5,11 @@
 #include <cstring>
 
 #include "base/text_file.h"
+#include "client/run_locator.h"
 #include "fork/history_repair.h"
-#include "monitor/run_locator.h"
-#include "store/directory_switch.h"
 #include "store/free_space.h"
 #include "store/retention_files.h"
+#include "store/run_directory.h"
 #include "store/run_files.h"
 #include "store/state_directories.h"
 
@@ -114,7 +114,7 @@ void RecordAdoptedRun(const fs::path& directory, const RunIdentity& run) {
   GetPosixFileSystem().LockDirectory(directory);
   if (run.history.empty()) return WriteIdentity(directory, {{}, run.definition, run.data_digest});
   RepairWorkerHistory(directory, run.history);
-  RecordPendingFork(GetPosixFileSystem(), directory, run.history);
+  RecordRunHistory(GetPosixFileSystem(), directory, run.history);
 }
 
 void RecordRequestedFork(const fs::path& directory, const RunIdentity& run) {

@@ -1,9 +1,9 @@
-#include "monitor/status_document.h"
+#include "status/status_document.h"
 
 #include <gmock/gmock.h>
 
 #include "monitor/prometheus.h"
-#include "monitor/status_report.h"
+#include "status/status_report.h"
 
 namespace farpipe {
 namespace {

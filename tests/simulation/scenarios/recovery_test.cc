@@ -2,10 +2,10 @@
 
 #include <gmock/gmock.h>
 
-#include "monitor/status_document.h"
-#include "monitor/status_report.h"
 #include "simulation/fenmark_scenario.h"
 #include "simulation/stale_codec_filter.h"
+#include "status/status_document.h"
+#include "status/status_report.h"
 #include "store/store_reader.h"
 #include "support/minimal_run.h"
 

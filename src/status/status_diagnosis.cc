@@ -8,8 +8,8 @@
 #include <map>
 #include <set>
 
-#include "monitor/status_document.h"
 #include "stage/attention_scores.h"
+#include "status/status_document.h"
 
 namespace farpipe {
 namespace {

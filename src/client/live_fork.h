@@ -4,8 +4,8 @@
 #include <string>
 #include <vector>
 
+#include "client/run_locator.h"
 #include "config/config.h"
-#include "monitor/run_locator.h"
 
 namespace farpipe {
 

@@ -1,4 +1,4 @@
-#include "monitor/worker_client.h"
+#include "client/worker_client.h"
 
 #include "base/serialize.h"
 #include "transport/query.h"

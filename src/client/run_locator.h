@@ -6,15 +6,12 @@
 #include <string>
 #include <vector>
 
-#include "monitor/worker_client.h"
+#include "client/worker_client.h"
 
 namespace farpipe {
 
 // The file of a state directory that holds the address at which its worker can be reached locally.
 inline constexpr const char* kAddressFileName = "address";
-
-// Returns what the files of `launch` or of a worker say, in phase "finished" or "not_running".
-StatusReport ReadStatusFromDisk(const std::filesystem::path& directory);
 
 // Unlike std::filesystem::is_directory, it accepts an address list of any length.
 bool IsDirectoryTarget(const std::string& target);

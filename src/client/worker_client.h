@@ -7,8 +7,8 @@
 #include "config/run_history.h"
 #include "data/data_tokenizer.h"
 #include "fork/stage_capacity.h"
-#include "monitor/status_document.h"
-#include "monitor/status_report.h"
+#include "status/status_document.h"
+#include "status/status_report.h"
 #include "store/checkpoint_query.h"
 #include "transport/tls_context.h"
 

@@ -5,8 +5,8 @@
 #include <string>
 
 #include "config/config.h"
-#include "monitor/fork_summary.h"
 #include "protocol/status.h"
+#include "status/fork_summary.h"
 
 namespace farpipe {
 

@@ -1,4 +1,4 @@
-#include "monitor/fork_summary.h"
+#include "status/fork_summary.h"
 
 #include <algorithm>
 

@@ -1,4 +1,4 @@
-#include "monitor/live_fork.h"
+#include "client/live_fork.h"
 
 #include <fmt/ranges.h>
 

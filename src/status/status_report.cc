@@ -1,4 +1,4 @@
-#include "monitor/status_report.h"
+#include "status/status_report.h"
 #include "trainer/optional_json.h"
 
 #include <fmt/format.h>
@@ -7,7 +7,7 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
-#include "monitor/status_document.h"
+#include "status/status_document.h"
 #include "trainer/run_progress.h"
 
 namespace farpipe {

@@ -1,12 +1,12 @@
-#include "monitor/unjoined_workers.h"
+#include "client/unjoined_workers.h"
 
 #include <algorithm>
 #include <chrono>
 #include <fstream>
 #include <tuple>
 
+#include "client/run_locator.h"
 #include "config/config.h"
-#include "monitor/run_locator.h"
 #include "store/state_directories.h"
 
 namespace farpipe {

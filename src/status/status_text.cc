@@ -6,9 +6,9 @@
 #include <algorithm>
 #include <set>
 
-#include "monitor/status_document.h"
 #include "protocol/status.h"
 #include "protocol/storage/disk.h"
+#include "status/status_document.h"
 
 namespace farpipe {
 namespace {

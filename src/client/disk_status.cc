@@ -1,0 +1,85 @@
+#include "client/disk_status.h"
+
+#include "config/config.h"
+#include "store/directory_switch.h"
+#include "store/retention_files.h"
+#include "store/run_files.h"
+#include "store/state_directories.h"
+#include "store/store_reader.h"
+
+namespace farpipe {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Ignores the commits that the current run of `history` has abandoned.
+StatusReport AddCommitsOfLine(StatusReport report, const RunHistory& history,
+                              const StoreReader& reader, const SwitchProgress& progress) {
+  const int current_index = GetCurrentRunIndex(history);
+  if (progress.store_index > current_index) return report;
+  std::vector<std::pair<int, StoreReader>> stores;
+  if (progress.store_index < current_index) stores = ListEarlierStores(reader, current_index);
+  if (!progress.has_left_run) stores.emplace_back(progress.store_index, reader);
+  for (const auto& [index, store] : stores) {
+    std::vector<CommitRecord> records = store.ReadCommits(report.GetCommittedStep() + 1);
+    if (const std::optional<CommitRecord> last = store.ReadLastCommit()) records.push_back(*last);
+    for (const CommitRecord& record : records) {
+      if (record.step <= report.GetCommittedStep() || !IsInLine(history, index, record.step)) {
+        continue;
+      }
+      report.run.last_commit = record;
+      if (record.validation_loss) report.last_validation = record;
+    }
+  }
+  return report;
+}
+
+}  // namespace
+
+std::vector<fs::path> ListWorkerDirectories(const fs::path& directory) {
+  const fs::path workers_directory = directory / kWorkersDirectoryName;
+  if (!fs::is_directory(workers_directory)) return {directory};
+  std::vector<fs::path> directories(fs::directory_iterator(workers_directory), {});
+  std::sort(directories.begin(), directories.end());
+  return directories;
+}
+
+StatusReport ReadStatusFromDisk(const fs::path& run_directory) {
+  StatusReport report;
+  RunStatus& run = report.run;
+  Config config = ReadConfig(run_directory / kResolvedConfigName, {});
+  config.history = ReadRunHistory(run_directory);
+  // `farpipe fork` reaches the workers of `launch` first.
+  for (const fs::path& directory : ListWorkerDirectories(run_directory)) {
+    try {
+      const RunHistory history = ReadRunHistory(directory);
+      if (history.size() > 1 && ExtendsHistory(history, config.history)) config.history = history;
+    } catch (const Error&) {
+      // Other workers hold the same history.
+    }
+  }
+  if (!config.history.empty())
+    config.definition = ParseDefinition(config.history.back().definition);
+  for (const fs::path& directory : ListWorkerDirectories(run_directory)) {
+    try {
+      const StoreReader reader(GetPosixFileSystem(), directory);
+      if (const auto metadata = reader.ReadMetadata()) run.run_id = metadata->run_id;
+      report = ReadConsistently(GetPosixFileSystem(), directory,
+                                std::bind_front(AddCommitsOfLine, report, config.history, reader));
+    } catch (const Error&) {
+      // Other workers hold the same commits.
+    }
+  }
+  const Digest store_run_id = run.run_id;
+  report.FillFromConfig(config);
+  run.phase = "not_running";
+  if (report.GetCommittedStep() != run.final_step) return report;
+  if (HasRunFinished(ListWorkerDirectories(run_directory), store_run_id, config.GetRunIndex())) {
+    run.phase = "finished";
+  } else {
+    run.waiting_for = "the final step is committed, but not mirrored; start the workers again";
+  }
+  return report;
+}
+
+}  // namespace farpipe

@@ -1,0 +1,1 @@
+farpipe_add_library(status farpipe_transport farpipe_store farpipe_trainer)
