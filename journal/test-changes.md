@@ -140,3 +140,50 @@ add noise. `test_pytorch_reference.py` is the test of the requirement that gradi
 | `read_json_lines` in the end-to-end harness | Tests for the file, and then reads it, which raced with a fork's switch | Catches `FileNotFoundError` | A model's review: accepted, no assertion is weaker |
 | `history_checker.py`, "P92 abandoned_model" | Rejects every read of an abandoned step, although the manual allows `--step` to name a pinned one | Allows it if the record has that pin | A model's review rejected a first version, which trusted the program's own note. A second review accepted the next, and showed that an earlier run's pin excused a later run's model. That is closed, without a further review. It does not check that the pin was never removed, or that the new line lacks the step |
 | The finder's test of F110, an expected failure | Gives up 6 s after the survey, so that the failure is short | Waits for the fork with the harness's timeout. The bug was a wait without limit | A model's review proposed the same change; the deadline had held in 12 runs on loaded cores |
+
+## Release 0.4.0
+
+### Stored layout
+
+| test | old check | new check | independent review |
+| --- | --- | --- | --- |
+
+### Forks of `train` and `launch`
+
+| test | old check | new check | independent review |
+| --- | --- | --- | --- |
+
+### Starts of workers
+
+| test | old check | new check | independent review |
+| --- | --- | --- | --- |
+
+### Records of data and tokenizers
+
+| test | old check | new check | independent review |
+| --- | --- | --- | --- |
+
+### Pins and retention
+
+| test | old check | new check | independent review |
+| --- | --- | --- | --- |
+
+### Durability
+
+| test | old check | new check | independent review |
+| --- | --- | --- | --- |
+
+### Imports, exports and plans
+
+| test | old check | new check | independent review |
+| --- | --- | --- | --- |
+
+### Compression
+
+| test | old check | new check | independent review |
+| --- | --- | --- | --- |
+
+### CI and load scripts
+
+| test | old check | new check | independent review |
+| --- | --- | --- | --- |
