@@ -1,10 +1,5 @@
-find_package(fmt REQUIRED)
+# fmt_library.cc takes the place of fmt's library.
 find_package(Threads REQUIRED)
 find_library(XXHASH_LIBRARY libxxhash.a REQUIRED)
-# Debian has no static fmt. Its shared library halves the compile time of builds that are not packaged.
-set(fmt_target fmt::fmt-header-only)
-if(FARPIPE_SANITIZERS)
-  set(fmt_target fmt::fmt)
-endif()
-farpipe_add_library(base ${fmt_target} Threads::Threads ${XXHASH_LIBRARY})
+farpipe_add_library(base Threads::Threads ${XXHASH_LIBRARY})
 set_source_files_properties(digest_avx2.cc PROPERTIES COMPILE_OPTIONS -mavx2)

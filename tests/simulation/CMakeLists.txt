@@ -1,7 +1,8 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cc)
 list(FILTER sources EXCLUDE REGEX "_main.cc$")
 add_library(simulation STATIC ${sources})
-target_compile_definitions(simulation PRIVATE FARPIPE_CONFIG_DIRECTORY="${PROJECT_SOURCE_DIR}/configs")
+set_property(SOURCE fenmark_scenario.cc PROPERTY COMPILE_DEFINITIONS
+             FARPIPE_CONFIG_DIRECTORY="${PROJECT_SOURCE_DIR}/configs")
 target_link_libraries(simulation PUBLIC farpipe_simulation farpipe_audit farpipe_trainer test_support)
 
 # sum_defects.cc takes the place of AddSumBlock and EncodeSumBlock, so the product needs no hook.

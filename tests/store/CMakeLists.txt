@@ -1,2 +1,3 @@
 farpipe_add_test(store test_support)
-target_compile_definitions(store_test PRIVATE FARPIPE_CONFIG_DIRECTORY="${PROJECT_SOURCE_DIR}/configs")
+set_property(SOURCE retention_test.cc PROPERTY COMPILE_DEFINITIONS
+             FARPIPE_CONFIG_DIRECTORY="${PROJECT_SOURCE_DIR}/configs")
