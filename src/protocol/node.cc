@@ -31,13 +31,20 @@ struct Overloaded : Handlers... {
 template <typename... Handlers>
 Overloaded(Handlers...) -> Overloaded<Handlers...>;
 
+NodeOptions ApplyPause(NodeOptions options) {
+  if (!options.is_paused) return options;
+  options.has_home_stage = false;
+  options.max_stage_count = 0;
+  return options;
+}
+
 }  // namespace
 
 // Connects the state machines. Inputs only update their records; RunRound derives all actions.
 // While every compute thread is busy, new assignments wait for the next completion or tick, so
 // that their processing takes time in proportion to the tasks (journal/event-loop.md).
 struct Node::Implementation {
-  Implementation(NodeOptions options, Host& host) : context{std::move(options), host} {}
+  Implementation(NodeOptions options, Host& host) : context{ApplyPause(std::move(options)), host} {}
 
   void OpenStore();
   void OnStoreOpened(const StoreContents& contents);
@@ -362,7 +369,10 @@ Time Node::Implementation::RunRound() {
     ApplyExclusions();
   }
   context.is_fetching_log = ledger.CountMissingRecords() > ledger.GetMaxRecordsPerUpdate();
-  overlay.SetOwnCondition(disk.IsReady() && shared_files.IsReady(), disk.GetError());
+  overlay.SetOwnCondition(disk.IsReady() && shared_files.IsReady(),
+                          context.options.is_paused && disk.GetError().empty()
+                              ? std::string(kPausedDiskError)
+                              : disk.GetError());
   const Time overlay_time = overlay.UpdateSessions();
   termination.ObserveMembers();
   if (std::exchange(membership_version, membership.GetVersion()) != membership.GetVersion()) {
@@ -480,6 +490,7 @@ void Node::ReloadPins() {
 }
 
 void Node::RaiseMaxStageCount(int count) {
+  if (implementation_->context.options.is_paused) return;
   int& max_stage_count = implementation_->context.options.max_stage_count;
   max_stage_count = std::max(max_stage_count, count);
 }

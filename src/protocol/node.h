@@ -27,6 +27,9 @@ struct NodeOptions {
   // stage.
   Stage stage;
   bool has_home_stage = true;
+  // The node hosts no stage, stores no copy, deletes no checkpoint, and ends only after a stop
+  // request. It still serves its checkpoints, and follows the commit log and the pins.
+  bool is_paused = false;
   std::string site;
   std::string machine;            // Equal for the workers of one machine; empty if it has no other.
   std::vector<LinkConfig> links;  // Those whose rates are configured.

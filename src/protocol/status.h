@@ -13,6 +13,8 @@ namespace farpipe {
 
 // The phase that a worker reports until it has joined a run and knows the last commit.
 inline constexpr std::string_view kStartingPhase = "starting";
+// The state of a worker with NodeOptions::is_paused, and the phase if no other is reachable.
+inline constexpr std::string_view kPausedState = "paused";
 
 // Bytes of frame headers and payloads, keyed by destination site and then by kind: "activation",
 // "gradient", "validation", "codec", "feedback", "sum", "state", "control", or "relay" for objects
@@ -39,7 +41,7 @@ struct WorkerStatus {
                 // stage.
   std::string site;
   std::string address;
-  // "computing", "standby", "catching_up", "unreachable" or "excluded".
+  // "computing", "standby", "catching_up", "paused", "unreachable" or "excluded".
   std::string state;
   std::string error;  // Why the worker is unreachable or its disk has failed; otherwise empty.
   std::optional<Step> state_step;  // Its newest state in memory.
@@ -104,7 +106,8 @@ struct RunStatus {
   Digest run_id;
   Step final_step;
   std::optional<CommitRecord> last_commit;
-  std::string phase;        // "training", "stalled", "replaying", "mirroring" or "finished".
+  // "training", "stalled", "paused", "replaying", "mirroring" or "finished".
+  std::string phase;
   std::string waiting_for;  // One sentence: what the next commit is waiting for.
   std::vector<StageStatus> stages;
   std::vector<WorkerStatus> workers;

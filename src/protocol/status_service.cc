@@ -65,6 +65,28 @@ std::string DescribeDataError(const std::vector<const WorkerInfo*>& workers) {
   return "";
 }
 
+// Sets what the pauses of `members` change in an otherwise complete `status`.
+void AddPauses(const WorkerList& members, RunStatus& status) {
+  std::set<WorkerName> paused_names;
+  for (const WorkerInfo* member : members) {
+    if (member->is_paused) paused_names.insert(member->name);
+  }
+  for (WorkerStatus& worker : status.workers) {
+    if (!paused_names.contains(worker.name)) continue;
+    worker.state = kPausedState;
+    if (worker.error != kPausedDiskError) continue;
+    worker.error.clear();
+    status.conditions.at(worker.name).has_disk_error = false;
+  }
+  if (paused_names.empty() || status.phase == kStartingPhase) return;
+  if (paused_names.size() == members.size()) {
+    status.phase = kPausedState;
+    status.waiting_for = "every reachable worker is paused";
+  } else if (status.phase == "stalled") {
+    status.waiting_for += fmt::format("; worker {} is paused", fmt::join(paused_names, ", "));
+  }
+}
+
 RelayedPeers ListRelayedPeers(const Overlay& overlay) {
   RelayedPeers peers;
   for (const auto* worker : overlay.membership().ListReachable()) {
@@ -284,6 +306,7 @@ RunStatus StatusService::GetStatus(bool polls_leaders) {
                                      cause->is_replaying ? "replay of " : "", cause->base_step + 1,
                                      cause->stage.stage, cause->stage.waiting_for);
   }
+  AddPauses(members, status);
   return status;
 }
 

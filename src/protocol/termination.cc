@@ -223,6 +223,7 @@ void Termination::UpdateDiskFailures() {
 }
 
 void Termination::OnShutdown(const WorkerName& source, const Shutdown& shutdown) {
+  if (context_.options.is_paused && shutdown.failure) return;
   if (!shutdown_ && !invalidations_.ListExcluded().contains(source)) shutdown_ = shutdown;
 }
 
@@ -231,12 +232,14 @@ void Termination::RequestStop() {
 }
 
 bool Termination::IsShuttingDown() const {
+  if (context_.options.is_paused) return shutdown_.has_value();
   return shutdown_ || context_.run_failure ||
          invalidations_.ListExcluded().contains(context_.GetName());
 }
 
 std::optional<NodeOutcome> Termination::DecideOutcome() {
   using Kind = NodeOutcome::Kind;
+  if (context_.options.is_paused && !shutdown_) return std::nullopt;
   if (invalidations_.ListExcluded().contains(context_.GetName())) {
     return NodeOutcome{
         Kind::kFailed,
@@ -257,7 +260,8 @@ std::optional<NodeOutcome> Termination::DecideOutcome() {
 }
 
 void Termination::UpdateFinishedMarker() {
-  if (is_writing_marker_ || !disk_.IsOpen() || !disk_.IsRetryDue()) return;
+  if (context_.options.is_paused || is_writing_marker_ || !disk_.IsOpen() || !disk_.IsRetryDue())
+    return;
   std::optional<FinishedMarker> marker;
   if (const std::set<std::string>* sites = FindFinalSites()) {
     marker = {checkpoints_.CountFiles(context_.retention.final_step), *sites,
@@ -292,7 +296,7 @@ bool Termination::HasLaggingNeighbor() const {
 // Workers exit at the end of a run, so one that was away cannot tell it from an outage.
 void Termination::WarnOfPossibleEnd() {
   const std::optional<Stage> stage = FindMissingStage();
-  if (!stage) {
+  if (!stage || context_.options.is_paused) {
     stall_start_time_.reset();
     has_warned_ = false;
     return;

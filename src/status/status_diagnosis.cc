@@ -8,6 +8,7 @@
 #include <map>
 #include <set>
 
+#include "protocol/status.h"
 #include "stage/attention_scores.h"
 #include "status/status_document.h"
 
@@ -81,6 +82,9 @@ void AddWorkerAlerts(const Json& worker, const Sites& sites, Json& alerts) {
 void AddRunAlerts(const Json& status, const Sites& sites, Json& alerts) {
   if (status.at("phase") == "stalled") {
     AddStallAlerts(status, sites, alerts);
+  } else if (status.at("phase") == kPausedState) {
+    AddAlert(alerts, "paused", "", "every reachable worker is paused",
+             "To continue, run `farpipe stop`, and start the workers without --paused.");
   } else if (status.at("phase") == "unresponsive") {
     AddAlert(alerts, "unresponsive", "", "the workers accept connections, but do not answer",
              "Check whether they or their launcher are paused (kill -CONT), or out of memory.",
@@ -100,6 +104,17 @@ void AddRunAlerts(const Json& status, const Sites& sites, Json& alerts) {
              fmt::format("site {} is cut off: none of its {} workers is reachable", name,
                          site.worker_count),
              "Check its links and machines. Its workers catch up when they return.");
+  }
+}
+
+void AddPauseAlerts(const Json& status, Json& alerts) {
+  if (status.at("phase") == kPausedState) return;  // The run has the alert.
+  for (const Json& worker : status.at("workers")) {
+    if (worker.at("state") != kPausedState) continue;
+    const std::string name = worker.at("name");
+    AddAlert(alerts, "worker_paused", name,
+             fmt::format("worker {} is paused, so it computes no step and stores no copy", name),
+             "Start it again without --paused.");
   }
 }
 
@@ -229,6 +244,7 @@ void AddDiagnosis(StatusDocument& status) {
   Json alerts = Json::array();
   if (status.at("phase") != "finished") {  // Workers that have finished are unreachable.
     AddRunAlerts(status, sites, alerts);
+    AddPauseAlerts(status, alerts);
     AddLinkAlerts(status, alerts);
     AddHistoryAlerts(status, alerts);
     for (const Json& worker : status.at("workers")) AddWorkerAlerts(worker, sites, alerts);

@@ -165,7 +165,7 @@ void StatusReport::FillFromConfig(const Config& config) {
 
 std::optional<double> StatusReport::GetTokensPerSecond() const {
   if (is_overdue || run.phase == "stalled" || run.phase == "unresponsive" ||
-      run.phase == "not_running") {
+      run.phase == "not_running" || run.phase == kPausedState) {
     return 0;
   }
   if (!step_seconds) return std::nullopt;

@@ -31,7 +31,8 @@ LinkState::LinkState(Context& context, Membership& membership, Router& router)
                   .max_stage_count = context.options.max_stage_count,
                   .has_data = context.options.dataset != nullptr,
                   .train_token_count =
-                      context.options.dataset ? context.options.dataset->train_token_count() : 0} {
+                      context.options.dataset ? context.options.dataset->train_token_count() : 0,
+                  .is_paused = context.options.is_paused} {
   if (!context.options.machine.empty()) {
     own_record_.machine_id = ComputeDigest(AsBytes(context.options.machine)).low;
   }

@@ -274,7 +274,7 @@ const WorkerInfo* Membership::FindCoordinator() const {
   for (auto entry = reachable_.rbegin(); entry != reachable_.rend(); ++entry) {
     const WorkerInfo* worker = *entry;
     if (coordinator != nullptr && worker->site != coordinator->site) break;
-    if (!worker->ready || IsDispensable(*worker)) continue;
+    if (!worker->ready || worker->is_paused || IsDispensable(*worker)) continue;
     if (worker->has_home_stage) return worker;
     if (coordinator == nullptr || worker->name > coordinator->name) coordinator = worker;
   }

@@ -43,6 +43,9 @@ struct RunStep {
   bool operator<(const RunStep& other) const { return GetFields() < other.GetFields(); }
 };
 
+// WorkerInfo::disk_error of a paused worker whose disk works. No commit waits for such a disk.
+inline constexpr std::string_view kPausedDiskError = "it is paused";
+
 // What every worker knows about each worker.
 struct WorkerInfo {
   WorkerName name;
@@ -71,9 +74,10 @@ struct WorkerInfo {
   std::set<SharedFileKey> shared_files;  // On its disk.
   bool is_fetching_log = false;          // See Context::is_fetching_log.
   bool is_crash_looping = false;         // See Context::interrupted_process_count.
-  FARPIPE_MESSAGE(WorkerInfo, name, sequence, incarnation, stage, site, address, has_home_stage,
-                  hosted_stages, max_stage_count, ready, disk_error, has_data, link_throughputs,
-                  relative_speed, boundary_creep, train_token_count, machine_id,
+  bool is_paused = false;                // See NodeOptions::is_paused.
+  FARPIPE_MESSAGE(WorkerInfo, is_paused, name, sequence, incarnation, stage, site, address,
+                  has_home_stage, hosted_stages, max_stage_count, ready, disk_error, has_data,
+                  link_throughputs, relative_speed, boundary_creep, train_token_count, machine_id,
                   first_unaudited_step, has_slow_network, has_slow_cpu, job_failure,
                   is_fetching_log, data_error, lacks_initial_weights, shared_files,
                   is_crash_looping)

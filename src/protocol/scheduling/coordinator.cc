@@ -119,7 +119,7 @@ Coordinator::Snapshot Coordinator::TakeSnapshot() const {
     const bool is_omitted = has_every_stage &&
                             (worker->has_slow_network || worker->is_crash_looping) &&
                             membership.IsDispensable(*worker);
-    if (!worker->ready || is_omitted || IsOutOfService(*worker)) continue;
+    if (!worker->ready || worker->is_paused || is_omitted || IsOutOfService(*worker)) continue;
     indices[worker->name] = snapshot.workers.size();
     snapshot.workers.push_back(worker);
     snapshot.cluster.workers.push_back(

@@ -388,6 +388,7 @@ bool CheckpointManager::StartDiscard() {
 }
 
 bool CheckpointManager::StartDelete() {
+  if (context_.options.is_paused) return false;
   if (!damaged_.empty()) {
     const Entry entry = damaged_.extract(damaged_.begin()).mapped();
     SubmitRemoval(

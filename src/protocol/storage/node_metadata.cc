@@ -61,6 +61,7 @@ void NodeMetadata::SaveChanges() {
   for (const Invalidation& invalidation : invalidations_.List()) {
     contents.invalidations.push_back({invalidation.excluded, invalidation.step});
   }
+  if (context_.options.is_paused) contents.guest_stages = saved_.guest_stages;
   if (context_.options.has_home_stage) {
     contents.guest_stages = context_.resumed_stages;
     contents.guest_stages.insert(context_.hosted_stages.begin(), context_.hosted_stages.end());
