@@ -187,3 +187,6 @@ add noise. `test_pytorch_reference.py` is the test of the requirement that gradi
 
 | test | old check | new check | independent review |
 | --- | --- | --- | --- |
+| `test_run_cannot_outpace_the_fault_schedule_of_a_starved_launcher` | The launcher is suspended for 2 s | Until the worker blocks on its report or exits. The assertions are the same | |
+| `wait_until`, `LaunchedRun.wait_for_step` | A wait ends at its timeout | It also fails, with the log, once a process has crashed, a required one has exited or none is left | |
+| `make test-tsan` | Runs the simulator's scenarios and the planner's agreement tests, which have one thread | Runs only `seed_test.cc` of them, which has several. `make test` and `make test-asan` run the same tests as before | |

@@ -6,6 +6,17 @@ pytest.register_assert_rewrite("launched_run")
 from launched_run import LaunchedRun  # noqa: E402
 
 
+@pytest.fixture(autouse=True)
+def check_sanitizer_reports(tmp_path_factory, monkeypatch):
+    """A sanitizer may end a worker that the test does not watch, or that `launch` restarts."""
+    directory = tmp_path_factory.mktemp("sanitizer")
+    for name in ["ASAN_OPTIONS", "TSAN_OPTIONS", "UBSAN_OPTIONS"]:
+        monkeypatch.setenv(name, f"log_path={directory}/report", prepend=":")
+    yield
+    reports = [path.read_text() for path in directory.iterdir()]
+    assert not reports, reports[0]
+
+
 @pytest.fixture
 def run(tmp_path):
     """A LaunchedRun whose processes end with the test. pytest shows its logs after a failure."""

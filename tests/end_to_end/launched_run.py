@@ -9,9 +9,11 @@ import os
 import pathlib
 import random
 import re
+import shlex
 import signal
 import struct
 import subprocess
+import threading
 import time
 
 REPOSITORY = pathlib.Path(__file__).resolve().parents[2]
@@ -19,6 +21,9 @@ BINARY = os.path.abspath(os.environ.get("FARPIPE_BINARY", REPOSITORY / "build" /
 TIMEOUT_SECONDS = float(os.environ.get("FARPIPE_TEST_TIMEOUT_SECONDS", 180))
 SITES = ["east", "central", "west"]
 VOCAB_SIZE = 61
+CRASH_SIGNALS = {signal.SIGABRT, signal.SIGBUS, signal.SIGFPE, signal.SIGILL, signal.SIGSEGV}
+# By process, for those that LaunchedRun has started in the current test.
+started_log_paths = {}
 
 DEFAULT_SETTINGS = {
     "model.vocab_size": VOCAB_SIZE,
@@ -108,13 +113,44 @@ def read_tree(directory):
     return {path: path.is_file() and path.read_bytes() for path in directory.rglob("*")}
 
 
-def wait_until(condition, description):
-    """Returns the first true value of `condition`."""
+def has_child_processes():
+    """Includes those that have exited, but have not been polled."""
+    try:
+        os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT)
+    except ChildProcessError:
+        return False
+    return True
+
+
+def list_fatal_exits(required_processes):
+    """Returns the started processes whose exit makes any further waiting useless."""
+    exited = [process for process in started_log_paths if process.poll() is not None]
+    if threading.active_count() == 1 and not has_child_processes():
+        return exited
+    return [process for process in exited
+            if process in required_processes or -process.returncode in CRASH_SIGNALS]
+
+
+def describe_exit(process):
+    log = started_log_paths[process].read_text(errors="replace")
+    return f"`{shlex.join(process.args[1:])}` exited with {process.returncode}:\n{log[-2000:]}"
+
+
+def wait_until(condition, description, required_processes=()):
+    """Returns the first true value of `condition`.
+
+    Fails with the logs once a process has crashed, one of `required_processes` has exited, or no
+    process is left.
+    """
     deadline = time.monotonic() + TIMEOUT_SECONDS
-    while not (value := condition()):
+    while True:
+        exited = list_fatal_exits(required_processes)  # First, so that `condition` sees their end.
+        if value := condition():
+            return value
+        assert not exited, "\n".join([f"cannot wait until {description}",
+                                      *map(describe_exit, exited)])
         assert time.monotonic() < deadline, f"timeout while waiting until {description}"
         time.sleep(0.01)
-    return value
 
 
 def wait_for_monitor(log_path):
@@ -165,6 +201,7 @@ class LaunchedRun:
             self.processes.append(subprocess.Popen(
                 [BINARY, *map(str, arguments)], stdout=log, stderr=log, start_new_session=True,
                 env={**os.environ, **(environment or {})}, **options))
+        started_log_paths[self.processes[-1]] = pathlib.Path(log_path)
         return self.processes[-1]
 
     def start_launch(self, *arguments):
@@ -191,6 +228,7 @@ class LaunchedRun:
         for process in self.processes:
             process.kill()
             process.wait()
+            started_log_paths.pop(process, None)
 
     def get_worker_directory(self, name):
         return self.output_directory / "workers" / name
@@ -222,9 +260,7 @@ class LaunchedRun:
                           description)
 
     def wait_for_step(self, step, process):
-        wait_until(lambda: len(self.read_commits()) >= step or process.poll() is not None,
-                   f"step {step} is committed")
-        assert len(self.read_commits()) >= step, self.log_path.read_text()
+        wait_until(lambda: len(self.read_commits()) >= step, f"step {step} is committed", [process])
 
     def wait_for_fault(self, index):
         wait_until(lambda: any(record["fault"] == index for record in self.read_faults()),

@@ -3,7 +3,6 @@
 import os
 import pathlib
 import signal
-import time
 
 import pytest
 
@@ -81,7 +80,11 @@ def test_run_cannot_outpace_the_fault_schedule_of_a_starved_launcher(run):
     launch = run.start_launch()
     wait_until((run.get_worker_directory("a") / "pid").exists, "the worker has started")
     launch.send_signal(signal.SIGSTOP)
-    time.sleep(2)  # Far longer than the whole run takes.
+    # The event loop calls nanosleep only while it waits for the launcher to read a report.
+    pid = run.read_pid("a")
+    wait_until(lambda: read_process_fields(pid)[:1] in ([], ["Z"])
+               or "nanosleep" in pathlib.Path(f"/proc/{pid}/wchan").read_text(),
+               "the worker waits for the launcher or has exited")
     launch.send_signal(signal.SIGCONT)
     run.check_finished(launch.wait(TIMEOUT_SECONDS))
     run.check_faults(faults)
