@@ -42,13 +42,15 @@ define run_cxx_tests
 	ctest --test-dir $(2) --parallel $(JOBS) --output-on-failure --no-tests=error
 endef
 
+# An end-to-end test uses about 0.7 cores.
 test:
 	$(call run_cxx_tests,release,build)
 	FARPIPE_PEER_PYTHON=$(wildcard $(FARPIPE_PEER_PYTHON)) \
-	  $(PYTHON) -m pytest --numprocesses $$(($(JOBS) < 16 ? 4 : $(JOBS) / 4))
+	  $(PYTHON) -m pytest --numprocesses $$(($(JOBS) < 6 ? 4 : $(JOBS) * 3 / 4)) --durations 10
 
 test-asan test-tsan: test-%:
 	$(call run_cxx_tests,$*,build-$*)
+	FARPIPE_BINARY=build-$*/farpipe $(PYTHON) -m pytest -m sanitized --numprocesses $$(($(JOBS) / 4 + 1))
 
 simulate:
 	@scripts/install_packages.sh build test

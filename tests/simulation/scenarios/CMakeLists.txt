@@ -1,4 +1,8 @@
 farpipe_add_test(simulation simulation farpipe_monitor)
+if(FARPIPE_SANITIZERS STREQUAL "thread")
+  # A simulation has one thread. Only seed_test.cc runs several at once.
+  set_property(TARGET simulation_test PROPERTY SOURCES seed_test.cc)
+endif()
 if(FARPIPE_SANITIZERS)
   # The random seeds cover the same code; these scenarios would take many minutes.
   set_source_files_properties(fault_cost_test.cc fixed_batch_test.cc huge_state_test.cc
