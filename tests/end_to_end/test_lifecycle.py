@@ -144,6 +144,7 @@ def test_no_restart_fails_when_every_worker_is_dead(run):
     run.check_commits()
 
 
+@pytest.mark.sanitized
 def test_stop_ends_the_run_at_a_commit_and_it_resumes(run):
     # Stage 2 is absent from step 3 on, so the run cannot finish first.
     run.configure(create_workers([2, 2, 2]), FIXED_STAGES,
