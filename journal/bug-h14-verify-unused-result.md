@@ -8,17 +8,18 @@ divergence.
 **Cause.** Any two results of one task in a committed step were a violation.
 
 **Fix.** `ResultUsage` derives which result the step used: a message that was decoded, or a gradient of a process that
-added every microbatch of a sum in the update. The logs cannot say which result is right, so accepting every unused
-result would also pass a wrong commit that a sound worker had contradicted. The conflict is therefore a note only if the
-unused result's worker was excluded, was outvoted or ended during the step, and no author of the used one was excluded.
-Two limits remain. A transient fault in an unused result of a worker that continues is still a violation. If a sound
-worker dies and a faulty one recomputes its microbatch and is never excluded, `verify` prints only the note. The
-simulator keeps the strict rule.
+added every microbatch of a sum in the update. The conflict is a note if only one worker has the unused result, and no author of
+the used one was excluded. The simulator keeps the strict rule.
 
-**Why the first limit stays.** Its logs equal those of a wrong commit that one sound worker contradicted, which
-`AnUnusedGradientOfAWorkerThatEndedIsANote` requires to be a violation. Only a third result can separate the two cases.
-`verify` usually lacks the parent state and the messages to compute one, so the leader would have to audit every
-microbatch that two workers have summed. That was not built.
+**The first attempt** also required that the unused result's worker was excluded, was outvoted or ended during the step,
+so that a wrong commit which a sound worker had contradicted would stay a violation. But a worker's end says nothing about
+which result is right, and a transient fault of a worker that continued still failed a correct run. The logs of the two
+cases are equal, so neither is evidence of a broken promise. The note names both workers, and the check that decides.
 
-**Tests.** `VerifierTest.AnUnusedGradientOfAWorkerThatEndedIsANote`,
+**Limits.** If the used result is the wrong one and its worker is never excluded, `verify` prints only the note. If both
+workers added every microbatch of one sum, the events do not show whose sum was used, and that remains a violation. To
+decide either case, the leader would have to audit every microbatch that two workers have summed. That was not built.
+
+**Tests.** `test_verify_accepts_an_unused_gradient_of_a_worker_that_continues`,
+`VerifierTest.AnUnusedGradientIsANoteUnlessTheLogsImplicateTheUsedOne`,
 `VerifierTest.ADivergentMessageOfAWorkerThatEndedIsAViolationOnlyIfItWasDecoded`.

@@ -10,6 +10,8 @@ violation remains until its restart. It needs directories without the worker tha
 the append to its own commit log. `CheckReport` in `src/audit/verifier.cc` takes each line after the logs' end for a violation, instead of
 missing evidence.
 
-**Fix.** None.
+**Fix.** Such a line is a note, unless all workers' directories are given: then some log must have the record. A log that went back is
+still a violation, by its worker's `commit` events. Delaying the line until the local append was rejected, because a worker with a failed
+log would stop reporting the run.
 
 **Test.** `test_verify_accepts_a_pending_log_append`.

@@ -113,7 +113,7 @@ Each fixed or attempted bug has a file `bug-ID-*.md`, which also names the limit
 |M25|fixed|P13, P94|The tokenizer is not mirrored, so releasing stage 0's site loses it|
 |M26|fixed|P25, P37|A site that returns after an outage deletes its newest checkpoints before it has later ones|
 |M27|fixed|P13, P39|Checkpoint files that are deleted under a running worker still count as a mirror|
-|M28|partly fixed|P15|A checkpoint whose commit record is damaged in every log cannot be used, and a new `commits.jsonl` ends before that record|
+|M28|fixed|P15|A checkpoint whose commit record is damaged in every log cannot be used, and a new `commits.jsonl` ends before that record|
 |M29|fixed|P38|M11 remains on a cluster after an offline `pin --remove`|
 |M30|fixed|P38|A worker that was down during a change of `[checkpoint]` pins deleted steps|
 |M31|fixed|P38|Undoing a short rollback creates pins|
@@ -146,7 +146,7 @@ Each fixed or attempted bug has a file `bug-ID-*.md`, which also names the limit
 |M97|fixed|P74|`verify` reports a false violation on a run in progress|
 |M98|fixed|P39|A pin in `parents/N` is confirmed, and lost with `parents/`|
 |M106|fixed|P39|The replication of one pin confirms another|
-|M123|open|P74|`verify` reports a false violation while a worker's log append is pending|
+|M123|fixed|P74|`verify` reports a false violation while a worker's log append is pending|
 |A1|fixed|B4|A read error on one worker's token file makes every worker exit 1. Known: so do two unrelated transient errors of one microbatch|
 |A2|fixed|B4|One worker's hung token read, or hung compute thread, stalls the run without limit|
 |A3|fixed|B4, P27|A stage whose only replica is a guest is lost at a restart or a fork, and the run stalls for good|
@@ -276,7 +276,7 @@ Each fixed or attempted bug has a file `bug-ID-*.md`, which also names the limit
 |H11|fixed|B4|One flipped bit in a message, or (known) a non-finite task on one machine, ends the run as a divergence|
 |H12|fixed|B4, P33|A replica whose messages cannot be decoded is never blamed: the run ends, or stalls without limit|
 |H13|fixed|P33|A slow, always-wrong joiner is never excluded, and halts the run again and again. Known: every exclusion halts it for 11 s|
-|H14|partly fixed|P74|Known: `verify` exits 1 on a correct run in which a faulty worker logged an unused result|
+|H14|fixed|P74|`verify` exits 1 on a correct run in which a faulty worker logged an unused result|
 |H15|fixed|P30|Each repetition of a dispute discards the third machine's state transfer, so one faulty worker ends a run with large states|
 |H90|fixed|B4, P32|A non-finite update on one of two replicas ends the run|
 |H91|fixed|P1|Wrong commits of two workers on one machine are not named|

@@ -172,6 +172,9 @@ add noise. `test_pytorch_reference.py` is the test of the requirement that gradi
 
 | test | old check | new check | independent review |
 | --- | --- | --- | --- |
+| `VerifierTest.AnUnusedGradientOfAWorkerThatEndedIsANote`, now `AnUnusedGradientIsANoteUnlessTheLogsImplicateTheUsedOne` | An unused result of a worker that continues is a violation | It is a note, as `test_verify_accepts_an_unused_gradient_of_a_worker_that_continues` requires (H14). **This is weaker:** the two tests contradicted each other. New: it is a violation if a second worker has the unused result | pending |
+| `test_damaged_files.py`, `test_old_commit_records.py` | `damage_record` | `lose_record` also removes `commits.backup`, so that the same paths run. The assertions are unchanged | pending |
+| `test_verify_accepts_a_pending_log_append` | Waited for 3 more lines, or 4 s | Waits for the 3 lines | pending |
 
 ### Imports, exports and plans
 

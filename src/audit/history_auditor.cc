@@ -244,8 +244,10 @@ void HistoryAuditor::CheckDivergences(Step last_step) {
     const auto& [task, epoch] = key;
     if (const auto worker = usage_->FindUnusedDissenter(
             task, epoch, std::bind_front(&HistoryAuditor::IsExcluded, this))) {
-      findings_.notes.Add("{}, so one of them is faulty; no commit used the result of {}",
-                          description, *worker);
+      findings_.notes.Add(
+          "{}, so one of them is faulty; no commit used the result of {}. To find out which one, "
+          "compare the digest of that step with that of `farpipe train`",
+          description, *worker);
     } else {
       divergences_.try_emplace({std::get<Step>(task), epoch}, description);
     }

@@ -6,12 +6,11 @@ namespace farpipe {
 
 void ResultUsage::AddEvent(const std::string& worker, const Event& event) {
   if (event.kind == EventKind::kStart || !process_indices_.contains(worker)) {
-    process_indices_[worker] = processes_.size();
-    processes_.push_back({worker, Step(0)});
+    process_indices_[worker] = process_workers_.size();
+    process_workers_.push_back(worker);
   }
   const size_t index = process_indices_.at(worker);
   if (event.kind == EventKind::kUpdate) {
-    processes_[index].last_update_step = std::max(processes_[index].last_update_step, event.step);
     parts_[{event.step, event.stage, event.epoch}].insert(event.parts.begin(), event.parts.end());
   } else if (event.kind == EventKind::kAdd || event.kind == EventKind::kEncode ||
              event.kind == EventKind::kDecode) {
@@ -50,23 +49,19 @@ std::optional<std::string> ResultUsage::FindUnusedDissenter(
   }
   std::set<std::string> authors;
   std::set<std::string> dissenters;
-  bool has_ended = true;
   for (const Result& result : results) {
-    const Process& process = processes_[result.process_index];
+    const std::string& worker = process_workers_[result.process_index];
     if (!used_digests.contains(result.digest)) {
-      dissenters.insert(process.worker);
-      has_ended &= process.last_update_step < std::get<Step>(task);
+      dissenters.insert(worker);
     } else if (result.kind != EventKind::kDecode) {
-      authors.insert(process.worker);
+      authors.insert(worker);
     }
   }
   if (used_digests.size() != 1 || dissenters.size() != 1 ||
       std::ranges::any_of(authors, is_excluded)) {
     return std::nullopt;
   }
-  const std::string& dissenter = *dissenters.begin();
-  if (has_ended || authors.size() > 1 || is_excluded(dissenter)) return dissenter;
-  return std::nullopt;
+  return *dissenters.begin();
 }
 
 }  // namespace farpipe

@@ -21,17 +21,12 @@ class ResultUsage {
   void AddEvent(const std::string& worker, const Event& event);
 
   // Returns the worker whose result of `task` is the only one that differs, if the step did not use
-  // it, and that worker was excluded, was outvoted or ended during the step. Returns nothing if the
-  // step used a result of an excluded worker.
+  // it. Returns nothing if the step used a result of an excluded worker.
   std::optional<std::string> FindUnusedDissenter(
       const TaskKey& task, Digest epoch,
       const std::function<bool(const std::string&)>& is_excluded) const;
 
  private:
-  struct Process {
-    std::string worker;
-    Step last_update_step;
-  };
   struct Result {
     size_t process_index = 0;
     EventKind kind = EventKind::kAdd;
@@ -40,7 +35,7 @@ class ResultUsage {
 
   bool MayBeUsed(const TaskKey& task, Digest epoch, const Result& result) const;
 
-  std::vector<Process> processes_;
+  std::vector<std::string> process_workers_;       // By process index.
   std::map<std::string, size_t> process_indices_;  // Of each worker's last process.
   std::map<std::pair<TaskKey, Digest>, std::vector<Result>> results_;         // By epoch.
   std::map<std::tuple<Step, Stage, Digest>, std::set<MicrobatchSet>> parts_;  // By epoch.

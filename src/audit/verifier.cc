@@ -236,9 +236,9 @@ class Verifier {
     ReportDamage(scan);
   }
 
-  VerificationReport Finish() {
+  VerificationReport Finish(bool has_all_workers) {
     for (const CommitRecord& record : commits_) CheckRecord(record);
-    for (const auto& [path, text] : reports_) CheckReport(path, text);
+    for (const auto& [path, text] : reports_) CheckReport(path, text, has_all_workers);
     report_.last_step = Step(std::ssize(commits_));
     report_.coverage = auditor_.Finish(commits_);
     return report_;
@@ -285,14 +285,16 @@ class Verifier {
     }
   }
 
-  void CheckReport(const Path& path, const std::string& text) {
+  void CheckReport(const Path& path, const std::string& text, bool has_all_workers) {
     std::istringstream lines(text);
     std::string line;
     // An unterminated last line is still being written.
     for (size_t index = 0; std::getline(lines, line) && !lines.eof(); ++index) {
       if (index >= commits_.size()) {
-        return violations_.Add("promise 1: {} reports step {}, but the commit logs end at step {}",
-                               path.string(), index + 1, commits_.size());
+        // A worker reports a commit once any log has it, which may be before its own log does.
+        return (has_all_workers ? violations_ : notes_)
+            .Add("promise 1: {} reports step {}, but the given commit logs end at step {}",
+                 path.string(), index + 1, commits_.size());
       }
       const CommitRecord& record = commits_[index];
       nlohmann::json json = nlohmann::json::parse(line, nullptr, false);
@@ -353,7 +355,7 @@ std::optional<VerificationReport> VerifyNewestRun(FileSystem& file_system,
       verifier.VerifyPinnedDirectory(GetPinnedDirectory(worker, run_index));
     }
   });
-  return verifier.Finish();
+  return verifier.Finish(has_all_workers);
 }
 
 }  // namespace

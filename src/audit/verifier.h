@@ -27,7 +27,8 @@ struct VerificationReport {
 // state directory, or an output directory with state directories and commits.jsonl in it. Writes
 // nothing, so the run may be in progress.
 //
-// If `has_all_workers`, or with an output directory, the last commit's states must be present.
+// If `has_all_workers`, or with an output directory, the last commit's states and the record of
+// each reported step must be present.
 // Throws Error if a directory holds no state, is unreadable, or has a newer format, and if every
 // state directory stays in the middle of a switch to a fork.
 VerificationReport VerifyRun(FileSystem& file_system,

@@ -63,7 +63,8 @@ void CheckClusterMemory(const Config& config) {
       config.cluster.workers.size(), total_bytes >> 20, GetMemorySizeBytes() >> 20);
 }
 
-// Returns why the workers must restore the final step of a finished run, or an empty string.
+// Returns why the workers must restore the final step or the log of a finished run, or an empty
+// string.
 std::string DescribeFinalStepDamage(const OutputDirectory& output) {
   FileSystem& file_system = GetPosixFileSystem();
   const Step final_step(output.config().definition.training.steps);
@@ -75,6 +76,11 @@ std::string DescribeFinalStepDamage(const OutputDirectory& output) {
   std::set<Digest> intact_digests;
   for (const auto& directory : ListStateDirectories(file_system, output.path())) {
     const StoreReader reader(file_system, directory);
+    const Step intact_step(std::ssize(reader.ReadCommits(Step(1))));
+    if (member_directories.contains(directory) &&
+        intact_step < reader.ReadLastCommit().value_or(CommitRecord()).step) {
+      return fmt::format("{} lacks step {}", reader.GetCommitDirectory().string(), intact_step + 1);
+    }
     for (const CommitRecord& record : reader.ReadCommits(final_step, 1)) {
       expected_digests = record.state_digests;
     }

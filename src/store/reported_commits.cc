@@ -16,14 +16,7 @@ namespace fs = std::filesystem;
 constexpr size_t kMaxCandidateCount = 4096;
 
 // Returns no text if the file is unreadable or belongs to another run than that at `run_index`.
-std::string ReadCommitLines(FileSystem& file_system, fs::path directory, int run_index) try {
-  if (!file_system.Exists(directory / kCommitsName)) {
-    if (directory.parent_path().filename() == kWorkersDirectoryName) {
-      directory = directory.parent_path().parent_path();
-    } else if (directory.filename() == kTrainerStateDirectoryName) {
-      directory = directory.parent_path();
-    }
-  }
+std::string ReadCommitLines(FileSystem& file_system, const fs::path& directory, int run_index) try {
   if (ReadCurrentRunIndex(directory, file_system) != run_index) return "";
   const Bytes bytes = ReadFilePrefix(file_system, directory / kCommitsName, SIZE_MAX);
   if (GetCurrentRunIndex(ReadRunHistory(directory, file_system)) != run_index) return "";
@@ -33,6 +26,15 @@ std::string ReadCommitLines(FileSystem& file_system, fs::path directory, int run
 }
 
 }  // namespace
+
+fs::path FindReportDirectory(const StoreReader& reader) {
+  const fs::path& directory = reader.GetDirectory();
+  if (reader.file_system().Exists(directory / kCommitsName)) return directory;
+  if (directory.parent_path().filename() == kWorkersDirectoryName) {
+    return directory.parent_path().parent_path();
+  }
+  return directory.filename() == kTrainerStateDirectoryName ? directory.parent_path() : directory;
+}
 
 std::optional<ReportedCommit> ParseReportedCommit(std::string_view line) try {
   const auto json = nlohmann::json::parse(line);
@@ -51,7 +53,8 @@ std::vector<ReportedCommit> ReadReportedCommits(const StoreReader& reader, int r
                                                 const std::set<Step>& steps) {
   std::vector<ReportedCommit> commits;
   if (steps.empty()) return commits;
-  std::istringstream lines(ReadCommitLines(reader.file_system(), reader.GetDirectory(), run_index));
+  std::istringstream lines(
+      ReadCommitLines(reader.file_system(), FindReportDirectory(reader), run_index));
   Digest parent_digest;
   for (std::string line; commits.size() < steps.size() && std::getline(lines, line);) {
     std::optional<ReportedCommit> commit = ParseReportedCommit(line);

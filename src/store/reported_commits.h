@@ -16,11 +16,14 @@ struct ReportedCommit {
   FARPIPE_FIELDS(record, digest)
 };
 
+// Returns the directory of commits.jsonl: the state directory, or the output directory that
+// contains it.
+std::filesystem::path FindReportDirectory(const StoreReader& reader);
+
 // Returns nothing if the line of commits.jsonl is damaged. The record also lacks its parent digest.
 std::optional<ReportedCommit> ParseReportedCommit(std::string_view line);
 
-// Returns those of `steps` that the commits.jsonl of the run at `run_index` has, in the state
-// directory or the output directory that contains it.
+// Returns those of `steps` that the commits.jsonl of the run at `run_index` has.
 std::vector<ReportedCommit> ReadReportedCommits(const StoreReader& reader, int run_index,
                                                 const std::set<Step>& steps);
 

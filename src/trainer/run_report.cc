@@ -10,6 +10,7 @@
 #include "base/text_file.h"
 #include "base/wall_clock.h"
 #include "stage/attention_scores.h"
+#include "store/commit_backup.h"
 #include "store/reported_commits.h"
 #include "store/run_files.h"
 #include "store/state_directories.h"
@@ -46,7 +47,8 @@ RunReport::RunReport(std::filesystem::path output_directory, Config config, Dige
       retention_(CreateRetentionPolicy(config_.runtime, config_.definition, config_.history)),
       progress_line_(config_.definition),
       tensorboard_(directory_ / kTensorBoardDirectoryName),
-      commits_file_(directory_ / kCommitsName) {
+      commits_file_(directory_ / kCommitsName),
+      commit_backup_file_(directory_ / kCommitBackupName) {
   if (directory_.empty()) throw Error("--output must name a directory, but is empty");
   if (const auto backup = ReadRunBackup(directory_)) {
     CheckSameRun(backup->run_id.ToHex(), backup->definition);
@@ -149,6 +151,7 @@ bool RunReport::AppendCommit(const CommitRecord& record) {
                {"loss", record.loss},
                {"time", GetUnixSeconds()}};
   if (record.validation_loss) line["validation_loss"] = *record.validation_loss;
+  commit_backup_file_.Append(AsText(EncodeCommitBackupEntry(record)));
   commits_file_.Append(line.dump() + "\n");
   if (requires_commit_writes_) commits_file_.Flush();
   if (shown_steps_.erase(record.step) == 0) WriteStepScalars(record);

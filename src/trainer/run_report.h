@@ -74,6 +74,7 @@ class RunReport {
   ProgressLine progress_line_;
   TensorBoardWriter tensorboard_;
   ReportFile commits_file_;
+  ReportFile commit_backup_file_;
   bool requires_commit_writes_ = false;
   std::map<Stage, Step> metrics_steps_;
   CreepDetector creep_detector_{FindLastDataChange(config_.history)};

@@ -257,7 +257,7 @@ TEST_F(VerifierTest, AnInvalidationExplainsOnlyTheResultsThatWereComputedAgain) 
   ExpectViolation("in step 3 of stage 0, yet the step was committed");
 }
 
-TEST_F(VerifierTest, AnUnusedGradientOfAWorkerThatEndedIsANote) {
+TEST_F(VerifierTest, AnUnusedGradientIsANoteUnlessTheLogsImplicateTheUsedOne) {
   const auto add_gradient = [&](int worker_index, int microbatch_index, Digest result) {
     AddEvent(worker_index,
              {EventKind::kAdd, Stage(1), Step(3), Microbatch(microbatch_index), {}, result});
@@ -274,6 +274,11 @@ TEST_F(VerifierTest, AnUnusedGradientOfAWorkerThatEndedIsANote) {
   ExpectViolation("yet the step was committed");
   logs_ = original_logs;
   AddEvent(0, FindLine(1, EventKind::kUpdate, 3)->event);  // It did not end.
+  EXPECT_THAT(ListViolations(), IsEmpty());
+  EXPECT_THAT(report_.findings.notes.messages, Contains(HasSubstr("one of them is faulty")));
+  logs_ = original_logs;
+  AddEvent(1, {.kind = EventKind::kStart, .step = Step(3)});
+  add_gradient(1, 0, {6, 6});  // A second worker contradicts the used result.
   ExpectViolation("yet the step was committed");
   logs_ = original_logs;
   AddEvent(0, {.kind = EventKind::kExclude, .detail = "s1", .epoch = Digest{1, 1}});
@@ -299,6 +304,11 @@ TEST_F(VerifierTest, FindsADivergentStateThatWasOnlyDeleted) {
 TEST_F(VerifierTest, FindsARemovedLine) {
   logs_[0].erase(FindLine(0, EventKind::kSave, 2));
   ExpectViolation("was altered");
+}
+
+TEST_F(VerifierTest, FindsAReportedStepThatNoLogOfAllWorkersHas) {
+  report_lines_.emplace_back(R"({"step":4})");
+  ExpectViolation("reports step 4, but the given commit logs end at step 3");
 }
 
 TEST_F(VerifierTest, FindsAnAlteredReport) {

@@ -26,6 +26,12 @@ def damage_record(directory, step):
     (directory / FIRST_SEGMENT).write_bytes(b"FPCM".join(records))
 
 
+def lose_record(directory, step, report_directory=None):
+    """Also removes the backup, which releases before 0.4.0 did not write."""
+    damage_record(directory, step)
+    ((report_directory or directory) / "commits.backup").unlink(missing_ok=True)
+
+
 def run_and_kill_workers(run):
     """Returns the group and a step that each log has."""
     group = WorkerGroup(run, {**ENDLESS_RUN, **FIXED_STAGES})
@@ -48,7 +54,7 @@ def test_workers_resume_at_the_last_commit_and_repair_old_records(run):
     group, step = run_and_kill_workers(run)
     intact_prefix = (group.get_directory("a") / FIRST_SEGMENT).read_bytes()[:700]
     for name, damaged_step in [("a", 3), ("b", 5)]:
-        damage_record(group.get_directory(name), damaged_step)
+        lose_record(group.get_directory(name), damaged_step)
         assert restart_worker(group, name) >= step
     for name in STAGES:
         path = group.get_directory(name) / FIRST_SEGMENT
@@ -57,7 +63,7 @@ def test_workers_resume_at_the_last_commit_and_repair_old_records(run):
 
 def test_a_new_worker_joins_although_a_record_is_lost_in_every_log(run):
     group, step = run_and_kill_workers(run)
-    damage_record(group.get_directory("a"), 3)
+    lose_record(group.get_directory("a"), 3)
     log_end = restart_worker(group, "a")
     assert log_end >= step
     group.start("c", 1)
@@ -72,7 +78,7 @@ def test_a_new_worker_joins_although_a_record_is_lost_in_every_log(run):
 def test_a_snapshot_is_usable_although_its_record_is_lost_in_every_log(run):
     run.configure([], ALL_SNAPSHOTS)
     train_commits(run)
-    damage_record(run.directory / "train/state", 10)
+    lose_record(run.directory / "train/state", 10, run.directory / "train")
     train_commits(run)
     check_success(run_farpipe("evaluate", run.directory / "train", "--step", 10))
     train_commits(run, "reference")
@@ -84,7 +90,7 @@ def test_a_snapshot_is_usable_although_its_record_is_lost_in_every_log(run):
 def test_a_log_is_whole_again_after_a_record_was_lost_in_every_log(run, is_snapshot):
     run.configure([], ALL_SNAPSHOTS)
     train_commits(run)
-    damage_record(run.directory / "train/state", 10 if is_snapshot else 11)
+    lose_record(run.directory / "train/state", 10 if is_snapshot else 11, run.directory / "train")
     train_commits(run)
     check_success(run_farpipe("verify", run.directory / "train"))
 
@@ -107,7 +113,7 @@ def test_a_new_worker_joins_although_an_old_record_was_damaged_while_in_use(run)
     group.start("a", 0)
     for step in range(100, 2300, 100):  # Beyond Ledger::kMaxRecordsInMemory.
         group.wait_for_step("a", step)
-    damage_record(group.get_directory("a"), 20)
+    lose_record(group.get_directory("a"), 20)
     group.start("c", 0)
     wait_until(lambda: any(event["step"] > step for event in run.read_events("c", "commit")),
                "the new worker logs new commits")

@@ -1,9 +1,8 @@
 """Old commit records remain available although a disk has lost them or hangs."""
 
 from fork_helpers import ALL_SNAPSHOTS, WorkerGroup, read_commits, train, train_commits
-from known_bugs import expect_failure
 from launched_run import ENDLESS_RUN, check_success, create_workers, run_farpipe, wait_until
-from test_damaged_files import SMALLEST_MODEL, damage_record
+from test_damaged_files import SMALLEST_MODEL, damage_record, lose_record
 
 
 def test_new_worker_gets_the_records_of_a_hung_disk(run, faults):
@@ -15,7 +14,7 @@ def test_new_worker_gets_the_records_of_a_hung_disk(run, faults):
     group.kill("a")
     expected_commits = group.read_commits("a")[:5]
     # Only the records after a gap are among the recent ones in memory.
-    damage_record(group.get_directory("a"), 6)
+    lose_record(group.get_directory("a"), 6)
     step = len(group.read_commits("a")) + 5
     group.start("a", 0)
     group.wait_for_step("a", step)
@@ -34,7 +33,7 @@ def test_train_computes_lost_records_again(run):
     commits = train_commits(run)
     directory = run.directory / "train"
     for step in [2, 11, 12, 15, 16]:
-        damage_record(directory / "state", step)
+        lose_record(directory / "state", step, directory)
     assert "computing steps 11 to 12 again" in check_success(train(run)).stdout
     check_success(run_farpipe("verify", directory))
     assert "computing steps" not in check_success(train(run)).stdout
@@ -49,5 +48,32 @@ def test_workers_restore_a_record_that_every_log_has_lost(run):
         damage_record(directory, 11)
     check_success(run_farpipe(*arguments))
     result = run_farpipe("verify", run.output_directory)
-    with expect_failure("M28"):
-        assert result.returncode == 0, result.stdout
+    assert result.returncode == 0, result.stdout
+
+
+def test_a_new_worker_reports_every_step_although_every_log_had_lost_records(run):
+    group = WorkerGroup(run, {**ENDLESS_RUN, **SMALLEST_MODEL})
+    group.start("a", 0)
+    group.wait_for_step("a", 12)
+    group.kill("a")
+    expected_commits = group.read_commits("a")[:12]
+    for step in [1, 3, 4]:
+        damage_record(group.get_directory("a"), step)
+    group.start("a", 0)
+    group.start("c", 0)
+    group.wait_for_step("c", 12)
+    assert group.read_commits("c")[:12] == expected_commits
+
+
+def test_train_restores_records_from_before_its_fork(run):
+    run.configure([], ALL_SNAPSHOTS)
+    train_commits(run)
+    run.configure([], {**ALL_SNAPSHOTS, "training.steps": 13})
+    commits = train_commits(run, fork_step=10)
+    directory = run.directory / "train"
+    # The backup also has step 11 of the abandoned run.
+    for step in [3, 11]:
+        damage_record(directory / "state", step)
+    assert "computing steps" not in check_success(train(run)).stdout
+    check_success(run_farpipe("verify", directory))
+    assert read_commits(directory) == commits

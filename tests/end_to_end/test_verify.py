@@ -6,7 +6,6 @@ import signal
 
 from disk_faults import DiskFaults
 from fork_helpers import ALL_SNAPSHOTS, WorkerGroup, list_pins, train
-from known_bugs import expect_failure
 from launched_run import (ENDLESS_RUN, FIXED_STAGES, TIMEOUT_SECONDS, check_success, create_fault,
                           create_workers, read_json_lines, run_farpipe)
 
@@ -125,5 +124,4 @@ def test_verify_accepts_an_unused_gradient_of_a_worker_that_continues(run):
     alter_event(run.output_directory, "s0a", "add", stage=1)
     result = run_farpipe("verify", run.output_directory)
     assert "disagree on the gradient" in result.stdout
-    with expect_failure("H14"):
-        assert result.returncode == 0
+    assert result.returncode == 0

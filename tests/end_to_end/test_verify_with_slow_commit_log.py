@@ -1,8 +1,5 @@
 """`verify` on the directory of a worker whose commit log is slower than its commits.jsonl."""
 
-import time
-
-from known_bugs import expect_failure
 from launched_run import ENDLESS_RUN, read_json_lines, run_farpipe, wait_until
 from test_mirroring import machines  # noqa: F401
 
@@ -14,10 +11,7 @@ def test_verify_accepts_a_pending_log_append(run, machines):  # noqa: F811
     directory = run.get_worker_directory("a1x")
     machines.faults.set_rules("write a1x/commits/ delay 8000")
     step = len(read_json_lines(directory / "commits.jsonl"))
-    # A fixed worker may write no further line until the append ends.
-    deadline = time.monotonic() + 4
-    wait_until(lambda: len(read_json_lines(directory / "commits.jsonl")) > step + 2
-               or time.monotonic() > deadline, "commits.jsonl has 3 more lines, or 4 s have passed")
+    wait_until(lambda: len(read_json_lines(directory / "commits.jsonl")) > step + 2,
+               "commits.jsonl has 3 more lines")
     result = run_farpipe("verify", directory)
-    with expect_failure("M123", is_deterministic=False):
-        assert result.returncode == 0, result.stdout + result.stderr
+    assert result.returncode == 0, result.stdout + result.stderr

@@ -1,6 +1,6 @@
 #include "protocol/storage/log_repairer.h"
 
-#include "store/store.h"
+#include "store/commit_backup.h"
 
 namespace farpipe {
 namespace {
@@ -43,7 +43,8 @@ void LogRepairer::RereadGaps() {
   }
   is_restoring_ = true;
   disk_.Submit(
-      [this, step_counts](Store& store) -> Completion {
+      [this, step_counts, steps = missing_steps_](Store& store) -> Completion {
+        RestoreCommitsFromBackup(store, steps);
         std::vector<CommitRecord> records;
         for (const auto& [first_step, count] : step_counts) {
           std::ranges::move(store.ReadCommits(first_step, count), std::back_inserter(records));
@@ -89,8 +90,8 @@ void LogRepairer::OnRecords(const std::vector<CommitRecord>& records) {
 
 void LogRepairer::RequestRecords() {
   if (missing_steps_.empty() || is_restoring_ || context_.now < next_request_time_) return;
+  if (!std::exchange(has_read_backup_, true)) return RereadGaps();
   const auto& peers = overlay_.ListFloodPeers();
-  if (peers.empty()) return;
   const auto step = missing_steps_.lower_bound(next_step_);
   if (step != missing_steps_.end() && peer_index_ < peers.size()) {
     overlay_.Send(*std::next(peers.begin(), static_cast<ptrdiff_t>(peer_index_)),
