@@ -34,6 +34,17 @@ void AddNetworkOptions(CLI::App& command, WorkerOptions& options) {
       ->allow_extra_args(false);
 }
 
+void RefuseWorkerForkOptions(const ConfigOptions& config_options, const WorkerOptions& options) {
+  if (!config_options.fork_step && config_options.reverted_settings.empty()) return;
+  throw Error(
+      "`farpipe worker` no longer takes --fork-at or --revert: remove them to resume the stored "
+      "run. To fork it, replace them with --paused on every worker, unless the run is going, and "
+      "run this once:\n  {}\nThen end paused workers with `farpipe stop`, and start them without "
+      "--paused",
+      FormatForkCommand(GetForkTarget(options), config_options.fork_step,
+                        config_options.overrides));
+}
+
 }  // namespace
 
 void AddWorkerCommand(CLI::App& app) {
@@ -49,6 +60,13 @@ void AddWorkerCommand(CLI::App& app) {
   const auto options = std::make_shared<WorkerOptions>();
   AddConfigOptions(command, *config_options);
   AddForkOptions(command, *config_options);
+  for (const char* name : {"--fork-at", "--revert"}) command.get_option(name)->group("");
+  command.add_flag("--paused", options->is_paused,
+                   "Joins the run and serves `status`, `fork`, `pin`, `export` and `stop`, but "
+                   "computes and deletes nothing, and exits only on request");
+  command.add_flag("--resume-only", options->is_resume_only,
+                   "Never starts a new run at step 0: with an empty --state-dir, waits for a "
+                   "worker that has the run");
   command.add_option("--name", options->name, "Unique in the run")->required();
   command
       .add_option("--stage", options->stage,
@@ -70,14 +88,9 @@ void AddWorkerCommand(CLI::App& app) {
   AddMonitorOption(command, options->monitor_address);
   command.add_option("--trace", options->trace_path, "Writes tasks and transfers, for Perfetto")
       ->type_name("FILE");
-  command
-      .add_option("--report-fd", options->report_descriptor,
-                  "Reports commits to this descriptor instead of commits.jsonl; used by `launch`")
-      ->type_name("N");
-  command
-      .add_option("--fault-fd", options->fault_descriptor,
-                  "Reads injected faults from this descriptor; used by `launch`")
-      ->type_name("N");
+  // Only `launch` passes these two, and an empty group hides them from --help.
+  command.add_option("--report-fd", options->report_descriptor)->group("");
+  command.add_option("--fault-fd", options->fault_descriptor)->group("");
   command.callback([config_options, options] {
     const std::optional<RestartState> restart = TakeRestartState();
     EnableProcessLocks(restart ? restart->lock_descriptors : std::vector<int>());
@@ -92,7 +105,7 @@ void AddWorkerCommand(CLI::App& app) {
       options->listen_descriptor = restart->listen_descriptor;
       options->appends_trace = true;
     }
-    options->fork_step = config_options->fork_step;
+    RefuseWorkerForkOptions(*config_options, *options);
     options->version = GetVersion();
     options->thread_count = config_options->thread_count;
     std::erase(options->join_addresses, "");

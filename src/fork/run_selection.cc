@@ -39,6 +39,8 @@ RunHistory ReadNewestHistory(const fs::path& output_directory) {
   return history;
 }
 
+}  // namespace
+
 Config CompleteForNewRun(Config config) {
   config = CompleteConfig(std::move(config), nullptr);
   if (config.definition.HasRetiredInt8()) {
@@ -54,6 +56,8 @@ Config CompleteForNewRun(Config config) {
   }
   return config;
 }
+
+namespace {
 
 // The cluster may have a run of an earlier release, with inputs that a new run refuses. A waiting
 // worker only needs some valid definition that has the given settings.
@@ -75,12 +79,16 @@ WorkerRun CompleteForNewWorker(Config config, const std::optional<RunWait>& wait
   return {std::move(config), wait.value_or(RunWait{refusal})};
 }
 
+}  // namespace
+
 Config CompleteForStoredRun(Config config, const RunHistory& history) {
   if (history.size() > 1) return FollowHistory(std::move(config), history);
   if (history.empty()) return CompleteForNewRun(std::move(config));
   const RunDefinition stored = ParseDefinition(history.front().definition);
   return CompleteConfig(std::move(config), &stored);
 }
+
+namespace {
 
 bool NamesData(const Config& config) {
   return std::ranges::any_of(config.overridden_settings, IsDataSetting);

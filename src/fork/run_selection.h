@@ -12,6 +12,9 @@
 
 namespace farpipe {
 
+Config CompleteForNewRun(Config config);
+Config CompleteForStoredRun(Config config, const RunHistory& history);
+
 // Completes `config` for the current run of a forked `history`, whatever settings it gives.
 Config FollowHistory(Config config, const RunHistory& history);
 

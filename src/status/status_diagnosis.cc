@@ -176,14 +176,9 @@ void AddHistoryAlerts(const Json& status, Json& alerts) {
 }
 
 void AddRivalAlerts(const Json& status, Json& alerts) {
-  const Json rival_runs = status.value("rival_runs", Json::object());
-  for (const auto& [run_id, names] : rival_runs.items()) {
-    AddAlert(
-        alerts, "rival_run", run_id,
-        fmt::format("the cluster has split: worker {} is in the rival fork {}",
-                    fmt::join(names.get<std::vector<std::string>>(), ", "), run_id),
-        "Choose one fork. Stop the other's workers, and start them with empty state directories.",
-        "error");
+  const Json reports = status.value("rival_run_reports", Json::object());
+  for (const auto& [run_id, report] : reports.items()) {
+    AddAlert(alerts, "rival_run", run_id, report.at("message"), report.at("advice"), "error");
   }
 }
 

@@ -199,6 +199,7 @@ StatusDocument CreateStatusDocument(const StatusReport& report) {
       {"reporter_version", report.version},
       {"phase", run.phase},
       {"waiting_for", run.waiting_for},
+      {"new_run", report.new_run_notice},
       {"final_step", run.final_step.value()},
       {"last_commit", run.last_commit ? ConvertToJson(*run.last_commit) : Json()},
       {"last_computed", run.last_agreed ? ConvertToJson(*run.last_agreed) : Json()},
@@ -230,8 +231,11 @@ StatusDocument CreateStatusDocument(const StatusReport& report) {
         replicas != run.replicas.end() ? ConvertToJson(replicas->second) : Json::array();
   }
   status["rival_runs"] = Json::object();
-  for (const auto& [name, run_id] : report.rival_runs) {
-    status["rival_runs"][run_id.ToHex()].push_back(name);
+  status["rival_run_reports"] = Json::object();
+  for (const auto& [name, run] : report.conflicting_runs) {
+    status["rival_runs"][run.run_id.ToHex()].push_back(name);
+    status["rival_run_reports"][run.run_id.ToHex()] = {{"message", run.message},
+                                                       {"advice", run.advice}};
   }
   AddDiagnosis(status);
   return status;

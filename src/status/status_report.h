@@ -10,6 +10,14 @@
 
 namespace farpipe {
 
+// A run with the same secret, of which neither continues the other.
+struct ConflictingRun {
+  Digest run_id;
+  std::string message;
+  std::string advice;
+  FARPIPE_FIELDS(run_id, message, advice)
+};
+
 // What a worker answers to a status query.
 struct StatusReport {
   RunStatus run;
@@ -27,12 +35,12 @@ struct StatusReport {
   std::string loss_creep;  // Creep::FormatMessage, or empty.
   // Per boundary; empty where it is not compressed, or `rank` and `bits` decide.
   std::vector<std::optional<double>> target_ratios;
-  std::vector<ForkSummary> line;  // Empty unless the run is a fork.
-  // The workers that the reporter has recently met in a rival fork, with its ID.
-  std::map<WorkerName, Digest> rival_runs;
-  FARPIPE_FIELDS(run, rival_runs, tokens_per_step, uncompressed_message_bytes, step_seconds,
-                 seconds_since_commit, is_overdue, last_validation, learning_rate, token_count,
-                 epoch_count, version, loss_creep, line, target_ratios)
+  std::vector<ForkSummary> line;                          // Empty unless the run is a fork.
+  std::map<WorkerName, ConflictingRun> conflicting_runs;  // By the workers recently met in them.
+  std::string new_run_notice;  // One sentence if the run began at step 0 instead of resuming.
+  FARPIPE_FIELDS(run, conflicting_runs, new_run_notice, tokens_per_step, uncompressed_message_bytes,
+                 step_seconds, seconds_since_commit, is_overdue, last_validation, learning_rate,
+                 token_count, epoch_count, version, loss_creep, line, target_ratios)
 
   // Sets the fields that follow from `config` and `run`.
   void FillFromConfig(const Config& config);

@@ -162,6 +162,7 @@ std::string FormatStatus(const StatusDocument& status) {
   std::vector<TableRow> rows = {
       {"Run:", status.at("run_id")},
       {"Phase:", status.value("phase", "") + (reporter.empty() ? "" : ", as seen by " + reporter)},
+      {"New run:", status.value("new_run", "")},
       {"Last commit:", FormatLastCommit(status) + FormatUncommittedSteps(status)},
       {"Validation:", FormatNumber(status, "validation_loss", "loss {:.4f}") +
                           FormatNumber(status, "validation_step", " at step {:.0f}")},

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -11,7 +12,7 @@
 namespace farpipe {
 
 // Covers the handshake, the frames of protocol/ and the queries.
-inline constexpr uint32_t kProtocolVersion = 10;
+inline constexpr uint32_t kProtocolVersion = 11;
 
 // The first message of every connection, from the client.
 struct Greeting {
@@ -30,13 +31,35 @@ struct RunIdentity {
   Digest numerics_fingerprint;
   std::optional<Digest> data_digest;  // Unknown until a worker without data has met a peer.
   RunHistory history;                 // Empty unless the run is a fork.
-  // Present until the worker has a run of its own: the lines that a peer's run must have for the
-  // worker to adopt it.
-  std::optional<std::vector<std::string>> required_settings;
-  bool is_waiting = false;  // The worker opens no session before it has adopted a peer's run.
   ReplayState replay;
-  FARPIPE_FIELDS(replay, definition, numerics_fingerprint, data_digest, history, required_settings,
-                 is_waiting)
+  FARPIPE_FIELDS(replay, definition, numerics_fingerprint, data_digest, history)
+
+  // Returns `history`, or the one run that it stands for if it is empty.
+  RunHistory ListRuns() const;
+};
+
+// How far a worker is in selecting its run; see RunSelector.
+struct JoinState {
+  // It has a run that an earlier process stored, or that has a commit.
+  bool has_history = false;
+  bool is_history_damaged = false;  // Its RunIdentity then means nothing.
+  bool is_running = false;          // Its node has started.
+  bool must_adopt_run = false;      // It opens no session with its present RunIdentity.
+  // The remaining three describe the search for a stored run, which precedes a new one. Of this
+  // worker and of those that it joins, directly or not: whether all their join addresses have
+  // answered.
+  std::map<WorkerName, bool> search_results;
+  bool has_found_run = false;
+  bool may_start_new_run = false;
+  // The lines that the definition of a new run must have for this worker to adopt it.
+  std::vector<std::string> given_settings;
+  // For messages only.
+  Step committed_step;
+  int64_t run_age_us = 0;
+  bool is_new_run = false;  // The run began at step 0, and no worker has restarted in it since.
+  FARPIPE_FIELDS(has_history, is_history_damaged, is_running, must_adopt_run, search_results,
+                 has_found_run, may_start_new_run, given_settings, committed_step, run_age_us,
+                 is_new_run)
 };
 
 // Sent by both ends of a control connection.
@@ -46,10 +69,8 @@ struct Hello {
   int64_t uptime_us = 0;  // Decides which of two workers with one name is the duplicate.
   RunIdentity run;
   std::string waiting_for;  // If not empty, the worker accepts no session yet.
-  // The worker has not asked all its join addresses yet, so it starts no run with a new worker.
-  bool is_seeking_run = false;
-  Bytes fork_survey;  // A serialized ForkSurvey, or empty.
-  FARPIPE_FIELDS(name, incarnation, uptime_us, run, waiting_for, is_seeking_run, fork_survey)
+  JoinState join_state;
+  FARPIPE_FIELDS(name, incarnation, uptime_us, run, waiting_for, join_state)
 };
 
 // The last message of each end. The worker with the smaller name sends its verdict second, so it
@@ -61,17 +82,15 @@ enum class HandshakeVerdict : uint8_t {
   kNameHeldByNewerWorker,
 };
 
-// Whether a worker of the run `local` must leave it for `other`: that is a later fork or
-// ReplayState of it, or the worker is new and `other` supplies the settings that its configuration
-// leaves unset.
-bool ShouldAdoptRun(const RunIdentity& local, const RunIdentity& other);
+// Whether `other` is a later fork or ReplayState of `local`, so that its workers must restart in
+// it.
+bool ShouldFollowRun(const RunIdentity& local, const RunIdentity& other);
 
 // Throws MismatchError, naming `owner` (of `other`) and the difference, unless the runs are the
 // same. Then `local` adopts the data digest of `other` if it has none.
 void MergeRunIdentity(RunIdentity& local, const RunIdentity& other, std::string_view owner);
 
-// Reads the peer's protocol version. Throws MismatchError if it differs from ours.
-Task<> ReadProtocolVersion(Connection& connection);
+// Throws MismatchError if `peer_version` differs from kProtocolVersion.
 void CheckProtocolVersion(uint32_t peer_version);
 
 }  // namespace farpipe

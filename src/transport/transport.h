@@ -33,6 +33,7 @@ inline constexpr const char* kLocalDisconnectReason = "closed by this worker";
 enum class ConnectFailure : uint8_t {
   kUnreachable,  // A later attempt may succeed.
   kMismatch,     // The worker there has another secret, run or protocol version.
+  kDeclined,     // The worker there has answered, and TransportListener::OnHello has declined it.
   kSelf,         // The address leads to this process, and is not dialled again.
 };
 
@@ -51,10 +52,13 @@ class TransportListener {
                                const std::string& reason) = 0;
   // An incoming connection had another secret, run or protocol version.
   virtual void OnClientRefused(const std::string& host, const std::string& reason) = 0;
-  // Another worker has sent `hello`. A session need not follow.
-  virtual void OnHello(const Hello& /*hello*/) {}
-  // ShouldAdoptRun is true for the run of `peer`.
-  virtual void OnAdoptableRun(const WorkerName& /*peer*/, const RunIdentity& /*run*/) {}
+  // Returns this worker's part of its next Hello.
+  virtual JoinState GetJoinState() { return {}; }
+  // Another worker has sent `hello`, on a connection that this one has dialled or accepted. Returns
+  // why no session may follow, or an empty string.
+  virtual std::string OnHello(const Hello& /*hello*/, bool /*is_dialled*/) { return ""; }
+  // A worker with this secret has another protocol version, so its hello cannot be read.
+  virtual void OnOtherProtocolVersion() {}
   // A worker that started earlier has this worker's name and is alive.
   virtual void OnNameTaken(const std::string& reason) = 0;
   virtual void OnQuery(const SharedBytes& request, QueryResponder respond) = 0;
@@ -75,9 +79,6 @@ class Transport {
   // Until AcceptSessions, only queries are served, and workers that dial learn `waiting_for`.
   void RefuseSessions(std::string waiting_for) { waiting_for_ = std::move(waiting_for); }
   void AcceptSessions(RunIdentity run);
-  // These set the members of Hello.
-  void SetSeekingRun(bool is_seeking_run) { is_seeking_run_ = is_seeking_run; }
-  void SetForkSurvey(Bytes fork_survey) { fork_survey_ = std::move(fork_survey); }
 
   // The contracts are those of Host.
   void Connect(const std::string& address);
@@ -92,8 +93,6 @@ class Transport {
   uint16_t GetListenPort() const { return listen_port_; }
   // Has a data digest from the first session on.
   const RunIdentity& GetRunIdentity() const { return options_.run; }
-  // From now on only a fork of this run is adoptable.
-  void SettleRunIdentity() { options_.run.required_settings.reset(); }
 
  private:
   using Clock = std::chrono::steady_clock;
@@ -133,10 +132,11 @@ class Transport {
   Task<> DialBulkConnection(ConnectionPtr control, uint64_t session_id);
   Task<ConnectionPtr> ConnectSocket(DialTarget target);
   Task<> GreetServer(ConnectionPtr connection, Greeting::Purpose purpose, uint64_t session_id);
+  void CheckWorkerVersion(uint32_t peer_version);
   void AppendHello(Connection& connection) const;
   void AddBulkConnection(uint64_t session_id, ConnectionPtr connection);
   // Returns the peer's name. No session is open if the peer is this process or already connected.
-  Task<WorkerName> NegotiateSession(ConnectionPtr control, uint64_t session_id);
+  Task<WorkerName> NegotiateSession(ConnectionPtr control, uint64_t session_id, bool is_dialled);
   Task<HandshakeVerdict> WaitForNameRelease(const WorkerName& name, const Peer& candidate);
   Task<HandshakeVerdict> ReadVerdict(Connection& control, const WorkerName& peer);
   Duration GetHandshakeTimeout() const;
@@ -148,8 +148,6 @@ class Transport {
   asio::ip::tcp::acceptor acceptor_;
   uint16_t listen_port_;
   std::string waiting_for_;
-  bool is_seeking_run_ = false;
-  Bytes fork_survey_;
   const Clock::time_point start_time_ = Clock::now();
 
   // Includes closed sessions until the listener has been told.

@@ -18,6 +18,15 @@ constexpr Duration kRetryInterval = std::chrono::milliseconds(100);
 // to a live process.
 constexpr int kNameReleaseTimeoutFactor = 2;
 
+class DeclinedError : public Error {
+ public:
+  using Error::Error;
+};
+
+bool IsOwnHello(const Hello& hello, const TransportOptions& options) {
+  return hello.name == options.name && hello.incarnation == options.incarnation;
+}
+
 uint64_t GenerateSessionId() {
   std::random_device device;
   return std::uniform_int_distribution<uint64_t>()(device);
@@ -68,20 +77,19 @@ Task<> Transport::ServeConnection(tcp::socket socket) {
     if (greeting.purpose == Greeting::Purpose::kControl) AppendHello(*connection);
     const bool accepts_sessions = waiting_for_.empty();  // As the hello says.
     co_await connection->Flush();
-    if (greeting.purpose != Greeting::Purpose::kStableQuery) {
-      CheckProtocolVersion(greeting.protocol_version);
-    }
     if (greeting.purpose == Greeting::Purpose::kControl) {
+      CheckWorkerVersion(greeting.protocol_version);
       if (accepts_sessions) {
-        co_await NegotiateSession(connection, greeting.session_id);
+        co_await NegotiateSession(connection, greeting.session_id, /*is_dialled=*/false);
       } else {
         // A later fork may end what this worker waits for.
         const auto hello = co_await connection->ReadMessage<Hello>("hello");
-        if (!options_.run.required_settings && ShouldAdoptRun(options_.run, hello.run)) {
-          listener_.OnAdoptableRun(hello.name, hello.run);
-        }
+        if (!IsOwnHello(hello, options_)) listener_.OnHello(hello, /*is_dialled=*/false);
       }
     } else {
+      if (greeting.purpose != Greeting::Purpose::kStableQuery) {
+        CheckProtocolVersion(greeting.protocol_version);
+      }
       const QueryHandler handler = std::bind_front(&TransportListener::OnQuery, &listener_);
       co_await ServeQuery(connection, handler);
     }
@@ -151,6 +159,8 @@ Task<std::optional<Transport::DialFailure>> Transport::DialMachine(DialTarget ta
     }
   } catch (const MismatchError& error) {
     failure = {ConnectFailure::kMismatch, error.what()};
+  } catch (const DeclinedError& error) {
+    failure = {ConnectFailure::kDeclined, error.what()};
   } catch (const Error& error) {
     failure = {ConnectFailure::kUnreachable, error.what()};
   }
@@ -162,8 +172,8 @@ Task<> Transport::DialOnce(DialTarget target) {
   const ConnectionPtr control = co_await ConnectSocket(target);
   SpawnTask(executor_, DialBulkConnection(control, session_id));
   co_await GreetServer(control, Greeting::Purpose::kControl, session_id);
-  co_await ReadProtocolVersion(*control);
-  const WorkerName name = co_await NegotiateSession(control, session_id);
+  CheckWorkerVersion(co_await control->ReadMessage<uint32_t>("protocol version"));
+  const WorkerName name = co_await NegotiateSession(control, session_id, /*is_dialled=*/true);
   names_by_address_[target.address] = name;
 }
 
@@ -202,10 +212,15 @@ Task<> Transport::GreetServer(ConnectionPtr connection, Greeting::Purpose purpos
   co_await connection->Flush();
 }
 
+void Transport::CheckWorkerVersion(uint32_t peer_version) {
+  if (peer_version != kProtocolVersion) listener_.OnOtherProtocolVersion();
+  CheckProtocolVersion(peer_version);
+}
+
 void Transport::AppendHello(Connection& connection) const {
   const auto uptime = std::chrono::duration_cast<Duration>(Clock::now() - start_time_);
   connection.AppendMessage(Hello{options_.name, options_.incarnation, uptime.count(), options_.run,
-                                 waiting_for_, is_seeking_run_, fork_survey_});
+                                 waiting_for_, listener_.GetJoinState()});
 }
 
 void Transport::AddBulkConnection(uint64_t session_id, ConnectionPtr connection) {
@@ -213,26 +228,14 @@ void Transport::AddBulkConnection(uint64_t session_id, ConnectionPtr connection)
   state_changed_.NotifyAll();
 }
 
-Task<WorkerName> Transport::NegotiateSession(ConnectionPtr control, uint64_t session_id) {
+Task<WorkerName> Transport::NegotiateSession(ConnectionPtr control, uint64_t session_id,
+                                             bool is_dialled) {
   const auto hello = co_await control->ReadMessage<Hello>("hello");
-  if (hello.name == options_.name && hello.incarnation == options_.incarnation) {
-    co_return hello.name;
-  }
-  listener_.OnHello(hello);
-  if (!hello.waiting_for.empty() &&
-      (hello.run.history.empty() || !ShouldAdoptRun(options_.run, hello.run))) {
-    throw Error("it is waiting for {}", hello.waiting_for);
+  if (IsOwnHello(hello, options_)) co_return hello.name;
+  if (const std::string reason = listener_.OnHello(hello, is_dialled); !reason.empty()) {
+    throw DeclinedError("{}", reason);
   }
   Peer peer{nullptr, hello.incarnation, Clock::now() - Duration(hello.uptime_us)};
-  if (ShouldAdoptRun(options_.run, hello.run)) {
-    listener_.OnAdoptableRun(hello.name, hello.run);
-    throw Error("this worker has not switched to the run of {} yet", hello.name);
-  }
-  if (options_.run.is_waiting)
-    throw Error("{} does not have the run that this worker waits for", hello.name);
-  if (hello.run.is_waiting || ShouldAdoptRun(hello.run, options_.run)) {
-    throw Error("{} has not switched to this run yet", hello.name);
-  }
   MergeRunIdentity(options_.run, hello.run, "worker " + hello.name);
   if (hello.name == options_.name) {
     const std::string reason = fmt::format("another worker is named {}", hello.name);
@@ -241,10 +244,6 @@ Task<WorkerName> Transport::NegotiateSession(ConnectionPtr control, uint64_t ses
   }
   if (!options_.run.data_digest) {
     throw Error("neither this worker nor {} has met a worker of stage 0 yet", hello.name);
-  }
-  if (options_.run.required_settings && hello.run.required_settings &&
-      (is_seeking_run_ || hello.is_seeking_run)) {
-    throw Error("this worker or {} is still asking its --join addresses for a run", hello.name);
   }
 
   const std::function<bool()> has_bulk = [this, session_id] {

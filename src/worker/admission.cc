@@ -65,9 +65,18 @@ void Admission::OnConnectFailed(const std::string& address, ConnectFailure failu
   }
   attempts.last_failure = failure;
   attempts.reason = reason;
+  attempts.has_answered |= failure == ConnectFailure::kDeclined;
   if (failure == ConnectFailure::kMismatch && now >= attempts.mismatch_deadline &&
       !ToleratesMismatches()) {
     throw Error("cannot join {}: {}", address, reason);
+  }
+}
+
+void Admission::RetryDeclinedAddresses() {
+  for (auto& [address, attempts] : attempts_by_address_) {
+    if (!attempts.is_pending && attempts.last_failure == ConnectFailure::kDeclined) {
+      attempts.start_time -= kAddressRetryInterval;
+    }
   }
 }
 
@@ -85,12 +94,20 @@ std::vector<std::string> Admission::ListUnaskedAddresses() const {
   return addresses;
 }
 
+std::vector<std::string> Admission::ListUnansweredAddresses() const {
+  std::vector<std::string> addresses;
+  for (const auto& [address, attempts] : attempts_by_address_) {
+    if (!attempts.has_answered) addresses.push_back(address);
+  }
+  return addresses;
+}
+
 bool Admission::MayStartWithoutSession() const {
   return std::all_of(attempts_by_address_.begin(), attempts_by_address_.end(),
                      [this](const auto& entry) {
                        const std::optional<ConnectFailure>& failure = entry.second.last_failure;
                        return can_work_alone_ && failure &&
-                              (failure == ConnectFailure::kUnreachable || ToleratesMismatches());
+                              (failure != ConnectFailure::kMismatch || ToleratesMismatches());
                      });
 }
 

@@ -10,8 +10,8 @@
 
 namespace farpipe {
 
-// Decides what a worker does while it has no session: it must write nothing to disk before it knows
-// that it has the right secret and run, and must exit if it has not. Does no I/O.
+// Schedules a worker's dials of its join addresses while it has no session, and decides when it
+// exits because it has another secret or release than they have. Does no I/O.
 class Admission {
  public:
   // `can_work_alone`: the worker holds state or the only stage, so it starts even if every join
@@ -24,12 +24,17 @@ class Admission {
   std::optional<std::string> SelectAddress(Time now);
 
   // Throws Error once a mismatch has persisted, unless the worker is known to have the right
-  // secret and run, and has another address left.
+  // secret, and has another address left.
   void OnConnectFailed(const std::string& address, ConnectFailure failure,
                        const std::string& reason, Time now);
 
+  // Makes the addresses of ConnectFailure::kDeclined due, because this worker has news for them.
+  void RetryDeclinedAddresses();
+
   // Those at which no attempt has ended yet.
   std::vector<std::string> ListUnaskedAddresses() const;
+  // Those whose workers have not all sent a hello yet.
+  std::vector<std::string> ListUnansweredAddresses() const;
   bool MayStartWithoutSession() const;
   // One sentence for the status.
   std::string DescribeWait() const;
@@ -38,6 +43,7 @@ class Admission {
   struct Attempts {
     Time start_time{};  // Of the last attempt.
     bool is_pending = false;
+    bool has_answered = false;
     std::optional<ConnectFailure> last_failure;
     std::string reason;
     Time mismatch_deadline{};

@@ -1,6 +1,7 @@
 #include "worker/fork_check.h"
 
 #include "data/tokenizer_record.h"
+#include "fork/run_selection.h"
 #include "stage/run_inputs.h"
 #include "worker/startup_state.h"
 #include "worker/state_directory.h"
@@ -42,7 +43,7 @@ ForkCheck CheckFork(WorkerOptions options, const RunHistory& history) {
     ValidateHistory(history);
     options.config = FollowHistory(options.config, history);
     // `launch` gives its workers every setting, so this one is not the user's choice.
-    if (options.report_descriptor >= 0) {
+    if (options.IsLaunched()) {
       options.config.given_settings.erase("training.end_of_document_token");
     }
     if (options.config.definition.HasRetiredInt8()) {

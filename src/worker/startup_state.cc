@@ -6,7 +6,7 @@
 #include "base/memory_size.h"
 #include "base/serialize.h"
 #include "fork/directory_check.h"
-#include "fork/fork_arguments.h"
+#include "fork/run_selection.h"
 #include "model/fingerprint.h"
 #include "protocol/context.h"
 #include "stage/run_inputs.h"
@@ -14,11 +14,10 @@
 #include "store/directory_switch.h"
 #include "store/free_space.h"
 #include "store/run_files.h"
-#include "store/stored_record.h"
 #include "trainer/model_size.h"
 #include "transport/socket.h"
 #include "worker/memory_check.h"
-#include "worker/startup_fork.h"
+#include "worker/startup_run.h"
 #include "worker/state_directory.h"
 
 namespace farpipe {
@@ -39,39 +38,19 @@ std::optional<std::string> DescribeWeakSecret(const std::string& secret) {
       kMinSafeSecretBytes, kMinDistinctSecretBytes);
 }
 
-RunIdentity CreateRunIdentity(const WorkerOptions& options, bool is_waiting) {
-  const Config& config = options.config;
-  RunIdentity run{.definition = ListDefinition(config.definition),
-                  .numerics_fingerprint = GetExpectedNumericsFingerprint(),
-                  .history = config.history,
-                  .is_waiting = is_waiting};
-  if (!config.history.empty()) {
-    run.data_digest = config.history.back().data_digest;
-    return run;
-  }
-  std::vector<std::string>& lines = run.required_settings.emplace(ListGivenSettings(config));
-  if (options.fork_step) lines.push_back(fmt::format("fork_step = {}", *options.fork_step));
-  if (config.definition.initial_weights) {
-    lines.push_back(
-        fmt::format("initial_weights = \"{}\"", config.definition.origin.initial_weights_digest));
-  }
-  return run;
+RunIdentity CreateRunIdentity(const Config& config, const ReplayState& replay) {
+  return {.definition = ListDefinition(config.definition),
+          .numerics_fingerprint = GetExpectedNumericsFingerprint(),
+          .data_digest = config.history.empty() ? std::nullopt : config.history.back().data_digest,
+          .history = config.history,
+          .replay = replay};
 }
 
 // The store repeats a switch that fails, as it does every write.
-void SwitchStateDirectory(const WorkerOptions& options, const StartupState& state) try {
+void SwitchStateDirectory(const WorkerOptions& options) try {
   const std::filesystem::path& directory = options.state_directory;
   const RunHistory& history = options.config.history;
   if (history.empty() || options.adopted_run.has_hung_disk) return;
-  if (options.fork_step) {
-    const std::string arguments =
-        FormatForkArguments(ParseCommandConfig(options), *options.fork_step);
-    // The next start of a refused command must not take its options for new ones.
-    if (!state.wait || (state.has_used_arguments && !options.adopted_run.history.empty() &&
-                        std::ranges::count(ReadForkArguments(directory), arguments) == 0)) {
-      RecordForkArguments(directory, arguments);
-    }
-  }
   const auto lock = GetPosixFileSystem().LockDirectory(directory);
   SwitchToFork(directory, DirectoryKind::kState, history);
 } catch (const DirectoryInUseError&) {
@@ -81,60 +60,11 @@ void SwitchStateDirectory(const WorkerOptions& options, const StartupState& stat
   std::fputs(fmt::format("farpipe: warning: {}; retrying\n", error.what()).c_str(), stderr);
 }
 
-// Sets `options.config`, and the members of the result that say which run the worker is in.
-StartupState SelectStartupRun(WorkerOptions& options) {
-  const AdoptedRun& adopted = options.adopted_run;
-  RunHistory history;
-  std::string damage_report;
-  try {
-    history = ReadRunHistory(options.state_directory);
-  } catch (const DamageError& error) {
-    if (adopted.history.empty()) damage_report = error.what();
+// A new worker may join an existing run despite `error`, but starts none.
+void RefuseNewRun(const std::optional<std::string>& error, RunSelectorOptions& selector) {
+  if (error && !selector.has_stored_run && selector.new_run_error.empty()) {
+    selector.new_run_error = *error;
   }
-  if (adopted.history.size() > history.size()) history = adopted.history;
-  WorkerStart start = adopted.history.empty() ? WorkerStart::kCommand : WorkerStart::kSwitch;
-  if (adopted.is_fork_pending) start = WorkerStart::kSwitchBeforeFork;
-  WorkerRun run = SelectWorkerRun(options.config, history, options.state_directory, options.stage,
-                                  options.fork_step, start);
-  if (!damage_report.empty()) run.wait = {damage_report, /*has_deadline=*/false};
-  if (run.wait && run.wait->has_deadline && options.join_addresses.empty()) {
-    throw Error("{}", run.wait->reason);
-  }
-  options.config = std::move(run.config);
-  StartupState state{.wait = run.wait,
-                     .creates_fork = run.creates_fork,
-                     .has_used_arguments = run.has_used_arguments,
-                     .has_damaged_history = !damage_report.empty(),
-                     .computed_config = options.config};
-  ReplayState& replay = state.transport.run.replay;
-  if (HasSameRuns(adopted.history, options.config.history)) replay = adopted.replay;
-  if (replay.run_index)
-    state.computed_config = CreateReplayConfig(options.config, *replay.run_index);
-  return state;
-}
-
-// A peer that has missed the directory's fork cannot replace its history.
-void RequireDescribedRun(const std::filesystem::path& directory, RunIdentity& run) {
-  GetPosixFileSystem().LockDirectory(directory);
-  if (const auto described = ReadDescribedRun(directory)) {
-    run.required_settings = described->definition;
-  }
-}
-
-// A new worker may join an existing run despite `reason`, but starts none.
-void RefuseNewRun(const WorkerOptions& options, const std::string& reason, StartupState& state) {
-  if (state.wait) return;
-  if (options.join_addresses.empty()) throw Error("{}", reason);
-  state.wait = {reason};
-  state.transport.run.is_waiting = true;
-}
-
-// A weak secret starts no run, but an existing run keeps it, also on its new workers.
-void CheckSecret(const WorkerOptions& options, StartupState& state) {
-  const std::optional<std::string> weakness = DescribeWeakSecret(options.secret);
-  if (!weakness) return;
-  state.warnings.push_back(*weakness);
-  if (!state.is_restart) RefuseNewRun(options, *weakness, state);
 }
 
 std::vector<uint64_t> ListStateSizes(const Config& config) {
@@ -249,8 +179,17 @@ void CheckWorkerDisk(const WorkerOptions& options) {
 StartupState LoadStartupState(WorkerOptions& options, bool is_dry_run) {
   CheckIsNotOutputDirectory(options.state_directory);
   CheckDirectoryIsCompatible(options.state_directory);
-  StartupState state = SelectStartupRun(options);
-  const ReplayState replay = state.transport.run.replay;
+  StartupRun run = ReadStartupRun(options);
+  options.config = std::move(run.config);
+  StartupState state{.selector = std::move(run.selector),
+                     .warnings = std::move(run.warnings),
+                     .computed_config = options.config,
+                     .pause_reason = std::move(run.pause_reason)};
+  const AdoptedRun& adopted = options.adopted_run;
+  const ReplayState replay =
+      HasSameRuns(adopted.history, options.config.history) ? adopted.replay : ReplayState();
+  if (replay.run_index)
+    state.computed_config = CreateReplayConfig(options.config, *replay.run_index);
   ValidateWorkerOptions(options);
   const Config& config = options.config;
   const auto excess_retention = DescribeExcessRetention(options.state_directory, config);
@@ -260,22 +199,22 @@ StartupState LoadStartupState(WorkerOptions& options, bool is_dry_run) {
   state.node = CreateNodeOptions(options);
   state.node.definition = std::make_shared<RunDefinition>(state.computed_config.definition);
   state.node.replayed_run_index = replay.run_index;
+  state.node.is_paused = run.is_paused;
   if (options.secret.empty()) options.secret = ReadSecretFile(options.secret_file);
   state.transport = {
       .name = options.name,
       .incarnation = state.node.incarnation,
       .listen_address = options.listen_address,
       .secret = options.secret,
-      .run = CreateRunIdentity(options, state.wait.has_value()),
+      .run = CreateRunIdentity(config, replay),
       .peer_timeout = std::chrono::milliseconds(config.runtime.peer_timeout_ms),
       .socket_buffer_bytes = config.runtime.socket_buffer_bytes,
       .proxy_address = options.proxy_address,
       .no_proxy_addresses = {options.no_proxy_addresses.begin(), options.no_proxy_addresses.end()}};
   // The connections of a launched worker end on this machine.
   std::ranges::copy(ListSocketWarnings(config.runtime.socket_buffer_bytes,
-                                       /*needs_bbr=*/options.report_descriptor < 0),
+                                       /*needs_bbr=*/!options.IsLaunched()),
                     std::back_inserter(state.warnings));
-  state.transport.run.replay = replay;
   try {
     std::ranges::copy(SetResourceLimits(options, state.node), std::back_inserter(state.warnings));
   } catch (const Error& error) {
@@ -283,18 +222,21 @@ StartupState LoadStartupState(WorkerOptions& options, bool is_dry_run) {
     if (config.history.empty()) throw;
     state.fork_error = error.what();
   }
-  if (!is_dry_run) SwitchStateDirectory(options, state);
-  if (state.has_damaged_history) {
-    RequireDescribedRun(options.state_directory, state.transport.run);
-  }
-  state.is_restart = state.has_damaged_history ||
-                     InspectStateDirectory(options.state_directory, state.transport.run);
-  CheckSecret(options, state);
-  if (excess_retention && !state.is_restart) RefuseNewRun(options, *excess_retention, state);
+  RunSelectorOptions& selector = state.selector;
+  if (selector.is_history_damaged) GetPosixFileSystem().LockDirectory(options.state_directory);
+  selector.has_stored_run = selector.is_history_damaged ||
+                            InspectStateDirectory(options.state_directory, state.transport.run);
+  // A weak secret starts no run, but an existing run keeps it, also on its new workers.
+  const std::optional<std::string> weakness = DescribeWeakSecret(options.secret);
+  if (weakness) state.warnings.push_back(*weakness);
+  RefuseNewRun(weakness, selector);
+  RefuseNewRun(excess_retention, selector);
+  if (const std::string error = selector.FindStartError(); !error.empty()) throw Error("{}", error);
+  if (!is_dry_run) SwitchStateDirectory(options);
   try {
     CheckWorkerDisk(options);
   } catch (const Error& error) {
-    if (!state.is_restart) throw;
+    if (!selector.has_stored_run) throw;
     state.warnings.emplace_back(error.what());  // The node retries failed writes, and reports them.
   }
   return state;

@@ -4,9 +4,9 @@
 #include <string>
 #include <vector>
 
-#include "fork/run_selection.h"
 #include "protocol/node.h"
 #include "transport/transport.h"
+#include "worker/run_selector.h"
 #include "worker/worker_options.h"
 
 namespace farpipe {
@@ -15,19 +15,13 @@ namespace farpipe {
 struct StartupState {
   TransportOptions transport;
   NodeOptions node;  // Without the address, the dataset and the run ID.
-  // The state directory was in use before, so the options are known to work. What fails now can
-  // recover without an operator, and is waited for; at the first start it is an error.
-  bool is_restart = false;
+  RunSelectorOptions selector;
   std::vector<std::string> warnings;
-  std::optional<RunWait> wait;
-  bool creates_fork = false;        // See WorkerRun.
-  bool has_used_arguments = false;  // See WorkerRun.
-  // The directory's record of its forks is damaged, so the worker adopts only a forked run.
-  bool has_damaged_history = false;
   // That of the run whose steps the worker computes; see ReplayState.
   Config computed_config;
   // Why the worker cannot run the fork that it is in. It then waits for a later one.
   std::string fork_error;
+  std::string pause_reason;  // See StartupRun.
 };
 
 // Completes `options.config` for the run in the state directory, and checks the options, the

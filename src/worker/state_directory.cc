@@ -50,7 +50,6 @@ bool InspectStateDirectory(const fs::path& directory, RunIdentity& run) {
     MergeRunIdentity(
         run, {stored->definition, run.numerics_fingerprint, stored->data_digest, run.history},
         "the state directory " + directory.string());
-    run.required_settings.reset();
   }
   return fs::exists(directory / kIdentityName);
 }

@@ -40,6 +40,13 @@ void ValidateWorkerOptions(const WorkerOptions& options) {
   }
 }
 
+ForkTarget GetForkTarget(const WorkerOptions& options) {
+  const uint16_t port = ParseAddress(options.listen_address).port;
+  // The state directory names a port that the system has chosen.
+  return {port == 0 ? options.state_directory.string() : GetAdvertisedAddress(options, port),
+          "--secret-file", options.secret_file.string()};
+}
+
 std::string GetAdvertisedAddress(const WorkerOptions& options, uint16_t listen_port) {
   if (!options.advertised_address.empty()) return options.advertised_address;
   const std::string host = ParseAddress(options.listen_address).host;

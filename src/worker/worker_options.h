@@ -1,31 +1,31 @@
 #pragma once
 
 #include <filesystem>
-#include <optional>
 #include <string>
 #include <vector>
 
 #include "config/config_source.h"
+#include "fork/command_check.h"
 
 namespace farpipe {
 
 struct AdoptedRun {
   RunHistory history;
   ReplayState replay;
-  // The peer that supplied `history` waits for a new fork with this worker's --fork-at options.
-  bool is_fork_pending = false;
+  bool is_new_run = false;  // See JoinState.
   // Recording `history` has timed out. The node's store then switches the directory, not the start.
   bool has_hung_disk = false;
-  FARPIPE_FIELDS(history, replay, is_fork_pending, has_hung_disk)
+  FARPIPE_FIELDS(history, replay, is_new_run, has_hung_disk)
 };
 
 // The arguments of `farpipe worker`.
 struct WorkerOptions {
   Config config;  // RunWorker completes it.
   ConfigSource config_source;
-  AdoptedRun adopted_run;  // That of RestartWorker.
-  std::optional<Step> fork_step;
-  std::string version;  // Of this program, for the status.
+  AdoptedRun adopted_run;       // That of RestartWorker.
+  bool is_paused = false;       // See NodeOptions::is_paused.
+  bool is_resume_only = false;  // The worker starts no new run.
+  std::string version;          // Of this program, for the status.
   std::string name;
   int stage = kNoHomeStage;
   size_t memory_mib = 0;  // 0 for all that the process may use.
@@ -48,10 +48,15 @@ struct WorkerOptions {
   std::filesystem::path trace_path;  // Empty for no trace.
   bool appends_trace = false;
   int listen_descriptor = -1;  // See RestartWorker.
+
+  bool IsLaunched() const { return report_descriptor >= 0; }
 };
 
 // Throws Error, naming the option.
 void ValidateWorkerOptions(const WorkerOptions& options);
+
+// Returns the arguments by which `farpipe fork` reaches this worker's cluster.
+ForkTarget GetForkTarget(const WorkerOptions& options);
 
 // The addresses at which other workers, and programs on this machine, reach a worker that listens
 // on `listen_port`.

@@ -1,0 +1,99 @@
+#include "worker/data_loader.h"
+
+#include <algorithm>
+
+#include "worker/background_job.h"
+
+namespace farpipe {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+constexpr std::chrono::seconds kMinRetryInterval{1};
+// How long a worker that can run without its data delays its start for it.
+constexpr std::chrono::seconds kOptionalDataTimeout{3};
+constexpr const char* kStillOpeningError = "it is still opening its data";
+
+// Whether `data` names each file, and each has a header, so that an incomplete copy fails to open.
+bool HasDeclaredSize(const DataConfig& data) {
+  const auto has_header = [](const std::string& pattern) {
+    std::error_code ignored;
+    return std::filesystem::is_regular_file(pattern, ignored) &&
+           OpenShard(pattern).offset_bytes > 0;
+  };
+  return std::ranges::all_of(data.train, has_header) &&
+         std::ranges::all_of(data.validation, has_header);
+}
+
+}  // namespace
+
+Task<std::shared_ptr<const Dataset>> DataLoader::OpenDataset() {
+  const std::function<RunInputs()> open_inputs = std::bind_front(
+      services_.transport.GetRunIdentity().data_digest ? OpenExistingRunInputs : OpenRunInputs,
+      std::cref(config_), services_.options.state_directory);
+  co_return (co_await RunInBackground(thread_, open_inputs)).dataset;
+}
+
+Task<> DataLoader::OpenData(bool has_stored_run) {
+  const WorkerOptions& options = services_.options;
+  if (options.stage > 0 && options.config.runtime.rebalance_delay_ms == 0) co_return;
+  // Without a home stage, the worker that starts a run needs it.
+  if (options.stage == 0 ||
+      (options.stage < 0 && options.join_addresses.empty() && !has_stored_run)) {
+    dataset_ = co_await OpenDataset();
+    co_return;
+  }
+  SpawnTask(services_.io_context.get_executor(), RetryUntilOpen());
+  const Clock::time_point deadline = Clock::now() + kOptionalDataTimeout;
+  while (!dataset_ && error_.empty()) {
+    if (Clock::now() > deadline) error_ = kStillOpeningError;
+    co_await SleepFor(kEventLoopPollInterval);
+  }
+}
+
+Task<> DataLoader::CheckLateData(std::shared_ptr<const Dataset> dataset) {
+  const WorkerOptions& options = services_.options;
+  if (options.stage < 0 && error_ != kStillOpeningError &&
+      !services_.transport.GetRunIdentity().data_digest) {
+    const std::function<bool()> has_declared_size =
+        std::bind_front(HasDeclaredSize, std::cref(config_.data));
+    const bool is_complete = co_await RunInBackground(thread_, has_declared_size);
+    if (!is_complete) {
+      throw Error(
+          "its data appeared after its start and may be incomplete; to start a new run, "
+          "restart this worker once all files are copied");
+    }
+  }
+  // OpenRunInputs has checked the data of a fork.
+  const std::optional<Digest> run_digest = services_.transport.GetRunIdentity().data_digest;
+  if (options.config.history.empty() && run_digest && dataset->digest() != *run_digest) {
+    throw Error("its data differs from the run's");
+  }
+}
+
+Task<> DataLoader::RetryUntilOpen() {
+  while (!services_.exit.HasBegun()) {
+    const Clock::time_point attempt_time = Clock::now();
+    try {
+      const std::shared_ptr<const Dataset> dataset = co_await OpenDataset();
+      if (!error_.empty()) co_await CheckLateData(dataset);
+      dataset_ = dataset;
+      error_.clear();
+      on_change_();
+      co_return;
+    } catch (const Error& error) {
+      if (std::exchange(error_, error.what()) != error.what()) {
+        if (services_.options.stage < 0) {
+          services_.console.PrintWarning("cannot host stage 0: " + error_ + "; retrying");
+        }
+        on_change_();
+      }
+    }
+    // An attempt may read all token files.
+    co_await SleepFor(
+        kMinRetryInterval +
+        std::min<Clock::duration>(10 * (Clock::now() - attempt_time), std::chrono::hours(1)));
+  }
+}
+
+}  // namespace farpipe

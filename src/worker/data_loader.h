@@ -1,0 +1,45 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "stage/run_inputs.h"
+#include "worker/worker_services.h"
+
+namespace farpipe {
+
+// Hello::waiting_for of a worker that is opening its data starts with this.
+inline constexpr const char* kDataResource = "its data";
+
+// Opens a worker's training data. Stage 0 needs it, and it lets any other worker host stage 0.
+class DataLoader {
+ public:
+  // `config` is that of the run whose steps the worker computes. `on_change` is called when data
+  // that the worker can start without has been opened, or has a new error.
+  DataLoader(WorkerServices services, Config config, std::function<void()> on_change)
+      : services_(services), config_(std::move(config)), on_change_(std::move(on_change)) {}
+
+  // Throws Error if the worker needs the data and cannot open it. Otherwise it goes on trying after
+  // it has returned, also while the node runs.
+  Task<> OpenData(bool has_stored_run);
+
+  const std::shared_ptr<const Dataset>& dataset() const { return dataset_; }
+  const std::string& error() const { return error_; }  // Why `dataset` is null.
+
+ private:
+  Task<std::shared_ptr<const Dataset>> OpenDataset();
+  Task<> RetryUntilOpen();
+  // Throws Error if `dataset`, which the worker has started without, is not that of its run or may
+  // be an incomplete copy.
+  Task<> CheckLateData(std::shared_ptr<const Dataset> dataset);
+
+  const WorkerServices services_;
+  const Config config_;
+  const std::function<void()> on_change_;
+  std::shared_ptr<const Dataset> dataset_;
+  std::string error_;
+  JobThread thread_{"data"};  // A hung data mount must block no other job.
+};
+
+}  // namespace farpipe

@@ -1,0 +1,242 @@
+#include "worker/run_joiner.h"
+
+#include <future>
+#include <thread>
+
+#include "worker/background_job.h"
+#include "worker/startup_run.h"
+#include "worker/state_directory.h"
+
+namespace farpipe {
+namespace {
+
+using Action = RunSelector::Action;
+
+constexpr std::chrono::seconds kResourceRetryInterval{1};
+// After this time, a worker that has not joined its run prints why.
+constexpr std::chrono::seconds kWaitReportDelay{2};
+// After this time, it reports the next commit as overdue.
+constexpr std::chrono::seconds kJoinOverdueTime{10};
+
+// Returns false if RecordAdoptedRun has not ended after `timeout`. The restart of the process then
+// ends it, as a crash would.
+bool RecordAdoptedRunWithTimeout(const std::filesystem::path& directory, const RunIdentity& run,
+                                 std::chrono::milliseconds timeout) {
+  std::packaged_task<void()> task([directory, run] { RecordAdoptedRun(directory, run); });
+  std::future<void> result = task.get_future();
+  std::thread(std::move(task)).detach();
+  if (result.wait_for(timeout) != std::future_status::ready) return false;
+  result.get();
+  return true;
+}
+
+Task<> OpenListeners(WorkerEndpoint* endpoint) {
+  endpoint->OpenListeners();
+  co_return;
+}
+
+Task<> ThrowForkError(std::string fork_error) {
+  if (!fork_error.empty()) throw Error("{}; `farpipe fork` can undo the fork", fork_error);
+  co_return;
+}
+
+}  // namespace
+
+RunJoiner::RunJoiner(WorkerServices services, WorkerEndpoint& endpoint, DataLoader& data_loader,
+                     RunSelectorOptions selector_options, std::function<void()> start_node)
+    : services_(services),
+      endpoint_(endpoint),
+      data_loader_(data_loader),
+      start_node_(std::move(start_node)),
+      start_time_(GetMonotonicTime()),
+      selector_(std::move(selector_options), start_time_) {}
+
+Task<> RunJoiner::JoinRun(std::string fork_error, bool needs_data) {
+  const std::function<Task<>()> open_listeners = std::bind_front(OpenListeners, &endpoint_);
+  const std::function<Task<>()> check_fork = std::bind_front(ThrowForkError, fork_error);
+  const std::function<Task<>()> open_data = std::bind_front(&RunJoiner::OpenData, this);
+  co_await WaitForResource("its address", open_listeners);
+  if (needs_data && selector_.GetOwnError().empty()) {
+    co_await WaitForResource("a fork that it can run", check_fork);
+    co_await WaitForResource(kDataResource, open_data);
+  }
+  if (services_.exit.HasBegun()) co_return;
+  RunIdentity run = services_.transport.GetRunIdentity();
+  AddDataDigest(run);
+  if (const std::string& error = selector_.GetOwnError();
+      !error.empty() && selector_.options().FindStartError().empty()) {
+    services_.console.PrintLine("Asking the other workers for the run, because " + error);
+  }
+  waiting_for_.clear();
+  services_.transport.AcceptSessions(std::move(run));
+  const Time search_start_time = GetMonotonicTime();
+  selector_.BeginSearch(search_start_time);
+  for (bool is_reported = false, is_published = false;; co_await SleepFor(kEventLoopPollInterval)) {
+    ApplySelection();
+    if (has_joined_ || services_.exit.HasBegun()) co_return;  // From here on the node dials.
+    DialJoinAddresses();
+    const Duration duration = GetMonotonicTime() - search_start_time;
+    if (duration > kWaitReportDelay && !HasStoredRun() && !std::exchange(is_reported, true)) {
+      services_.console.PrintLine("Waiting for " + wait_reason_);
+    }
+    // Until the wait proves long, a start that is refused leaves the directory unchanged.
+    const bool is_long_wait = has_unreachable_address_ || duration > kJoinOverdueTime ||
+                              selector_.options().is_history_damaged;
+    if (HasStoredRun() && is_long_wait && !std::exchange(is_published, true)) {
+      endpoint_.PublishContact(services_.background_thread);
+    }
+  }
+}
+
+Task<> RunJoiner::WaitForResource(std::string resource, std::function<Task<>()> attempt) {
+  SetWaitingFor(resource + " to be opened");
+  while (!services_.exit.HasBegun()) {
+    try {
+      co_await attempt();
+      co_return;
+    } catch (const Error& error) {
+      if (!HasStoredRun()) throw;
+      SetWaitingFor(fmt::format("{}: {}", resource, error.what()));
+      services_.console.PrintWarning("waiting for " + waiting_for_);
+    }
+    endpoint_.PublishContact(services_.background_thread);
+    if (endpoint_.is_listening()) DialJoinAddresses();  // Another worker may have a later fork.
+    co_await SleepFor(kResourceRetryInterval);
+  }
+}
+
+void RunJoiner::SetWaitingFor(std::string waiting_for) {
+  services_.transport.RefuseSessions(waiting_for);
+  waiting_for_ = std::move(waiting_for);
+}
+
+Task<> RunJoiner::OpenData() {
+  try {
+    co_await data_loader_.OpenData(HasStoredRun());
+  } catch (const NewDataError& error) {
+    if (HasStoredRun()) throw;
+    selector_.SetNewRunError(error.what());
+  }
+}
+
+// The data of a worker with another home stage has no say in the run's identity.
+void RunJoiner::AddDataDigest(RunIdentity& run) {
+  const WorkerOptions& options = services_.options;
+  if (!data_loader_.dataset() || options.stage > 0 || !run.history.empty()) return;
+  const Digest digest = data_loader_.dataset()->digest();
+  if (!run.data_digest) run.data_digest = digest;
+  if (run.data_digest == digest) return;
+  selector_.SetArgumentError(DescribeRefusedArguments(
+      options, {.unknown_data_settings = ListDataSettings(options.config)}, run.ListRuns()));
+}
+
+void RunJoiner::OnLateData() {
+  RunIdentity run = services_.transport.GetRunIdentity();
+  if (!waiting_for_.empty() || run.data_digest) return;
+  AddDataDigest(run);
+  services_.transport.AcceptSessions(std::move(run));
+}
+
+void RunJoiner::DialJoinAddresses() {
+  for (const std::string& address : selector_.SelectAddresses(GetMonotonicTime())) {
+    services_.transport.Connect(address);
+  }
+}
+
+void RunJoiner::ApplySelection() {
+  if (has_joined_ || services_.exit.HasBegun()) return;
+  const Transport& transport = services_.transport;
+  const Time now = GetMonotonicTime();
+  const RunSelector::Decision decision =
+      selector_.SelectAction(transport.GetRunIdentity(), transport.GetSessionCount() > 0, now);
+  wait_reason_ = decision.reason;
+  if (decision.action == Action::kRefuse) {
+    services_.exit.BeginExit({NodeOutcome::Kind::kFailed, decision.reason});
+  }
+  if (decision.action != Action::kProceed) return;
+  has_joined_ = true;
+  start_node_();
+  if (const std::string notice = selector_.DescribeNewRun(now); !notice.empty()) {
+    services_.console.PrintLine("farpipe: note: " + notice);
+  }
+}
+
+JoinState RunJoiner::GetJoinState() const { return selector_.GetJoinState(GetMonotonicTime()); }
+
+std::string RunJoiner::OnHello(const Hello& hello, bool is_dialled) {
+  if (services_.exit.HasBegun()) return "this worker is exiting";
+  const RunIdentity& run = services_.transport.GetRunIdentity();
+  const Time now = GetMonotonicTime();
+  const Hello own{.name = services_.options.name, .run = run, .join_state = GetJoinState()};
+  if (const std::optional<ConflictingRun> conflict = conflicts_.OnHello(own, hello, now)) {
+    services_.console.PrintLine(
+        fmt::format("farpipe: error: {}. {}", conflict->message, conflict->advice));
+  }
+  const RunSelector::Decision decision = selector_.OnHello(run, hello, is_dialled, now);
+  if (decision.action == Action::kAdopt) AdoptRun(hello);
+  return decision.reason;
+}
+
+void RunJoiner::OnConnectFailed(const std::string& address, ConnectFailure failure,
+                                const std::string& reason) {
+  has_unreachable_address_ |= failure == ConnectFailure::kUnreachable;
+  selector_.OnConnectFailed(address, failure, reason, GetMonotonicTime());
+  ApplySelection();
+}
+
+void RunJoiner::AdoptRun(const Hello& hello) {
+  const WorkerOptions& options = services_.options;
+  const RunIdentity& run = hello.run;
+  bool has_hung_disk = false;
+  try {
+    const bool has_other_runs = !HasSameRuns(run.history, options.config.history);
+    if (has_other_runs && (has_joined_ || options.adopted_run.has_hung_disk)) {
+      has_hung_disk = !RecordAdoptedRunWithTimeout(
+          options.state_directory, run,
+          std::chrono::milliseconds(options.config.runtime.disk_timeout_ms));
+    } else if (has_other_runs || run.history.empty()) {
+      RecordAdoptedRun(options.state_directory, run);
+    }
+  } catch (const Error& error) {
+    services_.console.PrintWarning(error.what());
+    if (run.history.empty()) return;
+  }
+  const bool is_new_run = run.history.empty() && selector_.options().is_new_run;
+  services_.exit.RestartInRun({run.history, run.replay, is_new_run, has_hung_disk},
+                              fmt::format("Switching to the run of worker {}.", hello.name));
+}
+
+void RunJoiner::StartFork(const RunHistory& history) {
+  ValidateHistory(history);
+  if (history.size() < 2) throw Error("the request names no fork");
+  const RunIdentity& current = services_.transport.GetRunIdentity();
+  if (HasSameRuns(history, current.history)) return;
+  const RunRecord& fork = history.back();
+  const RunIdentity run{fork.definition, current.numerics_fingerprint, fork.data_digest, history};
+  if (!selector_.AcceptsFork(current, run)) {
+    throw Error("worker {} has another run", services_.options.name);
+  }
+  RecordRequestedFork(services_.options.state_directory, run);
+  services_.exit.RestartInRun({history}, "Switching to a fork.");
+}
+
+void RunJoiner::FillStatus(StatusReport& status) const {
+  const Time now = GetMonotonicTime();
+  status.conflicting_runs = conflicts_.ListConflicts(now);
+  status.new_run_notice = selector_.DescribeNewRun(now);
+  if (has_joined_) return;
+  const WorkerOptions& options = services_.options;
+  if (waiting_for_.empty()) {
+    status.run.waiting_for = wait_reason_;
+    if (options.stage < 0 && !data_loader_.error().empty()) {
+      status.run.waiting_for += "; " + data_loader_.error();
+    }
+  } else {
+    status.run.waiting_for = fmt::format("worker {} is waiting for {}", options.name, waiting_for_);
+  }
+  // A first start may take long to read its data.
+  if (HasStoredRun() || waiting_for_.empty())
+    status.is_overdue = now > start_time_ + kJoinOverdueTime;
+}
+
+}  // namespace farpipe

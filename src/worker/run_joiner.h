@@ -1,0 +1,68 @@
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "worker/conflict_tracker.h"
+#include "worker/data_loader.h"
+#include "worker/run_selector.h"
+#include "worker/worker_endpoint.h"
+#include "worker/worker_services.h"
+
+namespace farpipe {
+
+// Takes a worker from its start into a run, and from there into that run's forks. It does the I/O
+// for the decisions of RunSelector.
+class RunJoiner {
+ public:
+  // `start_node` is called once, when the transport's RunIdentity is that of the selected run.
+  RunJoiner(WorkerServices services, WorkerEndpoint& endpoint, DataLoader& data_loader,
+            RunSelectorOptions selector_options, std::function<void()> start_node);
+
+  // Opens the listeners and the data, and dials until the node starts or the worker exits.
+  // `fork_error` is that of StartupState. Throws Error.
+  Task<> JoinRun(std::string fork_error, bool needs_data);
+
+  // As in TransportListener.
+  JoinState GetJoinState() const;
+  std::string OnHello(const Hello& hello, bool is_dialled);
+  void OnConnectFailed(const std::string& address, ConnectFailure failure,
+                       const std::string& reason);
+  void OnOtherProtocolVersion() { selector_.OnOtherProtocolVersion(); }
+  void OnSessionOpened() { ApplySelection(); }
+  // The worker has no home stage, and has opened its data after its start.
+  void OnLateData();
+  void OnCommittedStep(Step step) { selector_.OnCommittedStep(step); }
+
+  // Durably follows the fork that a client requests. Throws Error.
+  void StartFork(const RunHistory& history);
+
+  // Sets the fields of `status` that say how the worker has selected its run, or why it has not.
+  void FillStatus(StatusReport& status) const;
+  bool HasStoredRun() const { return selector_.options().has_stored_run; }
+
+ private:
+  // Calls `attempt` until it succeeds; at a first start, only once. `resource` is for the status.
+  Task<> WaitForResource(std::string resource, std::function<Task<>()> attempt);
+  void SetWaitingFor(std::string waiting_for);
+  Task<> OpenData();
+  // Adds the digest of the worker's data to `run`, unless that is a stored run with other data.
+  void AddDataDigest(RunIdentity& run);
+  void DialJoinAddresses();
+  void ApplySelection();
+  void AdoptRun(const Hello& hello);
+
+  const WorkerServices services_;
+  WorkerEndpoint& endpoint_;
+  DataLoader& data_loader_;
+  const std::function<void()> start_node_;
+  const Time start_time_;
+  RunSelector selector_;
+  ConflictTracker conflicts_;
+  std::string waiting_for_;  // Empty once the listeners and the data are open.
+  std::string wait_reason_;  // Of the selector's last decision.
+  bool has_joined_ = false;
+  bool has_unreachable_address_ = false;
+};
+
+}  // namespace farpipe

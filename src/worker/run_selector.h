@@ -1,0 +1,134 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "transport/handshake.h"
+#include "worker/admission.h"
+
+namespace farpipe {
+
+// A worker without a stored run retries its join addresses for this long before it starts a new run
+// without their answers.
+inline constexpr std::chrono::seconds kRunSearchTimeout{30};
+
+struct RunSelectorOptions {
+  WorkerName name;
+  std::vector<std::string> join_addresses;
+  uint64_t random_seed = 0;
+  // The state directory was in use before, so the options are known to work. What fails now can
+  // recover without an operator, and is waited for; at the first start it is an error.
+  bool has_stored_run = false;
+  bool is_history_damaged = false;
+  bool has_single_stage = false;
+  // `launch` gives all its workers the same run, so they search for no other.
+  bool is_launched = false;
+  // Why the stored history does not explain the arguments, or empty.
+  std::string argument_error;
+  // Why a worker without a stored run cannot start a new one, or empty.
+  std::string new_run_error;
+  // With `new_run_error`: nor does it join a new run of other workers, and it waits without a
+  // limit.
+  bool requires_history = false;
+  std::vector<std::string> given_settings;  // See JoinState.
+  // Returns why a worker without a stored history must not adopt a peer's, or an empty string. The
+  // digest is that of the worker's own data, if it has opened any.
+  std::function<std::string(const RunHistory&, std::optional<Digest>)> find_history_error;
+  Duration run_age{};       // Of the stored run.
+  bool is_new_run = false;  // The stored run is the new one that this worker has just adopted.
+
+  // Why the worker cannot run with its own RunIdentity, or an empty string.
+  const std::string& GetOwnError() const { return has_stored_run ? argument_error : new_run_error; }
+  // Returns the error of a worker that has no join address at which to wait, or an empty string.
+  std::string FindStartError() const;
+};
+
+// Selects the run of a worker from its stored history, its arguments, its peers' hellos and the
+// time. Does no I/O. It keeps these invariants, which tests/simulation/start_campaign.h checks:
+// - A worker with a stored history runs that history, or a peer's extension of it.
+// - A worker without one adopts a peer's. It starts a new run only if no worker that it joins,
+//   directly or not, is known to have a history, and each has answered or kRunSearchTimeout is
+//   over.
+// - Arguments are refused only after every join address has answered.
+class RunSelector {
+ public:
+  enum class Action : uint8_t {
+    kWait,
+    kProceed,  // After OnHello: open a session. After SelectAction: start the node.
+    kAdopt,    // Restart in the run of the hello.
+    kRefuse,   // Exit with an error.
+  };
+  struct Decision {
+    Action action = Action::kWait;
+    std::string reason;  // Empty only for kProceed.
+  };
+
+  RunSelector(RunSelectorOptions options, Time now);
+
+  // What opening the data has shown; see RunSelectorOptions.
+  void SetArgumentError(std::string error) { options_.argument_error = std::move(error); }
+  void SetNewRunError(std::string error) { options_.new_run_error = std::move(error); }
+  // The worker has its address and its data. Until then it only follows forks.
+  void BeginSearch(Time now) { search_start_time_ = now; }
+
+  // `local` is the worker's present identity. Never returns kRefuse; SelectAction does.
+  Decision OnHello(const RunIdentity& local, const Hello& hello, bool is_dialled, Time now);
+  void OnConnectFailed(const std::string& address, ConnectFailure failure,
+                       const std::string& reason, Time now);
+  void OnOtherProtocolVersion();
+  void OnCommittedStep(Step step) { committed_step_ = step; }
+
+  // Returns the join addresses to dial now. The node dials once it has started.
+  std::vector<std::string> SelectAddresses(Time now);
+  // Never returns kAdopt. Call it until it returns kProceed or kRefuse.
+  Decision SelectAction(const RunIdentity& local, bool has_session, Time now);
+
+  // Whether the worker may restart in `fork`, which a client has made.
+  bool AcceptsFork(const RunIdentity& local, const RunIdentity& fork) const;
+
+  JoinState GetJoinState(Time now) const;
+  // One sentence if JoinState::is_new_run.
+  std::string DescribeNewRun(Time now) const;
+  const std::string& GetOwnError() const { return options_.GetOwnError(); }
+  const RunSelectorOptions& options() const { return options_; }
+
+ private:
+  bool HasOwnRun() const;
+  bool HasHistory() const;
+  bool MayStartNewRun() const { return search_end_time_ && found_run_.empty(); }
+  void MergeSearch(const Hello& hello, bool is_dialled);
+  void UpdateSearch(Time now);
+  void MergeRunAge(const JoinState& peer, Time now);
+  // OnHello for a worker with a run, for one without that meets a history, and for two without.
+  Decision ComparePeerWithOwnRun(const RunIdentity& local, const Hello& hello, Time now);
+  Decision ConsiderPeerHistory(const RunIdentity& local, const Hello& hello, Time now);
+  Decision ConsiderNewRun(const RunIdentity& local, const Hello& hello, bool is_dialled, Time now);
+  // Refuses the arguments with `error` once this has been called for `delay`.
+  void RefuseAfterDelay(const std::string& error, Duration delay, Time now);
+  std::string DescribeWait() const;
+
+  RunSelectorOptions options_;
+  Admission admission_;
+  const Time start_time_;
+  Time run_start_time_;
+  bool is_running_ = false;
+  Step committed_step_;
+
+  std::optional<Time> search_start_time_;
+  std::optional<Time> search_end_time_;
+  std::map<WorkerName, bool> search_results_;  // See JoinState.
+  std::string found_run_;                      // The evidence that the cluster has a run already.
+  std::vector<std::string> silent_addresses_;  // Those without an answer when the search ended.
+  bool has_met_peer_ = false;
+  bool has_dialled_all_ = false;
+
+  // The last hello of a new worker that this one may have to adopt or refuse.
+  Time candidate_time_ = Time::min();
+  std::optional<Time> refusal_time_;
+  std::string refusal_;
+};
+
+}  // namespace farpipe
