@@ -6,6 +6,7 @@
 #include <mutex>
 #include <thread>
 
+#include "client/retention_lease.h"
 #include "fork/fork_definition.h"
 #include "fork/retained_commits.h"
 #include "fork/stored_mixtures.h"
@@ -74,10 +75,8 @@ class ClusterFork {
     result_.history = AppendFork(history, checked_commit);
     CheckWorkers();
     if (!options_.is_dry_run) {
-      const RetainedCommits commits(CollectInventories(/*holds_checkpoints=*/true),
-                                    /*requires_all_stages=*/true);
+      const RunCommit commit = SelectLeasedCommit();
       if (!HasSameRuns(history_, history)) throw Error("another fork was made in the meantime");
-      const RunCommit& commit = commits.SelectCommit(options_.step.value_or(last_step_));
       result_.history = AppendFork(history, commit);
       SwitchWorkers();
     }
@@ -155,10 +154,10 @@ class ClusterFork {
 
   // Also sets `history_` and `last_step_`. Throws Error if the workers belong to rival forks, or if
   // one is stopping.
-  std::vector<CheckpointInventory> CollectInventories(bool holds_checkpoints) {
+  std::vector<CheckpointInventory> CollectInventories(bool delays_stop) {
     std::vector<ForkInventory> replies;
     QueryWorkers([&](const WorkerRoute& route) {
-      ForkInventory reply = client_.FetchForkInventory(route, holds_checkpoints);
+      ForkInventory reply = client_.FetchForkInventory(route, delays_stop);
       const std::lock_guard lock(mutex_);
       replies.push_back(std::move(reply));
     });
@@ -184,12 +183,12 @@ class ClusterFork {
   // The run advances while the workers answer, so one may name a commit that another has not stored
   // yet. Each has stored it, or a later one, by the next round.
   RunCommit SelectCheckedCommit() {
-    std::vector<CheckpointInventory> inventories = CollectInventories(/*holds_checkpoints=*/false);
+    std::vector<CheckpointInventory> inventories = CollectInventories(/*delays_stop=*/false);
     if (options_.step) {
       return RetainedCommits(inventories, /*requires_all_stages=*/true).SelectCommit(options_.step);
     }
     const Step step = last_step_;
-    inventories = CollectInventories(/*holds_checkpoints=*/false);
+    inventories = CollectInventories(/*delays_stop=*/false);
     RunCommit commit =
         RetainedCommits(inventories, /*requires_all_stages=*/false).SelectCommit(std::nullopt);
     for (Stage stage; stage.value() < std::ssize(commit.record.state_digests); ++stage) {
@@ -207,13 +206,23 @@ class ClusterFork {
     return commit;
   }
 
+  // The workers keep the result until they have switched.
+  RunCommit SelectLeasedCommit() {
+    QueryWorkers([&](const WorkerRoute& route) { lease_.Acquire(route); });
+    CollectInventories(/*delays_stop=*/false);
+    const Step step = options_.step.value_or(last_step_);
+    QueryWorkers([&](const WorkerRoute& route) { lease_.RenewForFork(route, step); });
+    return RetainedCommits(CollectInventories(/*delays_stop=*/true), /*requires_all_stages=*/true)
+        .SelectCommit(step);
+  }
+
   void SwitchWorkers() {
     const std::map<WorkerName, WorkerRoute> checked_routes = routes_;
     const size_t absent_count = result_.absent_workers.size();
     // A worker that switches relays nothing more.
     for (const bool is_relayed : {true, false}) {
       QueryWorkers([&](const WorkerRoute& route) {
-        if (route.is_relayed == is_relayed) client_.StartFork(route, result_.history);
+        if (route.is_relayed == is_relayed) client_.StartFork(route, result_.history, lease_.id());
       });
     }
     // A request also fails if its worker, or the relay, is restarting because a peer has told it of
@@ -222,7 +231,8 @@ class ClusterFork {
     result_.absent_workers.resize(absent_count);
     WaitUntilSwitched();
     QueryWorkers([&](const WorkerRoute& route) {
-      if (!confirmed_routes.contains(route.name)) client_.StartFork(route, result_.history);
+      if (!confirmed_routes.contains(route.name))
+        client_.StartFork(route, result_.history, lease_.id());
     });
   }
 
@@ -282,6 +292,7 @@ class ClusterFork {
   const WorkerClient& client_;
   const LiveForkOptions& options_;
   const std::vector<RunLocator::Contact> contacts_;
+  RetentionLease lease_{client_};
   ThreadPool pool_{kMaxConcurrentQueries};
   std::mutex mutex_;
   std::map<WorkerName, WorkerRoute> routes_;

@@ -79,11 +79,11 @@ bool ReachesWorker(const StatusDocument& status, const StatusDocument& name) {
   });
 }
 
-bool IsLocked(const fs::path& directory) try {
-  GetPosixFileSystem().LockDirectory(directory);
-  return false;
-} catch (const DirectoryInUseError&) {
-  return true;
+// Workers of release 0.3.0 and earlier do not say which directory they hold.
+bool HoldsDirectory(const StatusDocument& status, const fs::path& directory) {
+  return status.contains(kDirectoryIdField)
+             ? IsHolderOfDirectory(status.at(kDirectoryIdField), directory)
+             : IsDirectoryLocked(directory);
 }
 
 // A worker that has not joined a run lists no workers.
@@ -142,17 +142,13 @@ StatusDocument RunLocator::AskEndpoint(const Endpoint& endpoint, std::string_vie
   const fs::path& directory = endpoint.directory;
   try {
     StatusDocument status = client_.FetchStatusDocument(endpoint.address, request);
-    // Workers of release 0.3.0 and earlier do not say which directory they hold.
-    const bool holds_directory =
-        directory.empty() || (status.contains(kDirectoryIdField)
-                                  ? status.at(kDirectoryIdField) == ReadDirectoryId(directory)
-                                  : IsLocked(directory));
+    const bool holds_directory = directory.empty() || HoldsDirectory(status, directory);
     status.erase(kDirectoryIdField);
     if (holds_directory && (endpoint.name.empty() || status.at("reporter") == endpoint.name)) {
       return status;
     }
   } catch (const MismatchError&) {
-    if (directory.empty() || IsLocked(directory)) throw;
+    if (directory.empty() || IsDirectoryLocked(directory)) throw;
   }
   throw Error("the process at {} is not the worker {}", endpoint.address,
               directory.empty() ? endpoint.name : "of " + directory.string());
@@ -324,7 +320,9 @@ StatusDocument RunLocator::GetStatus(std::string_view request) {
   } catch (const Error& error) {
     if (!is_directory_ || !fs::exists(fs::path(target_) / kResolvedConfigName)) throw;
     StatusReport report = ReadStatusFromDisk(target_);
-    if (dynamic_cast<const QueryTimeoutError*>(&error) != nullptr) {
+    // A worker in a container may be running at an address that is not reachable from here.
+    if (dynamic_cast<const QueryTimeoutError*>(&error) != nullptr ||
+        std::ranges::any_of(ListWorkerDirectories(target_), IsDirectoryLocked)) {
       report.run.phase = "unresponsive";
     }
     return CreateStatusDocument(report);

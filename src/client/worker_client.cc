@@ -8,6 +8,7 @@ namespace {
 
 // Each limits the time without progress.
 constexpr Duration kStatusTimeout = std::chrono::seconds(3);
+constexpr Duration kDiskQueueTimeout = std::chrono::seconds(10);
 constexpr Duration kSwitchTimeout = std::chrono::seconds(20);
 constexpr Duration kDiskTimeout = std::chrono::seconds(60);
 
@@ -63,11 +64,10 @@ DataTokenizer WorkerClient::FetchTokenizer(const WorkerRoute& route) const {
       "tokenizer of worker " + route.name);
 }
 
-ForkInventory WorkerClient::FetchForkInventory(const WorkerRoute& route,
-                                               bool holds_checkpoints) const {
-  const Query query = ForkInventoryQuery{holds_checkpoints};
+ForkInventory WorkerClient::FetchForkInventory(const WorkerRoute& route, bool delays_stop) const {
+  const Query query = ForkInventoryQuery{delays_stop};
   return Deserialize<ForkInventory>(
-      SendOnRoute(route, Serialize(query), holds_checkpoints ? 2 * kStatusTimeout : kSwitchTimeout),
+      SendOnRoute(route, Serialize(query), delays_stop ? 2 * kStatusTimeout : kSwitchTimeout),
       "inventory of worker " + route.name);
 }
 
@@ -77,8 +77,20 @@ ForkCheck WorkerClient::CheckFork(const WorkerRoute& route, const RunHistory& hi
       "reply of worker " + route.name);
 }
 
-void WorkerClient::StartFork(const WorkerRoute& route, const RunHistory& history) const {
-  SendOnRoute(route, Serialize(Query(ForkQuery{history})), kSwitchTimeout);
+void WorkerClient::StartFork(const WorkerRoute& route, const RunHistory& history,
+                             uint64_t lease_id) const {
+  SendOnRoute(route, Serialize(Query(ForkQuery{history, lease_id})), kSwitchTimeout);
+}
+
+void WorkerClient::UpdateLease(const WorkerRoute& route, const LeaseQuery& query) const {
+  SendOnRoute(route, Serialize(Query(query)),
+              query.waits_for_disk ? kDiskQueueTimeout : 2 * kStatusTimeout);
+}
+
+PinInventory WorkerClient::AddPins(const WorkerRoute& route, const PinSet& pins) const {
+  return Deserialize<PinInventory>(
+      SendOnRoute(route, Serialize(Query(PinQuery{pins})), kDiskQueueTimeout),
+      "pins of worker " + route.name);
 }
 
 }  // namespace farpipe

@@ -10,6 +10,7 @@
 #include "status/status_document.h"
 #include "status/status_report.h"
 #include "store/checkpoint_query.h"
+#include "store/pin_inventory.h"
 #include "transport/tls_context.h"
 
 namespace farpipe {
@@ -28,12 +29,26 @@ struct StatusQuery {
   FARPIPE_FIELDS()
 };
 struct ForkInventoryQuery {
-  bool holds_checkpoints = false;
-  FARPIPE_FIELDS(holds_checkpoints)
+  bool delays_stop = false;
+  FARPIPE_FIELDS(delays_stop)
 };
 struct ForkQuery {
   RunHistory history;
-  FARPIPE_FIELDS(history)
+  uint64_t lease_id = 0;
+  FARPIPE_FIELDS(history, lease_id)
+};
+// See RetentionLease.
+struct LeaseQuery {
+  uint64_t id = 0;
+  std::set<Step> steps;      // Empty for all.
+  uint32_t duration_ms = 0;  // From its arrival, by the monotonic clock. 0 releases the lease.
+  bool is_renewal = false;   // It then fails if the lease has expired.
+  bool waits_for_disk = false;
+  FARPIPE_FIELDS(id, steps, duration_ms, is_renewal, waits_for_disk)
+};
+struct PinQuery {
+  PinSet pins;
+  FARPIPE_FIELDS(pins)
 };
 struct TokenizerQuery {
   FARPIPE_FIELDS()
@@ -49,7 +64,7 @@ struct AddressedQuery {
   FARPIPE_FIELDS(destination, is_relayed, request)
 };
 using Query = std::variant<StatusQuery, CheckpointQuery, ForkInventoryQuery, ForkQuery,
-                           ForkCheckQuery, TokenizerQuery, AddressedQuery>;
+                           ForkCheckQuery, TokenizerQuery, AddressedQuery, LeaseQuery, PinQuery>;
 
 struct WorkerRoute {
   WorkerName name;
@@ -92,13 +107,18 @@ class WorkerClient {
   SharedBytes QueryCheckpoints(const WorkerRoute& route, const CheckpointQuery& query) const;
   // Returns ReadRecordedTokenizer of the worker's state directory.
   DataTokenizer FetchTokenizer(const WorkerRoute& route) const;
-  // With `holds_checkpoints`, the worker then leaves its disk unchanged for a few seconds, so that
-  // StartFork can still use any state of the result.
-  ForkInventory FetchForkInventory(const WorkerRoute& route, bool holds_checkpoints) const;
+  // With `delays_stop`, a stop request waits for a few seconds, so that it does not split
+  // StartFork.
+  ForkInventory FetchForkInventory(const WorkerRoute& route, bool delays_stop) const;
   // Changes nothing. It takes as long as the worker needs to read data that is new to it.
   ForkCheck CheckFork(const WorkerRoute& route, const RunHistory& history) const;
-  // Returns once the worker has durably recorded the fork. It then restarts in it.
-  void StartFork(const WorkerRoute& route, const RunHistory& history) const;
+  // Returns once the worker has durably recorded the fork. It then restarts in it. It refuses
+  // unless RetentionLease::RenewForFork has recently renewed the lease with `lease_id`.
+  void StartFork(const WorkerRoute& route, const RunHistory& history, uint64_t lease_id) const;
+  void UpdateLease(const WorkerRoute& route, const LeaseQuery& query) const;
+  // Returns ReadPinInventory of the worker's state directory, once `pins`, which may be empty, are
+  // durable there and no deletion affects their steps any more.
+  PinInventory AddPins(const WorkerRoute& route, const PinSet& pins) const;
 
  private:
   Bytes SendOnRoute(const WorkerRoute& route, Bytes request, Duration timeout) const;

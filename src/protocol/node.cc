@@ -72,7 +72,7 @@ struct Node::Implementation {
   RefusalMonitor refusal_monitor{context, invalidations};
   Ledger ledger{context, overlay, disk};
   CheckpointManager checkpoint_manager{context, disk, ledger};
-  PinReplicator pins{context, overlay, disk, checkpoint_manager};
+  PinReplicator pins{context, overlay, disk};
   FileReplicator shared_files{context, overlay, disk};
   PolicyAdopter policy_adopter{context, overlay, disk, ledger};
   StopSaver stop_saver{context, overlay, ledger};
@@ -120,7 +120,9 @@ void Node::Implementation::OpenStore() {
           const Step log_end =
               contents.recent_commits.empty() ? Step(0) : contents.recent_commits.back().step;
           return [this, contents, on_planned = policy_adopter.PlanChange(store, log_end),
-                  marker = files.ReadFinishedMarker(context.options.run_id)] {
+                  marker = files.ReadFinishedMarker(context.options.run_id),
+                  on_pins_loaded = pins.LoadPins(store)] {
+            on_pins_loaded();
             on_planned();
             may_have_computed |= !contents.metadata.empty() || !contents.recent_commits.empty();
             OnStoreOpened(contents);
@@ -199,7 +201,7 @@ void Node::Implementation::DispatchPacket(Packet packet, const SharedBytes& payl
       },
       [&](const RosterRequest& request) { status.OnRosterRequest(source, request); },
       [&](const RosterUpdate& update) { status.OnRosterUpdate(update); },
-      [&](const PinUpdate& update) { pins.OnUpdate(update); },
+      [&](const PinUpdate& update) { pins.OnUpdate(source, update); },
       [&](const StoredStagesRequest& request) { policy_adopter.OnRequest(source, request); },
       [&](const StoredStagesReply& reply) { policy_adopter.OnReply(source, reply); },
       [&](const SharedFileRequest& request) { shared_files.OnRequest(source, request); },
@@ -291,7 +293,7 @@ void Node::Implementation::Reconcile() {
   refusal_monitor.CheckRefusals(ledger.GetAgreedStep());
   policy_adopter.ApplyChange(status.roster());
   metadata.SaveChanges();
-  pins.ReplicatePins(status.roster());
+  pins.ReplicatePins();
   shared_files.ReplicateFiles();
   needs_reconcile |= context.hosted_stages != previous_stages;
   overlay.PublishGossip(ledger.GetAgreedStep(), invalidations.List(), invalidations.suspicions(),
@@ -484,8 +486,8 @@ void Node::SetRelayedQueryHandler(
   implementation_->relayed_query_handler = std::move(handler);
 }
 
-void Node::ReloadPins() {
-  implementation_->pins.Reload();
+void Node::AddPins(const PinSet& pins) {
+  implementation_->context.pins.Merge(pins);
   implementation_->needs_reconcile = true;
 }
 

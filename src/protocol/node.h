@@ -13,6 +13,7 @@
 #include "protocol/host.h"
 #include "protocol/scale_thresholds.h"
 #include "protocol/status.h"
+#include "store/pins.h"
 
 namespace farpipe {
 
@@ -53,6 +54,8 @@ struct NodeOptions {
   // The stages for whose snapshots the disk has room, including the hosted ones.
   int max_stored_stage_count = std::numeric_limits<int>::max();
   std::shared_ptr<SharedFiles> shared_files;  // May be null.
+  // Whether a client's lease forbids deleting the checkpoints of a step, in any run.
+  std::function<bool(Step)> is_leased = [](Step /*step*/) { return false; };
   // The stored activations of all hosted stages may take `memory_bytes` less `replica_bytes` for
   // each stage, or `min_activation_bytes` if that is more. Beyond it, forward tasks are repeated.
   size_t memory_bytes = 0;
@@ -105,8 +108,8 @@ class Node {
   bool SendRelayedQuery(const WorkerName& destination, RelayedQuery message);
   // `handler` gets the source and the message, and must not call the node.
   void SetRelayedQueryHandler(std::function<void(const WorkerName&, const RelayedQuery&)> handler);
-  // Reads the pins in the state directory again, and spreads the new ones.
-  void ReloadPins();
+  // Stores and spreads `pins`. No deletion that begins after this call affects their steps.
+  void AddPins(const PinSet& pins);
   // Raises NodeOptions::max_stage_count, after disk space has been freed.
   void RaiseMaxStageCount(int count);
   // For a node that started without NodeOptions::dataset. `error` says why `dataset` is null.

@@ -94,11 +94,6 @@ class FileSystem {
   virtual void SyncDirectory(const Path& path) = 0;
   // Throws DirectoryInUseError at once if another process holds the lock. Writes nothing.
   virtual std::unique_ptr<DirectoryLock> LockDirectory(const Path& path) = 0;
-  // Makes LockDirectory of other processes fail, and waits while one holds that lock. Returns null
-  // instead of throwing, and if no other process shares the file system.
-  virtual std::unique_ptr<DirectoryLock> LockDirectoryShared(const Path& /*path*/) {
-    return nullptr;
-  }
   virtual uint64_t GetAvailableBytes(const Path& path) = 0;
   // Throws the error of a write to a full disk if a new file of `size_bytes` cannot fit at `path`.
   // It reserves nothing, so the writes can still fail.

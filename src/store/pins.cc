@@ -2,17 +2,36 @@
 
 namespace farpipe {
 
+StepId IdentifyStep(const RunHistory& history, int run_index, Step step) {
+  const bool is_known = run_index < std::ssize(history);
+  return {is_known ? FindComputingRun(history, run_index, step) : run_index, step};
+}
+
 Pin CreateRemoval(Pin pin) {
   pin.is_removal = true;
   return pin;
 }
 
-std::vector<Pin> ListActivePins(const PinSet& pins) {
-  std::vector<Pin> active;
+std::vector<Pin> ListUnremovedPins(const PinSet& pins) {
+  std::vector<Pin> unremoved;
   for (const Pin& pin : pins) {
-    if (!pins.contains(CreateRemoval(pin))) active.push_back(pin);
+    if (!pins.contains(CreateRemoval(pin))) unremoved.push_back(pin);
   }
+  return unremoved;
+}
+
+std::vector<Pin> ListActivePins(const PinSet& pins) {
+  std::vector<Pin> active = ListUnremovedPins(pins);
+  std::erase_if(active, [](const Pin& pin) { return pin.tag == kMigratedPinTag; });
   return active;
+}
+
+std::set<StepId> ListKeptSteps(const PinSet& pins, const RunHistory& history) {
+  std::set<StepId> steps;
+  for (const Pin& pin : ListUnremovedPins(pins)) {
+    steps.insert(IdentifyStep(history, pin.run_index, Step(pin.step)));
+  }
+  return steps;
 }
 
 std::set<Step> ListPinnedSteps(const PinSet& pins, const RunHistory& history) {
@@ -29,11 +48,10 @@ std::set<Step> ListAbandonedPins(const PinSet& pins, const RunHistory& history, 
   return steps;
 }
 
-PinSet CreateRemovals(const PinSet& pins, const RunHistory& history, Step step) {
-  const bool is_in_line = ListPinnedSteps(pins, history).contains(step);
+PinSet CreateRemovals(const PinSet& pins, const RunHistory& history, StepId id) {
   PinSet removals;
-  for (const Pin& pin : ListActivePins(pins)) {
-    if (Step(pin.step) == step && IsInLine(history, pin.run_index, step) == is_in_line) {
+  for (const Pin& pin : ListUnremovedPins(pins)) {
+    if (IdentifyStep(history, pin.run_index, Step(pin.step)) == id) {
       removals.insert(CreateRemoval(pin));
     }
   }
@@ -43,7 +61,9 @@ PinSet CreateRemovals(const PinSet& pins, const RunHistory& history, Step step) 
 void PinTable::Merge(const PinSet& pins) {
   const size_t size = entries_.size();
   entries_.insert(pins.begin(), pins.end());
-  if (entries_.size() > size) steps_ = ListPinnedSteps(entries_, history_);
+  if (entries_.size() == size) return;
+  steps_ = ListPinnedSteps(entries_, history_);
+  kept_steps_ = ListKeptSteps(entries_, history_);
 }
 
 }  // namespace farpipe

@@ -8,8 +8,8 @@
 
 namespace farpipe {
 
-// A request to keep the checkpoints of `step` in the line of the run at `run_index`, or the removal
-// of that request. Entries are never changed or dropped, so two sets merge by their union.
+// A request to keep the checkpoints of `step` in the lineage of the run at `run_index`, or the
+// removal of that request. Entries are never changed or dropped, so two sets merge by their union.
 struct Pin {
   int64_t step = 0;
   int run_index = 0;
@@ -21,21 +21,40 @@ struct Pin {
 
 using PinSet = std::set<Pin>;
 
+// The tag of the pins by which a migration keeps the checkpoints of earlier runs. It is equal on
+// all workers, so that one removal also covers a directory that migrates later. There may be
+// hundreds, of incomplete steps too, so they only prevent deletion: nothing mirrors or repairs
+// them.
+inline constexpr uint64_t kMigratedPinTag = 0x6d69677261746564;  // "migrated" in ASCII.
+
+// One step of a history. Several runs may have computed a step of that number.
+struct StepId {
+  int run_index = 0;  // Of the run that computed it.
+  Step step;
+  FARPIPE_FIELDS(run_index, step)
+  auto operator<=>(const StepId&) const = default;
+};
+
+// Returns `step` of the lineage of the run at `run_index`, which `history` may lack.
+StepId IdentifyStep(const RunHistory& history, int run_index, Step step);
+
 // Returns the entry that ends `pin`.
 Pin CreateRemoval(Pin pin);
 
 // Returns the pins without a removal.
+std::vector<Pin> ListUnremovedPins(const PinSet& pins);
+// The same without the pins of a migration. The steps of the result are mirrored.
 std::vector<Pin> ListActivePins(const PinSet& pins);
 
-// Returns the pinned steps of the line that leads to the current run of `history`.
+// Returns the steps of ListUnremovedPins, which retention never deletes.
+std::set<StepId> ListKeptSteps(const PinSet& pins, const RunHistory& history);
+// Returns the steps of ListActivePins in the lineage of the current run of `history`.
 std::set<Step> ListPinnedSteps(const PinSet& pins, const RunHistory& history);
-
-// Returns the pinned steps of the line of the run at `run_index` that the current line lacks.
+// Returns those in the lineage of the run at `run_index` that the current lineage lacks.
 std::set<Step> ListAbandonedPins(const PinSet& pins, const RunHistory& history, int run_index);
 
-// Returns the removals of the active pins of `step`: of those in the current line if there are any,
-// and otherwise of those that a fork has left behind.
-PinSet CreateRemovals(const PinSet& pins, const RunHistory& history, Step step);
+// Returns the removals of all pins of `id`.
+PinSet CreateRemovals(const PinSet& pins, const RunHistory& history, StepId id);
 
 // The pins that a worker knows of.
 class PinTable {
@@ -43,15 +62,25 @@ class PinTable {
   explicit PinTable(const RunHistory& history) : history_(history) {}
 
   void Merge(const PinSet& pins);
+  // Call after merging the pins on the worker's disk. Nothing may be deleted before that.
+  void MarkLoaded() { is_loaded_ = true; }
+  bool IsLoaded() const { return is_loaded_; }
+
   const PinSet& entries() const { return entries_; }
-  // Whether `step` of the current line is pinned.
+  // Whether `step` is in ListPinnedSteps.
   bool Contains(Step step) const { return steps_.contains(step); }
   const std::set<Step>& steps() const { return steps_; }
+  // Whether `step` of the lineage of the run at `run_index` is in ListKeptSteps.
+  bool IsKept(int run_index, Step step) const {
+    return kept_steps_.contains(IdentifyStep(history_, run_index, step));
+  }
 
  private:
   const RunHistory& history_;
   PinSet entries_;
   std::set<Step> steps_;
+  std::set<StepId> kept_steps_;
+  bool is_loaded_ = false;
 };
 
 }  // namespace farpipe

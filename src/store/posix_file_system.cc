@@ -83,8 +83,6 @@ class PosixFile final : public File, public DirectoryLock {
     CheckResult(result, "lock", path_);
   }
 
-  void LockShared() { CheckResult(TEMP_FAILURE_RETRY(flock(descriptor_, LOCK_SH)), "lock", path_); }
-
  private:
   void WriteAll(uint64_t offset, ByteSpan bytes) {
     while (!bytes.empty()) {
@@ -172,14 +170,6 @@ class PosixFileSystem final : public FileSystem {
     auto directory = std::make_unique<PosixFile>(path, O_RDONLY | O_DIRECTORY);
     directory->Lock();
     return directory;
-  }
-
-  std::unique_ptr<DirectoryLock> LockDirectoryShared(const Path& path) override try {
-    auto directory = std::make_unique<PosixFile>(path, O_RDONLY | O_DIRECTORY);
-    directory->LockShared();
-    return directory;
-  } catch (const FileError&) {
-    return nullptr;
   }
 
   uint64_t GetAvailableBytes(const Path& path) override {

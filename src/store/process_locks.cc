@@ -12,8 +12,6 @@
 #include <system_error>
 #include <thread>
 
-#include "store/file_system.h"
-
 namespace farpipe {
 namespace {
 
@@ -37,6 +35,14 @@ std::string FormatDirectoryId(const struct stat& status) {
   std::string boot_id;
   std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id;
   return fmt::format("{}:{}:{}", boot_id, status.st_dev, status.st_ino);
+}
+
+std::string ReadDirectoryId(const std::filesystem::path& path) {
+  struct stat status {};
+  if (stat(path.c_str(), &status) != 0) {
+    throw Error("cannot open {}: {}", path.string(), std::generic_category().message(errno));
+  }
+  return FormatDirectoryId(status);
 }
 
 void AddLock(int descriptor) {
@@ -91,12 +97,30 @@ std::vector<int> ListProcessLocks() {
   return descriptors;
 }
 
-std::string ReadDirectoryId(const std::filesystem::path& path) {
-  struct stat status {};
-  if (stat(path.c_str(), &status) != 0) {
-    throw Error("cannot open {}: {}", path.string(), std::generic_category().message(errno));
+bool IsDirectoryLocked(const std::filesystem::path& path) {
+  const int descriptor = open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+  if (descriptor < 0) return false;
+  const bool is_locked = flock(descriptor, LOCK_SH | LOCK_NB) != 0 && errno == EWOULDBLOCK;
+  close(descriptor);
+  return is_locked;
+}
+
+std::unique_ptr<DirectoryLock> WaitForDirectoryLock(const std::filesystem::path& path) {
+  for (const auto deadline = std::chrono::steady_clock::now() + kLockTimeout;;) {
+    try {
+      return GetPosixFileSystem().LockDirectory(path);
+    } catch (const DirectoryInUseError&) {
+      if (std::chrono::steady_clock::now() > deadline) throw;
+    }
+    std::this_thread::sleep_for(kLockRetryInterval);
   }
-  return FormatDirectoryId(status);
+}
+
+// A container may have its own boot ID. A clone of the disk on another machine has the same device
+// and inode too, but no lock.
+bool IsHolderOfDirectory(const std::string& id, const std::filesystem::path& path) {
+  const std::string own_id = ReadDirectoryId(path);
+  return id == own_id || (id.ends_with(own_id.substr(own_id.find(':'))) && IsDirectoryLocked(path));
 }
 
 std::string GetLockedDirectoryId() {

@@ -4,8 +4,11 @@
 // a fork. All functions are thread-safe.
 
 #include <filesystem>
+#include <memory>
 #include <string>
 #include <vector>
+
+#include "store/file_system.h"
 
 namespace farpipe {
 
@@ -22,10 +25,15 @@ void AcquireProcessLock(const std::filesystem::path& path);
 // Returns the descriptors that hold the locks. They stay open across exec.
 std::vector<int> ListProcessLocks();
 
-// Returns a text that differs between any two directories, including a copy or a snapshot. Throws
-// Error.
-std::string ReadDirectoryId(const std::filesystem::path& path);
-// Returns that of the directory that this process locked last, or an empty string. Never blocks.
+// Whether another process holds the lock of `path`. The test does not look like a lock to others.
+bool IsDirectoryLocked(const std::filesystem::path& path);
+// LockDirectory of the POSIX file system, after the wait of AcquireProcessLock.
+std::unique_ptr<DirectoryLock> WaitForDirectoryLock(const std::filesystem::path& path);
+
+// Whether the process whose GetLockedDirectoryId is `id` holds the lock of `path`, and not that of
+// a copy or a snapshot. Throws Error.
+bool IsHolderOfDirectory(const std::string& id, const std::filesystem::path& path);
+// Identifies the directory that this process locked last, or is empty. Never blocks.
 std::string GetLockedDirectoryId();
 
 }  // namespace farpipe

@@ -16,7 +16,6 @@
 namespace farpipe {
 namespace {
 
-constexpr const char* kSharedPinsName = "pins_shared";
 constexpr const char* kCheckedPinsLabel = "pins";
 constexpr size_t kMaxTextBytes = size_t{16} << 20;
 
@@ -116,7 +115,12 @@ void ApplyPinsToEarlierRuns(FileSystem& file_system, const std::filesystem::path
 std::set<Step> RetentionFiles::ListPins() const {
   const PinSet pins = ReadPins();
   if (pins.empty()) return {};
-  return ListPinnedSteps(pins, ReadRunHistory(directory_, file_system_));
+  const RunHistory history = ReadRunHistory(directory_, file_system_);
+  std::set<Step> steps;
+  for (const auto& [run_index, step] : ListKeptSteps(pins, history)) {
+    if (IsInLine(history, run_index, step)) steps.insert(step);
+  }
+  return steps;
 }
 
 PinSet RetentionFiles::ReadPins(std::optional<int> run_index) const {
@@ -146,46 +150,10 @@ void RetentionFiles::AddPins(const PinSet& pins) {
   if (file_system_.Exists(GetPinDirectory())) ApplyPinsToEarlierRuns(file_system_, directory_);
 }
 
-std::unique_ptr<DirectoryLock> RetentionFiles::LockForDeletion() const {
-  return file_system_.LockDirectoryShared(
-      StoreReader(file_system_, directory_).GetCheckpointDirectory());
-}
-
-bool RetentionFiles::IsDeleting() const try {
-  const std::filesystem::path path = StoreReader(file_system_, directory_).GetCheckpointDirectory();
-  if (file_system_.Exists(path)) file_system_.LockDirectory(path);
-  return false;
+std::unique_ptr<DirectoryLock> RetentionFiles::TryLockRetention() const try {
+  return file_system_.LockDirectory(StoreReader(file_system_, directory_).GetCheckpointDirectory());
 } catch (const DirectoryInUseError&) {
-  return true;
-}
-
-SharedPins RetentionFiles::ReadSharedPins() const {
-  SharedPins pins;
-  std::istringstream lines(ReadText(kSharedPinsName));
-  lines >> pins.count;
-  for (int64_t step = 0; lines >> step;) pins.incomplete_steps.emplace(step);
-  lines.clear();
-  std::string label;
-  if (lines >> label && label == "surveyed") {
-    lines >> pins.surveyed_count;
-    for (int64_t step = 0; lines >> step;) pins.missing_steps.emplace(step);
-    lines.clear();
-    lines >> label;
-  }
-  for (std::string name; label == kCheckedPinsLabel && lines >> name;) {
-    if (const std::optional<Pin> pin = ParsePinName(name)) pins.entries.insert(*pin);
-  }
-  return pins;
-}
-
-void RetentionFiles::WriteSharedPins(const SharedPins& pins) {
-  std::string text = fmt::format("{}\n", pins.count);
-  for (const Step step : pins.incomplete_steps) text += fmt::format("{}\n", step);
-  if (pins.surveyed_count > 0) text += fmt::format("surveyed {}\n", pins.surveyed_count);
-  for (const Step step : pins.missing_steps) text += fmt::format("{}\n", step);
-  if (!pins.entries.empty()) text += fmt::format("{}\n", kCheckedPinsLabel);
-  for (const Pin& pin : pins.entries) text += FormatPinName(pin) + "\n";
-  WriteText(kSharedPinsName, text);
+  return nullptr;
 }
 
 void RetentionFiles::MigratePins(int run_index) {

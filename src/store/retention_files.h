@@ -23,20 +23,6 @@ struct FinishedMarker {
   bool operator==(const FinishedMarker&) const = default;
 };
 
-// What a worker has learned from the others about its pins.
-struct SharedPins {
-  size_t count = 0;  // Of the entries, when a second worker had last stored them all.
-  // The pinned steps with a stage of which no holder is known to have those entries.
-  std::set<Step> incomplete_steps;
-  // The pinned steps with a stage that no worker has, although this one reaches all workers of the
-  // run and their disks work.
-  std::set<Step> missing_steps;
-  size_t surveyed_count = 0;  // The number of entries if there are `missing_steps`, or else 0.
-  // The entries that the steps refer to. Release 0.3.0 and earlier recorded none.
-  PinSet entries;
-  bool operator==(const SharedPins&) const = default;
-};
-
 // The replacement of the policy under which a state directory's checkpoints were kept.
 struct PolicyChange {
   std::filesystem::path directory;
@@ -52,8 +38,8 @@ struct PolicyChange {
 
 // The files of a state directory that decide what is kept: the pins, the policy under which the
 // checkpoints were written, and the marker of a finished run. Every change is durable on return,
-// and every method throws Error on failure. Pins need no lock, so the directory's worker may be
-// running.
+// and every method throws Error on failure. A running worker does not see the pins that another
+// process adds.
 class RetentionFiles {
  public:
   static constexpr const char* kPolicyName = "retention";
@@ -67,13 +53,10 @@ class RetentionFiles {
   // A pin of release 0.2.0 names no run, and is one of `run_index`: by default the current run.
   PinSet ReadPins(std::optional<int> run_index = std::nullopt) const;
   void AddPins(const PinSet& pins);
-  // A process holds the result from reading the pins until it has deleted a checkpoint that they
-  // do not name. It may be null.
-  std::unique_ptr<DirectoryLock> LockForDeletion() const;
-  // Whether a process holds that lock. If none does, every later deletion sees the current pins.
-  bool IsDeleting() const;
-  SharedPins ReadSharedPins() const;
-  void WriteSharedPins(const SharedPins& pins);
+  // The lease on the retention of `train`, which answers no requests: it deletes only with this
+  // lock, and `farpipe pin` holds it from its check to its write. Returns null at once if another
+  // process has it.
+  std::unique_ptr<DirectoryLock> TryLockRetention() const;
   // Replaces the pins of release 0.2.0 with ones that name `run_index`.
   void MigratePins(int run_index);
 

@@ -22,6 +22,8 @@ struct RetentionPolicy {
   std::set<Step> origin_steps;  // Of the line's forks. They are snapshots that never expire.
   // From this step on, every step is saved, because the run is about to stop.
   std::optional<Step> stop_step;
+  FARPIPE_FIELDS(commit_every, keep_last, snapshot_every, keep_snapshots, max_history_count,
+                 final_step, origin_steps, stop_step)
 
   // Whether the states of `step` are saved. That commits it, and the steps before it.
   bool IsCheckpointStep(Step step) const;

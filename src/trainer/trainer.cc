@@ -374,7 +374,8 @@ class Trainer {
   }
 
   void DeleteExpiredCheckpoints() {
-    const auto lock = store_.GetRetentionFiles().LockForDeletion();
+    const auto lock = store_.GetRetentionFiles().TryLockRetention();
+    if (!lock) return;  // The next commit deletes them.
     const std::set<Step> pins = store_.GetRetentionFiles().ListPins();
     std::erase_if(checkpoints_, [&](const auto& step) {
       if (retention_.IsRetained(step.first, committed_step_) || pins.contains(step.first))

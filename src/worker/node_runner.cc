@@ -1,8 +1,8 @@
 #include "worker/node_runner.h"
 
-#include <thread>
-
 #include "base/cpu_time.h"
+#include "base/text_file.h"
+#include "client/run_locator.h"
 #include "data/dataset.h"
 #include "worker/directory_files.h"
 #include "worker/injected_faults.h"
@@ -13,8 +13,14 @@ namespace farpipe {
 namespace {
 
 constexpr Duration kMaxProcessingInterval = std::chrono::minutes(1);
-// Covers the slowest answer to a ForkInventoryQuery, and the ForkQuery that follows it.
-constexpr Duration kDiskHoldDuration = std::chrono::seconds(8);
+
+// So that `farpipe pin` needs only the state directory. A pipe has no path that it could read.
+void RecordSecretPath(const WorkerOptions& options) {
+  std::error_code error;
+  const std::filesystem::path path = std::filesystem::canonical(options.secret_file, error);
+  if (error || !std::filesystem::is_regular_file(path, error)) return;
+  WriteTextFile(options.state_directory / kSecretPathFileName, path.string() + "\n");
+}
 
 }  // namespace
 
@@ -36,6 +42,7 @@ NodeRunner::NodeRunner(Dependencies dependencies, NodeOptions node_options)
                  Store& /*store*/) -> Completion {
     try {
       PrepareStateDirectory(dependencies_.options.state_directory, run, address);
+      RecordSecretPath(dependencies_.options);
       if (dataset) dataset->SaveRecord(dependencies_.options.state_directory);
       return [] {};
     } catch (const std::runtime_error& error) {
@@ -67,13 +74,6 @@ void NodeRunner::SetDataset(const std::shared_ptr<const Dataset>& dataset) {
     } catch (const std::runtime_error& error) {
       return [this, error] { dependencies_.console.PrintWarning(error.what()); };
     }
-  });
-}
-
-void NodeRunner::HoldDisk(std::function<void()> job) {
-  disk_thread_.Submit([job = std::move(job)] {
-    job();
-    std::this_thread::sleep_for(kDiskHoldDuration);
   });
 }
 

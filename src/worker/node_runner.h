@@ -42,8 +42,8 @@ class NodeRunner final : private Host {
 
   // Gives the data to a node that started without it.
   void SetDataset(const std::shared_ptr<const Dataset>& dataset);
-  // Runs `job` after the node's pending disk jobs, and delays later ones for a few seconds.
-  void HoldDisk(std::function<void()> job);
+  // Runs `job` after the node's pending disk jobs.
+  void SubmitDiskJob(std::function<void()> job) { disk_thread_.Submit(std::move(job)); }
 
   // Writes the last report and the queued events, unless the disk hangs until `deadline`.
   void FlushOutput(Clock::time_point deadline);

@@ -4,6 +4,7 @@
 
 #include "fork/stored_mixtures.h"
 #include "store/process_locks.h"
+#include "store/retention_files.h"
 #include "store/run_files.h"
 #include "transport/transport.h"
 
@@ -159,18 +160,49 @@ void QueryServer::HandleQuery(ForkInventoryQuery query, const QueryResponder& re
     return SharedBytes(
         Serialize(ForkInventory{history, ReadInventory(reader_), step, is_stopping}));
   };
-  if (!query.holds_checkpoints) return SubmitDiskJob(read_disk, respond);
-  fork_deadline_ = std::chrono::steady_clock::now() + kForkStartTimeout;
-  callbacks_.hold_disk(CreateDiskJob(read_disk, respond));
+  if (query.delays_stop) fork_deadline_ = std::chrono::steady_clock::now() + kForkStartTimeout;
+  SubmitDiskJob(read_disk, respond);
 }
 
 void QueryServer::HandleQuery(const ForkQuery& query, const QueryResponder& respond) const {
   try {
+    // A worker that a peer has told of the fork has restarted, and so lost the lease.
+    if (!HasSameRuns(callbacks_.get_history(), query.history)) {
+      leases_.CheckForkLease(query.lease_id, std::chrono::steady_clock::now());
+    }
     callbacks_.start_fork(query.history);
     respond({.completion_token = final_reply_token_});
   } catch (const Error& error) {
     respond({error.what(), {}});
   }
+}
+
+void QueryServer::HandleQuery(const LeaseQuery& query, const QueryResponder& respond) {
+  try {
+    leases_.UpdateLease(query, std::chrono::steady_clock::now());
+  } catch (const Error& error) {
+    return respond({error.what(), {}});
+  }
+  if (!query.waits_for_disk) return respond({});
+  callbacks_.submit_disk_job(CreateDiskJob([] { return SharedBytes(); }, respond));
+}
+
+void QueryServer::HandleQuery(const PinQuery& query, const QueryResponder& respond) {
+  const auto read_inventory = [this] {
+    return SharedBytes(Serialize(ReadPinInventory(reader_.file_system(), reader_.GetDirectory())));
+  };
+  if (query.pins.empty()) return SubmitDiskJob(read_inventory, respond);
+  callbacks_.add_pins(query.pins);
+  const auto store_pins = [this, pins = query.pins] {
+    RetentionFiles(reader_.file_system(), reader_.GetDirectory()).AddPins(pins);
+    return SharedBytes();
+  };
+  callbacks_.submit_disk_job(
+      CreateDiskJob(store_pins, [this, query, read_inventory, respond](const QueryReply& reply) {
+        if (!reply.error.empty()) return respond(reply);
+        callbacks_.add_pins(query.pins);  // The node may have started meanwhile.
+        SubmitDiskJob(read_inventory, respond);
+      }));
 }
 
 void QueryServer::HandleQuery(const ForkCheckQuery& query, const QueryResponder& respond) {

@@ -9,6 +9,7 @@
 #include "client/worker_client.h"
 #include "store/store_reader.h"
 #include "transport/query.h"
+#include "worker/lease_table.h"
 #include "worker/query_relay.h"
 
 namespace farpipe {
@@ -20,8 +21,8 @@ class QueryServer {
   struct Callbacks {
     std::function<StatusReport(bool polls_leaders)> get_status;
     std::function<void()> request_stop;
-    // Runs a job in the order of the node's own writes, and delays the later ones.
-    std::function<void(std::function<void()>)> hold_disk;
+    // Runs a job on another thread, after the node's pending disk jobs.
+    std::function<void(std::function<void()>)> submit_disk_job;
     std::function<void(const RunHistory&)> start_fork;  // Throws Error.
     // Returns a function for another thread.
     std::function<std::function<ForkCheck()>(const RunHistory&)> create_fork_check;
@@ -31,6 +32,7 @@ class QueryServer {
     // Whether the worker has just started, and may know only a part of its run.
     std::function<bool()> is_discovering_peers;
     std::function<bool()> is_stopping;
+    std::function<void(const PinSet&)> add_pins;  // See Node::AddPins.
   };
 
   QueryServer(asio::io_context& io_context, const std::filesystem::path& state_directory,
@@ -46,6 +48,10 @@ class QueryServer {
   void AnswerStopQueries(const std::string& error, const std::set<WorkerName>& stopped_peers);
   // Whether a reply that announces this process's exit or restart is still being sent.
   bool IsSendingFinalReply() const { return final_reply_token_.use_count() > 1; }
+  // See NodeOptions::is_leased.
+  bool IsLeased(Step step) const {
+    return leases_.IsLeased(step, std::chrono::steady_clock::now());
+  }
 
  private:
   Task<> RequestStop();
@@ -59,6 +65,8 @@ class QueryServer {
   void HandleQuery(ForkInventoryQuery query, const QueryResponder& respond);
   void HandleQuery(const ForkQuery& query, const QueryResponder& respond) const;
   void HandleQuery(const ForkCheckQuery& query, const QueryResponder& respond);
+  void HandleQuery(const LeaseQuery& query, const QueryResponder& respond);
+  void HandleQuery(const PinQuery& query, const QueryResponder& respond);
   // Returns a job for another thread that responds with the result or the error of `read_disk`.
   std::function<void()> CreateDiskJob(std::function<SharedBytes()> read_disk,
                                       QueryResponder respond);
@@ -69,6 +77,7 @@ class QueryServer {
   asio::io_context& io_context_;
   const StoreReader reader_;
   const Callbacks callbacks_;
+  LeaseTable leases_;
   std::vector<QueryResponder> stop_responders_;
   std::optional<std::vector<WorkerStatus>> workers_before_stop_;
   // Of the open sessions, and of those that have ended since the stop request.

@@ -3,7 +3,6 @@
 #include "base/descriptor_limit.h"
 #include "base/log_output.h"
 #include "model/fingerprint.h"
-#include "store/retention_files.h"
 #include "trainer/run_progress.h"
 #include "worker/background_job.h"
 #include "worker/divergence_advice.h"
@@ -19,7 +18,6 @@ namespace {
 using Clock = std::chrono::steady_clock;
 
 constexpr std::chrono::seconds kDiskSpaceInterval{5};
-constexpr std::chrono::milliseconds kWatchInterval{250};
 // How long `stop` and `fork` wait for a worker that has just started to find every stage.
 constexpr std::chrono::seconds kDiscoveryTimeout{5};
 
@@ -54,8 +52,7 @@ class Worker final : private TransportListener {
   void OpenTrace();
   void OnDataChanged();
   void StartNode();
-  // Each runs for as long as the node does.
-  Task<> WatchPins();
+  // Runs for as long as the node does.
   Task<> WatchDiskSpace();
   // Null before the worker has joined a run and once it is exiting.
   Node* GetNodeForInput();
@@ -66,7 +63,7 @@ class Worker final : private TransportListener {
   bool IsStopping() { return runner_ && runner_->node().IsStopping(); }
   bool SendRelayedQuery(const WorkerName& destination, RelayedQuery message);
   void RequestStop();
-  void HoldDisk(std::function<void()> job);
+  void SubmitDiskJob(std::function<void()> job);
   void StartFork(const RunHistory& history);
 
   // For WorkerExit.
@@ -111,14 +108,18 @@ Worker::Worker(const WorkerOptions& options, StartupState state)
       query_server_(
           io_context_, options.state_directory,
           {std::bind_front(&Worker::GetStatus, this), [this] { RequestStop(); },
-           std::bind_front(&Worker::HoldDisk, this), std::bind_front(&Worker::StartFork, this),
+           std::bind_front(&Worker::SubmitDiskJob, this), std::bind_front(&Worker::StartFork, this),
            [this](const RunHistory& history) {
              return std::bind_front(CheckFork, options_, history);
            },
            [this] { return options_.config.history; }, options.name,
            std::bind_front(&Worker::SendRelayedQuery, this),
            std::bind_front(&Worker::IsDiscoveringPeers, this),
-           std::bind_front(&Worker::IsStopping, this)}) {
+           std::bind_front(&Worker::IsStopping, this),
+           [this](const PinSet& pins) {
+             if (Node* node = GetNodeForInput()) node->AddPins(pins);
+           }}) {
+  node_options_.is_leased = std::bind_front(&QueryServer::IsLeased, &query_server_);
   for (const std::string& warning : state.warnings) console_.PrintWarning(warning);
   if (!pause_reason_.empty()) console_.PrintWarning("this worker pauses, because " + pause_reason_);
 }
@@ -233,7 +234,6 @@ void Worker::StartNode() {
   if (!node_options_.dataset) node.SetDataset(nullptr, data_loader_.error());
   node.SetRelayedQueryHandler(std::bind_front(&QueryServer::OnRelayedQuery, &query_server_));
   discovery_deadline_ = Clock::now() + kDiscoveryTimeout;
-  SpawnTask(io_context_.get_executor(), WatchPins());
   if (node_options_.is_paused) return;
   if (node_options_.max_stage_count < node_options_.definition->GetStageCount()) {
     SpawnTask(io_context_.get_executor(), WatchDiskSpace());
@@ -248,22 +248,6 @@ Task<> Worker::WatchDiskSpace() {
   for (; !exit_.HasBegun(); co_await SleepFor(kDiskSpaceInterval)) {
     const int count = co_await RunInBackground(background_thread_, count_stages);
     if (Node* node = GetNodeForInput()) node->RaiseMaxStageCount(count);
-  }
-}
-
-Task<> Worker::WatchPins() {
-  const std::function<PinSet()> read_pins = [this] {
-    try {
-      return RetentionFiles(GetPosixFileSystem(), options_.state_directory).ReadPins();
-    } catch (const Error&) {
-      return PinSet();  // The node reports a failed disk.
-    }
-  };
-  PinSet known;
-  while (!exit_.HasBegun()) {
-    const PinSet pins = co_await RunInBackground(background_thread_, read_pins);
-    if (std::exchange(known, pins) != pins && !exit_.HasBegun()) GetNodeForInput()->ReloadPins();
-    co_await SleepFor(kWatchInterval);
   }
 }
 
@@ -311,8 +295,8 @@ void Worker::RequestStop() {
   }
 }
 
-void Worker::HoldDisk(std::function<void()> job) {
-  if (runner_) return runner_->HoldDisk(std::move(job));
+void Worker::SubmitDiskJob(std::function<void()> job) {
+  if (runner_) return runner_->SubmitDiskJob(std::move(job));
   background_thread_.Submit(std::move(job));
 }
 

@@ -104,15 +104,26 @@ void Cluster::CheckReplacedDisk(Machine& machine) {
 void Cluster::PinStep(Machine& machine, Step step) {
   if (!machine.process || !machine.has_open_store || machine.disk_fault != DiskFault::kNone) return;
   world_.Trace(machine.worker.name, "pins step {}", step);
-  RetentionFiles(machine.disk, kStateDirectory)
-      .AddPins({{step.value(), machine.run_index, world_.random.DrawBits()}});
-  const CommitRecord& commit = runs_[machine.run_index].oracle->GetCommit(step);
-  for (const auto& [info, epoch] : StoreReader(machine.disk, kStateDirectory).ListCheckpoints()) {
-    if (commit.state_digests[info.stage.value()] == info.digest) {
-      machine.pinned_states.insert(info.digest);
+  const PinSet pins = {{step.value(), machine.run_index, world_.random.DrawBits()}};
+  const CommitRecord commit = runs_[machine.run_index].oracle->GetCommit(step);
+  const auto store_pins = [&machine, pins, commit](Store& store) -> Completion {
+    try {
+      store.GetRetentionFiles().AddPins(pins);
+      for (const auto& [info, epoch] : store.reader().ListCheckpoints()) {
+        if (commit.state_digests[info.stage.value()] == info.digest) {
+          machine.pinned_states.insert(info.digest);
+        }
+      }
+    } catch (const Error&) {
+      // The worker confirms nothing.
     }
-  }
-  machine.process->DeliverInput([](Node& node) { node.ReloadPins(); });
+    return [] {};
+  };
+  // As QueryServer answers a PinQuery.
+  machine.process->DeliverInput([process = machine.process.get(), pins, store_pins](Node& node) {
+    node.AddPins(pins);
+    process->SubmitDisk(store_pins);
+  });
 }
 
 }  // namespace farpipe::simulation

@@ -12,12 +12,7 @@ namespace farpipe {
 // All that the sender knows.
 struct PinUpdate {
   PinSet pins;
-  // For each pinned step, the stages that a worker holds which has stored exactly `pins`.
-  std::map<Step, std::set<Stage>> held_stages;
-  // The same for the workers that know `pins`, which does not wait for their disks.
-  std::map<Step, std::set<Stage>> existing_stages;
-  std::set<WorkerName> storing_workers;  // Up to two that have stored exactly `pins`.
-  FARPIPE_MESSAGE(PinUpdate, pins, held_stages, existing_stages, storing_workers)
+  FARPIPE_MESSAGE(PinUpdate, pins)
 };
 
 // Asks which stages of `steps` the receiver stores. It then keeps them for kMessageLifetime.

@@ -122,27 +122,14 @@ bool CheckpointManager::IsKeptSinceStart(const StateInfo& info) const {
          });
 }
 
-std::set<Stage> CheckpointManager::ListStoredStages(Step step) const {
+int CheckpointManager::CountFiles(Step step) const {
   std::set<Stage> stages;
   for (const auto& [digest, stored] : entries_) {
     const CheckpointEntry& entry = stored.header.entry;
     if (entry.info.step == step && stored.IsAvailable() && IsValid(entry))
       stages.insert(entry.info.stage);
   }
-  return stages;
-}
-
-std::set<Stage> CheckpointManager::ListFileStages(Step step) const {
-  std::set<Stage> stages;
-  for (const auto& [digest, stored] : entries_) {
-    const CheckpointEntry& entry = stored.header.entry;
-    if (entry.info.step == step && IsValid(entry)) stages.insert(entry.info.stage);
-  }
-  for (const std::filesystem::path& path : unreadable_paths_) {
-    const std::string name = path.filename();
-    if (ParseCheckpointFileStep(name) == step) stages.insert(ParseCheckpointFileStage(name));
-  }
-  return stages;
+  return static_cast<int>(stages.size());
 }
 
 std::vector<Step> CheckpointManager::ListUnconfirmedSteps(Stage stage) const {
@@ -218,6 +205,17 @@ bool CheckpointManager::IsExpired(const CheckpointEntry& entry) const {
          !context_.pins.Contains(step) && !IsKeptSinceStart(entry.info);
 }
 
+bool CheckpointManager::IsDeletionDeferred(int run_index, Step step) const {
+  return context_.options.is_paused || !context_.pins.IsLoaded() ||
+         context_.pins.IsKept(run_index, step) || context_.options.is_leased(step);
+}
+
+// An invalid checkpoint is of no commit, so no client needs it.
+bool CheckpointManager::IsDeletionDeferred(const CheckpointEntry& entry) const {
+  return IsDeletionDeferred(GetCurrentRunIndex(context_.options.history), entry.info.step) &&
+         IsValid(entry);
+}
+
 bool CheckpointManager::IsNeeded(const StateInfo& info) const {
   const Entry* existing = FindOrNull(entries_, info.digest);
   if (existing != nullptr && existing->IsAvailable() && IsValid(existing->header.entry))
@@ -227,12 +225,14 @@ bool CheckpointManager::IsNeeded(const StateInfo& info) const {
 }
 
 // A committed state had its receipts before the restart, and every read of it is verified.
+// Deferred deletions have no limit, unlike the size of an Inventory.
 std::vector<CheckpointEntry> CheckpointManager::ListValid(Stage stage) const {
   std::vector<CheckpointEntry> valid;
   for (const auto& [digest, stored] : entries_) {
     const CheckpointEntry& entry = stored.header.entry;
     if (entry.info.stage == stage && stored.IsAvailable() && IsValid(entry) &&
-        (stored.is_verified || entry.info.step <= ledger_.GetAgreedStep())) {
+        (stored.is_verified || entry.info.step <= ledger_.GetAgreedStep()) &&
+        !(IsDeletionDeferred(entry) && IsExpired(entry))) {
       valid.push_back(entry);
     }
   }
@@ -398,24 +398,15 @@ bool CheckpointManager::StartDelete() {
   }
   const auto expired = std::find_if(entries_.begin(), entries_.end(), [&](const auto& entry) {
     return entry.second.reads.empty() && context_.now >= entry.second.retry_time &&
-           IsExpired(entry.second.header.entry);
+           !IsDeletionDeferred(entry.second.header.entry) && IsExpired(entry.second.header.entry);
   });
   if (expired == entries_.end()) return false;
   const Entry entry = entries_.extract(expired).mapped();
-  // The user may pin a step at any time, so the job that deletes it reads the pins.
   disk_.Submit(
-      [this, entry, is_valid = IsValid(entry.header.entry)](Store& store) -> Completion {
-        const auto lock = store.GetRetentionFiles().LockForDeletion();
-        const PinSet pins = store.GetRetentionFiles().ReadPins();
-        const bool is_pinned =
-            is_valid &&
-            ListPinnedSteps(pins, context_.options.history).contains(entry.header.entry.info.step);
-        if (!is_pinned) store.DeleteCheckpoint(entry.header.entry.info);
-        return [this, entry, pins, is_pinned] {
+      [this, entry](Store& store) -> Completion {
+        store.DeleteCheckpoint(entry.header.entry.info);
+        return [this, entry] {
           is_writing_ = false;
-          context_.pins.Merge(pins);
-          if (is_pinned && !entry.IsAvailable()) return SuspendEntry(entry);
-          if (is_pinned) return AddEntry(entry.header, entry.is_verified);
           context_.RecordStateEvent(EventKind::kDelete, entry.header.entry.info);
         };
       },

@@ -64,11 +64,12 @@ class CheckpointManager {
   std::vector<CheckpointEntry> ListUnverified() const;
   // See Inventory::unconfirmed_steps.
   std::vector<Step> ListUnconfirmedSteps(Stage stage) const;
-  // The stages that have a valid checkpoint of `step`.
-  std::set<Stage> ListStoredStages(Step step) const;
-  // The same, and the stages whose file of `step` has an I/O error, which may be transient.
-  std::set<Stage> ListFileStages(Step step) const;
-  int CountFiles(Step step) const { return static_cast<int>(ListStoredStages(step).size()); }
+  // The number of stages that have a valid checkpoint of `step`.
+  int CountFiles(Step step) const;
+  // Whether a checkpoint of the run at `run_index` must stay although the run no longer needs it.
+  bool IsDeletionDeferred(int run_index, Step step) const;
+  // The newest snapshot that this process has known to be mirrored.
+  Step GetMirroredStep() const { return limits_.mirrored_step; }
   // Reserves the disk's space for the snapshots of `stage`, and returns whether it has that space.
   bool ReserveSnapshotSpace(Stage stage);
   // The stages for which ReserveSnapshotSpace has returned false.
@@ -102,6 +103,7 @@ class CheckpointManager {
 
   bool IsValid(const CheckpointEntry& entry) const;
   bool IsExpired(const CheckpointEntry& entry) const;
+  bool IsDeletionDeferred(const CheckpointEntry& entry) const;
   bool IsKeptSinceStart(const StateInfo& info) const;
   // A disk error, or a file that has disappeared, voids the verification of committed states.
   void CheckFiles();

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "client/retention_lease.h"
+#include "store/pin_inventory.h"
+
+namespace farpipe {
+
+// What `farpipe pin` names: addresses, or output directories and state directories.
+struct PinTargets {
+  std::vector<std::string> targets;
+  // If it is empty, a directory supplies the file that its worker was given.
+  std::filesystem::path secret_file;
+};
+
+// Returns what the named directories hold, or else all workers that answer. Changes nothing.
+PinInventory ReadPinTargets(const PinTargets& targets);
+
+// Everything that stores the pins of a run and can be reached: the running workers of the cluster,
+// the named directories of stopped workers, and that of `train`. While this exists, none of them
+// deletes a checkpoint of the leased steps.
+class PinHolders {
+ public:
+  // Throws Error if a target is invalid, or if a worker runs and none answers.
+  PinHolders(const PinTargets& targets, const std::set<Step>& leased_steps);
+
+  // Adds `pins`, which may be empty, to every holder. Returns the inventory of each one that has
+  // them durably. One that fails is not asked again. Throws Error if all have failed.
+  std::vector<PinInventory> AddPins(const PinSet& pins);
+
+  // Whether the run has no holder besides those that have answered.
+  bool IsWholeRun() const { return is_whole_run_; }
+  // Whether a cluster is running, and some of its workers may not have answered.
+  bool MayMissRunningWorkers() const { return lease_ != nullptr && !is_whole_run_; }
+  // Whether the run is one of `train`, and so has one disk only.
+  bool IsLocalRun() const { return is_local_run_; }
+
+ private:
+  using Holder = std::function<PinInventory(const PinSet&)>;
+
+  void AddDirectories(const PinTargets& targets, const std::set<Step>& leased_steps);
+  void AddCluster(const std::string& addresses, const std::filesystem::path& secret_file,
+                  const std::set<Step>& leased_steps);
+
+  std::vector<Holder> holders_;
+  std::unique_ptr<RetentionLease> lease_;
+  std::vector<std::unique_ptr<DirectoryLock>> trainer_locks_;
+  bool is_whole_run_ = false;
+  bool is_local_run_ = false;
+};
+
+// Throws Error if the inventories belong to different runs.
+PinInventory MergePinInventories(const std::vector<PinInventory>& inventories);
+
+}  // namespace farpipe

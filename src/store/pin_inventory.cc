@@ -1,0 +1,114 @@
+#include "store/pin_inventory.h"
+
+#include "store/checkpoint_query.h"
+#include "store/retention_files.h"
+#include "store/run_files.h"
+#include "store/store_reader.h"
+#include "store/stored_record.h"
+
+namespace farpipe {
+namespace {
+
+void AddCheckpoint(FileSystem& file_system, const std::filesystem::path& path, int run_index,
+                   PinInventory& inventory) {
+  const StepId id =
+      IdentifyStep(inventory.history, run_index, ParseCheckpointFileStep(path.filename().native()));
+  try {
+    const Stage stage = ReadCheckpointHeader(file_system, path).entry.info.stage;
+    inventory.stages[id].insert(stage);
+  } catch (const DamageError&) {
+    // The file is no copy of the step.
+  } catch (const Error& error) {
+    const auto* file_error = dynamic_cast<const FileError*>(&error);
+    if (file_error != nullptr && file_error->IsMediaError()) {
+      inventory.unreadable_steps.insert(id);
+    } else if (file_system.Exists(path)) {
+      throw;  // Otherwise the worker has deleted it meanwhile.
+    }
+  }
+}
+
+void AddRun(const StoreReader& reader, int run_index, PinInventory& inventory) {
+  if (const std::optional<CommitRecord> commit = reader.ReadLastCommit()) {
+    Step& commit_step = inventory.commit_steps[run_index];
+    commit_step = std::max(commit_step, commit->step);
+    inventory.stage_count = commit->state_digests.size();
+  }
+  for (const std::filesystem::path& path : reader.ListCheckpointPaths()) {
+    AddCheckpoint(reader.file_system(), path, run_index, inventory);
+  }
+}
+
+}  // namespace
+
+void PinInventory::Merge(const PinInventory& other) {
+  if (other.history.size() > history.size() ||
+      (!policy && other.history.size() == history.size())) {
+    policy = other.policy;
+  }
+  // The record of a run that is not a fork has only the ID.
+  RunHistory merged = other.history.size() > history.size() ? other.history : history;
+  MergeRunHistory(merged, history);
+  MergeRunHistory(merged, other.history);
+  history = std::move(merged);
+  pins.insert(other.pins.begin(), other.pins.end());
+  for (const auto& [id, other_stages] : other.stages) {
+    stages[id].insert(other_stages.begin(), other_stages.end());
+  }
+  unreadable_steps.insert(other.unreadable_steps.begin(), other.unreadable_steps.end());
+  for (const auto& [run_index, step] : other.commit_steps) {
+    commit_steps[run_index] = std::max(commit_steps[run_index], step);
+  }
+  stage_count = std::max(stage_count, other.stage_count);
+}
+
+// Without any commit, the logs may be damaged, and say nothing.
+void PinInventory::DropUncommittedSteps() {
+  if (commit_steps.empty()) return;
+  for (int index = 1; index < std::ssize(history); ++index) {
+    for (const int run_index : {history[index].parent_index, index}) {
+      commit_steps[run_index] = std::max(commit_steps[run_index], history[index].fork_step);
+    }
+  }
+  std::erase_if(stages, [this](const auto& entry) {
+    return entry.first.step > commit_steps[entry.first.run_index];
+  });
+}
+
+bool PinInventory::IsComplete(StepId id) const {
+  return stages.contains(id) && stages.at(id).size() >= stage_count;
+}
+
+// The policy says nothing about what an earlier run has deleted, except for the origins.
+bool PinInventory::IsRetainedByPolicy(StepId id) const {
+  const int current_index = GetCurrentRunIndex(history);
+  if (!IsCurrent(id)) return false;
+  if (ListOriginSteps(history).contains(id.step)) return true;
+  if (!policy || id.run_index != current_index || !commit_steps.contains(current_index)) {
+    return false;
+  }
+  const Step commit_step = commit_steps.at(current_index);
+  return id.step > Step(0) && id.step <= commit_step && policy->IsCheckpointStep(id.step) &&
+         policy->IsRetained(id.step, commit_step);
+}
+
+PinInventory ReadPinInventory(FileSystem& file_system, const std::filesystem::path& directory) {
+  const RetentionFiles files(file_system, directory);
+  PinInventory inventory{.history = ReadRunHistory(directory, file_system),
+                         .pins = files.ReadPins(),
+                         .policy = files.ReadPolicy()};
+  const StoreReader reader(file_system, directory);
+  const int current_index = ReadCurrentRunIndex(directory, file_system);
+  AddRun(reader, current_index, inventory);
+  for (int index = 0; index < current_index; ++index) {
+    AddRun(StoreReader(file_system, GetPinnedDirectory(directory, index)), index, inventory);
+  }
+  if (inventory.history.empty()) {
+    for (const CommitRecord& record : reader.ReadCommits(Step(1), 1)) {
+      inventory.history = {{.run_id = record.parent_digest}};
+    }
+  }
+  return inventory;
+}
+
+}  // namespace farpipe
