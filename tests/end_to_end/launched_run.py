@@ -122,10 +122,25 @@ def has_child_processes():
     return True
 
 
+def read_process_fields(pid):
+    """Returns the fields of /proc/PID/stat from the state on, or none if the process is gone."""
+    try:
+        return pathlib.Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+    except OSError:
+        return []
+
+
+def has_orphans():
+    """Each started process leads a session, which its children inherit."""
+    session_ids = [[str(process.pid)] for process in started_log_paths]
+    return any(read_process_fields(path.name)[3:4] in session_ids
+               for path in pathlib.Path("/proc").glob("[0-9]*"))
+
+
 def list_fatal_exits(required_processes):
     """Returns the started processes whose exit makes any further waiting useless."""
     exited = [process for process in started_log_paths if process.poll() is not None]
-    if threading.active_count() == 1 and not has_child_processes():
+    if exited and not (threading.active_count() > 1 or has_child_processes() or has_orphans()):
         return exited
     return [process for process in exited
             if process in required_processes or -process.returncode in CRASH_SIGNALS]

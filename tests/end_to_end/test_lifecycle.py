@@ -7,7 +7,7 @@ import signal
 import pytest
 
 from launched_run import (FIXED_STAGES, TIMEOUT_SECONDS, check_success, create_fault, create_worker,
-                          create_workers, read_tree, run_farpipe, wait_until)
+                          create_workers, read_process_fields, read_tree, run_farpipe, wait_until)
 
 # Stage 1 pauses for good, so the launch cannot finish before the test acts.
 STALL = [create_fault("pause", "central", after_step=3)]
@@ -17,14 +17,6 @@ def list_child_pids(pid):
     """Reads each process's parent from /proc."""
     return [int(path.name) for path in pathlib.Path("/proc").glob("[0-9]*")
             if read_process_fields(path.name)[1:2] == [str(pid)]]
-
-
-def read_process_fields(pid):
-    """Returns the fields of /proc/PID/stat from the state on, or none if the process is gone."""
-    try:
-        return pathlib.Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
-    except OSError:
-        return []
 
 
 def is_alive(pid):
