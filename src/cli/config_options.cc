@@ -1,8 +1,10 @@
 #include "cli/config_options.h"
 
 #include <CLI/CLI.hpp>
+#include <algorithm>
 
 #include "base/cgroup.h"
+#include "base/error.h"
 
 namespace farpipe {
 
@@ -18,21 +20,40 @@ void AddSetOption(CLI::App& command, std::vector<std::string>& overrides) {
       ->allow_extra_args(false);
 }
 
-void AddForkOptions(CLI::App& command, ConfigOptions& options, const char* description) {
-  command
+CLI::Option* AddForkStepOption(CLI::App& command, std::optional<Step>& fork_step) {
+  return command
       .add_option_function<int64_t>(
-          "--fork-at", [&options](int64_t step) { options.fork_step = Step(step); }, description)
+          "--fork-at", [&fork_step](int64_t step) { fork_step = Step(step); },
+          "A retained commit; default: the last commit")
       ->type_name("STEP")
       ->check(CLI::Range(int64_t{1}, int64_t{1'000'000'000}).description(""))
       ->take_last();
-  command
-      .add_option(
-          "--revert", options.reverted_settings,
-          "Lets the fork return this setting, or `data`, to a value that an earlier fork replaced")
-      ->type_name("TABLE.KEY")
-      ->allow_extra_args(false);
+}
+
+void AddStartOptions(CLI::App& command, ConfigOptions& options) {
+  AddForkStepOption(command, options.fork_step)->group("");
+  command.add_option("--revert", options.reverted_settings)->allow_extra_args(false)->group("");
   command.add_flag("--dry-run", options.is_dry_run,
-                   "Checks and describes the run or the fork, and changes nothing");
+                   "Checks and describes the run, and changes nothing");
+}
+
+bool IsForkSetting(const std::string& name) {
+  return !name.starts_with("runtime") && !name.starts_with("checkpoint") &&
+         !name.starts_with("cluster") && name != "data.initial_weights";
+}
+
+void RefuseForkOptions(const ConfigOptions& options, const ForkTarget& target) {
+  if (!options.fork_step && options.reverted_settings.empty()) return;
+  std::vector<std::string> overrides;
+  std::ranges::copy_if(options.overrides, std::back_inserter(overrides), IsForkSetting,
+                       GetSettingName);
+  ForkTarget arguments = target;
+  arguments.insert(arguments.begin() + 1, options.path);
+  throw Error(
+      "only `farpipe fork` forks, and a start resumes the current run: remove --fork-at and "
+      "--revert. Unless the fork has been made already, {}run this first:\n  {}",
+      target.size() == 1 ? "" : "start stopped workers with --paused, and ",
+      FormatForkCommand(arguments, options.fork_step, overrides));
 }
 
 void AddThreadsOption(CLI::App& command, int& thread_count) {

@@ -5,10 +5,12 @@
 #include <vector>
 
 #include "config/config_source.h"
+#include "fork/command_check.h"
 
 namespace CLI {
 class App;
-}
+class Option;
+}  // namespace CLI
 
 namespace farpipe {
 
@@ -18,26 +20,28 @@ struct ConfigOptions {
   std::vector<std::string> overrides;
   int thread_count = 1;
 
+  bool is_dry_run = false;
+  // Options of earlier releases, which RefuseForkOptions refuses.
   std::optional<Step> fork_step;
   std::vector<std::string> reverted_settings;
-  bool is_dry_run = false;
 
-  Config Read() const { return Parse(ReadConfigSource(path, overrides)); }
-  Config Parse(const ConfigSource& source) const {
-    Config config = ParseConfigSource(source);
-    config.reverted_settings = {reverted_settings.begin(), reverted_settings.end()};
-    return config;
-  }
+  Config Read() const { return ReadConfig(path, overrides); }
 };
+
+// Throws Error, with the `farpipe fork` command that replaces them, if a start has --fork-at or
+// --revert.
+void RefuseForkOptions(const ConfigOptions& options, const ForkTarget& target);
+
+// Whether a fork can change the setting called `name`.
+bool IsForkSetting(const std::string& name);
 
 // Each function registers options that write to its last argument, which must outlive `command`.
 void AddConfigOptions(CLI::App& command, ConfigOptions& options);
 void AddSetOption(CLI::App& command, std::vector<std::string>& overrides);
-// Adds --fork-at, with this description, --revert and --dry-run.
-void AddForkOptions(
-    CLI::App& command, ConfigOptions& options,
-    const char* description =
-        "Continues the directory's run from this retained commit, with the settings now given");
+// Adds --dry-run to `train`, `launch` or `worker`, and the hidden options of RefuseForkOptions.
+void AddStartOptions(CLI::App& command, ConfigOptions& options);
+// Adds --fork-at, and returns it.
+CLI::Option* AddForkStepOption(CLI::App& command, std::optional<Step>& fork_step);
 // Adds --threads, whose default is the number of cores that this process may use.
 void AddThreadsOption(CLI::App& command, int& thread_count);
 // Adds --monitor, whose value is the argument of Monitor.

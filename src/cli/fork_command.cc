@@ -3,78 +3,141 @@
 
 #include <CLI/CLI.hpp>
 #include <memory>
+#include <thread>
 
 #include "cli/commands.h"
 #include "cli/config_options.h"
 #include "cli/target_options.h"
 #include "client/live_fork.h"
+#include "fork/directory_fork.h"
 #include "store/state_directories.h"
 
 namespace farpipe {
 namespace {
 
+namespace fs = std::filesystem;
+
+// The processes of a run that has just ended, or is starting, hold their locks without answering.
+constexpr std::chrono::seconds kLockTimeout{2};
+constexpr std::chrono::milliseconds kLockPollInterval{50};
+
 struct ForkOptions {
   TargetOptions target;
-  ConfigOptions config;
+  std::string config_path;
+  ForkRequest request;
 };
 
-// A run's directory completes a [data] table that the overrides change in part.
-Config ReadForkConfig(const ForkOptions& options) {
-  if (!options.config.path.empty()) return options.config.Read();
-  Config config = ReadOverrides(options.config.overrides);
-  const auto data_setting = std::ranges::find_if(config.given_settings, IsDataSetting);
-  if (data_setting == config.given_settings.end()) return config;
-  const auto path = std::filesystem::path(options.target.target) / kResolvedConfigName;
-  if (IsDirectoryTarget(options.target.target) && std::filesystem::exists(path)) {
-    const Config resolved = ReadConfig(path, options.config.overrides);
-    config.data = resolved.data;
-    config.file_data = resolved.file_data;
-  } else if (!config.given_settings.contains("data.train") ||
-             !config.given_settings.contains("data.validation")) {
-    throw Error("to change {}, pass CONFIG, or set both data.train and data.validation",
-                *data_setting);
-  }
-  return config;
-}
-
-void CheckOverridesAreForkable(const std::vector<std::string>& overrides) {
-  for (const std::string& name : ReadOverrides(overrides).given_settings) {
-    if (name.starts_with("runtime.") || name.starts_with("checkpoint.")) {
-      throw Error("{} is not part of a run's definition: restart the workers to change it", name);
+ForkRequest CreateRequest(const ForkOptions& options) {
+  ForkRequest request = options.request;
+  for (const std::string& assignment : request.overrides) {
+    ReadOverrides({assignment});
+    if (const std::string name = GetSettingName(assignment); !IsForkSetting(name)) {
+      throw Error("{} is not part of a fork's definition: restart the workers to change it", name);
     }
   }
+  request.target = {options.target.target};
+  if (!options.config_path.empty()) {
+    request.file_config = ReadConfig(options.config_path, {});
+    request.target.push_back(options.config_path);
+  }
+  const auto add_option = [&](const char* name, const std::string& value) {
+    if (!value.empty()) request.target.insert(request.target.end(), {name, value});
+  };
+  add_option("--secret-file", options.target.secret_file);
+  add_option("--run", request.run);
+  if (IsDirectoryTarget(options.target.target)) request.record_directory = options.target.target;
+  return request;
+}
+
+ForkResult ForkWorkers(const TargetOptions& target, const ForkRequest& request) {
+  RunLocator locator(target.target, target.secret_file);
+  return ForkCluster(locator, request);
+}
+
+ForkResult ForkOutputDirectory(const TargetOptions& target, const ForkRequest& request) {
+  const bool has_workers = fs::exists(request.record_directory / kWorkersDirectoryName);
+  const auto deadline = std::chrono::steady_clock::now() + kLockTimeout;
+  for (;; std::this_thread::sleep_for(kLockPollInterval)) {
+    const bool is_last_attempt = std::chrono::steady_clock::now() > deadline;
+    try {
+      return ForkDirectory(request);
+    } catch (const DirectoryInUseError& error) {
+      if (!has_workers && is_last_attempt) {
+        throw Error("{}. A running `train` cannot be forked: stop it, fork, and start it again",
+                    error.what());
+      }
+    }
+    try {
+      if (has_workers) return ForkWorkers(target, request);
+    } catch (const NoWorkerError&) {
+      if (is_last_attempt) throw;
+    }
+  }
+}
+
+// A state directory is never forked by itself: the other workers may have later commits or forks.
+ForkResult ForkRun(const TargetOptions& target, const ForkRequest& request) {
+  const fs::path& directory = request.record_directory;
+  if (directory.empty()) return ForkWorkers(target, request);
+  if (IsOutputDirectory(directory)) return ForkOutputDirectory(target, request);
+  const fs::path parent = fs::canonical(directory).parent_path();
+  if (fs::canonical(directory).filename() == kTrainerStateDirectoryName &&
+      fs::exists(parent / kResolvedConfigName)) {
+    throw Error("{} is part of an output directory; fork {}", target.target, parent.string());
+  }
+  return ForkWorkers(target, request);
+}
+
+void PrintResult(const ForkResult& result, const ForkRequest& request) {
+  for (const std::string& note : result.notes) fmt::print(stderr, "farpipe: note: {}\n", note);
+  for (const std::string& warning : result.warnings) {
+    fmt::print(stderr, "farpipe: warning: {}\n", warning);
+  }
+  fmt::print("{}\n", DescribeFork(result.history));
+  if (result.is_repeated) {
+    fmt::print("It is the current run already, so no fork was made; --force makes another.\n");
+  } else if (result.worker_count > 0) {
+    fmt::print("{} workers {}\n", result.worker_count,
+               request.is_dry_run ? "can run it. Nothing was changed." : "have switched to it.");
+  } else {
+    fmt::print("{}\n", request.is_dry_run ? "Nothing was changed."
+                                          : "The command that ran its parent now continues it.");
+  }
+  if (result.absent_workers.empty()) return;
+  fmt::print("These did not answer, and follow unchecked when they reach the others: {}.\n",
+             fmt::join(result.absent_workers, ", "));
 }
 
 }  // namespace
 
 void AddForkCommand(CLI::App& app) {
-  CLI::App& command = *app.add_subcommand(
-      "fork", "Continues a running cluster from a commit, with other settings or data");
+  CLI::App& command =
+      *app.add_subcommand("fork", "Continues a run from a commit, with other settings or data");
   command.footer(
-      "Settings that are not given keep their values. See docs/steering.md.\n\n"
+      "Settings that are not given keep the values that computed the commit. See "
+      "docs/steering.md.\n\n"
       "Examples:\n  farpipe fork runs/fenmark --set training.steps=800\n"
       "  farpipe fork 198.51.100.1:7400 --secret-file secret --fork-at 300 \\\n"
       "    --set optimizer.learning_rate=0.01");
   const auto options = std::make_shared<ForkOptions>();
+  ForkRequest& request = options->request;
   AddTargetOptions(command, options->target);
-  command.add_option("CONFIG", options->config.path, "A TOML configuration for the fork");
-  AddSetOption(command, options->config.overrides);
-  AddForkOptions(command, options->config, "A retained commit; default: the newest");
+  command.get_option("TARGET")->description(
+      "The output directory of `train` or `launch`, a running worker's state directory, or "
+      "workers' addresses separated by commas");
+  command.add_option("CONFIG", options->config_path, "A TOML configuration for the fork");
+  AddSetOption(command, request.overrides);
+  CLI::Option* const step_option = AddForkStepOption(command, request.step);
+  command.add_option("--run", request.run, "The run whose step --fork-at names")
+      ->type_name("ID|INDEX")
+      ->needs(step_option);
+  command.add_flag("--force", request.is_forced,
+                   "Repeats a fork that has taken effect, or forks a minority of paused workers");
+  command.add_flag("--dry-run", request.is_dry_run,
+                   "Checks and describes the fork, and changes nothing");
   command.callback([options] {
-    CheckOverridesAreForkable(options->config.overrides);
-    const std::string& target = options->target.target;
-    const LiveForkOptions fork{ReadForkConfig(*options), options->config.fork_step,
-                               IsDirectoryTarget(target) ? target : "", options->config.is_dry_run};
-    RunLocator locator(target, options->target.secret_file);
-    const ForkResult result = ForkCluster(locator, fork);
-    for (const std::string& warning : result.warnings) {
-      fmt::print(stderr, "farpipe: warning: {}\n", warning);
-    }
-    fmt::print("{}\n{} workers {}\n", DescribeFork(result.history), result.worker_count,
-               fork.is_dry_run ? "can run it. Nothing was changed." : "have switched to it.");
-    if (result.absent_workers.empty()) return;
-    fmt::print("These did not answer, and follow unchecked when they reach the others: {}.\n",
-               fmt::join(result.absent_workers, ", "));
+    const ForkRequest complete_request = CreateRequest(*options);
+    PrintResult(ForkRun(options->target, complete_request), complete_request);
   });
 }
 

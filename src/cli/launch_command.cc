@@ -19,7 +19,7 @@ void AddLaunchCommand(CLI::App& app) {
   const auto config_options = std::make_shared<ConfigOptions>();
   const auto options = std::make_shared<LaunchOptions>();
   AddConfigOptions(command, *config_options);
-  AddForkOptions(command, *config_options);
+  AddStartOptions(command, *config_options);
   command.get_option("--threads")
       ->description("Compute threads of each worker, multiplied by its own `threads` setting")
       ->default_val(1);
@@ -38,8 +38,9 @@ void AddLaunchCommand(CLI::App& app) {
   command.add_flag("--trace", options->writes_trace,
                    "Writes all tasks and transfers to DIR/trace.json, for Perfetto");
   command.callback([config_options, options] {
-    options->config = SelectRun(config_options->Read(), options->output_directory,
-                                config_options->fork_step, config_options->is_dry_run);
+    RefuseForkOptions(*config_options, {options->output_directory});
+    options->config =
+        SelectRun(config_options->Read(), options->output_directory, config_options->is_dry_run);
     options->is_dry_run = config_options->is_dry_run;
     options->thread_multiplier = config_options->thread_count;
     options->program_path = std::filesystem::read_symlink("/proc/self/exe");

@@ -18,7 +18,7 @@ void AddTrainCommand(CLI::App& app) {
   CLI::App* command = app.add_subcommand(
       "train", "Trains the whole model in this process; running it again resumes the run");
   AddConfigOptions(*command, options->config);
-  AddForkOptions(*command, options->config);
+  AddStartOptions(*command, options->config);
   command->add_option("--output", options->output_directory, "Receives commits and checkpoints")
       ->type_name("DIR")
       ->required();
@@ -26,8 +26,9 @@ void AddTrainCommand(CLI::App& app) {
       "Example:\n  farpipe train configs/fenmark.toml --output runs/reference "
       "--set training.steps=20");
   command->callback([options] {
-    const Config config = SelectRun(options->config.Read(), options->output_directory,
-                                    options->config.fork_step, options->config.is_dry_run);
+    RefuseForkOptions(options->config, {options->output_directory});
+    const Config config =
+        SelectRun(options->config.Read(), options->output_directory, options->config.is_dry_run);
     SelectVerifiedIsa();
     RunTraining(config, options->output_directory, options->config.thread_count,
                 options->config.is_dry_run);

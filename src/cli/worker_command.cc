@@ -34,17 +34,6 @@ void AddNetworkOptions(CLI::App& command, WorkerOptions& options) {
       ->allow_extra_args(false);
 }
 
-void RefuseWorkerForkOptions(const ConfigOptions& config_options, const WorkerOptions& options) {
-  if (!config_options.fork_step && config_options.reverted_settings.empty()) return;
-  throw Error(
-      "`farpipe worker` no longer takes --fork-at or --revert: remove them to resume the stored "
-      "run. To fork it, replace them with --paused on every worker, unless the run is going, and "
-      "run this once:\n  {}\nThen end paused workers with `farpipe stop`, and start them without "
-      "--paused",
-      FormatForkCommand(GetForkTarget(options), config_options.fork_step,
-                        config_options.overrides));
-}
-
 }  // namespace
 
 void AddWorkerCommand(CLI::App& app) {
@@ -59,8 +48,7 @@ void AddWorkerCommand(CLI::App& app) {
   const auto config_options = std::make_shared<ConfigOptions>();
   const auto options = std::make_shared<WorkerOptions>();
   AddConfigOptions(command, *config_options);
-  AddForkOptions(command, *config_options);
-  for (const char* name : {"--fork-at", "--revert"}) command.get_option(name)->group("");
+  AddStartOptions(command, *config_options);
   command.add_flag("--paused", options->is_paused,
                    "Joins the run and serves `status`, `fork`, `pin`, `export` and `stop`, but "
                    "computes and deletes nothing, and exits only on request");
@@ -97,7 +85,7 @@ void AddWorkerCommand(CLI::App& app) {
     options->config_source =
         restart ? restart->config_source
                 : ReadConfigSource(config_options->path, config_options->overrides);
-    options->config = config_options->Parse(options->config_source);
+    options->config = ParseConfigSource(options->config_source);
     if (restart) {
       options->adopted_run = restart->run;
       options->secret = restart->secret;
@@ -105,7 +93,7 @@ void AddWorkerCommand(CLI::App& app) {
       options->listen_descriptor = restart->listen_descriptor;
       options->appends_trace = true;
     }
-    RefuseWorkerForkOptions(*config_options, *options);
+    RefuseForkOptions(*config_options, GetForkTarget(*options));
     options->version = GetVersion();
     options->thread_count = config_options->thread_count;
     std::erase(options->join_addresses, "");

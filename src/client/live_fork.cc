@@ -7,9 +7,7 @@
 #include <thread>
 
 #include "client/retention_lease.h"
-#include "fork/fork_definition.h"
 #include "fork/retained_commits.h"
-#include "fork/stored_mixtures.h"
 #include "kernels/thread_pool.h"
 
 namespace farpipe {
@@ -19,12 +17,13 @@ constexpr int kMaxConcurrentQueries = 128;
 constexpr std::chrono::seconds kSwitchTimeout{20};
 constexpr std::chrono::milliseconds kSwitchPollInterval{50};
 constexpr std::string_view kStoppedRunAdvice =
-    "To fork a run that has stopped, add --fork-at STEP to the command that ran it";
+    "To fork a run that has stopped, name the output directory of `train` or `launch`, or start "
+    "all workers with --paused and name their addresses";
 
 std::vector<RunLocator::Contact> FindRunningWorkers(RunLocator& locator) try {
   return locator.FindContacts();
 } catch (const Error& error) {
-  throw Error("{}. {}", error.what(), kStoppedRunAdvice);
+  throw NoWorkerError("{}. {}", error.what(), kStoppedRunAdvice);
 }
 
 // Throws Error for what no single worker can see.
@@ -52,8 +51,8 @@ void CheckWorkersTogether(const std::vector<ForkCheck>& checks, const RunHistory
 
 class ClusterFork {
  public:
-  ClusterFork(RunLocator& locator, const LiveForkOptions& options)
-      : client_(locator.client()), options_(options), contacts_(FindRunningWorkers(locator)) {
+  ClusterFork(RunLocator& locator, const ForkRequest& request)
+      : client_(locator.client()), request_(request), contacts_(FindRunningWorkers(locator)) {
     RunLocator::Routes found = locator.FindRoutes(contacts_, /*includes_unreachable=*/true);
     routes_ = std::move(found.routes);
     for (const auto& [name, error] : found.errors) result_.absent_workers.push_back(name);
@@ -63,21 +62,24 @@ class ClusterFork {
     const auto has_joined_run = [](const RunLocator::Contact& contact) {
       return !contact.status.run.workers.empty();
     };
-    if (!options_.step && std::ranges::none_of(contacts_, has_joined_run)) {
+    if (!request_.step && std::ranges::none_of(contacts_, has_joined_run)) {
       throw Error(
           "no worker that answers has joined its run, so the last commit is unknown; name a "
           "running worker too, or choose the step with --fork-at");
     }
     // The first round finds every error, and reads the data, while the run continues.
     const RunCommit checked_commit = SelectCheckedCommit();
-    if (!options_.step) CheckLastCommitIsKnown();
-    const RunHistory history = PrepareFork(checked_commit);
-    result_.history = AppendFork(history, checked_commit);
-    CheckWorkers();
-    if (!options_.is_dry_run) {
+    if (!request_.step) CheckLastCommitIsKnown();
+    const RunHistory history = history_;
+    const ForkPlan plan(request_, history, checked_commit);
+    plan.AppendFork(checked_commit, last_step_, result_);
+    if (!result_.is_repeated) CheckWorkers(plan.tokenizer());
+    if (result_.is_repeated) {
+      WaitUntilSwitched();  // The workers that have the fork pass it on.
+    } else if (!request_.is_dry_run) {
       const RunCommit commit = SelectLeasedCommit();
       if (!HasSameRuns(history_, history)) throw Error("another fork was made in the meantime");
-      result_.history = AppendFork(history, commit);
+      plan.AppendFork(commit, last_step_, result_);
       SwitchWorkers();
     }
     result_.worker_count = static_cast<int>(routes_.size());
@@ -99,27 +101,7 @@ class ClusterFork {
         fmt::join(result_.absent_workers, ", "));
   }
 
-  // Sets `changes_`, and returns the history with all that is known about its data.
-  RunHistory PrepareFork(const RunCommit& commit) {
-    RunHistory history = history_;
-    const int parent_index = FindComputingRun(history, commit.run_index, commit.record.step);
-    changes_ = SelectForkChanges({options_.config, parent_index, static_cast<int>(history.size()),
-                                  options_.record_directory},
-                                 history);
-    if (!HasData(history[parent_index], changes_.data.digest)) {
-      AddMixtureFromData(options_.record_directory, options_.config.file_data, parent_index,
-                         history);
-    }
-    return history;
-  }
-
-  RunHistory AppendFork(RunHistory history, const RunCommit& commit) const {
-    history.push_back(CreateFork(history, commit, changes_));
-    history.back().is_live = true;
-    return history;
-  }
-
-  void CheckWorkers() {
+  void CheckWorkers(const DataTokenizer& tokenizer) {
     std::set<std::string> errors;
     std::set<std::string> warnings;
     bool has_data = false;
@@ -141,7 +123,7 @@ class ClusterFork {
       throw Error("the workers cannot run this fork, so the run is unchanged:\n  {}",
                   fmt::join(errors, "\n  "));
     }
-    CheckWorkersTogether(checks, result_.history, changes_.data.tokenizer);
+    CheckWorkersTogether(checks, result_.history, tokenizer);
     result_.warnings.assign(warnings.begin(), warnings.end());
   }
 
@@ -184,8 +166,10 @@ class ClusterFork {
   // yet. Each has stored it, or a later one, by the next round.
   RunCommit SelectCheckedCommit() {
     std::vector<CheckpointInventory> inventories = CollectInventories(/*delays_stop=*/false);
-    if (options_.step) {
-      return RetainedCommits(inventories, /*requires_all_stages=*/true).SelectCommit(options_.step);
+    if (request_.step) {
+      return SelectForkCommit(request_, history_,
+                              RetainedCommits(inventories, /*requires_all_stages=*/true),
+                              last_step_);
     }
     const Step step = last_step_;
     inventories = CollectInventories(/*delays_stop=*/false);
@@ -210,10 +194,11 @@ class ClusterFork {
   RunCommit SelectLeasedCommit() {
     QueryWorkers([&](const WorkerRoute& route) { lease_.Acquire(route); });
     CollectInventories(/*delays_stop=*/false);
-    const Step step = options_.step.value_or(last_step_);
+    const Step step = request_.step.value_or(last_step_);
     QueryWorkers([&](const WorkerRoute& route) { lease_.RenewForFork(route, step); });
-    return RetainedCommits(CollectInventories(/*delays_stop=*/true), /*requires_all_stages=*/true)
-        .SelectCommit(step);
+    const RetainedCommits commits(CollectInventories(/*delays_stop=*/true),
+                                  /*requires_all_stages=*/true);
+    return SelectForkCommit(request_, history_, commits, step);
   }
 
   void SwitchWorkers() {
@@ -290,7 +275,7 @@ class ClusterFork {
   }
 
   const WorkerClient& client_;
-  const LiveForkOptions& options_;
+  const ForkRequest& request_;
   const std::vector<RunLocator::Contact> contacts_;
   RetentionLease lease_{client_};
   ThreadPool pool_{kMaxConcurrentQueries};
@@ -298,14 +283,13 @@ class ClusterFork {
   std::map<WorkerName, WorkerRoute> routes_;
   Step last_step_;      // The last commit that any worker has named.
   RunHistory history_;  // The newest of any worker.
-  ForkChanges changes_;
   ForkResult result_;
 };
 
 }  // namespace
 
-ForkResult ForkCluster(RunLocator& locator, const LiveForkOptions& options) {
-  return ClusterFork(locator, options).Run();
+ForkResult ForkCluster(RunLocator& locator, const ForkRequest& request) {
+  return ClusterFork(locator, request).Run();
 }
 
 }  // namespace farpipe

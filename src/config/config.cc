@@ -6,7 +6,6 @@
 #include <algorithm>
 #include <cctype>
 #include <set>
-#include <utility>
 
 #include "base/error.h"
 #include "base/text_file.h"
@@ -146,12 +145,8 @@ Config ParseSettings(std::string_view text, const std::filesystem::path& base_di
   Config config;
   AssignValue(config, "", ParseToml(text));
   ResolvePaths(config, base_directory);
-  config.file_data = config.data;
-  std::set<std::string> file_settings = std::exchange(config.given_settings, {});
   for (const std::string& assignment : overrides) ApplyOverride(config, assignment);
   ResolvePaths(config, working_directory);
-  config.overridden_settings = config.given_settings;
-  config.given_settings.merge(file_settings);
   ValidateClusterEntries(config.cluster);
   return config;
 }

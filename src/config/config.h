@@ -49,10 +49,7 @@ struct Config {
   DataConfig data;
   ClusterConfig cluster;
   RuntimeSettings runtime;
-  std::set<std::string> given_settings;       // The names that the file or an override sets.
-  std::set<std::string> overridden_settings;  // Those of them that ReadConfig's overrides set.
-  DataConfig file_data;                       // Without these overrides.
-  std::set<std::string> reverted_settings;    // The values of --revert; see SelectForkChanges.
+  std::set<std::string> given_settings;  // The names that the file or an override sets.
   RunHistory history;  // Empty unless the run is a fork, which is then its last entry.
 
   int GetRunIndex() const { return GetCurrentRunIndex(history); }

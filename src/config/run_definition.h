@@ -182,7 +182,7 @@ bool IsLegacyDefinition(const RunDefinition& definition);
 bool HasSettings(const std::vector<std::string>& lines, const std::vector<std::string>& settings);
 
 inline constexpr const char* kRunMismatchAdvice =
-    "Restore that run's inputs to resume it, add --fork-at STEP to continue it with the new ones, "
+    "Restore that run's inputs to resume it, continue it with the new ones by `farpipe fork`, "
     "or choose another directory";
 // Says how two runs with different IDs differ, given their ListDefinition: by the lines that
 // differ, or else by their data.

@@ -102,20 +102,8 @@ int FindComputingRun(const RunHistory& history, int run_index, Step step) {
   return run_index;
 }
 
-bool AcceptsSettings(const RunRecord& run, std::vector<std::string> settings) {
-  std::erase_if(settings, [&](const std::string& line) {
-    return std::ranges::count(run.superseded_settings, line) > 0 ||
-           (run.data_digest && line == FormatDataLine(*run.data_digest));
-  });
-  return HasSettings(run.definition, settings);
-}
-
 bool HasData(const RunRecord& run, Digest data_digest) {
   return ComputeRunId(run.definition, data_digest) == run.run_id;
-}
-
-std::string FormatDataLine(Digest data_digest) {
-  return fmt::format("data = \"{}\"", data_digest.ToHex());
 }
 
 std::string DescribeFork(const RunHistory& history) {
@@ -131,11 +119,6 @@ std::string DescribeFork(const RunHistory& history) {
                                  parent.run_id.ToHex(), fork.fork_step,
                                  changes.empty() ? "" : ", with ", fmt::join(changes, ", "));
   if (has_other_data) text += DescribeSources(fork);
-  for (const std::string& line : fork.superseded_settings) {
-    if (line.starts_with("--")) continue;
-    text += fmt::format("\nIt keeps an earlier fork's {}, and not that of the configuration file.",
-                        line.substr(0, line.find(' ')));
-  }
   return text;
 }
 

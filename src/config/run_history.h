@@ -22,16 +22,10 @@ struct RunRecord {
   // A fork starts from the commit of `fork_step` that the run at `parent_index` computed.
   int parent_index = 0;
   Step fork_step;
-  // `farpipe fork` made the fork, so the running commands still have an earlier run's settings.
-  bool is_live = false;
   // Overrides of the [data] table, for commands whose own paths name an earlier run's data.
   std::vector<std::string> data_overrides;
-  // What the command that made the fork still gave from an earlier run, and the fork did not take:
-  // lines of the definition, and FormatDataLine.
-  std::vector<std::string> superseded_settings;
   Mixture mixture;  // Empty if it was not known when the record was made.
-  FARPIPE_FIELDS(run_id, definition, data_digest, parent_index, fork_step, is_live, data_overrides,
-                 superseded_settings, mixture)
+  FARPIPE_FIELDS(run_id, definition, data_digest, parent_index, fork_step, data_overrides, mixture)
 };
 
 // The original run and its forks, in the order of their creation. The last one is the current run.
@@ -79,14 +73,9 @@ Step FindLastDataChange(const RunHistory& history);
 // Returns the index of the run that computed `step` in the commit log of the run at `run_index`.
 int FindComputingRun(const RunHistory& history, int run_index, Step step);
 
-// Whether a command that gives the "table.key = value" lines of `settings` describes `run`.
-bool AcceptsSettings(const RunRecord& run, std::vector<std::string> settings);
 bool HasData(const RunRecord& run, Digest data_digest);
-// Stands for the data among such lines.
-std::string FormatDataLine(Digest data_digest);
 
-// Describes the last run of a forked `history`: its ID, its step, what it changes, and what it
-// keeps against its command.
+// Describes the last run of a forked `history`: its ID, its step, and what it changes.
 std::string DescribeFork(const RunHistory& history);
 
 // Throws Error unless the indices and steps form a tree.

@@ -4,34 +4,34 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
-#include <functional>
 
 #include "base/command_line.h"
 #include "config/settings_table.h"
 
 namespace farpipe {
-namespace {
 
-// Returns the line of `run` for the setting that `line` assigns.
-std::string FormatRunSetting(const RunRecord& run, const std::string& line) {
-  const std::string name = line.substr(0, line.find(' '));
+std::string GetSettingName(const std::string& line) {
+  const size_t offset = std::min(line.find_first_not_of(' '), line.size());
+  return line.substr(offset, line.find_first_of(" =", offset) - offset);
+}
+
+std::string FormatRunSetting(const RunRecord& run, const std::string& name) {
   RunDefinition definition = ParseDefinition(run.definition);
   CreateBoundarySettings(definition, name);
   const std::vector<Setting> settings = ListSettings(definition);
   return FormatSetting(*FindSetting(settings, name));
 }
 
-}  // namespace
-
 CommandCheck CheckCommand(const Config& command, std::optional<Digest> data_digest,
                           const RunHistory& history) {
   CommandCheck check;
   if (history.empty()) return check;
   for (const std::string& line : ListGivenSettings(command)) {
-    const std::string current_line = FormatRunSetting(history.back(), line);
+    const std::string name = GetSettingName(line);
+    const std::string current_line = FormatRunSetting(history.back(), name);
     if (line == current_line) continue;
     if (std::ranges::any_of(
-            history, [&](const RunRecord& run) { return FormatRunSetting(run, line) == line; })) {
+            history, [&](const RunRecord& run) { return FormatRunSetting(run, name) == line; })) {
       check.notes.push_back(
           fmt::format("a fork has replaced {}; the run continues with {}", line, current_line));
     } else {
@@ -57,7 +57,7 @@ std::string FormatForkCommand(const ForkTarget& target, std::optional<Step> step
   if (step) arguments.insert(arguments.end(), {"--fork-at", std::to_string(step->value())});
   for (std::string line : overrides) {
     if (const size_t offset = line.find(" = "); offset < line.find('=')) {
-      line.replace(offset, 3, "=");
+      line = fmt::format("{}={}", line.substr(0, offset), line.substr(offset + 3));
     }
     arguments.insert(arguments.end(), {"--set", line});
   }
@@ -71,7 +71,9 @@ std::string DescribeRefusal(const CommandCheck& check, const RunHistory& history
   if (!overrides.empty()) {
     std::vector<std::string> current_lines;
     std::ranges::transform(overrides, std::back_inserter(current_lines),
-                           std::bind_front(FormatRunSetting, history.back()));
+                           [&](const std::string& line) {
+                             return FormatRunSetting(history.back(), GetSettingName(line));
+                           });
     differences.push_back(DescribeRunMismatch(current_lines, overrides));
   }
   if (!check.unknown_data_settings.empty()) {

@@ -11,6 +11,11 @@
 
 namespace farpipe {
 
+// Returns the "table.key" of a "table.key = value" line, or of a value of --set.
+std::string GetSettingName(const std::string& line);
+// Returns the "table.key = value" line of `run` for the definition's setting called `name`.
+std::string FormatRunSetting(const RunRecord& run, const std::string& name);
+
 struct CommandCheck {
   // One sentence for each value of the command that a fork has replaced.
   std::vector<std::string> notes;

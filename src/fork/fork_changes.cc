@@ -1,181 +1,154 @@
 #include "fork/fork_changes.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "config/settings_table.h"
+#include "fork/stored_mixtures.h"
 #include "stage/run_inputs.h"
 
 namespace farpipe {
 namespace {
 
-constexpr const char* kDataName = "data";
 constexpr const char* kValidationCountName = "training.validation_microbatches";
 constexpr const char* kInt8VersionName = "training.int8_version";
 
 class ChangeSelector {
  public:
-  ChangeSelector(const ForkCommand& command, const RunHistory& history)
-      : command_(command), history_(history), changes_{command.config} {}
+  ChangeSelector(const ForkRequest& request, const RunHistory& history, int base_index)
+      : request_(request),
+        history_(history),
+        changes_{.config = request.file_config,
+                 .base_index = base_index,
+                 .overridden_settings = ReadOverrides(request.overrides).given_settings} {
+    ApplyOverrides(changes_.config, request.overrides);
+  }
 
   ForkChanges SelectChanges() {
-    CheckRevertedSettings();
-    changes_.superseded_settings = ListRevertLines(config_);
     SelectInt8Version();
-    for (const std::string& line : ListGivenSettings(config_)) SelectSetting(line);
     SelectData();
     SelectValidationCount();
+    for (const std::string& line : ListGivenSettings(changes_.config)) SelectSetting(line);
     return changes_;
   }
 
  private:
-  using RunFilter = std::function<bool(const RunRecord&)>;
-
-  void CheckRevertedSettings() const {
-    RunDefinition definition = ParseDefinition(history_.back().definition);
-    for (const std::string& name : config_.reverted_settings) {
-      CreateBoundarySettings(definition, name);
-      if (name == kDataName || FindSetting(ListSettings(definition), name) != nullptr) continue;
-      throw Error("--revert expects `data` or a setting of the run's definition, got \"{}\"", name);
-    }
+  bool IsOverridden(const std::string& name) const {
+    return changes_.overridden_settings.contains(name);
   }
 
-  // Whether only runs before the current one have the value, from the run at `first_index` on.
-  bool IsReplaced(const RunFilter& has_value, int first_index = 0) const {
-    const auto first = history_.begin() + std::min<int64_t>(first_index, std::ssize(history_));
-    return !has_value(history_.back()) && std::any_of(first, history_.end(), has_value);
-  }
-
-  void CheckOverride(const std::string& name, const std::string& description,
-                     const RunFilter& has_value) const {
-    if (!IsReplaced(has_value, command_.first_run_index) ||
-        has_value(history_.at(command_.parent_index)) || config_.reverted_settings.contains(name)) {
-      return;
-    }
-    throw Error(
-        "--set gives {0}, which an earlier fork has changed. Remove the option to keep that "
-        "change, or add --revert {1} to undo it",
-        description, name);
+  bool IsReplaced(const std::function<bool(const RunRecord&)>& has_value) const {
+    return !has_value(history_.at(changes_.base_index)) && !has_value(history_.back()) &&
+           std::ranges::any_of(history_, has_value);
   }
 
   void SelectSetting(const std::string& line) {
-    const std::string name = line.substr(0, line.find(' '));
+    const std::string name = GetSettingName(line);
     const auto has_value = [&](const RunRecord& run) {
-      return HasSettings(run.definition, {line});
+      return FormatRunSetting(run, name) == line;
     };
-    if (config_.overridden_settings.contains(name)) return CheckOverride(name, line, has_value);
-    if (!IsReplaced(has_value) || config_.reverted_settings.contains(name)) return;
-    SupersedeSetting(name, line);
-  }
-
-  void SupersedeSetting(const std::string& name, const std::string& line) {
-    if (changes_.config.given_settings.erase(name) > 0)
-      changes_.superseded_settings.push_back(line);
+    if (IsOverridden(name) || name == kInt8VersionName || !IsReplaced(has_value)) return;
+    changes_.config.given_settings.erase(name);
+    changes_.notes.push_back(fmt::format(
+        "CONFIG has {}, which an earlier fork has replaced; only --set returns to it", line));
   }
 
   void SelectInt8Version() {
-    const int version = config_.definition.training.int8_version;
-    if (!config_.given_settings.contains(kInt8VersionName) || version == kInt8Version) return;
-    if (config_.overridden_settings.contains(kInt8VersionName)) {
+    int& version = changes_.config.definition.training.int8_version;
+    if (IsOverridden(kInt8VersionName) && version != kInt8Version) {
       throw Error("{} must be {} for a fork, got {}", kInt8VersionName, kInt8Version, version);
     }
-    SupersedeSetting(kInt8VersionName, fmt::format("{} = {}", kInt8VersionName, version));
+    version = kInt8Version;
+    changes_.config.given_settings.insert(kInt8VersionName);
   }
 
-  // Whether the data that SelectData has chosen is known to include validation data.
-  bool HasValidationData() const {
-    if (!changes_.config.data.train.empty()) return !changes_.config.data.validation.empty();
-    return ParseDefinition(history_.back().definition).training.validation_microbatches > 0 ||
-           !InheritData().validation.empty();
-  }
-
-  // The count applies to the fork's validation data, which may not be the command's.
+  // The count applies to the fork's validation data, which may not be that of CONFIG.
   void SelectValidationCount() {
-    if (!changes_.config.given_settings.contains(kValidationCountName)) return;
-    const int count = config_.definition.training.validation_microbatches;
-    const std::string line = fmt::format("{} = {}", kValidationCountName, count);
-    if (count == 0 || HasValidationData()) return SelectSetting(line);
-    // As in a new run, the count is ignored if the command names only training data.
-    const bool is_ignored = !config_.data.train.empty() && config_.data.validation.empty();
-    if (!is_ignored && config_.overridden_settings.contains(kValidationCountName)) {
-      throw Error("{} needs validation data; set data.train and data.validation too", line);
+    Config& config = changes_.config;
+    const int count = config.definition.training.validation_microbatches;
+    if (!config.given_settings.contains(kValidationCountName) || count == 0) return;
+    // As in a new run, the count is ignored if the arguments name only training data.
+    if (!config.data.train.empty()) return;
+    const RunRecord& base = history_.at(changes_.base_index);
+    if (!IsOverridden(kValidationCountName)) {
+      config.given_settings.erase(kValidationCountName);
+    } else if (ParseDefinition(base.definition).training.validation_microbatches == 0 &&
+               FindBaseData().validation.empty()) {
+      throw Error("{} = {} needs validation data; set data.train and data.validation too",
+                  kValidationCountName, count);
     }
-    SupersedeSetting(kValidationCountName, line);
   }
 
-  DataIdentity Identify(const DataConfig& data) const {
+  DataConfig FindBaseData() const {
+    return FindRunData(history_, changes_.base_index, request_.record_directory);
+  }
+
+  DataIdentity Identify(const DataConfig& data) const try {
     Config config = changes_.config;
     config.data = data;
-    return IdentifyData(config, history_, command_.record_directory);
+    return IdentifyData(config, {history_.at(changes_.base_index)}, request_.record_directory);
+  } catch (const Error&) {
+    // The workers check the paths of an earlier fork, which this machine need not have.
+    const auto run =
+        std::ranges::find(history_, ListDataSettings({.data = data}), &RunRecord::data_overrides);
+    if (run == history_.end() || !request_.record_directory.empty()) throw;
+    return {run->data_digest.value(), run->mixture};
   }
 
-  static RunFilter MatchData(Digest digest) {
-    return [digest](const RunRecord& run) { return HasData(run, digest); };
-  }
-
-  // Whether the [data] table of the file is absent, or is that of an earlier run.
-  bool IsFileDataReplaced() const {
-    if (config_.file_data.train.empty()) return true;
-    const std::optional<Digest>& digest = history_.back().data_digest;
-    if (!digest || std::ranges::all_of(history_, MatchData(*digest)) ||
-        config_.reverted_settings.contains(kDataName) ||
-        (config_.overridden_settings.contains("data.train") &&
-         config_.overridden_settings.contains("data.validation") &&
-         config_.overridden_settings.contains("data.train_weights"))) {
-      return false;
-    }
+  // Returns the [data] table of CONFIG, or an empty one if a fork has replaced that data.
+  DataConfig SelectFileData() {
+    const DataConfig& data = request_.file_config.data;
+    const auto is_current = [&](const RunRecord& run) { return HasSameData(run, history_.back()); };
+    if (data.train.empty() || std::ranges::all_of(history_, is_current)) return data;
     try {
-      return IsReplaced(MatchData(Identify(config_.file_data).digest));
+      const Digest digest = Identify(data).digest;
+      if (!IsReplaced([&](const RunRecord& run) { return HasData(run, digest); })) return data;
     } catch (const Error&) {
-      if (!config_.overridden_settings.contains("data.train")) throw;
-      return false;
+      return data;  // SelectData reports it, unless --set replaces the path.
     }
+    if (!IsOverridden("data.train")) {
+      changes_.notes.emplace_back(
+          "CONFIG names data that an earlier fork has replaced; only --set returns to it");
+    }
+    return {};
   }
 
-  // Returns the current run's data, with the command's --set options applied.
-  DataConfig InheritData() const {
-    Config inherited;
-    ApplyOverrides(inherited, history_.back().data_overrides);
-    const auto keep_override = [&](const char* name, auto member) {
-      if (config_.overridden_settings.contains(name)) inherited.data.*member = config_.data.*member;
-    };
-    keep_override("data.train", &DataConfig::train);
-    keep_override("data.validation", &DataConfig::validation);
-    keep_override("data.train_weights", &DataConfig::train_weights);
-    return inherited.data;
+  // Returns the [data] table that the arguments name, or an empty one.
+  DataConfig SelectNamedData() {
+    Config config{.data = SelectFileData()};
+    const auto setting = std::ranges::find_if(changes_.overridden_settings, IsDataSetting);
+    if (setting == changes_.overridden_settings.end()) return config.data;
+    if (config.data.train.empty()) config.data = FindBaseData();
+    if (config.data.train.empty() &&
+        !(IsOverridden("data.train") && IsOverridden("data.validation"))) {
+      throw Error("to change {}, pass CONFIG, or set both data.train and data.validation",
+                  *setting);
+    }
+    ApplyOverrides(config, request_.overrides);
+    if (config.data.train.empty()) throw Error("data.train must name at least one shard");
+    return config.data;
   }
 
   void SelectData() {
+    const RunRecord& base = history_.at(changes_.base_index);
     const RunRecord& current = history_.back();
-    const bool has_override = std::ranges::any_of(config_.overridden_settings, IsDataSetting);
-    const bool is_file_replaced = IsFileDataReplaced();
-    changes_.data_overrides = current.data_overrides;
-    if (!has_override && is_file_replaced) {
-      changes_.config.data = {};
-      if (!current.data_digest) throw Error("data.train must name at least one shard");
-      changes_.data = {*current.data_digest, current.mixture};
-    } else {
-      if (is_file_replaced && !current.data_overrides.empty()) changes_.config.data = InheritData();
+    changes_.config.data = SelectNamedData();
+    if (!changes_.config.data.train.empty()) {
       changes_.data = Identify(changes_.config.data);
-      CheckOverride(kDataName, "the data of an earlier run", MatchData(changes_.data.digest));
-      if (!HasData(current, changes_.data.digest)) {
-        changes_.data_overrides = ListDataSettings(changes_.config);
-      }
+      changes_.data_overrides = HasData(current, changes_.data.digest)
+                                    ? current.data_overrides
+                                    : ListDataSettings(changes_.config);
+      return;
     }
-    if (is_file_replaced && !config_.file_data.train.empty()) SupersedeCommandData();
+    if (!base.data_digest) {
+      throw Error(
+          "the digest of the run's data is not recorded; pass CONFIG, which names the data");
+    }
+    changes_.data = {*base.data_digest, base.mixture};
+    changes_.data_overrides = (HasSameData(base, current) ? current : base).data_overrides;
   }
 
-  // So that the same command resumes the fork.
-  void SupersedeCommandData() try {
-    const Digest digest = Identify(config_.data).digest;
-    if (digest != changes_.data.digest) {
-      changes_.superseded_settings.push_back(FormatDataLine(digest));
-    }
-  } catch (const Error&) {
-    // A command whose own data cannot be opened is matched by its settings.
-  }
-
-  const ForkCommand& command_;
-  const Config& config_ = command_.config;
+  const ForkRequest& request_;
   const RunHistory& history_;
   ForkChanges changes_;
 };
@@ -201,15 +174,51 @@ void CheckForkTokenizer(const RunHistory& history, const DataTokenizer& tokenize
   }
 }
 
-std::vector<std::string> ListRevertLines(const Config& config) {
+DataConfig FindRunData(const RunHistory& history, int run_index,
+                       const std::filesystem::path& directory) {
+  const RunRecord& run = history.at(run_index);
+  std::vector<DataConfig> candidates;
+  if (!directory.empty()) candidates = ListDataCandidates(directory, {}, run_index);
+  candidates.insert(candidates.begin(), ReadOverrides(run.data_overrides).data);
+  std::erase_if(candidates, [](const DataConfig& data) { return data.train.empty(); });
+  if (candidates.size() < 2) return candidates.empty() ? DataConfig() : candidates.front();
+  for (const DataConfig& data : candidates) {
+    try {
+      if (HasData(run, IdentifyData({.data = data}, {run}, directory).digest)) return data;
+    } catch (const Error&) {
+      continue;
+    }
+  }
+  return candidates.front();
+}
+
+ForkChanges SelectForkChanges(const ForkRequest& request, const RunHistory& history,
+                              int base_index) {
+  return ChangeSelector(request, history, base_index).SelectChanges();
+}
+
+std::vector<std::string> ListDifferentSettings(const RunRecord& run, const RunRecord& other) {
+  RunDefinition definition = ParseDefinition(run.definition);
+  RunDefinition other_definition = ParseDefinition(other.definition);
+  for (const auto& [index, settings] : other_definition.compression.boundaries) {
+    definition.compression.boundaries.try_emplace(index);
+  }
+  for (const auto& [index, settings] : definition.compression.boundaries) {
+    other_definition.compression.boundaries.try_emplace(index);
+  }
+  const std::vector<Setting> other_settings = ListSettings(other_definition);
   std::vector<std::string> lines;
-  lines.reserve(config.reverted_settings.size());
-  for (const std::string& name : config.reverted_settings) lines.push_back("--revert " + name);
+  for (const Setting& setting : ListSettings(definition)) {
+    if (setting.name != kInt8VersionName &&
+        FormatSetting(setting) != FormatSetting(*FindSetting(other_settings, setting.name))) {
+      lines.push_back(FormatSetting(setting));
+    }
+  }
   return lines;
 }
 
-ForkChanges SelectForkChanges(const ForkCommand& command, const RunHistory& history) {
-  return ChangeSelector(command, history).SelectChanges();
+bool HasSameData(const RunRecord& run, const RunRecord& fork) {
+  return run.run_id == fork.run_id || (fork.data_digest && HasData(run, *fork.data_digest));
 }
 
 }  // namespace farpipe

@@ -1,16 +1,30 @@
 #pragma once
 
-// Decides which of a command's settings a fork takes. A command repeats what it gave before the
-// earlier forks, and that must not undo them.
+// What the arguments of `farpipe fork` change in the run that a fork is based on.
 
 #include <filesystem>
+#include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
 #include "config/config.h"
 #include "data/data_tokenizer.h"
+#include "fork/command_check.h"
 
 namespace farpipe {
+
+// The arguments of `farpipe fork`.
+struct ForkRequest {
+  ForkTarget target;
+  Config file_config;                      // CONFIG without overrides. Empty if there is none.
+  std::vector<std::string> overrides;      // The values of --set.
+  std::optional<Step> step;                // Empty for the last commit.
+  std::string run;                         // The value of --run, or empty.
+  std::filesystem::path record_directory;  // That of OpenRunInputs. Empty for an address.
+  bool is_forced = false;
+  bool is_dry_run = false;
+};
 
 struct DataIdentity {
   Digest digest;
@@ -23,34 +37,35 @@ struct DataIdentity {
 DataIdentity IdentifyData(Config config, const RunHistory& history,
                           const std::filesystem::path& record_directory);
 
+// Returns the [data] table of the run at `run_index`, as `history` or `directory` records it, or an
+// empty one. It prefers paths that still hold that run's data.
+DataConfig FindRunData(const RunHistory& history, int run_index,
+                       const std::filesystem::path& directory);
+
 // Throws Error if the last fork of `history` changes the data, whose `tokenizer` is not one that
 // workers have recorded for the run. The worker that opens the data may have no such record.
 void CheckForkTokenizer(const RunHistory& history, const DataTokenizer& tokenizer,
                         const std::vector<Digest>& recorded_digests);
 
 struct ForkChanges {
-  Config config;  // It gives only the settings to change.
+  Config config;  // It gives only the named settings. Its data is empty unless that is named.
   DataIdentity data;
-  // See RunRecord.
-  std::vector<std::string> data_overrides;
-  std::vector<std::string> superseded_settings;
+  int base_index = 0;                         // Of the run that supplies all other settings.
+  std::vector<std::string> data_overrides;    // See RunRecord.
+  std::set<std::string> overridden_settings;  // The names that --set gives.
+  std::vector<std::string> notes;             // About the values of CONFIG that are left out.
 };
 
-struct ForkCommand {
-  Config config;         // A result of ReadConfig.
-  int parent_index = 0;  // Of the run that computed the commit to start from.
-  // The --set options may date from this run or a later one. For `farpipe fork`, from none.
-  int first_run_index = 0;
-  std::filesystem::path record_directory;
-};
+// --set names each value that it gives. So does CONFIG, except for a value that neither the base
+// run nor the current run has, but another run of `history` does: a file outlives the forks that
+// replace its values. Throws Error if the data cannot be read or identified.
+ForkChanges SelectForkChanges(const ForkRequest& request, const RunHistory& history,
+                              int base_index);
 
-// Stands for --revert in RunRecord::superseded_settings. So a command with that option makes a new
-// fork even if an earlier one has its step and its settings.
-std::vector<std::string> ListRevertLines(const Config& config);
-
-// Leaves out each value of the configuration file that an earlier fork has replaced. The same value
-// in a --set option may be stale or intended, so it throws Error, unless it is the parent's
-// value or Config::reverted_settings has it.
-ForkChanges SelectForkChanges(const ForkCommand& command, const RunHistory& history);
+// Returns the "table.key = value" lines of `run` that `other` does not have, without
+// training.int8_version, which every fork sets.
+std::vector<std::string> ListDifferentSettings(const RunRecord& run, const RunRecord& other);
+// Whether both have the same data. `run` may lack its data digest.
+bool HasSameData(const RunRecord& run, const RunRecord& fork);
 
 }  // namespace farpipe

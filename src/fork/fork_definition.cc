@@ -61,10 +61,11 @@ void CheckSteps(const Config& config, const RunDefinition& parent, Step fork_ste
 
 // The optimizers' rates differ about tenfold. No default can be derived for trained weights, whose
 // RMS is not stored. A configuration file's rate counts only if it was edited.
-void CheckRateFollowsOptimizer(const Config& config, const OptimizerSettings& current) {
+void CheckRateFollowsOptimizer(const ForkChanges& changes, const OptimizerSettings& current) {
+  const Config& config = changes.config;
   const OptimizerSettings& optimizer = config.definition.optimizer;
   if (optimizer.name == current.name || optimizer.learning_rate != current.learning_rate ||
-      config.overridden_settings.contains("optimizer.learning_rate")) {
+      changes.overridden_settings.contains("optimizer.learning_rate")) {
     return;
   }
   std::string advice;
@@ -118,9 +119,10 @@ RunRecord CreateFork(const RunHistory& history, const RunCommit& commit, ForkCha
   const auto parent =
       std::make_shared<const RunDefinition>(ParseDefinition(history.at(parent_index).definition));
 
-  RunDefinition inherited = ParseDefinition(history.back().definition);
+  const RunRecord& base = history.at(changes.base_index);
+  RunDefinition inherited = ParseDefinition(base.definition);
   if (inherited.training.validation_microbatches == 0 && !config.data.validation.empty() &&
-      !HasData(history.back(), data_digest)) {
+      !HasData(base, data_digest)) {
     inherited.training.validation_microbatches = TrainingSettings().validation_microbatches;
   }
   // Without data paths, ResolveDefinition takes the count from `inherited` even if it is given.
@@ -147,15 +149,6 @@ RunRecord CreateFork(const RunHistory& history, const RunCommit& commit, ForkCha
     // int8 is the default of Muon only.
     if (inherited.optimizer.name != "adamw") inherited.training.precision = "bf16";
     ResolveDefinition(config, &inherited);
-  } else if (inherited.optimizer.name == "adamw" && parent->optimizer.name != "adamw" &&
-             inherited.training.precision == "bf16") {
-    // This fork undoes a change to AdamW, and with it the precision that the change selected.
-    for (const RunRecord& run : history) {
-      const RunDefinition definition = ParseDefinition(run.definition);
-      if (definition.optimizer.name == "adamw") continue;
-      inherited.training.precision = definition.training.precision;
-    }
-    ResolveDefinition(config, &inherited);
   }
   // Subspaces cannot be added to a trained model, but a standard model's boundaries can compress.
   const auto has_subspace = [](const RunDefinition& definition) {
@@ -170,7 +163,7 @@ RunRecord CreateFork(const RunHistory& history, const RunCommit& commit, ForkCha
   CheckModelIsUnchanged(*parent, config.definition);
   CheckSteps(config, *parent, step);
   CheckGradientNoise(config.definition, parent.get());
-  CheckRateFollowsOptimizer(config, inherited.optimizer);
+  CheckRateFollowsOptimizer(changes, inherited.optimizer);
   const auto definition = std::make_shared<const RunDefinition>(config.definition);
   for (const StageContext& stage : parent_stages) {
     CheckAnchorsAreUnchanged(stage, StageContext(definition, Digest(), stage.stage));
@@ -182,7 +175,6 @@ RunRecord CreateFork(const RunHistory& history, const RunCommit& commit, ForkCha
           .parent_index = parent_index,
           .fork_step = step,
           .data_overrides = changes.data_overrides,
-          .superseded_settings = changes.superseded_settings,
           .mixture = changes.data.mixture};
 }
 

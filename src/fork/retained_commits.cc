@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <ranges>
 #include <set>
 
 #include "store/state_directories.h"
@@ -21,7 +22,7 @@ std::vector<CheckpointInventory> ReadInventories(const std::filesystem::path& di
 
 RetainedCommits::RetainedCommits(std::vector<CheckpointInventory> inventories,
                                  bool requires_all_stages) {
-  const int current_index = GetCurrentRunIndex(AlignInventories(inventories));
+  history_ = AlignInventories(inventories);
   std::set<Digest> state_digests;
   std::vector<RunCommit> commits;
   for (const CheckpointInventory& inventory : inventories) {
@@ -36,36 +37,53 @@ RetainedCommits::RetainedCommits(std::vector<CheckpointInventory> inventories,
         record.state_digests, [&](Digest digest) { return state_digests.contains(digest); });
     return held_count >= (requires_all_stages ? std::ssize(record.state_digests) : 1);
   };
-  const std::map<Step, RunCommit> pins = ListAbandonedPins(inventories);
-  for (const auto& [step, commit] : pins) {
+  for (const auto& [step, commit] : ListAbandonedPins(inventories)) {
     if (is_retained(commit.record)) abandoned_pins_.emplace(step, commit);
   }
-  std::ranges::sort(commits, std::greater(), &RunCommit::run_index);
   for (const RunCommit& commit : commits) {
-    const CommitRecord& record = commit.record;
-    if (commit.run_index == current_index) {
-      last_step_ = std::max(last_step_, record.step);
-    } else if (record.step <= last_step_) {
-      continue;
-    }
-    if (is_retained(record) && !pins.contains(record.step))
-      commits_.try_emplace(record.step, commit);
+    const Step step = commit.record.step;
+    if (commit.run_index == GetCurrentRunIndex(history_)) last_step_ = std::max(last_step_, step);
+    if (!is_retained(commit.record)) continue;
+    commits_[step].try_emplace(FindComputingRun(history_, commit.run_index, step), commit);
   }
 }
 
-const RunCommit& RetainedCommits::SelectCommit(std::optional<Step> step) const {
-  auto found = commits_.upper_bound(step.value_or(last_step_));
-  if (found != commits_.begin() && (!step || std::prev(found)->first == *step)) {
-    return (--found)->second;
+const RunCommit* RetainedCommits::FindCommit(Step step, std::optional<int> run_index) const {
+  if (!commits_.contains(step)) return nullptr;
+  const std::map<int, RunCommit>& commits = commits_.at(step);
+  const auto found = commits.find(
+      FindComputingRun(history_, run_index.value_or(GetCurrentRunIndex(history_)), step));
+  return found == commits.end() ? nullptr : &found->second;
+}
+
+const RunCommit& RetainedCommits::SelectCommit(std::optional<Step> step,
+                                               std::optional<int> run_index) const {
+  std::vector<Step> steps;
+  const RunCommit* selected = nullptr;
+  for (const auto& [retained_step, commits] : commits_) {
+    const RunCommit* commit = FindCommit(retained_step, run_index);
+    if (commit != nullptr && step.value_or(retained_step) == retained_step) selected = commit;
+    if (commit != nullptr || !run_index) steps.push_back(retained_step);
   }
-  if (step && abandoned_pins_.contains(*step)) return abandoned_pins_.at(*step);
-  std::set<Step> steps;
-  for (const auto& entry : commits_) steps.insert(entry.first);
-  for (const auto& entry : abandoned_pins_) steps.insert(entry.first);
+  const bool may_be_abandoned = step && !run_index && commits_.contains(*step);
+  if (may_be_abandoned && abandoned_pins_.contains(*step)) return abandoned_pins_.at(*step);
+  if (selected != nullptr) return *selected;
+  if (may_be_abandoned) {
+    std::map<Digest, std::string> runs;
+    for (const auto& [index, commit] : commits_.at(*step)) {
+      selected = &commit;
+      runs[ComputeCommitDigest(commit.record)] =
+          fmt::format("--run {} ({})", index, history_.at(index).run_id.ToHex());
+    }
+    if (runs.size() == 1 && *step > last_step_) return *selected;
+    throw Error("step {} names commits of several runs; choose a retained one with {}", *step,
+                fmt::join(runs | std::views::values, " or "));
+  }
   throw Error("cannot fork at step {}: {}; the steps available to --fork-at are [{}]",
               step.value_or(last_step_),
-              step > last_step_ ? fmt::format("the last commit is step {}", last_step_)
-                                : "its checkpoints are not retained",
+              step > last_step_ && !run_index
+                  ? fmt::format("the last commit is step {}", last_step_)
+                  : "its checkpoints are not retained",
               fmt::join(steps, ", "));
 }
 
@@ -75,12 +93,13 @@ const RunCommit* RetainedCommits::FindRecoveryCommit() const {
   constexpr int kMinAgeSteps = 3;
   const RunCommit* selected = nullptr;
   double min_loss = std::numeric_limits<double>::infinity();
-  for (const auto& [step, commit] : commits_) {
-    if (step > last_step_) break;
-    min_loss = std::min(min_loss, commit.record.loss);
+  for (const Step step : commits_ | std::views::keys) {
+    const RunCommit* commit = FindCommit(step, GetCurrentRunIndex(history_));
+    if (commit == nullptr) continue;
+    min_loss = std::min(min_loss, commit->record.loss);
     const bool is_usable =
-        last_step_ - step >= kMinAgeSteps && commit.record.loss <= kMaxLossIncrease * min_loss;
-    if (selected == nullptr || is_usable) selected = &commit;
+        last_step_ - step >= kMinAgeSteps && commit->record.loss <= kMaxLossIncrease * min_loss;
+    if (selected == nullptr || is_usable) selected = commit;
   }
   return selected;
 }

@@ -16,14 +16,15 @@ std::vector<CheckpointInventory> ReadInventories(const std::filesystem::path& di
 class RetainedCommits {
  public:
   // A commit counts if `inventories` hold the states of all its stages or, with
-  // `requires_all_stages` false, of any. A step of ListAbandonedPins is the pinned commit. Other
-  // steps beyond the current run's last commit are those of the newest earlier run that retains
-  // them. Throws Error if the inventories belong to rival forks.
+  // `requires_all_stages` false, of any. Throws Error if they belong to conflicting forks.
   RetainedCommits(std::vector<CheckpointInventory> inventories, bool requires_all_stages);
 
-  // Returns the commit of `step`, or the newest of the current run. Throws Error, listing the
-  // retained steps.
-  const RunCommit& SelectCommit(std::optional<Step> step) const;
+  // Returns the commit of `step` in the lineage of the run at `run_index`, or the newest of the
+  // current run. Without `run_index`, a step names the commit that the current lineage retains,
+  // else the one of ListAbandonedPins, else the only one that any run has. Throws Error, listing
+  // the retained steps or the runs to choose from.
+  const RunCommit& SelectCommit(std::optional<Step> step,
+                                std::optional<int> run_index = std::nullopt) const;
 
   // Returns a commit from before the loss began to diverge, or null if none is retained.
   const RunCommit* FindRecoveryCommit() const;
@@ -32,7 +33,11 @@ class RetainedCommits {
   Step last_step() const { return last_step_; }
 
  private:
-  std::map<Step, RunCommit> commits_;
+  const RunCommit* FindCommit(Step step, std::optional<int> run_index) const;
+
+  RunHistory history_;
+  // By step and by the index of the run that computed the commit.
+  std::map<Step, std::map<int, RunCommit>> commits_;
   std::map<Step, RunCommit> abandoned_pins_;
   Step last_step_;
 };

@@ -66,10 +66,8 @@ Json FormatHistory(const RunHistory& history) {
     runs.push_back({{"run_id", run.run_id.ToHex()},
                     {"parent_index", run.parent_index},
                     {"fork_step", run.fork_step.value()},
-                    {"is_live", run.is_live},
                     {"data_digest", run.data_digest ? Json(run.data_digest->ToHex()) : Json()},
                     {"data_overrides", run.data_overrides},
-                    {"superseded_settings", run.superseded_settings},
                     {"mixture", mixture},
                     {"definition", run.definition}});
   }
@@ -83,8 +81,8 @@ RunHistory ParseHistory(const Json& content) {
     history.push_back(
         {ParseDigest(run.at("run_id")), run.at("definition"),
          data_digest.is_null() ? std::nullopt : std::optional(ParseDigest(data_digest)),
-         run.at("parent_index"), Step(run.at("fork_step").get<int64_t>()), run.at("is_live"),
-         run.at("data_overrides"), run.value("superseded_settings", std::vector<std::string>())});
+         run.at("parent_index"), Step(run.at("fork_step").get<int64_t>()),
+         run.at("data_overrides")});
     for (const Json& source : run.value("mixture", Json::array())) {
       history.back().mixture.push_back({ParseDigest(source.at("digest")), source.at("weight")});
     }

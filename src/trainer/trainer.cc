@@ -65,7 +65,6 @@ RunInputs OpenReplayInputs(const Config& config, int run_index,
   Config replay_config = CreateReplayConfig(config, run_index);
   std::string first_error;
   std::vector<DataConfig> candidates = ListDataCandidates(output_directory, config.data, run_index);
-  candidates.push_back(config.file_data);
   for (DataConfig& data : candidates) {
     replay_config.data = std::move(data);
     try {

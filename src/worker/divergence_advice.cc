@@ -28,7 +28,7 @@ std::string AddWorkerRecoveryAdvice(const std::string& failure, const WorkerOpti
       (own_step > Step(0) ? run_step - own_step <= kMaxTransientStepCount : run_step == Step(0));
   if (is_current) {
     return AddRecoveryAdvice(failure, options.config, options.state_directory,
-                             /*has_all_stages=*/false);
+                             /*has_all_stages=*/false, GetForkTarget(options));
   }
   const std::string override_line = fmt::format(
       "optimizer.learning_rate={}", options.config.definition.optimizer.learning_rate / 2);

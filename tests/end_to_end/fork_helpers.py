@@ -3,6 +3,7 @@
 import json
 import math
 import re
+import shlex
 import struct
 import tomllib
 
@@ -15,9 +16,31 @@ def format_overrides(settings):
     return [f"--set={name}={json.dumps(value)}" for name, value in (settings or {}).items()]
 
 
+def run_fork(target, fork_step=None, settings=None, arguments=()):
+    """Runs `farpipe fork`, for example on the output directory of a stopped `train` or `launch`."""
+    return run_farpipe("fork", target, *(["--fork-at", fork_step] if fork_step else []),
+                       *format_overrides(settings), *arguments)
+
+
+def fork_directory(directory, fork_step=None, settings=None, arguments=()):
+    return check_success(run_fork(directory, fork_step, settings, arguments))
+
+
+def run_printed_fork(output):
+    """Runs the last `farpipe fork` command in `output`."""
+    command = re.findall(r"^  (\S+ fork .*)", output, re.MULTILINE)[-1]
+    return check_success(run_farpipe(*shlex.split(command)[1:]))
+
+
 def train(run, name="train", fork_step=None, settings=None, arguments=()):
+    """With `fork_step`, forks with `settings` first, and returns the result of a refused fork."""
+    if fork_step:
+        result = run_fork(run.directory / name, fork_step,
+                          {key: value for key, value in (settings or {}).items()
+                           if not key.startswith(("checkpoint.", "runtime.", "cluster."))})
+        if result.returncode != 0:
+            return result
     return run_farpipe("train", run.config_path, "--output", run.directory / name, "--threads", 1,
-                       *(["--fork-at", fork_step] if fork_step else []),
                        *format_overrides(settings), *arguments)
 
 

@@ -28,8 +28,9 @@ SimulatedRun CreateSimulatedFork(const std::deque<SimulatedRun>& runs, int run_i
   const Digest data_digest = parent.dataset->digest();
   RunHistory history = runs.back().history;
   if (history.empty()) history = {{parent.run_id, ListDefinition(*parent.definition), data_digest}};
-  history.push_back(CreateFork(history, {run_index, parent.GetCommit(step)},
-                               {ReadOverrides(overrides), {data_digest}}));
+  history.push_back(
+      CreateFork(history, {run_index, parent.GetCommit(step)},
+                 {ReadOverrides(overrides), {data_digest}, GetCurrentRunIndex(history)}));
 
   Oracle oracle = parent;
   oracle.definition = std::make_shared<RunDefinition>(ParseDefinition(history.back().definition));

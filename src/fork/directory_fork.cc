@@ -1,0 +1,86 @@
+#include "fork/directory_fork.h"
+
+#include "fork/directory_check.h"
+#include "fork/history_repair.h"
+#include "fork/legacy_definition.h"
+#include "fork/run_selection.h"
+#include "fork/stored_mixtures.h"
+#include "stage/run_inputs.h"
+#include "store/run_directory.h"
+#include "store/state_directories.h"
+
+namespace farpipe {
+namespace {
+
+namespace fs = std::filesystem;
+
+RunHistory ReadForkableHistory(const ForkRequest& request) {
+  const fs::path& directory = request.record_directory;
+  RunHistory history = ReadOutputHistory(directory);
+  // Unlike a start, a fork is not checked against the stored run ID.
+  if (!RepairLegacyDefinition(directory, request.file_config.data, history)) {
+    throw Error("{} is damaged: neither its settings nor those of {} yield the run's ID",
+                (directory / kRunName).string(), kResolvedConfigName);
+  }
+  if (history.empty()) throw Error("{} records no run", directory.string());
+  AddRecordedMixtures(directory, history);
+  return history;
+}
+
+// The data must suit the fork's settings. If its files have moved, the next start checks that.
+void CheckForkData(const RunHistory& history, const fs::path& directory) {
+  const RunRecord& fork = history.back();
+  Config config{.data = ReadOverrides(fork.data_overrides).data};
+  if (config.data.train.empty()) config.data = FindRunData(history, fork.parent_index, directory);
+  if (ReadCommandData(config, {history.at(fork.parent_index)}, directory) != fork.data_digest)
+    return;
+  OpenRunInputs(FollowHistory(config, history), directory);
+}
+
+}  // namespace
+
+bool IsOutputDirectory(const fs::path& directory) {
+  // Workers that were started by hand may have their directories in a `workers` too.
+  return fs::is_directory(directory / kTrainerStateDirectoryName) ||
+         (fs::is_directory(directory / kWorkersDirectoryName) &&
+          (fs::exists(directory / kSecretName) || fs::exists(directory / kResolvedConfigName)));
+}
+
+ForkResult ForkDirectory(const ForkRequest& request) {
+  FileSystem& file_system = GetPosixFileSystem();
+  const fs::path& output_directory = request.record_directory;
+  file_system.LockDirectory(output_directory);  // The checks below assume a stopped run.
+  CheckDirectoryIsCompatible(output_directory);
+  if (!request.is_dry_run) RepairOutputHistories(output_directory);
+  std::vector<std::unique_ptr<DirectoryLock>> locks;
+  locks.push_back(file_system.LockDirectory(output_directory));
+  std::vector<fs::path> directories = ListStateDirectories(file_system, output_directory);
+  std::erase(directories, output_directory);
+  for (const fs::path& directory : directories)
+    locks.push_back(file_system.LockDirectory(directory));
+
+  const RunHistory history = ReadForkableHistory(request);
+  std::vector<CheckpointInventory> inventories = ReadInventories(output_directory);
+  if (history.size() > 1) inventories.push_back({.history = history});  // All may lack a fork.
+  const RetainedCommits commits(inventories, /*requires_all_stages=*/true);
+  const Step last_step = std::max(commits.last_step(), history.back().fork_step);
+  const RunCommit& commit = SelectForkCommit(request, history, commits, last_step);
+  ForkResult result;
+  ForkPlan(request, history, commit).AppendFork(commit, last_step, result);
+  if (!result.is_repeated) CheckForkData(result.history, output_directory);
+  if (request.is_dry_run) return result;
+  directories.push_back(output_directory);
+  for (const fs::path& directory : directories) {
+    try {
+      RecordRunHistory(file_system, directory, result.history);
+    } catch (const Error& error) {
+      if (!HasSameRuns(ReadOutputHistory(output_directory), result.history)) throw;
+      result.warnings.push_back(
+          fmt::format("the fork is committed, and the next start records it in {} too: {}",
+                      directory.string(), error.what()));
+    }
+  }
+  return result;
+}
+
+}  // namespace farpipe

@@ -1,0 +1,19 @@
+#pragma once
+
+// `farpipe fork` on the output directory of a `train` or `launch` that is not running.
+
+#include <filesystem>
+
+#include "fork/fork_plan.h"
+
+namespace farpipe {
+
+bool IsOutputDirectory(const std::filesystem::path& directory);
+
+// Forks the run in `request.record_directory`. Throws DirectoryInUseError if a process holds that
+// or one of its state directories, and Error for a fork that is refused; the history is then
+// unchanged. The first record that it writes commits the fork: after a crash, the next start or
+// fork writes the others.
+ForkResult ForkDirectory(const ForkRequest& request);
+
+}  // namespace farpipe

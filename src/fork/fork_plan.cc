@@ -1,0 +1,104 @@
+#include "fork/fork_plan.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "fork/fork_definition.h"
+#include "fork/stored_mixtures.h"
+
+namespace farpipe {
+namespace {
+
+int ParseRunIndex(const std::string& text, const RunHistory& history) {
+  for (int index = GetCurrentRunIndex(history); index >= 0; --index) {
+    if (text == std::to_string(index) || text == history[index].run_id.ToHex()) return index;
+  }
+  throw Error("--run {} names no run", text);
+}
+
+}  // namespace
+
+const RunCommit& SelectForkCommit(const ForkRequest& request, const RunHistory& history,
+                                  const RetainedCommits& commits, Step last_step) {
+  if (!request.step) {
+    if (last_step == Step(0)) throw Error("the run has no commit yet, so it cannot be forked");
+    return commits.SelectCommit(last_step, GetCurrentRunIndex(history));
+  }
+  if (request.run.empty()) return commits.SelectCommit(request.step);
+  return commits.SelectCommit(request.step, ParseRunIndex(request.run, history));
+}
+
+ForkPlan::ForkPlan(const ForkRequest& request, RunHistory history, const RunCommit& commit)
+    : request_(request), history_(std::move(history)) {
+  const int parent_index = FindComputingRun(history_, commit.run_index, commit.record.step);
+  // A fork at the last commit abandons nothing, even if the current run has no commit of its own.
+  const int base_index = request.step ? parent_index : GetCurrentRunIndex(history_);
+  const auto add_mixture = [&] {
+    AddMixtureFromData(request.record_directory, request.file_config.data, parent_index, history_);
+  };
+  if (!history_[parent_index].data_digest) add_mixture();
+  changes_ = SelectForkChanges(request, history_, base_index);
+  if (!HasData(history_[parent_index], changes_.data.digest)) add_mixture();
+}
+
+void ForkPlan::AppendFork(const RunCommit& commit, Step last_step, ForkResult& result) const {
+  const RunRecord fork = CreateFork(history_, commit, changes_);
+  result.history = history_;
+  result.notes = changes_.notes;
+  result.is_repeated = !request_.is_forced && IsRepeated(fork, last_step);
+  if (result.is_repeated) return;
+  CheckAbandonedChanges(fork);
+  result.history.push_back(fork);
+}
+
+bool ForkPlan::IsRepeated(const RunRecord& fork, Step last_step) const {
+  const RunRecord& current = history_.back();
+  if (!request_.step) {
+    return history_.size() > 1 && HasSameData(current, fork) &&
+           ListDifferentSettings(fork, current).empty() &&
+           !ParseDefinition(current.definition).HasRetiredInt8();
+  }
+  if (fork.run_id == current.run_id && last_step <= fork.fork_step) return true;
+  if (std::ranges::count(history_, fork.run_id, &RunRecord::run_id) == 0) return false;
+  throw Error(
+      "this fork at step {} has taken effect before, as run {}{}, so nothing was changed. To roll "
+      "back from step {} and compute its steps again, add --force",
+      fork.fork_step, fork.run_id.ToHex(),
+      fork.run_id == current.run_id ? ", which is the current run" : "", last_step);
+}
+
+// Neither default is safe: an abandoned change may have caused the rollback, or may still be
+// needed.
+void ForkPlan::CheckAbandonedChanges(const RunRecord& fork) const {
+  const RunRecord& base = history_.at(changes_.base_index);
+  const RunRecord& current = history_.back();
+  std::vector<std::string> changes;
+  std::vector<std::string> overrides = request_.overrides;
+  for (const std::string& line : ListDifferentSettings(base, current)) {
+    const std::string name = GetSettingName(line);
+    const std::string current_line = FormatRunSetting(current, name);
+    if (changes_.config.given_settings.contains(name) ||
+        FormatRunSetting(fork, name) == current_line) {
+      continue;
+    }
+    changes.push_back(fmt::format("{} (now {})", line, current_line.substr(name.size() + 3)));
+    overrides.push_back(line);
+  }
+  if (changes_.config.data.train.empty() && !HasSameData(base, current)) {
+    const DataConfig data = FindRunData(history_, changes_.base_index, request_.record_directory);
+    std::vector<std::string> lines = {"data.train=PATTERNS", "data.validation=PATTERNS"};
+    if (!data.train.empty()) lines = ListDataSettings({.data = data});
+    changes.push_back(fmt::format("other data (now {})", fmt::join(current.data_overrides, ", ")));
+    overrides.insert(overrides.end(), lines.begin(), lines.end());
+  }
+  if (changes.empty()) return;
+  throw Error(
+      "a fork at step {0} abandons forks that changed settings, so --set must give a value for "
+      "each. "
+      "Step {0} was computed with {1}. To return to these values, run this:\n  {2}",
+      fork.fork_step, fmt::join(changes, ", "),
+      FormatForkCommand(request_.target, fork.fork_step, overrides));
+}
+
+}  // namespace farpipe

@@ -1,0 +1,49 @@
+#pragma once
+
+// The decisions of `farpipe fork` that are the same for a directory and for a cluster.
+
+#include <string>
+#include <vector>
+
+#include "fork/fork_changes.h"
+#include "fork/retained_commits.h"
+
+namespace farpipe {
+
+struct ForkResult {
+  RunHistory history;
+  // The current run is the requested fork already, so `history` is unchanged.
+  bool is_repeated = false;
+  std::vector<std::string> notes;
+  std::vector<std::string> warnings;
+  int worker_count = 0;                     // Of those that have switched or, in a dry run, could.
+  std::vector<std::string> absent_workers;  // They learn the fork in their next handshake.
+};
+
+// Returns the commit that `request` names. `last_step` is the current run's last commit. Throws
+// Error.
+const RunCommit& SelectForkCommit(const ForkRequest& request, const RunHistory& history,
+                                  const RetainedCommits& commits, Step last_step);
+
+class ForkPlan {
+ public:
+  // Reads the data that `request`, which must outlive the plan, names. Throws Error.
+  ForkPlan(const ForkRequest& request, RunHistory history, const RunCommit& commit);
+
+  // Sets the history and the notes of `result`. Without --fork-at, `commit` may be later than the
+  // constructor's. Throws Error if the commit cannot continue with the changes, if they omit a
+  // setting that the abandoned forks changed, or if the fork would repeat a rollback.
+  void AppendFork(const RunCommit& commit, Step last_step, ForkResult& result) const;
+
+  const DataTokenizer& tokenizer() const { return changes_.data.tokenizer; }
+
+ private:
+  bool IsRepeated(const RunRecord& fork, Step last_step) const;
+  void CheckAbandonedChanges(const RunRecord& fork) const;
+
+  const ForkRequest& request_;
+  RunHistory history_;
+  ForkChanges changes_;
+};
+
+}  // namespace farpipe
