@@ -14,6 +14,10 @@ bool HasRun(const Hello& hello) {
          hello.run.data_digest;
 }
 
+bool CanMerge(const RunHistory& left, const RunHistory& right) {
+  return HasSameRuns(left, right) || ExtendsHistory(left, right) || ExtendsHistory(right, left);
+}
+
 std::string DescribeSide(const Hello& hello) {
   const JoinState& state = hello.join_state;
   return fmt::format(
@@ -55,10 +59,7 @@ ConflictingRun DescribeConflict(const Hello& own, const Hello& peer) {
 std::optional<ConflictingRun> ConflictTracker::OnHello(const Hello& own, const Hello& peer,
                                                        Time now) {
   std::erase_if(conflicts_, [now](const auto& entry) { return entry.second.second <= now; });
-  const RunHistory own_runs = own.run.ListRuns();
-  const RunHistory peer_runs = peer.run.ListRuns();
-  if (!HasRun(own) || !HasRun(peer) || HasSameRuns(own_runs, peer_runs) ||
-      ExtendsHistory(own_runs, peer_runs) || ExtendsHistory(peer_runs, own_runs)) {
+  if (!HasRun(own) || !HasRun(peer) || CanMerge(own.run.ListRuns(), peer.run.ListRuns())) {
     conflicts_.erase(peer.name);
     return std::nullopt;
   }

@@ -99,20 +99,18 @@ JoinState RunSelector::GetJoinState(Time now) const {
           .is_new_run = options_.is_new_run};
 }
 
-// Entries come only from dialled peers, so a hello lists the join addresses, not the cluster.
+// Only the workers that this one joins count, so a hello lists join addresses, not the cluster.
 void RunSelector::MergeSearch(const Hello& hello, bool is_dialled) {
-  if (HasOwnRun()) return;
+  if (HasOwnRun() || options_.is_launched) return;
   const JoinState& peer = hello.join_state;
-  if (found_run_.empty() && !options_.is_launched) {
-    if (peer.has_history) {
-      found_run_ = fmt::format("worker {} has a run already", hello.name);
-    } else if (peer.has_found_run && is_dialled) {
-      found_run_ = fmt::format("worker {} has found a run already", hello.name);
-    }
+  if (peer.has_history) found_run_ = fmt::format("worker {} has a run already", hello.name);
+  if (!is_dialled && !search_results_.contains(hello.name)) return;
+  // The results mean nothing without this.
+  if (peer.has_found_run && found_run_.empty()) {
+    found_run_ = fmt::format("worker {} has found a run already", hello.name);
   }
   for (const auto& [name, is_complete] : peer.search_results) {
-    if (name == options_.name || (!is_dialled && !search_results_.contains(name))) continue;
-    search_results_[name] |= is_complete;
+    if (name != options_.name) search_results_[name] |= is_complete;
   }
 }
 

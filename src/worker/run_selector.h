@@ -47,7 +47,7 @@ struct RunSelectorOptions {
 };
 
 // Selects the run of a worker from its stored history, its arguments, its peers' hellos and the
-// time. Does no I/O. It keeps these invariants, which tests/simulation/start_campaign.h checks:
+// time. Does no I/O. It keeps these invariants, which tests/simulation/starts checks:
 // - A worker with a stored history runs that history, or a peer's extension of it.
 // - A worker without one adopts a peer's. It starts a new run only if no worker that it joins,
 //   directly or not, is known to have a history, and each has answered or kRunSearchTimeout is
@@ -112,7 +112,7 @@ class RunSelector {
 
   RunSelectorOptions options_;
   Admission admission_;
-  const Time start_time_;
+  Time start_time_;
   Time run_start_time_;
   bool is_running_ = false;
   Step committed_step_;

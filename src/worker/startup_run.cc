@@ -63,17 +63,6 @@ std::vector<std::string> ListInitialWeightsLines(const Config& config) {
   return {fmt::format("initial_weights = \"{}\"", config.definition.origin.initial_weights_digest)};
 }
 
-std::string FindHistoryError(const Config& config, const RunHistory& history,
-                             std::optional<Digest> data_digest) {
-  const CommandCheck check = CheckCommand(config, data_digest, history);
-  const std::vector<std::string>& current = history.back().definition;
-  if (!check.unknown_settings.empty() ||
-      !HasSettings(history.front().definition, ListInitialWeightsLines(config))) {
-    return DescribeRunMismatch(current, ListDefinition(config.definition));
-  }
-  return check.IsAccepted() ? "" : DescribeRunMismatch(current, current);
-}
-
 void SelectNewRun(const WorkerOptions& options, StartupRun& run) {
   RunSelectorOptions& selector = run.selector;
   run.config = CompleteForNewWorker(options.config, selector.new_run_error);
@@ -157,6 +146,17 @@ bool NeedsInt8Fork(const WorkerOptions& options, const RunDefinition& definition
 }
 
 }  // namespace
+
+std::string FindHistoryError(const Config& config, const RunHistory& history,
+                             std::optional<Digest> data_digest) {
+  const CommandCheck check = CheckCommand(config, data_digest, history);
+  const std::vector<std::string>& current = history.back().definition;
+  if (!check.unknown_settings.empty() ||
+      !HasSettings(history.front().definition, ListInitialWeightsLines(config))) {
+    return DescribeRunMismatch(current, ListDefinition(config.definition));
+  }
+  return check.IsAccepted() ? "" : DescribeRunMismatch(current, current);
+}
 
 std::string DescribeRefusedArguments(const WorkerOptions& options, const CommandCheck& check,
                                      const RunHistory& history) {

@@ -21,6 +21,11 @@ struct StartupRun {
 // `options.config` is as the command gives it. Writes nothing. Throws Error.
 StartupRun ReadStartupRun(const WorkerOptions& options);
 
+// Returns how the arguments of `config`, which is complete, differ from every run of `history`, or
+// an empty string. `data_digest` is that of their data, if it is known.
+std::string FindHistoryError(const Config& config, const RunHistory& history,
+                             std::optional<Digest> data_digest);
+
 // Returns the error for the arguments of `check`, which is not accepted.
 std::string DescribeRefusedArguments(const WorkerOptions& options, const CommandCheck& check,
                                      const RunHistory& history);

@@ -31,3 +31,4 @@ if(NOT FARPIPE_SANITIZERS)
 endif()
 
 add_subdirectory(scenarios)
+add_subdirectory(starts)

@@ -1,0 +1,1 @@
+farpipe_add_test(start_simulation farpipe_worker test_support)
