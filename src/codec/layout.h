@@ -20,6 +20,7 @@ struct PipelineShape {
   int microbatch_size = 0;  // Sequences.
   int sequence_length = 0;
   int update_delay = 0;
+  double validation_share = 0;  // Validation microbatches per training microbatch.
   // In a fork, the rank of each of its parent's subspaces; 0 where the boundary had none.
   std::vector<int> parent_ranks;
   bool lowers_scalar_bits = false;  // The scalar quantizer too gives up bits to keep those ranks.
@@ -37,7 +38,7 @@ struct DirectionLayout {
   double bits = 0;                // Per projected value.
   size_t message_size_bytes = 0;  // Upper bound on a whole message.
   size_t sync_size_bytes = 0;     // Upper bound on a version (forward) or on feedback (backward).
-  double ratio = 0;  // Lower bound on the compression ratio, with synchronization and framing.
+  double ratio = 0;  // Lower bound on the ratio of training, with synchronization and framing.
 
   bool operator==(const DirectionLayout&) const = default;
 };
@@ -49,22 +50,26 @@ struct BoundaryLayout {
   int sync_bits = 0;  // Bits per matrix element in versions and feedback.
   bool learn_projector = false;
   bool uses_anchors = false;
-  bool is_standard = false;  // Only a lossy code, which validation and inference bypass.
+  bool is_standard = false;  // Only a lossy code, which inference bypasses.
   bool has_axis_weights = false;
   bool is_axis_aligned = false;  // Of the initial projector.
   bool diffuses_errors = false;
+  bool has_unit_slope = false;
+  bool fills_zero_rows = false;
   int projector_row_interval = 1;
   int mean_count = 0;          // Rows of the table of token means; 0 without one.
   int compact_axis_count = 0;  // Per direction (codec/compact_axes.h); 0 sends whole matrices.
   int calibration_steps = 0;
   DirectionLayout forward;
   DirectionLayout backward;
+  double validation_bits = 0;        // Per value, in a standard model. 0 sends plain bf16.
   size_t validation_size_bytes = 0;  // Upper bound on a validation message.
 
   bool IsCompressed() const { return rank > 0; }
   bool HasCompactAxes() const { return compact_axis_count > 0; }
   // Whether the projector and the anchors are part of the model.
   bool IsSubspace() const { return IsCompressed() && !is_standard; }
+  bool ProjectsValidation() const { return IsSubspace() || validation_bits > 0; }
   // Whether the terms of `step` move the projector to the activations' principal axes.
   bool TracksPrincipalAxes(Step step) const {
     return learn_projector && (is_standard || step <= Step(calibration_steps));
@@ -76,6 +81,15 @@ struct CompressionLayout {
   // Per stage; 0 where the stage has no anchors. Those of stage 0 are its embedding.
   std::vector<int> anchor_ranks;
 };
+
+// Returns the boundary's own settings on top of the defaults.
+BoundarySettings GetBoundarySettings(const CompressionSettings& settings, int boundary);
+
+// Whether a second replica of the next stage receives each validation message too.
+enum class Auditing : uint8_t { kOff, kOn };
+// Returns a lower bound on the forward ratio over a whole run, validation included.
+double ComputeForwardRatio(const PipelineShape& shape, const BoundaryLayout& layout,
+                           Auditing auditing);
 
 // Derives every boundary's layout. Throws Error, naming the setting, if a value is out of range or
 // a ratio cannot be met.

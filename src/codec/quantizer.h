@@ -24,6 +24,8 @@ struct QuantizerShape {
   // Activations are reconstructed for the least squared error.
   bool is_gradient = false;
   bool diffuses_errors = false;  // For gradients: see RowPredictor::DiffuseErrors.
+  bool has_unit_slope = false;   // For activations: see codec/context_gains.h.
+  bool fills_zero_rows = false;  // For activations: see codec/zero_rows.h.
 };
 
 // Chooses the factor `scale` for the reconstruction of `row`, and replaces the reconstruction by

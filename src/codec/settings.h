@@ -18,6 +18,8 @@ struct BoundarySettings {
   std::string backward_quantizer;  // For gradients, if it differs from `quantizer`.
   double backward_bits = 0;        // For gradients, if it differs from `bits`.
   FARPIPE_FIELDS(ratio, quantizer, rank, bits, backward_quantizer, backward_bits)
+
+  bool FixesMessageSize() const { return rank != 0 && bits != 0; }
 };
 
 // The [compression] table.
@@ -40,6 +42,14 @@ struct CompressionSettings {
   bool compact_axes = false;
   // Up to 8x, a subspace gets more axes with fewer bits (journal/bug-l1-narrow-subspaces.md).
   bool high_rank = false;
+  // The forward budget includes validation messages (journal/bug-l5-ratio-omits-validation.md).
+  bool reserve_validation = true;
+  // A standard model's `transform` code undoes the shrinkage of its activations. A subspace gains
+  // nothing by that (journal/codec-unit-slope.md).
+  bool unit_slope = true;
+  // A `transform` code never decodes a row of activations to zero
+  // (journal/bug-l200-gradient-overflow.md).
+  bool fill_zero_rows = true;
   // The projector learns from one row in this many, which saves that share of two products.
   int projector_row_interval = 1;
   // The initial projector and the anchors' expansion select coordinates, instead of being dense.
@@ -59,7 +69,7 @@ struct CompressionSettings {
   FARPIPE_FIELDS(defaults, boundaries, standard_model, weighted_axes, error_diffusion,
                  projector_row_interval, calibration_steps, anchor_rank, anchor_learning_rate,
                  anchor_rate_scale, axis_aligned, projector_step, anchors, learn_projector,
-                 compact_axes, high_rank)
+                 compact_axes, high_rank, reserve_validation, unit_slope, fill_zero_rows)
 };
 
 }  // namespace farpipe

@@ -127,6 +127,21 @@ bool SupportsInt8(const ModelSettings& model) {
   return static_cast<size_t>(model.GetHeadSize()) <= kMaxInt8BlockSize;
 }
 
+// A subspace's bits are part of its model, so they do not depend on the length of the run. Its last
+// validation has the ratio of training anyway.
+double ComputeValidationShare(const RunDefinition& definition) {
+  const TrainingSettings& training = definition.training;
+  const double batch_ratio =
+      static_cast<double>(training.validation_microbatches) / training.microbatches;
+  if (!definition.compression.standard_model) {
+    return training.validate_every > 0 ? batch_ratio / training.validate_every : 0;
+  }
+  const int64_t validation_count =
+      training.validate_every > 0 ? (training.steps - 1) / training.validate_every + 1 : 1;
+  return batch_ratio *
+         (static_cast<double>(validation_count) / static_cast<double>(training.steps));
+}
+
 }  // namespace
 
 int ModelSettings::GetLayerCount() const {
@@ -175,6 +190,7 @@ PipelineShape RunDefinition::GetPipelineShape() const {
           .microbatch_size = training.microbatch_size,
           .sequence_length = training.sequence_length,
           .update_delay = training.update_delay,
+          .validation_share = ComputeValidationShare(*this),
           .parent_ranks = origin.fork.ranks.empty() ? origin.initial_ranks : origin.fork.ranks,
           .lowers_scalar_bits = origin.fork.lowers_scalar_bits || !origin.initial_ranks.empty(),
           .keeps_ranks_with_bits = origin.fork.keeps_ranks_with_bits};

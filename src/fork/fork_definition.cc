@@ -7,6 +7,7 @@
 
 #include "config/gradient_noise.h"
 #include "config/optimizer_defaults.h"
+#include "fork/rank_check.h"
 #include "stage/initial_weights.h"
 #include "stage/stage_state.h"
 
@@ -168,6 +169,7 @@ RunRecord CreateFork(const RunHistory& history, const RunCommit& commit, ForkCha
   for (const StageContext& stage : parent_stages) {
     CheckAnchorsAreUnchanged(stage, StageContext(definition, Digest(), stage.stage));
   }
+  CheckRanksAreKept(config, *parent);
   const std::vector<std::string> lines = ListDefinition(*definition);
   return {.run_id = ComputeRunId(lines, data_digest),
           .definition = lines,

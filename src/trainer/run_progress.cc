@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "config/loss_estimate.h"
+#include "config/ratio_notice.h"
 #include "trainer/model_size.h"
 
 namespace farpipe {
@@ -52,8 +53,10 @@ std::string DescribeRun(const Config& config) {
                                  definition.GetStageCount());
   if (boundary_count > 0) text += fmt::format(", and {} more in anchor tables", boundary_count);
   text += ".";
-  if (const std::string notice = DescribeLossRisk(definition); !notice.empty())
-    text += "\n" + notice;
+  for (const std::string& notice :
+       {DescribeLossRisk(definition), DescribeRatioShortfall(definition)}) {
+    if (!notice.empty()) text += "\n" + notice;
+  }
   return config.history.empty() ? text : text + "\n" + DescribeFork(config.history);
 }
 

@@ -39,6 +39,39 @@ TEST(LayoutTest, BytesSentMeetTheRatioInEachDirection) {
   }
 }
 
+TEST(LayoutTest, TheForwardBudgetIncludesValidation) {
+  const BoundaryLayout unreserved =
+      ResolveCompression({.standard_model = true}, kShape).boundaries.at(0);
+  struct Case {
+    double validation_share;
+    Auditing auditing;
+    bool is_coded;
+  };
+  for (const auto& [share, auditing, is_coded] : {Case{0.001, Auditing::kOn, false},
+                                                  {0.01, Auditing::kOn, true},
+                                                  {0.03, Auditing::kOn, true},
+                                                  {0.1, Auditing::kOff, true}}) {
+    SCOPED_TRACE(share);
+    PipelineShape shape = kShape;
+    shape.validation_share = share;
+    const BoundaryLayout layout =
+        ResolveCompression({.standard_model = true}, shape).boundaries.at(0);
+    EXPECT_NEAR(ComputeForwardRatio(shape, layout, auditing), 8.01, 0.01);
+    EXPECT_EQ(layout.ProjectsValidation(), is_coded);
+    EXPECT_GE(layout.forward.bits, 0.875 * unreserved.forward.bits);
+    EXPECT_EQ(layout.backward, unreserved.backward);
+    EXPECT_EQ(ResolveCompression({.standard_model = true, .reserve_validation = false}, shape)
+                  .boundaries.at(0),
+              unreserved);
+  }
+}
+
+TEST(LayoutTest, TheDefaultValidationTakesNoBitsFromASubspace) {
+  PipelineShape shape = kShape;
+  shape.validation_share = 0.01;
+  EXPECT_EQ(ResolveCompression({}, shape).boundaries, ResolveCompression({}, kShape).boundaries);
+}
+
 // Backward codebooks are sent forward. The backward messages have no token IDs, so at these shapes
 // they can afford at least the forward bits.
 TEST(LayoutTest, ForwardBitsLeaveRoomForBackwardCodebooks) {

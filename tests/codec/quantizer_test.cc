@@ -22,12 +22,13 @@ constexpr PipelineShape kShape{.stage_count = 2,
                                .sequence_length = 512};
 
 enum class Variant {
-  kSubspace,    // The default in a bf16 run.
+  kSubspace,    // The default in a bf16 run. Only the last variant has unit slope.
   kInt8,        // The default in an int8 run.
-  kStandard,    // The default of a standard model.
+  kStandard,    // The standard model of release 0.3.1.
   kUnweighted,  // The code of release 0.1.0.
+  kUnitSlope,   // The default of a standard model.
 };
-constexpr std::array kVariantNames = {"subspace", "int8", "standard", "unweighted"};
+constexpr std::array kVariantNames = {"subspace", "int8", "standard", "unweighted", "slope"};
 
 struct ErrorBudget {
   const char* quantizer;
@@ -61,6 +62,9 @@ constexpr auto kErrorBudgets = std::to_array<ErrorBudget>({
     {"transform", 1, 0.2, 0.48, Variant::kStandard},
     {"transform", 2, 0.055, 0.045, Variant::kStandard},
     {"transform", 4, 0.0035, 0.0021, Variant::kStandard},
+    {"transform", 1, 0.22, 0.48, Variant::kUnitSlope},
+    {"transform", 2, 0.063, 0.045, Variant::kUnitSlope},
+    {"transform", 6, 0.00029, 0.00023, Variant::kUnitSlope},
     {"rvq", 2, 0.097, 0.112},
     {"rvq", 4, 0.012, 0.012},
     {"transform_rvq", 1.5, 0.112, 0.13},
@@ -76,11 +80,14 @@ class QuantizerTest : public testing::TestWithParam<ErrorBudget> {
  protected:
   static TestBoundary CreateBoundary(const PipelineShape& shape, int rank, int thread_count = 1) {
     const ErrorBudget& row = GetParam();
+    const bool has_unit_slope = row.variant == Variant::kUnitSlope;
+    const bool is_standard = row.variant == Variant::kStandard || has_unit_slope;
     return {shape,
             {.defaults = {.ratio = 8, .quantizer = row.quantizer, .rank = rank, .bits = row.bits},
-             .standard_model = row.variant == Variant::kStandard,
+             .standard_model = is_standard,
              .weighted_axes = row.variant != Variant::kUnweighted,
-             .error_diffusion = row.variant == Variant::kStandard},
+             .error_diffusion = is_standard,
+             .unit_slope = has_unit_slope},
             thread_count,
             row.variant == Variant::kInt8 ? NumberFormat::kInt8 : NumberFormat::kBf16};
   }

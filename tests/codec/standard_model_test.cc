@@ -44,7 +44,7 @@ TEST(StandardModelTest, KeepsEveryAxisAndMeetsTheRatioWithoutAnchors) {
   EXPECT_LE(GetCodecStateBytes(*test.state).size(), test.codec.GetStateSizeBytes());
 }
 
-TEST(StandardModelTest, ValidationBypassesTheCode) {
+TEST(StandardModelTest, ValidationBypassesTheCodeIfTheBudgetHasRoom) {
   TestBoundary boundary(kShape, kStandard);
   boundary.RunSteps(3, 0);
   const Matrix<float> hidden = boundary.DrawActivations();
@@ -66,6 +66,34 @@ TEST(StandardModelTest, AxisWeightsLowerTheErrorThatTheLossSees) {
   weighted.RunSteps(20, 0);
   unweighted.RunSteps(20, 0);
   EXPECT_LT(ComputeLossSensitiveError(weighted), 0.8 * ComputeLossSensitiveError(unweighted));
+}
+
+TEST(StandardModelTest, UnitSlopeUndoesTheShrinkageOfActivations) {
+  const auto measure_slope = [](bool unit_slope) {
+    TestBoundary boundary(kShape, {.standard_model = true, .unit_slope = unit_slope});
+    boundary.RunSteps(10, 0);
+    const Matrix<float> hidden = boundary.DrawActivations();
+    const Exchange exchange = boundary.RunMicrobatch(hidden, boundary.DrawGradient());
+    return ComputeInnerProduct(exchange.decoded.hidden, hidden) /
+           ComputeInnerProduct(hidden, hidden);
+  };
+  // The gains are limited, so the axes with the least variance still shrink.
+  EXPECT_NEAR(measure_slope(true), 1, 0.75 * (1 - measure_slope(false)));
+}
+
+// The first row has no prediction, so only its own codes keep it from zero.
+TEST(StandardModelTest, ASmallRowIsNotDecodedToZero) {
+  const auto measure_energy_share = [](bool fill_zero_rows) {
+    TestBoundary boundary(kShape, {.standard_model = true, .fill_zero_rows = fill_zero_rows});
+    Matrix<float> hidden = boundary.DrawActivations();
+    const std::span<float> row = hidden.view().GetRowSpan(0);
+    for (float& value : row) value /= 16;
+    Exchange exchange = boundary.RunMicrobatch(hidden, boundary.DrawGradient());
+    const std::span<const float> decoded_row = exchange.decoded.hidden.view().GetRowSpan(0);
+    return ComputeDot(decoded_row, decoded_row) / ComputeDot(row, row);
+  };
+  EXPECT_EQ(measure_energy_share(false), 0);
+  EXPECT_NEAR(measure_energy_share(true), 1.0 / 16, 0.05);
 }
 
 TEST(StandardModelTest, GradientsAreNotShrunk) {

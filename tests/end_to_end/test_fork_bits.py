@@ -20,5 +20,3 @@ def test_fork_keeps_the_rank_if_the_given_bits_meet_the_ratio(run):
     assert export_rank(run, "fewer_bits") == parent_rank
     check_success(train(run, fork_step=4, settings={"training.steps": 5}))
     assert export_rank(run, "longer") == parent_rank
-    check_success(train(run, fork_step=5, settings={"compression.bits": 6, "training.steps": 6}))
-    assert export_rank(run, "more_bits") < parent_rank

@@ -14,6 +14,7 @@ def test_doubling_the_ratio_keeps_the_loss_within_one_percent(run):
         "checkpoint.commit_every": 10, "training.validation_microbatches": 16})
     parent_loss = train_commits(run)[-1]["validation_loss"]
     shutil.copytree(run.directory / "train", run.directory / "fork")
-    fork_loss = train_commits(run, "fork", 100, {"compression.ratio": 16})[-1]["validation_loss"]
+    changes = {"compression.ratio": 16, "compression.rank": 56}  # Rank 64 has too few bits.
+    fork_loss = train_commits(run, "fork", 100, changes)[-1]["validation_loss"]
     with expect_failure("L7", is_deterministic=False):  # The text depends on Python's release.
         assert fork_loss / parent_loss <= 1.01

@@ -98,9 +98,7 @@ def test_standard_model_meets_its_ratio_with_validation_messages(run):
     configure_default_compression(run, {"optimizer.name": "adamw", "training.microbatches": 8})
     check_success(train(run))
     ratio = json.loads((run.directory / "train/summary.json").read_text())["min_compression_ratio"]
-    assert ratio >= 25 / (24 / 8 + 1.01)  # One of 25 messages is bf16.
-    with expect_failure("L5"):
-        assert ratio >= 8
+    assert ratio >= 8
 
 
 def test_unmeasured_backward_bits_give_a_notice(run):

@@ -1,0 +1,66 @@
+"""The forward ratio of runs whose validation is a large part of their traffic."""
+
+import json
+
+import pytest
+
+from fork_helpers import evaluate, read_commits, train
+from launched_run import FIXED_STAGES, check_success, create_workers
+from test_open_compression import configure_default_compression, write_text_shards
+
+MICROBATCH_SIZE_BYTES = 1024 * 128 * 2
+RATIO_NOTICE = "the forward ratio may fall"
+
+
+def read_train_summary(run):
+    return json.loads((run.directory / "train/summary.json").read_text())
+
+
+def test_link_bytes_meet_the_ratio(run):
+    configure_default_compression(run, {
+        **FIXED_STAGES, "compression.standard_model": True, "training.steps": 5,
+        "training.microbatches": 8, "training.validation_microbatches": 3,
+        "cluster.workers": create_workers([1, 1]),
+        "cluster.links": [{"sites": ["east", "central"], "mbit_per_second": 200}]})
+    assert run.launch() == 0
+    sent_bytes = run.read_summary()["links"]["east->central"]["bytes_by_kind"]
+    forward_bytes = sum(sent_bytes[kind] for kind in ("activation", "codec", "validation"))
+    assert 43 * MICROBATCH_SIZE_BYTES / forward_bytes >= 8, sent_bytes
+
+
+@pytest.mark.parametrize("is_standard, validation_count", [(True, 1), (False, 4)])
+def test_budget_has_room_for_the_audit_of_each_message(run, is_standard, validation_count):
+    configure_default_compression(run, {
+        "compression.standard_model": is_standard, "training.steps": 4, "training.microbatches": 8,
+        "training.validate_every": 4, "training.validation_microbatches": validation_count})
+    result = check_success(train(run))
+    assert RATIO_NOTICE not in result.stdout + result.stderr
+    (boundary,) = read_train_summary(run)["boundaries"]
+    forward_bytes = (boundary["activation_bytes"] + boundary["codec_bytes"] +
+                     2 * boundary["validation_bytes"])
+    assert (32 + validation_count) * MICROBATCH_SIZE_BYTES / forward_bytes >= 8
+
+
+def test_coded_validation_has_the_loss_of_the_plain_model(run):
+    write_text_shards(run)
+    configure_default_compression(run, {
+        "compression.standard_model": True, "training.steps": 30, "optimizer.warmup_steps": 2,
+        "training.validation_microbatches": 4})
+    check_success(train(run))
+    assert read_train_summary(run)["min_compression_ratio"] >= 8
+    coded_loss = read_commits(run.directory / "train")[-1]["validation_loss"]
+    assert evaluate(run.directory / "train")["loss"] == coded_loss
+    check_success(train(run, fork_step=30, settings={
+        "compression.ratio": 1, "optimizer.learning_rate": 0, "training.steps": 31}))
+    plain_loss = read_commits(run.directory / "train")[-1]["validation_loss"]
+    assert coded_loss != plain_loss and coded_loss == pytest.approx(plain_loss, rel=1e-3)
+
+
+def test_run_that_mostly_validates_names_the_ratio_that_it_reaches(run):
+    configure_default_compression(run, {"compression.standard_model": True,
+                                        "training.validation_microbatches": 12})
+    result = check_success(train(run))
+    output = result.stdout + result.stderr
+    assert "lower training.validation_microbatches" in output
+    named_ratio = float(output.split(f"{RATIO_NOTICE} from 8 to ")[1].split(",")[0])
+    assert named_ratio <= read_train_summary(run)["min_compression_ratio"] <= 1.05 * named_ratio
