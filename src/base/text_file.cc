@@ -55,10 +55,13 @@ void WriteTextFile(const std::filesystem::path& path, std::string_view text) {
 
 void WriteFileParts(const std::filesystem::path& path, std::span<const std::string_view> parts) {
   const std::filesystem::path temporary_path = path.string() + ".tmp";
-  const File file = WriteToFile(temporary_path, "wbe", parts);
-  if (fsync(fileno(file.get())) != 0 || std::rename(temporary_path.c_str(), path.c_str()) != 0) {
-    ThrowFileError("write", path);
-  }
+  WriteFileInPlace(temporary_path, parts);
+  if (std::rename(temporary_path.c_str(), path.c_str()) != 0) ThrowFileError("write", path);
+}
+
+void WriteFileInPlace(const std::filesystem::path& path, std::span<const std::string_view> parts) {
+  const File file = WriteToFile(path, "wbe", parts);
+  if (fsync(fileno(file.get())) != 0) ThrowFileError("write", path);
 }
 
 void AppendTextFile(const std::filesystem::path& path, std::string_view text) {

@@ -17,6 +17,8 @@ std::string ReadTextFile(const std::filesystem::path& path, size_t max_size_byte
 void WriteTextFile(const std::filesystem::path& path, std::string_view text);
 // The same for the concatenation of `parts`, which may be binary and large.
 void WriteFileParts(const std::filesystem::path& path, std::span<const std::string_view> parts);
+// Writes and syncs the file without renaming, so a reader may see a part of it.
+void WriteFileInPlace(const std::filesystem::path& path, std::span<const std::string_view> parts);
 void AppendTextFile(const std::filesystem::path& path, std::string_view text);
 
 // Returns the number of bytes written. If that is less than `text.size()`, errno has the cause.

@@ -7,9 +7,11 @@
 #include <cerrno>
 #include <cstring>
 #include <exception>
+#include <set>
 
 #include "base/error.h"
 #include "base/log_output.h"
+#include "base/url_check.h"
 #include "cli/commands.h"
 #include "cli/version.h"
 
@@ -27,6 +29,23 @@ void FlushStandardOutput() {
     throw farpipe::Error("cannot write to standard output: {}", std::strerror(errno));
   }
   if (std::ferror(stdout) != 0) throw farpipe::Error("cannot write to standard output");
+}
+
+// Covers every option and positional argument, except those whose value is arbitrary text.
+// config/config.cc checks the paths among the settings.
+void AddUrlChecks(CLI::App& app) {
+  const std::set<std::string> text_options = {"--prompt",     "--start-token", "--end-token",
+                                              "--text-field", "--set",         "PROGRAM"};
+  for (CLI::App* command : app.get_subcommands({})) {
+    for (CLI::Option* option : command->get_options()) {
+      if (text_options.contains(option->get_name())) continue;
+      // A transform precedes the option's own checks.
+      option->transform([name = option->get_name()](const std::string& value) {
+        farpipe::CheckIsNotUrl(name, value);
+        return value;
+      });
+    }
+  }
 }
 
 // A usage error has status 1 like any other, so that a supervisor does not restart the command.
@@ -68,6 +87,7 @@ int main(int argc, char** argv) {
     farpipe::AddEvaluateCommand(app);
     farpipe::AddGenerateCommand(app);
     farpipe::AddExportCommand(app);
+    AddUrlChecks(app);
     const int exit_code = RunCommand(app, argc, argv);
     farpipe::FlushLogLines();
     FlushStandardOutput();

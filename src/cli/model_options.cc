@@ -4,6 +4,7 @@
 
 #include "base/permissions.h"
 #include "client/run_locator.h"
+#include "data/added_token_lists.h"
 #include "data/added_tokens.h"
 #include "data/tokenizer_merge.h"
 #include "data/tokenizer_record.h"
@@ -128,8 +129,9 @@ std::optional<TokenizerFile> StoredModel::SelectTokenizer(const std::string& giv
   if (recorded && recorded->ParsesSpecialTokens() &&
       recorded->source_files.contains(kTokenizerJsonFileName)) {
     const std::string& source = recorded->source_files.at(kTokenizerJsonFileName);
-    recorded->content = MergeAddedTokens(source, *recorded);
+    if (recorded->content != source) recorded->content = MergeAddedTokens(source, *recorded);
   }
+  if (recorded) RemoveUntrainedTokens(*recorded);
   if (given_path.empty()) return recorded;
   TokenizerFile given = ReadTokenizerFile(given_path);
   RestorePreparedContent(tokenizer.FindDigest(), given);
@@ -145,6 +147,7 @@ std::optional<TokenizerFile> StoredModel::SelectTokenizer(const std::string& giv
   } else if (tokenizer.identity) {
     AdoptDocumentTokens(*tokenizer.identity, given);
   }
+  RemoveUntrainedTokens(given);
   // Models pad their vocabulary, but by less than this share.
   constexpr int kPaddingDivisor = 8;
   const int vocab_size = step.definition.model.vocab_size;

@@ -1,6 +1,7 @@
 #include <CLI/CLI.hpp>
 #include <memory>
 #include <nlohmann/json.hpp>
+#include <utility>
 
 #include "base/text_file.h"
 #include "cli/commands.h"
@@ -26,37 +27,83 @@ struct PlanOptions {
   bool prints_json = false;
 };
 
-Config ProposeWithRatios(Config config, double max_ratio, StageCostModel& cost_model) {
-  SetUniformRatio(config, max_ratio);
-  return ProposeRatios(ProposePlacement(config, cost_model), max_ratio, cost_model);
+// Derives the defaults of [compression] again, as a run with the ratios of `config` would. `given`
+// is the unresolved input.
+Config ResolveCompressionDefaults(Config config, const Config& given) {
+  CompressionSettings& compression = config.definition.compression;
+  const CompressionSettings proposed = std::exchange(compression, given.definition.compression);
+  compression.defaults = proposed.defaults;
+  compression.boundaries = proposed.boundaries;
+  compression.anchors = proposed.anchors;  // From the initial weights.
+  ResolveDefinition(config, nullptr);
+  return config;
 }
 
-Config ProposeWithinLossGap(const Config& config, double max_percent, StageCostModel& cost_model) {
+Config ApplyUniformRatio(Config config, double ratio, const Config& given) {
+  SetUniformRatio(config, ratio);
+  return ResolveCompressionDefaults(std::move(config), given);
+}
+
+Config ProposeWithRatios(const Config& config, double max_ratio, const Config& given,
+                         StageCostModel& cost_model) {
+  const Config placed = ProposePlacement(ApplyUniformRatio(config, max_ratio, given), cost_model);
+  return ResolveCompressionDefaults(ProposeRatios(placed, max_ratio, cost_model), given);
+}
+
+Config ProposeWithinLossGap(const Config& config, double max_percent, const Config& given,
+                            StageCostModel& cost_model) {
   for (const double ratio : {64, 32, 8}) {
-    Config uniform = config;
-    SetUniformRatio(uniform, ratio);
+    Config uniform;
     std::optional<double> uniform_percent;
     try {
+      uniform = ApplyUniformRatio(config, ratio, given);
       uniform_percent = EstimateLossGapPercent(uniform.definition);
     } catch (const Error&) {
       continue;  // A step has too few tokens for this ratio.
     }
     if (!uniform_percent) continue;
-    Config proposal = ProposeWithRatios(config, ratio, cost_model);
+    Config proposal = ProposeWithRatios(config, ratio, given, cost_model);
     const std::optional<double> percent = EstimateLossGapPercent(proposal.definition);
     if (percent && *percent <= max_percent) return proposal;
     // With trained ranks, the lower ratios have no estimate.
     if (!percent && *uniform_percent <= max_percent) return ProposePlacement(uniform, cost_model);
   }
-  return ProposeWithRatios(config, 1, cost_model);
+  return ProposeWithRatios(config, 1, given, cost_model);
 }
 
-Config ProposeConfig(const Config& config, const PlanOptions& options, StageCostModel& cost_model) {
+Config ProposeConfig(const Config& config, const Config& given, const PlanOptions& options,
+                     StageCostModel& cost_model) {
   if (options.max_loss_gap_percent) {
-    return ProposeWithinLossGap(config, *options.max_loss_gap_percent, cost_model);
+    return ProposeWithinLossGap(config, *options.max_loss_gap_percent, given, cost_model);
   }
   if (options.max_ratio == 0) return ProposePlacement(config, cost_model);
-  return ProposeWithRatios(config, options.max_ratio, cost_model);
+  return ProposeWithRatios(config, options.max_ratio, given, cost_model);
+}
+
+// Returns the settings of `given` and the decisions of `proposal`. Every other setting stays unset,
+// so that it follows the data and the settings that the user adds later.
+std::string FormatProposal(Config given, const Config& proposal, bool has_proposed_ratios) {
+  given.cluster = proposal.cluster;
+  given.definition.model.layers_per_stage = proposal.definition.model.layers_per_stage;
+  given.given_settings.insert("model.layers_per_stage");
+  if (has_proposed_ratios) {
+    CompressionSettings& compression = given.definition.compression;
+    compression.defaults = proposal.definition.compression.defaults;
+    compression.boundaries = proposal.definition.compression.boundaries;
+    given.given_settings.insert("compression.ratio");
+    for (const auto& entry : compression.boundaries) {
+      given.given_settings.insert(fmt::format("compression.boundary.{}.ratio", entry.first));
+    }
+  }
+  return FormatConfig(given, SettingSelection::kGiven);
+}
+
+std::vector<std::string> ListUnusedWorkers(const Config& input, const Prediction& prediction) {
+  std::vector<std::string> names;
+  for (const WorkerConfig& worker : input.cluster.workers) {
+    if (!prediction.hosted_stages.contains(worker.name)) names.push_back(worker.name);
+  }
+  return names;
 }
 
 // Only document masks take a setting from the token files, and no prediction depends on them.
@@ -83,20 +130,22 @@ void RunPlan(const PlanOptions& options) {
   hardware.busy_core_count = CountBusyCores(config);
   StageCostModel cost_model(hardware);
   const Config input = config;
-  if (!options.predicts_only) config = ProposeConfig(config, options, cost_model);
+  if (!options.predicts_only) config = ProposeConfig(config, given, options, cost_model);
   const std::vector<StageProfile> profiles =
       options.profile_path.empty() ? cost_model.GetStageProfiles(config.definition)
                                    : ReadStageProfiles(options.profile_path, config.definition);
   Prediction prediction = PredictRun(config, profiles, hardware);
   if (!options.predicts_only) KeepFasterPlacement(input, cost_model, config, prediction);
-  const nlohmann::json plan = DescribePlan(config, prediction);
+  nlohmann::json plan = DescribePlan(config, prediction);
+  plan["unused_workers"] = ListUnusedWorkers(input, prediction);
   if (options.prints_json) {
     fmt::print("{}\n", plan.dump(2));
   } else {
     fmt::print("{}:\n{}", options.predicts_only ? "As configured" : "Proposal", FormatPlan(plan));
   }
-  config.definition.training.mask_documents = given.definition.training.mask_documents;
-  if (!options.output_path.empty()) WriteTextFile(options.output_path, FormatConfig(config));
+  if (options.output_path.empty()) return;
+  const bool has_proposed_ratios = options.max_ratio != 0 || options.max_loss_gap_percent;
+  WriteTextFile(options.output_path, FormatProposal(given, config, has_proposed_ratios));
 }
 
 }  // namespace

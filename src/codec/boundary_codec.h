@@ -116,6 +116,8 @@ class BoundaryCodec {
   // Owner, per step. `previous_run_state`, if not empty, is GetCodecStateBytes from another run
   // with the same hidden size and rank, whose projector is carried over.
   CodecStatePtr CreateInitialState(ThreadPool& pool, ByteSpan previous_run_state = {}) const;
+  // The same with a hidden_size x rank `projector` that has orthonormal columns.
+  CodecStatePtr CreateInitialState(ThreadPool& pool, Matrix<float> projector) const;
   // Throws Error if `bytes` is malformed or the projector is not orthonormal.
   CodecStatePtr DecodeState(ByteSpan bytes, ThreadPool& pool) const;
   // Returns state n from state n - 1. `sums` are the totals of ComputeOwnerTerms over step n; they

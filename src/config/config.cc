@@ -9,6 +9,7 @@
 
 #include "base/error.h"
 #include "base/text_file.h"
+#include "base/url_check.h"
 #include "config/config_source.h"
 #include "config/settings_table.h"
 
@@ -76,7 +77,8 @@ std::string EscapeGlob(const std::string& text) {
 
 // Only a relative path needs `base_directory`, which may have been deleted.
 void ResolvePaths(Config& config, const std::filesystem::path& base_directory) {
-  const auto get_base = [&] {
+  const auto get_base = [&](std::string_view setting_name, const std::string& relative_path) {
+    CheckIsNotUrl(setting_name, relative_path);
     std::error_code error;
     std::filesystem::path base = std::filesystem::weakly_canonical(base_directory, error);
     if (!error) return base;
@@ -85,12 +87,13 @@ void ResolvePaths(Config& config, const std::filesystem::path& base_directory) {
   };
   std::string& weights_path = config.data.initial_weights;
   if (!weights_path.empty() && !weights_path.starts_with('/')) {
-    weights_path = get_base() / weights_path;
+    weights_path = get_base("data.initial_weights", weights_path) / weights_path;
   }
-  for (auto* patterns : {&config.data.train, &config.data.validation}) {
+  for (const auto& [name, patterns] : {std::pair("data.train", &config.data.train),
+                                       std::pair("data.validation", &config.data.validation)}) {
     for (std::string& pattern : *patterns) {
       if (pattern.starts_with('/')) continue;
-      pattern = std::filesystem::path(EscapeGlob(get_base())) / pattern;
+      pattern = std::filesystem::path(EscapeGlob(get_base(name, pattern))) / pattern;
     }
   }
 }
@@ -258,10 +261,13 @@ Config ParseConfig(std::string_view text, const std::filesystem::path& base_dire
   return config;
 }
 
-std::string FormatConfig(Config config) {
+std::string FormatConfig(Config config, SettingSelection selection) {
   std::string text;
   std::string current_table;
   for (const Setting& setting : ListSettings(config)) {
+    if (selection == SettingSelection::kGiven && !config.given_settings.contains(setting.name)) {
+      continue;
+    }
     const size_t separator = setting.name.find('.');
     if (const std::string table = setting.name.substr(0, separator); table != current_table) {
       text += fmt::format("{}[{}]\n", text.empty() ? "" : "\n", table);

@@ -83,8 +83,10 @@ void ResolveDefinition(Config& config, const RunDefinition* stored);
 Config ParseConfig(std::string_view text, const std::filesystem::path& base_directory,
                    const std::vector<std::string>& overrides);
 
-// Returns TOML that states every setting and parses to an equal configuration.
-std::string FormatConfig(Config config);
+enum class SettingSelection : uint8_t { kAll, kGiven };
+
+// Returns TOML with the selected settings and the cluster, which parses to an equal configuration.
+std::string FormatConfig(Config config, SettingSelection selection = SettingSelection::kAll);
 
 // Throws Error, naming `setting`, unless `name` is a valid name of a worker or a site.
 void ValidateName(const std::string& setting, const std::string& name);

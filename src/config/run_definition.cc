@@ -28,6 +28,7 @@ std::vector<Setting> ListStoredSettings(RunDefinition& definition) {
       settings.end(),
       {{"initial_weights", &origin.initial_weights_digest, 0, 0, {}, "\"\""},
        {"initial_ranks", &origin.initial_ranks, 0, 1 << 15, {}, "[]"},
+       {"adapts_initial_subspaces", &origin.adapts_initial_subspaces, 0, 0, {}, "false"},
        {"fork_step", &origin.fork.step, 0, kMaxCount, {}, "0"},
        {"fork_commit", &origin.fork.commit_digest, 0, 0, {}, "\"\""},
        {"fork_token_count", &origin.fork.token_count, 0, kMaxCount, {}, "0"},

@@ -113,6 +113,9 @@ struct RunOrigin {
   ForkPoint fork;
   // The ranks of the initial weights' subspaces, unless the settings give them. Empty in a fork.
   std::vector<int> initial_ranks;
+  // Whether the run resizes the anchor tables of its initial weights, and takes their projectors
+  // without codec states. False up to release 0.3.1, and if they have no projectors.
+  bool adapts_initial_subspaces = false;
 };
 
 // What a new run's defaults need to know about data.initial_weights. It is not stored.

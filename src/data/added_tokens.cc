@@ -16,7 +16,6 @@ namespace {
 using Json = nlohmann::json;
 using OrderedJson = nlohmann::ordered_json;
 
-constexpr const char* kDecoderKey = "added_tokens_decoder";
 constexpr const char* kExtraKey = "extra_special_tokens";
 constexpr const char* kAdditionalKey = "additional_special_tokens";
 
@@ -42,7 +41,7 @@ std::vector<Json> ListNamedTokens(const TokenizerFile& file) {
     return OrderedJson::parse(text.empty() ? "{}" : text);
   };
   OrderedJson config = parse_source(kTokenizerConfigFileName, file.config);
-  const OrderedJson token_map = config.contains(kDecoderKey)
+  const OrderedJson token_map = config.contains(kAddedTokensDecoderKey)
                                     ? OrderedJson::object()
                                     : parse_source(kSpecialTokensMapFileName, "");
   const OrderedJson extra = config.value(kExtraKey, config.value(kAdditionalKey, OrderedJson()));
@@ -72,8 +71,8 @@ std::vector<Json> ListNamedTokens(const TokenizerFile& file) {
   return tokens;
 }
 
-// Returns the tokenizer.json that the settings of `file` extend. For a SentencePiece model without
-// one, it holds only the vocabulary.
+}  // namespace
+
 std::string SelectBaseRules(const TokenizerFile& file) {
   const auto source = file.source_files.find(kTokenizerJsonFileName);
   if (source != file.source_files.end()) return source->second;
@@ -87,24 +86,20 @@ std::string SelectBaseRules(const TokenizerFile& file) {
   return rules.dump(-1, ' ', false, Json::error_handler_t::replace);
 }
 
-}  // namespace
-
 std::string MergeAddedTokens(const std::string& content, const TokenizerFile& file) try {
   const Vocabulary vocabulary({kTokenizerJsonFileName, content});
   const Json config = ParseEffectiveConfig(file);
   const std::vector<Json> named_tokens = ListNamedTokens(file);
   Json rules = Json::parse(content);
   const Json original_tokens = rules.value("added_tokens", Json::array());
-  Json tokens = original_tokens;
-  int32_t next_id = vocabulary.GetSize();
+  RenumberAddedTokens(rules);
+  Json tokens = rules.value("added_tokens", Json::array());
   const auto add_token = [&](Json token, bool replaces_flags) {
     const std::string text = token["content"];
     if (text.empty()) return;
     const auto known = std::ranges::find_if(
         tokens, [&](const Json& other) { return other.at("content") == text; });
     if (known == tokens.end()) {
-      const int32_t id = vocabulary.FindId(text);
-      token["id"] = id >= 0 ? id : next_id++;
       tokens.push_back(std::move(token));
     } else if (replaces_flags) {
       known->update(token);
@@ -116,19 +111,20 @@ std::string MergeAddedTokens(const std::string& content, const TokenizerFile& fi
   };
   // The IDs of the settings only order the tokens.
   std::multimap<int64_t, Json> listed_tokens;
-  if (config.contains(kDecoderKey)) {
-    for (const auto& entry : config[kDecoderKey].items()) {
+  if (config.contains(kAddedTokensDecoderKey)) {
+    for (const auto& entry : config[kAddedTokensDecoderKey].items()) {
       listed_tokens.emplace(Json::parse(entry.key()).get<int64_t>(),
                             CreateAddedToken(entry.value(), /*is_special=*/false));
     }
   } else {
-    const Json ids = ParseSourceFile(file, "added_tokens.json");
+    const Json ids = ParseSourceFile(file, kAddedTokensFileName);
     for (const auto& entry : ids.items()) {
       listed_tokens.emplace(entry.value().get<int64_t>(),
                             CreateAddedToken(entry.key(), is_named(entry.key())));
     }
   }
-  for (const auto& [id, token] : listed_tokens) add_token(token, config.contains(kDecoderKey));
+  for (const auto& [id, token] : listed_tokens)
+    add_token(token, config.contains(kAddedTokensDecoderKey));
   // An unknown bos_token or eos_token would mark every document with a token that the model has
   // never seen. It is added only if the ID of a later token depends on it.
   std::vector<Json> deferred_tokens;
@@ -145,10 +141,11 @@ std::string MergeAddedTokens(const std::string& content, const TokenizerFile& fi
     }
     add_token(token, /*replaces_flags=*/false);
   }
-  if (tokens == original_tokens) return content;
-  std::sort(tokens.begin(), tokens.end(),
+  Json& merged_tokens = rules["added_tokens"] = std::move(tokens);
+  RenumberAddedTokens(rules);
+  if (merged_tokens == original_tokens) return content;
+  std::sort(merged_tokens.begin(), merged_tokens.end(),
             [](const Json& left, const Json& right) { return left.at("id") < right.at("id"); });
-  rules["added_tokens"] = std::move(tokens);
   return rules.dump() + "\n";
 } catch (const Json::exception& error) {
   throw Error("the settings beside {} are malformed: {:.200}", file.name, error.what());
@@ -174,12 +171,42 @@ std::string TruncateAddedTokens(const std::string& content, int vocab_size) {
   if (Vocabulary({kTokenizerJsonFileName, content}).GetSize() <= vocab_size) return content;
   Json rules = Json::parse(content);
   if (!rules.contains("added_tokens")) return content;
+  RenumberAddedTokens(rules);
   std::erase_if(rules["added_tokens"].get_ref<Json::array_t&>(),
                 [&](const Json& token) { return token.at("id") >= vocab_size; });
   return rules.dump();
 }
 
+void CheckLibraryIds(const TokenizerFile& file) try {
+  if (!file.IsJson()) return;
+  const Vocabulary vocabulary(file);
+  const Json rules = Json::parse(file.content);
+  const Json& entries = rules.at("model").at("vocab");
+  for (const auto& entry : entries.items()) {
+    if (entries.is_array()) break;
+    const int32_t id = entry.value();
+    if (!vocabulary.IsAdded(id) || vocabulary.GetText(id) == entry.key()) continue;
+    throw Error(
+        "the IDs of {} have a gap, so the tokenizers library gives \"{}\" and \"{}\" the same ID "
+        "{}; add the missing IDs to its model.vocab",
+        file.name, entry.key(), vocabulary.GetText(id), id);
+  }
+  const DocumentTokens tokens = file.document_tokens.value_or(DocumentTokens());
+  for (const Json& token : rules.value("added_tokens", Json())) {
+    const int32_t id = token.at("id");
+    const std::string text = token.at("content");
+    if ((id != tokens.start_id && id != tokens.end_id) || vocabulary.FindId(text) == id) continue;
+    throw Error(
+        "the corpus of {} delimits documents with token {} for \"{}\", which the tokenizers "
+        "library reads as token {}; prepare it again with the original tokenizer",
+        file.name, id, text, vocabulary.FindId(text));
+  }
+} catch (const Json::exception& error) {
+  throw Error("{} is not a tokenizer.json: {:.200}", file.name, error.what());
+}
+
 void CheckAddedTokensAreKnown(const TokenizerFile& data, const TokenizerFile& run) {
+  CheckLibraryIds(data);
   const bool has_json_source = run.source_files.contains(kTokenizerJsonFileName);
   if (!has_json_source && (run.IsJson() || run.source_files.empty())) return;
   const std::string base_rules = SelectBaseRules(run);

@@ -30,10 +30,19 @@ int32_t FindStartId(const TokenizerFile& file, const Vocabulary& vocabulary) {
                                                         : "<s>");
 }
 
+// Whether the settings of `file` declare `id` for a token that the libraries give another ID.
+bool IsRenumbered(const TokenizerFile& file, const Vocabulary& vocabulary, int32_t id) {
+  return std::ranges::any_of(ListDeclaredTokens(file), [&](const auto& declared) {
+    if (declared.first != id) return false;
+    const int32_t library_id = vocabulary.FindId(declared.second);
+    return library_id >= 0 && library_id != id;
+  });
+}
+
 int32_t FindEndId(const TokenizerFile& file, const Vocabulary& vocabulary) {
   // eos_token_id is an ID or a list. A config class's default may name an ordinary token.
   for (const Json& id : ParseSourceFile(file, kModelConfigFileName).value("eos_token_id", Json())) {
-    if (vocabulary.IsAdded(id)) return id;
+    if (vocabulary.IsAdded(id) && !IsRenumbered(file, vocabulary, id)) return id;
   }
   const std::string token = ReadSpecialToken(ParseEffectiveConfig(file), "eos_token");
   if (file.IsJson()) return token.empty() ? -1 : FindRequiredId(file, vocabulary, token);
@@ -52,10 +61,13 @@ bool PrependsEndToken(const TokenizerFile& file, const DocumentTokens& tokens) {
 }
 
 // Whether the settings of `file` list `id` as an added token, which its own vocabulary may lack.
-bool IsAddedBySettings(const TokenizerFile& file, const Json& id) {
-  const Json tokens = ParseSourceFile(file, kTokenizerJsonFileName).value("added_tokens", Json());
-  return std::ranges::any_of(tokens, [&](const Json& token) { return token.at("id") == id; }) ||
-         ParseTokenizerConfig(file).value("added_tokens_decoder", Json()).contains(id.dump());
+bool IsAddedBySettings(const TokenizerFile& file, int32_t id) {
+  return ListDeclaredTokens(file).contains(id);
+}
+
+bool IsDeclaredByContent(const TokenizerFile& file, int32_t id) {
+  return file.IsJson() &&
+         IsAddedBySettings({.source_files = {{kTokenizerJsonFileName, file.content}}}, id);
 }
 
 }  // namespace
@@ -99,6 +111,21 @@ Json ParseEffectiveConfig(const TokenizerFile& file) {
   return config;
 }
 
+std::multimap<int64_t, std::string> ListDeclaredTokens(const TokenizerFile& file) {
+  std::multimap<int64_t, std::string> tokens;
+  for (const Json& token :
+       ParseSourceFile(file, kTokenizerJsonFileName).value("added_tokens", Json())) {
+    tokens.emplace(token.at("id"), token.at("content"));
+  }
+  const Json decoder = ParseTokenizerConfig(file).value(kAddedTokensDecoderKey, Json::object());
+  for (const auto& entry : decoder.items()) {
+    tokens.emplace(Json::parse(entry.key()), ReadSpecialToken(decoder, entry.key().c_str()));
+  }
+  const Json ids = ParseSourceFile(file, kAddedTokensFileName);
+  for (const auto& entry : ids.items()) tokens.emplace(entry.value(), entry.key());
+  return tokens;
+}
+
 std::set<std::string> ListSpecialTokens(const TokenizerFile& file) try {
   const Json config = ParseEffectiveConfig(file);
   std::set<std::string> tokens;
@@ -139,7 +166,8 @@ DocumentTokens SelectDocumentTokens(const TokenizerFile& file,
     tokens.start_id = FindRequiredId(file, vocabulary, *given.start_token);
   }
   for (const int32_t id : {tokens.start_id, tokens.end_id}) {
-    if (id < -1 || id >= vocabulary.GetSize()) {
+    // A corpus of release 0.3.1 may have a declared ID that the library does not assign.
+    if (id < -1 || (id >= vocabulary.GetSize() && !(stored && IsDeclaredByContent(file, id)))) {
       throw Error("{} has no token {}, which its settings name", file.name, id);
     }
   }
@@ -162,6 +190,7 @@ GenerationTokens SelectGenerationTokens(const TokenizerFile& file, const Tokeniz
   for (const char* name : {kModelConfigFileName, kGenerationConfigFileName}) {
     const Json ids = ParseSourceFile(file, name).value("eos_token_id", Json());
     for (const Json& id : ids) {
+      if (IsRenumbered(file, vocabulary, id)) continue;
       // A single ordinary token is a config class's default.
       if (ids.is_array() || vocabulary.IsAdded(id) || IsAddedBySettings(file, id)) {
         result.stop_ids.insert(id.get<int32_t>());

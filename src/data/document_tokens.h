@@ -9,6 +9,8 @@
 namespace farpipe {
 
 inline constexpr const char* kSpecialTokensMapFileName = "special_tokens_map.json";
+inline constexpr const char* kAddedTokensFileName = "added_tokens.json";
+inline constexpr const char* kAddedTokensDecoderKey = "added_tokens_decoder";
 
 // Tokens that the user names, by their text. An empty start token stands for none.
 struct GivenDocumentTokens {
@@ -48,6 +50,8 @@ nlohmann::json ParseSourceFile(const TokenizerFile& file, const char* name);
 nlohmann::json ParseTokenizerConfig(const TokenizerFile& file);
 // The same with the values of special_tokens_map.json, where transformers prefers those.
 nlohmann::json ParseEffectiveConfig(const TokenizerFile& file);
+// Returns the added tokens that the settings list, by the IDs that they declare.
+std::multimap<int64_t, std::string> ListDeclaredTokens(const TokenizerFile& file);
 std::string ReadSpecialToken(const nlohmann::json& config, const char* key);
 // Returns the token that the post-processor of a tokenizer.json puts before a text, or -1.
 int32_t FindPrependedId(const nlohmann::json& processor);

@@ -8,21 +8,21 @@
 #include "base/text_file.h"
 #include "data/corpus_directory.h"
 #include "data/input_stream.h"
+#include "data/table_formats.h"
 
 namespace farpipe {
 namespace {
 
 namespace fs = std::filesystem;
 
-// Spark, Hive, Dask and Delta Lake put metadata beside the parts of a table, under names that start
+// Spark, Hive and Dask put metadata beside the parts of a table, under names that start
 // with an underscore. Their readers skip those. Among text files, such a name is ordinary.
 // So a table's directory that has other files too loses only the names that those programs use.
 void RemoveTableMetadata(const fs::path& directory, std::vector<std::string>& paths,
                          std::vector<std::string>& skipped_paths) {
   static const std::regex kPartPattern(R"(part[-.]\d{5}.*|.*\.(parquet|parq|pq))");
   static const std::regex kMetadataPattern(
-      R"(_(SUCCESS|(common_|spark_)?metadata|delta_log|change_data|temporary|checkpoints?|)"
-      R"(symlink_format_manifest|(started|committed)_\w+))");
+      R"(_(SUCCESS|(common_|spark_)?metadata|temporary|checkpoints?|(started|committed)_\w+))");
   const auto has_underscore = [](const fs::path& name) {
     return name.native().starts_with('_') && name.native().find('=') == std::string::npos;
   };
@@ -65,7 +65,8 @@ std::vector<std::string> ListDirectory(const fs::path& directory, const fs::path
     std::error_code ignored;
     if (IsCorpusFile(path) && fs::equivalent(path.parent_path(), output_directory, ignored)) {
       entry.disable_recursion_pending();
-    } else if (path.filename().native().starts_with('.') || entry->is_other(ignored)) {
+    } else if (path.filename().native().starts_with('.') || path.filename() == "lost+found" ||
+               entry->is_other(ignored)) {
       entry.disable_recursion_pending();
       skipped_paths.push_back(path);
     } else if (!entry->exists()) {
@@ -99,6 +100,7 @@ InputListing ListInputFiles(const std::vector<fs::path>& paths, const fs::path& 
       files.push_back({path, path});
     }
   }
+  CheckNoTransactionLog(files);
   std::ranges::sort(skipped_paths);
   return {std::move(files), std::move(skipped_paths)};
 }

@@ -220,6 +220,7 @@ std::unique_ptr<Tokenizer> LoadGivenTokenizer(const PrepareOptions& options) {
   if (options.tokenizer_path.empty()) return nullptr;
   // The tokenizer of a corpus keeps its digest, so that further data can be mixed with that corpus.
   if (file.IsJson() && !file.document_tokens) file.content = MergeAddedTokens(file.content, file);
+  CheckLibraryIds(file);
   const DocumentTokens tokens = SelectDocumentTokens(file, options.document_tokens);
   if (file.IsJson() && tokens.end_id < 0) {
     throw Error(

@@ -11,6 +11,7 @@
 
 #include "base/error.h"
 #include "base/text_file.h"
+#include "data/added_token_lists.h"
 #include "data/added_tokens.h"
 #include "data/document_tokens.h"
 #include "data/sentencepiece_model.h"
@@ -163,6 +164,19 @@ bool PrefixesOnlyFirstSegment(const Json& pre_tokenizer) {
                               PrefixesOnlyFirstSegment));
 }
 
+// Whether a normalizer or a pre-tokenizer puts a space before a text.
+bool AddsPrefixSpace(const Json& step) {
+  if (!step.is_object()) return false;
+  const Json type = step.value("type", Json());
+  if (type == "Sequence") {
+    return std::ranges::any_of(step.value("normalizers", step.value("pretokenizers", Json())),
+                               AddsPrefixSpace);
+  }
+  return (type == "Prepend" || type == "Metaspace" || type == "ByteLevel") &&
+         step.value("add_prefix_space", type != "ByteLevel") &&
+         step.value("prepend_scheme", Json()) != "never";
+}
+
 // Replaces the Prepend normalizer of `rules`, which also applies after each special token.
 void RestrictPrefixToFirstSegment(const SentencePieceModel& model, Json& rules) {
   std::erase_if(rules["normalizer"]["normalizers"].get_ref<Json::array_t&>(),
@@ -245,8 +259,9 @@ class TokenizerExporter {
     return std::nullopt;
   }
 
-  Json WriteFiles(const std::filesystem::path& directory) {
+  ExportedTokenizer CreateFiles() {
     SetTokenizerClass();
+    SetPrefixSpace();
     if (!rules_.is_null()) UpdateFile(kTokenizerJsonFileName, rules_, -1);
     UpdateFile(kTokenizerConfigFileName, config_);
 
@@ -266,8 +281,8 @@ class TokenizerExporter {
       stop_ids = {tokens_.end_id};  // That file takes precedence over config.json.
     }
     files_.erase(kModelConfigFileName);
-    WriteFileContents(files_, directory);
-    return AddTokenIds(token_ids, stop_ids);
+    if (file_.IsJson()) RenumberListedTokens(files_);
+    return {files_, AddTokenIds(token_ids, stop_ids)};
   }
 
  private:
@@ -284,6 +299,7 @@ class TokenizerExporter {
 
   void AdoptJsonRules() {
     rules_ = Json::parse(file_.content);
+    RenumberAddedTokens(rules_);
     // The checkpoint may have further special tokens.
     if (const Json source = ParseSourceRules();
         source.contains("added_tokens") && source["added_tokens"] != rules_["added_tokens"]) {
@@ -324,8 +340,9 @@ class TokenizerExporter {
     const auto set_token = [&](const char* key, int32_t id, bool is_overridden) {
       const std::string source_token = ReadSpecialToken(source_config, key);
       // A chat template that uses the variable must keep rendering the same text.
-      if (id >= 0 && (source_token.empty() ||
-                      (is_overridden && chat_templates_.find(key) == std::string::npos))) {
+      if (vocabulary.Contains(id) &&
+          (source_token.empty() ||
+           (is_overridden && chat_templates_.find(key) == std::string::npos))) {
         if (source_token == vocabulary.GetText(id)) return;
         config_[key] = vocabulary.GetText(id);
         if (token_map.contains(key)) token_map[key] = vocabulary.GetText(id);
@@ -341,7 +358,10 @@ class TokenizerExporter {
     set_token("bos_token", first_id < 0 && !has_settings_ ? tokens_.end_id : first_id,
               first_id >= 0);
     UpdateFile(kSpecialTokensMapFileName, token_map);
-    if (config_.contains("add_bos_token")) config_["add_bos_token"] = first_id >= 0;
+    // Without this key, llama.cpp adds a start token if it is usual for the tokenizer's type.
+    if (config_.contains("add_bos_token") || (first_id < 0 && MayImplyStartToken())) {
+      config_["add_bos_token"] = first_id >= 0;
+    }
     if (config_.contains("add_eos_token")) config_["add_eos_token"] = false;
     if (needs_sentencepiece_) config_["special_tokens_pattern"] = first_id >= 0 ? "bos" : "none";
     if (rules_.is_null()) return;
@@ -349,6 +369,28 @@ class TokenizerExporter {
     if (FindPrependedId(own_processor) != first_id || AddsFurtherTokens(own_processor)) {
       own_processor =
           first_id >= 0 ? CreatePostProcessor(vocabulary.GetText(first_id), first_id) : Json();
+    }
+  }
+
+  bool HasSentencePieceVocabulary() const {
+    return !file_.IsJson() || rules_.at("model").value("byte_fallback", Json()) == true;
+  }
+
+  bool MayImplyStartToken() const {
+    return HasSentencePieceVocabulary() ||
+           FindPrependedId(rules_.value("post_processor", Json())) >= 0;
+  }
+
+  // Without this key, llama.cpp adds a space for a SentencePiece vocabulary, and transformers 4
+  // disables that of a byte-level pre-tokenizer.
+  void SetPrefixSpace() {
+    constexpr const char* kKey = "add_prefix_space";
+    const bool adds_space = file_.IsJson()
+                                ? AddsPrefixSpace(rules_.value("normalizer", Json())) ||
+                                      AddsPrefixSpace(rules_.value("pre_tokenizer", Json()))
+                                : SentencePieceModel(file_.content).adds_dummy_prefix;
+    if (adds_space || config_.contains(kKey) || HasSentencePieceVocabulary()) {
+      config_[kKey] = adds_space;
     }
   }
 
@@ -376,7 +418,6 @@ class TokenizerExporter {
       config_.emplace("model_input_names", Json::array({"input_ids", "attention_mask"}));
       config_.emplace("clean_up_tokenization_spaces", false);
       if (source_class.starts_with("Llama")) config_.emplace("padding_side", "left");
-      config_.erase("add_prefix_space");
       config_.erase("legacy");
     }
     config_.erase("auto_map");
@@ -425,9 +466,9 @@ class TokenizerExporter {
 
 }  // namespace
 
-Json ExportTokenizer(const TokenizerFile& file, const TokenizerExportOptions& options,
-                     const std::filesystem::path& directory) try {
-  return TokenizerExporter(file, options).WriteFiles(directory);
+ExportedTokenizer ExportTokenizer(const TokenizerFile& file,
+                                  const TokenizerExportOptions& options) try {
+  return TokenizerExporter(file, options).CreateFiles();
 } catch (const Json::exception& error) {
   throw Error("the settings beside {} are malformed: {:.200}", file.name, error.what());
 }

@@ -1,7 +1,6 @@
 #pragma once
 
-#include <filesystem>
-#include <nlohmann/json_fwd.hpp>
+#include <nlohmann/json.hpp>
 #include <optional>
 #include <string>
 
@@ -14,11 +13,14 @@ struct TokenizerExportOptions {
   TokenizerUse use;
 };
 
-// Writes the files from which transformers' AutoTokenizer gives a document the IDs that it had in
-// training. Source files change only as far as that needs. Returns the token IDs for the model's
-// config.json. Throws Error.
-nlohmann::json ExportTokenizer(const TokenizerFile& file, const TokenizerExportOptions& options,
-                               const std::filesystem::path& directory);
+struct ExportedTokenizer {
+  FileContents files;
+  nlohmann::json token_ids;  // For the model's config.json.
+};
+
+// Returns the files from which transformers' AutoTokenizer gives a document the IDs that it had in
+// training. Source files change only as far as that needs. Throws Error.
+ExportedTokenizer ExportTokenizer(const TokenizerFile& file, const TokenizerExportOptions& options);
 
 // Returns the export's tokenizer.json, with the added tokens of its settings, if the export finds a
 // special token in `prompt`. Throws Error.

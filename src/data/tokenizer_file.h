@@ -86,6 +86,7 @@ struct TokenizerIdentity {
 FileContents ReadSourceFiles(const std::filesystem::path& directory);
 // Whether `files` suffice for transformers' AutoTokenizer to select a class.
 bool HasTokenizerSettings(const FileContents& files);
+// Writes in place, and syncs the files and their directories.
 void WriteFileContents(const FileContents& files, const std::filesystem::path& directory);
 
 // Reads the tokenizer at `path`, with the settings that transformers or WriteTokenizerFile put

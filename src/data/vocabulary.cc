@@ -8,6 +8,25 @@
 
 namespace farpipe {
 
+void RenumberAddedTokens(nlohmann::json& rules) {
+  if (rules.value("added_tokens", nlohmann::json()).empty()) return;
+  const nlohmann::json& entries = rules.at("model").at("vocab");
+  std::map<std::string, size_t> ids;  // of a unigram model's pieces, and of the new tokens
+  for (size_t id = 0; entries.is_array() && id < entries.size(); ++id) ids[entries[id].at(0)] = id;
+  size_t next_id = entries.size();
+  auto& tokens = rules["added_tokens"].get_ref<nlohmann::json::array_t&>();
+  std::erase_if(tokens, [](const nlohmann::json& token) { return token.at("content") == ""; });
+  for (nlohmann::json& token : tokens) {
+    const std::string text = token.at("content");
+    if (entries.contains(text)) {
+      token["id"] = entries[text];
+      continue;
+    }
+    if (ids.emplace(text, next_id).second) ++next_id;
+    token["id"] = ids.at(text);
+  }
+}
+
 Vocabulary::Vocabulary(const TokenizerFile& file) try {
   if (file.IsJson()) {
     ReadJson(file.content);
@@ -26,7 +45,8 @@ Vocabulary::Vocabulary(const TokenizerFile& file) try {
 }
 
 void Vocabulary::ReadJson(const std::string& content) {
-  const auto rules = nlohmann::json::parse(content);
+  auto rules = nlohmann::json::parse(content);
+  RenumberAddedTokens(rules);
   const nlohmann::json& entries = rules.at("model").at("vocab");
   for (const auto& entry : entries.items()) {
     if (entries.is_array()) {  // A unigram model lists [text, score] in the order of the IDs.

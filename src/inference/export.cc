@@ -52,6 +52,8 @@ Json CreateModelConfig(const CommittedStep& step, const ModelTensors& model, Exp
   config.update({{"max_position_embeddings", GetMaxPositionCount(model.definition)},
                  {"tie_word_embeddings", false},
                  {"torch_dtype", type == ExportType::kBf16 ? "bfloat16" : "float32"},
+                 // Without it, transformers takes a large tokenizer for Mistral's, with a bug.
+                 {"transformers_version", "5.0.0"},
                  {"bos_token_id", nullptr},
                  {"eos_token_id", nullptr},
                  {"farpipe_commit",
@@ -64,6 +66,7 @@ Json CreateModelConfig(const CommittedStep& step, const ModelTensors& model, Exp
                    {"base_model_type", config["model_type"]},
                    {"auto_map",
                     {{"AutoConfig", "modeling_farpipe.FarpipeConfig"},
+                     {"AutoModel", "modeling_farpipe.FarpipeModel"},
                      {"AutoModelForCausalLM", "modeling_farpipe.FarpipeForCausalLM"}}},
                    {"anchor_ranks", model.compression.anchor_ranks},
                    {"boundaries", DescribeBoundaries(model)}});
@@ -89,34 +92,57 @@ void RoundTensors(TensorMap& tensors) {
   }
 }
 
+// Nothing loads the model before config.json, which is written last.
 void WriteFiles(const CommittedStep& step, const std::optional<TokenizerFile>& tokenizer,
                 ExportType type, const std::filesystem::path& directory) {
   ModelTensors model = CollectModelTensors(step);
   if (type == ExportType::kBf16) RoundTensors(model.weights);
   Json config = CreateModelConfig(step, model, type);
+  FileContents files;
   if (tokenizer) {
-    const TokenizerExportOptions options{.model_type = config["model_type"],
-                                         .use = GetTokenizerUse(model.definition)};
-    config.update(ExportTokenizer(*tokenizer, options, directory));
+    ExportedTokenizer exported = ExportTokenizer(
+        *tokenizer, {.model_type = config["model_type"], .use = GetTokenizerUse(model.definition)});
+    config.update(exported.token_ids);
+    files = std::move(exported.files);
   }
-  WriteTextFile(directory / "config.json", config.dump(2) + "\n");
   WriteSafetensors(directory / "model.safetensors", model.weights);
   if (model.IsCompressed()) {
     WriteSafetensors(directory / kCodecStatesFileName, model.codec_states);
-    WriteTextFile(directory / "modeling_farpipe.py", CreateModelingSource(model.definition.model));
+    files["modeling_farpipe.py"] = CreateModelingSource(model.definition.model);
   }
+  WriteFileContents(files, directory);
+  GetPosixFileSystem().SyncDirectory(directory);
+  WriteFileContents({{kModelConfigFileName, config.dump(2) + "\n"}}, directory);
 }
 
-// A rename fails on a mount point, and would leave the user's shell in a deleted directory.
+// The root of a new ext4 volume has an entry already.
+std::vector<std::string> ListUserFiles(const std::filesystem::path& directory) {
+  std::vector<std::string> names = GetPosixFileSystem().ListDirectory(directory);
+  std::erase(names, "lost+found");
+  return names;
+}
+
+// Mounts of object storage cannot rename. `temporary_path` must not exist.
+bool SupportsRename(const std::filesystem::path& temporary_path) {
+  const std::filesystem::path renamed_path = temporary_path.string() + ".renamed";
+  std::filesystem::create_directory(temporary_path);
+  std::error_code error;
+  std::filesystem::rename(temporary_path, renamed_path, error);
+  std::filesystem::remove(error ? temporary_path : renamed_path);
+  return !error;
+}
+
+// A rename fails on a mount point or on lost+found, and would leave the user's shell in a deleted
+// directory.
 bool MustKeepDirectory(const std::filesystem::path& directory) {
   struct statx status {};
   return statx(AT_FDCWD, directory.c_str(), 0, 0, &status) == 0 &&
          ((status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0 ||
-          std::filesystem::equivalent(directory, ".") ||
+          std::filesystem::equivalent(directory, ".") || !std::filesystem::is_empty(directory) ||
           access(directory.parent_path().c_str(), W_OK) != 0);
 }
 
-// Nothing loads the model before config.json, which moves last.
+// config.json moves last.
 void MoveFiles(const std::filesystem::path& source, const std::filesystem::path& target) {
   FileSystem& file_system = GetPosixFileSystem();
   for (const std::string& name : file_system.ListDirectory(source)) {
@@ -136,7 +162,7 @@ void ExportModel(const CommittedStep& step, const std::optional<TokenizerFile>& 
       std::filesystem::weakly_canonical(std::filesystem::absolute(output_directory) / "file")
           .parent_path();
   if (std::filesystem::exists(target) &&
-      !(std::filesystem::is_directory(target) && std::filesystem::is_empty(target))) {
+      !(std::filesystem::is_directory(target) && ListUserFiles(target).empty())) {
     throw Error("{} exists and is not an empty directory", output_directory.string());
   }
   const bool keeps_directory = MustKeepDirectory(target);
@@ -146,19 +172,19 @@ void ExportModel(const CommittedStep& step, const std::optional<TokenizerFile>& 
   // The export takes the place of an existing empty directory.
   denied_modes |= ComputeDeniedModes(target, target);
   const ScopedUmask restricted_umask(denied_modes);
-  std::filesystem::create_directory(temporary);
+  const std::filesystem::path directory = SupportsRename(temporary) ? temporary : target;
+  const bool is_new_directory = std::filesystem::create_directory(directory);
   try {
-    RestrictNewDirectory(temporary, denied_modes);
-    WriteFiles(step, tokenizer, type, temporary);
-    GetPosixFileSystem().SyncDirectory(temporary);
-    if (keeps_directory) {
+    RestrictNewDirectory(directory, denied_modes);
+    WriteFiles(step, tokenizer, type, directory);
+    if (directory == temporary && keeps_directory) {
       MoveFiles(temporary, target);
-    } else {
+    } else if (directory == temporary) {
       std::filesystem::rename(temporary, target);
     }
     GetPosixFileSystem().SyncDirectory(temporary.parent_path());
   } catch (const std::exception&) {
-    std::filesystem::remove_all(temporary);
+    if (is_new_directory) std::filesystem::remove_all(directory);
     throw;
   }
 }

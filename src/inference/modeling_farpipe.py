@@ -5,6 +5,9 @@ o_s = anchors[s](input_ids) of the stages before and after it, boundary s maps t
 x to (x - o_s) B B^T + o_{s+1}. Stage 0's anchors are the embedding. The quantization that
 training adds is omitted.
 
+The projectors and the anchors' expansions must stay orthonormal. They are buffers, because
+transformers makes every parameter that it loads trainable.
+
     model = AutoModelForCausalLM.from_pretrained(directory, trust_remote_code=True)
 """
 
@@ -13,7 +16,7 @@ from typing import Any
 
 import torch
 from torch import Tensor, nn
-from transformers import LlamaConfig, LlamaForCausalLM
+from transformers import LlamaConfig, LlamaForCausalLM, LlamaModel, PreTrainedModel
 
 
 class FarpipeConfig(LlamaConfig):
@@ -22,54 +25,82 @@ class FarpipeConfig(LlamaConfig):
     model_type = "farpipe"
 
 
-class Anchors(nn.Module):
+class Anchors(nn.Embedding):
     """One stage's token-dependent offsets."""
 
     def __init__(self, config: FarpipeConfig, rank: int) -> None:
-        super().__init__()
-        self.weight = nn.Parameter(torch.zeros(config.vocab_size, rank))
-        self.expansion = nn.Parameter(torch.zeros(config.hidden_size, rank), requires_grad=False)
+        super().__init__(config.vocab_size, rank)
+        self.register_buffer("expansion", torch.zeros(config.hidden_size, rank))
 
     def forward(self, input_ids: Tensor) -> Tensor:
-        return self.weight[input_ids] @ self.expansion.T
+        return super().forward(input_ids) @ self.expansion.T
 
 
-class FarpipeForCausalLM(LlamaForCausalLM):
+class FarpipePreTrainedModel(PreTrainedModel):
+    """Loads and resizes the tensors of the boundaries."""
+
     config_class = FarpipeConfig
 
+    @classmethod
+    def from_pretrained(cls, *args: Any, **kwargs: Any) -> Any:
+        # An export stores these tensors without the prefix of the base model.
+        kwargs.setdefault("key_mapping", {"^anchors": "model.anchors",
+                                          "^projectors": "model.projectors"})
+        return super().from_pretrained(*args, **kwargs)
+
+    def resize_token_embeddings(self, new_num_tokens: int | None = None,
+                                pad_to_multiple_of: int | None = None,
+                                mean_resizing: bool = True) -> nn.Embedding:
+        embedding = super().resize_token_embeddings(new_num_tokens, pad_to_multiple_of,
+                                                    mean_resizing)
+        anchors = self.base_model.anchors
+        for stage, table in anchors.items():
+            anchors[stage] = self._get_resized_embeddings(table, self.config.vocab_size,
+                                                          mean_resizing=mean_resizing)
+        return embedding
+
+
+class FarpipeModel(FarpipePreTrainedModel, LlamaModel):
     def __init__(self, config: FarpipeConfig) -> None:
         super().__init__(config)
         self.anchors = nn.ModuleDict(
             {str(stage): Anchors(config, rank)
              for stage, rank in enumerate(config.anchor_ranks) if stage > 0 and rank > 0})
-        self.projectors = nn.ParameterDict()
-        next_modules = [*self.model.layers, self.model.norm]
+        self.projectors = nn.Module()
+        next_modules = [*self.layers, self.norm]
         for index, boundary in enumerate(config.boundaries):
             if boundary["rank"] > 0:
-                self.projectors[str(index)] = nn.Parameter(
-                    torch.zeros(config.hidden_size, boundary["rank"]), requires_grad=False)
+                self.projectors.register_buffer(
+                    str(index), torch.zeros(config.hidden_size, boundary["rank"]))
                 next_modules[boundary["next_layer"]].register_forward_pre_hook(
                     partial(self._cross_boundary, index), with_kwargs=True)
         self._input_ids = None
-        self.model.register_forward_pre_hook(self._record_input_ids, with_kwargs=True)
+        self.register_forward_pre_hook(self._record_input_ids, with_kwargs=True)
         self.post_init()
 
     def _record_input_ids(self, _module: nn.Module, args: Any, kwargs: Any) -> Any:
         self._input_ids = args[0] if args else kwargs.get("input_ids")
-        if self._input_ids is None:
-            raise ValueError("the anchors need input_ids; inputs_embeds is not supported")
+        if self._input_ids is None and kwargs.get("inputs_embeds") is not None:
+            self._input_ids = self._find_nearest_ids(kwargs["inputs_embeds"])
         # The layers get the IDs as an argument, because gradient checkpointing repeats their calls
         # after later forward passes. The final norm gets no such argument, and is never repeated.
         return args, {**kwargs, "anchor_ids": self._input_ids}
 
+    @torch.no_grad()
+    def _find_nearest_ids(self, inputs_embeds: Tensor) -> Tensor:
+        """Returns the tokens whose embeddings are nearest, which select the anchors."""
+        table = self.embed_tokens.weight.float()
+        with torch.autocast(table.device.type, enabled=False):
+            return (inputs_embeds.float() @ table.T - table.square().sum(-1) / 2).argmax(-1)
+
     def _compute_offsets(self, stage: int, input_ids: Tensor) -> Tensor:
-        anchors = self.anchors[str(stage)] if stage > 0 else self.model.embed_tokens
+        anchors = self.anchors[str(stage)] if stage > 0 else self.embed_tokens
         return anchors(input_ids)
 
     def _cross_boundary(self, index: int, _module: nn.Module, args: Any, kwargs: Any) -> Any:
         hidden = args[0]
         input_ids = kwargs.get("anchor_ids", self._input_ids)
-        projector = self.projectors[str(index)]
+        projector = self.projectors.get_buffer(str(index))
         uses_anchors = self.config.boundaries[index]["uses_anchors"]
         if uses_anchors:
             hidden = hidden - self._compute_offsets(index, input_ids)
@@ -77,3 +108,10 @@ class FarpipeForCausalLM(LlamaForCausalLM):
         if uses_anchors:
             hidden = hidden + self._compute_offsets(index + 1, input_ids)
         return (hidden, *args[1:]), kwargs
+
+
+class FarpipeForCausalLM(FarpipePreTrainedModel, LlamaForCausalLM):
+    def __init__(self, config: FarpipeConfig) -> None:
+        super().__init__(config)
+        self.model = FarpipeModel(config)
+        self.post_init()

@@ -5,6 +5,7 @@
 #include <limits>
 #include <numeric>
 #include <set>
+#include <utility>
 
 #include "base/error.h"
 
@@ -39,10 +40,34 @@ std::vector<int> CountReplicas(const Config& config) {
   return counts;
 }
 
+int CountSingleReplicaStages(const Config& config) {
+  return static_cast<int>(std::ranges::count(CountReplicas(config), 1));
+}
+
 bool HasValidStages(const Config& config) {
   const std::vector<int> counts = CountReplicas(config);
   return std::count(counts.begin(), counts.end(), 0) == 0 &&
          std::accumulate(counts.begin(), counts.end(), 0) == std::ssize(config.cluster.workers);
+}
+
+// Gives each stage with one replica a second one from any site: the fastest worker without a stage,
+// or else the slowest that a stage with three or more can spare. `workers` are sorted by descending
+// speed, and `counts` has the replicas of each stage.
+void AddSecondReplicas(std::vector<int> counts, std::vector<WorkerConfig>& workers) {
+  const auto has_surplus_stage = [&](const WorkerConfig& worker) {
+    return counts[worker.stage] > 2;
+  };
+  for (int stage = 0; stage < std::ssize(counts); ++stage) {
+    if (counts[stage] != 1) continue;
+    const auto unused = std::ranges::find(workers, kNoHomeStage, &WorkerConfig::stage);
+    if (unused != workers.end()) {
+      unused->stage = stage;
+      continue;
+    }
+    const auto surplus = std::find_if(workers.rbegin(), workers.rend(), has_surplus_stage);
+    if (surplus == workers.rend()) return;
+    --counts[std::exchange(surplus->stage, stage)];
+  }
 }
 
 // A trained projector fits only the layers on both sides of its boundary.
@@ -62,6 +87,7 @@ class PlacementSearch {
       : input_(config), cost_model_(cost_model), stage_count_(config.definition.GetStageCount()) {
     for (const WorkerConfig& worker : config.cluster.workers) {
       site_speeds_[worker.site] += GetSpeed(worker);
+      ++site_worker_counts_[worker.site];
     }
   }
 
@@ -86,10 +112,17 @@ class PlacementSearch {
   }
 
  private:
-  // Returns whether `candidate` is the new best.
+  // Returns whether `candidate` is the new best. A second replica takes precedence over speed.
   bool EvaluateCandidate(const Config& candidate) {
-    const bool has_best = best_seconds_ < std::numeric_limits<double>::infinity();
-    if (!HasValidStages(candidate) || (has_best && spent_budget_ > kSearchBudget)) return false;
+    const int single_replica_count = CountSingleReplicaStages(candidate);
+    if (!HasValidStages(candidate) || single_replica_count > best_single_replica_count_)
+      return false;
+    if (single_replica_count < best_single_replica_count_) {
+      best_single_replica_count_ = single_replica_count;
+      best_seconds_ = std::numeric_limits<double>::infinity();
+    } else if (spent_budget_ > kSearchBudget) {
+      return false;
+    }
     const std::vector<StageProfile> profiles = cost_model_.GetStageProfiles(candidate.definition);
     // This lower bound rejects most candidates without the solver.
     const StepLimit limit = ComputeStepLimit(candidate, ListTaskCosts(profiles), {});
@@ -102,7 +135,8 @@ class PlacementSearch {
     return true;
   }
 
-  // Gives each site consecutive stages, as many as its share of the speed, rounded either way.
+  // Gives each site consecutive stages: as many as its share of the speed, rounded either way, or
+  // as many as it has pairs of workers if those are fewer.
   void EvaluateSiteOrder(std::span<const std::string> sites, SiteAssignment assignment) {
     if (sites.empty()) return EvaluateAssignment(assignment);
     double total_speed = 0;
@@ -110,7 +144,10 @@ class PlacementSearch {
     const double share = static_cast<double>(stage_count_ - std::ssize(assignment)) *
                          (site_speeds_.at(sites.front()) / total_speed);
     const size_t first_stage = assignment.size();
-    for (const double count : std::set{std::floor(share), std::ceil(share)}) {
+    std::set counts{std::floor(share), std::ceil(share)};
+    const int pair_count = site_worker_counts_.at(sites.front()) / 2;
+    if (sites.size() > 1 && pair_count < share) counts.insert(pair_count);
+    for (const double count : counts) {
       assignment.resize(first_stage + static_cast<size_t>(count), {sites.front()});
       EvaluateSiteOrder(sites.subspan(1), assignment);
     }
@@ -166,8 +203,8 @@ class PlacementSearch {
     std::vector<double> speeds(stage_count_);
     std::vector<int> counts(stage_count_);
     std::map<std::string, std::vector<double>> speeds_by_site;
-    candidate.cluster.workers.clear();
     for (WorkerConfig& worker : workers) {
+      worker.stage = kNoHomeStage;
       std::vector<double>& site_speeds =
           speeds_by_site.try_emplace(worker.site, stage_count_).first->second;
       const auto get_need = [&](int stage) {
@@ -185,8 +222,12 @@ class PlacementSearch {
       speeds[worker.stage] += GetSpeed(worker);
       site_speeds[worker.stage] += GetSpeed(worker);
       ++counts[worker.stage];
-      candidate.cluster.workers.push_back(worker);
     }
+    AddSecondReplicas(counts, workers);
+    std::erase_if(workers, [](const WorkerConfig& worker) { return worker.stage == kNoHomeStage; });
+    speeds.assign(stage_count_, 0);
+    for (const WorkerConfig& worker : workers) speeds[worker.stage] += GetSpeed(worker);
+    candidate.cluster.workers = std::move(workers);
     return speeds;
   }
 
@@ -235,7 +276,9 @@ class PlacementSearch {
   StageCostModel& cost_model_;
   const int stage_count_;
   std::map<std::string, double> site_speeds_;
+  std::map<std::string, int> site_worker_counts_;
   Config best_;
+  int best_single_replica_count_ = std::numeric_limits<int>::max();
   double best_seconds_ = std::numeric_limits<double>::infinity();
   int64_t spent_budget_ = 0;
 };
@@ -291,7 +334,11 @@ void KeepFasterPlacement(const Config& input, StageCostModel& cost_model, Config
   // This lower bound saves a simulation.
   if (ComputeStepLimit(candidate, ListTaskCosts(profiles), {}).seconds > max_seconds) return;
   Prediction candidate_prediction = PredictRun(candidate, profiles, cost_model.hardware());
-  if (candidate_prediction.step_seconds > max_seconds) return;
+  if (candidate_prediction.step_seconds > max_seconds ||
+      ListSingleReplicaStages(candidate_prediction).size() >
+          ListSingleReplicaStages(prediction).size()) {
+    return;
+  }
   proposal = std::move(candidate);
   prediction = std::move(candidate_prediction);
 }

@@ -103,6 +103,21 @@ std::string FormatStages(const Json& stages) {
   return text;
 }
 
+std::string FormatWorkerUse(const Json& plan) {
+  std::string text;
+  if (const std::vector<int> stages = plan["single_replica_stages"]; !stages.empty()) {
+    text += fmt::format(
+        "  one replica only: stage {}, so the loss of one machine can stall the run; two per stage "
+        "need {} machines\n",
+        fmt::join(stages, ", "), 2 * plan["stages"].size());
+  }
+  if (const auto names = plan.value("unused_workers", std::vector<std::string>()); !names.empty()) {
+    text += fmt::format("  unused, because they would not shorten the step: {}\n",
+                        fmt::join(names, " "));
+  }
+  return text;
+}
+
 std::string FormatSiteLoss(const std::string& site, const Json& loss) {
   if (loss.contains("step_seconds")) {
     return fmt::format("  without {}: the run continues at {:.2f} s per step\n", site,
@@ -139,6 +154,7 @@ Json DescribePlan(const Config& config, const Prediction& prediction) {
           {"bottleneck", prediction.limit.bottleneck},
           {"disk_bytes_per_step", prediction.disk_bytes},
           {"stages", DescribeStages(config, prediction)},
+          {"single_replica_stages", ListSingleReplicaStages(prediction)},
           {"links", links},
           {"snapshot_interval_steps", config.runtime.snapshot_every},
           {"mirror_interval_steps", prediction.mirror_interval_steps},
@@ -178,6 +194,7 @@ std::string FormatPlan(const Json& plan) {
       plan["steps"].get<int64_t>(), plan["bottleneck"].get<std::string>(),
       get_number("step_limit_seconds"));
   text += FormatMethod(plan) + FormatScheduling(plan) + FormatStages(plan["stages"]);
+  text += FormatWorkerUse(plan);
   text += plan["loss_gap_percent"].is_null()
               ? "  loss: not measured for these compression settings\n"
               : fmt::format("  loss: about {:.1f}% above uncompressed training\n",

@@ -167,4 +167,16 @@ Prediction PredictRun(const Config& config, std::vector<StageProfile> profiles,
   return prediction;
 }
 
+std::vector<int> ListSingleReplicaStages(const Prediction& prediction) {
+  std::map<int, int> replica_counts;
+  for (const auto& [name, stages] : prediction.hosted_stages) {
+    for (const int stage : stages) ++replica_counts[stage];
+  }
+  std::vector<int> stages;
+  for (const auto& [stage, replica_count] : replica_counts) {
+    if (replica_count == 1) stages.push_back(stage);
+  }
+  return stages;
+}
+
 }  // namespace farpipe

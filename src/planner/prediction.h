@@ -45,6 +45,9 @@ struct Prediction {
 Prediction PredictRun(const Config& config, std::vector<StageProfile> profiles,
                       const Hardware& hardware);
 
+// Returns the stages that only one worker hosts.
+std::vector<int> ListSingleReplicaStages(const Prediction& prediction);
+
 // Removes the links to sites that have no worker.
 void RemoveUnusedLinks(ClusterConfig& cluster);
 

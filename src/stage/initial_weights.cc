@@ -9,6 +9,7 @@
 #include <numeric>
 #include <regex>
 #include <set>
+#include <utility>
 
 #include "base/median.h"
 #include "base/serialize.h"
@@ -67,22 +68,28 @@ FileTensorMap OpenTensors(const Path& path) {
   }
   FileTensorMap tensors;
   for (const Path& file_path : paths) {
-    FileTensorMap file_tensors = OpenSafetensors(file_path);
-    tensors.merge(file_tensors);
-    if (!file_tensors.empty()) {
-      throw Error("{}: tensor {} is in another file too", file_path.string(),
-                  file_tensors.begin()->first);
+    for (const auto& [stored_name, tensor] : OpenSafetensors(file_path)) {
+      // transformers may save a subspace model's own tensors as those of its base model.
+      constexpr std::string_view kPrefix = "model.";
+      const bool has_prefix =
+          stored_name.starts_with(kPrefix) && IsSubspaceTensor(stored_name.substr(kPrefix.size()));
+      const std::string name = stored_name.substr(has_prefix ? kPrefix.size() : 0);
+      if (!tensors.emplace(name, tensor).second) {
+        throw Error("{}: tensor {} is in another file too", file_path.string(), name);
+      }
     }
   }
   return tensors;
 }
 
-// Older Llama checkpoints store the rotary frequencies, which are not parameters. "base_model."
-// starts the names of an adapter, which transformers would apply.
+// Older Llama checkpoints store these, and transformers computes them from config.json instead.
+bool IsRotaryFrequencies(const std::string& name) { return name.ends_with("inv_freq"); }
+
+// "base_model." starts the names of an adapter, which transformers would apply.
 bool IsModelParameter(const std::string& name) {
   return (name.starts_with("model.") || name.starts_with("lm_head.") ||
           name.starts_with("base_model.")) &&
-         !name.ends_with("inv_freq");
+         !IsRotaryFrequencies(name);
 }
 
 // Grouped-query attention shares each key and value head among several query heads. Repeating the
@@ -129,6 +136,20 @@ double EstimateRms(const FileTensor& matrix) try {
   return 0;  // InitialWeights reports it, with the tensor's name.
 }
 
+// Without one of the tensors that config.json implies, the others describe another model.
+void CheckSubspaceTensorsExist(const Path& path, const FileTensorMap& tensors) {
+  const TransformersConfig config = ReadTransformersConfig(path).value_or(TransformersConfig());
+  const auto check_exists = [&](const std::string& name) {
+    if (!tensors.contains(name)) {
+      throw Error("tensor {} is missing, although {} implies it", name, config.path.string());
+    }
+  };
+  for (const int boundary : config.subspace_boundaries) {
+    check_exists(GetProjectorName(Stage(boundary)));
+  }
+  for (const int stage : config.anchor_stages) check_exists(GetAnchorTableName(Stage(stage)));
+}
+
 // An expansion that selects the last coordinates has this row, and a dense one does not.
 bool HasZeroFirstRow(const StoredTensor& matrix) {
   if (matrix.shape.size() != 2 || matrix.shape[0] == 0) return false;
@@ -144,6 +165,11 @@ std::string GetAnchorExpansionName(Stage stage) {
 }
 std::string GetProjectorName(Stage boundary) { return fmt::format("projectors.{}", boundary); }
 std::string GetCodecStateName(Stage boundary) { return fmt::format("codec_states.{}", boundary); }
+
+bool IsSubspaceTensor(const std::string& name) {
+  return name.starts_with("anchors.") || name.starts_with("projectors.") ||
+         name.starts_with("codec_states.");
+}
 
 std::vector<int> ListSubspaceRanks(const RunDefinition& definition) {
   const CompressionLayout layout =
@@ -164,7 +190,9 @@ StartingPoint InspectInitialWeights(const Path& path) {
   }
   StartingPoint point{.is_trained = true};
   std::vector<double> rms_values;
-  for (const auto& [name, tensor] : OpenTensors(path)) {
+  const FileTensorMap tensors = OpenTensors(path);
+  CheckSubspaceTensorsExist(path, tensors);
+  for (const auto& [name, tensor] : tensors) {
     if (name.ends_with("_proj.weight") && tensor.shape.size() == 2) {
       rms_values.push_back(EstimateRms(tensor));
     }
@@ -217,10 +245,16 @@ StoredTensor InitialWeights::ReadVerifiedTensor(const std::string& name) const {
   return tensor;
 }
 
-int InitialWeights::GetColumnCount(const std::string& name) const {
-  const auto found = tensors_.find(name);
-  const bool is_matrix = found != tensors_.end() && found->second.shape.size() == 2;
-  return is_matrix ? static_cast<int>(found->second.shape[1]) : 0;
+std::vector<size_t> InitialWeights::GetShape(const std::string& name) const {
+  return tensors_.contains(name) ? tensors_.at(name).shape : std::vector<size_t>();
+}
+
+std::vector<std::string> InitialWeights::ListAuxiliaryTensors() const {
+  std::vector<std::string> names;
+  for (const auto& [name, tensor] : tensors_) {
+    if (!IsModelParameter(name) && !IsRotaryFrequencies(name)) names.push_back(name);
+  }
+  return names;
 }
 
 // A file holds either name of a tied pair. If it holds both, transformers uses both too.
@@ -285,58 +319,9 @@ bool InitialWeights::ReadTensor(const std::string& name, std::span<float> values
 
 SharedBytes InitialWeights::GetCodecState(Stage boundary, int rank) const {
   const std::string name = GetCodecStateName(boundary);
-  const bool has_rank = rank > 0 && GetColumnCount(GetProjectorName(boundary)) == rank;
+  const std::vector<size_t> shape = GetShape(GetProjectorName(boundary));
+  const bool has_rank = rank > 0 && shape.size() == 2 && std::cmp_equal(shape[1], rank);
   return has_rank && tensors_.contains(name) ? ReadVerifiedTensor(name).bytes : SharedBytes();
-}
-
-void InitialWeights::CheckSubspacesAreKept(const RunDefinition& definition) const {
-  const StartingPoint& start = definition.starting_point;
-  if (start.ranks.empty()) return;
-  const CompressionLayout layout =
-      ResolveCompression(definition.compression, definition.GetPipelineShape());
-  if (layout.boundaries.size() < start.ranks.size()) {
-    throw Error(
-        "the model depends on the projectors of {} boundaries, but model.layers_per_stage has {}; "
-        "set compression.rank = 0 to discard them, which raises the loss",
-        start.ranks.size(), layout.boundaries.size());
-  }
-  for (Stage boundary; boundary.value() < std::ssize(start.ranks); ++boundary) {
-    const BoundaryLayout& own = layout.boundaries[boundary.value()];
-    const int rank = own.IsSubspace() ? own.rank : 0;
-    if (rank != start.ranks[boundary.value()]) {
-      throw Error(
-          "the model was trained with a subspace of rank {} at boundary {}, but this run would "
-          "have rank {}; leave compression.rank, compression.bits and compression.standard_model "
-          "unset, lower compression.ratio, or raise the tokens per step",
-          start.ranks[boundary.value()], boundary, rank);
-    }
-    if (rank > 0 && !tensors_.contains(GetCodecStateName(boundary))) {
-      throw Error("tensor {} is missing; name a directory that has the export's {}",
-                  GetCodecStateName(boundary), kCodecStatesFileName);
-    }
-    const std::string table_name = GetAnchorTableName(boundary + 1);
-    const int anchor_rank = layout.anchor_ranks[boundary.value() + 1];
-    const bool has_expansion = anchor_rank > 0 && anchor_rank < definition.model.hidden_size;
-    if (anchor_rank != GetColumnCount(table_name) ||
-        (has_expansion && definition.compression.axis_aligned != start.has_axis_aligned_anchors)) {
-      throw Error(
-          "this run would change the trained anchors of stage {}, which have rank {}; leave "
-          "compression.anchors, compression.anchor_rank and compression.axis_aligned unset",
-          boundary + 1, GetColumnCount(table_name));
-    }
-  }
-  for (int index = static_cast<int>(start.ranks.size()); index < std::ssize(layout.boundaries);
-       ++index) {
-    const auto given = definition.compression.boundaries.find(index);
-    if (!layout.boundaries[index].IsSubspace() ||
-        (given != definition.compression.boundaries.end() && given->second.rank != 0)) {
-      continue;
-    }
-    throw Error(
-        "the model has no projector at boundary {0}, and an untrained one raises the loss; set "
-        "compression.boundary.{0}.ratio = 1, or compression.boundary.{0}.rank = {1} to add one",
-        index, layout.boundaries[index].rank);
-  }
 }
 
 }  // namespace farpipe

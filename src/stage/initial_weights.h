@@ -16,8 +16,9 @@ inline constexpr const char* kCodecStatesFileName = "codec_states.safetensors";
 std::string GetAnchorTableName(Stage stage);
 std::string GetAnchorExpansionName(Stage stage);
 std::string GetProjectorName(Stage boundary);
-// The codec's whole state as bytes, from which a new run takes the projector.
+// The codec's whole state as bytes, from which a new run takes the unrounded projector.
 std::string GetCodecStateName(Stage boundary);
+bool IsSubspaceTensor(const std::string& name);
 
 // Reads the names and shapes of the tensors at `path`, and a sample of their values. Throws Error.
 StartingPoint InspectInitialWeights(const std::filesystem::path& path);
@@ -46,14 +47,14 @@ class InitialWeights {
   // Empty if the weights have no projector of this rank at `boundary`.
   SharedBytes GetCodecState(Stage boundary, int rank) const;
 
-  // Throws Error if a run of `definition` would replace a trained projector or anchor table.
-  void CheckSubspacesAreKept(const RunDefinition& definition) const;
+  // Returns the stored shape, which is empty if no tensor has this name.
+  std::vector<size_t> GetShape(const std::string& name) const;
+  // Returns the names of the tensors that a standard model does not have.
+  std::vector<std::string> ListAuxiliaryTensors() const;
 
  private:
   StoredTensor ReadAdaptedTensor(const std::string& name) const;
   StoredTensor ReadVerifiedTensor(const std::string& name) const;
-  // Returns 0 unless `name` is a matrix.
-  int GetColumnCount(const std::string& name) const;
   void UntieHead();
   void AdaptModelTensors(const RunDefinition& definition);
 

@@ -5,6 +5,7 @@
 #include "base/error.h"
 #include "config/settings_table.h"
 #include "data/document_delimiters.h"
+#include "stage/initial_subspaces.h"
 #include "stage/initial_weights.h"
 #include "stage/transformers_config.h"
 
@@ -23,6 +24,7 @@ void AdoptModelSettings(Config& config) try {
       config.given_settings.contains("compression.rank")) {
     start.ranks.clear();
   }
+  definition.origin.adapts_initial_subspaces = start.has_projectors;
   if (!start.ranks.empty() && !config.given_settings.contains("compression.anchors")) {
     definition.compression.anchors = start.anchor_rank > 0;
   }
@@ -80,7 +82,7 @@ Config CompleteConfig(Config config, const RunDefinition* stored) {
   try {
     definition.initial_weights =
         std::make_shared<const InitialWeights>(config.data.initial_weights, definition);
-    if (stored == nullptr) definition.initial_weights->CheckSubspacesAreKept(definition);
+    if (stored == nullptr) CheckAllTensorsAreUsed(definition);
     definition.origin.initial_weights_digest = definition.initial_weights->digest().ToHex();
   } catch (const std::runtime_error& error) {  // An Error, or a filesystem_error.
     if (definition.origin.initial_weights_digest.empty()) {

@@ -95,7 +95,7 @@ void WriteSafetensors(const std::filesystem::path& path, const TensorMap& tensor
   const HeaderSize header_size = header_text.size();
   parts[0] = AsText(AsBytes(std::span(&header_size, 1)));
   parts[1] = header_text;
-  WriteFileParts(path, parts);
+  WriteFileInPlace(path, parts);
 }
 
 void ReadFloats(const StoredTensor& tensor, std::span<float> values) {

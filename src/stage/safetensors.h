@@ -38,7 +38,7 @@ using FileTensorMap = std::map<std::string, FileTensor>;
 // Reads the header. Throws Error if it is malformed or a tensor lies outside the file.
 FileTensorMap OpenSafetensors(const std::filesystem::path& path);
 
-// Replaces `path` once the new file is complete.
+// Writes in place, and syncs the file.
 void WriteSafetensors(const std::filesystem::path& path, const TensorMap& tensors);
 
 // Converts an F64, F32, BF16 or F16 tensor of `values.size()` elements. Throws Error otherwise.

@@ -7,6 +7,7 @@
 #include "base/random.h"
 #include "stage/attention_scores.h"
 #include "stage/fixed_point_loss.h"
+#include "stage/initial_subspaces.h"
 #include "stage/initial_weights.h"
 #include "stage/stage_state.h"
 #include "stage/sum_encoding.h"
@@ -23,6 +24,11 @@ void InitializeWeights(const StageContext& context, const Parameter& parameter,
   const auto& initial_weights = definition.initial_weights;
   if (initial_weights && initial_weights->ReadTensor(parameter.name, weights)) return;
   if (parameter.name == GetAnchorTableName(context.stage)) {
+    if (definition.origin.adapts_initial_subspaces &&
+        ReadInitialAnchorTable(definition, context.stage,
+                               {weights.data(), parameter.row_count, parameter.column_count})) {
+      return;
+    }
     Matrix<float> embedding(context.shape.vocab_size, context.shape.hidden_size);
     InitializeWeights(context, DescribeEmbedding(definition), embedding.span(), pool);
     return context.anchors->ProjectRows(embedding.view(), weights, pool);
@@ -41,9 +47,15 @@ CodecStatePtr CreateInitialCodecState(const StageContext& context, ThreadPool& p
   if (!context.output_codec) return nullptr;
   const auto& initial_weights = context.definition->initial_weights;
   const int rank = context.output_codec->layout().rank;
-  return context.output_codec->CreateInitialState(
-      pool,
-      initial_weights ? initial_weights->GetCodecState(context.stage, rank).span() : ByteSpan());
+  // The codec's state has the projector before its rounding.
+  const SharedBytes state =
+      initial_weights ? initial_weights->GetCodecState(context.stage, rank) : SharedBytes();
+  if (state.empty() && context.definition->origin.adapts_initial_subspaces) {
+    Matrix<float> projector = ReadInitialProjector(*context.definition, context.stage, rank, pool);
+    if (projector.row_count() > 0)
+      return context.output_codec->CreateInitialState(pool, std::move(projector));
+  }
+  return context.output_codec->CreateInitialState(pool, state.span());
 }
 
 void CopySlot(std::span<const float> source, std::span<float> destination) {

@@ -163,13 +163,14 @@ ModelSettings ReadModelSettings(const Json& config) {
   return model;
 }
 
-std::vector<int> ReadNextLayers(const Json& config) {
-  std::vector<int> next_layers;
-  if (!config.contains("anchor_ranks") || !config.contains("boundaries")) return next_layers;
-  for (const Json& boundary : config.at("boundaries")) {
-    next_layers.push_back(ReadValue<int>(boundary, "next_layer"));
+void ReadSubspaces(const Json& config, TransformersConfig& result) {
+  if (!config.contains("anchor_ranks") || !config.contains("boundaries")) return;
+  for (int index = 0; index < std::ssize(config.at("boundaries")); ++index) {
+    const Json& boundary = config.at("boundaries").at(index);
+    result.next_layers.push_back(ReadValue<int>(boundary, "next_layer"));
+    if (ReadValue<int>(boundary, "rank") > 0) result.subspace_boundaries.push_back(index);
+    if (config.at("anchor_ranks").at(index + 1) > 0) result.anchor_stages.push_back(index + 1);
   }
-  return next_layers;
 }
 
 Json DescribeRopeScaling(const RopeScaling& scaling) {
@@ -194,9 +195,11 @@ std::optional<TransformersConfig> ReadTransformersConfig(
   const std::string text = ReadTextFile(path, kMaxConfigBytes);
   try {
     const Json config = ApplyDefaults(Json::parse(text));
-    return TransformersConfig{
-        path, ReadModelSettings(config), ReadValue<bool>(config, "tie_word_embeddings", false),
-        ReadValue<std::string>(config, "transformers_weights", ""), ReadNextLayers(config)};
+    TransformersConfig result{path, ReadModelSettings(config),
+                              ReadValue<bool>(config, "tie_word_embeddings", false),
+                              ReadValue<std::string>(config, "transformers_weights", "")};
+    ReadSubspaces(config, result);
+    return result;
   } catch (const Json::exception& error) {
     throw Error("{} is malformed: {}", path.string(), error.what());
   } catch (const Error& error) {

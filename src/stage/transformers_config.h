@@ -16,6 +16,9 @@ struct TransformersConfig {
   bool has_tied_head = false;
   std::string weights_name;  // Of the safetensors file or index, unless it has the default name.
   std::vector<int> next_layers;  // See StartingPoint.
+  // Of a subspace model: the boundaries with a projector, and the stages with an anchor table.
+  std::vector<int> subspace_boundaries;
+  std::vector<int> anchor_stages;
 };
 
 // Reads the config.json in the directory `weights_path`, or beside that file. Returns nothing if

@@ -215,8 +215,8 @@ for group, rows in enumerate([texts[:50], texts[50:]]):
     pyarrow.parquet.write_table(table, root / f"group={group}/data.parquet")
 pyarrow.parquet.write_table(pyarrow.table({"text": []}), root / "empty.parquet")
 pyarrow.parquet.write_metadata(table.schema, root / "_common_metadata")
-(root / "_delta_log").mkdir()
-(root / "_delta_log/0.json").write_text('{"add": {}}')"""
+(root / "_temporary").mkdir()
+(root / "_temporary/0.json").write_text('{"add": {}}')"""
     subprocess.run([PEER_PYTHON, "-c", source, tmp_path / "table"],
                    input=json.dumps(DOCUMENTS).encode(), check=True)
     check_success(run_prepare(tmp_path / "corpus", tmp_path / "table"))

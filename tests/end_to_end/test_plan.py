@@ -1,8 +1,12 @@
 """`farpipe plan` writes a configuration that `farpipe launch` runs."""
 
+import itertools
 import json
+import tomllib
 
-from launched_run import check_success, create_worker, run_farpipe, write_toml
+import pytest
+
+from launched_run import SITES, check_success, create_worker, run_farpipe, write_toml
 
 
 def test_proposal_for_unassigned_machines_launches(run):
@@ -96,3 +100,42 @@ def test_document_masks_need_no_token_files(run):
                   {"training.mask_documents": True, "data.train": "absent/*.bin"})
     check_success(run_farpipe("plan", run.config_path, "--output", run.directory / "plan.toml"))
     assert "mask_documents = true" in (run.directory / "plan.toml").read_text()
+
+
+@pytest.mark.parametrize("site_sizes, single_replica_count", [
+    ([4, 2, 2], 0), ([5, 3], 0), ([4, 2], 2), ([4], 4)])
+def test_each_stage_gets_two_machines_where_they_exist(run, site_sizes, single_replica_count):
+    """The links are so slow that the first site alone would be the fastest."""
+    sites = SITES[:len(site_sizes)]
+    write_toml(run.config_path, {
+        "model.layers_per_stage": [1, 1, 1, 1], "training.microbatches": 8, "compression.ratio": 1,
+        "cluster.links": [{"sites": list(pair), "mbit_per_second": 10}
+                          for pair in itertools.combinations(sites, 2)],
+        "cluster.workers": [{"name": f"{site}{index}", "site": site}
+                            for site, size in zip(sites, site_sizes) for index in range(size)]})
+    path = run.directory / "plan.toml"
+    text = check_success(run_farpipe("plan", run.config_path, "--teraflops=1", "--output",
+                                     path)).stdout
+    stages = [worker["stage"] for worker in tomllib.loads(path.read_text())["cluster"]["workers"]]
+    assert [stages.count(stage) for stage in range(4)].count(1) == single_replica_count
+    assert ("one replica only" in text) == (single_replica_count > 0)
+
+
+@pytest.mark.parametrize("options", [[], ["--max-ratio=8"]])
+def test_output_has_only_given_and_decided_settings(run, options):
+    write_toml(run.config_path, {
+        "model.layers_per_stage": [1, 1], "training.validation_microbatches": 3,
+        "compression.ratio": 1, "cluster.links": [{"sites": SITES[:2], "mbit_per_second": 10}],
+        "cluster.workers": [{"name": f"m{index}", "site": SITES[index % 2]} for index in range(4)]})
+    path = run.directory / "plan.toml"
+    command = ["plan", "--teraflops=1", "--json"]
+    plan = json.loads(check_success(run_farpipe(
+        *command, run.config_path, "--set=training.seed=5", "--output", path, *options)).stdout)
+    settings = tomllib.loads(path.read_text())
+    assert set(settings) == {"model", "training", "compression", "cluster"}
+    assert settings["training"] == {"seed": 5, "validation_microbatches": 3}
+    assert list(settings["model"]) == ["layers_per_stage"]
+    assert set(settings["compression"]) <= {"ratio", "boundary"}
+    prediction = json.loads(check_success(run_farpipe(*command, path, "--predict-only")).stdout)
+    for key in ["step_seconds", "loss_gap_percent"]:
+        assert prediction[key] == pytest.approx(plan[key], rel=1e-3)

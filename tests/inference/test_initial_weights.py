@@ -39,8 +39,7 @@ def test_trained_subspaces_keep_their_ranks(directory, ratio):
 
 @pytest.mark.parametrize("key, value", [
     ("compression.rank", 8), ("compression.anchor_rank", 4), ("compression.anchors", False),
-    ("compression.standard_model", True), ("model.layers_per_stage", [2]),
-    ("data.initial_weights", "export/model.safetensors")])
+    ("compression.standard_model", True), ("model.layers_per_stage", [2])])
 def test_settings_that_discard_trained_tensors_are_refused(directory, key, value):
     result = run_training(directory, key, {**TUNING, "compression.ratio": 1.5, key: value})
     assert result.returncode == 1 and "data.initial_weights: " in result.stderr
