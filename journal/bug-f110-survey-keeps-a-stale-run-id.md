@@ -11,3 +11,5 @@
 Still open: an empty worker that reaches the current run only through other empty workers keeps the first run ID.
 
 **Test.** `test_empty_worker_that_met_a_stale_worker_counts_in_the_survey`.
+
+**In release 0.4.0** ([explicit-forks.md](explicit-forks.md)). The survey is gone. `farpipe fork` asks each worker for its history and merges the answers. The tests are now `test_an_empty_worker_that_met_a_stale_worker_follows_the_fork`.

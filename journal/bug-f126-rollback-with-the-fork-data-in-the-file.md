@@ -14,3 +14,5 @@ last start had other options. The command is ambiguous: it may be a leftover, as
 it would end the worker of F121.
 
 **Test.** `test_rollback_with_the_fork_data_in_the_file_is_not_ignored`, which is expected to fail.
+
+**In release 0.4.0** ([explicit-forks.md](explicit-forks.md)). The two meanings are now two commands: a start resumes, and `farpipe fork` rolls back. The tests are now `test_a_leftover_option_and_a_rollback_are_different_commands`.

@@ -11,3 +11,5 @@
 Still open: if the peer is running, or its options name other paths, new data and a faulty copy look the same, and the worker resumes the earlier fork. Refusing was rejected, because it would also end joiners whose copy is still in progress.
 
 **Test.** `test_empty_replacement_does_not_ignore_new_data_options`, `test_stale_worker_does_not_ignore_new_data_options`. The open case with a running peer is an expected failure in `test_empty_worker_does_not_ignore_new_data_options_if_its_peer_is_running`.
+
+**In release 0.4.0** ([explicit-forks.md](explicit-forks.md)). New data reaches a run only through `farpipe fork`, which compares digests. A start refuses data that no run has. The tests are now `test_new_data_for_the_step_and_settings_of_a_fork_is_not_ignored`, `test_an_empty_replacement_forks_to_new_data_at_the_step_of_an_earlier_fork`.

@@ -66,7 +66,7 @@ Each fixed or attempted bug has a file `bug-ID-*.md`, which also names the limit
 |F75|fixed|B1, P42|`fork` through a restarted worker that reaches no peer rolls the cluster back to its stale step|
 |F80|fixed|B1, P87|After a later fork, a joiner with the cluster's old `--fork-at` and incomplete data rolls the cluster back|
 |F81|fixed|P21, P41|A stale worker without `--stage` that starts 5 s early with `--fork-at` forks alone, which splits the run|
-|F82|partly fixed|P44, P87|An empty stage-0 worker ignores a new `--set data.train` if a fork has the same step and settings|
+|F82|fixed|P44, P87|An empty stage-0 worker ignores a new `--set data.train` if a fork has the same step and settings|
 |F83|fixed|P41, P48|After an identical fork is repeated, a fork at the abandoned pin replays, and stalls without the earlier data|
 |F86|fixed|B1, P44|Dropping one of two `--set data.*` options beside a leftover `--fork-at` rolls back|
 |F87|fixed|P39|`pin` refuses a stored snapshot if all its holders take 3 s per `fsync`|
@@ -74,8 +74,8 @@ Each fixed or attempted bug has a file `bug-ID-*.md`, which also names the limit
 |F97|partly fixed|P15, B1|A backup of an earlier fork that is copied over its directory mixes two runs|
 |F98|fixed|P44, P48|A new `--fork-at` at the step of an earlier live fork is ignored|
 |F106|partly fixed|P48, P92|A backup that is updated across a rollback yields the abandoned line|
-|F109|partly fixed|P21, P41|A stale worker with a new address forks alone|
-|F110|partly fixed|P21, P44|An empty worker that met a stale worker never counts in the fork's survey|
+|F109|fixed|P21, P41|A stale worker with a new address forks alone|
+|F110|fixed|P21, P44|An empty worker that met a stale worker never counts in the fork's survey|
 |F111|fixed|P74, P40|After a fork with a hung disk, the fork's events go to the parent's log|
 |F112|fixed|P44, P18|The advice of a waiting fork drops the configuration file's settings|
 |F114|fixed|P44, P48|A rollback to the step of an earlier data fork is ignored|
@@ -84,8 +84,9 @@ Each fixed or attempted bug has a file `bug-ID-*.md`, which also names the limit
 |F121|fixed|B1|Moving a data path into the configuration file repeats an earlier fork|
 |F122|fixed|P44|A rollback to a data fork's step is ignored if the command has a local data path|
 |F123|open|P42, P52|A `fork` that a concurrent `stop` refuses leaves the last commits in only some logs until a restart|
-|F126|open|P44, P48|A rollback is ignored if its options equal an earlier fork's, except that the file now names that fork's data|
+|F126|fixed|P44, P48|A rollback is ignored if its options equal an earlier fork's, except that the file now names that fork's data|
 |F127|fixed|B1, P43|Moving a validation file repeats a fork that inherited its training data|
+|F201|fixed|P48|A rollback without `--set` keeps the abandoned fork's settings, such as the learning rate that caused the trouble|
 |M1|fixed|P13|Workers exit 0 with the final step in one site if the other's disks are full. Releasing the first site loses the model|
 |M2|fixed|P13, P111|Without any fault, a small site's worker stores 8 stages instead of 3 and fills its disk, and M1 follows|
 |M3|fixed|P13|A site that was away at the end exits 0 without the final step, after the manual's own recovery|

@@ -152,6 +152,18 @@ add noise. `test_pytorch_reference.py` is the test of the requirement that gradi
 
 | test | old check | new check | independent review |
 | --- | --- | --- | --- |
+| Every test that started `train` or `launch` with `--fork-at` | The start forks, and the same command resumes | `farpipe fork`, and then a start. The assertions on digests and losses are the same. A rollback names the abandoned settings, and an undone one pins its step | |
+| `test_return_to_earlier_data_options_is_not_ignored`, `test_dropping_the_data_option_of_a_fork_does_not_roll_back`, `test_train_resumes_without_the_data_option_of_its_fork`, `test_dropping_one_of_two_data_options_does_not_roll_back`, `test_moved_data_does_not_repeat_an_earlier_fork`, `test_moved_validation_data_does_not_repeat_a_fork_with_inherited_data`, `test_new_fork_options_are_not_taken_for_an_earlier_live_fork`, `test_rollback_with_a_local_validation_path_is_not_ignored`, `test_revert_returns_to_an_earlier_fork_of_the_same_step`, `test_new_worker_with_incomplete_data_does_not_roll_back`, `test_joiner_with_incomplete_data_after_a_live_fork_does_not_roll_back` | One combination of leftover options each does not fork, or is not ignored | `test_no_sequence_of_starts_changes_a_history`: under random files and options, each start has the predicted status, and no history or commit changes. Workers have the same invariant in the simulator | |
+| `test_data_path_in_the_file_does_not_repeat_an_earlier_fork` (F121), `test_rollback_with_the_fork_data_in_the_file_is_not_ignored` (F126, an expected failure) | Opposite answers to one command | `test_a_leftover_option_and_a_rollback_are_different_commands` checks both, by digests | |
+| `test_replaced_worker_forks_to_new_data`, `test_empty_replacement_does_not_ignore_new_data_options`, `test_new_worker_of_stage_0_forks_a_running_cluster` | An empty worker's start forks | `test_an_empty_replacement_forks_to_new_data_at_the_step_of_an_earlier_fork`, with paused workers | |
+| `test_stale_worker_without_a_stage_does_not_fork_alone`, `test_worker_that_missed_a_rollback_forks_to_new_data`, `test_fork_at_forks_a_run_with_a_guest_stage` | The survey at a start | The same schedules with paused workers, in `test_successive_forks.py`. They also check each refusal | |
+| `test_workers_fork_with_or_without_the_option`, `test_a_returning_worker_may_have_the_forks_configuration`, `test_workers_keep_a_live_fork_and_refuse_an_option_that_would_revert_it` | Workers fork at a start, with the digests of `train` | `test_paused_workers_fork_with_the_digests_of_train`, `test_workers_keep_a_live_fork_although_an_option_has_the_earlier_value` | |
+| `test_undone_fork_to_adamw_keeps_an_explicit_precision`, `test_undone_fork_to_adamw_restores_the_precision` | The precision is restored silently | The rollback is refused until it names the precision, and then has the same results | |
+| `test_completes_an_interrupted_switch`, `test_fork_refuses_an_existing_parent_directory_and_deletes_nothing`, `test_fork_of_release_030_resumes_after_a_second_upgrade`, `test_pin_in_a_parent_directory_survives_its_removal` | States of the moved directories, which no longer exist | `test_a_crash_before_any_record_leaves_one_history` kills `fork` before each record. Released directories have their own tests of the migration | |
+| `test_launch_refuses_a_backup_of_an_earlier_fork_over_its_directory`, `test_backup_with_two_abandoned_segments_does_not_yield_the_abandoned_line` | A refusal is enough | The directory must yield the later fork's digests | |
+| `test_the_same_command_continues_with_the_current_arithmetic`, `test_workers_refuse_and_print_the_fork_command` | The start forks an int8 run of 0.2.0 | The start changes nothing, and the command that it prints gives the same commits | |
+| `test_a_divergence_is_reported_without_advice_if_a_file_is_damaged` | The error names the damaged file | The error has the advice, with a placeholder for the data's paths | |
+| `test_extends_shortens_and_returns_to_the_parent` | The original command is refused after the forks | It is accepted with a note, and changes no commit | |
 
 ### Starts of workers
 

@@ -1,0 +1,23 @@
+# Only `farpipe fork` forks
+
+**Problem.** Up to release 0.3.1, a start decided from `--fork-at`, `--set`, `--revert`, its file and a record of earlier commands whether to fork.
+That guess caused 28 of 81 fork bugs. F121 and F126 needed opposite answers to commands that could not be told apart, so no rule could be right.
+
+**Decision.** A start resumes the current run. `CheckCommand`, which has no I/O, only judges its arguments: each value must be that of some run.
+`run_selection.cc` went from 618 lines to about 130, and `fork_arguments`, `int8_upgrade` and two fields of the run's record are gone.
+
+| question | options | choice and reason |
+| --- | --- | --- |
+| Which values does a start accept? | Those of one run together; each value from any run | Each by itself. An operator who writes one of several changes into the file has a mix that no run has. The values select nothing, so a mix is harmless |
+| What does the configuration file of `fork` name? | Every value; all but replaced ones | All but those that only other runs than the base and the current one have. A file outlives the forks that replace its values, and would undo them |
+| How is a retry recognized? | A request ID in the record; the content | The content, because a script that retries cannot repeat an ID. With `--fork-at`, the run ID is in the history. Without it, the current run has the settings |
+| Exit status of a repeated `--fork-at` | Always 0; always 1 | 0 until the fork has a commit, because the result is then the requested one. After that 1: the user may want the rollback, and status 0 would ignore it |
+| Two forks at the last commit, with no step between them | The second abandons the first, and must name its changes; it builds on the first | It builds on the first. Otherwise the result on a running cluster would depend on whether a step had committed in between |
+| A running `train` | A request through a file or a socket; a refusal | A refusal. `train` has no server, and stopping it loses nothing |
+| A stopped worker's state directory | Fork it, and let the peers follow; a refusal | A refusal, because the others may have later commits or forks (F109) |
+| How many paused workers? | One per stage; a majority; all | A majority, counting only those with checkpoints, because two majorities share a worker. Without `--fork-at` all, because a minority can commit alone |
+| The commit point in a directory | A manifest; the first record | The first record in any state directory. A start takes the longest history, and writes the other records before it computes |
+| Where does `--output` put the checkpoints? | A third kind of directory; that of `train` | That of `train`, which every reader knows. The first `launch` renames it to that of its first worker, and the others fetch from it as wiped workers do |
+
+A first version checked the abandoned settings before it looked for a repetition. A retried fork to AdamW would then have been asked for the
+precision that it had itself selected, so the repetition is checked first.
