@@ -254,7 +254,7 @@ Each fixed or attempted bug has a file `bug-ID-*.md`, which also names the limit
 |T58|fixed|P21|A new stage-0 worker cannot join an upgraded run whose data a new run would refuse|
 |T75|fixed|P93|`generate` drops byte-fallback tokens that are marked special|
 |T76|fixed|P94, P80|After `prepare --overwrite` with a lone `tokenizer.json`, an export has the previous tokenizer's chat template|
-|T77|partly fixed|P94|Added tokens that only `tokenizer_config.json` lists have other IDs in training than in the export|
+|T77|fixed|P94|Added tokens that only `tokenizer_config.json` lists have other IDs in training than in the export|
 |T78|fixed|P93|After a chat checkpoint trains on plain text, `generate` and the export encode chat prompts differently|
 |T79|fixed|P45|Undoing a fork to AdamW discards an explicit bf16|
 |T93|fixed|P90, P91|A run from a subspace export gets an untrained projector|
@@ -264,6 +264,15 @@ Each fixed or attempted bug has a file `bug-ID-*.md`, which also names the limit
 |T103|fixed|P94|A fork trains an added token that the export and `generate` lack|
 |T104|fixed|P94|An unused special token without an embedding prevents training and prompts|
 |T105|fixed|P94|SentencePiece data lacks an added token that only the settings list|
+|T200|fixed|P90|Initial weights lose their anchors after a resize, changed projectors are ignored, and transformers 5 trains them|
+|T201|fixed|P78|A URL names a local directory|
+|T203|fixed|P78|`prepare` reads the deleted rows of a table with a transaction log|
+|T204|fixed|P81|After a gap in the added IDs, documents end with another token than the library reads|
+|T205|partly fixed|P94|llama.cpp adds a space to every prompt, and transformers calls large tokenizers incorrect. `qwen2` and `qwen3` exports with a trained tokenizer still need an option in llama.cpp|
+|T207|fixed|P95|`export` fails on a new ext4 volume and without `rename`, and `prepare` on `lost+found`|
+|T208|fixed|P94|A subspace export has no base class, and cannot be resized|
+|S200|fixed|P120|`plan` leaves stages with one replica although machines exist, and does not say so|
+|S201|fixed|P120|`plan --output` writes defaults that it did not decide, such as no validation|
 |H1|fixed|P6, P8|A stage whose replicas share a machine is never audited by another, and the solver makes such stages. Wrong steps commit|
 |H2|fixed|P8, P28|Two workers of one faulty machine outvote a healthy machine once either side is unreachable|
 |H3|fixed|P28|With a commit interval, an excluded worker's uncommitted steps are not repeated, and commit later|

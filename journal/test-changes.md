@@ -192,6 +192,9 @@ add noise. `test_pytorch_reference.py` is the test of the requirement that gradi
 
 | test | old check | new check | independent review |
 | --- | --- | --- | --- |
+| `test_parquet_directory_is_read_without_its_metadata` | A `_delta_log` directory is skipped | `_temporary` is skipped instead. `test_table_is_refused_under_every_name` requires the refusal of a Delta table (T203) | |
+| `test_settings_follow_the_checkpoint` | After training without the start token, `tokenizer_config.json` keeps its bytes | It has the same values, and `add_bos_token = false`, without which llama.cpp adds that token (T205) | |
+| `test_settings_that_discard_trained_tensors_are_refused`, case `export/model.safetensors` | Weights without `codec_states.safetensors` are refused, since their projectors would be discarded | They are used: `test_unchanged_export_keeps_its_loss` requires the loss within 0.5%, and `test_changed_projector_is_used_without_codec_states` the same subspace | |
 
 ### Compression
 

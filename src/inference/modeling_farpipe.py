@@ -43,9 +43,10 @@ class FarpipePreTrainedModel(PreTrainedModel):
 
     @classmethod
     def from_pretrained(cls, *args: Any, **kwargs: Any) -> Any:
-        # An export stores these tensors without the prefix of the base model.
-        kwargs.setdefault("key_mapping", {"^anchors": "model.anchors",
-                                          "^projectors": "model.projectors"})
+        # An export stores these tensors at the top level. transformers 4 skips a tensor of a base
+        # model that has the name of such a one, so they belong to a submodule.
+        kwargs.setdefault("key_mapping", {"^anchors": "model.subspaces.anchors",
+                                          "^projectors": "model.subspaces.projectors"})
         return super().from_pretrained(*args, **kwargs)
 
     def resize_token_embeddings(self, new_num_tokens: int | None = None,
@@ -53,7 +54,7 @@ class FarpipePreTrainedModel(PreTrainedModel):
                                 mean_resizing: bool = True) -> nn.Embedding:
         embedding = super().resize_token_embeddings(new_num_tokens, pad_to_multiple_of,
                                                     mean_resizing)
-        anchors = self.base_model.anchors
+        anchors = self.base_model.subspaces.anchors
         for stage, table in anchors.items():
             anchors[stage] = self._get_resized_embeddings(table, self.config.vocab_size,
                                                           mean_resizing=mean_resizing)
@@ -63,14 +64,15 @@ class FarpipePreTrainedModel(PreTrainedModel):
 class FarpipeModel(FarpipePreTrainedModel, LlamaModel):
     def __init__(self, config: FarpipeConfig) -> None:
         super().__init__(config)
-        self.anchors = nn.ModuleDict(
+        self.subspaces = nn.Module()
+        self.subspaces.anchors = nn.ModuleDict(
             {str(stage): Anchors(config, rank)
              for stage, rank in enumerate(config.anchor_ranks) if stage > 0 and rank > 0})
-        self.projectors = nn.Module()
+        self.subspaces.projectors = nn.Module()
         next_modules = [*self.layers, self.norm]
         for index, boundary in enumerate(config.boundaries):
             if boundary["rank"] > 0:
-                self.projectors.register_buffer(
+                self.subspaces.projectors.register_buffer(
                     str(index), torch.zeros(config.hidden_size, boundary["rank"]))
                 next_modules[boundary["next_layer"]].register_forward_pre_hook(
                     partial(self._cross_boundary, index), with_kwargs=True)
@@ -94,13 +96,13 @@ class FarpipeModel(FarpipePreTrainedModel, LlamaModel):
             return (inputs_embeds.float() @ table.T - table.square().sum(-1) / 2).argmax(-1)
 
     def _compute_offsets(self, stage: int, input_ids: Tensor) -> Tensor:
-        anchors = self.anchors[str(stage)] if stage > 0 else self.embed_tokens
+        anchors = self.subspaces.anchors[str(stage)] if stage > 0 else self.embed_tokens
         return anchors(input_ids)
 
     def _cross_boundary(self, index: int, _module: nn.Module, args: Any, kwargs: Any) -> Any:
         hidden = args[0]
         input_ids = kwargs.get("anchor_ids", self._input_ids)
-        projector = self.projectors.get_buffer(str(index))
+        projector = self.subspaces.projectors.get_buffer(str(index))
         uses_anchors = self.config.boundaries[index]["uses_anchors"]
         if uses_anchors:
             hidden = hidden - self._compute_offsets(index, input_ids)

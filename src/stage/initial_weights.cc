@@ -69,8 +69,8 @@ FileTensorMap OpenTensors(const Path& path) {
   FileTensorMap tensors;
   for (const Path& file_path : paths) {
     for (const auto& [stored_name, tensor] : OpenSafetensors(file_path)) {
-      // transformers may save a subspace model's own tensors as those of its base model.
-      constexpr std::string_view kPrefix = "model.";
+      // transformers may save a subspace model's own tensors under the name of their module.
+      constexpr std::string_view kPrefix = "model.subspaces.";
       const bool has_prefix =
           stored_name.starts_with(kPrefix) && IsSubspaceTensor(stored_name.substr(kPrefix.size()));
       const std::string name = stored_name.substr(has_prefix ? kPrefix.size() : 0);

@@ -77,8 +77,11 @@ def check_exports(directory):
     # Those documents have no start token.
     assert json.loads((export / "tokenizer.json").read_text()) == {
         **json.loads((directory / "llama/tokenizer.json").read_text()), "post_processor": None}
-    for name in ["tokenizer_config.json", "chat_template.jinja"]:
-        assert (export / name).read_bytes() == (directory / "llama" / name).read_bytes()
+    assert json.loads((export / "tokenizer_config.json").read_text()) == {
+        **json.loads((directory / "llama/tokenizer_config.json").read_text()),
+        "add_bos_token": False}
+    name = "chat_template.jinja"
+    assert (export / name).read_bytes() == (directory / "llama" / name).read_bytes()
 
 
 def check_default_rates(directory):

@@ -1,7 +1,9 @@
 """The libraries that read an export give a text the IDs of training."""
 
 import json
+import pathlib
 import shutil
+import tarfile
 
 import pytest
 
@@ -101,6 +103,18 @@ def test_given_settings_do_not_export_an_untrained_token(tmp_path, sources, name
                                                     ["<tool>", *THINK_TEXTS]]])
     assert sorted(description["rows"][1:]) == split_documents(tokens)
     assert (description["rows"][0] == [381]) == (name == "decoder" and not options)
+
+
+@pytest.mark.parametrize("name", ["plain", "parsed"])
+def test_run_of_release_0_3_0_exports_the_tokens_that_it_trained(tmp_path, sources, name):
+    """That release ignored <think> in the added_tokens_decoder of the run's checkpoint.
+
+    It prepared THINK_TEXTS, without and with --parse-special-tokens, and trained one step.
+    """
+    with tarfile.open(pathlib.Path(__file__).parent / "fixtures/added-tokens-0.3.0.tar.xz") as file:
+        file.extractall(tmp_path)
+    expected = read_json(tmp_path / name / "tokens.json")
+    assert encode_with_export(tmp_path / name) == split_documents(expected)
 
 
 @pytest.mark.parametrize("masks_documents", [False, True])

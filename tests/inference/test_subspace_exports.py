@@ -111,7 +111,7 @@ def test_export_is_an_ordinary_transformers_model(directory, tmp_path, monkeypat
         ["list_frozen_tensors", export], ["compute_base_model_errors", export],
         ["resize_model", export, tmp_path / "random", VOCAB_SIZE + 8, False],
         ["resize_model", export, tmp_path / "mean", VOCAB_SIZE + 8, True]])
-    assert frozen_names == ["model.anchors.1.expansion", "model.projectors.0"]
+    assert frozen_names == ["model.subspaces.anchors.1.expansion", "model.subspaces.projectors.0"]
     assert max(base_errors + resize_errors) < 1e-5
     settings = create_settings(tmp_path / "mean", VOCAB_SIZE + 8)
     check_loss_is_kept(directory, train_model(directory, "resized", settings))
