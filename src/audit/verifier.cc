@@ -3,15 +3,12 @@
 #include <mutex>
 #include <nlohmann/json.hpp>
 #include <sstream>
-#include <thread>
 
 #include "kernels/thread_pool.h"
 #include "stage/state_format.h"
-#include "store/directory_switch.h"
 #include "store/event_log.h"
 #include "store/files.h"
 #include "store/retention_files.h"
-#include "store/run_files.h"
 #include "store/state_directories.h"
 #include "store/store_reader.h"
 #include "store/stored_record.h"
@@ -20,16 +17,14 @@ namespace farpipe {
 namespace {
 
 using Path = std::filesystem::path;
-using ProgressByDirectory = std::map<Path, SwitchProgress>;
-
-constexpr std::chrono::milliseconds kSwitchTimeout{30'000};
-constexpr std::chrono::milliseconds kSwitchPollInterval{50};
+using ReadersByDirectory = std::map<Path, StoreReader>;
 
 // In a run in progress, each kind of evidence is written after the kind that confirms it. So it is
 // read in the opposite order: reports, events, commit logs, checkpoints.
 class Verifier {
  public:
-  explicit Verifier(FileSystem& file_system) : file_system_(file_system) {
+  Verifier(FileSystem& file_system, const ReadersByDirectory& readers)
+      : file_system_(file_system), readers_(readers) {
     auditor_.AcceptUnusedResults();
   }
 
@@ -40,56 +35,48 @@ class Verifier {
   }
 
   // Only a directory of the same run may be skipped for having missed a fork.
-  void CheckSameLineage(const std::vector<Path>& workers, const ProgressByDirectory& progress) {
-    const auto list_run_ids = [&](const Path& directory) {
-      const SwitchProgress& state = progress.at(directory);
+  void CheckSameLineage(const std::vector<Path>& workers) {
+    const auto list_run_ids = [&](const StoreReader& reader) {
       std::vector<Digest> ids;
-      for (const RunRecord& run : state.history) {
-        if (std::ssize(ids) <= state.store_index) ids.push_back(run.run_id);
-      }
+      for (const RunRecord& run : reader.GetLayout()->history) ids.push_back(run.run_id);
       if (!ids.empty()) return ids;
       MessageList ignored;  // ReadCommitLog reports damage.
-      if (const auto id = ReadRunId(StoreReader(file_system_, directory), ignored)) ids = {*id};
+      if (const auto id = ReadRunId(reader, ignored)) ids = {*id};
       return ids;
     };
-    const Path newest = std::ranges::max(
-        workers, {}, [&](const Path& worker) { return progress.at(worker).store_index; });
     // Without a fork, no worker is skipped, and ReadCommitLog compares their runs.
-    if (progress.at(newest).store_index == 0) return;
-    const std::vector<Digest> expected_ids = list_run_ids(newest);
-    for (const auto& [directory, state] : progress) {
-      const std::vector<Digest> ids = list_run_ids(directory);
-      // Without forks.json, as in parents/N, the index of a directory's run is unknown.
-      if (state.history.size() <= 1 && !ids.empty() &&
-          std::ranges::count(progress.at(newest).history, ids.front(), &RunRecord::run_id) > 0) {
-        continue;
-      }
+    if (run_index_ == 0) return;
+    const std::vector<Digest> expected_ids = list_run_ids(readers_.at(workers.front()));
+    for (const auto& [directory, reader] : readers_) {
+      const std::vector<Digest> ids = list_run_ids(reader);
+      // The directory of a single run does not say which index that run has.
+      if (ids.size() == 1 && std::ranges::count(expected_ids, ids.front()) > 0) continue;
       const auto [id, expected_id] = std::ranges::mismatch(ids, expected_ids);
       if (id == ids.end() || expected_id == expected_ids.end()) continue;
       violations_.Add("{} belongs to run {}, and {} to run {}", directory.string(), id->ToHex(),
-                      newest.string(), expected_id->ToHex());
+                      workers.front().string(), expected_id->ToHex());
     }
   }
 
-  // Returns the workers that are in the newest run of `progress`, and reads the reports of that
-  // run. A directory that missed a fork still has the parent's commits.
-  std::vector<Path> SelectNewestRun(std::vector<Path> workers, const std::vector<Path>& directories,
-                                    const ProgressByDirectory& progress) {
-    int run_index = -1;
+  // Returns the workers that are in the newest run, and reads the reports of that run. A directory
+  // that missed a fork still has the parent's commits.
+  std::vector<Path> SelectNewestRun(std::vector<Path> workers,
+                                    const std::vector<Path>& directories) {
     for (const Path& worker : workers) {
-      const SwitchProgress& state = progress.at(worker);
-      if (state.has_left_run || state.store_index <= run_index) continue;
-      run_index = state.store_index;
-      if (run_index > 0) auditor_.SetForkStep(state.history.at(run_index).fork_step);
+      const StoreReader& reader = readers_.at(worker);
+      if (reader.GetRunIndex() <= run_index_) continue;
+      run_index_ = reader.GetRunIndex();
+      auditor_.SetForkStep(reader.GetLayout()->history.back().fork_step);
     }
-    for (const auto& [directory, state] : progress) {
-      if (state.has_left_run || state.store_index != run_index) {
+    for (const auto& [directory, reader] : readers_) {
+      if (reader.GetRunIndex() != run_index_) {
         notes_.Add("{} {}, and is skipped", directory.string(),
-                   state.store_index > run_index ? "is in a later fork than its workers"
-                                                 : "has not switched to the newest fork");
+                   reader.GetRunIndex() > run_index_ ? "is in a later fork than its workers"
+                                                     : "has not switched to the newest fork");
         std::erase(workers, directory);
       } else if (std::ranges::count(directories, directory) > 0) {
-        ReadReport(directory / kCommitsName);
+        ReadReport(reader.GetDirectory() / kCommitsName);
+        ReadReport(reader.FindRunFile(kCommitsName));
       }
     }
     return workers;
@@ -101,6 +88,12 @@ class Verifier {
       // If its start event has been rotated out, a worker is known by the name of its directory.
       const std::lock_guard lock(mutex_);
       auditor_.SetName(worker, (Path(worker) / "").parent_path().filename());
+    }
+    // Up to release 0.3.1, a fork began a new event log, whose lines name no run.
+    int unnamed_run_index = 0;
+    const StoreReader& reader = readers_.at(worker);
+    for (const RunStore& store : reader.GetLayout()->stores) {
+      if (store.directory == reader.GetDirectory()) unnamed_run_index = store.run_index;
     }
     LoggedEvent previous;
     std::optional<double> commit_seconds;
@@ -116,6 +109,7 @@ class Verifier {
         }
       }
       previous.sequence = line.sequence;
+      if (line.run_index.value_or(unnamed_run_index) != run_index_) return;
       auditor_.AddEvent(worker, line.event);
       if (line.event.kind != EventKind::kCommit) return;
       const double gap_seconds = line.unix_seconds - commit_seconds.value_or(line.unix_seconds);
@@ -128,7 +122,7 @@ class Verifier {
   }
 
   void ReadCommitLog(const std::string& worker) {
-    const StoreReader reader(file_system_, worker);
+    const StoreReader& reader = readers_.at(worker);
     const std::optional<Digest> run_id = ReadRunId(reader, violations_);
     if (!run_id) return;
     if (report_.worker_count++ == 0) report_.run_id = *run_id;
@@ -137,36 +131,31 @@ class Verifier {
                              run_id->ToHex(), report_.run_id.ToHex());
     }
     bool has_forked = false;
-    const CommitLogScan scan =
-        CommitLog(file_system_, reader.GetCommitDirectory())
-            .Scan(*run_id, [&](CommitRecord record) {
-              const size_t index = record.step.value() - 1;
-              if (has_forked) return;
-              if (index == commits_.size()) return commits_.push_back(std::move(record));
-              has_forked = record != commits_[index];
-              if (!has_forked) return;
-              violations_.Add("promise 1: the commit log of {} differs from another at step {}",
-                              worker, record.step);
-            });
+    const CommitLogScan scan = reader.ScanCommits(*run_id, [&](CommitRecord record) {
+      const size_t index = record.step.value() - 1;
+      if (has_forked) return;
+      if (index == commits_.size()) return commits_.push_back(std::move(record));
+      has_forked = record != commits_[index];
+      if (!has_forked) return;
+      violations_.Add("promise 1: the commit log of {} differs from another at step {}", worker,
+                      record.step);
+    });
     ReportDamage(scan);
   }
 
   // Reads headers only.
   void CheckLastCommit(const std::vector<Path>& workers, const std::vector<Path>& all_workers,
-                       const ProgressByDirectory& progress, bool has_all_workers) {
+                       bool has_all_workers) {
     if (commits_.empty()) return;
     const CommitRecord& last = commits_.back();
     std::set<Digest> digests;
     // A skipped worker may be the only holder of a stage of the fork's origin.
     for (const Path& worker : all_workers) {
       if (std::ranges::count(workers, worker) > 0) continue;
-      const StoreReader reader(file_system_, worker);
-      const int run_index = progress.at(worker).store_index;
-      auto stores = ListEarlierStores(reader, run_index + 1);
-      stores.emplace_back(run_index, reader);
-      for (const auto& [index, store] : stores) {
-        for (const CheckpointEntry& entry : store.ListCheckpoints())
-          digests.insert(entry.info.digest);
+      const StoreReader& reader = readers_.at(worker);
+      for (const CheckpointFile& file : reader.ListAllCheckpointFiles()) {
+        if (const auto entry = reader.ReadCheckpointEntry(file.path))
+          digests.insert(entry->info.digest);
       }
     }
     std::set<Stage> advanced_stages;
@@ -174,7 +163,7 @@ class Verifier {
       // Up to release 0.3.0, a crash could tear the append of a commit interval.
       const auto policy = RetentionFiles(file_system_, worker).ReadPolicy();
       const bool is_torn = policy && !policy->IsCheckpointStep(last.step);
-      for (const CheckpointEntry& entry : StoreReader(file_system_, worker).ListCheckpoints()) {
+      for (const CheckpointEntry& entry : readers_.at(worker).ListCheckpoints()) {
         digests.insert(entry.info.digest);
         if (entry.info.step > last.step && (is_torn || HasCommitAfter(worker, last.step))) {
           advanced_stages.insert(entry.info.stage);
@@ -224,16 +213,25 @@ class Verifier {
     states_[info->digest] = *info;
   }
 
-  // Thread-safe. Its steps are not in the current line, so no event refers to them.
-  void VerifyPinnedDirectory(const Path& directory) {
-    const StoreReader reader(file_system_, directory);
-    const std::vector<Path> paths = reader.ListCheckpointPaths();
-    if (paths.empty()) return;
-    for (const Path& path : paths) VerifyCheckpoint(path);
-    const CommitLogScan scan = CommitLog(file_system_, reader.GetCommitDirectory())
-                                   .Scan(report_.run_id, [](const CommitRecord&) {});
-    const std::lock_guard lock(mutex_);
-    ReportDamage(scan);
+  // Thread-safe. Their steps are not in the current lineage, so no event refers to them.
+  void VerifyAbandonedPins(const StoreReader& reader) {
+    if (run_index_ == 0) return;
+    const RunHistory& history = reader.GetLayout()->history;
+    const PinSet pins = RetentionFiles(reader).ReadPins();
+    std::set<std::pair<int, Step>> pinned_steps;  // Each with the run that computed it.
+    for (int index = 0; index < run_index_; ++index) {
+      for (const Step step : ListAbandonedPins(pins, history, index)) {
+        pinned_steps.emplace(FindComputingRun(history, index, step), step);
+      }
+    }
+    for (const CheckpointFile& file : reader.ListAllCheckpointFiles()) {
+      if (!pinned_steps.contains({file.run_index, file.step})) continue;
+      VerifyCheckpoint(file.path);
+      if (HasEarlierCommit(file.run_index, file.step, std::nullopt)) continue;
+      const std::lock_guard lock(mutex_);
+      violations_.Add("no given commit log of run {} has the record of {}", file.run_index,
+                      file.path.string());
+    }
   }
 
   VerificationReport Finish(bool has_all_workers) {
@@ -250,8 +248,35 @@ class Verifier {
     (scan.is_torn ? notes_ : violations_).Add("{}", scan.damage_report);
   }
 
+  // Whether any log of the run at `run_index` has `step`, with `digest` if that is given.
+  bool HasEarlierCommit(int run_index, Step step,
+                        const std::optional<nlohmann::json>& digest) const {
+    return std::ranges::any_of(readers_, [&](const auto& entry) {
+      const StoreReader& reader = entry.second;
+      if (reader.GetRunIndex() < run_index) return false;
+      const std::vector<CommitRecord> records = reader.SelectRun(run_index).ReadCommits(step, 1);
+      return !records.empty() && (!digest || *digest == ComputeCommitDigest(records[0]).ToHex());
+    });
+  }
+
+  // A top-level report describes an earlier run until the next start rebuilds it.
+  bool IsStaleView(const Path& path, Step step, nlohmann::json line) const {
+    const auto has_view = [&](const auto& entry) {
+      return entry.second.GetDirectory() == path.parent_path();
+    };
+    if (!line.is_object() || std::ranges::none_of(readers_, has_view)) return false;
+    if (step.value() <= std::ssize(commits_) &&
+        line["digest"] == ComputeCommitDigest(commits_[step.value() - 1]).ToHex()) {
+      return false;
+    }
+    for (int index = 0; index < run_index_; ++index) {
+      if (HasEarlierCommit(index, step, std::make_optional(line["digest"]))) return true;
+    }
+    return false;
+  }
+
   bool HasCommitAfter(const Path& worker, Step step) const {
-    return !StoreReader(file_system_, worker).ReadCommits(step + 1, 1).empty();
+    return !readers_.at(worker).ReadCommits(step + 1, 1).empty();
   }
 
   static std::optional<Digest> ReadRunId(const StoreReader& reader, MessageList& damage_reports) {
@@ -290,6 +315,12 @@ class Verifier {
     std::string line;
     // An unterminated last line is still being written.
     for (size_t index = 0; std::getline(lines, line) && !lines.eof(); ++index) {
+      nlohmann::json json = nlohmann::json::parse(line, nullptr, false);
+      const Step step(static_cast<int64_t>(index) + 1);
+      if (run_index_ > 0 && IsStaleView(path, step, json)) {
+        return notes_.Add("{} describes an earlier run from step {}; the next start rebuilds it",
+                          path.string(), step);
+      }
       if (index >= commits_.size()) {
         // A worker reports a commit once any log has it, which may be before its own log does.
         return (has_all_workers ? violations_ : notes_)
@@ -297,7 +328,6 @@ class Verifier {
                  path.string(), index + 1, commits_.size());
       }
       const CommitRecord& record = commits_[index];
-      nlohmann::json json = nlohmann::json::parse(line, nullptr, false);
       if (!json.is_object() || json["step"] != record.step.value() ||
           json["digest"] != ComputeCommitDigest(record).ToHex() || json["loss"] != record.loss ||
           json["validation_loss"] !=
@@ -309,6 +339,8 @@ class Verifier {
   }
 
   FileSystem& file_system_;
+  const ReadersByDirectory& readers_;
+  int run_index_ = 0;  // Of the newest run that a worker has.
   std::mutex mutex_;
   VerificationReport report_;
   MessageList& violations_ = report_.findings.violations;
@@ -319,41 +351,37 @@ class Verifier {
   std::map<Digest, StateInfo> states_;   // Of the intact checkpoints.
 };
 
-ProgressByDirectory ReadProgress(FileSystem& file_system, std::vector<Path> directories,
-                                 const std::vector<Path>& workers) {
+ReadersByDirectory OpenReaders(FileSystem& file_system, std::vector<Path> directories,
+                               const std::vector<Path>& workers) {
   directories.insert(directories.end(), workers.begin(), workers.end());
-  ProgressByDirectory progress;
+  ReadersByDirectory readers;
   for (const Path& directory : directories) {
-    SwitchProgress& state = progress[directory] = ReadSwitchProgress(file_system, directory);
-    // The event logs leave before the commits do.
-    state.has_left_run |=
-        state.store_index < GetCurrentRunIndex(state.history) &&
-        file_system.Exists(GetStagingDirectory(GetParentDirectory(directory, state.store_index)));
+    readers.emplace(directory, StoreReader(file_system, directory).SelectRun());
   }
-  return progress;
+  return readers;
 }
 
-// Returns nothing if every worker is in the middle of a switch.
-std::optional<VerificationReport> VerifyNewestRun(FileSystem& file_system,
-                                                  const std::vector<Path>& directories,
-                                                  const std::vector<Path>& all_workers,
-                                                  const ProgressByDirectory& progress,
-                                                  bool has_all_workers, ThreadPool& pool) {
-  Verifier verifier(file_system);
-  const std::vector<Path> workers = verifier.SelectNewestRun(all_workers, directories, progress);
-  if (workers.empty()) return std::nullopt;
-  verifier.CheckSameLineage(all_workers, progress);
+bool HaveSameStores(const ReadersByDirectory& left, const ReadersByDirectory& right) {
+  const auto get_stores = [](const auto& entry) { return entry.second.GetLayout()->stores; };
+  return std::ranges::equal(left, right, {}, get_stores, get_stores);
+}
+
+VerificationReport VerifyNewestRun(FileSystem& file_system, const std::vector<Path>& directories,
+                                   const std::vector<Path>& all_workers,
+                                   const ReadersByDirectory& readers, bool has_all_workers,
+                                   ThreadPool& pool) {
+  Verifier verifier(file_system, readers);
+  const std::vector<Path> workers = verifier.SelectNewestRun(all_workers, directories);
+  verifier.CheckSameLineage(workers);
   pool.ParallelFor(workers.size(), [&](size_t index) { verifier.ReadEvents(workers[index]); });
   for (const Path& worker : workers) verifier.ReadCommitLog(worker);
-  verifier.CheckLastCommit(workers, all_workers, progress, has_all_workers);
+  verifier.CheckLastCommit(workers, all_workers, has_all_workers);
   pool.ParallelFor(workers.size(), [&](size_t index) {
     const Path& worker = workers[index];
-    for (const Path& path : StoreReader(file_system, worker).ListCheckpointPaths()) {
+    for (const Path& path : readers.at(worker).ListCheckpointPaths()) {
       verifier.AddCheckpoint(worker, path);
     }
-    for (int run_index = 0; run_index < progress.at(worker).store_index; ++run_index) {
-      verifier.VerifyPinnedDirectory(GetPinnedDirectory(worker, run_index));
-    }
+    verifier.VerifyAbandonedPins(readers.at(worker));
   });
   return verifier.Finish(has_all_workers);
 }
@@ -374,23 +402,19 @@ VerificationReport VerifyRun(FileSystem& file_system, const std::vector<Path>& d
       if (std::count(workers.begin(), workers.end(), worker) == 0) workers.push_back(worker);
     }
   }
-  auto remaining_time = kSwitchTimeout;
+  // A fork or a migration changes which files belong together.
   while (true) {
-    const ProgressByDirectory progress = ReadProgress(file_system, directories, workers);
+    const ReadersByDirectory readers = OpenReaders(file_system, directories, workers);
+    const auto is_unchanged = [&] {
+      return HaveSameStores(OpenReaders(file_system, directories, workers), readers);
+    };
     try {
-      const auto report =
-          VerifyNewestRun(file_system, directories, workers, progress, has_all_workers, pool);
-      if (ReadProgress(file_system, directories, workers) != progress) continue;
-      if (report) return *report;
+      VerificationReport report =
+          VerifyNewestRun(file_system, directories, workers, readers, has_all_workers, pool);
+      if (is_unchanged()) return report;
     } catch (const Error&) {
-      if (ReadProgress(file_system, directories, workers) == progress) throw;
+      if (is_unchanged()) throw;
     }
-    remaining_time -= kSwitchPollInterval;
-    if (remaining_time.count() < 0) {
-      throw Error("{} is in the middle of a switch to a fork; starting its run completes that",
-                  workers.front().string());
-    }
-    std::this_thread::sleep_for(kSwitchPollInterval);
   }
 }
 

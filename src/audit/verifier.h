@@ -29,8 +29,7 @@ struct VerificationReport {
 //
 // If `has_all_workers`, or with an output directory, the last commit's states and the record of
 // each reported step must be present.
-// Throws Error if a directory holds no state, is unreadable, or has a newer format, and if every
-// state directory stays in the middle of a switch to a fork.
+// Throws Error if a directory holds no state, is unreadable, or has a newer format.
 VerificationReport VerifyRun(FileSystem& file_system,
                              const std::vector<std::filesystem::path>& directories,
                              bool has_all_workers, ThreadPool& pool);

@@ -9,7 +9,8 @@
 #include "cli/config_options.h"
 #include "cli/model_options.h"
 #include "data/mixture_record.h"
-#include "store/run_files.h"
+#include "fork/stored_mixtures.h"
+#include "store/run_directory.h"
 #include "trainer/local_pipeline.h"
 
 namespace farpipe {
@@ -54,14 +55,18 @@ RecordedData FindRecordedData(const ModelOptions& options, const CommittedStep& 
       ComputeLineageKey(step.definition)) {
     throw Error("no SOURCE records the fork that computed step {}; pass --data", step.record.step);
   }
-  if (HasData(history[index], history.back().data_digest.value_or(Digest())))
-    return {history[index], config.data};
-  ModelOptions parents;
+  // The top-level configuration may be that of another run, which has other data.
+  const bool has_current_data =
+      HasData(history[index], history.back().data_digest.value_or(Digest()));
   for (const std::string& source : options.sources) {
-    parents.sources.push_back(GetParentDirectory(source, index));
+    if (const auto data =
+            ReadRunData(source, has_current_data ? GetCurrentRunIndex(history) : index)) {
+      return {history[index], *data};
+    }
   }
-  config.data = parents.ReadRecordedData();
-  if (config.data.train.empty()) ApplyOverrides(config, history[index].data_overrides);
+  if (has_current_data) return {history[index], config.data};
+  config.data = {};
+  ApplyOverrides(config, history[index].data_overrides);
   return {history[index], config.data};
 }
 

@@ -11,6 +11,8 @@
 #include "data/vocabulary.h"
 #include "model/fingerprint.h"
 #include "stage/run_inputs.h"
+#include "store/run_directory.h"
+#include "store/step_selection.h"
 #include "trainer/run_report.h"
 
 namespace farpipe {
@@ -79,7 +81,7 @@ StoredModel ModelOptions::LoadModel() const {
   tokenizer_sources.insert(tokenizer_sources.end(), holders.begin(), holders.end());
   DataTokenizer tokenizer = FindRecordedTokenizer(tokenizer_sources);
   CommittedStep committed =
-      LoadCommittedStep(holders, step > 0 ? std::optional(Step(step)) : std::nullopt);
+      LoadCommittedStep(holders, step > 0 ? std::optional(Step(step)) : std::nullopt, run);
   if (!tokenizer.file) {
     DataTokenizer of_data = IdentifyDataTokenizer(committed);
     if (of_data.FindDigest()) tokenizer = std::move(of_data);
@@ -99,7 +101,10 @@ mode_t ModelOptions::ComputeDeniedOutputModes(const std::filesystem::path& outpu
   mode_t modes = 0;
   for (const CheckpointSource& source : ListSources()) {
     const StoreReader reader(GetPosixFileSystem(), source.name);
-    modes |= ComputeDeniedModes(reader.GetCheckpointDirectory(), output_path);
+    modes |= ComputeDeniedModes(reader.GetDirectory() / kCheckpointDirectoryName, output_path);
+    for (const RunDirectory& stored : ListRunDirectories(reader.file_system(), source.name)) {
+      modes |= ComputeDeniedModes(stored.path / kCheckpointDirectoryName, output_path);
+    }
   }
   return modes;
 }
@@ -170,6 +175,7 @@ void AddModelOptions(CLI::App& command, ModelOptions& options) {
       ->type_name("FILE");
   command.add_option("--step", options.step, "A retained commit; default: the newest")
       ->check(CLI::PositiveNumber);
+  command.add_option("--run", options.run, kRunOptionHelp)->type_name("ID|INDEX");
 }
 
 void AddTokenizerOption(CLI::App& command, std::string& path) {

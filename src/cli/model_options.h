@@ -28,6 +28,7 @@ struct ModelOptions {
   std::vector<std::string> sources;  // Directories or, with `secret_file`, addresses.
   std::string secret_file;
   int64_t step = 0;  // 0 selects the newest.
+  std::string run;   // See StepCatalog::SelectRun.
 
   StoredModel LoadModel() const;
   // Returns ComputeDeniedModes of the checkpoints, or of the secret that gives access to them.

@@ -1,9 +1,8 @@
 #include "client/disk_status.h"
 
 #include "config/config.h"
-#include "store/directory_switch.h"
 #include "store/retention_files.h"
-#include "store/run_files.h"
+#include "store/run_directory.h"
 #include "store/state_directories.h"
 #include "store/store_reader.h"
 
@@ -13,25 +12,18 @@ namespace {
 namespace fs = std::filesystem;
 
 // Ignores the commits that the current run of `history` has abandoned.
-StatusReport AddCommitsOfLine(StatusReport report, const RunHistory& history,
-                              const StoreReader& reader, const SwitchProgress& progress) {
-  const int current_index = GetCurrentRunIndex(history);
-  if (progress.store_index > current_index) return report;
-  std::vector<std::pair<int, StoreReader>> stores;
-  if (progress.store_index < current_index) stores = ListEarlierStores(reader, current_index);
-  if (!progress.has_left_run) stores.emplace_back(progress.store_index, reader);
-  for (const auto& [index, store] : stores) {
-    std::vector<CommitRecord> records = store.ReadCommits(report.GetCommittedStep() + 1);
-    if (const std::optional<CommitRecord> last = store.ReadLastCommit()) records.push_back(*last);
-    for (const CommitRecord& record : records) {
-      if (record.step <= report.GetCommittedStep() || !IsInLine(history, index, record.step)) {
-        continue;
-      }
-      report.run.last_commit = record;
-      if (record.validation_loss) report.last_validation = record;
+void AddCommitsOfLineage(const RunHistory& history, const StoreReader& reader,
+                         StatusReport& report) {
+  const int run_index = reader.GetRunIndex();
+  std::vector<CommitRecord> records = reader.ReadCommits(report.GetCommittedStep() + 1);
+  if (const std::optional<CommitRecord> last = reader.ReadLastCommit()) records.push_back(*last);
+  for (const CommitRecord& record : records) {
+    if (record.step <= report.GetCommittedStep() || !IsInLine(history, run_index, record.step)) {
+      continue;
     }
+    report.run.last_commit = record;
+    if (record.validation_loss) report.last_validation = record;
   }
-  return report;
 }
 
 }  // namespace
@@ -64,8 +56,7 @@ StatusReport ReadStatusFromDisk(const fs::path& run_directory) {
     try {
       const StoreReader reader(GetPosixFileSystem(), directory);
       if (const auto metadata = reader.ReadMetadata()) run.run_id = metadata->run_id;
-      report = ReadConsistently(GetPosixFileSystem(), directory,
-                                std::bind_front(AddCommitsOfLine, report, config.history, reader));
+      AddCommitsOfLineage(config.history, reader.SelectRun(), report);
     } catch (const Error&) {
       // Other workers hold the same commits.
     }

@@ -2,7 +2,6 @@
 
 #include <fmt/ranges.h>
 
-#include <array>
 #include <fstream>
 #include <mutex>
 #include <thread>
@@ -10,11 +9,11 @@
 #include "base/file_owner_scope.h"
 #include "client/run_locator.h"
 #include "kernels/thread_pool.h"
-#include "store/directory_switch.h"
 #include "store/process_locks.h"
 #include "store/retention_files.h"
-#include "store/run_files.h"
+#include "store/run_directory.h"
 #include "store/state_directories.h"
+#include "store/stored_record.h"
 #include "transport/connection.h"
 
 namespace farpipe {
@@ -36,22 +35,23 @@ std::string JoinAddresses(const std::vector<std::string>& addresses) {
   return fmt::format("{}", fmt::join(addresses, ","));
 }
 
-// `train` writes no address file, but a copy of a worker's directory may lack it too.
-bool IsTrainDirectory(const fs::path& directory) {
-  return !exists(directory / kAddressFileName) && !exists(directory / kIdentityName);
+// `train` writes no address file, but a copy of a worker's directory may lack it too. Only a worker
+// saves content in the metadata.
+bool IsTrainDirectory(const fs::path& directory) try {
+  return !exists(directory / kAddressFileName) && StoreReader(GetPosixFileSystem(), directory)
+                                                      .ReadMetadata()
+                                                      .value_or(StoreMetadata())
+                                                      .content.empty();
+} catch (const DamageError&) {
+  return directory.filename() == kTrainerStateDirectoryName;
 }
 
-// No worker reads a pin in the store of an earlier run.
-void CheckIsNotEarlierStore(const fs::path& directory, const fs::path& path) {
-  const fs::path owner = path.parent_path().parent_path();
-  const bool is_earlier_store = std::ranges::any_of(
-      std::array{GetParentDirectory, GetPinnedDirectory, GetSwitchDirectory},
-      [&](auto get_path) { return get_path(owner, 0).parent_path() == path.parent_path(); });
-  if (!is_earlier_store || !(exists(owner / kForksName) || exists(owner / kPendingForksName))) {
-    return;
+// No worker reads a pin in the directory of a single run.
+void CheckIsNotEarlierStore(const fs::path& directory) {
+  if (const std::optional<fs::path> owner = FindOwnerDirectory(directory)) {
+    throw Error("{} holds the files of one run, and has no pins of its own; name {} instead",
+                directory.string(), owner->string());
   }
-  throw Error("{} holds the files of an earlier run, and has no pins of its own; name {} instead",
-              directory.string(), owner.string());
 }
 
 std::vector<fs::path> FindStateDirectories(const PinTargets& targets) {
@@ -147,10 +147,7 @@ PinHolders::PinHolders(const PinTargets& targets, const std::set<Step>& leased_s
 
 void PinHolders::AddDirectories(const PinTargets& targets, const std::set<Step>& leased_steps) {
   const std::vector<fs::path> directories = FindStateDirectories(targets);
-  for (const fs::path directory : targets.targets) {
-    CheckIsNotEarlierStore(directory, canonical(directory));
-    CheckIsNotEarlierStore(directory, (absolute(directory) / "").lexically_normal().parent_path());
-  }
+  for (const std::string& target : targets.targets) CheckIsNotEarlierStore(target);
   ReadPinTargets(targets);  // Refuses the directories of different runs.
   std::vector<fs::path> running_directories;
   for (const auto deadline = Clock::now() + kBusyDirectoryTimeout;;) {

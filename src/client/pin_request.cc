@@ -6,13 +6,14 @@
 
 #include "client/pin_listing.h"
 #include "client/run_locator.h"
+#include "store/step_selection.h"
 
 namespace farpipe {
 namespace {
 
 std::optional<int> FindNamedRun(const PinRequest& request, const RunHistory& history) {
   if (request.run.empty()) return std::nullopt;
-  return std::min<int>(std::stoi(request.run), GetCurrentRunIndex(history));
+  return FindRunIndex(history, request.run);
 }
 
 // Returns the `step` that the request means: that of the named run, or else that of the current

@@ -1,11 +1,11 @@
 #include "fork/directory_fork.h"
 
-#include "fork/directory_check.h"
 #include "fork/history_repair.h"
 #include "fork/legacy_definition.h"
 #include "fork/run_selection.h"
 #include "fork/stored_mixtures.h"
 #include "stage/run_inputs.h"
+#include "store/report_views.h"
 #include "store/run_directory.h"
 #include "store/state_directories.h"
 
@@ -72,7 +72,7 @@ ForkResult ForkDirectory(const ForkRequest& request) {
   directories.push_back(output_directory);
   for (const fs::path& directory : directories) {
     try {
-      RecordRunHistory(file_system, directory, result.history);
+      ActivateRun(file_system, directory, result.history);
     } catch (const Error& error) {
       if (!HasSameRuns(ReadOutputHistory(output_directory), result.history)) throw;
       result.warnings.push_back(

@@ -2,8 +2,9 @@
 
 #include "fork/stored_mixtures.h"
 #include "stage/stage_state.h"
-#include "store/run_files.h"
+#include "store/run_directory.h"
 #include "store/state_directories.h"
+#include "store/store_reader.h"
 
 namespace farpipe {
 namespace {
@@ -63,7 +64,7 @@ bool MatchesRunId(const fs::path& directory, const DataConfig& data, RunHistory 
 
 bool RepairLegacyDefinition(const fs::path& output_directory, const DataConfig& data,
                             RunHistory& history) {
-  if (output_directory.empty() || history.size() > 1 || ReadRunBackup(output_directory))
+  if (output_directory.empty() || history.size() > 1 || ReadOriginalRun(output_directory))
     return true;
   const RunHistory resolved = ReadResolvedRun(output_directory, history);
   const bool are_equal = !history.empty() && !resolved.empty() &&

@@ -4,14 +4,13 @@
 #include "config/gradient_noise.h"
 #include "fork/cluster_check.h"
 #include "fork/command_check.h"
-#include "fork/directory_check.h"
 #include "fork/fork_changes.h"
 #include "fork/history_repair.h"
 #include "fork/legacy_definition.h"
 #include "fork/retained_commits.h"
 #include "stage/initial_weights.h"
 #include "stage/load_config.h"
-#include "store/run_files.h"
+#include "store/run_directory.h"
 #include "store/state_directories.h"
 
 namespace farpipe {

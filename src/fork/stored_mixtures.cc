@@ -2,8 +2,8 @@
 
 #include "data/mixture_record.h"
 #include "fork/fork_changes.h"
-#include "store/run_files.h"
 #include "store/state_directories.h"
+#include "store/store_reader.h"
 
 namespace farpipe {
 namespace {
@@ -30,11 +30,18 @@ std::optional<DataConfig> ReadRecordedData(const std::filesystem::path& director
   return std::nullopt;
 }
 
+std::optional<DataConfig> ReadRunData(const std::filesystem::path& directory, int run_index) try {
+  const StoreReader reader = StoreReader(GetPosixFileSystem(), directory).SelectRun(run_index);
+  return ReadRecordedData(reader.FindRunFile(kResolvedConfigName).parent_path());
+} catch (const Error&) {
+  return std::nullopt;
+}
+
 std::vector<DataConfig> ListDataCandidates(const std::filesystem::path& directory,
                                            const DataConfig& data, int run_index) {
   std::vector<DataConfig> candidates;
-  for (const std::filesystem::path& path : {GetParentDirectory(directory, run_index), directory}) {
-    if (const auto recorded = ReadRecordedData(path)) candidates.push_back(*recorded);
+  for (const auto& recorded : {ReadRunData(directory, run_index), ReadRecordedData(directory)}) {
+    if (recorded) candidates.push_back(*recorded);
   }
   candidates.push_back(data);
   return candidates;

@@ -19,6 +19,8 @@ void AddMixtureFromData(const std::filesystem::path& directory, const DataConfig
 
 // The [data] table with which `directory` was last used. Empty if its record cannot be read.
 std::optional<DataConfig> ReadRecordedData(const std::filesystem::path& directory);
+// The same for the last start of the run at `run_index`.
+std::optional<DataConfig> ReadRunData(const std::filesystem::path& directory, int run_index);
 
 // The [data] tables that may name the data of the run at `run_index`: the recorded ones and `data`.
 std::vector<DataConfig> ListDataCandidates(const std::filesystem::path& directory,

@@ -11,10 +11,11 @@
 #include "base/serialize.h"
 #include "client/run_locator.h"
 #include "data/tokenizer_record.h"
-#include "fork/directory_check.h"
 #include "kernels/thread_pool.h"
 #include "stage/stage_state.h"
+#include "store/run_directory.h"
 #include "store/state_directories.h"
+#include "store/step_selection.h"
 #include "transport/query.h"
 
 namespace farpipe {
@@ -33,8 +34,8 @@ class Catalog {
  public:
   // `step` is the one that the user has named, which a rollback may have abandoned. A source that
   // `has_timed_out` is not asked again, because the wait outlasts the steps that the others list.
-  Catalog(const std::vector<CheckpointSource>& sources, std::optional<Step> step, ThreadPool& pool,
-          std::vector<uint8_t>& has_timed_out) {
+  Catalog(const std::vector<CheckpointSource>& sources, std::optional<Step> step,
+          const std::string& run_selector, ThreadPool& pool, std::vector<uint8_t>& has_timed_out) {
     std::vector<CheckpointInventory> inventories(sources.size());
     pool.ParallelFor(sources.size(), [&](size_t index) {
       if (has_timed_out[index] != 0) return;
@@ -46,16 +47,13 @@ class Catalog {
         PrintWarning(sources[index], error);
       }
     });
-    const RunHistory history = AlignInventories(inventories);
-    if (!history.empty()) origin_step_ = history.back().fork_step;
     for (size_t index = 0; index < sources.size(); ++index) {
       AddInventory(sources[index], inventories[index]);
     }
-    if (!step) return;
-    const std::map<Step, RunCommit> pins = ListAbandonedPins(inventories);
-    if (!pins.contains(*step)) return;
-    commits_[*step] = pins.at(*step).record;
-    fmt::print(stderr, "farpipe: note: step {} is the pinned one from before a rollback\n", *step);
+    const StepCatalog steps(std::move(inventories));
+    const int run_index = steps.SelectRun(step, run_selector);
+    if (run_index > 0) origin_step_ = steps.history()[run_index].fork_step;
+    commits_ = steps.ListCommits(run_index);
   }
 
   // Throws Error if the sources have no commit record.
@@ -120,7 +118,6 @@ class Catalog {
       }
       copies_.try_emplace(info.digest, Copies{info}).first->second.holders.push_back(&source);
     }
-    for (const CommitRecord& record : inventory.commits) commits_.emplace(record.step, record);
   }
 
   std::vector<size_t> ListMissingStages(const CommitRecord& record) const {
@@ -131,7 +128,7 @@ class Catalog {
     return stages;
   }
 
-  Step origin_step_;  // Of the current run.
+  Step origin_step_;  // Of the selected run.
   std::map<Step, CommitRecord> commits_;
   std::map<Digest, Copies> copies_;
 };
@@ -139,11 +136,10 @@ class Catalog {
 }  // namespace
 
 std::vector<CheckpointSource> ListDirectorySources(const std::filesystem::path& directory) {
-  CheckDirectoryIsNotMixed(directory);
+  CheckDirectoryIsCompatible(directory);
   std::vector<CheckpointSource> sources;
   for (const std::filesystem::path& candidate :
        ListStateDirectories(GetPosixFileSystem(), directory)) {
-    CheckDirectoryIsNotMixed(candidate);
     const StoreReader reader(GetPosixFileSystem(), candidate);
     sources.push_back(
         {candidate,
@@ -193,7 +189,7 @@ DataTokenizer FindRecordedTokenizer(const std::vector<CheckpointSource>& sources
 }
 
 CommittedStep LoadCommittedStep(const std::vector<CheckpointSource>& sources,
-                                std::optional<Step> step) {
+                                std::optional<Step> step, const std::string& run_selector) {
   // All stages are requested at once, so that a slow download does not outlast their retention.
   ThreadPool pool(kMaxConcurrentQueries);
   std::set<Digest> failed_states;
@@ -202,7 +198,7 @@ CommittedStep LoadCommittedStep(const std::vector<CheckpointSource>& sources,
   std::optional<Step> previous_newest_step;
   Step failed_step;
   for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
-    Catalog catalog(sources, step, pool, has_timed_out);
+    Catalog catalog(sources, step, run_selector, pool, has_timed_out);
     for (const Digest digest : failed_states) catalog.RemoveState(digest);
     const Step newest_step = catalog.GetNewestStep();
     if (!required_step) required_step = newest_step;

@@ -37,10 +37,11 @@ std::vector<CheckpointSource> ListDirectorySources(const std::filesystem::path& 
 std::vector<CheckpointSource> ListWorkerSources(const std::string& target,
                                                 const std::filesystem::path& secret_file);
 
-// Loads `step`, or else the newest step in any source's commit log, never an older one. A damaged
-// or deleted copy is replaced by another. Throws Error, listing the available steps.
+// Loads `step`, or else the newest step in any source's commit log, never an older one, of the run
+// that StepCatalog::SelectRun gives. A damaged or deleted copy is replaced by another. Throws
+// Error, listing the available steps.
 CommittedStep LoadCommittedStep(const std::vector<CheckpointSource>& sources,
-                                std::optional<Step> step);
+                                std::optional<Step> step, const std::string& run_selector = "");
 
 // Returns the first record of the run's tokenizer in `sources` that has its file, or else any.
 DataTokenizer FindRecordedTokenizer(const std::vector<CheckpointSource>& sources);

@@ -42,7 +42,7 @@ void ImportCheckpoint(const std::vector<StoreReader>& sources, Digest digest, St
 }  // namespace
 
 void ImportLastCommit(const ClusterConfig& cluster, const std::filesystem::path& output_directory,
-                      Digest run_id) {
+                      const RunHistory& runs) {
   FileSystem& file_system = GetPosixFileSystem();
   const std::filesystem::path workers_directory = output_directory / kWorkersDirectoryName;
   std::vector<StoreReader> sources;
@@ -71,7 +71,7 @@ void ImportLastCommit(const ClusterConfig& cluster, const std::filesystem::path&
     const WorkerConfig& worker = *std::ranges::max_element(cluster.workers, {}, rank_worker);
     const auto [has_checkpoint, is_home_stage, last_step] = rank_worker(worker);
     if (has_checkpoint && last_step >= record.step) continue;
-    Store target(file_system, workers_directory / worker.name, run_id);
+    Store target(file_system, workers_directory / worker.name, runs.front().run_id, runs);
     target.Open(/*max_recent_commits=*/1, /*first_required_step=*/Step(INT64_MAX));
     ImportCheckpoint(sources, digest, target);
     ImportRecords(sources, record.step, target);

@@ -10,6 +10,6 @@ namespace farpipe {
 // directories in `output_directory` have. `run_id` is that of the original run. No worker may be
 // running, and all directories are in the same fork. Throws Error.
 void ImportLastCommit(const ClusterConfig& cluster, const std::filesystem::path& output_directory,
-                      Digest run_id);
+                      const RunHistory& runs);
 
 }  // namespace farpipe

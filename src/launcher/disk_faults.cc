@@ -1,6 +1,7 @@
 #include "launcher/disk_faults.h"
 
 #include "launcher/local_worker.h"
+#include "store/run_directory.h"
 #include "store/store_reader.h"
 
 namespace farpipe {
@@ -28,8 +29,12 @@ void CopyDirectory(const fs::path& source, const fs::path& target) {
 // Inverts the middle byte of each checkpoint and commit log file, or cuts the file there.
 void DamageStore(const fs::path& directory, bool is_truncation) {
   FileSystem& file_system = GetPosixFileSystem();
-  const StoreReader reader(file_system, directory);
-  for (const fs::path& parent : {reader.GetCheckpointDirectory(), reader.GetCommitDirectory()}) {
+  std::vector<fs::path> parents;
+  for (const RunDirectory& run : ListRunDirectories(file_system, directory)) {
+    parents.insert(parents.end(),
+                   {run.path / kCheckpointDirectoryName, run.path / kCommitDirectoryName});
+  }
+  for (const fs::path& parent : parents) {
     for (const std::string& name : file_system.ListDirectory(parent)) {
       const std::unique_ptr<File> file = file_system.OpenFile(parent / name, OpenMode::kWrite);
       const uint64_t offset = file->GetSize() / 2;

@@ -9,12 +9,12 @@
 #include "launcher/commit_import.h"
 #include "launcher/file_descriptor.h"
 #include "launcher/random_secret.h"
-#include "store/directory_switch.h"
 #include "store/read_retry.h"
 #include "store/retention_files.h"
-#include "store/run_files.h"
+#include "store/run_directory.h"
 #include "store/store_reader.h"
 #include "store/stored_record.h"
+#include "trainer/output_check.h"
 
 namespace farpipe {
 namespace {
@@ -62,19 +62,22 @@ OutputDirectory::OutputDirectory(const fs::path& path, const Config& config,
                                  const RunInputs& inputs)
     : path_(fs::absolute(path)),
       run_id_(inputs.run_id),
-      data_digest_(inputs.dataset->digest()),
       train_token_count_(inputs.dataset->train_token_count()),
       config_(config),
+      runs_(ListRuns(config, inputs)),
       lock_(WaitForLock(path_)),
-      report_(OpenReport()) {
+      report_(path_, config_, run_id_, train_token_count_) {
+  // The workers go first: an earlier release refuses them once they are migrated.
   for (const fs::path& directory : ListWorkerDirectories()) {
     const auto lock = WaitForLock(directory);
     CheckRunId(directory, run_id_);
     if (!config_.history.empty()) WaitUntilReadable(directory);
-    SwitchToFork(directory, DirectoryKind::kState, config_.history);
+    RecordRunHistory(GetPosixFileSystem(), directory, runs_);
   }
+  RecordRunHistory(GetPosixFileSystem(), path_, runs_);
+  report_.Open();
   try {
-    ImportLastCommit(config_.cluster, path_, run_id_);
+    ImportLastCommit(config_.cluster, path_, runs_);
   } catch (const Error& error) {
     LogToStderr(
         "farpipe: warning: cannot copy the last commit to the workers of cluster.workers, so they "
@@ -99,11 +102,6 @@ bool OutputDirectory::IsRunFinished() const {
   return HasRunFinished(ListWorkerDirectories(), run_id_, config_.GetRunIndex());
 }
 
-RunReport OutputDirectory::OpenReport() const {
-  SwitchToFork(path_, DirectoryKind::kOutput, config_.history);
-  return {path_, config_, run_id_, train_token_count_};
-}
-
 bool OutputDirectory::FollowFork(const fs::path& worker_directory) {
   const RunHistory history = ReadRunHistory(worker_directory);
   if (GetCurrentRunIndex(history) <= config_.GetRunIndex()) return false;
@@ -114,19 +112,18 @@ bool OutputDirectory::FollowFork(const fs::path& worker_directory) {
     ApplyOverrides(config_, data_overrides);
     train_token_count_ = 0;  // Reading the new data would delay the workers' reports.
   }
-  report_ = OpenReport();
+  runs_ = history;
+  report_ = RunReport(path_, config_, run_id_, train_token_count_);
+  report_.Open();
   report_.Start();
   RecoverCommits();
   return true;
 }
 
 void OutputDirectory::PrepareWorkerDirectory(const fs::path& directory) const {
-  const RunHistory stored = ReadRunHistory(directory);
-  if (!config_.history.empty()) {
-    if (ExtendsHistory(config_.history, stored)) WritePendingHistory(directory, config_.history);
-  } else if (stored.empty() && !config_.definition.CanStartFrom(Step(0))) {
-    // Without the initial weights, the configuration alone does not determine the run.
-    WriteIdentity(directory, {run_id_, ListDefinition(config_.definition), data_digest_});
+  // Without the initial weights, the configuration alone does not determine the run.
+  if (!config_.history.empty() || !config_.definition.CanStartFrom(Step(0))) {
+    RecordRunHistory(GetPosixFileSystem(), directory, runs_);
   }
 }
 
@@ -137,14 +134,11 @@ void OutputDirectory::AddCommit(const CommitRecord& record) {
 
 void OutputDirectory::RecoverCommits() {
   for (const fs::path& directory : ListWorkerDirectories()) {
-    const StoreReader reader(GetPosixFileSystem(), directory);
-    // A worker records a fork before its log changes, and completes the record afterwards.
-    if (ReadCurrentRunIndex(directory) != config_.GetRunIndex()) continue;
+    const StoreReader reader(GetPosixFileSystem(), directory, runs_);
     // The first record checks the last line.
     std::vector<CommitRecord> records =
         reader.ReadCommits(std::max(report_.GetLastStep(), Step(1)));
     if (records.empty()) records = reader.ReadCommits(report_.GetLastStep() + 1);
-    if (std::ssize(ReadRunHistory(directory)) > config_.GetRunIndex() + 1) continue;
     for (const CommitRecord& record : records) report_.AddRecoveredCommit(record);
   }
 }

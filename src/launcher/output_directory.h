@@ -44,13 +44,12 @@ class OutputDirectory {
 
  private:
   std::vector<std::filesystem::path> ListWorkerDirectories() const;
-  RunReport OpenReport() const;
 
   const std::filesystem::path path_;
   const Digest run_id_;
-  const Digest data_digest_;
   int64_t train_token_count_;
   Config config_;
+  RunHistory runs_;  // Unlike the history of `config_`, also for a run that is not a fork.
   const std::unique_ptr<DirectoryLock> lock_;
   RunReport report_;
 };

@@ -6,7 +6,7 @@
 #include "client/disk_status.h"
 #include "monitor/commit_history.h"
 #include "monitor/prometheus.h"
-#include "store/run_files.h"
+#include "store/run_directory.h"
 #include "store/state_directories.h"
 
 namespace farpipe {

@@ -51,7 +51,7 @@ struct Machine {
   bool has_open_store = false;              // In the last process.
   int run_index = 0;                        // Of the last process.
   ReplayState replay;                       // Of the last process.
-  std::optional<int> disk_run_index = 0;    // Empty while the disk switches to a fork.
+  std::optional<int> disk_run_index = 0;    // Empty while a record is damaged.
   std::set<Digest> pinned_states;           // Those that its disk held when it was given their pin.
   bool is_retired = false;                  // It has left for good.
 };

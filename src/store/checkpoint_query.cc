@@ -4,42 +4,30 @@
 #include <set>
 
 #include "base/serialize.h"
-#include "store/directory_switch.h"
-#include "store/run_files.h"
+#include "store/retention_files.h"
 
 namespace farpipe {
 namespace {
 
+// A state has one name in every run that has it.
 std::filesystem::path FindCheckpointPath(const StoreReader& reader, const StateInfo& info) {
-  FileSystem& file_system = reader.file_system();
-  if (!file_system.Exists(reader.GetCheckpointPath(info))) {
-    const int run_count = GetCurrentRunIndex(ReadRunHistory(reader.GetDirectory(), file_system));
-    for (const auto& [index, earlier] : ListEarlierStores(reader, run_count)) {
-      if (file_system.Exists(earlier.GetCheckpointPath(info)))
-        return earlier.GetCheckpointPath(info);
-    }
+  std::filesystem::path path = reader.GetCheckpointPath(info);
+  if (reader.file_system().Exists(path)) return path;
+  for (const CheckpointFile& file : reader.ListAllCheckpointFiles()) {
+    if (file.path.filename() == path.filename()) return file.path;
   }
-  return reader.GetCheckpointPath(info);
+  return path;
 }
 
-// Returns the steps of the states that it adds.
-std::set<Step> AddStates(const StoreReader& reader, bool is_retained,
-                         CheckpointInventory& inventory) {
-  std::set<Step> steps;
-  for (const CheckpointEntry& entry : reader.ListCheckpoints()) {
-    inventory.states.push_back(entry.info);
-    if (is_retained) inventory.retained_digests.push_back(entry.info.digest);
-    steps.insert(entry.info.step);
-  }
-  return steps;
-}
-
+// Returns the records of `steps`, and then the log's last one.
 std::vector<CommitRecord> ReadCommitsOfSteps(const StoreReader& reader,
                                              const std::set<Step>& steps) {
   std::vector<CommitRecord> commits;
   for (const Step step : steps) {
     for (const CommitRecord& record : reader.ReadCommits(step, 1)) commits.push_back(record);
   }
+  const std::optional<CommitRecord> last = reader.ReadLastCommit();
+  if (last && !steps.contains(last->step)) commits.push_back(*last);
   return commits;
 }
 
@@ -72,50 +60,39 @@ void RebuildReportedCommits(std::vector<CheckpointInventory>& inventories) {
   }
 }
 
-CheckpointInventory ReadStores(const StoreReader& reader, const SwitchProgress& progress) {
-  const int current_index = GetCurrentRunIndex(progress.history);
-  // Before the switch, no log ends where the line does.
-  const auto add_end_of_line = [&](const StoreReader& store, int index, std::set<Step>& steps) {
-    if (progress.store_index == current_index) return;
-    if (const std::optional<CommitRecord> last = store.ReadLastCommit()) {
-      steps.insert(std::min(last->step, GetLastSharedStep(progress.history, index)));
-    }
-  };
-  CheckpointInventory inventory{.run_index = progress.store_index};
-  std::set<Step> steps;
-  if (!progress.has_left_run) steps = AddStates(reader, /*is_retained=*/true, inventory);
-  for (const auto& [index, parent] : ListEarlierStores(reader, current_index)) {
-    const bool is_retained =
-        parent.GetDirectory() != GetParentDirectory(reader.GetDirectory(), index);
-    std::set<Step> parent_steps = AddStates(parent, is_retained, inventory);
-    steps.insert(parent_steps.begin(), parent_steps.end());
-    add_end_of_line(parent, index, parent_steps);
-    const bool is_pinned =
-        parent.GetDirectory() == GetPinnedDirectory(reader.GetDirectory(), index);
-    for (const CommitRecord& record : ReadCommitsOfSteps(parent, parent_steps)) {
-      inventory.parent_commits.push_back({index, record, is_pinned});
-    }
-  }
-  if (!progress.has_left_run) {
-    add_end_of_line(reader, progress.store_index, steps);
-    inventory.commits = ReadCommitsOfSteps(reader, steps);
-    const std::optional<CommitRecord> last = reader.ReadLastCommit();
-    if (last && !steps.contains(last->step)) inventory.commits.push_back(*last);
-    if (last && progress.store_index == current_index) {
-      steps.erase(steps.lower_bound(last->step), steps.end());
-      for (const CommitRecord& record : inventory.commits) steps.erase(record.step);
-      inventory.reported_commits = ReadReportedCommits(reader, current_index, steps);
-    }
-  }
-  if (current_index > 0) AlignInventory(progress.history, inventory);
-  return inventory;
-}
-
 }  // namespace
 
-CheckpointInventory ReadInventory(const StoreReader& reader) {
-  return ReadConsistently(reader.file_system(), reader.GetDirectory(),
-                          std::bind_front(ReadStores, reader));
+CheckpointInventory ReadInventory(const StoreReader& directory_reader) {
+  const StoreReader reader = directory_reader.SelectRun();
+  const RunHistory& history = reader.GetLayout()->history;
+  CheckpointInventory inventory{.run_index = reader.GetRunIndex()};
+  if (inventory.run_index > 0) inventory.history = history;
+  std::set<Step> steps;
+  std::map<int, std::set<Step>> abandoned_steps;
+  for (const CheckpointFile& file : reader.ListAllCheckpointFiles()) {
+    const std::optional<CheckpointEntry> entry = reader.ReadCheckpointEntry(file.path);
+    if (!entry) continue;
+    inventory.states.push_back(entry->info);
+    steps.insert(file.step);
+    if (!IsInLine(history, file.run_index, file.step))
+      abandoned_steps[file.run_index].insert(file.step);
+  }
+  const PinSet pins = inventory.run_index > 0 ? RetentionFiles(reader).ReadPins() : PinSet();
+  for (int index = 0; index < inventory.run_index; ++index) {
+    const std::set<Step> pinned_steps = ListAbandonedPins(pins, history, index);
+    abandoned_steps[index].insert(pinned_steps.begin(), pinned_steps.end());
+    for (const CommitRecord& record :
+         ReadCommitsOfSteps(reader.SelectRun(index), abandoned_steps[index])) {
+      if (IsInLine(history, index, record.step)) continue;
+      inventory.parent_commits.push_back({index, record, pinned_steps.contains(record.step)});
+    }
+  }
+  inventory.commits = ReadCommitsOfSteps(reader, steps);
+  if (inventory.commits.empty()) return inventory;
+  steps.erase(steps.lower_bound(inventory.commits.back().step), steps.end());
+  for (const CommitRecord& record : inventory.commits) steps.erase(record.step);
+  inventory.reported_commits = ReadReportedCommits(reader, inventory.run_index, steps);
+  return inventory;
 }
 
 void MergeRunHistory(RunHistory& newest, const RunHistory& other) {
@@ -144,7 +121,7 @@ std::map<Step, RunCommit> ListAbandonedPins(const std::vector<CheckpointInventor
   std::set<Digest> digests;
   std::map<Step, RunCommit> pins;
   for (const CheckpointInventory& inventory : inventories) {
-    digests.insert(inventory.retained_digests.begin(), inventory.retained_digests.end());
+    for (const StateInfo& state : inventory.states) digests.insert(state.digest);
     for (const RunCommit& commit : inventory.parent_commits) {
       if (!commit.is_pinned || IsInLine(inventory.history, commit.run_index, commit.record.step)) {
         continue;
@@ -165,7 +142,7 @@ std::map<Step, RunCommit> ListAbandonedPins(const std::vector<CheckpointInventor
 SharedBytes AnswerCheckpointQuery(const StoreReader& reader, const CheckpointQuery& query,
                                   const std::function<void()>& report_progress) {
   if (!query.state) return SharedBytes(Serialize(ReadInventory(reader)));
-  const std::filesystem::path path = FindCheckpointPath(reader, *query.state);
+  const std::filesystem::path path = FindCheckpointPath(reader.SelectRun(), *query.state);
   return ReadCheckpointFile(reader.file_system(), path, report_progress).state_bytes;
 }
 

@@ -22,7 +22,7 @@ struct CheckpointQuery {
 struct RunCommit {
   int run_index = 0;
   CommitRecord record;
-  bool is_pinned = false;  // It was read from GetPinnedDirectory.
+  bool is_pinned = false;  // A rollback has abandoned it, and the user has pinned it.
   FARPIPE_FIELDS(run_index, record, is_pinned)
 };
 
@@ -31,17 +31,14 @@ struct CheckpointInventory {
   // Of those steps of `states` that are in the commit log, and the log's last record.
   std::vector<CommitRecord> commits;
   int run_index = 0;
-  std::vector<RunCommit> parent_commits;  // The same from the logs of the runs before a fork.
+  std::vector<RunCommit> parent_commits;  // The same for the steps that rollbacks have abandoned.
   RunHistory history;                     // Empty unless the run is a fork.
   // Of the steps of `states` in a gap of the log. AlignInventories adds them to `commits`.
   std::vector<ReportedCommit> reported_commits;
-  // Of the `states` outside of GetParentDirectory, which also has steps that have expired since.
-  std::vector<Digest> retained_digests;
-  FARPIPE_FIELDS(states, commits, run_index, parent_commits, history, reported_commits,
-                 retained_digests)
+  FARPIPE_FIELDS(states, commits, run_index, parent_commits, history, reported_commits)
 };
 
-// Describes the directory as it will be after a pending switch. Blocks on the disk.
+// Blocks on the disk.
 CheckpointInventory ReadInventory(const StoreReader& reader);
 
 // Makes `newest` the longer of itself and `other`. Throws Error if neither extends the other.

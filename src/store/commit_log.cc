@@ -79,8 +79,17 @@ struct CommitLog::Segment {
   }
 };
 
-CommitLog::CommitLog(FileSystem& file_system, std::filesystem::path directory)
-    : file_system_(file_system), directory_(std::move(directory)) {}
+CommitLog::CommitLog(FileSystem& file_system, std::filesystem::path directory,
+                     std::filesystem::path state_directory)
+    : file_system_(file_system),
+      directory_(std::move(directory)),
+      state_directory_(std::move(state_directory)) {}
+
+bool CommitLog::IsLogFileName(const std::string& name) {
+  const size_t digit_count = name.find_first_not_of("0123456789");
+  return name == kPendingName ||
+         (digit_count == 12 && name.substr(digit_count) == kSegmentExtension);
+}
 
 std::filesystem::path CommitLog::GetSegmentPath(Step step) const {
   return directory_ / fmt::format("{:012}{}", GetSegmentStart(step), kSegmentExtension);
@@ -237,27 +246,34 @@ void CommitLog::CheckReadable() const {
   for (const Step step : ListSegments()) ReadFileIfPresent(file_system_, GetSegmentPath(step));
 }
 
-void CommitLog::CopyPrefix(Step last_step, const std::filesystem::path& directory) const {
-  file_system_.CreateDirectory(directory);
-  for (const Step first_step : ListSegments()) {
-    if (first_step > last_step) break;
-    const Segment segment = ReadSegment(first_step);
-    const std::filesystem::path path = directory / GetSegmentPath(first_step).filename();
-    const bool has_copy = segment.is_unreadable && file_system_.Exists(path);
-    if (has_copy || (segment.is_unreadable && first_step + kStepsPerSegment <= last_step)) {
-      // The error may be transient.
-      if (!has_copy) file_system_.LinkFile(GetSegmentPath(first_step), path);
-      file_system_.SyncDirectory(directory);
-      continue;
+std::vector<CommitRecord> CommitLog::ReadIntact(Step first_step, Step last_step) const {
+  std::vector<CommitRecord> records;
+  for (const Step segment_step : ListSegments()) {
+    if (segment_step > last_step || segment_step < GetSegmentStart(first_step)) continue;
+    for (auto& [step, entry] : ReadSegment(segment_step).entries) {
+      if (step >= first_step && step <= last_step) records.push_back(std::move(entry.record));
     }
+  }
+  return records;
+}
+
+void CommitLog::Insert(std::span<const CommitRecord> records) {
+  while (!records.empty()) {
+    const std::span<const CommitRecord> part = ConsumeSegmentRecords(records);
+    const std::filesystem::path path = GetSegmentPath(part.front().step);
+    Segment segment = ReadSegmentFile(part.front().step);
+    const size_t stored_count = segment.entries.size();
+    for (const CommitRecord& record : part) segment.entries.insert({record.step, {record}});
+    if (segment.is_unreadable || segment.entries.size() == stored_count) continue;
+    if (!segment.damage_report.empty() && !segment.is_torn) CopyToLostDirectory(path);
     ReplaceFile(file_system_, path,
-                [&](File& file) { file.Write(0, segment.EncodeUpTo(last_step)); });
+                [&](File& file) { file.Write(0, segment.EncodeUpTo(Step(INT64_MAX))); });
   }
 }
 
 void CommitLog::CopyToLostDirectory(const std::filesystem::path& path) {
   const std::string lost_path =
-      CreateLostDirectory(file_system_, directory_.parent_path()) / path.filename();
+      CreateLostDirectory(file_system_, state_directory_) / path.filename();
   try {
     const Bytes bytes = ReadFilePrefix(file_system_, path, kMaxSegmentBytes);
     ReplaceFile(file_system_, fmt::format("{}.{}", lost_path, ComputeDigest(bytes).ToHex()),

@@ -33,7 +33,11 @@ class CommitLog {
  public:
   static constexpr int64_t kStepsPerSegment = 256;
 
-  CommitLog(FileSystem& file_system, std::filesystem::path directory);
+  // Only a log that is written needs `state_directory`, whose lost/ receives damaged files.
+  CommitLog(FileSystem& file_system, std::filesystem::path directory,
+            std::filesystem::path state_directory = {});
+
+  static bool IsLogFileName(const std::string& name);
 
   // Visits the longest prefix of the log that is intact and chained to `run_id`, except that the
   // records before `first_required_step` may be missing. Writes nothing. Throws
@@ -51,8 +55,11 @@ class CommitLog {
   // Throws UnreadableError if a file has an I/O error.
   void CheckReadable() const;
 
-  // Durably creates a log in `directory` that has this one's intact records up to `last_step`.
-  void CopyPrefix(Step last_step, const std::filesystem::path& directory) const;
+  // Returns the intact records from `first_step` to `last_step`, with gaps.
+  std::vector<CommitRecord> ReadIntact(Step first_step, Step last_step) const;
+  // Durably adds those of the ascending `records` whose steps the log lacks, except to an
+  // unreadable segment. The directory exists. Append needs another Recover afterwards.
+  void Insert(std::span<const CommitRecord> records);
 
   // Makes the log durable up to `scan.end`, where Append continues. Cuts a torn tail, and copies
   // otherwise damaged files to lost/. Intact records and unreadable segments after the damage stay
@@ -93,6 +100,7 @@ class CommitLog {
 
   FileSystem& file_system_;
   std::filesystem::path directory_;
+  std::filesystem::path state_directory_;
   CommitLogEnd end_;
   Step last_intact_step_;  // After `end_.step` if the files may have intact records up to it.
   std::set<Step> unreadable_segments_;  // Of Recover, and not rewritten since.

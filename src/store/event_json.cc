@@ -85,6 +85,7 @@ std::string FormatEventLine(const LoggedEvent& logged) {
     json["parts"].push_back(std::move(members));
   }
   if (!event.detail.empty()) json["detail"] = event.detail;
+  if (logged.run_index) json["run"] = *logged.run_index;
   if (logged.follows_loss) json["follows_loss"] = true;
   return json.dump(-1, ' ', false, Json::error_handler_t::replace);
 }
@@ -98,8 +99,10 @@ LoggedEvent ParseEventLine(std::string_view line) {
         Json::parse(line, [](int depth, Json::parse_event_t, Json&) { return depth <= kMaxDepth; });
     version = ParseIndex(json.at("version"), kMaxIndex);
     if (version <= kEventFormatVersion) {
-      return {ParseIndex(json.at("sequence"), UINT64_MAX), json.at("time").get<double>(),
-              ParseEvent(json), json.value("follows_loss", false)};
+      return {
+          ParseIndex(json.at("sequence"), UINT64_MAX), json.at("time").get<double>(),
+          ParseEvent(json), json.value("follows_loss", false),
+          json.contains("run") ? std::optional(ParseIndex(json["run"], kMaxIndex)) : std::nullopt};
     }
   } catch (const Json::exception& error) {
     throw DamageError("malformed event: {}", error.what());

@@ -15,6 +15,8 @@ struct LoggedEvent {
   Event event;
   // Lines before this one are known to be missing: the disk failed, or the file was rotated.
   bool follows_loss = false;
+  // Of the run that the worker was in. Empty in the original run, and up to release 0.3.1.
+  std::optional<int> run_index;
 };
 
 std::string_view GetEventKindName(EventKind kind);

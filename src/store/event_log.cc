@@ -5,7 +5,6 @@
 #include <utility>
 
 #include "store/files.h"
-#include "store/run_files.h"
 #include "store/stored_record.h"
 
 namespace farpipe {
@@ -14,7 +13,6 @@ namespace {
 constexpr int kFileCount = 4;
 constexpr size_t kMaxQueuedEvents = size_t{1} << 16;
 constexpr size_t kMaxLineBytes = size_t{1} << 20;
-constexpr std::chrono::milliseconds kSwitchPollInterval{100};
 
 std::filesystem::path GetEventLogPath(const std::filesystem::path& directory, int index) {
   return directory / (index == 0 ? "events.jsonl" : fmt::format("events.{}.jsonl", index));
@@ -76,22 +74,7 @@ void EventLogWriter::RecordEvent(const Event& event) {
   queue_changed_.notify_one();
 }
 
-bool EventLogWriter::WaitForSwitch() {
-  for (bool is_last_attempt = false;;) {
-    try {
-      if (ReadCurrentRunIndex(directory_, file_system_) >= run_index_) return true;
-    } catch (const Error&) {
-      // The switch rewrites a damaged history, and an I/O error may be transient.
-    }
-    if (is_last_attempt) return false;
-    std::unique_lock lock(mutex_);
-    is_last_attempt =
-        queue_changed_.wait_for(lock, kSwitchPollInterval, [this] { return is_stopping_; });
-  }
-}
-
 void EventLogWriter::RunWriterThread() {
-  if (run_index_ > 0 && !WaitForSwitch()) return;
   while (true) {
     std::unique_lock lock(mutex_);
     queue_changed_.wait(lock, [this] { return is_stopping_ || !queue_.empty(); });
@@ -116,7 +99,8 @@ void EventLogWriter::WriteEvents(std::vector<LoggedEvent> events) {
     file_->Write(file_size_bytes_, AsBytes(text));
     file_size_bytes_ += std::exchange(text, {}).size();
   };
-  for (const LoggedEvent& event : events) {
+  for (LoggedEvent& event : events) {
+    if (run_index_ > 0) event.run_index = run_index_;
     const std::string line = FormatEventLine(event) + '\n';
     if (file_size_bytes_ + text.size() + line.size() > max_file_size_bytes_) {
       write_text();

@@ -19,11 +19,11 @@ namespace farpipe {
 // fsync, and events are dropped while the disk is full, failed or hung. Thread-safe.
 class EventLogWriter {
  public:
-  // Writes no file before the first event. Does not create `directory`. Events stay queued until
-  // the directory's store holds the run at `run_index`, because a switch moves the log's files.
+  // Writes no file before the first event. Does not create `directory`. Each line names
+  // `run_index`, unless it is 0.
   EventLogWriter(FileSystem& file_system, std::filesystem::path directory, uint64_t max_size_bytes,
                  int run_index = 0);
-  // Writes the queued events, unless the switch is still pending.
+  // Writes the queued events.
   ~EventLogWriter();
 
   // Never blocks on the disk.
@@ -31,8 +31,6 @@ class EventLogWriter {
 
  private:
   void RunWriterThread();
-  // Returns false if the writer is destroyed before the switch to `run_index_` is complete.
-  bool WaitForSwitch();
   void WriteEvents(std::vector<LoggedEvent> events);
   void OpenCurrentFile();
   void RotateFiles();

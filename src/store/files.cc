@@ -25,6 +25,15 @@ Bytes ReadFilePrefix(FileSystem& file_system, const std::filesystem::path& path,
   }
 }
 
+std::optional<std::string> ReadTextIfPresent(FileSystem& file_system,
+                                             const std::filesystem::path& path) try {
+  if (!file_system.Exists(path)) return std::nullopt;
+  return std::string(AsText(ReadFilePrefix(file_system, path, SIZE_MAX)));
+} catch (const FileError& error) {
+  if (error.error_number() != ENOENT) throw;
+  return std::nullopt;
+}
+
 void ReplaceFile(FileSystem& file_system, const std::filesystem::path& path,
                  const std::function<void(File&)>& write_content) {
   const std::filesystem::path temporary_path = path.string() + std::string(kTemporaryExtension);
@@ -40,6 +49,11 @@ void ReplaceFile(FileSystem& file_system, const std::filesystem::path& path,
     throw;
   }
   file_system.SyncDirectory(path.parent_path());
+}
+
+void ReplaceTextFile(FileSystem& file_system, const std::filesystem::path& path,
+                     std::string_view text) {
+  ReplaceFile(file_system, path, [&](File& file) { file.Write(0, AsBytes(text)); });
 }
 
 void CreateDurableDirectory(FileSystem& file_system, const std::filesystem::path& path) {

@@ -3,6 +3,7 @@
 // File operations that the parts of the store share.
 
 #include <functional>
+#include <optional>
 
 #include "store/file_system.h"
 
@@ -21,10 +22,16 @@ Bytes ReadFilePrefix(File& file, size_t max_size_bytes);
 Bytes ReadFilePrefix(FileSystem& file_system, const std::filesystem::path& path,
                      size_t max_size_bytes);
 
+// The same for a whole file. Returns nothing if it is missing, or is removed meanwhile.
+std::optional<std::string> ReadTextIfPresent(FileSystem& file_system,
+                                             const std::filesystem::path& path);
+
 // Atomically and durably gives `path` the content that `write_content` writes to an empty file.
 // After a failure, `path` has its old content or the new one.
 void ReplaceFile(FileSystem& file_system, const std::filesystem::path& path,
                  const std::function<void(File&)>& write_content);
+void ReplaceTextFile(FileSystem& file_system, const std::filesystem::path& path,
+                     std::string_view text);
 
 // Creates the absolute `path` and its missing ancestors, and makes their entries durable.
 void CreateDurableDirectory(FileSystem& file_system, const std::filesystem::path& path);

@@ -2,7 +2,6 @@
 
 #include "store/checkpoint_query.h"
 #include "store/retention_files.h"
-#include "store/run_files.h"
 #include "store/store_reader.h"
 #include "store/stored_record.h"
 
@@ -25,17 +24,6 @@ void AddCheckpoint(FileSystem& file_system, const std::filesystem::path& path, i
     } else if (file_system.Exists(path)) {
       throw;  // Otherwise the worker has deleted it meanwhile.
     }
-  }
-}
-
-void AddRun(const StoreReader& reader, int run_index, PinInventory& inventory) {
-  if (const std::optional<CommitRecord> commit = reader.ReadLastCommit()) {
-    Step& commit_step = inventory.commit_steps[run_index];
-    commit_step = std::max(commit_step, commit->step);
-    inventory.stage_count = commit->state_digests.size();
-  }
-  for (const std::filesystem::path& path : reader.ListCheckpointPaths()) {
-    AddCheckpoint(reader.file_system(), path, run_index, inventory);
   }
 }
 
@@ -93,15 +81,19 @@ bool PinInventory::IsRetainedByPolicy(StepId id) const {
 }
 
 PinInventory ReadPinInventory(FileSystem& file_system, const std::filesystem::path& directory) {
-  const RetentionFiles files(file_system, directory);
-  PinInventory inventory{.history = ReadRunHistory(directory, file_system),
+  const StoreReader reader = StoreReader(file_system, directory).SelectRun();
+  const RetentionFiles files(reader);
+  PinInventory inventory{.history = reader.GetLayout()->history,
                          .pins = files.ReadPins(),
                          .policy = files.ReadPolicy()};
-  const StoreReader reader(file_system, directory);
-  const int current_index = ReadCurrentRunIndex(directory, file_system);
-  AddRun(reader, current_index, inventory);
-  for (int index = 0; index < current_index; ++index) {
-    AddRun(StoreReader(file_system, GetPinnedDirectory(directory, index)), index, inventory);
+  for (int index = 0; index <= reader.GetRunIndex(); ++index) {
+    if (const std::optional<CommitRecord> commit = reader.SelectRun(index).ReadLastCommit()) {
+      inventory.commit_steps[index] = commit->step;
+      inventory.stage_count = commit->state_digests.size();
+    }
+  }
+  for (const CheckpointFile& file : reader.ListAllCheckpointFiles()) {
+    AddCheckpoint(file_system, file.path, file.run_index, inventory);
   }
   if (inventory.history.empty()) {
     for (const CommitRecord& record : reader.ReadCommits(Step(1), 1)) {

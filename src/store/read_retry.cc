@@ -26,6 +26,8 @@ void WaitUntilReadable(const std::filesystem::path& state_directory) {
                     kOpenRetryTimeout.count());
       }
       return false;
+    } catch (const DamageError&) {
+      return true;  // Reading a damaged record again cannot succeed.
     }
   });
 }

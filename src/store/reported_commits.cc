@@ -4,7 +4,6 @@
 #include <sstream>
 
 #include "store/files.h"
-#include "store/run_files.h"
 #include "store/state_directories.h"
 
 namespace farpipe {
@@ -15,12 +14,10 @@ namespace fs = std::filesystem;
 // Bounds the search among the states that several forks have for one step.
 constexpr size_t kMaxCandidateCount = 4096;
 
-// Returns no text if the file is unreadable or belongs to another run than that at `run_index`.
+// Returns no text if the file is unreadable, or if the directory lacks the run at `run_index`.
 std::string ReadCommitLines(FileSystem& file_system, const fs::path& directory, int run_index) try {
-  if (ReadCurrentRunIndex(directory, file_system) != run_index) return "";
-  const Bytes bytes = ReadFilePrefix(file_system, directory / kCommitsName, SIZE_MAX);
-  if (GetCurrentRunIndex(ReadRunHistory(directory, file_system)) != run_index) return "";
-  return std::string(AsText(bytes));
+  const StoreReader reader = StoreReader(file_system, directory).SelectRun(run_index);
+  return ReadTextIfPresent(file_system, reader.FindRunFile(kCommitsName)).value_or("");
 } catch (const Error&) {
   return "";
 }

@@ -7,10 +7,8 @@
 #include <regex>
 #include <sstream>
 
-#include "store/directory_switch.h"
 #include "store/files.h"
-#include "store/run_files.h"
-#include "store/store_reader.h"
+#include "store/legacy_layout.h"
 #include "store/stored_record.h"
 
 namespace farpipe {
@@ -24,14 +22,10 @@ std::string FormatPinName(const Pin& pin) {
                      pin.is_removal ? ".removed" : "");
 }
 
-constexpr int kUnnamedRunIndex = -1;
-
-// Release 0.2.0 named a pin by its step alone.
 std::optional<Pin> ParsePinName(const std::string& name) {
-  static const std::regex kPattern(R"((\d{1,18})(?:-(\d{1,9})-([0-9a-f]{16})(\.removed)?)?)");
+  static const std::regex kPattern(R"((\d{1,18})-(\d{1,9})-([0-9a-f]{16})(\.removed)?)");
   std::smatch match;
   if (!std::regex_match(name, match, kPattern)) return std::nullopt;
-  if (!match[2].matched) return Pin{std::stoll(match[1]), kUnnamedRunIndex};
   return Pin{std::stoll(match[1]), std::stoi(match[2]), std::stoull(match[3], nullptr, 16),
              match[4].matched};
 }
@@ -97,25 +91,12 @@ std::set<Step> ListExpiringSteps(const RetentionPolicy& policy,
   return expiring;
 }
 
-// A switch that is incomplete may still need the pinned checkpoints, and updates them itself.
-void ApplyPinsToEarlierRuns(FileSystem& file_system, const std::filesystem::path& directory) {
-  RunHistory history;
-  try {
-    history = ReadRunHistory(directory, file_system);
-  } catch (const DamageError&) {
-    return;  // The switch at the next start repairs the record.
-  }
-  if (history.size() > 1 && IsHistoryRecorded(file_system, directory, history)) {
-    UpdatePinnedDirectories(file_system, directory, history);
-  }
-}
-
 }  // namespace
 
 std::set<Step> RetentionFiles::ListPins() const {
   const PinSet pins = ReadPins();
   if (pins.empty()) return {};
-  const RunHistory history = ReadRunHistory(directory_, file_system_);
+  const RunHistory history = reader_.GetLayout()->history;
   std::set<Step> steps;
   for (const auto& [run_index, step] : ListKeptSteps(pins, history)) {
     if (IsInLine(history, run_index, step)) steps.insert(step);
@@ -123,45 +104,31 @@ std::set<Step> RetentionFiles::ListPins() const {
   return steps;
 }
 
-PinSet RetentionFiles::ReadPins(std::optional<int> run_index) const {
-  PinSet pins;
+PinSet RetentionFiles::ReadPins() const {
+  const std::shared_ptr<const StoreLayout> layout = reader_.GetLayout();
+  PinSet pins =
+      ReadLegacyPins(file_system_, std::span(layout->stores).first(layout->legacy_store_count));
   for (const std::string& name : file_system_.ListDirectory(GetPinDirectory())) {
-    std::optional<Pin> pin = ParsePinName(name);
-    if (!pin) continue;
-    if (pin->run_index == kUnnamedRunIndex) {
-      if (!run_index) run_index = ReadCurrentRunIndex(directory_, file_system_);
-      pin->run_index = *run_index;
-    }
-    pins.insert(*pin);
+    if (const std::optional<Pin> pin = ParsePinName(name)) pins.insert(*pin);
   }
   return pins;
 }
 
-// A call without `pins` completes one that was interrupted.
+// The files are empty, so syncing the directory makes them durable.
 void RetentionFiles::AddPins(const PinSet& pins) {
-  if (!pins.empty()) {
-    CreateDurableDirectory(file_system_, GetPinDirectory());
-    for (const Pin& pin : pins) {
-      const std::filesystem::path path = GetPinDirectory() / FormatPinName(pin);
-      if (!file_system_.Exists(path)) file_system_.OpenFile(path, OpenMode::kWrite)->Sync();
-    }
-    file_system_.SyncDirectory(GetPinDirectory());
+  if (pins.empty()) return;
+  CreateDurableDirectory(file_system_, GetPinDirectory());
+  for (const Pin& pin : pins) {
+    const std::filesystem::path path = GetPinDirectory() / FormatPinName(pin);
+    if (!file_system_.Exists(path)) file_system_.OpenFile(path, OpenMode::kWrite);
   }
-  if (file_system_.Exists(GetPinDirectory())) ApplyPinsToEarlierRuns(file_system_, directory_);
+  file_system_.SyncDirectory(GetPinDirectory());
 }
 
 std::unique_ptr<DirectoryLock> RetentionFiles::TryLockRetention() const try {
-  return file_system_.LockDirectory(StoreReader(file_system_, directory_).GetCheckpointDirectory());
+  return file_system_.LockDirectory(directory_ / kCheckpointDirectoryName);
 } catch (const DirectoryInUseError&) {
   return nullptr;
-}
-
-void RetentionFiles::MigratePins(int run_index) {
-  const PinSet pins = ReadPins(run_index);
-  if (pins.empty()) return;
-  AddPins(pins);
-  for (const Pin& pin : pins) file_system_.RemoveFile(GetPinDirectory() / std::to_string(pin.step));
-  file_system_.SyncDirectory(GetPinDirectory());
 }
 
 void PolicyChange::DropObsoletePins(Step commit_step, const PinSet& known_pins) {
@@ -192,7 +159,7 @@ std::optional<PolicyChange> RetentionFiles::PlanPolicyChange(const RetentionPoli
   });
   // All workers that see the same change make the same pins.
   const uint64_t tag = ComputeDigest(AsBytes(previous_text + FormatPolicy(policy))).low;
-  const int run_index = ReadCurrentRunIndex(directory_, file_system_);
+  const int run_index = reader_.GetRunIndex();
   const PinSet existing_pins = ReadPins();
   // Under a policy that is damaged or unreadable, any step may have been a snapshot.
   if (change.previous || !HasPolicy()) {
@@ -227,7 +194,7 @@ std::optional<RetentionPolicy> RetentionFiles::ReadPolicy() const {
 }
 
 std::optional<FinishedMarker> RetentionFiles::ReadFinishedMarker(Digest run_id) const {
-  std::istringstream lines(ReadText(kFinishedName));
+  std::istringstream lines(ReadText(reader_.FindRunFile(kFinishedName)));
   std::string line;
   if (!std::getline(lines, line) || line != run_id.ToHex()) return std::nullopt;
   FinishedMarker marker;
@@ -251,22 +218,24 @@ void RetentionFiles::MarkFinished(Digest run_id, const FinishedMarker& marker) {
   if (!marker.checked_pins.empty()) text += fmt::format(" {}", kCheckedPinsLabel);
   for (const Pin& pin : marker.checked_pins) text += " " + FormatPinName(pin);
   for (const std::string& site : marker.sites) text += "\n" + site;
-  WriteText(kFinishedName, text + "\n");
+  WriteText(reader_.FindRunFile(kFinishedName), text + "\n");
 }
 
 void RetentionFiles::RemoveFinishedMarker() {
-  file_system_.RemoveFile(directory_ / kFinishedName);
-  file_system_.SyncDirectory(directory_);
+  const std::filesystem::path path = reader_.FindRunFile(kFinishedName);
+  if (!file_system_.Exists(path.parent_path())) return;
+  file_system_.RemoveFile(path);
+  file_system_.SyncDirectory(path.parent_path());
 }
 
-std::string RetentionFiles::ReadText(const char* name) const try {
+std::string RetentionFiles::ReadText(const std::filesystem::path& name) const try {
   if (!file_system_.Exists(directory_ / name)) return "";
   return std::string(AsText(ReadFilePrefix(file_system_, directory_ / name, kMaxTextBytes)));
 } catch (const UnreadableError&) {
   return "";
 }
 
-void RetentionFiles::WriteText(const char* name, const std::string& text) {
+void RetentionFiles::WriteText(const std::filesystem::path& name, const std::string& text) {
   ReplaceFile(file_system_, directory_ / name, [&](File& file) { file.Write(0, AsBytes(text)); });
 }
 
@@ -275,8 +244,9 @@ bool HasRunFinished(const std::vector<std::filesystem::path>& state_directories,
                     int run_index) {
   bool expects_marker = run_index > 0;
   for (const std::filesystem::path& directory : state_directories) {
-    if (ReadCurrentRunIndex(directory) != run_index) continue;
-    const RetentionFiles files(GetPosixFileSystem(), directory);
+    const StoreReader reader = StoreReader(GetPosixFileSystem(), directory).SelectRun();
+    if (reader.GetRunIndex() != run_index) continue;
+    const RetentionFiles files(reader);
     if (files.IsFinished(run_id)) return true;
     expects_marker |= files.HasPolicy();
   }

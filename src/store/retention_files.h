@@ -11,6 +11,7 @@
 #include "store/file_system.h"
 #include "store/pins.h"
 #include "store/retention_policy.h"
+#include "store/store_reader.h"
 
 namespace farpipe {
 
@@ -46,19 +47,19 @@ class RetentionFiles {
   static constexpr const char* kFinishedName = "finished";
 
   RetentionFiles(FileSystem& file_system, const std::filesystem::path& state_directory)
-      : file_system_(file_system), directory_(std::filesystem::absolute(state_directory)) {}
+      : RetentionFiles(StoreReader(file_system, state_directory)) {}
+  // The marker is that of the run which `reader` reads.
+  explicit RetentionFiles(const StoreReader& reader)
+      : file_system_(reader.file_system()), directory_(reader.GetDirectory()), reader_(reader) {}
 
   // The committed checkpoints of these steps of the directory's current line are never deleted.
   std::set<Step> ListPins() const;
-  // A pin of release 0.2.0 names no run, and is one of `run_index`: by default the current run.
-  PinSet ReadPins(std::optional<int> run_index = std::nullopt) const;
+  PinSet ReadPins() const;
   void AddPins(const PinSet& pins);
   // The lease on the retention of `train`, which answers no requests: it deletes only with this
   // lock, and `farpipe pin` holds it from its check to its write. Returns null at once if another
   // process has it.
   std::unique_ptr<DirectoryLock> TryLockRetention() const;
-  // Replaces the pins of release 0.2.0 with ones that name `run_index`.
-  void MigratePins(int run_index);
 
   // Writes nothing. Empty if `policy` is the recorded one.
   std::optional<PolicyChange> PlanPolicyChange(const RetentionPolicy& policy,
@@ -80,13 +81,14 @@ class RetentionFiles {
   void RemoveFinishedMarker();
 
  private:
-  std::filesystem::path GetPinDirectory() const { return directory_ / "pins"; }
-  // A missing file reads as empty.
-  std::string ReadText(const char* name) const;
-  void WriteText(const char* name, const std::string& text);
+  std::filesystem::path GetPinDirectory() const { return directory_ / kPinDirectoryName; }
+  // `name` is absolute, or relative to the state directory. A missing file reads as empty.
+  std::string ReadText(const std::filesystem::path& name) const;
+  void WriteText(const std::filesystem::path& name, const std::string& text);
 
   FileSystem& file_system_;
   std::filesystem::path directory_;
+  StoreReader reader_;
 };
 
 // Whether the run at `run_index`, whose final step is committed, has finished according to the

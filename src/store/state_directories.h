@@ -13,12 +13,16 @@ inline constexpr const char* kWorkersDirectoryName = "workers";     // Of `launc
 inline constexpr const char* kSecretName = "secret";                // Of `launch`.
 // A worker that was started by hand writes these to its state directory.
 inline constexpr const char* kRunName = "run.json";
-inline constexpr const char* kRunBackupName = "run.backup.json";  // A copy with a checksum.
+inline constexpr int kRunReportFormatVersion = 1;
 inline constexpr const char* kCommitsName = "commits.jsonl";
 inline constexpr const char* kSummaryName = "summary.json";
 inline constexpr const char* kTensorBoardDirectoryName = "tensorboard";
 // Every setting of the last invocation, in the format of ReadConfig.
 inline constexpr const char* kResolvedConfigName = "resolved_config.toml";
+
+inline bool IsTensorBoardFileName(const std::string& name) {
+  return name.starts_with("events.out.tfevents.") && !name.ends_with(".tmp");
+}
 
 // Returns `directory` if it is a state directory, or those inside it if it is the output directory
 // of `train` or `launch`. Otherwise returns none.

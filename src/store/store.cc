@@ -4,14 +4,11 @@
 #include <deque>
 
 #include "base/serialize.h"
-#include "store/directory_switch.h"
 #include "store/files.h"
+#include "store/run_directory.h"
 
 namespace farpipe {
 namespace {
-
-// A second copy of the metadata, from the last time at which it had audit findings.
-constexpr const char* kFindingsName = "audit_findings";
 
 enum class ReadResult : uint8_t {
   kIntact,
@@ -49,9 +46,9 @@ Store::Store(FileSystem& file_system, const std::filesystem::path& directory, Di
              RunHistory history)
     : file_system_(file_system),
       run_id_(run_id),
-      history_(std::move(history)),
-      reader_(file_system, directory),
-      commit_log_(file_system, reader_.GetCommitDirectory()) {}
+      history_(history.empty() ? RunHistory{{.run_id = run_id}} : std::move(history)),
+      reader_(file_system, directory, history_),
+      commit_log_(file_system, reader_.GetCommitDirectory(), reader_.GetDirectory()) {}
 
 StoreContents Store::Open(size_t max_recent_commits, Step first_required_step) {
   is_open_ = false;
@@ -59,12 +56,20 @@ StoreContents Store::Open(size_t max_recent_commits, Step first_required_step) {
   lock_.reset();
   CreateDurableDirectory(file_system_, reader_.GetDirectory());
   lock_ = file_system_.LockDirectory(reader_.GetDirectory());
-  SwitchToFork(reader_.GetDirectory(), DirectoryKind::kState, history_, file_system_);
 
-  // Everything is read before anything is changed, so that a refused directory stays as it was.
+  // These checks precede every change, so that a refused directory stays as it was.
   StoreContents contents;
   const bool has_metadata = VerifyMetadata(contents);
   if (!has_metadata) ReadFindings(reader_, run_id_, contents);
+  RecordRunHistory(file_system_, reader_.GetDirectory(), history_);
+  // The retention of an earlier run would delete the fork's origin.
+  for (const RunDirectory& run : ListRunDirectories(file_system_, reader_.GetDirectory())) {
+    if (run.run_index < std::ssize(history_)) continue;
+    throw Error("cannot continue run {}, because {} is a later fork",
+                history_.back().run_id.ToHex(), run.path.string());
+  }
+  InheritCommits();
+  LinkRepeatedOrigins();
   std::deque<CommitRecord> recent_commits;
   std::vector<Digest>& digests = contents.earlier_state_digests;
   const auto evict_commits = [&](size_t max_count) {
@@ -96,14 +101,14 @@ StoreContents Store::Open(size_t max_recent_commits, Step first_required_step) {
   }
 
   pending_repair_ = [this, damaged_paths, scan, has_metadata, metadata = contents.metadata] {
-    RemoveTemporaryFiles(reader_.GetCheckpointDirectory());  // First, because it frees space.
+    RemoveTemporaryFiles();  // First, because it frees space.
     for (const std::filesystem::path& path : damaged_paths) {
       if (file_system_.Exists(path)) MoveToLostDirectory(path);
     }
-    file_system_.CreateDirectory(reader_.GetCheckpointDirectory());
-    file_system_.CreateDirectory(reader_.GetCommitDirectory());
-    // A file's content is synced before it gets its final name, so only the names can be volatile.
-    file_system_.SyncDirectory(reader_.GetCheckpointDirectory());
+    // Earlier releases read the metadata of a directory that has this entry, and then refuse it.
+    file_system_.CreateDirectory(reader_.GetDirectory() / kCheckpointDirectoryName);
+    for (int index = 0; index < std::ssize(history_); ++index) CreateRunDirectories(index);
+    file_system_.SyncDirectory(reader_.GetDirectory() / kRunsDirectoryName);
     file_system_.SyncDirectory(reader_.GetDirectory());
     commit_log_.Recover(scan);
     if (!has_metadata) WriteMetadata(reader_.GetMetadataPath(), metadata);
@@ -116,6 +121,55 @@ StoreContents Store::Open(size_t max_recent_commits, Step first_required_step) {
   }
   is_open_ = true;
   return contents;
+}
+
+// A file's content is synced before it gets its final name, so only the names can be volatile.
+void Store::CreateRunDirectories(int run_index) {
+  const std::filesystem::path path =
+      GetRunDirectory(reader_.GetDirectory(), run_index, history_[run_index].run_id);
+  const bool is_new = !file_system_.Exists(path / kCheckpointDirectoryName);
+  for (const std::filesystem::path& directory :
+       {path.parent_path(), path, path / kCommitDirectoryName, path / kCheckpointDirectoryName}) {
+    file_system_.CreateDirectory(directory);
+  }
+  if (is_new) file_system_.RestrictDirectory(path / kCheckpointDirectoryName);
+  file_system_.SyncDirectory(path / kCheckpointDirectoryName);
+  file_system_.SyncDirectory(path);
+}
+
+// Each start also repairs the inherited part of the log from the earlier runs' logs.
+void Store::InheritCommits() {
+  const Step fork_step = history_.back().fork_step;
+  try {
+    for (Step step(1); step <= fork_step; step = step + CommitLog::kStepsPerSegment) {
+      const Step last_step = std::min(step + (CommitLog::kStepsPerSegment - 1), fork_step);
+      const size_t count = last_step - step + 1;
+      if (commit_log_.Read(step, count).size() == count) continue;
+      CreateRunDirectories(GetCurrentRunIndex(history_));
+      commit_log_.Insert(reader_.ReadIntactCommits(step, last_step));
+    }
+  } catch (const FileError&) {
+    if (commit_log_.ReadLast().value_or(CommitRecord()).step < fork_step) throw;
+  }
+}
+
+// A repeated rollback computes the states of the abandoned one again, so a fork's origin may have
+// been chosen for a file of that other run.
+void Store::LinkRepeatedOrigins() {
+  const std::set<Step> origin_steps = ListOriginSteps(history_);
+  if (origin_steps.empty()) return;
+  for (const CheckpointFile& file : reader_.ListAllCheckpointFiles()) {
+    const int run_index = FindComputingRun(history_, GetCurrentRunIndex(history_), file.step);
+    if (!origin_steps.contains(file.step) || file.run_index == run_index ||
+        history_[file.run_index].run_id != history_[run_index].run_id) {
+      continue;
+    }
+    const std::filesystem::path path =
+        reader_.SelectRun(run_index).FindRunFile(kCheckpointDirectoryName) / file.path.filename();
+    if (file_system_.Exists(path)) continue;
+    CreateRunDirectories(run_index);
+    file_system_.LinkFile(file.path, path);
+  }
 }
 
 StoreContents Store::RereadCheckpoints(const std::vector<std::filesystem::path>& paths) const {
@@ -178,11 +232,14 @@ std::set<Step> Store::ListCheckpointSteps() const {
   return steps;
 }
 
-void Store::RemoveTemporaryFiles(const std::filesystem::path& directory) {
-  for (const std::string& name : file_system_.ListDirectory(directory)) {
-    const std::optional<std::string_view> suffix = ParseCheckpointFileSuffix(name);
-    if (suffix == kTemporaryExtension || suffix == kReceivedExtension) {
-      file_system_.RemoveFile(directory / name);
+void Store::RemoveTemporaryFiles() {
+  for (const RunStore& store : reader_.GetLayout()->stores) {
+    const std::filesystem::path directory = store.directory / kCheckpointDirectoryName;
+    for (const std::string& name : file_system_.ListDirectory(directory)) {
+      const std::optional<std::string_view> suffix = ParseCheckpointFileSuffix(name);
+      if (suffix == kTemporaryExtension || suffix == kReceivedExtension) {
+        file_system_.RemoveFile(directory / name);
+      }
     }
   }
 }
@@ -195,52 +252,56 @@ void Store::MoveToLostDirectory(const std::filesystem::path& path) {
   file_system_.RemoveFile(path);
 }
 
-void Store::QuarantineCheckpoint(const StateInfo& info) {
+void Store::QuarantineCheckpoint(const StateInfo& info, RunIndex run_index) {
   PrepareWrite();
-  const std::filesystem::path path = reader_.GetCheckpointPath(info);
+  const std::filesystem::path path = GetCheckpointPath(info, run_index);
   if (file_system_.Exists(path)) MoveToLostDirectory(path);
-  file_system_.SyncDirectory(reader_.GetCheckpointDirectory());
+  file_system_.SyncDirectory(path.parent_path());
 }
 
-void Store::SaveCheckpoint(const CheckpointEntry& entry, const SharedBytes& state_bytes) {
+void Store::SaveCheckpoint(const CheckpointEntry& entry, const SharedBytes& state_bytes,
+                           RunIndex run_index) {
   CheckpointWriter writer({entry, state_bytes.size()}, StateOrigin::kResident);
-  AppendCheckpointBlock(writer, {&state_bytes, 1});
+  AppendCheckpointBlock(writer, {&state_bytes, 1}, run_index);
 }
 
-bool Store::AppendCheckpointBlock(CheckpointWriter& writer, std::span<const SharedBytes> parts) {
+bool Store::AppendCheckpointBlock(CheckpointWriter& writer, std::span<const SharedBytes> parts,
+                                  RunIndex run_index) {
   PrepareWrite();
   const StateInfo& info = writer.header().entry.info;
   FARPIPE_CHECK(info.run_id == run_id_);
+  const std::filesystem::path path = GetCheckpointPath(info, run_index);
   try {
-    return writer.AppendBlock(file_system_, reader_.GetCheckpointPath(info), parts);
+    return writer.AppendBlock(file_system_, path, parts);
   } catch (const FileError&) {
-    RestoreDirectory(reader_.GetCheckpointDirectory());
+    RestoreDirectory(path.parent_path());
     throw;
   }
 }
 
-void Store::DiscardPartialCheckpoint(const CheckpointWriter& writer) {
+void Store::DiscardPartialCheckpoint(const CheckpointWriter& writer, RunIndex run_index) {
   PrepareWrite();
-  writer.Discard(file_system_, reader_.GetCheckpointPath(writer.header().entry.info));
+  writer.Discard(file_system_, GetCheckpointPath(writer.header().entry.info, run_index));
 }
 
 void Store::ReadCheckpointBlock(CheckpointReader& reader, uint64_t offset,
-                                std::span<uint8_t> output) {
-  reader.ReadBlock(file_system_, reader_.GetCheckpointPath(reader.header().entry.info), offset,
+                                std::span<uint8_t> output, RunIndex run_index) {
+  reader.ReadBlock(file_system_, GetCheckpointPath(reader.header().entry.info, run_index), offset,
                    output);
 }
 
 SharedBytes Store::LoadCheckpoint(const StateInfo& info) { return reader_.LoadCheckpoint(info); }
 
-void Store::DeleteCheckpoint(const StateInfo& info) {
+void Store::DeleteCheckpoint(const StateInfo& info, RunIndex run_index) {
   try {
     PrepareWrite();
   } catch (const FileError& error) {
     // The repair may need the space of this checkpoint.
     if (error.error_number() != ENOSPC && error.error_number() != EDQUOT) throw;
   }
-  file_system_.RemoveFile(reader_.GetCheckpointPath(info));
-  file_system_.SyncDirectory(reader_.GetCheckpointDirectory());
+  const std::filesystem::path path = GetCheckpointPath(info, run_index);
+  file_system_.RemoveFile(path);
+  file_system_.SyncDirectory(path.parent_path());
 }
 
 void Store::AppendCommits(const std::vector<CommitRecord>& records, bool is_atomic) {
@@ -258,6 +319,14 @@ void Store::RestoreCommits(const std::vector<CommitRecord>& records) {
   commit_log_.Restore(records);
 }
 
+void Store::AddRunCommits(int run_index, const std::vector<CommitRecord>& records) {
+  FARPIPE_CHECK(run_index < GetCurrentRunIndex(history_));
+  PrepareWrite();
+  const std::filesystem::path directory = reader_.SelectRun(run_index).GetCommitDirectory();
+  RestoreDirectory(directory);
+  CommitLog(file_system_, directory, reader_.GetDirectory()).Insert(records);
+}
+
 std::vector<CommitRecord> Store::ReadCommits(Step first_step, size_t count) {
   CheckIsOpen();
   if (pending_repair_) return commit_log_.Read(first_step, count);
@@ -273,10 +342,7 @@ void Store::SaveMetadata(ByteSpan metadata, bool has_findings) {
 }
 
 void Store::WriteMetadata(const std::filesystem::path& path, ByteSpan metadata) {
-  Bytes bytes;
-  AppendStoredRecord(StoredRecordKind::kMetadata,
-                     Serialize(StoreMetadata{run_id_, Bytes(metadata.begin(), metadata.end())}),
-                     bytes);
+  const Bytes bytes = EncodeStoreMetadata({run_id_, Bytes(metadata.begin(), metadata.end())});
   ReplaceFile(file_system_, path, [&](File& file) { file.Write(0, bytes); });
 }
 
@@ -289,7 +355,9 @@ void Store::PrepareWrite() {
 // Without the metadata, the path may be an empty mount point that this process has not locked.
 void Store::RestoreDirectory(const std::filesystem::path& path) {
   if (file_system_.Exists(path) || !file_system_.Exists(reader_.GetMetadataPath())) return;
+  RecordRunHistory(file_system_, reader_.GetDirectory(), history_);
   CreateDurableDirectory(file_system_, path);
+  if (path.filename() == kCheckpointDirectoryName) file_system_.RestrictDirectory(path);
 }
 
 void Store::CheckIsOpen() const {

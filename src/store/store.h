@@ -33,12 +33,16 @@ struct StoreContents {
   std::vector<std::string> damage_reports;              // One per file that failed verification.
 };
 
-// One state directory: immutable checkpoints, the commit log and a small metadata file. A method
+// One state directory: immutable checkpoints, the commit logs and a small metadata file. A method
 // that returns has made its change durable. On failure it throws Error and leaves earlier
 // checkpoints and commits intact. Not thread-safe.
 class Store {
  public:
-  // Touches no file. With a forked `history`, Open begins with SwitchToFork.
+  // The lineage that a method refers to. Empty is that of the current run.
+  using RunIndex = std::optional<int>;
+
+  // Touches no file. `history` may be empty if the run is not a fork. Open begins with
+  // RecordRunHistory, and gives a fork's log the commits that it inherits.
   Store(FileSystem& file_system, const std::filesystem::path& directory, Digest run_id,
         RunHistory history = {});
 
@@ -60,24 +64,29 @@ class Store {
   std::set<Step> ListCheckpointSteps() const;
 
   // Saving the same state again only replaces its epoch.
-  void SaveCheckpoint(const CheckpointEntry& entry, const SharedBytes& state_bytes);
+  void SaveCheckpoint(const CheckpointEntry& entry, const SharedBytes& state_bytes,
+                      RunIndex run_index = {});
   // Throws Error if the file is missing or does not have `info.digest`.
   SharedBytes LoadCheckpoint(const StateInfo& info);
   // The same in blocks, between which other calls may come. See CheckpointWriter and
   // CheckpointReader.
-  bool AppendCheckpointBlock(CheckpointWriter& writer, std::span<const SharedBytes> parts);
-  void DiscardPartialCheckpoint(const CheckpointWriter& writer);
-  void ReadCheckpointBlock(CheckpointReader& reader, uint64_t offset, std::span<uint8_t> output);
-  bool HasCheckpointFile(const StateInfo& info) const {
-    return file_system_.Exists(reader_.GetCheckpointPath(info));
+  bool AppendCheckpointBlock(CheckpointWriter& writer, std::span<const SharedBytes> parts,
+                             RunIndex run_index = {});
+  void DiscardPartialCheckpoint(const CheckpointWriter& writer, RunIndex run_index = {});
+  void ReadCheckpointBlock(CheckpointReader& reader, uint64_t offset, std::span<uint8_t> output,
+                           RunIndex run_index = {});
+  bool HasCheckpointFile(const StateInfo& info, RunIndex run_index = {}) const {
+    return file_system_.Exists(GetCheckpointPath(info, run_index));
   }
-  void DeleteCheckpoint(const StateInfo& info);
+  void DeleteCheckpoint(const StateInfo& info, RunIndex run_index = {});
   // Moves a checkpoint that failed verification to lost/.
-  void QuarantineCheckpoint(const StateInfo& info);
+  void QuarantineCheckpoint(const StateInfo& info, RunIndex run_index = {});
 
   // `records` are consecutive. After a failure the same records may be retried. See CommitLog.
   void AppendCommits(const std::vector<CommitRecord>& records, bool is_atomic = false);
   void RestoreCommits(const std::vector<CommitRecord>& records);
+  // Adds the ascending `records`, which may have gaps, to the log of an earlier run.
+  void AddRunCommits(int run_index, const std::vector<CommitRecord>& records);
   // Returns up to `count` records from `first_step`, without reading the whole log.
   std::vector<CommitRecord> ReadCommits(Step first_step, size_t count);
 
@@ -89,15 +98,21 @@ class Store {
   }
   const CommitLog& commit_log() const { return commit_log_; }
   const StoreReader& reader() const { return reader_; }
-  RetentionFiles GetRetentionFiles() const { return {file_system_, reader_.GetDirectory()}; }
+  RetentionFiles GetRetentionFiles() const { return RetentionFiles(reader_); }
 
  private:
+  std::filesystem::path GetCheckpointPath(const StateInfo& info, RunIndex run_index) const {
+    return reader_.SelectRun(run_index).GetCheckpointPath(info);
+  }
+  void CreateRunDirectories(int run_index);
+  void InheritCommits();
+  void LinkRepeatedOrigins();
   // Fills `contents.checkpoints` and the damage reports. Returns the paths of damaged files.
   std::vector<std::filesystem::path> ReadCheckpointHeaders(
       const std::vector<std::filesystem::path>& paths, StoreContents& contents) const;
   // Fills `contents.metadata` and the damage reports. Returns whether the file is intact.
   bool VerifyMetadata(StoreContents& contents) const;
-  void RemoveTemporaryFiles(const std::filesystem::path& directory);
+  void RemoveTemporaryFiles();
   void MoveToLostDirectory(const std::filesystem::path& path);
   void CheckIsOpen() const;
   void PrepareWrite();

@@ -11,7 +11,8 @@
 
 namespace farpipe {
 
-inline constexpr uint32_t kStoreFormatVersion = 1;
+// Version 2 has one directory per run. Only the metadata has it: other records are unchanged.
+inline constexpr uint32_t kStoreFormatVersion = 2;
 
 // Stored bytes failed verification. In contrast to an I/O error, reading again cannot succeed.
 class DamageError : public Error {
@@ -45,7 +46,7 @@ enum class StoredRecordKind : uint32_t {
 };
 
 void AppendStoredRecord(StoredRecordKind kind, ByteSpan payload, Bytes& output,
-                        uint32_t version = kStoreFormatVersion);
+                        uint32_t version = 1);
 
 // Returns the payload of the record at the start of `input`, and advances `input` past it.
 // Throws DamageError or IncompatibilityError, naming `path`, with `input` unchanged.

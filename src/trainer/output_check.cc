@@ -8,8 +8,7 @@ namespace farpipe {
 void CheckOutputDirectory(const std::filesystem::path& output_directory, OutputOwner owner,
                           const Config& config, const RunInputs& inputs) {
   const bool is_fork = !config.history.empty();
-  // The reports of a fork are its parent's until SwitchToFork, and SelectRun has checked those.
-  if (!is_fork) RunReport(output_directory, config, inputs.run_id, /*train_token_count=*/0);
+  RunReport(output_directory, config, inputs.run_id, /*train_token_count=*/0);
 
   const bool has_train = exists(output_directory / kTrainerStateDirectoryName);
   const bool has_launch = exists(output_directory / kWorkersDirectoryName);
@@ -22,6 +21,14 @@ void CheckOutputDirectory(const std::filesystem::path& output_directory, OutputO
     throw Error("{} holds a run of `farpipe {}`; use that command, or another output directory",
                 output_directory.string(), is_train ? "launch" : "train");
   }
+}
+
+RunHistory ListRuns(const Config& config, const RunInputs& inputs) {
+  if (!config.history.empty()) return config.history;
+  return {{.run_id = inputs.run_id,
+           .definition = ListDefinition(config.definition),
+           .data_digest = inputs.dataset->digest(),
+           .mixture = inputs.dataset->mixture()}};
 }
 
 }  // namespace farpipe

@@ -13,4 +13,7 @@ enum class OutputOwner : uint8_t { kTrain, kLaunch };
 void CheckOutputDirectory(const std::filesystem::path& output_directory, OutputOwner owner,
                           const Config& config, const RunInputs& inputs);
 
+// Returns the runs of `config`: its history, or else the one run that `inputs` determine.
+RunHistory ListRuns(const Config& config, const RunInputs& inputs);
+
 }  // namespace farpipe

@@ -11,8 +11,9 @@
 #include "base/wall_clock.h"
 #include "stage/attention_scores.h"
 #include "store/commit_backup.h"
+#include "store/report_views.h"
 #include "store/reported_commits.h"
-#include "store/run_files.h"
+#include "store/run_directory.h"
 #include "store/state_directories.h"
 #include "store/stored_record.h"
 #include "trainer/optional_json.h"
@@ -22,8 +23,6 @@ namespace farpipe {
 namespace {
 
 using Json = nlohmann::ordered_json;
-
-constexpr int kFormatVersion = 1;
 
 double ComputeMedian(std::vector<double> values) {
   std::sort(values.begin(), values.end());
@@ -43,32 +42,41 @@ RunReport::RunReport(std::filesystem::path output_directory, Config config, Dige
     : directory_(std::move(output_directory)),
       config_(std::move(config)),
       run_id_(config_.history.empty() ? run_id : config_.history.back().run_id),
+      run_directory_(GetRunDirectory(directory_, config_.GetRunIndex(), run_id_)),
       train_token_count_(train_token_count),
       retention_(CreateRetentionPolicy(config_.runtime, config_.definition, config_.history)),
       progress_line_(config_.definition),
-      tensorboard_(directory_ / kTensorBoardDirectoryName),
-      commits_file_(directory_ / kCommitsName),
+      tensorboard_(directory_ / kTensorBoardDirectoryName, config_.GetRunIndex()),
+      commits_files_{ReportFile(run_directory_ / kCommitsName),
+                     ReportFile(directory_ / kCommitsName)},
       commit_backup_file_(directory_ / kCommitBackupName) {
   if (directory_.empty()) throw Error("--output must name a directory, but is empty");
-  if (const auto backup = ReadRunBackup(directory_)) {
-    CheckSameRun(backup->run_id.ToHex(), backup->definition);
+  // RecordRunHistory compares the runs of a forked history.
+  if (!config_.history.empty()) return;
+  if (const std::optional<RunRecord> run = ReadOriginalRun(directory_)) {
+    CheckSameRun(run->run_id.ToHex(), run->definition);
   } else if (std::filesystem::exists(directory_ / kRunName)) {
     CheckRunId();
-  } else if (config_.history.empty() && std::filesystem::exists(directory_ / kCommitsName)) {
+  } else if (!HasStoredRun(directory_) && std::filesystem::exists(directory_ / kCommitsName)) {
     throw Error("{} has a {} but no {}; choose another output directory", directory_.string(),
                 kCommitsName, kRunName);
   }
+}
+
+void RunReport::Open() {
+  ActivateRun(GetPosixFileSystem(), directory_,
+              config_.history.empty() ? RunHistory{{run_id_, ListDefinition(config_.definition)}}
+                                      : config_.history);
   ReadCommits();
 }
 
 // Unlike run.json, which Start writes again, these files have checksums.
 bool RunReport::IsRunStored() const {
   FileSystem& file_system = GetPosixFileSystem();
-  if (!config_.history.empty()) return IsHistoryRecorded(file_system, directory_, config_.history);
   for (const std::filesystem::path& path : ListStateDirectories(file_system, directory_)) {
     try {
       if (const auto metadata = StoreReader(file_system, path).ReadMetadata()) {
-        return metadata->run_id == run_id_ && ReadCurrentRunIndex(path) == 0;
+        return metadata->run_id == run_id_ && ReadRunHistory(path).size() < 2;
       }
     } catch (const DamageError&) {
       continue;
@@ -90,9 +98,9 @@ void RunReport::CheckRunId() const {
   const std::filesystem::path path = directory_ / kRunName;
   try {
     const Json run = Json::parse(ReadTextFile(path));
-    if (run.at("format_version") != kFormatVersion) {
+    if (run.at("format_version") != kRunReportFormatVersion) {
       throw Error("{} has format version {}, but this program reads version {}", path.string(),
-                  run.at("format_version").dump(), kFormatVersion);
+                  run.at("format_version").dump(), kRunReportFormatVersion);
     }
     CheckSameRun(run.at("run_id"), run.at("definition"));
   } catch (const Json::exception& error) {
@@ -103,7 +111,7 @@ void RunReport::CheckRunId() const {
 // A crash can leave an incomplete line, or zeros, at the end, and a disk can damage any line. The
 // commit log restores what follows the last intact line.
 void RunReport::ReadCommits() {
-  std::ifstream file(directory_ / kCommitsName, std::ios::binary);
+  std::ifstream file(run_directory_ / kCommitsName, std::ios::binary);
   for (std::string line; std::getline(file, line) && !file.eof();) {
     const std::optional<ReportedCommit> commit = ParseReportedCommit(line);
     if (!commit || commit->record.step != last_step_ + 1) return;
@@ -118,18 +126,19 @@ void RunReport::ReadCommits() {
 }
 
 void RunReport::Start() {
-  std::filesystem::create_directories(directory_);
-  const Json run = {{"format_version", kFormatVersion},
-                    {"run_id", run_id_.ToHex()},
-                    {"definition", ListDefinition(config_.definition)}};
-  WriteTextFile(directory_ / kRunName, run.dump(2) + "\n");
-  // Also syncs the directory: the constructor refuses a commits.jsonl without either file.
-  WriteRunBackup(directory_, {run_id_, ListDefinition(config_.definition)});
-  WriteTextFile(directory_ / kResolvedConfigName, FormatConfig(config_));
-  AppendTextFile(directory_ / kCommitsName, "");
-  std::filesystem::resize_file(directory_ / kCommitsName, intact_size_bytes_);
+  WriteRunReport(GetPosixFileSystem(), directory_, {run_id_, ListDefinition(config_.definition)});
+  for (const std::filesystem::path& directory : {run_directory_, directory_}) {
+    WriteTextFile(directory / kResolvedConfigName, FormatConfig(config_));
+    AppendTextFile(directory / kCommitsName, "");
+  }
+  TruncateCommits(intact_size_bytes_);
   progress_line_ = ProgressLine(config_.definition);
   last_commit_time_ = std::chrono::steady_clock::now();
+}
+
+void RunReport::TruncateCommits(uint64_t size_bytes) const {
+  for (const ReportFile& file : commits_files_)
+    std::filesystem::resize_file(file.path(), size_bytes);
 }
 
 bool RunReport::AppendCommit(const CommitRecord& record) {
@@ -140,7 +149,7 @@ bool RunReport::AppendCommit(const CommitRecord& record) {
       throw Error("step {} diverged: {} has digest {}, but {} was committed", record.step,
                   kCommitsName, last_digest_.ToHex(), digest.ToHex());
     }
-    std::filesystem::resize_file(directory_ / kCommitsName, last_line_offset_);
+    TruncateCommits(last_line_offset_);
     last_step_ = last_step_ - 1;
   }
   if (record.step <= last_step_) return false;
@@ -152,8 +161,10 @@ bool RunReport::AppendCommit(const CommitRecord& record) {
                {"time", GetUnixSeconds()}};
   if (record.validation_loss) line["validation_loss"] = *record.validation_loss;
   commit_backup_file_.Append(AsText(EncodeCommitBackupEntry(record)));
-  commits_file_.Append(line.dump() + "\n");
-  if (requires_commit_writes_) commits_file_.Flush();
+  for (ReportFile& file : commits_files_) {
+    file.Append(line.dump() + "\n");
+    if (requires_commit_writes_) file.Flush();
+  }
   if (shown_steps_.erase(record.step) == 0) WriteStepScalars(record);
   last_step_ = record.step;
   last_digest_ = digest;
@@ -239,7 +250,7 @@ void RunReport::AddStateMetrics(const StateInfo& state) {
 }
 
 void RunReport::WriteSummary(const nlohmann::json& extra_fields) {
-  commits_file_.Flush();
+  for (ReportFile& file : commits_files_) file.Flush();
   if (step_seconds_.empty() && HasSummaryOfCommit(directory_, last_digest_)) return;
   Json summary = {{"run_id", run_id_.ToHex()},
                   {"step", last_step_.value()},
@@ -266,7 +277,9 @@ void RunReport::WriteSummary(const nlohmann::json& extra_fields) {
     summary["first_commit_seconds"] = commit_gap_seconds_.front();
   }
   summary.update(Json(extra_fields));
-  WriteTextFile(directory_ / kSummaryName, summary.dump(2) + "\n");
+  for (const std::filesystem::path& directory : {run_directory_, directory_}) {
+    WriteTextFile(directory / kSummaryName, summary.dump(2) + "\n");
+  }
 }
 
 }  // namespace farpipe

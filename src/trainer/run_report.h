@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <chrono>
 #include <filesystem>
 #include <map>
@@ -20,16 +21,19 @@
 namespace farpipe {
 
 // Writes what `train` and `launch` report: the progress line and, in the output directory,
-// run.json, resolved_config.toml, commits.jsonl, summary.json and tensorboard/. Not thread-safe.
+// run.json, resolved_config.toml, commits.jsonl, summary.json and tensorboard/. The run's own
+// directory gets the files that ActivateRun rebuilds those from. Not thread-safe.
 class RunReport {
  public:
-  // Reads what an earlier invocation left, and writes nothing. Throws Error, naming the settings
-  // that differ, if the directory belongs to another run. `train_token_count` is 0 if it is
-  // unknown.
+  // Writes nothing. Throws Error, naming the settings that differ, if the directory belongs to
+  // another run. `train_token_count` is 0 if it is unknown.
   RunReport(std::filesystem::path output_directory, Config config, Digest run_id,
             int64_t train_token_count);
 
-  // Creates the files, drops a torn last line of commits.jsonl, and starts the clock.
+  // Calls ActivateRun, and reads what an earlier invocation left.
+  void Open();
+  // Requires Open. Creates the files, drops a torn last line of commits.jsonl, and starts the
+  // clock.
   void Start();
   // Makes a failed append to commits.jsonl throw Error. By default, the line waits in memory.
   void RequireCommitWrites() { requires_commit_writes_ = true; }
@@ -63,17 +67,19 @@ class RunReport {
   void CheckRunId() const;
   void ReadCommits();
   bool AppendCommit(const CommitRecord& record);
+  void TruncateCommits(uint64_t size_bytes) const;
   void WriteStepScalars(const CommitRecord& record);
   void WarnOfNewCreep();
 
   std::filesystem::path directory_;
   Config config_;
   Digest run_id_;
+  std::filesystem::path run_directory_;
   int64_t train_token_count_;
   RetentionPolicy retention_;
   ProgressLine progress_line_;
   TensorBoardWriter tensorboard_;
-  ReportFile commits_file_;
+  std::array<ReportFile, 2> commits_files_;  // In `run_directory_` and in `directory_`.
   ReportFile commit_backup_file_;
   bool requires_commit_writes_ = false;
   std::map<Stage, Step> metrics_steps_;

@@ -12,6 +12,7 @@
 
 #include "base/error.h"
 #include "base/wall_clock.h"
+#include "store/report_views.h"
 
 namespace farpipe {
 namespace {
@@ -50,9 +51,9 @@ std::string EncodeEventRecord(const std::function<void(protozero::pbf_writer&)>&
 
 }  // namespace
 
-TensorBoardWriter::TensorBoardWriter(const std::filesystem::path& directory)
-    : file_(directory /
-            fmt::format("events.out.tfevents.{:.6f}.farpipe.{}", GetUnixSeconds(), getpid())) {}
+TensorBoardWriter::TensorBoardWriter(const std::filesystem::path& directory, int run_index)
+    : file_(directory / fmt::format("events.out.tfevents.{:.6f}.farpipe.{}{}", GetUnixSeconds(),
+                                    getpid(), GetTensorBoardFileSuffix(run_index))) {}
 
 void TensorBoardWriter::AddScalars(Step step, const std::map<std::string, double>& scalars) {
   if (file_.unwritten_size_bytes() > kMaxUnwrittenBytes) return;

@@ -13,7 +13,7 @@ namespace farpipe {
 class TensorBoardWriter {
  public:
   // Touches no file before the first scalars.
-  explicit TensorBoardWriter(const std::filesystem::path& directory);
+  explicit TensorBoardWriter(const std::filesystem::path& directory, int run_index = 0);
 
   // `scalars` is keyed by tag. A file that was removed is created again, and a write error only
   // gives a warning.

@@ -12,11 +12,10 @@
 #include "fork/run_selection.h"
 #include "fork/stored_mixtures.h"
 #include "store/commit_backup.h"
-#include "store/directory_switch.h"
 #include "store/free_space.h"
 #include "store/read_retry.h"
 #include "store/reported_commits.h"
-#include "store/run_files.h"
+#include "store/run_directory.h"
 #include "store/state_directories.h"
 #include "store/store.h"
 #include "trainer/local_pipeline.h"
@@ -109,7 +108,7 @@ class Trainer {
                          : nullptr),
         report_(output_directory, ReplaceData(config, inputs.data), inputs.run_id,
                 inputs.dataset->train_token_count()),
-        store_(GetPosixFileSystem(), state_directory_, inputs.run_id),
+        store_(GetPosixFileSystem(), state_directory_, inputs.run_id, ListRuns(config, inputs)),
         pipeline_(thread_count, inputs) {}
 
   void RunToFinalStep() {
@@ -142,6 +141,14 @@ class Trainer {
     if (!output_lock_) {
       output_lock_ = GetPosixFileSystem().LockDirectory(state_directory_.parent_path());
     }
+    {
+      // The state directory goes first: an earlier release refuses it once it is migrated.
+      const auto lock = GetPosixFileSystem().LockDirectory(state_directory_);
+      for (const auto& directory : {state_directory_, state_directory_.parent_path()}) {
+        RecordRunHistory(GetPosixFileSystem(), directory, ListRuns(config_, inputs_));
+      }
+    }
+    report_.Open();
     // No peer can supply a damaged record, and those in commits.jsonl are not needed again.
     StoreContents contents = store_.Open(/*max_recent_commits=*/1, report_.GetLastStep() + 1);
     AddIntactCheckpoints(contents);
@@ -149,7 +156,6 @@ class Trainer {
       LogToStderr("farpipe: warning: {}", report);
     }
     if (!contents.recent_commits.empty()) committed_step_ = contents.recent_commits.back().step;
-    RestoreInheritedCommits();
     RereadCheckpoints(contents.unreadable_paths);
     RecomputeLostRecords(
         RestoreLostRecords({contents.missing_steps.begin(), contents.missing_steps.end()}));
@@ -177,18 +183,6 @@ class Trainer {
         return step > intact_step && step <= committed_step_;
       });
     });
-  }
-
-  // Damage may have cut the log before a fork's origin. What no earlier run has kept is replayed.
-  void RestoreInheritedCommits() {
-    const StoreReader reader(GetPosixFileSystem(), state_directory_);
-    for (const auto& [run_index, earlier] : ListEarlierStores(reader, config_.GetRunIndex())) {
-      const int64_t count = GetLastSharedStep(config_.history, run_index) - committed_step_;
-      if (count <= 0) continue;
-      const std::vector<CommitRecord> records = earlier.ReadCommits(committed_step_ + 1, count);
-      store_.AppendCommits(records, /*is_atomic=*/true);
-      committed_step_ = committed_step_ + std::ssize(records);
-    }
   }
 
   // Restores the records of those `missing_steps` that are in the backup or have intact
@@ -428,12 +422,6 @@ void RunTraining(const Config& config, const std::filesystem::path& output_direc
   StartLogThreads();
   const std::filesystem::path state_directory = output_directory / kTrainerStateDirectoryName;
   WaitUntilReadable(state_directory);
-  if (!config.history.empty()) {
-    const auto lock = GetPosixFileSystem().LockDirectory(output_directory);
-    const auto state_lock = GetPosixFileSystem().LockDirectory(state_directory);
-    SwitchToFork(output_directory, DirectoryKind::kOutput, config.history);
-    SwitchToFork(state_directory, DirectoryKind::kState, config.history);
-  }
   try {
     Trainer(config, inputs, output_directory, thread_count).RunToFinalStep();
   } catch (const NonFiniteError& error) {

@@ -11,7 +11,6 @@
 #include "base/cpu_time.h"
 #include "base/log_output.h"
 #include "data/dataset.h"
-#include "store/run_files.h"
 #include "store/state_directories.h"
 #include "store/store_reader.h"
 
@@ -220,12 +219,6 @@ void CommitReporter::SubmitReport(const Node& node, std::vector<CommitRecord> co
 
 void CommitReporter::WriteCommitFiles(const WorkerReport& report) {
   const bool is_first_report = !run_report_;
-  // Until the store has switched to a fork, the files are the parent's.
-  const RunHistory& history = options_.config.history;
-  if (is_first_report && !history.empty() &&
-      !IsHistoryRecorded(GetPosixFileSystem(), options_.state_directory, history)) {
-    return;
-  }
   RunReport& run_report = OpenRunReport();
   run_report.AddOrthogonalityError(report.max_orthogonality_error);
   for (const StateInfo& state : report.states) run_report.AddStateMetrics(state);
@@ -275,6 +268,7 @@ RunReport& CommitReporter::OpenRunReport() {
     run_report_.emplace(directory, options_.config, run_id_, train_token_count_);
   }
   run_report_->RequireCommitWrites();
+  run_report_->Open();
   run_report_->Start();
   return *run_report_;
 }

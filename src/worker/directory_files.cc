@@ -5,7 +5,7 @@
 #include "data/tokenizer_record.h"
 #include "protocol/storage/shared_files.h"
 #include "store/files.h"
-#include "store/run_files.h"
+#include "store/store_reader.h"
 #include "store/stored_record.h"
 
 namespace farpipe {
@@ -32,6 +32,7 @@ class DirectoryFiles final : public SharedFiles {
       const StoreReader store = GetPinnedStore(run_index);
       for (const CheckpointEntry& entry : store.ListCheckpoints()) {
         const StateInfo& info = entry.info;
+        if (!steps.contains(info.step)) continue;
         state_paths_[{SharedFileKind::kPinnedState, run_index, info.step.value(),
                       static_cast<int>(info.stage.value())}] = store.GetCheckpointPath(info);
       }
@@ -91,7 +92,7 @@ class DirectoryFiles final : public SharedFiles {
   }
 
   StoreReader GetPinnedStore(int run_index) const {
-    return {file_system_, GetPinnedDirectory(directory_, run_index)};
+    return StoreReader(file_system_, directory_, history_).SelectRun(run_index);
   }
 
   void VerifyState(const SharedFileKey& key, const fs::path& path) try {
@@ -137,17 +138,16 @@ class DirectoryFiles final : public SharedFiles {
     }
     const CheckpointHeader header = ReadCheckpointHeader(file_system_, received_path_);
     VerifyCheckpointFile(file_system_, received_path_, header);
-    CreateDurableDirectory(file_system_, store.GetCheckpointDirectory());
-    file_system_.RestrictDirectory(store.GetCheckpointDirectory());
-    file_system_.RenameFile(received_path_, store.GetCheckpointPath(header.entry.info));
-    file_system_.SyncDirectory(store.GetCheckpointDirectory());
+    const fs::path path = store.GetCheckpointPath(header.entry.info);
+    file_system_.RenameFile(received_path_, path);
+    file_system_.SyncDirectory(path.parent_path());
   }
 
   FileSystem& file_system_ = GetPosixFileSystem();
   const fs::path directory_;
   // Other users cannot read this directory.
-  const fs::path received_path_ = StoreReader(file_system_, directory_).GetCheckpointDirectory() /
-                                  fmt::format("shared{}", kReceivedExtension);
+  const fs::path received_path_ =
+      directory_ / kCheckpointDirectoryName / fmt::format("shared{}", kReceivedExtension);
   const RunHistory history_;
   const std::shared_ptr<const Dataset> dataset_;
   std::map<SharedFileKey, fs::path> state_paths_;  // As of the last ListKeys.

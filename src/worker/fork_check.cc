@@ -52,7 +52,6 @@ ForkCheck CheckFork(WorkerOptions options, const RunHistory& history) {
     }
     NodeOptions node = CreateNodeOptions(options);
     check.warnings = SetResourceLimits(options, node);
-    CheckParentsDirectory(options.state_directory);
     check.fork_capacity = ComputeStageCapacity(options);
     if (had_space) CheckWorkerDisk(options);
   });

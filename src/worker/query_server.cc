@@ -5,7 +5,7 @@
 #include "fork/stored_mixtures.h"
 #include "store/process_locks.h"
 #include "store/retention_files.h"
-#include "store/run_files.h"
+#include "store/run_directory.h"
 #include "transport/transport.h"
 
 namespace farpipe {

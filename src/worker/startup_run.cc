@@ -9,7 +9,7 @@
 #include "fork/retained_commits.h"
 #include "fork/run_selection.h"
 #include "fork/stored_mixtures.h"
-#include "store/run_files.h"
+#include "store/run_directory.h"
 #include "store/state_directories.h"
 #include "store/stored_record.h"
 

@@ -5,15 +5,14 @@
 
 #include "base/memory_size.h"
 #include "base/serialize.h"
-#include "fork/directory_check.h"
 #include "fork/run_selection.h"
 #include "model/fingerprint.h"
 #include "protocol/context.h"
 #include "stage/run_inputs.h"
 #include "stage/stage_engine.h"
-#include "store/directory_switch.h"
 #include "store/free_space.h"
-#include "store/run_files.h"
+#include "store/report_views.h"
+#include "store/run_directory.h"
 #include "trainer/model_size.h"
 #include "transport/socket.h"
 #include "worker/memory_check.h"
@@ -46,13 +45,13 @@ RunIdentity CreateRunIdentity(const Config& config, const ReplayState& replay) {
           .replay = replay};
 }
 
-// The store repeats a switch that fails, as it does every write.
-void SwitchStateDirectory(const WorkerOptions& options) try {
+// If this fails, the store repeats the records, and the first report the views.
+void ActivateFork(const WorkerOptions& options) try {
   const std::filesystem::path& directory = options.state_directory;
   const RunHistory& history = options.config.history;
   if (history.empty() || options.adopted_run.has_hung_disk) return;
   const auto lock = GetPosixFileSystem().LockDirectory(directory);
-  SwitchToFork(directory, DirectoryKind::kState, history);
+  ActivateRun(GetPosixFileSystem(), directory, history);
 } catch (const DirectoryInUseError&) {
   throw;
 } catch (const Error& error) {
@@ -193,7 +192,7 @@ StartupState LoadStartupState(WorkerOptions& options, bool is_dry_run) {
   ValidateWorkerOptions(options);
   const Config& config = options.config;
   const auto excess_retention = DescribeExcessRetention(options.state_directory, config);
-  if (excess_retention && std::filesystem::exists(options.state_directory / kIdentityName)) {
+  if (excess_retention && config.history.empty() && HasStoredRun(options.state_directory)) {
     throw Error("{}", *excess_retention);
   }
   state.node = CreateNodeOptions(options);
@@ -232,7 +231,7 @@ StartupState LoadStartupState(WorkerOptions& options, bool is_dry_run) {
   RefuseNewRun(weakness, selector);
   RefuseNewRun(excess_retention, selector);
   if (const std::string error = selector.FindStartError(); !error.empty()) throw Error("{}", error);
-  if (!is_dry_run) SwitchStateDirectory(options);
+  if (!is_dry_run) ActivateFork(options);
   try {
     CheckWorkerDisk(options);
   } catch (const Error& error) {

@@ -6,11 +6,10 @@
 
 #include "base/text_file.h"
 #include "client/run_locator.h"
-#include "fork/history_repair.h"
+#include "config/run_definition.h"
 #include "store/free_space.h"
 #include "store/retention_files.h"
 #include "store/run_directory.h"
-#include "store/run_files.h"
 #include "store/state_directories.h"
 
 namespace farpipe {
@@ -30,6 +29,11 @@ void CheckIsWritable(const fs::path& directory) {
   }
 }
 
+RunHistory ListRuns(const RunIdentity& run) {
+  if (!run.history.empty()) return run.history;
+  return {{ComputeRunId(run.definition, run.data_digest.value()), run.definition, run.data_digest}};
+}
+
 }  // namespace
 
 // A worker replaces the reports in its state directory, which would be those of the other command.
@@ -46,12 +50,13 @@ bool InspectStateDirectory(const fs::path& directory, RunIdentity& run) {
   // The worker keeps the lock; see process_locks.h.
   if (fs::exists(directory)) file_system.LockDirectory(directory);
   if (!run.history.empty()) return true;
-  if (const std::optional<RunRecord> stored = ReadIdentity(directory)) {
+  if (const std::optional<RunRecord> stored = ReadOriginalRun(directory);
+      stored && stored->data_digest) {
     MergeRunIdentity(
         run, {stored->definition, run.numerics_fingerprint, stored->data_digest, run.history},
         "the state directory " + directory.string());
   }
-  return fs::exists(directory / kIdentityName);
+  return HasStoredRun(directory);
 }
 
 void CheckStateDirectoryCapacity(const fs::path& directory, uint64_t required_bytes,
@@ -71,7 +76,7 @@ std::optional<std::string> DescribeExcessRetention(const fs::path& directory,
         policy.snapshot_every >= previous->snapshot_every) {
       return std::nullopt;
     }
-  } else if (fs::exists(directory / kIdentityName)) {
+  } else if (HasStoredRun(directory)) {
     return std::nullopt;
   }
   return fmt::format(
@@ -79,18 +84,6 @@ std::optional<std::string> DescribeExcessRetention(const fs::path& directory,
       "checkpoint.snapshot_every ({}) and checkpoint.keep_last ({}) retain up to {} in {} steps",
       kMaxRetainedCount, policy.keep_snapshots, policy.snapshot_every, policy.keep_last,
       policy.GetMaxRetainedCount(), policy.final_step);
-}
-
-void CheckParentsDirectory(const fs::path& directory) {
-  const fs::path parents = GetParentDirectory(directory, 0).parent_path();
-  if (!fs::exists(fs::symlink_status(parents))) return;
-  // rename(2) compares the mounts before it refuses the name ".".
-  if (!fs::is_directory(parents) ||
-      (std::rename((directory / ".").c_str(), (parents / ".").c_str()) != 0 && errno == EXDEV)) {
-    throw Error("{} must be a directory on the same mount as {}; rename or remove it",
-                parents.string(), directory.string());
-  }
-  CheckIsWritable(parents);
 }
 
 void WriteContactFiles(const fs::path& directory, const std::string& local_address) {
@@ -103,27 +96,21 @@ void PrepareStateDirectory(const fs::path& directory, const RunIdentity& run,
                            const std::string& local_address) {
   CreatePrivateStateDirectory(directory);
   WriteContactFiles(directory, local_address);
-  // The history of a fork includes its identity.
-  if (run.history.empty() && !ReadIdentity(directory))
-    WriteIdentity(directory, {{}, run.definition, run.data_digest});
+  // The store records a forked history, and repeats that if the disk fails.
+  if (run.history.empty()) RecordRunHistory(GetPosixFileSystem(), directory, ListRuns(run));
 }
 
 void RecordAdoptedRun(const fs::path& directory, const RunIdentity& run) {
   CreatePrivateStateDirectory(directory);
   GetPosixFileSystem().LockDirectory(directory);
-  if (run.history.empty()) return WriteIdentity(directory, {{}, run.definition, run.data_digest});
-  RepairWorkerHistory(directory, run.history);
-  RecordRunHistory(GetPosixFileSystem(), directory, run.history);
+  RecordRunHistory(GetPosixFileSystem(), directory, ListRuns(run));
 }
 
 void RecordRequestedFork(const fs::path& directory, const RunIdentity& run) {
-  const fs::path pending_path = directory / kPendingForksName;
-  const bool was_switching = GetPosixFileSystem().Exists(pending_path);
   try {
     RecordAdoptedRun(directory, run);
   } catch (const Error&) {
-    // The file has its name before the directory is synced. If it remains, the fork is accepted.
-    if (std::error_code ignored; !was_switching) fs::remove(pending_path, ignored);
+    // If the record remains, the fork is accepted.
     if (!HasSameRuns(ReadRunHistory(directory), run.history)) throw;
   }
 }

@@ -27,9 +27,6 @@ void CheckStateDirectoryCapacity(const std::filesystem::path& directory, uint64_
 std::optional<std::string> DescribeExcessRetention(const std::filesystem::path& directory,
                                                    const Config& config);
 
-// Writes nothing. Throws Error if a switch cannot move files from `directory` to its parents/.
-void CheckParentsDirectory(const std::filesystem::path& directory);
-
 // Writes the process ID and the worker's address.
 void WriteContactFiles(const std::filesystem::path& directory, const std::string& local_address);
 

@@ -5,6 +5,7 @@
 #include "kernels/thread_pool.h"
 #include "simulation/fake_file_system.h"
 #include "store/event_json.h"
+#include "store/run_directory.h"
 #include "store/store.h"
 #include "support/sample_history.h"
 
@@ -64,8 +65,12 @@ class VerifierTest : public testing::Test {
     if (step > 1) add_state_event(EventKind::kDelete, step - 1);
   }
 
+  std::string GetLogPath(int stage) {
+    return GetRunDirectory(GetDirectory(stage), 0, kSampleRunId) / "commits/000000000001.log";
+  }
+
   void WriteStore(int stage, const std::vector<CommitRecord>& commits) {
-    file_system_.RemoveFile(GetDirectory(stage) + "/commits/000000000001.log");
+    file_system_.RemoveFile(GetLogPath(stage));
     Store store(file_system_, GetDirectory(stage), kSampleRunId);
     store.Open(0);
     store.AppendCommits(commits);
@@ -130,7 +135,7 @@ TEST_F(VerifierTest, ToleratesRotationLostTailsAndDeclaredLoss) {
   logs_[0].erase(logs_[0].begin(), FindLine(0, EventKind::kSave, 2));
   logs_[1].erase(FindLine(1, EventKind::kCommit, 1))->follows_loss = true;
   logs_[1].resize(logs_[1].size() - 4);
-  AlterFile(GetDirectory(1) + "/commits/000000000001.log", [](Bytes& bytes) { bytes.pop_back(); });
+  AlterFile(GetLogPath(1), [](Bytes& bytes) { bytes.pop_back(); });
   EXPECT_THAT(ListViolations(), IsEmpty());
   EXPECT_EQ(report_.coverage.unmatched_message_count, 4);
 }
@@ -167,7 +172,7 @@ TEST_F(VerifierTest, FindsLogsThatWentBack) {
 }
 
 TEST_F(VerifierTest, FindsAnAlteredCommitLog) {
-  AlterFile(GetDirectory(0) + "/commits/000000000001.log", [](Bytes& bytes) { bytes[20] ^= 1; });
+  AlterFile(GetLogPath(0), [](Bytes& bytes) { bytes[20] ^= 1; });
   ExpectViolation("wrong checksum");
 }
 

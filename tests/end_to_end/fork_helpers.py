@@ -8,6 +8,7 @@ import struct
 import tomllib
 
 from launched_run import check_success, read_json_lines, remove_times, run_farpipe, wait_until
+from run_layout import list_checkpoint_paths, list_run_directories, read_history
 
 ALL_SNAPSHOTS = {"checkpoint.keep_snapshots": 1000}
 
@@ -73,7 +74,7 @@ def evaluate(*arguments):
 
 
 def read_runs(directory):
-    return json.loads((directory / "forks.json").read_text())["runs"]
+    return read_history(directory)
 
 
 def list_pins(*directories):
@@ -152,13 +153,16 @@ class WorkerGroup:
         directory = self.get_directory(name)
 
         def has_step():
-            has_run = run_count == 1 or ((directory / "forks.json").exists()
-                                         and len(read_runs(directory)) == run_count)
-            return has_run and len(self.read_commits(name)) >= step
+            commits = self.read_commits(name)
+            if run_count == 1 or len(commits) < step:
+                return len(commits) >= step
+            # The top-level file is that of the earlier run until the worker has restarted.
+            paths = list_run_directories(directory)
+            return len(paths) == run_count and read_commits(paths[-1])[:len(commits)] == commits
 
         wait_until(has_step, f"{name} has step {step} of run {run_count - 1}")
 
     def list_holders(self, step, stage):
         """Returns the running workers with that checkpoint."""
-        pattern = f"checkpoints/step{step:09}-stage{stage}-*.checkpoint"
-        return [name for name in self.processes if any(self.get_directory(name).glob(pattern))]
+        return [name for name in self.processes
+                if list_checkpoint_paths(self.get_directory(name), step, stage)]

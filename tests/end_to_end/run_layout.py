@@ -29,6 +29,17 @@ def read_history(directory):
             for path in list_run_directories(directory)]
 
 
+def has_fork(directory, run_count=2):
+    """Whether the directory has that many runs, and its top-level reports describe the last."""
+    history = read_history(directory)
+    if len(history) < run_count:
+        return False
+    try:
+        return json.loads((directory / "run.json").read_text())["run_id"] == history[-1]["run_id"]
+    except FileNotFoundError:
+        return True
+
+
 def get_commit_directory(directory, run_index=-1):
     """The log of a fork also has the commits that it inherits."""
     return get_run_directory(directory, run_index) / "commits"

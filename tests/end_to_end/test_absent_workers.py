@@ -6,6 +6,7 @@ import signal
 
 from fork_helpers import ALL_SNAPSHOTS, WorkerGroup, list_pins
 from launched_run import ENDLESS_RUN, FIXED_STAGES, check_success, run_farpipe, wait_until
+from run_layout import has_fork
 
 SETTINGS = {**ENDLESS_RUN, **FIXED_STAGES, **ALL_SNAPSHOTS, "checkpoint.snapshot_every": 20}
 
@@ -52,7 +53,7 @@ def test_a_worker_with_a_full_disk_that_missed_a_fork_is_listed_and_follows(run)
     process.send_signal(signal.SIGCONT)
     wait_until(lambda: "File too large" in get_worker_status().get("error", ""),
                "the fork's status has the worker and its disk error")
-    assert not (group.get_directory("full") / "forks.json").exists()
+    assert not has_fork(group.get_directory("full"))
 
     set_file_size_limit(resource.RLIM_INFINITY)
     step = len(group.read_commits("a"))

@@ -128,7 +128,7 @@ def test_restart_needs_the_initial_weights_only_for_a_replay(run):
     start_workers()
     workers.wait_for_commits("a1")
     workers.kill_workers("a0", "a1")
-    for path in run.output_directory.glob("workers/*/checkpoints/*"):
+    for path in run.output_directory.glob("workers/*/runs/*/checkpoints/*"):
         path.unlink()
     start_workers()
     workers.wait_for_status("a0", lambda status: "data.initial_weights" in status["waiting_for"],

@@ -67,7 +67,7 @@ def test_insufficient_disk_space_is_reported_at_start(run):
     run.configure(create_workers([1, 1, 1]), {"runtime.event_log_mib": 2**30})
     assert run.launch() == 1
     assert "space" in run.log_path.read_text()
-    assert not list(run.output_directory.glob("workers/*/checkpoints/*"))
+    assert not list(run.output_directory.glob("workers/*/runs/*/checkpoints/*"))
 
 
 def test_insufficient_memory_is_reported_at_start(run):
@@ -75,7 +75,7 @@ def test_insufficient_memory_is_reported_at_start(run):
                   {"model.hidden_size": 32768, "model.layers_per_stage": [200]})
     assert run.launch() == 1
     assert "MiB of memory" in run.log_path.read_text()
-    assert not list(run.output_directory.glob("workers/*/checkpoints/*"))
+    assert not list(run.output_directory.glob("workers/*/runs/*/checkpoints/*"))
 
 
 @pytest.mark.parametrize("update_delay", [0, 1])

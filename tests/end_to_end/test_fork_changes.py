@@ -221,7 +221,7 @@ def test_stop_saves_the_steps_since_the_last_checkpoint(run):
     step = len(group.read_commits("a"))
     assert step >= status["last_computed"]["step"]
 
-    assert all(any(group.get_directory(name).glob(f"checkpoints/step{step:09}-*"))
+    assert all(any(group.get_directory(name).glob(f"runs/*/checkpoints/step{step:09}-*"))
                for name in "ab")
 
     for stage, name in enumerate("ab"):
@@ -241,7 +241,7 @@ def test_an_interrupt_of_train_saves_its_last_step(run):
     os.kill(process.pid, signal.SIGINT)
     assert process.wait(TIMEOUT_SECONDS) == -signal.SIGINT
     commits = read_commits(output)
-    assert any(output.glob(f"state/checkpoints/step{len(commits):09}-*"))
+    assert any(output.glob(f"state/runs/*/checkpoints/step{len(commits):09}-*"))
     check_stopped_commits(run, commits, loss)
 
 

@@ -9,6 +9,7 @@ from fork_helpers import (ALL_SNAPSHOTS, WorkerGroup, evaluate, list_pins, read_
 from launched_run import (ENDLESS_RUN, FIXED_STAGES, check_success, create_fault, create_workers,
                           generate_tokens, run_farpipe, wait_until, write_shard)
 from released_forks import FORK_DIRECTORY, SECOND_FORK
+from run_layout import has_fork
 
 FEW_SNAPSHOTS = {"checkpoint.keep_snapshots": 2, "checkpoint.history_mib": 0}
 
@@ -71,7 +72,7 @@ def test_train_replays_across_forks_whose_origins_are_lost(run, intact_step):
     settings = {"training.steps": 24, "optimizer.name": "adamw", "optimizer.learning_rate": 0.001}
     commits = train_commits(run, "train", 19, settings)
     remove_parents(output)
-    for path in output.glob("state/checkpoints/*-stage1-*"):
+    for path in output.glob("state/runs/*/checkpoints/*-stage1-*"):
         if not path.name.startswith(f"step{intact_step:09}"):
             path.unlink()
     if intact_step < 10:
@@ -166,7 +167,7 @@ def test_a_fork_survives_the_loss_of_a_site(run, keeps_origin):
     group.wait_for_step("a", origin + 5, run_count=2)
     wait_until(lambda: "a" in group.list_holders(origin, 1), "the origin is mirrored")
     group.kill("a", "b")
-    for path in group.get_directory("a").glob("checkpoints/*-stage1-*"):
+    for path in group.get_directory("a").glob("runs/*/checkpoints/*-stage1-*"):
         if not (keeps_origin and f"step{origin:09}" in path.name):
             path.unlink()
     commits = group.read_commits("a")
@@ -188,9 +189,9 @@ def test_a_worker_with_a_full_disk_follows_a_fork(run):
     run.wait_for_step(12, launcher)
     check_success(run_farpipe("fork", run.output_directory, "--fork-at=10",
                               "--set=training.microbatches=4"))
-    wait_until((run.output_directory / "forks.json").exists, "the launcher follows the fork")
+    wait_until(lambda: has_fork(run.output_directory), "the launcher follows the fork")
     run.wait_for_step(20, launcher)
-    assert not (run.get_worker_directory("s2a") / "forks.json").exists()
+    assert not has_fork(run.get_worker_directory("s2a"))
 
 
 def extract_released_fork(command, directory):

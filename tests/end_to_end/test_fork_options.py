@@ -182,7 +182,7 @@ def test_launch_refuses_workers_of_which_one_stage_is_stale(run):
     run.configure(workers, {"model.layers_per_stage": [1, 1], "training.steps": 20})
     arguments = ["launch", run.config_path, "--output", run.output_directory, "--no-pin"]
     check_success(run_farpipe(*arguments))
-    paths = list(run.output_directory.glob("workers/*/checkpoints/step0000000[12]*-stage1-*"))
+    paths = list(run.output_directory.glob("**/checkpoints/step0000000[12]*-stage1-*"))
     shutil.copytree(max(paths, key=lambda path: path.name).parents[1],
                     run.output_directory / "workers/unlisted")
     for path in paths:

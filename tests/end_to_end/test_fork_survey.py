@@ -40,7 +40,7 @@ def test_empty_worker_does_not_confirm_a_stale_history(run):
     wait_for_roster(group, "a", "bc")
     group.kill("a")
     # Worker a then has every stage of the step, as a mirror does.
-    for path in group.get_directory("b").glob("checkpoints/step000000005-*"):
+    for path in group.get_directory("b").glob("runs/*/checkpoints/step000000005-*"):
         shutil.copy(path, group.get_directory("a") / "checkpoints")
     group.fork("b", {"optimizer.learning_rate": 0.001})
     group.stop_workers("b")

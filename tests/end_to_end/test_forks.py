@@ -1,6 +1,5 @@
 """Forks of `train`, `launch`, workers and running clusters. `train` is the reference for all."""
 
-import json
 import os
 import re
 import shlex
@@ -15,6 +14,7 @@ from launched_run import (ENDLESS_RUN, FIXED_STAGES, RVQ_SETTINGS, TIMEOUT_SECON
                           create_workers, generate_tokens, read_tree, remove_times,
                           run_farpipe, wait_until, write_shard)
 from members import wait_for_members
+from run_layout import has_fork, read_history
 
 CONSTANT_RATE = {"optimizer.decay_fraction": 0}
 
@@ -192,13 +192,13 @@ def test_forks_a_running_cluster_and_a_paused_worker_follows(run):
     result = check_success(run_farpipe("fork", run.output_directory, *format_overrides(settings)))
     assert "5 workers" in result.stdout and "s1b" in result.stdout
     first_step = int(re.search(r"at step (\d+)", result.stdout)[1])
-    wait_until((run.output_directory / "forks.json").exists, "the launcher follows the fork")
+    wait_until(lambda: has_fork(run.output_directory), "the launcher follows the fork")
     run.wait_for_step(first_step + 5, launcher)
     assert not any(event.get("detail") for name in ["s0a", "s0b", "s1a", "s2a", "s2b"]
                    for event in run.read_events(name, "load") if event["step"] == first_step
                    and event["stage"] == int(name[1]))
     os.kill(pids[1], signal.SIGCONT)
-    wait_until((run.get_worker_directory("s1b") / "forks.json").exists, "s1b follows the fork")
+    wait_until(lambda: has_fork(run.get_worker_directory("s1b")), "s1b follows the fork")
     wait_until(lambda: run.read_events("s1b", "update"), "s1b takes part in the fork")
     assert pids == [run.read_pid("s0a"), run.read_pid("s1b")]
 
@@ -217,8 +217,8 @@ def test_forks_twice_in_succession_with_a_commit_interval(run):
     launcher = run.start_launch()
     run.wait_for_step(10, launcher)
     check_success(run_farpipe("fork", run.output_directory, "--set=training.microbatches=4"))
-    wait_until((run.output_directory / "forks.json").exists, "the launcher follows the fork")
-    step = json.loads((run.output_directory / "forks.json").read_text())["runs"][1]["fork_step"]
+    wait_until(lambda: has_fork(run.output_directory), "the launcher follows the fork")
+    step = read_history(run.output_directory)[1]["fork_step"]
     ending = {"training.steps": step + 7}
     wait_until(lambda: run_farpipe("fork", run.output_directory, "--fork-at", step,
                                    *format_overrides(ending)).returncode == 0, "the second fork")

@@ -16,7 +16,7 @@ def test_pin_during_a_deletion_by_train_is_refused(run, faults):
     directory = run.directory / "train"
     run.start_process(["train", run.config_path, "--output", directory, "--threads", 1],
                       run.directory / "train.log")
-    wait_until(lambda: any(directory.glob("state/checkpoints/step000000005-*.checkpoint")),
+    wait_until(lambda: any(directory.glob("state/runs/*/checkpoints/step000000005-*.checkpoint")),
                "step 3 expires")
     result = run_farpipe("pin", directory, "--step", 3)
     wait_until(lambda: len(read_json_lines(directory / "commits.jsonl")) > 8, "step 9 commits")
@@ -66,7 +66,7 @@ def test_damaged_policy_pins_the_steps_that_all_stages_store(run):
     group.kill(*stages)
     for name in stages:
         (group.get_directory(name) / "retention").write_text("damaged")
-        for path in group.get_directory(name).glob("checkpoints/step000000010-stage0-*"):
+        for path in group.get_directory(name).glob("runs/*/checkpoints/step000000010-stage0-*"):
             path.unlink()
     for name, stage in stages.items():
         group.start(name, stage, "--set=checkpoint.snapshot_every=1000")

@@ -45,7 +45,7 @@ def test_fork_without_a_step_never_rolls_back(run):
     group.wait_for_step("a", origin_step + 10, run_count=2)
     group.kill("a", "b")
     # As if another worker had held the second copies of stage 1 since the origin.
-    for path in group.get_directory("a").glob("checkpoints/*-stage1-*"):
+    for path in group.get_directory("a").glob("runs/*/checkpoints/*-stage1-*"):
         if not path.name.startswith(f"step{origin_step:09}"):
             path.unlink()
     group.start("a", 0)
@@ -82,7 +82,7 @@ def test_fork_and_evaluate_reach_a_worker_that_accepts_no_connection(run, closed
 
     wait_until(lambda: "a" in group.list_holders(step, 1), "the origin is mirrored")
     expected = evaluate(group.get_directory("a"), "--step", step)
-    (path,) = group.get_directory("a").glob(f"checkpoints/step{step:09}-stage1-*.checkpoint")
+    (path,) = group.get_directory("a").glob(f"runs/*/checkpoints/step{step:09}-stage1-*.checkpoint")
     with path.open("r+b") as file:
         file.seek(-16, 2)
         file.write(b"not the state's.")

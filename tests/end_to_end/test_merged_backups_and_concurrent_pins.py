@@ -69,7 +69,7 @@ def test_pin_refuses_a_partly_deleted_step_of_a_stopped_train(run):
                        "checkpoint.keep_last": 3})
     directory = run.directory / "train"
     check_success(train(run))
-    [path] = directory.glob("state/checkpoints/step000000003-stage0-*.checkpoint")
+    [path] = directory.glob("state/runs/*/checkpoints/step000000003-stage0-*.checkpoint")
     path.unlink()
 
     result = run_farpipe("pin", directory, "--step", 3)

@@ -75,7 +75,8 @@ class Machines:
 
     def list_checkpoints(self, name, step=None):
         pattern = "*" if step is None else f"*step{step:09}*"
-        return list(self.run.get_worker_directory(name).glob(f"checkpoints/{pattern}.checkpoint"))
+        return list(self.run.get_worker_directory(name).glob(
+            f"runs/*/checkpoints/{pattern}.checkpoint"))
 
     def export_step(self, names, step, subdirectory=""):
         output_directory = self.run.directory / "model"

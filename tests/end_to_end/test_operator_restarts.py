@@ -6,6 +6,7 @@ from disk_faults import DiskFaults
 from fork_helpers import ALL_SNAPSHOTS, WorkerGroup, read_commits, read_runs, train
 from launched_run import (ENDLESS_RUN, TIMEOUT_SECONDS, check_success, create_workers,
                           run_farpipe, wait_until)
+from run_layout import has_fork
 
 
 def test_moved_data_does_not_repeat_an_earlier_fork(run):
@@ -56,7 +57,7 @@ def test_launch_refuses_a_backup_of_an_earlier_fork_over_its_directory(run):
 def test_launch_replays_a_damaged_final_step(run):
     run.configure(create_workers([1, 1, 1]), {"training.steps": 8})
     assert run.launch() == 0
-    for path in run.output_directory.glob("workers/*/checkpoints/step000000008-stage1-*"):
+    for path in run.output_directory.glob("workers/*/runs/*/checkpoints/step000000008-stage1-*"):
         content = bytearray(path.read_bytes())
         content[-100] ^= 1
         path.write_bytes(content)
@@ -74,7 +75,7 @@ def test_new_fork_options_are_not_taken_for_an_earlier_live_fork(run):
     for run_count, (step, rate) in enumerate([(10, 0.01), (5, 0.03)], start=2):
         check_success(run_farpipe("fork", run.output_directory, "--fork-at", step,
                                   f"--set=optimizer.learning_rate={rate}"))
-        wait_until(lambda: (run.output_directory / "forks.json").exists()
+        wait_until(lambda: has_fork(run.output_directory)
                    and len(read_runs(run.output_directory)) == run_count, "the launcher follows")
     check_success(run_farpipe("stop", run.output_directory))
     assert launcher.wait(TIMEOUT_SECONDS) == 0

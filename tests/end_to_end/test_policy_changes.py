@@ -79,7 +79,7 @@ def test_a_removal_on_another_worker_does_not_end_the_pins_of_a_repeated_change(
     run_steps(RARE_SNAPSHOTS)
     stages["c"] = 1
     run_steps()
-    for path in group.get_directory("c").glob("checkpoints/step000000005-*"):
+    for path in group.get_directory("c").glob("runs/*/checkpoints/step000000005-*"):
         path.unlink()
     check_success(run_farpipe("pin", group.get_directory("c"), "--remove"))
     run_steps(RARE_SNAPSHOTS)

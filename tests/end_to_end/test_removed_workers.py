@@ -14,9 +14,9 @@ def test_launch_resumes_from_a_commit_of_removed_workers(run):
     directories = sorted((run.output_directory / "workers").iterdir())
     for directory in directories:
         shutil.copytree(directory, f"{directory}-removed")
-        for path in directory.glob("checkpoints/step00000000[6-9]-*"):
+        for path in directory.glob("runs/*/checkpoints/step00000000[6-9]-*"):
             path.unlink()
-        for path in [*directory.glob("commits/*"), *directory.glob("events.*")]:
+        for path in [*directory.glob("runs/*/commits/*"), *directory.glob("events.*")]:
             path.unlink()
     for path in run.output_directory.glob("workers/*/finished*"):
         path.unlink()

@@ -7,7 +7,7 @@ import pytest
 from fork_helpers import ALL_SNAPSHOTS, evaluate, list_pins, train, train_commits
 from launched_run import check_success, run_farpipe
 
-DAMAGED_PATTERN = "state/checkpoints/step000000005-stage0-*"
+DAMAGED_PATTERN = "state/runs/*/checkpoints/step000000005-stage0-*"
 
 
 def roll_back(run, final_step, learning_rate):

@@ -38,7 +38,7 @@ def test_backup_of_an_earlier_fork_is_refused_unchanged(run, removed_pattern):
 def test_launch_restores_the_final_step_once(run, fault):
     run.configure(create_workers([2]), {"model.layers_per_stage": [1], "training.steps": 4})
     assert run.launch() == 0
-    paths = sorted(run.output_directory.glob("workers/*/checkpoints/step000000004-*"))
+    paths = sorted(run.output_directory.glob("workers/*/runs/*/checkpoints/step000000004-*"))
     assert len(paths) == 2
     if fault == "one_damaged_copy":
         content = bytearray(paths[0].read_bytes())

@@ -12,6 +12,7 @@ import pytest
 from disk_faults import DiskFaults
 from fork_helpers import ALL_SNAPSHOTS, WorkerGroup, evaluate, list_pins, train
 from launched_run import ENDLESS_RUN, TIMEOUT_SECONDS, check_success, run_farpipe, wait_until
+from run_layout import has_fork
 
 SETTINGS = {**ENDLESS_RUN, **ALL_SNAPSHOTS, "model.layers_per_stage": [1]}
 NEW_RATE = {"optimizer.learning_rate": 0.001}
@@ -78,7 +79,7 @@ def test_switch_keeps_the_lock_and_the_trace(run):
     client = run.start_process(["fork", group.get_directory("a"), *group.secret_option,
                                 "--set=training.steps=999999"], run.directory / "fork.log")
     descriptor = os.open(group.get_directory("a"), os.O_RDONLY)
-    while not client.poll() and not (group.get_directory("a") / "forks.json").exists():
+    while not client.poll() and not has_fork(group.get_directory("a")):
         with pytest.raises(BlockingIOError):
             fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
     os.close(descriptor)

@@ -25,7 +25,7 @@ def read_digests(run):
 
 
 def list_checkpoints(run):
-    return sorted(run.output_directory.glob("state/checkpoints/*"))
+    return sorted(run.output_directory.glob("state/runs/*/checkpoints/*"))
 
 
 def test_reports_each_step_once_and_a_summary(run):

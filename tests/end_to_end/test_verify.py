@@ -24,7 +24,7 @@ def flip_last_bit(path):
 
 
 def remove_middle_stage(directory):
-    for path in directory.glob("workers/*/checkpoints/*-stage1-*"):
+    for path in directory.glob("workers/*/runs/*/checkpoints/*-stage1-*"):
         path.unlink()
 
 
@@ -32,8 +32,8 @@ ALTERATIONS = {
     "promise 1": lambda directory: alter_event(directory, "s0a", "commit", digest="0" * 32),
     "promise 2": lambda directory: alter_event(directory, "s1a", "decode", codec="0" * 32),
     "promise 3": lambda directory: alter_event(directory, "s1a", "update", parts=[[0], [0]]),
-    "is damaged": lambda directory: flip_last_bit(max(directory.glob("workers/*/checkpoints/*"))),
-    "wrong checksum": lambda directory: flip_last_bit(max(directory.glob("workers/*/commits/*"))),
+    "is damaged": lambda directory: flip_last_bit(max(directory.glob("**/checkpoints/*"))),
+    "wrong checksum": lambda directory: flip_last_bit(max(directory.glob("**/commits/*"))),
     "holds stage 1": remove_middle_stage,
 }
 
@@ -114,7 +114,7 @@ def test_verify_finds_the_origin_in_a_worker_that_has_not_switched(run):
     assert group.processes["b"].wait(TIMEOUT_SECONDS) == -signal.SIGKILL
     group.wait_for_step("a", 10, run_count=2)
     group.kill("a")
-    for path in group.get_directory("a").glob("checkpoints/*-stage1-*"):
+    for path in group.get_directory("a").glob("runs/*/checkpoints/*-stage1-*"):
         path.unlink()
     check_success(run_farpipe("verify", *map(group.get_directory, "ab"), "--all-workers"))
 

@@ -12,6 +12,7 @@ from fork_helpers import (ALL_SNAPSHOTS, WorkerGroup, format_overrides, read_run
                           train_commits)
 from launched_run import (ENDLESS_RUN, FIXED_STAGES, REPOSITORY, check_success, generate_tokens,
                           run_farpipe, wait_until, write_shard)
+from run_layout import has_fork
 
 
 class FixedAddressGroup(WorkerGroup):
@@ -76,7 +77,7 @@ def test_a_fork_of_copied_directories_does_not_reach_the_original(group):
     group.wait_for_step("a", len(group.read_commits("a")) + 5)
     start_pipeline(group, "xy", "--fork-at=5", "--set=optimizer.learning_rate=0.001")
     group.wait_for_step("y", 300, run_count=2)
-    assert not any((group.get_directory(name) / "forks.json").exists() for name in "ab")
+    assert not any(has_fork(group.get_directory(name)) for name in "ab")
 
 
 def test_a_forked_worker_waits_for_its_data(run, group):
@@ -228,7 +229,7 @@ def test_a_new_worker_of_stage_0_extends_a_finished_run(run, group):
     group.edit_config({"training.steps": 5})
     start_pipeline(group, "ab")
     assert group.wait_for_exit() == [0, 0]
-    for path in group.get_directory("a").glob("checkpoints/*"):
+    for path in group.get_directory("a").glob("runs/*/checkpoints/*"):
         shutil.copy(path, group.get_directory("b") / "checkpoints")
     shutil.rmtree(group.get_directory("a"))
     start_pipeline(group, "ab", "--fork-at=5", "--set=training.steps=7")

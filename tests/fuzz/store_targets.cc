@@ -2,6 +2,7 @@
 #include "fuzz/fuzz_target.h"
 #include "simulation/fake_file_system.h"
 #include "store/event_json.h"
+#include "store/run_directory.h"
 #include "store/store.h"
 #include "support/sample_history.h"
 
@@ -67,13 +68,15 @@ FuzzTarget CreateCheckpointTarget() {
   const Checkpoint sample = CreateSampleCheckpoint(Stage(0), Step(1));
   return CreateStoreTarget(
       [&](Store& store) { store.SaveCheckpoint(sample.entry, sample.state_bytes); },
-      "/state/checkpoints/" + GetCheckpointFileName(sample.entry.info),
+      GetRunDirectory("/state", 0, kSampleRunId) / kCheckpointDirectoryName /
+          GetCheckpointFileName(sample.entry.info),
       StoredRecordKind::kCheckpoint, sample.state_bytes);
 }
 
 FuzzTarget CreateCommitLogTarget() {
   return CreateStoreTarget([](Store& store) { store.AppendCommits(CreateSampleCommits(3)); },
-                           "/state/commits/000000000001.log", StoredRecordKind::kCommit, {});
+                           GetRunDirectory("/state", 0, kSampleRunId) / "commits/000000000001.log",
+                           StoredRecordKind::kCommit, {});
 }
 
 FuzzTarget CreateEventTarget() {

@@ -64,7 +64,7 @@ def test_errors_name_what_is_available(directory, commits):
 
 def test_damaged_checkpoint_is_taken_from_another_copy(directory, commits, tmp_path):
     copy = shutil.copytree(directory / "main", tmp_path / "copy")
-    path = min(copy.glob("state/checkpoints/*40-*"))
+    path = min(copy.glob("state/runs/*/checkpoints/*40-*"))
     path.write_bytes(path.read_bytes()[:-8] + b"damaged!")
     assert evaluate_model(copy, directory / "main")["step"] == 40
     assert evaluate_model(copy, "--step", 39)["step"] == 39
@@ -79,7 +79,7 @@ def test_export_refuses_a_step_older_than_the_commit_log(directory, commits, tmp
     stale = shutil.copytree(directory / "main/state", tmp_path / "stale")
     shutil.rmtree(stale / "commits")
     current = shutil.copytree(directory / "main/state", tmp_path / "current")
-    for path in tmp_path.glob(f"*/checkpoints/{deleted_pattern}"):
+    for path in tmp_path.glob(f"*/runs/*/checkpoints/{deleted_pattern}"):
         path.unlink()
     output_directory = tmp_path / "export"
     check_error(run_farpipe("export", stale, current, "--output", output_directory),

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "store/run_files.h"
+#include "store/run_directory.h"
 #include "support/temporary_directory.h"
 #include "support/tiny_run.h"
 
@@ -20,14 +20,14 @@ TEST(OutputDirectoryTest, FollowsOnlyAForkThatTheWorkerHasRecorded) {
 
   const RunRecord original{inputs.run_id, ListDefinition(*inputs.definition),
                            inputs.dataset->digest()};
-  WriteIdentity(worker_directory, original);
+  RecordRunHistory(GetPosixFileSystem(), worker_directory, {original});
   EXPECT_FALSE(output.FollowFork(worker_directory));
   EXPECT_TRUE(output.config().history.empty());
 
   RunRecord fork = original;
   fork.run_id = inputs.run_id + Digest{0, 1};
   fork.fork_step = Step(1);
-  WritePendingHistory(worker_directory, {original, fork});
+  RecordRunHistory(GetPosixFileSystem(), worker_directory, {original, fork});
   EXPECT_TRUE(output.FollowFork(worker_directory));
   EXPECT_EQ(output.config().GetRunIndex(), 1);
 }

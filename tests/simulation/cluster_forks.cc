@@ -1,14 +1,14 @@
 // The part of Cluster that does for forks and pins what `farpipe worker` and its handshake do.
 
 #include "simulation/cluster.h"
-#include "store/files.h"
-#include "store/run_files.h"
+#include "store/run_directory.h"
 
 namespace farpipe::simulation {
 
 SafetyChecker& Cluster::AddRun(SimulatedRun run) {
   run.checker = std::make_unique<SafetyChecker>(
-      world_, *run.oracle, [this](const Machine& machine) { return ListSettledPeers(machine); });
+      world_, *run.oracle, run.history,
+      [this](const Machine& machine) { return ListSettledPeers(machine); });
   return *runs_.emplace_back(std::move(run)).checker;
 }
 
@@ -42,8 +42,7 @@ void Cluster::SwitchRun(Machine& machine, int run_index, const ReplayState& repl
   }
   EndProcess(machine, true);
   if (is_new && machine.disk_fault == DiskFault::kNone) {
-    CreateDurableDirectory(machine.disk, kStateDirectory);
-    WritePendingHistory(kStateDirectory, runs_[run_index].history, machine.disk);
+    RecordRunHistory(machine.disk, kStateDirectory, runs_[run_index].history);
   }
   StartProcess(machine, run_index, replay);
 }
@@ -79,13 +78,8 @@ std::optional<int> Cluster::ReadRecordedRun(Machine& machine) const try {
 }
 
 void Cluster::CheckDisk(Machine& machine) {
-  if (!machine.process || !machine.has_open_store) {
-    // In the middle of a switch, the files are those of two runs.
-    const bool is_switching =
-        runs_.size() > 1 &&
-        machine.disk.Exists(std::filesystem::path(kStateDirectory) / kPendingForksName);
-    machine.disk_run_index = is_switching ? std::nullopt : ReadRecordedRun(machine);
-  }
+  if (!machine.process || !machine.has_open_store)
+    machine.disk_run_index = ReadRecordedRun(machine);
   if (!machine.disk_run_index) return;
   SimulatedRun& run = runs_[*machine.disk_run_index];
   run.replaced_disks.erase(&machine) > 0 ? run.checker->OnDiskReplaced(machine)

@@ -2,6 +2,7 @@
 
 #include "base/serialize.h"
 #include "simulation/process.h"
+#include "store/run_directory.h"
 #include "store/store_reader.h"
 #include "store/stored_record.h"
 
@@ -19,10 +20,11 @@ bool HasStateInMemory(const Machine& machine, Stage stage, Step min_step) {
 
 }  // namespace
 
-SafetyChecker::SafetyChecker(const World& world, const Oracle& oracle,
+SafetyChecker::SafetyChecker(const World& world, const Oracle& oracle, const RunHistory& history,
                              SettledPeerLister list_settled_peers)
     : world_(world),
       oracle_(oracle),
+      history_(history.empty() ? RunHistory{{.run_id = oracle.run_id}} : history),
       retention_(CreateRetentionPolicy(world.scenario.config.runtime, *oracle.definition)),
       list_settled_peers_(std::move(list_settled_peers)),
       auditor_(findings_, oracle.definition->training.microbatches) {}
@@ -80,10 +82,12 @@ Step SafetyChecker::ReadDurableLog(const Machine& machine, DurableContents& cont
     return contents.missing_steps.contains(step) ||
            (step > contents.log_end && damaged_record_steps_.contains(step));
   };
+  const std::string directory =
+      GetRunDirectory(kStateDirectory, GetCurrentRunIndex(history_), history_.back().run_id);
   Step log_end((contents.log_end.value() - 1) / kStepsPerSegment * kStepsPerSegment);
   for (Step segment_end = log_end; log_end == segment_end || may_be_missing(segment_end);
        segment_end = segment_end + kStepsPerSegment) {
-    const std::string path = fmt::format("{}/commits/{:012}.log", kStateDirectory, segment_end + 1);
+    const std::string path = fmt::format("{}/commits/{:012}.log", directory, segment_end + 1);
     const Bytes* content = machine.disk.FindDurableContent(path);
     if (content == nullptr) continue;
     for (ByteSpan input = *content; !input.empty();) {
@@ -109,7 +113,8 @@ Step SafetyChecker::ReadDurableLog(const Machine& machine, DurableContents& cont
 }
 
 void SafetyChecker::AddDurableCheckpoints(Machine& machine, DurableContents& contents) {
-  for (const auto& path : StoreReader(machine.disk, kStateDirectory).ListCheckpointPaths()) {
+  for (const auto& path :
+       StoreReader(machine.disk, kStateDirectory, history_).ListCheckpointPaths()) {
     if (contents.checkpoints.contains(path) || !machine.disk.IsDurable(path)) continue;
     try {
       const StateInfo info = ReadCheckpointFile(machine.disk, path).entry.info;
@@ -149,7 +154,7 @@ void SafetyChecker::OnDiskChanged(Machine& machine) {
   }
 }
 
-// A switch may take its log from the directory of an earlier run.
+// A fork takes its log from the directory of an earlier run.
 void SafetyChecker::RecordLogDamage(Machine& machine) {
   std::set<std::filesystem::path> directories;
   for (const auto& [path, content] : machine.disk.GetImage()) {

@@ -18,7 +18,8 @@ class SafetyChecker {
   // know them, itself included; none shortly after a fault of its own or of the network.
   using SettledPeerLister = std::function<std::vector<Machine*>(const Machine& machine)>;
 
-  SafetyChecker(const World& world, const Oracle& oracle, SettledPeerLister list_settled_peers);
+  SafetyChecker(const World& world, const Oracle& oracle, const RunHistory& history,
+                SettledPeerLister list_settled_peers);
 
   // For a fork: its commits up to `step` are those that `parent` has checked.
   void InheritCommits(const SafetyChecker& parent, Step step);
@@ -71,6 +72,7 @@ class SafetyChecker {
 
   const World& world_;
   const Oracle& oracle_;
+  RunHistory history_;  // Also for a run that is not a fork.
   RetentionPolicy retention_;
   SettledPeerLister list_settled_peers_;
   VerificationFindings findings_;

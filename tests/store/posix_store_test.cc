@@ -41,7 +41,7 @@ TEST(PosixStoreTest, ACheckpointLargerThanTheFreeSpaceFailsAtItsFirstBlock) {
       store.AppendCheckpointBlock(writer, {&sample.state_bytes, 1});
     };
     EXPECT_THAT(append_block, ThrowsMessage<Error>(HasSubstr(".tmp: No space left on device")));
-    EXPECT_TRUE(std::filesystem::is_empty(directory.path() / "checkpoints"));
+    EXPECT_TRUE(std::filesystem::is_empty(store.reader().FindRunFile(kCheckpointDirectoryName)));
   }
   store.SaveCheckpoint(sample.entry, sample.state_bytes);
   EXPECT_THAT(store.Open(0).checkpoints, testing::SizeIs(1));

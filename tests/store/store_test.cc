@@ -6,6 +6,7 @@
 #include "simulation/fake_file_system.h"
 #include "store/files.h"
 #include "store/free_space.h"
+#include "store/run_directory.h"
 #include "store/stored_record.h"
 #include "support/sample_history.h"
 
@@ -20,6 +21,10 @@ using testing::ThrowsMessage;
 
 auto HasEntry(const CheckpointEntry& entry) {
   return testing::Field(&CheckpointHeader::entry, entry);
+}
+
+std::string GetRunPath(const char* name) {
+  return GetRunDirectory("/runs/worker", 0, kSampleRunId) / name;
 }
 
 class StoreTest : public testing::Test {
@@ -149,7 +154,7 @@ TEST(FreeSpaceTest, CountsTheTwoLargestOtherStages) {
 }
 
 TEST_F(StoreTest, CutsTheLogAtDamageAndContinuesIt) {
-  VisitDamagedVersions("/runs/worker/commits/000000000001.log", [&] {
+  VisitDamagedVersions(GetRunPath("commits/000000000001.log"), [&] {
     Reopen();
     const std::vector<CommitRecord> records = store_->ReadCommits(Step(1), 10);
     ASSERT_LT(records.size(), commits_.size());
@@ -162,7 +167,7 @@ TEST_F(StoreTest, CutsTheLogAtDamageAndContinuesIt) {
 
 class DamagedLogTest : public StoreTest {
  protected:
-  static constexpr const char* kFirstSegment = "/runs/worker/commits/000000000001.log";
+  static inline const std::string kFirstSegment = GetRunPath("commits/000000000001.log");
 
   DamagedLogTest() { store_->AppendCommits(history_); }
 
@@ -184,7 +189,7 @@ class DamagedLogTest : public StoreTest {
 
   // Leaves the records after `history_` in commits/pending, and the first of them torn.
   std::vector<CommitRecord> TearAtomicAppend(int last_step) {
-    const std::string path = "/runs/worker/commits/000000000513.log";
+    const std::string path = GetRunPath("commits/000000000513.log");
     std::vector<CommitRecord> records = CreateSampleCommits(last_step);
     Bytes content = file_system_.GetImage().at(path);
     FailOperation(FileOperation::kWrite, ".log", EIO);
@@ -238,7 +243,7 @@ TEST_F(DamagedLogTest, MovesRecordsOfAnotherHistoryToLost) {
 }
 
 TEST_F(DamagedLogTest, CutsATornTailWithoutACopy) {
-  const std::string path = "/runs/worker/commits/000000000513.log";
+  const std::string path = GetRunPath("commits/000000000513.log");
   Bytes content = file_system_.GetImage().at(path);
   content.pop_back();
   file_system_.SetFileContent(path, content);
@@ -320,9 +325,9 @@ TEST_F(DamagedLogTest, ReplacesANonCanonicalRecord) {
 TEST_F(StoreTest, IgnoresAndKeepsTheFilesOfTheUser) {
   const std::string checkpoint_path = reader_.GetCheckpointPath(checkpoint_.entry.info);
   for (const std::string& path : std::vector<std::string>{
-           "/runs/worker/checkpoints/keep.checkpoint", "/runs/worker/checkpoints/notes.tmp",
+           GetRunPath("checkpoints/keep.checkpoint"), GetRunPath("checkpoints/notes.tmp"),
            checkpoint_path + ".copy.tmp", checkpoint_path + ".old.checkpoint",
-           "/runs/worker/commits/notes.log", "/runs/worker/commits/257.log"}) {
+           GetRunPath("commits/notes.log"), GetRunPath("commits/257.log")}) {
     file_system_.SetFileContent(path, {1});
   }
   const FakeFileSystem::Image image = file_system_.GetImage();
@@ -352,7 +357,7 @@ TEST_F(StoreTest, KeepsAFileThatIsUnreadableOnce) {
 }
 
 TEST_F(StoreTest, RefusesAnotherRunWithTheDiskUnchanged) {
-  file_system_.SetFileContent("/runs/worker/checkpoints/unfinished.tmp", {1});
+  file_system_.SetFileContent(GetRunPath("checkpoints/unfinished.tmp"), {1});
   const FakeFileSystem::Image image = file_system_.GetImage();
   EXPECT_THAT(
       [&] {
@@ -369,7 +374,7 @@ TEST_F(StoreTest, RefusesANewerFormatWithTheDiskUnchanged) {
                      kStoreFormatVersion + 1);
   file_system_.SetFileContent(reader_.GetMetadataPath(), content);
   const FakeFileSystem::Image image = file_system_.GetImage();
-  EXPECT_THAT([&] { Reopen(); }, ThrowsMessage<IncompatibilityError>(HasSubstr("version 2")));
+  EXPECT_THAT([&] { Reopen(); }, ThrowsMessage<IncompatibilityError>(HasSubstr("version 3")));
   EXPECT_EQ(file_system_.GetImage(), image);
 }
 
@@ -398,27 +403,12 @@ TEST_F(StoreTest, FreeSpaceIgnoresACheckpointThatIsDeletedMeanwhile) {
   EXPECT_NO_THROW(CheckFreeSpace(file_system_, "/runs/worker", 1));
 }
 
-TEST_F(StoreTest, FreeSpaceExcludesCheckpointsThatAParentLinks) {
-  const std::filesystem::path directory = "/runs/worker/parents/0/checkpoints";
-  const std::filesystem::path path = reader_.GetCheckpointPath(checkpoint_.entry.info);
-  CreateDurableDirectory(file_system_, directory);
-  file_system_.LinkFile(path, directory / path.filename());
-  file_system_.SetCapacity(file_system_.GetUsedBytes() + 1000);
-  CheckFreeSpace(file_system_, "/runs/worker", 1000);
-  EXPECT_THAT([&] { CheckFreeSpace(file_system_, "/runs/worker", 2000); },
-              ThrowsMessage<Error>(HasSubstr("remove /runs/worker/parents,")));
-  file_system_.RemoveFile(directory / path.filename());
-  CheckFreeSpace(file_system_, "/runs/worker", 2000);
-}
-
-TEST_F(StoreTest, FreeSpaceExcludesExpiringCheckpointsThatAForkWillLink) {
+TEST_F(StoreTest, FreeSpaceExcludesTheCheckpointsThatARollbackAbandons) {
   const Step step = checkpoint_.entry.info.step;
-  const RunHistory history = {{}, {.fork_step = step}};
-  RetentionPolicy policy{.final_step = step + 100};
   file_system_.SetCapacity(file_system_.GetUsedBytes() + 1000);
-  EXPECT_THROW(CheckFreeSpace(file_system_, "/runs/worker", 2000, history, policy), Error);
-  policy.origin_steps = {step};
-  CheckFreeSpace(file_system_, "/runs/worker", 2000, history, policy);
+  EXPECT_THROW(CheckFreeSpace(file_system_, "/runs/worker", 2000, {{}, {.fork_step = step - 1}}),
+               Error);
+  CheckFreeSpace(file_system_, "/runs/worker", 2000, {{}, {.fork_step = step}});
 }
 
 TEST_F(StoreTest, ReaderWorksBesideTheWriter) {
@@ -446,7 +436,7 @@ TEST_F(StoreTest, ALongLogIsReadAndAppendedOneSegmentAtATime) {
   EXPECT_THAT(paths, SizeIs(3));
 
   file_system_.SetFaultHook(nullptr);
-  file_system_.RemoveFile("/runs/worker/commits/000000000257.log");
+  file_system_.RemoveFile(GetRunPath("commits/000000000257.log"));
   EXPECT_THAT(Reopen().damage_reports, ElementsAre(HasSubstr("lacks step 257")));
 }
 

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "simulation/cluster.h"
+#include "store/run_directory.h"
 #include "store/store_reader.h"
 #include "support/minimal_run.h"
 
@@ -143,8 +144,9 @@ TEST_F(ForkTest, ALogThatWasDamagedBeforeAForkIsRepairedAfterIt) {
   Cluster& cluster = StartCluster(Step(10));
   Machine& machine = cluster.GetMachine("b");
   FakeFileSystem::Image image = machine.disk.GetImage();
-  image.at("/state/commits/000000000001.log").at(200) ^= 1;
-  // The switch is the first thing that the worker does with the damaged log.
+  image.at(StoreReader(machine.disk, kStateDirectory).GetCommitDirectory() / "000000000001.log")
+      .at(200) ^= 1;
+  // The fork's log is the first thing that the worker builds from the damaged one.
   cluster.ReplaceDisk(machine, image);
   cluster.StartWorker(machine);
   ForkRun(Step(10));
@@ -153,19 +155,22 @@ TEST_F(ForkTest, ALogThatWasDamagedBeforeAForkIsRepairedAfterIt) {
   EXPECT_GE(cluster.checker().GetLogEnd(machine), Step(12));
 }
 
-TEST_F(ForkTest, ASwitchCompletesAlthoughBothRecordsOfTheEarlierForksAreDamaged) {
+TEST_F(ForkTest, AForkStartsAlthoughBothRecordsOfAnEarlierForkAreDamaged) {
   Cluster& cluster = StartCluster(Step(4));
   ForkRun(Step(4));
   RunUntilCommit(Step(10));
   Machine& machine = cluster.GetMachine("b");
   ForkRun(Step(10));
   cluster.AnnounceFork(machine);
-  for (const char* path : {"/state/forks.json", "/state/forks.backup.json"}) {
-    machine.disk.SetFileContent(path, {'{'});
+  const StoreReader reader(machine.disk, kStateDirectory);
+  const StoreReader first_fork = reader.SelectRun(1);
+  for (const char* name : {kRecordName, kRecordBackupName}) {
+    machine.disk.SetFileContent(first_fork.FindRunFile(name), {'{'});
   }
   RunUntilCommit(Step(15));
   EXPECT_GE(cluster.checker().GetLogEnd(machine), Step(13));
-  EXPECT_FALSE(machine.disk.ListDirectory("/state/lost").empty());
+  EXPECT_EQ(reader.GetRunIndex(), 2);
+  EXPECT_TRUE(machine.disk.ListDirectory("/state/lost").empty());
 }
 
 TEST_F(ForkTest, AWorkerWithAFailedDiskFollowsAFork) {

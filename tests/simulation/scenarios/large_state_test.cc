@@ -146,7 +146,8 @@ TEST_F(LargeStateTest, APartialCopyIsGoneAfterAPowerLoss) {
   WaitUntil([&] { return CountSentStates("a", "west") > 0.9; });
   Machine& target = cluster.GetMachine("b");
   const auto count_partial_files = [&] {
-    const auto names = target.disk.ListDirectory(std::string(kStateDirectory) + "/checkpoints");
+    const auto names = target.disk.ListDirectory(
+        StoreReader(target.disk, kStateDirectory).FindRunFile(kCheckpointDirectoryName));
     return std::count_if(names.begin(), names.end(),
                          [](const std::string& name) { return name.ends_with(".tmp"); });
   };

@@ -1,0 +1,100 @@
+#include "store/legacy_mixture_check.h"
+
+#include <algorithm>
+
+#include "store/legacy_layout.h"
+#include "store/run_record_file.h"
+#include "store/stored_record.h"
+
+namespace farpipe {
+namespace {
+
+namespace fs = std::filesystem;
+
+fs::path GetParentDirectory(const fs::path& directory, int run_index) {
+  return directory / kLegacyParentsName / std::to_string(run_index);
+}
+
+// A backup of an earlier fork replaces forks.json, but leaves the later fork's other files.
+bool HasLaterFork(FileSystem& file_system, const fs::path& directory, const RunHistory& history) {
+  const int run_index = GetCurrentRunIndex(history);
+  for (const auto& [index, name] : ListLegacyMarkers(file_system, directory)) {
+    if (index > run_index || !name.ends_with(history[index].run_id.ToHex())) return true;
+  }
+  // Release 0.3.0 and earlier wrote no marker. Only a later switch archives the current run.
+  return FindLegacyRun(file_system, GetParentDirectory(directory, run_index), history) == run_index;
+}
+
+// Returns the run that computed the segment from `first_step`, if the history has abandoned it.
+std::optional<Digest> FindAbandonedRun(FileSystem& file_system, const fs::path& directory,
+                                       const RunHistory& history, Step first_step) {
+  const CommitLog log(file_system, directory / kCommitDirectoryName);
+  const std::vector<CommitRecord> records = log.Read(first_step, 1);
+  const std::vector<CommitRecord> previous = log.Read(first_step - 1, 1);
+  if (records.empty() ||
+      (!previous.empty() && ComputeCommitDigest(previous[0]) == records[0].parent_digest)) {
+    return std::nullopt;
+  }
+  for (int index = 0; index < GetCurrentRunIndex(history); ++index) {
+    // A repeated fork has the ID of the abandoned one, and computes the same records.
+    const Digest run_id = history[FindComputingRun(history, index, first_step)].run_id;
+    if (run_id == history.back().run_id) continue;
+    const CommitLog parent(file_system,
+                           GetParentDirectory(directory, index) / kCommitDirectoryName);
+    // A switch removes the marker of the fork that it leaves. The first run has no marker.
+    if (parent.ReadLast() ? parent.Read(first_step, 1) == records
+                          : ListLegacyMarkers(file_system, directory).contains(index)) {
+      return run_id;
+    }
+  }
+  return std::nullopt;
+}
+
+// Returns an empty string if the files are those of the last run of `history`.
+std::string DescribeForeignFiles(FileSystem& file_system, const fs::path& directory,
+                                 const RunHistory& history) {
+  // A switch moves the description of the earlier run away, so only a restore brings it back.
+  if (const std::optional<int> index = FindLegacyRun(file_system, directory, history);
+      index && *index != GetCurrentRunIndex(history)) {
+    return fmt::format("other files belong to the earlier run {}", history[*index].run_id.ToHex());
+  }
+  if (HasLaterFork(file_system, directory, history)) {
+    return "other files belong to a fork that it does not list";
+  }
+  // A backup that is updated without deletions keeps the later segments of an abandoned run.
+  const auto last = CommitLog(file_system, directory / kCommitDirectoryName).ReadLast();
+  if (!last) return "";
+  for (Step step = last->step - (last->step.value() - 1) % CommitLog::kStepsPerSegment;
+       step > std::max(history.back().fork_step, Step(1));
+       step = step - CommitLog::kStepsPerSegment) {
+    if (const auto run_id = FindAbandonedRun(file_system, directory, history, step)) {
+      return fmt::format("its commits from step {} belong to the earlier run {}", step,
+                         run_id->ToHex());
+    }
+  }
+  return "";
+}
+
+}  // namespace
+
+void CheckLegacyFilesAreNotMixed(FileSystem& file_system, const fs::path& directory) try {
+  const RunHistory history = ReadLegacySwitchedForks(file_system, directory);
+  if (history.size() < 2) return;
+  const std::string description = DescribeForeignFiles(file_system, directory, history);
+  // Read last, because a switch or a migration may have begun meanwhile. A migration writes its
+  // records only after this check.
+  if (description.empty() || file_system.Exists(directory / kLegacyPendingForksName) ||
+      !HasSameRuns(ReadLegacySwitchedForks(file_system, directory), history) ||
+      std::ranges::any_of(ListRunDirectories(file_system, directory),
+                          &RunDirectory::has_record_file)) {
+    return;
+  }
+  throw IncompatibilityError(
+      "{} mixes two runs: its {} ends with the fork {}, but {}. Restore a backup of release 0.3.1 "
+      "or earlier only into an empty directory",
+      directory.string(), kLegacyForksName, history.back().run_id.ToHex(), description);
+} catch (const DamageError&) {
+  // The migration repairs or reports damage.
+}
+
+}  // namespace farpipe
