@@ -10,7 +10,7 @@
 so stored forks keep their layout.
 
 **What remains.** The manual promises a loss within 1% after a doubled ratio (D4), which a model's measurement does not confirm. The parent has width 128 and
-4 stages, trains on the bytes of Python's standard library, and forks at step 100. Each cell is one seed's validation loss against the parent's. No fix was attempted.
+4 stages, trains on the bytes of Python's standard library, and forks at step 100. Each cell is one seed's validation loss against the parent's.
 
 | fork | 4,096 tokens per step, after 60 steps | 16,384, after 30 |
 | --- | --- | --- |
@@ -18,6 +18,14 @@ so stored forks keep their layout.
 | 8x to 16x, the defaults | +1.8% | +1.8% |
 | 8x to 16x, `high_rank = false` as in 0.3.0 | | +0.7% |
 | 8x to 16x, `scalar` | +4.7% | +2.6% |
+
+The default fork to 16x with 4,096 tokens per step also went from rank 64 to 56 unasked, because rank 64 leaves under 1.4 bits. It is now refused until it names a rank
+(`bug-l99-fork-bits-raise-rank.md`). I expected that keeping the rank, or unit slope, would bring it under 1%. Neither does, in three seeds after 20 steps:
+
+| | without unit slope | with it |
+| --- | --- | --- |
+| Rank 64 | +1.8, +1.4, +1.5% | +2.1, +1.5, +1.6% |
+| Rank 56 | +1.5, +1.4, +1.1% | +1.7, +1.2, +1.3% |
 
 `test_doubling_the_ratio_keeps_the_loss_within_one_percent` is expected to fail.
 

@@ -11,7 +11,11 @@ At width 128 on the bytes of Python's standard library, rank 64 became 88, which
 `fork_keeps_ranks_with_bits`, so stored forks keep their layout. The wider subspace can end lower: 150 steps later, three such forks had 0.95, 0.51 and 0.41, against 0.98, 0.50 and 0.46 with the rank kept.
 `compression.rank` still selects it.
 
-**Not changed.** A fork to one microbatch can lower the rank, because the projector is sent once per step and takes more of a small step's bytes. With 128 to 256 tokens per step at width 64,
+**Second fix.** A fork whose layout has another rank than its parent's is refused, unless it gives that rank. The error names the setting, per boundary where that applies.
+The check compares the two layouts, so it covers every cause: more `bits`, a higher ratio, another quantizer, fewer tokens per step, a boundary's own ratio that hides
+`compression.rank`, a new subspace without anchors, and a standard model whose code would drop axes. Stored forks are not checked again.
+
+**Why not always keep the rank.** A fork to one microbatch may need a lower rank, because the projector is sent once per step and takes more of a small step's bytes. With 128 to 256 tokens per step at width 64,
 no number of bits met the ratio at the parent's rank. With a few more, the rank could be kept below 1.4 bits, but that ended worse. Each cell is one seed's validation loss 1 and 150 steps
 after a fork from 8 microbatches at 8x:
 
@@ -21,4 +25,4 @@ after a fork from 8 microbatches at 8x:
 | 320 | 1.33, 1.58 | 1.21, 1.78 | 0.59, 1.59 |
 | 352 | 1.35, 1.58 | 0.87, 1.74 | 0.60, 1.73 |
 
-**Test.** `test_fork_keeps_the_rank_if_the_given_bits_meet_the_ratio` and `test_stored_fork_replays_from_its_origin`.
+**Test.** `test_fork_ranks.py`, `test_fork_keeps_the_rank_if_the_given_bits_meet_the_ratio` and `test_stored_fork_replays_from_its_origin`.

@@ -82,12 +82,17 @@ std::optional<BoundaryGap> FindBoundaryGap(const RunDefinition& definition,
   return std::nullopt;
 }
 
-// The measured runs have set only the ratios and the method.
+// The measured runs have set only the ratios and the method. Those of earlier releases lack the
+// last three settings below.
 bool HasDefaultCodec(const RunDefinition& definition, const CompressionLayout& layout) try {
   const CompressionSettings& given = definition.compression;
   RunDefinition reference = definition;
   CompressionSettings& defaults = reference.compression;
-  defaults = {.defaults = {.ratio = given.defaults.ratio}, .standard_model = given.standard_model};
+  defaults = {.defaults = {.ratio = given.defaults.ratio},
+              .standard_model = given.standard_model,
+              .reserve_validation = given.reserve_validation,
+              .unit_slope = given.unit_slope,
+              .fill_zero_rows = given.fill_zero_rows};
   for (const auto& [index, boundary] : given.boundaries)
     defaults.boundaries[index].ratio = boundary.ratio;
   for (const Setting& setting : ListSettings(reference)) {

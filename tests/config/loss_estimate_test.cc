@@ -22,6 +22,14 @@ TEST(LossEstimateTest, GrowsWithTheRatioOfEachBoundary) {
   EXPECT_GT(EstimateGap({"compression.standard_model=true"}), EstimateGap({}));
 }
 
+TEST(LossEstimateTest, CoversTheRunsOfEarlierReleases) {
+  EXPECT_EQ(EstimateGap({"compression.reserve_validation=false", "compression.unit_slope=false",
+                         "compression.fill_zero_rows=false"}),
+            EstimateGap({}));
+  EXPECT_TRUE(EstimateGap({"compression.standard_model=true", "compression.unit_slope=false",
+                           "compression.reserve_validation=false"}));
+}
+
 TEST(LossEstimateTest, DoesNotExtrapolate) {
   EXPECT_FALSE(EstimateGap({"compression.ratio=128"}));
   EXPECT_FALSE(EstimateGap({"compression.ratio=16", "compression.standard_model=true"}));
