@@ -13,3 +13,5 @@ Still open: a node that runs at the new address, without a new `--fork-at`, repl
 **Test.** `test_stale_worker_with_a_new_address_does_not_fork_alone`.
 
 **In release 0.4.0** ([explicit-forks.md](explicit-forks.md)). No start forks. `farpipe fork` needs more paused workers with checkpoints than absent ones, and a moved directory keeps the names of its known workers. A running side of a partition can still be forked, as before: it cannot be told from a site that has survived the others. The tests are now `test_a_stale_paused_minority_does_not_fork_alone`.
+
+**Since 0.4.0** ([the selection of a run](run-selection-at-a-start.md)). A start no longer forks. A moved or copied directory keeps the names of its roster and drops only their addresses, so the open case is closed too: `fork` sees the absent workers, and refuses a paused minority. The test is `test_stale_worker_with_a_new_address_is_not_forked_alone`.

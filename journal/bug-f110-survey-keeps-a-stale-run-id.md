@@ -13,3 +13,5 @@ Still open: an empty worker that reaches the current run only through other empt
 **Test.** `test_empty_worker_that_met_a_stale_worker_counts_in_the_survey`.
 
 **In release 0.4.0** ([explicit-forks.md](explicit-forks.md)). The survey is gone. `farpipe fork` asks each worker for its history and merges the answers. The tests are now `test_an_empty_worker_that_met_a_stale_worker_follows_the_fork`.
+
+**Since 0.4.0** ([the selection of a run](run-selection-at-a-start.md)). The survey is gone. An empty worker adopts any history that it meets, and then every extension of it, through any chain of workers. `RandomStartsTest` checks that all reach the newest fork; the ported test is `test_empty_worker_that_met_a_stale_worker_follows_the_next_fork`.

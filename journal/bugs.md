@@ -76,6 +76,8 @@ Each fixed or attempted bug has a file `bug-ID-*.md`, which also names the limit
 |F106|partly fixed|P48, P92|A backup that is updated across a rollback yields the abandoned line|
 |F109|fixed|P21, P41|A stale worker with a new address forks alone|
 |F110|fixed|P21, P44|An empty worker that met a stale worker never counts in the fork's survey|
+|F200|fixed|P21, P130|Two empty replacements that start before a forked or upgraded cluster train a second run from step 0, and both sides report health|
+|M205|fixed|P131|After the loss of every machine, the same commands start at step 0 without a word. An empty replacement of a diverged run advises starting another|
 |F111|fixed|P74, P40|After a fork with a hung disk, the fork's events go to the parent's log|
 |F112|fixed|P44, P18|The advice of a waiting fork drops the configuration file's settings|
 |F114|fixed|P44, P48|A rollback to the step of an earlier data fork is ignored|

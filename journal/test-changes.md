@@ -169,6 +169,14 @@ add noise. `test_pytorch_reference.py` is the test of the requirement that gradi
 
 | test | old check | new check | independent review |
 | --- | --- | --- | --- |
+| `test_worker_start.py`, `test_fork_survey.py` (now `test_stale_workers.py`), `test_forks_of_changed_machines.py`, `test_replacement_after_extension.py` | Forked by starting with `--fork-at`; every `--join` address from the first start | `farpipe fork` on paused workers or the directory. Until the first commit, `--join` has only started workers. The assertions on fork steps and commits are unchanged | pending |
+| `test_leftover_fork_options_do_not_fork_again`, now `test_the_settings_of_an_earlier_fork_do_not_fork_again`; `test_train_refuses_used_fork_options_after_an_edit`, now `test_train_refuses_an_edit_until_it_is_forked` | Leftover `--fork-at` makes no fork | The option is an error. The leftover `--set` makes no fork. `test_no_sequence_of_starts_changes_the_history` and `RandomStartsTest` check that for any arguments | pending |
+| `test_a_worker_that_missed_a_fork_learns_it_before_it_forks`, `test_empty_worker_does_not_confirm_a_stale_history`, `test_stale_worker_with_a_new_address_does_not_fork_alone`, `test_fork_command_ends_the_wait_for_a_retired_worker`, `test_advice_of_a_waiting_fork_keeps_the_settings_of_the_file` | The starting worker waits for the absent ones, and `fork` ends the wait | `fork` on the paused workers fails and changes nothing, and `--force` forks. The resulting histories are checked as before | pending |
+| `test_stale_worker_does_not_ignore_new_data_options`, `test_a_later_stage_lets_stage_0_compare_the_data_of_a_fork` (now `test_only_stage_0_compares_the_data_of_a_start`) | New data in a start makes a fork | The start is refused, and the history is unchanged | pending |
+| `test_empty_worker_does_not_ignore_new_data_options_if_its_peer_is_running` | Expected failure (F82): an exit or a fork | An exit with status 1, and no fork | pending |
+| `test_rollback_to_the_step_of_an_earlier_fork_is_not_ignored`, `test_options_of_a_replaced_live_fork_are_not_ignored` | The start forks or exits | `fork` forks at that step, or fails without a fork | pending |
+| `test_a_fork_asks_running_workers_that_it_does_not_join` | A start with `--fork-at` through one address | `fork` through that worker | pending |
+| `test_workers_without_a_stage_refuse_the_data_of_another_tokenizer` | A start with `--fork-at` and a live fork are refused | A fork of a paused worker and a live fork are refused | pending |
 
 ### Records of data and tokenizers
 

@@ -59,9 +59,10 @@ void AddWorkerAlerts(const Json& worker, const Sites& sites, Json& alerts) {
   if (worker.at("state") == "unreachable") {
     const SiteCounts& site = sites.at(worker.at("site"));
     if (site.reachable_count == 0 && site.worker_count > 1) return;  // Its site has the alert.
+    const std::string address = worker.value("address", "");  // Unknown to a moved directory.
     AddAlert(alerts, "worker_unreachable", name,
-             fmt::format("worker {} at {} is unreachable{}{}", name, worker.value("address", ""),
-                         error.empty() ? "" : ": ", error),
+             fmt::format("worker {}{}{} is unreachable{}{}", name, address.empty() ? "" : " at ",
+                         address, error.empty() ? "" : ": ", error),
              "Check that its process runs and is not paused, and that its port is open.");
   } else if (worker.at("state") == "excluded") {
     AddAlert(alerts, "worker_excluded", name, fmt::format("worker {} is excluded: {}", name, error),

@@ -148,8 +148,8 @@ void RunSelector::OnConnectFailed(const std::string& address, ConnectFailure fai
 }
 
 void RunSelector::RefuseAfterDelay(const std::string& error, Duration delay, Time now) {
-  if (!refusal_time_) refusal_time_ = now + delay;
-  if (now >= *refusal_time_) refusal_ = error;
+  if (!first_mismatch_time_) first_mismatch_time_ = now;
+  if (now >= *first_mismatch_time_ + delay) refusal_ = error;
 }
 
 // A run that began anew with the stored run's ID is that run, once one of its workers is back.
@@ -196,9 +196,12 @@ Decision RunSelector::ConsiderPeerHistory(const RunIdentity& local, const Hello&
   if (!error.empty()) {
     const std::string reason =
         fmt::format("worker {} belongs to another run: {}", hello.name, error);
-    if (hello.join_state.is_running && !options_.is_history_damaged &&
-        admission_.ListUnansweredAddresses().empty()) {
-      RefuseAfterDelay("cannot join: " + reason, kArgumentRefusalDelay, now);
+    // It has nothing that the run needs, and a retired machine's address never answers.
+    if (hello.join_state.is_running && !options_.is_history_damaged) {
+      RefuseAfterDelay("cannot join: " + reason,
+                       admission_.ListUnansweredAddresses().empty() ? kArgumentRefusalDelay
+                                                                    : Duration(kRunSearchTimeout),
+                       now);
     }
     return WaitFor(reason);
   }

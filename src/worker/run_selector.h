@@ -52,7 +52,8 @@ struct RunSelectorOptions {
 // - A worker without one adopts a peer's. It starts a new run only if no worker that it joins,
 //   directly or not, is known to have a history, and each has answered or kRunSearchTimeout is
 //   over.
-// - Arguments are refused only after every join address has answered.
+// - Arguments are refused only by a running peer's history, after every join address has answered.
+//   A worker without a history waits for those answers for kRunSearchTimeout.
 class RunSelector {
  public:
   enum class Action : uint8_t {
@@ -127,7 +128,7 @@ class RunSelector {
 
   // The last hello of a new worker that this one may have to adopt or refuse.
   Time candidate_time_ = Time::min();
-  std::optional<Time> refusal_time_;
+  std::optional<Time> first_mismatch_time_;
   std::string refusal_;
 };
 

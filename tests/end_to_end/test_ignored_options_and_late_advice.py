@@ -4,65 +4,64 @@ import re
 import shutil
 
 import pytest
-from fork_helpers import WorkerGroup, read_runs
+from fork_helpers import ALL_SNAPSHOTS, WorkerGroup, format_overrides, read_runs
 from known_bugs import expect_failure
-from launched_run import ENDLESS_RUN, FIXED_STAGES, TIMEOUT_SECONDS, check_success, wait_until
+from launched_run import (ENDLESS_RUN, FIXED_STAGES, TIMEOUT_SECONDS, generate_tokens, wait_until,
+                          write_shard)
 from test_faulty_machine_limits import cluster  # noqa: F401
-from test_fork_options import create_data_options, create_stopped_group, read_log
+from worker_cluster import FixedAddressGroup
+
+STAGES = {"a": 0, "b": 1}
 
 
-def start_workers(group, *options):
-    group.start("a", 0, *options)
-    group.start("b", 1, *options)
+def create_stopped_group(run):
+    group = FixedAddressGroup(run, {**ENDLESS_RUN, **FIXED_STAGES, **ALL_SNAPSHOTS})
+    group.start_workers(STAGES)
+    group.wait_for_step("a", 15)
+    group.stop_workers("a")
+    return group
 
 
-def stop_workers(group):
-    check_success(group.query("stop", "a"))
-    assert group.wait_for_exit() == [3, 3]
+def create_change(run, index, changes_data):
+    if not changes_data:
+        return {"optimizer.learning_rate": index / 100}
+    write_shard(run.directory / f"train{index}.bin", generate_tokens(20000, seed=index))
+    return {"data.train": [f"{run.directory}/train{index}.bin"]}
 
 
-def is_fork_ignored(run, group, options):
-    """Starts the workers with `options`. Returns whether they resume without a fork or an error."""
+def assert_rollback_is_not_ignored(group, settings):
+    """A rollback to step 10 with the settings of an earlier one starts there again, or fails."""
+    group.start_paused(STAGES)
     run_count = len(read_runs(group.get_directory("a")))
-    (run.directory / "a.log").write_text("")
-    group.start("b", 1, *options, is_refused=True)
-    wait_until(lambda: (group.get_directory("b") / "address").exists()
-               or group.processes["b"].poll() is not None, "b listens or exits")
-    group.start("a", 0, *options, is_refused=True)
-    wait_until(lambda: "Joined run" in read_log(run, "a")
-               or group.processes["a"].poll() is not None, "a joins or exits")
-    return (group.processes["a"].poll() is None
-            and len(read_runs(group.get_directory("a"))) == run_count)
+    result = group.query("fork", "a", "--fork-at", 10, *format_overrides(settings))
+    runs = read_runs(group.get_directory("a"))
+    assert (result.returncode, len(runs)) in [(0, run_count + 1), (1, run_count)], result.stdout
+    assert result.returncode == 1 or runs[-1]["fork_step"] == 10
 
 
 @pytest.mark.parametrize("changes_data", [False, True])
 def test_rollback_to_the_step_of_an_earlier_fork_is_not_ignored(run, changes_data):
     group = create_stopped_group(run)
-    start_workers(group, *(create_data_options(run, 3) if changes_data
-                           else ["--fork-at", 10, "--set=optimizer.learning_rate=0.01"]))
-    group.wait_for_step("a", 25, run_count=2)
-    stop_workers(group)
-    start_workers(group, "--fork-at", 20, "--set=optimizer.learning_rate=0.03")
-    group.wait_for_step("a", 25, run_count=3)
-    stop_workers(group)
-    is_ignored = is_fork_ignored(run, group, ["--fork-at", 10])
-    assert not is_ignored
+    forks = [(10, create_change(run, 1, changes_data)), (20, {"optimizer.learning_rate": 0.03})]
+    for run_count, (step, settings) in enumerate(forks, start=2):
+        group.fork_paused(STAGES, settings, "--fork-at", step)
+        group.start_workers(STAGES)
+        group.wait_for_step("a", 25, run_count)
+        group.stop_workers("a")
+    assert_rollback_is_not_ignored(group, {})
 
 
 @pytest.mark.parametrize("changes_data", [False, True])
 def test_options_of_a_replaced_live_fork_are_not_ignored(run, changes_data):
-    options = [create_data_options(run, index) if changes_data
-               else ["--fork-at", 10, f"--set=optimizer.learning_rate=0.0{index}"]
-               for index in [3, 4]]
+    changes = [create_change(run, index, changes_data) for index in [3, 4]]
     group = create_stopped_group(run)
-    start_workers(group)
+    group.start_workers(STAGES)
     group.wait_for_step("a", len(group.read_commits("a")) + 5)
-    for run_count, fork_options in enumerate(options, start=2):
-        group.fork("a", {}, *fork_options)
+    for run_count, settings in enumerate(changes, start=2):
+        group.fork("a", settings, "--fork-at", 10)
         group.wait_for_step("a", 20, run_count)
-    stop_workers(group)
-    is_ignored = is_fork_ignored(run, group, options[0])
-    assert not is_ignored
+    group.stop_workers("a")
+    assert_rollback_is_not_ignored(group, changes[0])
 
 
 @pytest.mark.parametrize("replacement_name", ["s1c", "s1a"])

@@ -1,13 +1,12 @@
 """`worker --paused` serves requests, but computes and deletes nothing, and does not exit."""
 
-import shlex
 import shutil
-import subprocess
+import tomllib
 
 import pytest
-from fork_helpers import ALL_SNAPSHOTS, read_runs, train_commits
-from launched_run import (ENDLESS_RUN, FIXED_STAGES, TIMEOUT_SECONDS, check_success, run_farpipe,
-                          wait_until)
+from fork_helpers import ALL_SNAPSHOTS, read_commits, read_runs, run_printed_fork, train_commits
+from launched_run import ENDLESS_RUN, FIXED_STAGES, check_success, run_farpipe, wait_until
+from test_int8_runs import check_continued, extract_run
 from worker_cluster import FixedAddressGroup
 
 STAGES = {"a": 0, "b": 1}
@@ -19,13 +18,6 @@ def list_checkpoints(group, name):
 
 def list_alerts(status):
     return {(alert["kind"], alert["subject"]) for alert in status["alerts"]}
-
-
-def run_advised_fork(log):
-    command = next(line for line in reversed(log.splitlines())
-                   if line.startswith("  ") and " fork " in line)
-    check_success(subprocess.run(shlex.split(command), capture_output=True, text=True,
-                                 timeout=TIMEOUT_SECONDS))
 
 
 @pytest.mark.sanitized
@@ -126,11 +118,24 @@ def test_advice_after_a_divergence_continues_the_run(run):
     advice = group.read_log("a")
     assert "The run diverged" in advice and "--paused" in advice
     group.start_paused(STAGES)
-    run_advised_fork(advice)
+    run_printed_fork(advice)
     fork_step = group.wait_for_pause(STAGES)["forks"][-1]["step"]
     group.stop_workers("a")
     group.start_workers(STAGES)
     group.wait_for_step("b", fork_step + 20, run_count=3)
+
+
+def test_workers_of_a_retired_int8_run_pause_until_its_fork(run):
+    group = FixedAddressGroup(run, {}, names=["s0a", "s1a"])
+    shutil.copytree(extract_run("launch", run.directory), run.output_directory)
+    last_step = len(read_commits(run.output_directory))
+    stages = {worker["name"]: worker["stage"]
+              for worker in tomllib.loads(run.config_path.read_text())["cluster"]["workers"]}
+    group.start_workers(stages, join=["s0a", "s1a"])
+    assert "training.int8_version=2" in group.wait_for_pause(stages)["waiting_for"]
+    run_printed_fork(group.read_log("s0a"))
+    assert set(group.wait_for_exit()) == {0}
+    check_continued(group.get_directory("s1a"), run.directory, last_step - 1)
 
 
 @pytest.mark.parametrize("option", [["--fork-at", 5], ["--revert", "data"]])
@@ -139,7 +144,7 @@ def test_removed_options_name_their_replacement(run, option):
     group.start("a", 0, *option, "--set=training.steps=9")
     assert group.wait_for_exit() == [1]
     log = group.read_log("a")
-    assert "--paused" in log and f"fork {group.get_address('a')} --secret-file" in log
+    assert "--paused" in log and f"fork {group.get_address('a')} " in log
     assert "--set training.steps=9" in log and not group.get_directory("a").exists()
 
 

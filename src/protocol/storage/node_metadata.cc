@@ -17,7 +17,8 @@ NodeMetadata::Contents NodeMetadata::ParseContents(ByteSpan bytes, Digest direct
   auto contents = Deserialize<Contents>(bytes, "worker metadata");
   if (contents.directory_id != directory_id) {
     contents.addresses.clear();
-    contents.roster.clear();
+    // The names remain, because `fork` must know which workers may have a later history.
+    for (RosterEntry& entry : contents.roster) entry.address.clear();
   }
   return contents;
 }

@@ -59,7 +59,7 @@ class NodeMetadata {
                     directory_id, first_unaudited_step, hung_job_name, interrupted_process_count)
   };
 
-  // Omits the addresses and the roster if they were stored under another `directory_id`.
+  // Omits the addresses, also in the roster, if they were stored under another `directory_id`.
   static Contents ParseContents(ByteSpan bytes, Digest directory_id);
 
   Context& context_;
