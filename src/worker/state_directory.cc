@@ -6,7 +6,6 @@
 
 #include "base/text_file.h"
 #include "client/run_locator.h"
-#include "config/run_definition.h"
 #include "store/free_space.h"
 #include "store/retention_files.h"
 #include "store/run_directory.h"
@@ -27,11 +26,6 @@ void CheckIsWritable(const fs::path& directory) {
   if (access((ancestor / "").c_str(), W_OK | X_OK) != 0) {
     throw Error("cannot write to {}: {}", ancestor.string(), std::strerror(errno));
   }
-}
-
-RunHistory ListRuns(const RunIdentity& run) {
-  if (!run.history.empty()) return run.history;
-  return {{ComputeRunId(run.definition, run.data_digest.value()), run.definition, run.data_digest}};
 }
 
 }  // namespace
@@ -97,13 +91,13 @@ void PrepareStateDirectory(const fs::path& directory, const RunIdentity& run,
   CreatePrivateStateDirectory(directory);
   WriteContactFiles(directory, local_address);
   // The store records a forked history, and repeats that if the disk fails.
-  if (run.history.empty()) RecordRunHistory(GetPosixFileSystem(), directory, ListRuns(run));
+  if (run.history.empty()) RecordRunHistory(GetPosixFileSystem(), directory, run.ListRuns());
 }
 
 void RecordAdoptedRun(const fs::path& directory, const RunIdentity& run) {
   CreatePrivateStateDirectory(directory);
   GetPosixFileSystem().LockDirectory(directory);
-  RecordRunHistory(GetPosixFileSystem(), directory, ListRuns(run));
+  RecordRunHistory(GetPosixFileSystem(), directory, run.ListRuns());
 }
 
 void RecordRequestedFork(const fs::path& directory, const RunIdentity& run) {

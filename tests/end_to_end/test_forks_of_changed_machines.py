@@ -61,7 +61,7 @@ def test_fork_with_a_hung_disk_starts_a_new_event_log(run, faults):
     faults.set_rules()
     group.wait_for_step("c", 40, run_count=2)
     group.stop_workers("a")
-    result = run_farpipe("verify", *[group.get_directory(name) / "parents/0" for name in "abcd"])
+    result = run_farpipe("verify", *[group.get_directory(name) for name in "abcd"])
     has_event_log = (group.get_directory("c") / "events.jsonl").exists()
     assert (has_event_log, result.returncode) == (True, 0), result.stdout[-300:]
 

@@ -9,7 +9,7 @@ from known_bugs import expect_failure
 from launched_run import (ENDLESS_RUN, FIXED_STAGES, TIMEOUT_SECONDS, generate_tokens, wait_until,
                           write_shard)
 from test_faulty_machine_limits import cluster  # noqa: F401
-from worker_cluster import FixedAddressGroup
+from worker_cluster import FixedAddressGroup, select_train_data
 
 STAGES = {"a": 0, "b": 1}
 
@@ -26,7 +26,7 @@ def create_change(run, index, changes_data):
     if not changes_data:
         return {"optimizer.learning_rate": index / 100}
     write_shard(run.directory / f"train{index}.bin", generate_tokens(20000, seed=index))
-    return {"data.train": [f"{run.directory}/train{index}.bin"]}
+    return select_train_data(run, f"train{index}.bin")
 
 
 def assert_rollback_is_not_ignored(group, settings):

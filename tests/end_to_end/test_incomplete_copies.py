@@ -22,12 +22,12 @@ def read_log(run, name):
     return (run.directory / f"{name}.log").read_text()
 
 
-def shorten_run(run, machines):
+def shorten_run(run, machines, *arguments):
     """Returns the new final step."""
     fork_step = count_commits(run, "a0") // 20 * 20
     final_step = fork_step + 100
     check_success(machines.run_client("fork", machines.get_address("a0"), "--fork-at", fork_step,
-                                      "--set", f"training.steps={final_step}"))
+                                      "--set", f"training.steps={final_step}", *arguments))
     return final_step
 
 
@@ -72,14 +72,14 @@ def test_run_finishes_with_a_damaged_abandoned_pin(run, machines):
                                       "--set", "optimizer.learning_rate=0.001"))
     machines.wait_for_status("b1", lambda status: status["forks"]
                              and test_mirroring.is_current(status, "a0"))
-    path = min(run.get_worker_directory("a0").glob("pinned/0/checkpoints/*"))
+    path = min(run.get_worker_directory("a0").glob(f"runs/0-*/checkpoints/step{40:09}-*"))
     content = bytearray(path.read_bytes())
     content[-9] ^= 1
     path.write_bytes(content)
     machines.retire_worker("b1")
     machines.start_workers("b1x")
     machines.wait_for_step("b1x", 30)
-    shorten_run(run, machines)
+    shorten_run(run, machines, "--set", "optimizer.learning_rate=0.001")
     machines.wait_for_exits()
     assert path.name in read_log(run, "a0")
 

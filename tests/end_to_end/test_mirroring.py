@@ -78,12 +78,12 @@ class Machines:
         return list(self.run.get_worker_directory(name).glob(
             f"runs/*/checkpoints/{pattern}.checkpoint"))
 
-    def export_step(self, names, step, subdirectory=""):
+    def export_step(self, names, step, *arguments):
         output_directory = self.run.directory / "model"
         shutil.rmtree(output_directory, ignore_errors=True)
-        sources = [self.run.get_worker_directory(name) / subdirectory for name in names]
+        sources = [self.run.get_worker_directory(name) for name in names]
         check_success(run_farpipe("export", *(path for path in sources if path.exists()),
-                                  "--step", step, "--output", output_directory))
+                                  "--step", step, "--output", output_directory, *arguments))
         return output_directory
 
 
@@ -205,7 +205,7 @@ def test_retirement_check_covers_snapshots_and_abandoned_pins(run, machines, is_
         machines.wait_for_status("a0x", lambda status: is_current(status, name + "x")
                                  and "history_unmirrored" not in list_alerts(status))
         machines.retire_worker(name)
-    machines.export_step(["a0x", "b1x"], 40, "pinned/0" if is_abandoned else "")
+    machines.export_step(["a0x", "b1x"], 40, *(["--run", 0] if is_abandoned else []))
 
 
 def test_worker_without_a_stage_deletes_its_copies(run, machines):

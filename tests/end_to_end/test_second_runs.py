@@ -8,7 +8,7 @@ import launched_run
 import pytest
 from fork_helpers import ALL_SNAPSHOTS, format_overrides, read_runs
 from launched_run import ENDLESS_RUN, FIXED_STAGES, generate_tokens, wait_until, write_shard
-from worker_cluster import FixedAddressGroup
+from worker_cluster import FixedAddressGroup, select_train_data
 
 STORED_STAGES = {"a": 0, "b": 1}
 EMPTY_STAGES = {"c": 0, "d": 1}
@@ -122,7 +122,7 @@ def test_no_sequence_of_starts_changes_the_history(run, seed):
     stale_path = shutil.copytree(group.get_directory("a"), run.directory / "stale")
     for index in [3, 4]:
         write_shard(run.directory / f"train{index}.bin", generate_tokens(20000, seed=index))
-    new_data = {"data.train": [f"{run.directory}/train3.bin"]}
+    new_data = select_train_data(run, "train3.bin")
     group.fork_paused(STORED_STAGES, new_data, "--fork-at", 10)
     group.fork_paused(STORED_STAGES, {**new_data, **NEW_RATE}, "--fork-at", 5)
     run_ids = [record["run_id"] for record in read_runs(group.get_directory("a"))]

@@ -5,7 +5,7 @@ import shutil
 from fork_helpers import ALL_SNAPSHOTS, format_overrides, read_runs
 from launched_run import ENDLESS_RUN, FIXED_STAGES, generate_tokens, wait_until, write_shard
 from run_layout import get_checkpoint_directory, list_checkpoint_paths
-from worker_cluster import FixedAddressGroup
+from worker_cluster import FixedAddressGroup, select_train_data
 
 STAGES = {"a": 0, "b": 1}
 LONGER_RUN = {"training.steps": 2000000}
@@ -34,11 +34,11 @@ def create_started_group(run):
 
 
 def write_data(run, seed, shard_count=1, name="shard"):
-    """Returns the setting that selects it."""
+    """Returns the settings that select it."""
     for index in range(shard_count):
         write_shard(run.directory / f"{name}{seed}-{index}.bin",
                     generate_tokens(20000, seed=10 * seed + index))
-    return {"data.train": [f"{run.directory}/{name}{seed}-*.bin"]}
+    return select_train_data(run, f"{name}{seed}-*.bin")
 
 
 def assert_start_is_refused(group, name, *arguments):

@@ -12,7 +12,7 @@ from launched_run import (ENDLESS_RUN, FIXED_STAGES, REPOSITORY, check_success, 
                           run_farpipe, wait_until, write_shard)
 from run_layout import (RECORD_NAMES, get_checkpoint_directory, list_checkpoint_paths,
                         list_run_directories)
-from worker_cluster import FixedAddressGroup
+from worker_cluster import FixedAddressGroup, select_train_data
 
 STAGES = {"a": 0, "b": 1}
 COPY_STAGES = {"x": 0, "y": 1}
@@ -179,7 +179,7 @@ def test_only_stage_0_compares_the_data_of_a_start(run, group, has_other_data):
     assert group.wait_for_exit() == [0, 0]
     group.fork_paused(STAGES, {"training.steps": 7})
     write_shard(run.directory / "other.bin", generate_tokens(20000, seed=1 + 2 * has_other_data))
-    data = {"data.train": [f"{run.directory}/other.bin"]}
+    data = select_train_data(run, "other.bin")
     group.start_workers(STAGES, *format_overrides(data))
     if has_other_data:
         group.wait_for_log("a", "belongs to another run")

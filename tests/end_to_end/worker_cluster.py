@@ -7,6 +7,12 @@ from fork_helpers import WorkerGroup
 from launched_run import check_success, run_farpipe, wait_until
 
 
+def select_train_data(run, pattern):
+    """Returns the settings with which a start or a fork reads `pattern` in the run's directory."""
+    return {"data.train": [f"{run.directory}/{pattern}"],
+            "data.validation": [f"{run.directory}/val.bin"]}
+
+
 class FixedAddressGroup(WorkerGroup):
     """Workers with one-letter names, each on its own machine and with one address for all starts.
 
