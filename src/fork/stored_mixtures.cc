@@ -39,6 +39,7 @@ std::optional<DataConfig> ReadRunData(const std::filesystem::path& directory, in
 
 std::vector<DataConfig> ListDataCandidates(const std::filesystem::path& directory,
                                            const DataConfig& data, int run_index) {
+  if (directory.empty()) return {data};  // The fork's target is an address.
   std::vector<DataConfig> candidates;
   for (const auto& recorded : {ReadRunData(directory, run_index), ReadRecordedData(directory)}) {
     if (recorded) candidates.push_back(*recorded);
