@@ -16,4 +16,8 @@ the workers with working disks lack a stage. Other disk errors do not say whethe
 that it knows, and the workers whose logs may have later commits. The reply to `stop` listed the workers' errors from before the wait, which
 defeated a first attempt; it now has their current disk errors.
 
-**Test.** `test_stop_through_a_new_worker_names_no_step_while_logs_are_unread`, `test_stop_through_a_stale_worker_names_no_earlier_step`.
+**The remainder.** Through a stale worker whose peers' disks failed or hung at their start, `stop` still printed "Stopped after step 2" and
+a warning. The error of a disk whose store is not open now says that its log is unread, and `stop` then names no step. A flag in `WorkerInfo`
+would have done the same, but the text also tells the reader of `status`.
+
+**Test.** `test_stop_through_a_stale_worker_names_no_step_while_the_other_disks_have_failed`, `test_stop_through_a_new_worker_names_no_step_while_logs_are_unread`, `test_stop_through_a_stale_worker_names_no_earlier_step`.

@@ -112,9 +112,10 @@ std::string FormatStoppedStep(const Json& status) {
     if (error == kSlowOpenError) {
       return fmt::format("Stopped during the start, before worker {} had read its log.\n", name);
     }
-    if (!has_commit) {
-      return fmt::format("Stopped before a commit was known. Worker {} has a disk error: {}.\n",
-                         name, error);
+    if (!has_commit || error.ends_with(kUnreadLogSuffix)) {
+      return fmt::format(
+          "Stopped before the last commit was known. Worker {} has a disk error: {}.\n", name,
+          error);
     }
     text += fmt::format("The log of worker {} may have later commits: {}.\n", name, error);
   }

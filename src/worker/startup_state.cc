@@ -1,6 +1,5 @@
 #include "worker/startup_state.h"
 
-#include <fstream>
 #include <random>
 
 #include "base/memory_size.h"
@@ -15,6 +14,7 @@
 #include "store/run_directory.h"
 #include "trainer/model_size.h"
 #include "transport/socket.h"
+#include "worker/machine_id.h"
 #include "worker/memory_check.h"
 #include "worker/startup_run.h"
 #include "worker/state_directory.h"
@@ -105,14 +105,6 @@ int CountStorableStages(const WorkerOptions& options,
   return kMaxCopyStageCount + 1;
 }
 
-// Containers share it with their host, and clones of one disk image do not share it.
-std::string ReadBootId() {
-  constexpr const char* kPath = "/proc/sys/kernel/random/boot_id";
-  std::string boot_id;
-  if (!(std::ifstream(kPath) >> boot_id)) throw Error("cannot read {}; pass --machine", kPath);
-  return boot_id;
-}
-
 // A copy of a state directory has another path or host, or a worker with another name. The port
 // that is listened on may change between starts.
 Digest ComputeDirectoryId(const WorkerOptions& options) {
@@ -133,7 +125,7 @@ NodeOptions CreateNodeOptions(const WorkerOptions& options) {
           .stage = Stage(std::max(options.stage, 0)),
           .has_home_stage = options.stage != kNoHomeStage,
           .site = options.site,
-          .machine = options.machine.empty() ? ReadBootId() : options.machine,
+          .machine = options.machine.empty() ? ReadMachineIdentity().value : options.machine,
           .links = config.cluster.links,
           .join_addresses = options.join_addresses,
           .directory_id = ComputeDirectoryId(options),
@@ -230,6 +222,11 @@ StartupState LoadStartupState(WorkerOptions& options, bool is_dry_run) {
   if (weakness) state.warnings.push_back(*weakness);
   RefuseNewRun(weakness, selector);
   RefuseNewRun(excess_retention, selector);
+  if (options.machine.empty() && !ReadMachineIdentity().identifies_host) {
+    state.warnings.emplace_back(
+        "this container has its own boot ID, so it counts as a separate machine; give all workers "
+        "of one host the same --machine");
+  }
   if (const std::string error = selector.FindStartError(); !error.empty()) throw Error("{}", error);
   if (!is_dry_run) ActivateFork(options);
   try {

@@ -25,3 +25,7 @@ class DiskFaults:
         temporary_path = self.rule_path.with_suffix(".tmp")
         temporary_path.write_text("".join(f"{rule}\n" for rule in rules))
         temporary_path.replace(self.rule_path)
+
+    def has_blocked(self, value):
+        """Whether a call has reached the rule that ends with "block VALUE"."""
+        return pathlib.Path(f"{self.rule_path}.blocked.{value}").exists()

@@ -81,10 +81,16 @@ bool Disk::IsHung() const {
 }
 
 std::string Disk::GetError() const {
-  if (!IsHung()) return write_error_.empty() ? log_error_ : write_error_;
-  if (!is_open_ && context_.now <= slow_open_deadline_) return std::string(kSlowOpenError);
-  return fmt::format("the disk has made no progress for runtime.disk_timeout_ms ({})",
-                     context_.options.settings.disk_timeout_ms);
+  if (IsHung() && !is_open_ && context_.now <= slow_open_deadline_) {
+    return std::string(kSlowOpenError);
+  }
+  std::string error = write_error_.empty() ? log_error_ : write_error_;
+  if (IsHung()) {
+    error = fmt::format("the disk has made no progress for runtime.disk_timeout_ms ({})",
+                        context_.options.settings.disk_timeout_ms);
+  }
+  if (!is_open_ && !error.empty()) error += kUnreadLogSuffix;
+  return error;
 }
 
 }  // namespace farpipe

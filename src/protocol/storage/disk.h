@@ -12,6 +12,8 @@ namespace farpipe {
 // The error of a disk that counts as hung, but will report its checkpoints.
 inline constexpr std::string_view kSlowOpenError =
     "the disk is still reading its checkpoints' headers after runtime.disk_timeout_ms";
+// The end of any other error of a disk whose store is not open.
+inline constexpr std::string_view kUnreadLogSuffix = "; its commit log is unread";
 
 // Submits disk jobs, and tells from their results and durations whether the disk has failed. No
 // job moves more than NodeOptions::disk_block_bytes, so a long job means a lack of progress.
