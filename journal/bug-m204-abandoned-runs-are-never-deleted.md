@@ -12,6 +12,9 @@ steps for good, and the disk check ignored them.
 | Once any snapshot of the lineage is mirrored | An origin counts as a snapshot, so a second fork five steps after a rollback would delete the abandoned run. Not built |
 | **Once the run that abandoned the step, or a later one, has computed a regular snapshot or the final step, and that or a later step is mirrored** | Chosen. It is a function of the history and one step number, so `train` and the workers share it (`store/abandoned_retention.h`) |
 
+The first version used `RetentionLimits::mirrored_step` alone, which needs two sites, so a cluster in one site never deleted anything. A snapshot
+that cannot be copied further now counts too, unless another site is reachable or in the roster.
+
 A worker also needs that commit in its own log, and the pins of all its neighbours: one that was away may hold the only copy of a step
 that was pinned meanwhile. The origins of abandoned forks are ordinary steps. Those of the current lineage never expire, and the estimate
 counts each of them.

@@ -94,6 +94,7 @@ void PrintResult(const ForkResult& result, const ForkRequest& request) {
     fmt::print(stderr, "farpipe: warning: {}\n", warning);
   }
   fmt::print("{}\n", DescribeFork(result.history));
+  fmt::print("{}", result.expiring_steps);
   if (result.is_repeated) {
     fmt::print("It is the current run already, so no fork was made; --force makes another.\n");
   } else if (result.worker_count > 0) {

@@ -9,6 +9,7 @@
 #include "client/retention_lease.h"
 #include "fork/retained_commits.h"
 #include "kernels/thread_pool.h"
+#include "store/abandoned_retention.h"
 
 namespace farpipe {
 namespace {
@@ -74,6 +75,7 @@ class ClusterFork {
     const ForkPlan plan(request_, history, checked_commit);
     plan.AppendFork(checked_commit, last_step_, result_);
     if (!result_.is_repeated) CheckWorkers(plan.tokenizer());
+    if (!result_.is_repeated && request_.step) ListExpiringSteps();
     if (result_.is_repeated) {
       WaitUntilSwitched();  // The workers that have the fork pass it on.
     } else if (!request_.is_dry_run) {
@@ -188,6 +190,16 @@ class ClusterFork {
           step, stage);
     }
     return commit;
+  }
+
+  void ListExpiringSteps() {
+    PinInventory inventory;
+    QueryWorkers([&](const WorkerRoute& route) {
+      const PinInventory reply = client_.AddPins(route, {});
+      const std::lock_guard lock(mutex_);
+      inventory.Merge(reply);
+    });
+    result_.expiring_steps = DescribeExpiringSteps(inventory, result_.history);
   }
 
   // The workers keep the result until they have switched.

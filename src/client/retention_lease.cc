@@ -43,6 +43,13 @@ void RetentionLease::SetSteps(std::set<Step> steps) {
   steps_changed_.notify_all();
 }
 
+SharedBytes RetentionLease::QueryCheckpoints(const WorkerRoute& route,
+                                             const CheckpointQuery& query) {
+  SetSteps(query.state ? std::set{query.state->step} : std::set<Step>());
+  Acquire(route, /*waits_for_disk=*/false);
+  return client_.QueryCheckpoints(route, query);
+}
+
 void RetentionLease::RenewForFork(const WorkerRoute& route, Step origin_step) {
   std::unique_lock lock(mutex_);
   auto renewer = renewers_.extract(route.name);

@@ -23,8 +23,9 @@ class RetentionLease {
   // With `waits_for_disk`, it returns once the worker's earlier disk jobs, such as a deletion, have
   // ended. Does nothing if the lease was acquired on `route` before. Throws Error.
   void Acquire(const WorkerRoute& route, bool waits_for_disk = true);
-  // Changes the leased steps, in the background.
-  void SetSteps(std::set<Step> steps);
+  // WorkerClient::QueryCheckpoints under the lease, which covers all steps from a query for an
+  // inventory, and only a state's step from a query for that state.
+  SharedBytes QueryCheckpoints(const WorkerRoute& route, const CheckpointQuery& query);
   // Renews the lease on `route` for the last time, and only for `origin_step`. What the worker
   // holds of that step afterwards, it keeps for as long as any worker accepts a fork with `id`.
   // Throws Error if the lease has lapsed.
@@ -33,6 +34,8 @@ class RetentionLease {
   uint64_t id() const { return id_; }
 
  private:
+  // Changes the leased steps, in the background.
+  void SetSteps(std::set<Step> steps);
   void RenewUntilStopped(const std::stop_token& stop_token, const WorkerRoute& route,
                          std::set<Step> leased_steps);
 

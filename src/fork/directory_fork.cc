@@ -5,6 +5,7 @@
 #include "fork/run_selection.h"
 #include "fork/stored_mixtures.h"
 #include "stage/run_inputs.h"
+#include "store/abandoned_retention.h"
 #include "store/report_views.h"
 #include "store/run_directory.h"
 #include "store/state_directories.h"
@@ -68,6 +69,12 @@ ForkResult ForkDirectory(const ForkRequest& request) {
   ForkResult result;
   ForkPlan(request, history, commit).AppendFork(commit, last_step, result);
   if (!result.is_repeated) CheckForkData(result.history, output_directory);
+  if (!result.is_repeated && request.step) {
+    PinInventory inventory;
+    for (const fs::path& directory : directories)
+      inventory.Merge(ReadPinInventory(file_system, directory));
+    result.expiring_steps = DescribeExpiringSteps(inventory, result.history);
+  }
   if (request.is_dry_run) return result;
   directories.push_back(output_directory);
   for (const fs::path& directory : directories) {

@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "base/serialize.h"
+#include "client/retention_lease.h"
 #include "client/run_locator.h"
 #include "data/tokenizer_record.h"
 #include "kernels/thread_pool.h"
@@ -21,7 +22,7 @@
 namespace farpipe {
 namespace {
 
-// A running cluster may delete a step between the inventory and the download.
+// The workers answer at different times, and a lease may lapse or begin during a deletion.
 constexpr int kMaxAttemptCount = 5;
 constexpr int kMaxConcurrentQueries = 64;
 
@@ -162,13 +163,12 @@ std::vector<CheckpointSource> ListWorkerSources(const std::string& target,
       locator->FindRoutes(locator->FindContacts(), /*includes_unreachable=*/false);
   for (const auto& [name, error] : found.errors)
     PrintWarning({"worker " + name}, Error("{}", error));
+  const auto lease = std::make_shared<RetentionLease>(locator->client());
   std::vector<CheckpointSource> sources;
   for (const auto& entry : found.routes) {
     const WorkerRoute& route = entry.second;
     sources.push_back({"worker " + route.name,
-                       [locator, route](const CheckpointQuery& query) {
-                         return locator->client().QueryCheckpoints(route, query);
-                       },
+                       std::bind_front(&RetentionLease::QueryCheckpoints, lease, route),
                        [locator, route] { return locator->client().FetchTokenizer(route); }});
   }
   return sources;

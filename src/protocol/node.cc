@@ -8,6 +8,7 @@
 #include "protocol/scheduling/leader.h"
 #include "protocol/status_service.h"
 #include "protocol/stop_saver.h"
+#include "protocol/storage/abandoned_run_cleaner.h"
 #include "protocol/storage/file_replicator.h"
 #include "protocol/storage/node_metadata.h"
 #include "protocol/storage/pin_replicator.h"
@@ -73,6 +74,7 @@ struct Node::Implementation {
   Ledger ledger{context, overlay, disk};
   CheckpointManager checkpoint_manager{context, disk, ledger};
   PinReplicator pins{context, overlay, disk};
+  AbandonedRunCleaner abandoned_runs{context, disk, ledger, checkpoint_manager, pins};
   FileReplicator shared_files{context, overlay, disk};
   PolicyAdopter policy_adopter{context, overlay, disk, ledger};
   StopSaver stop_saver{context, overlay, ledger};
@@ -294,6 +296,7 @@ void Node::Implementation::Reconcile() {
   policy_adopter.ApplyChange(status.roster());
   metadata.SaveChanges();
   pins.ReplicatePins();
+  abandoned_runs.DeleteExpiredFiles(status.roster());
   shared_files.ReplicateFiles();
   needs_reconcile |= context.hosted_stages != previous_stages;
   overlay.PublishGossip(ledger.GetAgreedStep(), invalidations.List(), invalidations.suspicions(),
@@ -416,7 +419,7 @@ Time Node::Implementation::ProcessInputs(Time now) {
   Time overlay_time = RunRound();
   for (int round = 1; round < kMaxRoundCount && needs_reconcile; ++round) overlay_time = RunRound();
   if (stop_saver.SaveBeforeStop()) termination.RequestStop();
-  termination.UpdateTermination(ledger.IsAppending() || pins.IsBusy() ||
+  termination.UpdateTermination(ledger.IsAppending() || pins.IsBusy() || abandoned_runs.IsBusy() ||
                                 checkpoint_manager.IsBusy() || metadata.IsSaving());
   overlay_time = std::min(overlay_time, overlay.FlushBundles());
   if (needs_reconcile || context.has_completion) return now + milliseconds(1);

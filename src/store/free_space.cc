@@ -4,6 +4,7 @@
 #include <numeric>
 #include <set>
 
+#include "store/retention_files.h"
 #include "store/store_reader.h"
 #include "store/stored_record.h"
 
@@ -40,19 +41,29 @@ void CheckFreeSpace(FileSystem& file_system, const std::filesystem::path& direct
   std::filesystem::path ancestor = reader.GetDirectory();
   while (!file_system.Exists(ancestor)) ancestor = ancestor.parent_path();
   uint64_t available_bytes = file_system.GetAvailableBytes(ancestor);
+  uint64_t kept_bytes = 0;
   try {
+    const std::set<StepId> pins = ListKeptSteps(RetentionFiles(reader).ReadPins(), history);
     for (const CheckpointFile& file : reader.ListAllCheckpointFiles()) {
-      if (IsInLine(history, file.run_index, file.step))
-        available_bytes += ReadFileSize(file_system, file.path);
+      const bool is_extra_pin = pins.contains({file.run_index, file.step}) &&
+                                !policy.IsRetained(file.step, policy.final_step);
+      const bool is_kept = is_extra_pin || !IsInLine(history, file.run_index, file.step);
+      (is_kept ? kept_bytes : available_bytes) += ReadFileSize(file_system, file.path);
     }
   } catch (const DamageError&) {
     // The worker takes the history from a peer, and then checks again.
   }
   if (available_bytes >= required_bytes) return;
+  const std::string kept_steps =
+      kept_bytes == 0 ? ""
+                      : fmt::format(
+                            ". Pinned and abandoned steps, which `farpipe pin` lists, take "
+                            "{} MiB in runs/*/checkpoints",
+                            (kept_bytes >> 20) + 1);
   throw Error(
       "{} needs {} MiB of disk space, but {} MiB are available; free some, or lower "
-      "checkpoint.history_mib, checkpoint.keep_last or checkpoint.keep_snapshots",
-      directory.string(), (required_bytes >> 20) + 1, available_bytes >> 20);
+      "checkpoint.history_mib, checkpoint.keep_last or checkpoint.keep_snapshots{}",
+      directory.string(), (required_bytes >> 20) + 1, available_bytes >> 20, kept_steps);
 }
 
 }  // namespace farpipe

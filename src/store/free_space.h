@@ -23,8 +23,8 @@ uint64_t EstimateCheckpointBytes(const RetentionPolicy& policy, uint64_t state_s
 uint64_t SumOwnAndCopiedStateBytes(std::vector<uint64_t> state_sizes_bytes, Stage stage);
 
 // Throws Error unless `directory`, which need not exist, can grow to `required_bytes`. Checkpoints
-// that it holds already count as available, unless they expire under `policy` while an earlier run
-// of `history` links them, now or after the switch. Writes nothing.
+// that it holds already count as available, unless `history` has abandoned them, or a pin keeps
+// them beyond `policy`. Writes nothing.
 void CheckFreeSpace(FileSystem& file_system, const std::filesystem::path& directory,
                     uint64_t required_bytes, const RunHistory& history = {},
                     const RetentionPolicy& policy = {});

@@ -11,6 +11,7 @@
 #include "fork/recovery_advice.h"
 #include "fork/run_selection.h"
 #include "fork/stored_mixtures.h"
+#include "store/abandoned_retention.h"
 #include "store/commit_backup.h"
 #include "store/free_space.h"
 #include "store/read_retry.h"
@@ -376,6 +377,19 @@ class Trainer {
       for (const auto& checkpoint : step.second) store_.DeleteCheckpoint(checkpoint.second);
       return true;
     });
+    DeleteAbandonedCheckpoints();
+  }
+
+  void DeleteAbandonedCheckpoints() {
+    const RunHistory& history = config_.history;
+    const std::vector<CheckpointFile> files = ListExpiredAbandonedFiles(
+        store_.reader(), history, FindSnapshotRun(history, retention_, committed_step_));
+    if (files.empty()) return;
+    const std::set<StepId> pins = ListKeptSteps(store_.GetRetentionFiles().ReadPins(), history);
+    for (const CheckpointFile& file : files) {
+      if (!pins.contains({file.run_index, file.step}))
+        DeleteAbandonedFile(GetPosixFileSystem(), file);
+    }
   }
 
   Step GetFinalStep() const { return Step(config_.definition.training.steps); }

@@ -411,6 +411,17 @@ TEST_F(StoreTest, FreeSpaceExcludesTheCheckpointsThatARollbackAbandons) {
   CheckFreeSpace(file_system_, "/runs/worker", 2000, {{}, {.fork_step = step}});
 }
 
+TEST_F(StoreTest, FreeSpaceExcludesThePinsThatThePolicyWouldDelete) {
+  const Step step = checkpoint_.entry.info.step;
+  RetentionPolicy policy{.snapshot_every = 1000, .final_step = step + 100};
+  store_->GetRetentionFiles().AddPins({{step.value(), 0, kMigratedPinTag}});
+  file_system_.SetCapacity(file_system_.GetUsedBytes() + 1000);
+  EXPECT_THAT([&] { CheckFreeSpace(file_system_, "/runs/worker", 2000, {}, policy); },
+              ThrowsMessage<Error>(HasSubstr("Pinned and abandoned steps")));
+  policy.origin_steps = {step};
+  CheckFreeSpace(file_system_, "/runs/worker", 2000, {}, policy);
+}
+
 TEST_F(StoreTest, ReaderWorksBesideTheWriter) {
   EXPECT_EQ(reader_.ReadMetadata().value().run_id, kSampleRunId);
   EXPECT_THAT(reader_.ListCheckpoints(), ElementsAre(checkpoint_.entry));

@@ -33,8 +33,9 @@ TEST(LeaseTableTest, RenewalExtendsAndReleasesOnlyItsOwnLease) {
 TEST(LeaseTableTest, ExpiredLeaseCannotBeRenewed) {
   LeaseTable leases;
   leases.UpdateLease({.id = 1, .duration_ms = 20'000}, kStart);
-  EXPECT_THROW(leases.UpdateLease({.id = 1, .duration_ms = 20'000, .is_renewal = true}, kStart + 20s),
-               Error);
+  EXPECT_THROW(
+      leases.UpdateLease({.id = 1, .duration_ms = 20'000, .is_renewal = true}, kStart + 20s),
+      Error);
   EXPECT_FALSE(leases.IsLeased(Step(3), kStart + 20s));
 }
 

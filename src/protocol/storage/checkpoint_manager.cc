@@ -97,7 +97,7 @@ bool CheckpointManager::IsValid(const CheckpointEntry& entry) const {
 // A mirror's holder may be away for a while, so the newest mirrored step never goes back.
 void CheckpointManager::SetRetentionLimits(const RetentionLimits& limits) {
   limits_ = {limits.common_step, std::max(limits.mirrored_step, limits_.mirrored_step),
-             limits.mirroring_step};
+             limits.mirroring_step, /*checkpoint_steps=*/{}, limits.copied_step};
   ordered_steps_.insert(limits.checkpoint_steps.begin(), limits.checkpoint_steps.end());
   ordered_steps_.erase(ordered_steps_.begin(), ordered_steps_.lower_bound(ledger_.GetAgreedStep()));
   if (startup_digests_.empty()) return;

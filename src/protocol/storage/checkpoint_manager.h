@@ -68,8 +68,8 @@ class CheckpointManager {
   int CountFiles(Step step) const;
   // Whether a checkpoint of the run at `run_index` must stay although the run no longer needs it.
   bool IsDeletionDeferred(int run_index, Step step) const;
-  // The newest snapshot that this process has known to be mirrored.
-  Step GetMirroredStep() const { return limits_.mirrored_step; }
+  // Its `mirrored_step` is the newest that this process has seen.
+  const RetentionLimits& limits() const { return limits_; }
   // Reserves the disk's space for the snapshots of `stage`, and returns whether it has that space.
   bool ReserveSnapshotSpace(Stage stage);
   // The stages for which ReserveSnapshotSpace has returned false.
