@@ -85,7 +85,7 @@ Each fixed or attempted bug has a file `bug-ID-*.md`, which also names the limit
 |F120|fixed|P48, P92|A backup with two abandoned log segments yields the abandoned line|
 |F121|fixed|B1|Moving a data path into the configuration file repeats an earlier fork|
 |F122|fixed|P44|A rollback to a data fork's step is ignored if the command has a local data path|
-|F123|open|P42, P52|A `fork` that a concurrent `stop` refuses leaves the last commits in only some logs until a restart|
+|F123|fixed|P42, P52|A `fork` that a concurrent `stop` refuses leaves the last commits in only some logs until a restart|
 |F126|fixed|P44, P48|A rollback is ignored if its options equal an earlier fork's, except that the file now names that fork's data|
 |F127|fixed|B1, P43|Moving a validation file repeats a fork that inherited its training data|
 |F201|fixed|P48|A rollback without `--set` keeps the abandoned fork's settings, such as the learning rate that caused the trouble|
@@ -209,7 +209,9 @@ Each fixed or attempted bug has a file `bug-ID-*.md`, which also names the limit
 |S93|fixed|P120, P97|`plan` moves the boundaries of a subspace export, and estimates a small gap|
 |S99|fixed|P117|`summary.json` stays stale if an invocation only recovers commits|
 |S103|fixed|P74|`verify` reports the store of an earlier fork as another run|
-|S106|partly fixed|P52, P65|`stop` through a new worker names step 0 if the start outlasts the disk timeout|
+|S106|fixed|P52, P65|`stop` through a new worker names step 0 if the start outlasts the disk timeout|
+|M204|fixed|P35|Nothing deletes the checkpoints of abandoned runs, or counts them in the disk check|
+|S202|fixed|P65|A container's own boot ID hides its worker from `status DIR`. Where the container hides the host, `--machine` is needed|
 |S117|fixed|P120|`plan --max-ratio` fails for a subspace export of ratio 2|
 |S118|fixed|P120|`plan --max-loss-gap` proposes settings without an estimate|
 |T1|fixed|P90, P91|A run from a subspace model's export discards the trained projectors if its batch or ratio differs: loss 1.81 became 2.17 to 5.10|
