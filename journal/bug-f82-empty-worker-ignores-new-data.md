@@ -15,3 +15,6 @@ Still open: if the peer is running, or its options name other paths, new data an
 **In release 0.4.0** ([explicit-forks.md](explicit-forks.md)). New data reaches a run only through `farpipe fork`, which compares digests. A start refuses data that no run has. The tests are now `test_new_data_for_the_step_and_settings_of_a_fork_is_not_ignored`, `test_an_empty_replacement_forks_to_new_data_at_the_step_of_an_earlier_fork`.
 
 **Since 0.4.0** ([the selection of a run](run-selection-at-a-start.md)). A start no longer forks, so new data cannot be a request. An empty or stale worker whose data no run has is refused, with the `fork` command that would set it. The expected failure now passes.
+
+The first version of that still ignored the data of a stale worker, and of an empty one with `--resume-only`: it skipped the comparison in every process that had
+restarted itself for a fork. `test_stale_worker_does_not_ignore_new_data_options` showed it. Only a worker that has run with its arguments skips it now.

@@ -202,7 +202,7 @@ void RunJoiner::AdoptRun(const Hello& hello) {
     if (run.history.empty()) return;
   }
   const bool is_new_run = run.history.empty() && selector_.options().is_new_run;
-  services_.exit.RestartInRun({run.history, run.replay, is_new_run, has_hung_disk},
+  services_.exit.RestartInRun({run.history, run.replay, is_new_run, has_hung_disk, !has_joined_},
                               fmt::format("Switching to the run of worker {}.", hello.name));
 }
 
@@ -217,7 +217,8 @@ void RunJoiner::StartFork(const RunHistory& history) {
     throw Error("worker {} has another run", services_.options.name);
   }
   RecordRequestedFork(services_.options.state_directory, run);
-  services_.exit.RestartInRun({history}, "Switching to a fork.");
+  services_.exit.RestartInRun({.history = history, .has_unchecked_arguments = !has_joined_},
+                              "Switching to a fork.");
 }
 
 void RunJoiner::FillStatus(StatusReport& status) const {

@@ -103,12 +103,14 @@ void AwaitIntactHistory(const WorkerOptions& options, const std::string& damage_
 // that the command names other data. Only paths that have changed since the last start do: a fork
 // frees the earlier paths for any other use.
 std::optional<Digest> ReadChangedData(const WorkerOptions& options, const RunHistory& history) try {
-  if (options.stage > 0 || history.back().data_overrides.empty() ||
-      !options.adopted_run.history.empty()) {
+  const AdoptedRun& adopted = options.adopted_run;
+  const bool is_checked =
+      options.IsLaunched() || (!adopted.history.empty() && !adopted.has_unchecked_arguments);
+  if (options.stage > 0 || history.back().data_overrides.empty() || is_checked) {
     return std::nullopt;
   }
   const std::optional<DataConfig> recorded = ReadRecordedData(options.state_directory);
-  if (!recorded || ListDataSettings({.data = *recorded}) == ListDataSettings(options.config)) {
+  if (recorded && ListDataSettings({.data = *recorded}) == ListDataSettings(options.config)) {
     return std::nullopt;
   }
   return IdentifyData(options.config, history, options.state_directory).digest;

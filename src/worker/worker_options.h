@@ -15,7 +15,9 @@ struct AdoptedRun {
   bool is_new_run = false;  // See JoinState.
   // Recording `history` has timed out. The node's store then switches the directory, not the start.
   bool has_hung_disk = false;
-  FARPIPE_FIELDS(history, replay, is_new_run, has_hung_disk)
+  // The worker has adopted `history` before it ran with its arguments.
+  bool has_unchecked_arguments = false;
+  FARPIPE_FIELDS(history, replay, is_new_run, has_hung_disk, has_unchecked_arguments)
 };
 
 // The arguments of `farpipe worker`.

@@ -1,5 +1,6 @@
 """`worker --paused` serves requests, but computes and deletes nothing, and does not exit."""
 
+import re
 import shutil
 import tomllib
 
@@ -29,6 +30,8 @@ def test_finished_run_is_served_and_extended(run):
     assert (status["phase"], status["last_commit"]["step"]) == ("paused", 10)
     assert ("paused", "") in list_alerts(status) and not status["is_overdue"]
     check_success(group.query("export", "a", "--output", run.directory / "model"))
+    check_success(group.query("pin", "a", "--step", 5))
+    assert re.search("step 5: .*pinned", check_success(group.query("pin", "b")).stdout)
     assert group.fork("a", {"training.steps": 14}) == 10
     group.wait_for_pause(STAGES)
     group.kill("a", "b")  # The fork is durable when the command returns.
@@ -53,7 +56,8 @@ def test_paused_cluster_takes_the_edited_configuration_of_its_fork(run):
     assert "optimizer.learning_rate = 0.001" in group.read_log("a")
     assert group.fork("a", {}, run.config_path) == last_step
     assert group.wait_for_pause(stages)["forks"][0]["step"] == last_step
-    group.stop_workers("a")
+    assert f"Stopped after step {last_step}." in check_success(group.query("stop", "a")).stdout
+    assert set(group.wait_for_exit()) == {3}
     assert {name: list_checkpoints(group, name) for name in "ab"} == checkpoints
     assert not list_checkpoints(group, "c")
     group.start_workers(stages)

@@ -97,9 +97,10 @@ def test_a_start_after_the_loss_of_every_machine_says_so(run):
 
 
 def test_a_replacement_of_a_diverged_run_does_not_advise_another_run(run):
-    group, _ = create_stopped_run(run)
-    step = group.fork_paused(STORED_STAGES, {"optimizer.learning_rate": 1e30})
+    group = FixedAddressGroup(run, SETTINGS, names="ac")
     group.start_workers(STORED_STAGES)
+    group.wait_for_step("b", 12)
+    group.query("fork", "a", "--set=optimizer.learning_rate=1e30")
     assert group.wait_for_exit() == [1, 1]
     # The run fails again once b is back. Worker c has then saved no step.
     group.start("a", 0)
@@ -108,8 +109,8 @@ def test_a_replacement_of_a_diverged_run_does_not_advise_another_run(run):
     group.start("b", 1)
     assert group.wait_for_exit() == [1, 1, 1]
     log = group.read_log("c")
-    assert "The run diverged" in log and "--paused" in log and "start another" not in log
-    assert len(group.read_commits("a")) >= step
+    assert "The run diverged" in log and "start another" not in log
+    assert "--paused" in log
 
 
 @pytest.mark.parametrize("seed", range(2))

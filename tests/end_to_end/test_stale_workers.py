@@ -2,6 +2,7 @@
 
 import shutil
 
+import pytest
 from fork_helpers import ALL_SNAPSHOTS, format_overrides, read_runs
 from launched_run import ENDLESS_RUN, FIXED_STAGES, generate_tokens, wait_until, write_shard
 from run_layout import get_checkpoint_directory, list_checkpoint_paths
@@ -113,14 +114,17 @@ def test_stale_worker_does_not_ignore_new_data_options(run):
     group.fork_paused(STAGES, write_data(run, 3), "--fork-at", 10)
     group.start_workers(STAGES)
     group.wait_for_step("b", 20, run_count=2)
-    assert_start_is_refused(group, "c", *format_overrides(write_data(run, 4)))
+    for _ in range(2):
+        assert_start_is_refused(group, "c", *format_overrides(write_data(run, 4)))
 
 
-def test_empty_worker_does_not_ignore_new_data_options_if_its_peer_is_running(run):
+@pytest.mark.parametrize("options", [[], ["--resume-only"]])
+def test_empty_worker_does_not_ignore_new_data_options_if_its_peer_is_running(run, options):
     group = create_started_group(run)
     group.fork("a", write_data(run, 3), "--fork-at", 10)
     group.wait_for_step("b", 12, run_count=2)
-    assert_start_is_refused(group, "c", *format_overrides(write_data(run, 4)))
+    for _ in range(2):
+        assert_start_is_refused(group, "c", *options, *format_overrides(write_data(run, 4)))
 
 
 def test_restart_of_a_refused_joiner_does_not_roll_back(run):
